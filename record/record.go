@@ -1,0 +1,152 @@
+// Package record defines what a Lanternwall federation publishes, and how
+// anyone checks it.
+//
+// Every round, published or aborted, ends in one [Record]. Records are the
+// leaves of a C2SP transparency log whose index is the round's number. A
+// [Round] is a record with the evidence that five of the seven servers
+// co-signed it; [Round.Verify] checks that evidence with nothing but the
+// federation file.
+//
+// The package has no clock, disk or socket. Its formats are specified in
+// docs/protocol.md, "Records and the bulletin".
+package record
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+const (
+	servers = 7
+
+	// Quorum is how many of the seven servers must co-sign a round.
+	Quorum = 5
+
+	// MaxText is the length of the longest post, in bytes.
+	MaxText = 160
+
+	// Certain is the [Terms.Chance] at which every waiting post is sent.
+	Certain = 1 << 16
+)
+
+// A Post is one published text. Its sender draws the nonce afresh for every
+// attempt, to tell their own post from another with the same words.
+//
+// Text is written by strangers. It is valid UTF-8 and nothing more: it may
+// hold markup, terminal escapes and direction overrides.
+type Post struct {
+	Text  string
+	Nonce uint32
+}
+
+// CheckText returns an error unless text is 1 to [MaxText] bytes of UTF-8.
+// This one rule holds at the sender, the decoder and the reader.
+func CheckText(text string) error {
+	switch {
+	case text == "":
+		return errors.New("the post is empty: write something first")
+	case len(text) > MaxText:
+		return fmt.Errorf("the post is %d bytes long: shorten it to %d or fewer", len(text), MaxText)
+	case !utf8.ValidString(text):
+		return errors.New("the post is not valid UTF-8: retype it, or convert it to UTF-8")
+	}
+	return nil
+}
+
+// Sort puts posts in the order of a record: by text, bytewise, then by nonce.
+// The order says nothing about who sent which.
+func Sort(posts []Post) { slices.SortFunc(posts, comparePosts) }
+
+func comparePosts(a, b Post) int {
+	return cmp.Or(strings.Compare(a.Text, b.Text), cmp.Compare(a.Nonce, b.Nonce))
+}
+
+// Terms are what a client must know to take part in a round.
+type Terms struct {
+	Deadline    time.Time       // when the round stops taking submissions
+	Capacity    int             // the number of posts its table is made for
+	Chance      uint32          // out of Certain: how likely a waiting post is to be sent
+	SealingKeys [servers][]byte // indexed by server-1; nil if the server has none
+}
+
+// An Outcome says whether a round published, and if not, why.
+type Outcome uint8
+
+// Every outcome but Published is an abort: the round has no posts, and those
+// who sent one send it again.
+const (
+	Published Outcome = iota + 1
+	Opening           // rounds 0 and 1, which only carry the first terms
+	TooFew            // the crowd was too small to hide in
+	Overfull          // more posts than the table can decode
+	GaveUp            // the servers reached no verdict in time
+)
+
+var outcomeNames = [...]string{
+	Published: "published", Opening: "opening", TooFew: "too_few", Overfull: "overfull", GaveUp: "gave_up",
+}
+
+// Valid reports whether o is one of the five outcomes.
+func (o Outcome) Valid() bool { return Published <= o && o <= GaveUp }
+
+// String returns the outcome's name in JSON, logs and metrics.
+func (o Outcome) String() string {
+	if !o.Valid() {
+		return fmt.Sprintf("outcome(%d)", uint8(o))
+	}
+	return outcomeNames[o]
+}
+
+// Status returns "published" or "aborted".
+func (o Outcome) Status() string {
+	if o == Published {
+		return "published"
+	}
+	return "aborted"
+}
+
+// Reason says, for a person, why a round aborted. It is empty for Published.
+func (o Outcome) Reason() string {
+	switch o {
+	case Opening:
+		return "the first two rounds only announce the terms of the next"
+	case TooFew:
+		return "too few took part to hide a source, so nothing was opened"
+	case Overfull:
+		return "more posts arrived than the table could hold"
+	case GaveUp:
+		return "the servers did not reach a verdict in time"
+	}
+	return ""
+}
+
+// A Verdict is the result of a round's audit, on which five servers agree
+// before any text is opened.
+type Verdict struct {
+	Outcome      Outcome
+	Participants int      // clients admitted and not convicted
+	Count        int      // how many of them sent a post
+	Unrecovered  int      // posts whose texts the table did not determine
+	Convicted    []uint32 // clients whose tables were malformed, ascending
+	Sum          [32]byte // hash of the ciphertext sum and the tags
+}
+
+// A Record is everything the federation says about one round.
+type Record struct {
+	Number uint64
+	Verdict
+	Closed time.Time // when the round closed, by the servers' common log
+	Next   Terms     // the terms of round Number+2
+	Posts  []Post    // sorted; none unless the outcome is Published
+}
+
+// Has reports whether the record lists post, with that very nonce.
+func (r *Record) Has(post Post) bool {
+	_, found := slices.BinarySearchFunc(r.Posts, post, comparePosts)
+	return found
+}
