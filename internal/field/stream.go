@@ -1,0 +1,43 @@
+package field
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"slices"
+)
+
+// A Stream is an endless list of uniform words, fixed by a key
+// (docs/protocol.md, "Streams").
+type Stream struct{ keystream cipher.Stream }
+
+// NewStream returns the stream of a key: AES-256 in counter mode from zero, read
+// as words, leaving out those that are not below Q.
+func NewStream(key [32]byte) *Stream {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // the key has a valid length
+	}
+	return &Stream{cipher.NewCTR(block, make([]byte, aes.BlockSize))}
+}
+
+// Word returns the next word. Fill is much cheaper for more than a few.
+func (s *Stream) Word() Word {
+	var v [1]Word
+	s.Fill(v[:])
+	return v[0]
+}
+
+// Fill sets v to the next len(v) words.
+func (s *Stream) Fill(v Vector) {
+	for len(v) > 0 {
+		clear(v)
+		s.keystream.XORKeyStream(v.memory(), v.memory())
+		v.swapIfBigEndian()
+		if v.reduced() {
+			return
+		}
+		// One word in 2^32 is rejected. That says nothing of those that stay.
+		kept := slices.DeleteFunc(v, func(x Word) bool { return x >= Q })
+		v = v[len(kept):]
+	}
+}

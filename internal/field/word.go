@@ -1,0 +1,67 @@
+// Package field is arithmetic modulo the prime Q = 2^64 − 2^32 + 1, on single
+// words and on vectors of them (docs/protocol.md, "Words").
+//
+// Nothing here branches on a word's value or uses it as an index, except to
+// reject it: Parse and Read refuse words that are not below Q, and a Stream
+// skips them.
+package field
+
+import "math/bits"
+
+// Q is the order of the field.
+const Q = 1<<64 - 1<<32 + 1
+
+// epsilon is 2^64 mod Q: what a carry out of 64 bits is worth. Also 2^96 ≡ −1.
+const epsilon = 1<<32 - 1
+
+// A Word is an element of the field. It is always below Q.
+type Word uint64
+
+// Add returns a + b.
+func Add(a, b Word) Word {
+	// Sub is also right for the subtrahend Q, which b = 0 gives.
+	return Sub(a, Q-b)
+}
+
+// Sub returns a − b.
+func Sub(a, b Word) Word {
+	d, borrow := bits.Sub64(uint64(a), uint64(b), 0)
+	return Word(d - uint64(uint32(-borrow))) // −epsilon is +Q in 64 bits
+}
+
+// Neg returns −a.
+func Neg(a Word) Word { return Sub(0, a) }
+
+// Mul returns a·b.
+func Mul(a, b Word) Word {
+	return reduce(bits.Mul64(uint64(a), uint64(b)))
+}
+
+// reduce returns hi·2^64 + lo mod Q, for any hi and lo.
+func reduce(hi, lo uint64) Word {
+	// With hi = h₁·2^32 + h₀ the value is lo − h₁ + h₀·epsilon. The first
+	// difference fits 64 bits and h₀·epsilon ≤ Q − 2^32, so the sum is below
+	// 2Q: subtracting its negative borrows exactly when the sum is below Q.
+	return Sub(Sub(Word(lo), Word(hi>>32)), Word(Q-uint64(uint32(hi))*epsilon))
+}
+
+// Pow returns a^n. Its time depends on n, but not on a.
+func Pow(a Word, n uint64) Word {
+	result := Word(1)
+	for ; n > 0; n >>= 1 {
+		if n&1 == 1 {
+			result = Mul(result, a)
+		}
+		a = Mul(a, a)
+	}
+	return result
+}
+
+// Inv returns 1/a, or zero if a is zero.
+func Inv(a Word) Word { return Pow(a, Q-2) }
+
+// isZero returns 1 if a is zero, and 0 otherwise.
+func isZero(a Word) Word {
+	_, borrow := bits.Sub64(uint64(a), 1, 0)
+	return Word(borrow)
+}
