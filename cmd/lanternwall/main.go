@@ -1,0 +1,45 @@
+// Lanternwall is an anonymous public bulletin for independent newsrooms. This
+// command is all of it: the server, the client, the reader and their tools.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	// The first signal asks for a clean stop; a second one ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := rootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "lanternwall:", err)
+		os.Exit(1)
+	}
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "lanternwall",
+		Short:         "An anonymous public bulletin for independent newsrooms",
+		Long:          "Lanternwall is an anonymous public bulletin for independent newsrooms.\nTo see it work on this machine, run: lanternwall demo",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, c := range commands {
+			c.GroupID = title
+			root.AddCommand(c)
+		}
+	}
+	group("For sources:")
+	group("For readers:")
+	group("For operators and newsrooms:")
+	group("To try and to test:")
+	return root
+}

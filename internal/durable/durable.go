@@ -1,0 +1,94 @@
+// Package durable changes files so that the change survives a loss of power:
+// when a function here returns nil, the data and the name that leads to it are
+// both on disk. Everything it creates is private to its owner.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/gofrs/flock"
+)
+
+// WriteFile replaces the file at path. After a crash the file has its old
+// content or the new, never a mixture. Two calls for one path must not overlap.
+func WriteFile(path string, data []byte) error {
+	// The name is fixed so that a crash leaves at most one stray file, which the
+	// next write replaces.
+	temp := path + ".new"
+	f, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = os.Rename(temp, path)
+	}
+	if err != nil {
+		os.Remove(temp)
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// MkdirAll creates a folder and any missing parents.
+func MkdirAll(dir string) error {
+	if info, err := os.Stat(dir); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if parent != dir {
+		if err := MkdirAll(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(parent)
+}
+
+// Remove deletes a file, or a folder with all it holds. It is not an error if
+// there is nothing at path.
+func Remove(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
+// SyncDir makes the creation, renaming and removal of a folder's files durable.
+func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot sync a folder; NTFS journals names itself.
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// ErrLocked is returned by [Lock] when the folder is already in use.
+var ErrLocked = errors.New("the folder is in use by another process")
+
+// Lock claims a folder until unlock is called or the process ends.
+func Lock(dir string) (unlock func(), err error) {
+	lock := flock.New(filepath.Join(dir, "lock"))
+	ok, err := lock.TryLock()
+	if err != nil {
+		return nil, err
+	}
+	if !ok {
+		return nil, ErrLocked
+	}
+	return func() { lock.Unlock() }, nil
+}

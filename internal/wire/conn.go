@@ -1,0 +1,148 @@
+// Package wire is how clients and servers talk: a small set of messages, over
+// TLS 1.3 with a post-quantum key exchange, in which each side is known by an
+// Ed25519 key and nothing else. See "Links" in docs/protocol.md.
+package wire
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"net"
+	"sync"
+	"time"
+)
+
+// protocol is the name and version agreed in the TLS handshake.
+const protocol = "lanternwall/1"
+
+// Small is a limit for [Conn.Receive] that fits any message but those that
+// carry a vector, a round or Data.
+const Small = 4 << 10
+
+// A Conn carries messages to and from one authenticated party. After any error
+// it must be closed.
+type Conn interface {
+	// Send writes a message, and keeps no reference to it. It may be called
+	// from several goroutines. It fails if the other side stops reading for
+	// long; Close interrupts it sooner.
+	Send(Message) error
+	// Receive reads the next message, and fails if that takes more than limit
+	// bytes. The caller owns the result. One goroutine may call it at a time.
+	Receive(limit int) (Message, error)
+	// SetReadDeadline sets when a Receive, pending or future, gives up.
+	SetReadDeadline(time.Time) error
+	Close() error
+}
+
+// A DialFunc opens a TCP connection, perhaps through a proxy.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// ErrWrongKey is returned by [Dial] if another server than expected answers.
+var ErrWrongKey = errors.New("the server does not have the key in the federation file")
+
+// Dial connects to the server that holds the given key. A nil dial connects
+// directly. The context governs the connecting only.
+func Dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey) (Conn, error) {
+	config, err := tlsConfig(own, server.Equal)
+	if err != nil {
+		return nil, err
+	}
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	raw, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c, _, err := handshake(ctx, raw, config, tls.Client)
+	return c, err
+}
+
+// An Acceptor is the listening side of the handshake.
+type Acceptor struct{ config *tls.Config }
+
+// NewAcceptor returns an Acceptor that lets in the keys that allowed accepts.
+func NewAcceptor(own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool) (*Acceptor, error) {
+	config, err := tlsConfig(own, func(k crypto.PublicKey) bool { return allowed(k.(ed25519.PublicKey)) })
+	return &Acceptor{config}, err
+}
+
+// Accept runs the handshake on a new connection, and returns the key that the
+// other side proved it holds. On failure it closes raw.
+func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, ed25519.PublicKey, error) {
+	return handshake(ctx, raw, a.config, tls.Server)
+}
+
+func tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tls.Config, error) {
+	// The certificate is only an envelope for the key.
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	cert, err := x509.CreateCertificate(rand.Reader, template, template, own.Public(), own)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		Certificates:     []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: own}},
+		MinVersion:       tls.VersionTLS13,
+		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768},
+		NextProtos:       []string{protocol},
+		ClientAuth:       tls.RequireAnyClientCert,
+		// There is no authority to consult: VerifyConnection pins the key, and
+		// the handshake proves possession of it.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(s tls.ConnectionState) error {
+			if s.NegotiatedProtocol != protocol {
+				return errors.New("the other side does not speak " + protocol)
+			}
+			if key := peerKey(s); key == nil || !allowed(key) {
+				return ErrWrongKey
+			}
+			return nil
+		},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+func peerKey(s tls.ConnectionState) ed25519.PublicKey {
+	if len(s.PeerCertificates) != 1 {
+		return nil
+	}
+	key, _ := s.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}
+
+func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (Conn, ed25519.PublicKey, error) {
+	c := &conn{socket: socket{Conn: raw}}
+	c.tls = side(&c.socket, config)
+	if err := c.tls.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, nil, err
+	}
+	return c, peerKey(c.tls.ConnectionState()), nil
+}
+
+type conn struct {
+	socket  socket
+	tls     *tls.Conn
+	sending sync.Mutex // keeps messages whole
+}
+
+func (c *conn) Send(m Message) error {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	c.socket.gather()
+	return errors.Join(Write(c.tls, m), c.socket.release())
+}
+
+func (c *conn) Receive(limit int) (Message, error) { return Read(c.tls, limit) }
+
+func (c *conn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }
+
+// Close drops the connection without TLS's farewell, which could block.
+// Messages delimit themselves, so a cut one is noticed without it.
+func (c *conn) Close() error { return c.socket.Close() }

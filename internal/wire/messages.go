@@ -1,0 +1,288 @@
+package wire
+
+import "github.com/lanternwall/lanternwall/internal/field"
+
+// A Message is a pointer to one of the structs in this file. Each lists its
+// fields once, in walk, which serves for both reading and writing.
+//
+// Nothing in a message is to be believed for having arrived: headers, rounds,
+// receipts and shares are carried as bytes, and checked by whoever uses them.
+type Message interface {
+	kind() kind
+	walk(c *coder)
+}
+
+// kind is the first byte of a message.
+type kind uint8
+
+// kinds makes an empty message of each kind.
+var kinds = map[kind]func() Message{}
+
+func init() {
+	register[Status]()
+	register[Enrol]()
+	register[Refusal]()
+	register[Follow]()
+	register[Round]()
+	register[Offer]()
+	register[Answer]()
+	register[Ciphertext]()
+	register[Packet]()
+	register[Receipt]()
+	register[Forward]()
+	register[Subscribe]()
+	register[Endorsement]()
+	register[Share]()
+	register[Cosignature]()
+	register[WantHeld]()
+	register[Held]()
+	register[WantSum]()
+	register[WantRounds]()
+	register[Ask]()
+	register[Data]()
+	register[Done]()
+}
+
+func register[T any, M interface {
+	*T
+	Message
+}]() {
+	kinds[M(nil).kind()] = func() Message { return M(new(T)) }
+}
+
+// Between a client and a server.
+
+// Standing is what the ledger says of a client's key.
+type Standing uint8
+
+const (
+	Unknown Standing = iota // not enrolled, as far as this server has heard
+	Enrolled
+	Suspended
+	Excluded
+)
+
+// Status is a server's first message, and is sent again whenever Standing or
+// Stalled changes.
+type Status struct {
+	Standing Standing
+	Client   uint32 // the client's number, unless it is Unknown
+	Next     uint64 // the first round that this server has not published
+	Stalled  bool   // the server's log is not advancing, or it cannot write
+}
+
+func (*Status) kind() kind { return 1 }
+func (m *Status) walk(c *coder) {
+	enum(c, &m.Standing, Excluded)
+	c.uint32(&m.Client)
+	c.uint64(&m.Next)
+	c.bool(&m.Stalled)
+}
+
+// Enrol asks a server to put a client's enrolment in the log. The reply is a
+// Status once it is there, or a Refusal.
+type Enrol struct{ Enrolment []byte }
+
+func (*Enrol) kind() kind      { return 2 }
+func (m *Enrol) walk(c *coder) { c.bytes(&m.Enrolment) }
+
+// Reason says why an enrolment was refused.
+type Reason uint8
+
+const (
+	Invalid   Reason = iota // malformed, wrongly signed, or for another key
+	Used                    // the invitation has enrolled another client
+	NoQuota                 // the newsroom is unknown, or the serial is beyond its quota
+	Withdrawn               // the newsroom is suspended
+)
+
+// Refusal is the reply to an Enrol that cannot succeed.
+type Refusal struct{ Reason Reason }
+
+func (*Refusal) kind() kind      { return 3 }
+func (m *Refusal) walk(c *coder) { enum(c, &m.Reason, Withdrawn) }
+
+// Follow asks for every round from this one on, each as soon as it is
+// published. A later Follow replaces an earlier one.
+type Follow struct{ From uint64 }
+
+func (*Follow) kind() kind      { return 4 }
+func (m *Follow) walk(c *coder) { c.uint64(&m.From) }
+
+// Round carries an encoded, co-signed round.
+type Round struct{ Bytes []byte }
+
+func (*Round) kind() kind      { return 5 }
+func (m *Round) walk(c *coder) { c.bytes(&m.Bytes) }
+
+// Offer shows a server a submission's header, and asks if it wants the body.
+type Offer struct{ Header []byte }
+
+func (*Offer) kind() kind      { return 6 }
+func (m *Offer) walk(c *coder) { c.bytes(&m.Header) }
+
+// Reply is what a server thinks of an Offer.
+type Reply uint8
+
+const (
+	Send     Reply = iota // send a Ciphertext and seven Packets now
+	Admitted              // already in the round: a Receipt follows
+	Stalled               // this server cannot take submissions now
+	Closed                // the round has closed
+	Early                 // this server does not know the round yet
+	Refused               // a bad header, a client not in good standing, or too many uploads
+)
+
+// Answer is the reply to an Offer.
+type Answer struct {
+	Round uint64
+	Reply Reply
+}
+
+func (*Answer) kind() kind { return 7 }
+func (m *Answer) walk(c *coder) {
+	c.uint64(&m.Round)
+	enum(c, &m.Reply, Refused)
+}
+
+// Ciphertext is a client's encrypted table.
+type Ciphertext struct{ Words field.Vector }
+
+func (*Ciphertext) kind() kind      { return 8 }
+func (m *Ciphertext) walk(c *coder) { c.words(&m.Words) }
+
+// Packet is one server's sealed seeds. Seven follow a Ciphertext, in the
+// servers' order.
+type Packet struct{ Sealed []byte }
+
+func (*Packet) kind() kind      { return 9 }
+func (m *Packet) walk(c *coder) { c.bytes(&m.Sealed) }
+
+// Receipt carries the proof that a submission was admitted.
+type Receipt struct {
+	Round uint64
+	Bytes []byte
+}
+
+func (*Receipt) kind() kind { return 10 }
+func (m *Receipt) walk(c *coder) {
+	c.uint64(&m.Round)
+	c.bytes(&m.Bytes)
+}
+
+// Between servers. The server that dialled sends requests. A Forward has no
+// reply; every other request has any number of replies and then a Done.
+
+// Forward gives a server its part of a submission.
+type Forward struct {
+	Header, Packet []byte
+	Fragment       field.Vector
+}
+
+func (*Forward) kind() kind { return 32 }
+func (m *Forward) walk(c *coder) {
+	c.bytes(&m.Header)
+	c.bytes(&m.Packet)
+	c.words(&m.Fragment)
+}
+
+// Subscribe asks for all that a server has said, and will say, about a round:
+// Endorsements, Shares and a Cosignature. It names nothing but the round, so
+// a peer has no way to choose what is opened.
+type Subscribe struct{ Round uint64 }
+
+func (*Subscribe) kind() kind      { return 33 }
+func (m *Subscribe) walk(c *coder) { c.uint64(&m.Round) }
+
+// Endorsement is a server's signature on a bucket, from which receipts are made.
+type Endorsement struct {
+	Bucket    uint32
+	Signature []byte
+}
+
+func (*Endorsement) kind() kind { return 34 }
+func (m *Endorsement) walk(c *coder) {
+	c.uint32(&m.Bucket)
+	c.bytes(&m.Signature)
+}
+
+// Share is a server's share of one of the steps after the close.
+type Share struct {
+	Step  uint8
+	Words field.Vector
+}
+
+func (*Share) kind() kind { return 35 }
+func (m *Share) walk(c *coder) {
+	enum(c, &m.Step, 255)
+	c.words(&m.Words)
+}
+
+// Cosignature is a server's signature lines for a round's checkpoint.
+type Cosignature struct{ Lines []byte }
+
+func (*Cosignature) kind() kind      { return 36 }
+func (m *Cosignature) walk(c *coder) { c.bytes(&m.Lines) }
+
+// WantHeld asks for parts of admitted submissions, to repair them. The replies
+// are a Held for each client of which the server has any.
+type WantHeld struct {
+	Round            uint64
+	Seeds, Fragments bool
+	Clients          []uint32
+}
+
+func (*WantHeld) kind() kind { return 37 }
+func (m *WantHeld) walk(c *coder) {
+	c.uint64(&m.Round)
+	c.bool(&m.Seeds)
+	c.bool(&m.Fragments)
+	c.numbers(&m.Clients)
+}
+
+// Held is what a server has of one submission. Seeds are those of the pairs
+// that contain neither server, in order. Seeds and Fragment may be empty.
+type Held struct {
+	Header, Seeds []byte
+	Fragment      field.Vector
+}
+
+func (*Held) kind() kind { return 38 }
+func (m *Held) walk(c *coder) {
+	c.bytes(&m.Header)
+	c.bytes(&m.Seeds)
+	c.words(&m.Fragment)
+}
+
+// WantSum asks for the ciphertext sum and tags that a decided verdict names by
+// hash. The reply is a Data, if the server has them.
+type WantSum struct{ Round uint64 }
+
+func (*WantSum) kind() kind      { return 39 }
+func (m *WantSum) walk(c *coder) { c.uint64(&m.Round) }
+
+// WantRounds asks for published rounds from this one on. The replies are some
+// Rounds, in order.
+type WantRounds struct{ From uint64 }
+
+func (*WantRounds) kind() kind      { return 40 }
+func (m *WantRounds) walk(c *coder) { c.uint64(&m.From) }
+
+// Ask carries a question from one server's log to another's. The reply is a
+// Data, unless the log has no answer.
+type Ask struct{ Question []byte }
+
+func (*Ask) kind() kind      { return 41 }
+func (m *Ask) walk(c *coder) { c.bytes(&m.Question) }
+
+// Data is the reply to a WantSum or an Ask.
+type Data struct{ Bytes []byte }
+
+func (*Data) kind() kind      { return 42 }
+func (m *Data) walk(c *coder) { c.bytes(&m.Bytes) }
+
+// Done ends the replies to a request.
+type Done struct{}
+
+func (*Done) kind() kind  { return 43 }
+func (*Done) walk(*coder) {}

@@ -1,0 +1,73 @@
+package wire
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// batchSize is how much of a message goes to the kernel at once. TLS would
+	// otherwise make a system call for every 16 KiB.
+	batchSize = 128 << 10
+	// writeTimeout is how long the other side may take to read one batch.
+	writeTimeout = 30 * time.Second
+)
+
+// batches are shared, so that an idle connection holds no buffer.
+var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
+
+// A socket lies under TLS and gathers the records of a message into batches.
+type socket struct {
+	net.Conn
+
+	mu    sync.Mutex // TLS also writes from Read, to send alerts
+	batch []byte     // nil unless gathering
+}
+
+// gather holds writes back until a batch is full or release is called.
+func (s *socket) gather() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batch = batches.Get().(*[batchSize]byte)[:0]
+}
+
+func (s *socket) release() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.flush()
+	batches.Put((*[batchSize]byte)(s.batch[:batchSize]))
+	s.batch = nil
+	return err
+}
+
+// Write takes one TLS record at a time, which is far smaller than a batch.
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.batch)+len(p) > cap(s.batch) {
+		if err := s.flush(); err != nil {
+			return 0, err
+		}
+	}
+	if len(p) > cap(s.batch) {
+		return s.write(p)
+	}
+	s.batch = append(s.batch, p...)
+	return len(p), nil
+}
+
+func (s *socket) flush() (err error) {
+	if len(s.batch) > 0 {
+		_, err = s.write(s.batch)
+		s.batch = s.batch[:0]
+	}
+	return err
+}
+
+func (s *socket) write(p []byte) (int, error) {
+	if err := s.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return s.Conn.Write(p)
+}
