@@ -1,0 +1,263 @@
+// Package federation says who runs a Lanternwall bulletin and on what terms.
+//
+// A [Federation] is the one thing that servers, sources and readers must all
+// have in common. It is kept as a readable file, federation.toml, put together
+// from seven public cards with no dealer: each organisation makes its own
+// [ServerKey]. Every hash and signature of the protocol is bound to its
+// [Federation.ID]. A newsroom lets a source in with an [Invitation].
+//
+// See docs/protocol.md, "The federation".
+package federation
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+const (
+	// Size is the number of servers, of which at most two may be faulty.
+	Size = 7
+	// Quorum is the number of servers that every decision needs.
+	Quorum = 5
+
+	// MaxCapacity is the most posts that a round's table can be sized for.
+	MaxCapacity = 7000
+	// MaxName is the longest name of a federation, server or newsroom, in bytes.
+	MaxName = 64
+	// MaxNewsrooms is the most newsrooms that a federation can have.
+	MaxNewsrooms = 1024
+	// MaxQuota is the most invitations that one newsroom can be given.
+	MaxQuota = 1_000_000
+
+	maxURL = 255
+)
+
+// A Federation is seven servers and the rules that they have agreed on.
+// It must not be changed once it is in use.
+type Federation struct {
+	Name   string
+	Period time.Duration // between two deadlines
+
+	// Capacity is the number of posts that the first rounds are sized for.
+	// With demand, it moves between QuietCapacity and Ceiling.
+	Capacity, QuietCapacity, Ceiling int
+	// MinCrowd is the fewest participants for which a round may be opened.
+	MinCrowd int
+
+	Servers   [Size]Server // server n is at n-1
+	Newsrooms []Newsroom   // those that have a quota from the start
+}
+
+// A Server is one organisation's public card.
+type Server struct {
+	Name string
+
+	ClientAddress string // host:port that sources connect to
+	PeerAddress   string // host:port for the links between servers
+	OrderAddress  string // host:port for the ordering log
+	URL           string // where it serves the bulletin over HTTP
+
+	Identity ed25519.PublicKey // TLS, ledger entries and receipts
+	Order    ed25519.PublicKey // votes of the ordering log
+	Log      ed25519.PublicKey // checkpoints, as the transparency log
+	Witness  ed25519.PublicKey // cosignatures
+}
+
+// A Newsroom may invite sources, with the serial numbers 1 to Quota.
+type Newsroom struct {
+	Name  string
+	Key   ed25519.PublicKey
+	Quota int
+}
+
+// Server returns the card of server n, from 1 to [Size].
+func (f *Federation) Server(n int) Server { return f.Servers[n-1] }
+
+// ID identifies a valid federation. It covers everything but the servers'
+// addresses, so that a server can move: connections are authenticated by key.
+func (f *Federation) ID() [32]byte {
+	b := cryptobyte.NewBuilder(make([]byte, 0, 2048))
+	b.AddBytes([]byte("lanternwall/v1 federation"))
+	addString(b, f.Name)
+	b.AddUint64(uint64(f.Period.Milliseconds()))
+	for _, n := range []int{f.Capacity, f.QuietCapacity, f.Ceiling, f.MinCrowd} {
+		b.AddUint32(uint32(n))
+	}
+	for _, s := range f.Servers {
+		addString(b, s.Name)
+		for _, key := range s.keys() {
+			b.AddBytes(key)
+		}
+	}
+	b.AddUint16(uint16(len(f.Newsrooms)))
+	for _, n := range f.Newsrooms {
+		addString(b, n.Name)
+		b.AddBytes(n.Key)
+		b.AddUint32(uint32(n.Quota))
+	}
+	return sha256.Sum256(b.BytesOrPanic())
+}
+
+func addString(b *cryptobyte.Builder, s string) {
+	b.AddUint8(uint8(len(s)))
+	b.AddBytes([]byte(s))
+}
+
+// Fingerprint is the ID in groups of four digits, for people to compare.
+func (f *Federation) Fingerprint() string {
+	id := f.ID()
+	var groups []string
+	for i := 0; i < len(id); i += 2 {
+		groups = append(groups, hex.EncodeToString(id[i:i+2]))
+	}
+	return strings.Join(groups, " ")
+}
+
+// Origin names the federation's transparency log in its checkpoints.
+func (f *Federation) Origin() string {
+	id := f.ID()
+	return "lanternwall/" + hex.EncodeToString(id[:])
+}
+
+// SetDefaults fills in QuietCapacity and Ceiling where they are zero: the
+// table never shrinks below Capacity, and grows to twice that.
+func (f *Federation) SetDefaults() {
+	if f.QuietCapacity == 0 {
+		f.QuietCapacity = f.Capacity
+	}
+	if f.Ceiling == 0 {
+		f.Ceiling = min(2*f.Capacity, MaxCapacity)
+	}
+}
+
+// Validate reports the first thing that keeps f from being run.
+func (f *Federation) Validate() error {
+	if err := CheckName(f.Name); err != nil {
+		return fmt.Errorf("the federation's %w", err)
+	}
+	switch {
+	case f.Period < 100*time.Millisecond || f.Period > time.Hour || f.Period%time.Millisecond != 0:
+		return errors.New("the period must be whole milliseconds, from 100ms to 1h")
+	case f.Capacity < 1 || f.Capacity > MaxCapacity:
+		return fmt.Errorf("the capacity must be from 1 to %d", MaxCapacity)
+	case f.QuietCapacity < 1 || f.QuietCapacity > f.Capacity:
+		return errors.New("the quiet capacity must be from 1 to the capacity")
+	case f.Ceiling < f.Capacity || f.Ceiling > MaxCapacity:
+		return fmt.Errorf("the ceiling must be from the capacity to %d", MaxCapacity)
+	case f.MinCrowd < 1 || f.MinCrowd > MaxQuota:
+		return fmt.Errorf("the minimum crowd must be from 1 to %d", MaxQuota)
+	case len(f.Newsrooms) > MaxNewsrooms:
+		return fmt.Errorf("there can be at most %d newsrooms", MaxNewsrooms)
+	}
+	return f.validateMembers()
+}
+
+// validateMembers refuses a key that appears twice, which would let one
+// organisation count as two of the five.
+func (f *Federation) validateMembers() error {
+	owners := make(map[string]string)
+	claim := func(owner string, keys ...ed25519.PublicKey) error {
+		for _, key := range keys {
+			if other, ok := owners[string(key)]; ok {
+				return fmt.Errorf("%s repeats a key of %s; each must make its own keys", owner, other)
+			}
+			owners[string(key)] = owner
+		}
+		return nil
+	}
+	for i, s := range f.Servers {
+		owner := fmt.Sprintf("server %d", i+1)
+		if err := s.Validate(); err != nil {
+			return fmt.Errorf("%s: %w", owner, err)
+		}
+		if err := claim(owner, s.keys()...); err != nil {
+			return err
+		}
+	}
+	for i, n := range f.Newsrooms {
+		owner := fmt.Sprintf("newsroom %d", i+1)
+		if err := n.Validate(); err != nil {
+			return fmt.Errorf("%s: %w", owner, err)
+		}
+		if err := claim(owner, n.Key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s Server) keys() []ed25519.PublicKey {
+	return []ed25519.PublicKey{s.Identity, s.Order, s.Log, s.Witness}
+}
+
+// Validate reports the first thing that is wrong with the card.
+func (s Server) Validate() error {
+	if err := CheckName(s.Name); err != nil {
+		return fmt.Errorf("the %w", err)
+	}
+	for _, address := range []string{s.ClientAddress, s.PeerAddress, s.OrderAddress} {
+		host, port, err := net.SplitHostPort(address)
+		if n, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || n < 1 || n > 65535 || !printable(host) {
+			return fmt.Errorf("the address %q must be a host and port, like wall.example.org:7401", address)
+		}
+	}
+	for _, key := range s.keys() {
+		if len(key) != ed25519.PublicKeySize {
+			return errors.New("a key is missing or cut short")
+		}
+	}
+	return checkURL(s.URL)
+}
+
+// Validate reports the first thing that is wrong with the newsroom.
+func (n Newsroom) Validate() error {
+	if err := CheckName(n.Name); err != nil {
+		return fmt.Errorf("the %w", err)
+	}
+	if len(n.Key) != ed25519.PublicKeySize {
+		return errors.New("the key is missing or cut short")
+	}
+	if n.Quota < 0 || n.Quota > MaxQuota {
+		return fmt.Errorf("the quota must be from 0 to %d", MaxQuota)
+	}
+	return nil
+}
+
+// CheckName reports whether name is fit to be shown in a terminal or a page.
+func CheckName(name string) error {
+	if name == "" || len(name) > MaxName || !printable(name) {
+		return fmt.Errorf("name must be 1 to %d bytes of printable text", MaxName)
+	}
+	return nil
+}
+
+// printable refuses control, direction and line-breaking characters. It lists
+// them, because what unicode.IsPrint accepts changes with the version of Go,
+// and the ledger must give the same answer on every server.
+func printable(s string) bool {
+	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool {
+		return unicode.IsControl(r) || r == 0x061c || r == 0x200e || r == 0x200f ||
+			0x2028 <= r && r <= 0x202e || 0x2066 <= r && r <= 0x2069
+	})
+}
+
+func checkURL(s string) error {
+	u, err := url.Parse(s)
+	if err != nil || len(s) > maxURL || !printable(s) || u.Scheme != "http" && u.Scheme != "https" ||
+		u.Host == "" || u.User != nil || strings.ContainsAny(s, " ?#") || strings.HasSuffix(s, "/") {
+		return fmt.Errorf("the URL %q must look like https://wall.example.org, with no slash at the end", s)
+	}
+	return nil
+}

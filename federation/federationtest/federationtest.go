@@ -1,0 +1,89 @@
+// Package federationtest makes federations whose secret keys are all in one
+// place, for tests, drills and demonstrations. No real federation is made so.
+package federationtest
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+)
+
+// Options describes a federation. Every field has a default.
+type Options struct {
+	Name                             string
+	Period                           time.Duration // 30 s
+	Capacity, QuietCapacity, Ceiling int           // 1,000, and the federation's defaults
+	MinCrowd                         int           // 1
+
+	// Addresses that are left empty get ports on loopback, with no check that
+	// they are free.
+	Addresses [federation.Size]Addresses
+
+	// Seed, if set, fixes the keys, for test vectors and simulations.
+	Seed string
+}
+
+// Addresses are where one server is reached.
+type Addresses struct{ Client, Peer, Order, URL string }
+
+// A Federation comes with its secrets. It has one newsroom, with the largest quota.
+type Federation struct {
+	*federation.Federation
+	Keys        [federation.Size]*federation.ServerKey // server n's is at n-1
+	NewsroomKey ed25519.PrivateKey
+}
+
+// New makes a federation. It panics if the options are invalid.
+func New(o Options) *Federation {
+	f, err := Make(o)
+	if err != nil {
+		panic(err)
+	}
+	return f
+}
+
+// Make is [New] for options that come from a person.
+func Make(o Options) (*Federation, error) {
+	f := &Federation{NewsroomKey: o.key("newsroom", 1), Federation: &federation.Federation{
+		Name: cmp.Or(o.Name, "Test federation"), Period: cmp.Or(o.Period, 30*time.Second), Capacity: cmp.Or(o.Capacity, 1000),
+		QuietCapacity: o.QuietCapacity, Ceiling: o.Ceiling, MinCrowd: cmp.Or(o.MinCrowd, 1),
+	}}
+	f.SetDefaults()
+	f.Newsrooms = []federation.Newsroom{{
+		Name: "Test newsroom", Key: f.NewsroomKey.Public().(ed25519.PublicKey), Quota: federation.MaxQuota,
+	}}
+	for i, a := range o.Addresses {
+		n := i + 1
+		f.Keys[i] = &federation.ServerKey{
+			Identity: o.key("identity", n), Order: o.key("order", n), Log: o.key("log", n), Witness: o.key("witness", n),
+		}
+		s := f.Keys[i].Card()
+		s.Name = fmt.Sprintf("Server %d", n)
+		s.ClientAddress = cmp.Or(a.Client, fmt.Sprintf("127.0.0.1:74%d1", n))
+		s.PeerAddress = cmp.Or(a.Peer, fmt.Sprintf("127.0.0.1:74%d2", n))
+		s.OrderAddress = cmp.Or(a.Order, fmt.Sprintf("127.0.0.1:74%d3", n))
+		s.URL = cmp.Or(a.URL, fmt.Sprintf("http://127.0.0.1:74%d4", n))
+		f.Servers[i] = s
+	}
+	return f, f.Validate()
+}
+
+func (o Options) key(use string, n int) ed25519.PrivateKey {
+	if o.Seed == "" {
+		return federation.NewNewsroomKey()
+	}
+	seed := sha256.Sum256(fmt.Appendf(nil, "%s %s %d", o.Seed, use, n))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// Key returns the keys of server n, from 1 to 7.
+func (f *Federation) Key(n int) *federation.ServerKey { return f.Keys[n-1] }
+
+// Invite returns an invitation from the newsroom. Serials count from 1.
+func (f *Federation) Invite(serial uint32) *federation.Invitation {
+	return federation.Invite(f.Federation, f.NewsroomKey, serial)
+}

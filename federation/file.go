@@ -1,0 +1,268 @@
+package federation
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// MaxFile is more than the size of any valid federation file, in bytes.
+const MaxFile = 1 << 20
+
+// Each file begins with a format line, which gives its kind and version.
+const (
+	federationFormat  = "lanternwall/v1 federation"
+	cardFormat        = "lanternwall/v1 server card"
+	serverKeyFormat   = "lanternwall/v1 server key"
+	newsroomFormat    = "lanternwall/v1 newsroom card"
+	newsroomKeyFormat = "lanternwall/v1 newsroom key"
+)
+
+type federationFile struct {
+	Name          string         `toml:"name"`
+	Period        string         `toml:"period"`
+	Capacity      int            `toml:"capacity"`
+	QuietCapacity int            `toml:"quiet_capacity"`
+	Ceiling       int            `toml:"ceiling"`
+	MinCrowd      int            `toml:"min_crowd"`
+	Servers       []serverFile   `toml:"server"`
+	Newsrooms     []newsroomFile `toml:"newsroom,omitempty"`
+}
+
+type serverFile struct {
+	Name          string `toml:"name"`
+	ClientAddress string `toml:"client_address"`
+	PeerAddress   string `toml:"peer_address"`
+	OrderAddress  string `toml:"order_address"`
+	URL           string `toml:"url"`
+	Identity      key32  `toml:"identity_key"`
+	Order         key32  `toml:"order_key"`
+	Log           key32  `toml:"log_key"`
+	Witness       key32  `toml:"witness_key"`
+}
+
+type newsroomFile struct {
+	Name  string `toml:"name"`
+	Key   key32  `toml:"key"`
+	Quota int    `toml:"quota,omitempty"`
+}
+
+type serverKeyFile struct {
+	Identity key32 `toml:"identity_secret"`
+	Order    key32 `toml:"order_secret"`
+	Log      key32 `toml:"log_secret"`
+	Witness  key32 `toml:"witness_secret"`
+}
+
+type newsroomKeyFile struct {
+	Secret key32 `toml:"secret"`
+}
+
+// A key32 is a public key or a private key's seed, in base64.
+type key32 string
+
+func encodeKey(key []byte) key32 { return key32(base64.StdEncoding.EncodeToString(key)) }
+
+// bytes returns nil unless k is the one encoding of 32 bytes.
+func (k key32) bytes() []byte {
+	key, _ := base64.StdEncoding.DecodeString(string(k))
+	if len(key) != 32 || encodeKey(key) != k {
+		return nil
+	}
+	return key
+}
+
+func (s Server) file() serverFile {
+	return serverFile{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL,
+		encodeKey(s.Identity), encodeKey(s.Order), encodeKey(s.Log), encodeKey(s.Witness)}
+}
+
+func (s serverFile) server() Server {
+	return Server{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL,
+		s.Identity.bytes(), s.Order.bytes(), s.Log.bytes(), s.Witness.bytes()}
+}
+
+// Load reads and validates a federation file.
+func Load(path string) (*Federation, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the federation file (%w); give the path of a federation.toml", err)
+	}
+	f, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a valid federation file (%w); get a fresh copy from one of its operators", path, err)
+	}
+	return f, nil
+}
+
+// Parse reads and validates the contents of a federation file.
+func Parse(data []byte) (*Federation, error) {
+	var file federationFile
+	if err := decode(data, federationFormat, &file); err != nil {
+		return nil, err
+	}
+	period, err := time.ParseDuration(file.Period)
+	if err != nil {
+		return nil, errors.New("the period must be a duration, like 30s")
+	}
+	if len(file.Servers) != Size {
+		return nil, fmt.Errorf("it lists %d servers, not %d", len(file.Servers), Size)
+	}
+	f := &Federation{Name: file.Name, Period: period, Capacity: file.Capacity,
+		QuietCapacity: file.QuietCapacity, Ceiling: file.Ceiling, MinCrowd: file.MinCrowd}
+	for i, s := range file.Servers {
+		f.Servers[i] = s.server()
+	}
+	for _, n := range file.Newsrooms {
+		f.Newsrooms = append(f.Newsrooms, Newsroom{n.Name, n.Key.bytes(), n.Quota})
+	}
+	f.SetDefaults()
+	if err := f.Validate(); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Marshal returns the contents of federation.toml.
+func (f *Federation) Marshal() []byte {
+	file := federationFile{Name: f.Name, Period: f.Period.String(), Capacity: f.Capacity,
+		QuietCapacity: f.QuietCapacity, Ceiling: f.Ceiling, MinCrowd: f.MinCrowd}
+	for _, s := range f.Servers {
+		file.Servers = append(file.Servers, s.file())
+	}
+	for _, n := range f.Newsrooms {
+		file.Newsrooms = append(file.Newsrooms, newsroomFile{n.Name, encodeKey(n.Key), n.Quota})
+	}
+	// The fingerprint is left out on purpose: a copy in a comment would be
+	// compared in place of the real one, and anyone can edit a comment.
+	return encode("A Lanternwall federation. Servers are numbered 1 to 7 in this order.\n"+
+		"# Changing anything but an address or a URL makes it a different federation.", federationFormat, file)
+}
+
+// Marshal returns the server's public card, as a file.
+func (s Server) Marshal() []byte {
+	return encode("A server's public card. Send it to whoever assembles the federation.", cardFormat, s.file())
+}
+
+// ParseServer reads and validates a server's public card.
+func ParseServer(data []byte) (Server, error) {
+	var file serverFile
+	if err := decode(data, cardFormat, &file); err != nil {
+		return Server{}, err
+	}
+	return file.server(), file.server().Validate()
+}
+
+// Marshal returns the newsroom's public card, as a file. It leaves out the
+// quota, which is not the newsroom's to choose.
+func (n Newsroom) Marshal() []byte {
+	return encode("A newsroom's public card. Send it to the federation's operators.", newsroomFormat,
+		newsroomFile{Name: n.Name, Key: encodeKey(n.Key)})
+}
+
+// ParseNewsroom reads and validates a newsroom's public card.
+func ParseNewsroom(data []byte) (Newsroom, error) {
+	var file newsroomFile
+	if err := decode(data, newsroomFormat, &file); err != nil {
+		return Newsroom{}, err
+	}
+	n := Newsroom{Name: file.Name, Key: file.Key.bytes()}
+	return n, n.Validate()
+}
+
+// Marshal returns the contents of server.key.
+func (k *ServerKey) Marshal() []byte {
+	return encode("SECRET. A server's keys: back them up, and send them to nobody.", serverKeyFormat, serverKeyFile{
+		encodeKey(k.Identity.Seed()), encodeKey(k.Order.Seed()), encodeKey(k.Log.Seed()), encodeKey(k.Witness.Seed())})
+}
+
+// ParseServerKey reads the contents of server.key.
+func ParseServerKey(data []byte) (*ServerKey, error) {
+	var file serverKeyFile
+	if err := decode(data, serverKeyFormat, &file); err != nil {
+		return nil, err
+	}
+	k := &ServerKey{file.Identity.private(), file.Order.private(), file.Log.private(), file.Witness.private()}
+	if k.Identity == nil || k.Order == nil || k.Log == nil || k.Witness == nil {
+		return nil, errors.New("a key is missing or cut short")
+	}
+	return k, nil
+}
+
+// MarshalNewsroomKey returns the contents of newsroom.key.
+func MarshalNewsroomKey(key ed25519.PrivateKey) []byte {
+	return encode("SECRET. A newsroom's key: whoever has it can print invitations.", newsroomKeyFormat,
+		newsroomKeyFile{encodeKey(key.Seed())})
+}
+
+// ParseNewsroomKey reads the contents of newsroom.key.
+func ParseNewsroomKey(data []byte) (ed25519.PrivateKey, error) {
+	var file newsroomKeyFile
+	if err := decode(data, newsroomKeyFormat, &file); err != nil {
+		return nil, err
+	}
+	key := file.Secret.private()
+	if key == nil {
+		return nil, errors.New("the key is missing or cut short")
+	}
+	return key, nil
+}
+
+func (k key32) private() ed25519.PrivateKey {
+	seed := k.bytes()
+	if seed == nil {
+		return nil
+	}
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+func encode(comment, format string, file any) []byte {
+	body, err := toml.Marshal(file)
+	if err != nil {
+		panic(err) // strings and integers always encode
+	}
+	return fmt.Appendf(nil, "# %s\nformat = '%s'\n\n%s", comment, format, body)
+}
+
+// decode refuses another format, and any field that file does not have.
+func decode(data []byte, format string, file any) error {
+	if len(data) > MaxFile {
+		return errors.New("it is too large")
+	}
+	var head struct {
+		Format string `toml:"format"`
+	}
+	if err := toml.Unmarshal(data, &head); err != nil {
+		return describe(err)
+	}
+	if head.Format != format {
+		return fmt.Errorf("its format is %q, not %q", head.Format, format)
+	}
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(file)
+	unknown, ok := errors.AsType[*toml.StrictMissingError](err)
+	if !ok {
+		return describe(err)
+	}
+	for _, field := range unknown.Errors {
+		if name := strings.Join(field.Key(), "."); name != "format" {
+			return fmt.Errorf("it has an unknown field, %q", name)
+		}
+	}
+	return nil
+}
+
+// describe gives the line at fault but not its text, which may be a secret.
+func describe(err error) error {
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d is malformed", line)
+	}
+	return err
+}

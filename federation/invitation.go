@@ -1,0 +1,163 @@
+package federation
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// An Invitation lets one source enrol, once. It is a secret until it is used.
+// It pins the federation, so it is all that a source needs to be given.
+type Invitation struct {
+	Federation [32]byte // the ID that the federation file must have
+	URLs       []string // servers to fetch URL/federation.toml from
+	Newsroom   ed25519.PublicKey
+	Serial     uint32
+
+	key         ed25519.PrivateKey // used once, to sign an Enrolment
+	certificate [ed25519.SignatureSize]byte
+}
+
+const (
+	invitationPrefix = "lanternwall1"
+	invitationURLs   = 3 // so that one of them is not faulty
+	checksumSize     = 4
+)
+
+// Letters and digits only, so that a double click selects all of it.
+var invitationEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+// Invite makes the newsroom's invitation with the given serial number, from 1
+// to its quota. Of two invitations with one serial, only one can be used.
+func Invite(f *Federation, newsroom ed25519.PrivateKey, serial uint32) *Invitation {
+	i := &Invitation{Federation: f.ID(), Newsroom: public(newsroom), Serial: serial, key: newKey()}
+	for k := range uint32(invitationURLs) {
+		i.URLs = append(i.URLs, f.Servers[(serial+k)%Size].URL)
+	}
+	copy(i.certificate[:], ed25519.Sign(newsroom, i.enrolment().certified(i.Federation)))
+	return i
+}
+
+// String returns the invitation as one word to paste.
+func (i *Invitation) String() string {
+	var b cryptobyte.Builder
+	b.AddBytes(i.Federation[:])
+	b.AddBytes(i.Newsroom)
+	b.AddUint32(i.Serial)
+	b.AddBytes(i.key.Seed())
+	b.AddBytes(i.certificate[:])
+	for _, u := range i.URLs {
+		addString(&b, u)
+	}
+	body := b.BytesOrPanic()
+	sum := sha256.Sum256(slices.Concat([]byte("lanternwall/v1 invitation checksum"), body))
+	return invitationPrefix + invitationEncoding.EncodeToString(append(body, sum[:checksumSize]...))
+}
+
+// ParseInvitation reads what [Invitation.String] wrote. It ignores white
+// space, which mail programs add.
+func ParseInvitation(text string) (*Invitation, error) {
+	text = strings.Join(strings.Fields(text), "")
+	encoded, ok := strings.CutPrefix(text, invitationPrefix)
+	if !ok {
+		return nil, errors.New("that is not an invitation; paste the long word from your newsroom that begins with " + invitationPrefix)
+	}
+	damaged := errors.New("the invitation is cut short or mistyped; copy all of it again")
+	raw, err := invitationEncoding.DecodeString(encoded)
+	if err != nil || len(raw) < checksumSize {
+		return nil, damaged
+	}
+	s := cryptobyte.String(raw[:len(raw)-checksumSize])
+	i := new(Invitation)
+	var seed []byte
+	if !s.CopyBytes(i.Federation[:]) || !s.ReadBytes((*[]byte)(&i.Newsroom), ed25519.PublicKeySize) ||
+		!s.ReadUint32(&i.Serial) || !s.ReadBytes(&seed, ed25519.SeedSize) || !s.CopyBytes(i.certificate[:]) {
+		return nil, damaged
+	}
+	i.key = ed25519.NewKeyFromSeed(seed)
+	for !s.Empty() {
+		var u cryptobyte.String
+		if !s.ReadUint8LengthPrefixed(&u) || checkURL(string(u)) != nil {
+			return nil, damaged
+		}
+		i.URLs = append(i.URLs, string(u))
+	}
+	// Encoding it again checks the checksum, and that there is one spelling.
+	if len(i.URLs) == 0 || len(i.URLs) > Size || i.String() != text {
+		return nil, damaged
+	}
+	return i, nil
+}
+
+// Enrol spends the invitation on a client's key. The invitation's secret stays
+// with the client, so a server that sees the result cannot use it for another.
+func (i *Invitation) Enrol(client ed25519.PublicKey) Enrolment {
+	e := i.enrolment()
+	e.Client = bytes.Clone(client)
+	copy(e.signature[:], ed25519.Sign(i.key, e.signed(i.Federation)))
+	return e
+}
+
+func (i *Invitation) enrolment() Enrolment {
+	return Enrolment{Newsroom: i.Newsroom, Serial: i.Serial, once: [32]byte(public(i.key)), certificate: i.certificate}
+}
+
+// An Enrolment asks the ledger to spend an invitation on a client's key.
+type Enrolment struct {
+	Newsroom ed25519.PublicKey
+	Serial   uint32
+	Client   ed25519.PublicKey
+
+	once        [ed25519.PublicKeySize]byte
+	certificate [ed25519.SignatureSize]byte // by Newsroom, of Serial and once
+	signature   [ed25519.SignatureSize]byte // by once, of Client
+}
+
+// EnrolmentSize is the length of [Enrolment.Bytes].
+const EnrolmentSize = 3*ed25519.PublicKeySize + 4 + 2*ed25519.SignatureSize
+
+func (e Enrolment) certified(id [32]byte) []byte { return e.message("lanternwall/v1 invitation", id) }
+
+func (e Enrolment) signed(id [32]byte) []byte {
+	return append(e.message("lanternwall/v1 enrolment", id), e.Client...)
+}
+
+func (e Enrolment) message(label string, id [32]byte) []byte {
+	return slices.Concat([]byte(label), id[:], e.Newsroom, binary.BigEndian.AppendUint32(nil, e.Serial), e.once[:])
+}
+
+// Bytes encodes the enrolment.
+func (e Enrolment) Bytes() []byte {
+	return slices.Concat(e.Newsroom, binary.BigEndian.AppendUint32(nil, e.Serial),
+		e.once[:], e.certificate[:], e.Client, e.signature[:])
+}
+
+// ParseEnrolment decodes an enrolment without verifying it.
+func ParseEnrolment(b []byte) (Enrolment, error) {
+	e := Enrolment{Newsroom: make([]byte, ed25519.PublicKeySize), Client: make([]byte, ed25519.PublicKeySize)}
+	s := cryptobyte.String(b)
+	if !s.CopyBytes(e.Newsroom) || !s.ReadUint32(&e.Serial) || !s.CopyBytes(e.once[:]) ||
+		!s.CopyBytes(e.certificate[:]) || !s.CopyBytes(e.Client) || !s.CopyBytes(e.signature[:]) || !s.Empty() {
+		return Enrolment{}, errors.New("malformed enrolment")
+	}
+	return e, nil
+}
+
+// Verify checks both signatures. Whether the newsroom may invite anyone, and
+// whether the serial is still free, only the ledger knows.
+func (e Enrolment) Verify(f *Federation) error {
+	id := f.ID()
+	if len(e.Newsroom) != ed25519.PublicKeySize || len(e.Client) != ed25519.PublicKeySize ||
+		!ed25519.Verify(e.Newsroom, e.certified(id), e.certificate[:]) ||
+		!ed25519.Verify(e.once[:], e.signed(id), e.signature[:]) {
+		return errors.New("the invitation is not valid in this federation; ask your newsroom for another")
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+// Package receipt proves to a client that its submission is in a round.
+//
+// Servers admit clients in buckets. Once a server has a bucket's sums on disk
+// it signs the root of a Merkle tree over the bucket's members: one signature
+// for up to 256 clients. A [Receipt] is one member's path to that root, with
+// five or more of the signatures.
+//
+// See docs/protocol.md, "Receipts".
+package receipt
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/federation"
+)
+
+const (
+	// MaxMembers is the size of a full bucket.
+	MaxMembers = 1 << maxDepth
+	// MaxSize is the longest encoding of a receipt.
+	MaxSize = 1 + 4 + 1 + 1 + maxDepth*sha256.Size + 1 + federation.Size*ed25519.SignatureSize
+
+	maxDepth = 8
+	version  = 1
+)
+
+// A Member is one submission: a client, and the hash of its header.
+type Member struct {
+	Client uint32
+	Header [32]byte
+}
+
+// A place is the bucket that a hash or signature belongs to.
+type place struct {
+	federation [32]byte
+	round      uint64
+	bucket     uint32
+}
+
+func (p place) message(label string, a, b []byte) []byte {
+	m := append(append(make([]byte, 0, 160), label...), p.federation[:]...)
+	m = binary.BigEndian.AppendUint64(m, p.round)
+	m = binary.BigEndian.AppendUint32(m, p.bucket)
+	return append(append(m, a...), b...)
+}
+
+func (p place) leaf(m Member) [32]byte {
+	return sha256.Sum256(p.message("lanternwall/v1 receipt leaf", binary.BigEndian.AppendUint32(nil, m.Client), m.Header[:]))
+}
+
+func (p place) node(left, right [32]byte) [32]byte {
+	return sha256.Sum256(p.message("lanternwall/v1 receipt node", left[:], right[:]))
+}
+
+func (p place) signed(root [32]byte) []byte {
+	return p.message("lanternwall/v1 receipt root", root[:], nil)
+}
+
+// A Tree is the Merkle tree of one bucket. It is safe for concurrent use.
+type Tree struct {
+	fed    *federation.Federation
+	place  place
+	levels [][][32]byte // the leaves, padded with zero hashes to a power of two, up to the root
+}
+
+// NewTree hashes a bucket of 1 to [MaxMembers] members.
+func NewTree(fed *federation.Federation, round uint64, bucket int, members []Member) *Tree {
+	t := &Tree{fed: fed, place: place{fed.ID(), round, uint32(bucket)}}
+	level := make([][32]byte, 1<<bits.Len(uint(len(members)-1)))
+	for i, m := range members {
+		level[i] = t.place.leaf(m)
+	}
+	t.levels = append(t.levels, level)
+	for len(level) > 1 {
+		above := make([][32]byte, len(level)/2)
+		for i := range above {
+			above[i] = t.place.node(level[2*i], level[2*i+1])
+		}
+		level = above
+		t.levels = append(t.levels, level)
+	}
+	return t
+}
+
+func (t *Tree) signed() []byte { return t.place.signed(t.levels[len(t.levels)-1][0]) }
+
+// Sign returns a server's signature of the root.
+func (t *Tree) Sign(key *federation.ServerKey) []byte { return ed25519.Sign(key.Identity, t.signed()) }
+
+// Verify reports whether sig is that server's signature of the root.
+func (t *Tree) Verify(server int, sig []byte) bool {
+	return ed25519.Verify(t.fed.Server(server).Identity, t.signed(), sig)
+}
+
+// Receipt returns the receipt of the member at that position in the bucket.
+// Each of sigs is nil, or has passed [Tree.Verify].
+func (t *Tree) Receipt(position int, sigs [federation.Size][]byte) *Receipt {
+	r := &Receipt{bucket: t.place.bucket, position: uint8(position), signatures: sigs}
+	for depth, level := range t.levels[:len(t.levels)-1] {
+		r.path = append(r.path, level[position>>depth^1])
+	}
+	return r
+}
+
+// A Receipt is a member's path to a signed root. It names neither the round
+// nor the member: the client that checks it knows what it sent.
+type Receipt struct {
+	bucket     uint32
+	position   uint8
+	path       [][32]byte // siblings, from the leaf up
+	signatures [federation.Size][]byte
+}
+
+// Verify checks that five or more servers vouch for m being in that round, and
+// returns them in ascending order. A bad signature beside five good ones is
+// ignored: the five are still proof.
+func (r *Receipt) Verify(fed *federation.Federation, round uint64, m Member) (servers []int, err error) {
+	p := place{fed.ID(), round, r.bucket}
+	hash := p.leaf(m)
+	for depth, sibling := range r.path {
+		if r.position>>depth&1 == 0 {
+			hash = p.node(hash, sibling)
+		} else {
+			hash = p.node(sibling, hash)
+		}
+	}
+	signed := p.signed(hash)
+	for i, sig := range r.signatures {
+		if sig != nil && ed25519.Verify(fed.Servers[i].Identity, signed, sig) {
+			servers = append(servers, i+1)
+		}
+	}
+	if len(servers) < federation.Quorum {
+		return nil, fmt.Errorf("the receipt has %d valid signatures, not %d", len(servers), federation.Quorum)
+	}
+	return servers, nil
+}
+
+// Bytes encodes the receipt.
+func (r *Receipt) Bytes() []byte {
+	b := cryptobyte.NewBuilder(make([]byte, 0, MaxSize))
+	b.AddUint8(version)
+	b.AddUint32(r.bucket)
+	b.AddUint8(r.position)
+	b.AddUint8(uint8(len(r.path)))
+	for _, sibling := range r.path {
+		b.AddBytes(sibling[:])
+	}
+	var signers uint8
+	for i, sig := range r.signatures {
+		if len(sig) > 0 {
+			signers |= 1 << i
+		}
+	}
+	b.AddUint8(signers)
+	for _, sig := range r.signatures {
+		b.AddBytes(sig)
+	}
+	return b.BytesOrPanic()
+}
+
+var errMalformed = errors.New("malformed receipt")
+
+// Parse decodes a receipt without verifying it.
+func Parse(b []byte) (*Receipt, error) {
+	s := cryptobyte.String(slices.Clone(b))
+	r := new(Receipt)
+	var v, depth, signers uint8
+	if !s.ReadUint8(&v) || v != version || !s.ReadUint32(&r.bucket) || !s.ReadUint8(&r.position) ||
+		!s.ReadUint8(&depth) || depth > maxDepth || r.position>>depth != 0 {
+		return nil, errMalformed
+	}
+	r.path = make([][32]byte, depth)
+	for i := range r.path {
+		if !s.CopyBytes(r.path[i][:]) {
+			return nil, errMalformed
+		}
+	}
+	if !s.ReadUint8(&signers) || signers>>federation.Size != 0 {
+		return nil, errMalformed
+	}
+	for i := range r.signatures {
+		if signers>>i&1 == 1 && !s.ReadBytes(&r.signatures[i], ed25519.SignatureSize) {
+			return nil, errMalformed
+		}
+	}
+	if !s.Empty() {
+		return nil, errMalformed
+	}
+	return r, nil
+}
