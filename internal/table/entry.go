@@ -1,0 +1,93 @@
+package table
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"io"
+	"math/bits"
+
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// An Entry is one client's contribution to a table. The zero Entry is the
+// empty contribution.
+type Entry struct {
+	Cells [Lanes]field.Word // in each lane, 1 to Width
+	Text  [TextWords]field.Word
+}
+
+// NewEntry returns an entry that carries post in cells drawn from rand or, if
+// real is false, the empty entry. It does the same work in both cases, and
+// erases the result with a mask.
+//
+// The caller has checked a real post with [record.CheckText]. NewEntry panics
+// if rand fails, which crypto/rand never does.
+func (s Shape) NewEntry(post record.Post, real bool, rand io.Reader) Entry {
+	var random [8 * Lanes]byte
+	if _, err := io.ReadFull(rand, random[:]); err != nil {
+		panic("table: no randomness: " + err.Error())
+	}
+	var mask field.Word
+	if real { // compiles to a zero extension, not a branch
+		mask = 1
+	}
+	mask = -mask
+
+	e := Entry{Text: pack(post)}
+	for i := range e.Text {
+		e.Text[i] &= mask
+	}
+	for lane := range e.Cells {
+		// Scaling 64 bits down to a width under 2¹² is uniform to within 2⁻⁵².
+		p, _ := bits.Mul64(binary.LittleEndian.Uint64(random[8*lane:]), uint64(s.Width))
+		e.Cells[lane] = field.Word(p+1) & mask
+	}
+	return e
+}
+
+// Posts returns, sorted, the posts in the result of [Plan.Solve]. It leaves out
+// every text that is not the one encoding of a valid post.
+func Posts(solved field.Vector) []record.Post {
+	var posts []record.Post
+	for ; len(solved) >= TextWords; solved = solved[TextWords:] {
+		if post, ok := unpack([TextWords]field.Word(solved)); ok {
+			posts = append(posts, post)
+		}
+	}
+	record.Sort(posts)
+	return posts
+}
+
+// A post is laid out as its length, its text padded with zeros, and its nonce,
+// and that is cut into words of 63 bits (docs/protocol.md, "Entries").
+const (
+	wordBits    = 63
+	nonceOffset = 1 + record.MaxText
+	packedBytes = (TextWords*wordBits + 7) / 8
+)
+
+// pack takes the same steps whatever the text and its length.
+func pack(post record.Post) (words [TextWords]field.Word) {
+	var b [packedBytes]byte
+	b[0] = byte(len(post.Text))
+	text := post.Text + "\x00" // so that there is a zero to pad with
+	for i := range record.MaxText {
+		b[1+i] = text[subtle.ConstantTimeSelect(subtle.ConstantTimeLessOrEq(i, len(post.Text)), i, len(post.Text))]
+	}
+	binary.BigEndian.PutUint32(b[nonceOffset:], post.Nonce)
+	for i := range TextWords * wordBits {
+		words[i/wordBits] |= field.Word(b[i/8]>>(i%8)&1) << (i % wordBits)
+	}
+	return words
+}
+
+func unpack(words [TextWords]field.Word) (post record.Post, ok bool) {
+	var b [packedBytes]byte
+	for i := range TextWords * wordBits {
+		b[i/8] |= byte(words[i/wordBits]>>(i%wordBits)&1) << (i % 8)
+	}
+	length := min(int(b[0]), record.MaxText)
+	post = record.Post{Text: string(b[1 : 1+length]), Nonce: binary.BigEndian.Uint32(b[nonceOffset:])}
+	return post, record.CheckText(post.Text) == nil && pack(post) == words
+}
