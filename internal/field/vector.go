@@ -30,6 +30,15 @@ func (v Vector) AddScaled(w Vector, c Word) {
 	}
 }
 
+// AddProducts adds a[i]·b[i] to each v[i].
+func (v Vector) AddProducts(a, b Vector) {
+	sameLength(v, a)
+	sameLength(v, b)
+	for i, x := range a {
+		v[i] = Add(v[i], Mul(x, b[i]))
+	}
+}
+
 // Dot returns the inner product of v and w.
 func Dot(v, w Vector) Word {
 	sameLength(v, w)

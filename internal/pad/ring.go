@@ -61,7 +61,5 @@ func (s *spectrum) invert() *polynomial {
 
 // addProduct adds a·b to s.
 func (s *spectrum) addProduct(a, b *spectrum) {
-	for i := range s {
-		s[i] = field.Add(s[i], field.Mul(a[i], b[i]))
-	}
+	field.Vector(s[:]).AddProducts(a[:], b[:])
 }

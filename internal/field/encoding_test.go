@@ -1,0 +1,132 @@
+package field
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"testing/iotest"
+)
+
+func TestEncoding(t *testing.T) {
+	v := sample(newRand(), 100)
+	var want []byte
+	for _, x := range v {
+		want = binary.LittleEndian.AppendUint64(want, uint64(x))
+	}
+	if !bytes.Equal(v.Bytes(), want) {
+		t.Fatal("Bytes is not the words in little-endian order")
+	}
+	if parsed, err := Parse(want, len(v)); err != nil || !slices.Equal(parsed, v) {
+		t.Fatalf("Parse does not undo Bytes: %v", err)
+	}
+	read := make(Vector, len(v))
+	if err := Read(iotest.OneByteReader(bytes.NewReader(want)), read); err != nil || !slices.Equal(read, v) {
+		t.Fatalf("Read does not undo Bytes: %v", err)
+	}
+}
+
+// x and x + Q have the same fingerprint, and a hostile client hashes whichever
+// it likes. Only the parser can keep the second out of the sums.
+func TestTrapWordNotBelowQ(t *testing.T) {
+	for n := 1; n < 70; n++ {
+		for i := range n {
+			for _, bad := range []uint64{Q, Q + 1, 1<<64 - 1} {
+				b := slices.Repeat(Vector{Q - 1}, n).Bytes()
+				binary.LittleEndian.PutUint64(b[i*WordSize:], bad)
+				if _, err := Parse(b, n); !errors.Is(err, ErrRange) {
+					t.Fatalf("Parse with %#x as word %d of %d: got %v", bad, i, n, err)
+				}
+				into := make(Vector, n)
+				if err := Read(bytes.NewReader(b), into); !errors.Is(err, ErrRange) || slices.Max(into) != 0 {
+					t.Fatalf("Read with %#x as word %d of %d: got %v and %#x", bad, i, n, err, into)
+				}
+			}
+		}
+	}
+}
+
+func TestTrapWrongLength(t *testing.T) {
+	for _, size := range []int{0, 8, 15, 17, 24} {
+		if _, err := Parse(make([]byte, size), 2); err == nil {
+			t.Errorf("Parse took %d bytes for two words", size)
+		}
+	}
+	into := make(Vector, 2)
+	err := Read(bytes.NewReader(bytes.Repeat([]byte{0xff}, 15)), into)
+	if !errors.Is(err, io.ErrUnexpectedEOF) || slices.Max(into) != 0 {
+		t.Errorf("Read of 15 bytes for two words: got %v and %#x", err, into)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(edges.Bytes(), len(edges))
+	f.Add(Vector{1, Q}.Bytes(), 2)
+	f.Add([]byte{}, -1)
+	f.Fuzz(func(t *testing.T, b []byte, n int) {
+		valid := len(b)%WordSize == 0 && len(b)/WordSize == n
+		for i := 0; valid && i < n; i++ {
+			valid = binary.LittleEndian.Uint64(b[i*WordSize:]) < Q
+		}
+		v, err := Parse(b, n)
+		if (err == nil) != valid || valid && !bytes.Equal(v.Bytes(), b) {
+			t.Fatalf("Parse(%x, %d) = %#x, %v", b, n, v, err)
+		}
+		if len(b)%WordSize == 0 && len(b)/WordSize == n {
+			into := make(Vector, n)
+			if err := Read(bytes.NewReader(b), into); (err == nil) != valid || valid && !slices.Equal(into, v) {
+				t.Fatalf("Read(%x) = %#x, %v", b, into, err)
+			}
+		}
+	})
+}
+
+// script is a keystream given in advance: no known key has an early rejection.
+type script struct{ *bytes.Reader }
+
+func (s script) XORKeyStream(dst, _ []byte) { s.Read(dst) }
+
+func TestStreamSkipsLargeWords(t *testing.T) {
+	s := &Stream{script{bytes.NewReader(Vector{Q, 1, Q - 1, 1<<64 - 1, Q, 2, 3, Q, 4}.Bytes())}}
+	got := make(Vector, 4)
+	s.Fill(got)
+	if got = append(got, s.Word()); !slices.Equal(got, Vector{1, Q - 1, 2, 3, 4}) {
+		t.Errorf("got %#x", got)
+	}
+}
+
+func TestStreamVectors(t *testing.T) {
+	data, err := os.ReadFile("testdata/streams.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var vectors []struct {
+		Key, SHA256  string
+		Words        int
+		First        Vector
+		Point, Value Word
+	}
+	if err := json.Unmarshal(data, &vectors); err != nil || len(vectors) == 0 {
+		t.Fatal("no vectors:", err)
+	}
+	for _, want := range vectors {
+		key, _ := hex.DecodeString(want.Key)
+		stream, v := NewStream([32]byte(key)), make(Vector, want.Words)
+		v[0] = stream.Word() // how a stream is read makes no difference
+		stream.Fill(v[1:4])
+		stream.Fill(v[4:])
+		sum := sha256.Sum256(v.Bytes())
+		if !slices.Equal(v[:len(want.First)], want.First) || hex.EncodeToString(sum[:]) != want.SHA256 {
+			t.Errorf("key %s: wrong stream", want.Key)
+		}
+		if got := Evaluate(v, want.Point); got != want.Value {
+			t.Errorf("key %s: value %d, want %d", want.Key, got, want.Value)
+		}
+	}
+}
