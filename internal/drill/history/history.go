@@ -1,0 +1,167 @@
+// Package history holds what the parts of a drill write down: the events that
+// clients and readers saw, and measurements. Each is a file of JSON objects,
+// one a line, as described in docs/drill.md.
+package history
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// The kinds of event.
+const (
+	Start     = "start"
+	Post      = "post"
+	Saved     = "saved"
+	Published = "published"
+	Retry     = "retry"
+	Round     = "round"
+	Attack    = "attack"
+	Fault     = "fault"
+	End       = "end"
+)
+
+// Aborted is the status of a round that was not Published.
+const Aborted = "aborted"
+
+// Reasons for which a round aborts.
+const (
+	TooFew   = "too_few"
+	Overfull = "overfull"
+	GaveUp   = "gave_up"
+)
+
+// An Event is one line of a history. Which fields it has depends on its kind.
+type Event struct {
+	Event string  `json:"event"`
+	T     float64 `json:"t"`
+
+	Client  uint32 `json:"client"` // the ledger's number for it
+	Post    int    `json:"post"`
+	Text    string `json:"text"`
+	Round   uint64 `json:"round"`
+	Servers []int  `json:"servers"`
+	Why     string `json:"why"`
+
+	Server       int      `json:"server"`
+	Status       string   `json:"status"`
+	Closed       float64  `json:"closed"`
+	Participants int      `json:"participants"`
+	Unrecovered  int      `json:"unrecovered"`
+	Posts        []string `json:"posts"`
+	Excluded     []uint32 `json:"excluded"`
+	Signers      []int    `json:"signers"`
+	Digest       string   `json:"digest"`
+	Count        int      `json:"count"`    // of real contributions
+	Deadline     float64  `json:"deadline"` // this and the next two are the round's own terms
+	Capacity     int      `json:"capacity"`
+	Chance       float64  `json:"chance"`
+
+	Kind     string   `json:"kind"`
+	Texts    []string `json:"texts"`
+	Admitted bool     `json:"admitted"` // the attacker got five receipts
+	State    string   `json:"state"`
+}
+
+// MarshalJSON writes every field of the event's kind, zero or not, and no other.
+func (e Event) MarshalJSON() ([]byte, error) {
+	fields := []any{"event", e.Event, "t", e.T}
+	switch e.Event {
+	case Start, End:
+		fields = append(fields, "round", e.Round)
+	case Post:
+		fields = append(fields, "client", e.Client, "post", e.Post, "text", e.Text)
+	case Saved:
+		fields = append(fields, "client", e.Client, "post", e.Post, "round", e.Round, "servers", list(e.Servers))
+	case Published:
+		fields = append(fields, "client", e.Client, "post", e.Post, "round", e.Round)
+	case Retry:
+		fields = append(fields, "client", e.Client, "post", e.Post, "round", e.Round, "why", e.Why)
+	case Round:
+		fields = append(fields, "server", e.Server, "round", e.Round, "status", e.Status, "why", e.Why, "closed", e.Closed,
+			"deadline", e.Deadline, "capacity", e.Capacity, "chance", e.Chance, "participants", e.Participants,
+			"count", e.Count, "unrecovered", e.Unrecovered, "excluded", list(e.Excluded), "signers", list(e.Signers),
+			"digest", e.Digest, "posts", list(e.Posts))
+	case Attack:
+		fields = append(fields, "client", e.Client, "round", e.Round, "kind", e.Kind, "admitted", e.Admitted, "texts", list(e.Texts))
+	case Fault:
+		fields = append(fields, "servers", list(e.Servers), "kind", e.Kind, "state", e.State)
+	}
+	var object []byte
+	for i, field := range fields {
+		value, err := json.Marshal(field)
+		if err != nil {
+			return nil, err
+		}
+		object = append(append(object, ",:"[i%2]), value...)
+	}
+	object[0] = '{'
+	return append(object, '}'), nil
+}
+
+// list makes an empty list appear as [] and not as null.
+func list[T any](s []T) []T { return append([]T{}, s...) }
+
+// Seconds returns a time as Unix seconds.
+func Seconds(t time.Time) float64 { return float64(t.UnixMicro()) / 1e6 }
+
+// Now returns the present time as Unix seconds.
+func Now() float64 { return Seconds(time.Now()) }
+
+// A Measure is one line of a part's measurements. One of its pointers is set.
+type Measure struct {
+	T    float64 `json:"t"`
+	Part string  `json:"part"`
+
+	Machine *Machine `json:"machine,omitempty"`
+	Server  *Server  `json:"server,omitempty"`
+	Exit    *Exit    `json:"exit,omitempty"`
+	Swarm   *Swarm   `json:"swarm,omitempty"`
+	Uploads *Uploads `json:"uploads,omitempty"`
+}
+
+// Machine describes where a part runs.
+type Machine struct {
+	Cores    int     `json:"cores"`
+	SHA256GB float64 `json:"sha256_gb_s"` // on one core
+}
+
+// Server is a sample of a server. Its costs are those since the last sample.
+type Server struct {
+	Number    int     `json:"number"`
+	Seconds   float64 `json:"seconds"` // since the last sample
+	CPU       float64 `json:"cpu_s"`
+	AuditCPU  float64 `json:"audit_cpu_s"`
+	In        float64 `json:"in_bytes"`
+	Out       float64 `json:"out_bytes"`
+	Written   float64 `json:"disk_write_bytes"`
+	RSS       float64 `json:"rss_bytes"`
+	PeakRSS   float64 `json:"peak_rss_bytes"`
+	Files     int     `json:"open_files"`
+	DiskBytes float64 `json:"disk_bytes"`
+}
+
+// Exit records that a server ended without having been told to.
+type Exit struct {
+	Server int    `json:"server"`
+	How    string `json:"how"`
+	Faulty bool   `json:"faulty"` // a fault was on at the time
+}
+
+// Swarm is a sample of a swarm process. Its costs are those since the last sample.
+type Swarm struct {
+	Seconds float64 `json:"seconds"`
+	Running int     `json:"running"` // honest clients
+	CPU     float64 `json:"cpu_s"`
+	Up      float64 `json:"up_bytes"`
+	Down    float64 `json:"down_bytes"`
+}
+
+// Uploads tells of a swarm's honest submissions to one round.
+type Uploads struct {
+	Round     uint64 `json:"round"`
+	Whole     int    `json:"whole"` // sent to the last byte, repeats included
+	Dropped   int    `json:"dropped"`
+	Bytes     int64  `json:"bytes"`      // of the whole ones, above TCP
+	ReceiptMS []int  `json:"receipt_ms"` // for each client, from its first upload's last byte to five receipts
+}

@@ -1,0 +1,205 @@
+// Package workload reads the description of a drill and derives from its seed
+// who posts what and when, who drops out and who stops. Every part of a drill
+// derives the same plan by itself, so the parts need not talk to each other.
+// The format is described in docs/drill.md.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// A Workload says what the clients and the servers go through.
+type Workload struct {
+	Name          string   `json:"name"`
+	About         string   `json:"about"`
+	Seed          int64    `json:"seed"`
+	Clients       int      `json:"clients"`
+	Capacity      int      `json:"capacity"`
+	PeriodS       float64  `json:"period_s"`
+	QuietCapacity int      `json:"quiet_capacity"`
+	MinCrowd      int      `json:"min_crowd"`
+	Posts         []int    `json:"posts"`
+	Arrival       string   `json:"arrival"`
+	Skew          float64  `json:"skew"`
+	Texts         string   `json:"texts"`
+	Dropout       float64  `json:"dropout"`
+	Churn         float64  `json:"churn"`
+	Slow          Slow     `json:"slow"`
+	RTTMillis     float64  `json:"rtt_ms"`
+	Attacks       []Attack `json:"attacks"`
+	Faults        []Fault  `json:"faults"`
+	Drain         int      `json:"drain"`
+}
+
+// Slow puts a share of the clients on a thin uplink.
+type Slow struct {
+	Share float64 `json:"share"`
+	KbitS float64 `json:"kbit_s"`
+}
+
+// An Attack adds clients that attack in every round from a period on.
+type Attack struct {
+	Period  int    `json:"period"`
+	Clients int    `json:"clients"`
+	Kind    string `json:"kind"`
+}
+
+// A Fault befalls some servers for a time.
+type Fault struct {
+	Period  int      `json:"period"`
+	At      float64  `json:"at"`
+	Servers []int    `json:"servers"`
+	Kind    string   `json:"kind"`
+	ForS    *float64 `json:"for_s,omitempty"` // nil: to the end
+}
+
+// The kinds of attack and of fault.
+var (
+	Convictable = []string{"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
+	Harmless    = []string{"bad-shares", "split", "replay", "cancel", "collide", "spam", "flood"}
+	Benign      = []string{"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "full-disk", "skew"}
+	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry"}
+)
+
+// Load reads a workload file.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("correct the workload %s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse reads a workload, fills in its defaults and checks it.
+func Parse(data []byte) (*Workload, error) {
+	var given struct {
+		Seed          *int64 `json:"seed"`
+		QuietCapacity *int   `json:"quiet_capacity"`
+		MinCrowd      *int   `json:"min_crowd"`
+	}
+	if err := json.Unmarshal(data, &given); err != nil {
+		return nil, err
+	}
+	w := &Workload{Capacity: 1000, PeriodS: 30, Arrival: "spread", Texts: "mixed", Drain: 10}
+	strict := json.NewDecoder(bytes.NewReader(data))
+	strict.DisallowUnknownFields()
+	if err := strict.Decode(w); err != nil {
+		return nil, err
+	}
+	if given.Seed == nil {
+		return nil, errors.New(`it needs a "seed"`)
+	}
+	if given.QuietCapacity == nil {
+		w.QuietCapacity = w.Capacity
+	}
+	if given.MinCrowd == nil {
+		w.MinCrowd = max(w.Clients/2, 1)
+	}
+	return w, w.validate()
+}
+
+func (w *Workload) validate() error {
+	var first error
+	need := func(ok bool, format string, args ...any) {
+		if !ok && first == nil {
+			first = fmt.Errorf(format, args...)
+		}
+	}
+	share := func(x float64) bool { return 0 <= x && x <= 1 }
+	need(w.Clients > 0, `"clients" must be at least 1`)
+	need(w.Capacity > 0, `"capacity" must be at least 1`)
+	need(w.PeriodS > 0, `"period_s" must be positive`)
+	need(0 < w.QuietCapacity && w.QuietCapacity <= w.Capacity, `"quiet_capacity" must be between 1 and "capacity"`)
+	need(w.MinCrowd > 0, `"min_crowd" must be at least 1`)
+	need(len(w.Posts) > 0 && slices.Min(w.Posts) >= 0, `"posts" must list a number, 0 or more, for each period`)
+	need(w.Arrival == "spread" || w.Arrival == "together", `"arrival" must be "spread" or "together"`)
+	need(w.Texts == "mixed" || w.Texts == "full" || w.Texts == "same", `"texts" must be "mixed", "full" or "same"`)
+	need(w.Skew >= 0 && w.RTTMillis >= 0 && w.Drain >= 0, `"skew", "rtt_ms" and "drain" cannot be negative`)
+	need(share(w.Dropout) && share(w.Churn) && share(w.Slow.Share), `"dropout", "churn" and the share of "slow" must be between 0 and 1`)
+	need(w.Slow.Share == 0 || w.Slow.KbitS > 0, `"slow" needs a positive "kbit_s"`)
+	for _, a := range w.Attacks {
+		kinds := slices.Concat(Convictable, Harmless)
+		need(slices.Contains(kinds, a.Kind), "attack kind %q is none of %v", a.Kind, kinds)
+		need(a.Period >= 1 && a.Clients >= 1, `attack %q needs a "period" and "clients" of at least 1`, a.Kind)
+	}
+	for _, f := range w.Faults {
+		kinds := slices.Concat(Benign, Hostile)
+		need(slices.Contains(kinds, f.Kind), "fault kind %q is none of %v", f.Kind, kinds)
+		need(f.Period >= 1 && share(f.At), `fault %q needs a "period" of at least 1 and an "at" between 0 and 1`, f.Kind)
+		need(len(f.Servers) > 0 && slices.Min(f.Servers) >= 1 && slices.Max(f.Servers) <= 7, `fault %q needs "servers" from 1 to 7`, f.Kind)
+		need(f.ForS == nil || *f.ForS >= 0, `fault %q cannot have a negative "for_s"`, f.Kind)
+	}
+	return first
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// Period is the length of a round.
+func (w *Workload) Period() time.Duration { return seconds(w.PeriodS).Round(time.Millisecond) }
+
+// Periods returns the length of n periods.
+func (w *Workload) Periods(n int) time.Duration { return time.Duration(n) * w.Period() }
+
+// Length is how long new posts are handed out.
+func (w *Workload) Length() time.Duration { return w.Periods(len(w.Posts)) }
+
+// RTT is the round trip between servers.
+func (w *Workload) RTT() time.Duration { return seconds(w.RTTMillis / 1000) }
+
+// Crowd is the number of clients, attackers included.
+func (w *Workload) Crowd() int {
+	n := w.Clients
+	for _, a := range w.Attacks {
+		n += a.Clients
+	}
+	return n
+}
+
+// Forever is the end of a fault that lasts to the end of the run.
+const Forever = 1000 * time.Hour
+
+// Span returns when a fault begins and ends, counted from the start.
+func (w *Workload) Span(f Fault) (on, off time.Duration) {
+	on = w.Periods(f.Period-1) + seconds(f.At*w.PeriodS)
+	if f.ForS == nil {
+		return on, Forever
+	}
+	return on, on + seconds(*f.ForS)
+}
+
+// Befalls returns the faults of a server that are of one of the given kinds.
+func (w *Workload) Befalls(server int, kinds ...string) []Fault {
+	var faults []Fault
+	for _, f := range w.Faults {
+		if slices.Contains(f.Servers, server) && slices.Contains(kinds, f.Kind) {
+			faults = append(faults, f)
+		}
+	}
+	return faults
+}
+
+// Colluders returns the servers that are ever hostile at the same time as the
+// given one, itself included.
+func (w *Workload) Colluders(server int) []int {
+	var colluders []int
+	for _, mine := range w.Befalls(server, Hostile...) {
+		on, off := w.Span(mine)
+		for _, f := range w.Faults {
+			if from, to := w.Span(f); slices.Contains(Hostile, f.Kind) && from <= off && on <= to {
+				colluders = append(colluders, f.Servers...)
+			}
+		}
+	}
+	slices.Sort(colluders)
+	return slices.Compact(colluders)
+}
