@@ -47,10 +47,6 @@ func twinsAreRare(n, width int, odds int64) bool {
 }
 
 // cellsSuffice reports whether n posts are very likely to leave as many
-// independent equations as texts. That stops at 4.96 posts for each unit of
-// width, give or take a spread that grows as the square root of the width.
-func cellsSuffice(n, width int) bool {
-	w := int64(width)
-	slack := 496*w - 100*int64(n+4) // in hundredths of a post
-	return slack >= 0 && slack*slack >= 200*200*w
-}
+// independent equations as texts. The line is fitted to simulations, and
+// TestFailureBounds checks it by calculation at every capacity.
+func cellsSuffice(n, width int) bool { return 100*(n+17) <= 494*width }
