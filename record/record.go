@@ -19,13 +19,12 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 const (
-	servers = 7
-
-	// Quorum is how many of the seven servers must co-sign a round.
-	Quorum = 5
+	servers = federation.Size
 
 	// MaxText is the length of the longest post, in bytes.
 	MaxText = 160

@@ -1,0 +1,203 @@
+// Package bulletin reads a Lanternwall bulletin over HTTP.
+//
+// A [Reader] trusts no server. It returns a round only once it has checked, on
+// this machine, that five of the federation's seven servers co-signed it. A
+// server can therefore only withhold or delay, and a Reader over the whole
+// federation gets round two servers that do.
+//
+// Start with [NewReader] and [Reader.Follow].
+package bulletin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// ErrNotPublished means that the servers that answered do not have the round.
+var ErrNotPublished = errors.New("not published yet")
+
+const (
+	// faulty is how many of a federation's servers may be down, behind or lying.
+	faulty = federation.Size - federation.Quorum
+
+	hedge    = 250 * time.Millisecond // before a silent server's neighbour is asked too
+	rest     = 500 * time.Millisecond // least time between two requests to a failing server
+	longPoll = 10 * time.Second       // how long a server is asked to hold a request
+	patience = 30 * time.Second       // for one whole request
+)
+
+// A Reader fetches and verifies rounds. It is safe for concurrent use once its
+// fields are set.
+type Reader struct {
+	// Transport makes the requests, through a proxy for instance. If it is nil,
+	// http.DefaultTransport does. Redirects are never followed.
+	Transport http.RoundTripper
+
+	// OnError, if set, is told of each request that failed or brought a false
+	// round. The Reader carries on. It may be called concurrently.
+	OnError func(url string, err error)
+
+	fed       *federation.Federation
+	urls      []string
+	spare     int          // how many of urls the Reader can do without
+	preferred atomic.Int32 // index of the last one that served a round
+}
+
+// NewReader returns a Reader of all the federation's servers or, if any are
+// given, of only the servers or mirrors at these base URLs.
+func NewReader(fed *federation.Federation, urls ...string) *Reader {
+	r := &Reader{fed: fed}
+	for _, url := range urls {
+		r.urls = append(r.urls, strings.TrimSuffix(url, "/"))
+	}
+	if len(urls) == 0 {
+		r.spare = faulty
+		for _, server := range fed.Servers {
+			r.urls = append(r.urls, server.URL)
+		}
+	}
+	r.preferred.Store(rand.Int32N(int32(len(r.urls))))
+	return r
+}
+
+// Latest returns the newest round, or [ErrNotPublished] if there is none.
+//
+// An old round verifies as well as a new one, so Latest asks everyone and takes
+// the highest. Of the whole federation it waits for five answers, and if it
+// cannot have them, insists on three, since two could both be stale.
+func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan answer, len(r.urls))
+	for i := range r.urls {
+		go func() { answers <- r.ask(ctx, i, request{latest: true}) }()
+	}
+	var newest *record.Round
+	var failure error
+	answered := 0
+	for heard := 0; heard < len(r.urls) && answered < len(r.urls)-r.spare; heard++ {
+		switch a := <-answers; {
+		case a.err != nil && a.err != ErrNotPublished:
+			failure = telling(failure, a.err)
+		case a.err == nil && (newest == nil || a.round.Number > newest.Number):
+			newest = a.round
+			r.preferred.Store(int32(a.source))
+			fallthrough
+		default:
+			answered++
+		}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case answered == 0:
+		return nil, failure
+	case answered <= r.spare:
+		return nil, fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w", answered, failure)
+	case newest == nil:
+		return nil, ErrNotPublished
+	}
+	return newest, nil
+}
+
+// Round returns round n, or [ErrNotPublished] if it does not exist yet.
+func (r *Reader) Round(ctx context.Context, n uint64) (*record.Round, error) {
+	return r.race(ctx, request{number: n})
+}
+
+// Wait returns round n as soon as it is published. It keeps trying through
+// outages and false answers, and fails only when ctx ends.
+func (r *Reader) Wait(ctx context.Context, n uint64) (*record.Round, error) {
+	return r.race(ctx, request{number: n, wait: true})
+}
+
+// Follow yields every round, starting at from, in order and without a gap,
+// waiting for each as [Reader.Wait] does. It ends by yielding an error: ctx's,
+// or one that says the log has forked, which takes three lying servers.
+func (r *Reader) Follow(ctx context.Context, from uint64) iter.Seq2[*record.Round, error] {
+	return func(yield func(*record.Round, error) bool) {
+		var previous *record.Round
+		for n := from; ; n++ {
+			round, err := r.Wait(ctx, n)
+			if err == nil && previous != nil && !round.Follows(r.fed, previous) {
+				round, err = nil, fmt.Errorf("rounds %d and %d are both co-signed, yet contradict each other: the log has forked", n-1, n)
+			}
+			if !yield(round, err) || err != nil {
+				return
+			}
+			previous = round
+		}
+	}
+}
+
+// race asks one server after another for a round, moving on when one fails or
+// is slow, and returns the first that verifies.
+func (r *Reader) race(ctx context.Context, req request) (*record.Round, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var queue []int
+	for i, first := 0, int(r.preferred.Load()); i < len(r.urls); i++ {
+		queue = append(queue, (first+i)%len(r.urls))
+	}
+	// A server that withholds looks like one that waits. Of three, one is honest.
+	width := len(r.urls)
+	if req.wait {
+		width = faulty + 1
+	}
+	answers := make(chan answer, len(r.urls))
+	due := make([]time.Time, len(r.urls))
+	var failure error
+	for asking, missing := 0, 0; asking > 0 || len(queue) > 0; {
+		if len(queue) > 0 && asking < width {
+			source, pause := queue[0], max(0, time.Until(due[queue[0]]))
+			queue, asking, due[source] = queue[1:], asking+1, time.Now().Add(pause+rest+rand.N(rest/2))
+			go func() {
+				select {
+				case <-time.After(pause):
+					answers <- r.ask(ctx, source, req)
+				case <-ctx.Done():
+				}
+			}()
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(hedge):
+		case a := <-answers:
+			switch asking--; {
+			case a.err == nil:
+				r.preferred.Store(int32(a.source))
+				return a.round, nil
+			case req.wait:
+				queue = append(queue, a.source)
+			case a.err != ErrNotPublished:
+				failure = telling(failure, a.err)
+			default:
+				missing++
+			}
+		}
+		if missing >= len(r.urls)-r.spare || missing > r.spare && asking+len(queue) == 0 {
+			return nil, fmt.Errorf("round %d is %w", req.number, ErrNotPublished)
+		}
+	}
+	return nil, failure
+}
+
+// telling picks the more useful of two failures to report: a wrong federation
+// file explains more than one server's being down.
+func telling(earlier, later error) error {
+	if errors.Is(earlier, record.ErrOtherFederation) {
+		return earlier
+	}
+	return later
+}

@@ -1,0 +1,94 @@
+package bulletin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/lanternwall/lanternwall/record"
+)
+
+type request struct {
+	number       uint64
+	latest, wait bool
+}
+
+func (req request) path() string {
+	switch {
+	case req.latest:
+		return "/api/v1/rounds/latest.bin"
+	case req.wait:
+		return fmt.Sprintf("/api/v1/rounds/%d.bin?wait=%d", req.number, int(longPoll.Seconds()))
+	}
+	return fmt.Sprintf("/api/v1/rounds/%d.bin", req.number)
+}
+
+// An answer has a verified round, or an error: ErrNotPublished itself if the
+// server says that it has none.
+type answer struct {
+	source int
+	round  *record.Round
+	err    error
+}
+
+func (r *Reader) ask(ctx context.Context, source int, req request) answer {
+	round, err := r.fetch(ctx, r.urls[source], req)
+	if err != nil && err != ErrNotPublished {
+		if r.OnError != nil && ctx.Err() == nil {
+			r.OnError(r.urls[source], err)
+		}
+		err = fmt.Errorf("%s: %w", r.urls[source], err)
+	}
+	return answer{source, round, err}
+}
+
+func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.Round, error) {
+	b, err := r.get(ctx, base+req.path())
+	if err != nil {
+		return nil, err
+	}
+	round, err := record.ParseRound(b)
+	if err != nil {
+		return nil, err
+	}
+	if !req.latest && round.Number != req.number {
+		return nil, fmt.Errorf("sent round %d in place of round %d", round.Number, req.number)
+	}
+	// A mirror passes these rounds on, so every signature in them must be good.
+	if _, err := round.VerifyForLog(r.fed); err != nil {
+		return nil, err
+	}
+	return round, nil
+}
+
+func (r *Reader) get(ctx context.Context, address string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	client := http.Client{
+		Transport:     r.Transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	response, err := client.Do(request)
+	if wrapper, ok := errors.AsType[*url.Error](err); ok {
+		err = wrapper.Err // the caller names the server
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	b, err := io.ReadAll(io.LimitReader(response.Body, record.MaxRound+1))
+	switch response.StatusCode {
+	case http.StatusOK:
+		return b, err
+	case http.StatusNotFound:
+		return nil, ErrNotPublished
+	}
+	return nil, fmt.Errorf("answered with HTTP status %d", response.StatusCode)
+}

@@ -1,0 +1,208 @@
+// Package archive keeps every published round on disk, in order, for good.
+//
+// It is two append-only files. "rounds" has the encoded rounds end to end.
+// "index" has one fixed-size entry a round: where it lies, its leaf, and the
+// hashes that tiles need. A round is in the archive once its entry is synced,
+// which happens after its bytes are. Memory and open files do not grow with
+// the number of rounds, and opening reads only the newest.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// ErrNotFound is returned for a round that the archive does not have yet.
+var ErrNotFound = errors.New("the round has not been published yet")
+
+// cached is how many of the newest rounds stay in memory, encoded. Each is
+// sent to every connected client.
+const cached = 4
+
+// file is the part of *os.File that the archive uses.
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
+// An Archive is safe for concurrent use. Its folder must have one user at a time.
+type Archive struct {
+	fed           *federation.Federation
+	rounds, index file
+
+	appending sync.Mutex // held across Append's writes, so that readers need not wait for the disk
+	end       int64      // of the newest round in rounds; guarded by appending
+
+	mu     sync.Mutex
+	next   uint64
+	newest *record.Round
+	recent [cached][]byte // round n is at n%cached, if appended since Open
+	grown  chan struct{}  // closed and replaced by each Append
+}
+
+// Open opens or creates the archive in dir. Rounds at the end that a crash or
+// a careless copy left incomplete are forgotten, to be fetched again.
+func Open(dir string, fed *federation.Federation) (*Archive, error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	rounds, err := os.OpenFile(filepath.Join(dir, "rounds"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	index, err := os.OpenFile(filepath.Join(dir, "index"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		rounds.Close()
+		return nil, err
+	}
+	a := &Archive{fed: fed, rounds: rounds, index: index, grown: make(chan struct{})}
+	size, err := index.Seek(0, io.SeekEnd)
+	if err == nil {
+		err = a.recover(uint64(size / entrySize))
+	}
+	if err == nil {
+		// What a killed process wrote may still be only in the page cache.
+		err = errors.Join(rounds.Sync(), index.Sync(), durable.SyncDir(dir))
+	}
+	if err != nil {
+		a.Close()
+		return nil, fmt.Errorf("the archive in %s cannot be used: %w", dir, err)
+	}
+	return a, nil
+}
+
+// recover finds the newest whole round among the first n entries.
+func (a *Archive) recover(n uint64) error {
+	for ; n > 0; n-- {
+		e, b, err := a.read(n - 1)
+		if errors.Is(err, errDamaged) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if a.newest, err = record.ParseRound(b); err != nil {
+			return err
+		}
+		a.next, a.end = n, e.Offset+int64(e.Length)
+		_, err = a.newest.Verify(a.fed)
+		return err
+	}
+	return nil
+}
+
+// Close releases the files.
+func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.Close()) }
+
+// Next returns the number of the first round that the archive lacks.
+func (a *Archive) Next() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.next
+}
+
+// Wait blocks until the archive has round n, or ctx ends.
+func (a *Archive) Wait(ctx context.Context, n uint64) error {
+	for {
+		a.mu.Lock()
+		next, grown := a.next, a.grown
+		a.mu.Unlock()
+		if n < next {
+			return nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Bytes returns round n, encoded. The caller must not modify it.
+func (a *Archive) Bytes(n uint64) ([]byte, error) {
+	a.mu.Lock()
+	next, b := a.next, a.recent[n%cached]
+	a.mu.Unlock()
+	switch {
+	case n >= next:
+		return nil, ErrNotFound
+	case n+cached >= next && b != nil:
+		return b, nil
+	}
+	_, b, err := a.read(n)
+	return b, err
+}
+
+// Round returns round n.
+func (a *Archive) Round(n uint64) (*record.Round, error) {
+	b, err := a.Bytes(n)
+	if err != nil {
+		return nil, err
+	}
+	return record.ParseRound(b)
+}
+
+// Draft returns the checkpoint body and the proof that r would have as the
+// next round. It changes nothing.
+func (a *Archive) Draft(r *record.Record) (body []byte, proof record.Proof, err error) {
+	a.mu.Lock()
+	newest := a.newest
+	a.mu.Unlock()
+	return record.Draft(a.fed, newest, r)
+}
+
+// Append verifies a round and, if it is the next, stores it durably. A round
+// that the archive has already is ignored. After an error the archive is as it
+// was, and the call may be repeated.
+func (a *Archive) Append(r *record.Round) error {
+	if _, err := r.VerifyForLog(a.fed); err != nil {
+		return err
+	}
+	b := r.Bytes()
+	r, err := record.ParseRound(b) // a copy to keep, and proof that it can be read back
+	if err != nil {
+		return err
+	}
+	a.appending.Lock()
+	defer a.appending.Unlock()
+	switch { // next and newest change only under appending
+	case r.Number < a.next:
+		return nil
+	case r.Number > a.next:
+		return fmt.Errorf("round %d is not the next, which is %d", r.Number, a.next)
+	case r.Number > 0 && !r.Follows(a.fed, a.newest):
+		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
+	}
+	// Writing at known offsets replaces whatever a failed attempt left behind.
+	if err := writeSynced(a.rounds, b, a.end); err != nil {
+		return err
+	}
+	if err := writeSynced(a.index, a.entryFor(r, b).bytes(), int64(r.Number)*entrySize); err != nil {
+		return err
+	}
+	a.end += int64(len(b))
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.next, a.newest, a.recent[r.Number%cached] = r.Number+1, r, b
+	close(a.grown)
+	a.grown = make(chan struct{})
+	return nil
+}
+
+func writeSynced(f file, b []byte, offset int64) error {
+	if _, err := f.WriteAt(b, offset); err != nil {
+		return err
+	}
+	return f.Sync()
+}

@@ -1,0 +1,71 @@
+// Package plain makes hostile text safe to show to a person.
+//
+// A post can be any UTF-8. Left alone, it could move a terminal's cursor, start
+// a line that passes for ours, reverse the words around it, hide a message in
+// invisible characters, or pile accents over its neighbours. Markup is not this
+// package's concern: html/template and encoding/xml escape that.
+package plain
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf16"
+)
+
+// maxMarks is how many combining marks may follow a letter. Tibetan and
+// pointed Hebrew need up to four.
+const maxMarks = 4
+
+// Text returns s as one line that shows all it holds and affects nothing
+// around it. Line breaks become ↵, tabs spaces, and any other control or
+// invisible character is spelled out, like <U+202E>.
+func Text(s string) string {
+	var b strings.Builder
+	marks := 0
+	for _, r := range s {
+		if unicode.In(r, unicode.Mn, unicode.Me) {
+			marks++
+		} else if !joiner(r) {
+			marks = 0
+		}
+		switch {
+		case r == '\n':
+			b.WriteRune('↵')
+		case r == '\t':
+			b.WriteByte(' ')
+		case unsafe(r), marks > maxMarks && !joiner(r):
+			fmt.Fprintf(&b, "<U+%04X>", r)
+		default:
+			b.WriteRune(r)
+		}
+	}
+	return b.String()
+}
+
+// JSON rewrites compact encoded JSON so that it is safe to print. It means
+// exactly what it did: dangerous characters only become \u escapes.
+func JSON(encoded []byte) []byte {
+	out := make([]byte, 0, len(encoded))
+	for _, r := range string(encoded) {
+		if r < 0x7f || !unsafe(r) {
+			out = append(out, string(r)...)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			out = fmt.Appendf(out, `\u%04x`, unit)
+		}
+	}
+	return out
+}
+
+func unsafe(r rune) bool {
+	if r < 0x80 {
+		return r < 0x20 || r == 0x7f
+	}
+	return !joiner(r) && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Noncharacter_Code_Point)
+}
+
+// The two joiners are invisible too, but Persian, the Indic scripts and many
+// emoji cannot be written without them.
+func joiner(r rune) bool { return r == 0x200c || r == 0x200d }

@@ -1,0 +1,217 @@
+package record
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+const version = 1
+
+// MaxRound bounds an encoded round. The largest table yields fewer than 12,000
+// posts (2 MB), and seven full servers fewer than 110,000 convictions.
+const MaxRound = 4 << 20
+
+// Bytes returns the round's one binary encoding.
+func (r *Round) Bytes() []byte {
+	var b cryptobyte.Builder
+	b.AddUint8(version)
+	r.addNumbers(&b)
+	r.addConvicted(&b)
+	r.addSealingKeys(&b)
+	r.addPosts(&b)
+	b.AddUint8(uint8(len(r.Proof)))
+	for _, hash := range r.Proof {
+		b.AddBytes(hash[:])
+	}
+	b.AddUint16(uint16(len(r.Checkpoint)))
+	b.AddBytes(r.Checkpoint)
+	return b.BytesOrPanic()
+}
+
+// ParseRound decodes a round, sharing no memory with b. Nothing in the result
+// can be trusted until [Round.Verify] has accepted it.
+func ParseRound(b []byte) (*Round, error) {
+	if len(b) > 0 && b[0] != version {
+		return nil, fmt.Errorf("not a round of version %d", version)
+	}
+	r := new(Round)
+	s := cryptobyte.String(b)
+	if len(b) > MaxRound || !s.Skip(1) || !r.readNumbers(&s) || !r.readConvicted(&s) || !r.readSealingKeys(&s) ||
+		!r.readPosts(&s) || !r.readProof(&s) || !readBytes(&s, &r.Checkpoint) || !s.Empty() {
+		return nil, errors.New("the round is cut short or malformed")
+	}
+	if err := r.check(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// check enforces the rules that make the encoding unambiguous: a value that
+// passes survives Bytes and ParseRound unchanged, so no other has its leaf.
+func (r *Round) check() error {
+	if len(r.Proof) != bits.OnesCount64(r.Number) || len(r.Checkpoint) > math.MaxUint16 {
+		return errors.New("the round's proof or checkpoint has the wrong length")
+	}
+	return r.Record.check()
+}
+
+func (r *Record) check() error {
+	outOfRange := func(n int) bool { return n < 0 || n > math.MaxInt32 }
+	badYear := func(t time.Time) bool { return t.UTC().Year() < 1 || t.UTC().Year() > 9999 }
+	switch {
+	case !r.Outcome.Valid():
+		return errors.New("the round has an unknown outcome")
+	case r.Number >= 1<<62, r.Next.Chance > Certain, badYear(r.Closed), badYear(r.Next.Deadline),
+		slices.ContainsFunc([]int{r.Participants, r.Count, r.Unrecovered, r.Next.Capacity}, outOfRange),
+		slices.ContainsFunc(r.Next.SealingKeys[:], func(key []byte) bool { return len(key) > math.MaxUint16 }):
+		return errors.New("a number in the round is out of range")
+	case r.Outcome != Published && len(r.Posts) > 0:
+		return errors.New("the round aborted, yet lists posts")
+	case !slices.IsSortedFunc(r.Posts, comparePosts):
+		// Equal posts are allowed: colluders can send the same text and nonce.
+		return errors.New("the round's posts are out of order")
+	case slices.ContainsFunc(r.Posts, func(p Post) bool { return CheckText(p.Text) != nil }):
+		return fmt.Errorf("one of the round's posts is not 1 to %d bytes of UTF-8", MaxText)
+	}
+	for i := 1; i < len(r.Convicted); i++ {
+		if r.Convicted[i-1] >= r.Convicted[i] {
+			return errors.New("the round's convictions are out of order")
+		}
+	}
+	return nil
+}
+
+func (r *Record) addNumbers(b *cryptobyte.Builder) {
+	b.AddUint64(r.Number)
+	b.AddUint8(uint8(r.Outcome))
+	b.AddUint32(uint32(r.Participants))
+	b.AddUint32(uint32(r.Count))
+	b.AddUint32(uint32(r.Unrecovered))
+	b.AddBytes(r.Sum[:])
+	b.AddUint64(uint64(r.Closed.UnixMilli()))
+	b.AddUint64(uint64(r.Next.Deadline.UnixMilli()))
+	b.AddUint32(uint32(r.Next.Capacity))
+	b.AddUint32(r.Next.Chance)
+}
+
+func (r *Record) readNumbers(s *cryptobyte.String) bool {
+	return s.ReadUint64(&r.Number) && s.ReadUint8((*uint8)(&r.Outcome)) &&
+		readInt(s, &r.Participants) && readInt(s, &r.Count) && readInt(s, &r.Unrecovered) &&
+		s.CopyBytes(r.Sum[:]) && readTime(s, &r.Closed) &&
+		readTime(s, &r.Next.Deadline) && readInt(s, &r.Next.Capacity) && s.ReadUint32(&r.Next.Chance)
+}
+
+func (r *Record) addConvicted(b *cryptobyte.Builder) {
+	b.AddUint32(uint32(len(r.Convicted)))
+	for _, client := range r.Convicted {
+		b.AddUint32(client)
+	}
+}
+
+func (r *Record) readConvicted(s *cryptobyte.String) bool {
+	var n int
+	if !readInt(s, &n) {
+		return false
+	}
+	for range n {
+		var client uint32
+		if !s.ReadUint32(&client) {
+			return false
+		}
+		r.Convicted = append(r.Convicted, client)
+	}
+	return true
+}
+
+func (r *Record) addSealingKeys(b *cryptobyte.Builder) {
+	for _, key := range r.Next.SealingKeys {
+		b.AddUint16(uint16(len(key)))
+		b.AddBytes(key)
+	}
+}
+
+func (r *Record) readSealingKeys(s *cryptobyte.String) bool {
+	for i := range r.Next.SealingKeys {
+		if !readBytes(s, &r.Next.SealingKeys[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Record) addPosts(b *cryptobyte.Builder) {
+	b.AddUint32(uint32(len(r.Posts)))
+	for _, post := range r.Posts {
+		b.AddUint8(uint8(len(post.Text)))
+		b.AddBytes([]byte(post.Text))
+		b.AddUint32(post.Nonce)
+	}
+}
+
+func (r *Record) readPosts(s *cryptobyte.String) bool {
+	const shortest = 1 + 1 + 4
+	var n int
+	if !readInt(s, &n) || n > len(*s)/shortest {
+		return false
+	}
+	r.Posts = slices.Grow(r.Posts, n)
+	// The texts are cut from one copy: every client parses every round.
+	all := string(*s)
+	for range n {
+		var length uint8
+		var nonce uint32
+		start := len(all) - len(*s) + 1
+		if !s.ReadUint8(&length) || !s.Skip(int(length)) || !s.ReadUint32(&nonce) {
+			return false
+		}
+		r.Posts = append(r.Posts, Post{all[start : start+int(length)], nonce})
+	}
+	return true
+}
+
+func (r *Round) readProof(s *cryptobyte.String) bool {
+	var n uint8
+	if !s.ReadUint8(&n) {
+		return false
+	}
+	for range n {
+		var hash tlog.Hash
+		if !s.CopyBytes(hash[:]) {
+			return false
+		}
+		r.Proof = append(r.Proof, hash)
+	}
+	return true
+}
+
+func readInt(s *cryptobyte.String, out *int) bool {
+	var n uint32
+	ok := s.ReadUint32(&n) && n <= math.MaxInt32
+	*out = int(n)
+	return ok
+}
+
+func readTime(s *cryptobyte.String, out *time.Time) bool {
+	var ms uint64
+	ok := s.ReadUint64(&ms)
+	*out = time.UnixMilli(int64(ms)).UTC()
+	return ok
+}
+
+// readBytes copies a string with a two-byte length. An empty one is left nil.
+func readBytes(s *cryptobyte.String, out *[]byte) bool {
+	var b cryptobyte.String
+	ok := s.ReadUint16LengthPrefixed(&b)
+	if len(b) > 0 {
+		*out = bytes.Clone(b)
+	}
+	return ok
+}

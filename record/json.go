@@ -1,0 +1,105 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+)
+
+// jsonRound is documented in docs/api.md.
+type jsonRound struct {
+	Version      int       `json:"version"`
+	Round        uint64    `json:"round"`
+	Status       string    `json:"status"`
+	Outcome      string    `json:"outcome"`
+	Closed       time.Time `json:"closed"`
+	Posts        []string  `json:"posts"`
+	Signers      []int     `json:"signers"`
+	Participants int       `json:"participants"`
+	Count        int       `json:"count"`
+	Unrecovered  int       `json:"unrecovered"`
+	Convicted    []uint32  `json:"convicted"`
+	Nonces       []uint32  `json:"nonces"`
+	Sum          []byte    `json:"sum"`
+	Next         struct {
+		Deadline    time.Time       `json:"deadline"`
+		Capacity    int             `json:"capacity"`
+		Chance      uint32          `json:"chance"`
+		SealingKeys [servers][]byte `json:"sealing_keys"`
+	} `json:"next"`
+	Proof      Proof  `json:"proof"`
+	Checkpoint string `json:"checkpoint"`
+}
+
+// MarshalJSON returns the round with all its evidence, so that a saved copy
+// can be verified offline. Empty lists are [], never null.
+func (r *Round) MarshalJSON() ([]byte, error) {
+	j := jsonRound{
+		Version: version, Round: r.Number, Status: r.Outcome.Status(), Outcome: r.Outcome.String(),
+		Closed: milliseconds(r.Closed), Participants: r.Participants, Count: r.Count, Unrecovered: r.Unrecovered,
+		Posts: []string{}, Nonces: []uint32{}, Sum: r.Sum[:], Checkpoint: string(r.Checkpoint),
+		Signers:   append([]int{}, r.Signers()...),
+		Convicted: append([]uint32{}, r.Convicted...),
+		Proof:     append(Proof{}, r.Proof...),
+	}
+	for _, post := range r.Posts {
+		j.Posts, j.Nonces = append(j.Posts, post.Text), append(j.Nonces, post.Nonce)
+	}
+	j.Next.Deadline, j.Next.Capacity, j.Next.Chance = milliseconds(r.Next.Deadline), r.Next.Capacity, r.Next.Chance
+	for i, key := range r.Next.SealingKeys {
+		j.Next.SealingKeys[i] = append([]byte(nil), key...)
+	}
+	return json.Marshal(j)
+}
+
+func milliseconds(t time.Time) time.Time { return time.UnixMilli(t.UnixMilli()).UTC() }
+
+// UnmarshalJSON accepts what MarshalJSON wrote, however it is indented or its
+// fields ordered, and nothing else. Otherwise a file could pass Verify while
+// showing people a "status", "signers" or "posts" that nobody signed.
+func (r *Round) UnmarshalJSON(b []byte) error {
+	var j jsonRound
+	if err := json.Unmarshal(b, &j); err != nil {
+		return err
+	}
+	if j.Version != version {
+		return fmt.Errorf("not a round of version %d", version)
+	}
+	if len(j.Posts) != len(j.Nonces) {
+		return errors.New("the round does not have one nonce for each post")
+	}
+	round := Round{Proof: append(Proof(nil), j.Proof...), Checkpoint: []byte(j.Checkpoint), Record: Record{
+		Number: j.Round, Closed: j.Closed,
+		Next: Terms{j.Next.Deadline, j.Next.Capacity, j.Next.Chance, j.Next.SealingKeys},
+		Verdict: Verdict{
+			Outcome:      Outcome(slices.Index(outcomeNames[:], j.Outcome)),
+			Participants: j.Participants, Count: j.Count, Unrecovered: j.Unrecovered,
+			Convicted: append([]uint32(nil), j.Convicted...),
+		},
+	}}
+	copy(round.Sum[:], j.Sum)
+	for i, text := range j.Posts {
+		round.Posts = append(round.Posts, Post{text, j.Nonces[i]})
+	}
+	if err := round.check(); err != nil {
+		return err
+	}
+	if again, err := round.MarshalJSON(); err != nil || !reflect.DeepEqual(jsonValue(b), jsonValue(again)) {
+		return errors.New("the round has fields that are unknown, missing or at odds with the rest")
+	}
+	*r = round
+	return nil
+}
+
+func jsonValue(b []byte) (value any) {
+	d := json.NewDecoder(bytes.NewReader(b))
+	d.UseNumber()
+	if d.Decode(&value) != nil {
+		return nil
+	}
+	return value
+}

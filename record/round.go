@@ -1,0 +1,128 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lanternwall/lanternwall/federation"
+)
+
+// A Proof is the RFC 6962 inclusion proof of leaf N in the tree of N+1 leaves.
+//
+// Because that leaf is the last, its proof is also the list of the complete
+// subtrees over leaves 0 to N-1, smallest first. So one round is all the state
+// needed to extend the log, or to check that the next round extends it.
+type Proof = tlog.RecordProof
+
+// A Round is a record with the evidence that it was published.
+type Round struct {
+	Record
+	Proof      Proof
+	Checkpoint []byte // the signed note for the tree of Number+1 leaves; see Assemble
+}
+
+// Draft returns the checkpoint body that servers co-sign to publish r after
+// previous, and r's proof. For round 0, previous is nil.
+func Draft(fed *federation.Federation, previous *Round, r *Record) (body []byte, proof Proof, err error) {
+	var next uint64
+	if previous != nil {
+		next, proof = previous.Number+1, previous.nextProof(fed)
+	}
+	if r.Number != next {
+		return nil, nil, fmt.Errorf("round %d is not the next, which is %d", r.Number, next)
+	}
+	if err := r.check(); err != nil {
+		return nil, nil, err
+	}
+	return r.body(fed, proof), proof, nil
+}
+
+// Verify checks that five or more of the federation's servers co-signed
+// exactly this record as round r.Number, and returns their numbers, ascending.
+func (r *Round) Verify(fed *federation.Federation) (signers []int, err error) {
+	return r.verify(fed, verifyWitnessLine)
+}
+
+// VerifyForLog is Verify for those who serve the round to others. It also
+// checks the log signatures, which prove nothing more, at twice the cost, but
+// which generic transparency-log clients insist on.
+func (r *Round) VerifyForLog(fed *federation.Federation) (signers []int, err error) {
+	return r.verify(fed, VerifyCosignature)
+}
+
+func (r *Round) verify(fed *federation.Federation, check func(*federation.Federation, int, []byte, []byte) error) ([]int, error) {
+	if err := r.check(); err != nil {
+		return nil, err
+	}
+	body, lines, err := split(r.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if origin(body) != fed.Origin() {
+		return nil, ErrOtherFederation
+	}
+	if !slices.Equal(body, r.body(fed, r.Proof)) {
+		return nil, fmt.Errorf("round %d is not the one that its checkpoint covers", r.Number)
+	}
+	signers := present(lines)
+	if len(signers) < federation.Quorum {
+		return nil, fmt.Errorf("round %d has %d co-signers, and needs %d", r.Number, len(signers), federation.Quorum)
+	}
+	for _, server := range signers {
+		if err := check(fed, server, body, lines[server-1]); err != nil {
+			return nil, err
+		}
+	}
+	return signers, nil
+}
+
+// ErrOtherFederation is returned for a round whose checkpoint names another log.
+var ErrOtherFederation = errors.New("the round belongs to another federation")
+
+// Signers returns the servers that the checkpoint names as its co-signers.
+// Verify fails unless every one of them really is.
+func (r *Round) Signers() []int {
+	_, lines, err := split(r.Checkpoint)
+	if err != nil {
+		return nil
+	}
+	return present(lines)
+}
+
+// Follows reports whether r's tree is previous's tree with one more leaf. For
+// two verified rounds it can be false only if three or more servers lied.
+func (r *Round) Follows(fed *federation.Federation, previous *Round) bool {
+	return r.Number == previous.Number+1 && slices.Equal(r.Proof, previous.nextProof(fed))
+}
+
+// Subtree returns the hash of the 2^height leaves that end with this round's.
+// The round must be verified, and Number+1 a multiple of 2^height.
+func (r *Round) Subtree(fed *federation.Federation, height int) tlog.Hash {
+	return fold(r.leafHash(fed), r.Proof[:height])
+}
+
+// nextProof adds the round's own leaf to the subtrees before it, merging those
+// of equal size as a binary counter carries.
+func (r *Round) nextProof(fed *federation.Federation) Proof {
+	carries := bits.TrailingZeros64(r.Number + 1)
+	return append(Proof{r.Subtree(fed, carries)}, r.Proof[carries:]...)
+}
+
+func (r *Record) body(fed *federation.Federation, proof Proof) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", fed.Origin(), r.Number+1, fold(r.leafHash(fed), proof))
+}
+
+func (r *Record) leafHash(fed *federation.Federation) tlog.Hash {
+	return tlog.RecordHash(r.Leaf(fed))
+}
+
+func fold(hash tlog.Hash, left Proof) tlog.Hash {
+	for _, sibling := range left {
+		hash = tlog.NodeHash(sibling, hash)
+	}
+	return hash
+}
