@@ -1,0 +1,193 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// These limits keep every entry within MaxEntry.
+const (
+	MaxEntry      = 64 << 10
+	MaxHoldings   = 1800    // members in one [Holdings]
+	MaxEnrolments = 256     // enrolments in one [Enrol]
+	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
+	MaxClients    = 500_000 // ever enrolled: one bit each in a [Vote]
+)
+
+// An Entry is something that one server says to all, through the log. It is a
+// value of one of the types below, not a pointer to one.
+type Entry interface {
+	kind() uint8
+	// walk writes the entry, or reads one of its type, and returns it.
+	walk(*coder) Entry
+	// check returns an error unless the entry would change the ledger. It
+	// changes nothing itself.
+	check(l *Ledger, from int) error
+	// apply makes the change, right after check has passed.
+	apply(l *Ledger, from int)
+}
+
+// Holdings says that the server has checked these submissions, and has their
+// headers and seeds on disk.
+type Holdings struct {
+	Round   uint64
+	Members []receipt.Member
+}
+
+// Close says that the round's deadline has passed by the server's clock.
+type Close struct{ Round uint64 }
+
+// Vote gives the result of the server's audit of a round.
+type Vote struct {
+	Round   uint64
+	Verdict record.Verdict
+}
+
+// GiveUp says that a round has waited too long for its verdict.
+type GiveUp struct{ Round uint64 }
+
+// Published says that the server has every round up to this one, co-signed, on disk.
+type Published struct{ Round uint64 }
+
+// SealingKey replaces the key that clients seal the server's seeds to. Its
+// Serial is one more than that of the key it replaces; the first is 1.
+type SealingKey struct {
+	Serial uint64
+	Key    []byte
+}
+
+// Enrol passes on clients' enrolments. The server must have verified each:
+// one that fails bars it from enrolling anyone until the next close.
+type Enrol struct{ Enrolments []federation.Enrolment }
+
+// A Motion is a vote on a newsroom. Five that are alike, Expires aside, carry.
+type Motion struct {
+	Newsroom  ed25519.PublicKey
+	Name      string
+	Quota     int
+	Suspended bool
+	Version   uint64    // one more than the newsroom's; 1 for a new one
+	Expires   time.Time // when this vote lapses
+}
+
+var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}}
+
+func (Holdings) kind() uint8   { return 1 }
+func (Close) kind() uint8      { return 2 }
+func (Vote) kind() uint8       { return 3 }
+func (GiveUp) kind() uint8     { return 4 }
+func (Published) kind() uint8  { return 5 }
+func (SealingKey) kind() uint8 { return 6 }
+func (Enrol) kind() uint8      { return 7 }
+func (Motion) kind() uint8     { return 8 }
+
+func (e Close) walk(c *coder) Entry     { number(c, &e.Round, 8); return e }
+func (e GiveUp) walk(c *coder) Entry    { number(c, &e.Round, 8); return e }
+func (e Published) walk(c *coder) Entry { number(c, &e.Round, 8); return e }
+
+func (e Holdings) walk(c *coder) Entry {
+	number(c, &e.Round, 8)
+	list(c, &e.Members, MaxHoldings, c.member)
+	return e
+}
+
+func (e Vote) walk(c *coder) Entry {
+	number(c, &e.Round, 8)
+	c.verdict(&e.Verdict)
+	c.require(e.Verdict.Outcome != record.Opening && e.Verdict.Outcome != record.GaveUp) // the ledger's own
+	return e
+}
+
+func (e SealingKey) walk(c *coder) Entry {
+	number(c, &e.Serial, 8)
+	c.bytes(&e.Key, MaxSealingKey)
+	c.require(len(e.Key) > 0)
+	return e
+}
+
+func (e Enrol) walk(c *coder) Entry {
+	list(c, &e.Enrolments, MaxEnrolments, func(p *federation.Enrolment) {
+		if !c.reading {
+			c.fixed(p.Bytes())
+			return
+		}
+		var b [federation.EnrolmentSize]byte
+		var err error
+		c.fixed(b[:])
+		*p, err = federation.ParseEnrolment(b[:])
+		c.require(err == nil)
+	})
+	return e
+}
+
+func (e Motion) walk(c *coder) Entry {
+	c.bytes((*[]byte)(&e.Newsroom), ed25519.PublicKeySize)
+	c.string(&e.Name, federation.MaxName)
+	number(c, &e.Quota, 4)
+	c.bool(&e.Suspended)
+	number(c, &e.Version, 8)
+	c.time(&e.Expires)
+	c.require(e.newsroom().Validate() == nil)
+	return e
+}
+
+// Signed is an entry whose signature has been checked.
+type Signed struct {
+	From  int
+	Entry Entry
+}
+
+const version = 1 // of entries and snapshots
+
+// Sign encodes and signs an entry. The key must be one of the federation's.
+func Sign(fed *federation.Federation, key *federation.ServerKey, e Entry) []byte {
+	from, err := fed.Number(key)
+	if err != nil {
+		panic(err)
+	}
+	c := &coder{out: []byte{version, uint8(from), e.kind()}}
+	e.walk(c)
+	return append(c.out, ed25519.Sign(key.Identity, signedBytes(fed, c.out))...)
+}
+
+// signedBytes hashes the body first: SHA-256 is in hardware where Ed25519's
+// SHA-512 is not, and a round has 13 MB of holdings.
+func signedBytes(fed *federation.Federation, body []byte) []byte {
+	id := fed.ID()
+	h := sha256.New()
+	h.Write([]byte("lanternwall/v1 ledger entry body"))
+	h.Write(id[:])
+	h.Write(body)
+	return h.Sum(slices.Concat([]byte("lanternwall/v1 ledger entry signature"), id[:]))
+}
+
+var errMalformed = errors.New("malformed ledger entry")
+
+// Parse checks an entry's signature and decodes it. It needs no ledger, is
+// safe for concurrent use, and keeps no reference to raw.
+func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
+	if len(raw) < 3+ed25519.SignatureSize || len(raw) > MaxEntry || raw[0] != version {
+		return Signed{}, errMalformed
+	}
+	from, kind := int(raw[1]), int(raw[2])
+	if from < 1 || from > federation.Size || kind < 1 || kind >= len(kinds) {
+		return Signed{}, errMalformed
+	}
+	body, signature := raw[:len(raw)-ed25519.SignatureSize], raw[len(raw)-ed25519.SignatureSize:]
+	if !ed25519.Verify(fed.Server(from).Identity, signedBytes(fed, body), signature) {
+		return Signed{}, errors.New("the entry is not signed by a server of this federation")
+	}
+	c := reader(body[3:])
+	e := kinds[kind].walk(c)
+	if !c.done() {
+		return Signed{}, errMalformed
+	}
+	return Signed{from, e}, nil
+}

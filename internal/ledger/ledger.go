@@ -1,0 +1,165 @@
+// Package ledger is the state machine that the seven servers run over their
+// common log. It fixes who is enrolled, who is in each round, when the round
+// closed, its verdict, and the terms of the rounds to come. It holds no
+// ciphertext and no secret.
+//
+// It is pure: the same blocks give the same [Ledger.Snapshot], byte for byte.
+// It trusts neither a block's proposer nor any two servers. Every entry is
+// idempotent, so there are no sequence numbers for a wiped server to forget,
+// and an entry that is replayed changes nothing and spends nobody's quota.
+//
+// Entries only record what a server has said. What follows from that (buckets,
+// closes, verdicts, terms) happens at the end of the block, in one place:
+// [Ledger.Apply].
+//
+// See docs/protocol.md, "The ledger".
+package ledger
+
+import (
+	"errors"
+	"math/bits"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// Errors of [Ledger.Check].
+var (
+	// ErrNoEffect means that the entry has been applied already, or is for a
+	// round that is not at that stage.
+	ErrNoEffect = errors.New("the entry would change nothing")
+	// ErrQuota means that the server may say this only after the next close.
+	ErrQuota = errors.New("this server has said as much as it may for now; try again next round")
+)
+
+// What one server may post between two closes.
+const (
+	keysPerRound    = 4
+	motionsPerRound = 32
+)
+
+// A Ledger is the state after some block. Methods other than [Ledger.Apply]
+// only read it, and may run together.
+type Ledger struct {
+	fed *federation.Federation
+	now time.Time // of the latest block; never goes back
+
+	// rounds is empty until the opening. From then on its last two are the
+	// only ones without a verdict, and the first `closed` have closed.
+	rounds []*round
+	first  uint64 // the number of rounds[0]
+	closed int
+	demand int // in the latest round that had a count
+
+	servers [federation.Size]server
+	register
+}
+
+type server struct {
+	key       []byte // its newest sealing key
+	keySerial uint64
+	keyRound  uint64   // the round that was next to close when the key was posted
+	published uint64   // how many rounds it says it has published
+	motions   []Motion // its votes that have not carried or lapsed
+	spent     spent
+}
+
+// spent is what a server has used up since the last close.
+type spent struct {
+	keys, motions uint8
+	forged        bool // it passed on an enrolment that does not verify
+}
+
+// A set has bit n-1 for server n.
+type set uint8
+
+func only(server int) set         { return 1 << (server - 1) }
+func (s set) has(server int) bool { return s&only(server) != 0 }
+func (s set) quorum() bool        { return bits.OnesCount8(uint8(s)) >= federation.Quorum }
+
+// New returns the ledger before the first block.
+func New(fed *federation.Federation) *Ledger {
+	l := &Ledger{fed: fed, now: time.UnixMilli(0).UTC(), register: newRegister()}
+	for _, n := range fed.Newsrooms {
+		l.setNewsroom(Newsroom{Newsroom: n})
+	}
+	return l
+}
+
+// Check returns an error unless the entry would have an effect now. An urgent
+// entry must not wait behind others; quotas keep the urgent ones few.
+func (l *Ledger) Check(s Signed) (urgent bool, err error) {
+	switch s.Entry.(type) {
+	case Holdings, Enrol, Motion:
+	default:
+		urgent = true
+	}
+	return urgent, s.Entry.check(l, s.From)
+}
+
+// Apply runs one block. Entries without effect are skipped.
+func (l *Ledger) Apply(blockTime time.Time, entries []Signed) {
+	if t := time.UnixMilli(blockTime.UnixMilli()).UTC(); t.After(l.now) {
+		l.now = t
+	}
+	l.dropMotions(func(m Motion) bool { return !m.Expires.After(l.now) })
+	for _, s := range entries {
+		if s.Entry.check(l, s.From) == nil {
+			s.Entry.apply(l, s.From)
+		}
+	}
+	l.open()
+	for _, r := range l.rounds[l.closed:] {
+		r.formBuckets()
+	}
+	l.dropPublished()
+	l.closeRounds()
+	l.decideRounds()
+}
+
+// open begins the bulletin once five servers can be sealed to, with two empty
+// rounds whose records carry the first terms.
+func (l *Ledger) open() {
+	var keyed set
+	for i, s := range l.servers {
+		if s.key != nil {
+			keyed |= only(i + 1)
+		}
+	}
+	if len(l.rounds) > 0 || !keyed.quorum() {
+		return
+	}
+	l.rounds, l.closed = []*round{{closedAt: l.now}, {closedAt: l.now}}, 2
+	l.decide(l.rounds[0], record.Verdict{Outcome: record.Opening})
+	l.decide(l.rounds[1], record.Verdict{Outcome: record.Opening})
+}
+
+func (e SealingKey) check(l *Ledger, from int) error {
+	switch s := &l.servers[from-1]; {
+	case e.Serial != s.keySerial+1:
+		return ErrNoEffect
+	case s.spent.keys >= keysPerRound:
+		return ErrQuota
+	}
+	return nil
+}
+
+func (e SealingKey) apply(l *Ledger, from int) {
+	s := &l.servers[from-1]
+	s.key, s.keySerial, s.keyRound = e.Key, e.Serial, l.first+uint64(l.closed)
+	s.spent.keys++
+}
+
+// SealingKey returns a server's newest sealing key, its serial, and the round
+// that was next to close when it was posted. Before the first, all are zero.
+func (l *Ledger) SealingKey(server int) (key []byte, serial, postedInRound uint64) {
+	s := &l.servers[server-1]
+	return s.key, s.keySerial, s.keyRound
+}
+
+// PublishedBy returns how many rounds a server says it has published.
+func (l *Ledger) PublishedBy(server int) uint64 { return l.servers[server-1].published }
+
+// Time returns the time of the latest block.
+func (l *Ledger) Time() time.Time { return l.now }

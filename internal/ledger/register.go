@@ -1,0 +1,254 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+)
+
+// Why an enrolment is refused.
+var (
+	ErrEnrolled        = errors.New("this client is already enrolled")
+	ErrUsed            = errors.New("this invitation has been used; ask your newsroom for another")
+	ErrOverQuota       = errors.New("this invitation is beyond its newsroom's quota; ask the newsroom to have it raised")
+	ErrUnknownNewsroom = errors.New("the federation does not know this invitation's newsroom; ask the newsroom whether it has been voted in")
+	ErrSuspended       = errors.New("this invitation's newsroom is suspended; ask another newsroom for one")
+	ErrFull            = errors.New("the federation has enrolled as many clients as it can; tell your newsroom")
+)
+
+// maxMotions is how many votes of one server can be pending.
+const maxMotions = 64
+
+// Standing says whether a client may be admitted.
+type Standing uint8
+
+const (
+	Enrolled  Standing = iota + 1
+	Suspended          // with its newsroom, until five servers vote otherwise
+	Excluded           // convicted, for good
+)
+
+// A Client is an enrolled key. Clients are numbered from 1, in order of enrolment.
+type Client struct {
+	Key      ed25519.PublicKey
+	Standing Standing
+}
+
+// A Newsroom is one that five servers have voted on, or a founding one.
+type Newsroom struct {
+	federation.Newsroom
+	Suspended bool
+	Version   uint64 // how many motions on it have carried
+	Used      int    // invitations
+}
+
+// register lists newsrooms and clients, in order of arrival, with indexes.
+type register struct {
+	newsrooms []Newsroom
+	clients   []client
+
+	newsroomByKey map[[32]byte]uint32
+	clientByKey   map[[32]byte]uint32
+	used          map[invitation]bool
+}
+
+type client struct {
+	key [32]byte
+	invitation
+	excluded bool
+}
+
+type invitation struct {
+	newsroom uint32 // index
+	serial   uint32
+}
+
+func newRegister() register {
+	return register{newsroomByKey: map[[32]byte]uint32{}, clientByKey: map[[32]byte]uint32{}, used: map[invitation]bool{}}
+}
+
+func lookup(index map[[32]byte]uint32, key []byte) (uint32, bool) {
+	if len(key) != ed25519.PublicKeySize {
+		return 0, false
+	}
+	n, ok := index[[32]byte(key)]
+	return n, ok
+}
+
+func (r *register) client(id uint32) *client {
+	if id == 0 || id > uint32(len(r.clients)) {
+		return nil
+	}
+	return &r.clients[id-1]
+}
+
+func (r *register) standing(c *client) Standing {
+	switch {
+	case c.excluded:
+		return Excluded
+	case r.newsrooms[c.newsroom].Suspended:
+		return Suspended
+	}
+	return Enrolled
+}
+
+func (r *register) addClient(c client) {
+	r.clients = append(r.clients, c)
+	r.clientByKey[c.key] = uint32(len(r.clients))
+	r.used[c.invitation] = true
+	r.newsrooms[c.newsroom].Used++
+}
+
+func (r *register) setNewsroom(n Newsroom) {
+	if i, ok := lookup(r.newsroomByKey, n.Key); ok {
+		n.Used = r.newsrooms[i].Used
+		r.newsrooms[i] = n
+		return
+	}
+	r.newsroomByKey[[32]byte(n.Key)] = uint32(len(r.newsrooms))
+	r.newsrooms = append(r.newsrooms, n)
+}
+
+// Client returns the client with that number.
+func (l *Ledger) Client(id uint32) (Client, bool) {
+	c := l.client(id)
+	if c == nil {
+		return Client{}, false
+	}
+	return Client{bytes.Clone(c.key[:]), l.standing(c)}, true
+}
+
+// Lookup returns the number of the client with that key.
+func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, bool) { return lookup(l.clientByKey, key) }
+
+// Clients returns how many clients have ever enrolled.
+func (l *Ledger) Clients() int { return len(l.clients) }
+
+// Newsrooms returns every newsroom, oldest first.
+func (l *Ledger) Newsrooms() []Newsroom { return slices.Clone(l.newsrooms) }
+
+// CanEnrol says why e would be refused now, if it would. It does not check
+// e's signatures: see [federation.Enrolment.Verify].
+func (l *Ledger) CanEnrol(e federation.Enrolment) error {
+	_, enrolled := l.Lookup(e.Client)
+	i, known := lookup(l.newsroomByKey, e.Newsroom)
+	switch {
+	case enrolled:
+		return ErrEnrolled
+	case !known:
+		return ErrUnknownNewsroom
+	case l.used[invitation{i, e.Serial}]:
+		return ErrUsed
+	case l.newsrooms[i].Suspended:
+		return ErrSuspended
+	case e.Serial == 0 || e.Serial > uint32(l.newsrooms[i].Quota):
+		return ErrOverQuota
+	case len(l.clients) >= MaxClients:
+		return ErrFull
+	}
+	return nil
+}
+
+func (e Enrol) check(l *Ledger, from int) error {
+	if l.servers[from-1].spent.forged {
+		return ErrQuota
+	}
+	return effectIf(slices.ContainsFunc(e.Enrolments, func(e federation.Enrolment) bool { return l.CanEnrol(e) == nil }))
+}
+
+// apply verifies signatures last, so each verification either enrols a client
+// or bars the server: a liar can waste one a round, and a replay none.
+func (e Enrol) apply(l *Ledger, from int) {
+	for _, enrolment := range e.Enrolments {
+		if l.CanEnrol(enrolment) != nil {
+			continue
+		}
+		if enrolment.Verify(l.fed) != nil {
+			l.servers[from-1].spent.forged = true
+			return
+		}
+		newsroom, _ := lookup(l.newsroomByKey, enrolment.Newsroom)
+		l.addClient(client{key: [32]byte(enrolment.Client), invitation: invitation{newsroom, enrolment.Serial}})
+	}
+}
+
+func (m Motion) newsroom() Newsroom {
+	return Newsroom{Newsroom: federation.Newsroom{Name: m.Name, Key: m.Newsroom, Quota: m.Quota},
+		Suspended: m.Suspended, Version: m.Version}
+}
+
+func (m Motion) alike(o Motion) bool {
+	return m.Newsroom.Equal(o.Newsroom) && m.Name == o.Name && m.Quota == o.Quota &&
+		m.Suspended == o.Suspended && m.Version == o.Version
+}
+
+// A server may back several motions on one newsroom. If a later vote replaced
+// an earlier one, a proposer could undo it by replaying the earlier.
+func (m Motion) check(l *Ledger, from int) error {
+	var current uint64
+	i, known := lookup(l.newsroomByKey, m.Newsroom)
+	if known {
+		current = l.newsrooms[i].Version
+	}
+	switch s := &l.servers[from-1]; {
+	case m.Version != current+1:
+		return errors.New("another motion on this newsroom has carried meanwhile; look at the newsrooms and vote again")
+	case !m.Expires.After(l.now):
+		return errors.New("the vote has already lapsed; check this machine's clock")
+	case slices.ContainsFunc(s.motions, m.alike):
+		return ErrNoEffect
+	case !known && len(l.newsrooms) >= federation.MaxNewsrooms:
+		return errors.New("the federation has as many newsrooms as it can")
+	case len(s.motions) >= maxMotions:
+		return errors.New("this server has too many votes pending; wait until some carry or lapse")
+	case s.spent.motions >= motionsPerRound:
+		return ErrQuota
+	}
+	return nil
+}
+
+func (m Motion) apply(l *Ledger, from int) {
+	s := &l.servers[from-1]
+	s.motions = append(s.motions, m)
+	s.spent.motions++
+	if len(l.backers(m)) >= federation.Quorum {
+		l.setNewsroom(m.newsroom())
+		l.dropMotions(func(o Motion) bool { return o.Newsroom.Equal(m.Newsroom) })
+	}
+}
+
+func (l *Ledger) backers(m Motion) (servers []int) {
+	for i, s := range l.servers {
+		if slices.ContainsFunc(s.motions, m.alike) {
+			servers = append(servers, i+1)
+		}
+	}
+	return servers
+}
+
+func (l *Ledger) dropMotions(drop func(Motion) bool) {
+	for i := range l.servers {
+		l.servers[i].motions = slices.DeleteFunc(l.servers[i].motions, drop)
+	}
+}
+
+// A Pending motion has fewer than five votes so far.
+type Pending struct {
+	Motion        // as the first of Servers cast it
+	Servers []int // ascending
+}
+
+// Motions returns the motions that are pending.
+func (l *Ledger) Motions() (pending []Pending) {
+	for i, s := range l.servers {
+		for _, m := range s.motions {
+			if servers := l.backers(m); servers[0] == i+1 {
+				pending = append(pending, Pending{m, servers})
+			}
+		}
+	}
+	return pending
+}

@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// maxUnpublished is how many closed rounds may wait to be published. Further
+// closes wait too, so the state stays bounded if publishing stalls.
+const maxUnpublished = 16
+
+// A Round is what the log has fixed about one round so far. Its slices and
+// its verdict are shared with the ledger, which never changes them.
+type Round struct {
+	Number  uint64
+	Terms   record.Terms       // zero for rounds 0 and 1
+	Buckets [][]receipt.Member // who is admitted; only ever appended to, until the close
+	Closed  time.Time          // zero until it closes
+	Verdict *record.Verdict    // nil until it is decided
+	Decided time.Time
+	Next    record.Terms // of round Number+2, once decided
+}
+
+type round struct {
+	terms     record.Terms
+	buckets   [][]receipt.Member
+	closedAt  time.Time
+	verdict   *record.Verdict
+	decidedAt time.Time
+
+	admission // until the close
+	closes    set
+
+	// From the close to the verdict.
+	giveUps set
+	ballots [federation.Size][32]byte // the hash of each server's verdict, or zero
+	agreed  *record.Verdict           // the one that has five votes
+}
+
+// Rounds returns the rounds whose terms are known and that five servers have
+// not yet published, oldest first. It is empty until the opening.
+func (l *Ledger) Rounds() []Round {
+	rounds := make([]Round, len(l.rounds))
+	for i, r := range l.rounds {
+		rounds[i] = Round{Number: l.first + uint64(i), Terms: r.terms, Buckets: slices.Clip(r.buckets),
+			Closed: r.closedAt, Verdict: r.verdict, Decided: r.decidedAt}
+		if r.verdict != nil {
+			rounds[i].Next = l.rounds[i+2].terms
+		}
+	}
+	return rounds
+}
+
+// decided returns how many of l.rounds have a verdict.
+func (l *Ledger) decided() int { return max(len(l.rounds)-2, 0) }
+
+// find returns round n if it is in l.rounds[from:to].
+func (l *Ledger) find(n uint64, from, to int) *round {
+	if n < l.first+uint64(from) || n >= l.first+uint64(to) {
+		return nil
+	}
+	return l.rounds[n-l.first]
+}
+
+func (l *Ledger) filling(n uint64) *round  { return l.find(n, l.closed, len(l.rounds)) }
+func (l *Ledger) auditing(n uint64) *round { return l.find(n, l.decided(), l.closed) }
+
+func effectIf(ok bool) error {
+	if !ok {
+		return ErrNoEffect
+	}
+	return nil
+}
+
+func (e Close) check(l *Ledger, from int) error {
+	r := l.filling(e.Round)
+	return effectIf(r != nil && !r.closes.has(from))
+}
+
+func (e Close) apply(l *Ledger, from int) { l.filling(e.Round).closes |= only(from) }
+
+// closeRounds closes, in order, the rounds that have five votes.
+func (l *Ledger) closeRounds() {
+	for l.closed < min(len(l.rounds), maxUnpublished) && l.rounds[l.closed].closes.quorum() {
+		r := l.rounds[l.closed]
+		r.closedAt, r.closes, r.admission = l.now, 0, admission{}
+		l.closed++
+		for i := range l.servers {
+			l.servers[i].spent = spent{}
+		}
+	}
+}
+
+func (e GiveUp) check(l *Ledger, from int) error {
+	r := l.auditing(e.Round)
+	return effectIf(r != nil && !r.giveUps.has(from))
+}
+
+func (e GiveUp) apply(l *Ledger, from int) { l.auditing(e.Round).giveUps |= only(from) }
+
+func (e Vote) check(l *Ledger, from int) error {
+	r := l.auditing(e.Round)
+	return effectIf(r != nil && r.agreed == nil && r.ballots[from-1] == [32]byte{})
+}
+
+func (e Vote) apply(l *Ledger, from int) {
+	id := l.fed.ID()
+	c := &coder{out: append([]byte("lanternwall/v1 ledger ballot"), id[:]...)}
+	e.walk(c)
+	r := l.auditing(e.Round)
+	r.ballots[from-1] = sha256.Sum256(c.out)
+	var alike set
+	for i, ballot := range r.ballots {
+		if ballot == r.ballots[from-1] {
+			alike |= only(i + 1)
+		}
+	}
+	if alike.quorum() {
+		r.agreed = &e.Verdict
+	}
+}
+
+// decideRounds gives verdicts in order. A round that has both five votes and
+// five give-ups at the end of a block keeps its posts.
+func (l *Ledger) decideRounds() {
+	for l.decided() < l.closed {
+		switch r := l.rounds[l.decided()]; {
+		case r.agreed != nil:
+			l.decide(r, *r.agreed)
+		case r.giveUps.quorum():
+			l.decide(r, record.Verdict{Outcome: record.GaveUp})
+		default:
+			return
+		}
+	}
+}
+
+// decide ends r, the oldest round without a verdict, and adds the round two after it.
+func (l *Ledger) decide(r *round, v record.Verdict) {
+	*r = round{terms: r.terms, buckets: r.buckets, closedAt: r.closedAt, verdict: &v, decidedAt: l.now}
+	for _, id := range v.Convicted {
+		if c := l.client(id); c != nil {
+			c.excluded = true
+		}
+	}
+	l.rounds = append(l.rounds, &round{terms: l.nextTerms(r)})
+}
+
+func (e Published) check(l *Ledger, from int) error {
+	return effectIf(l.find(e.Round, 0, l.decided()) != nil && e.Round >= l.servers[from-1].published)
+}
+
+func (e Published) apply(l *Ledger, from int) { l.servers[from-1].published = e.Round + 1 }
+
+// dropPublished forgets the rounds that five servers have published. Three of
+// them are honest, so whoever still lacks such a round can fetch it.
+func (l *Ledger) dropPublished() {
+	for l.decided() > 0 {
+		var have set
+		for i, s := range l.servers {
+			if s.published > l.first {
+				have |= only(i + 1)
+			}
+		}
+		if !have.quorum() {
+			return
+		}
+		l.rounds = slices.Delete(l.rounds, 0, 1)
+		l.first++
+		l.closed--
+	}
+}
