@@ -64,7 +64,7 @@ func Posts(solved field.Vector) []record.Post {
 const (
 	wordBits    = 63
 	nonceOffset = 1 + record.MaxText
-	packedBytes = (TextWords*wordBits + 7) / 8
+	packedBytes = nonceOffset + 4
 )
 
 // pack takes the same steps whatever the text and its length.
@@ -73,19 +73,29 @@ func pack(post record.Post) (words [TextWords]field.Word) {
 	b[0] = byte(len(post.Text))
 	text := post.Text + "\x00" // so that there is a zero to pad with
 	for i := range record.MaxText {
-		b[1+i] = text[subtle.ConstantTimeSelect(subtle.ConstantTimeLessOrEq(i, len(post.Text)), i, len(post.Text))]
+		inside := subtle.ConstantTimeLessOrEq(i, len(post.Text))
+		b[1+i] = text[subtle.ConstantTimeSelect(inside, i, len(post.Text))]
 	}
 	binary.BigEndian.PutUint32(b[nonceOffset:], post.Nonce)
-	for i := range TextWords * wordBits {
-		words[i/wordBits] |= field.Word(b[i/8]>>(i%8)&1) << (i % wordBits)
+	for i, octet := range b {
+		word, shift := 8*i/wordBits, 8*i%wordBits
+		words[word] |= field.Word(octet) << shift & (1<<wordBits - 1)
+		if shift+8 > wordBits {
+			words[word+1] = field.Word(octet) >> (wordBits - shift)
+		}
 	}
 	return words
 }
 
+// unpack accepts only what pack returns for a valid post.
 func unpack(words [TextWords]field.Word) (post record.Post, ok bool) {
 	var b [packedBytes]byte
-	for i := range TextWords * wordBits {
-		b[i/8] |= byte(words[i/wordBits]>>(i%wordBits)&1) << (i % 8)
+	for i := range b {
+		word, shift := 8*i/wordBits, 8*i%wordBits
+		b[i] = byte(words[word] >> shift)
+		if shift+8 > wordBits {
+			b[i] |= byte(words[word+1] << (wordBits - shift))
+		}
 	}
 	length := min(int(b[0]), record.MaxText)
 	post = record.Post{Text: string(b[1 : 1+length]), Nonce: binary.BigEndian.Uint32(b[nonceOffset:])}

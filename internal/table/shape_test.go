@@ -78,8 +78,8 @@ func failureRate(posts, width int) float64 {
 	// The core is what remains once posts alone in a cell are taken away, again
 	// and again. stays is the chance that a given cell does not free a post.
 	stays := 1.0
-	for range 200 {
-		stays = 1 - math.Exp(-n/w*math.Pow(stays, Lanes-1))
+	for before := 2.0; before-stays > 1e-12; {
+		before, stays = stays, 1-math.Exp(-n/w*math.Pow(stays, Lanes-1))
 	}
 	corePosts, load := n*math.Pow(stays, Lanes), n/w*math.Pow(stays, Lanes-1)
 	if corePosts < 1 {
