@@ -58,12 +58,13 @@ func Read(r io.Reader, into Vector) error {
 
 // reduced reports whether every word of v is below Q.
 func (v Vector) reduced() bool {
+	done, largest := maxWide(v)
 	var over uint64
-	for _, x := range v {
+	for _, x := range v[done:] {
 		_, carry := bits.Add64(uint64(x), epsilon, 0)
 		over |= carry
 	}
-	return over == 0
+	return over == 0 && largest < Q
 }
 
 // memory returns the bytes that v occupies, in the machine's order.

@@ -123,10 +123,31 @@ func TestVectors(t *testing.T) {
 
 func TestDotOfLargestWords(t *testing.T) {
 	const n = 600_000
-	for _, x := range []Word{Q - 1, Q - 2} {
+	for _, x := range []Word{Q - 1, Q - 2, 1<<52 - 1, 1<<63 - 1, Q - 1<<52} {
 		v := slices.Repeat(Vector{x}, n)
 		if got, want := Dot(v, v), slowMul(slowMul(x, x), n); got != want {
 			t.Errorf("Dot of %d times %#x is %#x, want %#x", n, x, got, want)
+		}
+	}
+}
+
+func TestButterflies(t *testing.T) {
+	rng := newRand()
+	for n := range 70 {
+		src, roots, dst, back := sample(rng, 2*n), sample(rng, n), sample(rng, 2*n), sample(rng, 2*n)
+		for i := range roots {
+			roots[i] = max(roots[i], 1)
+		}
+		Butterflies(dst, src, roots)
+		for i, root := range roots {
+			if y := slowMul(src[n+i], root); dst[2*i] != slowAdd(src[i], y) || dst[2*i+1] != slowSub(src[i], y) {
+				t.Fatalf("butterfly %d of %d is wrong", i, n)
+			}
+		}
+		InvertAll(roots)
+		UndoButterflies(back, dst, roots)
+		if src.Add(src); !slices.Equal(back, src) {
+			t.Fatalf("%d butterflies were not undone", n)
 		}
 	}
 }

@@ -9,24 +9,24 @@ type Vector []Word
 // Add adds w to v.
 func (v Vector) Add(w Vector) {
 	sameLength(v, w)
-	for i, x := range w {
-		v[i] = Add(v[i], x)
+	for i := addWide(v, w); i < len(v); i++ {
+		v[i] = Add(v[i], w[i])
 	}
 }
 
 // Sub subtracts w from v.
 func (v Vector) Sub(w Vector) {
 	sameLength(v, w)
-	for i, x := range w {
-		v[i] = Sub(v[i], x)
+	for i := subWide(v, w); i < len(v); i++ {
+		v[i] = Sub(v[i], w[i])
 	}
 }
 
 // AddScaled adds c·w to v.
 func (v Vector) AddScaled(w Vector, c Word) {
 	sameLength(v, w)
-	for i, x := range w {
-		v[i] = Add(v[i], Mul(x, c))
+	for i := addScaledWide(v, w, c); i < len(v); i++ {
+		v[i] = Add(v[i], Mul(w[i], c))
 	}
 }
 
@@ -34,38 +34,52 @@ func (v Vector) AddScaled(w Vector, c Word) {
 func (v Vector) AddProducts(a, b Vector) {
 	sameLength(v, a)
 	sameLength(v, b)
-	for i, x := range a {
-		v[i] = Add(v[i], Mul(x, b[i]))
+	for i := addProductsWide(v, a, b); i < len(v); i++ {
+		v[i] = Add(v[i], Mul(a[i], b[i]))
 	}
 }
 
+// dotBlock is the most words that dotWide takes: each adds up to three terms below
+// 2^52 to one 64-bit sum.
+const dotBlock = 1024
+
 // Dot returns the inner product of v and w.
-func Dot(v, w Vector) Word {
+func Dot(v, w Vector) (sum Word) {
 	sameLength(v, w)
-	// The products are summed as 192-bit integers and reduced once.
-	var top, hi, lo uint64
-	for i, x := range v {
-		h, l := bits.Mul64(uint64(x), uint64(w[i]))
-		var carry uint64
+	for len(v) > 0 {
+		n := min(len(v), dotBlock)
+		sum, v, w = Add(sum, dotShort(v[:n], w[:n])), v[n:], w[n:]
+	}
+	return sum
+}
+
+func dotShort(v, w Vector) Word {
+	done, s0, s1, s2 := dotWide(v, w)
+	// The other products are summed as 192-bit integers, and reduced once.
+	var top, hi, lo, carry uint64
+	for i := done; i < len(v); i++ {
+		h, l := bits.Mul64(uint64(v[i]), uint64(w[i]))
 		lo, carry = bits.Add64(lo, l, 0)
 		hi, carry = bits.Add64(hi, h, carry)
 		top, _ = bits.Add64(top, 0, carry)
 	}
-	return reduce(uint64(reduce(top, hi)), lo)
+	// The three sums are below 3·2^62, and so are words.
+	wide := Add(Word(s0), Mul(1<<52, Add(Word(s1), Mul(1<<52, Word(s2)))))
+	return Add(wide, reduce(uint64(reduce(top, hi)), lo))
 }
 
 // Evaluate returns v[0] + v[1]·x + v[2]·x² + …
-func Evaluate(v Vector, x Word) Word {
-	// Horner's rule over blocks, so that most of the work is in Dot.
-	var powers [128]Word
-	stride := Word(1)
-	for i := range min(len(powers), len(v)) {
-		powers[i], stride = stride, Mul(stride, x)
+func Evaluate(v Vector, x Word) (sum Word) {
+	// Horner's rule over blocks, so that nearly all the work is in Dot.
+	const block = 512
+	powers := [block]Word{1}
+	for n := 1; n < min(block, len(v)); n *= 2 {
+		Vector(powers[n:2*n]).AddScaled(powers[:n], x)
+		x = Mul(x, x) // ends as x^block, if there is more than one block
 	}
-	var sum Word
 	for len(v) > 0 {
-		start := (len(v) - 1) / len(powers) * len(powers)
-		sum = Add(Mul(sum, stride), Dot(v[start:], powers[:len(v)-start]))
+		start := (len(v) - 1) / block * block
+		sum = Add(Mul(sum, x), Dot(v[start:], powers[:len(v)-start]))
 		v = v[:start]
 	}
 	return sum

@@ -4,6 +4,9 @@
 // Nothing here branches on a word's value or uses it as an index, except to
 // reject it: Parse and Read refuse words that are not below Q, and a Stream
 // skips them.
+//
+// The loops over vectors use AVX-512 where the processor has it. The build tag
+// purego leaves the assembly out.
 package field
 
 import "math/bits"

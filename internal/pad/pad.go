@@ -51,7 +51,7 @@ func (k Key) Dot(other Key) field.Word {
 // never modified, so goroutines may share them.
 type Params struct {
 	words int
-	a     []spectrum
+	a     []spectrum // divided by Degree, which each use of invert makes up for
 }
 
 type paramsID struct {
@@ -87,7 +87,7 @@ func derive(federation [32]byte, words int) *Params {
 	var a polynomial
 	for i := range p.a {
 		stream.Fill(a[:])
-		p.a[i] = *a.transform()
+		field.Vector(p.a[i][:]).AddScaled(a.transform()[:], field.Inv(Degree))
 	}
 	return p
 }

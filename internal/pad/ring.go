@@ -2,6 +2,7 @@ package pad
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/field"
 )
@@ -15,46 +16,45 @@ type polynomial [Degree]field.Word
 // this package, so neither ψ nor the order is part of the protocol.
 type spectrum [Degree]field.Word
 
-// roots[i] is ψ^rev(i), and inverseRoots[i] its inverse.
-var roots, inverseRoots = func() (roots, inverses [Degree]field.Word) {
+// The transform is Cooley and Tukey's, in Pease's arrangement: every stage pairs
+// word i with word i + Degree/2 and interleaves the results, so that all stages
+// are the same loop over whole vectors. Stage k splits 2^k factors of
+// X^Degree + 1, and word i then belongs to factor i mod 2^k.
+const stages = 12
+
+var roots, inverseRoots = func() (roots, inverses [stages]field.Vector) {
 	psi := field.Pow(7, (field.Q-1)/(2*Degree)) // 7 generates the field's units
-	power := field.Word(1)
-	for i := range uint16(Degree) {
-		roots[bits.Reverse16(i)>>4], power = power, field.Mul(power, psi)
+	var powers [Degree]field.Word               // ψ^rev(i)
+	for i, power := uint16(0), field.Word(1); i < Degree; i++ {
+		powers[bits.Reverse16(i)>>(16-stages)], power = power, field.Mul(power, psi)
 	}
-	inverses = roots
-	field.InvertAll(inverses[:])
+	inversePowers := powers
+	field.InvertAll(inversePowers[:])
+	for k := range stages {
+		roots[k] = slices.Repeat(powers[1<<k:2<<k], Degree/2>>k)
+		inverses[k] = slices.Repeat(inversePowers[1<<k:2<<k], Degree/2>>k)
+	}
 	return roots, inverses
 }()
 
-// transform turns p into its spectrum, in place (Cooley and Tukey).
+// transform turns p into its spectrum, in place.
 func (p *polynomial) transform() *spectrum {
-	for groups, half := 1, Degree/2; half > 0; groups, half = groups*2, half/2 {
-		for g, root := range roots[groups : 2*groups] {
-			low, high := p[2*g*half:][:half], p[(2*g+1)*half:][:half]
-			for i, x := range low {
-				y := field.Mul(high[i], root)
-				low[i], high[i] = field.Add(x, y), field.Sub(x, y)
-			}
-		}
+	var scratch [Degree]field.Word
+	defer clear(scratch[:])
+	for k := 0; k < stages; k += 2 {
+		field.Butterflies(scratch[:], p[:], roots[k])
+		field.Butterflies(p[:], scratch[:], roots[k+1])
 	}
 	return (*spectrum)(p)
 }
 
-// invert turns s into its polynomial, in place (Gentleman and Sande).
+// invert turns s into Degree times its polynomial, in place.
 func (s *spectrum) invert() *polynomial {
-	for groups, half := Degree/2, 1; groups > 0; groups, half = groups/2, half*2 {
-		for g, root := range inverseRoots[groups : 2*groups] {
-			low, high := s[2*g*half:][:half], s[(2*g+1)*half:][:half]
-			for i, x := range low {
-				y := high[i]
-				low[i], high[i] = field.Add(x, y), field.Mul(field.Sub(x, y), root)
-			}
-		}
-	}
-	scale := field.Inv(Degree)
-	for i, x := range s {
-		s[i] = field.Mul(x, scale)
+	var scratch [Degree]field.Word
+	defer clear(scratch[:])
+	for k := stages - 1; k > 0; k -= 2 {
+		field.UndoButterflies(scratch[:], s[:], inverseRoots[k])
+		field.UndoButterflies(s[:], scratch[:], inverseRoots[k-1])
 	}
 	return (*polynomial)(s)
 }

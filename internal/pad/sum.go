@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/field"
 )
@@ -16,15 +17,20 @@ const MaxTerms = 4096
 // client (docs/protocol.md, "Small keys").
 type Sum struct {
 	words, terms int
-	keystream    []byte
-	// totals[i][t] is four 16-bit counters. Counter k is coefficient 16i+4k+t.
-	totals [][4]uint64
+	tiles        []tile
 }
+
+// A tile is the 16-bit counters for tileSize coefficients, four to a uint64.
+// Coefficient 16i + 4k + t is counter k of tile[t][i], so that a shift and a mask
+// line up eight bytes of keystream with their counters.
+type tile [4][tileSize / 16]uint64
+
+// tileSize divides Degree, so that no tile holds parts of both S and E.
+const tileSize = 512
 
 // NewSum returns an empty sum of keys for a table of that many words.
 func NewSum(words int) *Sum {
-	n := (Degree + words + 15) / 16
-	return &Sum{words: words, keystream: make([]byte, 8*n), totals: make([][4]uint64, n)}
+	return &Sum{words: words, tiles: make([]tile, (Degree+words+tileSize-1)/tileSize)}
 }
 
 // Add adds the expansion of a stream key: the 4-bit halves, low half first, of
@@ -33,19 +39,29 @@ func (s *Sum) Add(streamKey [32]byte) {
 	if s.terms++; s.terms > MaxTerms {
 		panic("pad: too many terms in a Sum")
 	}
-	block, err := aes.NewCipher(streamKey[:])
+	expand(s.tiles, &streamKey)
+}
+
+// expandPlain adds a key's expansion to tiles, on any machine.
+func expandPlain(tiles []tile, key *[32]byte) {
+	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err) // the key has a valid length
 	}
-	clear(s.keystream)
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(s.keystream, s.keystream)
-	const mask = 0x000f_000f_000f_000f
-	for i := range s.totals {
-		x, total := binary.LittleEndian.Uint64(s.keystream[8*i:]), &s.totals[i]
-		total[0] += x & mask
-		total[1] += x >> 4 & mask
-		total[2] += x >> 8 & mask
-		total[3] += x >> 12 & mask
+	keystream := cipher.NewCTR(block, make([]byte, aes.BlockSize))
+	var zeros, bytes [tileSize / 2]byte
+	defer clear(bytes[:])
+	for n := range tiles {
+		keystream.XORKeyStream(bytes[:], zeros[:])
+		t := &tiles[n]
+		for i := range t[0] {
+			const mask = 0x000f_000f_000f_000f
+			x := binary.LittleEndian.Uint64(bytes[8*i:])
+			t[0][i] += x & mask
+			t[1][i] += x >> 4 & mask
+			t[2][i] += x >> 8 & mask
+			t[3][i] += x >> 12 & mask
+		}
 	}
 }
 
@@ -55,15 +71,26 @@ func (s *Sum) AddTo(key Key, weight field.Word) {
 	if len(key.S) != Degree || len(key.E) != s.words {
 		panic("pad: key for another size of table")
 	}
-	c := 0
-	for _, part := range []field.Vector{key.S, key.E} {
-		for i := range part {
-			total := uint16(s.totals[c/16][c%4] >> (c / 4 % 4 * 16))
-			part[i] = field.Add(part[i], field.Mul(field.Word(total), weight))
-			c++
+	var counts [tileSize]field.Word
+	defer clear(counts[:])
+	tiles := s.tiles
+	for _, v := range []field.Vector{key.S, key.E} {
+		for part := range slices.Chunk(v, tileSize) {
+			tiles[0].unpack(&counts)
+			part.AddScaled(counts[:len(part)], weight)
+			tiles = tiles[1:]
 		}
 	}
-	clear(s.totals)
-	clear(s.keystream)
+	clear(s.tiles)
 	s.terms = 0
+}
+
+func (t *tile) unpack(counts *[tileSize]field.Word) {
+	for i := range t[0] {
+		c := (*[16]field.Word)(counts[16*i:])
+		for j := range t {
+			x := field.Word(t[j][i])
+			c[j], c[j+4], c[j+8], c[j+12] = x&0xffff, x>>16&0xffff, x>>32&0xffff, x>>48
+		}
+	}
 }
