@@ -1,0 +1,82 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A clock turns the federation's times into this machine's (docs/protocol.md,
+// "The client's clock"). Waits run on the monotonic clock and need no correcting.
+type clock struct {
+	wall     time.Time     // the machine's date and time at session.now
+	offset   time.Duration // the federation's time less the machine's
+	surveyAt time.Time     // not before then are all the servers asked the time
+}
+
+// A sample bounds a server's time less the machine's. The server read its clock
+// between our dialling and its greeting's arrival, so whoever delays packets can
+// only widen the bounds, not move them.
+type sample struct {
+	low, high time.Duration
+	taken     time.Time
+}
+
+// tick reads the time. If the machine has slept or its clock has been set, the
+// links are probably dead and the offset may be wrong, so it starts afresh.
+func (s *session) tick() {
+	now := time.Now()
+	wall := now.Round(0)
+	if s.hooks.Wall != nil {
+		wall = s.hooks.Wall().Round(0)
+	}
+	jumped := !s.now.IsZero() && (wall.Sub(s.wall)-now.Sub(s.now)).Abs() > s.patience
+	s.now, s.wall = now, wall
+	if !jumped {
+		return
+	}
+	s.surveyAt, s.askAt = now, now.Add(s.patience)
+	for _, p := range s.peers {
+		if p.link != nil {
+			s.hangUp(p.link)
+		}
+		*p = peer{server: p.server}
+	}
+}
+
+// local returns when, on the monotonic clock, the federation's time will be t.
+func (s *session) local(t time.Time) time.Time { return s.now.Add(t.Sub(s.wall.Add(s.offset))) }
+
+// compareClocks takes a sample from a greeting. The clock moves only when three
+// servers say that it is wrong in the same direction, and only as far as the
+// mildest of them says. So an entry cannot shift one client's moments; it can
+// only make it ask the others, now and then.
+func (s *session) compareClocks(l *link, m *wire.Status) {
+	low := time.UnixMilli(int64(m.Now)).Sub(s.wall)
+	l.peer.sample = sample{low, max(low, low+s.now.Sub(l.opened)), s.now}
+
+	tolerance := max(s.period/30, 250*time.Millisecond)
+	fresh := func(p *peer) bool { return !p.sample.taken.IsZero() && s.now.Sub(p.sample.taken) < 4*s.patience }
+	var ahead, behind []time.Duration
+	for _, p := range s.peers {
+		if fresh(p) && p.sample.low > s.offset+tolerance {
+			ahead = append(ahead, p.sample.low)
+		} else if fresh(p) && p.sample.high < s.offset-tolerance {
+			behind = append(behind, p.sample.high)
+		}
+	}
+	switch {
+	case len(ahead) >= believed:
+		s.offset = slices.Min(ahead)
+	case len(behind) >= believed:
+		s.offset = slices.Max(behind)
+	case len(ahead)+len(behind) > 0 && s.due(s.surveyAt):
+		s.surveyAt = s.now.Add(4 * s.period)
+		for _, p := range s.peers {
+			if p.link == nil && !fresh(p) {
+				s.connect(p)
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A Kind says what an [Event] reports.
+type Kind string
+
+// The way of a post. After a crash, the last Published or Retry may be reported
+// a second time, for the same round.
+const (
+	Accepted  Kind = "accepted"  // it is in the queue, in memory
+	Queued    Kind = "queued"    // it is in the queue, in the folder
+	Sent      Kind = "sent"      // it is in the table for Round
+	Saved     Kind = "saved"     // Servers, five or more, have signed that it is in Round
+	Published Kind = "published" // it is in the co-signed record of Round
+	Retry     Kind = "retry"     // it is not in that record, for the reason Why, and will go again
+)
+
+// Events that are not about a post.
+const (
+	Verified Kind = "verified" // Record is the next co-signed round
+	Changed  Kind = "changed"  // Client.Status has news
+)
+
+// An Event is something that happened to a client. Those about posts tell who
+// wrote what: do not log them.
+type Event struct {
+	Kind    Kind
+	Time    time.Time
+	Post    PostID
+	Round   uint64
+	Servers []int
+	Why     string
+	Record  *record.Round
+}
+
+// events delivers events in order, on a goroutine that lasts while there are
+// any. A callback that ran on the client's own goroutine would make it slower
+// in just those rounds that have a post.
+type events struct {
+	deliver func(Event)
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	pending []Event // the first is being delivered
+}
+
+func (q *events) add(e Event) {
+	if q.deliver == nil {
+		return
+	}
+	e.Time = time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.pending = append(q.pending, e); len(q.pending) == 1 {
+		q.running.Go(q.drain)
+	}
+}
+
+func (q *events) drain() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.pending) > 0 {
+		e := q.pending[0]
+		q.mu.Unlock()
+		q.deliver(e)
+		q.mu.Lock()
+		q.pending = q.pending[1:]
+	}
+	q.pending = nil
+}
+
+func (q *events) wait() { q.running.Wait() }

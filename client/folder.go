@@ -1,0 +1,125 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/durable"
+)
+
+// A Folder is where a client keeps its key and its queue. Only one client may
+// use it at a time, and it must never go back to an earlier state: a client
+// restored from an old copy would publish the posts in that copy again.
+type Folder interface {
+	// ReadFile returns an error that matches fs.ErrNotExist for a missing file.
+	ReadFile(name string) ([]byte, error)
+	// WriteFile replaces a file, all or nothing. It is durable on return.
+	WriteFile(name string, data []byte) error
+}
+
+// A Dir is a [Folder] on disk.
+type Dir struct {
+	path   string
+	unlock func()
+}
+
+// OpenDir claims the folder at path until Close, and creates it if need be.
+func OpenDir(path string) (*Dir, error) {
+	if err := durable.MkdirAll(path); err != nil {
+		return nil, fmt.Errorf("cannot make the folder (%w): choose another", err)
+	}
+	unlock, err := durable.Lock(path)
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("a client is already running in %s: use that one, or stop it first", path)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot use the folder (%w): check that it is yours", err)
+	}
+	return &Dir{path, unlock}, nil
+}
+
+// ReadFile implements [Folder].
+func (d *Dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(filepath.Join(d.path, name)) }
+
+// WriteFile implements [Folder].
+func (d *Dir) WriteFile(name string, data []byte) error {
+	return durable.WriteFile(filepath.Join(d.path, name), data)
+}
+
+// Close lets another client use the folder.
+func (d *Dir) Close() error {
+	d.unlock()
+	return nil
+}
+
+// Memory is a [Folder] that leaves nothing on disk. Its zero value is empty.
+type Memory struct{ files sync.Map }
+
+// ReadFile implements [Folder].
+func (m *Memory) ReadFile(name string) ([]byte, error) {
+	data, ok := m.files.Load(name)
+	if !ok {
+		return nil, fs.ErrNotExist
+	}
+	return slices.Clone(data.([]byte)), nil
+}
+
+// WriteFile implements [Folder].
+func (m *Memory) WriteFile(name string, data []byte) error {
+	m.files.Store(name, slices.Clone(data))
+	return nil
+}
+
+var (
+	// ErrNotJoined is returned for a folder that holds no client.
+	ErrNotJoined = errors.New("the folder holds no client: run lanternwall join with an invitation first")
+	// ErrLocked is returned for a locked folder when no passphrase is given.
+	ErrLocked = folder.ErrLocked
+	// ErrPassphrase is returned for the wrong passphrase.
+	ErrPassphrase = folder.ErrPassphrase
+)
+
+// SetPassphrase locks a folder with a new passphrase, or unlocks it for good if
+// that is empty.
+func SetPassphrase(f Folder, current, next string) error {
+	id, err := readIdentity(f, current)
+	if err != nil {
+		return err
+	}
+	return f.WriteFile(folder.IdentityFile, id.Seal(next))
+}
+
+func readIdentity(f Folder, passphrase string) (*folder.Identity, error) {
+	file, err := f.ReadFile(folder.IdentityFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNotJoined
+	} else if err != nil {
+		return nil, err
+	}
+	return folder.OpenIdentity(file, passphrase)
+}
+
+func readState(f Folder, id *folder.Identity) (*folder.State, error) {
+	file, err := f.ReadFile(folder.OutboxFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(folder.State), nil // deleting it is the way out of damage
+	} else if err != nil {
+		return nil, err
+	}
+	return id.OpenState(file)
+}
+
+func readFederation(f Folder, id *folder.Identity) (*federation.Federation, error) {
+	if file, err := f.ReadFile(folder.FederationFile); err == nil {
+		if fed, err := federation.Parse(file); err == nil && fed.ID() == id.Federation {
+			return fed, nil
+		}
+	}
+	return nil, errors.New("the folder's " + folder.FederationFile + " is damaged, or not of the federation it joined: replace it with the copy that any of the servers publishes")
+}

@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A session is one call of Run. One goroutine owns all of it, and wakes only
+// for a message or for a time that some rule is waiting for.
+//
+// The rules decide when and to whom the client speaks, and none of them can see
+// the queue. Only build and settle touch that, and they return nothing to them.
+type session struct {
+	*Client
+	ctx        context.Context
+	hooks      trace.Hooks
+	rand       *rand.Rand // for schedules only
+	arrivals   chan arrival
+	goroutines sync.WaitGroup
+
+	now  time.Time // when this step began
+	wake time.Time // the earliest time that a rule of this step waits for
+	clock
+
+	// The waits, all of which follow from the period.
+	period   time.Duration
+	patience time.Duration // for receipts, after the last byte
+	prompt   time.Duration // for a greeting or an answer, before asking another server
+	lead     time.Duration // to build a submission and sync the outbox
+
+	peers []*peer // all seven, in this client's order of preference
+	entry *link
+
+	want    uint64    // the next record
+	askAt   time.Time // not before then are others asked for it
+	asked   int       // where in peers to go on asking
+	rounds  [2]*round // those whose terms are known, at their number modulo 2
+	crowd   int
+	diskErr error
+}
+
+func newSession(ctx context.Context, c *Client) *session {
+	s := &session{Client: c, ctx: ctx, hooks: trace.From(ctx), arrivals: make(chan arrival), period: c.fed.Period}
+	s.patience = max(s.period/7, 2*time.Second)
+	s.prompt = s.patience / 2
+	s.lead = min(max(s.period/100, 100*time.Millisecond), s.period/10)
+
+	var seed [32]byte
+	if crand.Read(seed[:]); s.hooks.Seed != nil {
+		seed = *s.hooks.Seed
+	}
+	s.rand = rand.New(rand.NewChaCha8(seed))
+	for _, i := range s.rand.Perm(federation.Size) {
+		s.peers = append(s.peers, &peer{server: i + 1})
+	}
+	s.want = c.state.Outbox.Resume()
+	s.askAt = time.Now().Add(2 * s.patience)
+	s.tick()
+	return s
+}
+
+func (s *session) run() {
+	defer s.goroutines.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for s.ctx.Err() == nil {
+		select {
+		case a := <-s.arrivals:
+			s.tick()
+			s.receive(a)
+		case <-timer.C:
+			s.tick()
+		case <-s.ctx.Done():
+			return
+		}
+		s.step()
+		timer.Reset(time.Until(s.wake))
+	}
+}
+
+// step applies every rule once.
+func (s *session) step() {
+	s.wake = s.now.Add(s.period)
+	s.dropDead()
+	s.chooseEntry()
+	s.askForLateRecord()
+	for _, r := range s.rounds {
+		if r != nil {
+			s.contribute(r)
+		}
+	}
+	for _, p := range s.peers {
+		if l := p.link; l != nil && l.status != nil {
+			if !s.needed(l) {
+				s.hangUp(l)
+			} else if l == s.entry || l.helper {
+				s.follow(l)
+			}
+		}
+	}
+	s.report()
+}
+
+// due reports whether t has come. If not, there will be a step when it has.
+func (s *session) due(t time.Time) bool {
+	if !s.now.Before(t) {
+		return true
+	}
+	if t.Before(s.wake) {
+		s.wake = t
+	}
+	return false
+}
+
+// between returns a random duration from low to high.
+func (s *session) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.rand.Int64N(int64(high-low)+1))
+}
+
+func (s *session) receive(a arrival) {
+	l, err := a.link, a.err
+	if l.peer.link != l {
+		return // closed since
+	}
+	if err == nil {
+		err = s.handle(l, a.message)
+	}
+	if err != nil {
+		s.drop(l)
+	}
+}
+
+func (s *session) handle(l *link, m wire.Message) error {
+	if m, ok := m.(*wire.Status); ok {
+		s.onStatus(l, m)
+		return nil
+	}
+	if l.status == nil {
+		return errors.New("no greeting")
+	}
+	switch m := m.(type) {
+	case *wire.Refusal:
+		l.refusal = refusals[m.Reason]
+		s.blame(l.peer, l.refusal)
+	case *wire.Round:
+		return s.onRound(l, m)
+	case *wire.Answer:
+		s.onAnswer(l, m)
+	case *wire.Receipt:
+		return s.onReceipt(l, m)
+	default:
+		return errors.New("unexpected message")
+	}
+	return nil
+}
+
+// report brings the public Status up to date.
+func (s *session) report() {
+	stalled, problem := s.diagnose()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.status
+	next := Status{
+		Enrolled: old.Enrolled || s.fit(s.entry), Number: s.state.Number, Proxied: old.Proxied,
+		Stalled: stalled, Problem: problem, Crowd: s.crowd, ClockError: s.offset,
+	}
+	if s.entry != nil {
+		next.Entry = s.entry.peer.server
+	}
+	for number := s.want; number < s.want+2; number++ {
+		if r := s.round(number); r != nil && !s.due(s.local(r.terms.Deadline)) {
+			next.Round, next.Terms, next.Moment = number, r.terms, r.moment
+			break
+		}
+	}
+	s.status = next
+	if next.Enrolled != old.Enrolled || next.Entry != old.Entry || next.Round != old.Round ||
+		stalled != old.Stalled || problem != old.Problem || next.ClockError != old.ClockError {
+		s.events.add(Event{Kind: Changed})
+	}
+}

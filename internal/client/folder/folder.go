@@ -1,0 +1,176 @@
+// Package folder encodes the three files in which a client keeps itself
+// (docs/protocol.md, "The client's folder"). Their names and sizes are the same
+// whether or not it has ever posted.
+package folder
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"golang.org/x/crypto/argon2"
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
+)
+
+// The files' names.
+const (
+	FederationFile = "federation.toml" // readable, so that a server's address can be corrected
+	IdentityFile   = "identity"        // written when joining
+	OutboxFile     = "outbox"          // written once a round
+)
+
+const (
+	version  = 1
+	saltSize = 16
+)
+
+var (
+	// ErrLocked means that a passphrase is needed.
+	ErrLocked = errors.New("the folder is locked: give its passphrase")
+	// ErrPassphrase means that the passphrase does not open the folder.
+	ErrPassphrase = errors.New("that is not the folder's passphrase: try again")
+
+	errIdentity = errors.New("the file " + IdentityFile + " is damaged, or from a newer Lanternwall: restore it from a copy, upgrade, or join in a new folder")
+	errOutbox   = errors.New("the file " + OutboxFile + " is damaged: delete it to go on without any posts that were waiting in it")
+)
+
+// An Identity is what a client knows from the day it joins.
+type Identity struct {
+	Federation [32]byte
+	Key        ed25519.PrivateKey
+	Enrolment  []byte // federation.EnrolmentSize bytes
+	Proxy      string
+	// Addresses are further client addresses for each server, kept when the
+	// copies of the federation file did not agree.
+	Addresses [federation.Size][]string
+}
+
+// Seal encrypts the identity under a passphrase. With an empty one, the
+// encryption only detects damage.
+func (id *Identity) Seal(passphrase string) []byte {
+	var b cryptobyte.Builder
+	b.AddBytes(id.Federation[:])
+	b.AddBytes(id.Key.Seed())
+	b.AddBytes(id.Enrolment)
+	addString(&b, id.Proxy)
+	for i, addresses := range id.Addresses {
+		for _, address := range addresses {
+			b.AddUint8(uint8(i + 1))
+			addString(&b, address)
+		}
+	}
+	head := make([]byte, 2+saltSize)
+	head[0], head[1] = version, uint8(min(len(passphrase), 1))
+	rand.Read(head[2:])
+	return identityCipher(head, passphrase).Seal(slices.Clone(head), nil, b.BytesOrPanic(), head)
+}
+
+func addString(b *cryptobyte.Builder, s string) {
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(s)) })
+}
+
+// OpenIdentity undoes [Identity.Seal].
+func OpenIdentity(file []byte, passphrase string) (*Identity, error) {
+	if len(file) < 2+saltSize || file[0] != version || file[1] > 1 {
+		return nil, errIdentity
+	}
+	head, locked := file[:2+saltSize], file[1] == 1
+	if locked && passphrase == "" {
+		return nil, ErrLocked
+	}
+	if !locked && passphrase != "" {
+		return nil, errors.New("the folder has no passphrase: leave it out, or set one with lanternwall lock")
+	}
+	plain, err := identityCipher(head, passphrase).Open(nil, nil, file[len(head):], head)
+	if err != nil && locked {
+		return nil, ErrPassphrase
+	} else if err != nil {
+		return nil, errIdentity
+	}
+	return parseIdentity(plain)
+}
+
+func parseIdentity(s cryptobyte.String) (*Identity, error) {
+	id := new(Identity)
+	var seed []byte
+	var text cryptobyte.String
+	if !s.CopyBytes(id.Federation[:]) || !s.ReadBytes(&seed, ed25519.SeedSize) ||
+		!s.ReadBytes(&id.Enrolment, federation.EnrolmentSize) || !s.ReadUint16LengthPrefixed(&text) {
+		return nil, errIdentity
+	}
+	id.Key, id.Proxy = ed25519.NewKeyFromSeed(seed), string(text)
+	for last := uint8(1); !s.Empty(); {
+		var server uint8
+		if !s.ReadUint8(&server) || server < last || server > federation.Size || !s.ReadUint16LengthPrefixed(&text) {
+			return nil, errIdentity
+		}
+		id.Addresses[server-1], last = append(id.Addresses[server-1], string(text)), server
+	}
+	return id, nil
+}
+
+func identityCipher(head []byte, passphrase string) cipher.AEAD {
+	var stretched []byte
+	if passphrase != "" {
+		// The second recommendation of RFC 9106: three passes over 64 MiB.
+		stretched = argon2.IDKey([]byte(passphrase), head[2:], 3, 64<<10, 4, 32)
+	}
+	return newCipher([]byte("lanternwall/v1 identity file\x00"), head, stretched)
+}
+
+// newCipher returns AES-256-GCM with random nonces, keyed by a hash of parts.
+func newCipher(parts ...[]byte) cipher.AEAD {
+	key := sha256.Sum256(slices.Concat(parts...))
+	block, _ := aes.NewCipher(key[:]) // neither call fails for a key of 32 bytes
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
+
+func (id *Identity) outboxCipher() cipher.AEAD {
+	return newCipher([]byte("lanternwall/v1 outbox file\x00"), id.Federation[:], id.Key.Seed())
+}
+
+// State is what changes as a client runs.
+type State struct {
+	// Number is the client's number in the ledger. It is Confirmed once more
+	// servers than can lie have said so.
+	Number    uint32
+	Confirmed bool
+	Outbox    outbox.Outbox
+}
+
+// SealState encrypts s under a key that only the identity yields. The result
+// has one size, and none of it repeats from one call to the next.
+func (id *Identity) SealState(s *State) []byte {
+	plain := make([]byte, 5, 5+outbox.ImageSize)
+	if s.Confirmed {
+		plain[0] = 1
+		binary.BigEndian.PutUint32(plain[1:], s.Number)
+	}
+	plain = append(plain, s.Outbox.Image()...)
+	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
+}
+
+// OpenState undoes [Identity.SealState].
+func (id *Identity) OpenState(file []byte) (*State, error) {
+	if len(file) == 0 || file[0] != version {
+		return nil, errOutbox
+	}
+	plain, err := id.outboxCipher().Open(nil, nil, file[1:], file[:1])
+	if err != nil || len(plain) < 5 {
+		return nil, errOutbox
+	}
+	box, err := outbox.Parse(plain[5:])
+	if err != nil {
+		return nil, errOutbox
+	}
+	return &State{Confirmed: plain[0] == 1, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}, nil
+}
