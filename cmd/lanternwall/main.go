@@ -38,8 +38,8 @@ func rootCommand() *cobra.Command {
 		}
 	}
 	group("For sources:")
-	group("For readers:")
-	group("For operators and newsrooms:")
+	group("For readers:", readCommand(), verifyCommand(), mirrorCommand())
+	group("For operators and newsrooms:", serverCommand())
 	group("To try and to test:")
 	return root
 }

@@ -142,7 +142,7 @@ func (c *coder) bool(p *bool) {
 // reading, it makes the list.
 func length[S ~[]T, T any](c *coder, p *S, size uint64) {
 	n := c.integer(uint64(len(*p)), 4)
-	if c.r != nil && n > 0 && c.affords(n*size) {
+	if c.r != nil && c.affords(n*size) {
 		*p = make(S, n)
 	}
 }

@@ -69,6 +69,7 @@ type Status struct {
 	Client   uint32 // the client's number, unless it is Unknown
 	Next     uint64 // the first round that this server has not published
 	Stalled  bool   // the server's log is not advancing, or it cannot write
+	Now      uint64 // the server's clock, in Unix milliseconds
 }
 
 func (*Status) kind() kind { return 1 }
@@ -77,6 +78,7 @@ func (m *Status) walk(c *coder) {
 	c.uint32(&m.Client)
 	c.uint64(&m.Next)
 	c.bool(&m.Stalled)
+	c.uint64(&m.Now)
 }
 
 // Enrol asks a server to put a client's enrolment in the log. The reply is a
@@ -227,21 +229,20 @@ func (m *Cosignature) walk(c *coder) { c.bytes(&m.Lines) }
 // WantHeld asks for parts of admitted submissions, to repair them. The replies
 // are a Held for each client of which the server has any.
 type WantHeld struct {
-	Round            uint64
-	Seeds, Fragments bool
-	Clients          []uint32
+	Round     uint64
+	Fragments bool // or only headers and seeds
+	Clients   []uint32
 }
 
 func (*WantHeld) kind() kind { return 37 }
 func (m *WantHeld) walk(c *coder) {
 	c.uint64(&m.Round)
-	c.bool(&m.Seeds)
 	c.bool(&m.Fragments)
 	c.numbers(&m.Clients)
 }
 
 // Held is what a server has of one submission. Seeds are those of the pairs
-// that contain neither server, in order. Seeds and Fragment may be empty.
+// that contain neither server, in order. Fragment may be empty.
 type Held struct {
 	Header, Seeds []byte
 	Fragment      field.Vector

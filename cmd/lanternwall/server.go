@@ -1,0 +1,43 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+func serverCommand() *cobra.Command {
+	var home string
+	var asJSON, verbose bool
+	cmd := &cobra.Command{
+		Use:   "server --home DIR",
+		Short: "Run one of a federation's seven servers",
+		Long: `Run one of a federation's seven servers, until interrupted.
+
+DIR holds server.key and server.toml, made by "lanternwall init", and the
+federation.toml that all seven operators agreed on. The server keeps its data in
+DIR/data, and rebuilds that from its peers if it is lost.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := server.Load(home)
+			if err != nil {
+				return err
+			}
+			options := new(slog.HandlerOptions)
+			if verbose {
+				options.Level = slog.LevelDebug
+			}
+			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+			if asJSON {
+				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+			}
+			return server.Run(cmd.Context(), config)
+		},
+	}
+	cmd.Flags().StringVar(&home, "home", ".", "the server's folder")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "log one JSON object a line")
+	cmd.Flags().BoolVar(&verbose, "verbose", false, "also log what only helps with debugging")
+	return cmd
+}

@@ -1,0 +1,212 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"path/filepath"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/audit"
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/pad"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/server/spool"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/tally"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A bucket is up to 256 clients that the log admitted together.
+type bucket struct {
+	index   int
+	members []receipt.Member
+	tree    *receipt.Tree
+
+	// The sums are set once, before summed is closed. The fragment sum stays nil
+	// if the verdict came first.
+	summed   chan struct{}
+	fragment field.Vector
+	key      pad.Key
+	claims   []audit.ClaimShare
+
+	signatures [federation.Size][]byte // guarded by round.mu
+	signed     int
+}
+
+// A place is where a client is in the round.
+type place struct {
+	bucket   *bucket
+	position int
+}
+
+func (p place) member() receipt.Member { return p.bucket.members[p.position] }
+
+// admit starts work on each bucket that appears in the ledger.
+func (r *round) admit() {
+	for index := 0; ; index++ {
+		b := &bucket{index: index, summed: make(chan struct{})}
+		if r.await(r.ctx, func() bool { return index < len(r.view.Buckets) }) != nil {
+			return
+		}
+		r.mu.Lock()
+		b.members = r.view.Buckets[index]
+		r.mu.Unlock()
+		b.tree = receipt.NewTree(r.s.fed, r.number, index, b.members)
+		r.change(func() {
+			r.buckets = append(r.buckets, b)
+			b.fragment = r.savedSums[index]
+			for i, m := range b.members {
+				r.admitted[m.Client] = place{b, i}
+			}
+		})
+		r.tasks.Go(func() { r.sumBucket(b) })
+	}
+}
+
+// sumBucket adds up a bucket and then signs it. Only the fragment sum is saved:
+// the rest comes from the seeds, which are on disk already.
+func (r *round) sumBucket(b *bucket) {
+	saved := b.fragment != nil
+	if !saved {
+		if held, err := r.obtain(r.undecided, b.members, true); err == nil {
+			b.fragment = r.addFragments(held)
+		}
+	}
+	held, err := r.obtain(r.ctx, b.members, false)
+	if err != nil {
+		return
+	}
+	b.key = r.addKeys(held)
+	b.claims = make([]audit.ClaimShare, len(held))
+	for i, h := range held {
+		b.claims[i] = audit.NewClaimShare(r.s.self, h.Held)
+	}
+	close(b.summed)
+
+	if b.fragment == nil {
+		return
+	}
+	if !saved {
+		record := append(binary.BigEndian.AppendUint32(nil, uint32(b.index)), b.fragment.Bytes()...)
+		if r.s.persist(r.ctx, func() error { return r.sumsFile.Append(record) }) != nil {
+			return
+		}
+	}
+	signature := b.tree.Sign(r.s.Key)
+	r.say(&wire.Endorsement{Bucket: uint32(b.index), Signature: signature})
+	r.endorse(b, r.s.self, signature)
+}
+
+func (r *round) addFragments(held []*holding) field.Vector {
+	sum := make(field.Vector, r.scheme.FragmentLen())
+	for _, h := range held {
+		sum.Add(h.fragment)
+	}
+	return sum
+}
+
+func (r *round) addKeys(held []*holding) pad.Key {
+	seeds := make([]submission.Held, len(held))
+	for i, h := range held {
+		seeds[i] = h.Held
+	}
+	return r.scheme.KeyShare(r.s.self, seeds)
+}
+
+func (r *round) loadSums() (err error) {
+	var records [][]byte
+	if r.sumsFile, records, err = spool.Open(filepath.Join(r.dir, "sums")); err != nil {
+		return err
+	}
+	r.savedSums = map[int]field.Vector{}
+	for _, record := range records {
+		if sum, err := field.Parse(record[min(4, len(record)):], r.scheme.FragmentLen()); err == nil {
+			r.savedSums[int(binary.BigEndian.Uint32(record))] = sum
+		}
+	}
+	return nil
+}
+
+// endorse adds a valid signature to a bucket. The fifth sends the receipts.
+func (r *round) endorse(b *bucket, server int, signature []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if b.signatures[server-1] != nil {
+		return
+	}
+	b.signatures[server-1] = signature
+	if b.signed++; b.signed == federation.Quorum {
+		for _, m := range b.members {
+			r.sendReceipt(m.Client)
+		}
+	}
+}
+
+// sendReceipt sends a client its receipt, if there is one and the client is
+// waiting for it here. The caller holds r.mu.
+func (r *round) sendReceipt(client uint32) {
+	conn, p := r.waiting[client], r.admitted[client]
+	if conn == nil || p.bucket == nil || p.bucket.signed < federation.Quorum {
+		return
+	}
+	delete(r.waiting, client)
+	signatures := p.bucket.signatures
+	go func() { // a client that does not read must delay nobody
+		conn.Send(&wire.Receipt{Round: r.number, Bytes: p.bucket.tree.Receipt(p.position, signatures).Bytes()})
+	}()
+}
+
+// A store is a closed round's buckets, as the audit reads them.
+type store struct {
+	r       *round
+	buckets []*bucket
+}
+
+func (s store) members(span tally.Span) (members []receipt.Member, whole bool) {
+	all := s.buckets[span.Bucket].members
+	return all[span.From:span.To], span.To-span.From == len(all)
+}
+
+// Await implements [tally.Store].
+func (s store) Await(ctx context.Context, spans []tally.Span, fragments bool) error {
+	var parts []receipt.Member
+	for _, span := range spans {
+		b := s.buckets[span.Bucket]
+		select {
+		case <-b.summed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if fragments && b.fragment == nil {
+			return context.Canceled // the verdict has overtaken the audit
+		}
+		if members, whole := s.members(span); !whole {
+			parts = append(parts, members...)
+		}
+	}
+	_, err := s.r.obtain(ctx, parts, fragments)
+	return err
+}
+
+// Claims implements [tally.Store].
+func (s store) Claims(bucket int) []audit.ClaimShare { return s.buckets[bucket].claims }
+
+// Key implements [tally.Store].
+func (s store) Key(span tally.Span) pad.Key {
+	members, whole := s.members(span)
+	if whole {
+		return s.buckets[span.Bucket].key
+	}
+	held, _ := s.r.lookup(members, false)
+	return s.r.addKeys(held)
+}
+
+// Fragment implements [tally.Store].
+func (s store) Fragment(span tally.Span) field.Vector {
+	members, whole := s.members(span)
+	if whole {
+		return s.buckets[span.Bucket].fragment
+	}
+	held, _ := s.r.lookup(members, true)
+	return s.r.addFragments(held)
+}

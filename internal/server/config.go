@@ -1,0 +1,205 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// The contents of a server's home folder. Only the first three need a backup:
+// a server rebuilds its data from its peers.
+const (
+	KeyFile        = "server.key"
+	SettingsFile   = "server.toml"
+	FederationFile = "federation.toml"
+	DataDir        = "data"
+)
+
+// Config is all that [Run] needs.
+type Config struct {
+	Home       string
+	Federation *federation.Federation
+	Key        *federation.ServerKey
+	Settings   Settings
+	Logger     *slog.Logger
+
+	// The rest is the server's boundary with the world, where a drill stands to
+	// record or bend what crosses it. Load sets each to change nothing.
+	Now        func() time.Time
+	WrapPeer   func(peer int, conn wire.Conn) wire.Conn
+	WrapClient func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
+	WrapWeb    func(http.Handler) http.Handler
+	WrapSubmit func(submit func(entry []byte)) func(entry []byte)
+}
+
+// Settings are an operator's own choices, kept in server.toml.
+type Settings struct {
+	Listen Listen  `toml:"listen"`
+	Routes []Route `toml:"route,omitempty"`
+}
+
+// Listen holds the host:port addresses on which a server listens.
+type Listen struct {
+	Clients string `toml:"clients"`
+	Peers   string `toml:"peers"`
+	Order   string `toml:"order"`
+	Web     string `toml:"web"`
+	Private string `toml:"private"` // health, metrics and status; not for the public
+}
+
+// A Route reaches a peer at other addresses than those on its card, for
+// instance over a private link. An empty address leaves the card's.
+type Route struct {
+	Server int    `toml:"server"`
+	Peer   string `toml:"peer,omitempty"`
+	Order  string `toml:"order,omitempty"`
+}
+
+const settingsVersion = 1
+
+type settingsFile struct {
+	Version int `toml:"version"`
+	Settings
+}
+
+// WriteHome creates a home folder with server.key and server.toml in it.
+func WriteHome(dir string, key *federation.ServerKey, settings Settings) error {
+	text, err := toml.Marshal(settingsFile{settingsVersion, settings})
+	if err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(filepath.Join(dir, SettingsFile), text); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, KeyFile), key.Marshal())
+}
+
+// ParseSettings reads the contents of server.toml.
+func ParseSettings(text []byte) (Settings, error) {
+	var file settingsFile
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return Settings{}, fmt.Errorf("there is no setting called %s", strings.Join(unknown.Errors[0].Key(), "."))
+	} else if err != nil {
+		return Settings{}, err
+	}
+	if file.Version != settingsVersion {
+		return Settings{}, fmt.Errorf("its version is %d, and this program reads version %d", file.Version, settingsVersion)
+	}
+	l := file.Listen
+	for _, address := range []string{l.Clients, l.Peers, l.Order, l.Web, l.Private} {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return Settings{}, fmt.Errorf("clients, peers, order, web and private under [listen] must each be host:port, not %q", address)
+		}
+	}
+	for _, route := range file.Routes {
+		if route.Server < 1 || route.Server > federation.Size {
+			return Settings{}, fmt.Errorf("a route names server %d, but servers are numbered 1 to %d", route.Server, federation.Size)
+		}
+	}
+	return file.Settings, nil
+}
+
+// Load reads a home folder.
+func Load(dir string) (Config, error) {
+	c := Config{
+		Home:       dir,
+		Logger:     slog.Default(),
+		Now:        time.Now,
+		WrapPeer:   func(_ int, conn wire.Conn) wire.Conn { return conn },
+		WrapClient: func(_ ed25519.PublicKey, conn wire.Conn) wire.Conn { return conn },
+		WrapWeb:    func(h http.Handler) http.Handler { return h },
+		WrapSubmit: func(submit func([]byte)) func([]byte) { return submit },
+	}
+	var err error
+	if c.Key, err = load(dir, KeyFile, federation.ParseServerKey, "run `lanternwall init`, or restore it from your backup"); err != nil {
+		return c, err
+	}
+	if c.Settings, err = load(dir, SettingsFile, ParseSettings, "correct it, or restore it from your backup"); err != nil {
+		return c, err
+	}
+	if c.Federation, err = load(dir, FederationFile, federation.Parse, "copy the file that all seven operators agreed on there"); err != nil {
+		return c, err
+	}
+	if _, err := c.Federation.Number(c.Key); err != nil {
+		return c, fmt.Errorf("%s has no card for this server's key: copy the right federation's file there", filepath.Join(dir, FederationFile))
+	}
+	return c, nil
+}
+
+func load[T any](dir, name string, parse func([]byte) (T, error), advice string) (value T, err error) {
+	path := filepath.Join(dir, name)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return value, fmt.Errorf("%s is missing: %s", path, advice)
+	}
+	if err == nil {
+		value, err = parse(data)
+	}
+	if err != nil {
+		return value, fmt.Errorf("cannot use %s (%w): %s", path, err, advice)
+	}
+	return value, nil
+}
+
+// route returns the addresses at which to reach server n.
+func (c *Config) route(n int) (peer, order string) {
+	card := c.Federation.Server(n)
+	peer, order = card.PeerAddress, card.OrderAddress
+	for _, r := range c.Settings.Routes {
+		if r.Server == n {
+			peer, order = cmp.Or(r.Peer, peer), cmp.Or(r.Order, order)
+		}
+	}
+	return peer, order
+}
+
+// claimData locks the data folder, and makes sure that it is this server's.
+func claimData(dir string, fed *federation.Federation, self int) (unlock func(), err error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder (%w): check the disk and its permissions", err)
+	}
+	unlock, err = durable.Lock(dir)
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("another server is already using %s: stop it first", dir)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot lock the data folder (%w): check the disk and its permissions", err)
+	}
+	path := filepath.Join(dir, "owner")
+	want := fmt.Appendf(nil, "lanternwall/v1 data of server %d in federation %x\n", self, fed.ID())
+	have, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		have, err = want, durable.WriteFile(path, want)
+	}
+	if err == nil && !bytes.Equal(have, want) {
+		err = errors.New("it is damaged, or belongs to another server or federation")
+	}
+	if err != nil {
+		unlock()
+		return nil, damaged(dir, err)
+	}
+	return unlock, nil
+}
+
+func damaged(dir string, err error) error {
+	return fmt.Errorf("cannot use %s (%w): move it aside, and the server will rebuild it from its peers", dir, err)
+}

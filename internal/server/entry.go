@@ -1,0 +1,133 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// maxUploads is how many bodies a server takes from one client in one round.
+const maxUploads = 3
+
+// offer answers a client's header, and takes the body if the round needs it.
+// See "Submitting" in docs/protocol.md.
+func (c *session) offer(m *wire.Offer) error {
+	s := c.s
+	header, err := submission.ParseHeader(m.Header)
+	if err != nil {
+		return err
+	}
+	r, hash := s.round(header.Round), header.Hash()
+	id, standing := s.standing(c.key)
+	var reply wire.Reply
+	switch {
+	case s.stalled.Load():
+		reply = wire.Stalled
+	case standing == wire.Unknown || header.Client != id || !s.signedByClient(header):
+		reply = wire.Refused
+	case r == nil && header.Round < s.floor():
+		reply = wire.Closed
+	case r == nil:
+		reply = wire.Early
+	default:
+		reply = r.consider(id, hash, standing)
+	}
+	if err := c.conn.Send(&wire.Answer{Round: header.Round, Reply: reply}); err != nil {
+		return err
+	}
+	if reply != wire.Send && reply != wire.Admitted {
+		return nil
+	}
+	if reply == wire.Send {
+		body, err := c.readBody(r, header)
+		if err != nil {
+			return err
+		}
+		r.forward(body, hash)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting[id] = c.conn
+	r.sendReceipt(id)
+	return nil
+}
+
+// consider decides what to say to an authentic header.
+func (r *round) consider(client uint32, hash [32]byte, standing wire.Standing) wire.Reply {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p, admitted := r.admitted[client]
+	switch {
+	case admitted && p.member().Header == hash:
+		return wire.Admitted
+	case r.closed():
+		return wire.Closed
+	case admitted || standing != wire.Enrolled || r.uploads[client] >= maxUploads:
+		return wire.Refused
+	}
+	r.uploads[client]++
+	return wire.Send
+}
+
+// readBody reads a ciphertext and seven packets. Nothing is forwarded before all
+// of it is here, so a client that drops out costs the other servers nothing.
+func (c *session) readBody(r *round, header *submission.Header) (*submission.Submission, error) {
+	c.conn.SetReadDeadline(time.Now().Add(c.s.fed.Period))
+	defer c.conn.SetReadDeadline(time.Time{})
+	words := r.scheme.Shape.Words()
+	m, err := c.conn.Receive(wire.Small + 8*words)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, ok := m.(*wire.Ciphertext)
+	if !ok || len(ciphertext.Words) != words {
+		return nil, errUnexpected
+	}
+	body := &submission.Submission{Header: header, Ciphertext: ciphertext.Words}
+	for i := range body.Packets {
+		if m, err = c.conn.Receive(wire.Small); err != nil {
+			return nil, err
+		}
+		packet, ok := m.(*wire.Packet)
+		if !ok || len(packet.Sealed) != submission.PacketSize {
+			return nil, errUnexpected
+		}
+		body.Packets[i] = packet.Sealed
+	}
+	return body, nil
+}
+
+// scratch holds vectors in which to cut fragments for sending.
+var scratch = sync.Pool{New: func() any { return new(field.Vector) }}
+
+// forward sends each peer its part of a submission, and holds this server's.
+func (r *round) forward(body *submission.Submission, hash [32]byte) {
+	s, header, size := r.s, body.Header.Bytes(), r.scheme.FragmentLen()
+	for _, to := range s.links.Others() {
+		queued := s.links.Push(to, func(conn wire.Conn) error {
+			if r.undecided.Err() != nil {
+				return nil
+			}
+			fragment := scratch.Get().(*field.Vector)
+			defer scratch.Put(fragment)
+			*fragment = slices.Grow((*fragment)[:0], size)[:size]
+			share.Fragment(*fragment, body.Ciphertext, to)
+			return conn.Send(&wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: *fragment})
+		})
+		if !queued {
+			s.metrics.dropped.Inc()
+		}
+	}
+	if r.wants(body.Header.Client, hash) {
+		fragment := make(field.Vector, size)
+		share.Fragment(fragment, body.Ciphertext, s.self)
+		if r.hold(body.Header, hash, body.Packets[s.self-1], fragment) != nil {
+			s.metrics.rejected.Inc()
+		}
+	}
+}

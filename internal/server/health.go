@@ -1,0 +1,94 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// diskHealth remembers failed writes for long enough to bridge their retries.
+type diskHealth struct {
+	mu     sync.Mutex
+	err    error
+	failed time.Time
+}
+
+const diskRetry = 250 * time.Millisecond
+
+func (d *diskHealth) note(err error) {
+	if err != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.err, d.failed = err, time.Now()
+	}
+}
+
+func (d *diskHealth) problem() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.failed) > 3*diskRetry {
+		return nil
+	}
+	return d.err
+}
+
+// persist repeats a use of the disk until it succeeds or ctx ends. Whatever was
+// to be acknowledged afterwards waits too, so a full disk stops the server
+// promising, and it carries on by itself once there is room.
+func (s *server) persist(ctx context.Context, write func() error) error {
+	for {
+		err := write()
+		if err == nil {
+			return nil
+		}
+		if s.disk.note(err); !sleep(ctx, diskRetry) {
+			return ctx.Err()
+		}
+	}
+}
+
+// A State says whether a server can take submissions, and if not, why.
+type State string
+
+const (
+	Serving     State = "serving"
+	DiskFailing State = "disk-failing" // it cannot write; the disk is probably full
+	CatchingUp  State = "catching-up"  // its log or its archive is behind its peers'
+	LogStalled  State = "log-stalled"  // no blocks: fewer than five servers reach each other
+)
+
+func (s *server) state() (State, error) {
+	log := s.log.Status()
+	switch disk := s.disk.problem(); {
+	case disk != nil:
+		return DiskFailing, disk
+	case log.Err != nil:
+		return DiskFailing, log.Err
+	case !log.Level || s.archive.Next()+1 < s.floor():
+		return CatchingUp, nil
+	case s.chain.silentFor() > stallAfter:
+		return LogStalled, nil
+	}
+	return Serving, nil
+}
+
+// watchHealth tells the operator and the clients when the state changes.
+func (s *server) watchHealth(ctx context.Context) {
+	for last := CatchingUp; sleep(ctx, tick); {
+		state, err := s.state()
+		if state == last {
+			continue
+		}
+		last = state
+		s.stalled.Store(state != Serving)
+		s.news.ring()
+		switch state {
+		case Serving:
+			s.logger.Info("serving")
+		case DiskFailing:
+			s.logger.Error("cannot write to disk, so acknowledging nothing: make room, and the server will recover by itself", "error", err)
+		default:
+			s.logger.Warn("not taking submissions", "state", string(state))
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package server
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/server/spool"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A holding is this server's checked part of one submission. It is never
+// changed once it is in round.held; it may be replaced.
+type holding struct {
+	submission.Held
+	hash     [32]byte
+	fragment field.Vector // in memory only: nil after a restart, and after the verdict
+	rebuilt  bool         // the fragment came from repair, so the header may not name it
+}
+
+func (h *holding) member() receipt.Member {
+	return receipt.Member{Client: h.Header.Client, Header: h.hash}
+}
+
+var errNotHeld = errors.New("the submission fails a check")
+
+// receive checks a part that an entry forwarded. A failure blames nobody: the
+// entry cannot see inside a packet, and the client cannot stop a hostile entry.
+func (s *server) receive(m *wire.Forward) error {
+	header, err := submission.ParseHeader(m.Header)
+	if err != nil {
+		return err
+	}
+	r, hash := s.round(header.Round), header.Hash()
+	if r == nil || !r.wants(header.Client, hash) {
+		return nil
+	}
+	if !s.signedByClient(header) {
+		return errNotHeld
+	}
+	return r.hold(header, hash, m.Packet, m.Fragment)
+}
+
+// signedByClient reports whether an enrolled client signed the header. Its
+// standing is not looked at: only the ledger applies exclusions.
+func (s *server) signedByClient(header *submission.Header) bool {
+	var client ledger.Client
+	var ok bool
+	s.chain.view(func(l *ledger.Ledger) { client, ok = l.Client(header.Client) })
+	return ok && header.Federation == s.fed.ID() && header.Verify(client.Key)
+}
+
+// hold checks this server's part of a submission whose header is authentic, and
+// keeps it. See "Holding" in docs/protocol.md.
+func (r *round) hold(header *submission.Header, hash [32]byte, packet []byte, fragment field.Vector) error {
+	self := r.s.self
+	secret := r.s.keys.Secret(r.terms.SealingKeys[self-1])
+	if secret == nil || len(fragment) != r.scheme.FragmentLen() {
+		return errNotHeld
+	}
+	if err := header.CheckFragment(self, fragment); err != nil {
+		return err
+	}
+	seeds, err := r.scheme.Unseal(secret, header, self, packet)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-r.loaded:
+	case <-r.ctx.Done():
+		return nil
+	}
+	h := &holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: hash, fragment: fragment}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.wantsLocked(header.Client, hash) {
+		r.held[header.Client] = h
+		r.unannounced = append(r.unannounced, h)
+	}
+	return nil
+}
+
+// wants reports whether the server has a use for a client's submission.
+func (r *round) wants(client uint32, hash [32]byte) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.wantsLocked(client, hash)
+}
+
+func (r *round) wantsLocked(client uint32, hash [32]byte) bool {
+	if r.view.Verdict != nil {
+		return false
+	}
+	have := r.held[client]
+	if have != nil && have.hash == hash {
+		return have.fragment == nil // lost in a restart
+	}
+	if p, ok := r.admitted[client]; ok {
+		return p.member().Header == hash // whatever else this client sent us
+	}
+	return have == nil // one submission a client and round
+}
+
+// announce saves new holdings and then posts them to the log, a batch at a time.
+// Every admitted seed is therefore on the disk of an honest server.
+func (r *round) announce() {
+	for sleep(r.undecided, tick) {
+		r.mu.Lock()
+		batch := r.unannounced
+		r.unannounced = nil
+		r.mu.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		if r.s.persist(r.ctx, func() error { return r.saveHeld(batch) }) != nil {
+			return
+		}
+		// Those that other servers have got admitted meanwhile need no announcing.
+		var members []receipt.Member
+		r.mu.Lock()
+		for _, h := range batch {
+			if _, in := r.admitted[h.Header.Client]; !in && !r.closed() {
+				members = append(members, h.member())
+			}
+		}
+		r.mu.Unlock()
+		for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
+			r.s.post(ledger.Holdings{Round: r.number, Members: chunk})
+		}
+	}
+}
+
+// saveHeld writes headers and seeds, one record each.
+func (r *round) saveHeld(batch []*holding) error {
+	records := make([][]byte, len(batch))
+	for i, h := range batch {
+		records[i] = append(h.Header.Bytes(), h.Seeds.Bytes()...)
+	}
+	return r.heldFile.Append(records...)
+}
+
+// loadHeld reads them back. They are not announced again, because a holding
+// promises a fragment too. A later record of a client replaces an earlier one.
+func (r *round) loadHeld() (err error) {
+	var records [][]byte
+	if r.heldFile, records, err = spool.Open(filepath.Join(r.dir, "held")); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, record := range records {
+		if held, ok := parseHeld(record); ok {
+			r.held[held.Header.Client] = &holding{Held: held, hash: held.Header.Hash()}
+		}
+	}
+	return nil
+}
+
+func parseHeld(record []byte) (submission.Held, bool) {
+	if len(record) != submission.HeaderSize+submission.SeedsSize {
+		return submission.Held{}, false
+	}
+	header, err := submission.ParseHeader(record[:submission.HeaderSize])
+	seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record[submission.HeaderSize:]))
+	return submission.Held{Header: header, Seeds: seeds}, err == nil
+}
+
+// dropFragments frees most of the round's memory, once the audit is over.
+func (r *round) dropFragments() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for client, h := range r.held {
+		r.held[client] = &holding{Held: h.Held, hash: h.hash}
+	}
+	r.unannounced = nil
+}

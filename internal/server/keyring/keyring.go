@@ -1,0 +1,122 @@
+// Package keyring keeps a server's sealing keys on disk, one file each, so that
+// a key can be erased on its own. See "Sealing keys" in docs/protocol.md.
+package keyring
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/submission"
+)
+
+const suffix = ".v1.key"
+
+// A Keyring holds at most one key for each serial number. Secret may be called
+// from any goroutine, and the other methods from one.
+type Keyring struct {
+	dir string
+
+	mu   sync.RWMutex
+	keys []key // replaced, never changed
+}
+
+type key struct {
+	serial uint64
+	public []byte
+	secret *submission.SealingSecret
+}
+
+// Open reads the keys in dir. A file that is not a key is removed: a lost key
+// is replaced within two rounds, and half of one is still a secret.
+func Open(dir string) (*Keyring, error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keyring{dir: dir}
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		serial, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), suffix), 10, 64)
+		if secret, err := submission.ParseSealingSecret(data); err == nil && path == k.path(serial) {
+			k.keys = append(k.keys, key{serial, secret.Public(), secret})
+		} else if err := durable.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	return k, nil
+}
+
+func (k *Keyring) path(serial uint64) string {
+	return filepath.Join(k.dir, fmt.Sprint(serial, suffix))
+}
+
+func (k *Keyring) all() []key {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return k.keys
+}
+
+func (k *Keyring) set(keys []key) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.keys = keys
+}
+
+// Secret returns the secret of a public key, or nil.
+func (k *Keyring) Secret(public []byte) *submission.SealingSecret {
+	for _, key := range k.all() {
+		if bytes.Equal(key.public, public) {
+			return key.secret
+		}
+	}
+	return nil
+}
+
+// Public returns the public key with that serial number, which it first makes
+// and saves if there is none.
+func (k *Keyring) Public(serial uint64) ([]byte, error) {
+	for _, key := range k.all() {
+		if key.serial == serial {
+			return key.public, nil
+		}
+	}
+	data, public := submission.GenerateSealingKey()
+	defer clear(data)
+	secret, err := submission.ParseSealingSecret(data)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(k.path(serial), data); err != nil {
+		return nil, err
+	}
+	k.set(append(slices.Clone(k.all()), key{serial, public, secret}))
+	return public, nil
+}
+
+// Erase destroys the keys with a serial number below newest, except those named.
+func (k *Keyring) Erase(newest uint64, named [][]byte) error {
+	var kept []key
+	for _, key := range k.all() {
+		if key.serial >= newest || slices.ContainsFunc(named, func(p []byte) bool { return bytes.Equal(p, key.public) }) {
+			kept = append(kept, key)
+		} else if err := durable.Remove(k.path(key.serial)); err != nil {
+			return err
+		}
+	}
+	k.set(kept)
+	return nil
+}

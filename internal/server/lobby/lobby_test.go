@@ -1,0 +1,83 @@
+package lobby
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+)
+
+// start runs an echo server that knows whoever sends it a byte.
+func start(t *testing.T, limits Limits) (dial func() net.Conn) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		Serve(t.Context(), l, limits, func(_ context.Context, conn net.Conn, known func()) {
+			if _, err := conn.Read([]byte{0}); err == nil {
+				known()
+				conn.Write([]byte{0})
+				io.Copy(conn, conn)
+			}
+		})
+	}()
+	t.Cleanup(func() { <-done })
+	return func() net.Conn {
+		conn, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		return conn
+	}
+}
+
+func answers(conn net.Conn) bool {
+	conn.Write([]byte{0})
+	_, err := conn.Read([]byte{0})
+	return err == nil
+}
+
+func dropped(conn net.Conn) bool {
+	_, err := conn.Read([]byte{0})
+	return err == io.EOF
+}
+
+func TestSilentStrangersKeepNobodyOut(t *testing.T) {
+	dial := start(t, Limits{Strangers: 3, Total: 100, Patience: time.Hour})
+	early := dial()
+	if !answers(early) {
+		t.Fatal("no answer")
+	}
+	var silent []net.Conn
+	for range 20 {
+		silent = append(silent, dial())
+	}
+	if !answers(dial()) || !answers(early) {
+		t.Error("strangers pushed a known party out")
+	}
+	for i, conn := range silent[:17] {
+		if !dropped(conn) {
+			t.Fatalf("stranger %d is still there", i)
+		}
+	}
+}
+
+func TestTotal(t *testing.T) {
+	dial := start(t, Limits{Strangers: 2, Total: 2, Patience: time.Hour})
+	first, second := dial(), dial()
+	if !answers(first) || !answers(second) || !dropped(dial()) || !answers(first) {
+		t.Error("want the first two served and the third refused")
+	}
+}
+
+func TestPatience(t *testing.T) {
+	if dial := start(t, Limits{Strangers: 2, Total: 2, Patience: time.Millisecond}); !dropped(dial()) {
+		t.Error("a silent stranger stayed")
+	}
+}

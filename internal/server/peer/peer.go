@@ -1,0 +1,206 @@
+// Package peer keeps a server's connections to the other six. It knows who is
+// at each end and how much they may ask, but not what the messages mean.
+//
+// There are two ways to send. [Links.Call] makes a request and reads its
+// replies. [Links.Push] sends bulk data, without a reply and without a promise.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/lobby"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	maxIncoming = 128 // connections from one peer
+	maxIdle     = 24  // connections to one peer kept for later calls
+	dialTimeout = 3 * time.Second
+)
+
+// keepAlive notices within seconds that a peer has lost its power or its route,
+// which a caller waiting for replies would otherwise never learn.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 5}
+
+// Config describes one server's side of the links.
+type Config struct {
+	Self      int
+	Key       ed25519.PrivateKey
+	Keys      [federation.Size]ed25519.PublicKey
+	Addresses [federation.Size]string
+	// MaxRequest is the size of the largest request or pushed message.
+	MaxRequest int
+	// Meter is applied to each socket, and Wrap to each authenticated connection.
+	Meter func(net.Conn) net.Conn
+	Wrap  func(peer int, conn wire.Conn) wire.Conn
+}
+
+// A Handler deals with one message from a peer, and writes any replies to conn.
+// If it returns an error the connection is closed.
+type Handler func(ctx context.Context, from int, request wire.Message, conn wire.Conn) error
+
+// Links are the connections of one server. They work while Run does.
+type Links struct {
+	config   Config
+	acceptor *wire.Acceptor
+	peers    [federation.Size]link
+}
+
+type link struct {
+	incoming atomic.Int32   // open connections from this peer
+	idle     chan wire.Conn // connections to it between calls
+	queue    chan Parcel    // waiting to be pushed
+}
+
+// New returns links that are not yet running.
+func New(config Config) (*Links, error) {
+	l := &Links{config: config}
+	for i := range l.peers {
+		l.peers[i].idle = make(chan wire.Conn, maxIdle)
+		l.peers[i].queue = make(chan Parcel, maxQueue)
+	}
+	var err error
+	l.acceptor, err = wire.NewAcceptor(config.Key, func(k ed25519.PublicKey) bool { return l.number(k) != 0 })
+	return l, err
+}
+
+// Others returns the numbers of the other six servers.
+func (l *Links) Others() []int {
+	var others []int
+	for n := 1; n <= federation.Size; n++ {
+		if n != l.config.Self {
+			others = append(others, n)
+		}
+	}
+	return others
+}
+
+// number returns the peer that has key, or 0.
+func (l *Links) number(key ed25519.PublicKey) int {
+	for _, n := range l.Others() {
+		if key.Equal(l.config.Keys[n-1]) {
+			return n
+		}
+	}
+	return 0
+}
+
+// Run serves the peers that connect to listener and sends what is pushed,
+// until ctx ends.
+func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) {
+	var senders sync.WaitGroup
+	for _, n := range l.Others() {
+		for range streams {
+			senders.Go(func() { l.stream(ctx, n) })
+		}
+	}
+	limits := lobby.Limits{Strangers: 256, Total: 256 + (federation.Size-1)*maxIncoming, Patience: 2 * dialTimeout}
+	lobby.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, known func()) {
+		if tcp, ok := raw.(*net.TCPConn); ok {
+			tcp.SetKeepAliveConfig(keepAlive)
+		}
+		conn, key, err := l.acceptor.Accept(ctx, l.config.Meter(raw))
+		if err != nil {
+			return
+		}
+		known()
+		from := l.number(key)
+		l.serve(ctx, from, l.config.Wrap(from, conn), handle)
+	})
+	senders.Wait()
+	for _, n := range l.Others() {
+		l.dropIdle(n)
+	}
+}
+
+func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Handler) {
+	defer conn.Close()
+	incoming := &l.peers[from-1].incoming
+	defer incoming.Add(-1)
+	if incoming.Add(1) > maxIncoming {
+		return
+	}
+	for {
+		request, err := conn.Receive(l.config.MaxRequest)
+		if err != nil || handle(ctx, from, request, conn) != nil {
+			return
+		}
+	}
+}
+
+func (l *Links) dial(ctx context.Context, to int) (wire.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		raw, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return l.config.Meter(raw), nil
+	}
+	conn, err := wire.Dial(ctx, dial, l.config.Addresses[to-1], l.config.Key, l.config.Keys[to-1])
+	if err != nil {
+		return nil, err
+	}
+	return l.config.Wrap(to, conn), nil
+}
+
+// Call sends a request and passes each reply to handle, until the peer is
+// done, handle fails or ctx ends. No reply may be longer than limit bytes.
+func (l *Links) Call(ctx context.Context, to int, request wire.Message, limit int, handle func(wire.Message) error) error {
+	select {
+	case conn := <-l.peers[to-1].idle:
+		answered, err := l.call(ctx, to, conn, request, limit, handle)
+		if answered || ctx.Err() != nil {
+			return err
+		}
+		l.dropIdle(to) // the peer has restarted since, so the others are dead too
+	default:
+	}
+	conn, err := l.dial(ctx, to)
+	if err == nil {
+		_, err = l.call(ctx, to, conn, request, limit, handle)
+	}
+	return err
+}
+
+func (l *Links) call(ctx context.Context, to int, conn wire.Conn, request wire.Message, limit int, handle func(wire.Message) error) (answered bool, err error) {
+	intact := context.AfterFunc(ctx, func() { conn.Close() })
+	for err = conn.Send(request); err == nil; {
+		var reply wire.Message
+		if reply, err = conn.Receive(limit); err != nil {
+			break
+		}
+		answered = true
+		if _, done := reply.(*wire.Done); done {
+			break
+		}
+		err = handle(reply)
+	}
+	if intact() && err == nil {
+		select {
+		case l.peers[to-1].idle <- conn:
+			return answered, nil
+		default:
+		}
+	}
+	conn.Close()
+	return answered, err
+}
+
+func (l *Links) dropIdle(to int) {
+	for {
+		select {
+		case conn := <-l.peers[to-1].idle:
+			conn.Close()
+		default:
+			return
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+var fed = federationtest.New(federationtest.Options{})
+
+// links returns server self's links, on which every peer is at address.
+func links(t *testing.T, self int, address string) *Links {
+	config := Config{
+		Self: self, Key: fed.Key(self).Identity, MaxRequest: wire.Small,
+		Meter: func(c net.Conn) net.Conn { return c },
+		Wrap:  func(_ int, c wire.Conn) wire.Conn { return c },
+	}
+	for i, card := range fed.Servers {
+		config.Keys[i], config.Addresses[i] = card.Identity, address
+	}
+	l, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func run(t *testing.T, l *Links, address string, handle Handler) (bound string, stop func()) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() { l.Run(ctx, listener, handle); close(done) }()
+	stop = func() { cancel(); <-done }
+	t.Cleanup(stop)
+	return listener.Addr().String(), stop
+}
+
+func TestCallsAndPushesOutliveARestart(t *testing.T) {
+	pushed := make(chan int, 1000)
+	handle := func(_ context.Context, from int, m wire.Message, conn wire.Conn) error {
+		if _, ok := m.(*wire.Forward); ok {
+			pushed <- from
+			return nil
+		}
+		conn.Send(&wire.Data{Bytes: []byte{byte(from)}})
+		return conn.Send(&wire.Done{})
+	}
+	address, stop := run(t, links(t, 2, ""), "127.0.0.1:0", handle)
+	caller := links(t, 5, address)
+	run(t, caller, "127.0.0.1:0", nil)
+	call := func(to int) (seenAs int, err error) {
+		err = caller.Call(t.Context(), to, &wire.Ask{}, wire.Small, func(m wire.Message) error {
+			seenAs = int(m.(*wire.Data).Bytes[0])
+			return nil
+		})
+		return seenAs, err
+	}
+	for life := range 2 {
+		if seenAs, err := call(2); seenAs != 5 || err != nil {
+			t.Fatalf("life %d: seen as %d, %v", life, seenAs, err)
+		}
+		for from := 0; from != 5; { // a push is not a promise
+			caller.Push(2, func(conn wire.Conn) error { return conn.Send(&wire.Forward{}) })
+			select {
+			case from = <-pushed:
+			case <-time.After(50 * time.Millisecond):
+			}
+		}
+		stop()
+		for len(pushed) > 0 {
+			<-pushed
+		}
+		_, stop = run(t, links(t, 2, ""), address, handle)
+	}
+	if _, err := call(3); err == nil {
+		t.Error("server 2 passed for server 3")
+	}
+}
+
+func TestOnlyTheQuorumMakesQueuesLong(t *testing.T) {
+	l := links(t, 1, "") // not running, so nothing leaves its queues
+	fill := func(peers ...int) (queued int) {
+		for range 2 * maxQueue {
+			for _, to := range peers {
+				l.Push(to, nil)
+			}
+		}
+		return len(l.peers[peers[0]-1].queue)
+	}
+	if queued := fill(2, 3); queued > maxLag+1 {
+		t.Errorf("two stuck peers have %d parcels kept for them", queued)
+	}
+	if queued := fill(2, 3, 4, 5, 6, federation.Size); queued != maxQueue {
+		t.Errorf("only %d parcels of a burst were kept", queued)
+	}
+}

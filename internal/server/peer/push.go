@@ -1,0 +1,89 @@
+package peer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	// streams is the number of connections that push to one peer. At full size
+	// a pair of servers needs 65 MB/s, and one TCP stream over 150 ms gives 27.
+	streams = 8
+	// maxQueue is the most parcels that wait for one peer: one for each client
+	// that a server can have connected.
+	maxQueue = 15_000
+	// maxLag is how many more may wait for one peer than for the quorum.
+	maxLag = 512
+	// redial is how long a stream drops its parcels after failing to connect.
+	redial = 200 * time.Millisecond
+)
+
+// A Parcel writes one message when its turn comes. Making the message that
+// late lets six queues share the memory of what they are to send.
+type Parcel func(wire.Conn) error
+
+// Push queues a parcel for a peer, and reports whether there was room. It is
+// lost without notice if the peer is down.
+//
+// When a burst makes all the queues long, they are allowed to be: dropping would
+// only make clients send again. But two slow or hostile peers must not make
+// this server hoard memory, so no queue may be much longer than the quorum's.
+func (l *Links) Push(to int, p Parcel) bool {
+	var lengths [federation.Size]int // this server's own is 0
+	for i := range l.peers {
+		lengths[i] = len(l.peers[i].queue)
+	}
+	waiting := lengths[to-1]
+	slices.Sort(lengths[:])
+	if waiting > lengths[federation.Quorum-1]+maxLag {
+		return false
+	}
+	select {
+	case l.peers[to-1].queue <- p:
+		return true
+	default:
+		return false
+	}
+}
+
+// stream sends parcels to one peer over one connection after another.
+func (l *Links) stream(ctx context.Context, to int) {
+	queue := l.peers[to-1].queue
+	var failed time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-queue:
+			if time.Since(failed) < redial {
+				continue
+			}
+			if conn, err := l.dial(ctx, to); err != nil {
+				failed = time.Now()
+			} else {
+				drain(ctx, conn, first, queue)
+			}
+		}
+	}
+}
+
+// drain sends p and then the queue's parcels, until conn fails or ctx ends.
+func drain(ctx context.Context, conn wire.Conn, p Parcel, queue <-chan Parcel) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	// Nothing comes back on a stream. Reading is how we learn that the peer has
+	// gone, before a parcel is lost finding out.
+	go func() { conn.Receive(wire.Small); hangUp() }()
+	for p(conn) == nil {
+		select {
+		case p = <-queue:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+
+var errUnexpected = errors.New("unexpected message")
+
+// peerState is what a server keeps about one peer, across rounds. The limits
+// are far above what an honest peer needs, and far below what would do harm.
+type peerState struct {
+	checking chan struct{} // one token for each of its forwards being checked
+	requests *rate.Limiter // requests with large replies
+	lending  *rate.Limiter // submissions given to it for repair
+	failures atomic.Int32  // repairs in a row that it did not help with
+
+	mu   sync.Mutex
+	lies map[lie]*Lie
+}
+
+func (p *peerState) init() {
+	p.checking = make(chan struct{}, 4)
+	p.requests = rate.NewLimiter(50, 100)
+	p.lending = rate.NewLimiter(3000, 6000)
+	p.lies = map[lie]*Lie{}
+}
+
+func (p *peerState) helped(ok bool) {
+	if ok {
+		p.failures.Store(0)
+	} else {
+		p.failures.Add(1)
+	}
+}
+
+// answerPeer deals with one message from a peer. This is all that a peer can ask.
+func (s *server) answerPeer(ctx context.Context, from int, request wire.Message, conn wire.Conn) error {
+	p := &s.peers[from-1]
+	if m, ok := request.(*wire.Forward); ok {
+		p.checking <- struct{}{}
+		defer func() { <-p.checking }()
+		if s.receive(m) != nil {
+			s.metrics.rejected.Inc()
+		}
+		return nil
+	}
+	if err := p.requests.Wait(ctx); err != nil {
+		return err
+	}
+	var err error
+	switch m := request.(type) {
+	case *wire.Subscribe:
+		if r := s.awaitRound(ctx, m.Round); r != nil {
+			err = r.serveFeed(ctx, from, conn)
+		}
+		if err == nil {
+			err = s.serveRounds(conn, m.Round, 1)
+		}
+	case *wire.WantHeld:
+		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch {
+			err = r.serveRepair(from, m, conn)
+		}
+	case *wire.WantSum:
+		if r := s.round(m.Round); r != nil {
+			err = r.serveSum(conn)
+		}
+	case *wire.WantRounds:
+		err = s.serveRounds(conn, m.From, roundsPerCall)
+	case *wire.Ask:
+		if answer, none := s.log.Answer(from, m.Question); none == nil {
+			err = conn.Send(&wire.Data{Bytes: answer})
+		}
+	default:
+		err = s.caught(from, lieRequest, s.archive.Next())
+	}
+	if err != nil {
+		return err
+	}
+	return conn.Send(&wire.Done{})
+}
+
+// awaitRound is like round, but allows for the asker being a block ahead.
+func (s *server) awaitRound(ctx context.Context, n uint64) (r *round) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	s.news.await(ctx, func() bool { r = s.round(n); return r != nil || n < s.archive.Next() })
+	return r
+}
+
+// ask carries a question from this server's log to a peer's.
+func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, error) {
+	var answer *wire.Data
+	err := s.links.Call(ctx, to, &wire.Ask{Question: question}, order.MaxAnswer+wire.Small, func(m wire.Message) error {
+		data, ok := m.(*wire.Data)
+		if !ok || answer != nil {
+			return errUnexpected
+		}
+		answer = data
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	} else if answer == nil {
+		return nil, errors.New("the peer has no answer")
+	}
+	return answer.Bytes, nil
+}
+
+// A lie is something that no honest server sends, whatever it has been sent.
+type lie string
+
+const (
+	lieShare       lie = "share"       // a share that is not on the opened quadratics
+	lieVerdict     lie = "verdict"     // a vote for another verdict than the audit's
+	lieReceipt     lie = "receipt"     // a bad signature on a bucket
+	lieCosignature lie = "cosignature" // a bad signature on a checkpoint, or one on another record
+	lieRepair      lie = "repair"      // a header, seed or fragment other than the admitted one
+	lieSum         lie = "sum"         // a ciphertext sum other than the verdict's
+	lieRound       lie = "round"       // a round that five servers did not sign
+	lieRequest     lie = "request"     // a request that the protocol does not have
+)
+
+var allLies = []lie{lieShare, lieVerdict, lieReceipt, lieCosignature, lieRepair, lieSum, lieRound, lieRequest}
+
+var errLied = errors.New("the peer lied")
+
+// caught names a lying server in the log, the metrics and the status, and
+// returns errLied. Nothing else follows: whom to trust is for people to decide.
+func (s *server) caught(server int, about lie, round uint64) error {
+	s.metrics.lies.WithLabelValues(strconv.Itoa(server), string(about)).Inc()
+	p := &s.peers[server-1]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	record := p.lies[about]
+	if record == nil {
+		record = &Lie{About: string(about)}
+		p.lies[about] = record
+	}
+	if record.Count == 0 || round > record.Round { // once a round, so that it cannot fill the log
+		record.Round = round
+		s.logger.Warn("a server lied", "liar", server, "name", s.fed.Server(server).Name, "about", string(about), "round", round)
+	}
+	record.Count++
+	return errLied
+}

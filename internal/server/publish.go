@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+const (
+	// roundsPerCall bounds the reply to one WantRounds.
+	roundsPerCall = 64
+	callTimeout   = 20 * time.Second
+)
+
+var errNotNext = errors.New("not the round that the archive needs next")
+
+// publish appends a co-signed round to the archive, unless it is there already.
+func (s *server) publish(ctx context.Context, round *record.Round) error {
+	return s.persist(ctx, func() error {
+		s.archival.Lock()
+		defer s.archival.Unlock()
+		if round.Number != s.archive.Next() {
+			return nil
+		}
+		if err := s.archive.Append(round); err != nil {
+			return err
+		}
+		if r := s.round(round.Number); r != nil {
+			r.timing.mark("cosign")
+			s.metrics.published(round, s.Now())
+			s.logger.Info("round is out", "round", round.Number, "outcome", round.Outcome.String(), "participants", round.Participants,
+				"posts", len(round.Posts), "unrecovered", round.Unrecovered, "convicted", len(round.Convicted), r.timing.attr())
+		}
+		s.news.ring()
+		return nil
+	})
+}
+
+// adopt publishes a round that a peer sent.
+func (s *server) adopt(ctx context.Context, from int, m *wire.Round) error {
+	next := s.archive.Next()
+	round, err := record.ParseRound(m.Bytes)
+	if err == nil && round.Number != next {
+		return errNotNext
+	}
+	if err == nil {
+		_, err = round.Verify(s.fed)
+	}
+	if err != nil {
+		return s.caught(from, lieRound, next)
+	}
+	return s.publish(ctx, round)
+}
+
+// catchUp fetches from one peer the published rounds that the archive lacks.
+// One runs for each peer. All but the quickest soon find that they are sending
+// what the archive already has, and rest.
+func (s *server) catchUp(ctx context.Context, from int) {
+	behind := func() bool { return s.archive.Next() < s.floor() }
+	for s.chain.changed.await(ctx, behind) == nil {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		next := s.archive.Next()
+		err := s.links.Call(call, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m wire.Message) error {
+			if round, ok := m.(*wire.Round); ok {
+				return s.adopt(call, from, round)
+			}
+			return errUnexpected
+		})
+		cancel()
+		if err != nil || s.archive.Next() == next {
+			sleep(ctx, 5*tick)
+		}
+	}
+}
+
+// serveRounds sends up to count published rounds.
+func (s *server) serveRounds(conn wire.Conn, from uint64, count int) error {
+	for n := from; n < s.archive.Next() && n-from < uint64(count); n++ {
+		encoded, err := s.archive.Bytes(n)
+		if err != nil {
+			s.logger.Error("cannot read a published round; stop the server and move its archive aside", "round", n, "error", err)
+			return err
+		}
+		if err := conn.Send(&wire.Round{Bytes: encoded}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,295 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	// repairGrace is how long a missing submission is given to turn out merely
+	// late. Repair moves three times the bytes of a forward.
+	repairGrace = 200 * time.Millisecond
+	// repairBatch submissions are asked for at once, by maxRepairs goroutines.
+	repairBatch = 32
+	maxRepairs  = 20
+	// repairHedge is how long three peers get before a fourth is asked, and so on.
+	repairHedge   = 500 * time.Millisecond
+	repairTimeout = 5 * time.Second
+)
+
+// lookup returns the holdings of those members that the server has, with their
+// fragments if asked, and the members it lacks.
+func (r *round) lookup(members []receipt.Member, fragments bool) (held []*holding, missing []receipt.Member) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range members {
+		if h := r.held[m.Client]; h != nil && h.hash == m.Header && (h.fragment != nil || !fragments) {
+			held = append(held, h)
+		} else {
+			missing = append(missing, m)
+		}
+	}
+	return held, missing
+}
+
+// obtain returns the holdings of admitted members, in order, having repaired
+// those that the server lacks. See "Repair" in docs/protocol.md.
+func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments bool) ([]*holding, error) {
+	for {
+		held, missing := r.lookup(members, fragments)
+		if len(missing) == 0 {
+			return held, nil
+		}
+		if !sleep(ctx, repairGrace) {
+			return nil, ctx.Err()
+		}
+		var batches sync.WaitGroup
+		for batch := range slices.Chunk(missing, repairBatch) {
+			select {
+			case r.s.repairs <- struct{}{}:
+				batches.Go(func() {
+					defer func() { <-r.s.repairs }()
+					r.repair(ctx, batch, fragments)
+				})
+			case <-ctx.Done():
+			}
+		}
+		batches.Wait()
+	}
+}
+
+// repair makes one attempt at a batch. Three helpful peers are enough, so it
+// asks three, and then another whenever one is done or time passes.
+func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bool) {
+	if _, batch = r.lookup(batch, fragments); len(batch) == 0 {
+		return
+	}
+	job := newRepairJob(r, batch, fragments)
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer time.AfterFunc(repairHedge, cancel) // not at once: a finished call leaves its connection warm
+	untried := r.s.helpfulFirst()
+	finished := make(chan int, len(untried))
+	var asked []int
+	askNext := func() {
+		if len(untried) > 0 {
+			from := untried[0]
+			untried, asked = untried[1:], append(asked, from)
+			go func() { job.ask(ctx, from); finished <- from }()
+		}
+	}
+	for range 3 {
+		askNext()
+	}
+	hedge := time.NewTicker(repairHedge)
+	defer hedge.Stop()
+	for done, complete := 0, false; done < len(asked) && !complete; {
+		select {
+		case from := <-finished:
+			if done++; job.gave(from) < len(batch) || done == len(asked) {
+				askNext()
+			}
+		case <-hedge.C:
+			askNext()
+		case <-job.complete:
+			complete = true
+		}
+	}
+	for _, from := range asked {
+		r.s.peers[from-1].helped(job.gave(from) > 0)
+	}
+	// These seeds are on other honest disks, so failing to save them loses nothing.
+	if held, _ := r.lookup(batch, fragments); len(held) > 0 {
+		r.s.disk.note(r.saveHeld(held))
+	}
+}
+
+// helpfulFirst returns the peers in random order, those that have lately failed
+// to help with a repair last.
+func (s *server) helpfulFirst() []int {
+	peers := s.links.Others()
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	var failures [share.Servers + 1]int32
+	for _, n := range peers {
+		failures[n] = s.peers[n-1].failures.Load()
+	}
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(failures[a], failures[b]) })
+	return peers
+}
+
+// A repairJob gathers the pieces of a batch from several peers at once.
+type repairJob struct {
+	r         *round
+	fragments bool
+	complete  chan struct{}
+
+	mu     sync.Mutex
+	pieces map[uint32]*pieces // by client; removed when whole
+	given  [share.Servers]int // how many submissions each peer has helped with
+}
+
+// pieces are the checked parts of one submission so far.
+type pieces struct {
+	hash      [32]byte
+	seeds     submission.Seeds
+	known     [len(submission.Seeds{})]bool
+	fragments map[int]field.Vector // by server
+}
+
+func newRepairJob(r *round, batch []receipt.Member, fragments bool) *repairJob {
+	job := &repairJob{r: r, fragments: fragments, complete: make(chan struct{}), pieces: map[uint32]*pieces{}}
+	for _, m := range batch {
+		job.pieces[m.Client] = &pieces{hash: m.Header, fragments: map[int]field.Vector{}}
+	}
+	return job
+}
+
+func (j *repairJob) gave(from int) int {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.given[from-1]
+}
+
+// ask fetches from one peer its parts of what is not yet whole.
+func (j *repairJob) ask(ctx context.Context, from int) {
+	request := &wire.WantHeld{Round: j.r.number, Fragments: j.fragments}
+	asked := map[[32]byte]bool{}
+	j.mu.Lock()
+	for client, p := range j.pieces {
+		request.Clients = append(request.Clients, client)
+		asked[p.hash] = true
+	}
+	j.mu.Unlock()
+	if len(asked) == 0 {
+		return
+	}
+	j.r.s.links.Call(ctx, from, request, wire.Small+8*j.r.scheme.FragmentLen(), func(m wire.Message) error {
+		reply, ok := m.(*wire.Held)
+		if !ok {
+			return errUnexpected
+		}
+		header, err := submission.ParseHeader(reply.Header)
+		if err != nil || !asked[header.Hash()] || j.check(from, header, reply) != nil {
+			return j.r.s.caught(from, lieRepair, j.r.number)
+		}
+		delete(asked, header.Hash())
+		j.add(from, header, reply)
+		return nil
+	})
+}
+
+// shared lists which of a server's seeds another server is entitled to as well.
+func shared(server, other int) (indices []int) {
+	for i, pair := range share.Held(server) {
+		if !pair.Has(other) {
+			indices = append(indices, i)
+		}
+	}
+	return indices
+}
+
+const seedSize = len(submission.Seed{})
+
+// check holds a peer's reply against the admitted header.
+func (j *repairJob) check(from int, header *submission.Header, reply *wire.Held) error {
+	pairs, indices := share.Held(j.r.s.self), shared(j.r.s.self, from)
+	if len(reply.Seeds) != len(indices)*seedSize {
+		return errors.New("wrong number of seeds")
+	}
+	for k, i := range indices {
+		if !header.CheckSeed(pairs[i], submission.Seed(reply.Seeds[k*seedSize:])) {
+			return errors.New("wrong seed")
+		}
+	}
+	if len(reply.Fragment) == 0 {
+		return nil
+	}
+	if len(reply.Fragment) != j.r.scheme.FragmentLen() {
+		return errors.New("wrong length of fragment")
+	}
+	return header.CheckFragment(from, reply.Fragment)
+}
+
+// add takes in a checked reply, and keeps the submission if it is now whole.
+func (j *repairJob) add(from int, header *submission.Header, reply *wire.Held) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(reply.Fragment) > 0 || !j.fragments {
+		j.given[from-1]++
+	}
+	p, self := j.pieces[header.Client], j.r.s.self
+	if p == nil {
+		return
+	}
+	for k, i := range shared(self, from) {
+		p.seeds[i], p.known[i] = submission.Seed(reply.Seeds[k*seedSize:]), true
+	}
+	if len(reply.Fragment) > 0 && len(p.fragments) < 3 {
+		p.fragments[from] = reply.Fragment
+	}
+	if slices.Contains(p.known[:], false) || j.fragments && len(p.fragments) < 3 {
+		return
+	}
+	h := &holding{Held: submission.Held{Header: header, Seeds: &p.seeds}, hash: p.hash, rebuilt: true}
+	if j.fragments {
+		// This is right because the three are. It is not checked against the
+		// header, in which a hostile client may have put any hash for it.
+		h.fragment = share.Rebuild(p.fragments, self)
+	}
+	j.r.mu.Lock()
+	if old := j.r.held[header.Client]; old == nil || old.hash != h.hash || old.fragment == nil {
+		j.r.held[header.Client] = h
+	}
+	j.r.mu.Unlock()
+	j.r.s.metrics.repaired.Inc()
+	if delete(j.pieces, header.Client); len(j.pieces) == 0 {
+		close(j.complete)
+	}
+}
+
+// serveRepair gives a peer this server's parts of admitted submissions: the
+// fragment, which is no secret, and only those seeds that the client dealt to
+// that peer too.
+func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
+	self := r.s.self
+	indices := shared(self, to)
+	for _, client := range m.Clients {
+		h := r.lend(to, client)
+		if h == nil {
+			continue
+		}
+		reply := &wire.Held{Header: h.Header.Bytes()}
+		for _, i := range indices {
+			reply.Seeds = append(reply.Seeds, h.Seeds[i][:]...)
+		}
+		if m.Fragments && h.fragment != nil && (!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
+			reply.Fragment = h.fragment
+		}
+		if err := conn.Send(reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lend returns the holding of an admitted client, unless that peer is asking
+// faster than an honest one needs to.
+func (r *round) lend(to int, client uint32) *holding {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p, h := r.admitted[client], r.held[client]
+	if p.bucket == nil || h == nil || h.hash != p.member().Header || !r.s.peers[to-1].lending.Allow() {
+		return nil
+	}
+	return h
+}

@@ -1,0 +1,191 @@
+// Package server is one of a federation's seven servers: the sockets, files and
+// clocks around the pure packages ledger, submission and tally.
+//
+// A submission passes through the files in this order:
+//
+//	session.go  a client connects, enrols and follows the bulletin
+//	entry.go    it uploads, and its entry forwards a part to each server
+//	hold.go     each server checks its part, saves it, and tells the log
+//	bucket.go   the log admits it; servers add it up and sign its receipt
+//	repair.go   a server that missed it fetches it first
+//	vote.go     the round closes
+//	finish.go   the audit, the verdict, the texts, and the co-signed record
+//
+// The server reacts to state, never to events. Each goroutine waits until the
+// ledger or a round is in the state it needs, and then does its work. So
+// starting afresh, restarting, and jumping ahead to a snapshot are one case.
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/keyring"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	// tick is how often the server looks at what no bell announces: the clock,
+	// and the log's health. It is also how long entries gather into a batch.
+	tick = 100 * time.Millisecond
+	// stallAfter is the silence of the log after which clients are sent elsewhere.
+	stallAfter = 2500 * time.Millisecond
+)
+
+type server struct {
+	Config
+	fed    *federation.Federation
+	self   int
+	data   string // the data folder
+	logger *slog.Logger
+
+	chain   *chain
+	log     *order.Log
+	submit  func(entry []byte)
+	links   *peer.Links
+	archive *archive.Archive
+	keys    *keyring.Keyring
+	metrics *metrics
+	peers   [federation.Size]peerState
+	repairs chan struct{} // one token for each batch under repair
+
+	clients    clients
+	enrolments chan federation.Enrolment
+
+	// news rings when a round starts, ends or is published, and when the server
+	// stalls or recovers.
+	news     bell
+	stalled  atomic.Bool
+	disk     diskHealth
+	archival sync.Mutex // one Append at a time
+
+	mu     sync.Mutex
+	rounds map[uint64]*round // running, or ended and not yet erased
+}
+
+// Run runs a server until ctx ends, and then returns nil. It returns an error
+// only if it cannot start.
+func Run(ctx context.Context, config Config) error {
+	self, err := config.Federation.Number(config.Key)
+	if err != nil {
+		return err
+	}
+	s := &server{
+		Config:     config,
+		fed:        config.Federation,
+		self:       self,
+		data:       filepath.Join(config.Home, DataDir),
+		logger:     config.Logger.With("server", self),
+		repairs:    make(chan struct{}, maxRepairs),
+		clients:    clients{byNumber: map[uint32]*clientState{}},
+		rounds:     map[uint64]*round{},
+		enrolments: make(chan federation.Enrolment, maxStrangers),
+	}
+	s.stalled.Store(true)
+	s.metrics = newMetrics(s)
+	s.chain = newChain(s.fed, s.noteVote)
+	for i := range s.peers {
+		s.peers[i].init()
+	}
+
+	unlock, err := claimData(s.data, s.fed, self)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if s.keys, err = keyring.Open(filepath.Join(s.data, "keys")); err != nil {
+		return damaged(s.data, err)
+	}
+	if s.archive, err = archive.Open(filepath.Join(s.data, "archive"), s.fed); err != nil {
+		return damaged(s.data, err)
+	}
+	defer s.archive.Close()
+	if err := s.connect(); err != nil {
+		return err
+	}
+	return s.run(ctx)
+}
+
+// connect prepares the links to the other servers, and the log.
+func (s *server) connect() (err error) {
+	links := peer.Config{
+		Self:       s.self,
+		Key:        s.Key.Identity,
+		MaxRequest: 2*wire.Small + 8*share.FragmentLen(table.ShapeFor(s.fed.Ceiling).Words()),
+		Meter:      s.metrics.meter,
+		Wrap:       s.WrapPeer,
+	}
+	log := order.Config{
+		Dir:    filepath.Join(s.data, "log"),
+		Listen: s.Settings.Listen.Order,
+		Chain:  s.fed.ID(),
+		Self:   s.self,
+		Key:    s.Key.Order,
+		Logger: s.logger,
+		Now:    s.Now,
+		Ask:    s.ask,
+	}
+	for i, card := range s.fed.Servers {
+		links.Keys[i], log.Peers[i].Key = card.Identity, card.Order
+		links.Addresses[i], log.Peers[i].Address = s.route(i + 1)
+	}
+	if s.links, err = peer.New(links); err != nil {
+		return err
+	}
+	if s.log, err = order.New(log, s.chain); err != nil {
+		return err
+	}
+	s.submit = s.WrapSubmit(s.log.Submit)
+	return nil
+}
+
+func (s *server) run(ctx context.Context) error {
+	var clients, peers, web, private net.Listener
+	at := s.Settings.Listen
+	for _, l := range []struct {
+		name, address string
+		listener      *net.Listener
+	}{{"clients", at.Clients, &clients}, {"peers", at.Peers, &peers}, {"web", at.Web, &web}, {"private", at.Private, &private}} {
+		listener, err := net.Listen("tcp", l.address)
+		if err != nil {
+			return fmt.Errorf("cannot open the %s port (%w): stop what is using it, or choose another in %s", l.name, err, SettingsFile)
+		}
+		defer listener.Close()
+		*l.listener = listener
+	}
+	door, err := wire.NewAcceptor(s.Key.Identity, anyKey)
+	if err != nil {
+		return err
+	}
+
+	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(), "next_round", s.archive.Next())
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.links.Run(ctx, peers, s.answerPeer) })
+	tasks.Go(func() { s.serveClients(ctx, clients, door) })
+	tasks.Go(func() { s.serveWeb(ctx, web) })
+	tasks.Go(func() { s.servePrivate(ctx, private) })
+	tasks.Go(func() { s.followLedger(ctx) })
+	tasks.Go(func() { s.watchHealth(ctx) })
+	tasks.Go(func() { s.rotateKeys(ctx) })
+	tasks.Go(func() { s.postEnrolments(ctx) })
+	for _, n := range s.links.Others() {
+		tasks.Go(func() { s.catchUp(ctx, n) })
+	}
+	err = s.log.Run(ctx)
+	stop()
+	tasks.Wait()
+	return err
+}

@@ -1,0 +1,154 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"net"
+	"reflect"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/field"
+)
+
+// vectors has a message of every kind, and its encoding.
+var vectors = []struct {
+	message Message
+	hex     string
+}{
+	{&Status{Enrolled, 7, 9, true, 1000}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8"},
+	{&Enrol{[]byte{1}}, "02" + "0000000101"},
+	{&Refusal{Used}, "0301"},
+	{&Follow{258}, "04" + "0000000000000102"},
+	{&Round{[]byte{}}, "05" + "00000000"},
+	{&Offer{[]byte{1, 2}}, "06" + "000000020102"},
+	{&Answer{3, Closed}, "07" + "0000000000000003" + "03"},
+	{&Ciphertext{field.Vector{1, field.Q - 1}}, "08" + "00000002" + "0100000000000000" + "00000000ffffffff"},
+	{&Packet{[]byte{9}}, "09" + "0000000109"},
+	{&Receipt{3, []byte{9}}, "0a" + "0000000000000003" + "0000000109"},
+	{&Forward{[]byte{1}, []byte{2}, field.Vector{3}}, "20" + "0000000101" + "0000000102" + "000000010300000000000000"},
+	{&Subscribe{3}, "21" + "0000000000000003"},
+	{&Endorsement{4, []byte{5}}, "22" + "00000004" + "0000000105"},
+	{&Share{6, field.Vector{}}, "23" + "06" + "00000000"},
+	{&Cosignature{[]byte{1}}, "24" + "0000000101"},
+	{&WantHeld{3, true, []uint32{1, 2}}, "25" + "0000000000000003" + "01" + "000000020000000100000002"},
+	{&Held{[]byte{1}, []byte{2}, field.Vector{}}, "26" + "0000000101" + "0000000102" + "00000000"},
+	{&WantSum{3}, "27" + "0000000000000003"},
+	{&WantRounds{3}, "28" + "0000000000000003"},
+	{&Ask{[]byte{1}}, "29" + "0000000101"},
+	{&Data{[]byte{1}}, "2a" + "0000000101"},
+	{&Done{}, "2b"},
+}
+
+func encode(t testing.TB, m Message) []byte {
+	var b bytes.Buffer
+	if err := Write(&b, m); err != nil {
+		t.Fatal(err)
+	}
+	return b.Bytes()
+}
+
+func TestVectors(t *testing.T) {
+	if len(vectors) != len(kinds) {
+		t.Errorf("%d vectors for %d kinds", len(vectors), len(kinds))
+	}
+	for _, v := range vectors {
+		b := encode(t, v.message)
+		if got := hex.EncodeToString(b); got != v.hex {
+			t.Errorf("%T encodes as %s, want %s", v.message, got, v.hex)
+		}
+		if m, err := Read(bytes.NewReader(b), len(b)); err != nil || !reflect.DeepEqual(m, v.message) {
+			t.Errorf("%T decodes as %v, %v", v.message, m, err)
+		}
+		if _, err := Read(bytes.NewReader(b), len(b)-1); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("%T one byte over the limit: %v", v.message, err)
+		}
+		for n := range b {
+			if _, err := Read(bytes.NewReader(b[:n]), len(b)); err == nil {
+				t.Errorf("%T was accepted with only %d bytes", v.message, n)
+			}
+		}
+	}
+}
+
+func TestTrapWordNotBelowQ(t *testing.T) {
+	big := field.Vector{1, field.Q}
+	for _, m := range []Message{&Ciphertext{big}, &Forward{Fragment: big}, &Share{Words: big}, &Held{Fragment: big}} {
+		if _, err := Read(bytes.NewReader(encode(t, m)), Small); !errors.Is(err, field.ErrRange) {
+			t.Errorf("%T with a word of q: %v", m, err)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	for _, v := range vectors {
+		f.Add(encode(f, v.message))
+	}
+	f.Add([]byte{8, 255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := bytes.NewReader(data)
+		m, err := Read(r, Small)
+		if err == nil && !bytes.Equal(encode(t, m), data[:len(data)-r.Len()]) {
+			t.Fatalf("%T has two encodings", m)
+		}
+	})
+}
+
+func newKey() (ed25519.PublicKey, ed25519.PrivateKey) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	return public, private
+}
+
+// echo runs a server that lets in one key and sends back one message.
+func echo(t *testing.T, own ed25519.PrivateKey, allowed ed25519.PublicKey) (address string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	door, _ := NewAcceptor(own, func(k ed25519.PublicKey) bool { return k.Equal(allowed) })
+	go func() {
+		raw, err := l.Accept()
+		if err != nil {
+			return
+		}
+		defer raw.Close()
+		if c, _, err := door.Accept(t.Context(), raw); err == nil {
+			if m, err := c.Receive(1 << 20); err == nil {
+				c.Send(m)
+			}
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestKeysArePinnedBothWays(t *testing.T) {
+	serverPublic, serverKey := newKey()
+	clientPublic, clientKey := newKey()
+	otherPublic, otherKey := newKey()
+	sent := &Ciphertext{make(field.Vector, 3*batchSize/8+5)}
+	field.NewStream([32]byte{}).Fill(sent.Words)
+	roundTrip := func(own ed25519.PrivateKey, expect ed25519.PublicKey) (Message, error) {
+		c, err := Dial(t.Context(), nil, echo(t, serverKey, clientPublic), own, expect)
+		if err != nil {
+			return nil, err
+		}
+		defer c.Close()
+		if curve := c.(*conn).tls.ConnectionState().CurveID; curve != tls.X25519MLKEM768 {
+			t.Errorf("key exchange is %v", curve)
+		}
+		c.Send(sent)
+		return c.Receive(1 << 20)
+	}
+	if m, err := roundTrip(clientKey, serverPublic); err != nil || !reflect.DeepEqual(m, sent) {
+		t.Errorf("with the right keys: %v", err)
+	}
+	if _, err := roundTrip(clientKey, otherPublic); !errors.Is(err, ErrWrongKey) {
+		t.Errorf("with an impostor as server: %v", err)
+	}
+	if _, err := roundTrip(otherKey, serverPublic); err == nil {
+		t.Error("a stranger was served")
+	}
+}
