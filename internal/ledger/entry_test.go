@@ -1,0 +1,343 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+
+// story is a list of blocks that uses every kind of entry, and leaves a round
+// at every stage.
+func story(fed *federationtest.Federation) [][]Signed {
+	n := fed.Newsrooms[0]
+	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
+	return [][]Signed{
+		from(SealingKey{1, []byte("sealing key")}, five...),
+		from(enrol(fed.Invite(1).Enrol(clientKey(1)), fed.Invite(2).Enrol(clientKey(2))), 6),
+		slices.Concat(from(Holdings{2, members(1, 2, 0)}, five...), from(Published{0}, five...)),
+		slices.Concat(from(Close{2}, five...), from(Close{3}, five...)),
+		slices.Concat(from(Vote{2, verdict}, five...), from(Vote{3, published}, 1), from(GiveUp{3}, 7)),
+		{{1, Holdings{4, members(1, 2, 1)}}, {7, Holdings{4, members(1, 1, 2)}}, {7, Close{4}},
+			{2, Motion{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
+	}
+}
+
+type vectors struct {
+	Federation string  `json:"federation"`
+	Blocks     []block `json:"blocks"`
+	Snapshot   string  `json:"final_snapshot"`
+}
+
+type block struct {
+	Time     int64    `json:"time_ms"`
+	Entries  []string `json:"entries"`
+	Snapshot string   `json:"snapshot_sha256"`
+}
+
+func snapshotHash(l *Ledger) string {
+	sum := sha256.Sum256(l.Snapshot())
+	return hex.EncodeToString(sum[:])
+}
+
+func TestVectors(t *testing.T) {
+	const path = "testdata/vectors.json"
+	if *update {
+		w := newWorld(t, federationtest.Options{})
+		v := vectors{Federation: string(w.fed.Marshal())}
+		for i, entries := range story(w.fed) {
+			w.Apply(epoch.Add(time.Duration(i)*20*time.Second), entries)
+			b := block{Time: w.Time().UnixMilli(), Snapshot: snapshotHash(w.Ledger)}
+			for _, s := range entries {
+				b.Entries = append(b.Entries, hex.EncodeToString(Sign(w.fed.Federation, w.fed.Key(s.From), s.Entry)))
+			}
+			v.Blocks, v.Snapshot = append(v.Blocks, b), hex.EncodeToString(w.Snapshot())
+		}
+		if err := os.WriteFile(path, must(json.MarshalIndent(v, "", " ")), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var v vectors
+	if err := json.Unmarshal(must(os.ReadFile(path)), &v); err != nil {
+		t.Fatal(err)
+	}
+	fed := must(federation.Parse([]byte(v.Federation)))
+	l := New(fed)
+	for i, b := range v.Blocks {
+		var entries []Signed
+		for _, raw := range b.Entries {
+			entries = append(entries, must(Parse(fed, must(hex.DecodeString(raw)))))
+		}
+		if l.Apply(time.UnixMilli(b.Time), entries); snapshotHash(l) != b.Snapshot {
+			t.Fatalf("the state differs after block %d", i)
+		}
+	}
+	if hex.EncodeToString(l.Snapshot()) != v.Snapshot {
+		t.Error("the final snapshot differs")
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestEntriesSurviveTheLog(t *testing.T) {
+	fed := newWorld(t, federationtest.Options{}).fed
+	all := record.Verdict{Outcome: record.TooFew}
+	for id := range uint32(MaxClients) {
+		all.Convicted = append(all.Convicted, id+1)
+	}
+	largest := []Signed{
+		{1, Holdings{1 << 60, members(1, MaxHoldings, 0)}},
+		{2, Vote{2, all}},
+		{3, SealingKey{1, make([]byte, MaxSealingKey)}},
+		{4, Enrol{slices.Repeat([]federation.Enrolment{fed.Invite(1).Enrol(clientKey(1))}, MaxEnrolments)}},
+	}
+	for _, s := range append(slices.Concat(story(fed)...), largest...) {
+		got, err := Parse(fed.Federation, Sign(fed.Federation, fed.Key(s.From), s.Entry))
+		if err != nil || !reflect.DeepEqual(got, s) {
+			t.Errorf("%T came back changed: %v", s.Entry, err)
+		}
+	}
+}
+
+func TestTrapProposerCannotForgeEntries(t *testing.T) {
+	fed := newWorld(t, federationtest.Options{}).fed
+	raw := Sign(fed.Federation, fed.Key(1), Close{2})
+	for bit := range 8 * len(raw) {
+		bent := bytes.Clone(raw)
+		bent[bit/8] ^= 1 << (bit % 8)
+		if _, err := Parse(fed.Federation, bent); err == nil {
+			t.Fatalf("accepted with bit %d flipped", bit)
+		}
+	}
+	sameKeys := newWorld(t, federationtest.Options{Name: "Another"}).fed
+	if _, err := Parse(sameKeys.Federation, raw); err == nil {
+		t.Error("accepted in another federation")
+	}
+}
+
+func TestInvalidEntries(t *testing.T) {
+	fed := newWorld(t, federationtest.Options{}).fed
+	for _, e := range []Entry{
+		Holdings{2, members(1, MaxHoldings+1, 0)},
+		Vote{2, record.Verdict{}}, Vote{2, record.Verdict{Outcome: record.Opening}}, Vote{2, record.Verdict{Outcome: record.GaveUp}},
+		SealingKey{1, nil}, SealingKey{1, make([]byte, MaxSealingKey+1)},
+		Motion{Newsroom: clientKey(1)[:31], Name: "Short key"},
+		Motion{Newsroom: clientKey(1), Name: "\x1b[2J"},
+		Motion{Newsroom: clientKey(1), Name: "Greedy", Quota: federation.MaxQuota + 1},
+	} {
+		if _, err := Parse(fed.Federation, Sign(fed.Federation, fed.Key(1), e)); err == nil {
+			t.Errorf("an invalid %T was accepted", e)
+		}
+	}
+}
+
+// randomEntry is near enough to the ledger's state to have an effect, often.
+func randomEntry(w *world, r *rand.Rand) Entry {
+	round := w.first + r.Uint64N(uint64(len(w.rounds))+1)
+	id := r.Uint32N(uint32(w.Clients()) + 2)
+	switch r.IntN(12) {
+	case 0:
+		return Close{round}
+	case 1:
+		return GiveUp{round}
+	case 2:
+		return Published{round}
+	case 3:
+		return SealingKey{w.servers[r.IntN(7)].keySerial + 1, []byte{byte(id)}}
+	case 4:
+		n := w.newsrooms[0]
+		return Motion{n.Key, n.Name, n.Quota, r.IntN(4) == 0, n.Version + 1, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
+	case 5, 6:
+		return Vote{round, record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 3000, Convicted: []uint32{uint32(round)}}}
+	}
+	return Holdings{round, members(id, id+r.Uint32N(8), byte(r.IntN(2)))}
+}
+
+// Servers say anything. One ledger is restored from its snapshot before every
+// block, and is fed every entry of the block twice. It must stay the same as
+// one that is not, and what was fixed about a round must stay fixed.
+func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		w := opened(t, federationtest.Options{}, 60)
+		for range 400 {
+			w.clock = w.clock.Add(time.Duration(r.IntN(4000)-1000) * time.Millisecond)
+			var block, doubled []Signed
+			for range r.IntN(5) {
+				for _, s := range from(randomEntry(w, r), seven[r.IntN(4):7-r.IntN(3)]...) {
+					block, doubled = append(block, s), append(doubled, s, s)
+				}
+			}
+			before, twin := w.Rounds(), must(Restore(w.fed.Federation, w.Snapshot()))
+			w.Apply(w.clock, block)
+			if twin.Apply(w.clock, doubled); !bytes.Equal(w.Snapshot(), twin.Snapshot()) || !reflect.DeepEqual(w.Rounds(), twin.Rounds()) {
+				t.Fatalf("seed %d: the ledgers differ", seed)
+			}
+			for _, old := range before {
+				if old.Number >= w.first && !extends(w.round(old.Number), old) {
+					t.Fatalf("seed %d: %+v became %+v", seed, old, w.round(old.Number))
+				}
+			}
+		}
+		if w.first < 3 {
+			t.Errorf("seed %d: only %d rounds were played", seed, w.first)
+		}
+	}
+}
+
+func extends(now, old Round) bool {
+	clients := map[uint32]bool{}
+	for _, m := range slices.Concat(now.Buckets...) {
+		if clients[m.Client] {
+			return false
+		}
+		clients[m.Client] = true
+	}
+	if old.Closed.IsZero() {
+		now.Buckets, now.Closed = now.Buckets[:len(old.Buckets)], old.Closed
+	}
+	if old.Verdict == nil {
+		now.Verdict, now.Decided, now.Next = nil, old.Decided, old.Next
+	}
+	if len(now.Buckets) == 0 {
+		now.Buckets = nil
+	}
+	return reflect.DeepEqual(now, old)
+}
+
+// FuzzParse plays a hostile server: the fuzzer's bytes are properly signed.
+func FuzzParse(f *testing.F) {
+	w := newWorld(f, federationtest.Options{})
+	fed, key := w.fed.Federation, w.fed.Key(7)
+	for _, block := range story(w.fed) {
+		w.Apply(epoch, block)
+		for _, s := range block {
+			raw := Sign(fed, key, s.Entry)
+			f.Add(raw[:len(raw)-ed25519.SignatureSize])
+		}
+	}
+	snapshot := w.Snapshot()
+	f.Fuzz(func(t *testing.T, body []byte) {
+		raw := slices.Concat(body, ed25519.Sign(key.Identity, signedBytes(fed, body)))
+		s, err := Parse(fed, raw)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(Sign(fed, key, s.Entry), raw) {
+			t.Fatal("a second encoding")
+		}
+		l := must(Restore(fed, snapshot))
+		l.Apply(epoch, from(s.Entry, seven...))
+		must(Restore(fed, l.Snapshot()))
+	})
+}
+
+func FuzzRestore(f *testing.F) {
+	w := newWorld(f, federationtest.Options{})
+	blocks := story(w.fed)
+	f.Add(w.Snapshot())
+	for _, block := range blocks {
+		w.Apply(epoch, block)
+		f.Add(w.Snapshot())
+	}
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		l, err := Restore(w.fed.Federation, snapshot)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(l.Snapshot(), snapshot) {
+			t.Fatal("a second encoding")
+		}
+		for _, block := range blocks {
+			l.Apply(epoch, block)
+			l.Rounds()
+			l.Motions()
+		}
+	})
+}
+
+const crowd = 50_000
+
+func holdings(liars bool) (blocks [][]Signed) {
+	for id := uint32(1); id <= crowd; id += 500 {
+		block := from(Holdings{2, members(id, id+499, 0)}, seven...)
+		if liars {
+			block = slices.Concat(from(Holdings{2, members(id, id+499, 6)}, 6), from(Holdings{2, members(id, id+499, 7)}, 7), block[:5])
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+// BenchmarkRound parses and applies 50,000 clients' seven holdings.
+func BenchmarkRound(b *testing.B) {
+	for name, liars := range map[string]bool{"honest": false, "liars": true} {
+		b.Run(name, func(b *testing.B) {
+			w := opened(b, federationtest.Options{}, crowd)
+			var raw [][]byte
+			for _, s := range slices.Concat(holdings(liars)...) {
+				raw = append(raw, Sign(w.fed.Federation, w.fed.Key(s.From), s.Entry))
+			}
+			for b.Loop() {
+				*w.rounds[2] = round{}
+				for _, entry := range raw {
+					w.Apply(epoch, []Signed{must(Parse(w.fed.Federation, entry))})
+				}
+			}
+		})
+	}
+}
+
+func BenchmarkSnapshot(b *testing.B) {
+	for name, liars := range map[string]bool{"honest": false, "liars": true} {
+		b.Run(name, func(b *testing.B) {
+			w := opened(b, federationtest.Options{}, crowd)
+			for _, block := range holdings(liars) {
+				w.Apply(epoch, block)
+			}
+			for b.Loop() {
+				b.ReportMetric(float64(len(w.Snapshot())), "bytes")
+			}
+		})
+	}
+}
+
+func BenchmarkEnrol(b *testing.B) {
+	w := newWorld(b, federationtest.Options{})
+	var e Enrol
+	for i := range uint32(MaxEnrolments) {
+		e.Enrolments = append(e.Enrolments, w.fed.Invite(i+1).Enrol(clientKey(i)))
+	}
+	raw := Sign(w.fed.Federation, w.fed.Key(1), e)
+	apply := func() { w.Apply(epoch, []Signed{must(Parse(w.fed.Federation, raw))}) }
+	b.Run("new", func(b *testing.B) {
+		for b.Loop() {
+			w.Ledger = New(w.fed.Federation)
+			apply()
+		}
+	})
+	b.Run("replayed", func(b *testing.B) {
+		for apply(); b.Loop(); {
+			apply()
+		}
+	})
+}

@@ -1,0 +1,410 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+var (
+	five  = []int{1, 2, 3, 4, 5}
+	seven = []int{1, 2, 3, 4, 5, 6, 7}
+	epoch = time.Date(2027, 1, 1, 0, 0, 7, 0, time.UTC)
+)
+
+// A world is a ledger and the time of its next block.
+type world struct {
+	*Ledger
+	t     testing.TB
+	fed   *federationtest.Federation
+	clock time.Time
+}
+
+func newWorld(t testing.TB, o federationtest.Options) *world {
+	o.Seed = "ledger"
+	fed := federationtest.New(o)
+	return &world{New(fed.Federation), t, fed, epoch}
+}
+
+// opened returns a world in which round 2 is filling. Its clients are put
+// straight into the register, since their signatures would take seconds.
+func opened(t testing.TB, o federationtest.Options, clients int) *world {
+	w := newWorld(t, o)
+	for _, n := range seven {
+		w.say(SealingKey{1, []byte{byte(n)}}, n)
+	}
+	for i := range uint32(clients) {
+		w.addClient(client{key: [32]byte(clientKey(i + 1)), invitation: invitation{0, i + 1}})
+	}
+	return w
+}
+
+func clientKey(n uint32) ed25519.PublicKey {
+	key := sha256.Sum256(binary.BigEndian.AppendUint32(nil, n))
+	return key[:]
+}
+
+func from(e Entry, servers ...int) (block []Signed) {
+	for _, n := range servers {
+		block = append(block, Signed{n, e})
+	}
+	return block
+}
+
+// say applies a block in which each of the servers says e.
+func (w *world) say(e Entry, servers ...int) { w.Apply(w.clock, from(e, servers...)) }
+
+func (w *world) round(n uint64) Round {
+	w.t.Helper()
+	for _, r := range w.Rounds() {
+		if r.Number == n {
+			return r
+		}
+	}
+	w.t.Fatalf("the ledger has no round %d", n)
+	return Round{}
+}
+
+func (w *world) admitted(n uint64) []receipt.Member { return slices.Concat(w.round(n).Buckets...) }
+
+// finish closes round n on time, and decides it a second later.
+func (w *world) finish(n uint64, v record.Verdict) Round {
+	w.clock = w.round(n).Terms.Deadline
+	w.say(Close{n}, five...)
+	w.clock = w.clock.Add(time.Second)
+	w.say(Vote{n, v}, five...)
+	r := w.round(n)
+	w.say(Published{n}, five...)
+	return r
+}
+
+// refuses checks that Check gives that error, and that a proposer who includes
+// the entry all the same changes nothing.
+func (w *world) refuses(want error, e Entry, server int) {
+	w.t.Helper()
+	w.Apply(w.clock, nil)
+	before := w.Snapshot()
+	if _, err := w.Check(Signed{server, e}); err == nil || want != nil && !errors.Is(err, want) {
+		w.t.Errorf("Check(%T from %d) = %v, want %v", e, server, err, want)
+	}
+	if w.say(e, server); !bytes.Equal(before, w.Snapshot()) {
+		w.t.Errorf("%T from %d changed the ledger", e, server)
+	}
+}
+
+func members(first, last uint32, header byte) (m []receipt.Member) {
+	for id := first; id <= last; id++ {
+		m = append(m, receipt.Member{Client: id, Header: [32]byte{header, byte(id)}})
+	}
+	return m
+}
+
+var published = record.Verdict{Outcome: record.Published, Participants: 3}
+
+func TestOpening(t *testing.T) {
+	w := newWorld(t, federationtest.Options{QuietCapacity: 10})
+	w.say(SealingKey{1, []byte("key")}, 1, 2, 3, 4)
+	w.refuses(ErrNoEffect, Close{0}, 1)
+	if len(w.Rounds()) != 0 {
+		t.Fatal("opened with four sealing keys")
+	}
+	w.say(SealingKey{1, []byte("key")}, 7)
+	for n := range uint64(2) {
+		r := w.round(n)
+		deadline := epoch.Truncate(time.Minute).Add(time.Minute + time.Duration(n)*30*time.Second)
+		if r.Verdict.Outcome != record.Opening || !r.Closed.Equal(epoch) || !r.Next.Deadline.Equal(deadline) ||
+			r.Next.Capacity != 1000 || r.Next.Chance != record.Certain ||
+			r.Next.SealingKeys[6] == nil || r.Next.SealingKeys[5] != nil || !reflect.DeepEqual(r.Next, w.round(n+2).Terms) {
+			t.Errorf("round %d is %+v", n, r)
+		}
+	}
+}
+
+func TestTrapAdmissionNeedsFiveHoldingsOfOneHeader(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 3)
+	w.say(Holdings{2, members(1, 1, 'a')}, 1, 2, 3, 4, 4)
+	w.say(Holdings{2, members(1, 1, 'b')}, 5, 6, 7)
+	w.refuses(ErrNoEffect, Holdings{2, members(1, 1, 'a')}, 7) // one header a client from each
+	w.refuses(ErrNoEffect, Holdings{2, members(4, 4, 'a')}, 1) // not enrolled
+	w.refuses(ErrNoEffect, Holdings{2, members(0, 0, 'a')}, 1)
+	w.refuses(ErrNoEffect, Holdings{4, members(2, 2, 'a')}, 1) // no terms yet
+
+	w.say(Holdings{2, members(2, 3, 'a')}, 1, 2, 3, 4)
+	w.say(Holdings{2, members(2, 2, 'a')}, 7)
+	w.refuses(ErrNoEffect, Holdings{2, members(2, 2, 'a')}, 6) // admitted already
+	w.say(Close{2}, five...)
+	w.refuses(ErrNoEffect, Holdings{2, members(3, 3, 'a')}, 5) // too late
+	if got := w.admitted(2); !slices.Equal(got, members(2, 2, 'a')) {
+		t.Errorf("admitted %v, want only client 2", got)
+	}
+}
+
+func TestBucketsAreOfOneBlock(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 610)
+	w.say(Holdings{3, members(1, 600, 0)}, seven...)
+	before := w.round(3)
+	// The block that closes a round still admits to it, whatever its order.
+	w.Apply(w.clock, slices.Concat(from(Close{3}, five...), from(Close{2}, five...), from(Holdings{3, members(590, 610, 0)}, five...)))
+	var sizes []int
+	for _, b := range w.round(3).Buckets {
+		sizes = append(sizes, len(b))
+	}
+	if !slices.Equal(sizes, []int{256, 256, 88, 10}) || len(before.Buckets) != 3 || w.round(3).Closed.IsZero() {
+		t.Errorf("buckets of %v", sizes)
+	}
+}
+
+func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	w.refuses(ErrNoEffect, Vote{2, published}, 1)
+	w.refuses(ErrNoEffect, GiveUp{2}, 1)
+	w.say(Close{3}, five...)
+	w.say(Close{2}, 1, 2, 3, 4, 4)
+	if !w.round(2).Closed.IsZero() || !w.round(3).Closed.IsZero() {
+		t.Fatal("closed early")
+	}
+	w.clock = w.clock.Add(time.Minute)
+	w.say(Close{2}, 7)
+	w.say(Vote{3, published}, five...)
+	if r := w.round(3); !r.Closed.Equal(w.clock) || r.Verdict != nil {
+		t.Fatalf("round 3 is %+v", r)
+	}
+	w.clock = epoch // a block's time never takes the ledger's back
+	w.say(GiveUp{2}, five...)
+	if a, b := w.round(2), w.round(3); a.Verdict.Outcome != record.GaveUp || b.Verdict.Outcome != record.Published || b.Decided.Before(b.Closed) {
+		t.Errorf("rounds are %+v and %+v", a, b)
+	}
+}
+
+func TestVerdictNeedsFiveAlike(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 3)
+	w.say(Close{2}, five...)
+	framed := published
+	framed.Convicted = []uint32{1}
+	w.say(Vote{2, framed}, 6, 7)
+	w.say(Vote{2, published}, 1, 2, 3, 4)
+	w.say(GiveUp{2}, 1, 2, 6, 7)
+	w.refuses(ErrNoEffect, Vote{2, published}, 7)
+	if w.round(2).Verdict != nil {
+		t.Fatal("decided on four votes")
+	}
+	w.Apply(w.clock, []Signed{{5, GiveUp{2}}, {5, Vote{2, published}}})
+	if c, _ := w.Client(1); !reflect.DeepEqual(*w.round(2).Verdict, published) || c.Standing != Enrolled {
+		t.Errorf("verdict %+v, client %v", w.round(2).Verdict, c.Standing)
+	}
+}
+
+// Shares of texts leave a server once it sees the verdict. If the round could
+// still abort, two liars would read the texts, stall, and watch the retries.
+func TestTrapDecidedRoundNeverAborts(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	w.say(Close{2}, five...)
+	w.say(GiveUp{2}, 1, 2, 6, 7)
+	w.say(Vote{2, published}, five...)
+	for _, n := range seven {
+		w.refuses(ErrNoEffect, GiveUp{2}, n)
+	}
+	if w.round(2).Verdict.Outcome != record.Published {
+		t.Error("the verdict changed")
+	}
+}
+
+func TestExclusion(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 3)
+	w.say(Holdings{3, members(1, 1, 0)}, five...)
+	w.say(Holdings{3, members(2, 3, 0)}, 1, 2, 3, 4)
+	w.finish(2, record.Verdict{Outcome: record.TooFew, Convicted: []uint32{1, 2}})
+	w.say(Holdings{3, members(2, 3, 0)}, 5)
+	w.say(Holdings{4, members(1, 3, 0)}, five...)
+	if !slices.Equal(w.admitted(3), slices.Concat(members(1, 1, 0), members(3, 3, 0))) || !slices.Equal(w.admitted(4), members(3, 3, 0)) {
+		t.Errorf("admitted %v, then %v", w.admitted(3), w.admitted(4))
+	}
+	restored, err := Restore(w.fed.Federation, w.Snapshot())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c, _ := restored.Client(2); c.Standing != Excluded {
+		t.Error("the exclusion did not last")
+	}
+}
+
+func TestPublishedRoundsAreDropped(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	w.refuses(ErrNoEffect, Published{2}, 1)
+	w.say(Published{1}, 1, 2, 3, 4)
+	w.refuses(ErrNoEffect, Published{0}, 1)
+	if w.Rounds()[0].Number != 0 {
+		t.Fatal("dropped on four votes")
+	}
+	w.say(Published{0}, 5)
+	if w.Rounds()[0].Number != 1 || w.PublishedBy(1) != 2 {
+		t.Fatal("round 0 alone should be dropped")
+	}
+}
+
+func TestClosesWaitForPublishing(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	for n := uint64(2); n < 100; n++ {
+		w.say(Close{n}, five...)
+		w.say(GiveUp{n}, five...)
+	}
+	if len(w.Rounds()) != maxUnpublished+2 {
+		t.Fatalf("%d rounds are kept", len(w.Rounds()))
+	}
+	w.say(Published{0}, five...)
+	if w.round(maxUnpublished).Closed.IsZero() {
+		t.Error("the votes to close were lost")
+	}
+}
+
+func TestSealingKeys(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	w.refuses(ErrNoEffect, SealingKey{1, []byte("old")}, 1)
+	w.refuses(ErrNoEffect, SealingKey{3, []byte("early")}, 1)
+	for serial := uint64(2); serial <= keysPerRound; serial++ {
+		w.say(SealingKey{serial, []byte("new")}, 1)
+	}
+	next := SealingKey{keysPerRound + 1, []byte("newest")}
+	w.refuses(ErrQuota, next, 1)
+	if r := w.finish(2, published); r.Terms.SealingKeys[0][0] != 1 || string(r.Next.SealingKeys[0]) != "new" {
+		t.Errorf("keys %q, then %q", r.Terms.SealingKeys[0], r.Next.SealingKeys[0])
+	}
+	w.say(next, 1)
+	if key, serial, round := w.SealingKey(1); string(key) != "newest" || serial != next.Serial || round != 3 {
+		t.Errorf("key %q, serial %d, round %d", key, serial, round)
+	}
+}
+
+func TestTrapPaddedHoldingsRunOut(t *testing.T) {
+	const clients = 5000
+	w := opened(t, federationtest.Options{}, clients)
+	padded := 0
+	for id := uint32(1); id <= clients; id++ {
+		m := members(id, id, 0)
+		lie := Holdings{2, append(make([]receipt.Member, MaxHoldings-1), m...)}
+		if _, err := w.Check(Signed{7, lie}); err == nil {
+			padded++
+		}
+		// Honest servers use the dearest way there is, and each entry is replayed.
+		w.Apply(w.clock, slices.Concat(from(lie, 7), from(Holdings{2, m}, 1, 1, 1, 2, 3, 4, 5)))
+	}
+	if padded > 30 || len(w.admitted(2)) != clients {
+		t.Errorf("%d padded entries were valid, and %d clients admitted", padded, len(w.admitted(2)))
+	}
+}
+
+func TestUrgency(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	for kind, want := range []bool{false, true, true, true, true, true, false, false} {
+		if urgent, _ := w.Check(Signed{1, kinds[kind+1]}); urgent != want {
+			t.Errorf("%T: urgent is %v", kinds[kind+1], urgent)
+		}
+	}
+}
+
+func enrol(e ...federation.Enrolment) Enrol { return Enrol{e} }
+
+func TestEnrolment(t *testing.T) {
+	w := newWorld(t, federationtest.Options{})
+	invitation := w.fed.Invite(7)
+	w.say(enrol(invitation.Enrol(clientKey(1)), invitation.Enrol(clientKey(2))), 3)
+	id, _ := w.Lookup(clientKey(1))
+	if c, _ := w.Client(id); id != 1 || !c.Key.Equal(clientKey(1)) || w.Clients() != 1 || w.Newsrooms()[0].Used != 1 {
+		t.Fatalf("client %d of %d is %+v", id, w.Clients(), c)
+	}
+	stranger := federation.Invite(w.fed.Federation, federation.NewNewsroomKey(), 1)
+	for _, c := range []struct {
+		want error
+		e    federation.Enrolment
+	}{
+		{ErrUsed, invitation.Enrol(clientKey(2))},
+		{ErrUsed, w.fed.Invite(7).Enrol(clientKey(2))},
+		{ErrEnrolled, w.fed.Invite(8).Enrol(clientKey(1))},
+		{ErrOverQuota, w.fed.Invite(0).Enrol(clientKey(2))},
+		{ErrOverQuota, w.fed.Invite(federation.MaxQuota + 1).Enrol(clientKey(2))},
+		{ErrUnknownNewsroom, stranger.Enrol(clientKey(2))},
+	} {
+		if err := w.CanEnrol(c.e); err != c.want {
+			t.Errorf("CanEnrol = %v, want %v", err, c.want)
+		}
+		w.refuses(ErrNoEffect, enrol(c.e), 1)
+	}
+}
+
+func TestTrapTwoServersCannotMintClients(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	own := federation.NewNewsroomKey()
+	w.say(Motion{own.Public().(ed25519.PublicKey), "Ours", 10, false, 1, epoch.Add(time.Hour)}, 6, 7, 6, 7, 6)
+	w.say(enrol(federation.Invite(w.fed.Federation, own, 1).Enrol(clientKey(1))), 6)
+
+	honest := w.fed.Invite(1).Enrol(clientKey(2))
+	stolen := honest
+	stolen.Client = clientKey(3)
+	w.say(enrol(stolen), 7)
+	if w.Clients() != 0 {
+		t.Fatal("two servers enrolled a client of their own")
+	}
+	w.refuses(ErrQuota, enrol(honest), 7) // barred, but only until the close
+	w.say(Close{2}, five...)
+	if w.say(enrol(honest), 7); w.Clients() != 1 {
+		t.Error("the invitation was lost")
+	}
+}
+
+func TestMotions(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 1)
+	n := w.fed.Newsrooms[0]
+	suspend := Motion{n.Key, n.Name, 5, true, 1, epoch.Add(time.Hour)}
+	other := suspend
+	other.Quota = 6
+	w.say(other, 1, 7)
+	w.say(suspend, 1, 2, 3, 4)
+	w.refuses(ErrNoEffect, other, 1)
+	if p := w.Motions(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 7}) || len(p[1].Servers) != 4 || w.Newsrooms()[0].Suspended {
+		t.Fatalf("pending: %+v", p)
+	}
+	suspend.Expires = epoch.Add(2 * time.Hour)
+	w.say(suspend, 5)
+	if c, _ := w.Client(1); c.Standing != Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(clientKey(2))) != ErrSuspended {
+		t.Fatal("not suspended")
+	}
+	w.refuses(ErrNoEffect, Holdings{2, members(1, 1, 0)}, 1)
+
+	resume := Motion{n.Key, n.Name, 5, false, 2, epoch.Add(time.Hour)}
+	w.say(resume, 1, 2, 3, 4)
+	w.clock = resume.Expires
+	w.refuses(nil, resume, 1)
+	resume.Expires = epoch.Add(2 * time.Hour)
+	if w.say(resume, 5); !w.Newsrooms()[0].Suspended {
+		t.Fatal("lapsed votes counted")
+	}
+	w.say(resume, 1, 2, 3, 4)
+	w.refuses(nil, suspend, 1) // a replay cannot bring it back
+	if c, _ := w.Client(1); c.Standing != Enrolled || w.Newsrooms()[0].Used != 1 {
+		t.Error("not resumed")
+	}
+}
+
+func TestMotionsAreBounded(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	for round := range uint32(3) {
+		for i := range uint32(100) {
+			w.say(Motion{clientKey(100*round + i), "Spam", 1, false, 1, epoch.Add(time.Hour)}, 7)
+		}
+		if got, want := len(w.Motions()), min(int(round+1)*motionsPerRound, maxMotions); got != want {
+			t.Errorf("%d motions pending, want %d", got, want)
+		}
+		w.finish(uint64(round)+2, published)
+	}
+}
