@@ -42,12 +42,17 @@ func demand(v *record.Verdict, chance uint32) int {
 // a steady load at capacity from growing the table.
 func overflows(posts, capacity int) bool { return 5*posts > 6*capacity }
 
+// capacity grows at once and shrinks by a quarter a round. Above the
+// federation's own capacity it follows the need down: every client pays for
+// the table in every round, and one burst must not leave it large for good.
 func (l *Ledger) capacity(now, needed int) int {
 	switch {
 	case overflows(needed, now):
 		return min(needed, l.fed.Ceiling)
 	case 2*needed < now:
 		return max(3*now/4, l.fed.QuietCapacity)
+	case needed < now && now > l.fed.Capacity:
+		return max(3*now/4, needed, l.fed.Capacity)
 	}
 	return now
 }

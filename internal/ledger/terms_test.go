@@ -111,6 +111,13 @@ func TestSteadyLoadKeepsTheTable(t *testing.T) {
 	}
 }
 
+func TestTableReturnsAfterABurst(t *testing.T) {
+	p := load{Clients: 50_000, Capacity: 1000, Arrival: "together", Posts: append([]int{1400}, repeat(1000, 9)...)}.play(t, 1)
+	if want := []int{1000, 1000, 1000, 1400, 1400, 1050, 1000, 1000, 1000, 1000}; !slices.Equal(p.capacities(), want) {
+		t.Errorf("capacities %v, want %v", p.capacities(), want)
+	}
+}
+
 func TestOverfullWorkload(t *testing.T) {
 	l := workload(t, "overfull")
 	for seed := range uint64(100) {
