@@ -1,0 +1,211 @@
+package federation_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+)
+
+var (
+	update = flag.Bool("update", false, "rewrite the files in testdata")
+	client = ed25519.PublicKey(bytes.Repeat([]byte{7}, 32))
+)
+
+func example() *federationtest.Federation {
+	return federationtest.New(federationtest.Options{Seed: "federation", MinCrowd: 500})
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestVectors(t *testing.T) {
+	type vectors struct {
+		ID         string `json:"id"`
+		Origin     string `json:"origin"`
+		Invitation string `json:"invitation"`
+		Client     string `json:"client_key"`
+		Enrolment  string `json:"enrolment"`
+	}
+	compute := func(f *federation.Federation, i *federation.Invitation) vectors {
+		e := i.Enrol(client)
+		if err := e.Verify(f); err != nil {
+			t.Error(err)
+		}
+		return vectors{strings.ReplaceAll(f.Fingerprint(), " ", ""), f.Origin(), i.String(), hex.EncodeToString(client), hex.EncodeToString(e.Bytes())}
+	}
+	if f := example(); *update {
+		must(0, os.WriteFile("testdata/federation.toml", f.Marshal(), 0o644))
+		must(0, os.WriteFile("testdata/vectors.json", must(json.MarshalIndent(compute(f.Federation, f.Invite(6)), "", " ")), 0o644))
+	}
+	var want vectors
+	must(0, json.Unmarshal(must(os.ReadFile("testdata/vectors.json")), &want))
+	if got := compute(must(federation.Load("testdata/federation.toml")), must(federation.ParseInvitation(want.Invitation))); got != want {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// Every field is changed in turn, so that one added later cannot be forgotten.
+func TestIDCoversAllButAddresses(t *testing.T) {
+	f := example().Federation
+	id := f.ID()
+	var visit func(name string, v reflect.Value)
+	visit = func(name string, v reflect.Value) {
+		old := reflect.ValueOf(v.Interface())
+		switch v.Kind() {
+		case reflect.Struct:
+			for field, value := range v.Fields() {
+				visit(field.Name, value)
+			}
+			return
+		case reflect.Array, reflect.Slice:
+			for i := range v.Len() {
+				visit(name, v.Index(i))
+			}
+			return
+		case reflect.String:
+			v.SetString(v.String() + "x")
+		case reflect.Uint8:
+			v.SetUint(v.Uint() ^ 1)
+		default:
+			v.SetInt(v.Int() + int64(time.Millisecond))
+		}
+		if address := strings.HasSuffix(name, "Address") || name == "URL"; address != (f.ID() == id) {
+			t.Errorf("changing %s: same ID is %v", name, !address)
+		}
+		v.Set(old)
+	}
+	visit("", reflect.ValueOf(f).Elem())
+}
+
+func TestBadFiles(t *testing.T) {
+	f := example()
+	good := string(f.Marshal())
+	key := func(n int) string {
+		_, rest, _ := strings.Cut(string(f.Server(n).Marshal()), "witness_key = ")
+		return rest
+	}
+	for _, c := range []struct{ old, new, want string }{
+		{"v1 federation", "v2 federation", "its format is"},
+		{"min_crowd", "min_crowds", `unknown field, "min_crowds"`},
+		{"min_crowd = 500", "min_crowd = 0", "minimum crowd"},
+		{"min_crowd = 500", "min_crowd = ", "is malformed"},
+		{"'30s'", "'30'", "like 30s"},
+		{"'30s'", "'2h'", "period"},
+		{"\ncapacity = 1000", "\ncapacity = 0", "the capacity must"},
+		{"quiet_capacity = 1000", "quiet_capacity = 1001", "quiet capacity"},
+		{"ceiling = 2000", "ceiling = 999", "ceiling"},
+		{"'Server 2'", `"Server \u202e2"`, "server 2: the name"},
+		{"127.0.0.1:7431", "127.0.0.1", "server 3: the address"},
+		{"http://127.0.0.1:7444", "javascript:alert(1)", "server 4: the URL"},
+		{key(5), "'AAAA'\n", "server 5: a key is missing"},
+		{key(6), key(1), "server 6 repeats a key of server 1"},
+		{"[[newsroom]]", "[[server]]\n[[newsroom]]", "8 servers"},
+		{"quota = 1000000", "quota = -1", "newsroom 1: the quota"},
+	} {
+		if _, err := federation.Parse([]byte(strings.Replace(good, c.old, c.new, 1))); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q: got %v, want %q", c.new, err, c.want)
+		}
+	}
+}
+
+func TestKeys(t *testing.T) {
+	f := example()
+	if n, err := f.Number(must(federation.ParseServerKey(f.Key(4).Marshal()))); n != 4 {
+		t.Errorf("server 4 is %d: %v", n, err)
+	}
+	mixed := *f.Key(4)
+	mixed.Witness = federation.NewServerKey().Witness
+	if _, err := f.Number(&mixed); err == nil {
+		t.Error("a card with someone else's witness key was taken for ours")
+	}
+	if _, err := federation.ParseServer(f.Key(4).Marshal()); err == nil {
+		t.Error("a secret key was taken for a card")
+	}
+}
+
+func TestInvitations(t *testing.T) {
+	text := example().Invite(1).String()
+	if i, err := federation.ParseInvitation(" " + text[:70] + "\r\n" + text[70:] + "\n"); err != nil || i.String() != text {
+		t.Errorf("a wrapped invitation: %v", err)
+	}
+	for i := range text {
+		typo := []byte(text)
+		if typo[i] = 'a'; text[i] == 'a' {
+			typo[i] = 'b'
+		}
+		for _, bad := range []string{text[:i], string(typo)} {
+			if _, err := federation.ParseInvitation(bad); err == nil {
+				t.Fatalf("accepted %q", bad)
+			}
+		}
+	}
+}
+
+func TestTrapEntryCannotStealAnInvitation(t *testing.T) {
+	f := example()
+	e := f.Invite(1).Enrol(client)
+	for i := range federation.EnrolmentSize {
+		b := e.Bytes()
+		if b[i] ^= 1; must(federation.ParseEnrolment(b)).Verify(f.Federation) == nil {
+			t.Fatalf("accepted with byte %d changed", i)
+		}
+	}
+	if f.Name = "Another"; e.Verify(f.Federation) == nil {
+		t.Error("accepted in another federation")
+	}
+}
+
+// stable checks that whatever parses is unchanged by being written and read.
+func stable[T any](t *testing.T, data []byte, parse func([]byte) (T, error), marshal func(T) []byte) {
+	if v, err := parse(data); err == nil {
+		if again, err := parse(marshal(v)); err != nil || !reflect.DeepEqual(v, again) {
+			t.Fatalf("%+v came back as %+v: %v", v, again, err)
+		}
+	}
+}
+
+func FuzzFiles(f *testing.F) {
+	e := example()
+	for _, seed := range [][]byte{e.Marshal(), e.Server(1).Marshal(), e.Key(1).Marshal(), e.Newsrooms[0].Marshal(), federation.MarshalNewsroomKey(e.NewsroomKey)} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		stable(t, data, federation.Parse, (*federation.Federation).Marshal)
+		stable(t, data, federation.ParseServer, federation.Server.Marshal)
+		stable(t, data, federation.ParseServerKey, (*federation.ServerKey).Marshal)
+		stable(t, data, federation.ParseNewsroom, federation.Newsroom.Marshal)
+		stable(t, data, federation.ParseNewsroomKey, federation.MarshalNewsroomKey)
+	})
+}
+
+func FuzzParseInvitation(f *testing.F) {
+	f.Add(example().Invite(1).String())
+	f.Fuzz(func(t *testing.T, text string) {
+		if i, err := federation.ParseInvitation(text); err == nil && i.String() != strings.Join(strings.Fields(text), "") {
+			t.Fatal("a second encoding")
+		}
+	})
+}
+
+func FuzzParseEnrolment(f *testing.F) {
+	f.Add(example().Invite(1).Enrol(client).Bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if e, err := federation.ParseEnrolment(b); err == nil && !bytes.Equal(e.Bytes(), b) {
+			t.Fatal("a second encoding")
+		}
+	})
+}
