@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/table"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 type Sum struct {
 	scheme           submission.Scheme
 	ciphertext, tags field.Vector
+	plan             *table.Plan // kept by Audit, to save peeling twice; or nil
 }
 
 // Bytes returns the sum's encoding.
@@ -38,7 +40,7 @@ func ParseSum(scheme submission.Scheme, b []byte) (*Sum, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading a round's sum: %w", err)
 	}
-	return &Sum{scheme, words[:n], words[n:]}, nil
+	return &Sum{scheme: scheme, ciphertext: words[:n], tags: words[n:]}, nil
 }
 
 // Hash returns the hash by which the verdict names the sum.

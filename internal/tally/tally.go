@@ -114,8 +114,8 @@ func (r *Round) Audit(ctx context.Context) (record.Verdict, *Sum, error) {
 	if err != nil {
 		return record.Verdict{}, nil, err
 	}
-	plan := r.Scheme.Shape.Peel(sum.tags, v.Participants)
-	v.Count, v.Unrecovered = plan.Count, plan.Unrecovered
+	sum.plan = r.Scheme.Shape.Peel(sum.tags, v.Participants)
+	v.Count, v.Unrecovered = sum.plan.Count, sum.plan.Unrecovered
 	if v.Unrecovered > 0 && v.Count > r.Scheme.Shape.Limit {
 		v.Outcome = record.Overfull
 		return v, nil, nil
@@ -148,7 +148,7 @@ func (r *Round) openTags(ctx context.Context, convicted []Span) (*Sum, error) {
 	ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Words()]
 	tags := shape.TagWords(ciphertext)
 	tags.Sub(opened.Secret()[n:])
-	return &Sum{r.Scheme, ciphertext, tags}, nil
+	return &Sum{scheme: r.Scheme, ciphertext: ciphertext, tags: tags}, nil
 }
 
 // Texts opens the texts that the tags determine, and returns the round's posts.
@@ -165,7 +165,10 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 	if len(convicted) != len(v.Convicted) || v.Participants != r.admitted()-len(convicted) {
 		return nil, errors.New("the verdict is about other clients than this round's")
 	}
-	plan := r.Scheme.Shape.Peel(sum.tags, v.Participants)
+	plan := sum.plan
+	if plan == nil {
+		plan = r.Scheme.Shape.Peel(sum.tags, v.Participants)
+	}
 	if plan.Count == plan.Unrecovered {
 		return nil, nil
 	}

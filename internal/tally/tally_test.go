@@ -279,7 +279,7 @@ func TestEveryBucketSplitsDownToSingles(t *testing.T) {
 
 func FuzzParseSum(f *testing.F) {
 	scheme := submission.Scheme{Shape: table.Shape{Width: 1}}
-	valid := (&Sum{scheme, make(field.Vector, scheme.Shape.Words()), make(field.Vector, scheme.Shape.TagLen())}).Bytes()
+	valid := append([]byte{sumVersion}, noise(scheme.Shape.Words()+scheme.Shape.TagLen()).Bytes()...)
 	f.Add(valid)
 	f.Add(valid[1:])
 	f.Add(append(bytes.Clone(valid[:len(valid)-8]), bytes.Repeat([]byte{0xff}, 8)...))
