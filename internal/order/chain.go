@@ -1,0 +1,188 @@
+package order
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// recentBlocks are kept in memory for the engine's gossip to feed to peers that
+// are a little behind. Those further behind ask, and are served from disk.
+const recentBlocks = 2 * maxLag
+
+// A chain is the committed part of the log. Memory is the truth while the
+// process lives; the disk follows it at each flush.
+//
+// It has one writer at a time: the engine while there is one, and Run otherwise.
+type chain struct {
+	cfg        Config
+	app        App
+	id         string
+	validators *types.ValidatorSet // never changes; copied for each use
+	disk       *disk
+	state      sm.State // the writer's
+
+	mu     sync.Mutex
+	last   head
+	recent []*decided // consecutive, ending at last.height
+}
+
+// A head is the newest block of a chain.
+type head struct {
+	loaded bool // false until the disk has been read
+	height int64
+	commit *types.Commit // nil at height 0
+	at     time.Time     // when it was applied, by the real clock
+	stamp  time.Time     // the same by Config.Now; zero if it came from our disk
+}
+
+func newChain(cfg Config, app App) (*chain, error) {
+	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), cfg.Chain[:]...))
+	genesis := &types.GenesisDoc{
+		ChainID:         base64.RawURLEncoding.EncodeToString(id[:]),
+		GenesisTime:     time.Unix(1, 0).UTC(),
+		ConsensusParams: types.DefaultConsensusParams(),
+	}
+	genesis.ConsensusParams.Block.MaxBytes = maxBlock
+	genesis.ConsensusParams.Evidence.MaxBytes = 0 // no server is ever ejected
+	seen := map[string]bool{}
+	for _, p := range cfg.Peers {
+		if seen[string(p.Key)] {
+			return nil, errors.New("two servers have the same ordering key")
+		}
+		seen[string(p.Key)] = true
+		// At power 1 an older rule for the median, which the engine still
+		// accepts, would let two servers set the time.
+		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(p.Key), Power: 10})
+	}
+	state, err := sm.MakeGenesisState(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return &chain{cfg: cfg, app: app, id: state.ChainID, validators: state.Validators.Copy(),
+		disk: &disk{dir: cfg.Dir}, state: state}, nil
+}
+
+func (c *chain) head() head {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last
+}
+
+// verify checks that five servers signed a commit. It checks every signature
+// and address, because the engine panics on a stored commit with a bad one.
+func (c *chain) verify(commit *types.Commit) error {
+	validators := c.validators.Copy()
+	if err := validators.VerifyCommit(c.id, commit.BlockID, commit.Height, commit); err != nil {
+		return err
+	}
+	for i, s := range commit.Signatures {
+		if s.BlockIDFlag != types.BlockIDFlagAbsent && !bytes.Equal(s.ValidatorAddress, validators.Validators[i].Address) {
+			return errors.New("a signature in the commit has the wrong address")
+		}
+	}
+	return nil
+}
+
+// load restores the newest whole snapshot on disk and replays the whole blocks
+// after it. What is torn or damaged is left for catching up to replace.
+func (c *chain) load() error {
+	var from *snapshot
+	err := c.disk.load(func(body, commit []byte) (err error) {
+		if from, err = parseSnapshot(body, commit); err != nil {
+			return err
+		}
+		if from.state.ChainID != c.id {
+			return errors.New("it belongs to another federation")
+		}
+		return c.restore(from)
+	}, func(record []byte) bool {
+		d, err := parseDecided(record)
+		if err != nil {
+			return false
+		}
+		next, err := execute(c.state, d)
+		if err == nil {
+			c.advance(d, next)
+		}
+		return err == nil
+	})
+	if err != nil {
+		return fmt.Errorf("cannot read the log in %s; check the folder, or move it away to fetch the log from the other servers: %w", c.cfg.Dir, err)
+	}
+	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
+		c.takeSnapshot(c.head().commit)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.last.loaded, c.last.stamp = true, time.Time{}
+	return nil
+}
+
+// restore jumps to a snapshot.
+func (c *chain) restore(s *snapshot) error {
+	if s.state.LastBlockHeight == 0 {
+		return nil
+	}
+	if err := c.app.Restore(s.app); err != nil {
+		return fmt.Errorf("restoring the snapshot at height %d: %w", s.state.LastBlockHeight, err)
+	}
+	c.state = s.state
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent = nil
+	c.setHead(s.commit)
+	return nil
+}
+
+// extend applies the next block, and queues it for the disk.
+func (c *chain) extend(d *decided, next sm.State) {
+	c.advance(d, next)
+	c.disk.queueBlock(d.bytes())
+	if d.block.Height%c.cfg.SnapshotEvery == 0 {
+		c.takeSnapshot(d.commit)
+	}
+}
+
+func (c *chain) advance(d *decided, next sm.State) {
+	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Entries: d.block.Txs.ToSliceOfBytes()})
+	c.state = next
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent = append(c.recent, d)
+	if len(c.recent) > recentBlocks {
+		c.recent[0] = nil
+		c.recent = c.recent[1:]
+	}
+	c.setHead(d.commit)
+}
+
+func (c *chain) setHead(commit *types.Commit) {
+	c.last = head{loaded: c.last.loaded, height: commit.Height, commit: commit, at: time.Now(), stamp: c.cfg.Now()}
+}
+
+func (c *chain) takeSnapshot(commit *types.Commit) {
+	s := snapshot{state: c.state}
+	if commit != nil {
+		s.app = c.app.Snapshot()
+	}
+	c.disk.queueSnapshot(c.state.LastBlockHeight, s.body(), commitBytes(commit))
+}
+
+// block returns a recent block, or nil.
+func (c *chain) block(height int64) *decided {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if back := c.last.height - height; 0 <= back && back < int64(len(c.recent)) {
+		return c.recent[int64(len(c.recent))-1-back]
+	}
+	return nil
+}

@@ -1,0 +1,323 @@
+package order
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// patience bounds every wait. It is for a hang, not a measure of speed.
+const patience = 90 * time.Second
+
+// A testApp's state is the entries it has applied, hashed in order with every
+// block's height and time. Entries that begin with '!' are urgent, and those
+// that begin with '?' invalid.
+type testApp struct {
+	cluster *cluster
+
+	mu       sync.Mutex
+	height   int64
+	time     time.Time
+	digest   [32]byte
+	applied  map[[32]byte]bool
+	restored int64
+}
+
+func (a *testApp) Check(entry []byte) (int, bool, error) {
+	if bytes.HasPrefix(entry, []byte("?")) || a.has(entry) {
+		return 0, false, errors.New("no effect")
+	}
+	return 1, bytes.HasPrefix(entry, []byte("!")), nil
+}
+
+func (a *testApp) has(entry []byte) bool {
+	id := sha256.Sum256(entry)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.applied[id]
+}
+
+func (a *testApp) Apply(b Block) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if b.Height != a.height+1 || !b.Time.After(a.time) {
+		a.cluster.t.Errorf("block %d at %v follows %d at %v", b.Height, b.Time, a.height, a.time)
+	}
+	a.height, a.time = b.Height, b.Time
+	a.digest = sha256.Sum256(fmt.Append(a.digest[:], b.Height, b.Time.UnixNano()))
+	for _, entry := range b.Entries {
+		id := sha256.Sum256(entry)
+		a.applied[id], a.digest = true, sha256.Sum256(append(a.digest[:], id[:]...))
+	}
+	a.agree()
+}
+
+// agree checks that no server, in any life, has had another state at this height.
+func (a *testApp) agree() {
+	if first, _ := a.cluster.digests.LoadOrStore(a.height, a.digest); first != a.digest {
+		a.cluster.t.Errorf("servers disagree at height %d", a.height)
+	}
+}
+
+func (a *testApp) Snapshot() []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var ids [][]byte
+	for id := range a.applied {
+		ids = append(ids, id[:])
+	}
+	slices.SortFunc(ids, bytes.Compare)
+	return slices.Concat(make([]byte, a.cluster.padding), binary.BigEndian.AppendUint64(nil, uint64(a.height)), a.digest[:], slices.Concat(ids...))
+}
+
+func (a *testApp) Restore(b []byte) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	b = b[a.cluster.padding:]
+	height := int64(binary.BigEndian.Uint64(b))
+	if height <= a.height {
+		a.cluster.t.Errorf("restored height %d over %d", height, a.height)
+	}
+	a.height, a.restored, a.digest, a.applied = height, height, [32]byte(b[8:]), map[[32]byte]bool{}
+	for id := range slices.Chunk(b[40:], 32) {
+		a.applied[[32]byte(id)] = true
+	}
+	a.agree()
+	return nil
+}
+
+// A node is one life of one server.
+type node struct {
+	*Log
+	app  *testApp
+	stop func()
+}
+
+// A cluster is seven real engines on loopback, with a relay on every link.
+type cluster struct {
+	t         testing.TB
+	configs   [servers]Config
+	nodes     [servers]atomic.Pointer[node]
+	cut       [servers]atomic.Bool // its relays and its Ask drop everything
+	roundTrip time.Duration
+	padding   int                                                             // of each snapshot
+	lie       atomic.Pointer[func(peer int, r request, honest []byte) []byte] // bends answers
+	digests   sync.Map
+	relayed   atomic.Int64 // bytes
+	entries   atomic.Int64
+}
+
+var all = []int{1, 2, 3, 4, 5, 6, 7}
+
+func testKey(server int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(server)}, ed25519.SeedSize))
+}
+
+// freeAddress prefers a loopback address of its own, where no other test's
+// connection can take the port while a server is down.
+func freeAddress(t testing.TB) string {
+	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
+	if err != nil {
+		if l, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	defer l.Close()
+	return l.Addr().String()
+}
+
+// newCluster starts no server.
+func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
+	c := &cluster{t: t, roundTrip: roundTrip}
+	dir := t.TempDir()
+	var peers [servers]Peer
+	for i := range peers {
+		peers[i] = Peer{testKey(i + 1).Public().(ed25519.PublicKey), freeAddress(t)}
+	}
+	for i := range c.configs {
+		cfg := Config{Dir: filepath.Join(dir, fmt.Sprint(i+1)), Listen: peers[i].Address, Self: i + 1, Key: testKey(i + 1),
+			Peers: peers, SnapshotEvery: 5, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", i+1)}
+		cfg.Ask = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.ask(ctx, i+1, peer, raw) }
+		for j := i + 1; j < servers; j++ {
+			cfg.Peers[j].Address = c.relay(i, j, peers[j].Address)
+		}
+		c.configs[i] = cfg
+	}
+	t.Cleanup(func() { c.stop(all...) })
+	return c
+}
+
+func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, error) {
+	n := c.node(to)
+	if n == nil || c.cut[from-1].Load() || c.cut[to-1].Load() || !sleep(ctx, c.roundTrip) {
+		return nil, errors.New("unreachable")
+	}
+	answer, err := n.Answer(from, raw)
+	if len(raw) > MaxRequest || len(answer) > MaxAnswer {
+		c.t.Errorf("a request of %d bytes got an answer of %d", len(raw), len(answer))
+	}
+	if lie := c.lie.Load(); lie != nil && err == nil {
+		answer = (*lie)(to, must(parseRequest(raw)), answer)
+	}
+	return answer, err
+}
+
+func (c *cluster) relay(from, to int, target string) string {
+	l := must(net.Listen("tcp", freeAddress(c.t)))
+	c.t.Cleanup(func() { l.Close() })
+	cut := func() bool { return c.cut[from].Load() || c.cut[to].Load() }
+	go func() {
+		for {
+			a, err := l.Accept()
+			if err != nil {
+				return
+			}
+			if b, err := net.Dial("tcp", target); err != nil {
+				a.Close()
+			} else {
+				go c.pipe(a, b, cut)
+				go c.pipe(b, a, cut)
+			}
+		}
+	}()
+	return l.Addr().String()
+}
+
+func (c *cluster) pipe(from, to net.Conn, cut func() bool) {
+	type packet struct {
+		due  time.Time
+		data []byte
+	}
+	packets := make(chan packet, 4096)
+	defer close(packets)
+	go func() {
+		defer to.Close()
+		for p := range packets {
+			time.Sleep(time.Until(p.due))
+			to.Write(p.data)
+		}
+	}()
+	for buffer := make([]byte, 64<<10); ; {
+		n, err := from.Read(buffer)
+		if err != nil || cut() {
+			return
+		}
+		c.relayed.Add(int64(n))
+		packets <- packet{time.Now().Add(c.roundTrip / 2), slices.Clone(buffer[:n])}
+	}
+}
+
+func (c *cluster) node(server int) *node { return c.nodes[server-1].Load() }
+func (c *cluster) dir(server int) string { return c.configs[server-1].Dir }
+
+func (c *cluster) start(servers ...int) {
+	for _, s := range servers {
+		app := &testApp{cluster: c, applied: map[[32]byte]bool{}}
+		log := must(New(c.configs[s-1], app))
+		ctx, cancel := context.WithCancel(context.Background())
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			if err := log.Run(ctx); err != nil {
+				c.t.Errorf("server %d: %v", s, err)
+			}
+		})
+		c.nodes[s-1].Store(&node{log, app, func() { cancel(); wg.Wait() }})
+	}
+}
+
+func (c *cluster) stop(servers ...int) {
+	var wg sync.WaitGroup
+	for _, s := range servers {
+		if n := c.nodes[s-1].Swap(nil); n != nil {
+			wg.Go(n.stop)
+		}
+	}
+	wg.Wait()
+}
+
+func (c *cluster) wipe(server int) {
+	c.stop(server)
+	if err := os.RemoveAll(c.dir(server)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// backUp copies a stopped server's folder, and returns what puts it back.
+func (c *cluster) backUp(server int) (rollBack func()) {
+	backup := c.t.TempDir()
+	if err := os.CopyFS(backup, os.DirFS(c.dir(server))); err != nil {
+		c.t.Fatal(err)
+	}
+	return func() {
+		c.wipe(server)
+		if err := os.CopyFS(c.dir(server), os.DirFS(backup)); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for _, s := range all {
+				if n := c.node(s); n != nil {
+					c.t.Logf("server %d: %+v", s, n.Status())
+					if e := n.currentEngine(); e != nil {
+						c.t.Log(e.state.GetRoundState().StringShort(), e.state.GetRoundState().Votes)
+					}
+				}
+			}
+			c.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (c *cluster) newEntry(prefix string, size int) []byte {
+	entry := fmt.Append(nil, prefix, c.entries.Add(1), " ")
+	return append(entry, make([]byte, max(0, size-len(entry)))...)
+}
+
+// commit has the first server submit an entry, and waits until all of them have
+// applied it and are level.
+func (c *cluster) commit(servers ...int) {
+	c.t.Helper()
+	entry := c.newEntry("!", 0)
+	c.node(servers[0]).Submit(entry)
+	for _, s := range servers {
+		c.await(fmt.Sprintf("entry %q at server %d", entry, s), func() bool { return c.node(s).app.has(entry) && c.node(s).Status().Level })
+	}
+}
+
+// outlive commits until the servers have pruned the block after height.
+func (c *cluster) outlive(height int64, servers ...int) {
+	c.t.Helper()
+	for _, s := range servers {
+		for c.node(s).chain.disk.held()[0].height <= height {
+			c.commit(servers...)
+		}
+	}
+}
+
+// started returns a cluster in which the given servers have committed an entry.
+func started(t testing.TB, servers ...int) *cluster {
+	t.Helper()
+	c := newCluster(t, 0)
+	c.start(servers...)
+	c.commit(servers...)
+	return c
+}

@@ -1,0 +1,292 @@
+package order
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/internal/durable"
+)
+
+const (
+	keptSegments = 4
+	recordHeader = 4 + sha256.Size // the length, then the hash
+	// snapshotChunk leaves room in an answer for the commit.
+	snapshotChunk = MaxAnswer - 4096
+)
+
+// A disk holds the chain as segment files. A segment is a sequence of records:
+// a snapshot's body, its commit, and then the blocks that follow. It appears
+// whole with its snapshot, is only appended to, and is pruned by deleting it.
+//
+// Writes are queued, and stay queued until a flush succeeds, so a full disk
+// loses nothing.
+type disk struct {
+	dir string
+
+	// These belong to the chain's writer.
+	queue []write
+	end   int64 // of the last whole record in the newest segment
+	torn  bool  // there may be other bytes after it
+
+	mu     sync.Mutex
+	offers []offer // one for each segment, oldest first; replaced, never changed
+}
+
+// A write is records to append, or with a snapshot, to begin a segment with.
+type write struct {
+	snapshot *offer
+	records  []byte
+}
+
+func (d *disk) path(height int64) string {
+	return filepath.Join(d.dir, fmt.Sprintf("%016d.log", height))
+}
+
+func (d *disk) held() []offer {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.offers
+}
+
+func (d *disk) hold(offers []offer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.offers = offers[max(0, len(offers)-keptSegments):]
+}
+
+func appendRecord(records, data []byte) []byte {
+	hash := sha256.Sum256(data)
+	records = binary.BigEndian.AppendUint32(records, uint32(len(data)))
+	return append(append(records, hash[:]...), data...)
+}
+
+func (d *disk) queueSnapshot(height int64, body, commit []byte) {
+	records := appendRecord(appendRecord(nil, body), commit)
+	o := &offer{height, uint32(len(body)), [sha256.Size]byte(records[4:])}
+	d.queue = append(d.queue, write{o, records})
+}
+
+func (d *disk) queueBlock(record []byte) {
+	if n := len(d.queue); n > 0 {
+		d.queue[n-1].records = appendRecord(d.queue[n-1].records, record)
+	} else {
+		d.queue = append(d.queue, write{records: appendRecord(nil, record)})
+	}
+}
+
+// flush makes the queued writes durable. After a failure it can be called again.
+func (d *disk) flush() error {
+	for len(d.queue) > 0 {
+		save := d.appendBlocks
+		if d.queue[0].snapshot != nil {
+			save = d.beginSegment
+		}
+		if err := save(d.queue[0]); err != nil {
+			return diskError(err)
+		}
+		d.queue = slices.Delete(d.queue, 0, 1)
+	}
+	return nil
+}
+
+func diskError(err error) error {
+	return fmt.Errorf("cannot write the log; make room on the disk, or repair it: %w", err)
+}
+
+func (d *disk) appendBlocks(w write) error {
+	// If the file was deleted under us, this leaves one that load will skip.
+	if err := durable.MkdirAll(d.dir); err != nil {
+		return err
+	}
+	offers := d.held()
+	f, err := os.OpenFile(d.path(offers[len(offers)-1].height), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if d.torn {
+		if err := f.Truncate(d.end); err != nil {
+			return err
+		}
+	}
+	d.torn = true
+	if _, err := f.WriteAt(w.records, d.end); err != nil {
+		return err
+	}
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	d.end, d.torn = d.end+int64(len(w.records)), false
+	return nil
+}
+
+func (d *disk) beginSegment(w write) error {
+	if err := durable.MkdirAll(d.dir); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(d.path(w.snapshot.height), w.records); err != nil {
+		return err
+	}
+	d.end, d.torn = int64(len(w.records)), false
+	d.hold(append(slices.Clone(d.held()), *w.snapshot))
+	d.prune()
+	return nil
+}
+
+// prune deletes old and damaged segments, and what a crash left of a new one.
+// What it cannot delete now, it will try again at the next snapshot.
+func (d *disk) prune() {
+	files, _ := os.ReadDir(d.dir)
+	for _, f := range files {
+		path := filepath.Join(d.dir, f.Name())
+		if strings.Contains(f.Name(), ".log") && !slices.ContainsFunc(d.held(), func(o offer) bool { return d.path(o.height) == path }) {
+			os.Remove(path)
+		}
+	}
+}
+
+// load passes the newest whole snapshot to restore, and the whole blocks after
+// it to replay, for as long as that accepts them.
+func (d *disk) load(restore func(body, commit []byte) error, replay func(record []byte) bool) error {
+	files, err := os.ReadDir(d.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var offers []offer
+	for _, f := range slices.Backward(files) {
+		height, err := strconv.ParseInt(strings.TrimSuffix(f.Name(), ".log"), 10, 64)
+		if err != nil || d.path(height) != filepath.Join(d.dir, f.Name()) {
+			continue
+		}
+		s, err := d.open(height)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		body, bodyOK := s.next()
+		commit, commitOK := s.next()
+		if !bodyOK || !commitOK {
+			continue
+		}
+		offers = slices.Insert(offers, 0, offer{height, uint32(len(body)), sha256.Sum256(body)})
+		if len(offers) > 1 {
+			continue
+		}
+		if err := restore(body, commit); err != nil {
+			return err
+		}
+		for ok := true; ok; {
+			d.end, d.torn = s.offset, true
+			record, whole := s.next()
+			ok = whole && replay(record)
+		}
+	}
+	d.hold(offers)
+	return nil
+}
+
+// blocksAfter answers askBlocks, from one segment.
+func (d *disk) blocksAfter(height int64) ([]byte, error) {
+	for _, o := range slices.Backward(d.held()) {
+		if o.height > height {
+			continue
+		}
+		s, err := d.open(o.height)
+		if err != nil {
+			return nil, err
+		}
+		defer s.Close()
+		for n := 2 + height - o.height; n > 0; n-- {
+			if !s.skip() {
+				return nil, errNotHeld
+			}
+		}
+		var b cryptobyte.Builder
+		for size := 0; ; {
+			record, ok := s.next()
+			if size += 3 + len(record); !ok || size > MaxAnswer {
+				return b.Bytes()
+			}
+			addField(&b, record)
+		}
+	}
+	return nil, errNotHeld
+}
+
+var errNotHeld = errors.New("this server does not hold that part of the log")
+
+// snapshotFrom answers askSnapshot.
+func (d *disk) snapshotFrom(height int64, offset uint32) ([]byte, error) {
+	s, err := d.open(height)
+	if err != nil {
+		return nil, errNotHeld
+	}
+	defer s.Close()
+	s.skip()
+	left := s.offset - recordHeader - int64(offset)
+	commit, ok := s.next()
+	if !ok || left <= 0 {
+		return nil, errNotHeld
+	}
+	chunk := make([]byte, min(left, snapshotChunk))
+	if _, err := s.ReadAt(chunk, recordHeader+int64(offset)); err != nil {
+		return nil, err
+	}
+	var b cryptobyte.Builder
+	addField(&b, commit)
+	b.AddBytes(chunk)
+	return b.Bytes()
+}
+
+// A segment reads the records of a segment file in order.
+type segment struct {
+	*os.File
+	offset, size int64
+}
+
+func (d *disk) open(height int64) (*segment, error) {
+	f, err := os.Open(d.path(height))
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return &segment{File: f, size: info.Size()}, nil
+}
+
+// skip moves past a record without checking it.
+func (s *segment) skip() bool {
+	var length [4]byte
+	_, err := s.ReadAt(length[:], s.offset)
+	end := s.offset + recordHeader + int64(binary.BigEndian.Uint32(length[:]))
+	if err != nil || end > s.size {
+		return false
+	}
+	s.offset = end
+	return true
+}
+
+// next returns the next record, if it is whole.
+func (s *segment) next() ([]byte, bool) {
+	start := s.offset
+	if !s.skip() {
+		return nil, false
+	}
+	b := make([]byte, s.offset-start)
+	_, err := s.ReadAt(b, start)
+	return b[recordHeader:], err == nil && sha256.Sum256(b[recordHeader:]) == [sha256.Size]byte(b[4:])
+}

@@ -1,0 +1,240 @@
+package order
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// version begins every snapshot and request.
+const version = 1
+
+// Protocol buffers have many encodings of one value, so each parser here
+// encodes its result again and compares.
+
+// A decided is a block with the five or more precommits that decided it.
+type decided struct {
+	block  *types.Block
+	commit *types.Commit
+	parts  *types.PartSet // the block's bytes, as the engine gossips them
+}
+
+func (d *decided) bytes() []byte {
+	var b cryptobyte.Builder
+	addField(&b, commitBytes(d.commit))
+	b.AddBytes(must(must(d.block.ToProto()).Marshal()))
+	return b.BytesOrPanic()
+}
+
+// parseDecided checks that the commit names the block, but not its signatures.
+func parseDecided(b []byte) (*decided, error) {
+	s := cryptobyte.String(b)
+	var commit []byte
+	var pb cmtproto.Block
+	if !readField(&s, &commit) || len(s) > maxBlock || pb.Unmarshal(s) != nil {
+		return nil, errMalformed
+	}
+	var d decided
+	var err error
+	if d.commit, err = parseCommit(commit); err != nil {
+		return nil, err
+	}
+	if d.block, err = types.BlockFromProto(&pb); err != nil {
+		return nil, err
+	}
+	if d.commit == nil || d.commit.Height != d.block.Height || !d.block.HashesTo(d.commit.BlockID.Hash) || !bytes.Equal(d.bytes(), b) {
+		return nil, errors.New("the commit is not for this block")
+	}
+	d.parts = types.NewPartSetFromData(s, types.BlockPartSizeBytes)
+	return &d, nil
+}
+
+// commitBytes encodes a commit. Height 0 has none, which is no bytes.
+func commitBytes(c *types.Commit) []byte {
+	if c == nil {
+		return nil
+	}
+	return must(c.ToProto().Marshal())
+}
+
+func parseCommit(b []byte) (*types.Commit, error) {
+	if len(b) == 0 {
+		return nil, nil
+	}
+	var pb cmtproto.Commit
+	if pb.Unmarshal(b) != nil || len(pb.Signatures) != servers || pb.Height < 1 {
+		return nil, errMalformed
+	}
+	c, err := types.CommitFromProto(&pb)
+	if err != nil || !bytes.Equal(commitBytes(c), b) {
+		return nil, errMalformed
+	}
+	return c, nil
+}
+
+// A snapshot is all that is needed to go on from a height. Its body is the same
+// on every server; its commit is whichever precommits this one saw.
+type snapshot struct {
+	state  sm.State
+	app    []byte
+	commit *types.Commit
+}
+
+func (s *snapshot) body() []byte {
+	var b cryptobyte.Builder
+	b.AddUint8(version)
+	addField(&b, s.state.Bytes())
+	b.AddBytes(s.app)
+	return b.BytesOrPanic()
+}
+
+// parseSnapshot checks that the commit is for the snapshot's last block, but
+// not its signatures. The body must already have matched a trusted hash.
+func parseSnapshot(body, commit []byte) (*snapshot, error) {
+	in := cryptobyte.String(body)
+	var v uint8
+	if in.ReadUint8(&v) && v != version {
+		return nil, fmt.Errorf("the snapshot has version %d, and this program reads %d", v, version)
+	}
+	var raw []byte
+	var pb cmtstate.State
+	if !readField(&in, &raw) || pb.Unmarshal(raw) != nil ||
+		pb.ConsensusParams.Block == nil || pb.ConsensusParams.Evidence == nil ||
+		pb.ConsensusParams.Validator == nil || pb.ConsensusParams.Version == nil {
+		return nil, errMalformed
+	}
+	state, err := sm.FromProto(&pb)
+	if err != nil || !bytes.Equal(state.Bytes(), raw) {
+		return nil, errMalformed
+	}
+	s := &snapshot{state: *state, app: in}
+	if s.commit, err = parseCommit(commit); err != nil {
+		return nil, err
+	}
+	if s.commit == nil && state.LastBlockHeight == 0 ||
+		s.commit != nil && s.commit.Height == state.LastBlockHeight && s.commit.BlockID.Equals(state.LastBlockID) {
+		return s, nil
+	}
+	return nil, errors.New("the commit is not for this snapshot")
+}
+
+// An offer names a snapshot that a server holds.
+type offer struct {
+	height int64
+	size   uint32 // of the body
+	hash   [sha256.Size]byte
+}
+
+// A report is a server's answer to "where are you?".
+type report struct {
+	voting bool          // its engine is running
+	commit *types.Commit // of its newest block, which proves its height
+	offers []offer       // oldest first
+}
+
+func (r *report) height() int64 {
+	if r.commit == nil {
+		return 0
+	}
+	return r.commit.Height
+}
+
+func (r *report) bytes() []byte {
+	var b cryptobyte.Builder
+	if r.voting {
+		b.AddUint8(1)
+	} else {
+		b.AddUint8(0)
+	}
+	addField(&b, commitBytes(r.commit))
+	for _, o := range r.offers {
+		b.AddUint64(uint64(o.height))
+		b.AddUint32(o.size)
+		b.AddBytes(o.hash[:])
+	}
+	return b.BytesOrPanic()
+}
+
+func parseReport(b []byte) (r report, err error) {
+	s := cryptobyte.String(b)
+	var voting uint8
+	var commit []byte
+	if !s.ReadUint8(&voting) || voting > 1 || !readField(&s, &commit) {
+		return r, errMalformed
+	}
+	r.voting = voting == 1
+	for last := int64(-1); !s.Empty(); {
+		var o offer
+		// Heights must rise, or one liar could vouch for a snapshot three times.
+		if !readHeight(&s, &o.height) || o.height <= last || !s.ReadUint32(&o.size) || !s.CopyBytes(o.hash[:]) || len(r.offers) == keptSegments {
+			return r, errMalformed
+		}
+		r.offers, last = append(r.offers, o), o.height
+	}
+	r.commit, err = parseCommit(commit)
+	return r, err
+}
+
+// The kinds of request.
+const (
+	askReport   = iota // -> a report
+	askBlocks          // -> fields: the decided blocks after height
+	askSnapshot        // -> a field with the commit, then the body from offset on
+)
+
+// A request is what one server asks another through Config.Ask.
+type request struct {
+	kind   uint8
+	height int64
+	offset uint32
+}
+
+func (r request) bytes() []byte {
+	var b cryptobyte.Builder
+	b.AddUint8(version)
+	b.AddUint8(r.kind)
+	b.AddUint64(uint64(r.height))
+	b.AddUint32(r.offset)
+	return b.BytesOrPanic()
+}
+
+func parseRequest(b []byte) (r request, err error) {
+	s := cryptobyte.String(b)
+	var v uint8
+	if !s.ReadUint8(&v) || v != version || !s.ReadUint8(&r.kind) || r.kind > askSnapshot ||
+		!readHeight(&s, &r.height) || !s.ReadUint32(&r.offset) || !s.Empty() {
+		return r, errMalformed
+	}
+	return r, nil
+}
+
+// A field is a byte string after its length in three bytes.
+func addField(b *cryptobyte.Builder, field []byte) {
+	b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
+}
+
+func readField(s *cryptobyte.String, field *[]byte) bool {
+	return s.ReadUint24LengthPrefixed((*cryptobyte.String)(field))
+}
+
+func readHeight(s *cryptobyte.String, height *int64) bool {
+	var h uint64
+	ok := s.ReadUint64(&h) && h < 1<<62
+	*height = int64(h)
+	return ok
+}
+
+// must is for encoding values that are known to be well formed.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

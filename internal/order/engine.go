@@ -1,0 +1,128 @@
+package order
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/types"
+)
+
+// idleInterval is the pause before an empty block. An entry ends it at once.
+const idleInterval = 300 * time.Millisecond
+
+func engineConfig(dir string) *config.ConsensusConfig {
+	c := config.DefaultConsensusConfig()
+	c.SetWalFile(walPath(dir))
+	c.TimeoutPropose, c.TimeoutProposeDelta = 500*time.Millisecond, 200*time.Millisecond
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = 100*time.Millisecond, 50*time.Millisecond
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = 20*time.Millisecond, 50*time.Millisecond
+	c.TimeoutCommit = 10 * time.Millisecond
+	c.CreateEmptyBlocksInterval = idleInterval
+	c.PeerGossipSleepDuration = 10 * time.Millisecond
+	c.PeerQueryMaj23SleepDuration = 500 * time.Millisecond
+	return c
+}
+
+// An engine is one run of CometBFT's consensus, from the chain's head until it
+// is stopped. It is cheap to replace, and every failure is handled that way.
+type engine struct {
+	ctx     context.Context // ends, with a cause, when the engine should stop
+	fail    context.CancelCauseFunc
+	state   *consensus.State
+	reactor *consensus.Reactor
+	events  *types.EventBus
+	network *network
+}
+
+func (l *Log) startEngine(ctx context.Context) (*engine, error) {
+	signed, err := prepareWAL(l.cfg.Dir, l.chain.head().height)
+	if err != nil {
+		return nil, diskError(err)
+	}
+	e := &engine{events: types.NewEventBus()}
+	e.ctx, e.fail = context.WithCancelCause(ctx)
+	logger := engineLogger{l.cfg.Logger, e.fail}
+	host := &host{chain: l.chain, pool: l.pool, fail: e.fail}
+
+	e.state = consensus.NewState(engineConfig(l.cfg.Dir), l.chain.state.Copy(),
+		newExecutor(l.chain.state, host, host.commit), blockStore{host: host}, host, host)
+	e.reactor = consensus.NewReactor(e.state, false)
+	e.network = newNetwork(e.ctx, l.cfg, l.chain, l.pool, e.reactor)
+	e.state.SetTimeoutTicker(newTicker(consensus.TimeoutTicker.ScheduleTimeout, e.proposerAbsent))
+	e.state.SetPrivValidator(&signer{engine: e, key: l.cfg.Key, now: l.cfg.Now, last: signed})
+	e.state.SetLogger(logger)
+	e.reactor.SetLogger(logger)
+	e.reactor.SetEventBus(e.events)
+	e.reactor.SetSwitch(switchboard{network: e.network})
+
+	if err := errors.Join(e.events.Start(), e.reactor.Start()); err != nil {
+		e.fail(err)
+		e.events.Stop()
+		return nil, fmt.Errorf("starting consensus: %w", err)
+	}
+	go func() {
+		e.state.Wait()
+		e.fail(errors.New("consensus stopped"))
+	}()
+	e.network.dialAll()
+	return e, nil
+}
+
+// stop returns once the engine no longer writes, with its failure if it failed.
+func (e *engine) stop() error {
+	e.fail(nil)
+	e.reactor.Stop()
+	e.events.Stop()
+	if err := context.Cause(e.ctx); err != e.ctx.Err() {
+		return err
+	}
+	return nil
+}
+
+// proposerAbsent reports whether waiting for this round's proposal is pointless.
+// It runs on the engine's goroutine. The answer is a guess that costs only time,
+// and after one turn of all seven proposers we stop guessing.
+func (e *engine) proposerAbsent() bool {
+	proposer := e.network.cfg.server(e.state.Validators.GetProposer().PubKey.Bytes())
+	peer := e.network.status()[proposer-1]
+	return proposer != e.network.cfg.Self && e.state.Round < servers && (!peer.Connected || peer.Height < e.state.Height-4)
+}
+
+// engineLogger passes the engine's complaints to slog. Nearly all are about a
+// peer's message, which a hostile peer could repeat without end, so they are
+// debug output. It is also the only way that the engine tells of a failed write
+// to its log, or of a panic that it caught.
+type engineLogger struct {
+	logger *slog.Logger
+	fail   context.CancelCauseFunc
+}
+
+func (engineLogger) Debug(string, ...any)        {}
+func (engineLogger) Info(string, ...any)         {}
+func (l engineLogger) With(...any) cmtlog.Logger { return l }
+
+func (l engineLogger) Warn(msg string, pairs ...any) { l.Error(msg, pairs...) }
+
+func (l engineLogger) Error(msg string, pairs ...any) {
+	var cause any
+	for i := 0; i+1 < len(pairs); i += 2 {
+		if pairs[i] == "err" {
+			cause = pairs[i+1]
+		}
+	}
+	err, _ := cause.(error)
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		l.fail(diskError(pathErr))
+	} else if msg == "CONSENSUS FAILURE!!!" {
+		l.fail(fmt.Errorf("consensus failed: %.300v", cause))
+	} else if !errors.Is(err, errRefused) {
+		l.logger.Debug("consensus: "+msg, "err", cause)
+	}
+}

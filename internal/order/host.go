@@ -1,0 +1,147 @@
+package order
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+)
+
+// This file answers the interfaces through which CometBFT reaches an
+// application and its stores. They are wide, and consensus uses little of them:
+// each type embeds the interface, left nil, and defines the methods that
+// v0.40.1 calls. Check those again when changing the version.
+
+// A host connects one engine to the chain and the pool.
+type host struct {
+	chain *chain
+	pool  *pool
+	fail  context.CancelCauseFunc
+
+	decided  *decided      // between SaveBlock and commit
+	accusing [servers]bool // whom this engine has already logged
+}
+
+// commit is the engine's last step for each block, and our only one.
+func (h *host) commit(next sm.State) {
+	d := h.decided
+	h.chain.extend(d, next.Copy())
+	h.pool.committed(d.block.Height, d.block.Txs.ToSliceOfBytes())
+	if err := h.chain.disk.flush(); err != nil {
+		h.fail(err)
+	} else if err := trimWAL(h.chain.cfg.Dir, d.block.Height); err != nil {
+		h.fail(diskError(err))
+	}
+}
+
+func (h *host) TxsAvailable() <-chan struct{} { return h.pool.available }
+
+// ReportConflictingVotes only logs: an honest server that lost its disk can do this.
+func (h *host) ReportConflictingVotes(a, _ *types.Vote) {
+	server := h.chain.cfg.server(h.chain.validators.Validators[a.ValidatorIndex].PubKey.Bytes())
+	if !h.accusing[server-1] {
+		h.accusing[server-1] = true
+		h.chain.cfg.Logger.Warn("a server cast two different votes on one block; it lost its disk, or is lying", "server", server, "height", a.Height)
+	}
+}
+
+// blockStore serves the chain's recent blocks to the engine's gossip.
+type blockStore struct {
+	sm.BlockStore
+	host *host
+}
+
+func (s blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
+	s.host.decided = &decided{block, commit, parts}
+}
+
+func (s blockStore) Height() int64 { return s.host.chain.head().height }
+func (s blockStore) Base() int64   { return max(1, s.Height()-recentBlocks+1) }
+
+func (s blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
+	if d := s.host.chain.block(height); d != nil {
+		return &types.BlockMeta{BlockID: d.commit.BlockID, Header: d.block.Header}
+	}
+	return nil
+}
+
+func (s blockStore) LoadBlockPart(height int64, index int) *types.Part {
+	if d := s.host.chain.block(height); d != nil && index < int(d.parts.Total()) {
+		return d.parts.GetPart(index)
+	}
+	return nil
+}
+
+func (s blockStore) LoadBlockCommit(height int64) *types.Commit { return s.LoadSeenCommit(height) }
+
+func (s blockStore) LoadSeenCommit(height int64) *types.Commit {
+	if d := s.host.chain.block(height); d != nil {
+		return d.commit.Clone()
+	} else if head := s.host.chain.head(); head.height == height && height > 0 {
+		return head.commit.Clone()
+	}
+	return nil
+}
+
+// newExecutor returns what makes, checks and executes blocks for the engine. It
+// does not check a block's time against our clock: the median lies between two
+// honest clocks, and a server with a wrong one should still follow the log.
+func newExecutor(state sm.State, h *host, save func(sm.State)) *sm.BlockExecutor {
+	return sm.NewBlockExecutor(stateStore{validators: state.Validators.Copy(), save: save}, cmtlog.NewNopLogger(),
+		application{host: h}, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, nil)
+}
+
+// execute returns the engine's state after a block that it did not see decided.
+func execute(state sm.State, d *decided) (sm.State, error) {
+	if d.block.Height != state.LastBlockHeight+1 || !d.block.LastBlockID.Equals(state.LastBlockID) {
+		return state, errors.New("the block does not follow ours")
+	}
+	return newExecutor(state, nil, func(sm.State) {}).ApplyVerifiedBlock(state, d.commit.BlockID, d.block)
+}
+
+type stateStore struct {
+	sm.Store
+	validators *types.ValidatorSet
+	save       func(sm.State)
+}
+
+func (s stateStore) Save(next sm.State) error                                         { s.save(next); return nil }
+func (s stateStore) LoadValidators(int64) (*types.ValidatorSet, error)                { return s.validators, nil }
+func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+// application chooses and bounds the entries of a block. To the engine every
+// entry succeeds and the state has no hash; the App sees them in host.commit.
+type application struct {
+	proxy.AppConnConsensus
+	host *host
+}
+
+func (a application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	if r.Height == 1 {
+		return &abci.ResponsePrepareProposal{}, nil
+	}
+	return &abci.ResponsePrepareProposal{Txs: a.host.pool.propose(int(r.MaxTxBytes))}, nil
+}
+
+func (application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	status := abci.ResponseProcessProposal_ACCEPT
+	if len(r.Txs) > MaxEntries || r.Height == 1 && len(r.Txs) > 0 ||
+		slices.ContainsFunc(r.Txs, func(entry []byte) bool { return len(entry) > MaxEntry }) {
+		status = abci.ResponseProcessProposal_REJECT
+	}
+	return &abci.ResponseProcessProposal{Status: status}, nil
+}
+
+func (application) FinalizeBlock(_ context.Context, r *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return &abci.ResponseFinalizeBlock{TxResults: slices.Repeat([]*abci.ExecTxResult{{}}, len(r.Txs))}, nil
+}
+
+func (application) Commit(context.Context) (*abci.ResponseCommit, error) {
+	return &abci.ResponseCommit{}, nil
+}

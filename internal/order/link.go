@@ -1,0 +1,185 @@
+package order
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// A frame is a channel byte, a length in three bytes, and a payload. Channels
+// 0x20 to 0x23 are the engine's.
+const (
+	pingChannel  = 0x00
+	entryChannel = 0x01
+	maxPayload   = MaxEntry + 4096 // also fits a block part with its proof
+
+	pingInterval = time.Second
+	linkTimeout  = 5 * time.Second
+)
+
+func newFrame(channel byte, payload ...[]byte) []byte {
+	frame := make([]byte, 4)
+	for _, p := range payload {
+		frame = append(frame, p...)
+	}
+	binary.BigEndian.PutUint32(frame, uint32(channel)<<24|uint32(len(frame)-4))
+	return frame
+}
+
+func entryFrame(height int64, entry []byte) []byte {
+	return newFrame(entryChannel, binary.BigEndian.AppendUint64(nil, uint64(height)), entry)
+}
+
+func consensusFrame(e p2p.Envelope) []byte {
+	return newFrame(e.ChannelID, must(e.Message.(p2p.Wrapper).Wrap().(*cmtcons.Message).Marshal()))
+}
+
+func readFrame(r io.Reader) (channel byte, payload []byte, err error) {
+	var header [4]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := binary.BigEndian.Uint32(header[:]) & (1<<24 - 1)
+	if size > maxPayload {
+		return 0, nil, errMalformed
+	}
+	payload = make([]byte, size)
+	_, err = io.ReadFull(r, payload)
+	return header[0], payload, err
+}
+
+// A link is one connection to a peer, and the part of p2p.Peer that consensus
+// uses (see host.go).
+type link struct {
+	p2p.Peer
+	server     int
+	conn       *tls.Conn
+	ctx        context.Context
+	close      context.CancelFunc
+	fast, slow chan []byte          // frames to send; slow is for bulk entries
+	state      *consensus.PeerState // set before the link is shared
+}
+
+func newLink(ctx context.Context, server int, conn *tls.Conn) *link {
+	l := &link{server: server, conn: conn, fast: make(chan []byte, 512), slow: make(chan []byte, 512)}
+	l.ctx, l.close = context.WithCancel(ctx)
+	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })
+	return l
+}
+
+// offer queues a frame if there is room.
+func (l *link) offer(frame []byte, fast bool) bool {
+	queue := l.slow
+	if fast {
+		queue = l.fast
+	}
+	select {
+	case queue <- frame:
+		return true
+	default:
+		return false
+	}
+}
+
+func (l *link) write() {
+	defer l.close()
+	w := bufio.NewWriterSize(l.conn, 16<<10)
+	ping := time.NewTicker(pingInterval)
+	defer ping.Stop()
+	for {
+		var frame []byte
+		select {
+		case frame = <-l.fast:
+		default:
+			select {
+			case frame = <-l.fast:
+			case frame = <-l.slow:
+			case <-ping.C:
+				frame = newFrame(pingChannel)
+			case <-l.ctx.Done():
+				return
+			}
+		}
+		l.conn.SetWriteDeadline(time.Now().Add(linkTimeout))
+		if _, err := w.Write(frame); err != nil || len(l.fast)+len(l.slow) == 0 && w.Flush() != nil {
+			return
+		}
+	}
+}
+
+func (l *link) read(receive func(l *link, channel byte, payload []byte) error) error {
+	for l.IsRunning() {
+		l.conn.SetReadDeadline(time.Now().Add(linkTimeout))
+		channel, payload, err := readFrame(l.conn)
+		if err != nil {
+			return err
+		}
+		if err := receive(l, channel, payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// receive passes a frame to the pool or the engine.
+func (n *network) receive(l *link, channel byte, payload []byte) (err error) {
+	switch channel {
+	case pingChannel:
+		return nil
+	case entryChannel:
+		var height int64
+		entry := cryptobyte.String(payload)
+		if !readHeight(&entry, &height) || len(entry) > MaxEntry {
+			return errMalformed
+		}
+		n.pool.receive(l.server, height, entry)
+		return nil
+	}
+	// The engine expects its transport to catch what a bad message causes.
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("bad consensus message: %v", r)
+		}
+	}()
+	var wrapped cmtcons.Message
+	if err := wrapped.Unmarshal(payload); err != nil {
+		return err
+	}
+	// If we lost our disk, peers send back our old prevote. It would make the new
+	// one a duplicate, which moves the engine no further, for ever.
+	if v := wrapped.GetVote().GetVote(); v != nil && v.Type == cmtproto.PrevoteType && v.ValidatorIndex == n.index {
+		return nil
+	}
+	message, err := wrapped.Unwrap()
+	if err == nil {
+		n.reactor.Receive(p2p.Envelope{ChannelID: channel, Src: l, Message: message})
+	}
+	return err
+}
+
+func (l *link) Send(e p2p.Envelope) bool {
+	select {
+	case l.fast <- consensusFrame(e):
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+func (l *link) TrySend(e p2p.Envelope) bool { return l.offer(consensusFrame(e), true) }
+func (l *link) IsRunning() bool             { return l.ctx.Err() == nil }
+func (l *link) ID() p2p.ID                  { return p2p.ID(strconv.Itoa(l.server)) }
+func (l *link) String() string              { return "server " + string(l.ID()) }
+func (l *link) Set(_ string, state any)     { l.state = state.(*consensus.PeerState) }
+func (l *link) Get(string) any              { return l.state }

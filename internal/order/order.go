@@ -1,0 +1,271 @@
+// Package order keeps the log that seven servers agree on, two of which may
+// crash or lie. It knows nothing of what the entries mean.
+//
+// Agreement is CometBFT's: its consensus state machine, gossip and write-ahead
+// log run unchanged (engine.go). What surrounds them is ours, because the stock
+// node cannot come back unaided: the pool of pending entries (pool.go), the
+// links between servers (link.go), the files (disk.go, wal.go) and catching up
+// (catchup.go). Start reading at [Log.Run]. The rules are in docs/protocol.md,
+// "Ordering".
+package order
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	servers = 7
+	faulty  = 2
+	quorum  = servers - faulty
+
+	// MaxEntry is the size of the largest entry.
+	MaxEntry = 64 << 10
+	// MaxEntries is the most entries in a block, whoever proposes it.
+	MaxEntries = 512
+	// MaxAnswer is the size of the largest result of [Log.Answer].
+	MaxAnswer = 4 << 20
+	// MaxRequest is the size of the largest request passed to Config.Ask.
+	MaxRequest = 32
+
+	maxBlock = 1 << 20
+)
+
+// A Block is a batch of entries that five servers have committed. It may be
+// empty, and a hostile proposer may fill it with garbage or old entries.
+type Block struct {
+	Height int64
+	// Time is the median of the servers' clocks when they voted for the previous
+	// block, so the first block after a stall has a time from before it. It
+	// always grows. Block 1 has no entries, and its time means nothing.
+	Time    time.Time
+	Entries [][]byte
+}
+
+// An App is the state machine that the log drives. It lives in memory and
+// starts empty. Apply, Snapshot and Restore are called one at a time, from Run
+// on, with heights that only grow; Check at any time. All may call the Log.
+type App interface {
+	// Check returns an error if the entry is invalid or would have no effect
+	// now. Urgent entries overtake the others. Room in the pool is charged to
+	// the server that sent an entry, not to the one that signed it, so that
+	// replaying another's entries spends only one's own.
+	Check(entry []byte) (from int, urgent bool, err error)
+	Apply(Block)
+	// Snapshot must return the same bytes on every server at the same height.
+	Snapshot() []byte
+	Restore([]byte) error
+}
+
+// A Peer is one of the seven servers.
+type Peer struct {
+	Key     ed25519.PublicKey
+	Address string // where to dial it
+}
+
+// Config describes one server's place in the log.
+type Config struct {
+	Dir    string // a folder for this Log alone
+	Listen string
+	Chain  [32]byte // names the log; every signature is bound to it
+	Self   int      // 1 to 7
+	Key    ed25519.PrivateKey
+	Peers  [servers]Peer
+	Logger *slog.Logger     // default: slog.Default
+	Now    func() time.Time // stamps votes and Status.LastBlock; default: time.Now
+
+	// Ask carries a request to that peer's [Log.Answer], over an authenticated
+	// channel. It is called concurrently, and must return when ctx ends.
+	Ask func(ctx context.Context, peer int, request []byte) ([]byte, error)
+
+	// SnapshotEvery is the number of blocks between snapshots, the same on all
+	// servers; default 200. Between three and four times as many are kept.
+	SnapshotEvery int64
+}
+
+// Status is a server's view of the log.
+type Status struct {
+	Height    int64     // the last block applied
+	Tip       int64     // the highest block known to be committed
+	Level     bool      // taking part, and within a few blocks of the tip
+	LastBlock time.Time // when a new block was last applied, by Config.Now
+	Peers     [servers]PeerStatus
+	Err       error // why this server cannot take part; it keeps trying
+}
+
+// PeerStatus is what a peer says of itself.
+type PeerStatus struct {
+	Connected bool
+	Height    int64
+}
+
+// A Log is one server's replica of the log.
+type Log struct {
+	cfg   Config
+	chain *chain
+	pool  *pool
+
+	mu      sync.Mutex
+	engine  *engine // nil while not taking part
+	reports [servers]heard
+	err     error
+}
+
+// New returns a Log. It touches neither the disk, the network nor the app.
+func New(cfg Config, app App) (*Log, error) {
+	for i, p := range cfg.Peers {
+		if len(p.Key) != ed25519.PublicKeySize {
+			return nil, fmt.Errorf("server %d has no ordering key", i+1)
+		}
+	}
+	if cfg.Self < 1 || cfg.Self > servers || len(cfg.Key) != ed25519.PrivateKeySize ||
+		!cfg.Peers[cfg.Self-1].Key.Equal(cfg.Key.Public()) {
+		return nil, fmt.Errorf("the ordering key is not that of server %d", cfg.Self)
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.Default()
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.SnapshotEvery <= 0 {
+		cfg.SnapshotEvery = 200
+	}
+	c, err := newChain(cfg, app)
+	if err != nil {
+		return nil, err
+	}
+	return &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app)}, nil
+}
+
+// Run takes part in the log until ctx ends, and then returns nil. It fails only
+// at the start, if it cannot listen or the folder is not its own. After that,
+// whatever stops the engine (falling behind, a full disk) is mended by the same
+// steps as a restart: save, catch up, start a new engine.
+func (l *Log) Run(ctx context.Context) error {
+	listener, err := net.Listen("tcp", l.cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot listen for ordering on %s; stop what is using that address, or choose another: %w", l.cfg.Listen, err)
+	}
+	defer listener.Close()
+	if err := l.chain.load(); err != nil {
+		return err
+	}
+	l.pool.committed(l.chain.head().height, nil)
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer listener.Close()
+	wg.Go(func() { l.accept(ctx, listener) })
+	wg.Go(func() { l.pool.run(ctx) })
+	for peer := 1; peer <= servers; peer++ {
+		if peer != l.cfg.Self {
+			wg.Go(func() { l.poll(ctx, peer) })
+		}
+	}
+
+	l.awaitTurn(ctx)
+	for ctx.Err() == nil {
+		if err := l.takePart(ctx); err != nil && ctx.Err() == nil {
+			l.setErr(err)
+			sleep(ctx, retryInterval)
+		}
+	}
+	return nil
+}
+
+// takePart catches up, and then runs one engine until it fails or falls behind.
+func (l *Log) takePart(ctx context.Context) error {
+	if err := l.catchUp(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	e, err := l.startEngine(ctx)
+	if err != nil {
+		return err
+	}
+	l.setEngine(e)
+	l.setErr(nil)
+	missed := l.watch(e.ctx)
+	l.setEngine(nil)
+	if err := e.stop(); err != nil || missed == nil {
+		return err
+	}
+	l.cfg.Logger.Info("fell behind the log; catching up", "height", l.chain.head().height)
+	return l.adopt(missed)
+}
+
+// Submit queues an entry, which the caller must not change afterwards. It never
+// blocks or calls the app. The entry is kept in memory and resent until it is
+// committed or Check refuses it. Entries may commit in any order, or twice.
+func (l *Log) Submit(entry []byte) {
+	if len(entry) > MaxEntry {
+		l.cfg.Logger.Error("dropped an entry too large for the log", "bytes", len(entry))
+		return
+	}
+	l.pool.receive(l.cfg.Self, 0, entry)
+}
+
+// Status never blocks for long, or calls the app.
+func (l *Log) Status() Status {
+	head := l.chain.head()
+	tip := max(head.height, highest(l.freshReports()))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := Status{Height: head.height, Tip: tip, LastBlock: head.stamp, Err: l.err}
+	if l.engine != nil {
+		s.Level = tip <= head.height+maxLag
+		s.Peers = l.engine.network.status()
+	}
+	s.Peers[l.cfg.Self-1] = PeerStatus{Connected: true, Height: head.height}
+	return s
+}
+
+func (l *Log) currentEngine() *engine {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.engine
+}
+
+func (l *Log) setEngine(e *engine) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.engine = e
+}
+
+func (l *Log) setErr(err error) {
+	l.mu.Lock()
+	was := l.err
+	l.err = err
+	l.mu.Unlock()
+	if err != nil && was == nil {
+		l.cfg.Logger.Error("stopped taking part in the log; will keep trying", "err", err)
+	} else if err == nil && was != nil {
+		l.cfg.Logger.Info("taking part in the log again")
+	}
+}
+
+var errMalformed = errors.New("malformed bytes")
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// signal wakes the reader of a channel that has room for one.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,284 @@
+package order
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+)
+
+const (
+	// window is how much of each of its two queues a server sends ahead of the
+	// commits. A peer keeps twice as much for it, and drops the rest.
+	window = 2 * maxBlock
+	// resendAfter is how many blocks an entry waits before it is checked and
+	// sent again. It is more than one turn of the proposers.
+	resendAfter = servers + 1
+)
+
+// A pending is an entry that waits for a block.
+type pending struct {
+	raw    []byte
+	id     [sha256.Size]byte
+	height int64 // at which its sender checked it
+	tried  bool  // refused once, at a lower height than that
+
+	sentOn [servers]*link // for our own entries; belongs to spread
+}
+
+// cost is the room that an entry takes in a queue or a block, with its framing.
+// The floor bounds the number of entries as well as their bytes.
+func (e *pending) cost() int { return max(len(e.raw)+8, maxBlock/MaxEntries) }
+
+// A queue holds entries in order of arrival, each once.
+type queue struct {
+	entries []*pending
+	ids     map[[sha256.Size]byte]bool
+	cost    int
+}
+
+func (q *queue) add(e *pending, bounded bool) bool {
+	if q.ids[e.id] || bounded && q.cost+e.cost() > 2*window {
+		return false
+	}
+	if q.ids == nil {
+		q.ids = map[[sha256.Size]byte]bool{}
+	}
+	q.entries, q.ids[e.id], q.cost = append(q.entries, e), true, q.cost+e.cost()
+	return true
+}
+
+func (q *queue) remove(id [sha256.Size]byte) {
+	if q.ids[id] {
+		i := slices.IndexFunc(q.entries, func(e *pending) bool { return e.id == id })
+		q.cost -= q.entries[i].cost()
+		q.entries = slices.Delete(q.entries, i, i+1)
+		delete(q.ids, id)
+	}
+}
+
+// front returns a copy of the entries at the front that fit in room.
+func (q *queue) front(room int) []*pending {
+	for i, e := range q.entries {
+		if room -= e.cost(); room < 0 {
+			return slices.Clone(q.entries[:i])
+		}
+	}
+	return slices.Clone(q.entries)
+}
+
+// A source is what one server has sent us.
+type source struct {
+	unchecked, urgent, bulk queue
+	wake                    chan struct{} // at a new entry, or a new block
+}
+
+// A pool holds the entries that wait for a block. Each server sends its own
+// straight to the six others and relays nothing, so every entry is charged to
+// the link that it came on, and no server can use another's room.
+type pool struct {
+	self      int
+	app       App
+	available chan struct{} // tells the engine that there is something to propose
+	changed   chan struct{} // tells spread that there may be something to send
+
+	mu      sync.Mutex // never held while calling the app
+	height  int64
+	sources [servers]source
+	links   [servers]*link
+}
+
+func newPool(self int, app App) *pool {
+	p := &pool{self: self, app: app, available: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	for i := range p.sources {
+		p.sources[i].wake = make(chan struct{}, 1)
+	}
+	return p
+}
+
+func (p *pool) run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for server := 1; server <= servers; server++ {
+		wg.Go(func() { p.check(ctx, server) })
+	}
+	for {
+		select {
+		case <-p.changed:
+			p.spread()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// receive takes an entry that a server found valid at the given height.
+func (p *pool) receive(server int, height int64, raw []byte) {
+	e := &pending{raw: raw, id: sha256.Sum256(raw), height: height}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := &p.sources[server-1]
+	if !s.urgent.ids[e.id] && !s.bulk.ids[e.id] && s.unchecked.add(e, server != p.self) {
+		signal(s.wake)
+	}
+}
+
+// check passes one server's entries through App.Check.
+func (p *pool) check(ctx context.Context, server int) {
+	s := &p.sources[server-1]
+	for ctx.Err() == nil {
+		e, height := p.nextUnchecked(s)
+		if e == nil {
+			select {
+			case <-s.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		_, urgent, err := p.app.Check(e.raw)
+		p.mu.Lock()
+		// An entry that was committed meanwhile has left the queue. One that is
+		// refused while we are behind its sender may be good once we are not.
+		if s.unchecked.ids[e.id] && (err == nil || height >= e.height) {
+			s.unchecked.remove(e.id)
+			e.height = height
+			q := &s.bulk
+			if urgent {
+				q = &s.urgent
+			}
+			if err == nil && q.add(e, server != p.self) {
+				signal(p.available)
+				signal(p.changed)
+			}
+		} else {
+			e.tried = true
+		}
+		p.mu.Unlock()
+	}
+}
+
+// nextUnchecked picks the smallest entry. Only Check can tell which are urgent,
+// but those are small, and so do not wait for megabytes of signatures.
+func (p *pool) nextUnchecked(s *source) (next *pending, height int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range s.unchecked.entries {
+		if (!e.tried || e.height <= p.height) && (next == nil || len(e.raw) < len(next.raw)) {
+			next = e
+		}
+	}
+	return next, p.height
+}
+
+// connect makes spread use a new link.
+func (p *pool) connect(l *link) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.links[l.server-1] = l
+	signal(p.changed)
+}
+
+// spread sends the front of our own queues on every link that has not had it.
+func (p *pool) spread() {
+	p.mu.Lock()
+	own := &p.sources[p.self-1]
+	urgent, bulk := own.urgent.front(window), own.bulk.front(window)
+	height, links := p.height, p.links
+	p.mu.Unlock()
+
+	for n, e := range slices.Concat(urgent, bulk) {
+		if height >= e.height+resendAfter {
+			e.height, e.sentOn = height, [servers]*link{}
+			if _, _, err := p.app.Check(e.raw); err != nil {
+				p.mu.Lock()
+				own.remove(e.id)
+				p.mu.Unlock()
+				continue
+			}
+		}
+		var frame []byte
+		for i, l := range links {
+			if l == nil || e.sentOn[i] == l {
+				continue
+			}
+			if frame == nil {
+				frame = entryFrame(e.height, e.raw)
+			}
+			if l.offer(frame, n < len(urgent)) {
+				e.sentOn[i] = l
+			}
+		}
+	}
+}
+
+func (s *source) remove(id [sha256.Size]byte) {
+	s.unchecked.remove(id)
+	s.urgent.remove(id)
+	s.bulk.remove(id)
+}
+
+// committed forgets the entries of a block that the app has applied.
+func (p *pool) committed(height int64, entries [][]byte) {
+	ids := make([][sha256.Size]byte, len(entries))
+	for i, raw := range entries {
+		ids[i] = sha256.Sum256(raw)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.height = height
+	select {
+	case <-p.available:
+	default:
+	}
+	for i := range p.sources {
+		s := &p.sources[i]
+		for _, id := range ids {
+			s.remove(id)
+		}
+		if s.urgent.cost+s.bulk.cost > 0 {
+			signal(p.available)
+		}
+		if s.unchecked.cost > 0 {
+			signal(s.wake)
+		}
+	}
+	signal(p.changed)
+}
+
+// propose fills a block. The server that has had the least room so far goes
+// next, with its urgent entries first; so each is sure of about a seventh of the
+// block, and may use whatever the others leave. In the block the urgent entries
+// come last, so that a vote to close does not shut out what came with it.
+func (p *pool) propose(room int) [][]byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var waiting [servers][]*pending
+	var used [servers]int
+	for i := range p.sources {
+		waiting[i] = append(p.sources[i].urgent.front(room), p.sources[i].bulk.front(room)...)
+	}
+	var urgent, bulk [][]byte
+	taken := map[[sha256.Size]byte]bool{}
+	for {
+		next := -1
+		for i, w := range waiting {
+			if len(w) > 0 && w[0].cost() <= room && (next < 0 || used[i] < used[next]) {
+				next = i
+			}
+		}
+		if next < 0 {
+			return append(bulk, urgent...)
+		}
+		e := waiting[next][0]
+		waiting[next] = waiting[next][1:]
+		if taken[e.id] {
+			continue
+		}
+		taken[e.id], used[next], room = true, used[next]+e.cost(), room-e.cost()
+		if p.sources[next].urgent.ids[e.id] {
+			urgent = append(urgent, e.raw)
+		} else {
+			bulk = append(bulk, e.raw)
+		}
+	}
+}
