@@ -15,8 +15,8 @@ func expand(tiles []tile, key *[32]byte) {
 	}
 }
 
-// expandVAES is expandPlain for at least one tile. Neither the round keys nor the
-// keystream are ever in memory.
+// expandVAES is expandPlain for at least one tile. It keeps the round keys and the
+// keystream in registers, and erases them.
 //
 //go:noescape
 func expandVAES(tiles []tile, key *[32]byte)

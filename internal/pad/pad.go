@@ -7,7 +7,9 @@
 // pad is exactly linear: the pad of a sum of keys is the sum of their pads, and
 // the pad of a share of a key is a share of its pad.
 //
-// Nothing here branches on a key or uses one as an index.
+// Nothing here branches on a key or uses one as an index. The standard library's
+// AES does use look-up tables on processors without AES instructions, and under
+// the build tag purego.
 package pad
 
 import (
