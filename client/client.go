@@ -196,8 +196,8 @@ type Status struct {
 	// Problem is anything else that keeps the client out of rounds. It keeps trying.
 	Problem error
 
-	// Round is the one now filling, if Terms has a deadline. Its table leaves at
-	// Moment, and a post accepted until just before then goes with it.
+	// Round is the one now filling, if Terms has a deadline. The next table leaves
+	// at Moment, if that is known, with any post accepted until just before.
 	Round  uint64
 	Terms  record.Terms
 	Moment time.Time

@@ -175,14 +175,16 @@ func (s *session) report() {
 	if s.entry != nil {
 		next.Entry = s.entry.peer.server
 	}
-	for number := s.want; number < s.want+2; number++ {
-		if r := s.round(number); r != nil && !s.due(s.local(r.terms.Deadline)) {
-			next.Round, next.Terms, next.Moment = number, r.terms, r.moment
-			break
+	for _, r := range []*round{s.round(s.want + 1), s.round(s.want)} {
+		if r != nil && !s.due(s.local(r.terms.Deadline)) {
+			next.Round, next.Terms = r.number, r.terms
+			if r.number >= s.state.Outbox.Unused() {
+				next.Moment = r.moment
+			}
 		}
 	}
 	s.status = next
-	if next.Enrolled != old.Enrolled || next.Entry != old.Entry || next.Round != old.Round ||
+	if next.Enrolled != old.Enrolled || next.Entry != old.Entry || next.Round != old.Round || !next.Moment.Equal(old.Moment) ||
 		stalled != old.Stalled || problem != old.Problem || next.ClockError != old.ClockError {
 		s.events.add(Event{Kind: Changed})
 	}

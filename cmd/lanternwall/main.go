@@ -37,7 +37,7 @@ func rootCommand() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	group("For sources:")
+	group("For sources:", joinCommand(), clientCommand(), postCommand(), lockCommand())
 	group("For readers:", readCommand(), verifyCommand(), mirrorCommand())
 	group("For operators and newsrooms:", serverCommand())
 	group("To try and to test:")

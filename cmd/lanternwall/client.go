@@ -1,0 +1,174 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/client/page"
+)
+
+func clientCommand() *cobra.Command {
+	var flags clientFlags
+	var listen string
+	cmd := &cobra.Command{
+		Use:   "client",
+		Short: "Take part in every round, and serve a page to read and post",
+		Long: "Take part in every round, with a post or without, and serve a page on this machine to read\n" +
+			"and post. Leave it running: someone who connects only to post is not hidden.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			out := cmd.OutOrStdout()
+			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
+			news := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
+			return flags.unlock(cmd, func(passphrase string) error {
+				cfg := client.Config{Passphrase: passphrase, Proxy: flags.proxy}
+				return page.RunWatched(cmd.Context(), flags.home, listen, cfg, ready, news)
+			})
+		},
+	}
+	flags.add(cmd)
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "loopback `address` of the page; port 0 takes any that is free")
+	return cmd
+}
+
+func lockCommand() *cobra.Command {
+	var flags clientFlags
+	var newFile string
+	cmd := &cobra.Command{
+		Use:   "lock",
+		Short: "Set or change the passphrase of a client's folder",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, err := os.Stat(flags.home); err != nil {
+				return client.ErrNotJoined
+			}
+			dir, err := client.OpenDir(flags.home)
+			if err != nil {
+				return err
+			}
+			defer dir.Close()
+			return flags.unlock(cmd, func(current string) error {
+				if _, err := client.Open(client.Config{Folder: dir, Passphrase: current}); err != nil {
+					return err
+				}
+				next, err := newPassphrase(cmd, newFile)
+				if err == nil {
+					err = client.SetPassphrase(dir, current, next)
+				}
+				if err == nil {
+					fmt.Fprintln(cmd.OutOrStdout(), "The folder is locked. Nobody can recover a forgotten passphrase.")
+				}
+				return err
+			})
+		},
+	}
+	flags.addHome(cmd)
+	cmd.Flags().StringVar(&flags.passphraseFile, "passphrase-file", "", "read the present passphrase from this `file`")
+	cmd.Flags().StringVar(&newFile, "new-passphrase-file", "", "read the new passphrase from this `file`")
+	return cmd
+}
+
+// clientFlags are the flags that the source's commands share.
+type clientFlags struct{ home, proxy, passphraseFile string }
+
+func (f *clientFlags) addHome(cmd *cobra.Command) {
+	config, _ := os.UserConfigDir() // failing that, the working folder
+	cmd.Flags().StringVar(&f.home, "home", filepath.Join(config, "lanternwall", "client"), "the client's `folder`")
+}
+
+func (f *clientFlags) add(cmd *cobra.Command) {
+	f.addHome(cmd)
+	cmd.Flags().StringVar(&f.proxy, "proxy", "", "send everything through this `URL`, such as socks5://127.0.0.1:9050 for Tor; remembered until it is set to none")
+	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "read the folder's passphrase from this `file`")
+}
+
+// unlock calls open, and again with a passphrase if the folder needs one.
+func (f *clientFlags) unlock(cmd *cobra.Command, open func(passphrase string) error) error {
+	if f.passphraseFile == "" {
+		if err := open(""); !errors.Is(err, client.ErrLocked) {
+			return err
+		}
+	}
+	passphrase, err := readPassphrase(cmd, f.passphraseFile, "Passphrase: ")
+	if err != nil {
+		return err
+	}
+	return open(passphrase)
+}
+
+func newPassphrase(cmd *cobra.Command, file string) (string, error) {
+	passphrase, err := readPassphrase(cmd, file, "New passphrase: ")
+	if err != nil || file != "" {
+		return passphrase, err
+	}
+	if again, err := readPassphrase(cmd, "", "The same again: "); err != nil || again != passphrase {
+		return "", errors.New("the two passphrases differ: try again")
+	}
+	return passphrase, nil
+}
+
+// readPassphrase reads from a file or, without one, from the terminal.
+func readPassphrase(cmd *cobra.Command, file, prompt string) (string, error) {
+	var typed []byte
+	var err error
+	if terminal := int(os.Stdin.Fd()); file != "" {
+		typed, err = os.ReadFile(file)
+	} else if saved, notTerminal := term.GetState(terminal); notTerminal != nil {
+		return "", errors.New("a passphrase is needed: run this in a terminal, or give a file that holds it (see --help)")
+	} else {
+		defer term.Restore(terminal, saved)
+		typed, err = ask(cmd, prompt, func() ([]byte, error) { return term.ReadPassword(terminal) })
+		fmt.Fprintln(cmd.ErrOrStderr())
+	}
+	if err != nil {
+		return "", fmt.Errorf("cannot read the passphrase: %w", err)
+	}
+	if passphrase := strings.TrimRight(string(typed), "\r\n"); passphrase != "" {
+		return passphrase, nil
+	}
+	return "", errors.New("the passphrase is empty: give one")
+}
+
+// argumentOrInput returns the argument if there is one. If not, it reads a line
+// from a terminal, or all of any other input, which keeps the text out of the
+// shell's history and the list of processes.
+func argumentOrInput(cmd *cobra.Command, args []string, prompt string) (string, error) {
+	if len(args) > 0 {
+		return args[0], nil
+	}
+	input := io.LimitReader(cmd.InOrStdin(), 64<<10)
+	read := func() ([]byte, error) { return bufio.NewReader(input).ReadBytes('\n') }
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		prompt, read = "", func() ([]byte, error) { return io.ReadAll(input) }
+	}
+	text, err := ask(cmd, prompt, read)
+	return strings.TrimRight(string(text), "\r\n"), err
+}
+
+// ask prompts and reads, but gives up when the command is interrupted.
+func ask(cmd *cobra.Command, prompt string, read func() ([]byte, error)) ([]byte, error) {
+	fmt.Fprint(cmd.ErrOrStderr(), prompt)
+	var answer []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		answer, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return answer, err
+	case <-cmd.Context().Done():
+		return nil, errors.New("interrupted; nothing was changed")
+	}
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
+)
+
+func joinCommand() *cobra.Command {
+	var flags clientFlags
+	var lock bool
+	cmd := &cobra.Command{
+		Use:   "join [INVITATION]",
+		Short: "Set up a client, with an invitation from a newsroom",
+		Long: "Set up a client, with an invitation from a newsroom. The invitation names the federation,\n" +
+			"and the servers are checked against it. Without an argument, it is read from the input.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			invitation, err := argumentOrInput(cmd, args, "Paste the invitation: ")
+			if err != nil {
+				return err
+			}
+			if _, err := federation.ParseInvitation(invitation); err != nil {
+				return err // before any folder is made
+			}
+			cfg := client.Config{Proxy: flags.proxy}
+			if flags.passphraseFile != "" || lock {
+				if cfg.Passphrase, err = newPassphrase(cmd, flags.passphraseFile); err != nil {
+					return err
+				}
+			}
+			dir, err := client.OpenDir(flags.home)
+			if err != nil {
+				return err
+			}
+			defer dir.Close()
+			cfg.Folder = dir
+			if err := client.Join(cmd.Context(), cfg, invitation); err != nil {
+				return err
+			}
+			c, err := client.Open(cfg)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Joined %s.\nIts fingerprint is %s\n\n"+
+				"Now start the client, and leave it running whether or not you have anything to post:\n  lanternwall client --home %s\n",
+				c.Federation().Name, c.Federation().Fingerprint(), flags.home)
+			return nil
+		},
+	}
+	flags.add(cmd)
+	cmd.Flags().BoolVar(&lock, "passphrase", false, "ask for a passphrase to lock the folder with")
+	return cmd
+}

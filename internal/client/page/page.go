@@ -1,0 +1,89 @@
+// Package page runs a client together with the web page through which its owner
+// reads and posts, and is how the post command reaches that client.
+//
+// The page listens on loopback, which other users of the machine and every site
+// open in the browser can reach too. So its address holds a secret, new at each
+// start, that only the owner of the client's folder can read. Nothing here causes
+// traffic to a server: the page shows what the client has fetched anyway.
+package page
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+)
+
+// addressFile holds the page's address while the client runs.
+const addressFile = "page.url"
+
+// Run runs the client in the folder dir, and its page, until ctx ends. It calls
+// ready with the page's address once that works. cfg.Folder is ignored.
+func Run(ctx context.Context, dir, listen string, cfg client.Config, ready func(url string)) error {
+	return RunWatched(ctx, dir, listen, cfg, ready, func(string) {})
+}
+
+// RunWatched is Run, and calls news with a sentence whenever the client's
+// condition changes. Those say nothing about posts, and may be logged.
+func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, ready func(url string), news func(string)) error {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return client.ErrNotJoined
+	}
+	folder, err := client.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+
+	v, onEvent := newView(news), cfg.OnEvent
+	cfg.Folder, cfg.OnEvent = folder, func(e client.Event) {
+		if v.apply(e); onEvent != nil {
+			onEvent(e)
+		}
+	}
+	c, err := client.Open(cfg)
+	if err != nil {
+		return err
+	}
+	v.attach(c)
+
+	listener, err := listenOnLoopback(listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	host, secret := listener.Addr().String(), rand.Text()
+	url := "http://" + host + "/" + secret + "/"
+	if err := folder.WriteFile(addressFile, []byte(url+"\n")); err != nil {
+		return fmt.Errorf("cannot write to the folder (%w): make room on its disk", err)
+	}
+	defer os.Remove(filepath.Join(dir, addressFile))
+
+	server := &http.Server{Handler: handler(v, host, secret), ReadHeaderTimeout: 10 * time.Second, ErrorLog: log.New(io.Discard, "", 0)}
+	defer server.Close()
+	go server.Serve(listener)
+	ready(url)
+	return c.Run(ctx)
+}
+
+func listenOnLoopback(address string) (net.Listener, error) {
+	if a, err := netip.ParseAddrPort(address); err != nil || !a.Addr().IsLoopback() {
+		return nil, fmt.Errorf("the page must listen on loopback, not %q: use an address like 127.0.0.1:7480", address)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("the page cannot listen on %s, which is busy or not allowed: choose another port with --listen", address)
+	}
+	return listener, nil
+}
