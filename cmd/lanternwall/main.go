@@ -39,7 +39,8 @@ func rootCommand() *cobra.Command {
 	}
 	group("For sources:", joinCommand(), clientCommand(), postCommand(), lockCommand())
 	group("For readers:", readCommand(), verifyCommand(), mirrorCommand())
-	group("For operators and newsrooms:", serverCommand())
-	group("To try and to test:")
+	group("For operators and newsrooms:", initCommand(), federationCommand(), serverCommand(), statusCommand(), voteCommand(), newsroomCommand())
+	group("To try and to test:", demoCommand(), drillCommand(), swarmCommand(), mergeCommand())
+	root.AddCommand(versionCommand())
 	return root
 }

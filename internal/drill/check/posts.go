@@ -35,10 +35,10 @@ func (c *checker) delivery() {
 		switch {
 		case len(j.Published) > 1:
 			c.fail(Delivery, "post %d was published %d times", post.Post, len(j.Published))
-		case len(j.Published) == 0:
+		case len(j.Published) == 0 || j.Published[0].Round > c.End.Round:
 			unconfirmed[post.Text]++
 			if !c.excused(c.End.T, c.End.T) {
-				c.fail(Delivery, "post %d of client %d was never published", post.Post, post.Client)
+				c.fail(Delivery, "post %d of client %d was not published by the end of the run", post.Post, post.Client)
 			}
 		}
 		for _, p := range j.Published {

@@ -17,8 +17,8 @@ import (
 
 // The endings of the two files that each part writes.
 const (
-	eventsEnding   = ".events.jsonl"
-	measuresEnding = ".measures.jsonl"
+	EventsEnding   = ".events.jsonl"
+	MeasuresEnding = ".measures.jsonl"
 )
 
 // A Recorder appends to the files of one part of a drill. It may be used from
@@ -38,11 +38,11 @@ func NewRecorder(dir, part string) (*Recorder, error) {
 		return nil, err
 	}
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	events, err := os.OpenFile(filepath.Join(dir, part+eventsEnding), flags, 0o644)
+	events, err := os.OpenFile(filepath.Join(dir, part+EventsEnding), flags, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	measures, err := os.OpenFile(filepath.Join(dir, part+measuresEnding), flags, 0o644)
+	measures, err := os.OpenFile(filepath.Join(dir, part+MeasuresEnding), flags, 0o644)
 	if err != nil {
 		events.Close()
 		return nil, err
@@ -81,9 +81,9 @@ func Gather(dirs ...string) (events []Event, measures []Measure, err error) {
 	visit := func(path string, _ fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
-		case strings.HasSuffix(path, eventsEnding):
+		case strings.HasSuffix(path, EventsEnding):
 			events, err = appendLines(events, path)
-		case strings.HasSuffix(path, measuresEnding):
+		case strings.HasSuffix(path, MeasuresEnding):
 			measures, err = appendLines(measures, path)
 		}
 		return err

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/internal/drill"
+	"github.com/lanternwall/lanternwall/internal/drill/history"
+	"github.com/lanternwall/lanternwall/internal/drill/keeper"
+	"github.com/lanternwall/lanternwall/internal/drill/report"
+	"github.com/lanternwall/lanternwall/internal/drill/run"
+	"github.com/lanternwall/lanternwall/internal/drill/workload"
+)
+
+func drillCommand() *cobra.Command {
+	var out string
+	c := &cobra.Command{
+		Use:   "drill WORKLOAD.json --out DIR",
+		Short: "Play a workload against seven real servers, and check every promise",
+		Long: "Drill plays a workload against seven real servers on this machine, checks what\n" +
+			"the clients and readers saw against every promise, and exits non-zero if one\n" +
+			"was broken. Its subcommands, with swarm and merge, do the same on many machines.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(c *cobra.Command, args []string) error {
+			w, err := workload.Load(args[0])
+			if err != nil {
+				return err
+			}
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			result, err := drill.Local(c.Context(), w, program, out, c.OutOrStdout())
+			if err != nil {
+				return err
+			}
+			return judge(c, result, out)
+		},
+	}
+	requiredFolder(c, &out, "out", "the folder for the history and the report")
+	c.AddCommand(prepareCommand(), keepCommand(), watchCommand(), bentCommand())
+	return c
+}
+
+// judge prints a drill's report, and fails if a promise was broken.
+func judge(c *cobra.Command, result *report.Report, out string) error {
+	result.Print(c.OutOrStdout())
+	page := filepath.Join(out, drill.PageFile)
+	if len(result.Violations) > 0 {
+		return fmt.Errorf("the drill failed: see %s, and the history beside it", page)
+	}
+	fmt.Fprintln(c.OutOrStdout(), "The report is", page)
+	return nil
+}
+
+func requiredFolder(c *cobra.Command, value *string, name, usage string) {
+	c.Flags().StringVar(value, name, "", usage)
+	c.MarkFlagRequired(name)
+	c.MarkFlagDirname(name)
+}
+
+// partFlags adds the two flags that every part of a drill has.
+func partFlags(c *cobra.Command, dir, out *string) {
+	requiredFolder(c, dir, "run", "a copy of the folder that drill prepare wrote")
+	requiredFolder(c, out, "out", "the folder for what this part records")
+}
+
+func prepareCommand() *cobra.Command {
+	var (
+		dir   string
+		hosts []string
+		setup run.Setup
+	)
+	c := &cobra.Command{
+		Use:   "prepare WORKLOAD.json --run DIR --hosts A,B,C,D,E,F,G",
+		Short: "Write the keys and files of a drill on many machines",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			w, err := workload.Load(args[0])
+			if err != nil {
+				return err
+			}
+			if len(hosts) != len(setup.Addresses.Hosts) {
+				return errors.New("give --hosts seven names or addresses, one for each server; they may repeat")
+			}
+			copy(setup.Addresses.Hosts[:], hosts)
+			return run.Prepare(dir, w, setup)
+		},
+	}
+	requiredFolder(c, &dir, "run", "the folder to write, and then copy to every machine")
+	c.Flags().StringSliceVar(&hosts, "hosts", nil, "the machines of servers 1 to 7")
+	c.Flags().IntVar(&setup.Addresses.BasePort, "port", 7400, "the first of 256 ports to use")
+	c.Flags().BoolVar(&setup.RealRTT, "real-rtt", false, "add no delay: the network has the workload's rtt_ms")
+	c.Flags().IntVar(&setup.Ready, "ready", 0, "start after a round with this many participants (default: every client)")
+	return c
+}
+
+func keepCommand() *cobra.Command {
+	var (
+		dir, out string
+		n        int
+	)
+	c := &cobra.Command{
+		Use:   "keep --run DIR --server N --out DIR",
+		Short: "Run one server of a prepared drill, play its faults and measure it",
+		Args:  cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error {
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			name := "server" + strconv.Itoa(n)
+			return drill.Play(dir, out, name, func(r *run.Run, recorder *history.Recorder) error {
+				return keeper.Run(c.Context(), r, n, program, filepath.Join(out, name+".log"), recorder)
+			})
+		},
+	}
+	partFlags(c, &dir, &out)
+	c.Flags().IntVar(&n, "server", 0, "the server's number, 1 to 7")
+	c.MarkFlagRequired("server")
+	return c
+}
+
+func watchCommand() *cobra.Command {
+	var dir, out string
+	c := &cobra.Command{
+		Use:   "watch --run DIR --out DIR",
+		Short: "Run the seven readers of a prepared drill, and show its progress",
+		Args:  cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error {
+			return drill.Play(dir, out, drill.Readers, func(r *run.Run, recorder *history.Recorder) error {
+				return drill.Watch(c.Context(), r, recorder, c.OutOrStdout())
+			})
+		},
+	}
+	partFlags(c, &dir, &out)
+	return c
+}
+
+// bentCommand is what a keeper runs in place of a server that is to be skewed or hostile.
+func bentCommand() *cobra.Command {
+	var (
+		dir string
+		n   int
+	)
+	c := &cobra.Command{
+		Use:    "bent --run DIR --server N",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(c *cobra.Command, _ []string) error {
+			r, err := run.Open(dir)
+			if err != nil {
+				return err
+			}
+			return keeper.Bent(c.Context(), r, n)
+		},
+	}
+	requiredFolder(c, &dir, "run", "the prepared folder")
+	c.Flags().IntVar(&n, "server", 0, "the server's number")
+	return c
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/internal/drill"
+	"github.com/lanternwall/lanternwall/internal/drill/workload"
+)
+
+func mergeCommand() *cobra.Command {
+	var out string
+	c := &cobra.Command{
+		Use:   "merge WORKLOAD.json FOLDER... --out DIR",
+		Short: "Join what the parts of a drill recorded, check it and report",
+		Long: "Merge joins the files that the parts of a drill left in and below the given\n" +
+			"folders, checks them against every promise, and writes the history and the report.",
+		Args: cobra.MinimumNArgs(2),
+		RunE: func(c *cobra.Command, args []string) error {
+			w, err := workload.Load(args[0])
+			if err != nil {
+				return err
+			}
+			result, err := drill.Merge(w, out, args[1:]...)
+			if err != nil {
+				return err
+			}
+			return judge(c, result, out)
+		},
+	}
+	requiredFolder(c, &out, "out", "the folder for the history and the report")
+	return c
+}
