@@ -23,6 +23,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/style"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -41,7 +42,6 @@ const (
 	maxConnections = 2000
 	maxWaiting     = 1500 // long polls, so that they never hold every connection
 	maxWait        = 30 * time.Second
-	maxWorking     = 2               // replies being made at once, in each lane
 	maxQueueing    = 5 * time.Second // for a turn to work
 	maxSending     = 256 << 20       // bytes of large replies that slow readers have yet to take
 	smallReply     = 64 << 10
@@ -69,7 +69,8 @@ type site struct {
 func Handler(fed *federation.Federation, source Source) http.Handler {
 	s := &site{fed: fed, source: source, waiting: make(chan struct{}, maxWaiting)}
 	mux := http.NewServeMux()
-	// A flood of searches must not starve the programs that follow the log.
+	// Three lanes, so that a flood of searches starves neither the pages nor
+	// the programs that follow the log.
 	data := s.lane(mux, plainError)
 	data("GET /api/v1/info", s.info)
 	data("GET /api/v1/rounds/{round}", s.apiRound)
@@ -77,6 +78,17 @@ func Handler(fed *federation.Federation, source Source) http.Handler {
 	data("GET /checkpoint", s.checkpoint)
 	data("GET /policy", s.policy)
 	data("GET /tile/{path...}", s.tile)
+	data("GET /style.css", asset("text/css; charset=utf-8", style.CSS+bulletinCSS))
+	data("GET /live.js", asset("text/javascript; charset=utf-8", liveJS))
+	data("GET /icon.svg", asset("image/svg+xml", style.Icon))
+	pages := s.lane(mux, s.errorPage)
+	pages("GET /{$}", s.front)
+	pages("GET /round/{number}", s.roundPage)
+	pages("GET /round/{number}/post/{post}", s.postPage)
+	pages("GET /", func(*http.Request) (reply, error) { return reply{}, errNoSuchThing })
+	scans := s.lane(mux, s.errorPage)
+	scans("GET /search", s.search)
+	scans("GET /feed.atom", s.feed)
 	return mux
 }
 
@@ -110,14 +122,15 @@ func asProblem(err error) problem {
 }
 
 func plainError(p problem) reply {
-	return reply{"text/plain; charset=utf-8", never, []byte(p.Message + "\n")}
+	return reply{textType, never, []byte(p.Message + "\n")}
 }
 
 type endpoint func(*http.Request) (reply, error)
 
-// lane returns a function that adds routes to mux. They share maxWorking turns.
+// lane returns a function that adds routes to mux. Their replies are made
+// one at a time, so a lane takes at most one core; they are sent in parallel.
 func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(pattern string, e endpoint) {
-	turns := make(chan struct{}, maxWorking)
+	turns := make(chan struct{}, 1)
 	work := func(r *http.Request, e endpoint) (reply, error) {
 		if err := s.await(r); err != nil {
 			return reply{}, err

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/internal/mirror"
+)
+
+func mirrorCommand() *cobra.Command {
+	var source sourceFlags
+	cmd := &cobra.Command{
+		Use:   "mirror --federation FILE --dir DIR",
+		Short: "Keep a verified copy of the bulletin, and serve it",
+		Long: `Mirror copies every round into a folder, verifying each, and serves the same pages,
+feed, API and transparency log as a server. It needs no key and nobody's permission.`,
+		Example: "  lanternwall mirror --federation federation.toml --dir /var/lib/lanternwall-mirror",
+		Args:    cobra.NoArgs,
+	}
+	source.add(cmd)
+	dir := cmd.Flags().String("dir", "", "keep the copy in `DIR`")
+	address := cmd.Flags().String("listen", "127.0.0.1:8080", "serve HTTP at `HOST:PORT`")
+	cmd.MarkFlagRequired("dir")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		fed, reader, err := source.open()
+		if err != nil {
+			return err
+		}
+		m, err := mirror.Open(*dir, fed)
+		if err != nil {
+			return err
+		}
+		defer m.Close()
+		listener, err := net.Listen("tcp", *address)
+		if err != nil {
+			return fmt.Errorf("cannot serve the mirror (%w): choose another address with --listen", err)
+		}
+		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		reader.OnError = seldom(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
+		fmt.Fprintf(cmd.OutOrStdout(), "Mirroring %q at http://%s/\n", fed.Name, listener.Addr())
+		return m.Run(cmd.Context(), reader, listener, log)
+	}
+	return cmd
+}

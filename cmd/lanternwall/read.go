@@ -1,0 +1,185 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/plain"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+func readCommand() *cobra.Command {
+	var source sourceFlags
+	var from uint64
+	var follow, asJSON bool
+	cmd := &cobra.Command{
+		Use:   "read --federation FILE",
+		Short: "Verify and print the bulletin's rounds",
+		Long: `Read prints rounds in order, from the first to the newest. It trusts no server:
+a round is printed only once five co-signatures have been checked on this machine.`,
+		Example: `  lanternwall read --federation federation.toml --last 10
+  lanternwall read --federation federation.toml --from 4200 --follow --json`,
+		Args: cobra.NoArgs,
+	}
+	source.add(cmd)
+	cmd.Flags().Uint64Var(&from, "from", 0, "start at round `N`")
+	last := cmd.Flags().Uint64("last", 0, "start with the newest `N` rounds")
+	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing rounds as they are published")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a round, which verify can check later")
+	cmd.MarkFlagsMutuallyExclusive("from", "last")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		_, reader, err := source.open()
+		if err != nil {
+			return err
+		}
+		ctx := cmd.Context()
+		next, err := nextRound(ctx, reader)
+		// A follower can wait out an outage, unless it must know where to start.
+		if err != nil && (!follow || cmd.Flags().Changed("last") || errors.Is(err, record.ErrOtherFederation)) {
+			return explainRead(err)
+		}
+		if cmd.Flags().Changed("last") {
+			from = next - min(next, *last)
+		}
+		show := func(r *record.Round) error { return printRound(cmd.OutOrStdout(), r, asJSON) }
+		if follow {
+			reader.OnError = seldom(func(url string, err error) {
+				cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, plain.Text(err.Error()))
+			})
+			return followRounds(ctx, reader, from, show)
+		}
+		if from >= next {
+			cmd.PrintErrf("Round %d has not been published yet; --follow waits for it.\n", from)
+		}
+		for n := from; n < next; n++ {
+			round, err := reader.Round(ctx, n)
+			if err != nil {
+				return explainRead(err)
+			}
+			if err := show(round); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return cmd
+}
+
+func nextRound(ctx context.Context, reader *bulletin.Reader) (uint64, error) {
+	newest, err := reader.Latest(ctx)
+	if errors.Is(err, bulletin.ErrNotPublished) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return newest.Number + 1, nil
+}
+
+func followRounds(ctx context.Context, reader *bulletin.Reader, from uint64, show func(*record.Round) error) error {
+	for round, err := range reader.Follow(ctx, from) {
+		if err == nil {
+			err = show(round)
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// explainRead neutralises err, parts of which a server may have chosen.
+func explainRead(err error) error {
+	switch {
+	case errors.Is(err, record.ErrOtherFederation):
+		return errors.New("these servers publish another federation's bulletin: check that you have the right federation file")
+	case errors.Is(err, context.Canceled):
+		return errors.New("interrupted before the newest round")
+	}
+	return fmt.Errorf("cannot read the bulletin (%s): check your connection, or name a server or mirror with --server", plain.Text(err.Error()))
+}
+
+// seldom passes on at most one error every five minutes for each server.
+func seldom(report func(url string, err error)) func(string, error) {
+	var mu sync.Mutex
+	reported := make(map[string]time.Time)
+	return func(url string, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(reported[url]) > 5*time.Minute {
+			reported[url] = time.Now()
+			report(url, err)
+		}
+	}
+}
+
+func printRound(w io.Writer, r *record.Round, asJSON bool) error {
+	if asJSON {
+		b, err := r.MarshalJSON()
+		if err == nil {
+			_, err = fmt.Fprintf(w, "%s\n", plain.JSON(b))
+		}
+		return err
+	}
+	var b bytes.Buffer
+	fmt.Fprintf(&b, "Round %d, %s: ", r.Number, r.Closed.UTC().Format("2006-01-02 15:04:05 UTC"))
+	switch {
+	case r.Outcome != record.Published:
+		fmt.Fprintf(&b, "aborted (%s)", r.Outcome.Reason())
+	case len(r.Posts) == 1:
+		fmt.Fprintf(&b, "1 post from a crowd of %d", r.Participants)
+	default:
+		fmt.Fprintf(&b, "%d posts from a crowd of %d", len(r.Posts), r.Participants)
+	}
+	if r.Outcome == record.Published && r.Unrecovered > 0 {
+		fmt.Fprintf(&b, ", %d more to be sent again", r.Unrecovered)
+	}
+	if len(r.Convicted) > 0 {
+		fmt.Fprintf(&b, ", %d excluded", len(r.Convicted))
+	}
+	fmt.Fprintf(&b, "; co-signed by %v\n", r.Signers())
+	for _, post := range r.Posts {
+		fmt.Fprintf(&b, "  | %s\n", plain.Text(post.Text))
+	}
+	_, err := w.Write(b.Bytes())
+	return err
+}
+
+// sourceFlags say which bulletin to read, and where.
+type sourceFlags struct {
+	federation string
+	servers    []string
+}
+
+func (s *sourceFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.federation, "federation", "federation.toml", "the federation's `FILE`")
+	cmd.Flags().StringArrayVar(&s.servers, "server", nil, "ask only this server or mirror, by `NUMBER or URL`; may be repeated")
+}
+
+func (s *sourceFlags) open() (*federation.Federation, *bulletin.Reader, error) {
+	fed, err := federation.Load(s.federation)
+	if err != nil {
+		return nil, nil, err
+	}
+	var urls []string
+	for _, server := range s.servers {
+		if n, _ := strconv.Atoi(server); 1 <= n && n <= federation.Size {
+			server = fed.Server(n).URL
+		}
+		if u, err := url.Parse(server); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, nil, fmt.Errorf("%q is not a server: give a number from 1 to 7, or a URL like https://wall.example.org", server)
+		}
+		urls = append(urls, server)
+	}
+	return fed, bulletin.NewReader(fed, urls...), nil
+}

@@ -1,0 +1,108 @@
+// Package browsertest drives headless Chromium for the tests of our pages.
+package browsertest
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+)
+
+// Missing skips a test for want of a program. Under CI=true it fails instead,
+// so that nothing goes untested there unnoticed.
+func Missing(t testing.TB, what string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("%s is not installed, and CI never skips", what)
+	}
+	t.Skipf("skipped: %s is not installed", what)
+}
+
+// Open starts a browser that lasts as long as the test, and returns the
+// context of its tab. $LANTERNWALL_BROWSER names one that is not on the PATH.
+func Open(t testing.TB) context.Context {
+	t.Helper()
+	var path string
+	for _, name := range []string{os.Getenv("LANTERNWALL_BROWSER"), "chromium", "chromium-browser", "google-chrome"} {
+		if found, err := exec.LookPath(name); err == nil {
+			path = found
+			break
+		}
+	}
+	if path == "" {
+		Missing(t, "Chromium")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("hide-scrollbars", true))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox) // Chromium will not run as root otherwise
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(cancel)
+	ctx, cancel = chromedp.NewContext(ctx)
+	t.Cleanup(cancel)
+	Do(t, ctx, chromedp.Navigate("about:blank"))
+	return ctx
+}
+
+// Do runs steps in the tab, and fails the test if one fails.
+func Do(t testing.TB, ctx context.Context, steps ...chromedp.Action[chromedp.Void]) {
+	t.Helper()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Eval returns the value of a JavaScript expression in the tab.
+func Eval[T any](t testing.TB, ctx context.Context, expression string) T {
+	t.Helper()
+	value, err := chromedp.Run(ctx, chromedp.Evaluate[T](expression))
+	if err != nil {
+		t.Fatalf("%s: %v", expression, err)
+	}
+	return value
+}
+
+// Screenshots shows the tab's page on a desk and on a phone, light and dark,
+// and fails if it ever scrolls sideways. If $LANTERNWALL_SCREENSHOTS names a
+// folder, the four pictures are saved there, for a person to look at.
+func Screenshots(t testing.TB, ctx context.Context, name string) {
+	t.Helper()
+	for _, screen := range []struct {
+		name          string
+		width, height int64
+	}{{"narrow", 360, 740}, {"wide", 1160, 800}} {
+		for _, scheme := range []string{"dark", "light"} {
+			Do(t, ctx, chromedp.EmulateViewport(screen.width, screen.height))
+			features := []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}
+			if _, err := chromedp.Call(ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: features}); err != nil {
+				t.Fatal(err)
+			}
+			if width := Eval[int64](t, ctx, "document.documentElement.scrollWidth"); width > screen.width {
+				t.Errorf("%s is %d pixels wide on a screen of %d", name, width, screen.width)
+			}
+			if dir := os.Getenv("LANTERNWALL_SCREENSHOTS"); dir != "" {
+				save(t, ctx, filepath.Join(dir, name+"-"+screen.name+"-"+scheme+".png"))
+			}
+		}
+	}
+}
+
+func save(t testing.TB, ctx context.Context, path string) {
+	t.Helper()
+	const lossless = 100
+	picture, err := chromedp.Run(ctx, chromedp.FullScreenshot(lossless))
+	if err == nil {
+		err = os.WriteFile(path, picture, 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,43 @@
+package demo
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+)
+
+func (d *demo) explain(a addresses) {
+	fmt.Fprintf(d.Out, `
+Lanternwall is running, with a round every %v.
+
+  Post from your client's page   %s
+  Read the bulletin              %s
+
+Or, in another terminal:
+
+  %[4]s post --home %[5]s "Hello from somewhere in the crowd"
+  %[4]s read --federation %[6]s --follow
+  %[4]s status --home %[7]s
+
+Then try to break it:
+
+  kill %[8]d %[9]d
+      Servers 6 and 7 are gone, and rounds go on.
+  kill %[10]d
+      So is 5: nothing is published, and post says why.
+  %[4]s server --home %[11]s
+      It is back, and the waiting posts come out.
+
+All the keys are on this machine, so nothing here is anonymous. Press Ctrl-C to stop.
+`, d.Period, a.Client, a.Bulletin, d.Command,
+		quote(filepath.Join(d.Dir, clientDir)), quote(filepath.Join(d.Dir, federationFile)), quote(d.net.Home(1)),
+		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), quote(d.net.Home(5)))
+}
+
+// quote makes a path one word for a shell.
+func quote(path string) string {
+	if !strings.ContainsAny(path, " \t'\"$&;()<>|*?`#!") {
+		return path
+	}
+	return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
+}

@@ -1,0 +1,142 @@
+package web
+
+import (
+	"slices"
+
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A reach bounds what one request reads from the archive. Leaves are small and
+// say which rounds have posts, so a quiet day is crossed without opening any.
+type reach struct {
+	leaves int // rounds looked at
+	opened int // rounds read in full
+	posts  int // in those rounds, stopping after the round that reaches this
+	shown  int // of those posts, likewise
+	each   int // posts shown of one round
+}
+
+var (
+	frontReach  = reach{leaves: 480, opened: 12, posts: 15_000, shown: 100, each: 25}
+	feedReach   = reach{leaves: 2880, opened: 100, posts: 5_000, shown: 5_000, each: 2_000}
+	searchReach = reach{leaves: 2880, opened: 500, posts: 50_000, shown: 100, each: 100}
+)
+
+// A card is a round with posts, or a run of rounds without that ended alike.
+type card struct {
+	record.Summary               // of the newest, in a run
+	First          uint64        // the oldest round of a run
+	Round          *record.Round // nil for a run
+	Shown          []numbered
+	More           int // posts that matched and are not shown
+}
+
+type numbered struct {
+	Round uint64
+	Index int // from 1, in the record's order
+	Text  string
+}
+
+func everything(string) bool { return true }
+
+func newCard(r *record.Round, match func(string) bool, limit int) card {
+	c := card{First: r.Number, Round: r, Summary: record.Summary{
+		Number: r.Number, Outcome: r.Outcome, Closed: r.Closed,
+		Participants: r.Participants, Convicted: len(r.Convicted), Posts: len(r.Posts),
+	}}
+	for i, post := range r.Posts {
+		switch {
+		case !match(post.Text):
+		case len(c.Shown) < limit:
+			c.Shown = append(c.Shown, numbered{r.Number, i + 1, post.Text})
+		default:
+			c.More++
+		}
+	}
+	return c
+}
+
+// summaries returns up to count rounds before the given one, newest first.
+func (s *site) summaries(before uint64, count int) ([]record.Summary, error) {
+	count = int(min(uint64(count), before))
+	leaves, err := s.source.Leaves(before-uint64(count), count)
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]record.Summary, len(leaves))
+	for i, leaf := range leaves {
+		if summaries[i], err = record.Summarize(leaf); err != nil {
+			return nil, err
+		}
+	}
+	slices.Reverse(summaries)
+	return summaries, nil
+}
+
+// timeline walks back from the round before the given one, as far as limit
+// allows. It returns the cards, newest first, and the last round it looked at.
+func (s *site) timeline(before uint64, limit reach, match func(string) bool) (cards []card, oldest uint64, err error) {
+	summaries, err := s.summaries(before, limit.leaves)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, summary := range summaries {
+		if limit.opened <= 0 || limit.posts <= 0 || limit.shown <= 0 {
+			break
+		}
+		oldest = summary.Number
+		last := len(cards) - 1
+		switch {
+		case summary.Posts > 0:
+			r, err := s.round(summary.Number)
+			if err != nil {
+				return nil, 0, err
+			}
+			c := newCard(r, match, limit.each)
+			limit.opened, limit.posts, limit.shown = limit.opened-1, limit.posts-c.Posts, limit.shown-len(c.Shown)
+			cards = append(cards, c)
+		case last >= 0 && cards[last].Round == nil && cards[last].Outcome == summary.Outcome:
+			cards[last].First = summary.Number
+		default:
+			cards = append(cards, card{Summary: summary, First: summary.Number})
+		}
+	}
+	return cards, oldest, nil
+}
+
+// withPosts keeps the cards that have something to show.
+func withPosts(cards []card) []card {
+	return slices.DeleteFunc(cards, func(c card) bool { return len(c.Shown) == 0 })
+}
+
+// A chart has a bar for each of the newest rounds, the newest on the right, in
+// a box of chartRounds by chartHeight units.
+type chart struct {
+	Title string
+	Peak  int
+	Bars  []bar
+}
+
+type bar struct {
+	X, Y, Height, Value int
+	Round               uint64
+	Aborted             bool
+}
+
+const chartRounds, chartHeight = 40, 100
+
+func newChart(title string, summaries []record.Summary, value func(record.Summary) int) chart {
+	c := chart{Title: title}
+	for _, s := range summaries {
+		c.Peak = max(c.Peak, value(s))
+	}
+	for i, s := range summaries {
+		aborted := s.Outcome != record.Published
+		height := value(s) * chartHeight / max(c.Peak, 1)
+		if aborted || value(s) > 0 {
+			height = max(height, 6) // still visible
+		}
+		c.Bars = append(c.Bars, bar{chartRounds - 1 - i, chartHeight - height, height, value(s), s.Number, aborted})
+	}
+	return c
+}
