@@ -103,7 +103,7 @@ func (s *session) needed(l *link) bool {
 func (s *session) onStatus(l *link, m *wire.Status) {
 	if l.status == nil {
 		s.compareClocks(l, m)
-		if m.Standing == wire.Unknown {
+		if m.Standing == wire.Unknown && l.owed.IsZero() {
 			l.send(&wire.Enrol{Enrolment: s.id.Enrolment})
 		}
 	}

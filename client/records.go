@@ -16,8 +16,8 @@ func (s *session) maySkip() bool { return s.want >= s.state.Outbox.Unused() }
 // follow asks a link for the records that the client needs. After an absence,
 // those are the last two, which carry the terms of the rounds to come.
 func (s *session) follow(l *link) {
-	if l.status.Standing == wire.Unknown {
-		return
+	if l.status.Standing == wire.Unknown || !l.owed.IsZero() || l.invited {
+		return // nothing may come between an offer and its body
 	}
 	from := s.want
 	if s.maySkip() {
