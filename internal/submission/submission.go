@@ -74,7 +74,7 @@ func (s Scheme) Draw(client uint32) *Draft {
 		for pair := range d.Seeds {
 			rand.Read(d.Seeds[pair][:])
 		}
-		// A zero ρ would get this client convicted. The chance is 2^-61.
+		// A zero ρ would get this client convicted. The chance is under 2^-61.
 		words := d.words()
 		usable := !slices.Contains(words[:table.Lanes], 0)
 		clear(words)

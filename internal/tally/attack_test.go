@@ -320,6 +320,7 @@ func TestSearchInBucketsOfEverySize(t *testing.T) {
 }
 
 func TestHundredsOfCulprits(t *testing.T) {
+	skipIfShort(t)
 	w := newWorld(t, 2)
 	w.crowd(5, 2)
 	var culprits []*client

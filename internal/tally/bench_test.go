@@ -1,3 +1,5 @@
+//go:build unix
+
 package tally
 
 import (
@@ -5,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/audit"
@@ -14,8 +17,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
-// These time one server in a round of 50,000 clients at capacity 1,000. Run them
-// with -cpu 1 for CPU time, and with -cpu 8 for latency without the network.
+// These time one server in a round of 50,000 clients at capacity 1,000. With
+// -cpu 8, the time of an operation is a server's latency without the network.
 //
 // So that the round fits in memory, most buckets hold the same 250 submissions;
 // nothing in the work depends on that. The other servers' shares are real, and
@@ -141,12 +144,24 @@ func replay(b *testing.B, culprits int) (*Round, *readyStore) {
 	})
 	s := r.Store.(*readyStore)
 	s.recording = false
+	s.known.Clear()
 	return &r, s
+}
+
+func cpuSeconds() float64 {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e9
+}
+
+func reportCPU(b *testing.B, start float64) {
+	b.ReportMetric((cpuSeconds()-start)*1000/float64(b.N), "cpu-ms/op")
 }
 
 // BenchmarkAfterClose is all the work between the close and the posts.
 func BenchmarkAfterClose(b *testing.B) {
 	r, _ := replay(b, 1)
+	defer reportCPU(b, cpuSeconds())
 	for b.Loop() {
 		v, sum, err := r.Audit(b.Context())
 		if err != nil {
@@ -161,6 +176,7 @@ func BenchmarkAfterClose(b *testing.B) {
 // BenchmarkClaims is the part that is needed however the culprits are found.
 func BenchmarkClaims(b *testing.B) {
 	r, _ := replay(b, 0)
+	defer reportCPU(b, cpuSeconds())
 	for b.Loop() {
 		if _, err := r.openClaims(b.Context()); err != nil {
 			b.Fatal(err)
@@ -177,6 +193,7 @@ func BenchmarkFind(b *testing.B) {
 				b.Fatal(err)
 			}
 			s.reread.Store(0)
+			defer reportCPU(b, cpuSeconds())
 			for b.Loop() {
 				if _, err := f(b, a); err != nil {
 					b.Fatal(err)

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -55,7 +56,7 @@ func looksRandom(vectors []field.Vector) error {
 	slices.Sort(change)
 	for i := range change[1:] {
 		if change[i+1]-change[i] < 64 {
-			return fmt.Errorf("two words share a mask")
+			return errors.New("two words share a mask")
 		}
 	}
 	return nil
@@ -67,12 +68,9 @@ func (c *client) redraw(pair share.Pair) {
 }
 
 func TestSubmissionLooksRandom(t *testing.T) {
-	capacity := 1000
-	if testing.Short() {
-		capacity = 100
-	}
+	skipIfShort(t)
 	for pair, text := range map[share.Pair]string{0: "", share.Pairs - 1: "a post"} {
-		c := newWorld(t, capacity).honest(text)
+		c := newWorld(t, 1000).honest(text)
 		var vectors []field.Vector
 		for range samples {
 			c.redraw(pair)
@@ -86,6 +84,7 @@ func TestSubmissionLooksRandom(t *testing.T) {
 
 // A culprit makes the servers test the honest client alone.
 func TestOpenedValuesLookRandom(t *testing.T) {
+	skipIfShort(t)
 	for _, text := range []string{"", "a post"} {
 		w := newWorld(t, 2)
 		c, culprit := w.honest(text), w.honest("")
@@ -114,6 +113,7 @@ func TestOpenedValuesLookRandom(t *testing.T) {
 }
 
 func TestLooksRandomCanFail(t *testing.T) {
+	skipIfShort(t)
 	for name, spoil := range map[string]func(field.Vector){
 		"only the first block is masked": func(v field.Vector) { clear(v[pad.Degree:]) },
 		"one word has only noise":        func(v field.Vector) { v[len(v)-1] %= 256 },

@@ -17,6 +17,12 @@ import (
 // small is a capacity whose table is quick to sum.
 const small = 12
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds hundreds of submissions")
+	}
+}
+
 func TestHonestRound(t *testing.T) {
 	w := newWorld(t, small)
 	w.crowd(1, 1)
@@ -63,9 +69,7 @@ func TestTrapSmallCrowdOpensNothing(t *testing.T) {
 }
 
 func TestBurstOverCapacity(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds 1,400 submissions of full size")
-	}
+	skipIfShort(t)
 	w := newWorld(t, 1000)
 	for range 7 {
 		w.crowd(200, 200)
