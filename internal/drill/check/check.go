@@ -42,7 +42,8 @@ type checker struct {
 
 // History returns one sentence for each way in which a history, given in order
 // of time, breaks a promise. Each begins with the promise's name and a colon.
-func History(w *workload.Workload, events []history.Event) []string {
+// Two rules need the run's measures; without those they find nothing.
+func History(w *workload.Workload, events []history.Event, measures []history.Measure) []string {
 	c := &checker{Index: history.NewIndex(events), w: w, violations: []string{}, broken: map[[2]string]int{}}
 	if c.Start == nil || c.End == nil {
 		c.fail(Drill, "the history has no start or no end")
@@ -52,6 +53,8 @@ func History(w *workload.Workload, events []history.Event) []string {
 	c.sequence()
 	c.delivery()
 	c.progress()
+	c.exits(measures)
+	c.access(measures)
 	c.anonymity()
 	c.exclusion()
 	unlisted := map[string]int{}

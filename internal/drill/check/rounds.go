@@ -109,3 +109,41 @@ func (c *checker) thinCrowd() bool {
 	present := float64(c.w.Clients) * (1 - c.w.Dropout) * max(1-4*c.w.Churn, 0)
 	return 0.9*present < float64(c.w.MinCrowd) && (c.w.Dropout > 0 || c.w.Churn > 0)
 }
+
+// exits: no server ends by itself unless a fault gives it cause.
+func (c *checker) exits(measures []history.Measure) {
+	for _, m := range measures {
+		if m.Exit != nil && !m.Exit.Faulty {
+			c.fail(Progress, "server %d ended by itself (%s), with no fault on it", m.Exit.Server, m.Exit.How)
+		}
+	}
+}
+
+// access: a client that keeps trying is back within three rounds, whatever two
+// servers do to it, and at a period of 30 s a censor costs it no round at all.
+func (c *checker) access(measures []history.Measure) {
+	missed := map[uint64][]int{}
+	for _, m := range measures {
+		if m.Uploads != nil {
+			missed[m.Uploads.Round] = append(missed[m.Uploads.Round], m.Uploads.Missed...)
+		}
+	}
+	var streaks map[int]int
+	for _, r := range c.Judged() {
+		before := streaks
+		if streaks = map[int]int{}; c.excused(c.opened(r), r.T) {
+			continue
+		}
+		censored := slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
+			return s.Kind == "censor" && s.From < r.Closed && c.opened(r) < s.To
+		})
+		for _, client := range slices.Sorted(slices.Values(missed[r.Round])) {
+			if streaks[client] = before[client] + 1; streaks[client] == 4 {
+				c.fail(Progress, "the client of index %d was left out of four rounds in a row, up to round %d", client, r.Round)
+			}
+			if censored && c.w.PeriodS >= 30 {
+				c.fail(Progress, "the client of index %d was left out of round %d while a server censored", client, r.Round)
+			}
+		}
+	}
+}

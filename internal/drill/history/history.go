@@ -163,5 +163,6 @@ type Uploads struct {
 	Whole     int    `json:"whole"` // sent to the last byte, repeats included
 	Dropped   int    `json:"dropped"`
 	Bytes     int64  `json:"bytes"`      // of the whole ones, above TCP
+	Missed    []int  `json:"missed"`     // indexes of clients that should have got a receipt, and got none
 	ReceiptMS []int  `json:"receipt_ms"` // for each client, from its first upload's last byte to five receipts
 }

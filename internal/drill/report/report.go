@@ -58,6 +58,7 @@ type Round struct {
 	Chance       float64 `json:"chance"`
 	Participants int     `json:"participants"`
 	Dropped      int     `json:"dropped"`
+	Missed       int     `json:"missed"` // clients that tried and got no receipt
 	Uploads      int     `json:"uploads"`
 	UploadBytes  float64 `json:"upload_bytes"` // of one whole upload
 	Posts        int     `json:"posts"`
@@ -95,7 +96,7 @@ func round(x float64) float64 { return math.Round(1000*x) / 1000 }
 // New checks a history, given in order of time, and works out its figures.
 func New(w *workload.Workload, events []history.Event, measures []history.Measure) *Report {
 	r := &Report{
-		Name: w.Name, Violations: check.History(w, events), Aborted: map[string]int{}, Exits: []history.Exit{},
+		Name: w.Name, Violations: check.History(w, events, measures), Aborted: map[string]int{}, Exits: []history.Exit{},
 		workload: w, index: history.NewIndex(events), measures: measures,
 	}
 	r.addMachines()
@@ -117,9 +118,6 @@ func (r *Report) addMachines() {
 			r.Cores = m.Machine.Cores
 		case m.Exit != nil:
 			r.Exits = append(r.Exits, *m.Exit)
-			if !m.Exit.Faulty {
-				r.Violations = append(r.Violations, fmt.Sprintf("%s: server %d ended by itself (%s), with no fault on it", check.Progress, m.Exit.Server, m.Exit.How))
-			}
 		case m.Swarm != nil:
 			swarms[m.Part] = true
 		}
@@ -153,7 +151,8 @@ func (r *Report) addRounds() {
 		uploads, waits := r.uploads(e.Round)
 		row := Round{
 			Round: e.Round, Closed: round(e.Closed - r.index.Start.T), Status: e.Status, Why: e.Why, Capacity: e.Capacity, Chance: round(e.Chance),
-			Participants: e.Participants, Dropped: uploads.Dropped, Uploads: uploads.Whole, UploadBytes: float64(uploads.Bytes / int64(max(uploads.Whole, 1))),
+			Participants: e.Participants, Dropped: uploads.Dropped, Missed: len(uploads.Missed),
+			Uploads: uploads.Whole, UploadBytes: float64(uploads.Bytes / int64(max(uploads.Whole, 1))),
 			Posts: len(e.Posts), Unrecovered: e.Unrecovered, Convicted: len(e.Excluded), Finalize: round(e.T - e.Closed), Receipt: spread(waits),
 			Faulty: append([]int{}, r.index.Faulty(window.from-check.Rejoin, e.T)...), Costs: r.costs(window),
 		}
@@ -180,6 +179,7 @@ func (r *Report) uploads(number uint64) (sum history.Uploads, waits []float64) {
 	for _, m := range r.measures {
 		if u := m.Uploads; u != nil && u.Round == number {
 			sum.Whole, sum.Dropped, sum.Bytes = sum.Whole+u.Whole, sum.Dropped+u.Dropped, sum.Bytes+u.Bytes
+			sum.Missed = append(sum.Missed, u.Missed...)
 			for _, ms := range u.ReceiptMS {
 				waits = append(waits, float64(ms)/1000)
 			}
@@ -199,12 +199,15 @@ func (r *Report) WriteJSON(path string) error {
 
 // Summary returns the main figures, each with its name.
 func (r *Report) Summary() [][2]string {
-	aborted := 0
+	aborted, missed := 0, 0
+	for _, row := range r.Rounds {
+		missed += row.Missed
+	}
 	for _, n := range r.Aborted {
 		aborted += n
 	}
 	return [][2]string{
-		{"rounds", fmt.Sprintf("%d, %d aborted; %d posts, %d retries", len(r.Rounds), aborted, r.Posts, r.Retries)},
+		{"rounds", fmt.Sprintf("%d, %d aborted; %d posts, %d retries; %d submissions missed their round", len(r.Rounds), aborted, r.Posts, r.Retries, missed)},
 		{"post to published", r.Wait.String()},
 		{"close to co-signed", r.Finalize.String()},
 		{"last byte to receipt", r.ReceiptWell.String() + " (all well)"},

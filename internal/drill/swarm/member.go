@@ -38,7 +38,7 @@ func (m *member) config() client.Config {
 }
 
 func (m *member) join(ctx context.Context) error {
-	m.posts = map[client.PostID]int{}
+	m.posts, m.uplink.receipts = map[client.PostID]int{}, map[uint64]bool{}
 	if err := client.Create(m.config(), m.swarm.Federation, m.swarm.Invite(m.index)); err != nil {
 		return err
 	}

@@ -75,6 +75,7 @@ func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recor
 	for _, m := range s.members {
 		m.running.Wait()
 	}
+	s.tallyMissed()
 	for _, round := range slices.Sorted(maps.Keys(s.uploads)) {
 		recorder.Measure(history.Measure{Uploads: s.uploads[round]})
 	}
@@ -151,6 +152,27 @@ func (s *swarm) tally(round uint64, change func(*history.Uploads)) {
 		s.uploads[round] = &history.Uploads{Round: round}
 	}
 	change(s.uploads[round])
+}
+
+// tallyMissed notes, once the clients have stopped, which of them were left out
+// of a round though they ran all through its window and were not to drop out.
+func (s *swarm) tallyMissed() {
+	start, first, _ := s.timeline.Start()
+	last, _, ended := s.timeline.Last()
+	for round := first; ended && round <= last; round++ {
+		terms, _ := s.timeline.Terms(context.Background(), round) // known, since the round is out
+		closes := terms.Deadline.Sub(start)
+		for index, m := range s.members {
+			_, drops := s.Workload.Drops(index, int(round-first))
+			// An absence is at least a period long, so it covers one end of a window.
+			absent := s.Plan.Absent(index, closes-s.Workload.Period()) || s.Plan.Absent(index, closes)
+			m.uplink.mu.Lock()
+			if !drops && !absent && !m.uplink.receipts[round] {
+				s.tally(round, func(u *history.Uploads) { u.Missed = append(u.Missed, index) })
+			}
+			m.uplink.mu.Unlock()
+		}
+	}
 }
 
 func (s *swarm) sample(ctx context.Context) {

@@ -23,10 +23,11 @@ type uplink struct {
 	sent atomic.Int64
 
 	mu        sync.Mutex
-	busyUntil time.Time // of a thin uplink
-	downUntil time.Time // the deadline of the last round that it dropped out of
-	round     uint64    // of its latest whole upload
-	lastByte  time.Time // of the first whole upload to that round; zero once there is a receipt
+	busyUntil time.Time       // of a thin uplink
+	downUntil time.Time       // the deadline of the last round that it dropped out of
+	round     uint64          // of its latest whole upload
+	lastByte  time.Time       // of the first whole upload to that round; zero once there is a receipt
+	receipts  map[uint64]bool // by round
 }
 
 func (u *uplink) down() bool {
@@ -43,18 +44,18 @@ func (m *member) dial(ctx context.Context, network, address string) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	return &meteredConn{conn, m}, nil
+	return &meteredConn{conn.(*net.TCPConn), m}, nil
 }
 
 // A meteredConn lies under TLS. It counts bytes and, once the run has started,
 // holds those of a slow client back.
 type meteredConn struct {
-	net.Conn
+	*net.TCPConn
 	member *member
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.TCPConn.Read(p)
 	c.member.swarm.down.Add(int64(n))
 	return n, err
 }
@@ -89,7 +90,7 @@ func (u *uplink) occupy(d time.Duration) time.Duration {
 }
 
 func (c *meteredConn) write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
+	n, err := c.TCPConn.Write(p)
 	c.member.swarm.up.Add(int64(n))
 	c.member.uplink.sent.Add(int64(n))
 	return n, err
@@ -190,6 +191,7 @@ func (c *watchedConn) Receive(limit int) (wire.Message, error) {
 		u := &c.member.uplink
 		u.mu.Lock()
 		defer u.mu.Unlock()
+		u.receipts[receipt.Round] = true
 		if u.round == receipt.Round && !u.lastByte.IsZero() {
 			took := int(time.Since(u.lastByte).Milliseconds())
 			u.lastByte = time.Time{}
