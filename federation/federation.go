@@ -77,9 +77,9 @@ type Server struct {
 
 // A Newsroom may invite sources, with the serial numbers 1 to Quota.
 type Newsroom struct {
-	Name  string
-	Key   ed25519.PublicKey
-	Quota int
+	Name  string            `json:"name"`
+	Key   ed25519.PublicKey `json:"key"`
+	Quota int               `json:"quota"`
 }
 
 // Server returns the card of server n, from 1 to [Size].

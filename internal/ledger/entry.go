@@ -69,12 +69,12 @@ type Enrol struct{ Enrolments []federation.Enrolment }
 
 // A Motion is a vote on a newsroom. Five that are alike, Expires aside, carry.
 type Motion struct {
-	Newsroom  ed25519.PublicKey
-	Name      string
-	Quota     int
-	Suspended bool
-	Version   uint64    // one more than the newsroom's; 1 for a new one
-	Expires   time.Time // when this vote lapses
+	Newsroom  ed25519.PublicKey `json:"newsroom"`
+	Name      string            `json:"name"`
+	Quota     int               `json:"quota"`
+	Suspended bool              `json:"suspended"`
+	Version   uint64            `json:"version"` // one more than the newsroom's; 1 for a new one
+	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
 var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}}

@@ -40,9 +40,9 @@ type Client struct {
 // A Newsroom is one that five servers have voted on, or a founding one.
 type Newsroom struct {
 	federation.Newsroom
-	Suspended bool
-	Version   uint64 // how many motions on it have carried
-	Used      int    // invitations
+	Suspended bool   `json:"suspended"`
+	Version   uint64 `json:"version"` // how many motions on it have carried
+	Used      int    `json:"used"`    // invitations
 }
 
 // register lists newsrooms and clients, in order of arrival, with indexes.
@@ -180,7 +180,8 @@ func (m Motion) newsroom() Newsroom {
 		Suspended: m.Suspended, Version: m.Version}
 }
 
-func (m Motion) alike(o Motion) bool {
+// Alike reports whether votes for m and o count together.
+func (m Motion) Alike(o Motion) bool {
 	return m.Newsroom.Equal(o.Newsroom) && m.Name == o.Name && m.Quota == o.Quota &&
 		m.Suspended == o.Suspended && m.Version == o.Version
 }
@@ -198,7 +199,7 @@ func (m Motion) check(l *Ledger, from int) error {
 		return errors.New("another motion on this newsroom has carried meanwhile; look at the newsrooms and vote again")
 	case !m.Expires.After(l.now):
 		return errors.New("the vote has already lapsed; check this machine's clock")
-	case slices.ContainsFunc(s.motions, m.alike):
+	case slices.ContainsFunc(s.motions, m.Alike):
 		return ErrNoEffect
 	case !known && len(l.newsrooms) >= federation.MaxNewsrooms:
 		return errors.New("the federation has as many newsrooms as it can")
@@ -222,7 +223,7 @@ func (m Motion) apply(l *Ledger, from int) {
 
 func (l *Ledger) backers(m Motion) (servers []int) {
 	for i, s := range l.servers {
-		if slices.ContainsFunc(s.motions, m.alike) {
+		if slices.ContainsFunc(s.motions, m.Alike) {
 			servers = append(servers, i+1)
 		}
 	}
@@ -238,7 +239,7 @@ func (l *Ledger) dropMotions(drop func(Motion) bool) {
 // A Pending motion has fewer than five votes so far.
 type Pending struct {
 	Motion        // as the first of Servers cast it
-	Servers []int // ascending
+	Servers []int `json:"servers"` // ascending
 }
 
 // Motions returns the motions that are pending.

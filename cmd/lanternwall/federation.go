@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/operator"
+)
+
+func federationCommand() *cobra.Command {
+	return parent("federation", "Assemble, check and accept a federation's file",
+		assembleCommand(), showCommand(), acceptCommand())
+}
+
+func assembleCommand() *cobra.Command {
+	var rules federation.Federation
+	var newsrooms []string
+	var out string
+	cmd := &cobra.Command{
+		Use:   "assemble --name NAME --min-crowd N CARD...",
+		Short: "Put seven servers' cards together into federation.toml",
+		Long: `Assemble needs no secret, so anyone can run it. The same cards and rules give the
+same fingerprint, in any order. Only addresses can be changed afterwards.`,
+		Example: `  lanternwall federation assemble --name "The Wall" --min-crowd 1000 cards/*.toml`,
+		RunE: func(cmd *cobra.Command, cards []string) error {
+			fed, err := operator.Assemble(rules, cards, newsrooms)
+			if err != nil {
+				return err
+			}
+			if err := operator.Save(out, fed); err != nil {
+				return err
+			}
+			cmd.PrintErrf("Wrote %s. Send it to all seven operators, and compare the fingerprint by voice.\n\n", out)
+			return operator.Describe(cmd.OutOrStdout(), fed)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&rules.Name, "name", "", "the bulletin's `NAME`")
+	flags.IntVar(&rules.MinCrowd, "min-crowd", 0, "the fewest participants for which a round may be opened")
+	flags.DurationVar(&rules.Period, "period", 30*time.Second, "the time between rounds")
+	flags.IntVar(&rules.Capacity, "capacity", 1000, "the posts that a round is sized for")
+	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0, "the least that it shrinks to (default: the capacity)")
+	flags.IntVar(&rules.Ceiling, "ceiling", 0, "the most that it grows to (default: twice the capacity)")
+	flags.StringArrayVar(&newsrooms, "newsroom", nil, "a founding newsroom, as `CARD=QUOTA`; may be repeated")
+	flags.StringVar(&out, "out", "federation.toml", "the `FILE` to write")
+	cmd.MarkFlagRequired("name")
+	cmd.MarkFlagRequired("min-crowd")
+	return cmd
+}
+
+func showCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show FILE",
+		Short: "Print a federation's rules, members and fingerprint",
+		Args:  needs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			fed, err := federation.Load(args[0])
+			if err != nil {
+				return err
+			}
+			return operator.Describe(cmd.OutOrStdout(), fed)
+		},
+	}
+}
+
+func acceptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "accept FILE --home DIR --fingerprint DIGITS",
+		Short: "Check a federation's file and install it in a server's folder",
+		Long: `Accept installs FILE if it has this server's card unchanged, and the fingerprint
+that the other six operators have read out to you. Do not take the fingerprint
+from the message that brought the file.`,
+		Args: needs(1),
+	}
+	home := folderFlag(cmd, "the server's")
+	fingerprint := cmd.Flags().String("fingerprint", "", "the 64 `DIGITS` that all seven have compared")
+	cmd.MarkFlagRequired("fingerprint")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		fed, err := federation.Load(args[0])
+		if err != nil {
+			return err
+		}
+		n, err := operator.Accept(*home, fed, *fingerprint)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "This is server %d of %s. Start it, or restart it, with: lanternwall server --home %s\n", n, fed.Name, *home)
+		return err
+	}
+	return cmd
+}

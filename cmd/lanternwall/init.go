@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/internal/operator"
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+func initCommand() *cobra.Command {
+	var site operator.Site
+	cmd := &cobra.Command{
+		Use:   "init --home DIR --name ORGANISATION --host HOST",
+		Short: "Make a server's keys, settings and public card",
+		Long: `Init is the first step in forming a federation. Each of the seven organisations
+runs it on its own machine; no secret ever leaves that machine.
+
+The server will use five ports in a row: for clients, for peers, for the ordering
+log, for the bulletin, and a private one on loopback for status and metrics.`,
+		Example: `  lanternwall init --home /var/lib/lanternwall --name "Press Watch" --host wall.example.org`,
+		Args:    cobra.NoArgs,
+	}
+	home := folderFlag(cmd, "the server's")
+	cmd.Flags().StringVar(&site.Name, "name", "", "your `ORGANISATION`, as readers will see it")
+	cmd.Flags().StringVar(&site.Host, "host", "", "the `HOST` name or address at which others reach this server")
+	cmd.Flags().IntVar(&site.Port, "port", 7401, "the first of its five ports")
+	cmd.Flags().StringVar(&site.URL, "url", "", "the bulletin's public `URL`, if a proxy serves it (default http://HOST:PORT+3)")
+	cmd.MarkFlagRequired("name")
+	cmd.MarkFlagRequired("host")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := operator.Init(*home, site); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "Back up %s, and show it to nobody.\nSend %s to whoever assembles the federation.\n",
+			filepath.Join(*home, server.KeyFile), filepath.Join(*home, operator.CardFile))
+		return err
+	}
+	return cmd
+}
+
+func folderFlag(cmd *cobra.Command, whose string) *string {
+	home := cmd.Flags().String("home", ".", whose+" folder, `DIR`")
+	cmd.MarkFlagDirname("home")
+	return home
+}
+
+// parent groups commands. Unlike cobra's default, it fails on a mistyped one.
+func parent(use, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// needs checks the number of arguments, and shows the usage if it is wrong.
+func needs(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != n {
+			return fmt.Errorf("write it as: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/operator"
+)
+
+func newsroomCommand() *cobra.Command {
+	return parent("newsroom", "Make a newsroom's key, and print invitations", newsroomInitCommand(), inviteCommand())
+}
+
+func newsroomInitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init --home DIR --name NAME",
+		Short: "Make a newsroom's key and public card",
+		Args:  cobra.NoArgs,
+	}
+	home := folderFlag(cmd, "the newsroom's")
+	name := cmd.Flags().String("name", "", "the newsroom's `NAME`")
+	cmd.MarkFlagRequired("name")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		n, err := operator.InitNewsroom(*home, *name)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Send %s to the operators and ask them for a quota. Keep the rest of the folder secret.\n"+
+			"They should check this key with you by voice: %s\n", filepath.Join(*home, operator.CardFile), operator.KeyText(n.Key))
+		return err
+	}
+	return cmd
+}
+
+func inviteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "invite --home DIR --federation FILE",
+		Short: "Print invitations, one a line",
+		Long: `Invite prints invitations for "lanternwall join". Each works once, and only if its
+serial number is within the newsroom's quota. The folder remembers the last serial,
+so none is printed twice. It needs no network.`,
+		Args: cobra.NoArgs,
+	}
+	home := folderFlag(cmd, "the newsroom's")
+	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
+	count := cmd.Flags().Int("count", 1, "how many to print")
+	from := cmd.Flags().Int("from", 0, "skip ahead to this `SERIAL`, after restoring the folder from a backup")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		fed, err := federation.Load(*file)
+		if err != nil {
+			return err
+		}
+		invitations, err := operator.Invite(*home, fed, *from, *count)
+		if err != nil {
+			return err
+		}
+		for _, invitation := range invitations {
+			if _, err := fmt.Fprintln(cmd.OutOrStdout(), invitation); err != nil {
+				return err
+			}
+		}
+		last := invitations[len(invitations)-1].Serial
+		cmd.PrintErrf("Printed serials %d to %d for %s. They need a quota of at least %d.\n", invitations[0].Serial, last, fed.Name, last)
+		return nil
+	}
+	return cmd
+}

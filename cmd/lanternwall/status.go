@@ -1,0 +1,47 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/internal/operator"
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status --home DIR",
+		Short: "Show how a server and its peers are, and what to do about it",
+		Long: `Status shows the open rounds, the peers and which of them lag or have lied, the
+newsrooms and the motions on them. It exits with 0 only if this server is serving.`,
+		Args: cobra.NoArgs,
+	}
+	home := folderFlag(cmd, "the server's")
+	address := cmd.Flags().String("address", "", "ask the private port at `HOST:PORT`, which needs no access to the folder")
+	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
+	cmd.MarkFlagsMutuallyExclusive("home", "address")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		private := operator.Private(*address)
+		if private == "" {
+			if private, err = operator.PrivateOf(*home); err != nil {
+				return err
+			}
+		}
+		status, err := private.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if report := operator.Assess(status); *asJSON {
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+		} else {
+			err = report.Print(cmd.OutOrStdout())
+		}
+		if err == nil && status.State != server.Serving {
+			return fmt.Errorf("server %d is not serving: see the advice above", status.Server)
+		}
+		return err
+	}
+	return cmd
+}

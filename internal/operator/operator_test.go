@@ -1,0 +1,105 @@
+package operator
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+func newsroom(name string, key byte) ledger.Newsroom {
+	return ledger.Newsroom{Newsroom: federation.Newsroom{Name: name, Key: []byte{key}}}
+}
+
+func healthy() *server.Status {
+	now := time.Now()
+	s := &server.Status{Server: 1, State: server.Serving, Time: now, Height: 900, Tip: 900, NextRound: 10,
+		Rounds: []server.RoundStatus{{Number: 10, Stage: "open", Deadline: now}}, Newsrooms: []ledger.Newsroom{newsroom("Gazette", 1)}}
+	for n := 2; n <= federation.Size; n++ {
+		s.Peers = append(s.Peers, server.PeerStatus{Server: n, Name: "Group", Connected: true, Height: 899, Published: 9})
+	}
+	return s
+}
+
+func TestAdvice(t *testing.T) {
+	cut := func(s *server.Status, peers int) {
+		for i := range peers {
+			s.Peers[i].Connected = false
+		}
+	}
+	for _, c := range []struct {
+		want   string
+		advice int
+		change func(*server.Status)
+	}{
+		{"All is well", 0, func(*server.Status) {}},
+		{"Make room", 1, func(s *server.Status) { s.State = server.DiskFailing }},
+		{"needs no help", 1, func(s *server.Status) { s.State = server.CatchingUp }},
+		{"agree on nothing", 1, func(s *server.Status) { s.State = server.LogStalled }},
+		{"Round 10 is still open, 2m0s", 1, func(s *server.Status) { s.Time = s.Time.Add(2 * time.Minute) }},
+		{"Server 2 (Group) cannot be reached", 1, func(s *server.Status) { cut(s, 1) }},
+		{"no server to spare", 3, func(s *server.Status) { cut(s, 2) }},
+		{"Only 4 servers", 4, func(s *server.Status) { cut(s, 3); s.State = server.LogStalled }},
+		{"reaches no other", 1, func(s *server.Status) { cut(s, 6); s.State = server.CatchingUp }},
+		{"Server 3 (Group) is behind", 1, func(s *server.Status) { s.Peers[1].Height = 1 }},
+		{"Server 4 (Group) is behind", 1, func(s *server.Status) { s.Peers[2].Published = 1 }},
+		{"LIED: share ×2, last in round 8", 1, func(s *server.Status) { s.Peers[5].Lies = []server.Lie{{About: "share", Count: 2, Round: 8}} }},
+		{"is open", 1, func(s *server.Status) { s.Motions = []ledger.Pending{{Servers: []int{2}}, {Servers: []int{1}}} }},
+	} {
+		s := healthy()
+		c.change(s)
+		var out strings.Builder
+		r := Assess(s)
+		if err := r.Print(&out); err != nil || len(r.Advice) != c.advice || !strings.Contains(out.String(), c.want) {
+			t.Errorf("want %q and %d pieces of advice, got:\n%s", c.want, c.advice, &out)
+		}
+	}
+}
+
+func TestAmbiguousNameIsRefused(t *testing.T) {
+	known := []ledger.Newsroom{newsroom("Gazette", 1), newsroom("Gazette", 2)}
+	if _, err := draft(known, "Gazette"); err == nil {
+		t.Error("picked one of two newsrooms")
+	}
+	if m, err := draft(known, KeyText(known[1].Key)); err != nil || m.Newsroom[0] != 2 || m.Version != 1 {
+		t.Errorf("by key: %+v, %v", m, err)
+	}
+}
+
+func TestSimultaneousInvitesShareNoSerial(t *testing.T) {
+	home, fed := t.TempDir(), federationtest.New(federationtest.Options{})
+	if _, err := InitNewsroom(home, "Gazette"); err != nil {
+		t.Fatal(err)
+	}
+	var printed sync.Map
+	var all sync.WaitGroup
+	for range 16 {
+		all.Go(func() {
+			invitations, _ := Invite(home, fed.Federation, 0, 3) // it may find the folder locked
+			for _, i := range invitations {
+				if _, twice := printed.LoadOrStore(i.Serial, true); twice {
+					t.Errorf("serial %d was printed twice", i.Serial)
+				}
+			}
+		})
+	}
+	all.Wait()
+	if _, ok := printed.Load(uint32(1)); !ok {
+		t.Error("nothing was printed")
+	}
+}
+
+func FuzzParseSerial(f *testing.F) {
+	f.Add([]byte(serialPrefix + "12\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if next, err := parseSerial(data); err == nil && (next < 1 || fmt.Sprint(serialPrefix, next, "\n") != string(data)) {
+			t.Fatalf("read %d", next)
+		}
+	})
+}

@@ -1,0 +1,124 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+const (
+	voteLasts = 7 * 24 * time.Hour
+	voteWait  = 30 * time.Second // for the log to commit it
+)
+
+// Vote casts the vote of the server that runs from home, for a change to the
+// newsroom that has that name, key or card. It waits until the log has the
+// vote, and returns a sentence on where the motion stands.
+func Vote(ctx context.Context, home, newsroom string, change func(*ledger.Motion)) (string, error) {
+	config, err := server.Load(home)
+	if err != nil {
+		return "", err
+	}
+	private, err := PrivateOf(home)
+	if err != nil {
+		return "", err
+	}
+	status, err := private.Status(ctx)
+	if err != nil {
+		return "", err
+	}
+	if status.State != server.Serving {
+		return "", fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
+	}
+	motion, err := draft(status.Newsrooms, newsroom)
+	if err != nil {
+		return "", err
+	}
+	before := motion
+	if change(&motion); motion.Quota < 0 || motion.Quota > federation.MaxQuota {
+		return "", fmt.Errorf("the quota must be from 0 to %d", federation.MaxQuota)
+	}
+	if motion.Alike(before) {
+		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, effect(motion)), nil
+	}
+	motion.Expires = status.Time.Add(voteLasts)
+	if _, in := standing(status, motion); !in {
+		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(config.Federation, config.Key, motion)); err != nil {
+			return "", err
+		}
+	}
+	return await(ctx, private, motion)
+}
+
+func await(ctx context.Context, private Private, motion ledger.Motion) (string, error) {
+	for end := time.Now().Add(voteWait); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		status, err := private.Status(ctx)
+		if err != nil {
+			break
+		}
+		if sentence, in := standing(status, motion); in {
+			return sentence, nil
+		}
+	}
+	return "", errors.New("the vote was sent but is not in the log yet: see `lanternwall status`; voting again does no harm")
+}
+
+// draft returns the next motion on a newsroom, with nothing changed. A name is
+// never looked up among pending motions: any one server can put a name there,
+// with a key of its own.
+func draft(known []ledger.Newsroom, which string) (ledger.Motion, error) {
+	found := slices.DeleteFunc(slices.Clone(known), func(n ledger.Newsroom) bool { return n.Name != which && KeyText(n.Key) != which })
+	if _, err := os.Stat(which); len(found) == 0 && err == nil {
+		card, err := read(which, federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
+		if err != nil {
+			return ledger.Motion{}, err
+		}
+		found = []ledger.Newsroom{{Newsroom: card}}
+		if i := slices.IndexFunc(known, func(n ledger.Newsroom) bool { return n.Key.Equal(card.Key) }); i >= 0 {
+			found[0] = known[i]
+		}
+	}
+	switch len(found) {
+	case 0:
+		return ledger.Motion{}, fmt.Errorf("no newsroom is called %q: give a name from `lanternwall status`, or the path of a new one's card", which)
+	case 1:
+		n := found[0]
+		return ledger.Motion{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: n.Suspended, Version: n.Version + 1}, nil
+	}
+	return ledger.Motion{}, fmt.Errorf("%d newsrooms are called %q: give the key or the card of the one you mean", len(found), which)
+}
+
+// standing reports whether this server's vote is in the log or no longer needed.
+func standing(s *server.Status, m ledger.Motion) (sentence string, in bool) {
+	for _, n := range s.Newsrooms {
+		if !n.Key.Equal(m.Newsroom) || n.Version < m.Version {
+			continue
+		}
+		if n.Quota != m.Quota || n.Suspended != m.Suspended {
+			return fmt.Sprintf("Another motion on %s carried first: see `lanternwall status`.", m.Name), true
+		}
+		return fmt.Sprintf("Carried: %s has %s.", m.Name, effect(m)), true
+	}
+	for _, p := range s.Motions {
+		if p.Alike(m) && slices.Contains(p.Servers, s.Server) {
+			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.",
+				m.Name, KeyText(m.Newsroom), effect(m), len(p.Servers), federation.Quorum), true
+		}
+	}
+	return "", false
+}
+
+func effect(m ledger.Motion) string {
+	if m.Suspended {
+		return fmt.Sprintf("a quota of %d, suspended", m.Quota)
+	}
+	return fmt.Sprintf("a quota of %d, not suspended", m.Quota)
+}
