@@ -98,7 +98,7 @@ func (w *world) checkBlock(b block) {
 }
 
 // checkAdmission checks that a bucket, which is what a receipt vouches for, is
-// rightly formed and final.
+// rightly formed and final, and that the close leaves nobody out.
 func (w *world) checkAdmission(was, r ledger.Round) {
 	kept := len(was.Buckets)
 	w.require(len(r.Buckets) >= kept && slices.EqualFunc(r.Buckets[:kept], was.Buckets, slices.Equal),
@@ -114,6 +114,21 @@ func (w *world) checkAdmission(was, r ledger.Round) {
 			w.require(!slices.ContainsFunc(before, func(o receipt.Member) bool { return o.Client == m.Client }),
 				"invariant 4: round %d has admitted client %d twice", r.Number, m.Client)
 		}
+	}
+	if !was.Closed.IsZero() || r.Closed.IsZero() {
+		return
+	}
+	// A liar's holding may rightly not count, if it named another header first.
+	admitted := slices.Concat(r.Buckets...)
+	for _, u := range w.round(r.Number).uploads {
+		holders := 0
+		for server := range w.round(r.Number).voters[u.member] {
+			if w.servers[server-1].fault == honest {
+				holders++
+			}
+		}
+		w.require(holders < federation.Quorum || w.excluded[u.member.Client] || slices.Contains(admitted, u.member),
+			"invariant 4: round %d has closed without client %d, which five servers hold", r.Number, u.member.Client)
 	}
 }
 

@@ -204,7 +204,9 @@ func (s *server) hold(u *upload) {
 func (s *server) work(r ledger.Round) {
 	d, l := s.round(r.Number)
 	now := s.w.now().Add(s.skew)
-	s.repair(r)
+	if !s.w.chance(s.w.unfixed) {
+		s.repair(r)
+	}
 	switch {
 	case r.Closed.IsZero():
 		if l.announced < len(d.held) {

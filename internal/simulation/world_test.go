@@ -30,6 +30,7 @@ type weather struct {
 	idle    float64 // of a server, in each tick
 	restart float64 // of a server, in each tick
 	stall   float64 // of the log, in each tick
+	unfixed float64 // of a server, in each tick: it gets nowhere with repairs
 	delay   int     // the most ticks that a message takes, less one
 }
 
@@ -69,7 +70,7 @@ func newWorld(seed, faulty int) *world {
 	w := &world{Rand: rand.New(source), bytes: source, uploads: make(map[[32]byte]*upload),
 		transit: make(map[int][]func()), parsed: make(map[string]ledger.Signed)}
 	w.weather = weather{loss: oneOf(w, 0, 0.05, 0.3), idle: oneOf(w, 0, 0.2, 0.5),
-		restart: oneOf(w, 0, 0.005, 0.03), stall: oneOf(w, 0, 0.5, 0.9), delay: oneOf(w, 0, 2, 8)}
+		restart: oneOf(w, 0, 0.005, 0.03), stall: oneOf(w, 0, 0.5, 0.9), unfixed: oneOf(w, 0, 0.9), delay: oneOf(w, 0, 2, 8)}
 	// Tables for 1 to 3 posts are 11 to 21 cells wide: cheap, and easy to overfill.
 	// A bucket of over 16 takes the search to its last step.
 	crowd := oneOf(w, 6, 6, 8, 8, 8, 12, 12, 24, 24, 64)
