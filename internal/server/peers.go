@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-
 var errUnexpected = errors.New("unexpected message")
 
 // peerState is what a server keeps about one peer, across rounds. The limits

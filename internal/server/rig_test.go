@@ -1,0 +1,384 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// patience bounds waits for what must happen. No test passes by being quick.
+const patience = 3 * time.Minute
+
+var everyone = []int{1, 2, 3, 4, 5, 6, 7}
+
+// A rig is seven real servers in this process, with the test standing at their
+// boundaries. It delays their votes to close and to give up, as a network
+// might, so that a test moves a round on step by step at any machine's speed.
+type rig struct {
+	*localnet.Net
+	t   *testing.T
+	fed *federation.Federation
+
+	stops [8]func()
+	logs  [8]lockedBuffer
+
+	mu       sync.Mutex
+	closable uint64                   // rounds below this may close
+	delay    func(ledger.Signed) bool // further entries to keep from the log
+	giveUp   bool                     // whether votes to give up get through
+	delayed  []delayedEntry
+	entries  []ledger.Signed // all that servers have submitted
+	// bend sees each message from one server to another, and may change or drop it.
+	bend func(from, to int, m wire.Message) wire.Message
+
+	invited uint32
+	round   uint64 // the one now filling
+}
+
+type delayedEntry struct {
+	ledger.Signed
+	submit func()
+}
+
+type lockedBuffer struct {
+	mu sync.Mutex
+	b  bytes.Buffer
+}
+
+func (l *lockedBuffer) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.b.Write(p)
+}
+
+func (l *lockedBuffer) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.b.String()
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// layOut makes a federation's folders, and starts nothing.
+func layOut(t *testing.T) *rig {
+	addresses, release, err := localnet.Reserve()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	rules := federation.Federation{Period: 2 * time.Second, Capacity: 10, MinCrowd: 1}
+	net := must(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
+	g := &rig{Net: net, t: t, fed: net.Federation, round: 2}
+	t.Cleanup(func() {
+		g.stop(everyone...)
+		for _, n := range everyone {
+			if t.Failed() {
+				t.Logf("server %d:\n%s", n, &g.logs[n])
+			}
+		}
+	})
+	return g
+}
+
+// newRig starts a federation, and moves it on to a round that names every
+// server's sealing key.
+func newRig(t *testing.T) *rig {
+	t.Parallel()
+	g := layOut(t)
+	g.start(everyone...)
+	g.untilAllKeys()
+	return g
+}
+
+func (g *rig) untilAllKeys() {
+	for slices.ContainsFunc(everyone, func(n int) bool { return g.terms().SealingKeys[n-1] == nil }) {
+		g.finish()
+	}
+}
+
+func (g *rig) start(servers ...int) {
+	for _, n := range servers {
+		config := must(server.Load(g.Home(n)))
+		config.Logger = slog.New(slog.NewTextHandler(&g.logs[n], nil))
+		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn { return bentConn{conn, g, n, to} }
+		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
+			return func(raw []byte) {
+				entry := must(ledger.Parse(g.fed, raw))
+				g.set(func() {
+					g.entries = append(g.entries, entry)
+					g.delayed = append(g.delayed, delayedEntry{entry, func() { submit(raw) }})
+				})
+			}
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		done := make(chan error)
+		go func() { done <- server.Run(ctx, config) }()
+		g.stops[n] = func() {
+			cancel()
+			if err := <-done; err != nil {
+				g.t.Errorf("server %d: %v", n, err)
+			}
+		}
+	}
+}
+
+func (g *rig) stop(servers ...int) {
+	for _, n := range servers {
+		if g.stops[n] != nil {
+			g.stops[n]()
+			g.stops[n] = nil
+		}
+	}
+}
+
+// set changes the rig's rules, and lets through the entries that they now allow.
+func (g *rig) set(change func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	change()
+	g.delayed = slices.DeleteFunc(g.delayed, func(e delayedEntry) bool {
+		vote, closing := e.Entry.(ledger.Close)
+		_, givingUp := e.Entry.(ledger.GiveUp)
+		if closing && vote.Round >= g.closable || givingUp && !g.giveUp || g.delay != nil && g.delay(e.Signed) {
+			return false
+		}
+		e.submit()
+		return true
+	})
+}
+
+// submitted returns the servers that have submitted an entry that matches.
+func submitted[E ledger.Entry](g *rig, match func(E) bool) (servers []int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, entry := range g.entries {
+		if e, ok := entry.Entry.(E); ok && match(e) && !slices.Contains(servers, entry.From) {
+			servers = append(servers, entry.From)
+		}
+	}
+	return servers
+}
+
+type bentConn struct {
+	wire.Conn
+	g        *rig
+	from, to int
+}
+
+func (c bentConn) Send(m wire.Message) error {
+	c.g.mu.Lock()
+	if c.g.bend != nil {
+		m = c.g.bend(c.from, c.to, m)
+	}
+	c.g.mu.Unlock()
+	if m == nil {
+		return nil
+	}
+	return c.Conn.Send(m)
+}
+
+func (g *rig) until(what string, done func() bool) {
+	g.t.Helper()
+	for start := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(start) > patience {
+			g.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// private returns a page of a server's private port, or nothing.
+func (g *rig) private(n int, path string) []byte {
+	response, err := http.Get("http://" + g.Addresses.Local(n, localnet.Private) + path)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return body
+}
+
+func (g *rig) status(n int) (status server.Status) {
+	json.Unmarshal(g.private(n, "/status"), &status)
+	return status
+}
+
+// serving waits until the servers are level and have the filling round.
+func (g *rig) serving(servers ...int) {
+	g.t.Helper()
+	for _, n := range servers {
+		g.until("a server is serving", func() bool { s := g.status(n); return s.State == server.Serving && s.NextRound == g.round })
+	}
+}
+
+// blocks waits until server n has seen some more blocks. It gives what must not
+// happen a fair chance to.
+func (g *rig) blocks(n int, count int64) {
+	from := g.status(n).Height
+	g.until("the log has advanced", func() bool { return g.status(n).Height >= from+count })
+}
+
+// published waits for a round, from the given server or from any.
+func (g *rig) published(number uint64, from ...int) *record.Round {
+	g.t.Helper()
+	var urls []string
+	for _, n := range from {
+		urls = append(urls, g.fed.Server(n).URL)
+	}
+	ctx, cancel := context.WithTimeout(g.t.Context(), patience)
+	defer cancel()
+	for round, err := range bulletin.NewReader(g.fed, urls...).Follow(ctx, number) {
+		if err == nil {
+			return round
+		}
+	}
+	g.t.Fatalf("round %d was not published", number)
+	return nil
+}
+
+func (g *rig) terms() record.Terms { return g.published(g.round - 2).Next }
+
+// close lets the filling round close, and returns its number.
+func (g *rig) close() uint64 {
+	g.round++
+	g.set(func() { g.closable = g.round })
+	return g.round - 1
+}
+
+func (g *rig) finish() *record.Round { return g.published(g.close()) }
+
+// A source is a client made by hand, so that it does only what a test says.
+type source struct {
+	g   *rig
+	key ed25519.PrivateKey
+	id  uint32
+}
+
+func (g *rig) dial(n int, key ed25519.PrivateKey) wire.Conn {
+	card := g.fed.Server(n)
+	var conn wire.Conn
+	g.until("a server takes a connection", func() bool {
+		var err error
+		conn, err = wire.Dial(g.t.Context(), nil, card.ClientAddress, key, card.Identity)
+		return err == nil
+	})
+	g.t.Cleanup(func() { conn.Close() })
+	conn.SetReadDeadline(time.Now().Add(patience))
+	return conn
+}
+
+// expect returns the next message of type M.
+func expect[M wire.Message](t *testing.T, conn wire.Conn) M {
+	t.Helper()
+	for {
+		m, err := conn.Receive(record.MaxRound)
+		if err != nil {
+			t.Fatalf("waiting for a %T: %v", *new(M), err)
+		}
+		if m, ok := m.(M); ok {
+			return m
+		}
+	}
+}
+
+func (g *rig) enrol() *source {
+	public, key, _ := ed25519.GenerateKey(nil)
+	g.invited++
+	conn := g.dial(1, key)
+	defer conn.Close()
+	conn.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(public).Bytes()})
+	s := &source{g: g, key: key}
+	for s.id == 0 {
+		s.id = expect[*wire.Status](g.t, conn).Client
+	}
+	for _, n := range everyone {
+		g.until("all know the client", func() bool { return g.stops[n] == nil || g.status(n).Enrolled >= int(s.id) })
+	}
+	return s
+}
+
+// build makes a submission to the filling round. If there is a tamper, it runs
+// just before the header is signed.
+func (s *source) build(text string, tamper func(*submission.Draft)) *submission.Submission {
+	terms := s.g.terms()
+	scheme := submission.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
+	entry := scheme.Shape.NewEntry(record.Post{Text: text}, text != "", rand.Reader)
+	d := scheme.Draw(s.id)
+	d.Claim(entry)
+	d.Encrypt(entry)
+	d.Commit()
+	if tamper != nil {
+		tamper(d)
+	}
+	d.Sign(s.key)
+	return d.Seal(terms.SealingKeys)
+}
+
+// offer shows server n the header, and sends the body if asked to.
+func (s *source) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
+	conn := s.g.dial(n, s.key)
+	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
+	reply := expect[*wire.Answer](s.g.t, conn).Reply
+	if reply == wire.Send {
+		conn.Send(&wire.Ciphertext{Words: sub.Ciphertext})
+		for _, packet := range sub.Packets {
+			conn.Send(&wire.Packet{Sealed: packet})
+		}
+	}
+	return conn, reply
+}
+
+// upload offers until server n is in a state to decide.
+func (s *source) upload(n int, sub *submission.Submission) (conn wire.Conn, reply wire.Reply) {
+	s.g.until("the entry is ready", func() bool {
+		conn, reply = s.offer(n, sub)
+		return reply != wire.Stalled && reply != wire.Early
+	})
+	return conn, reply
+}
+
+// save uploads through server n, and returns those who signed the receipt.
+func (s *source) save(n int, sub *submission.Submission) []int {
+	s.g.t.Helper()
+	conn, reply := s.upload(n, sub)
+	if reply != wire.Send && reply != wire.Admitted {
+		s.g.t.Fatalf("server %d answered %d", n, reply)
+	}
+	proof := must(receipt.Parse(expect[*wire.Receipt](s.g.t, conn).Bytes))
+	return must(proof.Verify(s.g.fed, sub.Header.Round, receipt.Member{Client: s.id, Header: sub.Header.Hash()}))
+}
+
+func wantPosts(t *testing.T, round *record.Round, texts ...string) {
+	t.Helper()
+	var got []string
+	for _, post := range round.Posts {
+		got = append(got, post.Text)
+	}
+	if round.Outcome != record.Published || !slices.Equal(got, texts) {
+		t.Fatalf("round %d is %v with posts %q, want %q", round.Number, round.Outcome, got, texts)
+	}
+}

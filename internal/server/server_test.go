@@ -1,0 +1,434 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/tally"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+func (g *rig) data(n int) string { return filepath.Join(g.Home(n), server.DataDir) }
+
+// onDisk reports whether any file of server n contains secret.
+func (g *rig) onDisk(n int, secret []byte) (found bool) {
+	filepath.WalkDir(g.Home(n), func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		found = found || bytes.Contains(data, secret)
+		return nil
+	})
+	return found
+}
+
+func spoil(d *submission.Draft) {
+	d.Ciphertext[9] = field.Add(d.Ciphertext[9], 1)
+	d.Commit()
+}
+
+func isVote(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Vote); return ok }
+
+func isTexts(m wire.Message) bool {
+	s, ok := m.(*wire.Share)
+	return ok && s.Step == uint8(tally.Texts)
+}
+
+func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	var seeds [share.Pairs]submission.Seed
+	signers := s.save(3, s.build("hello", func(d *submission.Draft) { seeds = d.Seeds }))
+	for _, n := range signers {
+		for pair, seed := range seeds {
+			entitled := !share.Pair(pair).Has(n)
+			g.until("a server has saved its seeds and no others", func() bool { return g.onDisk(n, seed[:]) == entitled })
+		}
+	}
+	g.stop(7) // it will find the round published when it is back
+	wantPosts(t, g.finish(), "hello")
+	g.start(7)
+	for _, n := range everyone {
+		for _, seed := range seeds {
+			g.until("the seeds are gone", func() bool { return !g.onDisk(n, seed[:]) })
+		}
+	}
+}
+
+func TestSealingKeysAreReplacedAndErased(t *testing.T) {
+	g := newRig(t)
+	files := must(filepath.Glob(filepath.Join(g.data(1), "keys", "*")))
+	secret, public := must(os.ReadFile(files[0])), g.terms().SealingKeys[0]
+	for bytes.Equal(g.terms().SealingKeys[0], public) {
+		if !g.onDisk(1, secret) || g.round > 30 {
+			t.Fatalf("round %d still names the first key; on disk: %v", g.round, g.onDisk(1, secret))
+		}
+		g.finish()
+	}
+	g.until("the old key is gone", func() bool { return !g.onDisk(1, secret) })
+}
+
+func TestTwoDownGoOnAndThreeStall(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	g.stop(6, 7)
+	s.save(1, s.build("with five", nil))
+	wantPosts(t, g.finish(), "with five")
+
+	sub := s.build("after the stall", nil)
+	g.stop(5)
+	g.until("clients are told of the stall", func() bool {
+		conn := g.dial(1, s.key)
+		defer conn.Close()
+		return expect[*wire.Status](t, conn).Stalled
+	})
+	if _, reply := s.offer(1, sub); reply != wire.Stalled {
+		t.Fatalf("a stalled server answered %d", reply)
+	}
+	g.start(7)
+	g.serving(1, 2, 3, 4, 7)
+	s.save(1, sub)
+	wantPosts(t, g.finish(), "after the stall")
+}
+
+// The client names false fragments for servers 6 and 7, and the other five hold
+// it. When two of those fail, the round needs what 6 and 7 rebuilt.
+func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	sub := s.build("lied about", func(d *submission.Draft) { d.Header.FragmentHashes[5][0]++; d.Header.FragmentHashes[6][0]++ })
+	s.save(1, sub)
+	g.stop(1, 2)
+	wantPosts(t, g.finish(), "lied about")
+}
+
+// The entry forwards only to five, and the two hostile ones then spoil every
+// repair. The two left out must get by on the three honest holders.
+func TestRepairDespiteTwoLiars(t *testing.T) {
+	g := newRig(t)
+	good, bad := g.enrol(), g.enrol()
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.Forward:
+				if to >= 6 {
+					return nil
+				}
+			case *wire.Held:
+				if from <= 2 {
+					return &wire.Held{Header: m.Header, Seeds: make([]byte, len(m.Seeds)), Fragment: m.Fragment}
+				}
+			case *wire.Share, *wire.Cosignature:
+				if from <= 2 {
+					return nil
+				}
+			}
+			return m
+		}
+	})
+	good.save(1, good.build("repaired", nil))
+	bad.save(2, bad.build("malformed", spoil))
+	round := g.published(g.close(), 7)
+	if wantPosts(t, round, "repaired"); !slices.Equal(round.Convicted, []uint32{bad.id}) {
+		t.Errorf("convicted %v", round.Convicted)
+	}
+}
+
+func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	s.save(1, s.build("must stay secret", nil))
+	g.set(func() {
+		g.delay = isVote
+		g.bend = func(from, _ int, m wire.Message) wire.Message {
+			if isTexts(m) {
+				t.Errorf("server %d gave its share of the texts of a round that could still abort", from)
+			}
+			return m
+		}
+	})
+	number := g.close()
+	g.until("all have audited", func() bool {
+		return len(submitted(g, func(v ledger.Vote) bool { return v.Round == number })) == 7
+	})
+	g.blocks(1, 5)
+	g.set(func() { g.giveUp = true })
+	if round := g.published(number); round.Outcome != record.GaveUp || len(round.Posts) != 0 {
+		t.Errorf("the round is %v", round.Outcome)
+	}
+}
+
+// Once a text's share is out, the round may only publish: however long that
+// takes, through a restart of all seven, and though two have lost the sum.
+func TestTrapDecidedRoundNeverAborts(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	s.save(1, s.build("decided", nil))
+	sharing := map[int]bool{}
+	g.set(func() {
+		g.bend = func(from, _ int, m wire.Message) wire.Message {
+			if isTexts(m) {
+				sharing[from] = true
+				return nil
+			}
+			return m
+		}
+	})
+	number := g.close()
+	g.until("all give their shares", func() (all bool) { g.set(func() { all = len(sharing) == 7 }); return all })
+	g.set(func() { g.giveUp = true })
+	g.blocks(1, 15)
+	g.stop(everyone...)
+	for _, n := range []int{1, 2} {
+		if err := os.Remove(filepath.Join(g.data(n), "rounds", fmt.Sprint(number), "sum")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	g.set(func() { g.bend = nil })
+	g.start(1, 2, 3, 4, 5)
+	wantPosts(t, g.published(number), "decided")
+}
+
+func TestSavedPostOutlivesARestartOfAllSeven(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	s.save(4, s.build("saved", nil))
+	g.stop(everyone...)
+	g.start(everyone...)
+	wantPosts(t, g.finish(), "saved")
+}
+
+// A holding promises a fragment, and a restart loses those.
+func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	sub := s.build("sent twice", nil)
+	holders := func() []int { return submitted(g, func(ledger.Holdings) bool { return true }) }
+	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Holdings); return ok } })
+	g.serving(everyone...)
+	s.upload(1, sub)
+	g.until("all hold it", func() bool { return len(holders()) == 7 })
+	g.stop(everyone...)
+	g.set(func() { g.delay, g.delayed, g.entries = nil, nil, nil })
+	g.start(everyone...)
+	g.serving(everyone...)
+	if g.blocks(1, 5); len(holders()) > 0 {
+		t.Fatalf("servers %v announced a submission whose fragment they lost", holders())
+	}
+	s.save(2, sub)
+	wantPosts(t, g.finish(), "sent twice")
+}
+
+// The wiped server is needed for every quorum from its first moment.
+func TestWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T) {
+	g := newRig(t)
+	good, bad := g.enrol(), g.enrol()
+	good.save(1, good.build("before", nil))
+	bad.save(1, bad.build("malformed", spoil))
+	before := g.finish()
+	g.finish()
+	g.stop(5, 6, 7)
+	os.RemoveAll(g.data(5))
+	g.start(5)
+	wantPosts(t, g.published(before.Number, 5), "before")
+	g.serving(5)
+	if _, reply := bad.upload(5, bad.build("again", nil)); reply != wire.Refused {
+		t.Errorf("an excluded client was answered %d", reply)
+	}
+	for range 3 { // until a round names its new sealing key
+		g.finish()
+	}
+	good.save(5, good.build("after", nil))
+	wantPosts(t, g.finish(), "after")
+}
+
+func TestLiarIsNamed(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	g.stop(6, 7) // so that nothing is finished without hearing the liar out
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			if e, ok := m.(*wire.Endorsement); ok && from == 3 && to == 1 {
+				return &wire.Endorsement{Bucket: e.Bucket, Signature: make([]byte, len(e.Signature))}
+			}
+			if s, ok := m.(*wire.Share); ok && from == 3 && to == 1 {
+				return &wire.Share{Step: s.Step, Words: make(field.Vector, len(s.Words))}
+			}
+			return m
+		}
+	})
+	s.save(2, s.build("true", nil))
+	number := g.close()
+	g.until("the audit has begun", func() bool { return g.status(1).Rounds[0].Stage == "closed" })
+	g.blocks(1, 3)
+	g.start(6)
+	wantPosts(t, g.published(number, 1), "true")
+	for _, about := range []string{"receipt", "share"} {
+		g.until("the liar is named", func() bool {
+			return strings.Contains(g.logs[1].String(), fmt.Sprintf(`liar=3 name=%q about=%s`, g.fed.Server(3).Name, about)) &&
+				!bytes.Contains(g.private(1, "/metrics"), fmt.Appendf(nil, `lanternwall_lies_total{about=%q,server="3"} 0`, about))
+		})
+	}
+	for _, n := range []int{1, 2, 3, 4, 5, 6} {
+		for _, peer := range g.status(n).Peers {
+			if accused := len(peer.Lies) > 0; accused != (n == 1 && peer.Server == 3) {
+				t.Errorf("server %d says of server %d: %v", n, peer.Server, peer.Lies)
+			}
+		}
+	}
+}
+
+func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	g.stop(6, 7)
+	g.serving(1, 2, 3, 4, 5)
+	// A link to nowhere reads as an empty folder, and fails every write.
+	rounds := filepath.Join(g.data(5), "rounds")
+	os.RemoveAll(rounds)
+	if err := os.Symlink(filepath.Join(t.TempDir(), "no", "such"), rounds); err != nil {
+		t.Skip(err)
+	}
+	sub := s.build("waited for room", nil)
+	s.upload(1, sub)
+	g.until("the server says so", func() bool { return strings.Contains(g.logs[5].String(), "cannot write to disk") })
+	g.blocks(1, 5)
+	if holders := submitted(g, func(ledger.Holdings) bool { return true }); slices.Contains(holders, 5) {
+		t.Error("a server announced what it could not save")
+	}
+	if _, reply := s.offer(5, sub); reply != wire.Stalled {
+		t.Errorf("a server that cannot write answered %d", reply)
+	}
+	os.Remove(rounds)
+	s.save(5, sub)
+	wantPosts(t, g.finish(), "waited for room")
+}
+
+func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
+	g := newRig(t)
+	s, other := g.enrol(), g.enrol()
+	sub := s.build("", nil)
+	hangsUp := func(what string, conn wire.Conn, messages ...wire.Message) {
+		for _, m := range messages {
+			conn.Send(m)
+		}
+		for {
+			if _, err := conn.Receive(wire.Small); os.IsTimeout(err) {
+				t.Fatalf("%s: still connected", what)
+			} else if err != nil {
+				return
+			}
+		}
+	}
+	_, stranger, _ := ed25519.GenerateKey(nil)
+	hangsUp("an oversized message", g.dial(1, stranger), &wire.Offer{Header: make([]byte, 1<<20)})
+	hangsUp("a body without an offer", g.dial(1, s.key), &wire.Ciphertext{Words: sub.Ciphertext})
+	hangsUp("a peer's request", g.dial(1, s.key), &wire.Subscribe{Round: g.round})
+	first := g.dial(2, s.key)
+	for conn := first; ; conn = g.dial(2, s.key) {
+		if expect[*wire.Status](t, conn); g.status(2).Connections >= 4 {
+			break
+		}
+	}
+	expect[*wire.Status](t, g.dial(2, s.key))
+	hangsUp("the oldest of five connections", first)
+
+	for who, source := range map[string]*source{"a stranger": {g: g, key: stranger}, "another client": other} {
+		if _, reply := source.upload(1, sub); reply != wire.Refused {
+			t.Errorf("%s offered a client's header, and was answered %d", who, reply)
+		}
+	}
+	short := *sub
+	short.Ciphertext = sub.Ciphertext[1:]
+	for range 3 {
+		conn, _ := s.upload(1, &short)
+		hangsUp("a short ciphertext", conn)
+	}
+	if _, reply := s.upload(1, sub); reply != wire.Refused {
+		t.Errorf("a fourth upload was answered %d", reply)
+	}
+
+	public := stranger.Public().(ed25519.PublicKey)
+	conn := g.dial(3, stranger)
+	for reason, enrolment := range map[wire.Reason][]byte{
+		wire.Used:    g.Invite(1).Enrol(public).Bytes(),
+		wire.Invalid: g.Invite(9).Enrol(s.key.Public().(ed25519.PublicKey)).Bytes(),
+	} {
+		conn.Send(&wire.Enrol{Enrolment: enrolment})
+		if got := expect[*wire.Refusal](t, conn).Reason; got != reason {
+			t.Errorf("refused for reason %d, want %d", got, reason)
+		}
+	}
+
+	s.save(3, sub)
+	if round := g.finish(); round.Participants != 1 {
+		t.Errorf("%d participants", round.Participants)
+	}
+	for _, n := range everyone {
+		if log := g.logs[n].String(); strings.Contains(log, "->127.") {
+			t.Errorf("server %d logged the ends of a connection:\n%s", n, log)
+		}
+	}
+}
+
+func TestBadStartSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	g := layOut(t)
+	refuses := func(n int, advice string) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		config, err := server.Load(g.Home(n))
+		if err == nil {
+			err = server.Run(ctx, config)
+		}
+		if err == nil || !strings.Contains(err.Error(), advice) || strings.Contains(err.Error(), "\n") {
+			t.Errorf("got %v, want one line with %q", err, advice)
+		}
+	}
+	g.start(1)
+	g.until("it runs", func() bool { return g.status(1).Server == 1 })
+	refuses(1, "stop it first")
+	g.stop(1)
+
+	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Order, localnet.Web, localnet.Private} {
+		busy := must(net.Listen("tcp", g.Addresses.Of(1, port)))
+		refuses(1, "stop what is using")
+		busy.Close()
+	}
+
+	os.RemoveAll(g.data(2))
+	os.Rename(g.data(1), g.data(2))
+	refuses(2, "move it aside")
+	os.WriteFile(filepath.Join(g.Home(3), server.FederationFile), federationtest.New(federationtest.Options{}).Marshal(), 0o600)
+	refuses(3, "copy the right federation's file")
+	os.WriteFile(filepath.Join(g.Home(4), server.SettingsFile), []byte("version = 1\nport = 3\n"), 0o600)
+	refuses(4, "no setting called port")
+	os.Remove(filepath.Join(g.Home(5), server.KeyFile))
+	refuses(5, "lanternwall init")
+}
+
+func FuzzParseSettings(f *testing.F) {
+	f.Add([]byte("version = 1\n[listen]\nclients=':1'\npeers=':2'\norder=':3'\nweb=':4'\nprivate=':5'\n[[route]]\nserver=2\npeer='a:1'\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		settings, err := server.ParseSettings(text)
+		if err == nil && slices.ContainsFunc(settings.Routes, func(r server.Route) bool { return r.Server < 1 || r.Server > 7 }) {
+			t.Fatal("accepted a route to no server")
+		}
+	})
+}
