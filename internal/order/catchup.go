@@ -108,25 +108,26 @@ func highest(reports []heard) (tip int64) {
 // to the one being decided now, and forgotten. We let the others commit that one
 // too, unless they cannot without us. See "Coming back".
 func (l *Log) awaitTurn(ctx context.Context) {
-	var since time.Time // when four peers had answered
-	var tip int64       // the highest block then
-	for ; ctx.Err() == nil; sleep(ctx, tick) {
-		reports := l.freshReports()
-		if since.IsZero() && len(reports) >= quorum-1 {
-			since, tip = time.Now(), highest(reports)
-		}
-		l.setErr(l.catchUp(ctx))
-		if since.IsZero() {
-			continue
-		}
-		reports = l.freshReports()
-		heardAll := len(reports) == servers-1 || time.Since(since) > hedgeAfter
-		needed := heardAll && len(slices.DeleteFunc(reports, func(r heard) bool { return !r.voting })) < quorum
-		// A proved block has its parent on an honest disk, so the wait for that
-		// one ends even if a liar keeps the block itself from us.
-		if h := l.chain.head().height; h > tip || h >= tip-1 && (needed || time.Since(since) > holdLimit) {
+	for len(l.freshReports()) < quorum-1 && sleep(ctx, tick) {
+	}
+	// The first four may be two liars and two that lag.
+	for since := time.Now(); len(l.freshReports()) < servers-1 && time.Since(since) < hedgeAfter && sleep(ctx, tick); {
+	}
+	tip := highest(l.freshReports())
+	for since := time.Now(); ctx.Err() == nil; sleep(ctx, tick) {
+		err := l.catchUp(ctx)
+		height, reports := l.chain.head().height, l.freshReports()
+		// Honest servers hold the parent of any proved block, even if a liar
+		// keeps the block itself from us.
+		near := height+1 >= max(tip, highest(reports))
+		needed := len(slices.DeleteFunc(reports, func(r heard) bool { return !r.voting })) < quorum
+		if height > tip || near && (needed || time.Since(since) > holdLimit) {
 			return
 		}
+		if err == nil && !near && time.Since(since) > answerTimeout {
+			err = errors.New("cannot catch up with the log; three servers that still hold it must be running")
+		}
+		l.setErr(err)
 	}
 }
 
@@ -208,22 +209,28 @@ func (l *Log) adopt(m *missed) error {
 // a snapshot if that saves a whole segment of blocks, or the blocks are gone.
 func (l *Log) fetch(ctx context.Context) *missed {
 	height, reports := l.chain.head().height, l.freshReports()
-	var ahead []int
-	for _, r := range reports {
-		if r.height() > height {
-			ahead = append(ahead, r.peer)
-		}
-	}
 	best, vouchers := vouched(reports)
-	blocks := func() *missed {
-		return firstOf(ctx, ahead, func(ctx context.Context, peer int) (*missed, error) { return l.fetchBlocks(ctx, peer, height) })
-	}
 	if best.height <= height+l.cfg.SnapshotEvery {
-		if m := blocks(); m != nil || best.height <= height {
+		// Ask everyone, since a liar's report may be the freshest. Only a single
+		// missing block can be in liars' hands alone, so do not wait long for one.
+		var peers []int
+		for _, r := range reports {
+			peers = append(peers, r.peer)
+		}
+		timeout := answerTimeout
+		if highest(reports) <= height+1 {
+			timeout = stallAfter
+		}
+		m := firstOf(ctx, peers, func(ctx context.Context, peer int) (*missed, error) {
+			return l.fetchBlocks(ctx, peer, height, timeout)
+		})
+		if m != nil || best.height <= height {
 			return m
 		}
 	}
-	return firstOf(ctx, vouchers, func(ctx context.Context, peer int) (*missed, error) { return l.fetchSnapshot(ctx, peer, best) })
+	return firstOf(ctx, vouchers, func(ctx context.Context, peer int) (*missed, error) {
+		return l.fetchSnapshot(ctx, peer, best)
+	})
 }
 
 // vouched returns the newest snapshot that three peers offer, and who does.
@@ -269,8 +276,8 @@ func firstOf(ctx context.Context, peers []int, try func(context.Context, int) (*
 	return nil
 }
 
-func (l *Log) fetchBlocks(ctx context.Context, peer int, after int64) (*missed, error) {
-	raw, err := l.ask(ctx, peer, request{kind: askBlocks, height: after}, answerTimeout)
+func (l *Log) fetchBlocks(ctx context.Context, peer int, after int64, timeout time.Duration) (*missed, error) {
+	raw, err := l.ask(ctx, peer, request{kind: askBlocks, height: after}, timeout)
 	if err != nil {
 		return nil, err
 	}

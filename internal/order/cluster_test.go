@@ -113,9 +113,10 @@ type cluster struct {
 	configs   [servers]Config
 	nodes     [servers]atomic.Pointer[node]
 	cut       [servers]atomic.Bool // its relays and its Ask drop everything
+	unlinked  atomic.Bool          // all relays drop everything, and Ask works
 	roundTrip time.Duration
 	padding   int                                                             // of each snapshot
-	lie       atomic.Pointer[func(peer int, r request, honest []byte) []byte] // bends answers
+	lie       atomic.Pointer[func(peer int, r request, honest []byte) []byte] // bends answers; nil is silence
 	digests   sync.Map
 	relayed   atomic.Int64 // bytes
 	entries   atomic.Int64
@@ -171,7 +172,10 @@ func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, er
 		c.t.Errorf("a request of %d bytes got an answer of %d", len(raw), len(answer))
 	}
 	if lie := c.lie.Load(); lie != nil && err == nil {
-		answer = (*lie)(to, must(parseRequest(raw)), answer)
+		if answer = (*lie)(to, must(parseRequest(raw)), answer); answer == nil {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
 	}
 	return answer, err
 }
@@ -179,7 +183,7 @@ func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, er
 func (c *cluster) relay(from, to int, target string) string {
 	l := must(net.Listen("tcp", freeAddress(c.t)))
 	c.t.Cleanup(func() { l.Close() })
-	cut := func() bool { return c.cut[from].Load() || c.cut[to].Load() }
+	cut := func() bool { return c.unlinked.Load() || c.cut[from].Load() || c.cut[to].Load() }
 	go func() {
 		for {
 			a, err := l.Accept()
@@ -320,4 +324,24 @@ func started(t testing.TB, servers ...int) *cluster {
 	c.start(servers...)
 	c.commit(servers...)
 	return c
+}
+
+// freeze cuts every link, and returns the height at which the servers then rest.
+// Every server stays up and still answers.
+func (c *cluster) freeze(servers ...int) (height int64) {
+	c.t.Helper()
+	c.unlinked.Store(true)
+	c.await("the log to stop", func() bool {
+		height = c.node(servers[0]).Status().Height
+		return !slices.ContainsFunc(servers, func(s int) bool {
+			n := c.node(s)
+			e := n.currentEngine()
+			return e == nil || len(e.network.live()) > 0 || n.Status().Height != height || time.Since(n.chain.head().at) < idleInterval
+		})
+	})
+	return height
+}
+
+func without(servers []int, out ...int) []int {
+	return slices.DeleteFunc(slices.Clone(servers), func(s int) bool { return slices.Contains(out, s) })
 }

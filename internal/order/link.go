@@ -26,6 +26,18 @@ const (
 
 	pingInterval = time.Second
 	linkTimeout  = 5 * time.Second
+
+	// A link is read no faster than this, counting each frame as at least
+	// minFrameCost bytes. That is several times what an honest peer needs, and
+	// bounds the signature checks and disk writes that a hostile one can cause.
+	readRate     = 16 << 20 // bytes a second
+	minFrameCost = 4 << 10
+	readBurst    = 250 * time.Millisecond
+
+	// relayDelay is how long a peer has to get a large block from its proposer
+	// and commit it, before we send it our copy too.
+	relayDelay = 400 * time.Millisecond
+	largePart  = 8 << 10
 )
 
 func newFrame(channel byte, payload ...[]byte) []byte {
@@ -63,6 +75,7 @@ func readFrame(r io.Reader) (channel byte, payload []byte, err error) {
 // uses (see host.go).
 type link struct {
 	p2p.Peer
+	network    *network
 	server     int
 	conn       *tls.Conn
 	ctx        context.Context
@@ -71,9 +84,9 @@ type link struct {
 	state      *consensus.PeerState // set before the link is shared
 }
 
-func newLink(ctx context.Context, server int, conn *tls.Conn) *link {
-	l := &link{server: server, conn: conn, fast: make(chan []byte, 512), slow: make(chan []byte, 512)}
-	l.ctx, l.close = context.WithCancel(ctx)
+func newLink(n *network, server int, conn *tls.Conn) *link {
+	l := &link{network: n, server: server, conn: conn, fast: make(chan []byte, 512), slow: make(chan []byte, 512)}
+	l.ctx, l.close = context.WithCancel(n.ctx)
 	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })
 	return l
 }
@@ -118,22 +131,29 @@ func (l *link) write() {
 	}
 }
 
-func (l *link) read(receive func(l *link, channel byte, payload []byte) error) error {
+func (l *link) read() error {
+	paid := time.Now() // the frames so far are paid for until then
 	for l.IsRunning() {
 		l.conn.SetReadDeadline(time.Now().Add(linkTimeout))
 		channel, payload, err := readFrame(l.conn)
 		if err != nil {
 			return err
 		}
-		if err := receive(l, channel, payload); err != nil {
+		if err := l.receive(channel, payload); err != nil {
 			return err
 		}
+		if now := time.Now(); paid.Before(now) {
+			paid = now
+		}
+		paid = paid.Add(time.Duration(max(len(payload), minFrameCost)) * time.Second / readRate)
+		time.Sleep(time.Until(paid) - readBurst)
 	}
 	return nil
 }
 
 // receive passes a frame to the pool or the engine.
-func (n *network) receive(l *link, channel byte, payload []byte) (err error) {
+func (l *link) receive(channel byte, payload []byte) (err error) {
+	n := l.network
 	switch channel {
 	case pingChannel:
 		return nil
@@ -168,7 +188,26 @@ func (n *network) receive(l *link, channel byte, payload []byte) (err error) {
 	return err
 }
 
+// insist queues a frame that the peer must not miss, or else closes the link.
+// The next one begins by sending all that the peer needs.
+func (l *link) insist(frame []byte) {
+	if !l.offer(frame, true) {
+		l.close()
+	}
+}
+
+// Send holds back the large parts of a block that another server is proposing.
+// The engine would have all six relay them, for five times the traffic and, as
+// it logs every message, five times the disk writes.
 func (l *link) Send(e p2p.Envelope) bool {
+	if part, ok := e.Message.(*cmtcons.BlockPart); ok && len(part.Part.Bytes) >= largePart && l.network.relaying(part.Height) {
+		time.AfterFunc(relayDelay, func() {
+			if l.state.GetHeight() == part.Height {
+				l.insist(consensusFrame(e))
+			}
+		})
+		return true
+	}
 	select {
 	case l.fast <- consensusFrame(e):
 		return true

@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -33,9 +34,12 @@ type network struct {
 	ctx     context.Context
 	cfg     Config
 	tls     *tls.Config
+	chain   *chain
 	pool    *pool
 	reactor *consensus.Reactor
 	index   int32 // ours among the engine's validators
+
+	proposed atomic.Int64 // the last height at which we proposed
 
 	mu    sync.Mutex
 	links [servers]*link
@@ -43,7 +47,7 @@ type network struct {
 
 func newNetwork(ctx context.Context, cfg Config, c *chain, p *pool, r *consensus.Reactor) *network {
 	index, _ := c.validators.GetByAddress(cmted25519.PubKey(cfg.Peers[cfg.Self-1].Key).Address())
-	return &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), pool: p, reactor: r, index: index}
+	return &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), chain: c, pool: p, reactor: r, index: index}
 }
 
 // tlsConfig is for both ends. A certificate only carries a key, which must be
@@ -127,7 +131,7 @@ func (n *network) serve(handshake context.Context, conn *tls.Conn, dialed int) {
 	if dialed != 0 && server != dialed {
 		return
 	}
-	l := newLink(n.ctx, server, conn)
+	l := newLink(n, server, conn)
 	defer l.close()
 	n.reactor.InitPeer(l)
 	n.mu.Lock()
@@ -139,8 +143,13 @@ func (n *network) serve(handshake context.Context, conn *tls.Conn, dialed int) {
 	go l.write()
 	n.reactor.AddPeer(l)
 	n.pool.connect(l)
-	err := l.read(n.receive)
+	err := l.read()
 	n.cfg.Logger.Debug("ordering link closed", "server", server, "err", err)
+}
+
+// relaying reports whether the block at a height is undecided, and another's.
+func (n *network) relaying(height int64) bool {
+	return height > n.chain.head().height && height != n.proposed.Load()
 }
 
 func (n *network) live() (links []*link) {
@@ -170,9 +179,7 @@ type switchboard struct {
 func (s switchboard) BroadcastAsync(e p2p.Envelope) {
 	frame := consensusFrame(e)
 	for _, l := range s.network.live() {
-		if !l.offer(frame, true) {
-			l.close() // it must not miss our step, and a new link starts with it
-		}
+		l.insist(frame)
 	}
 }
 

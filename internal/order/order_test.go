@@ -1,18 +1,182 @@
 package order
 
-import "testing"
+import (
+	"flag"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
 
-func TestSmoke(t *testing.T) {
-	c := started(t, all...)
-	c.stop(1, 2)
-	c.commit(3, 4, 5, 6, 7)
-	c.wipe(3)
-	c.start(3)
-	c.commit(3, 4, 5, 6, 7)
-	c.outlive(5, 3, 4, 5, 6, 7)
-	c.start(1, 2)
+func TestFiveCommitAndFourDoNot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	c.start(7)
+	early := c.newEntry("", MaxEntry)
+	c.node(7).Submit(early)
+	for _, s := range []int{2, 5, 1} {
+		time.Sleep(idleInterval)
+		c.start(s)
+	}
+	time.Sleep(idleInterval)
+	if s := c.node(7).Status(); s.Height != 0 || s.Level || s.Err != nil {
+		t.Fatalf("with four servers: %+v", s)
+	}
+	c.start(4)
+	c.commit(4, 7, 2, 5, 1)
+	c.await("the early entry", func() bool { return c.node(4).app.has(early) })
+	height := c.node(4).Status().Height
+	c.await("idle blocks", func() bool { return c.node(4).Status().Height > height+2 })
+
+	c.start(3, 6)
 	c.commit(all...)
+	c.await("all links", func() bool {
+		peers := c.node(3).Status().Peers
+		return !slices.ContainsFunc(peers[:], func(p PeerStatus) bool { return !p.Connected || p.Height <= height })
+	})
+}
+
+// Ten megabytes at once, in snapshots too large for one answer.
+func TestBulk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	c.padding = MaxAnswer + 1000
+	for i := range c.configs {
+		c.configs[i].SnapshotEvery = 8
+	}
+	c.start(1, 2, 3, 4, 5)
+	c.commit(1, 2, 3, 4, 5)
+	var entries [][]byte
+	for range 160 {
+		entries = append(entries, c.newEntry("", MaxEntry))
+		c.node(1).Submit(entries[len(entries)-1])
+	}
+	for _, entry := range entries {
+		c.await("the entries", func() bool { return c.node(2).app.has(entry) })
+	}
+	c.commit(1, 2, 3, 4, 5)
+	for c.node(1).Status().Height < 16 {
+		c.commit(1, 2, 3, 4, 5)
+	}
+	c.start(6)
+	c.commit(6)
+	if app := c.node(6).app; !app.has(entries[0]) {
+		t.Error("the late server lacks the first entry")
+	}
+}
+
+// tear does to a stopped server's folder what losing power may: it adds the
+// beginning of a write to each file.
+func (c *cluster) tear(server int, random *rand.Rand) {
+	files, _ := os.ReadDir(c.dir(server))
+	for _, f := range files {
+		path := filepath.Join(c.dir(server), f.Name())
+		b := must(os.ReadFile(path))
+		torn := [][]byte{b[:random.IntN(min(len(b), 20)+1)], make([]byte, random.IntN(5000))}[random.IntN(2)]
+		os.WriteFile(path, append(b, torn...), 0o600)
+	}
+}
+
+// damage truncates, changes or deletes each of a stopped server's files.
+func (c *cluster) damage(server int, random *rand.Rand) {
+	files, _ := os.ReadDir(c.dir(server))
+	for _, f := range files {
+		path := filepath.Join(c.dir(server), f.Name())
+		b := append(must(os.ReadFile(path)), 0)
+		switch at := random.IntN(len(b)); random.IntN(3) {
+		case 0:
+			os.WriteFile(path, b[:at], 0o600)
+		case 1:
+			b[at] ^= 1 << random.IntN(8)
+			os.WriteFile(path, b, 0o600)
+		case 2:
+			os.Remove(path)
+		}
+	}
+}
+
+var chaosSteps = flag.Int("chaos", 12, "the number of faults in TestChaos")
+
+// TestChaos checks, after each random fault under load, that the log goes on
+// with any five servers. The apps check throughout that nobody ever disagrees.
+func TestChaos(t *testing.T) {
+	t.Parallel()
+	seed := rand.Uint64()
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := newCluster(t, time.Duration(random.IntN(3))*10*time.Millisecond)
+	t.Logf("seed %d, round trip %v", seed, c.roundTrip)
+	live := all[:5]
+	c.start(live...)
+	c.commit(live...)
+	go func() {
+		for sleep(t.Context(), 30*time.Millisecond) {
+			if n := c.node(1 + rand.N(servers)); n != nil {
+				n.Submit(c.newEntry("", rand.N(20000)))
+			}
+		}
+	}()
+	for step := range *chaosSteps {
+		if testing.Short() && step == 5 {
+			break
+		}
+		time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond)
+		victim, fault := live[random.IntN(len(live))], random.IntN(6)
+		t.Logf("fault %d at server %d of %v", fault, victim, live)
+		switch fault {
+		case 0:
+			c.stop(all...)
+			for _, s := range live {
+				c.tear(s, random)
+			}
+			c.start(live...)
+		case 1:
+			c.wipe(victim)
+			c.start(victim)
+		case 2:
+			c.stop(victim)
+			c.damage(victim, random)
+			c.start(victim)
+		case 3:
+			c.stop(victim)
+			c.start(victim)
+		case 4:
+			c.cut[victim-1].Store(true)
+			time.Sleep(idleInterval)
+			c.cut[victim-1].Store(false)
+		case 5:
+			spare := without(all, live...)[random.IntN(2)]
+			c.stop(victim)
+			c.start(spare)
+			live = append(without(live, victim), spare)
+		}
+		c.commit(live...)
+	}
+}
+
+func TestRunRefusesWhatIsNotItsOwn(t *testing.T) {
+	t.Parallel()
+	c := started(t, 1, 2, 3, 4, 5)
 	c.stop(all...)
-	c.start(all...)
-	c.commit(all...)
+	run := func(cfg Config) error { return must(New(cfg, &testApp{cluster: c})).Run(t.Context()) }
+
+	other := c.configs[0]
+	other.Chain[0] ^= 1
+	if err := run(other); err == nil || !strings.Contains(err.Error(), "another federation") {
+		t.Errorf("with another federation's folder: %v", err)
+	}
+	busy := must(net.Listen("tcp", c.configs[0].Listen))
+	if err := run(c.configs[0]); err == nil || !strings.Contains(err.Error(), c.configs[0].Listen) {
+		t.Errorf("on a busy port: %v", err)
+	}
+	busy.Close()
+	other.Key = testKey(2)
+	if _, err := New(other, nil); err == nil {
+		t.Error("accepted another server's key")
+	}
+	c.start(1, 2, 3, 4, 5)
+	c.commit(1, 2, 3, 4, 5)
 }

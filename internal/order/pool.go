@@ -3,8 +3,10 @@ package order
 import (
 	"context"
 	"crypto/sha256"
+	"math"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -14,6 +16,9 @@ const (
 	// resendAfter is how many blocks an entry waits before it is checked and
 	// sent again. It is more than one turn of the proposers.
 	resendAfter = servers + 1
+	// bulkInterval is the least time between blocks begun for a trickle of bulk
+	// entries. It binds only where round trips are shorter than on any real network.
+	bulkInterval = 100 * time.Millisecond
 )
 
 // A pending is an entry that waits for a block.
@@ -86,10 +91,18 @@ type pool struct {
 	height  int64
 	sources [servers]source
 	links   [servers]*link
+	woken   int64       // the height after which we last woke the engine
+	wokenAt time.Time   // and when
+	alarm   *time.Timer // for the end of bulkInterval
 }
 
 func newPool(self int, app App) *pool {
 	p := &pool{self: self, app: app, available: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	p.alarm = time.AfterFunc(math.MaxInt64, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.wakeEngine()
+	})
 	for i := range p.sources {
 		p.sources[i].wake = make(chan struct{}, 1)
 	}
@@ -147,7 +160,7 @@ func (p *pool) check(ctx context.Context, server int) {
 				q = &s.urgent
 			}
 			if err == nil && q.add(e, server != p.self) {
-				signal(p.available)
+				p.wakeEngine()
 				signal(p.changed)
 			}
 		} else {
@@ -235,14 +248,30 @@ func (p *pool) committed(height int64, entries [][]byte) {
 		for _, id := range ids {
 			s.remove(id)
 		}
-		if s.urgent.cost+s.bulk.cost > 0 {
-			signal(p.available)
-		}
 		if s.unchecked.cost > 0 {
 			signal(s.wake)
 		}
 	}
+	p.wakeEngine()
 	signal(p.changed)
+}
+
+// wakeEngine ends the pause before the next block, now or in a moment, if there
+// is anything to propose. The caller holds p.mu.
+func (p *pool) wakeEngine() {
+	var urgent, bulk int
+	for i := range p.sources {
+		urgent, bulk = urgent+p.sources[i].urgent.cost, bulk+p.sources[i].bulk.cost
+	}
+	if urgent+bulk == 0 || p.woken == p.height {
+		return
+	}
+	if wait := bulkInterval - time.Since(p.wokenAt); wait > 0 && urgent == 0 && bulk < maxBlock/2 {
+		p.alarm.Reset(wait)
+		return
+	}
+	p.woken, p.wokenAt = p.height, time.Now()
+	signal(p.available)
 }
 
 // propose fills a block. The server that has had the least room so far goes

@@ -51,6 +51,7 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 }
 
 func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) (err error) {
+	s.engine.network.proposed.Store(p.Height)
 	p.Signature, err = s.sign(step{p.Height, p.Round, 0}, types.ProposalSignBytes(chain, p))
 	return err
 }

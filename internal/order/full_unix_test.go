@@ -1,0 +1,46 @@
+//go:build unix
+
+package order
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// TestFullDisk makes every write of all seven servers fail, three times. The limit is
+// the whole process's, so the test runs in one of its own.
+func TestFullDisk(t *testing.T) {
+	t.Parallel()
+	if os.Getenv("ORDER_FULL_DISK") == "" {
+		child := exec.Command(os.Args[0], "-test.run=^TestFullDisk$")
+		child.Env = append(os.Environ(), "ORDER_FULL_DISK=1")
+		if out, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return
+	}
+	var room syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &room); err != nil {
+		t.Fatal(err)
+	}
+	c := started(t, all...)
+	for i := range 3 {
+		entry := c.newEntry("", MaxEntry)
+		c.node(1).Submit(entry)
+		time.Sleep(time.Duration(i) * 15 * time.Millisecond)
+		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: room.Max})
+		c.await("all to say so", func() bool {
+			return !slices.ContainsFunc(all, func(s int) bool { return c.node(s).Status().Err == nil || c.node(s).Status().Level })
+		})
+		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &room)
+		c.commit(all...)
+		c.await("the entry", func() bool { return c.node(7).app.has(entry) })
+	}
+	c.stop(all...)
+	c.start(all...)
+	c.commit(all...)
+}

@@ -1,0 +1,376 @@
+package order
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"golang.org/x/crypto/cryptobyte"
+)
+
+func (c *cluster) bend(lie func(peer int, r request, honest []byte) []byte) { c.lie.Store(&lie) }
+
+// Two liars offer a snapshot with a true commit and a false state, newer than any
+// honest one, and serve it whatever is asked for.
+func TestTrapForgedSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	c.padding = MaxAnswer / 64
+	c.start(all...)
+	c.commit(all...)
+	c.outlive(0, all...)
+	height := c.freeze(all...)
+	liar := c.node(1)
+	forged := snapshot{state: liar.currentEngine().state.GetState(), app: liar.app.Snapshot()}
+	forged.app[c.padding+8] ^= 1
+	body, commit := forged.body(), liar.chain.head().commit
+	c.bend(func(peer int, r request, honest []byte) []byte {
+		if peer > 2 {
+			if r.kind == askSnapshot {
+				time.Sleep(2 * hedgeAfter) // so that the liars are asked too
+			}
+			return honest
+		} else if r.kind == askSnapshot {
+			if r.height != height {
+				honest[len(honest)-len(forged.app)/2] ^= 1
+				return honest
+			}
+			var b cryptobyte.Builder
+			addField(&b, commitBytes(commit))
+			return append(b.BytesOrPanic(), body...)
+		}
+		report := must(parseReport(liar.mustAnswer(request{})))
+		if last := len(report.offers) - 1; report.offers[last].height == height {
+			report.offers = report.offers[:last]
+		}
+		report.offers = append(report.offers[len(report.offers)-1:], offer{height, uint32(len(body)), sha256.Sum256(body)})
+		return report.bytes()
+	})
+	c.wipe(7)
+	c.start(7)
+	c.await("server 7 to catch up", func() bool { return c.node(7).Status().Height == height })
+	if !bytes.Equal(c.node(7).app.Snapshot(), liar.app.Snapshot()) {
+		t.Fatal("restored a forged snapshot")
+	}
+	c.unlinked.Store(false)
+	c.commit(7, 3, 4, 5, 6)
+}
+
+func (n *node) mustAnswer(r request) []byte { return must(n.Answer(7, r.bytes())) }
+
+func TestTrapBehindPruning(t *testing.T) {
+	t.Parallel()
+	c := started(t, all...)
+	c.stop(6)
+	rollBack := c.backUp(6)
+	c.start(6)
+	c.commit(all...)
+	c.stop(6)
+	c.cut[7-1].Store(true) // as good as paused
+	c.outlive(c.node(1).Status().Height+recentBlocks, 1, 2, 3, 4, 5)
+
+	// Each of the two comes back as the fifth server.
+	c.stop(1)
+	c.cut[7-1].Store(false)
+	c.commit(7, 2, 3, 4, 5)
+	c.stop(2)
+	rollBack()
+	c.start(6)
+	c.commit(6, 3, 4, 5, 7)
+}
+
+// With a snapshot at every height, every start is from a snapshot with no block
+// after it.
+func TestTrapStartFromBareSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	for i := range c.configs {
+		c.configs[i].SnapshotEvery = 1
+	}
+	for range 2 {
+		c.start(1, 2, 3, 4, 5)
+		c.commit(1, 2, 3, 4, 5)
+		c.stop(all...)
+	}
+}
+
+// A wiped server may have voted on the block that the others are deciding. It
+// gives them time to decide it alone.
+func TestTrapLostVotes(t *testing.T) {
+	t.Parallel()
+	c := started(t, all...)
+	height := c.freeze(all...)
+	c.wipe(7)
+	began := time.Now()
+	c.start(7)
+	c.await("server 7 to vote", func() bool { return c.node(7).currentEngine() != nil })
+	if waited, at := time.Since(began), c.node(7).Status().Height; waited < holdLimit || at != height {
+		t.Errorf("began to vote after %v at height %d, with the others at %d", waited, at, height)
+	}
+}
+
+// ownVotes returns the steps that a server's write-ahead log has it signing.
+func ownVotes(dir string) (steps []step) {
+	raw, _ := os.ReadFile(walPath(dir))
+	for decoder := consensus.NewWALDecoder(bytes.NewReader(raw)); ; {
+		m, err := decoder.Decode()
+		if err != nil {
+			return steps
+		}
+		if s := ownStep(m.Msg); s != (step{}) {
+			steps = append(steps, s)
+		}
+	}
+}
+
+func TestTrapSignsOnceAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	c := started(t, all...)
+	height := c.freeze(all...)
+	c.await("a vote on the next block", func() bool {
+		steps := ownVotes(c.dir(7))
+		return len(steps) > 0 && steps[len(steps)-1].height > height && steps[len(steps)-1].kind > 0
+	})
+	c.stop(5, 6, 7)
+	c.start(7)
+	c.await("server 7 to vote", func() bool { return c.node(7).currentEngine() != nil })
+	time.Sleep(2 * idleInterval)
+	c.stop(7)
+	var last step
+	for _, s := range ownVotes(c.dir(7)) {
+		if !last.before(s) {
+			t.Errorf("signed at %v after %v", s, last)
+		}
+		last = s
+	}
+	if last.height != height+1 {
+		t.Errorf("forgot its vote at height %d", height+1)
+	}
+}
+
+// The four others hold the wiped fifth server's old prevote, and wait for its
+// precommit. It is the proposer, so it hears from them before it votes.
+func TestTrapOwnOldPrevote(t *testing.T) {
+	t.Parallel()
+	c := started(t, all...)
+	height := c.freeze(all...)
+	validators := c.node(1).currentEngine().state.GetState().Validators
+	wiped := c.configs[0].server(validators.GetProposer().PubKey.Bytes())
+	others := without(all, wiped)[:4]
+	c.stop(without(all, others...)...)
+	c.wipe(wiped)
+	c.unlinked.Store(false)
+
+	old := &types.Vote{Type: cmtproto.PrevoteType, Height: height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: validators.GetProposer().Address}
+	old.ValidatorIndex, _ = validators.GetByAddress(old.ValidatorAddress)
+	old.Signature = ed25519.Sign(testKey(wiped), types.VoteSignBytes(c.node(others[0]).chain.id, old.ToProto()))
+	for _, s := range others {
+		c.node(s).currentEngine().state.AddVote(old.Copy(), "old")
+	}
+	c.start(wiped)
+	c.commit(append(others, wiped)...)
+}
+
+func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
+	t.Parallel()
+	lies := map[string]func(r request, honest []byte) []byte{
+		"far ahead": func(r request, honest []byte) []byte {
+			if r.kind != askReport {
+				return nil
+			}
+			report := must(parseReport(honest))
+			report.commit.Height += 1e6
+			return report.bytes()
+		},
+		"at the beginning": func(r request, honest []byte) []byte { return (&report{}).bytes() },
+		"silent but for reports": func(r request, honest []byte) []byte {
+			if r.kind != askReport {
+				return nil
+			}
+			return honest
+		},
+		"other entries": func(r request, honest []byte) []byte {
+			var record []byte
+			if s := cryptobyte.String(honest); r.kind != askBlocks || !readField(&s, &record) {
+				return honest
+			}
+			d := must(parseDecided(record))
+			d.block.Data = types.Data{Txs: types.Txs{[]byte("forged")}}
+			d.block.DataHash = d.block.Data.Hash()
+			d.commit.BlockID.Hash = d.block.Header.Hash()
+			var b cryptobyte.Builder
+			addField(&b, d.bytes())
+			return b.BytesOrPanic()
+		},
+	}
+	c := newCluster(t, 0)
+	for i := range c.configs {
+		c.configs[i].SnapshotEvery = 1000
+	}
+	c.start(all...)
+	c.commit(all...)
+	for name, lie := range lies {
+		t.Log(name)
+		c.wipe(7)
+		c.bend(func(peer int, r request, honest []byte) []byte {
+			if peer <= 2 {
+				return lie(r, honest)
+			} else if r.kind == askBlocks && name == "other entries" {
+				time.Sleep(5 * hedgeAfter) // so that the liars answer first
+			}
+			return honest
+		})
+		c.start(7)
+		c.commit(7, 3, 4, 5, 6)
+	}
+}
+
+func (n *node) holds(from int, entry []byte) bool {
+	n.pool.mu.Lock()
+	defer n.pool.mu.Unlock()
+	return n.pool.sources[from-1].urgent.ids[sha256.Sum256(entry)]
+}
+
+// A peer that restarts has forgotten our entries, and gets them again.
+func TestTrapEntriesAreResent(t *testing.T) {
+	t.Parallel()
+	c := started(t, all...)
+	c.freeze(all...)
+	for _, s := range []int{5, 6, 7} {
+		c.node(s).currentEngine().state.SetPrivValidator(nil) // they answer, but nothing commits
+	}
+	c.unlinked.Store(false)
+	entry := c.newEntry("!", 0)
+	c.node(1).Submit(entry)
+	for range 2 {
+		c.await("server 2 to hold the entry", func() bool { return c.node(2).holds(1, entry) })
+		c.stop(2)
+		c.start(2)
+	}
+	c.stop(5)
+	c.start(5)
+	c.await("the entry", func() bool { return c.node(5).app.has(entry) })
+}
+
+func TestTrapRedial(t *testing.T) {
+	t.Parallel()
+	c := started(t, all...)
+	for range 2 {
+		c.freeze(all...)
+		c.unlinked.Store(false)
+		c.commit(all...)
+	}
+}
+
+// dialAs opens a link to a server with the given key and log.
+func (c *cluster) dialAs(key ed25519.PrivateKey, chain string, server int) *tls.Conn {
+	cfg := c.configs[0]
+	cfg.Key = key
+	client := tlsConfig(cfg, chain)
+	client.VerifyConnection = nil
+	conn := tls.Client(must(net.Dial("tcp", c.configs[server-1].Listen)), client)
+	conn.SetDeadline(time.Now().Add(patience))
+	c.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestTrapStrangersCannotConnect(t *testing.T) {
+	t.Parallel()
+	c := started(t, 3, 4, 5, 6, 7)
+	chain := c.node(7).chain.id
+	for range maxHandshakes + 10 {
+		c.dialAs(testKey(8), chain, 7) // and never speaks
+	}
+	for name, conn := range map[string]*tls.Conn{
+		"a stranger":      c.dialAs(testKey(8), chain, 7),
+		"its own key":     c.dialAs(testKey(7), chain, 7),
+		"for another log": c.dialAs(testKey(1), "other", 7),
+	} {
+		if _, _, err := readFrame(conn); err == nil {
+			t.Errorf("%s got a link", name)
+		}
+	}
+	c.start(1)
+	c.await("a server to get a link", func() bool { return c.node(7).Status().Peers[0].Connected })
+}
+
+// Of five servers that commit, two have clocks a year ahead; then a year behind.
+func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	for _, skew := range []time.Duration{365 * 24 * time.Hour, -365 * 24 * time.Hour} {
+		for i := range 2 {
+			c.configs[i].Now = func() time.Time { return time.Now().Add(skew) }
+		}
+		c.start(1, 2, 3, 4, 5)
+		for range 3 {
+			c.commit(1, 2, 3, 4, 5)
+		}
+		app := c.node(3).app
+		c.stop(all...)
+		if off := time.Since(app.time).Abs(); off > time.Hour {
+			t.Errorf("the log's time is off by %v", off)
+		}
+	}
+}
+
+func TestTrapDiskStaysLevel(t *testing.T) {
+	t.Parallel()
+	c := started(t, 1, 2, 3, 4, 5)
+	const blocks, size = 10 * keptSegments * 2, MaxEntry
+	for range blocks {
+		entry := c.newEntry("!", size)
+		c.node(1).Submit(entry)
+		c.await("the entry", func() bool { return c.node(1).app.has(entry) })
+	}
+	c.stop(all...)
+	var total int64
+	for _, f := range must(os.ReadDir(c.dir(2))) {
+		total += must(f.Info()).Size()
+	}
+	if limit := keptSegments*c.configs[0].SnapshotEvery*size + 2*walLimit; total > limit {
+		t.Errorf("the folder holds %d bytes, over %d", total, limit)
+	}
+}
+
+// A hostile server floods a link with entries, and then with garbage.
+func TestHostileLink(t *testing.T) {
+	t.Parallel()
+	c := started(t, 3, 4, 5, 6, 7)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, s := range []int{3, 4, 5, 6, 7} {
+		conn := c.dialAs(testKey(1), c.node(s).chain.id, s)
+		go io.Copy(io.Discard, conn)
+		go func() {
+			for n := 0; n < 2000 && ctx.Err() == nil; n++ {
+				conn.Write(entryFrame(int64(n%2)<<40, c.newEntry([]string{"!", "?", ""}[n%3], 3000)))
+			}
+		}()
+	}
+	for range 5 {
+		c.commit(3, 4, 5, 6, 7)
+	}
+	for _, frame := range [][]byte{
+		newFrame(consensus.VoteChannel, []byte{0x32, 0}), newFrame(consensus.DataChannel, []byte("garbage")),
+		newFrame(entryChannel), newFrame(entryChannel, make([]byte, maxPayload+1)),
+	} {
+		conn := c.dialAs(testKey(2), c.node(7).chain.id, 7)
+		conn.Write(frame)
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the link outlived frame %.10x", frame)
+		}
+	}
+	c.commit(7, 3, 4, 5, 6)
+}
