@@ -156,6 +156,13 @@ func (r *Record) addPosts(b *cryptobyte.Builder) {
 	}
 }
 
+func (r *Record) postsSize() (size int) {
+	for _, post := range r.Posts {
+		size += 1 + len(post.Text) + 4
+	}
+	return size
+}
+
 func (r *Record) readPosts(s *cryptobyte.String) bool {
 	const shortest = 1 + 1 + 4
 	var n int

@@ -30,17 +30,18 @@ func (r *Record) Leaf(fed *federation.Federation) []byte {
 	r.addNumbers(b)
 	b.AddUint32(uint32(len(r.Convicted)))
 	b.AddUint32(uint32(len(r.Posts)))
-	b.AddBytes(hashList("lanternwall/v1 record convicted\x00", id, r.addConvicted))
-	b.AddBytes(hashList("lanternwall/v1 record sealing keys\x00", id, r.addSealingKeys))
-	b.AddBytes(hashList("lanternwall/v1 record posts\x00", id, r.addPosts))
+	b.AddBytes(hashList("lanternwall/v1 record convicted\x00", id, 4*len(r.Convicted), r.addConvicted))
+	b.AddBytes(hashList("lanternwall/v1 record sealing keys\x00", id, servers*len(r.Next.SealingKeys[0]), r.addSealingKeys))
+	b.AddBytes(hashList("lanternwall/v1 record posts\x00", id, r.postsSize(), r.addPosts))
 	return b.BytesOrPanic()
 }
 
-func hashList(label string, id [32]byte, add func(*cryptobyte.Builder)) []byte {
-	var b cryptobyte.Builder
+// hashList hashes what add writes, which is about size bytes.
+func hashList(label string, id [32]byte, size int, add func(*cryptobyte.Builder)) []byte {
+	b := cryptobyte.NewBuilder(make([]byte, 0, 128+size))
 	b.AddBytes([]byte(label))
 	b.AddBytes(id[:])
-	add(&b)
+	add(b)
 	sum := sha256.Sum256(b.BytesOrPanic())
 	return sum[:]
 }

@@ -152,8 +152,7 @@ func (s *site) search(r *http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	// What someone looks for is not for shared caches, or for a page's title,
-	// which ends up in the browser's history and on the screen's edge.
+	// What someone looks for is not for shared caches.
 	return s.render("search", never, page{Title: "Search", Query: query, Cards: withPosts(cards), Newest: max(before, 1) - 1, Oldest: oldest})
 }
 

@@ -43,7 +43,7 @@ const (
 	maxWaiting     = 1500 // long polls, so that they never hold every connection
 	maxWait        = 30 * time.Second
 	maxQueueing    = 5 * time.Second // for a turn to work
-	maxSending     = 256 << 20       // bytes of large replies that slow readers have yet to take
+	maxSending     = 64 << 20        // bytes of large replies that slow readers have yet to take, in each lane
 	smallReply     = 64 << 10
 )
 
@@ -62,7 +62,6 @@ type site struct {
 	fed     *federation.Federation
 	source  Source
 	waiting chan struct{}
-	sending atomic.Int64
 }
 
 // Handler serves the rounds of source. It expects to be at the root of its host.
@@ -82,13 +81,13 @@ func Handler(fed *federation.Federation, source Source) http.Handler {
 	data("GET /live.js", asset("text/javascript; charset=utf-8", liveJS))
 	data("GET /icon.svg", asset("image/svg+xml", style.Icon))
 	pages := s.lane(mux, s.errorPage)
-	pages("GET /{$}", s.front)
+	pages("GET /{$}", s.remembered(s.front))
 	pages("GET /round/{number}", s.roundPage)
 	pages("GET /round/{number}/post/{post}", s.postPage)
 	pages("GET /", func(*http.Request) (reply, error) { return reply{}, errNoSuchThing })
 	scans := s.lane(mux, s.errorPage)
 	scans("GET /search", s.search)
-	scans("GET /feed.atom", s.feed)
+	scans("GET /feed.atom", s.remembered(s.feed))
 	return mux
 }
 
@@ -131,6 +130,7 @@ type endpoint func(*http.Request) (reply, error)
 // one at a time, so a lane takes at most one core; they are sent in parallel.
 func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(pattern string, e endpoint) {
 	turns := make(chan struct{}, 1)
+	var sending atomic.Int64
 	work := func(r *http.Request, e endpoint) (reply, error) {
 		if err := s.await(r); err != nil {
 			return reply{}, err
@@ -149,7 +149,7 @@ func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(patter
 			secure(w.Header())
 			rep, err := work(r, e)
 			if err == nil {
-				err = s.send(w, r, rep)
+				err = send(w, r, rep, &sending)
 			}
 			if err != nil {
 				p := asProblem(err)
@@ -163,6 +163,28 @@ func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(patter
 	}
 }
 
+// remembered repeats e's answer to a request with no query for a second, or
+// until the next round: every open page asks for the same thing at once. The
+// lane's turn guards what it keeps.
+func (s *site) remembered(e endpoint) endpoint {
+	var kept reply
+	var next uint64
+	var made time.Time
+	return func(r *http.Request) (reply, error) {
+		if r.URL.RawQuery != "" {
+			return e(r)
+		}
+		if now := s.source.Next(); now != next || time.Since(made) > time.Second {
+			rep, err := e(r)
+			if err != nil {
+				return reply{}, err
+			}
+			kept, next, made = rep, now, time.Now()
+		}
+		return kept, nil
+	}
+}
+
 func secure(h http.Header) {
 	h.Set("Content-Security-Policy", contentPolicy)
 	h.Set("X-Content-Type-Options", "nosniff")
@@ -172,10 +194,10 @@ func secure(h http.Header) {
 }
 
 // send writes rep, unless slow readers hold too much memory already.
-func (s *site) send(w http.ResponseWriter, r *http.Request, rep reply) error {
+func send(w http.ResponseWriter, r *http.Request, rep reply, sending *atomic.Int64) error {
 	if size := int64(len(rep.body)); size > smallReply {
-		defer s.sending.Add(-size)
-		if s.sending.Add(size) > maxSending {
+		defer sending.Add(-size)
+		if sending.Add(size) > maxSending {
 			return errBusy
 		}
 	}

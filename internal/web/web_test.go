@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -37,7 +38,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	secrets := federationtest.New(federationtest.Options{Name: "The <Night> Desk"})
+	secrets := federationtest.New(federationtest.Options{Name: "Press & Public"})
 	a, err := archive.Open(t.TempDir(), secrets.Federation)
 	if err != nil {
 		t.Fatal(err)
@@ -131,8 +132,8 @@ func TestPages(t *testing.T) {
 	r := f.Record("The Harbour deal", "harbour fees", "other")
 	r.Unrecovered, r.Convicted, r.Participants = 2, []uint32{7}, 48210
 	f.add(r, 1, 2, 4, 5, 6, 7)
-	f.wants("/", "The &lt;Night&gt; Desk", `>0</a> to <a href="/round/1">`, record.Overfull.Reason(), "had no posts",
-		"3 posts from a crowd of 48,210 · co-signed by 6 of 7", `href="/round/4/post/3"`, "2 further posts", `data-next="5"`)
+	f.wants("/", "Press &amp; Public", `>0</a> to <a href="/round/1">`, record.Overfull.Reason(), "had no posts",
+		"3 posts from a crowd of 48,210 · <span>co-signed by 6 of 7", `href="/round/4/post/3"`, "2 further posts", `data-next="5"`)
 	f.wants("/?before=4", "!Harbour", "!live.js")
 	f.wants("/round/3", record.Overfull.Reason(), `rel="next"`)
 	f.wants("/round/4", "Server 3</bdi><span>not in", "Server 4</bdi><span>signed", "Excluded", `!rel="next"`)
@@ -224,6 +225,33 @@ func TestLongPoll(t *testing.T) {
 	})
 }
 
+// stuck is a reader that stops taking bytes.
+type stuck struct {
+	*httptest.ResponseRecorder
+	until chan struct{}
+}
+
+func (s stuck) Write(b []byte) (int, error) { <-s.until; return len(b), nil }
+
+func TestSlowReadersHoldBoundedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, release := newFixture(t), make(chan struct{})
+		f.publish(slices.Repeat([]string{strings.Repeat("x", 160)}, 2000)...)
+		for range maxSending / f.get("/feed.atom").Body.Len() {
+			go f.handler.ServeHTTP(stuck{httptest.NewRecorder(), release}, httptest.NewRequest("GET", "/feed.atom", nil))
+		}
+		synctest.Wait()
+		if feed, round := f.get("/feed.atom").Code, f.get("/api/v1/rounds/0.bin").Code; feed != 503 || round != 200 {
+			t.Errorf("with the feed's readers stuck: the feed %d, a round %d", feed, round)
+		}
+		close(release)
+		synctest.Wait()
+		if feed := f.get("/feed.atom").Code; feed != 200 {
+			t.Errorf("after they left: %d", feed)
+		}
+	})
+}
+
 func FuzzRequest(f *testing.F) {
 	site := newFixture(f)
 	site.publish(hostile...)
@@ -252,7 +280,7 @@ func BenchmarkRequests(b *testing.B) {
 	for range 60 {
 		f.publish(texts...)
 	}
-	for _, path := range []string{"/", "/round/3", "/round/3/post/1", "/search?q=absent", "/feed.atom", "/api/v1/rounds/3", "/api/v1/rounds/latest.bin"} {
+	for _, path := range []string{"/", "/?before=60", "/round/3", "/round/3/post/1", "/search?q=absent", "/feed.atom", "/api/v1/rounds/3", "/api/v1/rounds/latest.bin"} {
 		b.Run(path[1:], func(b *testing.B) {
 			for b.Loop() {
 				b.ReportMetric(float64(f.get(path).Body.Len()), "bytes")
