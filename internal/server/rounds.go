@@ -38,10 +38,10 @@ func (s *server) followLedger(ctx context.Context) {
 			if r != nil {
 				r.update(view)
 			}
-		}
-		if level && next > reported && len(views) > 0 && views[0].Number < next && next-1 <= views[len(views)-1].Number {
-			s.post(ledger.Published{Round: next - 1})
-			reported = next
+			if level && view.Verdict != nil && view.Number+1 == next && reported < next {
+				s.post(ledger.Published{Round: view.Number})
+				reported = next
+			}
 		}
 		select {
 		case <-block:
