@@ -118,6 +118,9 @@ func (s *session) onStatus(l *link, m *wire.Status) {
 // blame notes a server's trouble, and backs off from it.
 func (s *session) blame(p *peer, trouble error) {
 	wait := min(s.prompt<<min(p.failures, 10), 2*s.period)
+	if s.entry == nil && trouble == ErrUnreachable {
+		wait = min(wait, s.period/2) // the fault may be ours, and then trying burdens nobody
+	}
 	p.trouble, p.since, p.retry = trouble, s.now, s.now.Add(s.between(wait/2, wait))
 	p.failures++
 }

@@ -1,0 +1,282 @@
+package client_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+func seeds() byte {
+	if testing.Short() {
+		return 1
+	}
+	return 4
+}
+
+// favourites returns the first two servers in the order of a client with this seed.
+func favourites(t *testing.T, seed byte) (servers []int) {
+	simulate(t, period, seed, func(w *world) {
+		w.run()
+		for range 2 {
+			time.Sleep(time.Second)
+			servers = append(servers, w.client.Status().Entry)
+			w.set(manner{dead: true}, servers...)
+		}
+	})
+	return servers
+}
+
+var faults = map[string]manner{
+	"dead":          {dead: true},
+	"paused":        {paused: true},
+	"stalled":       {stalled: true},
+	"censoring":     {silent: true, hides: true},
+	"hiding":        {hides: true},
+	"withholding":   {withhold: true},
+	"cutting":       {cuts: true},
+	"says closed":   {reply: new(wire.Closed)},
+	"says refused":  {reply: new(wire.Refused)},
+	"says admitted": {reply: new(wire.Admitted)},
+}
+
+// The client's first and second choices turn bad together, which is the worst case.
+func TestTwoBadServersCostNoRound(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds() {
+		bad := favourites(t, seed)
+		for name, fault := range faults {
+			simulate(t, period, seed, func(w *world) {
+				w.run()
+				w.until(3, 0.05)
+				w.set(fault, bad...)
+				w.until(9, 0.05)
+				for round := uint64(3); round < 9; round++ {
+					if offers, uploads, admitted := w.traffic(round); !admitted {
+						t.Errorf("%s, seed %d: missed round %d, with offers %v and uploads %v", name, seed, round, offers, uploads)
+					}
+				}
+				if s := w.client.Status(); s.Stalled || s.Problem != nil {
+					t.Errorf("%s, seed %d: two servers were believed: %v, %v", name, seed, s.Stalled, s.Problem)
+				}
+			})
+		}
+	}
+}
+
+func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds() {
+		bad := favourites(t, seed)
+		for name, fault := range faults {
+			simulate(t, 5*time.Second, seed, func(w *world) {
+				w.run()
+				w.until(3, 0.05)
+				w.set(fault, bad...)
+				w.until(15, 0.05)
+				var missed []uint64
+				for round := uint64(3); round < 15; round++ {
+					if _, _, admitted := w.traffic(round); !admitted {
+						missed = append(missed, round)
+					}
+				}
+				if len(missed) > 2 || len(missed) > 0 && (fault.dead || fault.stalled || fault.cuts || fault.reply != nil) {
+					t.Errorf("%s, seed %d: missed rounds %v", name, seed, missed)
+				}
+			})
+		}
+	}
+}
+
+func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
+	t.Parallel()
+	bad := favourites(t, 1)
+	for name, lie := range map[string]func(*wire.Status){
+		"excluded":        func(s *wire.Status) { s.Standing = wire.Excluded },
+		"suspended":       func(s *wire.Status) { s.Standing = wire.Suspended },
+		"used invitation": func(s *wire.Status) { s.Standing = wire.Unknown },
+		"stalled":         func(s *wire.Status) { s.Stalled = true },
+		"wrong number":    func(s *wire.Status) { s.Client++ },
+		"far ahead":       func(s *wire.Status) { s.Next = 1<<64 - 1 },
+		"far behind":      func(s *wire.Status) { s.Next = 0 },
+		"end of time":     func(s *wire.Status) { s.Now = 1<<63 - 1 },
+	} {
+		simulate(t, period, 1, func(w *world) {
+			w.set(manner{status: lie}, bad...)
+			w.until(12, 0.05)
+			w.run()
+			w.post("heard")
+			w.until(18, 0.05)
+			if rounds, s := w.published("heard"), w.client.Status(); len(rounds) != 1 || rounds[0] > 14 || s.Number != clientNumber || s.Problem != nil {
+				t.Errorf("%s: published in %v, as client %d, with problem %v", name, rounds, s.Number, s.Problem)
+			}
+		})
+	}
+}
+
+func TestThreeServersAreBelievedButNotForGood(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.set(manner{status: func(s *wire.Status) { s.Standing = wire.Suspended }}, everyone...)
+		w.run()
+		w.post("later")
+		w.until(4, 0.05)
+		if got := w.client.Status().Problem; got != client.ErrSuspended {
+			t.Errorf("problem: %v", got)
+		}
+		w.set(manner{}, everyone...)
+		w.until(8, 0.05)
+		if len(w.published("later")) != 1 || w.client.Status().Problem != nil {
+			t.Errorf("after the suspension:%s, %v", w.story(), w.client.Status().Problem)
+		}
+	})
+}
+
+func TestTrapOneSlowBlockCausesNoSecondUpload(t *testing.T) {
+	t.Parallel()
+	check := func(w *world, name string, offers int) {
+		w.until(4, 0.05)
+		if got, uploads, admitted := w.traffic(3); len(got) > offers || len(uploads) != 1 || !admitted {
+			t.Errorf("%s: offers %v, uploads %v, admitted %v", name, got, uploads, admitted)
+		}
+	}
+	simulate(t, period, 1, func(w *world) {
+		w.do(func() { w.admitIn = 4 * time.Second })
+		w.run()
+		check(w, "a block of four seconds", 1)
+	})
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.until(3, 0.05)
+		entry := w.client.Status().Entry
+		w.set(manner{stalled: true}, everyone...)
+		w.set(manner{}, entry)
+		w.do(func() { w.admitIn = 10 * time.Second })
+		check(w, "the others say that the log stands", 3)
+	})
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.until(3, 0.05)
+		w.set(manner{slowRead: 400 * time.Millisecond}, w.client.Status().Entry)
+		check(w, "a thin uplink", 1)
+	})
+}
+
+func TestTrapAStallDoesNotHerdClientsToLiars(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds() {
+		simulate(t, period, seed, func(w *world) {
+			w.run()
+			w.until(3, 0.7)
+			home := w.client.Status().Entry
+			liars := []int{home%7 + 1, (home+1)%7 + 1}
+			w.set(manner{stalled: true}, everyone...)
+			w.set(manner{}, liars...)
+			w.until(3, 0.9)
+			if entry := w.client.Status().Entry; !slices.Contains(liars, entry) {
+				t.Errorf("seed %d: stayed with the stalled server %d", seed, entry)
+			}
+			w.set(manner{}, everyone...)
+			w.until(6, 0.05)
+			if entry := w.client.Status().Entry; entry != home {
+				t.Errorf("seed %d: the entry was %d before the stall, and is %d after it", seed, home, entry)
+			}
+		})
+	}
+}
+
+func TestAnEntryIsShunnedOnlyForAMissedRound(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.until(3, 0.05)
+		home := w.client.Status().Entry
+		w.set(manner{withhold: true}, home)
+		w.until(5, 0.05)
+		if entry := w.client.Status().Entry; entry != home {
+			t.Errorf("left server %d for %d without missing a round", home, entry)
+		}
+		w.set(manner{withhold: true}, everyone...)
+		w.until(6, 0.05)
+		if _, uploads, _ := w.traffic(5); w.client.Status().Entry == home || len(uploads) != 3 {
+			t.Errorf("after missing a round, with uploads %v, the entry is %d", uploads, w.client.Status().Entry)
+		}
+	})
+}
+
+func TestAnOutageIsReportedAndCheapAndEnds(t *testing.T) {
+	t.Parallel()
+	for name, dead := range map[string][]int{"three down": {2, 4, 6}, "all down": everyone} {
+		simulate(t, period, 1, func(w *world) {
+			w.run()
+			w.until(3, 0.05)
+			w.do(func() { w.halted = true })
+			w.set(manner{stalled: true}, everyone...)
+			w.set(manner{dead: true}, dead...)
+			w.post("after")
+			for _, round := range []uint64{3, 10, 23} {
+				w.until(round, 0.09)
+				if s := w.client.Status(); s.Stalled != (len(dead) == 3) || (s.Problem == client.ErrUnreachable) != (len(dead) == 7) {
+					t.Errorf("%s, in round %d: stalled %v, problem %v", name, round, s.Stalled, s.Problem)
+				}
+			}
+			w.do(func() {
+				if w.halted = false; w.handshakes > 4*(20+10) {
+					t.Errorf("%s: the four working servers shook hands %d times in 20 periods", name, w.handshakes)
+				}
+				t.Logf("%s: %d dials and %d handshakes in 20 periods", name, w.dials, w.handshakes)
+			})
+			w.set(manner{}, everyone...)
+			w.until(26, 0.05)
+			if s := w.client.Status(); len(w.published("after")) != 1 || s.Stalled || s.Problem != nil {
+				t.Errorf("%s, afterwards:%s; stalled %v, problem %v", name, w.story(), s.Stalled, s.Problem)
+			}
+		})
+	}
+}
+
+func TestAWrongClockIsCorrected(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range []time.Duration{-50 * 365 * 24 * time.Hour, -time.Hour, -20 * time.Second, 20 * time.Second, 9 * time.Hour} {
+		simulate(t, period, 1, func(w *world) {
+			var by atomic.Int64
+			by.Store(int64(wrong))
+			w.hooks.Wall = func() time.Time { return time.Now().Add(time.Duration(by.Load())) }
+			w.set(manner{dead: true}, 1, 2)
+			w.run()
+			w.post("wrong")
+			w.until(3, 0.9)
+			w.wantPublished("wrong", 2)
+			by.Store(0) // its owner sets it right, which to the client is like waking from sleep
+			w.post("right")
+			w.until(5, 0.05)
+			w.wantPublished("right", 4)
+		})
+	}
+}
+
+func TestTwoServersCannotMoveTheClock(t *testing.T) {
+	t.Parallel()
+	bad := favourites(t, 1)
+	for _, by := range []int64{-20_000, 20_000} {
+		simulate(t, period, 1, func(w *world) {
+			w.set(manner{status: func(s *wire.Status) { s.Now += uint64(by) }}, bad...)
+			w.run()
+			w.until(5, 0.05)
+			if got := w.client.Status().ClockError; got != 0 {
+				t.Errorf("liars moved the clock by %v", got)
+			}
+		})
+	}
+	simulate(t, period, 1, func(w *world) {
+		w.set(manner{slowRead: 2 * time.Second}, everyone...)
+		w.run()
+		w.until(3, 0.05)
+		if s := w.client.Status(); s.ClockError != 0 || s.Entry == 0 {
+			t.Errorf("a slow network moved the clock by %v, with entry %d", s.ClockError, s.Entry)
+		}
+	})
+}

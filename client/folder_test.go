@@ -1,0 +1,194 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
+)
+
+func TestAFolderKeepsNoTraceOfAPublishedPost(t *testing.T) {
+	t.Parallel()
+	var images [][]byte
+	for _, posts := range []int{0, 3} {
+		simulate(t, period, 1, func(w *world) {
+			w.run()
+			for range posts {
+				w.post("a secret")
+			}
+			w.until(5, 0.65)
+			w.crash()
+			// Even whoever has the keys finds the same.
+			id := must(folder.OpenIdentity(must(w.folder.ReadFile(folder.IdentityFile)), ""))
+			images = append(images, must(id.OpenState(must(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Image())
+		})
+	}
+	if !bytes.Equal(images[0], images[1]) {
+		t.Error("the outbox shows that it has been used")
+	}
+}
+
+func newFolder(t *testing.T, cfg client.Config) (string, client.Config) {
+	path := t.TempDir()
+	dir := must(client.OpenDir(path))
+	t.Cleanup(func() { dir.Close() })
+	cfg.Folder = dir
+	fed := federationtest.New(federationtest.Options{})
+	if err := client.Create(cfg, fed.Federation, fed.Invite(1)); err != nil {
+		t.Fatal(err)
+	}
+	return path, cfg
+}
+
+// queue leaves a post waiting in a folder.
+func queue(t *testing.T, cfg client.Config, text string) {
+	c := must(client.Open(cfg))
+	must(c.Post(text))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := c.Run(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPassphrase(t *testing.T) {
+	t.Parallel()
+	path, cfg := newFolder(t, client.Config{Passphrase: "old"})
+	queue(t, cfg, "a secret")
+	if err := client.SetPassphrase(cfg.Folder, "old", "new"); err != nil {
+		t.Fatal(err)
+	}
+	for passphrase, want := range map[string]error{"": client.ErrLocked, "old": client.ErrPassphrase, "new": nil} {
+		cfg.Passphrase = passphrase
+		if c, err := client.Open(cfg); err != want || err == nil && c.Waiting()[0].Text != "a secret" {
+			t.Errorf("passphrase %q: %v, want %v", passphrase, err, want)
+		}
+	}
+	for _, entry := range must(os.ReadDir(path)) {
+		if file, _ := os.ReadFile(filepath.Join(path, entry.Name())); bytes.Contains(file, []byte("a secret")) {
+			t.Errorf("%s holds the text", entry.Name())
+		}
+	}
+}
+
+func TestDamageIsNamedAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	path, cfg := newFolder(t, client.Config{})
+	queue(t, cfg, "kept")
+	if _, err := client.OpenDir(path); err == nil || !strings.Contains(err.Error(), "already running") {
+		t.Errorf("a second opening: %v", err)
+	}
+	other := federationtest.New(federationtest.Options{}).Marshal()
+	for _, name := range []string{folder.IdentityFile, folder.OutboxFile, folder.FederationFile} {
+		good := must(cfg.Folder.ReadFile(name))
+		flipped := slices.Clone(good)
+		flipped[len(good)-9] ^= 0x80
+		for _, bad := range [][]byte{nil, good[:len(good)/2], flipped, other} {
+			cfg.Folder.WriteFile(name, bad)
+			if _, err := client.Open(cfg); err == nil || !strings.Contains(err.Error(), name+" is damaged") {
+				t.Errorf("%s of %d bytes: %v", name, len(bad), err)
+			}
+		}
+		cfg.Folder.WriteFile(name, good)
+	}
+	if c := must(client.Open(cfg)); len(c.Waiting()) != 1 {
+		t.Errorf("waiting: %v", c.Waiting())
+	}
+	if _, err := client.Open(client.Config{Folder: new(client.Memory)}); err != client.ErrNotJoined {
+		t.Errorf("an empty folder: %v", err)
+	}
+}
+
+func TestBadPosts(t *testing.T) {
+	t.Parallel()
+	_, cfg := newFolder(t, client.Config{})
+	c := must(client.Open(cfg))
+	for _, text := range []string{"", strings.Repeat("x", 161), "\xff"} {
+		if _, err := c.Post(text); err == nil {
+			t.Errorf("%q was accepted", text)
+		}
+	}
+	for range outbox.Slots {
+		must(c.Post(strings.Repeat("x", 160)))
+	}
+	if _, err := c.Post("one more"); err != client.ErrFull {
+		t.Errorf("a full queue: %v", err)
+	}
+}
+
+// publishing returns a federation whose servers publish whatever file returns.
+func publishing(t *testing.T, file func(fed *federationtest.Federation, server int) []byte) *federationtest.Federation {
+	var options federationtest.Options
+	var fed *federationtest.Federation
+	for i := range options.Addresses {
+		web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(file(fed, i+1)) }))
+		options.Addresses[i].URL = "http://" + web.Listener.Addr().String()
+		options.Addresses[i].Client = fmt.Sprintf("honest.example:%d", i+1)
+		t.Cleanup(web.Close)
+		defer web.Start()
+	}
+	fed = federationtest.New(options)
+	return fed
+}
+
+func TestJoinRefusesAnotherFederation(t *testing.T) {
+	t.Parallel()
+	other := federationtest.New(federationtest.Options{}).Marshal()
+	fed := publishing(t, func(*federationtest.Federation, int) []byte { return other })
+	cfg := client.Config{Folder: new(client.Memory)}
+	if err := client.Join(t.Context(), cfg, fed.Invite(1).String()); err == nil || !strings.Contains(err.Error(), "another federation") {
+		t.Errorf("Join: %v", err)
+	}
+	if _, err := cfg.Folder.ReadFile(folder.IdentityFile); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the folder was written: %v", err)
+	}
+}
+
+// Two of an invitation's three servers publish the right federation with
+// addresses of their own choosing.
+func TestJoinKeepsTheHonestAddressesAndItsKey(t *testing.T) {
+	t.Parallel()
+	fed := publishing(t, func(fed *federationtest.Federation, server int) []byte {
+		if server == 4 {
+			return fed.Marshal()
+		}
+		return bytes.ReplaceAll(fed.Marshal(), []byte("honest.example"), []byte("hostile.example"))
+	})
+	var dialled sync.Map
+	cfg := client.Config{Folder: new(client.Memory), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if dialled.Store(address, true); strings.Contains(address, ".example") {
+			return nil, errors.New("unreachable")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	var keys [][]byte
+	for range 2 {
+		if err := client.Join(t.Context(), cfg, fed.Invite(1).String()); err == nil || !strings.Contains(err.Error(), "not lost") {
+			t.Fatalf("Join: %v", err)
+		}
+		keys = append(keys, must(folder.OpenIdentity(must(cfg.Folder.ReadFile(folder.IdentityFile)), "")).Key)
+	}
+	if !bytes.Equal(keys[0], keys[1]) {
+		t.Error("a second try made a new key, and the invitation may be spent on the first")
+	}
+	for _, s := range fed.Servers {
+		if _, ok := dialled.Load(s.ClientAddress); !ok {
+			t.Errorf("%s was never tried", s.ClientAddress)
+		}
+	}
+}

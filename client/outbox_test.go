@@ -1,0 +1,271 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+const period = 30 * time.Second
+
+func TestPostsGoOneARoundInOrder(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.post("one")
+		w.until(3, 0.05)
+		if got, want := w.story(), " accepted queued sent2 saved2 published2"; got != want {
+			t.Errorf("events:%s, want%s", got, want)
+		}
+		w.post("same")
+		w.post("same")
+		w.until(7, 0.05)
+		w.wantPublished("same", 3, 4)
+		for round := uint64(2); round < 7; round++ {
+			offers, uploads, _ := w.traffic(round)
+			gone := w.offered[round].Sub(w.deadline(round - 1))
+			if len(offers) != 1 || len(uploads) != 1 || gone < period/10 || gone > period*6/10 {
+				t.Errorf("round %d: offers %v and uploads %v, %v into the window", round, offers, uploads, gone)
+			}
+		}
+		if w.dials != 1 || len(w.client.Waiting()) != 0 {
+			t.Errorf("%d connections, and %v still waiting", w.dials, w.client.Waiting())
+		}
+	})
+}
+
+func TestAPostJustBeforeTheMomentMakesIt(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.until(3, 0.05)
+		moment := w.client.Status().Moment
+		time.Sleep(time.Until(moment) - 400*time.Millisecond)
+		w.post("late")
+		w.until(4, 0.05)
+		w.wantPublished("late", 3)
+		if !w.offered[3].Equal(moment) {
+			t.Errorf("sent at %v, want %v", w.offered[3], moment)
+		}
+	})
+}
+
+func TestRetries(t *testing.T) {
+	t.Parallel()
+	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 3, record.GaveUp: 3, record.Published: 3, record.Overfull: 4} {
+		simulate(t, period, 1, func(w *world) {
+			w.abort(2, outcome)
+			w.run()
+			w.post("again")
+			w.until(7, 0.05)
+			w.wantPublished("again", want)
+			if story := w.story(); !strings.Contains(story, "saved2 retry2 sent") {
+				t.Errorf("%v:%s", outcome, story)
+			}
+			if w.decrypt(w.admitted[2])[0] == w.decrypt(w.admitted[want])[0] {
+				t.Errorf("%v: the nonce was used again", outcome)
+			}
+		})
+	}
+}
+
+func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.do(func() {
+			w.edit = func(r *record.Record) {
+				if r.Number == 2 {
+					r.Posts[0].Nonce++
+				}
+			}
+		})
+		w.run()
+		w.post("popular")
+		w.until(6, 0.05)
+		w.wantPublished("popular", 2, 3)
+	})
+}
+
+// The network hides round 2 and its receipts from the client, which must not
+// conclude that the post was lost.
+func TestTrapNoTimeoutCausesAResend(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.post("once")
+		w.until(2, 0.05)
+		w.set(manner{hides: true}, everyone...)
+		w.until(9, 0.05)
+		w.set(manner{}, everyone...)
+		w.until(14, 0.05)
+		w.wantPublished("once", 2)
+		if _, _, admitted := w.traffic(3); !admitted {
+			t.Error("the client left out round 3, whose terms it had")
+		}
+		if !strings.HasSuffix(w.story(), "saved2 published2") {
+			t.Errorf("events:%s", w.story())
+		}
+	})
+}
+
+// Rounds 2 to 4 have no chance. While round 4 fills, the newest terms that the
+// client has are those of round 5, and while 5 fills, those of 6.
+func TestTrapChanceIsThatRoundsOwn(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.do(func() {
+			w.edit = func(r *record.Record) {
+				if r.Number+2 != 5 {
+					r.Next.Chance = 0
+				}
+			}
+		})
+		w.run()
+		w.post("patient")
+		w.until(8, 0.05)
+		w.wantPublished("patient", 5)
+	})
+}
+
+// simulate checks that no round has two headers.
+func TestOneHeaderARoundAcrossCrashes(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		for share := 0.0; share < 3; share += 0.13 {
+			w.run()
+			w.until(2, share+0.13)
+			w.crash()
+		}
+		if _, uploads, _ := w.traffic(3); len(uploads) != 1 {
+			t.Errorf("round 3 had uploads %v", uploads)
+		}
+	})
+}
+
+func TestACrashNeitherLosesNorRepeatsAQueuedPost(t *testing.T) {
+	t.Parallel()
+	for _, crash := range []float64{0.65, 1.02, 1.08, 1.65, 2.65} {
+		for _, away := range []uint64{0, 1, 40} {
+			simulate(t, period, 1, func(w *world) {
+				w.run()
+				ids := []client.PostID{w.post("a"), w.post("b"), w.post("c")}
+				w.until(2, crash)
+				w.crash()
+				w.until(2+away, crash)
+				w.run()
+				w.until(9+away, 0.05)
+				for i, text := range []string{"a", "b", "c"} {
+					told := slices.ContainsFunc(w.events, func(e client.Event) bool { return e.Post == ids[i] && e.Kind == client.Published })
+					if rounds := w.published(text); len(rounds) != 1 || !told {
+						t.Errorf("crash at %v for %d rounds: %q is in %v:%s", crash, away, text, rounds, w.story())
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestStoppingKeepsAnAcceptedPost(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.until(2, 0.9)
+		w.post("kept")
+		w.stop()
+		if _, err := w.client.Post("too late"); err != client.ErrStopped {
+			t.Errorf("Post after Run: %v", err)
+		}
+		w.run()
+		w.until(4, 0.05)
+		w.wantPublished("kept", 3)
+	})
+}
+
+func TestAFailedWriteSendsNothing(t *testing.T) {
+	t.Parallel()
+	for _, lose := range []bool{true, false} {
+		for _, crash := range []bool{true, false} {
+			simulate(t, period, 1, func(w *world) {
+				w.run()
+				w.post("first")
+				w.post("second")
+				w.until(3, 0.05)
+				w.do(func() { w.folder.refuse, w.folder.lose = true, lose })
+				w.until(3, 0.99)
+				if offers, _, _ := w.traffic(3); len(offers) > 0 || w.client.Status().Problem == nil {
+					t.Errorf("offers %v, problem %v", offers, w.client.Status().Problem)
+				}
+				w.until(4, 0.01)
+				w.do(func() { w.folder.refuse, w.folder.lose = false, false })
+				if crash {
+					w.crash()
+					w.run()
+				}
+				w.until(7, 0.05)
+				w.wantPublished("first", 2)
+				w.wantPublished("second", 4)
+			})
+		}
+	}
+}
+
+// With the same coins, a client with posts and one without must do the same
+// things at the same nanosecond, whatever happens to them.
+func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
+	t.Parallel()
+	restart := func(stop func(*world), away uint64) func(*world) {
+		return func(w *world) { w.until(3, 0.9); stop(w); w.until(3+away, 0.95); w.run() }
+	}
+	entry := func(m manner) func(*world) {
+		return func(w *world) { w.set(m, w.client.Status().Entry) }
+	}
+	for name, trouble := range map[string]func(*world){
+		"all well":      func(*world) {},
+		"overfull":      func(w *world) { w.abort(3, record.Overfull) },
+		"gave up":       func(w *world) { w.abort(3, record.GaveUp) },
+		"entry dead":    entry(manner{dead: true}),
+		"entry paused":  entry(manner{paused: true}),
+		"entry censors": entry(manner{silent: true, hides: true}),
+		"withheld": func(w *world) {
+			w.set(manner{withhold: true}, everyone...)
+			w.until(5, 0)
+			w.set(manner{}, everyone...)
+		},
+		"terms late":  func(w *world) { w.set(manner{hides: true}, everyone...); w.until(5, 0.7); w.set(manner{}, everyone...) },
+		"short stop":  restart(func(w *world) { w.stop() }, 0),
+		"short crash": restart((*world).crash, 1),
+		"long crash":  restart((*world).crash, 20),
+	} {
+		t.Run(name, func(t *testing.T) {
+			var traces [][]string
+			for _, posts := range []int{0, 1, 5} {
+				simulate(t, period, 2, func(w *world) {
+					w.run()
+					w.until(3, 0.05)
+					for i := range posts {
+						w.post(strings.Repeat(fmt.Sprint(i), 1+39*i))
+					}
+					trouble(w)
+					time.Sleep(9 * period)
+					w.stop()
+					if len(w.client.Waiting()) > 0 {
+						t.Errorf("posts are still waiting:%s", w.story())
+					}
+					w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.seen))) })
+				})
+			}
+			for _, other := range traces[1:] {
+				for i := range max(len(other), len(traces[0])) {
+					if i >= len(other) || i >= len(traces[0]) || other[i] != traces[0][i] {
+						t.Fatalf("the traces part at step %d:\n%.300q\n%.300q", i, traces[0][i:], other[i:])
+					}
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,478 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+	"github.com/lanternwall/lanternwall/record/recordtest"
+)
+
+// A world is a federation in virtual time, for what real servers cannot be made
+// to do on cue, and for timings that must be compared exactly. It speaks TLS,
+// signs records and receipts, and decrypts what the one real client sends. Its
+// first round to fill is 2, and each record comes a second after its deadline.
+type world struct {
+	t       *testing.T
+	ctx     context.Context
+	fed     *federationtest.Federation
+	start   time.Time
+	secrets [7]*submission.SealingSecret
+	keys    [7][]byte
+	running sync.WaitGroup
+
+	mu                sync.Mutex
+	changed           chan struct{}
+	manner            [8]manner
+	log               *recordtest.Log
+	edit              func(*record.Record) // may change each record before it is signed
+	halted            bool                 // no round closes
+	admitIn           time.Duration        // from a body to its admission
+	admitted          map[uint64]*submission.Submission
+	offers            map[uint64][]int
+	uploads           map[uint64][]int
+	headers           map[uint64]map[string]bool
+	offered           map[uint64]time.Time // first
+	seen              []string             // all that the network and the disk saw the client do
+	events            []client.Event
+	dials, handshakes int
+
+	folder *spyFolder
+	client *client.Client
+	stop   func()
+	hooks  trace.Hooks
+}
+
+// A manner is how one server behaves. The zero one is honest.
+type manner struct {
+	dead     bool // refuses and drops connections
+	paused   bool // neither reads nor writes
+	stalled  bool
+	silent   bool // never answers an offer
+	hides    bool // sends no records
+	withhold bool // takes bodies, and drops them
+	cuts     bool // hangs up in the middle of a body
+	slowRead time.Duration
+	status   func(*wire.Status)
+	reply    *wire.Reply
+}
+
+const clientNumber = 77
+
+// simulate runs a test in a new world. The seed fixes the client's schedule.
+func simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		fed := federationtest.New(federationtest.Options{Period: period, Capacity: 10, Seed: "world"})
+		ctx, cancel := context.WithCancel(context.Background())
+		w := &world{
+			t: t, ctx: ctx, fed: fed, start: time.Now(), log: recordtest.New(fed), changed: make(chan struct{}),
+			edit: func(*record.Record) {}, admitIn: 300 * time.Millisecond, stop: func() {}, hooks: trace.Hooks{Seed: &[32]byte{seed}},
+			admitted: map[uint64]*submission.Submission{}, offers: map[uint64][]int{}, uploads: map[uint64][]int{},
+			headers: map[uint64]map[string]bool{}, offered: map[uint64]time.Time{},
+		}
+		for i := range w.keys {
+			var secret []byte
+			secret, w.keys[i] = submission.GenerateSealingKey()
+			w.secrets[i] = must(submission.ParseSealingSecret(secret))
+		}
+		w.folder = &spyFolder{w: w}
+		if err := client.Create(client.Config{Folder: w.folder}, fed.Federation, fed.Invite(1)); err != nil {
+			t.Fatal(err)
+		}
+		w.running.Go(w.publish)
+		defer w.running.Wait()
+		defer cancel()
+		defer func() { w.stop() }()
+		test(w)
+		w.stop()
+		w.do(func() {
+			for round, headers := range w.headers {
+				if len(headers) > 1 || len(w.uploads[round]) > 3 {
+					t.Errorf("round %d: %d headers and %d uploads", round, len(headers), len(w.uploads[round]))
+				}
+			}
+		})
+	})
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// do changes or reads the world.
+func (w *world) do(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+func (w *world) set(m manner, servers ...int) {
+	w.do(func() {
+		for _, n := range servers {
+			w.manner[n] = m
+		}
+	})
+}
+
+var everyone = []int{1, 2, 3, 4, 5, 6, 7}
+
+// await waits until done, called under the lock, is true.
+func (w *world) await(ctx context.Context, done func() bool) bool {
+	for {
+		w.mu.Lock()
+		ok, changed := done(), w.changed
+		w.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (w *world) deadline(round uint64) time.Time {
+	return w.start.Add(time.Duration(int64(round)-1) * w.fed.Period)
+}
+
+// until sleeps until the given share of a round's window has gone.
+func (w *world) until(round uint64, share float64) {
+	time.Sleep(time.Until(w.deadline(round).Add(time.Duration((share - 1) * float64(w.fed.Period)))))
+	synctest.Wait()
+}
+
+func (w *world) note(format string, args ...any) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.seen = append(w.seen, fmt.Sprintf("%015d ", time.Since(w.start))+fmt.Sprintf(format, args...))
+}
+
+func (w *world) publish() {
+	time.Sleep(time.Microsecond) // the test sets the scene first
+	for round := uint64(0); ; round++ {
+		if round >= 2 && !sleep(w.ctx, time.Until(w.deadline(round))+time.Second) || !w.await(w.ctx, func() bool { return !w.halted }) {
+			return
+		}
+		w.do(func() {
+			r := w.log.Record()
+			r.Closed, r.Next.Deadline, r.Next.SealingKeys = w.deadline(round), w.deadline(round+2), w.keys
+			if sub := w.admitted[round]; sub != nil {
+				r.Posts = w.decrypt(sub)
+				r.Count = len(r.Posts)
+			}
+			w.edit(&r)
+			w.log.Add(r)
+		})
+	}
+}
+
+func (w *world) decrypt(sub *submission.Submission) []record.Post {
+	scheme := submission.Scheme{Federation: w.fed.ID(), Round: sub.Header.Round, Shape: table.ShapeFor(w.fed.Capacity)}
+	var pads [7]field.Vector
+	for i := range 5 {
+		seeds := must(scheme.Unseal(w.secrets[i], sub.Header, i+1, sub.Packets[i]))
+		pads[i] = scheme.Pads().Pad(scheme.KeyShare(i+1, []submission.Held{{Header: sub.Header, Seeds: seeds}}))
+	}
+	pad, _ := share.Open(pads, len(sub.Ciphertext))
+	plain := slices.Clone(sub.Ciphertext)
+	plain.Sub(pad.Secret())
+	return table.Posts(scheme.Shape.Peel(scheme.Shape.TagWords(plain), 1).Solve(plain))
+}
+
+// abort makes a round end in the given way.
+func (w *world) abort(round uint64, outcome record.Outcome) {
+	w.do(func() {
+		w.edit = func(r *record.Record) {
+			if r.Number == round {
+				r.Outcome, r.Posts, r.Count = outcome, nil, 0
+			}
+		}
+	})
+}
+
+func (w *world) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	n := 1 + slices.IndexFunc(everyone, func(n int) bool { return w.fed.Server(n).ClientAddress == address })
+	w.note("dial %d", n)
+	var dead bool
+	w.do(func() { w.dials++; dead = w.manner[n].dead })
+	if !sleep(ctx, latency(n)) || dead {
+		return nil, errors.New("connection refused")
+	}
+	w.do(func() { w.handshakes++ })
+	near, far := net.Pipe()
+	w.running.Go(func() { (&server{world: w, n: n, Conn: far}).run() })
+	return &spyConn{near, w, n}, nil
+}
+
+// latency differs by server, so that no two messages arrive at the same instant.
+func latency(server int) time.Duration {
+	return time.Duration(20_000+server*server*317) * time.Microsecond
+}
+
+type spyConn struct {
+	net.Conn
+	w      *world
+	server int
+}
+
+func (c *spyConn) Write(p []byte) (int, error) {
+	c.w.note("write %d bytes to %d", len(p), c.server)
+	return c.Conn.Write(p)
+}
+
+// A spyFolder reports writes, and can fail them.
+type spyFolder struct {
+	client.Memory
+	w            *world
+	lose, refuse bool // the write does not land; it reports an error
+}
+
+func (f *spyFolder) WriteFile(name string, data []byte) (err error) {
+	f.w.note("sync %d bytes to %s", len(data), name)
+	f.w.mu.Lock()
+	defer f.w.mu.Unlock()
+	if !f.lose {
+		f.Memory.WriteFile(name, data)
+	}
+	if f.refuse {
+		return errors.New("no space left on device")
+	}
+	return nil
+}
+
+// run starts the client from its folder.
+func (w *world) run() {
+	w.client = must(client.Open(client.Config{Folder: w.folder, Dial: w.dial, OnEvent: func(e client.Event) {
+		if e.Post != 0 {
+			time.Sleep(time.Millisecond) // which must not show
+			w.do(func() { w.events = append(w.events, e) })
+		}
+	}}))
+	ctx, cancel := context.WithCancel(trace.With(w.ctx, &w.hooks))
+	done := make(chan error)
+	go func() { done <- w.client.Run(ctx) }()
+	w.stop = sync.OnceFunc(func() { cancel(); <-done })
+}
+
+// crash stops the client without its last write.
+func (w *world) crash() {
+	w.do(func() { w.folder.lose = true })
+	w.stop()
+	w.do(func() { w.folder.lose = false })
+}
+
+func (w *world) post(text string) client.PostID { return must(w.client.Post(text)) }
+
+// wantPublished checks the rounds in which a text has appeared.
+func (w *world) wantPublished(text string, want ...uint64) {
+	w.t.Helper()
+	if got := w.published(text); !slices.Equal(got, want) {
+		w.t.Errorf("%q is in rounds %v, want %v; its way: %s", text, got, want, w.story())
+	}
+}
+
+func (w *world) published(text string) (rounds []uint64) {
+	w.do(func() {
+		for _, r := range w.log.Rounds {
+			if len(r.Posts) > 0 && r.Posts[0].Text == text {
+				rounds = append(rounds, r.Number)
+			}
+		}
+	})
+	return rounds
+}
+
+func (w *world) story() (s string) {
+	w.do(func() {
+		for _, e := range w.events {
+			if s += " " + string(e.Kind); e.Round != 0 {
+				s += fmt.Sprint(e.Round)
+			}
+		}
+	})
+	return s
+}
+
+// traffic returns the servers that had offers and bodies in a round.
+func (w *world) traffic(round uint64) (offers, uploads []int, admitted bool) {
+	w.do(func() {
+		offers, uploads, admitted = slices.Clone(w.offers[round]), slices.Clone(w.uploads[round]), w.admitted[round] != nil
+	})
+	return offers, uploads, admitted
+}
+
+// A server is the far end of one connection.
+type server struct {
+	*world
+	net.Conn
+	n   int
+	ctx context.Context
+
+	// Under the world's lock.
+	out       []wire.Message
+	told      *wire.Status
+	following bool
+	next      uint64
+	waiting   []uint64 // rounds whose receipts are owed
+}
+
+func (s *server) Read(p []byte) (int, error) {
+	var m manner
+	s.await(s.ctx, func() bool { m = s.manner[s.n]; return !m.paused })
+	sleep(s.ctx, m.slowRead)
+	return s.Conn.Read(p)
+}
+
+func (s *server) run() {
+	var cancel func()
+	s.ctx, cancel = context.WithCancel(s.world.ctx)
+	defer cancel()
+	context.AfterFunc(s.ctx, func() { s.Close() })
+	door := must(wire.NewAcceptor(s.fed.Key(s.n).Identity, func(ed25519.PublicKey) bool { return true }))
+	conn, _, err := door.Accept(s.ctx, s)
+	if err != nil {
+		return
+	}
+	s.running.Go(func() {
+		defer cancel()
+		var m wire.Message
+		for s.await(s.ctx, func() bool { m = s.say(); return m != nil || s.manner[s.n].dead }) && m != nil &&
+			sleep(s.ctx, latency(s.n)) && conn.Send(m) == nil {
+		}
+	})
+	for s.hear(conn) == nil {
+	}
+}
+
+// say returns the next thing that the server has to say, or nil.
+func (s *server) say() (m wire.Message) {
+	manner, next := s.manner[s.n], uint64(len(s.log.Rounds))
+	switch {
+	case manner.dead || manner.paused:
+		return nil
+	case s.told == nil || s.told.Stalled != manner.stalled:
+		s.told = &wire.Status{Standing: wire.Enrolled, Client: clientNumber, Next: next, Stalled: manner.stalled, Now: uint64(time.Now().UnixMilli())}
+		status := *s.told
+		if manner.status != nil {
+			manner.status(&status)
+		}
+		return &status
+	case len(s.out) > 0:
+		m, s.out = s.out[0], s.out[1:]
+		return m
+	case s.following && s.next < next && !manner.hides && !manner.stalled:
+		s.next++
+		return &wire.Round{Bytes: s.log.Rounds[s.next-1].Bytes()}
+	case len(s.waiting) > 0 && s.admitted[s.waiting[0]] != nil && !manner.withhold:
+		header := s.admitted[s.waiting[0]].Header
+		tree := receipt.NewTree(s.fed.Federation, header.Round, 0, []receipt.Member{{Client: header.Client, Header: header.Hash()}})
+		var signatures [7][]byte
+		for i := range 5 {
+			signatures[i] = tree.Sign(s.fed.Key(i + 1))
+		}
+		s.waiting = s.waiting[1:]
+		return &wire.Receipt{Round: header.Round, Bytes: tree.Receipt(0, signatures).Bytes()}
+	}
+	return nil
+}
+
+func (s *server) hear(conn wire.Conn) error {
+	m, err := conn.Receive(wire.Small)
+	switch m := m.(type) {
+	case *wire.Follow:
+		time.Sleep(time.Microsecond) // or it would tie with the choice of the next record
+		s.note("follow from %d at %d", m.From, s.n)
+		s.do(func() { s.following, s.next = true, m.From })
+	case *wire.Enrol:
+		s.do(func() { s.out = append(s.out, &wire.Refusal{Reason: wire.Used}) })
+	case *wire.Offer:
+		header := must(submission.ParseHeader(m.Header))
+		if manner, reply := s.answer(header); reply == wire.Send && !manner.silent {
+			return s.takeBody(conn, header, manner)
+		}
+	}
+	return err
+}
+
+func (s *server) answer(header *submission.Header) (m manner, reply wire.Reply) {
+	round := header.Round
+	s.do(func() {
+		if s.offers[round] = append(s.offers[round], s.n); s.headers[round] == nil {
+			s.headers[round], s.offered[round] = map[string]bool{}, time.Now()
+		}
+		s.headers[round][string(header.Bytes())] = true
+		switch m = s.manner[s.n]; {
+		case m.silent:
+			return
+		case m.reply != nil:
+			reply = *m.reply
+		case m.stalled:
+			reply = wire.Stalled
+		case header.Client != clientNumber:
+			reply = wire.Refused
+		case s.admitted[round] != nil && !m.withhold:
+			reply, s.waiting = wire.Admitted, []uint64{round}
+		case time.Now().After(s.deadline(round)):
+			reply = wire.Closed
+		}
+		s.out = append(s.out, &wire.Answer{Round: round, Reply: reply})
+	})
+	return m, reply
+}
+
+func (s *server) takeBody(conn wire.Conn, header *submission.Header, m manner) error {
+	first, err := conn.Receive(1 << 20)
+	if err != nil {
+		return err
+	}
+	sub, round := &submission.Submission{Header: header, Ciphertext: first.(*wire.Ciphertext).Words}, header.Round
+	s.do(func() { s.uploads[round] = append(s.uploads[round], s.n) })
+	for i := range sub.Packets {
+		packet, err := conn.Receive(wire.Small)
+		if err != nil || m.cuts {
+			return errors.New("cut")
+		}
+		sub.Packets[i] = packet.(*wire.Packet).Sealed
+	}
+	var wait time.Duration
+	s.do(func() { s.waiting, wait = []uint64{round}, s.admitIn })
+	s.running.Go(func() {
+		if !m.withhold && sleep(s.world.ctx, wait) && time.Now().Before(s.deadline(round)) {
+			s.do(func() { s.admitted[round] = sub })
+		}
+	})
+	return nil
+}

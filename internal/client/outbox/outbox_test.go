@@ -1,0 +1,95 @@
+package outbox
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// Whatever becomes of each round, and wherever the client crashes, every post
+// that reached an image is published exactly once.
+func TestExactlyOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		box, want := new(Outbox), uint64(0)
+		image := box.Image()
+		records := []record.Record{{Number: 0}, {Number: 1}}
+		published, queued := map[string]int{}, map[string]bool{}
+
+		// play takes the client through the next round.
+		play := func(chance uint32, outcome record.Outcome, admitted, prompt bool) {
+			r := record.Record{Number: uint64(len(records)), Verdict: record.Verdict{Outcome: outcome}}
+			for ; want+2 <= r.Number || prompt && want < r.Number; want++ {
+				box.Settle(&records[want])
+			}
+			p := box.Take(r.Number, chance, 1<<15, uint32(r.Number))
+			image = box.Image()
+			for _, p := range box.Posts() {
+				queued[p.Text] = true
+			}
+			if p.Sent && admitted && outcome == record.Published {
+				r.Posts = []record.Post{p.Post}
+				published[p.Text]++
+			}
+			records = append(records, r)
+		}
+		var id uint64
+		t.Repeat(map[string]func(*rapid.T){
+			"post": func(*rapid.T) { id++; box.Add(id, fmt.Sprint("post ", id)) },
+			"round": func(t *rapid.T) {
+				play(rapid.Uint32Range(0, record.Certain).Draw(t, "chance"),
+					rapid.SampledFrom([]record.Outcome{record.Published, record.Overfull, record.GaveUp}).Draw(t, "outcome"),
+					rapid.Bool().Draw(t, "admitted"), rapid.Bool().Draw(t, "prompt"))
+			},
+			"absent": func(*rapid.T) { records = append(records, record.Record{Number: uint64(len(records))}) },
+			"crash": func(t *rapid.T) {
+				var err error
+				if box, err = Parse(image); err != nil || len(image) != ImageSize {
+					t.Fatal(err, len(image))
+				}
+				want = box.Resume()
+			},
+		})
+		for range Slots + 3 {
+			play(record.Certain, record.Published, true, true)
+		}
+		for text := range queued {
+			if published[text] != 1 {
+				t.Fatalf("%q was published %d times", text, published[text])
+			}
+		}
+	})
+}
+
+func TestChanceIsExact(t *testing.T) {
+	for _, chance := range []uint32{0, 1, 1000, record.Certain} {
+		var sent uint32
+		for draw := range record.Certain {
+			var box Outbox
+			box.Add(1, "x")
+			if box.Take(2, chance, uint16(draw), 0).Sent {
+				sent++
+			}
+		}
+		if sent != chance {
+			t.Errorf("at a chance of %d, %d draws send", chance, sent)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	var box Outbox
+	f.Add(box.Image())
+	box.Add(1, "first")
+	box.Add(2, "второй")
+	box.Take(9, record.Certain, 0, 5)
+	f.Add(box.Image())
+	f.Fuzz(func(t *testing.T, image []byte) {
+		if box, err := Parse(image); err == nil && !bytes.Equal(box.Image(), image) {
+			t.Error("the image does not encode back to itself")
+		}
+	})
+}
