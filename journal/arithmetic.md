@@ -10,10 +10,10 @@ runs. To repeat them: `go test -run '^$' -bench . -cpu 1 ./internal/field ./inte
 
 | µs | First version | Now, plain Go | Now, AVX-512 |
 | --- | --- | --- | --- |
-| Key shares, for each client in a bucket of 256 | 172 | 155¹ | 32 |
-| The same, in a bucket of 16 | 352 | 240² | 73 |
-| The same, for one client alone (a search) | 3,164 | 1,588 | 742 |
-| A client's own key, 21 expansions | 425 | 300 | 93 |
+| Key shares, for each client in a bucket of 256 | 172 | 156 | 32 |
+| The same, in a bucket of 16 | 352 | 231 | 73 |
+| The same, for one client alone (a search) | 3,164 | 1,572 | 742 |
+| A client's own key, 21 expansions | 425 | 294 | 93 |
 | `Pad`: ten transforms | 889 | 846 | 311 |
 | One transform | 72 | 72 | 22 |
 | `Evaluate` of a fragment (two for each client) | 12.2 | 12.8 | 3.6 |
@@ -25,8 +25,6 @@ runs. To repeat them: `go test -run '^$' -bench . -cpu 1 ./internal/field ./inte
 | `Open` of 540,000 words: five honest | 20,700 | 21,700 | 7,800 |
 | seven honest | 29,400 | 30,700 | 11,300 |
 | seven, of which two lie in their last words | 29,400 | 29,800 | 11,000 |
-
-¹ Through `Scheme.KeyShare`. ² From the rows above and below; the one direct run, on a busy machine, gave 433.
 
 On the real path, with the 34,445-word table that capacity 1,000 ended up with:
 
@@ -100,3 +98,8 @@ table look-ups that depend on the key. The tag is for checking the plain path, n
 have the same weakness. Round keys inside `crypto/aes` cannot be erased either; they wait for the memory to be reused.
 
 The tests also pass as 32-bit x86. The big-endian path compiles and passes `go vet`, but has never been run.
+
+## Fuzzing
+
+Ten minutes each on one core found nothing: `FuzzParse` (13 million inputs), `FuzzOpen` (5.9 million), `FuzzArithmetic` (2.9 million)
+and `FuzzSum` (640,000).
