@@ -24,6 +24,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata",
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"ports":      scriptPorts,
+			"federation": scriptFederation,
 			"eventually": scriptEventually,
 			"capture":    scriptCapture,
 			"replace":    scriptReplace,

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/lanternwall/lanternwall/internal/style"
@@ -91,9 +92,10 @@ func (v *view) serveState(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (v *view) serveRounds(w http.ResponseWriter, _ *http.Request) {
+func (v *view) serveRounds(w http.ResponseWriter, r *http.Request) {
+	from, _ := strconv.ParseUint(r.FormValue("from"), 10, 64) // or all of them
 	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(v.recent())
+	json.NewEncoder(w).Encode(v.since(from))
 }
 
 // servePost takes a text as the request's body, and replies with its ID.

@@ -4,12 +4,12 @@
 
 const $ = (selector, within = document) => within.querySelector(selector);
 const sentence = (s) => s.charAt(0).toUpperCase() + s.slice(1);
-const maxBytes = 160;
+const maxBytes = 160, keptRounds = 20;
 const stepsDone = { accepted: 0, queued: 1, sent: 1, retry: 1, saved: 2, published: 3 };
 
 // The client forgets a text once it is published; this tab keeps it until closed.
 const texts = new Map();
-let leaves = 0, newest = 0, stopped = false, sending = false;
+let leaves = 0, newest = 0, unseen = 0, stopped = false, sending = false;
 
 function element(tag, className, text) {
   return Object.assign(document.createElement(tag), { className, textContent: text });
@@ -50,20 +50,25 @@ function showPost(post) {
   return item;
 }
 
+function showRound(round) {
+  const section = element("section", "", "");
+  section.append(element("h3", "", `Round ${round.number} · ${new Date(round.closed).toLocaleTimeString()}`));
+  if (round.why) section.append(element("p", "muted small", `Aborted: ${round.why}.`));
+  const list = section.appendChild(element("ul", "posts", ""));
+  for (const text of round.posts) {
+    list.appendChild(element("li", "", "")).append(Object.assign(element("p", "post", text), { dir: "auto" }));
+  }
+  return section;
+}
+
+// New rounds are added above the old, so that a reader keeps their place.
 async function showRounds() {
-  const rounds = await (await fetch("rounds")).json();
-  if (rounds.length === 0) return;
-  $("#rounds").replaceChildren(...rounds.flatMap((round) => {
-    const time = new Date(round.closed).toLocaleTimeString();
-    const heading = element("h3", "", `Round ${round.number} · ${time}`);
-    if (round.why) return [heading, element("p", "muted small", `Aborted: ${round.why}.`)];
-    const list = element("ul", "posts", "");
-    for (const text of round.posts) {
-      const post = Object.assign(element("p", "post", text), { dir: "auto" });
-      list.appendChild(element("li", "", "")).append(post);
-    }
-    return [heading, list];
-  }));
+  for (const round of await (await fetch(`rounds?from=${unseen}`)).json()) {
+    $("#rounds").prepend(showRound(round));
+    $("#rounds").children[keptRounds]?.remove();
+    $("#none").hidden = true;
+    unseen = round.number + 1;
+  }
 }
 
 function showCondition(text, well) {

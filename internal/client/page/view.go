@@ -169,12 +169,15 @@ type round struct {
 	Posts  []string  `json:"posts"`
 }
 
-// recent returns the rounds that have something to show, newest first.
-func (v *view) recent() []round {
+// since returns the rounds, from this one on, that have something to show.
+func (v *view) since(from uint64) []round {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	rounds := []round{}
-	for _, r := range slices.Backward(v.rounds) {
+	for _, r := range v.rounds {
+		if r.Number < from {
+			continue
+		}
 		shown := round{r.Number, r.Closed, r.Outcome.Reason(), []string{}}
 		for _, p := range r.Posts {
 			shown.Posts = append(shown.Posts, plain.Text(p.Text))

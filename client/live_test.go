@@ -1,0 +1,247 @@
+//go:build unix
+
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/browsertest"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/localnet/localnettest"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A source is a client of seven real servers.
+type source struct {
+	*client.Client
+	client.Memory
+	t    *testing.T
+	stop func()
+
+	mu        sync.Mutex
+	published map[client.PostID]uint64
+	texts     []string            // of every round verified
+	did       map[uint64][]string // by round: each write to disk and, for each upload, its messages
+	synced    []string            // since the last offer
+	round     uint64
+}
+
+func (s *source) WriteFile(name string, data []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.synced = append(s.synced, fmt.Sprint(name, len(data)))
+	return s.Memory.WriteFile(name, data)
+}
+
+type tap struct {
+	wire.Conn
+	s *source
+}
+
+func (c tap) Send(m wire.Message) error {
+	var encoded bytes.Buffer
+	wire.Write(&encoded, m)
+	c.s.mu.Lock()
+	if _, ok := m.(*wire.Offer); ok && len(c.s.synced) > 0 {
+		c.s.round = c.s.Status().Round
+		c.s.did[c.s.round], c.s.synced = c.s.synced, nil
+	}
+	c.s.did[c.s.round] = append(c.s.did[c.s.round], fmt.Sprintf("%T %d", m, encoded.Len()))
+	c.s.mu.Unlock()
+	return c.Conn.Send(m)
+}
+
+func (s *source) run(cfg client.Config) {
+	s.published, s.did = map[client.PostID]uint64{}, map[uint64][]string{}
+	cfg.Folder, cfg.OnEvent = s, func(e client.Event) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if e.Kind == client.Published {
+			s.published[e.Post] = e.Round
+		} else if e.Kind == client.Verified {
+			for _, p := range e.Record.Posts {
+				s.texts = append(s.texts, p.Text)
+			}
+		}
+	}
+	s.Client = must(client.Open(cfg))
+	ctx, cancel := context.WithCancel(trace.With(context.Background(), &trace.Hooks{
+		Conn: func(_ int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn { return tap{c, s} },
+	}))
+	done := make(chan error)
+	go func() { done <- s.Run(ctx) }()
+	s.stop = sync.OnceFunc(func() { cancel(); <-done })
+	s.t.Cleanup(s.stop)
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for limit := time.Now().Add(3 * time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("never saw", what)
+		}
+	}
+}
+
+// publish posts a text, and returns its round after checking that it is there once.
+func (s *source) publish(text string) (round uint64) {
+	s.t.Helper()
+	id := must(s.Post(text))
+	eventually(s.t, text, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		round = s.published[id]
+		if round != 0 && slices.Index(s.texts, text) != len(s.texts)-1 {
+			s.t.Errorf("the bulletin has %q", s.texts)
+		}
+		return round != 0
+	})
+	return round
+}
+
+func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *source {
+	s := &source{t: t}
+	cfg.Folder = &s.Memory
+	if err := client.Join(t.Context(), cfg, invitation.String()); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestWithRealServers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("skipped: starts seven servers")
+	}
+	n := localnettest.Start(t, federation.Federation{Period: 2 * time.Second, Capacity: 10})
+	eventually(t, "the servers listening", func() bool {
+		return !slices.ContainsFunc(everyone, func(server int) bool { return !listening(n.Addresses.Local(server, localnet.Web)) })
+	})
+
+	t.Run("an invitation works once", func(t *testing.T) {
+		first := join(t, client.Config{}, n.Invite(1))
+		if err := client.Join(t.Context(), client.Config{Folder: &first.Memory}, n.Invite(2).String()); err == nil {
+			t.Error("joined twice in one folder")
+		}
+		second := client.Config{Folder: new(client.Memory)}
+		if err := client.Join(t.Context(), second, n.Invite(1).String()); err != client.ErrUsed {
+			t.Errorf("a used invitation: %v", err)
+		}
+		if err := client.Join(t.Context(), second, n.Invite(2).String()); err != nil {
+			t.Errorf("another invitation in the same folder: %v", err)
+		}
+	})
+
+	t.Run("a round looks the same with a post", func(t *testing.T) {
+		writer, reader := join(t, client.Config{}, n.Invite(3)), join(t, client.Config{}, n.Invite(4))
+		writer.run(client.Config{})
+		reader.run(client.Config{})
+		writer.publish("a first post, which may share its round with connecting")
+		// A busy machine may make either fail over in a round, for which it sends more.
+		for tries := 1; ; tries++ {
+			round := writer.publish(fmt.Sprint("post ", tries))
+			writer.mu.Lock()
+			reader.mu.Lock()
+			with, without := slices.Clone(writer.did[round]), slices.Clone(reader.did[round])
+			reader.mu.Unlock()
+			writer.mu.Unlock()
+			if len(with) == 10 && slices.Equal(with, without) { // a sync, an offer, a ciphertext, seven packets
+				break
+			} else if len(with) == len(without) && len(with) <= 10 || tries == 10 {
+				t.Fatalf("with a post: %q\nwithout: %q", with, without)
+			}
+		}
+	})
+
+	t.Run("through a proxy", func(t *testing.T) { testProxy(t, n) })
+
+	t.Run("two entries fail", func(t *testing.T) {
+		s := join(t, client.Config{}, n.Invite(6))
+		s.run(client.Config{})
+		s.publish("before")
+		killed := s.Status().Entry
+		n.Server(killed).Kill()
+		s.publish("with one killed")
+		paused := n.Server(s.Status().Entry)
+		paused.Signal(syscall.SIGSTOP)
+		defer paused.Signal(syscall.SIGCONT)
+		s.publish("and one paused")
+	})
+}
+
+func listening(address string) bool {
+	conn, err := net.Dial("tcp", address)
+	return err == nil && conn.Close() == nil
+}
+
+// nameSpy notes a name in a SOCKS request: the sign that it was not looked up here.
+type nameSpy struct {
+	net.Conn
+	names *atomic.Int32
+}
+
+func (c nameSpy) Write(p []byte) (int, error) {
+	if bytes.HasPrefix(p, []byte("\x05\x01\x00\x03\x09localhost")) {
+		c.names.Add(1)
+	}
+	return c.Conn.Write(p)
+}
+
+func testProxy(t *testing.T, n *localnet.Net) {
+	if _, err := exec.LookPath("microsocks"); err != nil {
+		browsertest.Missing(t, "microsocks")
+	}
+	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	address := free.Addr().String()
+	free.Close()
+	// -b makes it prefer IPv4 for localhost, which is where the servers are.
+	socks := exec.Command("microsocks", "-i", "127.0.0.1", "-b", "127.0.0.1", "-p", address[len("127.0.0.1:"):], "-u", "source", "-P", "word")
+	if err := socks.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer socks.Wait()
+	defer socks.Process.Kill()
+	eventually(t, "the proxy listening", func() bool { return listening(address) })
+
+	var names atomic.Int32
+	cfg := client.Config{Proxy: "socks5://source:word@" + address, Dial: func(ctx context.Context, network, to string) (net.Conn, error) {
+		if to != address {
+			t.Errorf("dialled %s, past the proxy", to)
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, to)
+		return nameSpy{conn, &names}, err
+	}}
+	invitation := n.Invite(5)
+	for i, url := range invitation.URLs {
+		invitation.URLs[i] = strings.Replace(url, "127.0.0.1", "localhost", 1)
+	}
+	s := join(t, cfg, invitation)
+	if names.Swap(0) == 0 {
+		t.Error("joining gave the proxy no name")
+	}
+
+	s.WriteFile(folder.FederationFile, bytes.ReplaceAll(n.Federation.Marshal(), []byte("127.0.0.1"), []byte("localhost")))
+	cfg.Proxy = "" // the folder remembers it
+	s.run(cfg)
+	s.publish("by proxy")
+	if names.Load() == 0 {
+		t.Error("the client gave the proxy no name")
+	}
+	socks.Process.Kill()
+	eventually(t, "that nothing can be reached", func() bool { return s.Status().Problem == client.ErrUnreachable })
+}
