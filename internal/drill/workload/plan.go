@@ -171,7 +171,6 @@ type Attacker struct {
 	Index  int // among all clients: attackers come after the honest
 	Gang   int // the Index of the first of those it acts with
 	Member int // its place in that gang
-	Size   int // of that gang
 }
 
 // Attackers lists the attackers: in pairs for "cancel", in threes for "collide".
@@ -181,7 +180,7 @@ func (w *Workload) Attackers() []Attacker {
 		size := max(map[string]int{"cancel": 2, "collide": 3}[a.Kind], 1)
 		for i := range a.Clients {
 			index, member := w.Clients+len(all), i%size
-			all = append(all, Attacker{a, index, index - member, member, min(size, a.Clients-i+member)})
+			all = append(all, Attacker{a, index, index - member, member})
 		}
 	}
 	return all

@@ -1,0 +1,60 @@
+package history
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+// Other people's programs read histories, so the fields are a contract.
+func TestEveryFieldOfAKindIsWritten(t *testing.T) {
+	for kind, fields := range map[string]string{
+		Start: "", End: "", Post: "client post text", Saved: "client post round servers", Published: "client post round",
+		Retry: "client post round why", Attack: "client round kind texts", Fault: "servers kind state",
+		Round: "server round status why closed participants unrecovered posts excluded signers digest",
+	} {
+		line, err := json.Marshal(Event{Event: kind})
+		var object map[string]any
+		if err != nil || json.Unmarshal(line, &object) != nil {
+			t.Fatalf("%s: %v", line, err)
+		}
+		for field := range strings.FieldsSeq("event t " + fields) {
+			if object[field] == nil {
+				t.Errorf("%s has no %s", line, field)
+			}
+		}
+	}
+}
+
+func TestGatherJoinsPartsInOrderOfTime(t *testing.T) {
+	dir := t.TempDir()
+	want := []Event{
+		{Event: Post, T: 1, Client: 3, Post: 1, Text: "<\"é\n"},
+		{Event: Saved, T: 2, Client: 3, Post: 1, Round: 4, Servers: []int{1, 2, 3, 4, 5}},
+		{Event: End, T: 3, Round: 4},
+	}
+	for i, folder := range []string{"b", "a/deep", "b"} { // the last adds to the first
+		r, err := NewRecorder(filepath.Join(dir, folder), "part")
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Event(want[i])
+		r.Measure(Measure{Exit: &Exit{Server: 1}})
+		if err := r.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	events, measures, err := Gather(dir)
+	if err != nil || !reflect.DeepEqual(events, want) || len(measures) != 3 {
+		t.Fatalf("got %+v, %d measures, %v", events, len(measures), err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "cut"+EventsEnding), []byte(`{"event":"en`), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := Gather(dir); err == nil {
+		t.Error("a damaged line was passed over")
+	}
+}
