@@ -280,3 +280,39 @@ func TestTwoServersCannotMoveTheClock(t *testing.T) {
 		}
 	})
 }
+
+// A suspended newsroom may have thousands of clients, and a stall has them all.
+func TestAClientThatNobodyWillServeAsksSeldom(t *testing.T) {
+	t.Parallel()
+	for name, m := range map[string]manner{
+		"stalled":   {stalled: true},
+		"suspended": {status: func(s *wire.Status) { s.Standing = wire.Suspended }, reply: new(wire.Refused)},
+	} {
+		simulate(t, period, 1, func(w *world) {
+			w.run()
+			w.until(3, 0.05)
+			w.stop()
+			w.set(m, everyone...)
+			w.run()
+			w.until(13, 0.05)
+			w.stop()
+			if t.Logf("%s: %d handshakes in 10 periods", name, w.handshakes); w.handshakes > 7*(10+5) {
+				t.Errorf("%s: that is more than one a server and period", name)
+			}
+		})
+	}
+}
+
+func TestAChattyEntryIsLeft(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.run()
+		w.until(3, 0.05)
+		home := w.client.Status().Entry
+		w.set(manner{chatty: true}, home)
+		w.until(6, 0.05)
+		if _, _, admitted := w.traffic(5); w.client.Status().Entry == home || !admitted {
+			t.Errorf("the entry is %d, was %d; admitted: %v", w.client.Status().Entry, home, admitted)
+		}
+	})
+}

@@ -26,6 +26,7 @@ type link struct {
 	helper    bool         // it has been asked for a late record
 	following bool
 	from      uint64 // of the last Follow
+	spent     int    // of its allowance, since the last new record
 	outrun    int    // records that others delivered since it last delivered one
 
 	writers *sync.WaitGroup

@@ -74,6 +74,7 @@ func (s *session) onRound(l *link, m *wire.Round) error {
 		return err
 	}
 	s.want, s.crowd = r.Number+1, r.Participants
+	l.spent = 0
 	s.judgeEntry(l, r)
 	s.settle(r)
 	if own := s.round(r.Number); own != nil {

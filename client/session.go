@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // A session is one call of Run. One goroutine owns all of it, and wakes only
@@ -138,7 +139,19 @@ func (s *session) receive(a arrival) {
 	}
 }
 
+// Between two new records a link may cost this much, and a message counts for at
+// least a 512th of it. An honest server comes near only after a long absence.
+const allowance = 4 * record.MaxRound
+
 func (s *session) handle(l *link, m wire.Message) error {
+	cost := allowance / 512
+	if m, ok := m.(*wire.Round); ok {
+		cost = max(cost, len(m.Bytes))
+	}
+	if l.spent += cost; l.spent > allowance {
+		s.shun(l.peer)
+		return errors.New("too much said")
+	}
 	if m, ok := m.(*wire.Status); ok {
 		s.onStatus(l, m)
 		return nil

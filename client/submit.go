@@ -25,6 +25,7 @@ type attempt struct {
 	offered  [federation.Size]bool
 	uploaded [federation.Size]bool
 	holds    [federation.Size]bool // it was sent the body, or says that it is admitted
+	again    bool                  // offered has been cleared for another pass
 	uploads  int
 	saved    bool
 
@@ -138,7 +139,7 @@ func (s *session) offer(r *round) {
 			}
 			s.hangUp(l)
 		}
-		if r.offered[p.server-1] || p.link != nil && !p.link.owed.IsZero() {
+		if r.offered[p.server-1] || !s.mayOffer(r, p) {
 			continue
 		}
 		if choice == nil || !s.promising(choice) && s.promising(p) {
@@ -146,6 +147,7 @@ func (s *session) offer(r *round) {
 		}
 	}
 	if choice == nil { // all have been tried: go round again, after a while
+		r.again = true
 		r.offered, r.last, r.next = [federation.Size]bool{}, nil, s.now.Add(s.between(s.prompt, s.patience))
 		return
 	}
@@ -162,6 +164,15 @@ func (s *session) offer(r *round) {
 	}
 	l.owed = s.now
 	l.send(&wire.Offer{Header: r.body.Header.Bytes()})
+}
+
+// mayOffer reports whether an offer to p could be of use. The first pass of a
+// round overrides the back-off from troubles that pass by themselves.
+func (s *session) mayOffer(r *round, p *peer) bool {
+	if l := p.link; l != nil {
+		return l.owed.IsZero() && (l.status == nil || working(l)) // or it will say when it recovers
+	}
+	return !p.retry.After(s.now) || !r.again && (p.trouble == ErrUnreachable || p.trouble == errStalled)
 }
 
 // promising reports whether nothing is known against a server.

@@ -69,6 +69,7 @@ type manner struct {
 	hides    bool // sends no records
 	withhold bool // takes bodies, and drops them
 	cuts     bool // hangs up in the middle of a body
+	chatty   bool // repeats an old record whenever it has nothing to say
 	slowRead time.Duration
 	status   func(*wire.Status)
 	reply    *wire.Reply
@@ -405,6 +406,8 @@ func (s *server) say() (m wire.Message) {
 		}
 		s.waiting = s.waiting[1:]
 		return &wire.Receipt{Round: header.Round, Bytes: tree.Receipt(0, signatures).Bytes()}
+	case manner.chatty:
+		return &wire.Round{Bytes: s.log.Rounds[0].Bytes()}
 	}
 	return nil
 }
