@@ -251,6 +251,13 @@ func TestPublishedRoundsAreDropped(t *testing.T) {
 	if w.Rounds()[0].Number != 1 || w.PublishedBy(1) != 2 {
 		t.Fatal("round 0 alone should be dropped")
 	}
+	if w.say(Published{0}, 6); w.PublishedBy(6) != 1 {
+		t.Error("the sixth to publish seems not to have")
+	}
+	for n := range uint64(maxUnpublished) {
+		w.finish(n+2, published)
+	}
+	w.refuses(ErrNoEffect, Published{0}, 7) // a liar cannot save up urgent entries
 }
 
 func TestClosesWaitForPublishing(t *testing.T) {

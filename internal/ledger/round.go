@@ -151,8 +151,11 @@ func (l *Ledger) decide(r *round, v record.Verdict) {
 	l.rounds = append(l.rounds, &round{terms: l.nextTerms(r)})
 }
 
+// A round that was dropped lately may still be named, or the two servers that
+// are always last would seem to be ever further behind.
 func (e Published) check(l *Ledger, from int) error {
-	return effectIf(l.find(e.Round, 0, l.decided()) != nil && e.Round >= l.servers[from-1].published)
+	recent := e.Round < l.first+uint64(l.decided()) && e.Round+maxUnpublished >= l.first
+	return effectIf(recent && e.Round >= l.servers[from-1].published)
 }
 
 func (e Published) apply(l *Ledger, from int) { l.servers[from-1].published = e.Round + 1 }
