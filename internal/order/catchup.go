@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -249,8 +248,6 @@ func vouched(reports []heard) (best offer, vouchers []int) {
 // firstOf tries the peers in random order, adding another whenever one fails or
 // is slow, and returns the first success.
 func firstOf(ctx context.Context, peers []int, try func(context.Context, int) (*missed, error)) *missed {
-	var wg sync.WaitGroup
-	defer wg.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan *missed, len(peers))
@@ -259,10 +256,10 @@ func firstOf(ctx context.Context, peers []int, try func(context.Context, int) (*
 		if len(order) > 0 {
 			peer := peers[order[0]]
 			order = order[1:]
-			wg.Go(func() {
+			go func() {
 				m, _ := try(ctx, peer) // an honest peer fails too, if it has just pruned
 				results <- m
-			})
+			}()
 		}
 		select {
 		case m := <-results:

@@ -16,7 +16,9 @@ import (
 
 // recentBlocks are kept in memory for the engine's gossip to feed to peers that
 // are a little behind. Those further behind ask, and are served from disk.
-const recentBlocks = 2 * maxLag
+// It must cover the blocks made while one such answer travels, or a server on a
+// slow link never closes the gap.
+const recentBlocks = 64
 
 // A chain is the committed part of the log. Memory is the truth while the
 // process lives; the disk follows it at each flush.
@@ -157,7 +159,8 @@ func (c *chain) advance(d *decided, next sm.State) {
 	c.state = next
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.recent = append(c.recent, d)
+	// The parts hold the entries already.
+	c.recent = append(c.recent, &decided{&types.Block{Header: d.block.Header}, d.commit, d.parts})
 	if len(c.recent) > recentBlocks {
 		c.recent[0] = nil
 		c.recent = c.recent[1:]

@@ -171,7 +171,8 @@ func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, er
 	if len(raw) > MaxRequest || len(answer) > MaxAnswer {
 		c.t.Errorf("a request of %d bytes got an answer of %d", len(raw), len(answer))
 	}
-	if lie := c.lie.Load(); lie != nil && err == nil {
+	if lie := c.lie.Load(); lie != nil && (err == nil || err == errNotHeld) {
+		answer, err = append([]byte{}, answer...), nil
 		if answer = (*lie)(to, must(parseRequest(raw)), answer); answer == nil {
 			<-ctx.Done()
 			return nil, ctx.Err()

@@ -87,7 +87,6 @@ type link struct {
 func newLink(n *network, server int, conn *tls.Conn) *link {
 	l := &link{network: n, server: server, conn: conn, fast: make(chan []byte, 512), slow: make(chan []byte, 512)}
 	l.ctx, l.close = context.WithCancel(n.ctx)
-	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })
 	return l
 }
 

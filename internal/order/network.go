@@ -133,6 +133,7 @@ func (n *network) serve(handshake context.Context, conn *tls.Conn, dialed int) {
 	}
 	l := newLink(n, server, conn)
 	defer l.close()
+	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })
 	n.reactor.InitPeer(l)
 	n.mu.Lock()
 	if old := n.links[server-1]; old != nil {

@@ -10,11 +10,16 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -22,52 +27,51 @@ import (
 func (c *cluster) bend(lie func(peer int, r request, honest []byte) []byte) { c.lie.Store(&lie) }
 
 // Two liars offer a snapshot with a true commit and a false state, newer than any
-// honest one, and serve it whatever is asked for.
+// honest one. Then they offer the true one, and are the first to serve it, changed.
 func TestTrapForgedSnapshot(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 0)
-	c.padding = MaxAnswer / 64
-	c.start(all...)
-	c.commit(all...)
+	c := started(t, all...)
 	c.outlive(0, all...)
 	height := c.freeze(all...)
 	liar := c.node(1)
+	rejoin := func() {
+		c.wipe(7)
+		c.start(7)
+		c.await("server 7 to catch up", func() bool { return c.node(7).Status().Height == height })
+		if !bytes.Equal(c.node(7).app.Snapshot(), liar.app.Snapshot()) {
+			t.Fatal("restored a forged snapshot")
+		}
+	}
+
 	forged := snapshot{state: liar.currentEngine().state.GetState(), app: liar.app.Snapshot()}
-	forged.app[c.padding+8] ^= 1
+	forged.app[len(forged.app)-1] ^= 1
 	body, commit := forged.body(), liar.chain.head().commit
 	c.bend(func(peer int, r request, honest []byte) []byte {
 		if peer > 2 {
-			if r.kind == askSnapshot {
-				time.Sleep(2 * hedgeAfter) // so that the liars are asked too
-			}
 			return honest
-		} else if r.kind == askSnapshot {
-			if r.height != height {
-				honest[len(honest)-len(forged.app)/2] ^= 1
-				return honest
-			}
-			var b cryptobyte.Builder
-			addField(&b, commitBytes(commit))
-			return append(b.BytesOrPanic(), body...)
+		} else if r.kind == askReport {
+			return (&report{true, commit, []offer{{height, uint32(len(body)), sha256.Sum256(body)}}}).bytes()
 		}
-		report := must(parseReport(liar.mustAnswer(request{})))
-		if last := len(report.offers) - 1; report.offers[last].height == height {
-			report.offers = report.offers[:last]
-		}
-		report.offers = append(report.offers[len(report.offers)-1:], offer{height, uint32(len(body)), sha256.Sum256(body)})
-		return report.bytes()
+		var b cryptobyte.Builder
+		addField(&b, commitBytes(commit))
+		return append(b.BytesOrPanic(), body...)
 	})
-	c.wipe(7)
-	c.start(7)
-	c.await("server 7 to catch up", func() bool { return c.node(7).Status().Height == height })
-	if !bytes.Equal(c.node(7).app.Snapshot(), liar.app.Snapshot()) {
-		t.Fatal("restored a forged snapshot")
-	}
+	rejoin()
+
+	var served atomic.Bool
+	c.bend(func(peer int, r request, honest []byte) []byte {
+		if r.kind == askSnapshot && peer <= 2 && len(honest) > 0 {
+			honest[len(honest)-1] ^= 1
+			time.AfterFunc(idleInterval, func() { served.Store(true) })
+		}
+		for r.kind == askSnapshot && peer > 2 && !served.Load() && sleep(t.Context(), tick) {
+		}
+		return honest
+	})
+	rejoin()
 	c.unlinked.Store(false)
 	c.commit(7, 3, 4, 5, 6)
 }
-
-func (n *node) mustAnswer(r request) []byte { return must(n.Answer(7, r.bytes())) }
 
 func TestTrapBehindPruning(t *testing.T) {
 	t.Parallel()
@@ -159,8 +163,9 @@ func TestTrapSignsOnceAcrossRestarts(t *testing.T) {
 	}
 }
 
-// The four others hold the wiped fifth server's old prevote, and wait for its
-// precommit. It is the proposer, so it hears from them before it votes.
+// The four others hold the wiped fifth server's old prevote, for a block that
+// is lost, and wait for its precommit. It is the proposer, so it hears from them
+// before it votes.
 func TestTrapOwnOldPrevote(t *testing.T) {
 	t.Parallel()
 	c := started(t, all...)
@@ -173,12 +178,19 @@ func TestTrapOwnOldPrevote(t *testing.T) {
 	c.unlinked.Store(false)
 
 	old := &types.Vote{Type: cmtproto.PrevoteType, Height: height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: validators.GetProposer().Address}
+	old.BlockID = types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
 	old.ValidatorIndex, _ = validators.GetByAddress(old.ValidatorAddress)
 	old.Signature = ed25519.Sign(testKey(wiped), types.VoteSignBytes(c.node(others[0]).chain.id, old.ToProto()))
 	for _, s := range others {
 		c.node(s).currentEngine().state.AddVote(old.Copy(), "old")
 	}
+	c.await("the four to wait for a fifth precommit", func() bool {
+		return !slices.ContainsFunc(others, func(s int) bool {
+			return c.node(s).currentEngine().state.GetRoundState().Step != cstypes.RoundStepPrecommit
+		})
+	})
 	c.start(wiped)
+	c.await("the next block", func() bool { return c.node(wiped).Status().Height > height })
 	c.commit(append(others, wiped)...)
 }
 
@@ -317,10 +329,19 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 		for range 3 {
 			c.commit(1, 2, 3, 4, 5)
 		}
-		app := c.node(3).app
+		n := c.node(3)
 		c.stop(all...)
-		if off := time.Since(app.time).Abs(); off > time.Hour {
-			t.Errorf("the log's time is off by %v", off)
+		// A hostile proposer may choose the older rule for the median.
+		commit := n.chain.head().commit.Clone()
+		commit.Signatures = slices.Clone(commit.Signatures)
+		for _, s := range []int{1, 2} {
+			i, _ := n.chain.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Peers[s-1].Key).Address())
+			commit.Signatures[i].Timestamp = time.Now().Add(skew)
+		}
+		for _, at := range []time.Time{n.app.time, must(sm.MedianTimeLegacy(commit, n.chain.validators))} {
+			if off := time.Since(at).Abs(); off > time.Hour {
+				t.Errorf("the log's time is off by %v", off)
+			}
 		}
 	}
 }

@@ -1,0 +1,205 @@
+package order
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"log/slog"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// A sample is a log of one block, made by hand from fixed keys and times.
+type sample struct {
+	log      *Log
+	block    *decided
+	vote     *types.Vote
+	snapshot snapshot
+}
+
+func sampleLog(t testing.TB, dir string) *Log {
+	cfg := Config{Dir: dir, Self: 7, Key: testKey(7), Logger: slog.New(slog.DiscardHandler)}
+	for i := range cfg.Peers {
+		cfg.Peers[i].Key = testKey(i + 1).Public().(ed25519.PublicKey)
+	}
+	return must(New(cfg, &testApp{cluster: &cluster{t: t}, applied: map[[32]byte]bool{}}))
+}
+
+func newSample(t testing.TB) sample {
+	s := sample{log: sampleLog(t, t.TempDir())}
+	c := s.log.chain
+	block := must(c.state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.GetProposer().Address))
+	parts := must(block.MakePartSet(types.BlockPartSizeBytes))
+	id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+	commit := &types.Commit{Height: 1, BlockID: id, Signatures: slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, servers)}
+	for i, v := range c.validators.Validators[:quorum] {
+		s.vote = &types.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: id, Timestamp: time.Unix(2, 0).UTC(), ValidatorAddress: v.Address, ValidatorIndex: int32(i)}
+		s.vote.Signature = ed25519.Sign(testKey(c.cfg.server(v.PubKey.Bytes())), types.VoteSignBytes(c.id, s.vote.ToProto()))
+		commit.Signatures[i] = s.vote.CommitSig()
+	}
+	s.block = &decided{block, commit, parts}
+	s.snapshot = snapshot{must(execute(c.state, s.block)), []byte("app"), commit}
+	if err := c.load(); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.log.adopt(&missed{blocks: []*decided{s.block}}); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func (s sample) voteFrame() []byte {
+	return consensusFrame(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &cmtcons.Vote{Vote: s.vote.ToProto()}})
+}
+
+var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+
+func TestVectors(t *testing.T) {
+	s := newSample(t)
+	vectors := map[string]string{"chain_id": s.log.chain.id}
+	for name, b := range map[string][]byte{
+		"request":     request{askSnapshot, 200, 7}.bytes(),
+		"report":      must(s.log.Answer(1, request{}.bytes())),
+		"blocks":      must(s.log.Answer(1, request{kind: askBlocks}.bytes())),
+		"snapshot":    s.snapshot.body(),
+		"entry_frame": entryFrame(1, []byte("entry")),
+		"vote_frame":  s.voteFrame(),
+	} {
+		vectors[name] = hex.EncodeToString(b)
+	}
+	got := append(must(json.MarshalIndent(vectors, "", "\t")), '\n')
+	if *update {
+		os.WriteFile("testdata/vectors.json", got, 0o644)
+	}
+	if !bytes.Equal(got, must(os.ReadFile("testdata/vectors.json"))) {
+		t.Errorf("the encodings have changed:\n%s", got)
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	s := newSample(f)
+	for kind := range uint8(3) {
+		f.Add(request{kind: kind}.bytes())
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if _, err := s.log.Answer(1, b); err == nil && !bytes.Equal(must(parseRequest(b)).bytes(), b) {
+			t.Error("the request has two encodings")
+		}
+	})
+}
+
+func FuzzReport(f *testing.F) {
+	s := newSample(f)
+	f.Add(must(s.log.Answer(1, request{}.bytes())))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r, err := parseReport(b)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(r.bytes(), b) {
+			t.Error("the report has two encodings")
+		}
+		if best, _ := vouched([]heard{{report: r, peer: 1}, {report: r, peer: 2}}); best.height > 0 {
+			t.Error("two servers vouched for a snapshot")
+		}
+		if r.commit != nil && s.log.chain.verify(r.commit) == nil && r.height() != 1 {
+			t.Error("proved a false height")
+		}
+	})
+}
+
+func FuzzDecided(f *testing.F) {
+	s := newSample(f)
+	f.Add(s.block.bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		d, err := parseDecided(b)
+		if err != nil || s.log.chain.verify(d.commit) != nil {
+			return
+		}
+		if !bytes.Equal(d.bytes(), b) || !d.block.HashesTo(s.block.block.Hash()) {
+			t.Error("accepted another block")
+		}
+		d.commit.ToVoteSet(s.log.chain.id, s.log.chain.validators.Copy()) // panics if the engine would
+	})
+}
+
+func FuzzSnapshot(f *testing.F) {
+	s := newSample(f)
+	f.Add(s.snapshot.body(), commitBytes(s.block.commit))
+	f.Fuzz(func(t *testing.T, body, commit []byte) {
+		if s, err := parseSnapshot(body, commit); err == nil && (!bytes.Equal(s.body(), body) || !bytes.Equal(commitBytes(s.commit), commit)) {
+			t.Error("the snapshot has two encodings")
+		}
+	})
+}
+
+// Whatever a segment holds, loading it gives a prefix of the log or an error.
+func FuzzSegment(f *testing.F) {
+	s := newSample(f)
+	path := s.log.chain.disk.path(0)
+	f.Add(must(os.ReadFile(path)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		os.WriteFile(path, b, 0o600)
+		c := sampleLog(t, s.log.cfg.Dir).chain
+		if c.load() == nil && c.head().height > 0 && !c.state.Equals(s.snapshot.state) {
+			t.Error("loaded another log")
+		}
+	})
+}
+
+func FuzzWAL(f *testing.F) {
+	s := newSample(f)
+	wal := bytes.NewBuffer(endOfHeight(0))
+	own := must(consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: &cmtcons.MsgInfo{
+		Msg: *(&cmtcons.Vote{Vote: s.vote.ToProto()}).Wrap().(*cmtcons.Message)}}}))
+	consensus.NewWALEncoder(wal).Encode(&consensus.TimedWALMessage{Msg: own})
+	f.Add(wal.Bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		records, signed := scanWAL(b, 0)
+		again, signedAgain := scanWAL(append(endOfHeight(0), records...), 0)
+		if !bytes.Equal(again, records) || signedAgain != signed {
+			t.Error("the mended log reads differently")
+		}
+	})
+}
+
+// No frame from a peer stops a running engine, or the process.
+func FuzzFrames(f *testing.F) {
+	s := newSample(f)
+	step := consensusFrame(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &cmtcons.NewRoundStep{Height: 1, Step: 3, LastCommitRound: -1}})
+	valid := consensusFrame(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &cmtcons.NewValidBlock{Height: 1,
+		BlockPartSetHeader: s.block.commit.BlockID.ToProto().PartSetHeader, BlockParts: s.block.parts.BitArray().ToProto()}})
+	part := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 2, Part: *must(s.block.parts.GetPart(0).ToProto())}})
+	f.Add(slices.Concat(step, valid, part, s.voteFrame(), newFrame(pingChannel), entryFrame(1, []byte("entry"))))
+	e := must(s.log.startEngine(f.Context()))
+	f.Cleanup(func() { e.stop() })
+	f.Fuzz(func(t *testing.T, b []byte) {
+		l := newLink(e.network, 1, nil)
+		defer l.close()
+		e.reactor.InitPeer(l)
+		e.reactor.AddPeer(l)
+		for r := bytes.NewReader(b); ; {
+			start := len(b) - r.Len()
+			channel, payload, err := readFrame(r)
+			if err != nil || l.receive(channel, payload) != nil {
+				break
+			}
+			if !bytes.HasPrefix(b[start:], newFrame(channel, payload)) {
+				t.Error("the frame has two encodings")
+			}
+		}
+		if e.ctx.Err() != nil {
+			t.Fatal(e.stop())
+		}
+	})
+}
