@@ -20,6 +20,7 @@ const (
 	Progress  = "progress"  // with five servers, every round finalizes within two periods
 	Anonymity = "anonymity" // nothing published narrows down who wrote it
 	Exclusion = "exclusion" // disrupters are excluded, and only they
+	Naming    = "naming"    // not one of the five: operators are told which servers lie, and of no others
 	Drill     = "drill"     // not a promise: the run was not the one asked for, so it shows nothing
 )
 
@@ -42,7 +43,7 @@ type checker struct {
 
 // History returns one sentence for each way in which a history, given in order
 // of time, breaks a promise. Each begins with the promise's name and a colon.
-// Two rules need the run's measures; without those they find nothing.
+// Three rules need the run's measures; without those they find nothing.
 func History(w *workload.Workload, events []history.Event, measures []history.Measure) []string {
 	c := &checker{Index: history.NewIndex(events), w: w, violations: []string{}, broken: map[[2]string]int{}}
 	if c.Start == nil || c.End == nil {
@@ -57,6 +58,7 @@ func History(w *workload.Workload, events []history.Event, measures []history.Me
 	c.access(measures)
 	c.anonymity()
 	c.exclusion()
+	c.naming(measures)
 	unlisted := map[string]int{}
 	for rule, n := range c.broken {
 		unlisted[rule[0]] += max(n-perRule, 0)

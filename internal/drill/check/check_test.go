@@ -98,6 +98,17 @@ func (s *story) miss(rounds ...uint64) {
 	}
 }
 
+// name adds a sample of each accuser, in which it names a server unless that is 0.
+func (s *story) name(at float64, server int, accusers ...int) {
+	for _, n := range accusers {
+		sample := &history.Server{Number: n}
+		if server != 0 {
+			sample.Named = []history.Lie{{Server: server, About: "share"}}
+		}
+		s.measures = append(s.measures, history.Measure{T: at, Server: sample})
+	}
+}
+
 func (s *story) check() []string {
 	slices.SortStableFunc(s.events, func(a, b history.Event) int { return cmp.Compare(a.T, b.T) })
 	return History(s.w, s.events, s.measures)
@@ -162,6 +173,10 @@ func TestBrokenHistories(t *testing.T) {
 		{Exclusion, "was still in round 5", func(s *story) { s.round(5, func(e *history.Event) { e.Excluded = []uint32{attacker} }) }},
 		{Exclusion, "got receipts for round 8", func(s *story) { s.edit(history.Attack, 8, func(e *history.Event) { e.Admitted = true }) }},
 
+		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("kill", 45, 55, 5); s.name(50, 5, 2) }},
+		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("pry", 65, 75, 5); s.name(50, 5, 2) }},
+		{Naming, "server 7 did not name server 5", func(s *story) { s.fault("lie", 40, 59, 5); s.name(52, 5, 1, 2, 3, 4, 6); s.name(52, 0, 7) }},
+
 		{Drill, "no start or no end", func(s *story) { s.edit(history.End, lastRound, remove) }},
 		{Drill, "3 posts were planned", func(s *story) { s.w.Posts[1] = 1 }},
 		{Drill, "attack flood was not played", func(s *story) { s.w.Attacks[0].Kind = "flood" }},
@@ -192,6 +207,7 @@ func TestSoundHistories(t *testing.T) {
 		},
 		"dead server's reader":   func(s *story) { s.fault("kill", 85, 999, 3); s.round(lastRound, atServer(3, remove)) },
 		"convicted again in N+1": func(s *story) { s.round(4, func(e *history.Event) { e.Excluded = []uint32{attacker} }) },
+		"liar named":             func(s *story) { s.fault("lie", 40, 59, 5); s.name(52, 5, 1, 2, 3, 4, 6, 7) },
 		"back in three rounds":   func(s *story) { s.miss(3, 4, 5, 7, 8) },
 		"one text twice": func(s *story) {
 			s.edit(history.Post, 0, func(e *history.Event) { e.Text = "a" })

@@ -139,6 +139,14 @@ type Server struct {
 	PeakRSS   float64 `json:"peak_rss_bytes"`
 	Files     int     `json:"open_files"`
 	DiskBytes float64 `json:"disk_bytes"`
+
+	Named []Lie `json:"named,omitempty"` // in its metrics, since the last sample
+}
+
+// A Lie is one server's word that another lied.
+type Lie struct {
+	Server int    `json:"server"`
+	About  string `json:"about"`
 }
 
 // Exit records that a server ended without having been told to.
@@ -151,6 +159,7 @@ type Exit struct {
 // Swarm is a sample of a swarm process. Its costs are those since the last sample.
 type Swarm struct {
 	Seconds float64 `json:"seconds"`
+	Late    float64 `json:"late_s"`  // of this sample: how long a goroutine waits for a core
 	Running int     `json:"running"` // honest clients
 	CPU     float64 `json:"cpu_s"`
 	Up      float64 `json:"up_bytes"`

@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/drill/run"
+	"github.com/lanternwall/lanternwall/internal/drill/traitor"
 	"github.com/lanternwall/lanternwall/internal/drill/workload"
 	"github.com/lanternwall/lanternwall/internal/server"
 )
@@ -47,7 +47,9 @@ func Bent(ctx context.Context, r *run.Run, n int) error {
 		colluders[colluder] = theirs.Key
 	}
 	if len(colluders) > 0 {
-		return fmt.Errorf("this drill cannot play hostile servers yet")
+		// A workload has no kind for a server's floods: whoever pries, floods too.
+		on := func(kind string) bool { return active(kind) || kind == traitor.Flood && active(traitor.Pry) }
+		config = traitor.Bend(ctx, config, traitor.Plot{Keys: colluders, On: on})
 	}
 	return server.Run(ctx, config)
 }

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -65,12 +68,19 @@ func (k *keeper) sample(ctx context.Context) {
 		s.AuditCPU = totals.advance("audit", metrics["lanternwall_audit_cpu_seconds_total"])
 		s.In = totals.advance("in", metrics["lanternwall_received_bytes_total"])
 		s.Out = totals.advance("out", metrics["lanternwall_sent_bytes_total"])
+		for _, series := range slices.Sorted(maps.Keys(metrics)) {
+			var lie history.Lie
+			_, err := fmt.Sscanf(series, `lanternwall_lies_total{about=%q,server="%d"}`, &lie.About, &lie.Server)
+			if err == nil && totals.advance(series, metrics[series]) > 0 {
+				s.Named = append(s.Named, lie)
+			}
+		}
 		k.recorder.Measure(history.Measure{Server: s})
 	}
 }
 
-// scrape returns the server's metrics, each summed over its labels, or none if
-// the server does not answer soon.
+// scrape returns the server's metrics, by name and labels, or none if the server
+// does not answer soon.
 func (k *keeper) scrape(ctx context.Context) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, k.SampleEvery()/2)
 	defer cancel()
@@ -84,15 +94,13 @@ func (k *keeper) scrape(ctx context.Context) map[string]float64 {
 		return nil
 	}
 	defer response.Body.Close()
-	sums := map[string]float64{}
+	values := map[string]float64{}
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		if words := strings.Fields(lines.Text()); len(words) >= 2 {
-			name, _, _ := strings.Cut(words[0], "{")
-			value, _ := strconv.ParseFloat(words[len(words)-1], 64)
-			sums[name] += value
+			values[words[0]], _ = strconv.ParseFloat(words[len(words)-1], 64)
 		}
 	}
-	return sums
+	return values
 }
 
 func folderSize(dir string) (bytes float64) {

@@ -35,12 +35,13 @@ type Report struct {
 	// with all servers well.
 	AtCapacity *Costs `json:"at_capacity,omitempty"`
 
-	Aborted  map[string]int `json:"aborted_rounds"` // by reason
-	Exits    []history.Exit `json:"server_exits"`
-	SHA256GB float64        `json:"sha256_gb_s"` // the servers' mean
-	Cores    int            `json:"server_cores"`
-	Swarms   int            `json:"swarms"`
-	Rounds   []Round        `json:"rounds"`
+	Aborted   map[string]int `json:"aborted_rounds"` // by reason
+	Exits     []history.Exit `json:"server_exits"`
+	SHA256GB  float64        `json:"sha256_gb_s"` // the servers' mean
+	Cores     int            `json:"server_cores"`
+	Swarms    int            `json:"swarms"`
+	SwarmLate float64        `json:"swarm_late_s"` // the longest that one was kept waiting for a core
+	Rounds    []Round        `json:"rounds"`
 
 	workload *workload.Workload
 	index    *history.Index
@@ -120,6 +121,9 @@ func (r *Report) addMachines() {
 			r.Exits = append(r.Exits, *m.Exit)
 		case m.Swarm != nil:
 			swarms[m.Part] = true
+			if start := r.index.Start; start != nil && m.T > start.T {
+				r.SwarmLate = max(r.SwarmLate, round(m.Swarm.Late))
+			}
 		}
 	}
 	r.SHA256GB, r.Swarms = round(r.SHA256GB), len(swarms)
@@ -214,6 +218,7 @@ func (r *Report) Summary() [][2]string {
 		{"a client, a round", fmt.Sprintf("%.1f KB up, %.1f KB down, %.1f ms of CPU", r.ClientUp/1e3, r.ClientDown/1e3, r.ClientCPU)},
 		{"busiest server, a round", fmt.Sprintf("%.1f s of CPU (audit %.2f s), %.0f MB in, %.0f MB out, %.0f MB written; peak %.0f MB",
 			r.ServerCPU, r.AuditCPU, r.ServerIn/1e6, r.ServerOut/1e6, r.ServerWritten/1e6, r.ServerPeakRSS)},
+		{"swarms", fmt.Sprintf("%d, running at most %.1f s late for want of a core", r.Swarms, r.SwarmLate)},
 		{"servers' machines", fmt.Sprintf("%d cores, SHA-256 at %.2f GB/s; servers ended by themselves %d times", r.Cores, r.SHA256GB, len(r.Exits))},
 	}
 }

@@ -179,9 +179,10 @@ func (s *swarm) sample(ctx context.Context) {
 	last, lastCPU := time.Now(), cpuSeconds()
 	for more := true; more; {
 		more = run.SleepUntil(ctx, last.Add(s.SampleEvery()))
-		now, cpu := time.Now(), cpuSeconds()
+		cpu, now := cpuSeconds(), time.Now()
 		s.recorder.Measure(history.Measure{Swarm: &history.Swarm{
-			Seconds: now.Sub(last).Seconds(), Running: int(s.running.Load()), CPU: cpu - lastCPU,
+			Seconds: now.Sub(last).Seconds(), Late: max(now.Sub(last)-s.SampleEvery(), 0).Seconds(),
+			Running: int(s.running.Load()), CPU: cpu - lastCPU,
 			Up: float64(s.up.Swap(0)), Down: float64(s.down.Swap(0)),
 		}})
 		last, lastCPU = now, cpu

@@ -1,0 +1,103 @@
+package traitor
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// serveReader serves the bulletin, with forgeries in place of rounds.
+func (t *traitor) serveReader(w http.ResponseWriter, req *http.Request) {
+	honest := *t.bulletin.Load()
+	if !strings.HasSuffix(req.URL.Path, ".bin") {
+		honest.ServeHTTP(w, req)
+		return
+	}
+	truth := httptest.NewRecorder()
+	honest.ServeHTTP(truth, req)
+	if truth.Code == http.StatusOK && t.On(Equivocate) {
+		w.Write(t.forge(truth.Body.Bytes()))
+		return
+	}
+	maps.Copy(w.Header(), truth.Header())
+	w.WriteHeader(truth.Code)
+	w.Write(truth.Body.Bytes())
+}
+
+// published returns a round of the true bulletin, or nil.
+func (t *traitor) published(n uint64) *record.Round {
+	reply := httptest.NewRecorder()
+	if h := t.bulletin.Load(); h != nil {
+		(*h).ServeHTTP(reply, httptest.NewRequest("GET", fmt.Sprintf("/api/v1/rounds/%d.bin", n), nil))
+	}
+	round, _ := record.ParseRound(reply.Body.Bytes())
+	return round
+}
+
+// forge returns something to pass off as the given true round.
+func (t *traitor) forge(encoded []byte) []byte {
+	round, err := record.ParseRound(encoded)
+	if err != nil {
+		return encoded
+	}
+	_, signatures, _ := bytes.Cut(round.Checkpoint, []byte("\n\n"))
+	switch rand.N(5) {
+	case 0: // no posts, so that their senders send them again
+		round.Posts = nil
+	case 1: // a fork with only the colluders' signatures
+		return t.sign(t.invent(round.Number), nil)
+	case 2: // a fork with the true round's signatures
+		return t.sign(t.invent(round.Number), signatures)
+	case 3: // an older round, all true
+		if old := t.published(round.Number - 1); old != nil {
+			return old.Bytes()
+		}
+	case 4: // all true but for a log signature, which only some parties check
+		first, _, _ := bytes.Cut(signatures, []byte("\n"))
+		if letter := &first[len(first)-20]; *letter == 'A' {
+			*letter = 'B'
+		} else {
+			*letter = 'A'
+		}
+	}
+	return round.Bytes()
+}
+
+// invent returns a record which says that a round aborted. Whoever believed it
+// would send a post a second time, and so give it away.
+func (t *traitor) invent(number uint64) *record.Record {
+	r := &record.Record{Number: number, Verdict: record.Verdict{Outcome: record.GaveUp}, Closed: time.Now()}
+	if previous := t.published(number - 1); previous != nil {
+		r.Next = previous.Next
+		r.Next.Deadline = r.Next.Deadline.Add(t.fed.Period)
+	}
+	return r
+}
+
+// draft returns the checkpoint of the true bulletin with r added, or nothing if
+// the server inside is too far behind.
+func (t *traitor) draft(r *record.Record) ([]byte, record.Proof) {
+	body, proof, _ := record.Draft(t.fed, t.published(r.Number-1), r)
+	return body, proof
+}
+
+// sign encodes a record with the given signature lines, or else with the
+// colluders' own.
+func (t *traitor) sign(r *record.Record, signatures []byte) []byte {
+	body, proof := t.draft(r)
+	lines := [federation.Size][]byte{signatures}
+	if signatures == nil {
+		for n, key := range t.Keys {
+			lines[n-1], _ = record.Cosign(t.fed, key, body, time.Now())
+		}
+	}
+	return (&record.Round{Record: *r, Proof: proof, Checkpoint: record.Assemble(body, lines)}).Bytes()
+}
