@@ -14,8 +14,12 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// idleInterval is the pause before an empty block. An entry ends it at once.
-const idleInterval = 300 * time.Millisecond
+const (
+	// idleInterval is the pause before an empty block. An entry cuts it short.
+	idleInterval = 300 * time.Millisecond
+	// gossipInterval is how often a busy engine looks for something to send.
+	gossipInterval = 10 * time.Millisecond
+)
 
 func engineConfig(dir string) *config.ConsensusConfig {
 	c := config.DefaultConsensusConfig()
@@ -25,7 +29,7 @@ func engineConfig(dir string) *config.ConsensusConfig {
 	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = 20*time.Millisecond, 50*time.Millisecond
 	c.TimeoutCommit = 10 * time.Millisecond
 	c.CreateEmptyBlocksInterval = idleInterval
-	c.PeerGossipSleepDuration = 10 * time.Millisecond
+	c.PeerGossipSleepDuration = gossipInterval
 	c.PeerQueryMaj23SleepDuration = 500 * time.Millisecond
 	return c
 }

@@ -132,7 +132,7 @@ func (l *link) write() {
 
 func (l *link) read() error {
 	paid := time.Now() // the frames so far are paid for until then
-	for l.IsRunning() {
+	for l.ctx.Err() == nil {
 		l.conn.SetReadDeadline(time.Now().Add(linkTimeout))
 		channel, payload, err := readFrame(l.conn)
 		if err != nil {
@@ -183,6 +183,7 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 	message, err := wrapped.Unwrap()
 	if err == nil {
 		n.reactor.Receive(p2p.Envelope{ChannelID: channel, Src: l, Message: message})
+		n.activity.note()
 	}
 	return err
 }
@@ -209,14 +210,22 @@ func (l *link) Send(e p2p.Envelope) bool {
 	}
 	select {
 	case l.fast <- consensusFrame(e):
+		l.network.activity.note()
 		return true
 	case <-l.ctx.Done():
 		return false
 	}
 }
 
+// IsRunning is called only by the engine's gossip loops, which poll for something
+// to send. Holding them here while nothing happens saves most of an idle server's
+// work.
+func (l *link) IsRunning() bool {
+	l.network.activity.await()
+	return l.ctx.Err() == nil
+}
+
 func (l *link) TrySend(e p2p.Envelope) bool { return l.offer(consensusFrame(e), true) }
-func (l *link) IsRunning() bool             { return l.ctx.Err() == nil }
 func (l *link) ID() p2p.ID                  { return p2p.ID(strconv.Itoa(l.server)) }
 func (l *link) String() string              { return "server " + string(l.ID()) }
 func (l *link) Set(_ string, state any)     { l.state = state.(*consensus.PeerState) }
