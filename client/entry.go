@@ -118,10 +118,16 @@ func (s *session) onStatus(l *link, m *wire.Status) {
 // blame notes a server's trouble, and backs off from it.
 func (s *session) blame(p *peer, trouble error) {
 	wait := min(s.prompt<<min(p.failures, 10), 2*s.period)
+	wait = s.between(wait/2, wait)
 	if s.entry == nil && trouble == ErrUnreachable {
-		wait = min(wait, s.period/2) // the fault may be ours, and then trying burdens nobody
+		// The fault may be ours, and then trying burdens nobody. Be back in time for
+		// the next record, without which no post of that round can go again.
+		wait = min(wait, s.between(s.period/4, s.period/2))
+		if r := s.round(s.want); r != nil && s.local(r.terms.Deadline).After(s.now) {
+			wait = min(wait, s.local(r.terms.Deadline).Sub(s.now)+s.between(s.period/100, s.period/20))
+		}
 	}
-	p.trouble, p.since, p.retry = trouble, s.now, s.now.Add(s.between(wait/2, wait))
+	p.trouble, p.since, p.retry = trouble, s.now, s.now.Add(wait)
 	p.failures++
 }
 
