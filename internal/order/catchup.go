@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -60,7 +61,7 @@ type heard struct {
 // poll keeps one peer's report fresh, and more so while we have no new blocks.
 func (l *Log) poll(ctx context.Context, peer int) {
 	var asked time.Time
-	for warned := false; ctx.Err() == nil; sleep(ctx, 2*tick) {
+	for ; ctx.Err() == nil; sleep(ctx, 2*tick) {
 		if l.currentEngine() != nil && time.Since(asked) < stallAfter {
 			continue
 		}
@@ -73,14 +74,13 @@ func (l *Log) poll(ctx context.Context, peer int) {
 		if err == nil && r.height() > l.chain.head().height {
 			err = l.chain.verify(r.commit)
 		}
-		if err == nil {
-			l.mu.Lock()
-			l.reports[peer-1] = heard{r, peer, time.Now()}
-			l.mu.Unlock()
-		} else if !warned {
-			warned = true
-			l.cfg.Logger.Warn("a server lied about its height in the log", "server", peer, "err", err)
+		if err != nil {
+			l.cfg.Lied(peer)
+			continue
 		}
+		l.mu.Lock()
+		l.reports[peer-1] = heard{r, peer, time.Now()}
+		l.mu.Unlock()
 	}
 }
 
@@ -275,11 +275,19 @@ func firstOf(ctx context.Context, peers []int, try func(context.Context, int) (*
 
 func (l *Log) fetchBlocks(ctx context.Context, peer int, after int64, timeout time.Duration) (*missed, error) {
 	raw, err := l.ask(ctx, peer, request{kind: askBlocks, height: after}, timeout)
-	if err != nil {
-		return nil, err
+	if err != nil || len(raw) == 0 {
+		return nil, cmp.Or(err, errNotHeld)
 	}
+	m, err := l.chain.verifyBlocks(raw, after)
+	if err != nil {
+		l.cfg.Lied(peer)
+	}
+	return m, err
+}
+
+func (c *chain) verifyBlocks(raw []byte, after int64) (*missed, error) {
 	m := new(missed)
-	for s := cryptobyte.String(raw); len(m.blocks) == 0 || !s.Empty(); {
+	for s := cryptobyte.String(raw); !s.Empty(); {
 		var record []byte
 		if !readField(&s, &record) {
 			return nil, errMalformed
@@ -291,7 +299,7 @@ func (l *Log) fetchBlocks(ctx context.Context, peer int, after int64, timeout ti
 		if after++; d.block.Height != after {
 			return nil, errMalformed
 		}
-		if err := l.chain.verify(d.commit); err != nil {
+		if err := c.verify(d.commit); err != nil {
 			return nil, err
 		}
 		m.blocks = append(m.blocks, d)
@@ -313,7 +321,8 @@ func (l *Log) fetchSnapshot(ctx context.Context, peer int, o offer) (*missed, er
 		body = append(body, chunk...)
 	}
 	if sha256.Sum256(body) != o.hash {
-		return nil, errors.New("the snapshot is not the one vouched for")
+		l.cfg.Logger.Warn("a server sent another snapshot than it offered; its disk is damaged, or it is lying", "server", peer)
+		return nil, errMalformed
 	}
 	s, err := parseSnapshot(body, commit)
 	if err != nil {

@@ -119,6 +119,7 @@ type cluster struct {
 	lie       atomic.Pointer[func(peer int, r request, honest []byte) []byte] // bends answers; nil is silence
 	digests   sync.Map
 	relayed   atomic.Int64 // bytes
+	lies      atomic.Int64 // that were caught
 	entries   atomic.Int64
 }
 
@@ -153,6 +154,11 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 		cfg := Config{Dir: filepath.Join(dir, fmt.Sprint(i+1)), Listen: peers[i].Address, Self: i + 1, Key: testKey(i + 1),
 			Peers: peers, SnapshotEvery: 5, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", i+1)}
 		cfg.Ask = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.ask(ctx, i+1, peer, raw) }
+		cfg.Lied = func(peer int) {
+			if c.lies.Add(1); peer > 2 || c.lie.Load() == nil {
+				t.Errorf("server %d took server %d for a liar", i+1, peer)
+			}
+		}
 		for j := i + 1; j < servers; j++ {
 			cfg.Peers[j].Address = c.relay(i, j, peers[j].Address)
 		}
@@ -172,8 +178,7 @@ func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, er
 		c.t.Errorf("a request of %d bytes got an answer of %d", len(raw), len(answer))
 	}
 	if lie := c.lie.Load(); lie != nil && (err == nil || err == errNotHeld) {
-		answer, err = append([]byte{}, answer...), nil
-		if answer = (*lie)(to, must(parseRequest(raw)), answer); answer == nil {
+		if answer, err = (*lie)(to, must(parseRequest(raw)), append([]byte{}, answer...)), nil; answer == nil {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}

@@ -14,12 +14,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-const (
-	// idleInterval is the pause before an empty block. An entry cuts it short.
-	idleInterval = 300 * time.Millisecond
-	// gossipInterval is how often a busy engine looks for something to send.
-	gossipInterval = 10 * time.Millisecond
-)
+// idleInterval is the pause before an empty block. An entry ends it at once.
+const idleInterval = 300 * time.Millisecond
 
 func engineConfig(dir string) *config.ConsensusConfig {
 	c := config.DefaultConsensusConfig()
@@ -29,7 +25,7 @@ func engineConfig(dir string) *config.ConsensusConfig {
 	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = 20*time.Millisecond, 50*time.Millisecond
 	c.TimeoutCommit = 10 * time.Millisecond
 	c.CreateEmptyBlocksInterval = idleInterval
-	c.PeerGossipSleepDuration = gossipInterval
+	c.PeerGossipSleepDuration = 10 * time.Millisecond
 	c.PeerQueryMaj23SleepDuration = 500 * time.Millisecond
 	return c
 }

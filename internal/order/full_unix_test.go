@@ -3,6 +3,7 @@
 package order
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"slices"
@@ -14,12 +15,18 @@ import (
 // TestFullDisk makes every write of all seven servers fail, three times. The limit is
 // the whole process's, so the test runs in one of its own.
 func TestFullDisk(t *testing.T) {
-	t.Parallel()
 	if os.Getenv("ORDER_FULL_DISK") == "" {
 		child := exec.Command(os.Args[0], "-test.run=^TestFullDisk$")
 		child.Env = append(os.Environ(), "ORDER_FULL_DISK=1")
-		if out, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, out)
+		var out bytes.Buffer
+		child.Stdout, child.Stderr = &out, &out
+		// Fork while no other test runs: for a moment the child holds all our ports.
+		if err := child.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Parallel()
+		if err := child.Wait(); err != nil {
+			t.Fatalf("%v\n%s", err, &out)
 		}
 		return
 	}

@@ -24,6 +24,7 @@ const (
 	entryChannel = 0x01
 	maxPayload   = MaxEntry + 4096 // also fits a block part with its proof
 
+	linkQueue    = 512 // frames waiting to be sent, of each kind
 	pingInterval = time.Second
 	linkTimeout  = 5 * time.Second
 
@@ -85,7 +86,7 @@ type link struct {
 }
 
 func newLink(n *network, server int, conn *tls.Conn) *link {
-	l := &link{network: n, server: server, conn: conn, fast: make(chan []byte, 512), slow: make(chan []byte, 512)}
+	l := &link{network: n, server: server, conn: conn, fast: make(chan []byte, linkQueue), slow: make(chan []byte, linkQueue)}
 	l.ctx, l.close = context.WithCancel(n.ctx)
 	return l
 }
@@ -132,7 +133,7 @@ func (l *link) write() {
 
 func (l *link) read() error {
 	paid := time.Now() // the frames so far are paid for until then
-	for l.ctx.Err() == nil {
+	for l.IsRunning() {
 		l.conn.SetReadDeadline(time.Now().Add(linkTimeout))
 		channel, payload, err := readFrame(l.conn)
 		if err != nil {
@@ -183,7 +184,6 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 	message, err := wrapped.Unwrap()
 	if err == nil {
 		n.reactor.Receive(p2p.Envelope{ChannelID: channel, Src: l, Message: message})
-		n.activity.note()
 	}
 	return err
 }
@@ -210,22 +210,14 @@ func (l *link) Send(e p2p.Envelope) bool {
 	}
 	select {
 	case l.fast <- consensusFrame(e):
-		l.network.activity.note()
 		return true
 	case <-l.ctx.Done():
 		return false
 	}
 }
 
-// IsRunning is called only by the engine's gossip loops, which poll for something
-// to send. Holding them here while nothing happens saves most of an idle server's
-// work.
-func (l *link) IsRunning() bool {
-	l.network.activity.await()
-	return l.ctx.Err() == nil
-}
-
 func (l *link) TrySend(e p2p.Envelope) bool { return l.offer(consensusFrame(e), true) }
+func (l *link) IsRunning() bool             { return l.ctx.Err() == nil }
 func (l *link) ID() p2p.ID                  { return p2p.ID(strconv.Itoa(l.server)) }
 func (l *link) String() string              { return "server " + string(l.ID()) }
 func (l *link) Set(_ string, state any)     { l.state = state.(*consensus.PeerState) }

@@ -40,7 +40,6 @@ type network struct {
 	index   int32 // ours among the engine's validators
 
 	proposed atomic.Int64 // the last height at which we proposed
-	activity activity
 
 	mu    sync.Mutex
 	links [servers]*link
@@ -158,7 +157,7 @@ func (n *network) live() (links []*link) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, l := range n.links {
-		if l != nil && l.ctx.Err() == nil {
+		if l != nil && l.IsRunning() {
 			links = append(links, l)
 		}
 	}
@@ -172,41 +171,6 @@ func (n *network) status() (peers [servers]PeerStatus) {
 	return peers
 }
 
-// An activity tells when the engine last sent or received anything.
-type activity struct {
-	mu      sync.Mutex
-	last    time.Time
-	resumed chan struct{} // made by the first to wait
-}
-
-func (a *activity) note() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.last = time.Now(); a.resumed != nil {
-		close(a.resumed)
-		a.resumed = nil
-	}
-}
-
-// await returns at once soon after a note, and otherwise at the next one. It
-// never waits long, so a change that nobody noted is only late.
-func (a *activity) await() {
-	a.mu.Lock()
-	if time.Since(a.last) < 3*gossipInterval {
-		a.mu.Unlock()
-		return
-	}
-	if a.resumed == nil {
-		a.resumed = make(chan struct{})
-	}
-	resumed := a.resumed
-	a.mu.Unlock()
-	select {
-	case <-resumed:
-	case <-time.After(idleInterval / 2):
-	}
-}
-
 // switchboard is the part of p2p.Switcher that consensus uses (see host.go).
 type switchboard struct {
 	p2p.Switcher
@@ -214,7 +178,6 @@ type switchboard struct {
 }
 
 func (s switchboard) BroadcastAsync(e p2p.Envelope) {
-	s.network.activity.note()
 	frame := consensusFrame(e)
 	for _, l := range s.network.live() {
 		l.insist(frame)

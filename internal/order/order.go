@@ -4,7 +4,7 @@
 // Agreement is CometBFT's: its consensus state machine, gossip and write-ahead
 // log run unchanged (engine.go). What surrounds them is ours, because the stock
 // node cannot come back unaided: the pool of pending entries (pool.go), the
-// links between servers (link.go), the files (disk.go, wal.go) and catching up
+// links between servers (network.go), the files (disk.go, wal.go) and catching up
 // (catchup.go). Start reading at [Log.Run]. The rules are in docs/protocol.md,
 // "Ordering".
 package order
@@ -84,6 +84,9 @@ type Config struct {
 	// channel. It is called concurrently, and must return when ctx ends.
 	Ask func(ctx context.Context, peer int, request []byte) ([]byte, error)
 
+	// Lied, if set, is told of each answer that no honest server would give.
+	Lied func(peer int)
+
 	// SnapshotEvery is the number of blocks between snapshots, the same on all
 	// servers; default 200. Between three and four times as many are kept.
 	SnapshotEvery int64
@@ -134,6 +137,9 @@ func New(cfg Config, app App) (*Log, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	if cfg.Lied == nil {
+		cfg.Lied = func(int) {}
+	}
 	if cfg.SnapshotEvery <= 0 {
 		cfg.SnapshotEvery = 200
 	}
@@ -153,8 +159,8 @@ func (l *Log) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot listen for ordering on %s; stop what is using that address, or choose another: %w", l.cfg.Listen, err)
 	}
-	defer listener.Close()
 	if err := l.chain.load(); err != nil {
+		listener.Close()
 		return err
 	}
 	l.pool.committed(l.chain.head().height, nil)

@@ -99,6 +99,34 @@ func (c *cluster) damage(server int, random *rand.Rand) {
 	}
 }
 
+// Power fails on all while they save a block that some have applied. Their
+// write-ahead logs must make them decide the same block again.
+func TestBlockLostFromEveryDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	for i := range c.configs {
+		c.configs[i].SnapshotEvery = 1000
+	}
+	live := all[:5]
+	c.start(live...)
+	c.commit(live...)
+	height, witness := c.freeze(live...), c.node(1)
+	c.stop(live...)
+	for _, s := range live {
+		file := must((&disk{dir: c.dir(s)}).open(0))
+		file.Close()
+		if err := os.Truncate(file.Name(), file.size-1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.unlinked.Store(false)
+	c.start(live...)
+	c.commit(live...)
+	if !c.node(2).chain.block(height).commit.BlockID.Equals(witness.chain.head().commit.BlockID) {
+		t.Error("another block was decided")
+	}
+}
+
 var chaosSteps = flag.Int("chaos", 12, "the number of faults in TestChaos")
 
 // TestChaos checks, after each random fault under load, that the log goes on

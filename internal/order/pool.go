@@ -217,7 +217,7 @@ func (p *pool) spread() {
 			if frame == nil {
 				frame = entryFrame(e.height, e.raw)
 			}
-			if l.offer(frame, n < len(urgent)) {
+			if l.offer(frame, n < min(len(urgent), linkQueue/8)) { // the engine needs the rest
 				e.sentOn[i] = l
 			}
 		}

@@ -246,6 +246,9 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 		c.start(7)
 		c.commit(7, 3, 4, 5, 6)
 	}
+	if c.lies.Load() == 0 {
+		t.Error("no liar was named")
+	}
 }
 
 func (n *node) holds(from int, entry []byte) bool {
