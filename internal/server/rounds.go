@@ -38,10 +38,12 @@ func (s *server) followLedger(ctx context.Context) {
 			if r != nil {
 				r.update(view)
 			}
-			if level && view.Verdict != nil && view.Number+1 == next && reported < next {
-				s.post(ledger.Published{Round: view.Number})
-				reported = next
-			}
+		}
+		// The round may have been dropped already; peers still want to know that
+		// we keep up. It must be decided, as all but the ledger's last two are.
+		if level && reported < next && len(views) > 0 && next <= views[len(views)-2].Number {
+			s.post(ledger.Published{Round: next - 1})
+			reported = next
 		}
 		select {
 		case <-block:
