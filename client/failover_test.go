@@ -67,6 +67,33 @@ func TestTwoBadServersCostNoRound(t *testing.T) {
 	}
 }
 
+// A censor does best to use up every wait to the last moment. That tells only on
+// a client whose moment is late in the window, so this takes many rounds.
+func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
+	t.Parallel()
+	const rounds, answer = 60, period/14 - 100*time.Millisecond
+	bad := favourites(t, 0)
+	swallows := manner{withhold: true, dawdle: answer}
+	for name, pair := range map[string][2]manner{
+		"both swallow":       {swallows, swallows},
+		"then says admitted": {swallows, {withhold: true, dawdle: answer, reply: new(wire.Admitted)}},
+		"both read slowly":   {{withhold: true, slowRead: 400 * time.Millisecond}, {withhold: true, slowRead: 400 * time.Millisecond}},
+	} {
+		simulate(t, period, 0, func(w *world) {
+			w.run()
+			w.until(3, 0.05)
+			w.set(pair[0], bad[0])
+			w.set(pair[1], bad[1])
+			w.until(rounds, 0.05)
+			for round := uint64(3); round < rounds; round++ {
+				if offers, uploads, admitted := w.traffic(round); !admitted {
+					t.Errorf("%s: missed round %d, with offers %v and uploads %v", name, round, offers, uploads)
+				}
+			}
+		})
+	}
+}
+
 func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds() {
@@ -315,4 +342,22 @@ func TestAChattyEntryIsLeft(t *testing.T) {
 			t.Errorf("the entry is %d, was %d; admitted: %v", w.client.Status().Entry, home, admitted)
 		}
 	})
+}
+
+// The client's network goes in mid-upload, and is back as the round closes.
+func TestADropoutRetriesInTheVeryNextRound(t *testing.T) {
+	t.Parallel()
+	for seed := range 5 * seeds() {
+		simulate(t, period, seed, func(w *world) {
+			w.set(manner{cuts: true}, everyone...)
+			w.run()
+			w.post("again")
+			w.await(w.ctx, func() bool { return len(w.uploads[2]) > 0 })
+			w.set(manner{dead: true}, everyone...)
+			w.until(3, 0)
+			w.set(manner{}, everyone...)
+			w.until(5, 0.05)
+			w.wantPublished("again", 3)
+		})
+	}
 }

@@ -19,11 +19,12 @@ type link struct {
 	close  context.CancelFunc
 
 	// These belong to the session's goroutine.
-	status    *wire.Status // the latest; nil until the server has spoken
-	refusal   error        // its reply to our enrolment
-	owed      time.Time    // when it was sent an offer that it has not answered
-	invited   bool         // it has asked for a body that has not been sent
-	helper    bool         // it has been asked for a late record
+	status    *wire.Status  // the latest; nil until the server has spoken
+	refusal   error         // its reply to our enrolment
+	owed      time.Time     // when it was sent an offer that it has not answered
+	took      time.Duration // to answer the last one
+	invited   bool          // it has asked for a body that has not been sent
+	helper    bool          // it has been asked for a late record
 	following bool
 	from      uint64 // of the last Follow
 	spent     int    // of its allowance, since the last new record

@@ -57,7 +57,7 @@ func TestAPostJustBeforeTheMomentMakesIt(t *testing.T) {
 
 func TestRetries(t *testing.T) {
 	t.Parallel()
-	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 3, record.GaveUp: 3, record.Published: 3, record.Overfull: 4} {
+	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Published: 3, record.Overfull: 4} {
 		simulate(t, period, 1, func(w *world) {
 			w.abort(2, outcome)
 			w.run()

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// This file fetches and verifies rounds (docs/protocol.md, "Following").
+// This file fetches and verifies rounds (docs/protocol.md, "Following the bulletin").
 
 // maySkip reports whether the client may pass over records. It may not pass over
 // one for a round in which it made a header, with a post or without.
@@ -93,6 +93,11 @@ func (s *session) onRound(l *link, m *wire.Round) error {
 		s.rounds[s.want%2] = nil // passed over
 	}
 
+	// An old record is no reason to trust its sender: a liar could drip the whole
+	// archive, and so keep the client from ever asking anyone else.
+	if s.local(r.Next.Deadline).Before(s.now) {
+		return nil
+	}
 	// A helper stays on while the client is catching up through it.
 	if s.askAt = s.now.Add(s.patience); s.want >= l.status.Next {
 		s.dismissHelpers()

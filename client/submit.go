@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// This file gets one submission into a round (docs/protocol.md, "Submitting").
+// This file gets one submission into a round (docs/protocol.md, "Getting into a round").
 
 const maxUploads = 3 // so that one goes to an honest server
 
@@ -31,7 +31,7 @@ type attempt struct {
 
 	last     *link     // had the latest offer
 	upload   *link     // had the latest upload
-	uploadBy time.Time // when that upload is too slow, even if it still moves
+	uploadBy time.Time // when that server's turn ends, even if the upload still moves
 	next     time.Time // not before then is the next offer made
 }
 
@@ -103,8 +103,7 @@ func (s *session) tell(r *round, e Event) {
 // block must not make the whole crowd upload again.
 func (s *session) impatient(r *round) bool {
 	if l := r.upload; working(l) {
-		moved, writing := l.progress()
-		if !s.due(r.receiptsBy(moved, writing, s.patience)) {
+		if moved, _ := l.progress(); !s.due(moved.Add(s.patience)) && !s.due(r.uploadBy) {
 			return false
 		}
 	}
@@ -112,14 +111,6 @@ func (s *session) impatient(r *round) bool {
 		return true
 	}
 	return s.due(r.next)
-}
-
-func (r *round) receiptsBy(moved time.Time, writing bool, patience time.Duration) time.Time {
-	by := moved.Add(patience)
-	if writing && by.After(r.uploadBy) {
-		return r.uploadBy
-	}
-	return by
 }
 
 func open(l *link) bool { return l != nil && l.peer.link == l }
@@ -189,15 +180,18 @@ func (s *session) upload(r *round, l *link) {
 	l.invited, r.uploaded[l.peer.server-1], r.last, r.upload = false, true, l, l
 	r.uploads++
 	r.holds[l.peer.server-1] = true
-	// A server that reads just fast enough gets half of the time that is left.
-	r.uploadBy = s.now.Add(max(s.patience, s.local(r.terms.Deadline).Sub(s.now)/2))
+	// A server that answers and reads just fast enough gets, for that and for its
+	// receipts, half of the time that is left. Two such leave time for a third.
+	began := s.now.Add(-l.took)
+	r.uploadBy = began.Add(max(s.patience, s.local(r.terms.Deadline).Sub(began)/2))
 }
 
 func (s *session) onAnswer(l *link, m *wire.Answer) {
 	if l.owed.IsZero() {
 		return
 	}
-	l.owed = time.Time{}
+	// Capped, so that when every server is slow an upload still gets some time.
+	l.owed, l.took = time.Time{}, min(s.now.Sub(l.owed), s.prompt)
 	r := s.round(m.Round)
 	switch {
 	case m.Reply == wire.Send && r != nil && r.body != nil && r.uploads < maxUploads && !r.uploaded[l.peer.server-1]:
@@ -216,7 +210,7 @@ func (s *session) onAnswer(l *link, m *wire.Answer) {
 	// No answer ends the attempt, for any may be a lie. While a working server has
 	// the body, or one may have passed it on, the next offer waits its turn.
 	if r.last, r.next = nil, s.now; working(r.upload) || r.uploads > 0 && m.Reply == wire.Admitted {
-		r.next = s.now.Add(s.patience)
+		r.next = s.now.Add(s.patience - l.took)
 	}
 }
 

@@ -71,6 +71,8 @@ type manner struct {
 	cuts     bool // hangs up in the middle of a body
 	chatty   bool // repeats an old record whenever it has nothing to say
 	slowRead time.Duration
+	drip     time.Duration // between records
+	dawdle   time.Duration // before answering an offer
 	status   func(*wire.Status)
 	reply    *wire.Reply
 }
@@ -346,6 +348,7 @@ type server struct {
 	out       []wire.Message
 	told      *wire.Status
 	following bool
+	dripped   time.Time
 	next      uint64
 	waiting   []uint64 // rounds whose receipts are owed
 }
@@ -394,8 +397,8 @@ func (s *server) say() (m wire.Message) {
 	case len(s.out) > 0:
 		m, s.out = s.out[0], s.out[1:]
 		return m
-	case s.following && s.next < next && !manner.hides && !manner.stalled:
-		s.next++
+	case s.following && s.next < next && !manner.hides && !manner.stalled && time.Since(s.dripped) >= manner.drip:
+		s.next, s.dripped = s.next+1, time.Now()
 		return &wire.Round{Bytes: s.log.Rounds[s.next-1].Bytes()}
 	case len(s.waiting) > 0 && s.admitted[s.waiting[0]] != nil && !manner.withhold:
 		header := s.admitted[s.waiting[0]].Header
@@ -423,6 +426,9 @@ func (s *server) hear(conn wire.Conn) error {
 		s.do(func() { s.out = append(s.out, &wire.Refusal{Reason: wire.Used}) })
 	case *wire.Offer:
 		header := must(submission.ParseHeader(m.Header))
+		var dawdle time.Duration
+		s.do(func() { dawdle = s.manner[s.n].dawdle })
+		sleep(s.ctx, dawdle)
 		if manner, reply := s.answer(header); reply == wire.Send && !manner.silent {
 			return s.takeBody(conn, header, manner)
 		}
