@@ -53,3 +53,9 @@ participant: overload did not feed on itself.
 A server that takes the body and drops it costs its clients a second upload in every round, and is never shunned, since no round is
 missed. Shunning it sooner would also shun honest servers for being slow once, which is the herding again. A thin uplink cannot be
 told from a server that reads slowly on purpose, so an upload that needs more than half of the time left gets a competitor.
+
+## Cost
+
+600 clients in one process against real servers, at capacity 1,000 with 600 posts a round, on cores shared with other load: 6.6 ms of CPU
+a client and round, where 4 is the aim. Building the submission was 66% of it (4.3 ms, against 2.25 ms alone on a quiet core), checking the
+record and the receipt 15%, and the rules above under 2%. Each client held two goroutines and about 115 KB, its folder in memory included.
