@@ -176,7 +176,11 @@ func randomEntry(w *world, r *rand.Rand) Entry {
 // block, and is fed every entry of the block twice. It must stay the same as
 // one that is not, and what was fixed about a round must stay fixed.
 func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
-	for seed := range uint64(20) {
+	seeds := uint64(20)
+	if testing.Short() {
+		seeds = 3
+	}
+	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 1))
 		w := opened(t, federationtest.Options{}, 60)
 		for range 400 {
