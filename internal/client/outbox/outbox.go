@@ -88,8 +88,11 @@ func (o *Outbox) Settle(r *record.Record) (id uint64, published bool) {
 		return id, true
 	}
 	p.Sent, p.Round, p.Nonce = false, r.Number+1, 0
-	if r.Outcome == record.Overfull {
-		p.Round++ // the next round's table was sized before the burst was known
+	if r.Outcome != record.Published || r.Unrecovered > 0 {
+		// The servers may have counted this post, and can watch for its return. In
+		// the next round that would show that its sender had this record in time,
+		// which an entry decides. Everyone in the round after has it, for its terms.
+		p.Round++
 	}
 	return id, false
 }

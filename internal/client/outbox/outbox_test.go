@@ -93,3 +93,30 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+// Servers see how many posts a round has, and so can see a post come back that
+// they have counted and kept from being published. Which round it comes back in
+// must not depend on whether its sender's entry handed over the record in time.
+func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
+	for _, verdict := range []record.Verdict{
+		{Outcome: record.Published, Count: 4, Unrecovered: 4},
+		{Outcome: record.GaveUp},
+		{Outcome: record.TooFew},
+		{Outcome: record.Overfull},
+	} {
+		for _, prompt := range []bool{true, false} {
+			var box Outbox
+			box.Add(1, "watched for")
+			box.Take(5, record.Certain, 0, 0)
+			lost := &record.Record{Number: 5, Verdict: verdict}
+			if prompt {
+				box.Settle(lost)
+			}
+			next := box.Take(6, record.Certain, 0, 0)
+			box.Settle(lost) // it carries the terms of round 7
+			if after := box.Take(7, record.Certain, 0, 0); next.Sent || !after.Sent {
+				t.Errorf("%v, record in time %v: sent in round 6 %v, in round 7 %v", verdict.Outcome, prompt, next.Sent, after.Sent)
+			}
+		}
+	}
+}
