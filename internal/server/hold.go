@@ -42,11 +42,26 @@ func (s *server) receive(m *wire.Forward) error {
 	if !s.signedByClient(header) {
 		return errNotHeld
 	}
+	if r.barred(header.Client) {
+		return nil
+	}
 	return r.hold(header, hash, m.Packet, m.Fragment)
 }
 
-// signedByClient reports whether an enrolled client signed the header. Its
-// standing is not looked at: only the ledger applies exclusions.
+// barred reports whether the ledger has not admitted a client, and will not.
+// Holding for such clients would let a hostile entry spend this server's memory
+// in the name of everyone who was ever excluded or suspended.
+func (r *round) barred(id uint32) bool {
+	var client ledger.Client
+	r.s.chain.view(func(l *ledger.Ledger) { client, _ = l.Client(id) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, admitted := r.admitted[id]
+	return !admitted && client.Standing != ledger.Enrolled
+}
+
+// signedByClient reports whether an enrolled client signed the header, whatever
+// its standing.
 func (s *server) signedByClient(header *submission.Header) bool {
 	var client ledger.Client
 	var ok bool

@@ -432,3 +432,32 @@ func FuzzParseSettings(f *testing.F) {
 		}
 	})
 }
+
+func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
+	g := newRig(t)
+	good, bad := g.enrol(), g.enrol()
+	good.save(1, good.build("", nil))
+	bad.save(2, bad.build("malformed", spoil))
+	g.published(g.close(), 2)
+	if status := expect[*wire.Status](t, g.dial(2, bad.key)); status.Standing != wire.Excluded {
+		t.Fatalf("its standing is %d", status.Standing)
+	}
+	g.until("neither its old connection nor its new one has a seat", func() bool { return g.status(2).Connections == 0 })
+
+	// Server 1 forwards for it all the same, and then for a client in good standing.
+	card := g.fed.Server(2)
+	conn := must(wire.Dial(t.Context(), nil, card.PeerAddress, must(server.Load(g.Home(1))).Key.Identity, card.Identity))
+	defer conn.Close()
+	forward := func(s *source) []byte {
+		sub := s.build("", nil)
+		fragment := make(field.Vector, share.FragmentLen(len(sub.Ciphertext)))
+		share.Fragment(fragment, sub.Ciphertext, 2)
+		conn.Send(&wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[1], Fragment: fragment})
+		return sub.Header.Bytes()
+	}
+	g.serving(2)
+	unwanted, wanted := forward(bad), forward(good)
+	if g.until("the second is held", func() bool { return g.onDisk(2, wanted) }); g.onDisk(2, unwanted) {
+		t.Error("a server holds a submission that can never be admitted")
+	}
+}

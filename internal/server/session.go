@@ -22,6 +22,7 @@ const (
 	maxConnections = 15_000
 	maxStrangers   = 4096 // of those, how many may be from keys not known to be enrolled
 	maxPerClient   = 4
+	maxSpare       = 512              // of all the clients' connections beyond their first
 	patience       = 30 * time.Second // for a stranger to shake hands and enrol
 )
 
@@ -108,8 +109,11 @@ func (c *session) listen(ctx context.Context) {
 // speak sends the client each change of status, and the rounds that it follows.
 func (c *session) speak(ctx context.Context) {
 	next, following := uint64(0), false
-	for c.sendStatus() == nil {
-		news := c.s.news.next()
+	for {
+		news := c.s.news.next() // before looking, or a change in between is missed
+		if c.sendStatus() != nil {
+			return
+		}
 		if following && next < c.s.archive.Next() {
 			if c.pace(ctx) != nil || c.s.serveRounds(c.conn, next, 1) != nil {
 				return
@@ -146,7 +150,11 @@ var standings = map[ledger.Standing]wire.Standing{
 	ledger.Enrolled: wire.Enrolled, ledger.Suspended: wire.Suspended, ledger.Excluded: wire.Excluded,
 }
 
+var errUnseated = errors.New("the client has lost its standing")
+
 // sendStatus tells the client where it and the server stand, if that is news.
+// Only a client in good standing has a seat. Others wait with the strangers, or
+// neither excluding nor suspending them would give their connections back.
 func (c *session) sendStatus() error {
 	s := c.s
 	c.mu.Lock()
@@ -156,13 +164,17 @@ func (c *session) sendStatus() error {
 	if c.told != nil && c.told.Standing == status.Standing && c.told.Stalled == status.Stalled {
 		return nil
 	}
-	if status.Standing != wire.Unknown && c.client == nil {
+	if status.Standing == wire.Enrolled && c.client == nil {
 		c.client = s.clients.join(status.Client, c)
 		c.limiter = c.client.limiter
 		c.known()
 	}
 	c.told = status
-	return c.conn.Send(status)
+	err := c.conn.Send(status)
+	if status.Standing != wire.Enrolled && c.client != nil {
+		return errUnseated
+	}
+	return err
 }
 
 // clients are the enrolled clients that have connected to this server.
@@ -170,6 +182,7 @@ type clients struct {
 	mu       sync.Mutex
 	byNumber map[uint32]*clientState
 	sessions int
+	spare    int // sessions beyond each client's first
 }
 
 // clientState outlasts connections, so that reconnecting buys nothing.
@@ -179,7 +192,8 @@ type clientState struct {
 }
 
 // join adds a session, and ends the client's oldest if it now has too many:
-// that one is most likely dead already.
+// that one is most likely dead already. Spare sessions are few in all, so that
+// filling a server takes as many enrolled clients as it has seats.
 func (cs *clients) join(id uint32, c *session) *clientState {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -190,8 +204,15 @@ func (cs *clients) join(id uint32, c *session) *clientState {
 	}
 	state.sessions = append(state.sessions, c)
 	cs.sessions++
-	if extra := len(state.sessions) - maxPerClient; extra > 0 {
-		state.sessions[extra-1].hangUp()
+	if len(state.sessions) > 1 {
+		cs.spare++
+	}
+	allowed := maxPerClient
+	if cs.spare > maxSpare {
+		allowed = 1
+	}
+	for _, old := range state.sessions[:max(len(state.sessions)-allowed, 0)] {
+		old.hangUp()
 	}
 	return state
 }
@@ -202,6 +223,9 @@ func (cs *clients) leave(c *session) {
 	if c.client != nil {
 		c.client.sessions = slices.DeleteFunc(c.client.sessions, func(other *session) bool { return other == c })
 		cs.sessions--
+		if len(c.client.sessions) > 0 {
+			cs.spare--
+		}
 	}
 }
 

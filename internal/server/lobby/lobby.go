@@ -2,14 +2,16 @@
 // a server's files or keep anyone else out.
 //
 // A new connection waits in the lobby until its handler has found out who it
-// is. When the lobby is full, the connection that has waited longest is
-// dropped, so an attacker cannot hold the door by connecting and saying nothing.
+// is. When the lobby is full, the network with the most connections in it loses
+// its oldest. So an attacker can neither hold the door by connecting and saying
+// nothing, nor push others out in mid-handshake by connecting fast.
 package lobby
 
 import (
-	"container/list"
 	"context"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -31,7 +33,7 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler) {
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	room := room{limits: limits}
+	room := room{limits: limits, waiting: map[netip.Prefix][]*stranger{}}
 	for ctx.Err() == nil {
 		conn, err := l.Accept()
 		if err != nil {
@@ -41,8 +43,8 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler) {
 		}
 		ctx, drop := context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { conn.Close() })
-		place := room.enter(drop)
-		if place == nil {
+		place := &stranger{network(conn), drop}
+		if !room.enter(place) {
 			drop()
 			continue
 		}
@@ -57,33 +59,67 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler) {
 	}
 }
 
+// A stranger is a connection in the lobby. Where it is from is never written
+// down, and is forgotten with the connection.
+type stranger struct {
+	from netip.Prefix
+	drop context.CancelFunc
+}
+
+// network returns the addresses that one subscriber is likely to have.
+func network(conn net.Conn) netip.Prefix {
+	tcp, _ := conn.RemoteAddr().(*net.TCPAddr)
+	address := tcp.AddrPort().Addr().Unmap()
+	prefix, _ := address.Prefix(min(address.BitLen(), 48))
+	return prefix
+}
+
 type room struct {
 	limits Limits
 
-	mu        sync.Mutex
-	strangers list.List // of context.CancelFunc, oldest first
-	total     int
+	mu               sync.Mutex
+	waiting          map[netip.Prefix][]*stranger // oldest first
+	strangers, total int
 }
 
-// enter returns a newcomer's place, or nil if known parties fill the server.
-func (r *room) enter(drop context.CancelFunc) *list.Element {
+// enter lets a newcomer in, unless known parties fill the server.
+func (r *room) enter(s *stranger) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.strangers.Len() >= r.limits.Strangers || r.total >= r.limits.Total {
-		oldest := r.strangers.Front()
-		if oldest == nil {
-			return nil
+	if r.strangers >= r.limits.Strangers || r.total >= r.limits.Total {
+		var most []*stranger
+		for _, queue := range r.waiting {
+			if len(queue) > len(most) {
+				most = queue
+			}
 		}
-		r.strangers.Remove(oldest).(context.CancelFunc)()
+		if most == nil {
+			return false
+		}
+		most[0].drop()
+		r.remove(most[0])
 	}
+	r.waiting[s.from] = append(r.waiting[s.from], s)
+	r.strangers++
 	r.total++
-	return r.strangers.PushBack(drop)
+	return true
 }
 
-func (r *room) pass(place *list.Element) {
+func (r *room) pass(s *stranger) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.strangers.Remove(place) // does nothing the second time
+	r.remove(s)
+}
+
+// remove does nothing the second time. The caller holds r.mu.
+func (r *room) remove(s *stranger) {
+	queue := r.waiting[s.from]
+	if i := slices.Index(queue, s); i >= 0 {
+		r.strangers--
+		if r.waiting[s.from] = slices.Delete(queue, i, i+1); len(queue) == 1 {
+			delete(r.waiting, s.from)
+		}
+	}
 }
 
 func (r *room) leave() {

@@ -81,3 +81,20 @@ func TestPatience(t *testing.T) {
 		t.Error("a silent stranger stayed")
 	}
 }
+
+// A handshake takes two round trips, in which a flood can fill any lobby.
+func TestAFloodPushesOutOnlyItsOwn(t *testing.T) {
+	dial := start(t, Limits{Strangers: 3, Total: 100, Patience: time.Hour})
+	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	slow, err := elsewhere.Dial("tcp", dial().RemoteAddr().String())
+	if err != nil {
+		t.Skip("no second loopback address:", err)
+	}
+	defer slow.Close()
+	for range 20 {
+		dial()
+	}
+	if !answers(dial()) || !answers(slow) {
+		t.Error("a flood from one address pushed out a newcomer from another")
+	}
+}
