@@ -52,6 +52,8 @@ func TestWorkloads(t *testing.T) {
 		{"testdata", "steady", steady},
 		{"testdata", "jam", jam},
 		{"testdata", "overlap", nil},
+		{"testdata", "censors", nil},
+		{"testdata", "treason", nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			out := wanted(t, test.name)
