@@ -66,9 +66,35 @@ func (r *round) listen(from int) {
 		var enrolled int
 		r.s.chain.view(func(l *ledger.Ledger) { enrolled = l.Clients() })
 		limit := max(record.MaxRound, 8*tally.MaxShare(r.scheme.Shape, enrolled)) + wire.Small
-		r.s.links.Call(ctx, from, &wire.Subscribe{Round: r.number}, limit, func(m wire.Message) error { return r.hear(from, m) })
+		said := map[topic]bool{}
+		r.s.links.Call(ctx, from, &wire.Subscribe{Round: r.number}, limit, func(m wire.Message) error {
+			if said[topicOf(m)] {
+				return r.s.caught(from, lieRequest, r.number)
+			}
+			said[topicOf(m)] = true
+			return r.hear(from, m)
+		})
 		sleep(r.ctx, 2*tick)
 	}
+}
+
+// A topic is what a message of a feed is about. A feed has one message on each,
+// which bounds the work that a peer can cause with it.
+type topic struct {
+	kind  string
+	index uint32
+}
+
+func topicOf(m wire.Message) topic {
+	switch m := m.(type) {
+	case *wire.Endorsement:
+		return topic{"bucket", m.Bucket}
+	case *wire.Share:
+		return topic{"step", uint32(m.Step)}
+	case *wire.Cosignature:
+		return topic{kind: "cosignature"}
+	}
+	return topic{kind: "round"}
 }
 
 // hear takes in one message of a peer's feed.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -20,7 +21,9 @@ var errUnexpected = errors.New("unexpected message")
 // are far above what an honest peer needs, and far below what would do harm.
 type peerState struct {
 	checking chan struct{} // one token for each of its forwards being checked
+	forwards *rate.Limiter // set by paceForwards
 	requests *rate.Limiter // requests with large replies
+	replying chan struct{} // one token for each large reply that it has yet to read
 	lending  *rate.Limiter // submissions given to it for repair
 	failures atomic.Int32  // repairs in a row that it did not help with
 
@@ -30,6 +33,8 @@ type peerState struct {
 
 func (p *peerState) init() {
 	p.checking = make(chan struct{}, 4)
+	p.forwards = rate.NewLimiter(spareForwards, spareForwards)
+	p.replying = make(chan struct{}, 4)
 	p.requests = rate.NewLimiter(50, 100)
 	p.lending = rate.NewLimiter(3000, 6000)
 	p.lies = map[lie]*Lie{}
@@ -47,6 +52,9 @@ func (p *peerState) helped(ok bool) {
 func (s *server) answerPeer(ctx context.Context, from int, request wire.Message, conn wire.Conn) error {
 	p := &s.peers[from-1]
 	if m, ok := request.(*wire.Forward); ok {
+		if err := s.paceForwards(ctx, p); err != nil {
+			return err
+		}
 		p.checking <- struct{}{}
 		defer func() { <-p.checking }()
 		if s.receive(m) != nil {
@@ -56,6 +64,11 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 	}
 	if err := p.requests.Wait(ctx); err != nil {
 		return err
+	}
+	switch request.(type) {
+	case *wire.WantSum, *wire.WantRounds, *wire.Ask:
+		p.replying <- struct{}{}
+		defer func() { <-p.replying }()
 	}
 	var err error
 	switch m := request.(type) {
@@ -87,6 +100,22 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		return err
 	}
 	return conn.Send(&wire.Done{})
+}
+
+// spareForwards allows for clients whose enrolment this server has not yet seen.
+const spareForwards = 64
+
+// paceForwards holds a peer to the most that an honest entry could forward:
+// every upload that every client is allowed. A bad part blames nobody, so
+// nothing else keeps a peer from sending them as fast as they can be checked.
+func (s *server) paceForwards(ctx context.Context, p *peerState) error {
+	most := spareForwards
+	s.chain.view(func(l *ledger.Ledger) { most += maxUploads * l.Clients() })
+	if p.forwards.Burst() != most {
+		p.forwards.SetBurst(most)
+		p.forwards.SetLimit(rate.Limit(float64(most) / s.fed.Period.Seconds()))
+	}
+	return p.forwards.Wait(ctx)
 }
 
 // awaitRound is like round, but allows for the asker being a block ahead.
@@ -127,10 +156,11 @@ const (
 	lieRepair      lie = "repair"      // a header, seed or fragment other than the admitted one
 	lieSum         lie = "sum"         // a ciphertext sum other than the verdict's
 	lieRound       lie = "round"       // a round that five servers did not sign
-	lieRequest     lie = "request"     // a request that the protocol does not have
+	lieRequest     lie = "request"     // a request that the protocol does not have, or a reply said twice
+	lieLog         lie = "log"         // a height or block of the log that five servers did not sign
 )
 
-var allLies = []lie{lieShare, lieVerdict, lieReceipt, lieCosignature, lieRepair, lieSum, lieRound, lieRequest}
+var allLies = []lie{lieShare, lieVerdict, lieReceipt, lieCosignature, lieRepair, lieSum, lieRound, lieRequest, lieLog}
 
 var errLied = errors.New("the peer lied")
 

@@ -85,7 +85,11 @@ func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bo
 		if len(untried) > 0 {
 			from := untried[0]
 			untried, asked = untried[1:], append(asked, from)
-			go func() { job.ask(ctx, from); finished <- from }()
+			go func() {
+				err := job.ask(ctx, from)
+				r.s.peers[from-1].helped(err == nil && job.gave(from) > 0) // a trickle is no help
+				finished <- from
+			}()
 		}
 	}
 	for range 3 {
@@ -104,9 +108,6 @@ func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bo
 		case <-job.complete:
 			complete = true
 		}
-	}
-	for _, from := range asked {
-		r.s.peers[from-1].helped(job.gave(from) > 0)
 	}
 	// These seeds are on other honest disks, so failing to save them loses nothing.
 	if held, _ := r.lookup(batch, fragments); len(held) > 0 {
@@ -161,7 +162,7 @@ func (j *repairJob) gave(from int) int {
 }
 
 // ask fetches from one peer its parts of what is not yet whole.
-func (j *repairJob) ask(ctx context.Context, from int) {
+func (j *repairJob) ask(ctx context.Context, from int) error {
 	request := &wire.WantHeld{Round: j.r.number, Fragments: j.fragments}
 	asked := map[[32]byte]bool{}
 	j.mu.Lock()
@@ -171,9 +172,9 @@ func (j *repairJob) ask(ctx context.Context, from int) {
 	}
 	j.mu.Unlock()
 	if len(asked) == 0 {
-		return
+		return nil
 	}
-	j.r.s.links.Call(ctx, from, request, wire.Small+8*j.r.scheme.FragmentLen(), func(m wire.Message) error {
+	return j.r.s.links.Call(ctx, from, request, wire.Small+8*j.r.scheme.FragmentLen(), func(m wire.Message) error {
 		reply, ok := m.(*wire.Held)
 		if !ok {
 			return errUnexpected

@@ -41,6 +41,8 @@ type rig struct {
 
 	stops [8]func()
 	logs  [8]lockedBuffer
+	// adjust, if set, has the last word on a server's configuration.
+	adjust func(ctx context.Context, n int, config server.Config) server.Config
 
 	mu       sync.Mutex
 	closable uint64                   // rounds below this may close
@@ -86,12 +88,15 @@ func must[T any](v T, err error) T {
 
 // layOut makes a federation's folders, and starts nothing.
 func layOut(t *testing.T) *rig {
+	return layOutWith(t, federation.Federation{Period: 2 * time.Second, Capacity: 10, MinCrowd: 1})
+}
+
+func layOutWith(t *testing.T, rules federation.Federation) *rig {
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	rules := federation.Federation{Period: 2 * time.Second, Capacity: 10, MinCrowd: 1}
 	net := must(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
 	g := &rig{Net: net, t: t, fed: net.Federation, round: 2}
 	t.Cleanup(func() {
@@ -136,6 +141,9 @@ func (g *rig) start(servers ...int) {
 			}
 		}
 		ctx, cancel := context.WithCancel(context.Background())
+		if g.adjust != nil {
+			config = g.adjust(ctx, n, config)
+		}
 		done := make(chan error)
 		go func() { done <- server.Run(ctx, config) }()
 		g.stops[n] = func() {
