@@ -1,0 +1,336 @@
+package server_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/tally"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A recording has what the traitors and their accomplices received, and the
+// truth to hold it against.
+type recording struct {
+	id          [32]byte
+	accomplices sync.Map                                // their public keys
+	secrets     [8]map[string]*submission.SealingSecret // of each server
+	rounds      map[uint64]*played
+
+	lock    sync.Mutex
+	uploads []*upload
+	bytes   map[string]bool // every message and file
+	packets map[[2]string]bool
+	shares  []heardShare
+}
+
+type heardShare struct {
+	round uint64
+	from  int
+	*wire.Share
+}
+
+// An upload is a submission that some client sent.
+type upload struct {
+	*submission.Submission
+	key       ed25519.PrivateKey
+	own       *table.Entry // if the client is an accomplice
+	malformed bool
+	seeds     map[share.Pair]submission.Seed // filled by unseal
+}
+
+func (u *upload) member() receipt.Member {
+	return receipt.Member{Client: u.Header.Client, Header: u.Header.Hash()}
+}
+
+func newRecording(fed *federation.Federation) *recording {
+	r := &recording{id: fed.ID(), rounds: map[uint64]*played{}, bytes: map[string]bool{}, packets: map[[2]string]bool{}}
+	for n := range r.secrets {
+		r.secrets[n] = map[string]*submission.SealingSecret{}
+	}
+	return r
+}
+
+// A tapped connection shows each message to a function on its way.
+type tapped struct {
+	wire.Conn
+	sent, received func(wire.Message)
+}
+
+func (c tapped) Send(m wire.Message) error { c.sent(m); return c.Conn.Send(m) }
+
+func (c tapped) Receive(limit int) (wire.Message, error) {
+	m, err := c.Conn.Receive(limit)
+	if err == nil {
+		c.received(m)
+	}
+	return m, err
+}
+
+// tap records what server n receives if it is hostile, and what it tells accomplices.
+func (r *recording) tap(n int, config server.Config) server.Config {
+	spy, inner := slices.Contains(hostile, n), config.WrapPeer
+	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
+		var header []byte
+		return tapped{conn, func(m wire.Message) {
+			if _, ok := r.accomplices.Load(string(key)); ok {
+				r.hear(0, n, nil, m)
+			}
+		}, func(m wire.Message) {
+			if offer, ok := m.(*wire.Offer); ok {
+				header = offer.Header
+			}
+			if spy {
+				r.hear(0, 0, header, m)
+			}
+		}}
+	}
+	if spy {
+		config.WrapPeer = func(peer int, conn wire.Conn) wire.Conn {
+			var round atomic.Uint64 // stays 0, in which nothing is opened, for shares that nobody subscribed to
+			return tapped{inner(peer, conn), func(m wire.Message) {
+				if m, ok := m.(*wire.Subscribe); ok {
+					round.Store(m.Round)
+				}
+			}, func(m wire.Message) { r.hear(round.Load(), peer, nil, m) }}
+		}
+	}
+	return config
+}
+
+func (r *recording) hear(round uint64, from int, header []byte, m wire.Message) {
+	var encoded bytes.Buffer
+	wire.Write(&encoded, m)
+	r.keep(encoded.Bytes())
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	switch m := m.(type) {
+	case *wire.Packet:
+		r.packets[[2]string{string(header), string(m.Sealed)}] = true
+	case *wire.Forward:
+		r.packets[[2]string{string(m.Header), string(m.Packet)}] = true
+	case *wire.Share:
+		if slices.Contains(honest, from) {
+			r.shares = append(r.shares, heardShare{round, from, &wire.Share{Step: m.Step, Words: slices.Clone(m.Words)}})
+		}
+	}
+}
+
+func (r *recording) keep(b []byte) {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	r.bytes[string(b)] = true
+}
+
+// watch notes what an honest client uploads.
+func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Conn {
+	var sub *submission.Submission
+	var packets int
+	return tapped{conn, func(m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Offer:
+			sub, packets = &submission.Submission{Header: must(submission.ParseHeader(m.Header))}, 0
+		case *wire.Ciphertext:
+			sub.Ciphertext = slices.Clone(m.Words)
+		case *wire.Packet:
+			sub.Packets[packets] = slices.Clone(m.Sealed)
+			if packets++; packets == share.Servers {
+				r.add(&upload{Submission: sub, key: key})
+			}
+		}
+	}, func(wire.Message) {}}
+}
+
+func (r *recording) add(u *upload) {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	if !slices.ContainsFunc(r.uploads, func(old *upload) bool { return *old.Header == *u.Header }) {
+		r.uploads = append(r.uploads, u)
+	}
+}
+
+func (r *recording) uploadsTo(round uint64) []*upload {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.uploads), func(u *upload) bool { return u.Header.Round != round })
+}
+
+// open tries a server's secrets on a packet, as if it were meant for server as.
+func (r *recording) open(owner, as int, h *submission.Header, packet []byte) *submission.Seeds {
+	for _, secret := range r.secrets[owner] {
+		if seeds, err := (submission.Scheme{Federation: r.id, Round: h.Round}).Unseal(secret, h, as, packet); err == nil {
+			return seeds
+		}
+	}
+	return nil
+}
+
+// unseal returns an upload's seeds, by way of all the servers' secrets.
+func (r *recording) unseal(u *upload) map[share.Pair]submission.Seed {
+	if u.seeds == nil {
+		u.seeds = map[share.Pair]submission.Seed{}
+		for _, n := range everyone {
+			if seeds := r.open(n, n, u.Header, u.Packets[n-1]); seeds != nil {
+				for i, pair := range share.Held(n) {
+					u.seeds[pair] = seeds[i]
+				}
+			}
+		}
+	}
+	return u.seeds
+}
+
+// decrypt returns an upload's table, if the seeds are right.
+func decrypt(scheme submission.Scheme, u *upload, seeds map[share.Pair]submission.Seed) field.Vector {
+	d := submission.Draft{Scheme: scheme, Header: u.Header}
+	for pair, seed := range seeds {
+		d.Seeds[pair] = seed
+	}
+	d.Encrypt(table.Entry{})
+	plain := slices.Clone(u.Ciphertext)
+	plain.Sub(d.Ciphertext)
+	scheme.Shape.Add(plain, table.Entry{})
+	return plain
+}
+
+func decode(shape table.Shape, plain field.Vector, participants int) []record.Post {
+	return table.Posts(shape.Peel(shape.TagWords(plain), participants).Solve(plain))
+}
+
+// cells returns where an upload's post lies, if it has one.
+func (r *recording) cells(scheme submission.Scheme, u *upload) (cells [table.Lanes]field.Word, posted bool) {
+	plain := decrypt(scheme, u, r.unseal(u))
+	for lane := range cells {
+		for p := 1; p <= scheme.Shape.Width; p++ {
+			cells[lane] += field.Word(p) * plain[scheme.Shape.Cell(lane, p)]
+		}
+	}
+	return cells, cells[0] != 0
+}
+
+// loot returns those of the honest clients' seeds that occur anywhere in the
+// recording, or in a packet of it that a traitor's secret opens.
+func (r *recording) loot() map[submission.Seed]bool {
+	for packet := range r.packets {
+		h := must(submission.ParseHeader([]byte(packet[0])))
+		for _, owner := range hostile {
+			for _, as := range everyone {
+				if seeds := r.open(owner, as, h, []byte(packet[1])); seeds != nil {
+					r.keep(seeds.Bytes())
+				}
+			}
+		}
+	}
+	r.packets = nil
+	wanted, starts := map[string]bool{}, make([]bool, 1<<24)
+	start := func(s string) int { return int(s[0])<<16 | int(s[1])<<8 | int(s[2]) }
+	for _, u := range r.uploads {
+		for _, seed := range r.unseal(u) {
+			wanted[string(seed[:])], starts[start(string(seed[:]))] = true, true
+		}
+	}
+	found := map[submission.Seed]bool{}
+	for b := range r.bytes {
+		for ; len(b) >= 32; b = b[1:] {
+			if starts[start(b)] && wanted[b[:32]] {
+				found[submission.Seed([]byte(b[:32]))] = true
+			}
+		}
+	}
+	return found
+}
+
+// checkSeeds: the traitors have every seed of an admitted client but their own pair's.
+func (r *recording) checkSeeds(t *testing.T) {
+	loot, clients, leaked, complete := r.loot(), 0, 0, 0
+	for _, u := range r.uploads {
+		if u.own != nil {
+			continue
+		}
+		clients++
+		have := 0
+		for pair, seed := range r.unseal(u) {
+			if loot[seed] && pair.Has(hostile[0]) && pair.Has(hostile[1]) {
+				leaked++
+			} else if loot[seed] {
+				have++
+			}
+		}
+		if have == share.Pairs-1 {
+			complete++
+		}
+	}
+	t.Logf("%d messages and files; the traitors have 20 seeds of %d of %d honest submissions", len(r.bytes), complete, clients)
+	if leaked > 0 {
+		t.Errorf("the traitors have their own pair's seed of %d honest submissions", leaked)
+	}
+	if complete == 0 {
+		t.Error("the search does not even find the seeds that they are meant to have")
+	}
+}
+
+// checkShares: every share that an honest server gave is, word for word, one that the rules name.
+func (r *recording) checkShares(t *testing.T) {
+	var steps [tally.Steps]int
+	wrong := map[[2]uint64]bool{}
+	for _, s := range r.shares {
+		round, step := r.rounds[s.round], tally.Step(s.Step)
+		if round != nil && round.searched(step) && slices.Equal(s.Words, round.named[step][s.from-1]) {
+			steps[step]++
+		} else if key := [2]uint64{s.round, uint64(step)}; !wrong[key] {
+			wrong[key] = true
+			t.Errorf("round %d: server %d gave a share of %v that the rules do not name", s.round, s.from, step)
+		}
+	}
+	if t.Logf("shares by step: %v", steps); slices.Contains(steps[:], 0) {
+		t.Error("some step was never recorded")
+	}
+}
+
+// checkTexts: whatever text the traitors can work out in a round, that round published.
+func (r *recording) checkTexts(t *testing.T) {
+	loot, read, withheld := r.loot(), 0, 0
+	for number, round := range r.rounds {
+		posts := map[record.Post]bool{}
+		for _, u := range r.uploadsTo(number) {
+			seeds := map[share.Pair]submission.Seed{}
+			for pair, seed := range r.unseal(u) {
+				if loot[seed] {
+					seeds[pair] = seed
+				}
+			}
+			for _, post := range decode(round.scheme.Shape, decrypt(round.scheme, u, seeds), 1) {
+				posts[post] = true
+			}
+		}
+		for _, s := range r.shares {
+			if s.round == number {
+				for _, post := range round.reconstruct(s) {
+					posts[post] = true
+				}
+			}
+		}
+		for _, post := range round.posts {
+			if posts[post] && !round.record.Has(post) {
+				t.Errorf("round %d (%v) did not publish %q, yet the traitors can read it", number, round.record.Outcome, post.Text)
+			} else if posts[post] {
+				read++
+			}
+		}
+		withheld += round.withheld
+	}
+	if t.Logf("the traitors worked out %d published texts; %d were sent and not published", read, withheld); read == 0 {
+		t.Error("the reconstruction does not even find the texts that were opened")
+	}
+}
