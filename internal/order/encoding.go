@@ -38,7 +38,9 @@ func parseDecided(b []byte) (*decided, error) {
 	s := cryptobyte.String(b)
 	var commit []byte
 	var pb cmtproto.Block
-	if !readField(&s, &commit) || len(s) > maxBlock || pb.Unmarshal(s) != nil {
+	// A hostile proposer can leave out empty fields, so that a full block grows a
+	// little when we encode it.
+	if !readField(&s, &commit) || len(s) > 2*maxBlock || pb.Unmarshal(s) != nil {
 		return nil, errMalformed
 	}
 	var d decided
