@@ -23,7 +23,8 @@ and by luck for overfull rounds, whose posts waited for N+2 because of the table
 | **wait for N+2, unless N published with nothing unrecovered** | odds shifted among clients that are seen to miss N | a period more, only after a jam or an abort |
 
 We took the third. A post missing from such a round was never admitted, so no count has shown it there. The remainder is in the threat
-model. After a jam N+2 is also the first round whose table has grown. `TestTrapRetryDoesNotShowWhoHadTheRecord`. The test that compares
+model. Three colluders can keep something unrecovered in every round, and so make posts that drop out pay the extra period too.
+After a jam N+2 is also the first round whose table has grown. `TestTrapRetryDoesNotShowWhoHadTheRecord`. The test that compares
 traces with and without posts could not find this: the traces are equal. The leak is in what the table holds.
 
 **2. An entry could keep a new client out for as long as it had archive to give.** It says that the bulletin has only begun, and hands
