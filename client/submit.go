@@ -154,7 +154,7 @@ func (s *session) offer(r *round) {
 		r.upload = nil // its time is up, and this offer must not restart it
 	}
 	l.owed = s.now
-	l.send(&wire.Offer{Header: r.body.Header.Bytes()})
+	l.send(&wire.Offer{Header: r.body.Header.Bytes(), Again: r.uploads > 0})
 }
 
 // mayOffer reports whether an offer to p could be of use. The first pass of a

@@ -50,6 +50,11 @@ type Config struct {
 
 // Settings are an operator's own choices, kept in server.toml.
 type Settings struct {
+	// UplinkMbit, if set, is the most megabits a second of fragments to send to
+	// peers. Kept a little under what the link carries, it stops a full round
+	// from costing the log its packets.
+	UplinkMbit int `toml:"uplink_mbit,omitempty"`
+
 	Listen Listen  `toml:"listen"`
 	Routes []Route `toml:"route,omitempty"`
 }
@@ -104,6 +109,9 @@ func ParseSettings(text []byte) (Settings, error) {
 	}
 	if file.Version != settingsVersion {
 		return Settings{}, fmt.Errorf("its version is %d, and this program reads version %d", file.Version, settingsVersion)
+	}
+	if file.UplinkMbit < 0 {
+		return Settings{}, errors.New("uplink_mbit is negative")
 	}
 	l := file.Listen
 	for _, address := range []string{l.Clients, l.Peers, l.Order, l.Web, l.Private} {

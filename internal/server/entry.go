@@ -11,8 +11,12 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// maxUploads is how many bodies a server takes from one client in one round.
-const maxUploads = 3
+const (
+	// maxUploads is how many bodies a server takes from one client in one round.
+	maxUploads = 3
+	// maxBacklog is the longest that forwards wait while the links keep up.
+	maxBacklog = 500 * time.Millisecond
+)
 
 // offer answers a client's header, and takes the body if the round needs it.
 // See "Submitting" in docs/protocol.md.
@@ -35,7 +39,7 @@ func (c *session) offer(m *wire.Offer) error {
 	case r == nil:
 		reply = wire.Early
 	default:
-		reply = r.consider(id, hash, standing)
+		reply = r.consider(id, hash, standing, s.overloaded(r, m.Again))
 	}
 	if err := c.conn.Send(&wire.Answer{Round: header.Round, Reply: reply}); err != nil {
 		return err
@@ -57,8 +61,17 @@ func (c *session) offer(m *wire.Offer) error {
 	return nil
 }
 
+// overloaded reports whether a body would only add to a jam on the links: it
+// could not be forwarded before the deadline, or it is a second copy. When the
+// links are full, receipts are late for everyone, and if everyone then uploaded
+// again nobody would be admitted at all.
+func (s *server) overloaded(r *round, again bool) bool {
+	backlog := s.links.Backlog()
+	return backlog > maxBacklog && (again || s.Now().Add(backlog).After(r.terms.Deadline))
+}
+
 // consider decides what to say to an authentic header.
-func (r *round) consider(client uint32, hash [32]byte, standing wire.Standing) wire.Reply {
+func (r *round) consider(client uint32, hash [32]byte, standing wire.Standing, overloaded bool) wire.Reply {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p, admitted := r.admitted[client]
@@ -69,6 +82,8 @@ func (r *round) consider(client uint32, hash [32]byte, standing wire.Standing) w
 		return wire.Closed
 	case admitted || standing != wire.Enrolled || r.uploads[client] >= maxUploads:
 		return wire.Refused
+	case overloaded:
+		return wire.Stalled
 	}
 	r.uploads[client]++
 	return wire.Send
@@ -102,6 +117,14 @@ func (c *session) readBody(r *round, header *submission.Header) (*submission.Sub
 	return body, nil
 }
 
+// stillNeeds reports whether a client's submission is or can be in the audit.
+func (r *round) stillNeeds(client uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, admitted := r.admitted[client]
+	return r.undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.view.Buckets))
+}
+
 // scratch holds vectors in which to cut fragments for sending.
 var scratch = sync.Pool{New: func() any { return new(field.Vector) }}
 
@@ -110,14 +133,14 @@ func (r *round) forward(body *submission.Submission, hash [32]byte) {
 	s, header, size := r.s, body.Header.Bytes(), r.scheme.FragmentLen()
 	for _, to := range s.links.Others() {
 		queued := s.links.Push(to, func(conn wire.Conn) error {
-			if r.undecided.Err() != nil {
+			if !r.stillNeeds(body.Header.Client) {
 				return nil
 			}
 			fragment := scratch.Get().(*field.Vector)
 			defer scratch.Put(fragment)
 			*fragment = slices.Grow((*fragment)[:0], size)[:size]
 			share.Fragment(*fragment, body.Ciphertext, to)
-			return conn.Send(&wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: *fragment})
+			return r.sendFragment(conn, &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: *fragment}, *fragment)
 		})
 		if !queued {
 			s.metrics.dropped.Inc()

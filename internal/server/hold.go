@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -66,7 +67,7 @@ func (s *server) signedByClient(header *submission.Header) bool {
 	var client ledger.Client
 	var ok bool
 	s.chain.view(func(l *ledger.Ledger) { client, ok = l.Client(header.Client) })
-	return ok && header.Federation == s.fed.ID() && header.Verify(client.Key)
+	return ok && header.Federation == s.id && header.Verify(client.Key)
 }
 
 // hold checks this server's part of a submission whose header is authentic, and
@@ -95,6 +96,9 @@ func (r *round) hold(header *submission.Header, hash [32]byte, packet []byte, fr
 	if r.wantsLocked(header.Client, hash) {
 		r.held[header.Client] = h
 		r.unannounced = append(r.unannounced, h)
+		if _, late := r.admitted[header.Client]; late {
+			r.lateForward = time.Now()
+		}
 	}
 	return nil
 }

@@ -2,8 +2,10 @@ package server_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -42,4 +44,50 @@ func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
 	})
 	g.set(func() { g.bend = nil })
 	g.published(missed.Number, 7)
+}
+
+// A feed that could repeat itself would keep a core of each subscriber busy.
+func TestFeedThatRepeatsItselfIsCutOff(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	g.set(func() {
+		g.bend = func(from, _ int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Share); ok && from == 3 {
+				return &wire.Share{}
+			}
+			return m
+		}
+		g.delay = isVote
+	})
+	s.save(1, s.build("heard once", nil))
+	number := g.close()
+	g.until("it is named", func() bool { return strings.Contains(g.logs[1].String(), "about=request") })
+	g.set(func() { g.delay = nil })
+	wantPosts(t, g.published(number), "heard once")
+}
+
+// A slower machine only makes the bound easier to keep.
+func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	sub := s.build("past the flood", nil)
+	card, began := g.fed.Server(1), time.Now()
+	conn := must(wire.Dial(t.Context(), nil, card.PeerAddress, g.Secrets.Key(7).Identity, card.Identity))
+	defer conn.Close()
+	go func() {
+		for conn.Send(&wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[0]}) == nil {
+		}
+	}()
+	var rejected float64
+	g.until("the flood is under way", func() bool {
+		_, value, _ := strings.Cut(string(g.private(1, "/metrics")), "\nlanternwall_rejected_parts_total ")
+		fmt.Sscan(value, &rejected)
+		return rejected > 100
+	})
+	const perPeriod = 64 + 3 // for one client
+	if most := 2 * perPeriod * (1 + time.Since(began).Seconds()/g.fed.Period.Seconds()); rejected > most {
+		t.Errorf("%v parts were checked in %v", rejected, time.Since(began))
+	}
+	s.save(2, sub)
+	wantPosts(t, g.finish(), "past the flood")
 }

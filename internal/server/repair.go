@@ -46,13 +46,16 @@ func (r *round) lookup(members []receipt.Member, fragments bool) (held []*holdin
 // obtain returns the holdings of admitted members, in order, having repaired
 // those that the server lacks. See "Repair" in docs/protocol.md.
 func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments bool) ([]*holding, error) {
-	for {
+	for start := time.Now(); ; {
 		held, missing := r.lookup(members, fragments)
 		if len(missing) == 0 {
 			return held, nil
 		}
 		if !sleep(ctx, repairGrace) {
 			return nil, ctx.Err()
+		}
+		if r.forwardsLag() && time.Since(start) < r.s.fed.Period/10 {
+			continue
 		}
 		var batches sync.WaitGroup
 		for batch := range slices.Chunk(missing, repairBatch) {
@@ -67,6 +70,14 @@ func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments 
 		}
 		batches.Wait()
 	}
+}
+
+// forwardsLag reports whether admitted submissions are still coming in by
+// themselves. A link is then full, and repairing would fill three.
+func (r *round) forwardsLag() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.closed() && time.Since(r.lateForward) < repairGrace
 }
 
 // repair makes one attempt at a batch. Three helpful peers are enough, so it
@@ -276,7 +287,7 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 		if m.Fragments && h.fragment != nil && (!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
 			reply.Fragment = h.fragment
 		}
-		if err := conn.Send(reply); err != nil {
+		if err := r.sendFragment(conn, reply, reply.Fragment); err != nil {
 			return err
 		}
 	}

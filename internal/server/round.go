@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/field"
@@ -44,6 +45,7 @@ type round struct {
 
 	held        map[uint32]*holding // by client
 	unannounced []*holding
+	lateForward time.Time        // when one last came after its admission
 	admitted    map[uint32]place // by client
 	buckets     []*bucket
 	savedSums   map[int]field.Vector // from before a restart, by bucket
@@ -61,7 +63,7 @@ func (s *server) startRound(ctx context.Context, view ledger.Round) *round {
 		s:        s,
 		number:   view.Number,
 		terms:    view.Terms,
-		scheme:   submission.Scheme{Federation: s.fed.ID(), Round: view.Number, Shape: table.ShapeFor(max(view.Terms.Capacity, 1))},
+		scheme:   submission.Scheme{Federation: s.id, Round: view.Number, Shape: table.ShapeFor(max(view.Terms.Capacity, 1))},
 		dir:      filepath.Join(s.roundsDir(), strconv.FormatUint(view.Number, 10)),
 		loaded:   make(chan struct{}),
 		stopped:  make(chan struct{}),

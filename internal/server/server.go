@@ -26,6 +26,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/order"
@@ -40,13 +42,14 @@ const (
 	// tick is how often the server looks at what no bell announces: the clock,
 	// and the log's health. It is also how long entries gather into a batch.
 	tick = 100 * time.Millisecond
-	// stallAfter is the silence of the log after which clients are sent elsewhere.
+	// stallAfter is the least silence of the log after which clients are sent elsewhere.
 	stallAfter = 2500 * time.Millisecond
 )
 
 type server struct {
 	Config
 	fed    *federation.Federation
+	id     [32]byte // the federation's
 	self   int
 	data   string // the data folder
 	logger *slog.Logger
@@ -59,6 +62,7 @@ type server struct {
 	keys    *keyring.Keyring
 	metrics *metrics
 	peers   [federation.Size]peerState
+	uplink  *rate.Limiter // paces fragments, by the byte
 	repairs chan struct{} // one token for each batch under repair
 
 	clients    clients
@@ -85,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{
 		Config:     config,
 		fed:        config.Federation,
+		id:         config.Federation.ID(),
 		self:       self,
 		data:       filepath.Join(config.Home, DataDir),
 		logger:     config.Logger.With("server", self),
@@ -93,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		rounds:     map[uint64]*round{},
 		enrolments: make(chan federation.Enrolment, maxStrangers),
 	}
+	s.uplink = newUplink(config.Settings.UplinkMbit)
 	s.stalled.Store(true)
 	s.metrics = newMetrics(s)
 	s.chain = newChain(s.fed, s.noteVote)
@@ -130,12 +136,13 @@ func (s *server) connect() (err error) {
 	log := order.Config{
 		Dir:    filepath.Join(s.data, "log"),
 		Listen: s.Settings.Listen.Order,
-		Chain:  s.fed.ID(),
+		Chain:  s.id,
 		Self:   s.self,
 		Key:    s.Key.Order,
 		Logger: s.logger,
 		Now:    s.Now,
 		Ask:    s.ask,
+		Lied:   func(server int) { s.caught(server, lieLog, s.archive.Next()) },
 	}
 	for i, card := range s.fed.Servers {
 		links.Keys[i], log.Peers[i].Key = card.Identity, card.Order

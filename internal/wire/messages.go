@@ -118,10 +118,16 @@ func (*Round) kind() kind      { return 5 }
 func (m *Round) walk(c *coder) { c.bytes(&m.Bytes) }
 
 // Offer shows a server a submission's header, and asks if it wants the body.
-type Offer struct{ Header []byte }
+type Offer struct {
+	Header []byte
+	Again  bool // another server has had the body, and may yet pass it on
+}
 
-func (*Offer) kind() kind      { return 6 }
-func (m *Offer) walk(c *coder) { c.bytes(&m.Header) }
+func (*Offer) kind() kind { return 6 }
+func (m *Offer) walk(c *coder) {
+	c.bytes(&m.Header)
+	c.bool(&m.Again)
+}
 
 // Reply is what a server thinks of an Offer.
 type Reply uint8

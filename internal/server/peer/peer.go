@@ -56,6 +56,7 @@ type link struct {
 	incoming atomic.Int32   // open connections from this peer
 	idle     chan wire.Conn // connections to it between calls
 	queue    chan Parcel    // waiting to be pushed
+	waited   atomic.Int64   // how long the last to leave the queue was in it
 }
 
 // New returns links that are not yet running.

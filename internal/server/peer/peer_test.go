@@ -102,3 +102,19 @@ func TestOnlyTheQuorumMakesQueuesLong(t *testing.T) {
 		t.Errorf("only %d parcels of a burst were kept", queued)
 	}
 }
+
+func TestOnlyTheQuorumMakesABacklog(t *testing.T) {
+	l := links(t, 1, "")
+	for to := 2; to <= 4; to++ {
+		if backlog := l.Backlog(); backlog != 0 {
+			t.Fatalf("%d slow peers make a backlog of %v", to-2, backlog)
+		}
+		l.Push(to, func(wire.Conn) error { return nil })
+		l.Push(to, nil)
+		time.Sleep(10 * time.Millisecond)
+		(<-l.peers[to-1].queue)(nil)
+	}
+	if backlog := l.Backlog(); backlog < 10*time.Millisecond {
+		t.Errorf("three slow peers make a backlog of %v", backlog)
+	}
+}

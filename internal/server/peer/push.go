@@ -17,7 +17,7 @@ const (
 	// that a server can have connected.
 	maxQueue = 15_000
 	// maxLag is how many more may wait for one peer than for the quorum.
-	maxLag = 512
+	maxLag = 2048
 	// redial is how long a stream drops its parcels after failing to connect.
 	redial = 200 * time.Millisecond
 )
@@ -25,6 +25,19 @@ const (
 // A Parcel writes one message when its turn comes. Making the message that
 // late lets six queues share the memory of what they are to send.
 type Parcel func(wire.Conn) error
+
+// Backlog returns how long parcels are waiting for the slowest peer that a
+// quorum needs.
+func (l *Links) Backlog() time.Duration {
+	var waits [federation.Size]time.Duration
+	for i := range l.peers {
+		if p := &l.peers[i]; len(p.queue) > 0 {
+			waits[i] = time.Duration(p.waited.Load())
+		}
+	}
+	slices.Sort(waits[:])
+	return waits[federation.Quorum-1]
+}
 
 // Push queues a parcel for a peer, and reports whether there was room. It is
 // lost without notice if the peer is down.
@@ -42,8 +55,13 @@ func (l *Links) Push(to int, p Parcel) bool {
 	if waiting > lengths[federation.Quorum-1]+maxLag {
 		return false
 	}
+	queued := time.Now()
+	timed := func(conn wire.Conn) error {
+		l.peers[to-1].waited.Store(int64(time.Since(queued)))
+		return p(conn)
+	}
 	select {
-	case l.peers[to-1].queue <- p:
+	case l.peers[to-1].queue <- timed:
 		return true
 	default:
 		return false
