@@ -60,3 +60,8 @@ Speed of writing did not decide it. The index did: it holds each leaf, so tiles,
 the leaf carries the number of posts. Opening takes 1 ms, as it reads only the newest round.
 
 Not done: damage in the middle of the file is detected and never served, but not repaired. The operator removes the folder, and it is fetched again.
+
+## Fuzzing
+
+The seven targets of the record, the archive, hostile text and the web handler each ran for ten minutes on one core (1.9 to 9.3 million inputs), and found nothing.
+Three at first spent most of their time minimising inputs, and were run again with `-fuzzminimizetime 10x`.

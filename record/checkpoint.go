@@ -71,7 +71,7 @@ func cosigned(seconds uint64, body []byte) []byte {
 }
 
 // Cosign returns one server's two signature lines for a checkpoint body from
-// [Draft]. The server must have the record on disk first.
+// [Draft]. The server must be able to produce the record again after a crash.
 func Cosign(fed *federation.Federation, key *federation.ServerKey, body []byte, now time.Time) ([]byte, error) {
 	server, err := fed.Number(key)
 	if err != nil {
