@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -29,6 +30,7 @@ type link struct {
 	from      uint64 // of the last Follow
 	spent     int    // of its allowance, since the last new record
 	outrun    int    // records that others delivered since it last delivered one
+	repeats   submission.Repeats
 
 	writers *sync.WaitGroup
 	mu      sync.Mutex

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -44,6 +45,7 @@ type session struct {
 	askAt   time.Time // not before then are others asked for it
 	asked   int       // where in peers to go on asking
 	rounds  [2]*round // those whose terms are known, at their number modulo 2
+	sealer  submission.Sealer
 	crowd   int
 	diskErr error
 }
@@ -70,6 +72,7 @@ func newSession(ctx context.Context, c *Client) *session {
 
 func (s *session) run() {
 	defer s.goroutines.Wait()
+	defer s.sealer.Erase()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for s.ctx.Err() == nil {

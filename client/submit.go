@@ -78,7 +78,7 @@ func (s *session) build(r *round) error {
 
 	scheme := submission.Scheme{Federation: s.id.Federation, Round: r.number, Shape: table.ShapeFor(r.terms.Capacity)}
 	entry := scheme.Shape.NewEntry(post.Post, post.Sent, rand.Reader)
-	body, err := scheme.Build(s.state.Number, s.id.Key, r.terms.SealingKeys, entry)
+	body, err := scheme.Build(s.state.Number, s.id.Key, &s.sealer, r.terms.SealingKeys, entry)
 	if err == nil {
 		err = s.save()
 	}
@@ -173,8 +173,8 @@ func (s *session) promising(p *peer) bool {
 
 func (s *session) upload(r *round, l *link) {
 	messages := []wire.Message{&wire.Ciphertext{Words: r.body.Ciphertext}}
-	for _, sealed := range r.body.Packets {
-		messages = append(messages, &wire.Packet{Sealed: sealed})
+	for i, packet := range r.body.Packets {
+		messages = append(messages, &wire.Packet{Sealed: l.repeats.Shorten(i+1, packet)})
 	}
 	l.send(messages...)
 	l.invited, r.uploaded[l.peer.server-1], r.last, r.upload = false, true, l, l

@@ -344,6 +344,8 @@ type server struct {
 	n   int
 	ctx context.Context
 
+	repeats submission.Repeats
+
 	// Under the world's lock.
 	out       []wire.Message
 	told      *wire.Status
@@ -474,7 +476,7 @@ func (s *server) takeBody(conn wire.Conn, header *submission.Header, m manner) e
 		if err != nil || m.cuts {
 			return errors.New("cut")
 		}
-		sub.Packets[i] = packet.(*wire.Packet).Sealed
+		sub.Packets[i] = s.repeats.Restore(i+1, packet.(*wire.Packet).Sealed)
 	}
 	var wait time.Duration
 	s.do(func() { s.waiting, wait = []uint64{round}, s.admitIn })

@@ -109,10 +109,12 @@ func (c *session) readBody(r *round, header *submission.Header) (*submission.Sub
 			return nil, err
 		}
 		packet, ok := m.(*wire.Packet)
-		if !ok || len(packet.Sealed) != submission.PacketSize {
+		if !ok {
 			return nil, errUnexpected
 		}
-		body.Packets[i] = packet.Sealed
+		if body.Packets[i] = c.repeats.Restore(i+1, packet.Sealed); body.Packets[i] == nil {
+			return nil, errUnexpected
+		}
 	}
 	return body, nil
 }

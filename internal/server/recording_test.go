@@ -83,13 +83,19 @@ func (r *recording) tap(n int, config server.Config) server.Config {
 	spy, inner := slices.Contains(hostile, n), config.WrapPeer
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
 		var header []byte
+		var repeats submission.Repeats
+		var packets int
 		return tapped{conn, func(m wire.Message) {
 			if _, ok := r.accomplices.Load(string(key)); ok {
 				r.hear(0, n, nil, m)
 			}
 		}, func(m wire.Message) {
 			if offer, ok := m.(*wire.Offer); ok {
-				header = offer.Header
+				header, packets = offer.Header, 0
+			}
+			if packet, ok := m.(*wire.Packet); ok {
+				packets++
+				m = &wire.Packet{Sealed: repeats.Restore(packets, packet.Sealed)}
 			}
 			if spy {
 				r.hear(0, 0, header, m)
@@ -136,6 +142,7 @@ func (r *recording) keep(b []byte) {
 // watch notes what an honest client uploads.
 func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Conn {
 	var sub *submission.Submission
+	var repeats submission.Repeats
 	var packets int
 	return tapped{conn, func(m wire.Message) {
 		switch m := m.(type) {
@@ -144,7 +151,7 @@ func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Co
 		case *wire.Ciphertext:
 			sub.Ciphertext = slices.Clone(m.Words)
 		case *wire.Packet:
-			sub.Packets[packets] = slices.Clone(m.Sealed)
+			sub.Packets[packets] = repeats.Restore(packets+1, slices.Clone(m.Sealed))
 			if packets++; packets == share.Servers {
 				r.add(&upload{Submission: sub, key: key})
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/lobby"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -52,6 +53,8 @@ type session struct {
 	known  func()
 	hangUp context.CancelFunc
 	follow chan uint64 // from listen to speak
+
+	repeats submission.Repeats // belongs to listen
 
 	mu      sync.Mutex
 	told    *wire.Status  // the last one sent

@@ -74,6 +74,10 @@ func sameVerdict(a, b record.Verdict) bool {
 // keyRounds is how many rounds a sealing key is the newest for.
 const keyRounds = 10
 
+// keyTurn counts a server's turns to replace its key. A new key costs its server
+// a decapsulation for every client, so no two servers' turns come in one round.
+func keyTurn(server int, round uint64) uint64 { return (round + uint64(server)) / keyRounds }
+
 // rotateKeys keeps a usable, young sealing key in the log, and erases each old
 // one as soon as no unpublished round names it.
 func (s *server) rotateKeys(ctx context.Context) {
@@ -101,7 +105,9 @@ func (s *server) rotateKeys(ctx context.Context) {
 			}
 			next.round = view.Number
 		}
-		if (next.round > since+keyRounds || s.keys.Secret(newest) == nil) && posted != next {
+		// The round before the newest is the oldest without a verdict.
+		old := next.round > 0 && keyTurn(s.self, next.round-1) > keyTurn(s.self, since)
+		if (old || s.keys.Secret(newest) == nil) && posted != next {
 			s.persist(ctx, func() error {
 				key, err := s.keys.Public(next.serial)
 				if err == nil {

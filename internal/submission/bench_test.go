@@ -18,7 +18,13 @@ func BenchmarkClient(b *testing.B) {
 	bench(b, "Encrypt", func() { d.Encrypt(f.entry) })
 	bench(b, "Commit", d.Commit)
 	bench(b, "Sign", func() { d.Sign(clientKey) })
-	bench(b, "Seal", func() { d.Seal(f.keys) })
+	bench(b, "Seal to known keys", func() {
+		for i := range d.Sealer {
+			d.Sealer[i].step = 0
+		}
+		d.Seal(f.keys)
+	})
+	bench(b, "Seal to new keys", func() { d.Sealer.Erase(); d.Seal(f.keys) })
 }
 
 // BenchmarkServer is what a server does for each client before the close.
@@ -33,6 +39,7 @@ func BenchmarkServer(b *testing.B) {
 	held := Held{h, seeds}
 	bench(b, "Verify", func() { h.Verify(clientPublic) })
 	bench(b, "Unseal", func() { f.Unseal(f.secrets[0], h, 1, sub.Packets[0]) })
+	bench(b, "Unseal under a new key", func() { clear(f.secrets[0].known); f.Unseal(f.secrets[0], h, 1, sub.Packets[0]) })
 	bench(b, "CheckFragment", func() { h.CheckFragment(1, mine) })
 	bench(b, "ClaimShare", func() { held.ClaimShare(1) })
 	for _, n := range []int{1, 16, 256} {

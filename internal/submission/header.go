@@ -22,6 +22,10 @@ const (
 	labelKey       = "lanternwall/v1 seed key\x00"
 	labelWords     = "lanternwall/v1 seed words\x00"
 	labelPacket    = "lanternwall/v1 packet\x00"
+
+	labelChain      = "lanternwall/v1 chain\x00"
+	labelChainStart = "lanternwall/v1 chain start\x00"
+	labelChainStep  = "lanternwall/v1 chain step\x00"
 )
 
 const (

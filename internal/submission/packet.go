@@ -1,96 +1,144 @@
 package submission
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hpke"
 	"crypto/mlkem"
 	"crypto/rand"
-	"errors"
-	"fmt"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/share"
 )
 
+// This file seals seeds (docs/protocol.md, "Packets"). One HPKE encapsulation
+// starts a chain of secrets, and each packet uses up one of them. Every packet
+// repeats the encapsulation, so a server needs nothing but its key to open it.
+
 const (
-	// SealingKeySize is the length of a public sealing key: ML-KEM-768, then X25519.
-	SealingKeySize = mlkem.EncapsulationKeySize768 + 32
-	// PacketSize is the length of a packet: an encapsulated key, seeds and a tag.
-	PacketSize = mlkem.CiphertextSize768 + 32 + SeedsSize + 16
+	encapsulationSize = mlkem.CiphertextSize768 + 32
+	// PacketSize is the length of a packet: an encapsulation, a step, seeds and a tag.
+	PacketSize = encapsulationSize + 1 + SeedsSize + 16
+
+	// maxSteps is how many packets a chain seals. It bounds a server's work on a
+	// packet, and how far ahead a copy of a client's memory can read.
+	maxSteps = 16
 )
 
-// The HPKE suite (docs/protocol.md, "Packets").
+// The HPKE suite.
 var (
 	kem  = hpke.MLKEM768X25519()
 	kdf  = hpke.HKDFSHA256()
-	aead = hpke.AES256GCM()
+	aead = hpke.ExportOnly()
 )
 
-// A SealingSecret opens the packets sent to one of a server's sealing keys. It
-// may be used by many goroutines at once.
-type SealingSecret struct{ key hpke.PrivateKey }
+// A ratchet is one of a chain's secrets. It gives the later ones, not the earlier.
+type ratchet [32]byte
 
-// GenerateSealingKey returns a new sealing key.
-func GenerateSealingKey() (secret, public []byte) {
-	secret = make([]byte, 32)
-	rand.Read(secret)
-	s, err := ParseSealingSecret(secret)
+// startRatchet returns the first secret of an HPKE sender's or recipient's chain.
+func startRatchet(export func(string, int) ([]byte, error)) (ratchet, error) {
+	secret, err := export(labelChainStart, len(ratchet{}))
 	if err != nil {
-		panic(err) // any 32 bytes are a secret
+		return ratchet{}, err
 	}
-	return secret, s.Public()
+	defer clear(secret)
+	return ratchet(secret), nil
 }
 
-// ParseSealingSecret expands a secret made by GenerateSealingKey.
-func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
-	key, err := kem.NewPrivateKey(secret)
-	if err != nil {
-		return nil, fmt.Errorf("reading a sealing secret: %w", err)
-	}
-	return &SealingSecret{key}, nil
+// advance overwrites r with the next secret.
+func (r *ratchet) advance() {
+	var buffer [64]byte
+	defer clear(buffer[:])
+	*r = sha256.Sum256(append(append(buffer[:0], labelChainStep...), r[:]...))
 }
 
-// Public returns the key to which clients seal.
-func (s *SealingSecret) Public() []byte { return s.key.PublicKey().Bytes() }
+// zeroNonce is safe because a key seals one plaintext only: it is derived from
+// the header, which names the seeds. That holds even if a client's memory is
+// cloned or rolled back, as with a virtual machine.
+var zeroNonce [12]byte
 
-// Seal returns a server's packet. If its key is missing or unusable the packet
+// cipher returns the cipher of one packet.
+func (r *ratchet) cipher(h *Header, server int) cipher.AEAD {
+	var buffer [160]byte
+	defer clear(buffer[:])
+	hash := h.Hash()
+	key := sha256.Sum256(append(append(h.bind(buffer[:0], labelPacket, server), hash[:]...), r[:]...))
+	defer clear(key[:])
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // the key has the right size
+	}
+	gcm, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // so has the block
+	}
+	return gcm
+}
+
+// chainInfo binds a chain to a federation, a client and a server.
+func (h *Header) chainInfo(server int) []byte {
+	b := append([]byte(labelChain), h.Federation[:]...)
+	return append(binary.BigEndian.AppendUint32(b, h.Client), byte(server))
+}
+
+// A Sealer is a client's chains, one for each server. The zero value is ready.
+// It must stay in memory: a new one costs a millisecond, and needs nobody's leave.
+type Sealer [share.Servers]chain
+
+// Erase forgets the chains.
+func (s *Sealer) Erase() { clear(s[:]) }
+
+type chain struct {
+	purpose       [32]byte // the hash of the info and the sealing key
+	encapsulation []byte
+	step          uint8
+	secret        ratchet // for the next packet
+}
+
+// seal returns a server's packet. If its key is missing or unusable the packet
 // is random bytes: one faulty server must not keep a client out of a round.
-func (h Held) Seal(server int, sealingKey []byte) []byte {
+func (c *chain) seal(h Held, server int, sealingKey []byte) []byte {
+	if c.prepare(h.Header.chainInfo(server), sealingKey) != nil {
+		packet := make([]byte, PacketSize)
+		rand.Read(packet)
+		return packet
+	}
 	seeds := h.Seeds.Bytes()
 	defer clear(seeds)
-	if key, err := kem.NewPublicKey(sealingKey); err == nil {
-		if packet, err := hpke.Seal(key, kdf, aead, h.Header.packetInfo(server), seeds); err == nil {
-			return packet
-		}
-	}
-	packet := make([]byte, PacketSize)
-	rand.Read(packet)
+	packet := append(append(make([]byte, 0, PacketSize), c.encapsulation...), c.step)
+	packet = c.secret.cipher(h.Header, server).Seal(packet, zeroNonce[:], seeds, nil)
+	c.secret.advance()
+	c.step++
 	return packet
 }
 
-// Unseal opens a server's packet. It checks that the header is of this
-// federation and round, and that it names every one of the seeds.
-func (s Scheme) Unseal(secret *SealingSecret, h *Header, server int, packet []byte) (*Seeds, error) {
-	if h.Federation != s.Federation || h.Round != s.Round {
-		return nil, errors.New("the header is for another federation or round")
+// prepare starts the chain afresh, unless it can go on.
+func (c *chain) prepare(info, sealingKey []byte) error {
+	purpose := sha256.Sum256(slices.Concat(info, sealingKey))
+	if purpose == c.purpose && c.step < maxSteps {
+		return nil
 	}
-	if len(packet) != PacketSize {
-		return nil, fmt.Errorf("the packet has %d bytes, not %d", len(packet), PacketSize)
-	}
-	plain, err := hpke.Open(secret.key, kdf, aead, h.packetInfo(server), packet)
+	*c = chain{}
+	key, err := kem.NewPublicKey(sealingKey)
 	if err != nil {
-		return nil, fmt.Errorf("opening a packet: %w", err)
+		return err
 	}
-	defer clear(plain)
-	seeds := SeedsFrom((*[SeedsSize]byte)(plain))
-	for i, pair := range share.Held(server) {
-		if !h.CheckSeed(pair, seeds[i]) {
-			return nil, errors.New("the packet holds a seed that its header does not name")
-		}
+	encapsulation, sender, err := hpke.NewSender(key, kdf, aead, info)
+	if err != nil {
+		return err
 	}
-	return seeds, nil
+	if c.secret, err = startRatchet(sender.Export); err != nil {
+		return err
+	}
+	c.purpose, c.encapsulation = purpose, encapsulation
+	return nil
 }
 
-// packetInfo binds a packet to one header and one server.
-func (h *Header) packetInfo(server int) []byte {
-	hash := h.Hash()
-	return append(h.bind(nil, labelPacket, server), hash[:]...)
+// Seal returns a server's packet, as the first of a chain that is then forgotten.
+func (h Held) Seal(server int, sealingKey []byte) []byte {
+	var c chain
+	defer clear(c.secret[:])
+	return c.seal(h, server, sealingKey)
 }

@@ -44,13 +44,15 @@ type Submission struct {
 
 // Build makes a client's submission of e, which is zero for an empty table.
 // No branch and no memory access depends on e. Seeds and key are overwritten
-// before it returns, and the table never exists without its pad.
-func (s Scheme) Build(client uint32, key ed25519.PrivateKey, sealingKeys [share.Servers][]byte, e table.Entry) (*Submission, error) {
+// before it returns, and the table never exists without its pad. The client
+// passes the same sealer every round; it cannot open what it has sealed.
+func (s Scheme) Build(client uint32, key ed25519.PrivateKey, sealer *Sealer, sealingKeys [share.Servers][]byte, e table.Entry) (*Submission, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("the client's key has %d bytes, not %d", len(key), ed25519.PrivateKeySize)
 	}
 	d := s.Draw(client)
 	defer d.Erase()
+	d.Sealer = sealer
 	d.Claim(e)
 	d.Encrypt(e)
 	d.Commit()
@@ -65,11 +67,12 @@ type Draft struct {
 	Header     *Header
 	Seeds      [share.Pairs]Seed
 	Ciphertext field.Vector
+	Sealer     *Sealer
 }
 
-// Draw starts a draft with fresh seeds.
+// Draw starts a draft with fresh seeds, and a sealer of its own.
 func (s Scheme) Draw(client uint32) *Draft {
-	d := &Draft{Scheme: s, Header: &Header{Federation: s.Federation, Round: s.Round, Client: client}}
+	d := &Draft{Scheme: s, Header: &Header{Federation: s.Federation, Round: s.Round, Client: client}, Sealer: new(Sealer)}
 	for {
 		for pair := range d.Seeds {
 			rand.Read(d.Seeds[pair][:])
@@ -137,7 +140,7 @@ func (d *Draft) Seal(sealingKeys [share.Servers][]byte) *Submission {
 	sub := &Submission{Header: d.Header, Ciphertext: d.Ciphertext}
 	for i, key := range sealingKeys {
 		held := d.Held(i + 1)
-		sub.Packets[i] = held.Seal(i+1, key)
+		sub.Packets[i] = d.Sealer[i].seal(held, i+1, key)
 		clear(held.Seeds[:])
 	}
 	return sub

@@ -24,6 +24,7 @@ type fixture struct {
 	secrets [share.Servers]*SealingSecret
 	keys    [share.Servers][]byte
 	entry   table.Entry
+	sealer  Sealer
 }
 
 func newFixture(tb testing.TB, capacity int) *fixture {
@@ -41,7 +42,7 @@ func newFixture(tb testing.TB, capacity int) *fixture {
 }
 
 func (f *fixture) build(tb testing.TB, client uint32, e table.Entry) *Submission {
-	sub, err := f.Build(client, clientKey, f.keys, e)
+	sub, err := f.Build(client, clientKey, &f.sealer, f.keys, e)
 	if err != nil {
 		tb.Fatal(err)
 	}

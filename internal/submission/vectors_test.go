@@ -27,7 +27,7 @@ const (
 # The seed of pair T, from 0 to 20, is 32 bytes of value T.
 # The entry has cells 1, 2, 3, 4, 40, and text words 101, 102, ..., 121 (decimal).
 # Shares and packet are those of server 3, whose sealing secret is 32 bytes of 0x05.
-# Sealing is randomised, so the packet is one to open.
+# Sealing is randomised, so the packet is one to open. It is at step 2 of its chain.
 `
 )
 
@@ -65,7 +65,13 @@ func readVectors(tb testing.TB) string {
 
 func vectorPacket(tb testing.TB) []byte {
 	if *update {
-		return vectorDraft().Held(vectorServer).Seal(vectorServer, vectorSecret(tb).Public())
+		var c chain
+		seal := func() []byte {
+			return c.seal(vectorDraft().Held(vectorServer), vectorServer, vectorSecret(tb).Public())
+		}
+		seal()
+		seal()
+		return seal()
 	}
 	_, text, _ := strings.Cut(readVectors(tb), "\npacket = ")
 	packet, err := hex.DecodeString(strings.TrimSpace(text))
@@ -76,8 +82,8 @@ func vectorPacket(tb testing.TB) []byte {
 }
 
 func TestVectors(t *testing.T) {
-	d, packet := vectorDraft(), vectorPacket(t)
-	seeds, err := d.Scheme.Unseal(vectorSecret(t), d.Header, vectorServer, packet)
+	d, secret, packet := vectorDraft(), vectorSecret(t), vectorPacket(t)
+	seeds, err := d.Scheme.Unseal(secret, d.Header, vectorServer, packet)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -92,6 +98,7 @@ func TestVectors(t *testing.T) {
 	got += fmt.Sprintf("SHA-256 of ciphertext = %x\n", sha256.Sum256(d.Ciphertext.Bytes()))
 	got += fmt.Sprintf("SHA-256 of key share = %x\n", sha256.Sum256(slices.Concat(key.S, key.E).Bytes()))
 	got += fmt.Sprintf("claim share = %x\n", claim.Bytes())
+	got += fmt.Sprintf("first secret of the chain = %x\n", secret.known[d.Header.Client].first)
 	got += fmt.Sprintf("packet = %x\n", packet)
 	if *update {
 		if err := os.WriteFile(vectorFile, []byte(got), 0o644); err != nil {

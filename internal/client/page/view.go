@@ -156,7 +156,7 @@ func (v *view) state() (state, <-chan struct{}) {
 	}
 	if n := len(v.rounds); n > 0 {
 		last := v.rounds[n-1]
-		bytes := 8*table.ShapeFor(last.Next.Capacity).Words() + submission.HeaderSize + 7*submission.PacketSize + len(last.Bytes())
+		bytes := 8*table.ShapeFor(last.Next.Capacity).Words() + submission.HeaderSize + 7*submission.ShortPacketSize + len(last.Bytes())
 		s.Newest, s.PerDay = last.Number+1, int64(bytes)*int64(24*time.Hour/fed.Period)
 	}
 	return s, v.changed

@@ -105,6 +105,7 @@ type watchedConn struct {
 	mu         sync.Mutex // guards the upload under way
 	upload     submission.Submission
 	packets    int
+	repeats    submission.Repeats
 	sentBefore int64
 }
 
@@ -132,7 +133,7 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 			return errDropped
 		}
 		if m.eavesdropped() {
-			c.upload.Packets[c.packets] = slices.Clone(message.Sealed)
+			c.upload.Packets[c.packets] = c.repeats.Restore(c.packets+1, message.Sealed)
 		}
 		if c.packets++; c.packets == share.Servers {
 			return c.sendLast(message)

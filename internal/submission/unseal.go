@@ -1,0 +1,126 @@
+package submission
+
+import (
+	"crypto/hpke"
+	"crypto/mlkem"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/internal/share"
+)
+
+const (
+	// SealingKeySize is the length of a public sealing key: ML-KEM-768, then X25519.
+	SealingKeySize = mlkem.EncapsulationKeySize768 + 32
+
+	// maxKnown is how many clients' chains a key remembers, in about 40 MB.
+	// Further clients cost a decapsulation every round.
+	maxKnown = 1 << 18
+)
+
+// A SealingSecret opens the packets sent to one of a server's sealing keys. It
+// may be used by many goroutines at once.
+type SealingSecret struct {
+	key hpke.PrivateKey
+
+	// known has each client's latest chain. It holds only what key would compute,
+	// so it changes no result, tells a thief nothing more, and goes when key goes.
+	mu    sync.Mutex
+	known map[uint32]knownChain
+}
+
+type knownChain struct {
+	name  [32]byte // the hash of all that first depends on: info and encapsulation
+	first ratchet
+}
+
+// GenerateSealingKey returns a new sealing key.
+func GenerateSealingKey() (secret, public []byte) {
+	secret = make([]byte, 32)
+	rand.Read(secret)
+	s, err := ParseSealingSecret(secret)
+	if err != nil {
+		panic(err) // any 32 bytes are a secret
+	}
+	return secret, s.Public()
+}
+
+// ParseSealingSecret expands a secret made by GenerateSealingKey.
+func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
+	key, err := kem.NewPrivateKey(secret)
+	if err != nil {
+		return nil, fmt.Errorf("reading a sealing secret: %w", err)
+	}
+	return &SealingSecret{key: key, known: map[uint32]knownChain{}}, nil
+}
+
+// Public returns the key to which clients seal.
+func (s *SealingSecret) Public() []byte { return s.key.PublicKey().Bytes() }
+
+// Unseal opens a server's packet. It checks that the header is of this
+// federation and round, and that it names every one of the seeds. The caller has
+// checked the header's signature, or else anyone could make its client cost more.
+func (s Scheme) Unseal(secret *SealingSecret, h *Header, server int, packet []byte) (*Seeds, error) {
+	if h.Federation != s.Federation || h.Round != s.Round {
+		return nil, errors.New("the header is for another federation or round")
+	}
+	if len(packet) != PacketSize || packet[encapsulationSize] >= maxSteps {
+		return nil, fmt.Errorf("a packet must be %d bytes long, with a step below %d", PacketSize, maxSteps)
+	}
+	encapsulation, step, sealed := packet[:encapsulationSize], packet[encapsulationSize], packet[encapsulationSize+1:]
+	c, err := secret.chain(h, server, encapsulation)
+	if err != nil {
+		return nil, fmt.Errorf("opening a packet: %w", err)
+	}
+	r := c.first
+	defer clear(r[:])
+	defer clear(c.first[:])
+	for range step {
+		r.advance()
+	}
+	plain, err := r.cipher(h, server).Open(nil, zeroNonce[:], sealed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("opening a packet: %w", err)
+	}
+	defer clear(plain)
+	seeds := SeedsFrom((*[SeedsSize]byte)(plain))
+	for i, pair := range share.Held(server) {
+		if !h.CheckSeed(pair, seeds[i]) {
+			return nil, errors.New("the packet holds a seed that its header does not name")
+		}
+	}
+	// Anyone can make a packet that opens, but only the client has these seeds:
+	// any two other servers lack one. So nobody else can displace its chain.
+	secret.remember(h.Client, c)
+	return seeds, nil
+}
+
+// chain returns the chain that an encapsulation starts.
+func (s *SealingSecret) chain(h *Header, server int, encapsulation []byte) (knownChain, error) {
+	info := h.chainInfo(server)
+	name := sha256.Sum256(slices.Concat(info, encapsulation))
+	s.mu.Lock()
+	c := s.known[h.Client]
+	s.mu.Unlock()
+	if c.name == name {
+		return c, nil
+	}
+	recipient, err := hpke.NewRecipient(encapsulation, s.key, kdf, aead, info)
+	if err != nil {
+		return knownChain{}, err
+	}
+	first, err := startRatchet(recipient.Export)
+	return knownChain{name, first}, err
+}
+
+func (s *SealingSecret) remember(client uint32, c knownChain) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.known[client]; ok || len(s.known) < maxKnown {
+		s.known[client] = c
+	}
+}
