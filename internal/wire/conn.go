@@ -48,15 +48,16 @@ var ErrWrongKey = errors.New("the server does not have the key in the federation
 // Dial connects to the server that holds the given key. A nil dial connects
 // directly. The context governs the connecting only.
 func Dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey) (Conn, error) {
-	config, err := tlsConfig(own, server.Equal)
-	if err != nil {
-		return nil, err
-	}
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
 	raw, err := dial(ctx, "tcp", address)
 	if err != nil {
+		return nil, err
+	}
+	config, err := tlsConfig(own, server.Equal)
+	if err != nil {
+		raw.Close()
 		return nil, err
 	}
 	c, _, err := handshake(ctx, raw, config, tls.Client)
