@@ -31,6 +31,10 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 	case *wire.WantHeld:
 		c.round.Store(m.Round)
 		c.replies.Store(0)
+	case *wire.Forward:
+		if c.t.On(Flood) {
+			sleep(c.t.ctx, trickle) // so that they pile up at the sender
+		}
 	}
 	return m, err
 }

@@ -3,6 +3,7 @@ package traitor
 import (
 	"cmp"
 	"context"
+	"net"
 	"sync"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // talk connects to a peer as this server, and runs f until it returns or ctx ends.
-func (t *traitor) talk(ctx context.Context, peer int, f func(wire.Conn)) {
+func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
 	card := t.fed.Server(peer)
 	address := card.PeerAddress
 	for _, route := range t.config.Settings.Routes {
@@ -21,7 +22,7 @@ func (t *traitor) talk(ctx context.Context, peer int, f func(wire.Conn)) {
 			address = cmp.Or(route.Peer, address)
 		}
 	}
-	if conn, err := wire.Dial(ctx, nil, address, t.config.Key.Identity, card.Identity); err == nil {
+	if conn, err := wire.Dial(ctx, dial, address, t.config.Key.Identity, card.Identity); err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		f(t.config.WrapPeer(peer, conn))
@@ -49,9 +50,9 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, round := range t.live() {
-		calls.Go(func() { t.talk(ctx, peer, func(conn wire.Conn) { call(conn, &wire.Subscribe{Round: round}) }) })
+		calls.Go(func() { t.talk(ctx, peer, nil, func(conn wire.Conn) { call(conn, &wire.Subscribe{Round: round}) }) })
 		calls.Go(func() {
-			t.talk(ctx, peer, func(conn wire.Conn) {
+			t.talk(ctx, peer, nil, func(conn wire.Conn) {
 				ok := call(conn, &wire.WantSum{Round: round}) && call(conn, &wire.WantRounds{From: round})
 				const batch = 32 // the most that a server answers
 				for first := uint32(0); ok && first <= t.clients.Load(); first += batch {
@@ -64,16 +65,16 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 			})
 		})
 	}
-	t.talk(ctx, peer, func(conn wire.Conn) {
+	t.talk(ctx, peer, nil, func(conn wire.Conn) {
 		call(conn, &wire.Share{Step: uint8(tally.Texts), Words: make(field.Vector, 21)})
 	})
 	calls.Wait()
 	<-ctx.Done()
 }
 
-// FloodConnections is how many connections a flooder keeps trying to hold to
+// floodConnections is how many connections a flooder keeps trying to hold to
 // each honest server.
-const FloodConnections = 160
+const floodConnections = 160
 
 // flood holds connections to a peer for a period, and abuses each in one way.
 func (t *traitor) flood(ctx context.Context, peer int) {
@@ -85,13 +86,19 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 	}
 	var abuse sync.WaitGroup
 	defer abuse.Wait()
-	for i := range FloodConnections {
+	for i := range floodConnections {
 		abuse.Go(func() {
-			t.talk(ctx, peer, func(conn wire.Conn) {
+			var dial wire.DialFunc
+			if i%4 == 3 {
+				dial = dialSlowly
+			}
+			t.talk(ctx, peer, dial, func(conn wire.Conn) {
 				switch old := t.forward.Load(); {
 				case i == 0:
 					conn.Send(&wire.Forward{Fragment: make(field.Vector, 1<<20)})
-				case i <= 4 && old != nil: // parts that take a signature check to refuse
+				case dial != nil && old != nil:
+					conn.Send(old)
+				case i <= 5 && old != nil: // parts that take a signature check to refuse
 					h := header(old.Header)
 					h.Round = t.newest.Load()
 					h.Claim[0] = 0
@@ -114,4 +121,29 @@ func (c *peerConn) babble(m wire.Message) (err error) {
 		}
 	}
 	return err
+}
+
+// dialSlowly makes a connection that carries a handshake and the start of a
+// message, and then a byte at a time.
+func dialSlowly(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return &slowConn{conn, 24 << 10}, err
+}
+
+type slowConn struct {
+	net.Conn
+	quick int // bytes left
+}
+
+func (c *slowConn) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		if c.quick == 0 {
+			time.Sleep(trickle)
+			c.quick++
+		}
+		var n int
+		n, err = c.Conn.Write(p[written:min(len(p), written+c.quick)])
+		written, c.quick = written+n, c.quick-n
+	}
+	return written, err
 }
