@@ -30,6 +30,16 @@ The last row is the price, and it was chosen to show it. The ratchet remembers a
 The new rule forgets within a few rounds and aborts on each. Those posts come out two rounds late and none is lost. We took that over
 38% more upload for everyone after any single burst. A federation whose surges do recur should be founded with a larger capacity.
 
+## A lone burst should not grow the table at all
+
+The first run with 50,000 real clients showed what the model's means had hidden. The burst of 1,300 decoded without trouble, and two
+rounds later, with demand back at 940, the table grew to 1,300 for two rounds. Each client paid 372 KB for 289, and the servers' links
+were 30% fuller just as one of them was coming back. Terms are two rounds late, so they can never help with the burst that caused them.
+
+Now a demand of up to 1.4 times the capacity, which every table decodes, counts only if it comes twice running or leaves posts
+unrecovered. In the model `full` and `overfull` fall to 275 KB from 293 and 312, and no load aborts more often. The price is that a
+demand which climbs through 1.2 to 1.4 times the capacity and on beyond it can abort one round more.
+
 ## Demand is at most the crowd
 
 Demand is the count divided by the chance. Spammers ignore the chance, so their count is scaled up by it, which lowers the next chance,

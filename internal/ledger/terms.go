@@ -15,6 +15,11 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 		l.demand = demand(v, r.terms.Chance)
 	}
 	wanted := max(before, l.demand)
+	// Every table decodes 1.4 times its capacity. A lone burst within that is
+	// over before new terms could apply, and is not worth everyone's bytes.
+	if c := latest.Capacity; 5*wanted <= 7*c && !overflows(min(before, l.demand), c) && r.verdict.Unrecovered == 0 {
+		wanted = min(wanted, c)
+	}
 
 	t := record.Terms{Deadline: l.deadline(latest.Deadline), Capacity: l.fed.Capacity, Chance: record.Certain}
 	if r.verdict.Outcome != record.Opening {

@@ -111,10 +111,16 @@ func TestSteadyLoadKeepsTheTable(t *testing.T) {
 	}
 }
 
-func TestTableReturnsAfterABurst(t *testing.T) {
-	p := load{Clients: 50_000, Capacity: 1000, Arrival: "together", Posts: append([]int{1400}, repeat(1000, 9)...)}.play(t, 1)
-	if want := []int{1000, 1000, 1000, 1400, 1400, 1050, 1000, 1000, 1000, 1000}; !slices.Equal(p.capacities(), want) {
-		t.Errorf("capacities %v, want %v", p.capacities(), want)
+func TestTableGrowsOnlyForALastingBurstAndReturns(t *testing.T) {
+	for length, want := range map[int][]int{
+		1: repeat(1000, 10),
+		2: {1000, 1000, 1000, 1000, 1400, 1400, 1050, 1000, 1000, 1000},
+	} {
+		posts := append(repeat(1400, length), repeat(1000, 10-length)...)
+		p := load{Clients: 50_000, Capacity: 1000, Arrival: "together", Posts: posts}.play(t, 1)
+		if !slices.Equal(p.capacities(), want) {
+			t.Errorf("a burst of %d rounds: capacities %v, want %v", length, p.capacities(), want)
+		}
 	}
 }
 
