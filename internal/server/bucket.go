@@ -68,9 +68,7 @@ func (r *round) admit() {
 func (r *round) sumBucket(b *bucket) {
 	saved := b.fragment != nil
 	if !saved {
-		if held, err := r.obtain(r.undecided, b.members, true); err == nil {
-			b.fragment = r.addFragments(held)
-		}
+		b.fragment = r.fragmentSum(b)
 	}
 	held, err := r.obtain(r.ctx, b.members, false)
 	if err != nil {
@@ -95,6 +93,21 @@ func (r *round) sumBucket(b *bucket) {
 	signature := b.tree.Sign(r.s.Key)
 	r.say(&wire.Endorsement{Bucket: uint32(b.index), Signature: signature})
 	r.endorse(b, r.s.self, signature)
+}
+
+// fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
+func (r *round) fragmentSum(b *bucket) field.Vector {
+	// Six sums are as many bytes as the repair of two submissions.
+	if r.awaitForwards(b.members) > 2 {
+		if sum := r.borrowSum(b); sum != nil {
+			return sum
+		}
+	}
+	held, err := r.obtain(r.undecided, b.members, true)
+	if err != nil {
+		return nil
+	}
+	return r.addFragments(held)
 }
 
 func (r *round) addFragments(held []*holding) field.Vector {

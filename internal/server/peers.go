@@ -25,7 +25,7 @@ type peerState struct {
 	forwards *rate.Limiter // set by paceForwards
 	requests *rate.Limiter // requests with large replies
 	replying chan struct{} // one token for each large reply that it has yet to read
-	lending  *rate.Limiter // submissions given to it for repair
+	lending  *rate.Limiter // fragments given to it for repair
 	failures atomic.Int32  // repairs in a row that it did not help with
 
 	mu   sync.Mutex
@@ -36,7 +36,7 @@ func (p *peerState) init() {
 	p.checking = make(chan struct{}, 4)
 	p.forwards = rate.NewLimiter(spareForwards, spareForwards)
 	p.replying = make(chan struct{}, 4)
-	p.requests = rate.NewLimiter(50, 100)
+	p.requests = rate.NewLimiter(100, 200)
 	p.lending = rate.NewLimiter(3000, 6000)
 	p.lies = map[lie]*Lie{}
 }
@@ -97,8 +97,12 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 			err = s.serveRounds(conn, m.Round, 1)
 		}
 	case *wire.WantHeld:
-		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch {
+		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Fragments) {
 			err = r.serveRepair(from, m, conn)
+		}
+	case *wire.WantBucket:
+		if r := s.round(m.Round); r != nil {
+			err = r.serveBucket(m.Bucket, conn)
 		}
 	case *wire.WantSum:
 		if r := s.round(m.Round); r != nil {

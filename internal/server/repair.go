@@ -20,13 +20,20 @@ const (
 	// repairGrace is how long a missing submission is given to turn out merely
 	// late. Repair moves three times the bytes of a forward.
 	repairGrace = 200 * time.Millisecond
-	// repairBatch submissions are asked for at once, by maxRepairs goroutines.
-	repairBatch = 32
-	maxRepairs  = 20
+	// maxRepairs is how many batches are under repair at once.
+	maxRepairs = 20
 	// repairHedge is how long three peers get before a fourth is asked, and so on.
 	repairHedge   = 500 * time.Millisecond
 	repairTimeout = 5 * time.Second
 )
+
+// repairBatch returns how many submissions are asked for in one request.
+func repairBatch(fragments bool) int {
+	if fragments {
+		return 32
+	}
+	return receipt.MaxMembers
+}
 
 // lookup returns the holdings of those members that the server has, with their
 // fragments if asked, and the members it lacks.
@@ -46,19 +53,16 @@ func (r *round) lookup(members []receipt.Member, fragments bool) (held []*holdin
 // obtain returns the holdings of admitted members, in order, having repaired
 // those that the server lacks. See "Repair" in docs/protocol.md.
 func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments bool) ([]*holding, error) {
-	for start := time.Now(); ; {
+	for first := true; ; first = false {
 		held, missing := r.lookup(members, fragments)
 		if len(missing) == 0 {
 			return held, nil
 		}
-		if !sleep(ctx, repairGrace) {
+		if ctx.Err() != nil || !first && !sleep(ctx, tick) {
 			return nil, ctx.Err()
 		}
-		if r.forwardsLag() && time.Since(start) < r.s.fed.Period/10 {
-			continue
-		}
 		var batches sync.WaitGroup
-		for batch := range slices.Chunk(missing, repairBatch) {
+		for batch := range slices.Chunk(missing, repairBatch(fragments)) {
 			select {
 			case r.s.repairs <- struct{}{}:
 				batches.Go(func() {
@@ -69,6 +73,17 @@ func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments 
 			}
 		}
 		batches.Wait()
+	}
+}
+
+// awaitForwards gives missing submissions time to come by themselves, and
+// returns how many have not.
+func (r *round) awaitForwards(members []receipt.Member) int {
+	for start, waited := time.Now(), false; ; waited = true {
+		_, missing := r.lookup(members, true)
+		if len(missing) == 0 || waited && (!r.forwardsLag() || time.Since(start) > r.s.fed.Period/10) || !sleep(r.undecided, repairGrace) {
+			return len(missing)
+		}
 	}
 }
 
@@ -276,7 +291,7 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 	self := r.s.self
 	indices := shared(self, to)
 	for _, client := range m.Clients {
-		h := r.lend(to, client)
+		h := r.admittedHolding(client)
 		if h == nil {
 			continue
 		}
@@ -284,7 +299,8 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 		for _, i := range indices {
 			reply.Seeds = append(reply.Seeds, h.Seeds[i][:]...)
 		}
-		if m.Fragments && h.fragment != nil && (!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
+		if m.Fragments && h.fragment != nil && r.s.peers[to-1].lending.Allow() &&
+			(!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
 			reply.Fragment = h.fragment
 		}
 		if err := r.sendFragment(conn, reply, reply.Fragment); err != nil {
@@ -294,13 +310,12 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 	return nil
 }
 
-// lend returns the holding of an admitted client, unless that peer is asking
-// faster than an honest one needs to.
-func (r *round) lend(to int, client uint32) *holding {
+// admittedHolding returns the holding that the log admitted for a client, or nil.
+func (r *round) admittedHolding(client uint32) *holding {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p, h := r.admitted[client], r.held[client]
-	if p.bucket == nil || h == nil || h.hash != p.member().Header || !r.s.peers[to-1].lending.Allow() {
+	if p.bucket == nil || h == nil || h.hash != p.member().Header {
 		return nil
 	}
 	return h

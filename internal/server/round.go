@@ -43,14 +43,15 @@ type round struct {
 	mu   sync.Mutex // guards all below, and the buckets' mutable fields
 	view ledger.Round
 
-	held        map[uint32]*holding // by client
-	unannounced []*holding
-	lateForward time.Time        // when one last came after its admission
-	admitted    map[uint32]place // by client
-	buckets     []*bucket
-	savedSums   map[int]field.Vector // from before a restart, by bucket
-	uploads     map[uint32]int       // by client
-	waiting     map[uint32]wire.Conn // by client: where to send its receipt
+	held         map[uint32]*holding // by client
+	unannounced  []*holding
+	lateForward  time.Time // when one last came after its admission
+	borrowFailed time.Time
+	admitted     map[uint32]place // by client
+	buckets      []*bucket
+	savedSums    map[int]field.Vector // from before a restart, by bucket
+	uploads      map[uint32]int       // by client
+	waiting      map[uint32]wire.Conn // by client: where to send its receipt
 
 	feed  []wire.Message // all that this server has said about the round
 	heard [federation.Size]heard

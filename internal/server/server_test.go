@@ -461,3 +461,43 @@ func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
 		t.Error("a server holds a submission that can never be admitted")
 	}
 }
+
+// A server that missed a whole round takes its sums from its peers' sums, though
+// one of them lies, and is then good for the quorum.
+func TestReturningServerBorrowsSums(t *testing.T) {
+	g := newRig(t)
+	g.stop(7)
+	var sources []*source
+	for range 8 {
+		sources = append(sources, g.enrol())
+	}
+	g.serving(1, 2, 3, 4, 5, 6)
+	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Holdings); return ok } })
+	var subs []*submission.Submission
+	var texts []string
+	for i, s := range sources {
+		texts = append(texts, fmt.Sprint("post ", i))
+		subs = append(subs, s.build(texts[i], nil))
+		s.upload(1, subs[i])
+	}
+	g.blocks(1, 5)
+	g.set(func() { g.delay = nil }) // all at once, into few buckets
+	for i, s := range sources {
+		s.save(1, subs[i])
+	}
+	lent := map[int]bool{}
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			if held, ok := m.(*wire.Held); ok && len(held.Header) == 0 && len(held.Fragment) > 0 {
+				if lent[from] = true; from == 1 {
+					return &wire.Held{Fragment: make(field.Vector, len(held.Fragment))}
+				}
+			}
+			return m
+		}
+	})
+	g.start(7)
+	g.until("all have lent a sum", func() (all bool) { g.set(func() { all = len(lent) == 6 }); return all })
+	g.stop(1, 2)
+	wantPosts(t, g.published(g.close(), 7), texts...)
+}

@@ -41,6 +41,7 @@ func init() {
 	register[Ask]()
 	register[Data]()
 	register[Done]()
+	register[WantBucket]()
 }
 
 func register[T any, M interface {
@@ -259,6 +260,19 @@ func (m *Held) walk(c *coder) {
 	c.bytes(&m.Header)
 	c.bytes(&m.Seeds)
 	c.words(&m.Fragment)
+}
+
+// WantBucket asks for a server's sum of a bucket's fragments. The reply is a
+// Held with only a Fragment, if the server has it.
+type WantBucket struct {
+	Round  uint64
+	Bucket uint32
+}
+
+func (*WantBucket) kind() kind { return 44 }
+func (m *WantBucket) walk(c *coder) {
+	c.uint64(&m.Round)
+	c.uint32(&m.Bucket)
 }
 
 // WantSum asks for the ciphertext sum and tags that a decided verdict names by

@@ -40,6 +40,7 @@ var vectors = []struct {
 	{&Ask{[]byte{1}}, "29" + "0000000101"},
 	{&Data{[]byte{1}}, "2a" + "0000000101"},
 	{&Done{}, "2b"},
+	{&WantBucket{3, 4}, "2c" + "0000000000000003" + "00000004"},
 }
 
 func encode(t testing.TB, m Message) []byte {

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A server that comes back in the middle of a round lacks every fragment, and
+// repairing them one by one would move three times the round's bytes. But sums of
+// fragments lie on quadratics too. If five peers agree on a bucket's, this
+// server's own follows, for a hundredth of that. Two liars can deny it the five,
+// which is why this is only a short cut. Fragments are ciphertext, so it opens
+// nothing secret.
+
+const borrowTimeout = time.Second
+
+// borrowSum returns this server's fragment sum of a bucket from those of five
+// peers, or nil. It does not try unless five have signed the bucket, or soon
+// after failing: the others may be waiting for this server's repair.
+func (r *round) borrowSum(b *bucket) field.Vector {
+	select {
+	case r.s.repairs <- struct{}{}:
+		defer func() { <-r.s.repairs }()
+	case <-r.undecided.Done():
+		return nil
+	}
+	r.mu.Lock()
+	hopeless := b.signed < federation.Quorum || time.Since(r.borrowFailed) < 5*borrowTimeout
+	r.mu.Unlock()
+	if hopeless {
+		return nil
+	}
+	sum := r.openPeersSums(b)
+	if sum == nil {
+		r.change(func() { r.borrowFailed = time.Now() })
+	}
+	return sum
+}
+
+func (r *round) openPeersSums(b *bucket) field.Vector {
+	ctx, cancel := context.WithTimeout(r.undecided, borrowTimeout)
+	defer time.AfterFunc(repairHedge, cancel) // not at once: a finished call leaves its connection warm
+	type reply struct {
+		from int
+		sum  field.Vector
+	}
+	others, size := r.s.links.Others(), r.scheme.FragmentLen()
+	replies := make(chan reply, len(others))
+	for _, from := range others {
+		go func() {
+			var sum field.Vector
+			r.s.links.Call(ctx, from, &wire.WantBucket{Round: r.number, Bucket: uint32(b.index)}, wire.Small+8*size, func(m wire.Message) error {
+				held, ok := m.(*wire.Held)
+				if !ok || sum != nil {
+					return errUnexpected
+				}
+				sum = held.Fragment
+				return nil
+			})
+			replies <- reply{from, sum}
+		}()
+	}
+	var sums [federation.Size]field.Vector
+	for range others {
+		reply := <-replies
+		sums[reply.from-1] = reply.sum
+		if opened, ok := share.Open(sums, size); ok {
+			own := make(field.Vector, size)
+			share.Fragment(own, slices.Concat(opened.Coefficients[:]...), r.s.self)
+			return own
+		}
+	}
+	return nil
+}
+
+// serveBucket gives a peer this server's fragment sum of a bucket, if it has one.
+func (r *round) serveBucket(index uint32, conn wire.Conn) error {
+	r.mu.Lock()
+	buckets := r.buckets
+	r.mu.Unlock()
+	if uint64(index) >= uint64(len(buckets)) {
+		return nil
+	}
+	select {
+	case <-buckets[index].summed:
+		sum := buckets[index].fragment
+		return r.sendFragment(conn, &wire.Held{Fragment: sum}, sum)
+	default:
+		return nil
+	}
+}
