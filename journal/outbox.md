@@ -36,6 +36,14 @@ says "queued" only when it is.
 The comparison failed once for a reason of its own: in the scripted server, a Follow tied with the choice of the next record, and the
 two runs broke the tie differently. The script now orders them.
 
+## A wrong guess: retrying as early as possible
+
+I let every failed post but an overfull round's go again in the very next round. I had noticed that an entry decides whether a client
+has record N before its moment in N + 1, and judged that harmless, since the text is never opened. Review showed otherwise: the servers
+know how many posts failed and can watch for their return, so by withholding the record from some clients an entry halves its suspects
+with each jam, while everyone is present. The comparison of traces could not see this, because the leak is in the bulletin. A post that
+may have been counted now waits for N + 2, where everyone has record N.
+
 ## The clock
 
 Deadlines are in the servers' time, and a client 20 s out misses rounds.
