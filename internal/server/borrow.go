@@ -71,6 +71,11 @@ func (r *round) openPeersSums(b *bucket) field.Vector {
 		reply := <-replies
 		sums[reply.from-1] = reply.sum
 		if opened, ok := share.Open(sums, size); ok {
+			for i, sum := range sums {
+				if len(sum) > 0 && !opened.Agrees(i+1, sum) {
+					r.s.caught(i+1, lieRepair, r.number)
+				}
+			}
 			own := make(field.Vector, size)
 			share.Fragment(own, slices.Concat(opened.Coefficients[:]...), r.s.self)
 			return own

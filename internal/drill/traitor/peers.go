@@ -28,6 +28,8 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 	switch m := m.(type) {
 	case *wire.Subscribe:
 		c.round.Store(m.Round)
+	case *wire.WantBucket:
+		c.round.Store(m.Round)
 	case *wire.WantHeld:
 		c.round.Store(m.Round)
 		c.replies.Store(0)
@@ -99,22 +101,31 @@ func header(b []byte) *submission.Header {
 // tilt moves a share onto a wrong quadratic that still passes through the points
 // of honest servers a and b. Both colluders use the same one, so four servers
 // agree on it. In odd rounds only the last word is wrong.
-func (c *peerConn) tilt(m *wire.Share, a, b int) wire.Message {
+func (c *peerConn) tilt(words field.Vector, a, b int) field.Vector {
 	self, _ := c.t.fed.Number(c.t.config.Key)
 	j := field.Word(self)
 	by := field.Mul(field.Sub(j, field.Word(a)), field.Sub(j, field.Word(b)))
-	words := slices.Clone(m.Words)
+	words = slices.Clone(words)
 	for i := range words {
 		if c.round.Load()%2 == 0 || i == len(words)-1 {
 			words[i] = field.Add(words[i], by)
 		}
 	}
-	return &wire.Share{Step: m.Step, Words: words}
+	return words
 }
 
 // tiltFor tilts a share so that the peer's own point confirms it.
 func (c *peerConn) tiltFor(m *wire.Share) wire.Message {
-	return c.tilt(m, c.peer, c.t.honest[c.t.rank(c.peer, 1)])
+	return &wire.Share{Step: m.Step, Words: c.tilt(m.Words, c.peer, c.t.honest[c.t.rank(c.peer, 1)])}
+}
+
+// isSum reports whether a Held is a bucket's sum, and not one client's part.
+func isSum(m *wire.Held) bool { return len(m.Header) == 0 }
+
+// tiltSum tilts a bucket's sum through the points of two servers other than the
+// peer, which has none.
+func (c *peerConn) tiltSum(m *wire.Held) wire.Message {
+	return &wire.Held{Fragment: c.tilt(m.Fragment, c.t.honest[c.t.rank(c.peer, 1)], c.t.honest[c.t.rank(c.peer, 2)])}
 }
 
 func offByOne(v field.Vector) field.Vector {
@@ -127,12 +138,15 @@ func offByOne(v field.Vector) field.Vector {
 func (c *peerConn) lie(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Share:
-		return just(c.tilt(m, c.t.honest[0], c.t.honest[1]))
+		return just(&wire.Share{Step: m.Step, Words: c.tilt(m.Words, c.t.honest[0], c.t.honest[1])})
 	case *wire.Endorsement:
 		return just(&wire.Endorsement{Bucket: m.Bucket, Signature: spoilt(m.Signature)})
 	case *wire.Cosignature:
 		return just(c.cosignFork())
 	case *wire.Held:
+		if isSum(m) {
+			return just(c.tiltSum(m))
+		}
 		return just(&wire.Held{Header: m.Header, Seeds: spoilt(m.Seeds), Fragment: m.Fragment})
 	case *wire.Data: // a ciphertext sum, or the log's blocks and snapshots
 		return just(&wire.Data{Bytes: spoilt(m.Bytes)})
@@ -176,7 +190,7 @@ func (c *peerConn) withhold(m wire.Message) []wire.Message {
 			return nil
 		}
 	case *wire.Held:
-		if c.replies.Add(1) == 1 {
+		if !isSum(m) && c.replies.Add(1) == 1 {
 			break // the first comes at once
 		}
 		if c.round.Load()%2 == 0 {
@@ -186,7 +200,11 @@ func (c *peerConn) withhold(m wire.Message) []wire.Message {
 		}
 	case *wire.Data:
 		sleep(c.t.ctx, c.t.fed.Period)
-	case *wire.Share, *wire.Endorsement, *wire.Cosignature, *wire.Round:
+	case *wire.Endorsement:
+		if c.round.Load()%2 == 0 { // in odd rounds it raises hopes of a bucket's sum
+			return nil
+		}
+	case *wire.Share, *wire.Cosignature, *wire.Round:
 		return nil
 	}
 	return just(m)
@@ -200,7 +218,7 @@ func (c *peerConn) favoured(h *submission.Header) bool {
 }
 
 func (c *peerConn) censor(m wire.Message) []wire.Message {
-	if m, ok := m.(*wire.Held); ok && c.t.censored(header(m.Header).Client) {
+	if m, ok := m.(*wire.Held); ok && !isSum(m) && c.t.censored(header(m.Header).Client) {
 		return nil
 	}
 	return just(m)
@@ -213,6 +231,9 @@ func (c *peerConn) frame(m wire.Message) []wire.Message {
 	case *wire.Forward:
 		return c.frameForward(m)
 	case *wire.Held:
+		if isSum(m) {
+			return just(c.tiltSum(m))
+		}
 		return just(&wire.Held{Header: m.Header, Seeds: m.Seeds, Fragment: offByOne(m.Fragment)})
 	case *wire.Share:
 		if step := tally.Step(m.Step); tally.Claims <= step && step <= tally.Singles {

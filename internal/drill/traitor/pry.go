@@ -54,6 +54,9 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 		calls.Go(func() {
 			t.talk(ctx, peer, nil, func(conn wire.Conn) {
 				ok := call(conn, &wire.WantSum{Round: round}) && call(conn, &wire.WantRounds{From: round})
+				for bucket := uint32(0); ok && bucket < 4; bucket++ {
+					ok = call(conn, &wire.WantBucket{Round: round, Bucket: bucket})
+				}
 				const batch = 32 // the most that a server answers
 				for first := uint32(0); ok && first <= t.clients.Load(); first += batch {
 					request := &wire.WantHeld{Round: round, Fragments: true}
