@@ -1,0 +1,48 @@
+# The journal
+
+One file for each decision that shaped Lanternwall: the problem, the options with their numbers, the choice, and what went wrong on
+the way. Each was written with the code, and its figures are from that moment, mostly on a shared and busy machine. For the system as it
+is now, see [the protocol](../docs/protocol.md) and [the benchmarks](../docs/benchmarks.md).
+
+## The first decision
+
+[**The defence against bad clients.**](defence.md) One malformed table turns the sum of 50,000 into noise, and encryption hides who sent it.
+Decrypting halves to find the culprit would expose the honest, blame rounds lose a round each time, and public proofs cost too much.
+We chose proofs on secret shares, tested a bucket at a time before anything is opened. Most of the rest follows from that.
+
+## The cryptography
+
+| | the question |
+| --- | --- |
+| [search.md](search.md) | How to find the culprit in a bucket that fails |
+| [decoder.md](decoder.md) | Tags and then a linear system, or plain peeling in a larger table? Both were built |
+| [pad.md](pad.md) | Which key-homomorphic pad, with which parameters, and how sure we are of them |
+| [submissions.md](submissions.md) | What a header binds, and what a submission costs |
+| [arithmetic.md](arithmetic.md) | Where assembly was worth it |
+
+## The servers
+
+| | the question |
+| --- | --- |
+| [ordering.md](ordering.md) | Why CometBFT's consensus, without its node |
+| [ledger.md](ledger.md) | How to keep a hostile proposer from doing harm |
+| [terms.md](terms.md) | When the table grows and shrinks |
+| [server.md](server.md) | How one path serves for starting, restarting and catching up |
+| [records.md](records.md) | How rounds become a transparency log |
+| [operators.md](operators.md) | How seven organisations form a federation with no dealer |
+
+## Clients and readers
+
+| | the question |
+| --- | --- |
+| [outbox.md](outbox.md) | How to keep a client's queue out of everything that can be seen |
+| [failover.md](failover.md) | When to give up on a server, if 50,000 others will do the same |
+| [reading.md](reading.md) | How to read from servers that may lie, and serve readers who may be hostile |
+
+## Trying to break it
+
+| | |
+| --- | --- |
+| [review-protocol.md](review-protocol.md) | A hostile reading of the code, and the privacy leak that it found in the design |
+| [simulation.md](simulation.md) | 10,000 seeded schedules, and whether their checks can fail |
+| [traps.md](traps.md) | Each attack on the obvious build, its test, and how that failed without the defence |

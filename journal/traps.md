@@ -1,0 +1,138 @@
+# Traps, and the tests that guard them
+
+A *trap* is a place where the obvious way to build Lanternwall breaks a promise, and ordinary tests still pass. A test for one is worth
+nothing until it has been seen to fail. So for each row the author of the code took the defence out, once, ran the test, and wrote
+down what happened. That was done as each part was written, and has not been repeated on the finished tree.
+
+The tests run with all the others; `go test -run Trap ./...` runs those that are named for it. The simulation was checked in the same
+way, and has [its own list](simulation.md#can-the-checks-fail).
+
+## The seven traps of the design
+
+These were found by attacking a first draft of the protocol, before any of this code was written.
+
+**1.** A word that is not below q passes both hash and fingerprint, and then spoils a sum with nobody to convict. So does a vector of
+the wrong length.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| A word ≥ q passes hash and fingerprint | `TestTrapWordNotBelowQ` in internal/field | the range check in Parse and Read; separately, `<` made `<=` on the vector path | Parse took q as word 0 of 1; and as word 0 of 8 |
+| A vector of the wrong length | `TestTrapWrongLength` in internal/field; `TestTrapOpenIgnoresWrongLengths` in internal/share | Parse's length check; Open's `== n` made `>= n` | Parse took 0 bytes for two words; Open panicked on a peer's long vector |
+| A word ≥ q in a header | `TestTrapHeaderWordOutOfRange` in internal/submission | the range check | headers with q in the claim parsed |
+| A word that is not below q, on the wire | `TestTrapWordNotBelowQ` in internal/wire | vectors were read without the range check | all four kinds of message were accepted |
+
+**2.** A client's header may lie about a fragment. A server that checks the one it has rebuilt can never finish the round.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| Never check the rebuilt fragment against the header | `TestTrapRebuiltFragmentIsNotChecked` in internal/server | repair dropped a rebuilt fragment that failed CheckFragment | the round was never published |
+
+**3.** If clients fail over eagerly, one slow block makes all of them upload again, and herds them to the liars.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| Eager failover re-uploads after one slow block | `TestTrapOneSlowBlockCausesNoSecondUpload` in client | the wait for receipts after an upload | three uploads for a block of 4 s, and three on a thin uplink |
+| Failover herds clients to the liars | `TestTrapAStallDoesNotHerdClientsToLiars` in client | the return to the client's own first choice | after a stall, 4 of 4 clients stayed with a liar |
+
+**4.** If anything but a round's own record can cause a resend, an entry server hides one round from one client, and the text that
+appears twice is that client's.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| An entry hides one post from one client, who sends it again (the record's part) | `TestTrapPostWithheldFromVerifiedRound` in record | the hash of the posts in the leaf | rounds with a post replaced still verified |
+| A timeout must never cause a resend | `TestTrapNoTimeoutCausesAResend` in client | Take also took a post sent in an earlier round whose record had not come | the text was published in rounds 2 and 3 |
+
+**5.** If the whole table is opened, colluders jam cells, subtract their own entries, read texts that were not published, and watch for
+the retries.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| Opening the whole table shows jammed texts | `TestTrapJammedTextStaysClosed` in internal/tally | Texts opened the table and solved afterwards | the victim's unpublished text could be read; 4,565 words opened for one text |
+| Jammed texts must stay closed (the decoder's half) | `TestTrapJammedTextsStayClosed` in internal/table | in turn: the rule that twins stay closed; the test that an unknown is determined; leaving out cells with unknown tags | "a twin: opened 2 texts"; "a rectangle: opened 5 texts"; "triplets": a wrong text was opened |
+
+**6.** Two liars can read the texts as soon as one honest server sends its share. If the round can still abort, they stall it and watch
+for the retries.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| No share of a text before the verdict (the pure part) | `TestTrapNoTextBeforeTheVerdict` in internal/tally | Tags opened the whole pad; separately, Texts' check of the outcome | texts readable before the verdict; a share was sent for a round given up |
+| No share of a text before the verdict | `TestTrapNoTextShareBeforeTheVerdict` in internal/server | Texts ran straight after the server's own vote | shares of the texts were seen in a round that then aborted |
+| A decided round never aborts | `TestTrapDecidedRoundNeverAborts` in internal/server | Texts timed out after a period and the record became an abort | the round was aborted and erased |
+| A decided round never aborts | `TestTrapDecidedRoundNeverAborts` in internal/ledger | GiveUp accepted after the verdict | Check(ledger.GiveUp from 1) = <nil>, want the entry would change nothing |
+
+**7.** If a client uses any chance but that round's own, an entry server that keeps it ignorant makes it stand out.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| Only the chance in that round's own terms | `TestTrapChanceIsThatRoundsOwn` in client | used the newest terms' chance | the post went out in round 4, whose chance was 0 |
+
+## Ordering
+
+These come from trials of the stock CometBFT node, and from reading its source. Three of the tests at first passed with their defence
+out; [ordering.md](ordering.md#what-went-wrong) says why.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| 1. A snapshot needs three vouchers, and must match them | `TestTrapForgedSnapshot` in internal/order | two vouchers sufficed; separately, the hash check | restored a forged snapshot, both times |
+| 2. Behind the peers' pruning | `TestTrapBehindPruning` in internal/order | the watch for missed blocks while the engine runs | the cut-off fifth server never caught up, and nothing committed |
+| 3. A start from a snapshot with no block after it | `TestTrapStartFromBareSnapshot` in internal/order | serving the snapshot's commit to the engine | panic: failed to reconstruct last commit |
+| 4. Lost or old signing state | `TestTrapLostVotes`, `TestTrapSignsOnceAcrossRestarts` in internal/order | awaitTurn; the signer's check of its last step | a wiped server voted after 12 ms on the block being decided; a restarted one signed a prevote twice |
+| 5. A wiped fifth server gets its old prevote back | `TestTrapOwnOldPrevote` in internal/order | dropping prevotes with our own index | the log hung |
+| 6. Lies about heights and blocks | `TestTrapLiesAboutHeightsAndBlocks` in internal/order | verifying a report's commit; separately, a fetched block's | never became level; applied a forged block and disagreed at height 1 |
+| 7. Pending entries live in memory | `TestTrapEntriesAreResent` in internal/order | sending again on a new link | a restarted peer never got the entry |
+| 8. Redialling gives up | `TestTrapRedial` in internal/order | dialling again after a link ends | nothing committed after the cut healed |
+| 9. Anyone may connect | `TestTrapStrangersCannotConnect` in internal/order | the check that the key is one of the seven | a stranger got a link |
+| 10. Two clocks set the block time | `TestTrapTwoClocksCannotSetTheTime` in internal/order | voting power 1 in place of 10 | the older median rule gave a time a year off |
+| 11. The store keeps growing | `TestTrapDiskStaysLevel` in internal/order | deleting old segments; separately, trimming the write-ahead log | 5.8 MB and 7.1 MB in the folder, over the 3.4 MB bound |
+
+## Shares and the audit
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| Open must never accept three or four | `TestTrapOpenNeverAcceptsThreeOrFour` in internal/share | quorum lowered to four in Open | Open returned a result from servers 1 to 4 alone |
+| A small crowd opens nothing, not even its count | `TestTrapSmallCrowdOpensNothing` in internal/tally | crowd counted before convictions; separately, tags opened before the abort | a round of 4 published with min_crowd 5; a share of the tags was sent |
+| γ₁ must be random, not 1 | `TestTrapCountHasARandomWeight` in internal/tally | γ₁ = 1 | a count of 2 passed behind a false ρ·c; no post came out |
+| A false product hidden by a false u·a | `TestTrapFalseProductsDoNotCancel` in internal/tally | τ = 1 | a false x² passed |
+| Two clients' false products cancel | `TestTrapTwoClientsProductsDoNotCancel` in internal/tally | the same ν for every client | both passed |
+| A cell moved to another lane | `TestTrapLanesHaveRandomWeights` in internal/tally | every λ = 1 | it passed; no post came out |
+| A zero d drops a lane from the test | `TestTrapZeroDenominatorFails` in internal/tally | the rule that a zero d fails | a table with an empty lane passed; no post came out |
+| A mask used twice | `TestTrapViewOfTwoServersIsUniform` in internal/audit | a₂ = a₁ | two servers' view had rank 58 of 59 |
+| Only the first block is masked | `TestSubmissionLooksRandom`, `TestOpenedValuesLookRandom` in internal/tally | the pad after word 4,096; separately, one seed left out of the key; separately, c = 0 | "a bit that hardly changes" (twice); "two words share a mask" |
+
+## Submissions
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| An entry changes a fragment to suit the public fingerprint points | `TestTrapEntryChangesAFragment` in internal/submission | the fragment's hash check | the changed fragment passed |
+| A client puts one fragment off the quadratic | `TestTrapClientSplitsItsCiphertext` in internal/submission | the fragment hashes, from what fixes the points | the servers took it |
+| A client deals different seeds | `TestTrapClientDealsDifferentSeeds` in internal/submission | the seed hash check in Unseal | wrong seeds were accepted |
+| Another's seeds or packet are submitted again | `TestTrapSeedsCannotBeReused` in internal/submission | the client's number in seed hashes; separately, the header hash in a packet's info | a seed's hash held for another client; a packet opened under another claim |
+
+## The ledger, receipts and invitations
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| Admission needs five holdings of one header | `TestTrapAdmissionNeedsFiveHoldingsOfOneHeader` in internal/ledger | counted five holders of any header | a client with four holders of one header and one of another was admitted |
+| Quotas hold against padded holdings | `TestTrapPaddedHoldingsRunOut` in internal/ledger | the cost limit | 5000 padded entries were valid, and 5000 clients admitted |
+| A proposer's replays spend no quota | `TestTrapPaddedHoldingsRunOut` in internal/ledger | Apply charged entries without effect | 27 padded entries were valid, and 3147 clients admitted |
+| A proposer replays entries | `TestTrapReplaysAndRestoresChangeNothing` in internal/ledger | the duplicate check on motions | seed 0: the ledgers differ |
+| A proposer includes garbage | `TestTrapProposerCannotForgeEntries` in internal/ledger | the signature check | accepted with bit 9 flipped |
+| No two servers can mint clients | `TestTrapTwoServersCannotMintClients` in internal/ledger | verifying enrolments in Apply | two servers enrolled a client of their own |
+| Spammers ignore the chance | `TestTrapSpammersCannotDriveTheChanceToNothing` in internal/ledger | the cap of demand at the participants | the chance fell to 262 in 65536 |
+| An entry forges a receipt | `TestTrapEntryCannotForgeAReceipt` in internal/receipt | the round, from hashes and signature | accepted for another round |
+| An entry steals an invitation | `TestTrapEntryCannotStealAnInvitation` in federation | the client's key, from what the one-time key signs | accepted with byte 132 changed |
+
+## The server and the client
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| A restarted server does not announce a lost fragment | `TestRestartedServerAnnouncesOnlyWhatItTakesAgain` in internal/server | holdings read from disk were announced | all seven announced it |
+| What is fetched after a restart must not depend on the queue | `TestTracesAreTheSameWithAndWithoutPosts` in client | resumed from the oldest round with an unsettled post | Follow asked for round 3 with a post, and 21 without |
+| One header a round, across restarts | `TestOneHeaderARoundAcrossCrashes` in client | the image forgot which rounds were used | eight headers in each round |
+| A retry in N+1 shows who had record N (found in review) | `TestTrapRetryDoesNotShowWhoHadTheRecord` in internal/client/outbox | the wait for N+2 after a jam, a give-up or too few | the post went in round 6 only for the client that had record 5 in time |
+
+## Not yet tried without their defence
+
+- `TestTrapSeizedClient` in internal/submission
+- `TestTrapClonedClient` in internal/submission
+- `TestTrapEntryDisplacesAChain` in internal/submission
