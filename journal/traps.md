@@ -107,6 +107,9 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | A client puts one fragment off the quadratic | `TestTrapClientSplitsItsCiphertext` in internal/submission | the fragment hashes, from what fixes the points | the servers took it |
 | A client deals different seeds | `TestTrapClientDealsDifferentSeeds` in internal/submission | the seed hash check in Unseal | wrong seeds were accepted |
 | Another's seeds or packet are submitted again | `TestTrapSeedsCannotBeReused` in internal/submission | the client's number in seed hashes; separately, the header hash in a packet's info | a seed's hash held for another client; a packet opened under another claim |
+| A seized client's chain opens its earlier packets | `TestTrapSeizedClient` in internal/submission | the ratchet's step after sealing | packets 0 to 2 were read |
+| A cloned client uses a key and nonce twice | `TestTrapClonedClient` in internal/submission | the header hash in the packet's key | the two keystreams were equal |
+| An entry displaces a client's remembered chain | `TestTrapEntryDisplacesAChain` in internal/submission | remembering only after the seeds' hashes pass | a forged encapsulation was remembered |
 
 ## The ledger, receipts and invitations
 
@@ -130,9 +133,4 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | What is fetched after a restart must not depend on the queue | `TestTracesAreTheSameWithAndWithoutPosts` in client | resumed from the oldest round with an unsettled post | Follow asked for round 3 with a post, and 21 without |
 | One header a round, across restarts | `TestOneHeaderARoundAcrossCrashes` in client | the image forgot which rounds were used | eight headers in each round |
 | A retry in N+1 shows who had record N (found in review) | `TestTrapRetryDoesNotShowWhoHadTheRecord` in internal/client/outbox | the wait for N+2 after a jam, a give-up or too few | the post went in round 6 only for the client that had record 5 in time |
-
-## Not yet tried without their defence
-
-- `TestTrapSeizedClient` in internal/submission
-- `TestTrapClonedClient` in internal/submission
-- `TestTrapEntryDisplacesAChain` in internal/submission
+| A seized client's freed memory or stack opens them | `TestTrapSeizedMemory` in submission | clobberfree; then, separately, clearStack | all seven chains' first secrets were found; then one of the last packet's |
