@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -48,7 +49,7 @@ func ParseRound(b []byte) (*Round, error) {
 		!r.readPosts(&s) || !r.readProof(&s) || !readBytes(&s, &r.Checkpoint) || !s.Empty() {
 		return nil, errors.New("the round is cut short or malformed")
 	}
-	if err := r.check(); err != nil {
+	if err := cmp.Or(r.check(), r.checkTexts()); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -78,13 +79,24 @@ func (r *Record) check() error {
 	case !slices.IsSortedFunc(r.Posts, comparePosts):
 		// Equal posts are allowed: colluders can send the same text and nonce.
 		return errors.New("the round's posts are out of order")
-	case slices.ContainsFunc(r.Posts, func(p Post) bool { return CheckText(p.Text) != nil }):
-		return fmt.Errorf("one of the round's posts is not 1 to %d bytes of UTF-8", MaxText)
+	case slices.ContainsFunc(r.Posts, func(p Post) bool { return len(p.Text) > MaxText }):
+		return errText
 	}
 	for i := 1; i < len(r.Convicted); i++ {
 		if r.Convicted[i-1] >= r.Convicted[i] {
 			return errors.New("the round's convictions are out of order")
 		}
+	}
+	return nil
+}
+
+var errText = fmt.Errorf("one of the round's posts is not 1 to %d bytes of UTF-8", MaxText)
+
+// checkTexts is for records that come from outside, or are about to be signed.
+// It costs as much as three signatures, so Verify does not repeat it.
+func (r *Record) checkTexts() error {
+	if slices.ContainsFunc(r.Posts, func(p Post) bool { return CheckText(p.Text) != nil }) {
+		return errText
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,7 +86,7 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	for i, text := range j.Posts {
 		round.Posts = append(round.Posts, Post{text, j.Nonces[i]})
 	}
-	if err := round.check(); err != nil {
+	if err := cmp.Or(round.check(), round.checkTexts()); err != nil {
 		return err
 	}
 	if again, err := round.MarshalJSON(); err != nil || !reflect.DeepEqual(jsonValue(b), jsonValue(again)) {

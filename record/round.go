@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -35,7 +36,7 @@ func Draft(fed *federation.Federation, previous *Round, r *Record) (body []byte,
 	if r.Number != next {
 		return nil, nil, fmt.Errorf("round %d is not the next, which is %d", r.Number, next)
 	}
-	if err := r.check(); err != nil {
+	if err := cmp.Or(r.check(), r.checkTexts()); err != nil {
 		return nil, nil, err
 	}
 	return r.body(fed, proof), proof, nil

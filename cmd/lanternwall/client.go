@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,7 @@ func clientCommand() *cobra.Command {
 			"and post. Leave it running: someone who connects only to post is not hidden.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			overwriteFreedMemory()
 			out := cmd.OutOrStdout()
 			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
 			news := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
@@ -39,6 +41,19 @@ func clientCommand() *cobra.Command {
 	flags.add(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "loopback `address` of the page; port 0 takes any that is free")
 	return cmd
+}
+
+// overwriteFreedMemory starts the program again, in place, with the runtime told
+// to overwrite what it frees. Otherwise the standard library's copies of old keys
+// would open a seized client's earlier packets (journal/sealing.md). Where that
+// cannot be done, as on Windows, the client runs as it is.
+func overwriteFreedMemory() {
+	const setting = "clobberfree=1"
+	old := os.Getenv("GODEBUG")
+	program, err := os.Executable()
+	if err == nil && !strings.Contains(old, setting) && os.Setenv("GODEBUG", strings.TrimPrefix(old+","+setting, ",")) == nil {
+		syscall.Exec(program, os.Args, os.Environ())
+	}
 }
 
 func lockCommand() *cobra.Command {

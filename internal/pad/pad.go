@@ -96,20 +96,23 @@ func derive(federation [32]byte, words int) *Params {
 
 // Pad returns the pad of a key, as a new vector.
 func (p *Params) Pad(k Key) field.Vector {
+	return p.PadInPlace(Key{k.S, slices.Clone(k.E)})
+}
+
+// PadInPlace turns k.E into the pad of k, and returns it.
+func (p *Params) PadInPlace(k Key) field.Vector {
 	p.check(k.E)
 	key := polynomial(k.S)
 	defer clear(key[:])
 	s := key.transform()
-	pad := make(field.Vector, len(p.a)*Degree)
+	var product spectrum
 	for i := range p.a {
-		product := (*spectrum)(pad[i*Degree:])
 		product.addProduct(&p.a[i], s)
-		product.invert()
+		part := k.E[i*Degree : min((i+1)*Degree, p.words)]
+		part.Add(product.invert()[:len(part)])
+		clear(product[:])
 	}
-	clear(pad[p.words:])
-	pad = pad[:p.words]
-	pad.Add(k.E)
-	return pad
+	return k.E
 }
 
 // Transpose returns the t for which t.Dot(k) equals field.Dot(r, p.Pad(k)) for

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/blake3"
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lanternwall/lanternwall/internal/field"
@@ -120,8 +121,9 @@ func (h *Header) signed() []byte {
 }
 
 // HashFragment returns the hash by which the header names a server's fragment.
+// It is the one use of BLAKE3, because it is the one long input.
 func (h *Header) HashFragment(server int, fragment field.Vector) [32]byte {
-	d := sha256.New()
+	d := blake3.New()
 	d.Write(h.bind(nil, labelFragment, server))
 	d.Write(fragment.Bytes())
 	return [32]byte(d.Sum(nil))

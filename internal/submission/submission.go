@@ -50,6 +50,14 @@ func (s Scheme) Build(client uint32, key ed25519.PrivateKey, sealer *Sealer, sea
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("the client's key has %d bytes, not %d", len(key), ed25519.PrivateKeySize)
 	}
+	// The first call grows the stack, which would otherwise be moved, secrets and all.
+	clearStack()
+	defer clearStack()
+	return s.build(client, key, sealer, sealingKeys, e), nil
+}
+
+//go:noinline
+func (s Scheme) build(client uint32, key ed25519.PrivateKey, sealer *Sealer, sealingKeys [share.Servers][]byte, e table.Entry) *Submission {
 	d := s.Draw(client)
 	defer d.Erase()
 	d.Sealer = sealer
@@ -57,8 +65,19 @@ func (s Scheme) Build(client uint32, key ed25519.PrivateKey, sealer *Sealer, sea
 	d.Encrypt(e)
 	d.Commit()
 	d.Sign(key)
-	return d.Seal(sealingKeys), nil
+	return d.Seal(sealingKeys)
 }
+
+// clearStack overwrites the stack below its caller, deeper than build reaches.
+//
+//go:noinline
+func clearStack() {
+	var stack [112 << 10]byte
+	erase(stack[:])
+}
+
+//go:noinline
+func erase(b []byte) { clear(b) }
 
 // A Draft is a submission on its way through the stages of Build, which are its
 // methods. Each stage reads the fields as it finds them.
@@ -95,10 +114,9 @@ func (d *Draft) Encrypt(e table.Entry) {
 		sum.Add(d.Header.derive(labelKey, share.Pair(pair), &d.Seeds[pair]))
 	}
 	sum.AddTo(key, 1)
-	d.Ciphertext = d.Scheme.Pads().Pad(key)
+	d.Ciphertext = d.Scheme.Pads().PadInPlace(key)
 	d.Scheme.Shape.Add(d.Ciphertext, e)
 	clear(key.S)
-	clear(key.E)
 }
 
 // Commit puts the hashes of the seeds and of the fragments in the header.
@@ -146,6 +164,7 @@ func (d *Draft) Seal(sealingKeys [share.Servers][]byte) *Submission {
 	return sub
 }
 
-// Erase overwrites the seeds. Go gives no way to reach copies on stacks, or the
-// key schedules inside crypto/aes and crypto/hpke; those last until reused.
+// Erase overwrites the seeds. The keys inside crypto/aes and crypto/hpke are out
+// of reach: they last until their memory is reused, or, under
+// GODEBUG=clobberfree=1, until the next collection.
 func (d *Draft) Erase() { clear(d.Seeds[:]) }

@@ -1,0 +1,105 @@
+//go:build !race
+
+package submission
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+)
+
+// A parting is what the suspect tells the test before it is searched.
+type parting struct {
+	Sent  []*Submission
+	Decoy [32]byte // a secret that is still in use
+}
+
+// TestTrapSeizedMemory reads all of a client process's memory after three rounds,
+// and looks for every seed and every used secret of its chains.
+func TestTrapSeizedMemory(t *testing.T) {
+	f := newFixture(t, 2)
+	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
+		playSuspect(t, f)
+		return
+	}
+	suspect := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestTrapSeizedMemory$")
+	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG=clobberfree=1")
+	in, _ := suspect.StdinPipe()
+	out, _ := suspect.StdoutPipe()
+	if err := suspect.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer suspect.Wait()
+	defer in.Close()
+	var p parting
+	if gob.NewEncoder(in).Encode(f.keys) != nil || gob.NewDecoder(out).Decode(&p) != nil {
+		t.Fatal("the suspect did not run")
+	}
+	memory := readMemory(t, suspect.Process.Pid)
+	if !bytes.Contains(memory, p.Decoy[:]) {
+		t.Fatal("the search does not find even what is there")
+	}
+	for step, sub := range p.Sent {
+		for i, packet := range sub.Packets {
+			seeds, err := Scheme{f.Federation, sub.Header.Round, f.Shape}.Unseal(f.secrets[i], sub.Header, i+1, packet)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := f.secrets[i].known[1].first
+			for range step {
+				r.advance()
+			}
+			for n, secret := range append(seeds[:], Seed(r)) {
+				if bytes.Contains(memory, secret[:]) {
+					t.Errorf("secret %d of server %d's packet %d is still in memory", n, i+1, step)
+				}
+			}
+		}
+	}
+}
+
+func playSuspect(t *testing.T, f *fixture) {
+	// A collection in the middle of Build may move the stack, and leave a copy.
+	debug.SetGCPercent(-1)
+	gob.NewDecoder(os.Stdin).Decode(&f.keys)
+	p := parting{Sent: []*Submission{f.next(t), f.next(t), f.next(t)}, Decoy: f.sealer[0].secret}
+	runtime.GC()
+	gob.NewEncoder(os.Stdout).Encode(p)
+	io.Copy(io.Discard, os.Stdin)
+	runtime.KeepAlive(f)
+}
+
+// readMemory returns a process's writable pages, but for those that are all zero.
+func readMemory(t *testing.T, pid int) (memory []byte) {
+	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	file, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
+	if err != nil {
+		t.Skip("this system does not let a process read its child's memory")
+	}
+	defer file.Close()
+	var page, zero [4096]byte
+	for line := range strings.Lines(string(maps)) {
+		var from, to int64
+		var mode string
+		if fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode); !strings.HasPrefix(mode, "rw") {
+			continue
+		}
+		for r := bufio.NewReaderSize(io.NewSectionReader(file, from, to-from), 1<<20); ; {
+			if _, err := io.ReadFull(r, page[:]); err != nil {
+				break
+			}
+			if page != zero {
+				memory = append(memory, page[:]...)
+			}
+		}
+	}
+	return memory
+}
