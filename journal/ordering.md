@@ -66,6 +66,8 @@ was level and had committed an entry in 0.1 to 0.5 s.
   behind for up to a minute. The test passed; only its running time gave it away. Now 64 blocks are kept, and nobody waits for losers.
 - **Asking only peers that are ahead.** A liar with the freshest report would have been the only one asked, and could have held a
   restart for the 20 s timeout. Found by rereading. Now all are asked, and a single missing block is waited for only a second.
+- **A full disk that nobody noticed.** With all seven disks failing at once, one server had already voted, had nothing more to write,
+  and went on saying that it was well. A stalled server now tries a one-byte write every two seconds.
 - **Three trap tests passed with their defence out.** One forged a byte of the snapshot that the test's app ignores. One used only honest
   proposers, who never choose the weaker rule for the median time. The third gave the wiped server an old *nil* prevote; five nils are a
   majority, which moves the engine on by another path. The hang needs five prevotes with no majority.

@@ -148,13 +148,20 @@ func (l *Log) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// watch returns nil when ctx ends, or sooner with verified blocks that the
+// watch returns nil when e stops, or sooner with verified blocks that the
 // running engine has missed. Nothing short of those lets a peer stop it.
-func (l *Log) watch(ctx context.Context) *missed {
-	started := time.Now()
+func (l *Log) watch(e *engine) *missed {
+	ctx, started, probed := e.ctx, time.Now(), time.Now()
 	for sleep(ctx, retryInterval) {
 		head, tip := l.chain.head(), highest(l.freshReports())
 		stalled := min(time.Since(head.at), time.Since(started)) > 2*stallAfter
+		// A stalled engine writes nothing, and would not notice a full disk.
+		if stalled && time.Since(probed) > 2*stallAfter {
+			probed = time.Now()
+			if err := l.chain.disk.probe(); err != nil {
+				e.fail(diskError(err))
+			}
+		}
 		if tip > head.height+maxLag || tip > head.height && stalled {
 			m := l.fetch(ctx)
 			if now := l.chain.head().height; m != nil && (m.last() > now+maxLag/2 || now == head.height) {

@@ -100,6 +100,13 @@ func (d *disk) flush() error {
 	return nil
 }
 
+// probe checks that a write would succeed. Anyone may call it.
+func (d *disk) probe() error {
+	path := filepath.Join(d.dir, "probe")
+	defer os.Remove(path)
+	return os.WriteFile(path, []byte{version}, 0o600)
+}
+
 func diskError(err error) error {
 	return fmt.Errorf("cannot write the log; make room on the disk, or repair it: %w", err)
 }

@@ -197,7 +197,7 @@ func (l *Log) takePart(ctx context.Context) error {
 	}
 	l.setEngine(e)
 	l.setErr(nil)
-	missed := l.watch(e.ctx)
+	missed := l.watch(e)
 	l.setEngine(nil)
 	if err := e.stop(); err != nil || missed == nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -170,6 +171,15 @@ func TestTrapOwnOldPrevote(t *testing.T) {
 	t.Parallel()
 	c := started(t, all...)
 	height := c.freeze(all...)
+	// The scene needs a block on which nobody has yet heard another's vote.
+	for slices.ContainsFunc(all, func(s int) bool {
+		now := c.node(s).currentEngine().state.GetRoundState()
+		return now.Round > 0 || strings.Count(now.Votes.Prevotes(0).BitArray().String(), "x") > 1 || now.Proposal != nil && c.node(s).currentEngine().network.proposed.Load() != now.Height
+	}) {
+		c.unlinked.Store(false)
+		c.commit(all...)
+		height = c.freeze(all...)
+	}
 	validators := c.node(1).currentEngine().state.GetState().Validators
 	wiped := c.configs[0].server(validators.GetProposer().PubKey.Bytes())
 	others := without(all, wiped)[:4]
