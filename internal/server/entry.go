@@ -1,8 +1,7 @@
 package server
 
 import (
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/field"
@@ -127,32 +126,33 @@ func (r *round) stillNeeds(client uint32) bool {
 	return r.undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.view.Buckets))
 }
 
-// scratch holds vectors in which to cut fragments for sending.
-var scratch = sync.Pool{New: func() any { return new(field.Vector) }}
-
 // forward sends each peer its part of a submission, and holds this server's.
 func (r *round) forward(body *submission.Submission, hash [32]byte) {
-	s, header, size := r.s, body.Header.Bytes(), r.scheme.FragmentLen()
+	s, header := r.s, body.Header.Bytes()
+	// Whoever cuts the seventh fragment is the last to need the ciphertext.
+	var cuts atomic.Int32
+	cut := func(server int) field.Vector {
+		fragment := wire.NewVector(r.scheme.FragmentLen())
+		share.Fragment(fragment, body.Ciphertext, server)
+		if cuts.Add(1) == share.Servers {
+			wire.Recycle(body.Ciphertext)
+		}
+		return fragment
+	}
 	for _, to := range s.links.Others() {
 		queued := s.links.Push(to, func(conn wire.Conn) error {
 			if !r.stillNeeds(body.Header.Client) {
 				return nil
 			}
-			fragment := scratch.Get().(*field.Vector)
-			defer scratch.Put(fragment)
-			*fragment = slices.Grow((*fragment)[:0], size)[:size]
-			share.Fragment(*fragment, body.Ciphertext, to)
-			return r.sendFragment(conn, &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: *fragment}, *fragment)
+			fragment := cut(to)
+			defer wire.Recycle(fragment)
+			return r.sendFragment(conn, &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment}, fragment)
 		})
 		if !queued {
 			s.metrics.dropped.Inc()
 		}
 	}
-	if r.wants(body.Header.Client, hash) {
-		fragment := make(field.Vector, size)
-		share.Fragment(fragment, body.Ciphertext, s.self)
-		if r.hold(body.Header, hash, body.Packets[s.self-1], fragment) != nil {
-			s.metrics.rejected.Inc()
-		}
+	if r.wants(body.Header.Client, hash) && r.hold(body.Header, hash, body.Packets[s.self-1], cut(s.self)) != nil {
+		s.metrics.rejected.Inc()
 	}
 }

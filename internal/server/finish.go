@@ -47,7 +47,6 @@ func (r *round) finish() {
 		return
 	}
 	r.timing.mark("verdict")
-	r.dropFragments()
 	result := record.Record{Number: r.number, Verdict: *view.Verdict, Closed: view.Closed, Next: view.Next}
 	defer r.checkVotes(result.Verdict)
 	if result.Outcome == record.Published {

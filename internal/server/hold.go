@@ -19,7 +19,7 @@ import (
 type holding struct {
 	submission.Held
 	hash     [32]byte
-	fragment field.Vector // in memory only: nil after a restart, and after the verdict
+	fragment field.Vector // in memory only: nil after a restart
 	rebuilt  bool         // the fragment came from repair, so the header may not name it
 }
 
@@ -188,12 +188,15 @@ func parseHeld(record []byte) (submission.Held, bool) {
 	return submission.Held{Header: header, Seeds: seeds}, err == nil
 }
 
-// dropFragments frees most of the round's memory, once the audit is over.
-func (r *round) dropFragments() {
+// release gives the fragments' memory to the next round, once this one's tasks
+// have ended. Whoever else reads a fragment copies it while holding r.mu.
+func (r *round) release() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for client, h := range r.held {
-		r.held[client] = &holding{Held: h.Held, hash: h.hash}
+	for _, h := range r.held {
+		if h.fragment != nil {
+			wire.Recycle(h.fragment)
+		}
 	}
-	r.unannounced = nil
+	clear(r.held)
 }

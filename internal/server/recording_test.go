@@ -73,7 +73,10 @@ func (c tapped) Send(m wire.Message) error { c.sent(m); return c.Conn.Send(m) }
 func (c tapped) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
 	if err == nil {
-		c.received(m)
+		// The server may reuse a message's vectors, so the recording gets a copy.
+		var encoded bytes.Buffer
+		wire.Write(&encoded, m)
+		c.received(must(wire.Read(&encoded, limit)))
 	}
 	return m, err
 }

@@ -291,7 +291,7 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 	self := r.s.self
 	indices := shared(self, to)
 	for _, client := range m.Clients {
-		h := r.admittedHolding(client)
+		h := r.lend(client, m.Fragments && r.s.peers[to-1].lending.Allow())
 		if h == nil {
 			continue
 		}
@@ -299,8 +299,7 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 		for _, i := range indices {
 			reply.Seeds = append(reply.Seeds, h.Seeds[i][:]...)
 		}
-		if m.Fragments && h.fragment != nil && r.s.peers[to-1].lending.Allow() &&
-			(!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
+		if h.fragment != nil && (!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
 			reply.Fragment = h.fragment
 		}
 		if err := r.sendFragment(conn, reply, reply.Fragment); err != nil {
@@ -310,13 +309,17 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 	return nil
 }
 
-// admittedHolding returns the holding that the log admitted for a client, or nil.
-func (r *round) admittedHolding(client uint32) *holding {
+// lend returns a copy of the holding that the log admitted for a client, or nil.
+func (r *round) lend(client uint32, fragment bool) *holding {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p, h := r.admitted[client], r.held[client]
 	if p.bucket == nil || h == nil || h.hash != p.member().Header {
 		return nil
 	}
-	return h
+	lent := &holding{Held: h.Held, rebuilt: h.rebuilt}
+	if fragment {
+		lent.fragment = slices.Clone(h.fragment)
+	}
+	return lent
 }

@@ -86,6 +86,7 @@ func (s *server) startRound(ctx context.Context, view ledger.Round) *round {
 
 func (r *round) run() {
 	defer close(r.stopped)
+	defer r.release()
 	defer r.tasks.Wait()
 	if r.s.persist(r.ctx, r.load) != nil {
 		return

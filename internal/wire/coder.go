@@ -61,7 +61,8 @@ func (c *coder) raw(b []byte) {
 	switch {
 	case c.err != nil:
 	case c.r != nil:
-		if c.spend(uint64(len(b))) {
+		if c.affords(uint64(len(b))) {
+			c.budget -= len(b)
 			_, c.err = io.ReadFull(c.r, b)
 		}
 	case len(b) <= short:
@@ -84,13 +85,6 @@ func (c *coder) flush() {
 func (c *coder) affords(n uint64) bool {
 	if c.err == nil && n > uint64(max(c.budget, 0)) {
 		c.err = ErrTooLarge
-	}
-	return c.err == nil
-}
-
-func (c *coder) spend(n uint64) bool {
-	if c.affords(n) {
-		c.budget -= int(n)
 	}
 	return c.err == nil
 }
@@ -138,22 +132,24 @@ func (c *coder) bool(p *bool) {
 	}
 }
 
-// length moves the length of a list whose items take size bytes each. When
-// reading, it makes the list.
-func length[S ~[]T, T any](c *coder, p *S, size uint64) {
-	n := c.integer(uint64(len(*p)), 4)
-	if c.r != nil && c.affords(n*size) {
-		*p = make(S, n)
-	}
+// length moves the length of a list whose items take size bytes each. It reports
+// whether the caller is to make a list of n items, and read them.
+func (c *coder) length(have int, size uint64) (n int, reading bool) {
+	length := c.integer(uint64(have), 4)
+	return int(length), c.r != nil && c.affords(length*size)
 }
 
 func (c *coder) bytes(p *[]byte) {
-	length(c, p, 1)
+	if n, reading := c.length(len(*p), 1); reading {
+		*p = make([]byte, n)
+	}
 	c.raw(*p)
 }
 
 func (c *coder) numbers(p *[]uint32) {
-	length(c, p, 4)
+	if n, reading := c.length(len(*p), 4); reading {
+		*p = make([]uint32, n)
+	}
 	for i := range *p {
 		c.uint32(&(*p)[i])
 	}
@@ -161,10 +157,11 @@ func (c *coder) numbers(p *[]uint32) {
 
 // words moves a vector. Reading refuses any word that is not below q.
 func (c *coder) words(p *field.Vector) {
-	length(c, p, 8)
-	if c.r == nil {
-		c.raw(p.Bytes())
-	} else if c.spend(8 * uint64(len(*p))) {
+	if n, reading := c.length(len(*p), field.WordSize); reading {
+		c.budget -= n * field.WordSize
+		*p = NewVector(n)
 		c.err = field.Read(c.r, *p)
+	} else if c.r == nil {
+		c.raw(p.Bytes())
 	}
 }

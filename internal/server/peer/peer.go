@@ -56,6 +56,7 @@ type link struct {
 	incoming atomic.Int32   // open connections from this peer
 	idle     chan wire.Conn // connections to it between calls
 	queue    chan Parcel    // waiting to be pushed
+	turn     chan struct{}  // held by the stream that is taking from the queue
 	waited   atomic.Int64   // how long the last to leave the queue was in it
 }
 
@@ -64,6 +65,7 @@ func New(config Config) (*Links, error) {
 	l := &Links{config: config}
 	for i := range l.peers {
 		l.peers[i].idle = make(chan wire.Conn, maxIdle)
+		l.peers[i].turn = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan Parcel, maxQueue)
 	}
 	var err error

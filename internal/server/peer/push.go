@@ -18,6 +18,9 @@ const (
 	maxQueue = 15_000
 	// maxLag is how many more may wait for one peer than for the quorum.
 	maxLag = 2048
+	// A stream collects parcels for gatherFor, and sends at most maxGathered at once.
+	gatherFor   = 20 * time.Millisecond
+	maxGathered = 16
 	// redial is how long a stream drops its parcels after failing to connect.
 	redial = 200 * time.Millisecond
 )
@@ -68,40 +71,61 @@ func (l *Links) Push(to int, p Parcel) bool {
 	}
 }
 
+// gather returns the next few parcels. Waking a thread at each end costs about
+// as much as encrypting a fragment, so the streams take turns to collect what
+// comes in a short while. Nothing wakes while nothing is pushed.
+func (p *link) gather(ctx context.Context) (parcels []Parcel) {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return nil
+	}
+	select {
+	case first := <-p.queue:
+		parcels = append(parcels, first)
+	case <-ctx.Done():
+		return nil
+	}
+	if len(p.queue) < maxGathered {
+		time.Sleep(gatherFor)
+	}
+	for len(parcels) < maxGathered && len(p.queue) > 0 {
+		parcels = append(parcels, <-p.queue)
+	}
+	return parcels
+}
+
 // stream sends parcels to one peer over one connection after another.
 func (l *Links) stream(ctx context.Context, to int) {
-	queue := l.peers[to-1].queue
+	p := &l.peers[to-1]
 	var failed time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case first := <-queue:
-			if time.Since(failed) < redial {
-				continue
-			}
-			if conn, err := l.dial(ctx, to); err != nil {
-				failed = time.Now()
-			} else {
-				drain(ctx, conn, first, queue)
-			}
+	for ctx.Err() == nil {
+		parcels := p.gather(ctx)
+		if time.Since(failed) < redial {
+			continue
+		}
+		if conn, err := l.dial(ctx, to); err != nil {
+			failed = time.Now()
+		} else {
+			p.drain(ctx, conn, parcels)
 		}
 	}
 }
 
-// drain sends p and then the queue's parcels, until conn fails or ctx ends.
-func drain(ctx context.Context, conn wire.Conn, p Parcel, queue <-chan Parcel) {
+// drain sends some parcels and then the queue's, until conn fails or ctx ends.
+func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	// Nothing comes back on a stream. Reading is how we learn that the peer has
 	// gone, before a parcel is lost finding out.
 	go func() { conn.Receive(wire.Small); hangUp() }()
-	for p(conn) == nil {
-		select {
-		case p = <-queue:
-		case <-ctx.Done():
-			return
+	for ; parcels != nil; parcels = p.gather(ctx) {
+		for _, send := range parcels {
+			if send(conn) != nil {
+				return
+			}
 		}
 	}
 }
