@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Repeats the outside checks on one machine: the black-box test, and each workload, judged by both the
+# drill's checker and check.py. It builds the committed HEAD, so that the result belongs to a commit.
+#
+#   outside/run.sh [OUT [NAME...]]      NAME is blackbox or a workload; JOBS sets how many run at once
+set -euo pipefail
+here=$(cd "$(dirname "$0")" && pwd)
+out=${1:-$(mktemp -d)}
+mkdir -p "$out" && out=$(cd "$out" && pwd)
+names=("${@:2}")
+if [ ${#names[@]} = 0 ]; then # the longest first
+	names=(long-pause censored blackbox hoarders blackouts fifth brink edges thin-pipes liar-wipe cabal rolling jam)
+fi
+
+commit=$(git -C "$here" rev-parse --short HEAD)
+mkdir "$out/source"
+git -C "$here/.." archive "$commit" | tar -x -C "$out/source"
+(cd "$out/source" && go build -o ../lanternwall ./cmd/lanternwall)
+rm -r "$out/source"
+python3 -B "$here/check_test.py"
+
+play() {
+	local status=0
+	if [ "$1" = blackbox ]; then
+		python3 -B "$here/blackbox.py" "$out/lanternwall" "$out/$1" || status=1
+	else
+		if ! "$out/lanternwall" drill "$here/workloads/$1.json" --out "$out/$1" >"$out/$1.log" 2>&1; then
+			echo "FAIL $1: the drill itself says so, in $out/$1.log"
+			status=1
+		fi
+		python3 -B "$here/check.py" "$here/workloads/$1.json" "$out/$1/history.jsonl" || status=1
+	fi
+	echo "  $1 ended at a load of $(cut -d' ' -f1 /proc/loadavg) on $(nproc) cores"
+	return $status
+}
+export -f play
+export here out
+
+verdict=passed
+printf '%s\n' "${names[@]}" | xargs -n 1 -P "${JOBS:-4}" bash -c 'play "$0"' | tee "$out/results.txt" || verdict=FAILED
+echo "$commit $verdict in $SECONDS s; everything is in $out" | tee -a "$out/results.txt"
+[ $verdict = passed ]
