@@ -81,6 +81,6 @@ trips from 0 to 120 ms, and never hung or disagreed. It stops engines in the pro
 - With fewer than three servers that still hold a snapshot, the others wait, and say so. They do not start a second history unless five lose
   their disks while the other two are out of reach.
 - A hostile proposer can fill its blocks with a megabyte of garbage, or propose just in time. It costs disk (under 1 GB) and half a second a turn.
-- A hostile peer can make us write 16 MB/s to the write-ahead log. It is trimmed at the next block; in a stall it grows to CometBFT's 1 GiB.
+- A hostile peer can make us write 16 MB/s to the write-ahead log. It is trimmed at the next block; for stalls, see [the review](review-ordering.md).
 - Each engine leaves two idle goroutines in CometBFT's file code, which also catches SIGHUP.
 - Not measured: packet loss, narrow links, and megabyte blocks over a cold TCP connection, where the first proposals may time out.

@@ -153,6 +153,7 @@ func (l *Log) catchUp(ctx context.Context) error {
 func (l *Log) watch(e *engine) *missed {
 	ctx, started, probed := e.ctx, time.Now(), time.Now()
 	for sleep(ctx, retryInterval) {
+		rescueRolledWALs(l.cfg.Dir) // a disk that cannot rename soon stops the engine
 		head, tip := l.chain.head(), highest(l.freshReports())
 		stalled := min(time.Since(head.at), time.Since(started)) > 2*stallAfter
 		// A stalled engine writes nothing, and would not notice a full disk.

@@ -37,11 +37,11 @@ type testApp struct {
 	restored int64
 }
 
-func (a *testApp) Check(entry []byte) (int, bool, error) {
+func (a *testApp) Check(entry []byte) (bool, error) {
 	if bytes.HasPrefix(entry, []byte("?")) || a.has(entry) {
-		return 0, false, errors.New("no effect")
+		return false, errors.New("no effect")
 	}
-	return 1, bytes.HasPrefix(entry, []byte("!")), nil
+	return bytes.HasPrefix(entry, []byte("!")), nil
 }
 
 func (a *testApp) has(entry []byte) bool {
@@ -233,6 +233,24 @@ func (c *cluster) pipe(from, to net.Conn, cut func() bool) {
 
 func (c *cluster) node(server int) *node { return c.nodes[server-1].Load() }
 func (c *cluster) dir(server int) string { return c.configs[server-1].Dir }
+
+// files lists every file in a stopped server's folder, at any depth.
+func (c *cluster) files(server int) (paths []string) {
+	filepath.WalkDir(c.dir(server), func(path string, f os.DirEntry, err error) error {
+		if err == nil && !f.IsDir() {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
+
+func (c *cluster) diskUse(server int) (total int64) {
+	for _, path := range c.files(server) {
+		total += must(os.Stat(path)).Size()
+	}
+	return total
+}
 
 func (c *cluster) start(servers ...int) {
 	for _, s := range servers {

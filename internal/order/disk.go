@@ -198,6 +198,9 @@ func (d *disk) load(restore func(body, commit []byte) error, replay func(record 
 			record, whole := s.next()
 			ok = whole && replay(record)
 		}
+		// A killed process may not have synced the last block. The next flush must,
+		// before we forget our votes on it.
+		d.queue = append(d.queue, write{})
 	}
 	d.hold(offers)
 	return nil

@@ -38,9 +38,7 @@ func parseDecided(b []byte) (*decided, error) {
 	s := cryptobyte.String(b)
 	var commit []byte
 	var pb cmtproto.Block
-	// A hostile proposer can leave out empty fields, so that a full block grows a
-	// little when we encode it.
-	if !readField(&s, &commit) || len(s) > 2*maxBlock || pb.Unmarshal(s) != nil {
+	if !readField(&s, &commit) || len(s) > maxBlock || pb.Unmarshal(s) != nil {
 		return nil, errMalformed
 	}
 	var d decided
@@ -51,10 +49,11 @@ func parseDecided(b []byte) (*decided, error) {
 	if d.block, err = types.BlockFromProto(&pb); err != nil {
 		return nil, err
 	}
-	if d.commit == nil || d.commit.Height != d.block.Height || !d.block.HashesTo(d.commit.BlockID.Hash) || !bytes.Equal(d.bytes(), b) {
+	d.parts = types.NewPartSetFromData(s, types.BlockPartSizeBytes)
+	id := types.BlockID{Hash: d.block.Hash(), PartSetHeader: d.parts.Header()}
+	if d.commit == nil || d.commit.Height != d.block.Height || !id.Equals(d.commit.BlockID) || !bytes.Equal(d.bytes(), b) {
 		return nil, errors.New("the commit is not for this block")
 	}
-	d.parts = types.NewPartSetFromData(s, types.BlockPartSizeBytes)
 	return &d, nil
 }
 

@@ -48,7 +48,7 @@ func (l *Log) startEngine(ctx context.Context) (*engine, error) {
 	}
 	e := &engine{events: types.NewEventBus()}
 	e.ctx, e.fail = context.WithCancelCause(ctx)
-	logger := engineLogger{l.cfg.Logger, e.fail}
+	logger := engineLogger{l.cfg.Logger, e.fail, e.refuseTwin}
 	host := &host{chain: l.chain, pool: l.pool, fail: e.fail}
 
 	e.state = consensus.NewState(engineConfig(l.cfg.Dir), l.chain.state.Copy(),
@@ -95,18 +95,43 @@ func (e *engine) proposerAbsent() bool {
 	return proposer != e.network.cfg.Self && e.state.Round < servers && (!peer.Connected || peer.Height < e.state.Height-4)
 }
 
+// refuseTwin makes the engine forget the block that it has just put together,
+// unless no other bytes can have that block's hash. It runs on the engine's
+// goroutine, before the engine has looked at the block.
+//
+// The engine takes blocks with one hash for the same, and panics when it holds a
+// twin of the one that others vote for. But the hash covers neither the encoding
+// nor the height, round and block that the commit inside is for.
+func (e *engine) refuseTwin() {
+	block, chain := e.state.ProposalBlock, e.network.chain
+	last := block.LastCommit
+	bound := last.Height == block.Height-1 && last.BlockID.Equals(block.LastBlockID) &&
+		(last.Height == 0 && last.Round == 0 || last.Height > 0 && chain.verify(last) == nil)
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	if !bound || err != nil || !e.state.ProposalBlockParts.HasHeader(parts.Header()) {
+		e.state.ProposalBlock = nil
+	}
+}
+
 // engineLogger passes the engine's complaints to slog. Nearly all are about a
 // peer's message, which a hostile peer could repeat without end, so they are
 // debug output. It is also the only way that the engine tells of a failed write
-// to its log, or of a panic that it caught.
+// to its log, of a panic that it caught, or in time of a block that it has put
+// together.
 type engineLogger struct {
-	logger *slog.Logger
-	fail   context.CancelCauseFunc
+	logger    *slog.Logger
+	fail      context.CancelCauseFunc
+	assembled func()
 }
 
 func (engineLogger) Debug(string, ...any)        {}
-func (engineLogger) Info(string, ...any)         {}
 func (l engineLogger) With(...any) cmtlog.Logger { return l }
+
+func (l engineLogger) Info(msg string, _ ...any) {
+	if msg == "received complete proposal block" {
+		l.assembled()
+	}
+}
 
 func (l engineLogger) Warn(msg string, pairs ...any) { l.Error(msg, pairs...) }
 

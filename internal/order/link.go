@@ -28,12 +28,18 @@ const (
 	pingInterval = time.Second
 	linkTimeout  = 5 * time.Second
 
-	// A link is read no faster than this, counting each frame as at least
-	// minFrameCost bytes. That is several times what an honest peer needs, and
-	// bounds the signature checks and disk writes that a hostile one can cause.
-	readRate     = 16 << 20 // bytes a second
+	// Each way, a peer's links carry no more than this, counting each frame as at
+	// least minFrameCost bytes. That is several times what an honest peer needs,
+	// and bounds the signature checks and gossip that a hostile one can cause.
+	linkRate     = 16 << 20 // bytes a second
+	linkBurst    = 4 << 20
 	minFrameCost = 4 << 10
-	readBurst    = 250 * time.Millisecond
+
+	// The engine writes every vote and block part to disk, valid or not, and keeps
+	// them until the height is decided. A peer may send roundBytes of them in each
+	// round, and after that a trickle: dropping an honest one could hang the log.
+	roundBytes  = 4 * maxBlock
+	trickleRate = 32 << 10 // bytes a second
 
 	// relayDelay is how long a peer has to get a large block from its proposer
 	// and commit it, before we send it our copy too.
@@ -124,6 +130,9 @@ func (l *link) write() {
 				return
 			}
 		}
+		if l.network.sending[l.server-1].WaitN(l.ctx, max(len(frame), minFrameCost)) != nil {
+			return
+		}
 		l.conn.SetWriteDeadline(time.Now().Add(linkTimeout))
 		if _, err := w.Write(frame); err != nil || len(l.fast)+len(l.slow) == 0 && w.Flush() != nil {
 			return
@@ -132,23 +141,22 @@ func (l *link) write() {
 }
 
 func (l *link) read() error {
-	paid := time.Now() // the frames so far are paid for until then
-	for l.IsRunning() {
+	for {
 		l.conn.SetReadDeadline(time.Now().Add(linkTimeout))
 		channel, payload, err := readFrame(l.conn)
+		if err == nil {
+			err = l.network.receiving[l.server-1].WaitN(l.ctx, max(len(payload), minFrameCost))
+		}
+		if err == nil && (channel == consensus.DataChannel || channel == consensus.VoteChannel) {
+			err = l.network.logging[l.server-1].Load().WaitN(l.ctx, len(payload))
+		}
+		if err == nil {
+			err = l.receive(channel, payload)
+		}
 		if err != nil {
 			return err
 		}
-		if err := l.receive(channel, payload); err != nil {
-			return err
-		}
-		if now := time.Now(); paid.Before(now) {
-			paid = now
-		}
-		paid = paid.Add(time.Duration(max(len(payload), minFrameCost)) * time.Second / readRate)
-		time.Sleep(time.Until(paid) - readBurst)
 	}
-	return nil
 }
 
 // receive passes a frame to the pool or the engine.
@@ -202,7 +210,7 @@ func (l *link) insist(frame []byte) {
 func (l *link) Send(e p2p.Envelope) bool {
 	if part, ok := e.Message.(*cmtcons.BlockPart); ok && len(part.Part.Bytes) >= largePart && l.network.relaying(part.Height) {
 		time.AfterFunc(relayDelay, func() {
-			if l.state.GetHeight() == part.Height {
+			if l.IsRunning() && l.state.GetHeight() == part.Height {
 				l.insist(consensusFrame(e))
 			}
 		})

@@ -17,14 +17,15 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/internal/server/lobby"
 )
 
 const (
 	redialInterval = 200 * time.Millisecond
 	dialTimeout    = 3 * time.Second
-	// maxHandshakes bounds the sockets that strangers can hold. The oldest gives
-	// way, so holding them open keeps no server out.
-	maxHandshakes = 256
+	maxHandshakes  = 256
 )
 
 // A network is one engine's links to its peers. Of each pair of servers the
@@ -41,13 +42,29 @@ type network struct {
 
 	proposed atomic.Int64 // the last height at which we proposed
 
+	// The limits in link.go are each peer's, so that a new link buys nothing.
+	sending, receiving [servers]*rate.Limiter
+	logging            [servers]atomic.Pointer[rate.Limiter]
+
 	mu    sync.Mutex
 	links [servers]*link
 }
 
 func newNetwork(ctx context.Context, cfg Config, c *chain, p *pool, r *consensus.Reactor) *network {
 	index, _ := c.validators.GetByAddress(cmted25519.PubKey(cfg.Peers[cfg.Self-1].Key).Address())
-	return &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), chain: c, pool: p, reactor: r, index: index}
+	n := &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), chain: c, pool: p, reactor: r, index: index}
+	for i := range servers {
+		n.sending[i], n.receiving[i] = rate.NewLimiter(linkRate, linkBurst), rate.NewLimiter(linkRate, linkBurst)
+	}
+	n.newRound()
+	return n
+}
+
+// newRound gives each peer roundBytes again.
+func (n *network) newRound() {
+	for i := range n.logging {
+		n.logging[i].Store(rate.NewLimiter(trickleRate, roundBytes))
+	}
 }
 
 // tlsConfig is for both ends. A certificate only carries a key, which must be
@@ -83,57 +100,46 @@ func (cfg *Config) server(key []byte) int {
 	return 1 + slices.IndexFunc(cfg.Peers[:], func(p Peer) bool { return slices.Equal(p.Key, key) })
 }
 
-// accept hands connections to the engine of the moment. An error from the
-// listener, such as running out of files, is only a reason to wait.
+// accept hands connections to the engine of the moment.
 func (l *Log) accept(ctx context.Context, listener net.Listener) {
-	var handshakes [maxHandshakes]context.CancelFunc
-	for i := 0; ctx.Err() == nil; i = (i + 1) % maxHandshakes {
-		conn, err := listener.Accept()
-		if err != nil {
-			sleep(ctx, tick)
-			continue
+	limits := lobby.Limits{Strangers: maxHandshakes, Total: 2 * maxHandshakes, Patience: dialTimeout}
+	lobby.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
+		if e := l.currentEngine(); e != nil {
+			if conn := tls.Server(conn, e.network.tls); conn.HandshakeContext(ctx) == nil {
+				known()
+				e.network.serve(conn)
+			}
 		}
-		e := l.currentEngine()
-		if e == nil {
-			conn.Close()
-			continue
-		}
-		if handshakes[i] != nil {
-			handshakes[i]()
-		}
-		handshake, cancel := context.WithTimeout(e.ctx, dialTimeout)
-		handshakes[i] = cancel
-		go e.network.serve(handshake, tls.Server(conn, e.network.tls), 0)
-	}
+	})
 }
 
 func (n *network) dialAll() {
 	for server := n.cfg.Self + 1; server <= servers; server++ {
 		go func() {
 			for ; n.ctx.Err() == nil; sleep(n.ctx, redialInterval) {
-				handshake, cancel := context.WithTimeout(n.ctx, dialTimeout)
-				if conn, err := new(net.Dialer).DialContext(handshake, "tcp", n.cfg.Peers[server-1].Address); err == nil {
-					n.serve(handshake, tls.Client(conn, n.tls), server)
-				}
-				cancel()
+				n.dial(server)
 			}
 		}()
 	}
 }
 
-// serve runs a connection until it ends. Dialed is whom we dialed, or 0.
-func (n *network) serve(handshake context.Context, conn *tls.Conn, dialed int) {
+func (n *network) dial(server int) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: n.tls}
+	raw, err := dialer.DialContext(n.ctx, "tcp", n.cfg.Peers[server-1].Address)
+	if err != nil {
+		return
+	}
+	conn := raw.(*tls.Conn)
 	defer conn.NetConn().Close()
-	if conn.HandshakeContext(handshake) != nil {
-		return
+	if serverOf(n.cfg, conn.ConnectionState()) == server {
+		n.serve(conn)
 	}
+}
+
+// serve runs an authenticated connection until it should be closed.
+func (n *network) serve(conn *tls.Conn) {
 	server := serverOf(n.cfg, conn.ConnectionState())
-	if dialed != 0 && server != dialed {
-		return
-	}
 	l := newLink(n, server, conn)
-	defer l.close()
-	context.AfterFunc(l.ctx, func() { conn.NetConn().Close() })
 	n.reactor.InitPeer(l)
 	n.mu.Lock()
 	if old := n.links[server-1]; old != nil {
@@ -144,8 +150,13 @@ func (n *network) serve(handshake context.Context, conn *tls.Conn, dialed int) {
 	go l.write()
 	n.reactor.AddPeer(l)
 	n.pool.connect(l)
-	err := l.read()
-	n.cfg.Logger.Debug("ordering link closed", "server", server, "err", err)
+	// An engine that stops with its queue full never lets a reader go, so nothing
+	// may wait for one.
+	go func() {
+		defer l.close()
+		n.cfg.Logger.Debug("ordering link closed", "server", server, "err", l.read())
+	}()
+	<-l.ctx.Done()
 }
 
 // relaying reports whether the block at a height is undecided, and another's.

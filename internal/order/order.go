@@ -56,7 +56,7 @@ type App interface {
 	// now. Urgent entries overtake the others. Room in the pool is charged to
 	// the server that sent an entry, not to the one that signed it, so that
 	// replaying another's entries spends only one's own.
-	Check(entry []byte) (from int, urgent bool, err error)
+	Check(entry []byte) (urgent bool, err error)
 	Apply(Block)
 	// Snapshot must return the same bytes on every server at the same height.
 	Snapshot() []byte
@@ -167,7 +167,6 @@ func (l *Log) Run(ctx context.Context) error {
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	defer listener.Close()
 	wg.Go(func() { l.accept(ctx, listener) })
 	wg.Go(func() { l.pool.run(ctx) })
 	for peer := 1; peer <= servers; peer++ {

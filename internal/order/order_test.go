@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -72,9 +71,7 @@ func TestBulk(t *testing.T) {
 // tear does to a stopped server's folder what losing power may: it adds the
 // beginning of a write to each file.
 func (c *cluster) tear(server int, random *rand.Rand) {
-	files, _ := os.ReadDir(c.dir(server))
-	for _, f := range files {
-		path := filepath.Join(c.dir(server), f.Name())
+	for _, path := range c.files(server) {
 		b := must(os.ReadFile(path))
 		torn := [][]byte{b[:random.IntN(min(len(b), 20)+1)], make([]byte, random.IntN(5000))}[random.IntN(2)]
 		os.WriteFile(path, append(b, torn...), 0o600)
@@ -83,9 +80,7 @@ func (c *cluster) tear(server int, random *rand.Rand) {
 
 // damage truncates, changes or deletes each of a stopped server's files.
 func (c *cluster) damage(server int, random *rand.Rand) {
-	files, _ := os.ReadDir(c.dir(server))
-	for _, f := range files {
-		path := filepath.Join(c.dir(server), f.Name())
+	for _, path := range c.files(server) {
 		b := append(must(os.ReadFile(path)), 0)
 		switch at := random.IntN(len(b)); random.IntN(3) {
 		case 0:

@@ -148,7 +148,7 @@ func (p *pool) check(ctx context.Context, server int) {
 			}
 			continue
 		}
-		_, urgent, err := p.app.Check(e.raw)
+		urgent, err := p.app.Check(e.raw)
 		p.mu.Lock()
 		// An entry that was committed meanwhile has left the queue. One that is
 		// refused while we are behind its sender may be good once we are not.
@@ -202,7 +202,7 @@ func (p *pool) spread() {
 	for n, e := range slices.Concat(urgent, bulk) {
 		if height >= e.height+resendAfter {
 			e.height, e.sentOn = height, [servers]*link{}
-			if _, _, err := p.app.Check(e.raw); err != nil {
+			if _, err := p.app.Check(e.raw); err != nil {
 				p.mu.Lock()
 				own.remove(e.id)
 				p.mu.Unlock()

@@ -17,10 +17,7 @@ type checkFunc struct {
 	check func([]byte) (bool, error)
 }
 
-func (f checkFunc) Check(entry []byte) (int, bool, error) {
-	urgent, err := f.check(entry)
-	return 1, urgent, err
-}
+func (f checkFunc) Check(entry []byte) (bool, error) { return f.check(entry) }
 
 func acceptAll(entry []byte) (bool, error) { return entry[0] == '!', nil }
 

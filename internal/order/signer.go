@@ -42,6 +42,9 @@ func (s *signer) sign(at step, message []byte) ([]byte, error) {
 	if !s.last.before(at) || s.engine.ctx.Err() != nil {
 		return nil, errRefused
 	}
+	if at.height != s.last.height || at.round != s.last.round {
+		s.engine.network.newRound()
+	}
 	s.last = at
 	return ed25519.Sign(s.key, message), nil
 }

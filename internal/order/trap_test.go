@@ -369,10 +369,7 @@ func TestTrapDiskStaysLevel(t *testing.T) {
 		c.await("the entry", func() bool { return c.node(1).app.has(entry) })
 	}
 	c.stop(all...)
-	var total int64
-	for _, f := range must(os.ReadDir(c.dir(2))) {
-		total += must(f.Info()).Size()
-	}
+	total := c.diskUse(2)
 	if limit := keptSegments*c.configs[0].SnapshotEvery*size + 2*walLimit; total > limit {
 		t.Errorf("the folder holds %d bytes, over %d", total, limit)
 	}

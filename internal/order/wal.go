@@ -22,7 +22,7 @@ import (
 // alone, the engine keeps a gibibyte of them.
 const walLimit = 1 << 20
 
-func walPath(dir string) string { return filepath.Join(dir, "wal") }
+func walPath(dir string) string { return filepath.Join(dir, "engine", "wal") }
 
 // endOfHeight is the record after which the engine expects the next height's.
 func endOfHeight(height int64) []byte {
@@ -31,8 +31,19 @@ func endOfHeight(height int64) []byte {
 	return must(&b, consensus.NewWALEncoder(&b).Encode(end)).Bytes()
 }
 
-// rolledWALs lists, oldest first, the files that the engine has moved the log's
-// beginning to, which it does only if one height takes over 10 MB.
+// rescueRolledWALs takes out of the engine's folder the files that it has moved
+// the log's beginning to, which it does only if one height takes over 10 MB. Once
+// that folder holds a gibibyte the engine deletes them, and our votes with them.
+func rescueRolledWALs(dir string) error {
+	for _, path := range rolledWALs(filepath.Dir(walPath(dir))) {
+		if err := os.Rename(path, filepath.Join(dir, filepath.Base(path))); err != nil && !os.IsNotExist(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// rolledWALs lists the rolled files in a folder, oldest first.
 func rolledWALs(dir string) (paths []string) {
 	files, _ := os.ReadDir(dir)
 	for _, f := range files {
@@ -56,6 +67,9 @@ func removeRolledWALs(dir string) error {
 // prepareWAL leaves in the log exactly the whole records of the height after
 // the given one, and returns the last step at which we signed one of them.
 func prepareWAL(dir string, height int64) (step, error) {
+	if err := rescueRolledWALs(dir); err != nil {
+		return step{}, err
+	}
 	var all []byte
 	for _, path := range append(rolledWALs(dir), walPath(dir)) {
 		b, err := os.ReadFile(path)
@@ -65,7 +79,7 @@ func prepareWAL(dir string, height int64) (step, error) {
 		all = append(all, b...)
 	}
 	records, signed := scanWAL(all, height)
-	if err := durable.MkdirAll(dir); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(walPath(dir))); err != nil {
 		return step{}, err
 	}
 	if err := durable.WriteFile(walPath(dir), append(endOfHeight(height), records...)); err != nil {
@@ -113,7 +127,7 @@ func ownStep(m consensus.WALMessage) step {
 // durable, and the engine's buffer empty, as it is while it applies a block. The
 // engine appends to the same file, and syncs it before it next signs.
 func trimWAL(dir string, height int64) error {
-	if info, err := os.Stat(walPath(dir)); err == nil && info.Size() < walLimit {
+	if info, err := os.Stat(walPath(dir)); err == nil && info.Size() < walLimit && len(rolledWALs(dir)) == 0 {
 		return nil
 	}
 	if err := removeRolledWALs(dir); err != nil {

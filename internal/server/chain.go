@@ -54,12 +54,12 @@ func (c *chain) silentFor() time.Duration {
 }
 
 // Check implements [order.App].
-func (c *chain) Check(raw []byte) (from int, urgent bool, err error) {
+func (c *chain) Check(raw []byte) (urgent bool, err error) {
 	entry, err := ledger.Parse(c.fed, raw)
 	if err == nil {
 		c.view(func(l *ledger.Ledger) { urgent, err = l.Check(entry) })
 	}
-	return entry.From, urgent, err
+	return urgent, err
 }
 
 // Apply implements [order.App].

@@ -135,7 +135,7 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 	entry, err := ledger.Parse(s.fed, raw)
 	if _, motion := entry.Entry.(ledger.Motion); err != nil || !motion || entry.From != s.self {
 		http.Error(w, "that is not a motion signed with this server's key", http.StatusForbidden)
-	} else if _, _, err := s.chain.Check(raw); err != nil {
+	} else if _, err := s.chain.Check(raw); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 	} else {
 		s.submit(raw)
