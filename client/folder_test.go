@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
@@ -160,11 +161,13 @@ func TestJoinRefusesAnotherFederation(t *testing.T) {
 }
 
 // Two of an invitation's three servers publish the right federation with
-// addresses of their own choosing.
+// addresses of their own choosing, and the third is slow.
 func TestJoinKeepsTheHonestAddressesAndItsKey(t *testing.T) {
 	t.Parallel()
+	var late sync.Once
 	fed := publishing(t, func(fed *federationtest.Federation, server int) []byte {
 		if server == 4 {
+			late.Do(func() { time.Sleep(4 * time.Second) })
 			return fed.Marshal()
 		}
 		return bytes.ReplaceAll(fed.Marshal(), []byte("honest.example"), []byte("hostile.example"))
@@ -182,13 +185,13 @@ func TestJoinKeepsTheHonestAddressesAndItsKey(t *testing.T) {
 			t.Fatalf("Join: %v", err)
 		}
 		keys = append(keys, must(folder.OpenIdentity(must(cfg.Folder.ReadFile(folder.IdentityFile)), "")).Key)
+		for _, s := range fed.Servers {
+			if _, ok := dialled.Load(s.ClientAddress); !ok {
+				t.Errorf("%s was never tried", s.ClientAddress)
+			}
+		}
 	}
 	if !bytes.Equal(keys[0], keys[1]) {
 		t.Error("a second try made a new key, and the invitation may be spent on the first")
-	}
-	for _, s := range fed.Servers {
-		if _, ok := dialled.Load(s.ClientAddress); !ok {
-			t.Errorf("%s was never tried", s.ClientAddress)
-		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 
 const (
 	fetchTimeout = 45 * time.Second // allows for Tor
-	fetchGrace   = 3 * time.Second  // for the other copies, once there is one
 	enrolTimeout = 90 * time.Second
 	maxFile      = 1 << 20
 )
@@ -121,7 +120,8 @@ func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 }
 
 // fetchFederation returns the copies of the federation file that have the
-// invitation's ID, and at least one.
+// invitation's ID, and at least one. It waits for all: the quick ones may be the
+// two hostile servers', with nothing but their own relays for addresses.
 func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.Invitation) ([]*federation.Federation, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
@@ -138,7 +138,6 @@ func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.In
 	for range inv.URLs {
 		if fed := <-answers; fed != nil && fed.ID() == inv.Federation {
 			copies = append(copies, fed)
-			defer time.AfterFunc(fetchGrace, cancel).Stop()
 		} else if fed != nil {
 			failure = errors.New("the servers show another federation than the invitation names: do not go on, and tell your newsroom")
 		}
