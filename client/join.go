@@ -99,7 +99,7 @@ func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, erro
 	if err != nil {
 		return nil, err
 	}
-	id.Enrolment = inv.Enrol(id.Key.Public().(ed25519.PublicKey)).Bytes()
+	id.Enrolment = inv.Enrol(id.Key).Bytes()
 	id.Proxy, id.Addresses = cmp.Or(cfg.Proxy, id.Proxy), [federation.Size][]string{}
 	return id, nil
 }

@@ -18,7 +18,7 @@ import (
 
 var (
 	update = flag.Bool("update", false, "rewrite the files in testdata")
-	client = ed25519.PublicKey(bytes.Repeat([]byte{7}, 32))
+	client = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 )
 
 func example() *federationtest.Federation {
@@ -37,7 +37,7 @@ func TestVectors(t *testing.T) {
 		ID         string `json:"id"`
 		Origin     string `json:"origin"`
 		Invitation string `json:"invitation"`
-		Client     string `json:"client_key"`
+		Client     string `json:"client_seed"`
 		Enrolment  string `json:"enrolment"`
 	}
 	compute := func(f *federation.Federation, i *federation.Invitation) vectors {
@@ -45,7 +45,7 @@ func TestVectors(t *testing.T) {
 		if err := e.Verify(f); err != nil {
 			t.Error(err)
 		}
-		return vectors{strings.ReplaceAll(f.Fingerprint(), " ", ""), f.Origin(), i.String(), hex.EncodeToString(client), hex.EncodeToString(e.Bytes())}
+		return vectors{strings.ReplaceAll(f.Fingerprint(), " ", ""), f.Origin(), i.String(), hex.EncodeToString(client.Seed()), hex.EncodeToString(e.Bytes())}
 	}
 	if f := example(); *update {
 		must(0, os.WriteFile("testdata/federation.toml", f.Marshal(), 0o644))
@@ -166,6 +166,17 @@ func TestTrapEntryCannotStealAnInvitation(t *testing.T) {
 	}
 	if f.Name = "Another"; e.Verify(f.Federation) == nil {
 		t.Error("accepted in another federation")
+	}
+}
+
+// A server that has an invitation, and has seen a client's public key, signs for it
+// with a secret of its own.
+func TestNobodyEnrolsAnothersKey(t *testing.T) {
+	f := example()
+	public := client.Public().(ed25519.PublicKey)
+	e := f.Invite(2).Enrol(append(bytes.Repeat([]byte{7}, ed25519.SeedSize), public...))
+	if !e.Client.Equal(public) || e.Verify(f.Federation) == nil {
+		t.Error("enrolled a key without its secret")
 	}
 }
 

@@ -1,7 +1,6 @@
 package federation
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base32"
@@ -98,10 +97,13 @@ func ParseInvitation(text string) (*Invitation, error) {
 
 // Enrol spends the invitation on a client's key. The invitation's secret stays
 // with the client, so a server that sees the result cannot use it for another.
-func (i *Invitation) Enrol(client ed25519.PublicKey) Enrolment {
+// The client signs too, or a server that saw its key could enrol it first, under
+// a hostile newsroom that could then not be suspended without it.
+func (i *Invitation) Enrol(client ed25519.PrivateKey) Enrolment {
 	e := i.enrolment()
-	e.Client = bytes.Clone(client)
+	e.Client = client.Public().(ed25519.PublicKey)
 	copy(e.signature[:], ed25519.Sign(i.key, e.signed(i.Federation)))
+	copy(e.consent[:], ed25519.Sign(client, e.consented(i.Federation)))
 	return e
 }
 
@@ -118,16 +120,19 @@ type Enrolment struct {
 	once        [ed25519.PublicKeySize]byte
 	certificate [ed25519.SignatureSize]byte // by Newsroom, of Serial and once
 	signature   [ed25519.SignatureSize]byte // by once, of Client
+	consent     [ed25519.SignatureSize]byte // by Client, of the invitation
 }
 
 // EnrolmentSize is the length of [Enrolment.Bytes].
-const EnrolmentSize = 3*ed25519.PublicKeySize + 4 + 2*ed25519.SignatureSize
+const EnrolmentSize = 3*ed25519.PublicKeySize + 4 + 3*ed25519.SignatureSize
 
 func (e Enrolment) certified(id [32]byte) []byte { return e.message("lanternwall/v1 invitation", id) }
 
 func (e Enrolment) signed(id [32]byte) []byte {
 	return append(e.message("lanternwall/v1 enrolment", id), e.Client...)
 }
+
+func (e Enrolment) consented(id [32]byte) []byte { return e.message("lanternwall/v1 consent", id) }
 
 func (e Enrolment) message(label string, id [32]byte) []byte {
 	return slices.Concat([]byte(label), id[:], e.Newsroom, binary.BigEndian.AppendUint32(nil, e.Serial), e.once[:])
@@ -136,7 +141,7 @@ func (e Enrolment) message(label string, id [32]byte) []byte {
 // Bytes encodes the enrolment.
 func (e Enrolment) Bytes() []byte {
 	return slices.Concat(e.Newsroom, binary.BigEndian.AppendUint32(nil, e.Serial),
-		e.once[:], e.certificate[:], e.Client, e.signature[:])
+		e.once[:], e.certificate[:], e.Client, e.signature[:], e.consent[:])
 }
 
 // ParseEnrolment decodes an enrolment without verifying it.
@@ -144,19 +149,21 @@ func ParseEnrolment(b []byte) (Enrolment, error) {
 	e := Enrolment{Newsroom: make([]byte, ed25519.PublicKeySize), Client: make([]byte, ed25519.PublicKeySize)}
 	s := cryptobyte.String(b)
 	if !s.CopyBytes(e.Newsroom) || !s.ReadUint32(&e.Serial) || !s.CopyBytes(e.once[:]) ||
-		!s.CopyBytes(e.certificate[:]) || !s.CopyBytes(e.Client) || !s.CopyBytes(e.signature[:]) || !s.Empty() {
+		!s.CopyBytes(e.certificate[:]) || !s.CopyBytes(e.Client) || !s.CopyBytes(e.signature[:]) ||
+		!s.CopyBytes(e.consent[:]) || !s.Empty() {
 		return Enrolment{}, errors.New("malformed enrolment")
 	}
 	return e, nil
 }
 
-// Verify checks both signatures. Whether the newsroom may invite anyone, and
+// Verify checks all three signatures. Whether the newsroom may invite anyone, and
 // whether the serial is still free, only the ledger knows.
 func (e Enrolment) Verify(f *Federation) error {
 	id := f.ID()
 	if len(e.Newsroom) != ed25519.PublicKeySize || len(e.Client) != ed25519.PublicKeySize ||
 		!ed25519.Verify(e.Newsroom, e.certified(id), e.certificate[:]) ||
-		!ed25519.Verify(e.once[:], e.signed(id), e.signature[:]) {
+		!ed25519.Verify(e.once[:], e.signed(id), e.signature[:]) ||
+		!ed25519.Verify(e.Client, e.consented(id), e.consent[:]) {
 		return errors.New("the invitation is not valid in this federation; ask your newsroom for another")
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 const (
 	MaxEntry      = 64 << 10
 	MaxHoldings   = 1800    // members in one [Holdings]
-	MaxEnrolments = 256     // enrolments in one [Enrol]
+	MaxEnrolments = 224     // enrolments in one [Enrol]
 	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
 	MaxClients    = 500_000 // ever enrolled: one bit each in a [Vote]
 )

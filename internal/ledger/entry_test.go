@@ -28,7 +28,7 @@ func story(fed *federationtest.Federation) [][]Signed {
 	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
 	return [][]Signed{
 		from(SealingKey{1, []byte("sealing key")}, five...),
-		from(enrol(fed.Invite(1).Enrol(clientKey(1)), fed.Invite(2).Enrol(clientKey(2))), 6),
+		from(enrol(fed.Invite(1).Enrol(secretKey(1)), fed.Invite(2).Enrol(secretKey(2))), 6),
 		slices.Concat(from(Holdings{2, members(1, 2, 0)}, five...), from(Published{0}, five...)),
 		slices.Concat(from(Close{2}, five...), from(Close{3}, five...)),
 		slices.Concat(from(Vote{2, verdict}, five...), from(Vote{3, published}, 1), from(GiveUp{3}, 7)),
@@ -108,7 +108,7 @@ func TestEntriesSurviveTheLog(t *testing.T) {
 		{1, Holdings{1 << 60, members(1, MaxHoldings, 0)}},
 		{2, Vote{2, all}},
 		{3, SealingKey{1, make([]byte, MaxSealingKey)}},
-		{4, Enrol{slices.Repeat([]federation.Enrolment{fed.Invite(1).Enrol(clientKey(1))}, MaxEnrolments)}},
+		{4, Enrol{slices.Repeat([]federation.Enrolment{fed.Invite(1).Enrol(secretKey(1))}, MaxEnrolments)}},
 	}
 	for _, s := range append(slices.Concat(story(fed)...), largest...) {
 		got, err := Parse(fed.Federation, Sign(fed.Federation, fed.Key(s.From), s.Entry))
@@ -329,7 +329,7 @@ func BenchmarkEnrol(b *testing.B) {
 	w := newWorld(b, federationtest.Options{})
 	var e Enrol
 	for i := range uint32(MaxEnrolments) {
-		e.Enrolments = append(e.Enrolments, w.fed.Invite(i+1).Enrol(clientKey(i)))
+		e.Enrolments = append(e.Enrolments, w.fed.Invite(i+1).Enrol(secretKey(i)))
 	}
 	raw := Sign(w.fed.Federation, w.fed.Key(1), e)
 	apply := func() { w.Apply(epoch, []Signed{must(Parse(w.fed.Federation, raw))}) }

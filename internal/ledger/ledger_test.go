@@ -55,6 +55,9 @@ func clientKey(n uint32) ed25519.PublicKey {
 	return key[:]
 }
 
+// secretKey is for clients that really enrol. Its public half is not clientKey(n).
+func secretKey(n uint32) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(clientKey(n)) }
+
 func from(e Entry, servers ...int) (block []Signed) {
 	for _, n := range servers {
 		block = append(block, Signed{n, e})
@@ -325,9 +328,9 @@ func enrol(e ...federation.Enrolment) Enrol { return Enrol{e} }
 func TestEnrolment(t *testing.T) {
 	w := newWorld(t, federationtest.Options{})
 	invitation := w.fed.Invite(7)
-	w.say(enrol(invitation.Enrol(clientKey(1)), invitation.Enrol(clientKey(2))), 3)
-	id, _ := w.Lookup(clientKey(1))
-	if c, _ := w.Client(id); id != 1 || !c.Key.Equal(clientKey(1)) || w.Clients() != 1 || w.Newsrooms()[0].Used != 1 {
+	w.say(enrol(invitation.Enrol(secretKey(1)), invitation.Enrol(secretKey(2))), 3)
+	id, _ := w.Lookup(secretKey(1).Public().(ed25519.PublicKey))
+	if c, _ := w.Client(id); id != 1 || !c.Key.Equal(secretKey(1).Public()) || w.Clients() != 1 || w.Newsrooms()[0].Used != 1 {
 		t.Fatalf("client %d of %d is %+v", id, w.Clients(), c)
 	}
 	stranger := federation.Invite(w.fed.Federation, federation.NewNewsroomKey(), 1)
@@ -335,12 +338,12 @@ func TestEnrolment(t *testing.T) {
 		want error
 		e    federation.Enrolment
 	}{
-		{ErrUsed, invitation.Enrol(clientKey(2))},
-		{ErrUsed, w.fed.Invite(7).Enrol(clientKey(2))},
-		{ErrEnrolled, w.fed.Invite(8).Enrol(clientKey(1))},
-		{ErrOverQuota, w.fed.Invite(0).Enrol(clientKey(2))},
-		{ErrOverQuota, w.fed.Invite(federation.MaxQuota + 1).Enrol(clientKey(2))},
-		{ErrUnknownNewsroom, stranger.Enrol(clientKey(2))},
+		{ErrUsed, invitation.Enrol(secretKey(2))},
+		{ErrUsed, w.fed.Invite(7).Enrol(secretKey(2))},
+		{ErrEnrolled, w.fed.Invite(8).Enrol(secretKey(1))},
+		{ErrOverQuota, w.fed.Invite(0).Enrol(secretKey(2))},
+		{ErrOverQuota, w.fed.Invite(federation.MaxQuota + 1).Enrol(secretKey(2))},
+		{ErrUnknownNewsroom, stranger.Enrol(secretKey(2))},
 	} {
 		if err := w.CanEnrol(c.e); err != c.want {
 			t.Errorf("CanEnrol = %v, want %v", err, c.want)
@@ -353,9 +356,9 @@ func TestTrapTwoServersCannotMintClients(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
 	own := federation.NewNewsroomKey()
 	w.say(Motion{own.Public().(ed25519.PublicKey), "Ours", 10, false, 1, epoch.Add(time.Hour)}, 6, 7, 6, 7, 6)
-	w.say(enrol(federation.Invite(w.fed.Federation, own, 1).Enrol(clientKey(1))), 6)
+	w.say(enrol(federation.Invite(w.fed.Federation, own, 1).Enrol(secretKey(1))), 6)
 
-	honest := w.fed.Invite(1).Enrol(clientKey(2))
+	honest := w.fed.Invite(1).Enrol(secretKey(2))
 	stolen := honest
 	stolen.Client = clientKey(3)
 	w.say(enrol(stolen), 7)
@@ -383,7 +386,7 @@ func TestMotions(t *testing.T) {
 	}
 	suspend.Expires = epoch.Add(2 * time.Hour)
 	w.say(suspend, 5)
-	if c, _ := w.Client(1); c.Standing != Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(clientKey(2))) != ErrSuspended {
+	if c, _ := w.Client(1); c.Standing != Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
 		t.Fatal("not suspended")
 	}
 	w.refuses(ErrNoEffect, Holdings{2, members(1, 1, 0)}, 1)

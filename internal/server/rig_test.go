@@ -314,11 +314,11 @@ func expect[M wire.Message](t *testing.T, conn wire.Conn) M {
 }
 
 func (g *rig) enrol() *source {
-	public, key, _ := ed25519.GenerateKey(nil)
+	_, key, _ := ed25519.GenerateKey(nil)
 	g.invited++
 	conn := g.dial(1, key)
 	defer conn.Close()
-	conn.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(public).Bytes()})
+	conn.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
 	s := &source{g: g, key: key}
 	for s.id == 0 {
 		s.id = expect[*wire.Status](g.t, conn).Client

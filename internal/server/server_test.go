@@ -363,11 +363,10 @@ func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
 		t.Errorf("a fourth upload was answered %d", reply)
 	}
 
-	public := stranger.Public().(ed25519.PublicKey)
 	conn := g.dial(3, stranger)
 	for reason, enrolment := range map[wire.Reason][]byte{
-		wire.Used:    g.Invite(1).Enrol(public).Bytes(),
-		wire.Invalid: g.Invite(9).Enrol(s.key.Public().(ed25519.PublicKey)).Bytes(),
+		wire.Used:    g.Invite(1).Enrol(stranger).Bytes(),
+		wire.Invalid: g.Invite(9).Enrol(s.key).Bytes(),
 	} {
 		conn.Send(&wire.Enrol{Enrolment: enrolment})
 		if got := expect[*wire.Refusal](t, conn).Reason; got != reason {

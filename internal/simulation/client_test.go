@@ -48,7 +48,7 @@ func (w *world) enrol(crowd int) *ledger.Ledger {
 		c := &client{w: w, number: i + 1, key: ed25519.NewKeyFromSeed(seed[:]),
 			hostile: w.chance(hostile), keen: keen, sent: make(map[uint64]record.Post)}
 		w.clients = append(w.clients, c)
-		batch.Enrolments = append(batch.Enrolments, w.fed.Invite(c.number).Enrol(c.key.Public().(ed25519.PublicKey)))
+		batch.Enrolments = append(batch.Enrolments, w.fed.Invite(c.number).Enrol(c.key))
 	}
 	l := ledger.New(w.fed.Federation)
 	l.Apply(w.now(), []ledger.Signed{{From: 1, Entry: batch}})

@@ -128,7 +128,7 @@ func (a *attacker) enrol(ctx context.Context, server int) error {
 	if err != nil {
 		return err
 	}
-	err = conn.Send(&wire.Enrol{Enrolment: a.run.Invite(a.Index).Enrol(a.key.Public().(ed25519.PublicKey)).Bytes()})
+	err = conn.Send(&wire.Enrol{Enrolment: a.run.Invite(a.Index).Enrol(a.key).Bytes()})
 	for err == nil {
 		var message wire.Message
 		message, err = conn.Receive(wire.Small)
