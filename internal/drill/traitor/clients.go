@@ -2,6 +2,7 @@ package traitor
 
 import (
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,8 @@ type clientConn struct {
 	t      *traitor
 	client atomic.Uint32 // its number, once the server inside has said it
 
-	swallowing int // messages of a body that the server inside must not see
+	swallowing int  // messages of a body that the server inside must not see
+	swallowed  bool // some, so that the server inside cannot restore short packets
 }
 
 // Receive strings a censored client along for as long as it will wait: a refusal
@@ -31,6 +33,9 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
 	offer, ok := m.(*wire.Offer)
 	if !ok || !c.t.censored(c.client.Load()) {
+		if ok && c.swallowed {
+			return nil, net.ErrClosed // a censor that has reformed starts afresh
+		}
 		return m, err
 	}
 	round, ok := roundOf(offer)
@@ -42,7 +47,7 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 	if err := c.Conn.Send(&wire.Answer{Round: round, Reply: wire.Send}); err != nil {
 		return nil, err
 	}
-	c.swallowing = 1 + len(c.t.fed.Servers)
+	c.swallowing, c.swallowed = 1+len(c.t.fed.Servers), true
 	return c.Receive(limit)
 }
 
