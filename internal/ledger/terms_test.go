@@ -170,6 +170,16 @@ func TestJamGrowsTheTable(t *testing.T) {
 	}
 }
 
+func TestOnlyACleanlyCarriedBurstIsIgnored(t *testing.T) {
+	for _, c := range []struct{ count, unrecovered, want int }{{1400, 0, 1000}, {1401, 0, 1401}, {1300, 50, 1350}} {
+		w := opened(t, federationtest.Options{}, 0)
+		v := record.Verdict{Outcome: record.Published, Participants: 9000, Count: c.count, Unrecovered: c.unrecovered}
+		if got := w.finish(2, v).Next.Capacity; got != c.want {
+			t.Errorf("%d posts, %d unrecovered: capacity %d, want %d", c.count, c.unrecovered, got, c.want)
+		}
+	}
+}
+
 func TestDeadlines(t *testing.T) {
 	const period = 30 * time.Second
 	for _, c := range []struct{ verdict, want time.Duration }{ // both after round 2's deadline
