@@ -84,7 +84,7 @@ being blind. In one run:
 | defence taken out | seeds | shares | texts |
 | --- | --- | --- | --- |
 | a repair gives all 15 seeds | **fails**: 252 submissions | passes | **fails** |
-| some clients seal one honest server's packet to a traitor's key | **fails**: 8 | passes | passes: none of the 8 had an unpublished post |
+| some clients seal one honest server's packet to a traitor's key | **fails**: 8 | passes | passes |
 | the tags are opened below `min_crowd` | passes | **fails** | passes |
 | the texts are opened before the verdict | passes | **fails** | **fails**: read in the round given up |
 | the whole table is opened | passes | **fails** | **fails**: the jammed post was read |
