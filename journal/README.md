@@ -18,6 +18,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [decoder.md](decoder.md) | Tags and then a linear system, or plain peeling in a larger table? Both were built |
 | [pad.md](pad.md) | Which key-homomorphic pad, with which parameters, and how sure we are of them |
 | [submissions.md](submissions.md) | What a header binds, and what a submission costs |
+| [sealing.md](sealing.md) | How to seal once for ten rounds, and what a seized client's memory really held |
 | [arithmetic.md](arithmetic.md) | Where assembly was worth it |
 
 ## The servers

@@ -29,6 +29,7 @@ An earlier run, on the same machine under other load, gave 3.9 ms for `Build`. I
 Sealing is the largest item on both sides, and most of it is X25519 in the standard library. Keeping parsed sealing keys between rounds would save a client
 about 0.2 ms, which is not worth a cache. Keeping one HPKE context for a key's lifetime would save nearly all of it. It was not built: the client would hold a
 secret from round to round that opens its earlier packets, unless it is ratcheted, and servers would need state for each client that survives restarts.
+It was built later, with a ratchet and without that state: see [sealing.md](sealing.md).
 
 ## Checks made once
 

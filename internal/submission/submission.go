@@ -113,6 +113,7 @@ func (d *Draft) Encrypt(e table.Entry) {
 	for pair := range d.Seeds {
 		sum.Add(d.Header.derive(labelKey, share.Pair(pair), &d.Seeds[pair]))
 	}
+	clear(key.E) // it is zero, but a fresh page that is read first faults twice
 	sum.AddTo(key, 1)
 	d.Ciphertext = d.Scheme.Pads().PadInPlace(key)
 	d.Scheme.Shape.Add(d.Ciphertext, e)
