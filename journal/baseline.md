@@ -38,7 +38,7 @@ The same program had two earlier runs, with the machine's load average above 200
 | 1 | one round aborted with 4,923 participants, under `min_crowd`; 69 clients were out four rounds in a row | 21,266 | 2,384 MB |
 | 2 | 2 clients were out four rounds in a row | 10,771 | 5,174 MB |
 
-Nothing was changed for the third but the other load. In the first, the rounds admitted 95% or more of the uploads that the
+Nothing was changed for the third but the other load. In the first, the rounds admitted 94% or more of the uploads that the
 swarms finished, and every round of both finalized within 2 s of its close: the clients had not been given the CPU to send.
 See [drill.md](drill.md). No post was lost or doubled in either. The 5 GB of the second run is real, though, and was not looked
 into: a server's memory depends on how busy its machine is.

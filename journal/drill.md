@@ -7,7 +7,7 @@ known in advance.
 | option | |
 | --- | --- |
 | A coordinator that every part connects to | One more server to write and to keep alive through the faults; and a part on a machine that loses power must rejoin it |
-| A start time written into the prepared files | Must be guessed: enrolling `bench`'s 10,000 clients took one to two rounds on a calm machine and eight on a busy one. It does not give the end at all |
+| A start time written into the prepared files | Must be guessed: getting all of `bench`'s 10,000 clients into one round took one to two rounds on a calm machine and eight on a busy one. It does not give the end at all |
 | **Read both off the bulletin** | Chosen. The system under test already gives everyone the same co-signed sequence |
 
 Only the last was built. The start is two rounds after the first with every client in it, because that round's record carries the
@@ -47,7 +47,7 @@ client that should have had a receipt and had none, and four rounds in a row is 
 | `outage` | 343, 50 s, and one post never out | 168, 29 s |
 
 **A starved swarm looks like a failing federation.** `bench` failed twice and `overfull` once, with rounds of 1,200 to 7,000 clients
-out of 10,000. My guess was a failover storm. The figures said no: whole uploads were only 1 to 6% more than participants, so the
+out of 10,000. My guess was a failover storm. The figures said no: whole uploads were at most 6% more than participants, so the
 missing clients had never sent. One swarm's sampler had waited 40 s for a core. The machine was running fuzzers and simulations
 under `nice`, which Linux honours only within one session: they held 59% of it. The workloads and the rules were left as they were,
 and the runs repeated once that load had gone. The report now gives `swarm_late_s`, which excuses nothing but says where to look.
