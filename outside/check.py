@@ -116,6 +116,15 @@ def in_order(h):
 
 
 @rule
+def true_date(h):
+    """A record must not claim that its posts existed before they were written."""
+    for e in h.events["published"]:
+        r = h.rounds.get(e["round"])
+        if r and r["closed"] < h.posts[e["post"]]["t"] - SLACK_S:
+            yield f"round {e['round']} is dated {h.posts[e['post']]['t'] - r['closed']:.1f} s before post {e['post']} was written"
+
+
+@rule
 def same_for_all(h):
     for r in h.events["round"]:
         for field in SIGNED:

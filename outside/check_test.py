@@ -60,6 +60,7 @@ def down(t, servers):
 DOCTORED = [
     ("in_order", drop(**in_round(3, server=6))),
     ("in_order", change(in_round(3), closed=59)),
+    ("true_date", change(in_round(2), closed=30)),
     ("same_for_all", change(in_round(4, server=7), posts=["other"])),
     ("five_signers", change(in_round(3, server=2), signers=[1, 2, 3, 4, 4])),
     ("all_or_nothing", change(in_round(1), posts=["partial"])),

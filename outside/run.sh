@@ -9,7 +9,7 @@ out=${1:-$(mktemp -d)}
 mkdir -p "$out" && out=$(cd "$out" && pwd)
 names=("${@:2}")
 if [ ${#names[@]} = 0 ]; then # the longest first
-	names=(long-pause censored blackbox hoarders blackouts fifth brink edges thin-pipes liar-wipe cabal rolling jam)
+	names=(long-pause censored blackbox hoarders theseus blackouts amnesia fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
 fi
 
 commit=$(git -C "$here" rev-parse --short HEAD)
@@ -37,6 +37,6 @@ export -f play
 export here out
 
 verdict=passed
-printf '%s\n' "${names[@]}" | xargs -n 1 -P "${JOBS:-4}" bash -c 'play "$0"' | tee "$out/results.txt" || verdict=FAILED
+printf '%s\n' "${names[@]}" | xargs -n 1 -P "${JOBS:-5}" bash -c 'play "$0"' | tee "$out/results.txt" || verdict=FAILED
 echo "$commit $verdict in $SECONDS s; everything is in $out" | tee -a "$out/results.txt"
 [ $verdict = passed ]

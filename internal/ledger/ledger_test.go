@@ -190,6 +190,19 @@ func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
 	}
 }
 
+func TestRecordIsNeverDatedBeforeItsDeadline(t *testing.T) {
+	for _, late := range []time.Duration{-6 * time.Second, time.Second} {
+		w := opened(t, federationtest.Options{}, 0)
+		deadline := w.round(2).Terms.Deadline
+		w.clock = deadline.Add(late)
+		w.say(Close{2}, five...)
+		w.say(Vote{2, published}, five...)
+		if got := w.round(2).Record().Closed.Sub(deadline); got != max(late, 0) {
+			t.Errorf("a close %v after the deadline is recorded as %v after it", late, got)
+		}
+	}
+}
+
 func TestVerdictNeedsFiveAlike(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 3)
 	w.say(Close{2}, five...)

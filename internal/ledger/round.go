@@ -26,6 +26,19 @@ type Round struct {
 	Next    record.Terms // of round Number+2, once decided
 }
 
+// Record returns the record of a decided round, without its posts.
+//
+// A block has the time at which the one before it was voted, so after a stall
+// the log's time of a close can be earlier than posts in the round were written.
+// The record never says less than the deadline, which three honest clocks had passed.
+func (r Round) Record() record.Record {
+	closed := r.Closed
+	if closed.Before(r.Terms.Deadline) {
+		closed = r.Terms.Deadline
+	}
+	return record.Record{Number: r.Number, Verdict: *r.Verdict, Closed: closed, Next: r.Next}
+}
+
 type round struct {
 	terms     record.Terms
 	buckets   [][]receipt.Member

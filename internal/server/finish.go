@@ -47,7 +47,7 @@ func (r *round) finish() {
 		return
 	}
 	r.timing.mark("verdict")
-	result := record.Record{Number: r.number, Verdict: *view.Verdict, Closed: view.Closed, Next: view.Next}
+	result := view.Record()
 	defer r.checkVotes(result.Verdict)
 	if result.Outcome == record.Published {
 		sum, err := r.decidedSum(result.Sum)

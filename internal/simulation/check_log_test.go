@@ -170,7 +170,7 @@ func (w *world) checkDecision(was, r ledger.Round) {
 func (w *world) checkRecord(server int, r *record.Record) {
 	t, decided := w.round(r.Number), w.rounds[r.Number]
 	if t.record == nil {
-		t.record = &record.Record{Number: r.Number, Verdict: *decided.Verdict, Closed: decided.Closed, Next: decided.Next}
+		t.record = new(decided.Record())
 		if r.Outcome == record.Published {
 			t.record.Posts = t.posts
 		}

@@ -283,7 +283,8 @@ func (s *server) repair(r ledger.Round) {
 // sign makes the record of a decided round.
 func (s *server) sign(r ledger.Round, posts []record.Post) {
 	_, l := s.round(r.Number)
-	l.record = &record.Record{Number: r.Number, Verdict: *r.Verdict, Closed: r.Closed, Next: r.Next, Posts: posts}
+	l.record = new(r.Record())
+	l.record.Posts = posts
 	l.cosigners[s.number] = true
 	if s.fault != lies {
 		s.w.checkRecord(s.number, l.record)
