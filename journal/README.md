@@ -49,3 +49,10 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [traitors.md](traitors.md) | Two colluding servers against the real system, the three things that they broke, and the test of privacy |
 | [simulation.md](simulation.md) | 10,000 seeded schedules, and whether their checks can fail |
 | [traps.md](traps.md) | Each attack on the obvious build, its test, and how that failed without the defence |
+
+## Measuring
+
+| | |
+| --- | --- |
+| [drill.md](drill.md) | How one drill runs on a laptop or on many machines, with no coordinator |
+| [baseline.md](baseline.md) | The commit against which later versions are measured, and its figures |
