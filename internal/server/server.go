@@ -130,6 +130,7 @@ func (s *server) connect() (err error) {
 		Self:       s.self,
 		Key:        s.Key.Identity,
 		MaxRequest: 2*wire.Small + 8*share.FragmentLen(table.ShapeFor(s.fed.Ceiling).Words()),
+		Renew:      keyRounds / 2 * s.fed.Period,
 		Meter:      s.metrics.meter,
 		Wrap:       s.WrapPeer,
 	}

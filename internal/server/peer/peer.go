@@ -36,6 +36,10 @@ type Config struct {
 	Addresses [federation.Size]string
 	// MaxRequest is the size of the largest request or pushed message.
 	MaxRequest int
+	// Renew is how long a connection is kept for further calls; it is closed
+	// within twice that, or when its last call ends. Calls carry seeds, and a
+	// connection's keys open all that it ever carried.
+	Renew time.Duration
 	// Meter is applied to each socket, and Wrap to each authenticated connection.
 	Meter func(net.Conn) net.Conn
 	Wrap  func(peer int, conn wire.Conn) wire.Conn
@@ -53,18 +57,24 @@ type Links struct {
 }
 
 type link struct {
-	incoming atomic.Int32   // open connections from this peer
-	idle     chan wire.Conn // connections to it between calls
-	queue    chan Parcel    // waiting to be pushed
-	turn     chan struct{}  // held by the stream that is taking from the queue
-	waited   atomic.Int64   // how long the last to leave the queue was in it
+	incoming atomic.Int32  // open connections from this peer
+	idle     chan callConn // connections to it between calls
+	queue    chan Parcel   // waiting to be pushed
+	turn     chan struct{} // held by the stream that is taking from the queue
+	waited   atomic.Int64  // how long the last to leave the queue was in it
+}
+
+// A callConn is a connection that this server dialled to make calls.
+type callConn struct {
+	wire.Conn
+	dialled time.Time
 }
 
 // New returns links that are not yet running.
 func New(config Config) (*Links, error) {
 	l := &Links{config: config}
 	for i := range l.peers {
-		l.peers[i].idle = make(chan wire.Conn, maxIdle)
+		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].turn = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan Parcel, maxQueue)
 	}
@@ -102,6 +112,7 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		for range streams {
 			senders.Go(func() { l.stream(ctx, n) })
 		}
+		senders.Go(func() { l.sweep(ctx, n) })
 	}
 	limits := lobby.Limits{Strangers: 256, Total: 256 + (federation.Size-1)*maxIncoming, Patience: 2 * dialTimeout}
 	lobby.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, known func()) {
@@ -168,12 +179,12 @@ func (l *Links) Call(ctx context.Context, to int, request wire.Message, limit in
 	}
 	conn, err := l.dial(ctx, to)
 	if err == nil {
-		_, err = l.call(ctx, to, conn, request, limit, handle)
+		_, err = l.call(ctx, to, callConn{conn, time.Now()}, request, limit, handle)
 	}
 	return err
 }
 
-func (l *Links) call(ctx context.Context, to int, conn wire.Conn, request wire.Message, limit int, handle func(wire.Message) error) (answered bool, err error) {
+func (l *Links) call(ctx context.Context, to int, conn callConn, request wire.Message, limit int, handle func(wire.Message) error) (answered bool, err error) {
 	intact := context.AfterFunc(ctx, func() { conn.Close() })
 	for err = conn.Send(request); err == nil; {
 		var reply wire.Message
@@ -186,7 +197,7 @@ func (l *Links) call(ctx context.Context, to int, conn wire.Conn, request wire.M
 		}
 		err = handle(reply)
 	}
-	if intact() && err == nil {
+	if intact() && err == nil && time.Since(conn.dialled) < l.config.Renew {
 		select {
 		case l.peers[to-1].idle <- conn:
 			return answered, nil
@@ -195,6 +206,18 @@ func (l *Links) call(ctx context.Context, to int, conn wire.Conn, request wire.M
 	}
 	conn.Close()
 	return answered, err
+}
+
+// sweep closes the connections to a peer that would grow old unused.
+func (l *Links) sweep(ctx context.Context, to int) {
+	for {
+		select {
+		case <-time.After(l.config.Renew):
+			l.dropIdle(to)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (l *Links) dropIdle(to int) {

@@ -13,10 +13,12 @@ import (
 
 var fed = federationtest.New(federationtest.Options{})
 
+const renew = 50 * time.Millisecond
+
 // links returns server self's links, on which every peer is at address.
 func links(t *testing.T, self int, address string) *Links {
 	config := Config{
-		Self: self, Key: fed.Key(self).Identity, MaxRequest: wire.Small,
+		Self: self, Key: fed.Key(self).Identity, MaxRequest: wire.Small, Renew: renew,
 		Meter: func(c net.Conn) net.Conn { return c },
 		Wrap:  func(_ int, c wire.Conn) wire.Conn { return c },
 	}
@@ -117,4 +119,44 @@ func TestOnlyTheQuorumMakesABacklog(t *testing.T) {
 	if backlog := l.Backlog(); backlog < 10*time.Millisecond {
 		t.Errorf("three slow peers make a backlog of %v", backlog)
 	}
+}
+
+// Repairs carry seeds, and both ends of a connection keep the keys to all that it
+// ever carried. One kept for months would give whoever seizes either server the
+// seeds of rounds whose sealing keys are long erased.
+func TestTrapConnectionOutlivesTheSealingKeys(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		callee, closed := links(t, 2, ""), make(chan struct{}, 1)
+		callee.config.Wrap = func(_ int, c wire.Conn) wire.Conn { return watched{c, closed} }
+		address, _ := run(t, callee, "127.0.0.1:0", func(_ context.Context, _ int, _ wire.Message, conn wire.Conn) error {
+			time.Sleep(renew / 2) // so that a busy connection is hardly ever idle
+			return conn.Send(&wire.Done{})
+		})
+		caller := links(t, 5, address)
+		run(t, caller, "127.0.0.1:0", nil)
+		for start, first := time.Now(), true; len(closed) == 0; first = false {
+			if !first && !busy {
+				time.Sleep(renew)
+			} else if err := caller.Call(t.Context(), 2, &wire.WantHeld{}, wire.Small, nil); err != nil {
+				t.Fatal(err)
+			}
+			if time.Since(start) > 200*renew {
+				t.Fatalf("busy %v: the connection is still open", busy)
+			}
+		}
+	}
+}
+
+// A watched connection says when it is closed.
+type watched struct {
+	wire.Conn
+	closed chan struct{}
+}
+
+func (w watched) Close() error {
+	select {
+	case w.closed <- struct{}{}:
+	default:
+	}
+	return w.Conn.Close()
 }
