@@ -52,6 +52,11 @@ missing clients had never sent. One swarm's sampler had waited 40 s for a core. 
 under `nice`, which Linux honours only within one session: they held 59% of it. The workloads and the rules were left as they were,
 and the runs repeated once that load had gone. The report now gives `swarm_late_s`, which excuses nothing but says where to look.
 
+**An exit put down to the wrong moment.** `overlap` passed, and later failed: a server wiped and restarted on a full disk could not
+write its first file and ended, in the very tick in which the disk was given room. The keeper looked only afterwards, and reported an
+exit with no fault on. The rule was wrong twice over, since it also let *any* fault excuse an exit. Now only a full disk does, until
+a second after its end. The server's message there told the operator to move the folder aside; it now says to make room.
+
 **The swarm is the larger half of a drill's cost.** At capacity 1,000 a client took 7 to 10 ms a round, so `bench`'s clients need more
 CPU than its seven servers together. In one profile, building the submission was 60%, verifying the round 12%, and dialling 7%, of
 which over half was certificates made for dials that then failed; `wire.Dial` now dials first.

@@ -106,6 +106,9 @@ func Play(dir, out, part string, play func(*run.Run, *history.Recorder) error) e
 	if err != nil {
 		return err
 	}
+	if err := dedicate(out, r); err != nil {
+		return err
+	}
 	recorder, err := history.NewRecorder(out, part)
 	if err != nil {
 		return err
@@ -115,6 +118,27 @@ func Play(dir, out, part string, play func(*run.Run, *history.Recorder) error) e
 		err = errors.New("the drill was interrupted")
 	}
 	return cmp.Or(err, recorder.Close())
+}
+
+// dedicate marks a folder as one run's. Parts add to the files that they find,
+// so without this two runs would be merged as one that broke every promise.
+func dedicate(out string, r *run.Run) error {
+	const prefix = "results-of-"
+	id := r.Federation.ID()
+	mark := fmt.Sprintf("%s%x", prefix, id[:8])
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(out)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) && entry.Name() != mark {
+			return fmt.Errorf("%s holds the results of another run: move them, or name another folder", out)
+		}
+	}
+	return os.WriteFile(filepath.Join(out, mark), nil, 0o644)
 }
 
 func playLocally(ctx context.Context, r *run.Run, program, parts string, recorder *history.Recorder, progress io.Writer) error {
@@ -169,6 +193,9 @@ func Merge(w *workload.Workload, out string, parts ...string) (*report.Report, e
 	}
 	if len(events) == 0 {
 		return nil, fmt.Errorf("no part of a drill has left events in %s: name the folders that the parts were given as --out", strings.Join(parts, ", "))
+	}
+	if starts := slices.DeleteFunc(slices.Clone(events), func(e history.Event) bool { return e.Event != history.Start }); len(starts) > 1 {
+		return nil, fmt.Errorf("the folders hold %d runs, or copies of one: name only those of one", len(starts))
 	}
 	events = closeHistory(events)
 	result := report.New(w, events, measures)

@@ -173,7 +173,7 @@ func TestParts(t *testing.T) {
 		}
 	}
 	const smoke = "../../workloads/smoke.json"
-	prepared := t.TempDir()
+	prepared, results := t.TempDir(), t.TempDir()
 	run("drill", "prepare", smoke, "--run", prepared, "--hosts", strings.Join(addresses.Hosts[:], ","), "--port", strconv.Itoa(addresses.BasePort))
 	parts := [][]string{{"drill", "watch"}}
 	for i := range 7 {
@@ -185,8 +185,8 @@ func TestParts(t *testing.T) {
 		if err := os.CopyFS(own, os.DirFS(prepared)); err != nil {
 			t.Fatal(err)
 		}
-		machines.Go(func() { run(append(args, "--run", own, "--out", filepath.Join(out, "machine"+strconv.Itoa(i)))...) })
+		machines.Go(func() { run(append(args, "--run", own, "--out", filepath.Join(results, "machine"+strconv.Itoa(i)))...) })
 	}
 	machines.Wait()
-	run("merge", smoke, out, "--out", out)
+	run("merge", smoke, results, "--out", out)
 }

@@ -196,7 +196,10 @@ func claimData(dir string, fed *federation.Federation, self int) (unlock func(),
 	want := fmt.Appendf(nil, "lanternwall/v1 data of server %d in federation %x\n", self, fed.ID())
 	have, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		have, err = want, durable.WriteFile(path, want)
+		if have, err = want, durable.WriteFile(path, want); err != nil {
+			unlock()
+			return nil, fmt.Errorf("cannot write to the data folder (%w): make room on its disk", err)
+		}
 	}
 	if err == nil && !bytes.Equal(have, want) {
 		err = errors.New("it is damaged, or belongs to another server or federation")

@@ -109,6 +109,10 @@ func (s *story) name(at float64, server int, accusers ...int) {
 	}
 }
 
+func (s *story) exit(server int, at float64) {
+	s.measures = append(s.measures, history.Measure{T: at, Exit: &history.Exit{Server: server}})
+}
+
 func (s *story) check() []string {
 	slices.SortStableFunc(s.events, func(a, b history.Event) int { return cmp.Compare(a.T, b.T) })
 	return History(s.w, s.events, s.measures)
@@ -152,7 +156,10 @@ func TestBrokenHistories(t *testing.T) {
 		{Progress, "round 9 aborted", func(s *story) { s.fault("kill", 45, 55, 1, 2, 3); s.round(9, abort(history.TooFew, 0)) }},
 		{Progress, "no round came out", func(s *story) { s.fault("kill", 45, 70, 1, 2); s.pauseAfter(5, 30) }},
 		{Progress, "no round came out", func(s *story) { s.fault("kill", 45, 50, 1, 2, 3); s.pauseAfter(5, 60) }},
-		{Progress, "ended by itself", func(s *story) { s.measures = []history.Measure{{Exit: &history.Exit{Server: 1}}} }},
+		{Progress, "ended by itself", func(s *story) { s.exit(1, 50) }},
+		{Progress, "ended by itself", func(s *story) { s.fault("cut", 45, 55, 1); s.exit(1, 50) }},
+		{Progress, "ended by itself", func(s *story) { s.fault("full-disk", 45, 55, 2); s.exit(1, 50) }},
+		{Progress, "ended by itself", func(s *story) { s.fault("full-disk", 45, 55, 1); s.exit(1, 56) }},
 		{Progress, "four rounds in a row", func(s *story) { s.miss(4, 5, 6, 7) }},
 		{Progress, "while a server censored", func(s *story) { s.w.PeriodS = 30; s.fault("censor", 45, 55, 1); s.miss(5) }},
 
@@ -209,6 +216,7 @@ func TestSoundHistories(t *testing.T) {
 		"convicted again in N+1": func(s *story) { s.round(4, func(e *history.Event) { e.Excluded = []uint32{attacker} }) },
 		"liar named":             func(s *story) { s.fault("lie", 40, 59, 5); s.name(52, 5, 1, 2, 3, 4, 6, 7) },
 		"back in three rounds":   func(s *story) { s.miss(3, 4, 5, 7, 8) },
+		"exit on a full disk":    func(s *story) { s.fault("full-disk", 45, 55, 1); s.exit(1, 55.02) },
 		"one text twice": func(s *story) {
 			s.edit(history.Post, 0, func(e *history.Event) { e.Text = "a" })
 			s.round(3, func(e *history.Event) { e.Posts = []string{"a"} })

@@ -110,11 +110,14 @@ func (c *checker) thinCrowd() bool {
 	return 0.9*present < float64(c.w.MinCrowd) && (c.w.Dropout > 0 || c.w.Churn > 0)
 }
 
-// exits: no server ends by itself unless a fault gives it cause.
+// exits: no server ends by itself, unless its disk is full. It may be found gone
+// up to a second after the write that failed.
 func (c *checker) exits(measures []history.Measure) {
 	for _, m := range measures {
-		if m.Exit != nil && !m.Exit.Faulty {
-			c.fail(Progress, "server %d ended by itself (%s), with no fault on it", m.Exit.Server, m.Exit.How)
+		if m.Exit != nil && !slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
+			return s.Server == m.Exit.Server && s.Kind == "full-disk" && s.From <= m.T && m.T < s.To+1
+		}) {
+			c.fail(Progress, "server %d ended by itself (%s)", m.Exit.Server, m.Exit.How)
 		}
 	}
 }

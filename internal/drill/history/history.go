@@ -153,7 +153,6 @@ type Lie struct {
 type Exit struct {
 	Server int    `json:"server"`
 	How    string `json:"how"`
-	Faulty bool   `json:"faulty"` // a fault was on at the time
 }
 
 // Swarm is a sample of a swarm process. Its costs are those since the last sample.

@@ -107,7 +107,7 @@ func (k *keeper) keep(ctx context.Context, timeline *run.Timeline) error {
 func (k *keeper) supervise() error {
 	if k.up && !k.process.Running() {
 		how := cmp.Or(k.process.Wait(), errors.New("exit status 0"))
-		k.recorder.Measure(history.Measure{Exit: &history.Exit{Server: k.number, How: how.Error(), Faulty: len(k.active) > 0}})
+		k.recorder.Measure(history.Measure{Exit: &history.Exit{Server: k.number, How: how.Error()}})
 		k.up, k.notBefore = false, time.Now().Add(restartAfter)
 	}
 	if !k.up && !k.down() && time.Now().After(k.notBefore) {
