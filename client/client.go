@@ -9,8 +9,9 @@
 // or destination between a round with a post and one without. That protects
 // nobody who connects only to post, so run the client whenever the machine is on.
 //
-// Run a program that uses this package with GODEBUG=clobberfree=1, as the command
-// does. Without it, keys that open earlier rounds linger in freed memory.
+// Run a program that uses this package as the command runs itself, with
+// GODEBUG=clobberfree=1,gcshrinkstackoff=1,asyncpreemptoff=1. Without that,
+// keys that open earlier rounds linger in freed memory.
 //
 // The rules are in docs/protocol.md, "The client".
 package client

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/client/page"
+	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
 func clientCommand() *cobra.Command {
@@ -48,10 +49,10 @@ func clientCommand() *cobra.Command {
 // would open a seized client's earlier packets (journal/sealing.md). Where that
 // cannot be done, as on Windows, the client runs as it is.
 func overwriteFreedMemory() {
-	const setting = "clobberfree=1"
+	const setting = submission.Erasing
 	old := os.Getenv("GODEBUG")
 	program, err := os.Executable()
-	if err == nil && !strings.Contains(old, setting) && os.Setenv("GODEBUG", strings.TrimPrefix(old+","+setting, ",")) == nil {
+	if err == nil && !strings.HasSuffix(old, setting) && os.Setenv("GODEBUG", strings.TrimPrefix(old+","+setting, ",")) == nil {
 		syscall.Exec(program, os.Args, os.Environ())
 	}
 }

@@ -11,8 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -31,7 +32,7 @@ func TestTrapSeizedMemory(t *testing.T) {
 		return
 	}
 	suspect := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestTrapSeizedMemory$")
-	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG=clobberfree=1")
+	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+Erasing)
 	in, _ := suspect.StdinPipe()
 	out, _ := suspect.StdoutPipe()
 	if err := suspect.Start(); err != nil {
@@ -67,10 +68,18 @@ func TestTrapSeizedMemory(t *testing.T) {
 }
 
 func playSuspect(t *testing.T, f *fixture) {
-	// A collection in the middle of Build may move the stack, and leave a copy.
-	debug.SetGCPercent(-1)
 	gob.NewDecoder(os.Stdin).Decode(&f.keys)
+	// A real client collects in the middle of Build, too.
+	var built atomic.Bool
+	var collector sync.WaitGroup
+	collector.Go(func() {
+		for !built.Load() {
+			runtime.GC()
+		}
+	})
 	p := parting{Sent: []*Submission{f.next(t), f.next(t), f.next(t)}, Decoy: f.sealer[0].secret}
+	built.Store(true)
+	collector.Wait()
 	runtime.GC()
 	gob.NewEncoder(os.Stdout).Encode(p)
 	io.Copy(io.Discard, os.Stdin)

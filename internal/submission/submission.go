@@ -68,6 +68,12 @@ func (s Scheme) build(client uint32, key ed25519.PrivateKey, sealer *Sealer, sea
 	return d.Seal(sealingKeys)
 }
 
+// Erasing is the GODEBUG under which the runtime leaves no copy of what Build
+// overwrites. It overwrites freed memory; it does not move a stack to shrink it,
+// which abandons the old one; and it does not interrupt a goroutine by a signal,
+// which saves the registers.
+const Erasing = "clobberfree=1,gcshrinkstackoff=1,asyncpreemptoff=1"
+
 // clearStack overwrites the stack below its caller, deeper than build reaches.
 //
 //go:noinline
@@ -166,6 +172,6 @@ func (d *Draft) Seal(sealingKeys [share.Servers][]byte) *Submission {
 }
 
 // Erase overwrites the seeds. The keys inside crypto/aes and crypto/hpke are out
-// of reach: they last until their memory is reused, or, under
-// GODEBUG=clobberfree=1, until the next collection.
+// of reach: they last until their memory is reused, or, under [Erasing],
+// until the next collection.
 func (d *Draft) Erase() { clear(d.Seeds[:]) }
