@@ -47,9 +47,11 @@ func OpenDir(path string) (*Dir, error) {
 // ReadFile implements [Folder].
 func (d *Dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(filepath.Join(d.path, name)) }
 
-// WriteFile implements [Folder].
+// WriteFile implements [Folder]. It overwrites the version that it replaces: an
+// old outbox would say which texts this client published.
 func (d *Dir) WriteFile(name string, data []byte) error {
-	return durable.WriteFile(filepath.Join(d.path, name), data)
+	path := filepath.Join(d.path, name)
+	return durable.Shred(path, func() error { return durable.WriteFile(path, data) })
 }
 
 // Close lets another client use the folder.

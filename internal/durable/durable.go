@@ -36,6 +36,28 @@ func WriteFile(path string, data []byte) error {
 	return SyncDir(filepath.Dir(path))
 }
 
+// Shred calls unlink, which is to replace or remove the small file at path, and
+// if that succeeds overwrites the bytes that the file had. That defeats tools that
+// recover deleted files from most disks, but not snapshots, copy-on-write file
+// systems or the spare blocks of flash memory. So its failure is no error.
+func Shred(path string, unlink func() error) error {
+	info, err := os.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() || runtime.GOOS == "windows" { // which cannot replace an open file
+		return unlink()
+	}
+	old, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return unlink()
+	}
+	defer old.Close()
+	if err := unlink(); err != nil {
+		return err
+	}
+	old.Write(make([]byte, info.Size()))
+	old.Sync() // or the zeros would be dropped with the file
+	return nil
+}
+
 // MkdirAll creates a folder and any missing parents.
 func MkdirAll(dir string) error {
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {

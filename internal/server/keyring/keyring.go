@@ -53,11 +53,15 @@ func Open(dir string) (*Keyring, error) {
 		serial, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), suffix), 10, 64)
 		if secret, err := submission.ParseSealingSecret(data); err == nil && path == k.path(serial) {
 			k.keys = append(k.keys, key{serial, secret.Public(), secret})
-		} else if err := durable.Remove(path); err != nil {
+		} else if err := destroy(path); err != nil {
 			return nil, err
 		}
 	}
 	return k, nil
+}
+
+func destroy(path string) error {
+	return durable.Shred(path, func() error { return durable.Remove(path) })
 }
 
 func (k *Keyring) path(serial uint64) string {
@@ -113,7 +117,7 @@ func (k *Keyring) Erase(newest uint64, named [][]byte) error {
 	for _, key := range k.all() {
 		if key.serial >= newest || slices.ContainsFunc(named, func(p []byte) bool { return bytes.Equal(p, key.public) }) {
 			kept = append(kept, key)
-		} else if err := durable.Remove(k.path(key.serial)); err != nil {
+		} else if err := destroy(k.path(key.serial)); err != nil {
 			return err
 		}
 	}
