@@ -27,9 +27,6 @@ import (
 var ErrNotPublished = errors.New("not published yet")
 
 const (
-	// faulty is how many of a federation's servers may be down, behind or lying.
-	faulty = federation.Size - federation.Quorum
-
 	hedge    = 250 * time.Millisecond // before a silent server's neighbour is asked too
 	rest     = 500 * time.Millisecond // least time between two requests to a failing server
 	longPoll = 10 * time.Second       // how long a server is asked to hold a request
@@ -61,7 +58,7 @@ func NewReader(fed *federation.Federation, urls ...string) *Reader {
 		r.urls = append(r.urls, strings.TrimSuffix(url, "/"))
 	}
 	if len(urls) == 0 {
-		r.spare = faulty
+		r.spare = federation.Faulty
 		for _, server := range fed.Servers {
 			r.urls = append(r.urls, server.URL)
 		}
@@ -152,7 +149,7 @@ func (r *Reader) race(ctx context.Context, req request) (*record.Round, error) {
 	// A server that withholds looks like one that waits. Of three, one is honest.
 	width := len(r.urls)
 	if req.wait {
-		width = faulty + 1
+		width = federation.Faulty + 1
 	}
 	answers := make(chan answer, len(r.urls))
 	due := make([]time.Time, len(r.urls))

@@ -13,26 +13,33 @@
 // GODEBUG=clobberfree=1,gcshrinkstackoff=1,asyncpreemptoff=1. Without that,
 // keys that open earlier rounds linger in freed memory.
 //
-// The rules are in docs/protocol.md, "The client".
+// # Reading the code
+//
+// The rules are in docs/protocol.md, "The client", and each of its parts has a file:
+//
+//	join.go     Joining
+//	queue.go    The outbox: the only code that sees a post
+//	records.go  Following the bulletin
+//	entry.go    Choosing an entry
+//	submit.go   Getting into a round
+//	clock.go    The client's clock
+//	folder.go   The client's folder
+//
+// The loop in session.go applies the rules, in the terms that link.go defines.
+// While it runs, socket.go does all the talking.
 package client
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
-	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/wire"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 // Config is what a client needs. Only Folder is required.
@@ -51,13 +58,6 @@ type Config struct {
 	// own work, which it cannot delay, and may call the client's methods.
 	OnEvent func(Event)
 }
-
-var (
-	// ErrFull is returned by [Client.Post] when 64 posts are waiting.
-	ErrFull = outbox.ErrFull
-	// ErrStopped is returned by [Client.Post] once [Client.Run] has ended.
-	ErrStopped = errors.New("the client has stopped: start it again to post")
-)
 
 // A Client is one member of the crowd. Its methods may be called concurrently.
 type Client struct {
@@ -124,98 +124,4 @@ func (c *Client) Run(ctx context.Context) error {
 	err := c.save() // with or without posts, like every other write
 	c.events.wait()
 	return err
-}
-
-// A PostID names a post in events, across restarts too. It never leaves the
-// client, and is never zero.
-type PostID uint64
-
-// Post accepts a text of 1 to 160 bytes, and returns at once. It causes no
-// write and no message: the text is safe from a crash only after its [Queued]
-// event, which comes with the next round's write. Posts go out one a round,
-// oldest first, until each is published, which happens exactly once.
-func (c *Client) Post(text string) (PostID, error) {
-	id := PostID(max(random(), 1))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.stopped {
-		return 0, ErrStopped
-	}
-	if err := c.state.Outbox.Add(uint64(id), text); err != nil {
-		return 0, err
-	}
-	c.unsaved = append(c.unsaved, id)
-	c.events.add(Event{Kind: Accepted, Post: id})
-	return id, nil
-}
-
-// A Waiting post is one that has not been seen published.
-type Waiting struct {
-	ID   PostID
-	Text string
-}
-
-// Waiting returns the queue, oldest first.
-func (c *Client) Waiting() (queue []Waiting) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, p := range c.state.Outbox.Posts() {
-		queue = append(queue, Waiting{PostID(p.ID), p.Text})
-	}
-	return queue
-}
-
-// save writes an image of the whole queue.
-func (c *Client) save() error {
-	c.mu.Lock()
-	file, included := c.id.SealState(c.state), len(c.unsaved)
-	c.mu.Unlock()
-	if err := c.folder.WriteFile(folder.OutboxFile, file); err != nil {
-		return fmt.Errorf("cannot write to the folder (%w): make room on its disk", err)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, id := range c.unsaved[:included] {
-		c.events.add(Event{Kind: Queued, Post: id})
-	}
-	c.unsaved = c.unsaved[included:]
-	return nil
-}
-
-func random() uint64 {
-	var b [8]byte
-	rand.Read(b[:])
-	return binary.BigEndian.Uint64(b[:])
-}
-
-// Status is how the client is doing. None of it depends on the queue.
-type Status struct {
-	Enrolled bool
-	Number   uint32 // the client's number in the ledger, if Enrolled
-	Entry    int    // the server it is connected to, from 1 to 7, or 0
-	Proxied  bool
-
-	// Stalled means that the federation is publishing nothing for now.
-	Stalled bool
-	// Problem is anything else that keeps the client out of rounds. It keeps trying.
-	Problem error
-
-	// Round is the one now filling, if Terms has a deadline. The next table leaves
-	// at Moment, if that is known, with any post accepted until just before.
-	Round  uint64
-	Terms  record.Terms
-	Moment time.Time
-
-	Crowd          int           // participants in the last round verified
-	ClockError     time.Duration // add it to this machine's time to get the servers'
-	Sent, Received int64         // bytes, since Open
-}
-
-// Status returns the client's status.
-func (c *Client) Status() Status {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	s := c.status
-	s.Sent, s.Received = c.sent.Load(), c.received.Load()
-	return s
 }

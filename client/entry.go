@@ -1,56 +1,18 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // This file chooses whom to talk to (docs/protocol.md, "Choosing an entry").
 
 // believed is how many servers must say a thing for one of them to be honest.
-const believed = federation.Size - federation.Quorum + 1
-
-// What keeps a client out of rounds. See [Status.Problem] and [Join].
-var (
-	ErrUnreachable = errors.New("no server can be reached: check the network, and the proxy if there is one")
-	ErrExcluded    = errors.New("this client was excluded for a malformed table: ask your newsroom for a new invitation")
-	ErrSuspended   = errors.New("the newsroom that invited you is suspended: ask it what to do")
-	ErrUsed        = errors.New("the invitation has already been used: ask your newsroom for another")
-	ErrInvalid     = errors.New("the federation does not accept the invitation: ask your newsroom for another")
-
-	errStalled = errors.New("the federation is stalled: try again later")
-
-	refusals = map[wire.Reason]error{wire.Invalid: ErrInvalid, wire.Used: ErrUsed, wire.NoQuota: ErrInvalid, wire.Withdrawn: ErrSuspended}
-)
-
-// complaint returns why a server says that it cannot serve the client, or nil.
-func complaint(m *wire.Status) error {
-	switch {
-	case m.Standing == wire.Excluded:
-		return ErrExcluded
-	case m.Standing == wire.Suspended:
-		return ErrSuspended
-	case m.Stalled:
-		return errStalled
-	}
-	return nil
-}
-
-// A peer is what the client knows of one server.
-type peer struct {
-	server int
-	link   *link // or nil
-	sample sample
-
-	trouble  error // what went wrong there last, or nil
-	since    time.Time
-	failures int       // since it last delivered something co-signed
-	retry    time.Time // not before then is it dialled as an entry
-}
+const believed = federation.Faulty + 1
 
 // chooseEntry makes the entry the first server in the client's order that is
 // fit. A client so returns to its own first choice when that has recovered.
@@ -68,7 +30,7 @@ func (s *session) chooseEntry() {
 			}
 			return
 		}
-		if s.entry == nil && p.link != nil && p.link.status != nil {
+		if s.entry == nil && p.link.greeted() {
 			s.entry = p.link // better than none: it will say when it recovers
 		}
 		if s.pending(p.link) {
@@ -79,8 +41,11 @@ func (s *session) chooseEntry() {
 
 // fit reports whether a link can be the entry.
 func (s *session) fit(l *link) bool {
-	return l != nil && l.status != nil && l.status.Standing == wire.Enrolled && !l.status.Stalled &&
-		(l.owed.IsZero() || !s.due(l.owed.Add(s.prompt)))
+	if !l.callsUs(wire.Enrolled) || l.status.Stalled {
+		return false
+	}
+	late := l.exchange == owesAnswer && s.due(l.offeredAt.Add(s.prompt))
+	return !late
 }
 
 // pending reports whether a link is new, and may be about to become fit.
@@ -88,22 +53,17 @@ func (s *session) pending(l *link) bool {
 	switch {
 	case l == nil:
 		return false
-	case l.status == nil:
+	case !l.greeted():
 		return !s.due(l.opened.Add(s.prompt))
 	}
-	enrolling := l.status.Standing == wire.Unknown && !s.state.Confirmed && l.refusal == nil && !l.status.Stalled
+	enrolling := l.callsUs(wire.Unknown) && !s.state.Confirmed && l.refusal == nil && !l.status.Stalled
 	return enrolling && !s.due(l.opened.Add(3*s.patience))
 }
 
-// needed reports whether there is a reason to keep a link open.
-func (s *session) needed(l *link) bool {
-	return l == s.entry || l.helper || s.pending(l) || s.awaited(l)
-}
-
 func (s *session) onStatus(l *link, m *wire.Status) {
-	if l.status == nil {
+	if !l.greeted() {
 		s.compareClocks(l, m)
-		if m.Standing == wire.Unknown && l.owed.IsZero() {
+		if m.Standing == wire.Unknown && l.exchange == idle {
 			l.send(&wire.Enrol{Enrolment: s.id.Enrolment})
 		}
 	}
@@ -117,64 +77,34 @@ func (s *session) onStatus(l *link, m *wire.Status) {
 
 // blame notes a server's trouble, and backs off from it.
 func (s *session) blame(p *peer, trouble error) {
-	wait := min(s.prompt<<min(p.failures, 10), 2*s.period)
-	wait = s.between(wait/2, wait)
+	longest := min(s.prompt<<min(p.failures, 10), 2*s.period)
+	wait := s.between(longest/2, longest)
 	if s.entry == nil && trouble == ErrUnreachable {
-		// The fault may be ours, and then trying burdens nobody. Be back in time for
-		// the next record, without which no post of that round can go again.
-		wait = min(wait, s.between(s.period/4, s.period/2))
-		if r := s.round(s.want); r != nil && s.local(r.terms.Deadline).After(s.now) {
-			wait = min(wait, s.local(r.terms.Deadline).Sub(s.now)+s.between(s.period/100, s.period/20))
-		}
+		wait = min(wait, s.offlineWait())
 	}
 	p.trouble, p.since, p.retry = trouble, s.now, s.now.Add(wait)
 	p.failures++
 }
 
-// trouble returns what was recently wrong with a server, or nil.
-func (s *session) trouble(p *peer) error {
-	if p.link != nil && p.link == s.entry || s.now.Sub(p.since) < 3*s.period+4*s.patience {
+// offlineWait is the longest back-off of a client that has no entry. The fault
+// may be its own, and then trying burdens nobody. It must be back in time for the
+// next record, without which no post of that round can go again.
+func (s *session) offlineWait() time.Duration {
+	wait := s.between(s.period/4, s.period/2)
+	if r := s.round(s.want); r != nil && s.deadline(r).After(s.now) {
+		wait = min(wait, s.deadline(r).Sub(s.now)+s.between(s.period/100, s.period/20))
+	}
+	return wait
+}
+
+// recentTrouble returns what was lately wrong with a server, or nil. The entry's
+// trouble does not age: it would have said if that had passed.
+func (s *session) recentTrouble(p *peer) error {
+	isEntry := s.entry != nil && s.entry == p.link
+	if isEntry || s.now.Sub(p.since) < 3*s.period+4*s.patience {
 		return p.trouble
 	}
 	return nil
-}
-
-// dropDead ends the links that have kept the client waiting for too long. Others
-// were asked long before, so this can be generous to slow networks.
-func (s *session) dropDead() {
-	for _, p := range s.peers {
-		l := p.link
-		if l == nil {
-			continue
-		}
-		moved, writing := l.progress()
-		if l.status == nil && s.due(l.opened.Add(4*s.patience)) ||
-			l.status != nil && !l.owed.IsZero() && s.due(l.owed.Add(2*s.patience)) ||
-			l.status != nil && writing && s.due(moved.Add(2*s.patience)) {
-			s.drop(l)
-		}
-	}
-}
-
-// drop ends a link that has failed.
-func (s *session) drop(l *link) {
-	if l.status == nil || complaint(l.status) == nil && l.refusal == nil {
-		s.blame(l.peer, ErrUnreachable)
-	}
-	s.hangUp(l)
-}
-
-func (s *session) hangUp(l *link) {
-	p := l.peer
-	if (!l.owed.IsZero() || l.status != nil && l.status.Standing == wire.Unknown) && !p.retry.After(s.now) {
-		s.blame(p, p.trouble) // or it would be dialled again at once
-	}
-	l.close()
-	p.link = nil
-	if s.entry == l {
-		s.entry = nil
-	}
-	s.wake = s.now // the rules that have run in this step may want another link
 }
 
 // shun moves a server to the end of the order. Nobody is ever given up on, and
@@ -183,31 +113,19 @@ func (s *session) shun(p *peer) {
 	s.peers = append(slices.DeleteFunc(s.peers, func(q *peer) bool { return q == p }), p)
 }
 
-// diagnose says what is wrong, believing no fewer than three servers.
-func (s *session) diagnose() (stalled bool, problem error) {
-	count := func(trouble error) (n int) {
-		for _, p := range s.peers {
-			if s.trouble(p) == trouble {
-				n++
-			}
-		}
-		return n
+// judgeEntry shuns the server through which the client missed a published round,
+// or which has let three records in a row come from others.
+func (s *session) judgeEntry(from *link, r *record.Round) {
+	from.outrun = 0
+	if s.fit(from) {
+		from.peer.failures = 0
 	}
-	if s.entry == nil && count(ErrUnreachable) >= federation.Quorum {
-		return false, ErrUnreachable
+	if own := s.round(r.Number); own != nil && own.awaitsReceipt() && r.Outcome == record.Published {
+		s.shun(own.first)
 	}
-	problem = s.diskErr
-	if !s.fit(s.entry) {
-		stalled = count(errStalled) > 0 && count(errStalled)+count(ErrUnreachable) >= believed
-		for _, err := range []error{ErrInvalid, ErrUsed, ErrSuspended, ErrExcluded} {
-			if count(err) >= believed {
-				problem = err
-			}
+	if l := s.entry; l != nil && l != from {
+		if l.outrun++; l.outrun >= 3 {
+			s.shun(l.peer)
 		}
 	}
-	// An entry that claims to be well cannot hide a stall for long.
-	if r := s.round(s.want); r != nil && s.entry != nil && s.due(s.local(r.terms.Deadline).Add(2*s.period)) {
-		stalled = stalled || s.due(r.learned.Add(2*s.period))
-	}
-	return stalled, problem
 }

@@ -19,7 +19,6 @@ import (
 const (
 	fetchTimeout = 45 * time.Second // allows for Tor
 	enrolTimeout = 90 * time.Second
-	maxFile      = 1 << 20
 )
 
 // Join sets up a new client in cfg.Folder. It fetches the federation that the
@@ -159,7 +158,7 @@ func fetchCopy(ctx context.Context, web *http.Client, url string) *federation.Fe
 		return nil
 	}
 	defer response.Body.Close()
-	file, err := io.ReadAll(io.LimitReader(response.Body, maxFile))
+	file, err := io.ReadAll(io.LimitReader(response.Body, federation.MaxFile))
 	if err != nil {
 		return nil
 	}

@@ -18,8 +18,8 @@ import (
 // A session is one call of Run. One goroutine owns all of it, and wakes only
 // for a message or for a time that some rule is waiting for.
 //
-// The rules decide when and to whom the client speaks, and none of them can see
-// the queue. Only build and settle touch that, and they return nothing to them.
+// The rules decide when and to whom the client speaks. None of them sees the
+// queue, and none waits for the network.
 type session struct {
 	*Client
 	ctx        context.Context
@@ -31,12 +31,7 @@ type session struct {
 	now  time.Time // when this step began
 	wake time.Time // the earliest time that a rule of this step waits for
 	clock
-
-	// The waits, all of which follow from the period.
-	period   time.Duration
-	patience time.Duration // for receipts, after the last byte
-	prompt   time.Duration // for a greeting or an answer, before asking another server
-	lead     time.Duration // to build a submission and sync the outbox
+	waits
 
 	peers []*peer // all seven, in this client's order of preference
 	entry *link
@@ -50,21 +45,31 @@ type session struct {
 	diskErr error
 }
 
-func newSession(ctx context.Context, c *Client) *session {
-	s := &session{Client: c, ctx: ctx, hooks: trace.From(ctx), arrivals: make(chan arrival), period: c.fed.Period}
-	s.patience = max(s.period/7, 2*time.Second)
-	s.prompt = s.patience / 2
-	s.lead = min(max(s.period/100, 100*time.Millisecond), s.period/10)
+// waits all follow from the period.
+type waits struct {
+	period   time.Duration
+	patience time.Duration // for receipts, after the last byte
+	prompt   time.Duration // for a greeting or an answer, before asking another server
+	lead     time.Duration // to build a submission and sync the outbox
+}
 
+func waitsFor(period time.Duration) waits {
+	patience := max(period/7, 2*time.Second)
+	return waits{period, patience, patience / 2, min(max(period/100, 100*time.Millisecond), period/10)}
+}
+
+func newSession(ctx context.Context, c *Client) *session {
+	s := &session{Client: c, ctx: ctx, hooks: trace.From(ctx), arrivals: make(chan arrival), waits: waitsFor(c.fed.Period)}
 	var seed [32]byte
-	if crand.Read(seed[:]); s.hooks.Seed != nil {
+	crand.Read(seed[:])
+	if s.hooks.Seed != nil {
 		seed = *s.hooks.Seed
 	}
 	s.rand = rand.New(rand.NewChaCha8(seed))
 	for _, i := range s.rand.Perm(federation.Size) {
 		s.peers = append(s.peers, &peer{server: i + 1})
 	}
-	s.want = c.state.Outbox.Resume()
+	s.want = c.resume()
 	s.askAt = time.Now().Add(2 * s.patience)
 	s.tick()
 	return s
@@ -102,15 +107,20 @@ func (s *session) step() {
 		}
 	}
 	for _, p := range s.peers {
-		if l := p.link; l != nil && l.status != nil {
-			if !s.needed(l) {
-				s.hangUp(l)
-			} else if l == s.entry || l.helper {
-				s.follow(l)
-			}
+		switch l := p.link; {
+		case !l.greeted():
+		case !s.needed(l):
+			s.hangUp(l)
+		case l == s.entry || l.helper:
+			s.follow(l)
 		}
 	}
 	s.report()
+}
+
+// needed reports whether there is a reason to keep a link open.
+func (s *session) needed(l *link) bool {
+	return l == s.entry || l.helper || s.pending(l) || s.mayBringReceipt(l)
 }
 
 // due reports whether t has come. If not, there will be a step when it has.
@@ -131,7 +141,7 @@ func (s *session) between(low, high time.Duration) time.Duration {
 
 func (s *session) receive(a arrival) {
 	l, err := a.link, a.err
-	if l.peer.link != l {
+	if !l.open() {
 		return // closed since
 	}
 	if err == nil {
@@ -159,7 +169,7 @@ func (s *session) handle(l *link, m wire.Message) error {
 		s.onStatus(l, m)
 		return nil
 	}
-	if l.status == nil {
+	if !l.greeted() {
 		return errors.New("no greeting")
 	}
 	switch m := m.(type) {
@@ -176,32 +186,4 @@ func (s *session) handle(l *link, m wire.Message) error {
 		return errors.New("unexpected message")
 	}
 	return nil
-}
-
-// report brings the public Status up to date.
-func (s *session) report() {
-	stalled, problem := s.diagnose()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	old := s.status
-	next := Status{
-		Enrolled: old.Enrolled || s.fit(s.entry), Number: s.state.Number, Proxied: old.Proxied,
-		Stalled: stalled, Problem: problem, Crowd: s.crowd, ClockError: s.offset,
-	}
-	if s.entry != nil {
-		next.Entry = s.entry.peer.server
-	}
-	for _, r := range []*round{s.round(s.want + 1), s.round(s.want)} {
-		if r != nil && !s.due(s.local(r.terms.Deadline)) {
-			next.Round, next.Terms = r.number, r.terms
-			if r.number >= s.state.Outbox.Unused() {
-				next.Moment = r.moment
-			}
-		}
-	}
-	s.status = next
-	if next.Enrolled != old.Enrolled || next.Entry != old.Entry || next.Round != old.Round || !next.Moment.Equal(old.Moment) ||
-		stalled != old.Stalled || problem != old.Problem || next.ClockError != old.ClockError {
-		s.events.add(Event{Kind: Changed})
-	}
 }

@@ -1,174 +1,248 @@
 package client
 
 import (
-	"crypto/rand"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/table"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// This file gets one submission into a round (docs/protocol.md, "Getting into a round").
-
-const maxUploads = 3 // so that one goes to an honest server
+// This file gets one submission into a round (docs/protocol.md, "Getting into a
+// round"). The client builds it once, at the round's moment, and offers its header
+// to one server after another. It uploads the body to those that ask, and stops
+// for nothing but a receipt or the deadline.
 
 // An attempt is the client's part in one round.
 type attempt struct {
 	body   *submission.Submission // nil before it is built, and once it is of no use
 	member receipt.Member
 	post   PostID // for events only
+	saved  bool   // a receipt has come
 
-	first    *peer // the server that had the first offer
-	offered  [federation.Size]bool
-	uploaded [federation.Size]bool
-	holds    [federation.Size]bool // it was sent the body, or says that it is admitted
-	again    bool                  // offered has been cleared for another pass
+	// Offers go round the servers in passes.
+	first     *peer     // had the round's first offer
+	offered   serverSet // in this pass
+	laterPass bool
+	turn      *link     // has the latest offer, until it answers with anything but "send"
+	next      time.Time // when the next offer is due
+
 	uploads  int
-	saved    bool
-
-	last     *link     // had the latest offer
+	uploaded serverSet
+	admitted serverSet // those that say that the submission is in the round
 	upload   *link     // had the latest upload
-	uploadBy time.Time // when that server's turn ends, even if the upload still moves
-	next     time.Time // not before then is the next offer made
+	uploadBy time.Time // when that server's time ends, even if the upload still moves
 }
+
+type serverSet [federation.Size]bool
+
+func (set *serverSet) add(p *peer)      { set[p.server-1] = true }
+func (set *serverSet) has(p *peer) bool { return set[p.server-1] }
+
+// awaitsReceipt reports whether the header is out, and no receipt has come.
+func (a *attempt) awaitsReceipt() bool { return a.first != nil && !a.saved }
 
 // contribute takes a round as far as the time allows.
 func (s *session) contribute(r *round) {
-	moment, deadline := s.local(r.moment), s.local(r.terms.Deadline)
-	if r.saved || r.number+1 < s.state.Outbox.Unused() || s.due(deadline) {
+	if s.over(r) {
 		s.finish(r)
 		return
 	}
-	if r.number >= s.state.Outbox.Unused() {
-		if !s.due(moment.Add(-s.lead)) || !s.state.Confirmed && !s.fit(s.entry) {
-			return
-		}
-		// The time to send is fixed before the queue is looked at, and leaves
-		// slack, so that how long the building takes does not show.
-		if r.next = moment; s.now.Sub(moment) > -s.lead/2 {
-			r.next = s.now.Add(s.lead / 2)
-		}
+	if s.unbuilt(r) && s.timeToBuild(r) {
+		r.next = s.timeToSend(r)
 		s.diskErr = s.build(r)
 	}
-	if r.body != nil && s.impatient(r) {
-		s.offer(r)
+	if r.body == nil || s.waitsForUpload(r) || s.waitsForTurn(r) {
+		return
 	}
+	s.wake = s.now // to wait for whatever is started here
+	if l := s.invitation(r); l != nil {
+		s.upload(r, l)
+	} else if p := s.nextToOffer(r); p != nil {
+		s.offer(r, p)
+	} else {
+		s.startPass(r)
+	}
+}
+
+// over reports whether there is nothing more to send in a round.
+func (s *session) over(r *round) bool {
+	overtaken := r.number+1 < s.unused() // a later round has been built
+	return r.saved || overtaken || s.due(s.deadline(r))
 }
 
 // finish frees a submission, and hangs up on servers that still expect it.
 func (s *session) finish(r *round) {
-	for _, p := range s.peers {
-		if r.body != nil && p.link != nil && p.link.invited {
-			s.hangUp(p.link)
-		}
+	if r.body != nil {
+		s.declineInvitations()
 	}
 	r.body = nil
 }
 
-// build makes the round's only submission, and syncs the outbox. If that fails
-// nothing is sent, because a restart would not know of it.
-func (s *session) build(r *round) error {
-	coins := random()
-	s.mu.Lock()
-	post := s.state.Outbox.Take(r.number, r.terms.Chance, uint16(coins>>32), uint32(coins))
-	s.mu.Unlock()
+// Building.
 
-	scheme := submission.Scheme{Federation: s.id.Federation, Round: r.number, Shape: table.ShapeFor(r.terms.Capacity)}
-	entry := scheme.Shape.NewEntry(post.Post, post.Sent, rand.Reader)
-	body, err := scheme.Build(s.state.Number, s.id.Key, &s.sealer, r.terms.SealingKeys, entry)
-	if err == nil {
-		err = s.save()
-	}
-	if err != nil {
-		return err
-	}
-	r.body, r.post = body, PostID(post.ID)
-	r.member = receipt.Member{Client: s.state.Number, Header: body.Header.Hash()}
-	s.tell(r, Event{Kind: Sent})
-	return nil
+func (s *session) unbuilt(r *round) bool { return r.number >= s.unused() }
+
+// timeToBuild reports whether the moment is at most a lead away, and the client
+// has a number to put in its header.
+func (s *session) timeToBuild(r *round) bool {
+	return s.due(s.local(r.moment).Add(-s.lead)) && (s.state.Confirmed || s.fit(s.entry))
 }
 
-// tell reports an event about the round's post, if it has one.
-func (s *session) tell(r *round, e Event) {
-	if e.Post, e.Round = r.post, r.number; r.post != 0 {
-		s.events.add(e)
+// timeToSend returns the moment, or later if that leaves under half a lead. It is
+// fixed before the queue is looked at, so how long building takes does not show.
+func (s *session) timeToSend(r *round) time.Time {
+	moment, soonest := s.local(r.moment), s.now.Add(s.lead/2)
+	if soonest.After(moment) {
+		return soonest
 	}
+	return moment
 }
 
-// impatient reports whether it is time to turn to another server. It is not
-// while an upload to a working server moves, or may yet bring receipts: one slow
-// block must not make the whole crowd upload again.
-func (s *session) impatient(r *round) bool {
-	if l := r.upload; working(l) {
-		if moved, _ := l.progress(); !s.due(moved.Add(s.patience)) && !s.due(r.uploadBy) {
-			return false
-		}
+// Waiting.
+
+// waitsForUpload reports whether an upload to a working server moves, or may yet
+// bring receipts. One slow block must not make the whole crowd upload again.
+func (s *session) waitsForUpload(r *round) bool {
+	if !r.upload.working() {
+		return false
 	}
-	if l := r.last; l != nil && (l.invited && open(l) || !open(l) || l == r.upload) {
-		return true
-	}
-	return s.due(r.next)
+	moved, _ := r.upload.progress()
+	return !s.due(moved.Add(s.patience)) && !s.due(r.uploadBy)
 }
 
-func open(l *link) bool { return l != nil && l.peer.link == l }
+// waitsForTurn reports whether it is too soon to go on. A server's turn ends
+// early when it hangs up, asks for the body, or has had its time with the body.
+func (s *session) waitsForTurn(r *round) bool {
+	if l := r.turn; l != nil && (!l.open() || l.invitesBody() || l == r.upload) {
+		return false
+	}
+	return !s.due(r.next)
+}
 
-func working(l *link) bool { return open(l) && l.status != nil && complaint(l.status) == nil }
+// Offering the header.
 
-// offer sends the body to a server that has asked for it, or else the header to
-// one that has not seen it.
-func (s *session) offer(r *round) {
-	s.wake = s.now // to wait for whatever is started here
-	var choice *peer
+// nextToOffer returns the first server that is yet to have an offer in this pass,
+// taking those with recent trouble last. It returns nil at the end of the pass.
+func (s *session) nextToOffer(r *round) (troubled *peer) {
 	for _, p := range s.peers {
-		if l := p.link; l != nil && l.invited {
-			if r.uploads < maxUploads {
-				s.upload(r, l)
-				return
-			}
-			s.hangUp(l)
-		}
-		if r.offered[p.server-1] || !s.mayOffer(r, p) {
-			continue
-		}
-		if choice == nil || !s.promising(choice) && s.promising(p) {
-			choice = p
+		switch {
+		case r.offered.has(p) || !s.mayOffer(r, p):
+		case s.promising(p):
+			return p
+		case troubled == nil:
+			troubled = p
 		}
 	}
-	if choice == nil { // all have been tried: go round again, after a while
-		r.again = true
-		r.offered, r.last, r.next = [federation.Size]bool{}, nil, s.now.Add(s.between(s.prompt, s.patience))
-		return
-	}
-	if choice.link == nil {
-		s.connect(choice)
-	}
-	if r.first == nil {
-		r.first = choice
-	}
-	l := choice.link
-	r.offered[choice.server-1], r.last, r.next = true, l, s.now.Add(s.prompt)
-	if l == r.upload {
-		r.upload = nil // its time is up, and this offer must not restart it
-	}
-	l.owed = s.now
-	l.send(&wire.Offer{Header: r.body.Header.Bytes(), Again: r.uploads > 0})
+	return troubled
 }
 
 // mayOffer reports whether an offer to p could be of use. The first pass of a
 // round overrides the back-off from troubles that pass by themselves.
 func (s *session) mayOffer(r *round, p *peer) bool {
 	if l := p.link; l != nil {
-		return l.owed.IsZero() && (l.status == nil || working(l)) // or it will say when it recovers
+		return l.exchange == idle && (!l.greeted() || l.working()) // or it will say when it recovers
 	}
-	return !p.retry.After(s.now) || !r.again && (p.trouble == ErrUnreachable || p.trouble == errStalled)
+	passing := p.trouble == ErrUnreachable || p.trouble == errStalled
+	return !p.backedOff(s.now) || passing && !r.laterPass
 }
 
 // promising reports whether nothing is known against a server.
 func (s *session) promising(p *peer) bool {
-	return s.fit(p.link) || s.trouble(p) == nil && (p.link == nil || s.pending(p.link))
+	if s.fit(p.link) {
+		return true
+	}
+	return s.recentTrouble(p) == nil && (p.link == nil || s.pending(p.link))
+}
+
+// offer sends p the header, and gives it a prompt to answer.
+func (s *session) offer(r *round, p *peer) {
+	if p.link == nil {
+		s.connect(p)
+	}
+	if r.first == nil {
+		r.first = p
+	}
+	l := p.link
+	if l == r.upload {
+		r.upload = nil // its time is up, and this offer must not restart it
+	}
+	r.offered.add(p)
+	r.turn, r.next = l, s.now.Add(s.prompt)
+	l.exchange, l.offeredAt = owesAnswer, s.now
+	l.send(&wire.Offer{Header: r.body.Header.Bytes(), Again: r.uploads > 0})
+}
+
+// startPass goes round the servers again, after a while.
+func (s *session) startPass(r *round) {
+	r.offered, r.laterPass = serverSet{}, true
+	r.turn, r.next = nil, s.now.Add(s.between(s.prompt, s.patience))
+}
+
+// onAnswer never ends the attempt, for any answer may be a lie.
+func (s *session) onAnswer(l *link, m *wire.Answer) {
+	if l.exchange != owesAnswer {
+		return
+	}
+	// Capped, so that when every server is slow an upload still gets some time.
+	l.exchange, l.took = idle, min(s.now.Sub(l.offeredAt), s.prompt)
+	r := s.round(m.Round)
+	switch {
+	case m.Reply == wire.Send && r != nil && r.mayUpload(l.peer):
+		l.exchange = wantsBody
+		if r.uploads == 0 {
+			r.turn = l // the first upload need not wait for a later offer's answer
+		}
+		return
+	case m.Reply == wire.Send:
+		s.hangUp(l) // the only way to decline
+	case m.Reply == wire.Admitted && r != nil:
+		r.admitted.add(l.peer)
+	}
+	if r != nil && r.turn == l {
+		s.endTurn(r, m.Reply)
+	}
+}
+
+// endTurn makes the next offer due at once, unless receipts may be on their way.
+// Then it is due a patience after the last.
+func (s *session) endTurn(r *round, reply wire.Reply) {
+	passedOn := r.uploads > 0 && reply == wire.Admitted
+	r.next = s.now
+	if r.upload.working() || passedOn {
+		r.next = s.now.Add(s.patience - r.turn.took)
+	}
+	r.turn = nil
+}
+
+// Uploading the body.
+
+// mayUpload reports whether p may have the body: no server twice, and three at most.
+func (a *attempt) mayUpload(p *peer) bool {
+	return a.body != nil && a.uploads < wire.MaxUploads && !a.uploaded.has(p)
+}
+
+// invitation returns the first link that has asked for the body, or nil. Once
+// the round's uploads are used up, it declines them all instead.
+func (s *session) invitation(r *round) *link {
+	if r.uploads >= wire.MaxUploads {
+		s.declineInvitations()
+	}
+	for _, p := range s.peers {
+		if p.link.invitesBody() {
+			return p.link
+		}
+	}
+	return nil
+}
+
+func (s *session) declineInvitations() {
+	for _, p := range s.peers {
+		if p.link.invitesBody() {
+			s.hangUp(p.link)
+		}
+	}
 }
 
 func (s *session) upload(r *round, l *link) {
@@ -177,46 +251,21 @@ func (s *session) upload(r *round, l *link) {
 		messages = append(messages, &wire.Packet{Sealed: l.repeats.Shorten(i+1, packet)})
 	}
 	l.send(messages...)
-	l.invited, r.uploaded[l.peer.server-1], r.last, r.upload = false, true, l, l
+	l.exchange = idle
+	r.turn, r.upload = l, l
+	r.uploaded.add(l.peer)
 	r.uploads++
-	r.holds[l.peer.server-1] = true
 	// A server that answers and reads just fast enough gets, for that and for its
 	// receipts, half of the time that is left. Two such leave time for a third.
 	began := s.now.Add(-l.took)
-	r.uploadBy = began.Add(max(s.patience, s.local(r.terms.Deadline).Sub(began)/2))
+	r.uploadBy = began.Add(max(s.patience, s.deadline(r).Sub(began)/2))
 }
 
-func (s *session) onAnswer(l *link, m *wire.Answer) {
-	if l.owed.IsZero() {
-		return
-	}
-	// Capped, so that when every server is slow an upload still gets some time.
-	l.owed, l.took = time.Time{}, min(s.now.Sub(l.owed), s.prompt)
-	r := s.round(m.Round)
-	switch {
-	case m.Reply == wire.Send && r != nil && r.body != nil && r.uploads < maxUploads && !r.uploaded[l.peer.server-1]:
-		if l.invited = true; r.uploads == 0 {
-			r.last = l // the first upload need not wait for a later offer's answer
-		}
-		return
-	case m.Reply == wire.Send:
-		s.hangUp(l) // the only way to decline
-	case m.Reply == wire.Admitted && r != nil:
-		r.holds[l.peer.server-1] = true
-	}
-	if r == nil || r.last != l {
-		return
-	}
-	// No answer ends the attempt, for any may be a lie. While a working server has
-	// the body, or one may have passed it on, the next offer waits its turn.
-	if r.last, r.next = nil, s.now; working(r.upload) || r.uploads > 0 && m.Reply == wire.Admitted {
-		r.next = s.now.Add(s.patience - l.took)
-	}
-}
+// The receipt.
 
 func (s *session) onReceipt(l *link, m *wire.Receipt) error {
 	r := s.round(m.Round)
-	if r == nil || r.first == nil || r.saved {
+	if r == nil || !r.awaitsReceipt() {
 		return nil
 	}
 	proof, err := receipt.Parse(m.Bytes)
@@ -233,11 +282,15 @@ func (s *session) onReceipt(l *link, m *wire.Receipt) error {
 	return nil
 }
 
-// awaited reports whether a link may still bring a receipt.
-func (s *session) awaited(l *link) bool {
+// mayBringReceipt reports whether a link has a part in a round that awaits one.
+// A receipt may come up to a patience after the deadline.
+func (s *session) mayBringReceipt(l *link) bool {
 	for _, r := range s.rounds {
-		if r != nil && !r.saved && (l == r.last || l.invited || !l.owed.IsZero() || r.holds[l.peer.server-1]) &&
-			r.first != nil && !s.due(s.local(r.terms.Deadline).Add(s.patience)) {
+		if r == nil || !r.awaitsReceipt() {
+			continue
+		}
+		involved := l == r.turn || l.exchange != idle || r.uploaded.has(l.peer) || r.admitted.has(l.peer)
+		if involved && !s.due(s.deadline(r).Add(s.patience)) {
 			return true
 		}
 	}

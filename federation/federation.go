@@ -27,10 +27,13 @@ import (
 )
 
 const (
-	// Size is the number of servers, of which at most two may be faulty.
+	// Size is the number of servers.
 	Size = 7
+	// Faulty is how many of them may be down, behind or lying. Of any Faulty+1,
+	// one is honest.
+	Faulty = 2
 	// Quorum is the number of servers that every decision needs.
-	Quorum = 5
+	Quorum = Size - Faulty
 
 	// MaxCapacity is the most posts that a round's table can be sized for.
 	MaxCapacity = 7000

@@ -26,7 +26,7 @@ type Invitation struct {
 
 const (
 	invitationPrefix = "lanternwall1"
-	invitationURLs   = 3 // so that one of them is not faulty
+	invitationURLs   = Faulty + 1
 	checksumSize     = 4
 )
 

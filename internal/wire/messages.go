@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/lanternwall/lanternwall/internal/field"
+import (
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/field"
+)
 
 // A Message is a pointer to one of the structs in this file. Each lists its
 // fields once, in walk, which serves for both reading and writing.
@@ -129,6 +132,10 @@ func (m *Offer) walk(c *coder) {
 	c.bytes(&m.Header)
 	c.bool(&m.Again)
 }
+
+// MaxUploads is how many bodies a client sends in one round, so that one goes to
+// an honest server. No server takes more than that from it.
+const MaxUploads = federation.Faulty + 1
 
 // Reply is what a server thinks of an Offer.
 type Reply uint8

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A socket does a link's I/O. One goroutine dials and then reads, and another
+// lives while there is something to write, so that no server can block the session.
+type socket struct {
+	close   context.CancelFunc
+	writers *sync.WaitGroup
+
+	mu    sync.Mutex
+	conn  wire.Conn      // nil while dialling
+	queue []wire.Message // the first is being written
+	moved time.Time      // when the network last took bytes
+}
+
+// An arrival is a message from a link, or the error that ended it.
+type arrival struct {
+	link    *link
+	message wire.Message
+	err     error
+}
+
+// openSocket dials an address for l. What comes of it goes to s.arrivals.
+func (s *session) openSocket(l *link, address string) *socket {
+	ctx, cancel := context.WithCancel(s.ctx)
+	k, server := &socket{close: cancel, writers: &s.goroutines}, l.peer.server
+	deliver := func(m wire.Message, err error) (more bool) {
+		select {
+		case s.arrivals <- arrival{l, m, err}:
+			return err == nil
+		case <-ctx.Done():
+			return false
+		}
+	}
+	s.goroutines.Go(func() {
+		conn, err := s.dialSocket(ctx, k, server, address)
+		if err != nil {
+			deliver(nil, err)
+			return
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		k.start(conn)
+		for deliver(conn.Receive(record.MaxRound + wire.Small)) {
+		}
+	})
+	return k
+}
+
+func (s *session) dialSocket(ctx context.Context, k *socket, server int, address string) (wire.Conn, error) {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := s.dial(ctx, network, address)
+		return &meter{conn, s.Client, k}, err
+	}
+	conn, err := wire.Dial(ctx, dial, address, s.id.Key, s.fed.Server(server).Identity)
+	if err == nil && s.hooks.Conn != nil {
+		conn = s.hooks.Conn(server, s.id.Key, conn)
+	}
+	return conn, err
+}
+
+func (k *socket) start(conn wire.Conn) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.conn = conn; len(k.queue) > 0 {
+		k.writers.Go(k.write)
+	}
+}
+
+// send queues messages, even before the connection is up.
+func (k *socket) send(messages ...wire.Message) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.queue) == 0 && k.conn != nil {
+		k.moved = time.Now()
+		k.writers.Go(k.write)
+	}
+	k.queue = append(k.queue, messages...)
+}
+
+func (k *socket) write() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for len(k.queue) > 0 {
+		m := k.queue[0]
+		k.mu.Unlock()
+		err := k.conn.Send(m)
+		k.mu.Lock()
+		if k.queue = k.queue[1:]; err != nil {
+			k.conn.Close() // the reader reports it
+			break
+		}
+	}
+	k.queue = nil
+}
+
+// progress returns when the network last took bytes, and whether more wait.
+func (k *socket) progress() (moved time.Time, writing bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.moved, len(k.queue) > 0
+}
+
+// A meter counts a socket's bytes, and notes that its upload is moving.
+type meter struct {
+	net.Conn
+	client *Client
+	socket *socket
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	n, err := m.Conn.Read(p)
+	m.client.received.Add(int64(n))
+	return n, err
+}
+
+func (m *meter) Write(p []byte) (written int, err error) {
+	const step = 32 << 10 // half a second of a thin uplink
+	for written < len(p) && err == nil {
+		var n int
+		n, err = m.Conn.Write(p[written:min(written+step, len(p))])
+		written += n
+		m.client.sent.Add(int64(n))
+		m.socket.mu.Lock()
+		m.socket.moved = time.Now()
+		m.socket.mu.Unlock()
+	}
+	return written, err
+}
