@@ -46,8 +46,8 @@ class Wall:
             raise RuntimeError(f"{' '.join(map(str, args))}: {done.stderr}")
         return done
 
-    def spawn(self, args, **streams):
-        child = subprocess.Popen([self.program, *map(str, args)], cwd=self.folder, stdin=subprocess.DEVNULL, **streams)
+    def spawn(self, args, **options):
+        child = subprocess.Popen([self.program, *map(str, args)], cwd=self.folder, stdin=subprocess.DEVNULL, **options)
         self.children.append(child)
         return child
 
@@ -234,6 +234,18 @@ def collect(w):
         w.note("log", name=log.name, has_text="источника" in log.read_text())
 
 
+def read_through_proxy(w):
+    """Note what a SOCKS proxy is asked for when `read` is told to use it."""
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        proxy.settimeout(30)
+        env = {"HTTP_PROXY": f"socks5://127.0.0.1:{proxy.getsockname()[1]}"}
+        w.spawn(["read", "--server", "http://wall.invalid"], env=env, stderr=subprocess.DEVNULL)
+        with proxy.accept()[0] as caller:
+            caller.recv(256)
+            caller.sendall(b"\5\0")
+            w.note("proxy", request=caller.recv(256).decode("latin-1"))
+
+
 def brief(line):
     r = json.loads(line)
     return {k: r[k] for k in ("round", "status", "outcome", "closed", "posts", "nonces", "participants", "convicted", "signers")}
@@ -297,6 +309,8 @@ def check(record):
 
     if {e["file"]: e["status"] == 0 for e in by["verify"]} != {"true": True, "forged": False}:
         yield "verify refused the bulletin, or took a forgery"
+    if "wall.invalid" not in by["proxy"][0]["request"]:
+        yield "read did not leave the name to the proxy"
     if by["reuse"][0]["status"] == 0:
         yield "an invitation worked twice"
     if any(e["files"] != by["folder"][0]["files"] for e in by["folder"]):
@@ -324,6 +338,7 @@ def main(program, folder):
         for thread in threads:
             thread.join()
         collect(w)
+        read_through_proxy(w)
     finally:
         stop.set()
         record = list(w.record)

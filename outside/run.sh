@@ -9,7 +9,7 @@ out=${1:-$(mktemp -d)}
 mkdir -p "$out" && out=$(cd "$out" && pwd)
 names=("${@:2}")
 if [ ${#names[@]} = 0 ]; then # the longest first
-	names=(long-pause censored blackbox hoarders theseus blackouts amnesia fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
+	names=(long-pause censored blackbox hoarders stampede theseus blackouts amnesia fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
 fi
 
 commit=$(git -C "$here" rev-parse --short HEAD)
@@ -26,6 +26,11 @@ play() {
 	else
 		if ! "$out/lanternwall" drill "$here/workloads/$1.json" --out "$out/$1" >"$out/$1.log" 2>&1; then
 			echo "FAIL $1: the drill itself says so, in $out/$1.log"
+			status=1
+		fi
+		# The drill lets a server end while its disk is full. The operator's guide says that it recovers by itself.
+		if ! python3 -c 'import json, sys; sys.exit(bool(json.load(sys.stdin)["server_exits"]))' <"$out/$1/report.json"; then
+			echo "FAIL $1: a server ended by itself"
 			status=1
 		fi
 		python3 -B "$here/check.py" "$here/workloads/$1.json" "$out/$1/history.jsonl" || status=1
