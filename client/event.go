@@ -41,7 +41,8 @@ type Event struct {
 
 // events delivers events in order, on a goroutine that lasts while there are
 // any. A callback that ran on the client's own goroutine would make it slower
-// in just those rounds that have a post.
+// in just those rounds that have a post. So would starting the goroutine: events
+// about no post are therefore queued like the rest, and dropped on delivery.
 type events struct {
 	deliver func(Event)
 	running sync.WaitGroup
@@ -68,7 +69,9 @@ func (q *events) drain() {
 	for len(q.pending) > 0 {
 		e := q.pending[0]
 		q.mu.Unlock()
-		q.deliver(e)
+		if e.Post != 0 || e.Kind == Verified || e.Kind == Changed {
+			q.deliver(e)
+		}
 		q.mu.Lock()
 		q.pending = q.pending[1:]
 	}

@@ -59,7 +59,7 @@ func (c *Client) Waiting() (queue []Waiting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.state.Outbox.Posts() {
-		queue = append(queue, Waiting{PostID(p.ID), p.Text})
+		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text})
 	}
 	return queue
 }
@@ -103,7 +103,7 @@ func (s *session) build(r *round) error {
 	s.mu.Unlock()
 
 	scheme := submission.Scheme{Federation: s.id.Federation, Round: r.number, Shape: table.ShapeFor(r.terms.Capacity)}
-	entry := scheme.Shape.NewEntry(post.Post, post.Sent, rand.Reader)
+	entry := scheme.Shape.Place(&post.Padded, rand.Reader)
 	body, err := scheme.Build(s.state.Number, s.id.Key, &s.sealer, r.terms.SealingKeys, entry)
 	if err == nil {
 		err = s.save()
@@ -119,10 +119,8 @@ func (s *session) build(r *round) error {
 
 // tell reports an event about the round's post, if it has one.
 func (s *session) tell(r *round, e Event) {
-	if r.post != 0 {
-		e.Post, e.Round = r.post, r.number
-		s.events.add(e)
-	}
+	e.Post, e.Round = r.post, r.number
+	s.events.add(e)
 }
 
 // settle tells the outbox of a verified record. It is the only way in which a
@@ -134,16 +132,15 @@ func (s *session) settle(r *record.Round) {
 	id, published := s.state.Outbox.Settle(&r.Record)
 	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number}
 	switch own := s.round(r.Number); {
-	case id == 0:
-		return
-	case published:
-		e.Kind = Published
 	case r.Outcome != record.Published:
 		e.Why = r.Outcome.Reason()
 	case r.Unrecovered > 0 && (own == nil || own.saved):
 		e.Why = "other posts jammed its cells in the table"
 	default:
 		e.Why = "it did not reach five servers before the round closed"
+	}
+	if published {
+		e.Kind, e.Why = Published, ""
 	}
 	s.events.add(e)
 }

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"io"
 	"math/bits"
@@ -17,24 +16,47 @@ type Entry struct {
 	Text  [TextWords]field.Word
 }
 
-// NewEntry returns an entry that carries post in cells drawn from rand or, if
-// real is false, the empty entry. It does the same work in both cases, and
-// erases the result with a mask.
-//
-// The caller has checked a real post with [record.CheckText]. NewEntry panics
-// if rand fails, which crypto/rand never does.
+// A Padded is a post in a form of one size, which can be handled without looking
+// at its length. With a Length of zero it is no post.
+type Padded struct {
+	Length uint8
+	Text   [record.MaxText]byte // zeros after Length
+	Nonce  uint32
+}
+
+// Pad pads a post that has passed [record.CheckText]. Its time shows the length.
+func Pad(post record.Post) Padded {
+	p := Padded{Length: uint8(len(post.Text)), Nonce: post.Nonce}
+	copy(p.Text[:], post.Text)
+	return p
+}
+
+// Post is the inverse of [Pad].
+func (p *Padded) Post() record.Post {
+	return record.Post{Text: string(p.Text[:min(p.Length, record.MaxText)]), Nonce: p.Nonce}
+}
+
+// NewEntry is [Shape.Place] for a post or, if real is false, for none. It is for
+// those who need not hide which.
 func (s Shape) NewEntry(post record.Post, real bool, rand io.Reader) Entry {
+	if !real {
+		post = record.Post{}
+	}
+	padded := Pad(post)
+	return s.Place(&padded, rand)
+}
+
+// Place returns an entry that carries post in cells drawn from rand or, for no
+// post, the empty entry. It does the same work in both cases, and erases the
+// result with a mask. It panics if rand fails, which crypto/rand never does.
+func (s Shape) Place(post *Padded, rand io.Reader) Entry {
 	var random [8 * Lanes]byte
+	defer clear(random[:])
 	if _, err := io.ReadFull(rand, random[:]); err != nil {
 		panic("table: no randomness: " + err.Error())
 	}
-	var mask field.Word
-	if real { // compiles to a zero extension, not a branch
-		mask = 1
-	}
-	mask = -mask
-
-	e := Entry{Text: pack(post)}
+	mask := ^maskIfEqual(field.Word(post.Length), 0)
+	e := Entry{Text: post.pack()}
 	for i := range e.Text {
 		e.Text[i] &= mask
 	}
@@ -67,16 +89,16 @@ const (
 	packedBytes = nonceOffset + 4
 )
 
+func pack(post record.Post) [TextWords]field.Word {
+	padded := Pad(post)
+	return padded.pack()
+}
+
 // pack takes the same steps whatever the text and its length.
-func pack(post record.Post) (words [TextWords]field.Word) {
-	var b [packedBytes]byte
-	b[0] = byte(len(post.Text))
-	text := post.Text + "\x00" // so that there is a zero to pad with
-	for i := range record.MaxText {
-		inside := subtle.ConstantTimeLessOrEq(i, len(post.Text))
-		b[1+i] = text[subtle.ConstantTimeSelect(inside, i, len(post.Text))]
-	}
-	binary.BigEndian.PutUint32(b[nonceOffset:], post.Nonce)
+func (p *Padded) pack() (words [TextWords]field.Word) {
+	b := [packedBytes]byte{p.Length}
+	copy(b[1:], p.Text[:])
+	binary.BigEndian.PutUint32(b[nonceOffset:], p.Nonce)
 	for i, octet := range b {
 		word, shift := 8*i/wordBits, 8*i%wordBits
 		words[word] |= field.Word(octet) << shift & (1<<wordBits - 1)

@@ -28,11 +28,11 @@ func TestExactlyOnce(t *testing.T) {
 			p := box.Take(r.Number, chance, 1<<15, uint32(r.Number))
 			image = box.Image()
 			for _, p := range box.Posts() {
-				queued[p.Text] = true
+				queued[p.Post().Text] = true
 			}
-			if p.Sent && admitted && outcome == record.Published {
-				r.Posts = []record.Post{p.Post}
-				published[p.Text]++
+			if p.ID != 0 && admitted && outcome == record.Published {
+				r.Posts = []record.Post{p.Post()}
+				published[p.Post().Text]++
 			}
 			records = append(records, r)
 		}
@@ -70,7 +70,7 @@ func TestChanceIsExact(t *testing.T) {
 		for draw := range record.Certain {
 			var box Outbox
 			box.Add(1, "x")
-			if box.Take(2, chance, uint16(draw), 0).Sent {
+			if box.Take(2, chance, uint16(draw), 0).ID != 0 {
 				sent++
 			}
 		}
@@ -114,8 +114,8 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 			}
 			next := box.Take(6, record.Certain, 0, 0)
 			box.Settle(lost) // it carries the terms of round 7
-			if after := box.Take(7, record.Certain, 0, 0); next.Sent || !after.Sent {
-				t.Errorf("%v, record in time %v: sent in round 6 %v, in round 7 %v", verdict.Outcome, prompt, next.Sent, after.Sent)
+			if after := box.Take(7, record.Certain, 0, 0); next.ID != 0 || after.ID == 0 {
+				t.Errorf("%v, record in time %v: sent in round 6 %v, in round 7 %v", verdict.Outcome, prompt, next.ID != 0, after.ID != 0)
 			}
 		}
 	}
