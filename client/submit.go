@@ -1,167 +1,271 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// This file gets one submission into a round (docs/protocol.md, "Getting into a round").
-
-const maxUploads = 3 // of one part
+// This file gets one submission into a round (docs/protocol.md, "Getting into a
+// round"). The client builds it once, at the round's moment, and offers its header
+// to one server after another. It uploads the body to those that ask, and stops
+// for nothing but a receipt or the deadline.
 
 // An attempt is the client's part in one round.
 type attempt struct {
 	body   *submission.Submission // nil before it is built, and once it is of no use
 	member receipt.Member
 	post   PostID // for events only
+	saved  bool   // a receipt has come
 
-	start time.Time // not before then is anything sent
-	first *peer     // the server that was first asked for the receipt
-	parts [federation.Size]part
-	chase time.Time // when to ask others for the receipt; zero until five hold their parts
-	saved bool
+	// Offers go round the servers in passes.
+	first     *peer     // had the round's first offer
+	offered   serverSet // in this pass
+	laterPass bool
+	turn      *link     // has the latest offer, until it answers with anything but "send"
+	next      time.Time // when the next offer is due
+
+	uploads  int
+	uploaded serverSet
+	admitted serverSet // those that say that the submission is in the round
+	upload   *link     // had the latest upload
+	uploadBy time.Time // when that server's time ends, even if the upload still moves
 }
 
-// A part is what the client owes one server.
-type part struct {
-	link    *link     // that it is under way on, or nil
-	next    time.Time // not before then is it offered again
-	uploads int
-	held    bool  // the server says so
-	asked   *link // on which the server was asked for the receipt
-}
+type serverSet [federation.Size]bool
+
+func (set *serverSet) add(p *peer)      { set[p.server-1] = true }
+func (set *serverSet) has(p *peer) bool { return set[p.server-1] }
+
+// awaitsReceipt reports whether the header is out, and no receipt has come.
+func (a *attempt) awaitsReceipt() bool { return a.first != nil && !a.saved }
 
 // contribute takes a round as far as the time allows.
 func (s *session) contribute(r *round) {
-	moment, deadline := s.local(r.moment), s.local(r.terms.Deadline)
-	if r.saved && !r.underWay() || r.number+1 < s.unused() || s.due(deadline) {
+	if s.over(r) {
 		s.finish(r)
 		return
 	}
-	if s.unbuilt(r) {
-		if !s.due(moment.Add(-s.lead)) || !s.state.Confirmed && !s.fit(s.entry) {
-			return
-		}
-		// The time to send is fixed before the queue is looked at, and leaves
-		// slack, so that how long the building takes does not show.
-		if r.start = moment; s.now.Sub(moment) > -s.lead/2 {
-			r.start = s.now.Add(s.lead / 2)
-		}
+	if s.unbuilt(r) && s.timeToBuild(r) {
+		r.next = s.timeToSend(r)
 		s.diskErr = s.build(r)
 	}
-	if r.body == nil || r.saved || !s.due(r.start) {
+	if r.body == nil || s.waitsForUpload(r) || s.waitsForTurn(r) {
 		return
 	}
-	if r.first == nil {
-		if r.first = s.peers[0]; s.entry != nil {
-			r.first = s.entry.peer
-		}
+	s.wake = s.now // to wait for whatever is started here
+	if l := s.invitation(r); l != nil {
+		s.upload(r, l)
+	} else if p := s.nextToOffer(r); p != nil {
+		s.offer(r, p)
+	} else {
+		s.startPass(r)
 	}
-	for _, p := range s.peers {
-		s.deliver(r, p)
-	}
-	s.chaseReceipt(r)
 }
 
-// underWay reports whether some server is still being sent its part. That goes
-// on after the receipt, or the server would have to fetch three from its peers.
-func (r *round) underWay() bool {
-	return slices.ContainsFunc(r.parts[:], func(p part) bool { return p.link.open() })
+// over reports whether there is nothing more to send in a round.
+func (s *session) over(r *round) bool {
+	overtaken := r.number+1 < s.unused() // a later round has been built
+	return r.saved || overtaken || s.due(s.deadline(r))
 }
 
-// finish frees a submission.
+// finish frees a submission, and hangs up on servers that still expect it.
 func (s *session) finish(r *round) {
-	for i := range r.parts {
-		r.parts[i].link = nil
+	if r.body != nil {
+		s.declineInvitations()
 	}
 	r.body = nil
 }
 
-// deliver offers a server its part, unless it has it or is being sent it.
-func (s *session) deliver(r *round, p *peer) {
-	part := &r.parts[p.server-1]
-	if !part.held && !part.link.open() && part.uploads < maxUploads && s.due(part.next) {
-		s.offer(r, p, p == r.first)
-	}
+// Building.
+
+func (s *session) unbuilt(r *round) bool { return r.number >= s.unused() }
+
+// timeToBuild reports whether the moment is at most a lead away, and the client
+// has a number to put in its header.
+func (s *session) timeToBuild(r *round) bool {
+	return s.due(s.local(r.moment).Add(-s.lead)) && (s.state.Confirmed || s.fit(s.entry))
 }
 
-// chaseReceipt asks two more servers for a receipt that is overdue, so that one
-// of the three asked is honest.
-func (s *session) chaseReceipt(r *round) {
-	if r.chase.IsZero() || !s.due(r.chase) {
-		return
+// timeToSend returns the moment, or later if that leaves under half a lead. It is
+// fixed before the queue is looked at, so how long building takes does not show.
+func (s *session) timeToSend(r *round) time.Time {
+	moment, soonest := s.local(r.moment), s.now.Add(s.lead/2)
+	if soonest.After(moment) {
+		return soonest
 	}
-	r.chase = s.now.Add(s.patience)
-	asked := 0
+	return moment
+}
+
+// Waiting.
+
+// waitsForUpload reports whether an upload to a working server moves, or may yet
+// bring receipts. One slow block must not make the whole crowd upload again.
+func (s *session) waitsForUpload(r *round) bool {
+	if !r.upload.working() {
+		return false
+	}
+	moved, _ := r.upload.progress()
+	return !s.due(moved.Add(s.patience)) && !s.due(r.uploadBy)
+}
+
+// waitsForTurn reports whether it is too soon to go on. A server's turn ends
+// early when it hangs up, asks for the body, or has had its time with the body.
+func (s *session) waitsForTurn(r *round) bool {
+	if l := r.turn; l != nil && (!l.open() || l.invitesBody() || l == r.upload) {
+		return false
+	}
+	return !s.due(r.next)
+}
+
+// Offering the header.
+
+// nextToOffer returns the first server that is yet to have an offer in this pass,
+// taking those with recent trouble last. It returns nil at the end of the pass.
+func (s *session) nextToOffer(r *round) (troubled *peer) {
 	for _, p := range s.peers {
-		if part := &r.parts[p.server-1]; asked < 2 && part.held && !part.link.open() && !part.asked.open() {
-			s.offer(r, p, true)
-			asked++
+		switch {
+		case r.offered.has(p) || !s.mayOffer(r, p):
+		case s.promising(p):
+			return p
+		case troubled == nil:
+			troubled = p
 		}
 	}
+	return troubled
 }
 
-// offer shows a server the header, over a new connection unless it is the entry.
-// A server has too few files to stay connected to every client.
-func (s *session) offer(r *round, p *peer, wantReceipt bool) {
-	s.wake = s.now // to wait for whatever is started here
+// mayOffer reports whether an offer to p could be of use. The first pass of a
+// round overrides the back-off from troubles that pass by themselves.
+func (s *session) mayOffer(r *round, p *peer) bool {
+	if l := p.link; l != nil {
+		return l.exchange == idle && (!l.greeted() || l.working()) // or it will say when it recovers
+	}
+	passing := p.trouble == ErrUnreachable || p.trouble == errStalled
+	return !p.backedOff(s.now) || passing && !r.laterPass
+}
+
+// promising reports whether nothing is known against a server.
+func (s *session) promising(p *peer) bool {
+	if s.fit(p.link) {
+		return true
+	}
+	return s.recentTrouble(p) == nil && (p.link == nil || s.pending(p.link))
+}
+
+// offer sends p the header, and gives it a prompt to answer.
+func (s *session) offer(r *round, p *peer) {
 	if p.link == nil {
 		s.connect(p)
 	}
-	l, part := p.link, &r.parts[p.server-1]
-	part.link, part.next = l, s.now.Add(s.between(s.prompt, s.patience))
-	l.exchange, l.offeredAt = owesAnswer, s.now
-	if wantReceipt {
-		part.asked = l
+	if r.first == nil {
+		r.first = p
 	}
-	l.send(&wire.Offer{Header: r.body.Header.Bytes(), Receipt: wantReceipt})
+	l := p.link
+	if l == r.upload {
+		r.upload = nil // its time is up, and this offer must not restart it
+	}
+	r.offered.add(p)
+	r.turn, r.next = l, s.now.Add(s.prompt)
+	l.exchange, l.offeredAt = owesAnswer, s.now
+	l.send(&wire.Offer{Header: r.body.Header.Bytes(), Again: r.uploads > 0})
 }
 
-// onAnswer hears the reply to an offer, or to the part that followed it.
+// startPass goes round the servers again, after a while.
+func (s *session) startPass(r *round) {
+	r.offered, r.laterPass = serverSet{}, true
+	r.turn, r.next = nil, s.now.Add(s.between(s.prompt, s.patience))
+}
+
+// onAnswer never ends the attempt, for any answer may be a lie.
 func (s *session) onAnswer(l *link, m *wire.Answer) {
-	l.exchange = idle
-	r, server := s.round(m.Round), l.peer.server
-	if r == nil || r.parts[server-1].link != l {
-		if m.Reply == wire.Send {
-			s.hangUp(l) // the only way to decline
-		}
+	if l.exchange != owesAnswer {
 		return
 	}
-	part := &r.parts[server-1]
+	// Capped, so that when every server is slow an upload still gets some time.
+	l.exchange, l.took = idle, min(s.now.Sub(l.offeredAt), s.prompt)
+	r := s.round(m.Round)
 	switch {
-	case m.Reply == wire.Send && part.uploads >= maxUploads:
-		s.hangUp(l)
-	case m.Reply == wire.Send:
-		part.uploads++
-		fragment := make(field.Vector, share.FragmentLen(len(r.body.Ciphertext)))
-		share.Fragment(fragment, r.body.Ciphertext, server)
-		l.send(&wire.Ciphertext{Words: fragment}, &wire.Packet{Sealed: l.repeats.Shorten(server, r.body.Packets[server-1])})
-		return
-	case m.Reply == wire.Admitted:
-		part.held = true
-	}
-	part.link = nil
-	held := 0
-	for _, part := range r.parts {
-		if part.held {
-			held++
+	case m.Reply == wire.Send && r != nil && r.mayUpload(l.peer):
+		l.exchange = wantsBody
+		if r.uploads == 0 {
+			r.turn = l // the first upload need not wait for a later offer's answer
 		}
+		return
+	case m.Reply == wire.Send:
+		s.hangUp(l) // the only way to decline
+	case m.Reply == wire.Admitted && r != nil:
+		r.admitted.add(l.peer)
 	}
-	if held >= federation.Quorum && r.chase.IsZero() {
-		r.chase = s.now.Add(s.patience)
+	if r != nil && r.turn == l {
+		s.endTurn(r, m.Reply)
 	}
 }
+
+// endTurn makes the next offer due at once, unless receipts may be on their way.
+// Then it is due a patience after the last.
+func (s *session) endTurn(r *round, reply wire.Reply) {
+	passedOn := r.uploads > 0 && reply == wire.Admitted
+	r.next = s.now
+	if r.upload.working() || passedOn {
+		r.next = s.now.Add(s.patience - r.turn.took)
+	}
+	r.turn = nil
+}
+
+// Uploading the body.
+
+// mayUpload reports whether p may have the body: no server twice, and three at most.
+func (a *attempt) mayUpload(p *peer) bool {
+	return a.body != nil && a.uploads < wire.MaxUploads && !a.uploaded.has(p)
+}
+
+// invitation returns the first link that has asked for the body, or nil. Once
+// the round's uploads are used up, it declines them all instead.
+func (s *session) invitation(r *round) *link {
+	if r.uploads >= wire.MaxUploads {
+		s.declineInvitations()
+	}
+	for _, p := range s.peers {
+		if p.link.invitesBody() {
+			return p.link
+		}
+	}
+	return nil
+}
+
+func (s *session) declineInvitations() {
+	for _, p := range s.peers {
+		if p.link.invitesBody() {
+			s.hangUp(p.link)
+		}
+	}
+}
+
+func (s *session) upload(r *round, l *link) {
+	messages := []wire.Message{&wire.Ciphertext{Words: r.body.Ciphertext}}
+	for i, packet := range r.body.Packets {
+		messages = append(messages, &wire.Packet{Sealed: l.repeats.Shorten(i+1, packet)})
+	}
+	l.send(messages...)
+	l.exchange = idle
+	r.turn, r.upload = l, l
+	r.uploaded.add(l.peer)
+	r.uploads++
+	// A server that answers and reads just fast enough gets, for that and for its
+	// receipts, half of the time that is left. Two such leave time for a third.
+	began := s.now.Add(-l.took)
+	r.uploadBy = began.Add(max(s.patience, s.deadline(r).Sub(began)/2))
+}
+
+// The receipt.
 
 func (s *session) onReceipt(l *link, m *wire.Receipt) error {
 	r := s.round(m.Round)
-	if r == nil || r.first == nil || r.saved {
+	if r == nil || !r.awaitsReceipt() {
 		return nil
 	}
 	proof, err := receipt.Parse(m.Bytes)
@@ -178,21 +282,17 @@ func (s *session) onReceipt(l *link, m *wire.Receipt) error {
 	return nil
 }
 
-// mayBringReceipt reports whether a link is carrying a part, or may still bring a receipt.
+// mayBringReceipt reports whether a link has a part in a round that awaits one.
+// A receipt may come up to a patience after the deadline.
 func (s *session) mayBringReceipt(l *link) bool {
 	for _, r := range s.rounds {
-		if r == nil {
+		if r == nil || !r.awaitsReceipt() {
 			continue
 		}
-		part := &r.parts[l.peer.server-1]
-		if l == part.link || l == part.asked && !r.saved && !s.due(s.local(r.terms.Deadline).Add(s.patience)) {
+		involved := l == r.turn || l.exchange != idle || r.uploaded.has(l.peer) || r.admitted.has(l.peer)
+		if involved && !s.due(s.deadline(r).Add(s.patience)) {
 			return true
 		}
 	}
 	return false
 }
-
-// awaitsReceipt reports whether the header is out, and no receipt has come.
-func (a *attempt) awaitsReceipt() bool { return a.first != nil && !a.saved }
-
-func (s *session) unbuilt(r *round) bool { return r.number >= s.unused() }

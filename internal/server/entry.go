@@ -1,14 +1,21 @@
 package server
 
 import (
+	"sync/atomic"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// maxUploads is how many parts a server takes from one client in one round.
-const maxUploads = 3
+const (
+	// maxUploads is how many bodies a server takes from one client in one round.
+	maxUploads = 3
+	// maxBacklog is the longest that forwards wait while the links keep up.
+	maxBacklog = 500 * time.Millisecond
+)
 
 // offer answers a client's header, and takes the body if the round needs it.
 // See "Submitting" in docs/protocol.md.
@@ -31,7 +38,7 @@ func (c *session) offer(m *wire.Offer) error {
 	case r == nil:
 		reply = wire.Early
 	default:
-		reply = r.consider(id, hash, standing)
+		reply = r.consider(id, hash, standing, s.overloaded(r, m.Again))
 	}
 	if err := c.conn.Send(&wire.Answer{Round: header.Round, Reply: reply}); err != nil {
 		return err
@@ -40,12 +47,11 @@ func (c *session) offer(m *wire.Offer) error {
 		return nil
 	}
 	if reply == wire.Send {
-		if err := c.takePart(r, header, hash); err != nil {
+		body, err := c.readBody(r, header)
+		if err != nil {
 			return err
 		}
-	}
-	if !m.Receipt {
-		return nil
+		r.forward(body, hash)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -54,52 +60,99 @@ func (c *session) offer(m *wire.Offer) error {
 	return nil
 }
 
+// overloaded reports whether a body would only add to a jam on the links: it
+// could not be forwarded before the deadline, or it is a second copy. When the
+// links are full, receipts are late for everyone, and if everyone then uploaded
+// again nobody would be admitted at all.
+func (s *server) overloaded(r *round, again bool) bool {
+	backlog := s.links.Backlog()
+	return backlog > maxBacklog && (again || s.Now().Add(backlog).After(r.terms.Deadline))
+}
+
 // consider decides what to say to an authentic header.
-func (r *round) consider(client uint32, hash [32]byte, standing wire.Standing) wire.Reply {
+func (r *round) consider(client uint32, hash [32]byte, standing wire.Standing, overloaded bool) wire.Reply {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p, admitted := r.admitted[client]
-	ours := admitted && p.member().Header == hash
-	have := r.held[client]
 	switch {
-	case have != nil && have.hash == hash && have.fragment != nil, ours && r.closed():
+	case admitted && p.member().Header == hash:
 		return wire.Admitted
 	case r.closed():
 		return wire.Closed
-	case admitted && !ours || standing != wire.Enrolled || r.uploads[client] >= maxUploads:
+	case admitted || standing != wire.Enrolled || r.uploads[client] >= maxUploads:
 		return wire.Refused
+	case overloaded:
+		return wire.Stalled
 	}
 	r.uploads[client]++
 	return wire.Send
 }
 
-// takePart reads this server's fragment and packet, and says whether it holds them.
-func (c *session) takePart(r *round, header *submission.Header, hash [32]byte) error {
+// readBody reads a ciphertext and seven packets. Nothing is forwarded before all
+// of it is here, so a client that drops out costs the other servers nothing.
+func (c *session) readBody(r *round, header *submission.Header) (*submission.Submission, error) {
 	c.conn.SetReadDeadline(time.Now().Add(c.s.fed.Period))
 	defer c.conn.SetReadDeadline(time.Time{})
-	m, err := c.conn.Receive(wire.Small + 8*r.scheme.FragmentLen())
+	words := r.scheme.Shape.Words()
+	m, err := c.conn.Receive(wire.Small + 8*words)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	fragment, ok := m.(*wire.Ciphertext)
-	if !ok {
-		return errUnexpected
+	ciphertext, ok := m.(*wire.Ciphertext)
+	if !ok || len(ciphertext.Words) != words {
+		return nil, errUnexpected
 	}
-	if m, err = c.conn.Receive(wire.Small); err != nil {
-		return err
+	body := &submission.Submission{Header: header, Ciphertext: ciphertext.Words}
+	for i := range body.Packets {
+		if m, err = c.conn.Receive(wire.Small); err != nil {
+			return nil, err
+		}
+		packet, ok := m.(*wire.Packet)
+		if !ok {
+			return nil, errUnexpected
+		}
+		if body.Packets[i] = c.repeats.Restore(i+1, packet.Sealed); body.Packets[i] == nil {
+			return nil, errUnexpected
+		}
 	}
-	packet, ok := m.(*wire.Packet)
-	if !ok {
-		return errUnexpected
+	return body, nil
+}
+
+// stillNeeds reports whether a client's submission is or can be in the audit.
+func (r *round) stillNeeds(client uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, admitted := r.admitted[client]
+	return r.undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.view.Buckets))
+}
+
+// forward sends each peer its part of a submission, and holds this server's.
+func (r *round) forward(body *submission.Submission, hash [32]byte) {
+	s, header := r.s, body.Header.Bytes()
+	// Whoever cuts the seventh fragment is the last to need the ciphertext.
+	var cuts atomic.Int32
+	cut := func(server int) field.Vector {
+		fragment := wire.NewVector(r.scheme.FragmentLen())
+		share.Fragment(fragment, body.Ciphertext, server)
+		if cuts.Add(1) == share.Servers {
+			wire.Recycle(body.Ciphertext)
+		}
+		return fragment
 	}
-	whole := c.repeats.Restore(c.s.self, packet.Sealed)
-	if whole == nil {
-		return errUnexpected
+	for _, to := range s.links.Others() {
+		queued := s.links.Push(to, func(conn wire.Conn) error {
+			if !r.stillNeeds(body.Header.Client) {
+				return nil
+			}
+			fragment := cut(to)
+			defer wire.Recycle(fragment)
+			return r.sendFragment(conn, &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment}, fragment)
+		})
+		if !queued {
+			s.metrics.dropped.Inc()
+		}
 	}
-	reply := wire.Admitted
-	if r.wants(header.Client, hash) && r.hold(header, hash, whole, fragment.Words) != nil {
-		c.s.metrics.rejected.Inc()
-		reply = wire.Refused
+	if r.wants(body.Header.Client, hash) && r.hold(body.Header, hash, body.Packets[s.self-1], cut(s.self)) != nil {
+		s.metrics.rejected.Inc()
 	}
-	return c.conn.Send(&wire.Answer{Round: r.number, Reply: reply})
 }

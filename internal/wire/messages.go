@@ -123,14 +123,14 @@ func (m *Round) walk(c *coder) { c.bytes(&m.Bytes) }
 
 // Offer shows a server a submission's header, and asks if it wants the body.
 type Offer struct {
-	Header  []byte
-	Receipt bool // the client will stay for its receipt
+	Header []byte
+	Again  bool // another server has had the body, and may yet pass it on
 }
 
 func (*Offer) kind() kind { return 6 }
 func (m *Offer) walk(c *coder) {
 	c.bytes(&m.Header)
-	c.bool(&m.Receipt)
+	c.bool(&m.Again)
 }
 
 // MaxUploads is how many bodies a client sends in one round, so that one goes to
@@ -141,8 +141,8 @@ const MaxUploads = federation.Faulty + 1
 type Reply uint8
 
 const (
-	Send     Reply = iota // send this server's fragment and Packet now; another Answer follows
-	Admitted              // this server has its part
+	Send     Reply = iota // send a Ciphertext and seven Packets now
+	Admitted              // already in the round: a Receipt follows
 	Stalled               // this server cannot take submissions now
 	Closed                // the round has closed
 	Early                 // this server does not know the round yet
@@ -161,13 +161,14 @@ func (m *Answer) walk(c *coder) {
 	enum(c, &m.Reply, Refused)
 }
 
-// Ciphertext is one server's fragment of a client's encrypted table.
+// Ciphertext is a client's encrypted table.
 type Ciphertext struct{ Words field.Vector }
 
 func (*Ciphertext) kind() kind      { return 8 }
 func (m *Ciphertext) walk(c *coder) { c.words(&m.Words) }
 
-// Packet is one server's sealed seeds. It follows a Ciphertext.
+// Packet is one server's sealed seeds. Seven follow a Ciphertext, in the
+// servers' order.
 type Packet struct{ Sealed []byte }
 
 func (*Packet) kind() kind      { return 9 }

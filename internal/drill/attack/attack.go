@@ -15,9 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/drill/history"
 	"github.com/lanternwall/lanternwall/internal/drill/run"
 	"github.com/lanternwall/lanternwall/internal/drill/workload"
-	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/table"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -99,16 +97,14 @@ func (a *attacker) attack(ctx context.Context, f *forgery) bool {
 	return len(admitted) > 0
 }
 
-// deliver sends every server its part, and reports whether receipts came.
-func (a *attacker) deliver(ctx context.Context, first int, s *submission.Submission) bool {
-	ctx, cancel := context.WithTimeout(ctx, max(a.run.Workload.Period()/2, 3*time.Second))
-	defer cancel()
-	results := make(chan error, federation.Size)
-	for i := range federation.Size {
-		go func() { results <- a.submit(ctx, nil, after(first, i), s) }()
-	}
-	for range federation.Size {
-		if <-results == nil {
+// deliver tries three servers, of which one is not faulty, until it has receipts.
+func (a *attacker) deliver(ctx context.Context, entry int, s *submission.Submission) bool {
+	patience := max(a.run.Workload.Period()/4, 1500*time.Millisecond)
+	for try := range 3 {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		err := a.submit(ctx, nil, after(entry, 2*try), s)
+		cancel()
+		if err == nil {
 			return true
 		}
 	}
@@ -152,13 +148,13 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 	if err != nil {
 		return err
 	}
-	err = conn.Send(&wire.Offer{Header: s.Header.Bytes(), Receipt: true})
+	err = conn.Send(&wire.Offer{Header: s.Header.Bytes()})
 	for err == nil {
 		var message wire.Message
 		switch message, err = conn.Receive(wire.Small); message := message.(type) {
 		case *wire.Answer:
 			if message.Reply == wire.Send {
-				err = sendPart(conn, server, s)
+				err = sendBody(conn, s)
 			} else if message.Reply != wire.Admitted {
 				err = errTurnedAway
 			}
@@ -173,11 +169,12 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 	return err
 }
 
-func sendPart(conn wire.Conn, server int, s *submission.Submission) error {
-	fragment := make(field.Vector, share.FragmentLen(len(s.Ciphertext)))
-	share.Fragment(fragment, s.Ciphertext, server)
-	if err := conn.Send(&wire.Ciphertext{Words: fragment}); err != nil {
-		return err
+func sendBody(conn wire.Conn, s *submission.Submission) error {
+	err := conn.Send(&wire.Ciphertext{Words: s.Ciphertext})
+	for _, packet := range s.Packets {
+		if err == nil {
+			err = conn.Send(&wire.Packet{Sealed: packet})
+		}
 	}
-	return conn.Send(&wire.Packet{Sealed: s.Packets[server-1]})
+	return err
 }

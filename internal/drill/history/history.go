@@ -157,13 +157,12 @@ type Exit struct {
 
 // Swarm is a sample of a swarm process. Its costs are those since the last sample.
 type Swarm struct {
-	Seconds    float64 `json:"seconds"`
-	Late       float64 `json:"late_s"`  // of this sample: how long a goroutine waits for a core
-	Running    int     `json:"running"` // honest clients
-	CPU        float64 `json:"cpu_s"`
-	Up         float64 `json:"up_bytes"`
-	Down       float64 `json:"down_bytes"`
-	Handshakes float64 `json:"handshakes"`
+	Seconds float64 `json:"seconds"`
+	Late    float64 `json:"late_s"`  // of this sample: how long a goroutine waits for a core
+	Running int     `json:"running"` // honest clients
+	CPU     float64 `json:"cpu_s"`
+	Up      float64 `json:"up_bytes"`
+	Down    float64 `json:"down_bytes"`
 }
 
 // Uploads tells of a swarm's honest submissions to one round.
@@ -174,5 +173,4 @@ type Uploads struct {
 	Bytes     int64  `json:"bytes"`      // of the whole ones, above TCP
 	Missed    []int  `json:"missed"`     // indexes of clients that should have got a receipt, and got none
 	ReceiptMS []int  `json:"receipt_ms"` // for each client, from its first upload's last byte to five receipts
-	WholeMS   []int  `json:"whole_ms"`   // the same, from its first offer
 }

@@ -56,9 +56,8 @@ func (m *member) start(ctx context.Context) {
 		return
 	}
 	m.client.Store(c)
-	hooks := &trace.Hooks{Conn: func(server int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
-		m.swarm.handshakes.Add(1)
-		return &watchedConn{Conn: conn, member: m, server: server}
+	hooks := &trace.Hooks{Conn: func(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
+		return &watchedConn{Conn: conn, member: m}
 	}}
 	m.running.Go(func() {
 		m.swarm.running.Add(1)

@@ -38,7 +38,6 @@ type swarm struct {
 	fail     context.CancelCauseFunc
 
 	up, down   atomic.Int64 // bytes since the last sample
-	handshakes atomic.Int64 // likewise
 	running    atomic.Int64 // clients
 	unfinished atomic.Int64 // posts handed over and not yet published
 	overheard  atomic.Pointer[submission.Submission]
@@ -184,7 +183,7 @@ func (s *swarm) sample(ctx context.Context) {
 		s.recorder.Measure(history.Measure{Swarm: &history.Swarm{
 			Seconds: now.Sub(last).Seconds(), Late: max(now.Sub(last)-s.SampleEvery(), 0).Seconds(),
 			Running: int(s.running.Load()), CPU: cpu - lastCPU,
-			Up: float64(s.up.Swap(0)), Down: float64(s.down.Swap(0)), Handshakes: float64(s.handshakes.Swap(0)),
+			Up: float64(s.up.Swap(0)), Down: float64(s.down.Swap(0)),
 		}})
 		last, lastCPU = now, cpu
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/drill/history"
-	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -23,34 +22,18 @@ var errDropped = errors.New("the drill has dropped this client from the round")
 type uplink struct {
 	sent atomic.Int64
 
-	mu         sync.Mutex
-	busyUntil  time.Time // of a thin uplink
-	downUntil  time.Time // the deadline of the last round that it dropped out of
-	round      uint64    // of its latest offer
-	firstByte  time.Time // of its first offer to that round
-	lastByte   time.Time // of the latest part that went to a server for the first time
-	sentBefore int64
-	dropped    bool
-	parts      map[int]*watchedConn // on which each server's part went
-	overheard  submission.Submission
-	fragments  map[int]field.Vector // three of them, if it is eavesdropped
-	receipts   map[uint64]bool      // by round
+	mu        sync.Mutex
+	busyUntil time.Time       // of a thin uplink
+	downUntil time.Time       // the deadline of the last round that it dropped out of
+	round     uint64          // of its latest whole upload
+	lastByte  time.Time       // of the first whole upload to that round; zero once there is a receipt
+	receipts  map[uint64]bool // by round
 }
 
 func (u *uplink) down() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return time.Now().Before(u.downUntil)
-}
-
-// begin notes an offer to a round.
-func (u *uplink) begin(round uint64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.round != round {
-		u.round, u.firstByte, u.lastByte, u.sentBefore = round, time.Now(), time.Time{}, u.sent.Load()
-		u.dropped, u.parts, u.fragments = false, map[int]*watchedConn{}, map[int]field.Vector{}
-	}
 }
 
 func (m *member) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -119,11 +102,11 @@ type watchedConn struct {
 	wire.Conn
 	member *member
 
-	server int
-
-	mu      sync.Mutex // guards the upload under way
-	header  *submission.Header
-	repeats submission.Repeats
+	mu         sync.Mutex // guards the upload under way
+	upload     submission.Submission
+	packets    int
+	repeats    submission.Repeats
+	sentBefore int64
 }
 
 func (c *watchedConn) Send(message wire.Message) (err error) {
@@ -136,18 +119,25 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 			c.Close()
 			return errDropped
 		}
-		if c.header, err = submission.ParseHeader(message.Header); err != nil {
+		c.packets, c.sentBefore = 0, m.uplink.sent.Load()
+		if c.upload.Header, err = submission.ParseHeader(message.Header); err != nil {
 			return err
 		}
-		m.uplink.begin(c.header.Round)
 	case *wire.Ciphertext:
-		m.uplink.mu.Lock()
-		if m.eavesdropped() && len(m.uplink.fragments) < 3 {
-			m.uplink.fragments[c.server] = slices.Clone(message.Words)
+		if m.eavesdropped() {
+			c.upload.Ciphertext = slices.Clone(message.Words)
 		}
-		m.uplink.mu.Unlock()
 	case *wire.Packet:
-		return c.sendPacket(message)
+		if m.dropsOut(c.upload.Header.Round, c.packets) {
+			c.Close()
+			return errDropped
+		}
+		if m.eavesdropped() {
+			c.upload.Packets[c.packets] = c.repeats.Restore(c.packets+1, message.Sealed)
+		}
+		if c.packets++; c.packets == share.Servers {
+			return c.sendLast(message)
+		}
 	}
 	return c.Conn.Send(message)
 }
@@ -156,75 +146,44 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 // submissions to replay, as they would from a hostile entry.
 func (m *member) eavesdropped() bool { return m == m.swarm.victim }
 
-// dropsOut reports whether the member is to drop out now, and if so cuts the
-// connections whose parts have gone, and keeps it away until the round has
-// closed. The caller holds the uplink's lock.
-func (m *member) dropsOut() bool {
-	u := &m.uplink
+// dropsOut reports whether the member is to drop out now, having sent so many
+// packets to a round, and if so keeps it away until that round has closed.
+func (m *member) dropsOut(round uint64, packets int) bool {
 	_, first, started := m.swarm.timeline.Start()
-	if !started || u.round < first || u.dropped {
-		return u.dropped
-	}
-	if after, drops := m.swarm.Workload.Drops(m.index, int(u.round-first)); !drops || len(u.parts) < after {
+	if !started || round < first {
 		return false
 	}
-	u.dropped = true
-	m.swarm.tally(u.round, func(u *history.Uploads) { u.Dropped++ })
-	if status := m.client.Load().Status(); status.Round == u.round {
-		u.downUntil = status.Terms.Deadline
+	if after, drops := m.swarm.Workload.Drops(m.index, int(round-first)); !drops || packets < after {
+		return false
 	}
-	for _, c := range u.parts {
-		go func() {
-			c.mu.Lock() // its packet may still be on the way out
-			defer c.mu.Unlock()
-			c.Close()
-		}()
+	m.swarm.tally(round, func(u *history.Uploads) { u.Dropped++ })
+	if status := m.client.Load().Status(); status.Round == round {
+		m.uplink.mu.Lock()
+		defer m.uplink.mu.Unlock()
+		m.uplink.downUntil = status.Terms.Deadline
 	}
 	return true
 }
 
-func (c *watchedConn) sendPacket(packet *wire.Packet) error {
-	m, u := c.member, &c.member.uplink
-	u.mu.Lock()
-	if m.dropsOut() {
-		u.mu.Unlock()
-		c.Close()
-		return errDropped
+func (c *watchedConn) sendLast(packet *wire.Packet) error {
+	if err := c.Conn.Send(packet); err != nil {
+		return err
 	}
-	first := u.parts[c.server] == nil
-	u.parts[c.server] = c
-	whole := first && len(u.parts) == share.Servers
+	m, round := c.member, c.upload.Header.Round
+	m.swarm.tally(round, func(u *history.Uploads) {
+		u.Whole++
+		u.Bytes += m.uplink.sent.Load() - c.sentBefore
+	})
 	if m.eavesdropped() {
-		u.overheard.Header, u.overheard.Packets[c.server-1] = c.header, c.repeats.Restore(c.server, packet.Sealed)
-		if upload := u.overheard; whole {
-			// Any three fragments are as good as the ciphertext to those who replay it.
-			upload.Ciphertext = uncut(u.fragments)
-			m.swarm.overheard.Store(&upload)
-		}
+		upload := c.upload
+		m.swarm.overheard.Store(&upload)
 	}
-	u.mu.Unlock()
-
-	err := c.Conn.Send(packet)
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if first && !u.receipts[u.round] {
-		u.lastByte = time.Now()
+	m.uplink.mu.Lock()
+	defer m.uplink.mu.Unlock()
+	if m.uplink.round != round {
+		m.uplink.round, m.uplink.lastByte = round, time.Now()
 	}
-	if sent := u.sent.Load() - u.sentBefore; whole && err == nil {
-		m.swarm.tally(u.round, func(u *history.Uploads) { u.Whole, u.Bytes = u.Whole+1, u.Bytes+sent })
-	}
-	return err
-}
-
-// uncut returns the coefficients of the quadratics through three fragments.
-func uncut(three map[int]field.Vector) field.Vector {
-	c0, c1, c2 := share.Rebuild(three, 0), share.Rebuild(three, 1), share.Rebuild(three, 2)
-	const half = (field.Q + 1) / 2
-	for i := range c0 {
-		square := field.Mul(field.Add(field.Sub(c2[i], field.Add(c1[i], c1[i])), c0[i]), half)
-		c1[i], c2[i] = field.Sub(field.Sub(c1[i], c0[i]), square), square
-	}
-	return slices.Concat(c0, c1, c2)
+	return nil
 }
 
 func (c *watchedConn) Receive(limit int) (wire.Message, error) {
@@ -233,10 +192,6 @@ func (c *watchedConn) Receive(limit int) (wire.Message, error) {
 		u := &c.member.uplink
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		if u.round == receipt.Round && !u.receipts[receipt.Round] {
-			took := int(time.Since(u.firstByte).Milliseconds())
-			c.member.swarm.tally(receipt.Round, func(u *history.Uploads) { u.WholeMS = append(u.WholeMS, took) })
-		}
 		u.receipts[receipt.Round] = true
 		if u.round == receipt.Round && !u.lastByte.IsZero() {
 			took := int(time.Since(u.lastByte).Milliseconds())

@@ -47,7 +47,7 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 	if err := c.Conn.Send(&wire.Answer{Round: round, Reply: wire.Send}); err != nil {
 		return nil, err
 	}
-	c.swallowing, c.swallowed = 2, true // a fragment and a packet
+	c.swallowing, c.swallowed = 1+len(c.t.fed.Servers), true
 	return c.Receive(limit)
 }
 
