@@ -38,6 +38,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | --- | --- |
 | [outbox.md](outbox.md) | How to keep a client's queue out of everything that can be seen |
 | [failover.md](failover.md) | When to give up on a server, if 50,000 others will do the same |
+| [entry-or-direct.md](entry-or-direct.md) | One upload through an entry, or seven parts sent directly? Both were built |
 | [reading.md](reading.md) | How to read from servers that may lie, and serve readers who may be hostile |
 
 ## Trying to break it
