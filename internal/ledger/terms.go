@@ -6,6 +6,11 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
+// maxKeyAge is for how many rounds the terms may name a sealing key. A working
+// server replaces its key in ten. One that is down cannot, nor erase it, and its
+// disk must not come to open every round of a long outage.
+const maxKeyAge = 30
+
 // nextTerms returns the terms of the round two after r, which has just been
 // decided (docs/protocol.md, "Terms").
 func (l *Ledger) nextTerms(r *round) record.Terms {
@@ -28,8 +33,11 @@ func (l *Ledger) nextTerms(r *round) record.Terms {
 	if overflows(wanted, t.Capacity) {
 		t.Chance = uint32(max(1, int64(t.Capacity)*record.Certain/int64(wanted)))
 	}
+	round := l.first + uint64(len(l.rounds))
 	for i, s := range l.servers {
-		t.SealingKeys[i] = s.key
+		if round <= s.keyRound+maxKeyAge {
+			t.SealingKeys[i] = s.key
+		}
 	}
 	return t
 }

@@ -213,3 +213,22 @@ func TestTermsReport(t *testing.T) {
 		t.Logf("%s: mean table %d KB, %d aborted, capacities %v", c.name, 8*words/len(c.load.Posts)/1000, p.aborted, p.capacities()[:min(len(p.rounds), 40)])
 	}
 }
+
+// A server that is down, or that the network cuts off, neither replaces its key
+// nor erases it. If clients went on sealing to that key, whoever took its disk,
+// however much later, would open every round of the outage.
+func TestTrapAbsentServersKeyIsUsedForEver(t *testing.T) {
+	w := opened(t, federationtest.Options{}, 0)
+	_, _, posted := w.SealingKey(7)
+	for n := uint64(2); n < 50; n++ {
+		w.say(SealingKey{n, []byte("young")}, 1, 2, 3, 4, 5, 6)
+		keys := w.finish(n, published).Next.SealingKeys
+		if named := keys[6] != nil; named != (n+2 <= posted+30) || keys[0] == nil {
+			t.Fatalf("the terms of round %d name the keys %q", n+2, keys)
+		}
+	}
+	w.say(SealingKey{2, []byte("back")}, 7)
+	if keys := w.finish(50, published).Next.SealingKeys; string(keys[6]) != "back" {
+		t.Errorf("after its return the terms name %q", keys[6])
+	}
+}
