@@ -96,6 +96,7 @@ type Config struct {
 type Status struct {
 	Height    int64     // the last block applied
 	Tip       int64     // the highest block known to be committed
+	Queued    int       // bytes of this server's own entries that wait for a block, urgent ones aside
 	Level     bool      // taking part, and within a few blocks of the tip
 	LastBlock time.Time // when a new block was last applied, by Config.Now
 	Peers     [servers]PeerStatus
@@ -220,9 +221,10 @@ func (l *Log) Submit(entry []byte) {
 func (l *Log) Status() Status {
 	head := l.chain.head()
 	tip := max(head.height, highest(l.freshReports()))
+	queued := l.pool.queued()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := Status{Height: head.height, Tip: tip, LastBlock: head.stamp, Err: l.err}
+	s := Status{Height: head.height, Tip: tip, Queued: queued, LastBlock: head.stamp, Err: l.err}
 	if l.engine != nil {
 		s.Level = tip <= head.height+maxLag
 		s.Peers = l.engine.network.status()

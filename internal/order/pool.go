@@ -183,6 +183,12 @@ func (p *pool) nextUnchecked(s *source) (next *pending, height int64) {
 	return next, p.height
 }
 
+func (p *pool) queued() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sources[p.self-1].bulk.cost
+}
+
 // connect makes spread use a new link.
 func (p *pool) connect(l *link) {
 	p.mu.Lock()

@@ -15,6 +15,9 @@ const (
 	maxUploads = 3
 	// maxBacklog is the longest that forwards wait while the links keep up.
 	maxBacklog = 500 * time.Millisecond
+	// maxQueued is the most bytes of holdings that wait while the log keeps up:
+	// two seconds' worth at full size.
+	maxQueued = 200 << 10
 )
 
 // offer answers a client's header, and takes the body if the round needs it.
@@ -65,8 +68,13 @@ func (c *session) offer(m *wire.Offer) error {
 // links are full, receipts are late for everyone, and if everyone then uploaded
 // again nobody would be admitted at all.
 func (s *server) overloaded(r *round, again bool) bool {
-	backlog := s.links.Backlog()
-	return backlog > maxBacklog && (again || s.Now().Add(backlog).After(r.terms.Deadline))
+	return s.behind() && (again || s.Now().Add(s.links.Backlog()).After(r.terms.Deadline))
+}
+
+// behind reports whether submissions are piling up here, on their way to the
+// other servers or to the log.
+func (s *server) behind() bool {
+	return s.links.Backlog() > maxBacklog || s.log.Status().Queued > maxQueued
 }
 
 // consider decides what to say to an authentic header.

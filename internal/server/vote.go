@@ -23,6 +23,12 @@ func (r *round) voteToClose() {
 			return
 		}
 	}
+	// What came in time and is still on its way gets a little longer.
+	for start := time.Now(); s.behind() && time.Since(start) < s.fed.Period/6; {
+		if !sleep(r.undecided, tick) {
+			return
+		}
+	}
 	s.post(ledger.Close{Round: r.number})
 }
 

@@ -186,8 +186,9 @@ func (m *Receipt) walk(c *coder) {
 	c.bytes(&m.Bytes)
 }
 
-// Between servers. The server that dialled sends requests. A Forward has no
-// reply; every other request has any number of replies and then a Done.
+// Between servers. The server that dialled sends requests. Forwards come in
+// batches that end with a Done, which is sent back; every other request has any
+// number of replies and then a Done.
 
 // Forward gives a server its part of a submission.
 type Forward struct {

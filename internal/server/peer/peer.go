@@ -2,7 +2,7 @@
 // at each end and how much they may ask, but not what the messages mean.
 //
 // There are two ways to send. [Links.Call] makes a request and reads its
-// replies. [Links.Push] sends bulk data, without a reply and without a promise.
+// replies. [Links.Push] sends bulk data, without a promise.
 package peer
 
 import (
@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/lobby"
@@ -58,6 +60,7 @@ type Links struct {
 
 type link struct {
 	incoming atomic.Int32  // open connections from this peer
+	acks     *rate.Limiter // of the batches that it pushes
 	idle     chan callConn // connections to it between calls
 	queue    chan Parcel   // waiting to be pushed
 	turn     chan struct{} // held by the stream that is taking from the queue
@@ -75,6 +78,7 @@ func New(config Config) (*Links, error) {
 	l := &Links{config: config}
 	for i := range l.peers {
 		l.peers[i].idle = make(chan callConn, maxIdle)
+		l.peers[i].acks = rate.NewLimiter(1000, 1000)
 		l.peers[i].turn = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan Parcel, maxQueue)
 	}
@@ -135,14 +139,21 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 
 func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Handler) {
 	defer conn.Close()
-	incoming := &l.peers[from-1].incoming
-	defer incoming.Add(-1)
-	if incoming.Add(1) > maxIncoming {
+	p := &l.peers[from-1]
+	defer p.incoming.Add(-1)
+	if p.incoming.Add(1) > maxIncoming {
 		return
 	}
 	for {
 		request, err := conn.Receive(l.config.MaxRequest)
-		if err != nil || handle(ctx, from, request, conn) != nil {
+		if _, batchEnds := request.(*wire.Done); batchEnds {
+			if err = p.acks.Wait(ctx); err == nil {
+				err = conn.Send(request)
+			}
+		} else if err == nil {
+			err = handle(ctx, from, request, conn)
+		}
+		if err != nil {
 			return
 		}
 	}

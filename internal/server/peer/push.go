@@ -11,8 +11,10 @@ import (
 
 const (
 	// streams is the number of connections that push to one peer. At full size
-	// a pair of servers needs 65 MB/s, and one TCP stream over 150 ms gives 27.
-	streams = 8
+	// a pair of servers needs 65 MB/s, and a stream carries 1.5 MB a round trip.
+	streams = 16
+	// ackTimeout is how long a peer may take to confirm a batch.
+	ackTimeout = 20 * time.Second
 	// maxQueue is the most parcels that wait for one peer: one for each client
 	// that a server can have connected.
 	maxQueue = 15_000
@@ -114,18 +116,39 @@ func (l *Links) stream(ctx context.Context, to int) {
 }
 
 // drain sends some parcels and then the queue's, until conn fails or ctx ends.
+// It waits for the peer to confirm each batch. Otherwise seconds of traffic would
+// hide in the sockets' buffers, and Backlog would not see a full link.
 func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	// Nothing comes back on a stream. Reading is how we learn that the peer has
-	// gone, before a parcel is lost finding out.
-	go func() { conn.Receive(wire.Small); hangUp() }()
+	// Reading even when idle is how we learn that the peer has gone, before a
+	// batch is lost finding out.
+	acks := make(chan struct{})
+	go func() {
+		defer hangUp()
+		for _, err := conn.Receive(1); err == nil; _, err = conn.Receive(1) {
+			select {
+			case acks <- struct{}{}:
+			case <-ctx.Done():
+			}
+		}
+	}()
 	for ; parcels != nil; parcels = p.gather(ctx) {
 		for _, send := range parcels {
 			if send(conn) != nil {
 				return
 			}
+		}
+		if conn.Send(&wire.Done{}) != nil {
+			return
+		}
+		select {
+		case <-acks:
+		case <-time.After(ackTimeout):
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }
