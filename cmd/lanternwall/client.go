@@ -15,7 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/lanternwall/lanternwall/client"
-	"github.com/lanternwall/lanternwall/internal/client/page"
+	"github.com/lanternwall/lanternwall/internal/page"
 	"github.com/lanternwall/lanternwall/internal/submission"
 )
 

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -48,7 +49,7 @@ type Archive struct {
 	next   uint64
 	newest *record.Round
 	recent [cached][]byte // round n is at n%cached, if appended since Open
-	grown  chan struct{}  // closed and replaced by each Append
+	grown  wait.Bell      // rings at each Append
 }
 
 // Open opens or creates the archive in dir. Rounds at the end that a crash or
@@ -66,7 +67,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		rounds.Close()
 		return nil, err
 	}
-	a := &Archive{fed: fed, rounds: rounds, index: index, grown: make(chan struct{})}
+	a := &Archive{fed: fed, rounds: rounds, index: index}
 	size, err := index.Seek(0, io.SeekEnd)
 	if err == nil {
 		err = a.recover(uint64(size / entrySize))
@@ -113,19 +114,10 @@ func (a *Archive) Next() uint64 {
 
 // Wait blocks until the archive has round n, or ctx ends.
 func (a *Archive) Wait(ctx context.Context, n uint64) error {
-	for {
-		a.mu.Lock()
-		next, grown := a.next, a.grown
-		a.mu.Unlock()
-		if n < next {
-			return nil
-		}
-		select {
-		case <-grown:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if n < a.Next() {
+		return nil // even if ctx has ended
 	}
+	return a.grown.Await(ctx, func() bool { return n < a.Next() })
 }
 
 // Bytes returns round n, encoded. The caller must not modify it.
@@ -195,8 +187,7 @@ func (a *Archive) Append(r *record.Round) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.next, a.newest, a.recent[r.Number%cached] = r.Number+1, r, b
-	close(a.grown)
-	a.grown = make(chan struct{})
+	a.grown.Ring()
 	return nil
 }
 

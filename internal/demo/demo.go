@@ -16,9 +16,9 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/client/page"
 	"github.com/lanternwall/lanternwall/internal/durable"
 	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/page"
 )
 
 // Options describe a demo.

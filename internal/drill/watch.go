@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/drill/history"
 	"github.com/lanternwall/lanternwall/internal/drill/run"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -51,7 +52,7 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	for limit := time.Now().Add(r.Linger()); !w.level(last, start) && time.Now().Before(limit); {
 		time.Sleep(50 * time.Millisecond)
 	}
-	run.SleepUntil(ctx, start.Add(r.Workload.Length()))
+	wait.Until(ctx, start.Add(r.Workload.Length()))
 	stop()
 	readers.Wait()
 	recorder.Event(history.Event{Event: history.End, Round: last})

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/web"
 )
 
@@ -73,10 +74,7 @@ func (m *Mirror) copy(ctx context.Context, reader *bulletin.Reader, log *slog.Lo
 		// Neither a full disk nor a fork is a reason to stop serving the past.
 		if err := m.archive.Append(round); err != nil {
 			log.Error("cannot store a round; will try again", "round", round.Number, "error", err)
-			select {
-			case <-time.After(10 * time.Second):
-			case <-ctx.Done():
-			}
+			wait.For(ctx, 10*time.Second)
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwall/lanternwall/internal/server/lobby"
+	"github.com/lanternwall/lanternwall/internal/lobby"
 )
 
 const (

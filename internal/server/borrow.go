@@ -55,14 +55,10 @@ func (r *round) openPeersSums(b *bucket) field.Vector {
 	for _, from := range others {
 		go func() {
 			var sum field.Vector
-			r.s.links.Call(ctx, from, &wire.WantBucket{Round: r.number, Bucket: uint32(b.index)}, wire.Small+8*size, func(m wire.Message) error {
-				held, ok := m.(*wire.Held)
-				if !ok || sum != nil {
-					return errUnexpected
-				}
+			request := &wire.WantBucket{Round: r.number, Bucket: uint32(b.index)}
+			if held, _ := callOnce[*wire.Held](ctx, r.s, from, request, wire.Small+field.WordSize*size); held != nil {
 				sum = held.Fragment
-				return nil
-			})
+			}
 			replies <- reply{from, sum}
 		}()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 // A chain is the ledger as the log's application: the log writes to it, and the
@@ -14,7 +15,7 @@ import (
 type chain struct {
 	fed     *federation.Federation
 	onVote  func(from int, vote ledger.Vote)
-	changed bell // rings after every block
+	changed wait.Bell // rings after every block
 
 	mu        sync.RWMutex
 	ledger    *ledger.Ledger
@@ -83,7 +84,7 @@ func (c *chain) Apply(block order.Block) {
 			c.onVote(entry.From, vote)
 		}
 	}
-	c.changed.ring()
+	c.changed.Ring()
 }
 
 // Snapshot implements [order.App].
@@ -101,7 +102,7 @@ func (c *chain) Restore(snapshot []byte) error {
 	c.mu.Lock()
 	c.ledger = restored
 	c.mu.Unlock()
-	c.changed.ring()
+	c.changed.Ring()
 	return nil
 }
 

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxUploads is how many bodies a server takes from one client in one round.
-	maxUploads = 3
 	// maxBacklog is the longest that forwards wait while the links keep up.
 	maxBacklog = 500 * time.Millisecond
 	// maxQueued is the most bytes of holdings that wait while the log keeps up:
@@ -87,7 +85,7 @@ func (r *round) consider(client uint32, hash [32]byte, standing wire.Standing, o
 		return wire.Admitted
 	case r.closed():
 		return wire.Closed
-	case admitted || standing != wire.Enrolled || r.uploads[client] >= maxUploads:
+	case admitted || standing != wire.Enrolled || r.uploads[client] >= wire.MaxUploads:
 		return wire.Refused
 	case overloaded:
 		return wire.Stalled
@@ -102,7 +100,7 @@ func (c *session) readBody(r *round, header *submission.Header) (*submission.Sub
 	c.conn.SetReadDeadline(time.Now().Add(c.s.fed.Period))
 	defer c.conn.SetReadDeadline(time.Time{})
 	words := r.scheme.Shape.Words()
-	m, err := c.conn.Receive(wire.Small + 8*words)
+	m, err := c.conn.Receive(wire.Small + field.WordSize*words)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/tally"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -65,7 +66,7 @@ func (r *round) listen(from int) {
 		// If more clients enrol and make a share too long, the next call allows for them.
 		var enrolled int
 		r.s.chain.view(func(l *ledger.Ledger) { enrolled = l.Clients() })
-		limit := max(record.MaxRound, 8*tally.MaxShare(r.scheme.Shape, enrolled)) + wire.Small
+		limit := max(record.MaxRound, field.WordSize*tally.MaxShare(r.scheme.Shape, enrolled)) + wire.Small
 		said := map[topic]bool{}
 		r.s.links.Call(ctx, from, &wire.Subscribe{Round: r.number}, limit, func(m wire.Message) error {
 			if said[topicOf(m)] {
@@ -74,7 +75,7 @@ func (r *round) listen(from int) {
 			said[topicOf(m)] = true
 			return r.hear(from, m)
 		})
-		sleep(r.ctx, 2*tick)
+		wait.For(r.ctx, 2*tick)
 	}
 }
 
@@ -156,7 +157,7 @@ func (r *round) Open(ctx context.Context, number tally.Step, mine field.Vector) 
 	defer r.timing.mark(number.String() + "_open")
 	r.say(&wire.Share{Step: uint8(number), Words: mine})
 	var opened *share.Opened
-	err := r.changed.await(ctx, func() (ok bool) {
+	err := r.changed.Await(ctx, func() (ok bool) {
 		r.mu.Lock()
 		shares := step.shares
 		r.mu.Unlock()

@@ -3,14 +3,8 @@ package server
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"os"
-	"path/filepath"
-	"sync"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/durable"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/tally"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -88,87 +82,12 @@ func (r *round) audit(steps tally.Round) {
 	r.s.post(ledger.Vote{Round: r.number, Verdict: verdict})
 }
 
-func (r *round) sumPath() string { return filepath.Join(r.dir, "sum") }
-
-// keepSum saves the ciphertext sum and tags. With them and the seeds, a server
-// can finish a decided round however often it is restarted.
-func (r *round) keepSum(sum *tally.Sum) error {
-	r.change(func() { r.sum = sum })
-	return r.s.persist(r.ctx, func() error {
-		if err := durable.MkdirAll(r.dir); err != nil {
-			return err
-		}
-		return durable.WriteFile(r.sumPath(), sum.Bytes())
-	})
-}
-
-// decidedSum returns the sum that the verdict names: from the audit, from disk,
-// or from whichever peer is first to send it.
-func (r *round) decidedSum(hash [32]byte) (*tally.Sum, error) {
-	if r.sum != nil && r.sum.Hash() == hash { // only this goroutine sets r.sum
-		return r.sum, nil
-	}
-	parse := func(b []byte) *tally.Sum {
-		if sum, err := tally.ParseSum(r.scheme, b); err == nil && sum.Hash() == hash {
-			return sum
-		}
-		return nil
-	}
-	saved, _ := os.ReadFile(r.sumPath()) // unreadable is as good as absent
-	if sum := parse(saved); sum != nil {
-		r.change(func() { r.sum = sum })
-		return sum, nil
-	}
-
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	found := make(chan *tally.Sum)
-	for _, from := range r.s.links.Others() {
-		go func() {
-			for ok := true; ok; ok = sleep(ctx, 2*tick) {
-				r.s.links.Call(ctx, from, &wire.WantSum{Round: r.number}, wire.Small+16*r.scheme.Shape.Words(), func(m wire.Message) error {
-					data, ok := m.(*wire.Data)
-					if !ok {
-						return errUnexpected
-					}
-					sum := parse(data.Bytes)
-					if sum == nil {
-						return r.s.caught(from, lieSum, r.number)
-					}
-					select {
-					case found <- sum:
-					case <-ctx.Done():
-					}
-					return nil
-				})
-			}
-		}()
-	}
-	select {
-	case sum := <-found:
-		return sum, r.keepSum(sum)
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// serveSum gives a peer the sum that a decided verdict names.
-func (r *round) serveSum(conn wire.Conn) error {
-	r.mu.Lock()
-	sum, verdict := r.sum, r.view.Verdict
-	r.mu.Unlock()
-	if sum == nil || verdict == nil || verdict.Outcome != record.Published {
-		return nil
-	}
-	return conn.Send(&wire.Data{Bytes: sum.Bytes()})
-}
-
 // cosign signs the checkpoint that ends in this record, and publishes the round
 // once five servers have. Records follow from the log alone, so even a server
 // with an old disk cannot sign two different ones.
 func (r *round) cosign(result record.Record) error {
 	s := r.s
-	if err := s.news.await(r.ctx, func() bool { return s.archive.Next() >= r.number }); err != nil {
+	if err := s.news.Await(r.ctx, func() bool { return s.archive.Next() >= r.number }); err != nil {
 		return err
 	}
 	body, proof, err := s.archive.Draft(&result)
@@ -182,8 +101,16 @@ func (r *round) cosign(result record.Record) error {
 		return err
 	}
 	r.say(&wire.Cosignature{Lines: lines[s.self-1]})
-	signers := 1
-	err = r.changed.await(r.ctx, func() bool {
+	if err := r.gatherCosignatures(body, &lines); err != nil {
+		return err
+	}
+	return s.publish(r.ctx, &record.Round{Record: result, Proof: proof, Checkpoint: record.Assemble(body, lines)})
+}
+
+// gatherCosignatures adds the peers' valid lines to this server's, until there are five.
+func (r *round) gatherCosignatures(body []byte, lines *[federation.Size][]byte) error {
+	s, signers := r.s, 1
+	return r.changed.Await(r.ctx, func() bool {
 		for _, from := range s.links.Others() {
 			r.mu.Lock()
 			offered := r.heard[from-1].cosignature
@@ -201,31 +128,4 @@ func (r *round) cosign(result record.Record) error {
 		}
 		return signers >= federation.Quorum
 	})
-	if err != nil {
-		return err
-	}
-	return s.publish(r.ctx, &record.Round{Record: result, Proof: proof, Checkpoint: record.Assemble(body, lines)})
-}
-
-// timing notes when a round reached each stage, for its one line in the log.
-type timing struct {
-	mu     sync.Mutex
-	last   time.Time
-	stages []any
-}
-
-func (t *timing) mark(stage string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	if !t.last.IsZero() {
-		t.stages = append(t.stages, stage, now.Sub(t.last).Round(time.Millisecond))
-	}
-	t.last = now
-}
-
-func (t *timing) attr() slog.Attr {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slog.Group("took", t.stages...)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 // diskHealth remembers failed writes for long enough to bridge their retries.
@@ -41,7 +43,7 @@ func (s *server) persist(ctx context.Context, write func() error) error {
 		if err == nil {
 			return nil
 		}
-		if s.disk.note(err); !sleep(ctx, diskRetry) {
+		if s.disk.note(err); !wait.For(ctx, diskRetry) {
 			return ctx.Err()
 		}
 	}
@@ -74,14 +76,14 @@ func (s *server) state() (State, error) {
 
 // watchHealth tells the operator and the clients when the state changes.
 func (s *server) watchHealth(ctx context.Context) {
-	for last := CatchingUp; sleep(ctx, tick); {
+	for last := CatchingUp; wait.For(ctx, tick); {
 		state, err := s.state()
 		if state == last {
 			continue
 		}
 		last = state
 		s.stalled.Store(state != Serving)
-		s.news.ring()
+		s.news.Ring()
 		switch state {
 		case Serving:
 			s.logger.Info("serving")

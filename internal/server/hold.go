@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server/spool"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -127,7 +128,7 @@ func (r *round) wantsLocked(client uint32, hash [32]byte) bool {
 // announce saves new holdings and then posts them to the log, a batch at a time.
 // Every admitted seed is therefore on the disk of an honest server.
 func (r *round) announce() {
-	for sleep(r.undecided, tick) {
+	for wait.For(r.undecided, tick) {
 		r.mu.Lock()
 		batch := r.unannounced
 		r.unannounced = nil

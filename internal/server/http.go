@@ -7,9 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -17,97 +14,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/web"
 )
-
-// Status is what the private port's /status reports. It has totals only.
-type Status struct {
-	Version     int       `json:"version"`
-	Federation  string    `json:"federation"`
-	Fingerprint string    `json:"fingerprint"`
-	Server      int       `json:"server"`
-	Time        time.Time `json:"time"`
-	State       State     `json:"state"`
-	Problem     string    `json:"problem,omitempty"`
-	Height      int64     `json:"height"`     // of this server's log
-	Tip         int64     `json:"tip"`        // of its peers' logs
-	NextRound   uint64    `json:"next_round"` // the first not yet published here
-	Connections int       `json:"connections"`
-
-	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
-	Peers  []PeerStatus  `json:"peers"`
-
-	Enrolled  int               `json:"enrolled"`
-	Newsrooms []ledger.Newsroom `json:"newsrooms"`
-	Motions   []ledger.Pending  `json:"motions"`
-}
-
-// RoundStatus is an unpublished round.
-type RoundStatus struct {
-	Number   uint64    `json:"number"`
-	Stage    string    `json:"stage"` // open, closed or decided
-	Deadline time.Time `json:"deadline"`
-	Capacity int       `json:"capacity"`
-	Admitted int       `json:"admitted"`
-}
-
-// PeerStatus is another server, as this one sees it.
-type PeerStatus struct {
-	Server    int    `json:"server"`
-	Name      string `json:"name"`
-	Connected bool   `json:"connected"`
-	Height    int64  `json:"height"`
-	Published uint64 `json:"published"`      // how many rounds it has told the log that it has
-	Lies      []Lie  `json:"lies,omitempty"` // since this server started
-}
-
-// A Lie counts the times that a peer was caught at one thing.
-type Lie struct {
-	About string `json:"about"`
-	Count int    `json:"count"`
-	Round uint64 `json:"round"` // the latest
-}
-
-func (s *server) status() Status {
-	log := s.log.Status()
-	state, problem := s.state()
-	status := Status{
-		Version: 1, Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
-		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(),
-	}
-	if problem != nil {
-		status.Problem = problem.Error()
-	}
-	s.chain.view(func(l *ledger.Ledger) {
-		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.Motions()
-	})
-	for _, view := range s.chain.rounds() {
-		if view.Number < status.NextRound {
-			continue
-		}
-		r := RoundStatus{Number: view.Number, Stage: "open", Deadline: view.Terms.Deadline, Capacity: view.Terms.Capacity}
-		if view.Verdict != nil {
-			r.Stage = "decided"
-		} else if !view.Closed.IsZero() {
-			r.Stage = "closed"
-		}
-		for _, members := range view.Buckets {
-			r.Admitted += len(members)
-		}
-		status.Rounds = append(status.Rounds, r)
-	}
-	for _, n := range s.links.Others() {
-		peer := PeerStatus{Server: n, Name: s.fed.Server(n).Name, Connected: log.Peers[n-1].Connected, Height: log.Peers[n-1].Height}
-		s.chain.view(func(l *ledger.Ledger) { peer.Published = l.PublishedBy(n) })
-		p := &s.peers[n-1]
-		p.mu.Lock()
-		for _, l := range p.lies {
-			peer.Lies = append(peer.Lies, *l)
-		}
-		p.mu.Unlock()
-		slices.SortFunc(peer.Lies, func(a, b Lie) int { return strings.Compare(a.About, b.About) })
-		status.Peers = append(status.Peers, peer)
-	}
-	return status
-}
 
 // servePrivate serves the operator's port.
 func (s *server) servePrivate(ctx context.Context, l net.Listener) {

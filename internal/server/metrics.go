@@ -1,8 +1,10 @@
 package server
 
 import (
+	"log/slog"
 	"net"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -140,4 +142,27 @@ func (c metered) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.m.sent.Add(float64(n))
 	return n, err
+}
+
+// timing notes when a round reached each stage, for its one line in the log.
+type timing struct {
+	mu     sync.Mutex
+	last   time.Time
+	stages []any
+}
+
+func (t *timing) mark(stage string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if !t.last.IsZero() {
+		t.stages = append(t.stages, stage, now.Sub(t.last).Round(time.Millisecond))
+	}
+	t.last = now
+}
+
+func (t *timing) attr() slog.Attr {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slog.Group("took", t.stages...)
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,7 +64,7 @@ func (r *round) sendFragment(conn wire.Conn, m wire.Message, fragment field.Vect
 	return conn.Send(m)
 }
 
-// answerPeer deals with one message from a peer. This is all that a peer can ask.
+// answerPeer deals with one message from a peer, within that peer's limits.
 func (s *server) answerPeer(ctx context.Context, from int, request wire.Message, conn wire.Conn) error {
 	p := &s.peers[from-1]
 	if m, ok := request.(*wire.Forward); ok {
@@ -87,7 +86,14 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		p.replying <- struct{}{}
 		defer func() { <-p.replying }()
 	}
-	var err error
+	if err := s.reply(ctx, from, request, conn); err != nil {
+		return err
+	}
+	return conn.Send(&wire.Done{})
+}
+
+// reply sends the replies to a request. This is all that a peer can ask.
+func (s *server) reply(ctx context.Context, from int, request wire.Message, conn wire.Conn) (err error) {
 	switch m := request.(type) {
 	case *wire.Subscribe:
 		if r := s.awaitRound(ctx, m.Round); r != nil {
@@ -117,10 +123,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 	default:
 		err = s.caught(from, lieRequest, s.archive.Next())
 	}
-	if err != nil {
-		return err
-	}
-	return conn.Send(&wire.Done{})
+	return err
 }
 
 // spareForwards allows for clients whose enrolment this server has not yet seen.
@@ -131,7 +134,7 @@ const spareForwards = 64
 // nothing else keeps a peer from sending them as fast as they can be checked.
 func (s *server) paceForwards(ctx context.Context, p *peerState) error {
 	most := spareForwards
-	s.chain.view(func(l *ledger.Ledger) { most += maxUploads * l.Clients() })
+	s.chain.view(func(l *ledger.Ledger) { most += wire.MaxUploads * l.Clients() })
 	if p.forwards.Burst() != most {
 		p.forwards.SetBurst(most)
 		p.forwards.SetLimit(rate.Limit(float64(most) / s.fed.Period.Seconds()))
@@ -143,21 +146,13 @@ func (s *server) paceForwards(ctx context.Context, p *peerState) error {
 func (s *server) awaitRound(ctx context.Context, n uint64) (r *round) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	s.news.await(ctx, func() bool { r = s.round(n); return r != nil || n < s.archive.Next() })
+	s.news.Await(ctx, func() bool { r = s.round(n); return r != nil || n < s.archive.Next() })
 	return r
 }
 
 // ask carries a question from this server's log to a peer's.
 func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, error) {
-	var answer *wire.Data
-	err := s.links.Call(ctx, to, &wire.Ask{Question: question}, order.MaxAnswer+wire.Small, func(m wire.Message) error {
-		data, ok := m.(*wire.Data)
-		if !ok || answer != nil {
-			return errUnexpected
-		}
-		answer = data
-		return nil
-	})
+	answer, err := callOnce[*wire.Data](ctx, s, to, &wire.Ask{Question: question}, order.MaxAnswer+wire.Small)
 	if err != nil {
 		return nil, err
 	} else if answer == nil {
@@ -166,41 +161,25 @@ func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, erro
 	return answer.Bytes, nil
 }
 
-// A lie is something that no honest server sends, whatever it has been sent.
-type lie string
+// call makes a request of a peer, all of whose replies must be of type M.
+func call[M wire.Message](ctx context.Context, s *server, to int, request wire.Message, limit int, handle func(M) error) error {
+	return s.links.Call(ctx, to, request, limit, func(m wire.Message) error {
+		if reply, ok := m.(M); ok {
+			return handle(reply)
+		}
+		return errUnexpected
+	})
+}
 
-const (
-	lieShare       lie = "share"       // a share that is not on the opened quadratics
-	lieVerdict     lie = "verdict"     // a vote for another verdict than the audit's
-	lieReceipt     lie = "receipt"     // a bad signature on a bucket
-	lieCosignature lie = "cosignature" // a bad signature on a checkpoint, or one on another record
-	lieRepair      lie = "repair"      // a header, seed or fragment other than the admitted one
-	lieSum         lie = "sum"         // a ciphertext sum other than the verdict's
-	lieRound       lie = "round"       // a round that five servers did not sign
-	lieRequest     lie = "request"     // a request that the protocol does not have, or a reply said twice
-	lieLog         lie = "log"         // a height or block of the log that five servers did not sign
-)
-
-var allLies = []lie{lieShare, lieVerdict, lieReceipt, lieCosignature, lieRepair, lieSum, lieRound, lieRequest, lieLog}
-
-var errLied = errors.New("the peer lied")
-
-// caught names a lying server in the log, the metrics and the status, and
-// returns errLied. Nothing else follows: whom to trust is for people to decide.
-func (s *server) caught(server int, about lie, round uint64) error {
-	s.metrics.lies.WithLabelValues(strconv.Itoa(server), string(about)).Inc()
-	p := &s.peers[server-1]
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	record := p.lies[about]
-	if record == nil {
-		record = &Lie{About: string(about)}
-		p.lies[about] = record
-	}
-	if record.Count == 0 || round > record.Round { // once a round, so that it cannot fill the log
-		record.Round = round
-		s.logger.Warn("a server lied", "liar", server, "name", s.fed.Server(server).Name, "about", string(about), "round", round)
-	}
-	record.Count++
-	return errLied
+// callOnce is call for a request that has one reply, or none.
+func callOnce[M wire.Message](ctx context.Context, s *server, to int, request wire.Message, limit int) (reply M, err error) {
+	replied := false
+	err = call(ctx, s, to, request, limit, func(m M) error {
+		if replied {
+			return errUnexpected
+		}
+		reply, replied = m, true
+		return nil
+	})
+	return reply, err
 }

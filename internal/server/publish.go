@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -34,7 +35,7 @@ func (s *server) publish(ctx context.Context, round *record.Round) error {
 			s.logger.Info("round is out", "round", round.Number, "outcome", round.Outcome.String(), "participants", round.Participants,
 				"posts", len(round.Posts), "unrecovered", round.Unrecovered, "convicted", len(round.Convicted), r.timing.attr())
 		}
-		s.news.ring()
+		s.news.Ring()
 		return nil
 	})
 }
@@ -60,18 +61,15 @@ func (s *server) adopt(ctx context.Context, from int, m *wire.Round) error {
 // what the archive already has, and rest.
 func (s *server) catchUp(ctx context.Context, from int) {
 	behind := func() bool { return s.archive.Next() < s.floor() }
-	for s.chain.changed.await(ctx, behind) == nil {
-		call, cancel := context.WithTimeout(ctx, callTimeout)
+	for s.chain.changed.Await(ctx, behind) == nil {
+		asking, cancel := context.WithTimeout(ctx, callTimeout)
 		next := s.archive.Next()
-		err := s.links.Call(call, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m wire.Message) error {
-			if round, ok := m.(*wire.Round); ok {
-				return s.adopt(call, from, round)
-			}
-			return errUnexpected
+		err := call(asking, s, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m *wire.Round) error {
+			return s.adopt(asking, from, m)
 		})
 		cancel()
 		if err != nil || s.archive.Next() == next {
-			sleep(ctx, 5*tick)
+			wait.For(ctx, 5*tick)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,8 +10,10 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/repair"
 	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments 
 		if len(missing) == 0 {
 			return held, nil
 		}
-		if ctx.Err() != nil || !first && !sleep(ctx, tick) {
+		if ctx.Err() != nil || !first && !wait.For(ctx, tick) {
 			return nil, ctx.Err()
 		}
 		var batches sync.WaitGroup
@@ -79,12 +80,14 @@ func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments 
 // awaitForwards gives missing submissions time to come by themselves, and
 // returns how many have not.
 func (r *round) awaitForwards(members []receipt.Member) int {
-	for start, waited := time.Now(), false; ; waited = true {
-		_, missing := r.lookup(members, true)
-		if len(missing) == 0 || waited && (!r.forwardsLag() || time.Since(start) > r.s.fed.Period/10) || !sleep(r.undecided, repairGrace) {
-			return len(missing)
+	_, missing := r.lookup(members, true)
+	for start := time.Now(); len(missing) > 0 && wait.For(r.undecided, repairGrace); {
+		_, missing = r.lookup(members, true)
+		if !r.forwardsLag() || time.Since(start) > r.s.fed.Period/10 {
+			break
 		}
 	}
+	return len(missing)
 }
 
 // forwardsLag reports whether admitted submissions are still coming in by
@@ -167,16 +170,14 @@ type repairJob struct {
 
 // pieces are the checked parts of one submission so far.
 type pieces struct {
-	hash      [32]byte
-	seeds     submission.Seeds
-	known     [len(submission.Seeds{})]bool
-	fragments map[int]field.Vector // by server
+	hash [32]byte
+	repair.Pieces
 }
 
 func newRepairJob(r *round, batch []receipt.Member, fragments bool) *repairJob {
 	job := &repairJob{r: r, fragments: fragments, complete: make(chan struct{}), pieces: map[uint32]*pieces{}}
 	for _, m := range batch {
-		job.pieces[m.Client] = &pieces{hash: m.Header, fragments: map[int]field.Vector{}}
+		job.pieces[m.Client] = &pieces{hash: m.Header}
 	}
 	return job
 }
@@ -200,78 +201,37 @@ func (j *repairJob) ask(ctx context.Context, from int) error {
 	if len(asked) == 0 {
 		return nil
 	}
-	return j.r.s.links.Call(ctx, from, request, wire.Small+8*j.r.scheme.FragmentLen(), func(m wire.Message) error {
-		reply, ok := m.(*wire.Held)
-		if !ok {
-			return errUnexpected
-		}
-		header, err := submission.ParseHeader(reply.Header)
-		if err != nil || !asked[header.Hash()] || j.check(from, header, reply) != nil {
-			return j.r.s.caught(from, lieRepair, j.r.number)
+	r := j.r
+	return call(ctx, r.s, from, request, wire.Small+field.WordSize*r.scheme.FragmentLen(), func(m *wire.Held) error {
+		piece := repair.Piece{From: from, To: r.s.self, Seeds: m.Seeds, Fragment: m.Fragment}
+		header, err := submission.ParseHeader(m.Header)
+		if err != nil || !asked[header.Hash()] || piece.Check(r.scheme, header) != nil {
+			return r.s.caught(from, lieRepair, r.number)
 		}
 		delete(asked, header.Hash())
-		j.add(from, header, reply)
+		j.add(header, piece)
 		return nil
 	})
 }
 
-// shared lists which of a server's seeds another server is entitled to as well.
-func shared(server, other int) (indices []int) {
-	for i, pair := range share.Held(server) {
-		if !pair.Has(other) {
-			indices = append(indices, i)
-		}
-	}
-	return indices
-}
-
-const seedSize = len(submission.Seed{})
-
-// check holds a peer's reply against the admitted header.
-func (j *repairJob) check(from int, header *submission.Header, reply *wire.Held) error {
-	pairs, indices := share.Held(j.r.s.self), shared(j.r.s.self, from)
-	if len(reply.Seeds) != len(indices)*seedSize {
-		return errors.New("wrong number of seeds")
-	}
-	for k, i := range indices {
-		if !header.CheckSeed(pairs[i], submission.Seed(reply.Seeds[k*seedSize:])) {
-			return errors.New("wrong seed")
-		}
-	}
-	if len(reply.Fragment) == 0 {
-		return nil
-	}
-	if len(reply.Fragment) != j.r.scheme.FragmentLen() {
-		return errors.New("wrong length of fragment")
-	}
-	return header.CheckFragment(from, reply.Fragment)
-}
-
-// add takes in a checked reply, and keeps the submission if it is now whole.
-func (j *repairJob) add(from int, header *submission.Header, reply *wire.Held) {
+// add takes in a checked piece, and keeps the submission if it is now whole.
+func (j *repairJob) add(header *submission.Header, piece repair.Piece) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if len(reply.Fragment) > 0 || !j.fragments {
-		j.given[from-1]++
+	if len(piece.Fragment) > 0 || !j.fragments {
+		j.given[piece.From-1]++
 	}
-	p, self := j.pieces[header.Client], j.r.s.self
+	p := j.pieces[header.Client]
 	if p == nil {
 		return
 	}
-	for k, i := range shared(self, from) {
-		p.seeds[i], p.known[i] = submission.Seed(reply.Seeds[k*seedSize:]), true
-	}
-	if len(reply.Fragment) > 0 && len(p.fragments) < 3 {
-		p.fragments[from] = reply.Fragment
-	}
-	if slices.Contains(p.known[:], false) || j.fragments && len(p.fragments) < 3 {
+	p.Add(piece)
+	if p.Seeds() == nil || j.fragments && !p.HasFragment() {
 		return
 	}
-	h := &holding{Held: submission.Held{Header: header, Seeds: &p.seeds}, hash: p.hash, rebuilt: true}
+	h := &holding{Held: submission.Held{Header: header, Seeds: p.Seeds()}, hash: p.hash, rebuilt: true}
 	if j.fragments {
-		// This is right because the three are. It is not checked against the
-		// header, in which a hostile client may have put any hash for it.
-		h.fragment = share.Rebuild(p.fragments, self)
+		h.fragment = p.Fragment(piece.To)
 	}
 	j.r.mu.Lock()
 	if old := j.r.held[header.Client]; old == nil || old.hash != h.hash || old.fragment == nil {
@@ -289,16 +249,12 @@ func (j *repairJob) add(from int, header *submission.Header, reply *wire.Held) {
 // that peer too.
 func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 	self := r.s.self
-	indices := shared(self, to)
 	for _, client := range m.Clients {
 		h := r.lend(client, m.Fragments && r.s.peers[to-1].lending.Allow())
 		if h == nil {
 			continue
 		}
-		reply := &wire.Held{Header: h.Header.Bytes()}
-		for _, i := range indices {
-			reply.Seeds = append(reply.Seeds, h.Seeds[i][:]...)
-		}
+		reply := &wire.Held{Header: h.Header.Bytes(), Seeds: repair.SeedsFor(h.Seeds, self, to)}
 		if h.fragment != nil && (!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
 			reply.Fragment = h.fragment
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/table"
 	"github.com/lanternwall/lanternwall/internal/tally"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -38,7 +39,7 @@ type round struct {
 	heldFile, sumsFile *spool.Spool
 	timing             timing
 
-	changed bell // rings when view, buckets, feed or what peers said has changed
+	changed wait.Bell // rings when view, buckets, feed or what peers said has changed
 
 	mu   sync.Mutex // guards all below, and the buckets' mutable fields
 	view ledger.Round
@@ -79,7 +80,7 @@ func (s *server) startRound(ctx context.Context, view ledger.Round) *round {
 	s.mu.Lock()
 	s.rounds[r.number] = r
 	s.mu.Unlock()
-	s.news.ring()
+	s.news.Ring()
 	go r.run()
 	return r
 }
@@ -121,13 +122,13 @@ func (r *round) update(view ledger.Round) {
 		r.decide()
 	}
 	if len(view.Buckets) != len(old.Buckets) || !view.Closed.Equal(old.Closed) || (view.Verdict == nil) != (old.Verdict == nil) {
-		r.changed.ring()
+		r.changed.Ring()
 	}
 }
 
 // await waits until done, which is called with r.mu held, is true.
 func (r *round) await(ctx context.Context, done func() bool) error {
-	return r.changed.await(ctx, func() bool {
+	return r.changed.Await(ctx, func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		return done()
@@ -139,7 +140,7 @@ func (r *round) change(f func()) {
 	r.mu.Lock()
 	f()
 	r.mu.Unlock()
-	r.changed.ring()
+	r.changed.Ring()
 }
 
 // closed reports whether the round admits no more. The caller holds r.mu.

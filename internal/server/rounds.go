@@ -20,7 +20,7 @@ func (s *server) followLedger(ctx context.Context) {
 	defer tasks.Wait()
 	var floor, reported uint64
 	for ctx.Err() == nil {
-		block, news := s.chain.changed.next(), s.news.next()
+		block, news := s.chain.changed.Next(), s.news.Next()
 		views, next := s.chain.rounds(), s.archive.Next()
 		if f := s.floor(); f > floor {
 			floor = f
@@ -41,7 +41,8 @@ func (s *server) followLedger(ctx context.Context) {
 		}
 		// The round may have been dropped already; peers still want to know that
 		// we keep up. It must be decided, as all but the ledger's last two are.
-		if level && reported < next && len(views) > 0 && next <= views[len(views)-2].Number {
+		decided := len(views) > 0 && next <= views[len(views)-2].Number
+		if level && decided && reported < next {
 			s.post(ledger.Published{Round: next - 1})
 			reported = next
 		}

@@ -1,15 +1,19 @@
 // Package server is one of a federation's seven servers: the sockets, files and
-// clocks around the pure packages ledger, submission and tally.
+// clocks around the pure packages ledger, submission, repair and tally.
 //
 // A submission passes through the files in this order:
 //
-//	session.go  a client connects, enrols and follows the bulletin
+//	session.go  a client connects and follows the bulletin (enrol.go, seats.go)
 //	entry.go    it uploads, and its entry forwards a part to each server
 //	hold.go     each server checks its part, saves it, and tells the log
 //	bucket.go   the log admits it; servers add it up and sign its receipt
-//	repair.go   a server that missed it fetches it first
+//	repair.go   a server that missed it fetches it first (borrow.go)
 //	vote.go     the round closes
-//	finish.go   the audit, the verdict, the texts, and the co-signed record
+//	finish.go   the audit, the verdict, the texts, and the co-signed record (store.go, sum.go)
+//	publish.go  the record joins the archive
+//
+// Whatever a peer can ask is in peers.go, and shares leave only through feed.go.
+// Rounds start and are erased in rounds.go, and sealing keys in keys.go.
 //
 // The server reacts to state, never to events. Each goroutine waits until the
 // ledger or a round is in the state it needs, and then does its work. So
@@ -30,11 +34,13 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -70,7 +76,7 @@ type server struct {
 
 	// news rings when a round starts, ends or is published, and when the server
 	// stalls or recovers.
-	news     bell
+	news     wait.Bell
 	stalled  atomic.Bool
 	disk     diskHealth
 	archival sync.Mutex // one Append at a time
@@ -129,7 +135,7 @@ func (s *server) connect() (err error) {
 	links := peer.Config{
 		Self:       s.self,
 		Key:        s.Key.Identity,
-		MaxRequest: 2*wire.Small + 8*share.FragmentLen(table.ShapeFor(s.fed.Ceiling).Words()),
+		MaxRequest: 2*wire.Small + field.WordSize*share.FragmentLen(table.ShapeFor(s.fed.Ceiling).Words()),
 		Renew:      keyRounds / 2 * s.fed.Period,
 		Meter:      s.metrics.meter,
 		Wrap:       s.WrapPeer,

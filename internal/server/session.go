@@ -5,15 +5,13 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server/lobby"
+	"github.com/lanternwall/lanternwall/internal/lobby"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -21,9 +19,7 @@ import (
 const (
 	// maxConnections leaves a quarter of 20,000 open files for everything else.
 	maxConnections = 15_000
-	maxStrangers   = 4096 // of those, how many may be from keys not known to be enrolled
-	maxPerClient   = 4
-	maxSpare       = 512              // of all the clients' connections beyond their first
+	maxStrangers   = 4096             // of those, how many may be from keys not known to be enrolled
 	patience       = 30 * time.Second // for a stranger to shake hands and enrol
 )
 
@@ -61,10 +57,6 @@ type session struct {
 	limiter *rate.Limiter // the session's own, and its client's once that is known
 	client  *clientState
 }
-
-// An honest client sends a few messages a round, and fetches one round; more
-// after a sleep.
-func newClientLimiter() *rate.Limiter { return rate.NewLimiter(20, 100) }
 
 func (c *session) run(ctx context.Context) {
 	c.limiter = newClientLimiter()
@@ -113,7 +105,7 @@ func (c *session) listen(ctx context.Context) {
 func (c *session) speak(ctx context.Context) {
 	next, following := uint64(0), false
 	for {
-		news := c.s.news.next() // before looking, or a change in between is missed
+		news := c.s.news.Next() // before looking, or a change in between is missed
 		if c.sendStatus() != nil {
 			return
 		}
@@ -178,116 +170,4 @@ func (c *session) sendStatus() error {
 		return errUnseated
 	}
 	return err
-}
-
-// clients are the enrolled clients that have connected to this server.
-type clients struct {
-	mu       sync.Mutex
-	byNumber map[uint32]*clientState
-	sessions int
-	spare    int // sessions beyond each client's first
-}
-
-// clientState outlasts connections, so that reconnecting buys nothing.
-type clientState struct {
-	limiter  *rate.Limiter
-	sessions []*session // oldest first; guarded by clients.mu
-}
-
-// join adds a session, and ends the client's oldest if it now has too many:
-// that one is most likely dead already. Spare sessions are few in all, so that
-// filling a server takes as many enrolled clients as it has seats.
-func (cs *clients) join(id uint32, c *session) *clientState {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	state := cs.byNumber[id]
-	if state == nil {
-		state = &clientState{limiter: newClientLimiter()}
-		cs.byNumber[id] = state
-	}
-	state.sessions = append(state.sessions, c)
-	cs.sessions++
-	if len(state.sessions) > 1 {
-		cs.spare++
-	}
-	allowed := maxPerClient
-	if cs.spare > maxSpare {
-		allowed = 1
-	}
-	for _, old := range state.sessions[:max(len(state.sessions)-allowed, 0)] {
-		old.hangUp()
-	}
-	return state
-}
-
-func (cs *clients) leave(c *session) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if c.client != nil {
-		c.client.sessions = slices.DeleteFunc(c.client.sessions, func(other *session) bool { return other == c })
-		cs.sessions--
-		if len(c.client.sessions) > 0 {
-			cs.spare--
-		}
-	}
-}
-
-func (cs *clients) count() int {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	return cs.sessions
-}
-
-// enrol puts a client's enrolment in the log, and waits for the outcome.
-func (c *session) enrol(ctx context.Context, m *wire.Enrol) error {
-	s := c.s
-	e, err := federation.ParseEnrolment(m.Enrolment)
-	if err != nil || !c.key.Equal(e.Client) || e.Verify(s.fed) != nil {
-		return c.conn.Send(&wire.Refusal{Reason: wire.Invalid})
-	}
-	var refusal error
-	queued := false
-	if err := s.chain.changed.await(ctx, func() bool {
-		var enrolled bool
-		s.chain.view(func(l *ledger.Ledger) { _, enrolled = l.Lookup(c.key); refusal = l.CanEnrol(e) })
-		if enrolled {
-			refusal = nil
-			return true
-		}
-		if !s.log.Status().Level {
-			return false // an old ledger may not know the newsroom, or the client
-		}
-		if refusal == nil && !queued {
-			select {
-			case s.enrolments <- e:
-				queued = true
-			default:
-			}
-		}
-		return refusal != nil
-	}); err != nil {
-		return err
-	}
-	switch {
-	case refusal == nil:
-		return c.sendStatus()
-	case errors.Is(refusal, ledger.ErrUsed):
-		return c.conn.Send(&wire.Refusal{Reason: wire.Used})
-	case errors.Is(refusal, ledger.ErrSuspended):
-		return c.conn.Send(&wire.Refusal{Reason: wire.Withdrawn})
-	}
-	return c.conn.Send(&wire.Refusal{Reason: wire.NoQuota})
-}
-
-// postEnrolments posts the enrolments that sessions have checked, in batches.
-func (s *server) postEnrolments(ctx context.Context) {
-	for sleep(ctx, tick) {
-		batch := make([]federation.Enrolment, min(len(s.enrolments), ledger.MaxEnrolments))
-		for i := range batch {
-			batch[i] = <-s.enrolments
-		}
-		if len(batch) > 0 {
-			s.post(ledger.Enrol{Enrolments: batch})
-		}
-	}
 }

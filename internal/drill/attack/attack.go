@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -38,14 +39,14 @@ func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.A
 	a := &attacker{Attacker: who, run: r, key: key, overheard: overheard}
 	timeline.Terms(ctx, 2) // the federation is open
 	for try := a.Index; a.enrol(ctx, try%federation.Size+1) != nil; try++ {
-		if !run.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
+		if !wait.For(ctx, 200*time.Millisecond) {
 			return
 		}
 	}
 	period := r.Workload.Period()
 	for round := uint64(2); ; round++ {
 		terms, ok := timeline.Terms(ctx, round)
-		if !ok || !run.SleepUntil(ctx, terms.Deadline.Add(-period*8/10)) {
+		if !ok || !wait.Until(ctx, terms.Deadline.Add(-period*8/10)) {
 			return
 		}
 		if time.Now().After(terms.Deadline) {

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/drill/traitor"
 	"github.com/lanternwall/lanternwall/internal/drill/workload"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 // bentKinds are the faults that cannot be inflicted from another process.
@@ -64,7 +65,7 @@ func watchFaults(ctx context.Context, path string) (active func(kind string) boo
 	}
 	read()
 	go func() {
-		for run.SleepUntil(ctx, time.Now().Add(20*time.Millisecond)) {
+		for wait.For(ctx, 20*time.Millisecond) {
 			read()
 		}
 	}()

@@ -18,8 +18,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/lanternwall/lanternwall/internal/drill/history"
-	"github.com/lanternwall/lanternwall/internal/drill/run"
 	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 // measureMachine times SHA-256 on one core, by which CPU figures from different
@@ -48,7 +48,7 @@ func (c counters) advance(name string, total float64) float64 {
 // writes are the kernel's figures; bytes and the audit's CPU are the server's own.
 func (k *keeper) sample(ctx context.Context) {
 	last, lastPID, totals := time.Now(), 0, counters{}
-	for run.SleepUntil(ctx, last.Add(k.SampleEvery())) {
+	for wait.Until(ctx, last.Add(k.SampleEvery())) {
 		now, pid := time.Now(), k.process.PID()
 		if pid != lastPID {
 			clear(totals)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -25,7 +26,7 @@ type Timeline struct {
 	run *Run
 
 	mu       sync.Mutex
-	changed  chan struct{} // closed and replaced at every round
+	changed  wait.Bell // rings at every round
 	next     uint64
 	terms    map[uint64]record.Terms
 	start    time.Time
@@ -47,7 +48,7 @@ func (r *Run) Timeline(ctx context.Context) *Timeline {
 	}()
 	go func() {
 		start, _, err := t.AwaitStart(ctx)
-		if err == nil && SleepUntil(ctx, t.drained(start).Add(r.Workload.Periods(3))) {
+		if err == nil && wait.Until(ctx, t.drained(start).Add(r.Workload.Periods(3))) {
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			t.end()
@@ -58,7 +59,7 @@ func (r *Run) Timeline(ctx context.Context) *Timeline {
 
 func (r *Run) newTimeline() *Timeline {
 	t := &Timeline{
-		Started: make(chan struct{}), Ended: make(chan struct{}), changed: make(chan struct{}),
+		Started: make(chan struct{}), Ended: make(chan struct{}),
 		run: r, terms: map[uint64]record.Terms{}, missing: map[string]int{},
 	}
 	for _, post := range r.Plan.Posts {
@@ -77,8 +78,7 @@ func (t *Timeline) see(r *record.Round) {
 	defer t.mu.Unlock()
 	t.next = r.Number + 1
 	t.terms[r.Number+2] = r.Next
-	close(t.changed)
-	t.changed = make(chan struct{})
+	t.changed.Ring()
 
 	w := t.run.Workload
 	if t.start.IsZero() {
@@ -147,36 +147,22 @@ func (t *Timeline) AwaitStart(ctx context.Context) (start time.Time, round uint6
 }
 
 // Terms waits for the terms of a round from 2 on. It returns false if ctx ends first.
-func (t *Timeline) Terms(ctx context.Context, round uint64) (record.Terms, bool) {
-	for {
+func (t *Timeline) Terms(ctx context.Context, round uint64) (terms record.Terms, known bool) {
+	look := func() bool {
 		t.mu.Lock()
-		terms, known := t.terms[round]
-		changed := t.changed
-		t.mu.Unlock()
-		if known {
-			return terms, true
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return terms, false
-		}
+		defer t.mu.Unlock()
+		terms, known = t.terms[round]
+		return known
 	}
+	if !look() { // terms that are known are returned even if ctx has ended
+		t.changed.Await(ctx, look)
+	}
+	return terms, known
 }
 
 // Linger is how long clients and readers may go on after the last round is
 // known, to see it for themselves.
 func (r *Run) Linger() time.Duration { return max(r.Workload.Periods(2), 10*time.Second) }
-
-// SleepUntil waits until the given time. It returns false if ctx ends first.
-func SleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // SampleEvery is how often the parts measure their costs.
 func (r *Run) SampleEvery() time.Duration { return max(r.Workload.Period()/15, 500*time.Millisecond) }

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/drill/history"
 	"github.com/lanternwall/lanternwall/internal/drill/run"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *swarm) play(ctx context.Context) error {
 	s.timeline.Terms(ctx, 2) // the federation is open
 	opened := time.Now()
 	for _, index := range slices.Sorted(maps.Keys(s.members)) {
-		if !run.SleepUntil(ctx, opened.Add(time.Duration(index)*joinEvery)) {
+		if !wait.Until(ctx, opened.Add(time.Duration(index)*joinEvery)) {
 			return context.Cause(ctx)
 		}
 		if err := s.members[index].join(ctx); err != nil {
@@ -178,7 +179,7 @@ func (s *swarm) tallyMissed() {
 func (s *swarm) sample(ctx context.Context) {
 	last, lastCPU := time.Now(), cpuSeconds()
 	for more := true; more; {
-		more = run.SleepUntil(ctx, last.Add(s.SampleEvery()))
+		more = wait.Until(ctx, last.Add(s.SampleEvery()))
 		cpu, now := cpuSeconds(), time.Now()
 		s.recorder.Measure(history.Measure{Swarm: &history.Swarm{
 			Seconds: now.Sub(last).Seconds(), Late: max(now.Sub(last)-s.SampleEvery(), 0).Seconds(),

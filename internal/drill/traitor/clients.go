@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -43,7 +44,7 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 		return m, nil
 	}
 	patience := max(c.t.fed.Period/7, 2*time.Second) // the client's; it waits half that for an answer
-	sleep(c.t.ctx, patience*45/100)
+	wait.For(c.t.ctx, patience*45/100)
 	if err := c.Conn.Send(&wire.Answer{Round: round, Reply: wire.Send}); err != nil {
 		return nil, err
 	}

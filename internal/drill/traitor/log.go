@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -87,7 +88,7 @@ func (l logger) meddle(ctx context.Context) {
 			}
 		}
 	}
-	sleep(ctx, 3*glance)
+	wait.For(ctx, 3*glance)
 }
 
 // spam posts the largest and the most entries that pass the ledger's checks.
@@ -101,6 +102,6 @@ func (l logger) spam(ctx context.Context) {
 		}
 		newsroom, _, _ := ed25519.GenerateKey(nil)
 		l.post(ledger.Motion{Newsroom: newsroom, Name: "Spam", Quota: 1000, Version: 1, Expires: time.Now().Add(l.fed.Period)})
-		sleep(ctx, 10*time.Millisecond)
+		wait.For(ctx, 10*time.Millisecond)
 	}
 }

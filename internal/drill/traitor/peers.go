@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/tally"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -35,7 +36,7 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 		c.replies.Store(0)
 	case *wire.Forward:
 		if c.t.On(Flood) {
-			sleep(c.t.ctx, trickle) // so that they pile up at the sender
+			wait.For(c.t.ctx, trickle) // so that they pile up at the sender
 		}
 	}
 	return m, err
@@ -194,12 +195,12 @@ func (c *peerConn) withhold(m wire.Message) []wire.Message {
 			break // the first comes at once
 		}
 		if c.round.Load()%2 == 0 {
-			sleep(c.t.ctx, trickle)
+			wait.For(c.t.ctx, trickle)
 		} else {
-			sleep(c.t.ctx, c.t.fed.Period)
+			wait.For(c.t.ctx, c.t.fed.Period)
 		}
 	case *wire.Data:
-		sleep(c.t.ctx, c.t.fed.Period)
+		wait.For(c.t.ctx, c.t.fed.Period)
 	case *wire.Endorsement:
 		if c.round.Load()%2 == 0 { // in odd rounds it raises hopes of a bucket's sum
 			return nil

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -92,7 +93,7 @@ const glance = 50 * time.Millisecond
 // repeat calls attack again and again while one of the kinds is on, with a
 // context that ends when none is.
 func (t *traitor) repeat(attack func(context.Context), kinds ...string) {
-	for sleep(t.ctx, glance) {
+	for wait.For(t.ctx, glance) {
 		if t.any(kinds...) {
 			ctx, cancel := context.WithCancel(t.ctx)
 			go func() { t.hang(ctx, kinds...); cancel() }()
@@ -104,16 +105,8 @@ func (t *traitor) repeat(attack func(context.Context), kinds ...string) {
 
 // hang waits until none of the kinds is on.
 func (t *traitor) hang(ctx context.Context, kinds ...string) {
-	for t.any(kinds...) && sleep(ctx, glance) {
+	for t.any(kinds...) && wait.For(ctx, glance) {
 	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // live returns the rounds that may be unpublished: the two that have terms and

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/plain"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -27,7 +29,7 @@ type view struct {
 	news   func(string)
 
 	mu      sync.Mutex
-	changed chan struct{} // closed and replaced at each change
+	changed wait.Bell
 	posts   []*post
 	rounds  []*record.Round // oldest first
 	said    string          // the last news
@@ -55,8 +57,6 @@ type post struct {
 
 func formatID(id client.PostID) string { return strconv.FormatUint(uint64(id), 16) }
 
-func newView(news func(string)) *view { return &view{news: news, changed: make(chan struct{})} }
-
 // attach shows the posts that a client found in its folder.
 func (v *view) attach(c *client.Client) {
 	v.client = c
@@ -81,12 +81,7 @@ func (v *view) apply(e client.Event) {
 	default:
 		v.advance(e)
 	}
-	v.announce()
-}
-
-func (v *view) announce() {
-	close(v.changed)
-	v.changed = make(chan struct{})
+	v.changed.Ring()
 }
 
 func (v *view) advance(e client.Event) {
@@ -106,7 +101,7 @@ func (v *view) advance(e client.Event) {
 			v.mu.Lock()
 			defer v.mu.Unlock()
 			v.posts = slices.DeleteFunc(v.posts, func(q *post) bool { return q == p })
-			v.announce()
+			v.changed.Ring()
 		})
 	}
 }
@@ -156,10 +151,10 @@ func (v *view) state() (state, <-chan struct{}) {
 	}
 	if n := len(v.rounds); n > 0 {
 		last := v.rounds[n-1]
-		bytes := 8*table.ShapeFor(last.Next.Capacity).Words() + submission.HeaderSize + 7*submission.ShortPacketSize + len(last.Bytes())
+		bytes := 8*table.ShapeFor(last.Next.Capacity).Words() + submission.HeaderSize + federation.Size*submission.ShortPacketSize + len(last.Bytes())
 		s.Newest, s.PerDay = last.Number+1, int64(bytes)*int64(24*time.Hour/fed.Period)
 	}
-	return s, v.changed
+	return s, v.changed.Next()
 }
 
 type round struct {

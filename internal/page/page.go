@@ -46,7 +46,7 @@ func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, read
 	}
 	defer folder.Close()
 
-	v, onEvent := newView(news), cfg.OnEvent
+	v, onEvent := &view{news: news}, cfg.OnEvent
 	cfg.Folder, cfg.OnEvent = folder, func(e client.Event) {
 		if v.apply(e); onEvent != nil {
 			onEvent(e)
