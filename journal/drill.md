@@ -52,6 +52,11 @@ missing clients had never sent. One swarm's sampler had waited 40 s for a core. 
 under `nice`, which Linux honours only within one session: they held 59% of it. The workloads and the rules were left as they were,
 and the runs repeated once that load had gone. The report now gives `swarm_late_s`, which excuses nothing but says where to look.
 
+It happened once more, at 1c22a04, with five drills side by side on a machine at a load average of 160. `attacks`, `crashes`, `outage` and
+`traitors` all lost rounds for too few participants, within the same 20 seconds by the wall clock and at different places in their
+workloads. The swarms ran 3 to 12 s late, and a server step that takes a millisecond took one second. No post was lost or doubled. At
+caff4c0, with half the machine idle, all four passed. I infer the cause from that coincidence; I did not see what the other load was.
+
 **An exit put down to the wrong moment.** `overlap` passed, and later failed: a server wiped and restarted on a full disk could not
 write its first file and ended, in the very tick in which the disk was given room. The keeper looked only afterwards, and reported an
 exit with no fault on. The rule was wrong twice over, since it also let *any* fault excuse an exit. Now only a full disk does, until
