@@ -47,7 +47,9 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | --- | --- |
 | [review-protocol.md](review-protocol.md) | A hostile reading of the code, and the privacy leak that it found in the design |
 | [review-ordering.md](review-ordering.md) | A hostile reading of the log and the ledger: twin blocks, forgotten votes, and enrolling another's key |
+| [review-cryptography.md](review-cryptography.md) | A hostile reading of the cryptography: the algebra held, and erasure did not |
 | [traitors.md](traitors.md) | Two colluding servers against the real system, the three things that they broke, and the test of privacy |
+| [outside.md](outside.md) | A second checker, harder workloads and a black-box test, written from the documents alone |
 | [simulation.md](simulation.md) | 10,000 seeded schedules, and whether their checks can fail |
 | [traps.md](traps.md) | Each attack on the obvious build, its test, and how that failed without the defence |
 

@@ -134,3 +134,7 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | One header a round, across restarts | `TestOneHeaderARoundAcrossCrashes` in client | the image forgot which rounds were used | eight headers in each round |
 | A retry in N+1 shows who had record N (found in review) | `TestTrapRetryDoesNotShowWhoHadTheRecord` in internal/client/outbox | the wait for N+2 after a jam, a give-up or too few | the post went in round 6 only for the client that had record 5 in time |
 | A seized client's freed memory or stack opens them | `TestTrapSeizedMemory` in submission | clobberfree; then, separately, clearStack | all seven chains' first secrets were found; then one of the last packet's |
+| A peer connection's keys open every seed that it ever carried (found in review) | `TestTrapConnectionOutlivesTheSealingKeys` in internal/server/peer | renewing connections | the connection was never closed |
+| An absent server's key is sealed to for its whole outage (found in review) | `TestTrapAbsentServersKeyIsUsedForEver` in internal/ledger | the limit on a key's age | the terms went on naming it |
+| Replaced outboxes and deleted sealing keys stay in free blocks (found in review) | `TestTrapOldOutboxStaysOnDisk` in client, `TestTrapErasedKeyStaysOnDisk` in internal/server/keyring | overwriting | the old bytes were read back |
+| The outbox's steps depend on the queue (found in review) | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Settle` returned early when nothing was sent | the counts of executed blocks differed |
