@@ -135,15 +135,6 @@ func (a *Archive) Bytes(n uint64) ([]byte, error) {
 	return b, err
 }
 
-// Round returns round n.
-func (a *Archive) Round(n uint64) (*record.Round, error) {
-	b, err := a.Bytes(n)
-	if err != nil {
-		return nil, err
-	}
-	return record.ParseRound(b)
-}
-
 // Draft returns the checkpoint body and the proof that r would have as the
 // next round. It changes nothing.
 func (a *Archive) Draft(r *record.Record) (body []byte, proof record.Proof, err error) {

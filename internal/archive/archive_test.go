@@ -51,7 +51,7 @@ func fill(t *testing.T, a *Archive, rounds []*record.Round) {
 			t.Fatalf("round %d reads back wrong: %v", r.Number, err)
 		}
 	}
-	if _, err := a.Round(uint64(len(rounds))); !errors.Is(err, ErrNotFound) {
+	if _, err := a.Bytes(uint64(len(rounds))); !errors.Is(err, ErrNotFound) {
 		t.Fatalf("the round after the last: %v", err)
 	}
 }

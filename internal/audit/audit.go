@@ -37,9 +37,6 @@ const (
 // on the coin, so it can be made before the close.
 type ClaimShare = submission.Claim
 
-// NewClaimShare returns a server's share of the claim of a submission it holds.
-func NewClaimShare(server int, held submission.Held) ClaimShare { return held.ClaimShare(server) }
-
 // AddCoins adds to a share of the coin the parts that these clients give.
 func AddCoins(coin field.Vector, claims []ClaimShare) {
 	for i := range claims {

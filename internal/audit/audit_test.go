@@ -30,7 +30,7 @@ func open(t *testing.T, d *submission.Draft, n int, f func(server int, claims []
 	var points [share.Servers]field.Vector
 	for i := range points {
 		points[i] = make(field.Vector, n)
-		f(i+1, []ClaimShare{NewClaimShare(i+1, d.Held(i+1))}, points[i])
+		f(i+1, []ClaimShare{d.Held(i + 1).ClaimShare(i + 1)}, points[i])
 	}
 	opened, ok := share.Open(points, n)
 	if !ok {

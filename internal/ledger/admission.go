@@ -42,10 +42,10 @@ func (l *Ledger) counts(r *round, from int, id uint32) bool {
 func (e Holdings) check(l *Ledger, from int) error {
 	r := l.filling(e.Round)
 	if r == nil {
-		return ErrNoEffect
+		return errNoEffect
 	}
 	if r.cost[from-1] >= uint32(costPerClient*len(l.clients)+costSlack) {
-		return ErrQuota
+		return errQuota
 	}
 	return effectIf(slices.ContainsFunc(e.Members, func(m receipt.Member) bool { return l.counts(r, from, m.Client) }))
 }

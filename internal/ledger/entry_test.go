@@ -61,7 +61,7 @@ func TestVectors(t *testing.T) {
 		v := vectors{Federation: string(w.fed.Marshal())}
 		for i, entries := range story(w.fed) {
 			w.Apply(epoch.Add(time.Duration(i)*20*time.Second), entries)
-			b := block{Time: w.Time().UnixMilli(), Snapshot: snapshotHash(w.Ledger)}
+			b := block{Time: w.now.UnixMilli(), Snapshot: snapshotHash(w.Ledger)}
 			for _, s := range entries {
 				b.Entries = append(b.Entries, hex.EncodeToString(Sign(w.fed.Federation, w.fed.Key(s.From), s.Entry)))
 			}

@@ -26,11 +26,11 @@ import (
 
 // Errors of [Ledger.Check].
 var (
-	// ErrNoEffect means that the entry has been applied already, or is for a
+	// errNoEffect means that the entry has been applied already, or is for a
 	// round that is not at that stage.
-	ErrNoEffect = errors.New("the entry would change nothing")
-	// ErrQuota means that the server may say this only after the next close.
-	ErrQuota = errors.New("this server has said as much as it may for now; try again next round")
+	errNoEffect = errors.New("the entry would change nothing")
+	// errQuota means that the server may say this only after the next close.
+	errQuota = errors.New("this server has said as much as it may for now; try again next round")
 )
 
 // What one server may post between two closes.
@@ -138,9 +138,9 @@ func (l *Ledger) open() {
 func (e SealingKey) check(l *Ledger, from int) error {
 	switch s := &l.servers[from-1]; {
 	case e.Serial != s.keySerial+1:
-		return ErrNoEffect
+		return errNoEffect
 	case s.spent.keys >= keysPerRound:
-		return ErrQuota
+		return errQuota
 	}
 	return nil
 }
@@ -160,6 +160,3 @@ func (l *Ledger) SealingKey(server int) (key []byte, serial, postedInRound uint6
 
 // PublishedBy returns how many rounds a server says it has published.
 func (l *Ledger) PublishedBy(server int) uint64 { return l.servers[server-1].published }
-
-// Time returns the time of the latest block.
-func (l *Ledger) Time() time.Time { return l.now }

@@ -118,7 +118,7 @@ var published = record.Verdict{Outcome: record.Published, Participants: 3}
 func TestOpening(t *testing.T) {
 	w := newWorld(t, federationtest.Options{QuietCapacity: 10})
 	w.say(SealingKey{1, []byte("key")}, 1, 2, 3, 4)
-	w.refuses(ErrNoEffect, Close{0}, 1)
+	w.refuses(errNoEffect, Close{0}, 1)
 	if len(w.Rounds()) != 0 {
 		t.Fatal("opened with four sealing keys")
 	}
@@ -138,16 +138,16 @@ func TestTrapAdmissionNeedsFiveHoldingsOfOneHeader(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 3)
 	w.say(Holdings{2, members(1, 1, 'a')}, 1, 2, 3, 4, 4)
 	w.say(Holdings{2, members(1, 1, 'b')}, 5, 6, 7)
-	w.refuses(ErrNoEffect, Holdings{2, members(1, 1, 'a')}, 7) // one header a client from each
-	w.refuses(ErrNoEffect, Holdings{2, members(4, 4, 'a')}, 1) // not enrolled
-	w.refuses(ErrNoEffect, Holdings{2, members(0, 0, 'a')}, 1)
-	w.refuses(ErrNoEffect, Holdings{4, members(2, 2, 'a')}, 1) // no terms yet
+	w.refuses(errNoEffect, Holdings{2, members(1, 1, 'a')}, 7) // one header a client from each
+	w.refuses(errNoEffect, Holdings{2, members(4, 4, 'a')}, 1) // not enrolled
+	w.refuses(errNoEffect, Holdings{2, members(0, 0, 'a')}, 1)
+	w.refuses(errNoEffect, Holdings{4, members(2, 2, 'a')}, 1) // no terms yet
 
 	w.say(Holdings{2, members(2, 3, 'a')}, 1, 2, 3, 4)
 	w.say(Holdings{2, members(2, 2, 'a')}, 7)
-	w.refuses(ErrNoEffect, Holdings{2, members(2, 2, 'a')}, 6) // admitted already
+	w.refuses(errNoEffect, Holdings{2, members(2, 2, 'a')}, 6) // admitted already
 	w.say(Close{2}, five...)
-	w.refuses(ErrNoEffect, Holdings{2, members(3, 3, 'a')}, 5) // too late
+	w.refuses(errNoEffect, Holdings{2, members(3, 3, 'a')}, 5) // too late
 	if got := w.admitted(2); !slices.Equal(got, members(2, 2, 'a')) {
 		t.Errorf("admitted %v, want only client 2", got)
 	}
@@ -170,8 +170,8 @@ func TestBucketsAreOfOneBlock(t *testing.T) {
 
 func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
-	w.refuses(ErrNoEffect, Vote{2, published}, 1)
-	w.refuses(ErrNoEffect, GiveUp{2}, 1)
+	w.refuses(errNoEffect, Vote{2, published}, 1)
+	w.refuses(errNoEffect, GiveUp{2}, 1)
 	w.say(Close{3}, five...)
 	w.say(Close{2}, 1, 2, 3, 4, 4)
 	if !w.round(2).Closed.IsZero() || !w.round(3).Closed.IsZero() {
@@ -211,7 +211,7 @@ func TestVerdictNeedsFiveAlike(t *testing.T) {
 	w.say(Vote{2, framed}, 6, 7)
 	w.say(Vote{2, published}, 1, 2, 3, 4)
 	w.say(GiveUp{2}, 1, 2, 6, 7)
-	w.refuses(ErrNoEffect, Vote{2, published}, 7)
+	w.refuses(errNoEffect, Vote{2, published}, 7)
 	if w.round(2).Verdict != nil {
 		t.Fatal("decided on four votes")
 	}
@@ -229,7 +229,7 @@ func TestTrapDecidedRoundNeverAborts(t *testing.T) {
 	w.say(GiveUp{2}, 1, 2, 6, 7)
 	w.say(Vote{2, published}, five...)
 	for _, n := range seven {
-		w.refuses(ErrNoEffect, GiveUp{2}, n)
+		w.refuses(errNoEffect, GiveUp{2}, n)
 	}
 	if w.round(2).Verdict.Outcome != record.Published {
 		t.Error("the verdict changed")
@@ -257,9 +257,9 @@ func TestExclusion(t *testing.T) {
 
 func TestPublishedRoundsAreDropped(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
-	w.refuses(ErrNoEffect, Published{2}, 1)
+	w.refuses(errNoEffect, Published{2}, 1)
 	w.say(Published{1}, 1, 2, 3, 4)
-	w.refuses(ErrNoEffect, Published{0}, 1)
+	w.refuses(errNoEffect, Published{0}, 1)
 	if w.Rounds()[0].Number != 0 {
 		t.Fatal("dropped on four votes")
 	}
@@ -273,7 +273,7 @@ func TestPublishedRoundsAreDropped(t *testing.T) {
 	for n := range uint64(maxUnpublished) {
 		w.finish(n+2, published)
 	}
-	w.refuses(ErrNoEffect, Published{0}, 7) // a liar cannot save up urgent entries
+	w.refuses(errNoEffect, Published{0}, 7) // a liar cannot save up urgent entries
 }
 
 func TestClosesWaitForPublishing(t *testing.T) {
@@ -293,13 +293,13 @@ func TestClosesWaitForPublishing(t *testing.T) {
 
 func TestSealingKeys(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
-	w.refuses(ErrNoEffect, SealingKey{1, []byte("old")}, 1)
-	w.refuses(ErrNoEffect, SealingKey{3, []byte("early")}, 1)
+	w.refuses(errNoEffect, SealingKey{1, []byte("old")}, 1)
+	w.refuses(errNoEffect, SealingKey{3, []byte("early")}, 1)
 	for serial := uint64(2); serial <= keysPerRound; serial++ {
 		w.say(SealingKey{serial, []byte("new")}, 1)
 	}
 	next := SealingKey{keysPerRound + 1, []byte("newest")}
-	w.refuses(ErrQuota, next, 1)
+	w.refuses(errQuota, next, 1)
 	if r := w.finish(2, published); r.Terms.SealingKeys[0][0] != 1 || string(r.Next.SealingKeys[0]) != "new" {
 		t.Errorf("keys %q, then %q", r.Terms.SealingKeys[0], r.Next.SealingKeys[0])
 	}
@@ -353,15 +353,15 @@ func TestEnrolment(t *testing.T) {
 	}{
 		{ErrUsed, invitation.Enrol(secretKey(2))},
 		{ErrUsed, w.fed.Invite(7).Enrol(secretKey(2))},
-		{ErrEnrolled, w.fed.Invite(8).Enrol(secretKey(1))},
-		{ErrOverQuota, w.fed.Invite(0).Enrol(secretKey(2))},
-		{ErrOverQuota, w.fed.Invite(federation.MaxQuota + 1).Enrol(secretKey(2))},
-		{ErrUnknownNewsroom, stranger.Enrol(secretKey(2))},
+		{errEnrolled, w.fed.Invite(8).Enrol(secretKey(1))},
+		{errOverQuota, w.fed.Invite(0).Enrol(secretKey(2))},
+		{errOverQuota, w.fed.Invite(federation.MaxQuota + 1).Enrol(secretKey(2))},
+		{errUnknownNewsroom, stranger.Enrol(secretKey(2))},
 	} {
 		if err := w.CanEnrol(c.e); err != c.want {
 			t.Errorf("CanEnrol = %v, want %v", err, c.want)
 		}
-		w.refuses(ErrNoEffect, enrol(c.e), 1)
+		w.refuses(errNoEffect, enrol(c.e), 1)
 	}
 }
 
@@ -378,7 +378,7 @@ func TestTrapTwoServersCannotMintClients(t *testing.T) {
 	if w.Clients() != 0 {
 		t.Fatal("two servers enrolled a client of their own")
 	}
-	w.refuses(ErrQuota, enrol(honest), 7) // barred, but only until the close
+	w.refuses(errQuota, enrol(honest), 7) // barred, but only until the close
 	w.say(Close{2}, five...)
 	if w.say(enrol(honest), 7); w.Clients() != 1 {
 		t.Error("the invitation was lost")
@@ -393,7 +393,7 @@ func TestMotions(t *testing.T) {
 	other.Quota = 6
 	w.say(other, 1, 7)
 	w.say(suspend, 1, 2, 3, 4)
-	w.refuses(ErrNoEffect, other, 1)
+	w.refuses(errNoEffect, other, 1)
 	if p := w.Motions(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 7}) || len(p[1].Servers) != 4 || w.Newsrooms()[0].Suspended {
 		t.Fatalf("pending: %+v", p)
 	}
@@ -402,7 +402,7 @@ func TestMotions(t *testing.T) {
 	if c, _ := w.Client(1); c.Standing != Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
 		t.Fatal("not suspended")
 	}
-	w.refuses(ErrNoEffect, Holdings{2, members(1, 1, 0)}, 1)
+	w.refuses(errNoEffect, Holdings{2, members(1, 1, 0)}, 1)
 
 	resume := Motion{n.Key, n.Name, 5, false, 2, epoch.Add(time.Hour)}
 	w.say(resume, 1, 2, 3, 4)

@@ -11,12 +11,12 @@ import (
 
 // Why an enrolment is refused.
 var (
-	ErrEnrolled        = errors.New("this client is already enrolled")
+	errEnrolled        = errors.New("this client is already enrolled")
 	ErrUsed            = errors.New("this invitation has been used; ask your newsroom for another")
-	ErrOverQuota       = errors.New("this invitation is beyond its newsroom's quota; ask the newsroom to have it raised")
-	ErrUnknownNewsroom = errors.New("the federation does not know this invitation's newsroom; ask the newsroom whether it has been voted in")
+	errOverQuota       = errors.New("this invitation is beyond its newsroom's quota; ask the newsroom to have it raised")
+	errUnknownNewsroom = errors.New("the federation does not know this invitation's newsroom; ask the newsroom whether it has been voted in")
 	ErrSuspended       = errors.New("this invitation's newsroom is suspended; ask another newsroom for one")
-	ErrFull            = errors.New("the federation has enrolled as many clients as it can; tell your newsroom")
+	errFull            = errors.New("the federation has enrolled as many clients as it can; tell your newsroom")
 )
 
 // maxMotions is how many votes of one server can be pending.
@@ -137,24 +137,24 @@ func (l *Ledger) CanEnrol(e federation.Enrolment) error {
 	i, known := lookup(l.newsroomByKey, e.Newsroom)
 	switch {
 	case enrolled:
-		return ErrEnrolled
+		return errEnrolled
 	case !known:
-		return ErrUnknownNewsroom
+		return errUnknownNewsroom
 	case l.used[invitation{i, e.Serial}]:
 		return ErrUsed
 	case l.newsrooms[i].Suspended:
 		return ErrSuspended
 	case e.Serial == 0 || e.Serial > uint32(l.newsrooms[i].Quota):
-		return ErrOverQuota
+		return errOverQuota
 	case len(l.clients) >= MaxClients:
-		return ErrFull
+		return errFull
 	}
 	return nil
 }
 
 func (e Enrol) check(l *Ledger, from int) error {
 	if l.servers[from-1].spent.forged {
-		return ErrQuota
+		return errQuota
 	}
 	return effectIf(slices.ContainsFunc(e.Enrolments, func(e federation.Enrolment) bool { return l.CanEnrol(e) == nil }))
 }
@@ -200,13 +200,13 @@ func (m Motion) check(l *Ledger, from int) error {
 	case !m.Expires.After(l.now):
 		return errors.New("the vote has already lapsed; check this machine's clock")
 	case slices.ContainsFunc(s.motions, m.Alike):
-		return ErrNoEffect
+		return errNoEffect
 	case !known && len(l.newsrooms) >= federation.MaxNewsrooms:
 		return errors.New("the federation has as many newsrooms as it can")
 	case len(s.motions) >= maxMotions:
 		return errors.New("this server has too many votes pending; wait until some carry or lapse")
 	case s.spent.motions >= motionsPerRound:
-		return ErrQuota
+		return errQuota
 	}
 	return nil
 }

@@ -85,7 +85,7 @@ func (l *Ledger) auditing(n uint64) *round { return l.find(n, l.decided(), l.clo
 
 func effectIf(ok bool) error {
 	if !ok {
-		return ErrNoEffect
+		return errNoEffect
 	}
 	return nil
 }

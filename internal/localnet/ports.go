@@ -5,17 +5,19 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // A federation's ports are one block, below the range from which any common
 // system draws the local ports of outgoing connections. So nothing takes the
 // port of a server that is being restarted.
 const (
-	// PortsPerServer is how many consecutive ports are set aside for each
+	// portsPerServer is how many consecutive ports are set aside for each
 	// server. It listens on the first five; the others are the caller's.
-	PortsPerServer = 32
+	portsPerServer = 32
 
-	blockSize = 8 * PortsPerServer // the claim and spare ports, then seven servers
+	blockSize = 8 * portsPerServer // the claim and spare ports, then seven servers
 	firstPort = 40 * blockSize
 	blocks    = 88
 )
@@ -36,7 +38,7 @@ const (
 
 // Addresses says where the servers of a federation run.
 type Addresses struct {
-	Hosts    [7]string
+	Hosts    [federation.Size]string
 	BasePort int
 }
 
@@ -62,7 +64,7 @@ func (a Addresses) Local(server int, p Port) string {
 }
 
 func (a Addresses) port(server int, p Port) int {
-	return a.BasePort + server*PortsPerServer + int(p)
+	return a.BasePort + server*portsPerServer + int(p)
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net"
 	"net/netip"
 	"os"
@@ -79,21 +78,6 @@ func create(home string, card []byte, rest func() error) error {
 	return nil
 }
 
-// read parses a file. If it cannot, the error ends with advice.
-func read[T any](path string, parse func([]byte) (T, error), advice string) (v T, err error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return v, fmt.Errorf("%s is missing: %s", path, advice)
-	}
-	if err == nil {
-		v, err = parse(data)
-	}
-	if err != nil {
-		return v, fmt.Errorf("cannot use %s (%w): %s", path, err, advice)
-	}
-	return v, nil
-}
-
 // Assemble makes a federation of rules, seven servers' cards, and founding
 // newsrooms given as CARD=QUOTA. Both are sorted by name, so whoever has the
 // same cards and rules gets the same fingerprint.
@@ -104,7 +88,7 @@ func Assemble(rules federation.Federation, cards, newsrooms []string) (*federati
 	}
 	seen := make(map[string]string)
 	for i, path := range cards {
-		s, err := read(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
+		s, err := server.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
 		if err != nil {
 			return nil, err
 		}
@@ -122,7 +106,7 @@ func Assemble(rules federation.Federation, cards, newsrooms []string) (*federati
 		if cut < 0 || err != nil {
 			return nil, fmt.Errorf("%q is not a newsroom's card and quota: write it like gazette.toml=5000", arg)
 		}
-		n, err := read(arg[:cut], federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
+		n, err := server.ReadFile(arg[:cut], federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return nil, err
 		}
@@ -164,7 +148,7 @@ func Accept(home string, f *federation.Federation, fingerprint string) (int, err
 		return 0, errors.New("this file does not have that fingerprint: check for a typing slip, and if there is none, tell the other operators and do not use it")
 	}
 	const advice = "give the --home that `lanternwall init` made"
-	key, err := read(filepath.Join(home, server.KeyFile), federation.ParseServerKey, advice)
+	key, err := server.ReadFile(filepath.Join(home, server.KeyFile), federation.ParseServerKey, advice)
 	if err != nil {
 		return 0, err
 	}
@@ -173,7 +157,7 @@ func Accept(home string, f *federation.Federation, fingerprint string) (int, err
 		return 0, err
 	}
 	path := filepath.Join(home, CardFile)
-	card, err := read(path, federation.ParseServer, advice)
+	card, err := server.ReadFile(path, federation.ParseServer, advice)
 	if err != nil {
 		return 0, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/server"
 )
 
 // A newsroom's folder has its card, its key, and the next serial to print.
@@ -54,7 +55,7 @@ func parseSerial(data []byte) (int, error) {
 // starting at from unless that is zero. They are marked as used on disk before
 // they are made, so a crash can skip serials but not repeat them.
 func Invite(home string, f *federation.Federation, from, count int) ([]*federation.Invitation, error) {
-	key, err := read(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey,
+	key, err := server.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey,
 		"give the --home that `lanternwall newsroom init` made")
 	if err != nil {
 		return nil, err
@@ -65,7 +66,7 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 	}
 	defer unlock()
 
-	next, err := read(filepath.Join(home, serialFile), parseSerial, "say where to go on with --from, above every serial ever printed")
+	next, err := server.ReadFile(filepath.Join(home, serialFile), parseSerial, "say where to go on with --from, above every serial ever printed")
 	switch {
 	case from == 0 && err != nil:
 		return nil, err

@@ -23,7 +23,7 @@ type Private string
 
 // PrivateOf returns the private port of the server that runs from home.
 func PrivateOf(home string) (Private, error) {
-	settings, err := read(filepath.Join(home, server.SettingsFile), server.ParseSettings, "give the server's folder with --home")
+	settings, err := server.ReadFile(filepath.Join(home, server.SettingsFile), server.ParseSettings, "give the server's folder with --home")
 	if err != nil {
 		return "", err
 	}

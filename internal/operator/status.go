@@ -92,7 +92,7 @@ func (r *Report) assessPeers() {
 			faulty++
 		}
 	}
-	if r.State == server.Serving && faulty >= federation.Size-federation.Quorum {
+	if r.State == server.Serving && faulty >= federation.Faulty {
 		r.advise("There is no server to spare. Do not stop or upgrade this one now.")
 	}
 }

@@ -77,7 +77,7 @@ func await(ctx context.Context, private Private, motion ledger.Motion) (string, 
 func draft(known []ledger.Newsroom, which string) (ledger.Motion, error) {
 	found := slices.DeleteFunc(slices.Clone(known), func(n ledger.Newsroom) bool { return n.Name != which && KeyText(n.Key) != which })
 	if _, err := os.Stat(which); len(found) == 0 && err == nil {
-		card, err := read(which, federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
+		card, err := server.ReadFile(which, federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return ledger.Motion{}, err
 		}

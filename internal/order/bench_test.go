@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 // BenchmarkCommit measures the wait from Submit to Apply of an urgent entry.
@@ -38,7 +40,7 @@ func benchmarkCommit(b *testing.B, roundTrip time.Duration, dead int, load bool)
 		for _, s := range live {
 			n := c.node(s)
 			wg.Go(func() {
-				for sleep(b.Context(), time.Duration(50+rand.N(100))*time.Millisecond) {
+				for wait.For(b.Context(), time.Duration(50+rand.N(100))*time.Millisecond) {
 					n.Submit(c.newEntry("", 14<<10))
 				}
 			})

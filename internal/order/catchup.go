@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 const (
@@ -61,7 +63,7 @@ type heard struct {
 // poll keeps one peer's report fresh, and more so while we have no new blocks.
 func (l *Log) poll(ctx context.Context, peer int) {
 	var asked time.Time
-	for ; ctx.Err() == nil; sleep(ctx, 2*tick) {
+	for ; ctx.Err() == nil; wait.For(ctx, 2*tick) {
 		if l.currentEngine() != nil && time.Since(asked) < stallAfter {
 			continue
 		}
@@ -107,13 +109,13 @@ func highest(reports []heard) (tip int64) {
 // to the one being decided now, and forgotten. We let the others commit that one
 // too, unless they cannot without us. See "Coming back".
 func (l *Log) awaitTurn(ctx context.Context) {
-	for len(l.freshReports()) < quorum-1 && sleep(ctx, tick) {
+	for len(l.freshReports()) < quorum-1 && wait.For(ctx, tick) {
 	}
 	// The first four may be two liars and two that lag.
-	for since := time.Now(); len(l.freshReports()) < servers-1 && time.Since(since) < hedgeAfter && sleep(ctx, tick); {
+	for since := time.Now(); len(l.freshReports()) < servers-1 && time.Since(since) < hedgeAfter && wait.For(ctx, tick); {
 	}
 	tip := highest(l.freshReports())
-	for since := time.Now(); ctx.Err() == nil; sleep(ctx, tick) {
+	for since := time.Now(); ctx.Err() == nil; wait.For(ctx, tick) {
 		err := l.catchUp(ctx)
 		height, reports := l.chain.head().height, l.freshReports()
 		// Honest servers hold the parent of any proved block, even if a liar
@@ -152,7 +154,7 @@ func (l *Log) catchUp(ctx context.Context) error {
 // running engine has missed. Nothing short of those lets a peer stop it.
 func (l *Log) watch(e *engine) *missed {
 	ctx, started, probed := e.ctx, time.Now(), time.Now()
-	for sleep(ctx, retryInterval) {
+	for wait.For(ctx, retryInterval) {
 		rescueRolledWALs(l.cfg.Dir) // a disk that cannot rename soon stops the engine
 		head, tip := l.chain.head(), highest(l.freshReports())
 		stalled := min(time.Since(head.at), time.Since(started)) > 2*stallAfter

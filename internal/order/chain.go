@@ -43,7 +43,6 @@ type head struct {
 	height int64
 	commit *types.Commit // nil at height 0
 	at     time.Time     // when it was applied, by the real clock
-	stamp  time.Time     // the same by Config.Now; zero if it came from our disk
 }
 
 func newChain(cfg Config, app App) (*chain, error) {
@@ -125,7 +124,7 @@ func (c *chain) load() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.last.loaded, c.last.stamp = true, time.Time{}
+	c.last.loaded = true
 	return nil
 }
 
@@ -169,7 +168,7 @@ func (c *chain) advance(d *decided, next sm.State) {
 }
 
 func (c *chain) setHead(commit *types.Commit) {
-	c.last = head{loaded: c.last.loaded, height: commit.Height, commit: commit, at: time.Now(), stamp: c.cfg.Now()}
+	c.last = head{loaded: c.last.loaded, height: commit.Height, commit: commit, at: time.Now()}
 }
 
 func (c *chain) takeSnapshot(commit *types.Commit) {

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 // patience bounds every wait. It is for a hang, not a measure of speed.
@@ -170,7 +172,7 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 
 func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, error) {
 	n := c.node(to)
-	if n == nil || c.cut[from-1].Load() || c.cut[to-1].Load() || !sleep(ctx, c.roundTrip) {
+	if n == nil || c.cut[from-1].Load() || c.cut[to-1].Load() || !wait.For(ctx, c.roundTrip) {
 		return nil, errors.New("unreachable")
 	}
 	answer, err := n.Answer(from, raw)

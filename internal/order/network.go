@@ -3,11 +3,7 @@ package order
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
-	"math/big"
 	"net"
 	"slices"
 	"sync"
@@ -20,6 +16,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/internal/lobby"
+	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 const (
@@ -67,26 +65,12 @@ func (n *network) newRound() {
 	}
 }
 
-// tlsConfig is for both ends. A certificate only carries a key, which must be
-// one of the seven.
+// tlsConfig is for both ends, and lets in the other six servers.
 func tlsConfig(cfg Config, chain string) *tls.Config {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate := must(x509.CreateCertificate(rand.Reader, template, template, cfg.Key.Public(), cfg.Key))
-	protocol := "lanternwall/v1 order " + chain
-	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: cfg.Key}},
-		NextProtos:             []string{protocol},
-		ClientAuth:             tls.RequireAnyClientCert,
-		SessionTicketsDisabled: true,
-		InsecureSkipVerify:     true, // replaced by VerifyConnection
-		VerifyConnection: func(s tls.ConnectionState) error {
-			if server := serverOf(cfg, s); server == 0 || server == cfg.Self || s.NegotiatedProtocol != protocol {
-				return errors.New("not a server of this federation")
-			}
-			return nil
-		},
-	}
+	return must(wire.PinnedTLS(cfg.Key, "lanternwall/v1 order "+chain, func(s tls.ConnectionState) bool {
+		server := serverOf(cfg, s)
+		return server != 0 && server != cfg.Self
+	}))
 }
 
 // serverOf returns the server at the other end, or 0.
@@ -116,7 +100,7 @@ func (l *Log) accept(ctx context.Context, listener net.Listener) {
 func (n *network) dialAll() {
 	for server := n.cfg.Self + 1; server <= servers; server++ {
 		go func() {
-			for ; n.ctx.Err() == nil; sleep(n.ctx, redialInterval) {
+			for ; n.ctx.Err() == nil; wait.For(n.ctx, redialInterval) {
 				n.dial(server)
 			}
 		}()

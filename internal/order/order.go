@@ -18,12 +18,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 const (
-	servers = 7
-	faulty  = 2
-	quorum  = servers - faulty
+	servers = federation.Size
+	faulty  = federation.Faulty
+	quorum  = federation.Quorum
 
 	// MaxEntry is the size of the largest entry.
 	MaxEntry = 64 << 10
@@ -78,7 +81,7 @@ type Config struct {
 	Key    ed25519.PrivateKey
 	Peers  [servers]Peer
 	Logger *slog.Logger     // default: slog.Default
-	Now    func() time.Time // stamps votes and Status.LastBlock; default: time.Now
+	Now    func() time.Time // stamps votes; default: time.Now
 
 	// Ask carries a request to that peer's [Log.Answer], over an authenticated
 	// channel. It is called concurrently, and must return when ctx ends.
@@ -94,13 +97,12 @@ type Config struct {
 
 // Status is a server's view of the log.
 type Status struct {
-	Height    int64     // the last block applied
-	Tip       int64     // the highest block known to be committed
-	Queued    int       // bytes of this server's own entries that wait for a block, urgent ones aside
-	Level     bool      // taking part, and within a few blocks of the tip
-	LastBlock time.Time // when a new block was last applied, by Config.Now
-	Peers     [servers]PeerStatus
-	Err       error // why this server cannot take part; it keeps trying
+	Height int64 // the last block applied
+	Tip    int64 // the highest block known to be committed
+	Queued int   // bytes of this server's own entries that wait for a block, urgent ones aside
+	Level  bool  // taking part, and within a few blocks of the tip
+	Peers  [servers]PeerStatus
+	Err    error // why this server cannot take part; it keeps trying
 }
 
 // PeerStatus is what a peer says of itself.
@@ -180,7 +182,7 @@ func (l *Log) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := l.takePart(ctx); err != nil && ctx.Err() == nil {
 			l.setErr(err)
-			sleep(ctx, retryInterval)
+			wait.For(ctx, retryInterval)
 		}
 	}
 	return nil
@@ -224,7 +226,7 @@ func (l *Log) Status() Status {
 	queued := l.pool.queued()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s := Status{Height: head.height, Tip: tip, Queued: queued, LastBlock: head.stamp, Err: l.err}
+	s := Status{Height: head.height, Tip: tip, Queued: queued, Err: l.err}
 	if l.engine != nil {
 		s.Level = tip <= head.height+maxLag
 		s.Peers = l.engine.network.status()
@@ -258,16 +260,6 @@ func (l *Log) setErr(err error) {
 }
 
 var errMalformed = errors.New("malformed bytes")
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // signal wakes the reader of a channel that has room for one.
 func signal(c chan struct{}) {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 func TestFiveCommitAndFourDoNot(t *testing.T) {
@@ -136,7 +138,7 @@ func TestChaos(t *testing.T) {
 	c.start(live...)
 	c.commit(live...)
 	go func() {
-		for sleep(t.Context(), 30*time.Millisecond) {
+		for wait.For(t.Context(), 30*time.Millisecond) {
 			if n := c.node(1 + rand.N(servers)); n != nil {
 				n.Submit(c.newEntry("", rand.N(20000)))
 			}

@@ -23,6 +23,8 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 func (c *cluster) bend(lie func(peer int, r request, honest []byte) []byte) { c.lie.Store(&lie) }
@@ -65,7 +67,7 @@ func TestTrapForgedSnapshot(t *testing.T) {
 			honest[len(honest)-1] ^= 1
 			time.AfterFunc(idleInterval, func() { served.Store(true) })
 		}
-		for r.kind == askSnapshot && peer > 2 && !served.Load() && sleep(t.Context(), tick) {
+		for r.kind == askSnapshot && peer > 2 && !served.Load() && wait.For(t.Context(), tick) {
 		}
 		return honest
 	})

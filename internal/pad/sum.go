@@ -9,8 +9,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/field"
 )
 
-// MaxTerms is the most expansions that a Sum can hold: 15 times it fits 16 bits.
-const MaxTerms = 4096
+// maxTerms is the most expansions that a Sum can hold: 15 times it fits 16 bits.
+const maxTerms = 4096
 
 // A Sum adds up the small keys that stream keys expand to, in small integers,
 // so that the field's arithmetic is paid once for a bucket and not once for each
@@ -36,7 +36,7 @@ func NewSum(words int) *Sum {
 // Add adds the expansion of a stream key: the 4-bit halves, low half first, of
 // the bytes of AES-256 in counter mode from zero, which give S and then E.
 func (s *Sum) Add(streamKey [32]byte) {
-	if s.terms++; s.terms > MaxTerms {
+	if s.terms++; s.terms > maxTerms {
 		panic("pad: too many terms in a Sum")
 	}
 	expand(s.tiles, &streamKey)

@@ -56,13 +56,13 @@ func TestFullSumDoesNotOverflow(t *testing.T) {
 	const words = 100
 	sum, k, want := NewSum(words), NewKey(words), make(field.Vector, Degree+words)
 	fill := func() {
-		for range MaxTerms {
+		for range maxTerms {
 			sum.Add([32]byte{7})
 		}
 	}
 	fill()
 	sum.AddTo(k, 1)
-	want.AddScaled(slowExpand(words, [32]byte{7}), MaxTerms)
+	want.AddScaled(slowExpand(words, [32]byte{7}), maxTerms)
 	if !slices.Equal(slices.Concat(k.S, k.E), want) {
 		t.Error("a full sum is wrong")
 	}

@@ -25,8 +25,8 @@ import (
 const (
 	// MaxMembers is the size of a full bucket.
 	MaxMembers = 1 << maxDepth
-	// MaxSize is the longest encoding of a receipt.
-	MaxSize = 1 + 4 + 1 + 1 + maxDepth*sha256.Size + 1 + federation.Size*ed25519.SignatureSize
+	// maxSize is the longest encoding of a receipt.
+	maxSize = 1 + 4 + 1 + 1 + maxDepth*sha256.Size + 1 + federation.Size*ed25519.SignatureSize
 
 	maxDepth = 8
 	version  = 1
@@ -146,7 +146,7 @@ func (r *Receipt) Verify(fed *federation.Federation, round uint64, m Member) (se
 
 // Bytes encodes the receipt.
 func (r *Receipt) Bytes() []byte {
-	b := cryptobyte.NewBuilder(make([]byte, 0, MaxSize))
+	b := cryptobyte.NewBuilder(make([]byte, 0, maxSize))
 	b.AddUint8(version)
 	b.AddUint32(r.bucket)
 	b.AddUint8(r.position)

@@ -53,8 +53,8 @@ func TestEveryMemberGetsAReceipt(t *testing.T) {
 			}
 		}
 	}
-	if _, tree, sigs := bucket(MaxMembers, 1, 2, 3, 4, 5, 6, 7); len(tree.Receipt(255, sigs).Bytes()) != MaxSize {
-		t.Error("MaxSize is wrong")
+	if _, tree, sigs := bucket(MaxMembers, 1, 2, 3, 4, 5, 6, 7); len(tree.Receipt(255, sigs).Bytes()) != maxSize {
+		t.Error("maxSize is wrong")
 	}
 }
 

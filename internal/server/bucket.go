@@ -75,7 +75,7 @@ func (r *round) sumBucket(b *bucket) {
 	b.key = r.addKeys(held)
 	b.claims = make([]audit.ClaimShare, len(held))
 	for i, h := range held {
-		b.claims[i] = audit.NewClaimShare(r.s.self, h.Held)
+		b.claims[i] = h.Held.ClaimShare(r.s.self)
 	}
 	close(b.summed)
 

@@ -139,13 +139,13 @@ func Load(dir string) (Config, error) {
 		WrapSubmit: func(submit func([]byte)) func([]byte) { return submit },
 	}
 	var err error
-	if c.Key, err = load(dir, KeyFile, federation.ParseServerKey, "run `lanternwall init`, or restore it from your backup"); err != nil {
+	if c.Key, err = ReadFile(filepath.Join(dir, KeyFile), federation.ParseServerKey, "run `lanternwall init`, or restore it from your backup"); err != nil {
 		return c, err
 	}
-	if c.Settings, err = load(dir, SettingsFile, ParseSettings, "correct it, or restore it from your backup"); err != nil {
+	if c.Settings, err = ReadFile(filepath.Join(dir, SettingsFile), ParseSettings, "correct it, or restore it from your backup"); err != nil {
 		return c, err
 	}
-	if c.Federation, err = load(dir, FederationFile, federation.Parse, "copy the file that all seven operators agreed on there"); err != nil {
+	if c.Federation, err = ReadFile(filepath.Join(dir, FederationFile), federation.Parse, "copy the file that all seven operators agreed on there"); err != nil {
 		return c, err
 	}
 	if _, err := c.Federation.Number(c.Key); err != nil {
@@ -154,8 +154,8 @@ func Load(dir string) (Config, error) {
 	return c, nil
 }
 
-func load[T any](dir, name string, parse func([]byte) (T, error), advice string) (value T, err error) {
-	path := filepath.Join(dir, name)
+// ReadFile parses one of an operator's files. If it cannot, the error ends with advice.
+func ReadFile[T any](path string, parse func([]byte) (T, error), advice string) (value T, err error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return value, fmt.Errorf("%s is missing: %s", path, advice)

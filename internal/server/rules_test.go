@@ -123,7 +123,7 @@ func (p *played) less(pad field.Vector) field.Vector {
 func (p *played) nameAudit() {
 	claims := func(n int, uploads []*upload) (claims []audit.ClaimShare) {
 		for _, held := range heldBy(n, uploads) {
-			claims = append(claims, audit.NewClaimShare(n, held))
+			claims = append(claims, held.ClaimShare(n))
 		}
 		return claims
 	}

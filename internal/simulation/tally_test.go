@@ -201,7 +201,7 @@ func (p *ports) held(span tally.Span) (held []submission.Held) {
 
 func (p *ports) Claims(bucket int) (claims []audit.ClaimShare) {
 	for _, h := range p.held(tally.Span{Bucket: bucket, To: len(p.of.Buckets[bucket])}) {
-		claims = append(claims, audit.NewClaimShare(p.number, h))
+		claims = append(claims, h.ClaimShare(p.number))
 	}
 	return claims
 }

@@ -3,8 +3,8 @@ package table
 import "sort"
 
 const (
-	// MaxWidth keeps tags below 2⁵⁶, far from wrapping around the field.
-	MaxWidth = 2351
+	// maxWidth keeps tags below 2⁵⁶, far from wrapping around the field.
+	maxWidth = 2351
 	// MaxCapacity is the largest capacity that [ShapeFor] accepts.
 	MaxCapacity = 8000
 )
@@ -25,7 +25,7 @@ type Shape struct {
 // (docs/protocol.md, "Shapes"). Other capacities get the nearest of those.
 func ShapeFor(capacity int) Shape {
 	capacity = min(max(capacity, 1), MaxCapacity)
-	width := 1 + sort.Search(MaxWidth, func(i int) bool {
+	width := 1 + sort.Search(maxWidth, func(i int) bool {
 		return twinsAreRare(capacity, i+1, 1_000_000) && 10*limit(i+1) >= 14*capacity
 	})
 	return Shape{Capacity: capacity, Width: width, Limit: limit(width)}

@@ -24,7 +24,7 @@ func TestFailureBounds(t *testing.T) {
 	var previous Shape
 	for capacity := 1; capacity <= MaxCapacity; capacity++ {
 		s := ShapeFor(capacity)
-		if s.Width < previous.Width || s.Width > MaxWidth || 10*s.Limit < 14*capacity {
+		if s.Width < previous.Width || s.Width > maxWidth || 10*s.Limit < 14*capacity {
 			t.Fatalf("%+v follows %+v", s, previous)
 		}
 		if p := failureRate(capacity, s.Width); p >= 1e-6 {

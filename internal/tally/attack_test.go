@@ -58,7 +58,7 @@ func (c *client) another() table.Entry {
 func (c *client) rho(lane int) field.Word {
 	var points [share.Servers]field.Vector
 	for i := range points {
-		points[i] = field.Vector{audit.NewClaimShare(i+1, c.Held(i+1)).Rho[lane]}
+		points[i] = field.Vector{c.Held(i + 1).ClaimShare(i + 1).Rho[lane]}
 	}
 	opened, _ := share.Open(points, 1)
 	return opened.Secret()[0]

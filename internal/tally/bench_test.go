@@ -74,7 +74,7 @@ func (w *world) readyStore(server int) *readyStore {
 			if s.fragments[c] == nil {
 				s.held[c], s.fragments[c] = c.Held(server), make(field.Vector, w.scheme.FragmentLen())
 				share.Fragment(s.fragments[c], c.Ciphertext, server)
-				claims[c] = audit.NewClaimShare(server, s.held[c])
+				claims[c] = s.held[c].ClaimShare(server)
 			}
 			s.claims[b] = append(s.claims[b], claims[c])
 		}

@@ -126,7 +126,7 @@ func (s *store) read(span Span, fragments bool) []*client {
 
 func (s *store) Claims(bucket int) (claims []audit.ClaimShare) {
 	for _, c := range s.read(Span{bucket, 0, len(s.buckets[bucket])}, false) {
-		claims = append(claims, audit.NewClaimShare(s.server, c.Held(s.server)))
+		claims = append(claims, c.Held(s.server).ClaimShare(s.server))
 		if c.bend != nil {
 			c.bend(&claims[len(claims)-1])
 		}

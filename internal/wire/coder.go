@@ -9,9 +9,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/field"
 )
 
-// ErrTooLarge is returned for a message that claims more bytes than the
+// errTooLarge is returned for a message that claims more bytes than the
 // receiver allows. Nothing has been allocated for it.
-var ErrTooLarge = errors.New("message too large")
+var errTooLarge = errors.New("message too large")
 
 // Write encodes a message: its kind, then its fields in order.
 func Write(w io.Writer, m Message) error {
@@ -84,7 +84,7 @@ func (c *coder) flush() {
 // affords reports whether n more bytes may be read, and fails the coder if not.
 func (c *coder) affords(n uint64) bool {
 	if c.err == nil && n > uint64(max(c.budget, 0)) {
-		c.err = ErrTooLarge
+		c.err = errTooLarge
 	}
 	return c.err == nil
 }

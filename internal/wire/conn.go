@@ -42,8 +42,8 @@ type Conn interface {
 // A DialFunc opens a TCP connection, perhaps through a proxy.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// ErrWrongKey is returned by [Dial] if another server than expected answers.
-var ErrWrongKey = errors.New("the server does not have the key in the federation file")
+// errWrongKey is returned by [Dial] if another server than expected answers.
+var errWrongKey = errors.New("the server does not have the key in the federation file")
 
 // Dial connects to the server that holds the given key. A nil dial connects
 // directly. The context governs the connecting only.
@@ -80,6 +80,22 @@ func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, ed25519.Publ
 }
 
 func tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tls.Config, error) {
+	config, err := PinnedTLS(own, protocol, func(s tls.ConnectionState) bool {
+		key := peerKey(s)
+		return key != nil && allowed(key)
+	})
+	if err != nil {
+		return nil, err
+	}
+	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768}
+	config.DynamicRecordSizingDisabled = true
+	return config, nil
+}
+
+// PinnedTLS returns the settings for either end of a TLS 1.3 connection on which
+// each side is known by a key and nothing else. The handshake fails unless both
+// name the same protocol, and pinned accepts the other side's key.
+func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.ConnectionState) bool) (*tls.Config, error) {
 	// The certificate is only an envelope for the key.
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	cert, err := x509.CreateCertificate(rand.Reader, template, template, own.Public(), own)
@@ -87,11 +103,11 @@ func tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tl
 		return nil, err
 	}
 	return &tls.Config{
-		Certificates:     []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: own}},
-		MinVersion:       tls.VersionTLS13,
-		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768},
-		NextProtos:       []string{protocol},
-		ClientAuth:       tls.RequireAnyClientCert,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: own}},
+		MinVersion:             tls.VersionTLS13,
+		NextProtos:             []string{protocol},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
 		// There is no authority to consult: VerifyConnection pins the key, and
 		// the handshake proves possession of it.
 		InsecureSkipVerify: true,
@@ -99,13 +115,11 @@ func tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tl
 			if s.NegotiatedProtocol != protocol {
 				return errors.New("the other side does not speak " + protocol)
 			}
-			if key := peerKey(s); key == nil || !allowed(key) {
-				return ErrWrongKey
+			if !pinned(s) {
+				return errWrongKey
 			}
 			return nil
 		},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
 	}, nil
 }
 

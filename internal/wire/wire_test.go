@@ -63,7 +63,7 @@ func TestVectors(t *testing.T) {
 		if m, err := Read(bytes.NewReader(b), len(b)); err != nil || !reflect.DeepEqual(m, v.message) {
 			t.Errorf("%T decodes as %v, %v", v.message, m, err)
 		}
-		if _, err := Read(bytes.NewReader(b), len(b)-1); !errors.Is(err, ErrTooLarge) {
+		if _, err := Read(bytes.NewReader(b), len(b)-1); !errors.Is(err, errTooLarge) {
 			t.Errorf("%T one byte over the limit: %v", v.message, err)
 		}
 		for n := range b {
@@ -146,7 +146,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 	if m, err := roundTrip(clientKey, serverPublic); err != nil || !reflect.DeepEqual(m, sent) {
 		t.Errorf("with the right keys: %v", err)
 	}
-	if _, err := roundTrip(clientKey, otherPublic); !errors.Is(err, ErrWrongKey) {
+	if _, err := roundTrip(clientKey, otherPublic); !errors.Is(err, errWrongKey) {
 		t.Errorf("with an impostor as server: %v", err)
 	}
 	if _, err := roundTrip(otherKey, serverPublic); err == nil {

@@ -165,14 +165,14 @@ func (w *Workload) Crowd() int {
 	return n
 }
 
-// Forever is the end of a fault that lasts to the end of the run.
-const Forever = 1000 * time.Hour
+// forever is the end of a fault that lasts to the end of the run.
+const forever = 1000 * time.Hour
 
 // Span returns when a fault begins and ends, counted from the start.
 func (w *Workload) Span(f Fault) (on, off time.Duration) {
 	on = w.Periods(f.Period-1) + seconds(f.At*w.PeriodS)
 	if f.ForS == nil {
-		return on, Forever
+		return on, forever
 	}
 	return on, on + seconds(*f.ForS)
 }
