@@ -2,8 +2,6 @@ package main
 
 import (
 	"log/slog"
-	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -34,11 +32,6 @@ DIR/data, and rebuilds that from its peers if it is lost.`,
 			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 			if asJSON {
 				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
-			}
-			// Most of the heap is fragments, which cost the collector nothing to
-			// scan. Letting it double, as Go would, wastes five gigabytes.
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(40)
 			}
 			return server.Run(cmd.Context(), config)
 		},

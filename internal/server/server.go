@@ -25,7 +25,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -184,6 +186,11 @@ func (s *server) run(ctx context.Context) error {
 		return err
 	}
 
+	// Most of the heap is fragments, which cost the collector nothing to scan.
+	// Letting it double, as Go would, wastes five gigabytes.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(40)
+	}
 	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(), "next_round", s.archive.Next())
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
