@@ -56,27 +56,43 @@ func (s *session) compareClocks(l *link, m *wire.Status) {
 	low := time.UnixMilli(int64(m.Now)).Sub(s.wall)
 	l.peer.sample = sample{low, max(low, low+s.now.Sub(l.opened)), s.now}
 
-	tolerance := max(s.period/30, 250*time.Millisecond)
-	fresh := func(p *peer) bool { return !p.sample.taken.IsZero() && s.now.Sub(p.sample.taken) < 4*s.patience }
-	var ahead, behind []time.Duration
-	for _, p := range s.peers {
-		if fresh(p) && p.sample.low > s.offset+tolerance {
-			ahead = append(ahead, p.sample.low)
-		} else if fresh(p) && p.sample.high < s.offset-tolerance {
-			behind = append(behind, p.sample.high)
-		}
-	}
+	ahead, behind := s.disagreements()
 	switch {
 	case len(ahead) >= believed:
 		s.offset = slices.Min(ahead)
 	case len(behind) >= believed:
 		s.offset = slices.Max(behind)
 	case len(ahead)+len(behind) > 0 && s.due(s.surveyAt):
-		s.surveyAt = s.now.Add(4 * s.period)
-		for _, p := range s.peers {
-			if p.link == nil && !fresh(p) {
-				s.connect(p)
-			}
+		s.survey()
+	}
+}
+
+func (s *session) hasFreshSample(p *peer) bool {
+	return !p.sample.taken.IsZero() && s.now.Sub(p.sample.taken) < 4*s.patience
+}
+
+// disagreements returns the nearer bound of each fresh sample that misses the
+// present offset, by the side on which it misses.
+func (s *session) disagreements() (ahead, behind []time.Duration) {
+	tolerance := max(s.period/30, 250*time.Millisecond)
+	for _, p := range s.peers {
+		switch {
+		case !s.hasFreshSample(p):
+		case p.sample.low > s.offset+tolerance:
+			ahead = append(ahead, p.sample.low)
+		case p.sample.high < s.offset-tolerance:
+			behind = append(behind, p.sample.high)
+		}
+	}
+	return ahead, behind
+}
+
+// survey greets the servers whose time is not known.
+func (s *session) survey() {
+	s.surveyAt = s.now.Add(4 * s.period)
+	for _, p := range s.peers {
+		if p.link == nil && !s.hasFreshSample(p) {
+			s.connect(p)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 const (
 	fetchTimeout = 45 * time.Second // allows for Tor
 	enrolTimeout = 90 * time.Second
+	maxAddress   = 300 // bytes: more than any host name and port
 )
 
 // Join sets up a new client in cfg.Folder. It fetches the federation that the
@@ -42,16 +43,7 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if err != nil {
 		return err
 	}
-	// The federation's ID leaves out addresses, so a hostile server can give wrong
-	// ones. One of the three copies is honest; keeping all keeps that one.
-	for _, fed := range copies[1:] {
-		for i, s := range fed.Servers {
-			if s.ClientAddress != copies[0].Servers[i].ClientAddress && len(s.ClientAddress) < 300 &&
-				!slices.Contains(id.Addresses[i], s.ClientAddress) {
-				id.Addresses[i] = append(id.Addresses[i], s.ClientAddress)
-			}
-		}
-	}
+	id.Addresses = otherAddresses(copies)
 	if err := create(cfg, copies[0], id); err != nil {
 		return err
 	}
@@ -64,6 +56,22 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	}
 	c.state.Confirmed = true
 	return c.save()
+}
+
+// otherAddresses returns the client addresses on which later copies of the
+// federation file differ from the first. The ID leaves out addresses, so a hostile
+// server can give wrong ones. One of the three copies is honest; keeping all
+// keeps that one.
+func otherAddresses(copies []*federation.Federation) (others [federation.Size][]string) {
+	for _, fed := range copies[1:] {
+		for i, s := range fed.Servers {
+			known := s.ClientAddress == copies[0].Servers[i].ClientAddress || slices.Contains(others[i], s.ClientAddress)
+			if !known && len(s.ClientAddress) < maxAddress {
+				others[i] = append(others[i], s.ClientAddress)
+			}
+		}
+	}
+	return others
 }
 
 // Create is [Join] for those who have the federation file. It connects to

@@ -50,7 +50,8 @@ func (s *session) openSocket(l *link, address string) *socket {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		k.start(conn)
-		for deliver(conn.Receive(record.MaxRound + wire.Small)) {
+		for more := true; more; {
+			more = deliver(conn.Receive(record.MaxRound + wire.Small))
 		}
 	})
 	return k

@@ -25,7 +25,7 @@ type attempt struct {
 	first     *peer     // had the round's first offer
 	offered   serverSet // in this pass
 	laterPass bool
-	turn      *link     // has the latest offer, until it answers with anything but "send"
+	turn      *link     // has the latest offer or upload, until it declines
 	next      time.Time // when the next offer is due
 
 	uploads  int

@@ -9,7 +9,7 @@
 //	bucket.go   the log admits it; servers add it up and sign its receipt
 //	repair.go   a server that missed it fetches it first (borrow.go)
 //	vote.go     the round closes
-//	finish.go   the audit, the verdict, the texts, and the co-signed record (store.go, sum.go)
+//	finish.go   the audit, the verdict, the texts, the record (store.go, sum.go)
 //	publish.go  the record joins the archive
 //
 // Whatever a peer can ask is in peers.go, and shares leave only through feed.go.
