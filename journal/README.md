@@ -41,6 +41,12 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [entry-or-direct.md](entry-or-direct.md) | One upload through an entry, or seven parts sent directly? Both were built |
 | [reading.md](reading.md) | How to read from servers that may lie, and serve readers who may be hostile |
 
+## Reading it
+
+| | the question |
+| --- | --- |
+| [structure.md](structure.md) | How much a source must trust, and how to rewrite a client without changing what it does |
+
 ## Trying to break it
 
 | | |
