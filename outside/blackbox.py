@@ -231,7 +231,9 @@ def collect(w):
     for c in range(CLIENTS + 1):
         w.note("folder", files=sorted([f.name, f.stat().st_size] for f in (w.folder / f"client{c}").iterdir()))
     for log in w.folder.glob("*.log"):
-        w.note("log", name=log.name, has_text="источника" in log.read_text())
+        # Clients dial from ports above 19,999, and the servers listen below.
+        address = log.name.startswith("server") and re.search(r"127\.0\.0\.1:[2-6]\d{4}", log.read_text())
+        w.note("log", name=log.name, tells=bool(address) or "источника" in log.read_text())
 
 
 def read_through_proxy(w):
@@ -316,8 +318,8 @@ def check(record):
     if any(e["files"] != by["folder"][0]["files"] for e in by["folder"]):
         yield f"clients' folders differ: {set(str(e['files']) for e in by['folder'])}"
     for e in by["log"]:
-        if e["has_text"]:
-            yield f"{e['name']} has the text of a post"
+        if e["tells"]:
+            yield f"{e['name']} has the text of a post, or a client's address"
     if len(set(owed(record))) < 200:
         yield "too few posts were accepted for the run to show anything"
 
