@@ -290,6 +290,9 @@ func FuzzParseRound(f *testing.F) {
 		if _, err := r.Verify(fed); err == nil && r.Digest(fed) != log.Rounds[r.Number].Digest(fed) {
 			t.Fatal("a forgery")
 		}
+		if _, err := r.VerifyForLog(fed); err == nil && r.Digest(fed) != log.Rounds[r.Number].Digest(fed) {
+			t.Fatal("a forgery that a server would pass on")
+		}
 	})
 }
 

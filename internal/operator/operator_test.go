@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"sync"
@@ -100,6 +101,26 @@ func FuzzParseSerial(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if next, err := parseSerial(data); err == nil && (next < 1 || fmt.Sprint(serialPrefix, next, "\n") != string(data)) {
 			t.Fatalf("read %d", next)
+		}
+	})
+}
+
+// Whatever the private port answers, status can be assessed and printed.
+func FuzzStatus(f *testing.F) {
+	s := healthy()
+	s.Peers[0].Lies = []server.Lie{{About: "share", Count: 1, Round: 9}}
+	s.Motions = []ledger.Pending{{Servers: []int{2}}}
+	seed, _ := json.Marshal(s)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var status server.Status
+		if json.Unmarshal(body, &status) != nil {
+			return
+		}
+		var out strings.Builder
+		report := Assess(&status)
+		if err := report.Print(&out); err != nil || len(report.Advice) > 0 && !strings.Contains(out.String(), "WHAT TO DO") {
+			t.Errorf("%v, in printing:\n%s", err, &out)
 		}
 	})
 }

@@ -2,7 +2,9 @@ package order
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
@@ -17,6 +19,7 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"golang.org/x/crypto/cryptobyte"
 )
 
 // A sample is a log of one block, made by hand from fixed keys and times.
@@ -139,6 +142,30 @@ func FuzzSnapshot(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body, commit []byte) {
 		if s, err := parseSnapshot(body, commit); err == nil && (!bytes.Equal(s.body(), body) || !bytes.Equal(commitBytes(s.commit), commit)) {
 			t.Error("the snapshot has two encodings")
+		}
+	})
+}
+
+// Whatever a peer answers to a request for blocks or for a snapshot, nothing but
+// the log's own is taken.
+func FuzzCatchUp(f *testing.F) {
+	s := newSample(f)
+	body := s.snapshot.body()
+	var chunk cryptobyte.Builder
+	addField(&chunk, commitBytes(s.block.commit))
+	chunk.AddBytes(body)
+	f.Add(must(s.log.Answer(1, request{kind: askBlocks}.bytes())))
+	f.Add(chunk.BytesOrPanic())
+	offered := offer{height: 1, size: uint32(len(body)), hash: sha256.Sum256(body)}
+	f.Fuzz(func(t *testing.T, answer []byte) {
+		s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return answer, nil }
+		if m, err := s.log.fetchBlocks(t.Context(), 1, 0, time.Minute); err == nil &&
+			(len(m.blocks) != 1 || !m.blocks[0].block.HashesTo(s.block.block.Hash())) {
+			t.Error("took other blocks")
+		}
+		if m, err := s.log.fetchSnapshot(t.Context(), 1, offered); err == nil &&
+			(!bytes.Equal(m.snapshot.body(), body) || !m.snapshot.commit.BlockID.Equals(s.block.commit.BlockID)) {
+			t.Error("took another snapshot")
 		}
 	})
 }

@@ -99,3 +99,27 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// Whatever passes the check is what the client dealt.
+func FuzzPiece(f *testing.F) {
+	d := submission.Scheme{Shape: table.ShapeFor(1)}.Draw(1)
+	for pair := range d.Seeds { // the same in every process, so that inputs can be kept
+		d.Seeds[pair] = submission.Seed{byte(pair)}
+	}
+	d.Encrypt(table.Entry{})
+	d.Commit()
+	right := dealt{d}.piece(2, 5)
+	f.Add(right.Seeds, right.Fragment.Bytes())
+	f.Add(right.Seeds, []byte{})
+	f.Fuzz(func(t *testing.T, seeds, fragment []byte) {
+		words, err := field.Parse(fragment, len(fragment)/field.WordSize)
+		p := repair.Piece{From: 2, To: 5, Seeds: seeds, Fragment: words}
+		if err != nil || p.Check(d.Scheme, d.Header) != nil {
+			return
+		}
+		if !slices.Equal(seeds, right.Seeds) || len(words) > 0 && !slices.Equal(words, right.Fragment) {
+			t.Error("a false piece passed")
+		}
+		new(repair.Pieces).Add(p)
+	})
+}

@@ -53,6 +53,8 @@ type rig struct {
 	// bend sees each message from one server to another, and may change or drop it.
 	bend func(from, to int, m wire.Message) wire.Message
 
+	dialWith wire.DialFunc // for sources; nil is the default
+
 	invited uint32
 	round   uint64 // the one now filling
 }
@@ -291,7 +293,7 @@ func (g *rig) dial(n int, key ed25519.PrivateKey) wire.Conn {
 	var conn wire.Conn
 	g.until("a server takes a connection", func() bool {
 		var err error
-		conn, err = wire.Dial(g.t.Context(), nil, card.ClientAddress, key, card.Identity)
+		conn, err = wire.Dial(g.t.Context(), g.dialWith, card.ClientAddress, key, card.Identity)
 		return err == nil
 	})
 	g.t.Cleanup(func() { conn.Close() })

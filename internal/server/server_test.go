@@ -255,6 +255,19 @@ func TestWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T) {
 	}
 	good.save(5, good.build("after", nil))
 	wantPosts(t, g.finish(), "after")
+
+	// Nobody's memory is left now, and two of the six disks have been wiped since the conviction.
+	g.stop(everyone...)
+	os.RemoveAll(g.data(6))
+	g.start(1, 2, 3, 4, 5, 6)
+	g.serving(1, 2, 3, 4, 5, 6)
+	for n := 1; n <= 6; n++ {
+		for s, want := range map[*source]wire.Standing{good: wire.Enrolled, bad: wire.Excluded} {
+			if got := expect[*wire.Status](t, g.dial(n, s.key)).Standing; got != want {
+				t.Errorf("server %d gives client %d the standing %d, want %d", n, s.id, got, want)
+			}
+		}
+	}
 }
 
 func TestLiarIsNamed(t *testing.T) {

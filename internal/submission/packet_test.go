@@ -2,6 +2,7 @@ package submission
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"testing"
 
@@ -190,4 +191,25 @@ func FuzzRepeats(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The seeds and the header stay the same, so a part of a packet that was left
+// in the clear, or sealed twice with one key, would show as a bit that never changes.
+func TestEveryBitOfTheSealedSeedsVaries(t *testing.T) {
+	const samples = 128
+	f := newFixture(t, 2)
+	held := f.draft(1).Held(1)
+	for name, key := range map[string][]byte{"sealed": f.keys[0], "filler for a missing key": nil} {
+		var ones [8 * SeedsSize]int
+		for range samples {
+			// The seeds are followed by the cipher's tag of 16 bytes.
+			sealed := held.Seal(1, key)[PacketSize-16-SeedsSize:]
+			for bit := range ones {
+				ones[bit] += int(sealed[bit/8] >> (bit % 8) & 1)
+			}
+		}
+		if slices.Min(ones[:]) < samples/8 || slices.Max(ones[:]) > samples-samples/8 {
+			t.Errorf("%s: a bit hardly changes", name)
+		}
+	}
 }

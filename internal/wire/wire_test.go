@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/field"
@@ -151,5 +152,24 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 	}
 	if _, err := roundTrip(otherKey, serverPublic); err == nil {
 		t.Error("a stranger was served")
+	}
+}
+
+// Messages carry no version of their own: the handshake settles it for all.
+func TestAnotherVersionIsRefused(t *testing.T) {
+	_, serverKey := newKey()
+	clientPublic, clientKey := newKey()
+	for _, offered := range [][]string{{"lanternwall/1"}, {"lanternwall/2"}, nil} {
+		config, _ := PinnedTLS(clientKey, protocol, nil)
+		config.NextProtos, config.VerifyConnection = offered, nil // so only the server can refuse
+		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
+		if err == nil {
+			Write(c, &Offer{Header: []byte("header")})
+			_, err = Read(c, Small)
+			c.Close()
+		}
+		if want := slices.Contains(offered, "lanternwall/1"); (err == nil) != want {
+			t.Errorf("offering %q: %v", offered, err)
+		}
 	}
 }

@@ -58,3 +58,23 @@ func TestGatherJoinsPartsInOrderOfTime(t *testing.T) {
 		t.Error("a damaged line was passed over")
 	}
 }
+
+// A line that can be read is written again with the same meaning.
+func FuzzEvent(f *testing.F) {
+	for _, kind := range []string{Start, Post, Saved, Published, Retry, Round, Attack, Fault, End} {
+		line, _ := json.Marshal(Event{Event: kind, T: 1, Post: 1, Servers: []int{1}, State: "on"})
+		f.Add(line)
+	}
+	f.Fuzz(func(t *testing.T, line []byte) {
+		var first, second Event
+		if json.Unmarshal(line, &first) != nil {
+			return
+		}
+		NewIndex([]Event{first})
+		once, _ := json.Marshal(first)
+		err := json.Unmarshal(once, &second)
+		if twice, _ := json.Marshal(second); err != nil || string(once) != string(twice) {
+			t.Errorf("%s became %s (%v)", once, twice, err)
+		}
+	})
+}
