@@ -15,7 +15,7 @@ var (
 	ErrExcluded    = errors.New("this client was excluded for a malformed table: ask your newsroom for a new invitation")
 	ErrSuspended   = errors.New("the newsroom that invited you is suspended: ask it what to do")
 	ErrUsed        = errors.New("the invitation has already been used: ask your newsroom for another")
-	ErrInvalid     = errors.New("the federation does not accept the invitation: ask your newsroom for another")
+	ErrInvalid     = errors.New("the federation does not accept the invitation: ask your newsroom whether its quota covers it, or for another")
 
 	errStalled = errors.New("the federation is stalled: try again later")
 

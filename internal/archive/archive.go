@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/durable"
@@ -41,6 +42,7 @@ type file interface {
 type Archive struct {
 	fed           *federation.Federation
 	rounds, index file
+	damaged       atomic.Bool
 
 	appending sync.Mutex // held across Append's writes, so that readers need not wait for the disk
 	end       int64      // of the newest round in rounds; guarded by appending
@@ -80,6 +82,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		a.Close()
 		return nil, fmt.Errorf("the archive in %s cannot be used: %w", dir, err)
 	}
+	a.damaged.Store(false) // what recover met, it has dropped
 	return a, nil
 }
 
@@ -104,6 +107,9 @@ func (a *Archive) recover(n uint64) error {
 
 // Close releases the files.
 func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.Close()) }
+
+// Damaged reports whether a read since Open has met a round that is damaged on disk.
+func (a *Archive) Damaged() bool { return a.damaged.Load() }
 
 // Next returns the number of the first round that the archive lacks.
 func (a *Archive) Next() uint64 {

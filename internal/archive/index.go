@@ -91,6 +91,7 @@ func (a *Archive) entries(from uint64, count int) ([]*entry, error) {
 	for i := range entries {
 		var err error
 		if entries[i], err = parseEntry(b[int64(i)*entrySize:][:entrySize]); err != nil {
+			a.damaged.Store(true)
 			return nil, fmt.Errorf("round %d is %w", from+uint64(i), err)
 		}
 	}
@@ -107,6 +108,7 @@ func (a *Archive) read(n uint64) (*entry, []byte, error) {
 	b := make([]byte, e.Length)
 	_, err = a.rounds.ReadAt(b, e.Offset)
 	if err == io.EOF || err == nil && crc32.ChecksumIEEE(b) != e.Checksum {
+		a.damaged.Store(true)
 		err = fmt.Errorf("round %d is %w", n, errDamaged)
 	}
 	if err != nil {

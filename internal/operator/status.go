@@ -34,6 +34,9 @@ type Report struct {
 func Assess(s *server.Status) Report {
 	r := Report{s, []string{}}
 	r.assessSelf()
+	if s.ArchiveDamaged {
+		r.advise("Some published rounds are damaged on this disk. Stop the server, delete data/archive and start it: it fetches them again.")
+	}
 	r.assessPeers()
 	for _, p := range s.Motions {
 		if !slices.Contains(p.Servers, s.Server) {

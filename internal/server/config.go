@@ -145,7 +145,7 @@ func Load(dir string) (Config, error) {
 	if c.Settings, err = ReadFile(filepath.Join(dir, SettingsFile), ParseSettings, "correct it, or restore it from your backup"); err != nil {
 		return c, err
 	}
-	if c.Federation, err = ReadFile(filepath.Join(dir, FederationFile), federation.Parse, "copy the file that all seven operators agreed on there"); err != nil {
+	if c.Federation, err = ReadFile(filepath.Join(dir, FederationFile), federation.Parse, "run `lanternwall federation accept` on the file that all seven operators agreed on"); err != nil {
 		return c, err
 	}
 	if _, err := c.Federation.Number(c.Key); err != nil {

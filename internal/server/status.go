@@ -22,6 +22,8 @@ type Status struct {
 	NextRound   uint64    `json:"next_round"` // the first not yet published here
 	Connections int       `json:"connections"`
 
+	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
+
 	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
 	Peers  []PeerStatus  `json:"peers"`
 
@@ -62,6 +64,7 @@ func (s *server) status() Status {
 	status := Status{
 		Version: 1, Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
 		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(),
+		ArchiveDamaged: s.archive.Damaged(),
 	}
 	if problem != nil {
 		status.Problem = problem.Error()
