@@ -63,7 +63,7 @@ degrade the same way: late receipts, and whole rounds.
 The first runs also showed a restarted server repairing 45,000 fragments, at three times their size, from peers that were busy already.
 Receipts' p99 was 14 s in that round, and there were 63,764 uploads for 44,586 clients. But a server needs a bucket's *sum*, and sums of
 fragments lie on quadratics as fragments do. If five peers agree, six sums of 94 KB replace up to 768 fragments (e3ae336). Two liars can
-deny it the five, so single repair stays. Over the faulty rounds of `full` the p99 is now under 4 s, with no uploads to spare.
+deny it the five, so single repair stays. Over the faulty rounds of `full` the p99 is now under 4 s, and almost nobody uploads twice.
 
 ## What we did not build
 

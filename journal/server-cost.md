@@ -6,7 +6,7 @@ have whole runs, which come out higher, because later rounds also send 170 KB of
 
 | core-seconds a round | 0cdad5a, the quickest server | df49b8d, mean of six | 03c10a9, mean of six |
 | --- | --- | --- | --- |
-| unsealing | 5.5 | under 1 | under 1 |
+| unsealing | 5.5 | about 1 | about 1 |
 | hashing fragments | 2.3 | 2.6 | 1.7 |
 | signatures | 2.7 | 3.1 | 3.1 |
 | summing keys and fragments | 2.4 | 2.7 | 2.5 |
@@ -32,7 +32,7 @@ What is left is flat: no item is over 14%, and two fifths is the cost of moving 
 ## A wrong guess about measuring
 
 We scaled by the speed of SHA-256 on an idle core, as planned. These cores are threads of shared processors, and under load everything
-runs more slowly than that test says: one signature check takes 52 µs alone and about 68 in the profile. Seven identical servers in one run
+runs more slowly than that test says: one signature check takes 52 µs alone and 61 in the profile. Seven identical servers in one run
 differ by a third. The scaling thus counts against us twice. We report it all the same, since it was the rule before we saw the result.
 
 ## What would close the gap, and why we stopped
