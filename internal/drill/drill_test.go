@@ -54,6 +54,7 @@ func TestWorkloads(t *testing.T) {
 		{"testdata", "overlap", nil},
 		{"testdata", "censors", nil},
 		{"testdata", "treason", nil},
+		{"testdata", "medley", nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			out := wanted(t, test.name)
