@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -294,7 +295,7 @@ func TestLiarIsNamed(t *testing.T) {
 	for _, about := range []string{"receipt", "share"} {
 		g.until("the liar is named", func() bool {
 			return strings.Contains(g.logs[1].String(), fmt.Sprintf(`liar=3 name=%q about=%s`, g.fed.Server(3).Name, about)) &&
-				!bytes.Contains(g.private(1, "/metrics"), fmt.Appendf(nil, `lanternwall_lies_total{about=%q,server="3"} 0`, about))
+				regexp.MustCompile(fmt.Sprintf(`lanternwall_lies_total\{about=%q,server="3"\} [1-9]`, about)).Match(g.private(1, "/metrics"))
 		})
 	}
 	for _, n := range []int{1, 2, 3, 4, 5, 6} {
