@@ -1,0 +1,92 @@
+# Checking it from outside
+
+**The problem.** The drill's checker was written by those who wrote the drill, and the public workloads are the ones that the code was
+tuned on. A mistake that they share would pass. So someone who had written none of it listed the promises from the documents, and wrote
+a second checker before reading the first: [`outside/`](../outside). [The list](../docs/promises.md) has the result.
+
+## Choices
+
+- **Count texts; do not look them up.** When all posts are equal, finding a text in a round proves nothing. So a round's texts must be
+  exactly those that senders saw in it, plus at most one of each attacker that it let pass. That catches a doubled post, a lost one and a false retry alike.
+- **Time from the deadline, and at every server that is well.** The drill's checker times from the record's own `closed`, and at the
+  first reader. That trusts the system for the start of the clock.
+- **Check the stall.** The drill's checker only waives rules beyond the budget. This one also requires that nothing is saved or
+  published while three servers are down.
+- **Leave the drill out once.** Its clients keep their folders in memory and are stopped politely. `blackbox.py` follows the guides with the
+  real commands, and kills a client just as `post` has said *waiting*, *queued*, *sending* or *saved*.
+
+Each of the checker's rules fails on a doctored history (`check_test.py`). The black box was run against a client changed to
+forget, at a restart, that it had sent a post: it reported 31 breaches, posts out twice among them.
+
+## What it found
+
+**A signed record could be dated before its posts were written.** In *cabal*, round 5 had a `closed` 3.9 s before its deadline, and 2 s
+before one of its posts existed; in *fifth* one was 6.1 s early. A block has the time at which the one before it was voted, so the first block
+after a stall has a time from before the stall. That was known in the log, but the record passed the time on as the moment at which the round stopped taking
+posts, and a reader who saves a round as proof would take it for a date. Both checkers had passed the run: I saw it only when looking
+into a slow round. The rule `true_date` came afterwards, and failed on both histories. Since de87d0d a record never says less than its deadline
+(`TestRecordIsNeverDatedBeforeItsDeadline`). Changing the ledger's own close time would have done as well, but would have let a round be
+decided before it closed.
+
+**A flood's first seconds came close to the limit.** In that same run the log made no block for about 6 s as two servers began to
+flood, and a round took 7.7 s of the 8 allowed. The machine's load was 230 to 310, and the flooders' own handshakes took up to 4.7 s to
+arrive, so I put it down to want of CPU. I did not prove that. At a load of 115 the same workload's slowest round took 2.3 s.
+
+**Claims without evidence,** now reworded in the guides: Tor and Tor Browser, a laptop's sleep and a change of network, and programs for systems
+other than Linux on amd64.
+
+None of the five promises was broken in any run.
+
+## Where I was wrong
+
+- *jam* never caught an honest post: 24 colluders are too few. *brink* never overfilled a round: the table for 10 decoded 79 posts, though its limit
+  is 31. Both passed while testing less than they said. I kept them as they were, and added *deep-jam* and *stampede*. The checker prints
+  how many rounds were timed, aborted and retried, which is how this showed.
+- My first broken client only made its outbox unreadable, so the black box failed for the wrong reason, and I made another.
+
+## The runs
+
+One machine of 32 cores, three drills at a time, shared with other work. *Load* is the load average at the run's end. *Slowest* is from
+the deadline, among the rounds that had five good servers. Every run was judged by both checkers.
+
+| workload | first run, and its slowest | at f795501 | load | rounds (timed) | slowest, of the limit | aborted | posts | retries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| amnesia | de87d0d, load 91: passed, 1.0 s | passed | 38 | 29 (10) | 0.9 of 8 s | 1 gave_up | 560 | 145 |
+| away |  | passed | 118 | 53 (43) | 0.3 of 4 s | 2 too_few | 312 | 46 |
+| blackouts | 5358b9d, load 276: passed, 1.3 s | passed | 46 | 27 (5) | 0.8 of 8 s | 2 too_few, 1 gave_up | 830 | 171 |
+| brink | de87d0d, load 162: passed, 0.6 s | passed | 68 | 29 (29) | 0.3 of 6 s | 6 too_few | 340 | 287 |
+| cabal | 5358b9d, load 310: **failed** `true_date`, 7.7 s | passed | 115 | 25 (25) | 2.3 of 8 s | 0 | 480 | 68 |
+| censored | de87d0d, load 212: passed, 2.0 s | passed | 87 | 5 (5) | 2.0 of 60 s | 0 | 160 | 0 |
+| deep-jam | de87d0d, load 280: passed, 1.1 s | passed | 46 | 19 (19) | 0.8 of 10 s | 0 | 450 | 48 |
+| edges | 5358b9d, load 227: passed, 2.8 s | passed | 40 | 29 (29) | 1.6 of 8 s | 0 | 780 | 80 |
+| fifth | 5358b9d, load 199: **failed** `true_date`, 2.1 s | passed | 36 | 24 (4) | 1.0 of 8 s | 5 too_few | 560 | 152 |
+| hoarders | 5358b9d, load 161: passed, 1.0 s | passed | 74 | 48 (48) | 0.9 of 6 s | 0 | 144 | 40 |
+| jam | 5358b9d, load 118: passed, 0.2 s | passed | 52 | 19 (19) | 0.2 of 8 s | 0 | 352 | 35 |
+| liar-wipe | 5358b9d, load 233: passed, 1.7 s | passed | 98 | 27 (27) | 1.0 of 8 s | 0 | 720 | 84 |
+| long-pause | 5358b9d, load 50: passed, 1.6 s | passed | 53 | 115 (115) | 1.3 of 6 s | 0 | 1368 | 145 |
+| rolling | 5358b9d, load 199: passed, 2.2 s | passed | 115 | 25 (25) | 1.6 of 8 s | 0 | 630 | 89 |
+| stampede |  | passed | 52 | 30 (30) | 0.7 of 6 s | 1 overfull | 598 | 451 |
+| theseus | de87d0d, load 240: passed, 2.7 s | passed | 44 | 26 (26) | 1.4 of 10 s | 0 | 3960 | 463 |
+| thin-pipes | 5358b9d, load 208: passed, 2.3 s | passed | 36 | 15 (15) | 1.9 of 16 s | 0 | 360 | 36 |
+
+Between the two, a pass at 2a2817e was stopped after 7 minutes because the server's code had been rearranged. *censored*, *stampede*, *long-pause*, *hoarders* and the black box had
+passed; three others were under way.
+
+The black box passed at 5358b9d, at a load of 200 to 300, and at f795501. There `post` was run 638 times and 612 posts were owed; each came out
+once, through 50 crashes of clients, 33 stops and 15 freezes.
+
+In *blackouts*, *fifth*, *amnesia* and *away* the aborted rounds are those beyond the budget. *brink* aborts because its own dropouts thin the crowd.
+
+## Changes to tests, checked for their authors
+
+| change | as strict as before? | how I know |
+| --- | --- | --- |
+| ac47267: `TestTrapOwnOldPrevote` waits for a block on which nobody has voted | Yes. Only the set-up changed | It passed five times of five, and with the defence taken out it failed five of five, waiting for the next block |
+| 801b0c2: a lone burst no longer grows the table, and the test of a burst became `TestTableGrowsOnlyForALastingBurstAndReturns` | Yes, for a rule that was changed on purpose. The old way back, 1,400, 1,400, 1,050, 1,000, is still required | It fails without the new rule, without its "lone", and without the way back. But the ledger's tests of the terms missed the rule's two other conditions, so I added `TestOnlyACleanlyCarriedBurstIsIgnored`, which fails without either |
+| 3c4624c: `TestChaos` tears and damages files at any depth | Yes. The engine's file had moved into a folder, and would have been spared | In 40 steps the helpers reached it 46 times, and the segments 164 times |
+| 1c22a04: the drill excuses a server's exit only on a full disk, until 1 s after that ends | Stricter for every other fault. Looser by that one second, which is the case that had failed; it is fair, since the keeper sees an exit only after it | Read, with its four broken histories. Before and after, it would excuse a *running* server that dies of a full disk, which the guide rules out. So `run.sh` allows no exit at all |
+
+## Not done
+
+Nothing here had over 400 honest clients, or more than one machine, and a kill loses no unsynced write. `wide.json` is for that. The hostile
+servers are the drill's, so they try only what their authors thought of, and none bends the log's own consensus messages.
