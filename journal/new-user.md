@@ -1,0 +1,39 @@
+# Following the guides as a newcomer
+
+The question was whether the documents alone get a source, a reader and an operator to a working system. They were followed from a fresh
+clone of 7faf25c, with empty Go caches, on two cores of a busy machine. The drills were played at 30271d4.
+
+| | |
+| --- | --- |
+| `go run ./cmd/lanternwall demo`, until it says what to try | 110 s, downloads included |
+| `go test ./...` | passed in 6 min 4 s, sharing the cores with the demo and then with another federation |
+| `deploy/release.sh linux/amd64` | 2 min 36 s |
+| the ceremony, votes, a restore, a move, and restarting all seven in turn on the release build | worked; no round aborted in the restarts |
+| a client frozen for eleven rounds with a post in hand | the post came out once, 3 s after it woke |
+| `smoke`, and the recipe for many machines on loopback | passed |
+
+## What was wrong
+
+**A damaged archive was nobody's business.** With 64 bytes overwritten in the middle of `data/archive/rounds`, the server started, answered
+readers with status 500 for that round, and `lanternwall status` said "All is well". Damage was never served, and a test showed that, but nothing told the
+one person who could mend it. Reading the whole archive at each start would find it, but that can be 200 GB a year. So the archive remembers that a read
+failed its checksum, and `status` says what to do. Damage that nobody has read is still unknown, and there is no metric or alert for it.
+
+**Two errors gave the wrong advice.** An invitation used before its newsroom's quota had carried said to ask for another, which would have failed too.
+A server without a federation file said to copy one in, which skips the check of the fingerprint.
+
+**The guides left out** how a source or a reader gets the program; that the seven cards arrive under one name; that `> invitations.txt` makes a file of secrets
+that anyone can read; and that a reader's proxy is bypassed for loopback. The first try at reading through SOCKS5 "worked" with the proxy switched off,
+for that reason. With host names it went through the proxy, and failed without it.
+
+## Left as it is
+
+- A client that wakes says for under a second that the federation is stalled.
+- `status` says "All is well" while rounds abort for too small a crowd.
+- Other damage in `data/` (the log's files, the whole archive or its index) gave no error and no warning: the server dropped or ignored it, and went on serving.
+- A post of only spaces is accepted, and shows as an empty line.
+
+## Not tried
+
+The Docker image; the systemd unit and the commands that install the program and its user; Tor itself; any system but Linux; and an upgrade between two
+different versions.
