@@ -42,3 +42,51 @@ Nothing was changed for the third but the other load. In the first, the rounds a
 swarms finished, and every round of both finalized within 2 s of its close: the clients had not been given the CPU to send.
 See [drill.md](drill.md). No post was lost or doubled in either. The 5 GB of the second run is real, though, and was not looked
 into: a server's memory depends on how busy its machine is.
+
+## The fair comparison: 22d7d86 against 7faf25c
+
+An otherwise idle virtual machine of 32 cores (AMD EPYC, on a shared host) ran the two commits alternately, three times each,
+the baseline first, with no warm-up run. Each was built and judged by its own drill; the workload is the same file in both.
+
+    go build -o lw ./cmd/lanternwall
+    ulimit -n 20000 && ./lw drill workloads/bench.json --out "$(mktemp -d)"
+
+These six are all the runs made. Each exited 0, with no aborted round and no missed submission. A server's figure is that of
+the server with the most. The last column says where the median of 7faf25c lies against the baseline's three runs.
+
+| | 22d7d86: runs 1 / 3 / 5 | median | 7faf25c: runs 2 / 4 / 6 | median | change | against the baseline's range |
+| --- | --- | --- | --- | --- | --- | --- |
+| violations | 0 / 0 / 0 | 0 | 0 / 0 / 0 | 0 | none | inside |
+| post to published, p50 (s) | 19.42 / 19.54 / 19.46 | 19.46 | 19.68 / 19.63 / 19.73 | 19.68 | +1.1% | **above: worse** |
+| post to published, p99 (s) | 55.2 / 56.5 / 57.8 | 56.5 | 51.2 / 51.0 / 51.1 | 51.1 | -9.6% | below |
+| post to published, max (s) | 127.9 / 93.2 / 105.9 | 105.9 | 93.4 / 93.3 / 93.3 | 93.3 | -11.9% | inside |
+| close to co-signed, p50 (ms) | 177 / 185 / 180 | 180 | 195 / 193 / 181 | 193 | +7.2% | **above: worse** |
+| close to co-signed, p99 = max (ms) | 279 / 234 / 349 | 279 | 223 / 274 / 230 | 230 | -17.6% | below |
+| last byte to receipt, p50 (ms) | 278 / 281 / 269 | 278 | 207 / 207 / 208 | 207 | -25.5% | below |
+| last byte to receipt, p99 (ms) | 725 / 746 / 654 | 725 | 288 / 287 / 286 | 287 | -60.4% | below |
+| last byte to receipt, max (ms) | 2,132 / 2,725 / 1,199 | 2,132 | 324 / 440 / 440 | 440 | -79.4% | below |
+| server: CPU a round (s) | 15.19 / 14.95 / 14.49 | 14.95 | 12.62 / 12.39 / 13.38 | 12.62 | -15.5% | below |
+| server: audit CPU a round (ms) | 155 / 149 / 196 | 155 | 142 / 162 / 171 | 162 | +4.5% | inside |
+| server: peak memory (MB) | 5,672 / 2,349 / 5,808 | 5,672 | 1,677 / 1,694 / 1,632 | 1,677 | -70.4% | below |
+| server: in a round (MB) | 1,164 / 1,162 / 1,166 | 1,164 | 1,152 / 1,155 / 1,153 | 1,153 | -0.9% | below |
+| server: out a round (MB) | 901 / 908 / 912 | 908 | 909 / 925 / 920 | 920 | +1.3% | **above: worse** |
+| client: up a round (KB) | 288.5 / 288.6 / 288.4 | 288.5 | 282.4 / 282.4 / 282.9 | 282.4 | -2.1% | below |
+| client: down a round (KB) | 92.4 / 93.2 / 92.2 | 92.4 | 95.2 / 94.9 / 95.2 | 95.2 | +3.1% | **above: worse** |
+| client: CPU a round (ms) | 13.7 / 14.0 / 13.8 | 13.8 | 6.9 / 6.8 / 7.0 | 6.9 | -49.6% | below |
+| SHA-256 (GB/s) | 1.607 / 1.607 / 1.607 | 1.607 | 1.607 / 1.608 / 1.607 | 1.607 | none | inside |
+| rounds in the run | 9 / 9 / 10 | 9 | 8 / 8 / 8 | 8 | -11.1% | below |
+
+**Better**, with no overlap between the two commits' runs: a server's CPU (the figure chosen before the runs), its memory and
+its bytes in, the slowest 1% of waits, the receipts, and a client's upload. A client's CPU halved, but that figure is the
+swarms' whole CPU, the drill's own work included, so it does not show that a real client's did.
+
+**Worse**, and outside the baseline's range: a client's download (2.8 KB more, so up and down together fell by only 0.8%), the
+median wait (0.2 s), the median time to co-sign (13 ms) and a server's bytes out (12 MB). In the last two the commits' runs
+overlap. The causes were not looked into. Three runs each make a rough range, so small differences are weak evidence.
+
+These runs fail to bear out two explanations given above:
+
+- "CPU is inflated by the sharing." The baseline's busiest server used 14.5 to 15.2 s a round here, against 9.8 s on the busy
+  machine. We do not know why. Compare CPU figures only within one table.
+- "A server's memory depends on how busy its machine is." The baseline reached 5.7 and 5.8 GB in two of its three runs with no
+  other work on the machine, so other work is not needed to cause it. 7faf25c stayed under 1.7 GB in all three.
