@@ -52,8 +52,8 @@ func (s *session) follow(l *link) {
 }
 
 // onRound takes in the next record, or the one that the client asked to skip to.
-func (s *session) onRound(l *link, m *wire.Round) error {
-	r, err := record.ParseRound(m.Bytes)
+func (s *session) onRound(l *link, encoded []byte) error {
+	r, err := record.ParseRound(encoded)
 	if err != nil {
 		return err
 	}

@@ -158,8 +158,13 @@ const allowance = 4 * record.MaxRound
 
 func (s *session) handle(l *link, m wire.Message) error {
 	cost := allowance / 512
+	var round []byte
 	if m, ok := m.(*wire.Round); ok {
-		cost = max(cost, len(m.Bytes))
+		var err error
+		if round, err = m.Inflate(record.MaxRound); err != nil {
+			return err
+		}
+		cost = max(cost, len(m.Bytes), len(round))
 	}
 	if l.spent += cost; l.spent > allowance {
 		s.shun(l.peer)
@@ -177,7 +182,7 @@ func (s *session) handle(l *link, m wire.Message) error {
 		l.refusal = refusals[m.Reason]
 		s.blame(l.peer, l.refusal)
 	case *wire.Round:
-		return s.onRound(l, m)
+		return s.onRound(l, round)
 	case *wire.Answer:
 		s.onAnswer(l, m)
 	case *wire.Receipt:

@@ -65,3 +65,20 @@ Not done: damage in the middle of the file is detected and never served, but not
 
 The seven targets of the record, the archive, hostile text and the web handler each ran for ten minutes on one core (1.9 to 9.3 million inputs), and found nothing.
 Three at first spent most of their time minimising inputs, and were run again with `-fuzzminimizetime 10x`.
+
+## Compressing the newest round
+
+Every client fetches every round, and a busy round's posts are a fifth to a third of what it pays. They are text, public, and the same for
+everyone, so compressing them leaks nothing. A server now deflates the newest round once, and sends that to its clients.
+
+1,500 clients, 900 posts a round, the two versions side by side, two runs each:
+
+| a client, a round | plain (435d0a7) | deflated |
+| --- | --- | --- |
+| download | 64.7, 64.7 KB | 41.5, 42.4 KB |
+| CPU | 3.9, 4.2 ms | 4.8, 5.2 ms |
+
+The drill's texts are random letters and shrink by 42%; a thousand pieces of this journal shrink by 57%. The price is nearly a millisecond,
+which takes a client from about its target of 4 ms to well over it. We kept the compression because bytes come second among our numbers, and
+a millisecond in 30 s is not among them. Zstandard would probably decode faster, but it would be one more library that a source must trust.
+The sealing keys, 8.5 KB of every round and most of a quiet one, do not compress, and could be left out when unchanged. We have not done that.

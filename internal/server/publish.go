@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/wait"
@@ -35,6 +36,7 @@ func (s *server) publish(ctx context.Context, round *record.Round) error {
 			s.logger.Info("round is out", "round", round.Number, "outcome", round.Outcome.String(), "participants", round.Participants,
 				"posts", len(round.Posts), "unrecovered", round.Unrecovered, "convicted", len(round.Convicted), r.timing.attr())
 		}
+		s.newest.Store(&newestRound{round.Number, sync.OnceValue(func() *wire.Round { return wire.Deflate(round.Bytes()) })})
 		s.news.Ring()
 		return nil
 	})
@@ -72,6 +74,20 @@ func (s *server) catchUp(ctx context.Context, from int) {
 			wait.For(ctx, 5*tick)
 		}
 	}
+}
+
+// The newest round goes to every client, so it is worth compressing, once.
+type newestRound struct {
+	number   uint64
+	deflated func() *wire.Round
+}
+
+// serveFollower sends a client one published round.
+func (s *server) serveFollower(conn wire.Conn, n uint64) error {
+	if newest := s.newest.Load(); newest != nil && newest.number == n {
+		return conn.Send(newest.deflated())
+	}
+	return s.serveRounds(conn, n, 1)
 }
 
 // serveRounds sends up to count published rounds.

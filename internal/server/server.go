@@ -81,6 +81,7 @@ type server struct {
 	news     wait.Bell
 	stalled  atomic.Bool
 	disk     diskHealth
+	newest   atomic.Pointer[newestRound]
 	archival sync.Mutex // one Append at a time
 
 	mu     sync.Mutex

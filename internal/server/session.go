@@ -110,7 +110,7 @@ func (c *session) speak(ctx context.Context) {
 			return
 		}
 		if following && next < c.s.archive.Next() {
-			if c.pace(ctx) != nil || c.s.serveRounds(c.conn, next, 1) != nil {
+			if c.pace(ctx) != nil || c.s.serveFollower(c.conn, next) != nil {
 				return
 			}
 			next++

@@ -116,10 +116,16 @@ func (*Follow) kind() kind      { return 4 }
 func (m *Follow) walk(c *coder) { c.uint64(&m.From) }
 
 // Round carries an encoded, co-signed round.
-type Round struct{ Bytes []byte }
+type Round struct {
+	Bytes    []byte
+	Deflated bool // only to clients: see [Deflate]
+}
 
-func (*Round) kind() kind      { return 5 }
-func (m *Round) walk(c *coder) { c.bytes(&m.Bytes) }
+func (*Round) kind() kind { return 5 }
+func (m *Round) walk(c *coder) {
+	c.bytes(&m.Bytes)
+	c.bool(&m.Deflated)
+}
 
 // Offer shows a server a submission's header, and asks if it wants the body.
 type Offer struct {

@@ -23,7 +23,7 @@ var vectors = []struct {
 	{&Enrol{[]byte{1}}, "02" + "0000000101"},
 	{&Refusal{Used}, "0301"},
 	{&Follow{258}, "04" + "0000000000000102"},
-	{&Round{[]byte{}}, "05" + "00000000"},
+	{&Round{[]byte{}, false}, "05" + "00000000" + "00"},
 	{&Offer{[]byte{1, 2}, true}, "06" + "000000020102" + "01"},
 	{&Answer{3, Closed}, "07" + "0000000000000003" + "03"},
 	{&Ciphertext{field.Vector{1, field.Q - 1}}, "08" + "00000002" + "0100000000000000" + "00000000ffffffff"},

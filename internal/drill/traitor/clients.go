@@ -84,7 +84,8 @@ func (c *clientConn) mislead(m wire.Message) wire.Message {
 	case *wire.Receipt:
 		return &wire.Receipt{Round: m.Round, Bytes: spoilt(m.Bytes)}
 	case *wire.Round:
-		return &wire.Round{Bytes: c.t.forge(m.Bytes)}
+		encoded, _ := m.Inflate(record.MaxRound) // the real server made it
+		return wire.Deflate(c.t.forge(encoded))
 	}
 	return m
 }
