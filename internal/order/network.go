@@ -89,7 +89,7 @@ func (l *Log) accept(ctx context.Context, listener net.Listener) {
 	limits := lobby.Limits{Strangers: maxHandshakes, Total: 2 * maxHandshakes, Patience: dialTimeout}
 	lobby.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
 		if e := l.currentEngine(); e != nil {
-			if conn := tls.Server(conn, e.network.tls); conn.HandshakeContext(ctx) == nil {
+			if conn := tls.Server(e.network.cfg.Meter(conn), e.network.tls); conn.HandshakeContext(ctx) == nil {
 				known()
 				e.network.serve(conn)
 			}
@@ -108,14 +108,15 @@ func (n *network) dialAll() {
 }
 
 func (n *network) dial(server int) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: n.tls}
-	raw, err := dialer.DialContext(n.ctx, "tcp", n.cfg.Peers[server-1].Address)
+	ctx, cancel := context.WithTimeout(n.ctx, dialTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", n.cfg.Peers[server-1].Address)
 	if err != nil {
 		return
 	}
-	conn := raw.(*tls.Conn)
-	defer conn.NetConn().Close()
-	if serverOf(n.cfg, conn.ConnectionState()) == server {
+	defer raw.Close()
+	conn := tls.Client(n.cfg.Meter(raw), n.tls)
+	if conn.HandshakeContext(ctx) == nil && serverOf(n.cfg, conn.ConnectionState()) == server {
 		n.serve(conn)
 	}
 }

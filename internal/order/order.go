@@ -89,6 +89,8 @@ type Config struct {
 
 	// Lied, if set, is told of each answer that no honest server would give.
 	Lied func(peer int)
+	// Meter, if set, is applied to each socket, to count its bytes.
+	Meter func(net.Conn) net.Conn
 
 	// SnapshotEvery is the number of blocks between snapshots, the same on all
 	// servers; default 200. Between three and four times as many are kept.
@@ -142,6 +144,9 @@ func New(cfg Config, app App) (*Log, error) {
 	}
 	if cfg.Lied == nil {
 		cfg.Lied = func(int) {}
+	}
+	if cfg.Meter == nil {
+		cfg.Meter = func(c net.Conn) net.Conn { return c }
 	}
 	if cfg.SnapshotEvery <= 0 {
 		cfg.SnapshotEvery = 200

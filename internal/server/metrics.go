@@ -45,8 +45,8 @@ func newMetrics(s *server) *metrics {
 
 	m := &metrics{
 		registry:     registry,
-		received:     counter("received_bytes_total", "Bytes read from clients and peer links."),
-		sent:         counter("sent_bytes_total", "Bytes written to clients and peer links."),
+		received:     counter("received_bytes_total", "Bytes read from clients, readers and peers."),
+		sent:         counter("sent_bytes_total", "Bytes written to clients, readers and peers."),
 		auditCPU:     counter("audit_cpu_seconds_total", "CPU time of the whole process while an audit was running."),
 		rejected:     counter("rejected_parts_total", "Parts of submissions that failed a check."),
 		dropped:      counter("dropped_forwards_total", "Parts not forwarded because a peer was too slow."),
@@ -126,6 +126,19 @@ func cpuSeconds() float64 {
 
 // meter counts a connection's bytes into the totals.
 func (m *metrics) meter(conn net.Conn) net.Conn { return metered{conn, m} }
+
+type meteredListener struct {
+	net.Listener
+	m *metrics
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.m.meter(conn), nil
+}
 
 type metered struct {
 	net.Conn

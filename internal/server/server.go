@@ -152,6 +152,7 @@ func (s *server) connect() (err error) {
 		Logger: s.logger,
 		Now:    s.Now,
 		Ask:    s.ask,
+		Meter:  s.metrics.meter,
 		Lied:   func(server int) { s.caught(server, lieLog, s.archive.Next()) },
 	}
 	for i, card := range s.fed.Servers {
