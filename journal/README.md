@@ -69,3 +69,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [full-links.md](full-links.md) | The first run at full size collapsed. Why, and the fix that was not enough |
 | [server-cost.md](server-cost.md) | Where a server's CPU and memory go, and the target that we missed |
 | [baseline.md](baseline.md) | The commit against which later versions are measured, and its figures |
+
+## Last
+
+[**What we would do next**](next.md) about the two limits that matter most: a client's 300 KB a round, and colluders who jam cells.
