@@ -81,4 +81,5 @@ everyone, so compressing them leaks nothing. A server now deflates the newest ro
 The drill's texts are random letters and shrink by 42%; a thousand pieces of this journal shrink by 57%. The price is nearly a millisecond,
 which takes a client from about its target of 4 ms to well over it. We kept the compression because bytes come second among our numbers, and
 a millisecond in 30 s is not among them. Zstandard would probably decode faster, but it would be one more library that a source must trust.
-The sealing keys, 8.5 KB of every round and most of a quiet one, do not compress, and could be left out when unchanged. We have not done that.
+Bounding the output was not enough: an independent reading found that 4 MB of empty blocks held a client up for over half a second, so the
+input is bounded too. The sealing keys, 8.5 KB of every round and most of a quiet one, do not compress, and could be left out when unchanged. We have not done that.

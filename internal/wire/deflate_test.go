@@ -22,6 +22,22 @@ func TestDeflateNeverCostsBytesAndInflateIsBounded(t *testing.T) {
 	}
 }
 
+func TestLongStreamsAreNeitherSentNorInflated(t *testing.T) {
+	emptyBlock := []byte{0, 0, 0, 0xff, 0xff}
+	round := Deflate(make([]byte, 300)).Bytes
+	for blocks, want := range map[int]error{10: nil, maxDeflated / len(emptyBlock): errTooLarge} {
+		padded := &Round{Bytes: append(bytes.Repeat(emptyBlock, blocks), round...), Deflated: true}
+		if _, err := padded.Inflate(1 << 20); !errors.Is(err, want) {
+			t.Errorf("after %d empty blocks: %v", blocks, err)
+		}
+	}
+	large := make([]byte, 4*maxDeflated)
+	rand.Read(large[:2*maxDeflated])
+	if got, err := Deflate(large).Inflate(len(large)); err != nil || !bytes.Equal(got, large) {
+		t.Errorf("an honest server's large round: %v", err)
+	}
+}
+
 func FuzzInflate(f *testing.F) {
 	f.Add(Deflate(make([]byte, 300)).Bytes)
 	f.Fuzz(func(t *testing.T, data []byte) {
