@@ -88,5 +88,34 @@ In *blackouts*, *fifth*, *amnesia* and *away* the aborted rounds are those beyon
 
 ## Not done
 
-Nothing here had over 400 honest clients, or more than one machine, and a kill loses no unsynced write. `wide.json` is for that. The hostile
+Nothing above had over 400 honest clients, or more than one machine, and a kill loses no unsynced write. `wide.json` is for that. The hostile
 servers are the drill's, so they try only what their authors thought of, and none bends the log's own consensus messages.
+
+## Again, after the last fixes
+
+A second tester, who had also written none of the code, repeated the check, with the workloads and the checker unchanged. At f33d994 all 17
+workloads and the black box passed, five at a time, at loads of 15 to 112.
+
+**Histories with 50,000 clients,** recorded on separate machines for [the benchmarks](../docs/benchmarks.md), all passed `check.py`. None had an aborted round.
+
+| workload | commit | rounds (timed) | slowest, of 60 s | posts | retries | convicted |
+| --- | --- | --- | --- | --- | --- | --- |
+| wide | f33d994 | 15 (15) | 2.4 s | 7,500 | 821 | 29 |
+| wide | 7faf25c | 15 (15) | 2.9 s | 7,500 | 828 | 29 |
+| full | 7faf25c | 13 (13) | 1.9 s | 9,300 | 988 | 1 |
+| power | 435d0a7 | 13 (13) | 2.1 s | 9,300 | 988 | 1 |
+| culprits | 435d0a7 | 9 (9) | 2.2 s | 4,500 | 487 | 200 |
+| blackout | uncommitted, before bcb67a0 | 9 (4) | 1.7 s; 11.9 s across the cut | 4,500 | 503 | 0 |
+
+Read round by round, they show less than their workloads suggest:
+
+- No round held 1,400 posts. Dropouts cut the burst to 1,342, and *wide* spreads it over two rounds, with 1,185 at most.
+- The jam in *wide* caught only its own 30 colluders. No saved post had to be retried in any of the six, so that path has been run only with small crowds.
+- Three or four senders in *wide* were told that their cells were jammed, when the count shows that they had missed the round. They had no receipts
+  and could not tell. They retried safely.
+- The times of the power cuts were written into the histories by hand. In *wide* at f33d994 one machine of clients ran 2.2 s late.
+
+**One weakness, from reading the changes.** A client bounded what a compressed round inflates to, but not the work. A valid round behind 4 MB of empty
+DEFLATE blocks took 0.5 to 0.8 s to inflate, on the goroutine that also sends. I made two of the drill's servers send four such rounds a period, to 21 clients at 30 s.
+Nobody missed a round, and within three rounds the clients had moved to other servers, but until then the mean client spent up to 880 ms a round, against 7.
+
