@@ -93,8 +93,9 @@ servers are the drill's, so they try only what their authors thought of, and non
 
 ## Again, after the last fixes
 
-A second tester, who had also written none of the code, repeated the check, with the workloads and the checker unchanged. At f33d994 all 17
-workloads and the black box passed, five at a time, at loads of 15 to 112.
+A second tester, who had also written none of the code, repeated the check, with the workloads and the checker unchanged. All 17
+workloads and the black box passed at f33d994, and again after the fix below, at 6595b4e, where `go test ./...` passed too. They ran five at a time,
+at loads of 15 to 112. Nearest to its limit was *cabal*, at 2.4 of 8 s.
 
 **Histories with 50,000 clients,** recorded on separate machines for [the benchmarks](../docs/benchmarks.md), all passed `check.py`. None had an aborted round.
 
@@ -119,3 +120,7 @@ Read round by round, they show less than their workloads suggest:
 DEFLATE blocks took 0.5 to 0.8 s to inflate, on the goroutine that also sends. I made two of the drill's servers send four such rounds a period, to 21 clients at 30 s.
 Nobody missed a round, and within three rounds the clients had moved to other servers, but until then the mean client spent up to 880 ms a round, against 7.
 
+I proposed bounding the compressed length, and 6595b4e does; its test fails with either half taken out. **That did less than I expected.** A message now
+costs 35 ms, and the receipts' p99 in my drill fell from 5.3 to 1.3 s. But 60 such messages fit in a link's allowance, so the total is the same: about 2.6 s
+of CPU a round for each client of a hostile entry. And since nothing is late any more, those clients stay. Again nobody missed a round. It is now among
+[the limits](../docs/threat-model.md#limits-of-progress). The padding servers were a private change to the drill, and were not kept.
