@@ -15,30 +15,25 @@
 //
 // # Reading the code
 //
-// The rules are in docs/protocol.md, "The client", and each of its parts has a file:
-//
-//	join.go     Joining
-//	queue.go    The outbox: the only code that sees a post
-//	records.go  Following the bulletin
-//	entry.go    Choosing an entry
-//	submit.go   Getting into a round
-//	clock.go    The client's clock
-//	folder.go   The client's folder
-//
-// The loop in session.go applies the rules, in the terms that link.go defines.
-// While it runs, socket.go does all the talking.
+// The rules for when and to whom the client speaks are in internal/client/session,
+// and this package is the I/O around them: the loop in client.go, the sockets in
+// socket.go, and in queue.go the only code that sees a post. Joining is in join.go.
 package client
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/session"
+	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -117,11 +112,50 @@ func (c *Client) Run(ctx context.Context) error {
 	if c.started.Swap(true) {
 		return errors.New("client: Run called twice")
 	}
-	newSession(ctx, c).run()
+	c.run(ctx)
 	c.mu.Lock()
 	c.stopped, c.status.Entry = true, 0
 	c.mu.Unlock()
 	err := c.save() // with or without posts, like every other write
 	c.events.wait()
 	return err
+}
+
+// run steps a session, at each arrival and at each time that it waits for.
+func (c *Client) run(ctx context.Context) {
+	hooks := trace.From(ctx)
+	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Arrival)}, &queue{Client: c}
+	defer n.goroutines.Wait()
+	defer q.sealer.Erase()
+	cfg := session.Config{
+		Federation: c.fed, Enrolment: c.id.Enrolment, Network: n, Queue: q,
+		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: c.state.Outbox.Resume(),
+	}
+	rand.Read(cfg.Seed[:])
+	if hooks.Seed != nil {
+		cfg.Seed = *hooks.Seed
+	}
+	s, timer := session.New(cfg, now(hooks)), time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		var a session.Arrival
+		select {
+		case a = <-n.arrivals:
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		status, wake := s.Step(now(hooks), a)
+		c.report(status)
+		timer.Reset(time.Until(wake))
+	}
+}
+
+func now(hooks trace.Hooks) session.Time {
+	steady := time.Now()
+	wall := steady
+	if hooks.Wall != nil {
+		wall = hooks.Wall()
+	}
+	return session.Time{Steady: steady, Wall: wall.Round(0)}
 }

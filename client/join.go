@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -194,7 +195,7 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 	count := make(map[claim]int)
 	for range federation.Size {
 		said := <-claims
-		if count[said]++; count[said] == believed && said.err != ErrUnreachable {
+		if count[said]++; count[said] == session.Believed && said.err != ErrUnreachable {
 			return said.number, said.err
 		}
 	}
@@ -228,12 +229,12 @@ func (c *Client) enrolVia(ctx context.Context, server int, address string) claim
 		m, err = conn.Receive(wire.Small)
 		switch m := m.(type) {
 		case *wire.Refusal:
-			return claim{err: refusals[m.Reason]}
+			return claim{err: session.Refusals[m.Reason]}
 		case *wire.Status:
 			if m.Standing == wire.Enrolled {
 				return claim{number: m.Client}
 			} else if m.Standing != wire.Unknown {
-				return claim{err: complaint(m)}
+				return claim{err: session.Complaint(m)}
 			} else if !asked {
 				asked, err = true, conn.Send(&wire.Enrol{Enrolment: c.id.Enrolment})
 			}

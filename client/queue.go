@@ -8,15 +8,14 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/table"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // This file is all the code that sees the queue (docs/protocol.md, "The outbox").
-// The rest of the client learns nothing about posts from any function here, which
-// is why its traffic cannot depend on one.
+// The session learns nothing about posts from any function here, which is why the
+// client's traffic cannot depend on one.
 
 var (
 	// ErrFull is returned by [Client.Post] when 64 posts are waiting.
@@ -87,60 +86,49 @@ func random() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
-// resume returns the first record that a client needs when it starts.
-func (c *Client) resume() uint64 { return c.state.Outbox.Resume() }
+// A queue is the client's [session.Queue]. Only Run's goroutine uses it.
+type queue struct {
+	*Client
+	sealer submission.Sealer
+	posts  [2]PostID // for events only: those of the last rounds built, at their number modulo 2
+}
 
-// unused returns the first round for which no header has been made, with a post
-// or without.
-func (c *Client) unused() uint64 { return c.state.Outbox.Unused() }
+func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
 
-// build makes the round's only submission, and syncs the outbox. If that fails
-// nothing is sent, because a restart would not know of it.
-func (s *session) build(r *round) error {
+func (q *queue) Build(round uint64, terms record.Terms, client uint32) (*submission.Submission, error) {
 	coins := random()
-	s.mu.Lock()
-	post := s.state.Outbox.Take(r.number, r.terms.Chance, uint16(coins>>32), uint32(coins))
-	s.mu.Unlock()
+	q.mu.Lock()
+	post := q.state.Outbox.Take(round, terms.Chance, uint16(coins>>32), uint32(coins))
+	q.mu.Unlock()
 
-	scheme := submission.Scheme{Federation: s.id.Federation, Round: r.number, Shape: table.ShapeFor(r.terms.Capacity)}
+	scheme := submission.Scheme{Federation: q.id.Federation, Round: round, Shape: table.ShapeFor(terms.Capacity)}
 	entry := scheme.Shape.Place(&post.Padded, rand.Reader)
-	body, err := scheme.Build(s.state.Number, s.id.Key, &s.sealer, r.terms.SealingKeys, entry)
+	body, err := scheme.Build(client, q.id.Key, &q.sealer, terms.SealingKeys, entry)
 	if err == nil {
-		err = s.save()
+		err = q.save()
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	r.body, r.post = body, PostID(post.ID)
-	r.member = receipt.Member{Client: s.state.Number, Header: body.Header.Hash()}
-	s.tell(r, Event{Kind: Sent})
-	return nil
+	q.posts[round%2] = PostID(post.ID)
+	q.events.add(Event{Kind: Sent, Post: q.posts[round%2], Round: round})
+	return body, nil
 }
 
-// tell reports an event about the round's post, if it has one.
-func (s *session) tell(r *round, e Event) {
-	e.Post, e.Round = r.post, r.number
-	s.events.add(e)
+func (q *queue) Saved(round uint64, client uint32, servers []int) {
+	q.state.Number, q.state.Confirmed = client, true
+	q.events.add(Event{Kind: Saved, Post: q.posts[round%2], Round: round, Servers: servers})
 }
 
-// settle tells the outbox of a verified record. It is the only way in which a
-// post is ever sent again.
-func (s *session) settle(r *record.Round) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.events.add(Event{Kind: Verified, Round: r.Number, Record: r})
-	id, published := s.state.Outbox.Settle(&r.Record)
-	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number}
-	switch own := s.round(r.Number); {
-	case r.Outcome != record.Published:
-		e.Why = r.Outcome.Reason()
-	case r.Unrecovered > 0 && (own == nil || own.saved):
-		e.Why = "other posts jammed its cells in the table"
-	default:
-		e.Why = "it did not reach five servers before the round closed"
-	}
+// Settle is the only way in which a post is ever sent again.
+func (q *queue) Settle(r *record.Round, why string) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})
+	id, published := q.state.Outbox.Settle(&r.Record)
+	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: why}
 	if published {
 		e.Kind, e.Why = Published, ""
 	}
-	s.events.add(e)
+	q.events.add(e)
 }

@@ -6,11 +6,22 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/client/session"
+	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A socket does a link's I/O. One goroutine dials and then reads, and another
+// A network is the client's [session.Network], for one call of Run.
+type network struct {
+	*Client
+	ctx        context.Context
+	hooks      trace.Hooks
+	arrivals   chan session.Arrival
+	goroutines sync.WaitGroup
+}
+
+// A socket is a [session.Socket]. One goroutine dials and then reads, and another
 // lives while there is something to write, so that no server can block the session.
 type socket struct {
 	close   context.CancelFunc
@@ -22,27 +33,19 @@ type socket struct {
 	moved time.Time      // when the network last took bytes
 }
 
-// An arrival is a message from a link, or the error that ended it.
-type arrival struct {
-	link    *link
-	message wire.Message
-	err     error
-}
-
-// openSocket dials an address for l. What comes of it goes to s.arrivals.
-func (s *session) openSocket(l *link, address string) *socket {
-	ctx, cancel := context.WithCancel(s.ctx)
-	k, server := &socket{close: cancel, writers: &s.goroutines}, l.peer.server
+func (n *network) Dial(l *session.Link, server, try int) session.Socket {
+	ctx, cancel := context.WithCancel(n.ctx)
+	k, addresses := &socket{close: cancel, writers: &n.goroutines}, n.addresses(server)
 	deliver := func(m wire.Message, err error) (more bool) {
 		select {
-		case s.arrivals <- arrival{l, m, err}:
+		case n.arrivals <- session.Arrival{Link: l, Message: m, Err: err}:
 			return err == nil
 		case <-ctx.Done():
 			return false
 		}
 	}
-	s.goroutines.Go(func() {
-		conn, err := s.dialSocket(ctx, k, server, address)
+	n.goroutines.Go(func() {
+		conn, err := n.connect(ctx, k, server, addresses[try%len(addresses)])
 		if err != nil {
 			deliver(nil, err)
 			return
@@ -57,14 +60,14 @@ func (s *session) openSocket(l *link, address string) *socket {
 	return k
 }
 
-func (s *session) dialSocket(ctx context.Context, k *socket, server int, address string) (wire.Conn, error) {
+func (n *network) connect(ctx context.Context, k *socket, server int, address string) (wire.Conn, error) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := s.dial(ctx, network, address)
-		return &meter{conn, s.Client, k}, err
+		conn, err := n.dial(ctx, network, address)
+		return &meter{conn, n.Client, k}, err
 	}
-	conn, err := wire.Dial(ctx, dial, address, s.id.Key, s.fed.Server(server).Identity)
-	if err == nil && s.hooks.Conn != nil {
-		conn = s.hooks.Conn(server, s.id.Key, conn)
+	conn, err := wire.Dial(ctx, dial, address, n.id.Key, n.fed.Server(server).Identity)
+	if err == nil && n.hooks.Conn != nil {
+		conn = n.hooks.Conn(server, n.id.Key, conn)
 	}
 	return conn, err
 }
@@ -77,8 +80,9 @@ func (k *socket) start(conn wire.Conn) {
 	}
 }
 
-// send queues messages, even before the connection is up.
-func (k *socket) send(messages ...wire.Message) {
+func (k *socket) Close() { k.close() }
+
+func (k *socket) Send(messages ...wire.Message) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.queue) == 0 && k.conn != nil {
@@ -104,8 +108,7 @@ func (k *socket) write() {
 	k.queue = nil
 }
 
-// progress returns when the network last took bytes, and whether more wait.
-func (k *socket) progress() (moved time.Time, writing bool) {
+func (k *socket) Progress() (moved time.Time, writing bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.moved, len(k.queue) > 0

@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"slices"
@@ -7,10 +7,16 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
+// A Time is one reading of the machine's two clocks.
+type Time struct {
+	Steady time.Time // monotonic: it cannot be set, and may stop while the machine sleeps
+	Wall   time.Time // the date and time, with no monotonic reading
+}
+
 // A clock turns the federation's times into this machine's (docs/protocol.md,
-// "The client's clock"). Waits run on the monotonic clock and need no correcting.
+// "The client's clock"). Waits run on the steady clock and need no correcting.
 type clock struct {
-	wall     time.Time     // the machine's date and time at session.now
+	wall     time.Time     // the machine's date and time at Session.now
 	offset   time.Duration // the federation's time less the machine's
 	surveyAt time.Time     // not before then are all the servers asked the time
 }
@@ -23,15 +29,11 @@ type sample struct {
 	taken     time.Time
 }
 
-// tick reads the time. If the machine has slept or its clock has been set, the
+// tick takes in the time. If the machine has slept or its clock has been set, the
 // links are probably dead and the offset may be wrong, so it starts afresh.
-func (s *session) tick() {
-	now := time.Now()
-	wall := now.Round(0)
-	if s.hooks.Wall != nil {
-		wall = s.hooks.Wall().Round(0)
-	}
-	jumped := !s.now.IsZero() && (wall.Sub(s.wall)-now.Sub(s.now)).Abs() > s.patience
+func (s *Session) tick(t Time) {
+	now, wall := t.Steady, t.Wall
+	jumped := (wall.Sub(s.wall) - now.Sub(s.now)).Abs() > s.patience
 	s.now, s.wall = now, wall
 	if !jumped {
 		return
@@ -45,35 +47,35 @@ func (s *session) tick() {
 	}
 }
 
-// local returns when, on the monotonic clock, the federation's time will be t.
-func (s *session) local(t time.Time) time.Time { return s.now.Add(t.Sub(s.wall.Add(s.offset))) }
+// local returns when, on the steady clock, the federation's time will be t.
+func (s *Session) local(t time.Time) time.Time { return s.now.Add(t.Sub(s.wall.Add(s.offset))) }
 
 // compareClocks takes a sample from a greeting. The clock moves only when three
 // servers say that it is wrong in the same direction, and only as far as the
 // mildest of them says. So an entry cannot shift one client's moments; it can
 // only make it ask the others, now and then.
-func (s *session) compareClocks(l *link, m *wire.Status) {
+func (s *Session) compareClocks(l *Link, m *wire.Status) {
 	low := time.UnixMilli(int64(m.Now)).Sub(s.wall)
 	l.peer.sample = sample{low, max(low, low+s.now.Sub(l.opened)), s.now}
 
 	ahead, behind := s.disagreements()
 	switch {
-	case len(ahead) >= believed:
+	case len(ahead) >= Believed:
 		s.offset = slices.Min(ahead)
-	case len(behind) >= believed:
+	case len(behind) >= Believed:
 		s.offset = slices.Max(behind)
 	case len(ahead)+len(behind) > 0 && s.due(s.surveyAt):
 		s.survey()
 	}
 }
 
-func (s *session) hasFreshSample(p *peer) bool {
+func (s *Session) hasFreshSample(p *peer) bool {
 	return !p.sample.taken.IsZero() && s.now.Sub(p.sample.taken) < 4*s.patience
 }
 
 // disagreements returns the nearer bound of each fresh sample that misses the
 // present offset, by the side on which it misses.
-func (s *session) disagreements() (ahead, behind []time.Duration) {
+func (s *Session) disagreements() (ahead, behind []time.Duration) {
 	tolerance := max(s.period/30, 250*time.Millisecond)
 	for _, p := range s.peers {
 		switch {
@@ -88,7 +90,7 @@ func (s *session) disagreements() (ahead, behind []time.Duration) {
 }
 
 // survey greets the servers whose time is not known.
-func (s *session) survey() {
+func (s *Session) survey() {
 	s.surveyAt = s.now.Add(4 * s.period)
 	for _, p := range s.peers {
 		if p.link == nil && !s.hasFreshSample(p) {

@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"time"
@@ -21,7 +21,7 @@ type round struct {
 }
 
 // round returns the round with that number, or nil.
-func (s *session) round(number uint64) *round {
+func (s *Session) round(number uint64) *round {
 	if r := s.rounds[number%2]; r != nil && r.number == number {
 		return r
 	}
@@ -29,15 +29,15 @@ func (s *session) round(number uint64) *round {
 }
 
 // deadline returns a round's deadline by this machine's clock.
-func (s *session) deadline(r *round) time.Time { return s.local(r.terms.Deadline) }
+func (s *Session) deadline(r *round) time.Time { return s.local(r.terms.Deadline) }
 
 // maySkip reports whether the client may pass over records. It may not pass over
 // one for a round in which it made a header, with a post or without.
-func (s *session) maySkip() bool { return s.want >= s.unused() }
+func (s *Session) maySkip() bool { return s.want >= s.queue.Unused() }
 
 // follow asks a link for the records that the client needs. After an absence,
 // those are the last two, which carry the terms of the rounds to come.
-func (s *session) follow(l *link) {
+func (s *Session) follow(l *Link) {
 	if l.callsUs(wire.Unknown) || l.exchange != idle {
 		return // nothing may come between an offer and its body
 	}
@@ -47,12 +47,12 @@ func (s *session) follow(l *link) {
 	}
 	if !l.following || from > max(l.from, s.want) {
 		l.following, l.from = true, from
-		l.send(&wire.Follow{From: from})
+		l.socket.Send(&wire.Follow{From: from})
 	}
 }
 
 // onRound takes in the next record, or the one that the client asked to skip to.
-func (s *session) onRound(l *link, encoded []byte) error {
+func (s *Session) onRound(l *Link, encoded []byte) error {
 	r, err := record.ParseRound(encoded)
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func (s *session) onRound(l *link, encoded []byte) error {
 	s.want, s.crowd = r.Number+1, r.Participants
 	l.spent = 0
 	s.judgeEntry(l, r)
-	s.settle(r)
+	s.queue.Settle(r, s.whyMissing(r))
 	if own := s.round(r.Number); own != nil {
 		s.finish(own)
 	}
@@ -84,9 +84,20 @@ func (s *session) onRound(l *link, encoded []byte) error {
 	return nil
 }
 
+// whyMissing says why a post that was sent in a round would not be in its record.
+func (s *Session) whyMissing(r *record.Round) string {
+	switch own := s.round(r.Number); {
+	case r.Outcome != record.Published:
+		return r.Outcome.Reason()
+	case r.Unrecovered > 0 && (own == nil || own.saved):
+		return "other posts jammed its cells in the table"
+	}
+	return "it did not reach five servers before the round closed"
+}
+
 // learnTerms starts a round. Its moment is drawn before anything is known of its
 // post. If the terms come after the moment, the client sends as soon as it has built.
-func (s *session) learnTerms(number uint64, terms record.Terms) {
+func (s *Session) learnTerms(number uint64, terms record.Terms) {
 	opens := terms.Deadline.Add(-s.period)
 	s.rounds[number%2] = &round{
 		number: number, terms: terms, learned: s.now,
@@ -99,7 +110,7 @@ func (s *session) learnTerms(number uint64, terms record.Terms) {
 }
 
 // recordIsLate reports whether it is time to ask others for the next record.
-func (s *session) recordIsLate() bool {
+func (s *Session) recordIsLate() bool {
 	if r := s.round(s.want); r != nil && !s.due(s.deadline(r).Add(r.grace)) {
 		return false
 	}
@@ -108,7 +119,7 @@ func (s *session) recordIsLate() bool {
 
 // askForLateRecord makes helpers of two more servers, so that one of the three
 // asked is honest. Without an entry, chooseEntry is trying them all already.
-func (s *session) askForLateRecord() {
+func (s *Session) askForLateRecord() {
 	if !s.recordIsLate() || s.entry == nil {
 		return
 	}
@@ -128,7 +139,7 @@ func (s *session) askForLateRecord() {
 	}
 }
 
-func (s *session) dismissHelpers() {
+func (s *Session) dismissHelpers() {
 	for _, p := range s.peers {
 		if p.link != nil {
 			p.link.helper = false

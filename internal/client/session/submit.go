@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"time"
@@ -18,20 +18,19 @@ import (
 type attempt struct {
 	body   *submission.Submission // nil before it is built, and once it is of no use
 	member receipt.Member
-	post   PostID // for events only
-	saved  bool   // a receipt has come
+	saved  bool // a receipt has come
 
 	// Offers go round the servers in passes.
 	first     *peer     // had the round's first offer
 	offered   serverSet // in this pass
 	laterPass bool
-	turn      *link     // has the latest offer or upload, until it declines
+	turn      *Link     // has the latest offer or upload, until it declines
 	next      time.Time // when the next offer is due
 
 	uploads  int
 	uploaded serverSet
 	admitted serverSet // those that say that the submission is in the round
-	upload   *link     // had the latest upload
+	upload   *Link     // had the latest upload
 	uploadBy time.Time // when that server's time ends, even if the upload still moves
 }
 
@@ -44,14 +43,13 @@ func (set *serverSet) has(p *peer) bool { return set[p.server-1] }
 func (a *attempt) awaitsReceipt() bool { return a.first != nil && !a.saved }
 
 // contribute takes a round as far as the time allows.
-func (s *session) contribute(r *round) {
+func (s *Session) contribute(r *round) {
 	if s.over(r) {
 		s.finish(r)
 		return
 	}
 	if s.unbuilt(r) && s.timeToBuild(r) {
-		r.next = s.timeToSend(r)
-		s.diskErr = s.build(r)
+		s.build(r)
 	}
 	if r.body == nil || s.waitsForUpload(r) || s.waitsForTurn(r) {
 		return
@@ -67,13 +65,13 @@ func (s *session) contribute(r *round) {
 }
 
 // over reports whether there is nothing more to send in a round.
-func (s *session) over(r *round) bool {
-	overtaken := r.number+1 < s.unused() // a later round has been built
+func (s *Session) over(r *round) bool {
+	overtaken := r.number+1 < s.queue.Unused() // a later round has been built
 	return r.saved || overtaken || s.due(s.deadline(r))
 }
 
 // finish frees a submission, and hangs up on servers that still expect it.
-func (s *session) finish(r *round) {
+func (s *Session) finish(r *round) {
 	if r.body != nil {
 		s.declineInvitations()
 	}
@@ -82,17 +80,17 @@ func (s *session) finish(r *round) {
 
 // Building.
 
-func (s *session) unbuilt(r *round) bool { return r.number >= s.unused() }
+func (s *Session) unbuilt(r *round) bool { return r.number >= s.queue.Unused() }
 
 // timeToBuild reports whether the moment is at most a lead away, and the client
 // has a number to put in its header.
-func (s *session) timeToBuild(r *round) bool {
-	return s.due(s.local(r.moment).Add(-s.lead)) && (s.state.Confirmed || s.fit(s.entry))
+func (s *Session) timeToBuild(r *round) bool {
+	return s.due(s.local(r.moment).Add(-s.lead)) && (s.confirmed || s.fit(s.entry))
 }
 
 // timeToSend returns the moment, or later if that leaves under half a lead. It is
 // fixed before the queue is looked at, so how long building takes does not show.
-func (s *session) timeToSend(r *round) time.Time {
+func (s *Session) timeToSend(r *round) time.Time {
 	moment, soonest := s.local(r.moment), s.now.Add(s.lead/2)
 	if soonest.After(moment) {
 		return soonest
@@ -100,21 +98,30 @@ func (s *session) timeToSend(r *round) time.Time {
 	return moment
 }
 
+// build makes the round's only submission. If the queue cannot make that durable
+// nothing is sent, because a restart would not know of it.
+func (s *Session) build(r *round) {
+	r.next = s.timeToSend(r)
+	if r.body, s.diskErr = s.queue.Build(r.number, r.terms, s.number); s.diskErr == nil {
+		r.member = receipt.Member{Client: s.number, Header: r.body.Header.Hash()}
+	}
+}
+
 // Waiting.
 
 // waitsForUpload reports whether an upload to a working server moves, or may yet
 // bring receipts. One slow block must not make the whole crowd upload again.
-func (s *session) waitsForUpload(r *round) bool {
+func (s *Session) waitsForUpload(r *round) bool {
 	if !r.upload.working() {
 		return false
 	}
-	moved, _ := r.upload.progress()
+	moved, _ := r.upload.socket.Progress()
 	return !s.due(moved.Add(s.patience)) && !s.due(r.uploadBy)
 }
 
 // waitsForTurn reports whether it is too soon to go on. A server's turn ends
 // early when it hangs up, asks for the body, or has had its time with the body.
-func (s *session) waitsForTurn(r *round) bool {
+func (s *Session) waitsForTurn(r *round) bool {
 	if l := r.turn; l != nil && (!l.open() || l.invitesBody() || l == r.upload) {
 		return false
 	}
@@ -125,7 +132,7 @@ func (s *session) waitsForTurn(r *round) bool {
 
 // nextToOffer returns the first server that is yet to have an offer in this pass,
 // taking those with recent trouble last. It returns nil at the end of the pass.
-func (s *session) nextToOffer(r *round) (troubled *peer) {
+func (s *Session) nextToOffer(r *round) (troubled *peer) {
 	for _, p := range s.peers {
 		switch {
 		case r.offered.has(p) || !s.mayOffer(r, p):
@@ -140,7 +147,7 @@ func (s *session) nextToOffer(r *round) (troubled *peer) {
 
 // mayOffer reports whether an offer to p could be of use. The first pass of a
 // round overrides the back-off from troubles that pass by themselves.
-func (s *session) mayOffer(r *round, p *peer) bool {
+func (s *Session) mayOffer(r *round, p *peer) bool {
 	if l := p.link; l != nil {
 		return l.exchange == idle && (!l.greeted() || l.working()) // or it will say when it recovers
 	}
@@ -149,7 +156,7 @@ func (s *session) mayOffer(r *round, p *peer) bool {
 }
 
 // promising reports whether nothing is known against a server.
-func (s *session) promising(p *peer) bool {
+func (s *Session) promising(p *peer) bool {
 	if s.fit(p.link) {
 		return true
 	}
@@ -157,7 +164,7 @@ func (s *session) promising(p *peer) bool {
 }
 
 // offer sends p the header, and gives it a prompt to answer.
-func (s *session) offer(r *round, p *peer) {
+func (s *Session) offer(r *round, p *peer) {
 	if p.link == nil {
 		s.connect(p)
 	}
@@ -171,17 +178,17 @@ func (s *session) offer(r *round, p *peer) {
 	r.offered.add(p)
 	r.turn, r.next = l, s.now.Add(s.prompt)
 	l.exchange, l.offeredAt = owesAnswer, s.now
-	l.send(&wire.Offer{Header: r.body.Header.Bytes(), Again: r.uploads > 0})
+	l.socket.Send(&wire.Offer{Header: r.body.Header.Bytes(), Again: r.uploads > 0})
 }
 
 // startPass goes round the servers again, after a while.
-func (s *session) startPass(r *round) {
+func (s *Session) startPass(r *round) {
 	r.offered, r.laterPass = serverSet{}, true
 	r.turn, r.next = nil, s.now.Add(s.between(s.prompt, s.patience))
 }
 
 // onAnswer never ends the attempt, for any answer may be a lie.
-func (s *session) onAnswer(l *link, m *wire.Answer) {
+func (s *Session) onAnswer(l *Link, m *wire.Answer) {
 	if l.exchange != owesAnswer {
 		return
 	}
@@ -207,7 +214,7 @@ func (s *session) onAnswer(l *link, m *wire.Answer) {
 
 // endTurn makes the next offer due at once, unless receipts may be on their way.
 // Then it is due a patience after the last.
-func (s *session) endTurn(r *round, reply wire.Reply) {
+func (s *Session) endTurn(r *round, reply wire.Reply) {
 	passedOn := r.uploads > 0 && reply == wire.Admitted
 	r.next = s.now
 	if r.upload.working() || passedOn {
@@ -225,7 +232,7 @@ func (a *attempt) mayUpload(p *peer) bool {
 
 // invitation returns the first link that has asked for the body, or nil. Once
 // the round's uploads are used up, it declines them all instead.
-func (s *session) invitation(r *round) *link {
+func (s *Session) invitation(r *round) *Link {
 	if r.uploads >= wire.MaxUploads {
 		s.declineInvitations()
 	}
@@ -237,7 +244,7 @@ func (s *session) invitation(r *round) *link {
 	return nil
 }
 
-func (s *session) declineInvitations() {
+func (s *Session) declineInvitations() {
 	for _, p := range s.peers {
 		if p.link.invitesBody() {
 			s.hangUp(p.link)
@@ -245,12 +252,12 @@ func (s *session) declineInvitations() {
 	}
 }
 
-func (s *session) upload(r *round, l *link) {
+func (s *Session) upload(r *round, l *Link) {
 	messages := []wire.Message{&wire.Ciphertext{Words: r.body.Ciphertext}}
 	for i, packet := range r.body.Packets {
 		messages = append(messages, &wire.Packet{Sealed: l.repeats.Shorten(i+1, packet)})
 	}
-	l.send(messages...)
+	l.socket.Send(messages...)
 	l.exchange = idle
 	r.turn, r.upload = l, l
 	r.uploaded.add(l.peer)
@@ -263,7 +270,7 @@ func (s *session) upload(r *round, l *link) {
 
 // The receipt.
 
-func (s *session) onReceipt(l *link, m *wire.Receipt) error {
+func (s *Session) onReceipt(l *Link, m *wire.Receipt) error {
 	r := s.round(m.Round)
 	if r == nil || !r.awaitsReceipt() {
 		return nil
@@ -277,14 +284,14 @@ func (s *session) onReceipt(l *link, m *wire.Receipt) error {
 		return err
 	}
 	r.saved, l.peer.failures = true, 0
-	s.state.Number, s.state.Confirmed = r.member.Client, true
-	s.tell(r, Event{Kind: Saved, Servers: servers})
+	s.number, s.confirmed = r.member.Client, true
+	s.queue.Saved(r.number, s.number, servers)
 	return nil
 }
 
 // mayBringReceipt reports whether a link has a part in a round that awaits one.
 // A receipt may come up to a patience after the deadline.
-func (s *session) mayBringReceipt(l *link) bool {
+func (s *Session) mayBringReceipt(l *Link) bool {
 	for _, r := range s.rounds {
 		if r == nil || !r.awaitsReceipt() {
 			continue

@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"time"
@@ -10,7 +10,7 @@ import (
 // A peer is what the client knows of one server.
 type peer struct {
 	server int
-	link   *link // or nil
+	link   *Link // or nil
 	sample sample
 
 	trouble  error     // what went wrong there last, or nil
@@ -21,9 +21,9 @@ type peer struct {
 
 func (p *peer) backedOff(now time.Time) bool { return p.retry.After(now) }
 
-// A link is what has been said on one connection to a server.
-type link struct {
-	*socket
+// A Link is what has been said on one connection to a server.
+type Link struct {
+	socket Socket
 	peer   *peer
 	opened time.Time
 
@@ -61,31 +61,30 @@ const (
 // These five may be asked of a nil link, and are then false.
 
 // open reports whether the client has not hung up on l.
-func (l *link) open() bool { return l != nil && l.peer.link == l }
+func (l *Link) open() bool { return l != nil && l.peer.link == l }
 
 // greeted reports whether the server has sent a Status.
-func (l *link) greeted() bool { return l != nil && l.status != nil }
+func (l *Link) greeted() bool { return l != nil && l.status != nil }
 
 // callsUs reports whether the server last gave the client that standing.
-func (l *link) callsUs(standing wire.Standing) bool {
+func (l *Link) callsUs(standing wire.Standing) bool {
 	return l.greeted() && l.status.Standing == standing
 }
 
 // working reports whether the server is connected, and has no complaint.
-func (l *link) working() bool { return l.open() && l.greeted() && complaint(l.status) == nil }
+func (l *Link) working() bool { return l.open() && l.greeted() && Complaint(l.status) == nil }
 
 // invitesBody reports whether the server is waiting for a body.
-func (l *link) invitesBody() bool { return l != nil && l.exchange == wantsBody }
+func (l *Link) invitesBody() bool { return l != nil && l.exchange == wantsBody }
 
 // connect starts a link to p. Each failure moves on to its next address.
-func (s *session) connect(p *peer) {
-	addresses := s.addresses(p.server)
-	p.link = &link{peer: p, opened: s.now}
-	p.link.socket = s.openSocket(p.link, addresses[p.failures%len(addresses)])
+func (s *Session) connect(p *peer) {
+	p.link = &Link{peer: p, opened: s.now}
+	p.link.socket = s.network.Dial(p.link, p.server, p.failures)
 }
 
 // dropDead ends the links that have kept the client waiting for too long.
-func (s *session) dropDead() {
+func (s *Session) dropDead() {
 	for _, p := range s.peers {
 		if p.link != nil && s.dead(p.link) {
 			s.drop(p.link)
@@ -94,20 +93,20 @@ func (s *session) dropDead() {
 }
 
 // dead can be generous to slow networks, because others were asked long before.
-func (s *session) dead(l *link) bool {
+func (s *Session) dead(l *Link) bool {
 	if !l.greeted() {
 		return s.due(l.opened.Add(4 * s.patience))
 	}
 	if l.exchange == owesAnswer && s.due(l.offeredAt.Add(2*s.patience)) {
 		return true
 	}
-	moved, writing := l.progress()
+	moved, writing := l.socket.Progress()
 	return writing && s.due(moved.Add(2*s.patience))
 }
 
 // drop ends a link that has failed.
-func (s *session) drop(l *link) {
-	saidWhy := l.greeted() && (complaint(l.status) != nil || l.refusal != nil)
+func (s *Session) drop(l *Link) {
+	saidWhy := l.greeted() && (Complaint(l.status) != nil || l.refusal != nil)
 	if !saidWhy {
 		s.blame(l.peer, ErrUnreachable)
 	}
@@ -115,13 +114,13 @@ func (s *session) drop(l *link) {
 }
 
 // hangUp ends a link.
-func (s *session) hangUp(l *link) {
+func (s *Session) hangUp(l *Link) {
 	p := l.peer
 	unhelpful := l.exchange == owesAnswer || l.callsUs(wire.Unknown)
 	if unhelpful && !p.backedOff(s.now) {
 		s.blame(p, p.trouble) // or it would be dialled again at once
 	}
-	l.close()
+	l.socket.Close()
 	p.link = nil
 	if s.entry == l {
 		s.entry = nil

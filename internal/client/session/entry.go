@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"slices"
@@ -11,22 +11,22 @@ import (
 
 // This file chooses whom to talk to (docs/protocol.md, "Choosing an entry").
 
-// believed is how many servers must say a thing for one of them to be honest.
-const believed = federation.Faulty + 1
+// Believed is how many servers must say a thing for one of them to be honest.
+const Believed = federation.Faulty + 1
 
 // chooseEntry makes the entry the first server in the client's order that is
 // fit. A client so returns to its own first choice when that has recovered.
 // If it stayed wherever it had fled to, every stall and restart would leave more
 // of the crowd with the liars, who never admit to trouble.
-func (s *session) chooseEntry() {
+func (s *Session) chooseEntry() {
 	for _, p := range s.peers {
 		if p.link == nil && s.due(p.retry) {
 			s.connect(p)
 		}
 		if s.fit(p.link) {
 			s.entry = p.link
-			if !s.state.Confirmed {
-				s.state.Number = p.link.status.Client
+			if !s.confirmed {
+				s.number = p.link.status.Client
 			}
 			return
 		}
@@ -40,7 +40,7 @@ func (s *session) chooseEntry() {
 }
 
 // fit reports whether a link can be the entry.
-func (s *session) fit(l *link) bool {
+func (s *Session) fit(l *Link) bool {
 	if !l.callsUs(wire.Enrolled) || l.status.Stalled {
 		return false
 	}
@@ -49,26 +49,26 @@ func (s *session) fit(l *link) bool {
 }
 
 // pending reports whether a link is new, and may be about to become fit.
-func (s *session) pending(l *link) bool {
+func (s *Session) pending(l *Link) bool {
 	switch {
 	case l == nil:
 		return false
 	case !l.greeted():
 		return !s.due(l.opened.Add(s.prompt))
 	}
-	enrolling := l.callsUs(wire.Unknown) && !s.state.Confirmed && l.refusal == nil && !l.status.Stalled
+	enrolling := l.callsUs(wire.Unknown) && !s.confirmed && l.refusal == nil && !l.status.Stalled
 	return enrolling && !s.due(l.opened.Add(3*s.patience))
 }
 
-func (s *session) onStatus(l *link, m *wire.Status) {
+func (s *Session) onStatus(l *Link, m *wire.Status) {
 	if !l.greeted() {
 		s.compareClocks(l, m)
 		if m.Standing == wire.Unknown && l.exchange == idle {
-			l.send(&wire.Enrol{Enrolment: s.id.Enrolment})
+			l.socket.Send(&wire.Enrol{Enrolment: s.enrolment})
 		}
 	}
 	l.status = m
-	if err := complaint(m); err != nil {
+	if err := Complaint(m); err != nil {
 		s.blame(l.peer, err)
 	} else if m.Standing == wire.Enrolled {
 		l.peer.trouble = nil
@@ -76,7 +76,7 @@ func (s *session) onStatus(l *link, m *wire.Status) {
 }
 
 // blame notes a server's trouble, and backs off from it.
-func (s *session) blame(p *peer, trouble error) {
+func (s *Session) blame(p *peer, trouble error) {
 	longest := min(s.prompt<<min(p.failures, 10), 2*s.period)
 	wait := s.between(longest/2, longest)
 	if s.entry == nil && trouble == ErrUnreachable {
@@ -89,7 +89,7 @@ func (s *session) blame(p *peer, trouble error) {
 // offlineWait is the longest back-off of a client that has no entry. The fault
 // may be its own, and then trying burdens nobody. It must be back in time for the
 // next record, without which no post of that round can go again.
-func (s *session) offlineWait() time.Duration {
+func (s *Session) offlineWait() time.Duration {
 	wait := s.between(s.period/4, s.period/2)
 	if r := s.round(s.want); r != nil && s.deadline(r).After(s.now) {
 		wait = min(wait, s.deadline(r).Sub(s.now)+s.between(s.period/100, s.period/20))
@@ -99,7 +99,7 @@ func (s *session) offlineWait() time.Duration {
 
 // recentTrouble returns what was lately wrong with a server, or nil. The entry's
 // trouble does not age: it would have said if that had passed.
-func (s *session) recentTrouble(p *peer) error {
+func (s *Session) recentTrouble(p *peer) error {
 	isEntry := s.entry != nil && s.entry == p.link
 	if isEntry || s.now.Sub(p.since) < 3*s.period+4*s.patience {
 		return p.trouble
@@ -109,13 +109,13 @@ func (s *session) recentTrouble(p *peer) error {
 
 // shun moves a server to the end of the order. Nobody is ever given up on, and
 // the last two places go to the last two shunned.
-func (s *session) shun(p *peer) {
+func (s *Session) shun(p *peer) {
 	s.peers = append(slices.DeleteFunc(s.peers, func(q *peer) bool { return q == p }), p)
 }
 
 // judgeEntry shuns the server through which the client missed a published round,
 // or which has let three records in a row come from others.
-func (s *session) judgeEntry(from *link, r *record.Round) {
+func (s *Session) judgeEntry(from *Link, r *record.Round) {
 	from.outrun = 0
 	if s.fit(from) {
 		from.peer.failures = 0

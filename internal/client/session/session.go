@@ -1,0 +1,232 @@
+// Package session is the rules for when and to whom a client speaks
+// (docs/protocol.md, "The client"). Times and messages go in through
+// [Session.Step], and all that the client does comes out through a [Network] and a
+// [Queue]. It has no clock, disk, socket or goroutine.
+//
+// Nothing that goes in says whether there is a post. That is why the client's
+// traffic cannot depend on one.
+//
+// Each part of the rules has a file, in the terms that link.go defines:
+//
+//	records.go  Following the bulletin
+//	entry.go    Choosing an entry
+//	submit.go   Getting into a round
+//	clock.go    The client's clock
+package session
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A Network reaches the servers. Neither it nor its sockets ever block.
+type Network interface {
+	// Dial starts a connection. Each message from it, and the error that ends it,
+	// is to come back as an [Arrival] for l. Each try has the server's next address.
+	Dial(l *Link, server, try int) Socket
+}
+
+// A Socket is one connection.
+type Socket interface {
+	// Send queues messages, even before the connection is up.
+	Send(...wire.Message)
+	// Progress returns when the network last took bytes, and whether more wait.
+	Progress() (moved time.Time, writing bool)
+	Close()
+}
+
+// An Arrival is a message from a link, or the error that ended it.
+type Arrival struct {
+	Link    *Link
+	Message wire.Message
+	Err     error
+}
+
+// A Queue holds the posts. No result of its methods may show whether it has any.
+type Queue interface {
+	// Unused returns the first round for which no header has been made.
+	Unused() uint64
+	// Build uses up a round, and returns its only submission once that is durable.
+	Build(round uint64, terms record.Terms, client uint32) (*submission.Submission, error)
+	// Saved says that those servers have signed the submission into its round,
+	// which also confirms the client's number.
+	Saved(round uint64, client uint32, servers []int)
+	// Settle hands over each verified record, and why it would lack a post of ours.
+	Settle(r *record.Round, why string)
+}
+
+// Config is what a session starts from.
+type Config struct {
+	Federation *federation.Federation
+	Enrolment  []byte
+	Number     uint32 // the client's, if Confirmed
+	Confirmed  bool
+	Resume     uint64   // the first record that it needs
+	Seed       [32]byte // for schedules only
+	Network    Network
+	Queue      Queue
+}
+
+// A Session is one run of a client. It is not for concurrent use.
+type Session struct {
+	fed       *federation.Federation
+	enrolment []byte
+	network   Network
+	queue     Queue
+	rand      *rand.Rand
+
+	number    uint32 // its entry's word for it, until confirmed
+	confirmed bool
+	enrolled  bool // confirmed at the start, or called so by an entry since
+
+	now  time.Time // when this step began
+	wake time.Time // the earliest time that a rule of this step waits for
+	clock
+	waits
+
+	peers []*peer // all seven, in this client's order of preference
+	entry *Link
+
+	want    uint64    // the next record
+	askAt   time.Time // not before then are others asked for it
+	asked   int       // where in peers to go on asking
+	rounds  [2]*round // those whose terms are known, at their number modulo 2
+	crowd   int
+	diskErr error
+}
+
+// waits all follow from the period.
+type waits struct {
+	period   time.Duration
+	patience time.Duration // for receipts, after the last byte
+	prompt   time.Duration // for a greeting or an answer, before asking another server
+	lead     time.Duration // to build a submission and sync the outbox
+}
+
+func waitsFor(period time.Duration) waits {
+	patience := max(period/7, 2*time.Second)
+	return waits{period, patience, patience / 2, min(max(period/100, 100*time.Millisecond), period/10)}
+}
+
+// New returns a session that is due its first step.
+func New(cfg Config, now Time) *Session {
+	s := &Session{
+		fed: cfg.Federation, enrolment: cfg.Enrolment, network: cfg.Network, queue: cfg.Queue,
+		number: cfg.Number, confirmed: cfg.Confirmed, enrolled: cfg.Confirmed, want: cfg.Resume,
+		rand: rand.New(rand.NewChaCha8(cfg.Seed)), waits: waitsFor(cfg.Federation.Period),
+		now: now.Steady, clock: clock{wall: now.Wall},
+	}
+	for _, i := range s.rand.Perm(federation.Size) {
+		s.peers = append(s.peers, &peer{server: i + 1})
+	}
+	s.askAt = s.now.Add(2 * s.patience)
+	return s
+}
+
+// Step takes in an arrival, unless that is zero, and applies every rule once. The
+// next step is due at the next arrival, or at wake on the steady clock.
+func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
+	s.tick(now)
+	s.receive(a)
+	s.wake = s.now.Add(s.period)
+	s.dropDead()
+	s.chooseEntry()
+	s.askForLateRecord()
+	for _, r := range s.rounds {
+		if r != nil {
+			s.contribute(r)
+		}
+	}
+	for _, p := range s.peers {
+		switch l := p.link; {
+		case !l.greeted():
+		case !s.needed(l):
+			s.hangUp(l)
+		case l == s.entry || l.helper:
+			s.follow(l)
+		}
+	}
+	status = s.status()
+	return status, s.wake
+}
+
+// needed reports whether there is a reason to keep a link open.
+func (s *Session) needed(l *Link) bool {
+	return l == s.entry || l.helper || s.pending(l) || s.mayBringReceipt(l)
+}
+
+// due reports whether t has come. If not, there will be a step when it has.
+func (s *Session) due(t time.Time) bool {
+	if !s.now.Before(t) {
+		return true
+	}
+	if t.Before(s.wake) {
+		s.wake = t
+	}
+	return false
+}
+
+// between returns a random duration from low to high.
+func (s *Session) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.rand.Int64N(int64(high-low)+1))
+}
+
+func (s *Session) receive(a Arrival) {
+	l, err := a.Link, a.Err
+	if !l.open() {
+		return // none, or closed since
+	}
+	if err == nil {
+		err = s.handle(l, a.Message)
+	}
+	if err != nil {
+		s.drop(l)
+	}
+}
+
+// Between two new records a link may cost this much, and a message counts for at
+// least a 512th of it. An honest server comes near only after a long absence.
+const allowance = 4 * record.MaxRound
+
+func (s *Session) handle(l *Link, m wire.Message) error {
+	cost := allowance / 512
+	var round []byte
+	if m, ok := m.(*wire.Round); ok {
+		var err error
+		if round, err = m.Inflate(record.MaxRound); err != nil {
+			return err
+		}
+		cost = max(cost, len(m.Bytes), len(round))
+	}
+	if l.spent += cost; l.spent > allowance {
+		s.shun(l.peer)
+		return errors.New("too much said")
+	}
+	if m, ok := m.(*wire.Status); ok {
+		s.onStatus(l, m)
+		return nil
+	}
+	if !l.greeted() {
+		return errors.New("no greeting")
+	}
+	switch m := m.(type) {
+	case *wire.Refusal:
+		l.refusal = Refusals[m.Reason]
+		s.blame(l.peer, l.refusal)
+	case *wire.Round:
+		return s.onRound(l, round)
+	case *wire.Answer:
+		s.onAnswer(l, m)
+	case *wire.Receipt:
+		return s.onReceipt(l, m)
+	default:
+		return errors.New("unexpected message")
+	}
+	return nil
+}

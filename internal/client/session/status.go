@@ -1,0 +1,93 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// What keeps a client out of rounds.
+var (
+	ErrUnreachable = errors.New("no server can be reached: check the network, and the proxy if there is one")
+	ErrExcluded    = errors.New("this client was excluded for a malformed table: ask your newsroom for a new invitation")
+	ErrSuspended   = errors.New("the newsroom that invited you is suspended: ask it what to do")
+	ErrUsed        = errors.New("the invitation has already been used: ask your newsroom for another")
+	ErrInvalid     = errors.New("the federation does not accept the invitation: ask your newsroom whether its quota covers it, or for another")
+
+	errStalled = errors.New("the federation is stalled: try again later")
+
+	// Refusals are the reasons for which a server may refuse an enrolment.
+	Refusals = map[wire.Reason]error{wire.Invalid: ErrInvalid, wire.Used: ErrUsed, wire.NoQuota: ErrInvalid, wire.Withdrawn: ErrSuspended}
+)
+
+// Complaint returns why a server says that it cannot serve the client, or nil.
+func Complaint(m *wire.Status) error {
+	switch {
+	case m.Standing == wire.Excluded:
+		return ErrExcluded
+	case m.Standing == wire.Suspended:
+		return ErrSuspended
+	case m.Stalled:
+		return errStalled
+	}
+	return nil
+}
+
+// Status is how a session is doing. The fields are those of the public client.Status.
+type Status struct {
+	Enrolled, Stalled bool
+	Number            uint32
+	Entry, Crowd      int
+	Problem           error
+	Round             uint64
+	Terms             record.Terms
+	Moment            time.Time
+	ClockError        time.Duration
+}
+
+func (s *Session) status() Status {
+	s.enrolled = s.enrolled || s.fit(s.entry)
+	next := Status{Enrolled: s.enrolled, Number: s.number, Crowd: s.crowd, ClockError: s.offset}
+	next.Stalled, next.Problem = s.diagnose()
+	if s.entry != nil {
+		next.Entry = s.entry.peer.server
+	}
+	// If both rounds are still open, the earlier one is shown.
+	for _, r := range []*round{s.round(s.want + 1), s.round(s.want)} {
+		if r != nil && !s.due(s.deadline(r)) {
+			next.Round, next.Terms = r.number, r.terms
+			if s.unbuilt(r) {
+				next.Moment = r.moment
+			}
+		}
+	}
+	return next
+}
+
+// diagnose says what is wrong, believing no fewer than three servers.
+func (s *Session) diagnose() (stalled bool, problem error) {
+	count := make(map[error]int)
+	for _, p := range s.peers {
+		count[s.recentTrouble(p)]++
+	}
+	if s.entry == nil && count[ErrUnreachable] >= federation.Quorum {
+		return false, ErrUnreachable
+	}
+	problem = s.diskErr
+	if !s.fit(s.entry) {
+		stalled = count[errStalled] > 0 && count[errStalled]+count[ErrUnreachable] >= Believed
+		for _, err := range []error{ErrInvalid, ErrUsed, ErrSuspended, ErrExcluded} {
+			if count[err] >= Believed {
+				problem = err
+			}
+		}
+	}
+	// An entry that claims to be well cannot hide a stall for long.
+	if r := s.round(s.want); r != nil && s.entry != nil && s.due(s.deadline(r).Add(2*s.period)) {
+		stalled = stalled || s.due(r.learned.Add(2*s.period))
+	}
+	return stalled, problem
+}
