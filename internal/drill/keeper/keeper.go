@@ -61,16 +61,32 @@ func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *
 	defer cancel()
 	defer k.process.Kill() // it may be paused, and has nothing to save
 	sampling.Go(func() { k.sample(ctx) })
-	for _, d := range r.Detours(n) {
-		gate := &k.clients
-		if d.Peers {
-			gate = &k.peers
+	if err := k.startRelays(ctx); err != nil {
+		return err
+	}
+	return k.keep(ctx, r.Timeline(ctx))
+}
+
+func (k *keeper) startRelays(ctx context.Context) error {
+	var intake *relay.Pace
+	if thin := k.Workload.Thin; thin.Server == k.number {
+		intake = relay.NewPace(thin.MbitS)
+	}
+	for _, d := range k.Detours(k.number) {
+		r := relay.Relay{From: d.From, To: d.To, RTT: d.RTT, Gate: &k.peers}
+		switch {
+		case !d.Peers:
+			r.Gate = &k.clients
+		case d.Outbound:
+			r.Back = intake
+		default:
+			r.Forth = intake
 		}
-		if err := (relay.Relay{From: d.From, To: d.To, RTT: d.RTT, Gate: gate}).Start(ctx); err != nil {
+		if err := r.Start(ctx); err != nil {
 			return err
 		}
 	}
-	return k.keep(ctx, r.Timeline(ctx))
+	return nil
 }
 
 func (k *keeper) keep(ctx context.Context, timeline *run.Timeline) error {

@@ -1,5 +1,5 @@
-// Package relay passes TCP connections on, as a network would that is long or
-// for a while cut. It needs no privileges.
+// Package relay passes TCP connections on, as a network would that is long, thin,
+// or for a while cut. It needs no privileges.
 package relay
 
 import (
@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A Gate cuts the relays that share it. Like a cut cable, it closes nothing
@@ -41,11 +43,28 @@ func (g *Gate) pass(ctx context.Context) {
 	}
 }
 
+// A Pace is the speed of a link, of which each busy connection gets an equal part.
+// A nil Pace has no limit.
+type Pace struct{ bytes *rate.Limiter }
+
+// NewPace returns a link of that many megabits a second.
+func NewPace(mbit float64) *Pace {
+	return &Pace{rate.NewLimiter(rate.Limit(mbit*1e6/8), 16*chunkSize)}
+}
+
+func (p *Pace) pass(ctx context.Context, bytes int) {
+	if p != nil {
+		p.bytes.WaitN(ctx, bytes)
+	}
+}
+
 // A Relay forwards the connections made to one address to another.
 type Relay struct {
 	From, To string
 	RTT      time.Duration
 	Gate     *Gate
+	// Forth paces the bytes of whoever dialled, and Back the replies.
+	Forth, Back *Pace
 }
 
 // Start listens, and forwards in the background until ctx ends.
@@ -79,10 +98,10 @@ func (r Relay) forward(ctx context.Context, near net.Conn) {
 	}
 	context.AfterFunc(ctx, func() { far.Close() })
 	go func() {
-		r.carry(ctx, near, far)
+		r.carry(ctx, near, far, r.Back)
 		hangUp()
 	}()
-	r.carry(ctx, far, near)
+	r.carry(ctx, far, near, r.Forth)
 }
 
 // At most inFlight reads of chunkSize bytes are on their way in each direction
@@ -101,7 +120,7 @@ type chunk struct {
 var chunks = sync.Pool{New: func() any { return new(chunk) }}
 
 // carry moves one direction's bytes, and at last its end, half a round trip late.
-func (r Relay) carry(ctx context.Context, to, from net.Conn) {
+func (r Relay) carry(ctx context.Context, to, from net.Conn, pace *Pace) {
 	window := 0
 	if r.RTT > 0 {
 		window = inFlight
@@ -122,6 +141,7 @@ func (r Relay) carry(ctx context.Context, to, from net.Conn) {
 	}()
 	for c := range line {
 		time.Sleep(time.Until(c.due))
+		pace.pass(ctx, c.n)
 		r.Gate.pass(ctx)
 		if _, err := to.Write(c.bytes[:c.n]); err != nil {
 			return

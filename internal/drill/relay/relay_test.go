@@ -14,14 +14,14 @@ import (
 )
 
 // echo returns a connection, through a relay, to a server that repeats all it hears.
-func echo(t *testing.T, rtt time.Duration, gate *Gate) net.Conn {
+func echo(t *testing.T, r Relay) net.Conn {
 	t.Helper()
 	a, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	r := Relay{From: a.Of(1, localnet.Peers), To: a.Of(2, localnet.Peers), RTT: rtt, Gate: gate}
+	r.From, r.To = a.Of(1, localnet.Peers), a.Of(2, localnet.Peers)
 	listener, err := net.Listen("tcp", r.To)
 	if err = errors.Join(err, r.Start(t.Context())); err != nil {
 		t.Fatal(err)
@@ -54,16 +54,24 @@ func exchange(t *testing.T, conn net.Conn, size int) time.Duration {
 
 func TestRoundTrip(t *testing.T) {
 	const rtt = 60 * time.Millisecond
-	conn := echo(t, rtt, new(Gate))
+	conn := echo(t, Relay{RTT: rtt, Gate: new(Gate)})
 	exchange(t, conn, 10<<20)
 	if took := exchange(t, conn, 1); took < rtt {
 		t.Errorf("a round trip took %v, want at least %v", took, rtt)
 	}
 }
 
+func TestPace(t *testing.T) {
+	for _, r := range []Relay{{Gate: new(Gate), Forth: NewPace(80)}, {Gate: new(Gate), Back: NewPace(80)}} {
+		if took := exchange(t, echo(t, r), 3e6); took < 250*time.Millisecond {
+			t.Errorf("3 MB took only %v at 10 MB a second", took)
+		}
+	}
+}
+
 func TestCutHoldsBytesAndLosesNone(t *testing.T) {
 	gate := new(Gate)
-	conn := echo(t, 0, gate)
+	conn := echo(t, Relay{Gate: gate})
 	exchange(t, conn, 1)
 	gate.Set(true)
 	conn.Write([]byte{7})

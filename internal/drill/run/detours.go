@@ -13,10 +13,11 @@ type Detour struct {
 	From, To string
 	RTT      time.Duration
 	Peers    bool // it carries traffic between servers
+	Outbound bool // the server dials through it
 }
 
 // Detours lists the relays that server n needs: none, unless it is to be cut
-// off or the round trip is to be simulated.
+// off, its link is thin, or the round trip is to be simulated.
 func (r *Run) Detours(n int) []Detour { return r.reroute(n, new(server.Settings)) }
 
 // reroute changes a server's settings to use its detours, and returns those.
@@ -37,7 +38,7 @@ func (r *Run) reroute(n int, settings *server.Settings) (detours []Detour) {
 		rtt = 0
 	}
 	outbound := func(peer int, port localnet.Port) string {
-		d := Detour{From: nextSpare(), To: a.Of(peer, port), RTT: rtt, Peers: true}
+		d := Detour{From: nextSpare(), To: a.Of(peer, port), RTT: rtt, Peers: true, Outbound: true}
 		detours = append(detours, d)
 		return d.From
 	}
@@ -46,12 +47,12 @@ func (r *Run) reroute(n int, settings *server.Settings) (detours []Detour) {
 	if len(r.Workload.Befalls(n, "cut")) > 0 {
 		listen.Clients, listen.Web = inbound(localnet.Clients, false), inbound(localnet.Web, false)
 	}
-	cut := len(r.Workload.Befalls(n, "cut", "cut-peers")) > 0
-	if cut {
+	allPeers := len(r.Workload.Befalls(n, "cut", "cut-peers")) > 0 || r.Workload.Thin.Server == n
+	if allPeers {
 		listen.Peers, listen.Order = inbound(localnet.Peers, true), inbound(localnet.Order, true)
 	}
 	for peer := 1; peer <= federation.Size; peer++ {
-		if peer != n && (cut || rtt > 0) {
+		if peer != n && (allPeers || rtt > 0) {
 			route := server.Route{Server: peer, Peer: outbound(peer, localnet.Peers), Order: outbound(peer, localnet.Order)}
 			settings.Routes = append(settings.Routes, route)
 		}

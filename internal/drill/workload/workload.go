@@ -31,6 +31,7 @@ type Workload struct {
 	Dropout       float64  `json:"dropout"`
 	Churn         float64  `json:"churn"`
 	Slow          Slow     `json:"slow"`
+	Thin          Thin     `json:"thin"`
 	RTTMillis     float64  `json:"rtt_ms"`
 	Attacks       []Attack `json:"attacks"`
 	Faults        []Fault  `json:"faults"`
@@ -41,6 +42,13 @@ type Workload struct {
 type Slow struct {
 	Share float64 `json:"share"`
 	KbitS float64 `json:"kbit_s"`
+}
+
+// Thin caps what one server can take in from the others. That is no fault: the
+// server is held to every promise.
+type Thin struct {
+	Server int     `json:"server"`
+	MbitS  float64 `json:"mbit_s"`
 }
 
 // An Attack adds clients that attack in every round from a period on.
@@ -127,6 +135,7 @@ func (w *Workload) validate() error {
 	need(w.Skew >= 0 && w.RTTMillis >= 0 && w.Drain >= 0, `"skew", "rtt_ms" and "drain" cannot be negative`)
 	need(share(w.Dropout) && share(w.Churn) && share(w.Slow.Share), `"dropout", "churn" and the share of "slow" must be between 0 and 1`)
 	need(w.Slow.Share == 0 || w.Slow.KbitS > 0, `"slow" needs a positive "kbit_s"`)
+	need(w.Thin == Thin{} || 1 <= w.Thin.Server && w.Thin.Server <= 7 && w.Thin.MbitS > 0, `"thin" needs a "server" from 1 to 7 and a positive "mbit_s"`)
 	for _, a := range w.Attacks {
 		kinds := slices.Concat(Convictable, Harmless)
 		need(slices.Contains(kinds, a.Kind), "attack kind %q is none of %v", a.Kind, kinds)
