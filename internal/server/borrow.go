@@ -18,11 +18,17 @@ import (
 // which is why this is only a short cut. Fragments are ciphertext, so it opens
 // nothing secret.
 
-const borrowTimeout = time.Second
+// mayBorrow reports whether borrowing is worth a try. It is not before five have
+// signed the bucket, nor soon after a failure: the others may be waiting for this
+// server's repair.
+func (r *round) mayBorrow(b *bucket) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return b.signed >= federation.Quorum && time.Since(r.borrowFailed) >= repairTimeout
+}
 
 // borrowSum returns this server's fragment sum of a bucket from those of five
-// peers, or nil. It does not try unless five have signed the bucket, or soon
-// after failing: the others may be waiting for this server's repair.
+// peers, or nil.
 func (r *round) borrowSum(b *bucket) field.Vector {
 	select {
 	case r.s.repairs <- struct{}{}:
@@ -30,10 +36,7 @@ func (r *round) borrowSum(b *bucket) field.Vector {
 	case <-r.undecided.Done():
 		return nil
 	}
-	r.mu.Lock()
-	hopeless := b.signed < federation.Quorum || time.Since(r.borrowFailed) < 5*borrowTimeout
-	r.mu.Unlock()
-	if hopeless {
+	if !r.mayBorrow(b) {
 		return nil
 	}
 	sum := r.openPeersSums(b)
@@ -44,7 +47,7 @@ func (r *round) borrowSum(b *bucket) field.Vector {
 }
 
 func (r *round) openPeersSums(b *bucket) field.Vector {
-	ctx, cancel := context.WithTimeout(r.undecided, borrowTimeout)
+	ctx, cancel := context.WithTimeout(r.undecided, repairTimeout)
 	defer time.AfterFunc(repairHedge, cancel) // not at once: a finished call leaves its connection warm
 	type reply struct {
 		from int
@@ -63,8 +66,13 @@ func (r *round) openPeersSums(b *bucket) field.Vector {
 		}()
 	}
 	var sums [federation.Size]field.Vector
-	for range others {
+	began := time.Now()
+	for i := range others {
 		reply := <-replies
+		if i+1 == len(others)-federation.Faulty {
+			// The last two may never answer. How long these took is the measure of our own link.
+			time.AfterFunc(max(time.Since(began), repairHedge), cancel)
+		}
 		sums[reply.from-1] = reply.sum
 		if opened, ok := share.Open(sums, size); ok {
 			for i, sum := range sums {

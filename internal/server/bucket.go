@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server/spool"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -95,17 +96,24 @@ func (r *round) sumBucket(b *bucket) {
 
 // fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
 func (r *round) fragmentSum(b *bucket) field.Vector {
-	// Six sums are as many bytes as the repair of two submissions.
-	if r.awaitForwards(b.members) > 2 {
-		if sum := r.borrowSum(b); sum != nil {
+	r.awaitForwards(b.members)
+	for attempt := 0; ; attempt++ {
+		held, missing := r.lookup(b.members, true)
+		if len(missing) == 0 {
+			return r.addFragments(held)
+		}
+		if r.undecided.Err() != nil || attempt > 0 && !wait.For(r.undecided, tick) {
+			return nil
+		}
+		// Six sums are as many bytes as the repair of two submissions. A server
+		// whose link is full must take the cheaper way as soon as it opens.
+		mustRepair := func() bool { return len(missing) <= 2 || !r.mayBorrow(b) }
+		if mustRepair() {
+			r.repairAll(r.undecided, missing, true, mustRepair)
+		} else if sum := r.borrowSum(b); sum != nil {
 			return sum
 		}
 	}
-	held, err := r.obtain(r.undecided, b.members, true)
-	if err != nil {
-		return nil
-	}
-	return r.addFragments(held)
 }
 
 func (r *round) addFragments(held []*holding) field.Vector {

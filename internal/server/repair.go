@@ -23,8 +23,9 @@ const (
 	repairGrace = 200 * time.Millisecond
 	// maxRepairs is how many batches are under repair at once.
 	maxRepairs = 20
-	// repairHedge is how long three peers get before a fourth is asked, and so on.
-	repairHedge   = 500 * time.Millisecond
+	// repairHedge is the least time that peers get before they count as slow.
+	repairHedge = 500 * time.Millisecond
+	// repairTimeout is how long an attempt goes on without getting anywhere.
 	repairTimeout = 5 * time.Second
 )
 
@@ -62,24 +63,30 @@ func (r *round) obtain(ctx context.Context, members []receipt.Member, fragments 
 		if ctx.Err() != nil || !first && !wait.For(ctx, tick) {
 			return nil, ctx.Err()
 		}
-		var batches sync.WaitGroup
-		for batch := range slices.Chunk(missing, repairBatch(fragments)) {
-			select {
-			case r.s.repairs <- struct{}{}:
-				batches.Go(func() {
-					defer func() { <-r.s.repairs }()
-					r.repair(ctx, batch, fragments)
-				})
-			case <-ctx.Done():
-			}
-		}
-		batches.Wait()
+		r.repairAll(ctx, missing, fragments, func() bool { return true })
 	}
 }
 
-// awaitForwards gives missing submissions time to come by themselves, and
-// returns how many have not.
-func (r *round) awaitForwards(members []receipt.Member) int {
+// repairAll makes one attempt at each batch that is still worthwhile when its turn comes.
+func (r *round) repairAll(ctx context.Context, missing []receipt.Member, fragments bool, worthwhile func() bool) {
+	var batches sync.WaitGroup
+	for batch := range slices.Chunk(missing, repairBatch(fragments)) {
+		select {
+		case r.s.repairs <- struct{}{}:
+			batches.Go(func() {
+				defer func() { <-r.s.repairs }()
+				if worthwhile() {
+					r.repair(ctx, batch, fragments)
+				}
+			})
+		case <-ctx.Done():
+		}
+	}
+	batches.Wait()
+}
+
+// awaitForwards gives missing submissions time to come by themselves.
+func (r *round) awaitForwards(members []receipt.Member) {
 	_, missing := r.lookup(members, true)
 	for start := time.Now(); len(missing) > 0 && wait.For(r.undecided, repairGrace); {
 		_, missing = r.lookup(members, true)
@@ -87,7 +94,6 @@ func (r *round) awaitForwards(members []receipt.Member) int {
 			break
 		}
 	}
-	return len(missing)
 }
 
 // forwardsLag reports whether admitted submissions are still coming in by
@@ -99,14 +105,18 @@ func (r *round) forwardsLag() bool {
 }
 
 // repair makes one attempt at a batch. Three helpful peers are enough, so it
-// asks three, and then another whenever one is done or time passes.
+// asks three, and then another whenever one falls short or is slow.
+//
+// Slow means slower than the first to finish. When all three are slow, the cause
+// is this server's own link, and asking more would make it worse.
 func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bool) {
 	if _, batch = r.lookup(batch, fragments); len(batch) == 0 {
 		return
 	}
 	job := newRepairJob(r, batch, fragments)
-	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
-	defer time.AfterFunc(repairHedge, cancel) // not at once: a finished call leaves its connection warm
+	ctx, cancel := context.WithCancel(ctx)
+	job.stuck = time.AfterFunc(repairTimeout, cancel)
+	defer job.stuck.Reset(repairHedge) // not at once: a finished call leaves its connection warm
 	untried := r.s.helpfulFirst()
 	finished := make(chan int, len(untried))
 	var asked []int
@@ -124,15 +134,18 @@ func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bo
 	for range 3 {
 		askNext()
 	}
-	hedge := time.NewTicker(repairHedge)
-	defer hedge.Stop()
+	began := time.Now()
+	var hedge <-chan time.Time
 	for done, complete := 0, false; done < len(asked) && !complete; {
 		select {
 		case from := <-finished:
-			if done++; job.gave(from) < len(batch) || done == len(asked) {
+			if done++; done == 1 {
+				hedge = time.Tick(max(time.Since(began), repairHedge))
+			}
+			if job.gave(from) < len(batch) || done == len(asked) {
 				askNext()
 			}
-		case <-hedge.C:
+		case <-hedge:
 			askNext()
 		case <-job.complete:
 			complete = true
@@ -162,6 +175,7 @@ type repairJob struct {
 	r         *round
 	fragments bool
 	complete  chan struct{}
+	stuck     *time.Timer // ends the attempt, unless submissions keep becoming whole
 
 	mu     sync.Mutex
 	pieces map[uint32]*pieces // by client; removed when whole
@@ -201,6 +215,7 @@ func (j *repairJob) ask(ctx context.Context, from int) error {
 	if len(asked) == 0 {
 		return nil
 	}
+	slices.Sort(request.Clients) // so that the pieces of one submission come together
 	r := j.r
 	return call(ctx, r.s, from, request, wire.Small+field.WordSize*r.scheme.FragmentLen(), func(m *wire.Held) error {
 		piece := repair.Piece{From: from, To: r.s.self, Seeds: m.Seeds, Fragment: m.Fragment}
@@ -239,6 +254,7 @@ func (j *repairJob) add(header *submission.Header, piece repair.Piece) {
 	}
 	j.r.mu.Unlock()
 	j.r.s.metrics.repaired.Inc()
+	j.stuck.Reset(repairTimeout)
 	if delete(j.pieces, header.Client); len(j.pieces) == 0 {
 		close(j.complete)
 	}

@@ -475,29 +475,34 @@ func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
 	}
 }
 
-// A server that missed a whole round takes its sums from its peers' sums, though
-// one of them lies, and is then good for the quorum.
-func TestReturningServerBorrowsSums(t *testing.T) {
-	g := newRig(t)
-	g.stop(7)
+// saveTogether gets n posts saved through servers 1 to 6, in few buckets.
+func (g *rig) saveTogether(n int) (texts []string) {
 	var sources []*source
-	for range 8 {
+	for range n {
 		sources = append(sources, g.enrol())
 	}
 	g.serving(1, 2, 3, 4, 5, 6)
 	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Holdings); return ok } })
 	var subs []*submission.Submission
-	var texts []string
 	for i, s := range sources {
 		texts = append(texts, fmt.Sprint("post ", i))
 		subs = append(subs, s.build(texts[i], nil))
 		s.upload(1, subs[i])
 	}
 	g.blocks(1, 5)
-	g.set(func() { g.delay = nil }) // all at once, into few buckets
+	g.set(func() { g.delay = nil })
 	for i, s := range sources {
 		s.save(1, subs[i])
 	}
+	return texts
+}
+
+// A server that missed a whole round takes its sums from its peers' sums, though
+// one of them lies, and is then good for the quorum.
+func TestReturningServerBorrowsSums(t *testing.T) {
+	g := newRig(t)
+	g.stop(7)
+	texts := g.saveTogether(8)
 	lent := map[int]bool{}
 	g.set(func() {
 		g.bend = func(from, to int, m wire.Message) wire.Message {
@@ -513,4 +518,59 @@ func TestReturningServerBorrowsSums(t *testing.T) {
 	g.until("all have lent a sum", func() (all bool) { g.set(func() { all = len(lent) == 6 }); return all })
 	g.stop(1, 2)
 	wantPosts(t, g.published(g.close(), 7), texts...)
+}
+
+// A server on a full link hears late that five have signed a bucket, and has
+// begun to repair it by then. It must change to borrowing, which it can afford.
+func TestSlowServerTurnsFromRepairToBorrowing(t *testing.T) {
+	t.Parallel()
+	g := layOut(t)
+	repairing, began := context.WithCancel(t.Context())
+	defer began()
+	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
+		bent := config.WrapPeer
+		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn {
+			if to == 7 {
+				conn = lateEndorsements{conn, repairing.Done()}
+			}
+			return bent(to, conn)
+		}
+		return config
+	}
+	g.start(everyone...)
+	g.untilAllKeys()
+	lent := map[int]bool{}
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			held, _ := m.(*wire.Held)
+			switch _, forward := m.(*wire.Forward); {
+			case to != 7:
+			case forward:
+				return nil
+			case held != nil && len(held.Header) == 0:
+				lent[from] = true
+			case held != nil && len(held.Fragment) > 0:
+				began()
+				return nil // no repair of a fragment ever gets through
+			}
+			return m
+		}
+	})
+	texts := g.saveTogether(8)
+	g.until("all have lent a sum", func() (all bool) { g.set(func() { all = len(lent) == 6 }); return all })
+	g.set(func() { g.bend = nil })
+	g.stop(1, 2)
+	wantPosts(t, g.published(g.close(), 7), texts...)
+}
+
+type lateEndorsements struct {
+	wire.Conn
+	until <-chan struct{}
+}
+
+func (c lateEndorsements) Send(m wire.Message) error {
+	if _, ok := m.(*wire.Endorsement); ok {
+		<-c.until
+	}
+	return c.Conn.Send(m)
 }

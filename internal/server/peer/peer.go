@@ -62,9 +62,11 @@ type link struct {
 	incoming atomic.Int32  // open connections from this peer
 	acks     *rate.Limiter // of the batches that it pushes
 	idle     chan callConn // connections to it between calls
-	queue    chan Parcel   // waiting to be pushed
+	queue    chan queued   // waiting to be pushed
 	turn     chan struct{} // held by the stream that is taking from the queue
-	waited   atomic.Int64  // how long the last to leave the queue was in it
+
+	oldest      atomic.Pointer[time.Time] // nothing in the queue has waited since before then
+	unreachable atomic.Bool               // a stream's last attempt to connect failed
 }
 
 // A callConn is a connection that this server dialled to make calls.
@@ -80,7 +82,7 @@ func New(config Config) (*Links, error) {
 		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].acks = rate.NewLimiter(1000, 1000)
 		l.peers[i].turn = make(chan struct{}, 1)
-		l.peers[i].queue = make(chan Parcel, maxQueue)
+		l.peers[i].queue = make(chan queued, maxQueue)
 	}
 	var err error
 	l.acceptor, err = wire.NewAcceptor(config.Key, func(k ed25519.PublicKey) bool { return l.number(k) != 0 })

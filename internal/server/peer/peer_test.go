@@ -111,13 +111,31 @@ func TestOnlyTheQuorumMakesABacklog(t *testing.T) {
 		if backlog := l.Backlog(); backlog != 0 {
 			t.Fatalf("%d slow peers make a backlog of %v", to-2, backlog)
 		}
-		l.Push(to, func(wire.Conn) error { return nil })
-		l.Push(to, nil)
+		l.Push(to, nil) // and it never leaves, as for a peer that is paused
 		time.Sleep(10 * time.Millisecond)
-		(<-l.peers[to-1].queue)(nil)
 	}
 	if backlog := l.Backlog(); backlog < 10*time.Millisecond {
 		t.Errorf("three slow peers make a backlog of %v", backlog)
+	}
+}
+
+// With two peers down every other is needed, however slow. Dropping its parcels
+// would keep their clients out of the round, and have them all upload again.
+func TestPeersThatAreDownAreNoPartOfTheQuorum(t *testing.T) {
+	l := links(t, 1, "127.0.0.1:1") // where nothing listens
+	for _, to := range []int{2, 3} {
+		go l.stream(t.Context(), to)
+		for l.Push(to, nil); !l.peers[to-1].unreachable.Load(); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for i := range maxQueue {
+		if !l.Push(4, nil) {
+			t.Fatalf("parcel %d for a peer that is needed was dropped", i)
+		}
+	}
+	if time.Sleep(10 * time.Millisecond); l.Backlog() < 10*time.Millisecond {
+		t.Errorf("a slow peer that is needed makes a backlog of %v", l.Backlog())
 	}
 }
 

@@ -31,17 +31,35 @@ const (
 // late lets six queues share the memory of what they are to send.
 type Parcel func(wire.Conn) error
 
-// Backlog returns how long parcels are waiting for the slowest peer that a
-// quorum needs.
-func (l *Links) Backlog() time.Duration {
-	var waits [federation.Size]time.Duration
-	for i := range l.peers {
-		if p := &l.peers[i]; len(p.queue) > 0 {
-			waits[i] = time.Duration(p.waited.Load())
+// A queued parcel knows since when.
+type queued struct {
+	Parcel
+	since *time.Time
+}
+
+// atQuorum returns a measure of the queue of the slowest peer that a quorum
+// needs. A peer that cannot be reached is no part of a quorum, though its queue
+// is the shortest of all: its parcels are dropped.
+func atQuorum[T int | time.Duration](l *Links, measure func(*link) T) T {
+	measures := make([]T, 0, federation.Size)
+	for i := range l.peers { // this server's own measure is 0
+		if p := &l.peers[i]; !p.unreachable.Load() {
+			measures = append(measures, measure(p))
 		}
 	}
-	slices.Sort(waits[:])
-	return waits[federation.Quorum-1]
+	slices.Sort(measures)
+	return measures[min(federation.Quorum, len(measures))-1]
+}
+
+// Backlog returns how long parcels have been waiting for the slowest peer that a
+// quorum needs.
+func (l *Links) Backlog() time.Duration {
+	return atQuorum(l, func(p *link) time.Duration {
+		if len(p.queue) == 0 {
+			return 0
+		}
+		return time.Since(*p.oldest.Load())
+	})
 }
 
 // Push queues a parcel for a peer, and reports whether there was room. It is
@@ -50,23 +68,17 @@ func (l *Links) Backlog() time.Duration {
 // When a burst makes all the queues long, they are allowed to be: dropping would
 // only make clients send again. But two slow or hostile peers must not make
 // this server hoard memory, so no queue may be much longer than the quorum's.
-func (l *Links) Push(to int, p Parcel) bool {
-	var lengths [federation.Size]int // this server's own is 0
-	for i := range l.peers {
-		lengths[i] = len(l.peers[i].queue)
-	}
-	waiting := lengths[to-1]
-	slices.Sort(lengths[:])
-	if waiting > lengths[federation.Quorum-1]+maxLag {
+func (l *Links) Push(to int, parcel Parcel) bool {
+	p, now := &l.peers[to-1], time.Now()
+	waiting := len(p.queue)
+	if waiting > atQuorum(l, func(p *link) int { return len(p.queue) })+maxLag {
 		return false
 	}
-	queued := time.Now()
-	timed := func(conn wire.Conn) error {
-		l.peers[to-1].waited.Store(int64(time.Since(queued)))
-		return p(conn)
+	if waiting == 0 {
+		p.oldest.Store(&now)
 	}
 	select {
-	case l.peers[to-1].queue <- timed:
+	case p.queue <- queued{parcel, &now}:
 		return true
 	default:
 		return false
@@ -83,9 +95,13 @@ func (p *link) gather(ctx context.Context) (parcels []Parcel) {
 	case <-ctx.Done():
 		return nil
 	}
+	take := func(q queued) {
+		parcels = append(parcels, q.Parcel)
+		p.oldest.Store(q.since)
+	}
 	select {
 	case first := <-p.queue:
-		parcels = append(parcels, first)
+		take(first)
 	case <-ctx.Done():
 		return nil
 	}
@@ -93,7 +109,7 @@ func (p *link) gather(ctx context.Context) (parcels []Parcel) {
 		time.Sleep(gatherFor)
 	}
 	for len(parcels) < maxGathered && len(p.queue) > 0 {
-		parcels = append(parcels, <-p.queue)
+		take(<-p.queue)
 	}
 	return parcels
 }
@@ -107,7 +123,8 @@ func (l *Links) stream(ctx context.Context, to int) {
 		if time.Since(failed) < redial {
 			continue
 		}
-		if conn, err := l.dial(ctx, to); err != nil {
+		conn, err := l.dial(ctx, to)
+		if p.unreachable.Store(err != nil); err != nil {
 			failed = time.Now()
 		} else {
 			p.drain(ctx, conn, parcels)
