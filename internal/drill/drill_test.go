@@ -34,6 +34,35 @@ func wanted(t *testing.T, name string) (out string) {
 	return t.TempDir()
 }
 
+// played is what a drill leaves behind.
+type played struct {
+	workload *workload.Workload
+	out      string // the folder with its results
+	report   *report.Report
+	history  *history.Index
+}
+
+// play runs a drill if it is wanted, and fails the test if a promise is broken.
+func play(t *testing.T, folder, name string) played {
+	out := wanted(t, name)
+	w, err := workload.Load(filepath.Join(folder, name+".json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := drill.Local(t.Context(), w, localnettest.Binary(t), out, t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Print(t.Output()); len(result.Violations) > 0 {
+		t.Fail()
+	}
+	events, err := history.Read(filepath.Join(out, drill.HistoryFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return played{w, out, result, history.NewIndex(events)}
+}
+
 // TestWorkloads requires that every promise holds, and of some workloads more.
 func TestWorkloads(t *testing.T) {
 	const public = "../../workloads"
@@ -57,24 +86,8 @@ func TestWorkloads(t *testing.T) {
 		{"testdata", "medley", nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			out := wanted(t, test.name)
-			w, err := workload.Load(filepath.Join(test.folder, test.name+".json"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			result, err := drill.Local(t.Context(), w, localnettest.Binary(t), out, t.Output())
-			if err != nil {
-				t.Fatal(err)
-			}
-			if result.Print(t.Output()); len(result.Violations) > 0 {
-				t.Fail()
-			}
-			events, err := history.Read(filepath.Join(out, drill.HistoryFile))
-			if err != nil {
-				t.Fatal(err)
-			}
-			if test.more != nil {
-				test.more(t, result, history.NewIndex(events))
+			if d := play(t, test.folder, test.name); test.more != nil {
+				test.more(t, d.report, d.history)
 			}
 		})
 	}

@@ -3,35 +3,21 @@ package drill_test
 import (
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/drill"
 	"github.com/lanternwall/lanternwall/internal/drill/history"
-	"github.com/lanternwall/lanternwall/internal/drill/workload"
-	"github.com/lanternwall/lanternwall/internal/localnet/localnettest"
 )
 
 // TestFloods measures the five honest servers from outside, before and during
 // every flood that clients and two peers can make.
 func TestFloods(t *testing.T) {
-	out := wanted(t, "floods")
-	w, err := workload.Load("testdata/floods.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	result, err := drill.Local(t.Context(), w, localnettest.Binary(t), out, t.Output())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if result.Print(t.Output()); len(result.Violations) > 0 {
-		t.Fail()
-	}
-	events, measures, err := history.Gather(out)
+	d := play(t, "testdata", "floods")
+	events, measures, err := history.Gather(d.out)
 	if err != nil {
 		t.Fatal(err)
 	}
 	start := history.NewIndex(events).Start.T
 	peak := func(first, last int) (most history.Server) {
 		for _, m := range measures {
-			period := 1 + (m.T-start)/w.PeriodS
+			period := 1 + (m.T-start)/d.workload.PeriodS
 			if s := m.Server; s != nil && s.Number <= 5 && float64(first) <= period && period < float64(last+1) {
 				most.RSS, most.Files, most.DiskBytes = max(most.RSS, s.RSS), max(most.Files, s.Files), max(most.DiskBytes, s.DiskBytes)
 				most.CPU += s.CPU / 5 / float64(last+1-first)
@@ -60,10 +46,10 @@ func TestFloods(t *testing.T) {
 	}
 	// Those whose entry is a flooder may lose a round in leaving it.
 	missed := 0
-	for _, round := range result.Rounds {
+	for _, round := range d.report.Rounds {
 		missed += round.Missed
 	}
-	if missed > 2*w.Clients/7 {
+	if missed > 2*d.workload.Clients/7 {
 		t.Errorf("%d submissions missed their round", missed)
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/procfs"
 
+	"github.com/lanternwall/lanternwall/internal/cputime"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -110,18 +110,8 @@ func (m *metrics) published(round *record.Round, now time.Time) {
 
 // timeAudit counts the process's CPU time until done is called.
 func (m *metrics) timeAudit() (done func()) {
-	start := cpuSeconds()
-	return func() { m.auditCPU.Add(max(0, cpuSeconds()-start)) }
-}
-
-// cpuSeconds is zero where there is no /proc.
-func cpuSeconds() float64 {
-	self, err := procfs.Self()
-	if err != nil {
-		return 0
-	}
-	stat, _ := self.Stat()
-	return stat.CPUTime()
+	start := cputime.Seconds()
+	return func() { m.auditCPU.Add(max(0, cputime.Seconds()-start)) }
 }
 
 // meter counts a connection's bytes into the totals.

@@ -13,8 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"github.com/lanternwall/lanternwall/internal/cputime"
 	"github.com/lanternwall/lanternwall/internal/drill/attack"
 	"github.com/lanternwall/lanternwall/internal/drill/history"
 	"github.com/lanternwall/lanternwall/internal/drill/run"
@@ -177,10 +176,10 @@ func (s *swarm) tallyMissed() {
 }
 
 func (s *swarm) sample(ctx context.Context) {
-	last, lastCPU := time.Now(), cpuSeconds()
+	last, lastCPU := time.Now(), cputime.Seconds()
 	for more := true; more; {
 		more = wait.Until(ctx, last.Add(s.SampleEvery()))
-		cpu, now := cpuSeconds(), time.Now()
+		cpu, now := cputime.Seconds(), time.Now()
 		s.recorder.Measure(history.Measure{Swarm: &history.Swarm{
 			Seconds: now.Sub(last).Seconds(), Late: max(now.Sub(last)-s.SampleEvery(), 0).Seconds(),
 			Running: int(s.running.Load()), CPU: cpu - lastCPU,
@@ -188,14 +187,4 @@ func (s *swarm) sample(ctx context.Context) {
 		}})
 		last, lastCPU = now, cpu
 	}
-}
-
-// cpuSeconds returns this process's CPU time, or 0 on a system without /proc.
-func cpuSeconds() float64 {
-	self, err := procfs.Self()
-	if err != nil {
-		return 0
-	}
-	stat, _ := self.Stat()
-	return stat.CPUTime()
 }
