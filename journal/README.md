@@ -29,6 +29,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [ledger.md](ledger.md) | How to keep a hostile proposer from doing harm |
 | [terms.md](terms.md) | When the table grows and shrinks |
 | [server.md](server.md) | How one path serves for starting, restarting and catching up |
+| [damage.md](damage.md) | How to tell a damaged disk from a power cut, and the one bit that cost a whole spool |
 | [records.md](records.md) | How rounds become a transparency log |
 | [operators.md](operators.md) | How seven organisations form a federation with no dealer |
 

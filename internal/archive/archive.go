@@ -43,6 +43,7 @@ type Archive struct {
 	fed           *federation.Federation
 	rounds, index file
 	damaged       atomic.Bool
+	dropped       uint64 // set by Open
 
 	appending sync.Mutex // held across Append's writes, so that readers need not wait for the disk
 	end       int64      // of the newest round in rounds; guarded by appending
@@ -54,8 +55,8 @@ type Archive struct {
 	grown  wait.Bell      // rings at each Append
 }
 
-// Open opens or creates the archive in dir. Rounds at the end that a crash or
-// a careless copy left incomplete are forgotten, to be fetched again.
+// Open opens or creates the archive in dir. Rounds at the end that are torn or
+// damaged are forgotten, to be fetched again.
 func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
@@ -88,9 +89,17 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 
 // recover finds the newest whole round among the first n entries.
 func (a *Archive) recover(n uint64) error {
+	// A crash can tear the last entry and nothing else, since all that comes
+	// before it has been synced, its own round's bytes included.
+	if n > 0 {
+		if _, err := a.entries(n-1, 1); errors.Is(err, errDamaged) {
+			n--
+		}
+	}
 	for ; n > 0; n-- {
 		e, b, err := a.read(n - 1)
 		if errors.Is(err, errDamaged) {
+			a.dropped++
 			continue
 		} else if err != nil {
 			return err
@@ -110,6 +119,9 @@ func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.C
 
 // Damaged reports whether a read since Open has met a round that is damaged on disk.
 func (a *Archive) Damaged() bool { return a.damaged.Load() }
+
+// Dropped returns how many rounds Open forgot that no crash can have torn.
+func (a *Archive) Dropped() uint64 { return a.dropped }
 
 // Next returns the number of the first round that the archive lacks.
 func (a *Archive) Next() uint64 {

@@ -228,3 +228,32 @@ func FuzzParseEntry(f *testing.F) {
 		}
 	})
 }
+
+func TestOpenTellsDamageFromATornAppend(t *testing.T) {
+	log := logOf(3)
+	flip := func(fromEnd int) func([]byte) []byte {
+		return func(b []byte) []byte { b[len(b)-fromEnd] ^= 1; return b }
+	}
+	for _, test := range []struct {
+		name, file    string
+		change        func([]byte) []byte
+		next, dropped uint64
+	}{
+		{"a torn round", "rounds", func(b []byte) []byte { return append(b, b[:100]...) }, 3, 0},
+		{"a torn entry", "index", func(b []byte) []byte { return b[:len(b)-1] }, 2, 0},
+		{"an entry of zeros", "index", func(b []byte) []byte { return append(b, make([]byte, entrySize)...) }, 3, 0},
+		{"a corrupt round", "rounds", flip(1), 2, 1},
+		{"no rounds", "rounds", func([]byte) []byte { return nil }, 0, 3},
+		{"two corrupt entries", "index", func(b []byte) []byte { return flip(1)(flip(1 + int(entrySize))(b)) }, 1, 1},
+	} {
+		dir := t.TempDir()
+		fill(t, open(t, dir), log.Rounds)
+		b, _ := os.ReadFile(filepath.Join(dir, test.file))
+		os.WriteFile(filepath.Join(dir, test.file), test.change(b), 0o600)
+		a := open(t, dir)
+		if a.Next() != test.next || a.Dropped() != test.dropped {
+			t.Errorf("%s: %d rounds are left, and %d count as damaged", test.name, a.Next(), a.Dropped())
+		}
+		fill(t, a, log.Rounds)
+	}
+}

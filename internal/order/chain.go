@@ -115,10 +115,11 @@ func (c *chain) load() error {
 			c.advance(d, next)
 		}
 		return err == nil
-	})
+	}, c.cfg.Damaged)
 	if err != nil {
 		return fmt.Errorf("cannot read the log in %s; check the folder, or move it away to fetch the log from the other servers: %w", c.cfg.Dir, err)
 	}
+	checkWAL(c.cfg.Dir, c.state.LastBlockHeight, c.cfg.Damaged)
 	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
 		c.takeSnapshot(c.head().commit)
 	}

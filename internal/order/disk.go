@@ -164,8 +164,9 @@ func (d *disk) prune() {
 }
 
 // load passes the newest whole snapshot to restore, and the whole blocks after
-// it to replay, for as long as that accepts them.
-func (d *disk) load(restore func(body, commit []byte) error, replay func(record []byte) bool) error {
+// it to replay, for as long as that accepts them. It reports what it passes over,
+// unless that is the torn end of an append.
+func (d *disk) load(restore func(body, commit []byte) error, replay func(record []byte) bool, damaged func(what string)) error {
 	files, err := os.ReadDir(d.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -184,6 +185,7 @@ func (d *disk) load(restore func(body, commit []byte) error, replay func(record 
 		body, bodyOK := s.next()
 		commit, commitOK := s.next()
 		if !bodyOK || !commitOK {
+			damaged("the snapshot in " + f.Name() + " fails its checksum")
 			continue
 		}
 		offers = slices.Insert(offers, 0, offer{height, uint32(len(body)), sha256.Sum256(body)})
@@ -193,10 +195,8 @@ func (d *disk) load(restore func(body, commit []byte) error, replay func(record 
 		if err := restore(body, commit); err != nil {
 			return err
 		}
-		for ok := true; ok; {
-			d.end, d.torn = s.offset, true
-			record, whole := s.next()
-			ok = whole && replay(record)
+		if !d.replay(s, replay) {
+			damaged("a block in " + f.Name() + " is corrupt")
 		}
 		// A killed process may not have synced the last block. The next flush must,
 		// before we forget our votes on it.
@@ -204,6 +204,21 @@ func (d *disk) load(restore func(body, commit []byte) error, replay func(record 
 	}
 	d.hold(offers)
 	return nil
+}
+
+// replay passes on a segment's blocks until one is unsound or refused, and leaves
+// d.end before that one. It reports whether a crash could have left the rest.
+func (d *disk) replay(s *segment, accept func(record []byte) bool) (onlyTorn bool) {
+	for {
+		d.end, d.torn = s.offset, true
+		record, whole := s.next()
+		if !whole {
+			_, followed := s.next()
+			return !followed
+		} else if !accept(record) {
+			return false
+		}
+	}
 }
 
 // blocksAfter answers askBlocks, from one segment.

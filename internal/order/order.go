@@ -89,6 +89,9 @@ type Config struct {
 
 	// Lied, if set, is told of each answer that no honest server would give.
 	Lied func(peer int)
+	// Damaged, if set, is told at the start of each fault in Dir that no crash can
+	// have caused. The Log mends it by catching up.
+	Damaged func(what string)
 	// Meter, if set, is applied to each socket, to count its bytes.
 	Meter func(net.Conn) net.Conn
 
@@ -144,6 +147,9 @@ func New(cfg Config, app App) (*Log, error) {
 	}
 	if cfg.Lied == nil {
 		cfg.Lied = func(int) {}
+	}
+	if cfg.Damaged == nil {
+		cfg.Damaged = func(string) {}
 	}
 	if cfg.Meter == nil {
 		cfg.Meter = func(c net.Conn) net.Conn { return c }

@@ -2,6 +2,8 @@ package order
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,13 +72,9 @@ func prepareWAL(dir string, height int64) (step, error) {
 	if err := rescueRolledWALs(dir); err != nil {
 		return step{}, err
 	}
-	var all []byte
-	for _, path := range append(rolledWALs(dir), walPath(dir)) {
-		b, err := os.ReadFile(path)
-		if err != nil && !os.IsNotExist(err) {
-			return step{}, err
-		}
-		all = append(all, b...)
+	all, err := readWAL(dir)
+	if err != nil {
+		return step{}, err
 	}
 	records, signed := scanWAL(all, height)
 	if err := durable.MkdirAll(filepath.Dir(walPath(dir))); err != nil {
@@ -86,6 +84,40 @@ func prepareWAL(dir string, height int64) (step, error) {
 		return step{}, err
 	}
 	return signed, removeRolledWALs(dir)
+}
+
+// readWAL returns the rolled files, rescued or not, and then the log itself.
+func readWAL(dir string) (all []byte, err error) {
+	for _, path := range slices.Concat(rolledWALs(dir), rolledWALs(filepath.Dir(walPath(dir))), []string{walPath(dir)}) {
+		b, err := os.ReadFile(path)
+		if err != nil && !os.IsNotExist(err) {
+			return nil, err
+		}
+		all = append(all, b...)
+	}
+	return all, nil
+}
+
+// checkWAL reports a corrupt record that is not the log's torn end. It also holds
+// the log against the height that the segments reach, which shows if they have
+// been cut short: the engine ends a height only when the block before is durable.
+func checkWAL(dir string, height int64, damaged func(what string)) {
+	all, _ := readWAL(dir) // prepareWAL will meet the same error
+	decoder := consensus.NewWALDecoder(bytes.NewReader(all))
+	for broken := false; ; {
+		m, err := decoder.Decode()
+		if err == io.EOF {
+			return
+		} else if err != nil {
+			broken = true
+		} else if broken {
+			damaged("the record of this server's votes, in engine/wal, is corrupt")
+			return
+		} else if end, ok := m.Msg.(consensus.EndHeightMessage); ok && end.Height-1 > height {
+			damaged(fmt.Sprintf("blocks that were saved after block %d are missing", height))
+			return
+		}
+	}
 }
 
 func scanWAL(all []byte, height int64) (records []byte, signed step) {

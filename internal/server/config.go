@@ -181,6 +181,9 @@ func (c *Config) route(n int) (peer, order string) {
 	return peer, order
 }
 
+// ownerFile, in the data folder, says whose it is.
+const ownerFile = "owner"
+
 // claimData locks the data folder, and makes sure that it is this server's.
 func claimData(dir string, fed *federation.Federation, self int) (unlock func(), err error) {
 	if err := durable.MkdirAll(dir); err != nil {
@@ -192,7 +195,7 @@ func claimData(dir string, fed *federation.Federation, self int) (unlock func(),
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder (%w): check the disk and its permissions", err)
 	}
-	path := filepath.Join(dir, "owner")
+	path := filepath.Join(dir, ownerFile)
 	want := fmt.Appendf(nil, "lanternwall/v1 data of server %d in federation %x\n", self, fed.ID())
 	have, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -23,6 +23,7 @@ func (s *server) rotateKeys(ctx context.Context) {
 		if !s.log.Status().Level {
 			return false
 		}
+		s.damage.checked.Do(s.checkAgainstLedger)
 		k := s.ownKeys()
 		next := attempt{k.serial + 1, k.round}
 		lost := s.keys.Secret(k.newest) == nil

@@ -29,6 +29,9 @@ func (s *server) followLedger(ctx context.Context) {
 		// Acting on an old ledger would be safe, since it is a prefix of the true
 		// one, but it would be work on rounds long over.
 		level := s.log.Status().Level
+		if level {
+			s.damage.checked.Do(s.checkAgainstLedger)
+		}
 		for _, view := range views {
 			r := s.round(view.Number)
 			if r == nil && level && view.Number >= floor {

@@ -13,7 +13,8 @@
 //	publish.go  the record joins the archive
 //
 // Whatever a peer can ask is in peers.go, and shares leave only through feed.go.
-// Rounds start and are erased in rounds.go, and sealing keys in keys.go.
+// Rounds start and are erased in rounds.go, and sealing keys in keys.go. What the
+// operator is told of a damaged disk is in damage.go.
 //
 // The server reacts to state, never to events. Each goroutine waits until the
 // ledger or a round is in the state it needs, and then does its work. So
@@ -81,6 +82,7 @@ type server struct {
 	news     wait.Bell
 	stalled  atomic.Bool
 	disk     diskHealth
+	damage   damage
 	newest   atomic.Pointer[newestRound]
 	archival sync.Mutex // one Append at a time
 
@@ -115,6 +117,7 @@ func Run(ctx context.Context, config Config) error {
 		s.peers[i].init()
 	}
 
+	s.damage.empty = missing(filepath.Join(s.data, ownerFile))
 	unlock, err := claimData(s.data, s.fed, self)
 	if err != nil {
 		return err
@@ -127,6 +130,7 @@ func Run(ctx context.Context, config Config) error {
 		return damaged(s.data, err)
 	}
 	defer s.archive.Close()
+	s.checkFolder()
 	if err := s.connect(); err != nil {
 		return err
 	}
@@ -144,16 +148,17 @@ func (s *server) connect() (err error) {
 		Wrap:       s.WrapPeer,
 	}
 	log := order.Config{
-		Dir:    filepath.Join(s.data, "log"),
-		Listen: s.Settings.Listen.Order,
-		Chain:  s.id,
-		Self:   s.self,
-		Key:    s.Key.Order,
-		Logger: s.logger,
-		Now:    s.Now,
-		Ask:    s.ask,
-		Meter:  s.metrics.meter,
-		Lied:   func(server int) { s.caught(server, lieLog, s.archive.Next()) },
+		Dir:     filepath.Join(s.data, "log"),
+		Listen:  s.Settings.Listen.Order,
+		Chain:   s.id,
+		Self:    s.self,
+		Key:     s.Key.Order,
+		Logger:  s.logger,
+		Now:     s.Now,
+		Ask:     s.ask,
+		Meter:   s.metrics.meter,
+		Lied:    func(server int) { s.caught(server, lieLog, s.archive.Next()) },
+		Damaged: func(what string) { s.warnOfDamage("log", what, refetchLog) },
 	}
 	for i, card := range s.fed.Servers {
 		links.Keys[i], log.Peers[i].Key = card.Identity, card.Order

@@ -41,6 +41,9 @@ func (r *round) decidedSum(hash [32]byte) (*tally.Sum, error) {
 		r.change(func() { r.sum = sum })
 		return sum, nil
 	}
+	if saved != nil { // it was written whole or not at all
+		r.warnOfDamage("the saved sum is not the one that the verdict names")
+	}
 	return r.fetchSum(hash)
 }
 

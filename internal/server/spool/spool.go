@@ -3,7 +3,9 @@
 // in a database, so that deleting the files really is the end of them.
 //
 // A record is its length, its CRC-32C and its bytes. Whatever follows the last
-// sound record was torn by a crash, was never confirmed, and is overwritten.
+// sound record is taken for an append that a crash tore, which was never
+// confirmed, and is overwritten. What comes before it can only have been
+// damaged: see [Mend].
 package spool
 
 import (
@@ -13,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/durable"
@@ -30,14 +33,49 @@ type Spool struct {
 	end int64 // just after the last synced record
 }
 
-// Open returns the spool at path and its records. It writes nothing.
+// Open returns the spool at path, and its records as far as the first that is
+// not sound. It writes nothing.
 func Open(path string) (*Spool, [][]byte, error) {
-	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	data, err := read(path)
+	if err != nil {
 		return nil, nil, err
 	}
 	records, end := parse(data)
 	return &Spool{path: path, end: int64(end)}, records, nil
+}
+
+// Mend takes the damaged records out of a spool that is not open, and counts
+// them. Otherwise each would cost all the confirmed records after it. It leaves
+// alone a spool that is only torn.
+//
+// Every record must be size bytes long. A damaged length cannot say where the next
+// begins, and a search might find one that a client had hidden in its seeds.
+func Mend(path string, size int) (lost int, err error) {
+	data, err := read(path)
+	if err != nil {
+		return 0, err
+	}
+	records, end := parse(data)
+	unsound := 0
+	for slot := range slices.Chunk(data[end:], headerSize+size) {
+		if found, n := parse(slot); len(found) == 1 && n == headerSize+size {
+			records, lost = append(records, found[0]), unsound
+		} else {
+			unsound++
+		}
+	}
+	if lost == 0 {
+		return 0, nil
+	}
+	return lost, durable.WriteFile(path, encode(records))
+}
+
+func read(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
 }
 
 // parse returns the sound records at the start of data, and where they end.

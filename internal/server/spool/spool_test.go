@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -58,4 +60,45 @@ func FuzzParse(f *testing.F) {
 			t.Fatal("the records do not encode back")
 		}
 	})
+}
+
+// Whichever byte is damaged, only its own record is lost. The last record cannot
+// be told from a torn one.
+func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
+	words := []string{"one", "two", "six", "ten"}
+	sound := encode(bytes.Fields([]byte(strings.Join(words, " "))))
+	path := filepath.Join(t.TempDir(), "spool")
+	for at := range sound {
+		data, hit := slices.Clone(sound), at/(headerSize+3)
+		data[at] ^= 0x10
+		os.WriteFile(path, data, 0o600)
+		if lost, err := Mend(path, 3); err != nil || (lost == 1) != (hit < 3) {
+			t.Fatalf("damaged at %d: %d lost, %v", at, lost, err)
+		}
+		s, _ := reopen(t, path)
+		if err := s.Append([]byte("new")); err != nil {
+			t.Fatal(err)
+		}
+		want := strings.Join(slices.Concat(words[:hit], words[hit+1:], []string{"new"}), " ")
+		if _, got := reopen(t, path); got != want {
+			t.Fatalf("damaged at %d: %q, want %q", at, got, want)
+		}
+	}
+}
+
+// A client chooses most of its record's bytes, and can make them look like records.
+func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
+	record := append(encode([][]byte{[]byte("forged"), []byte("twice")}), "and more"...)
+	confirmed := encode([][]byte{record})
+	path := filepath.Join(t.TempDir(), "spool")
+	for n := range confirmed {
+		for _, torn := range [][]byte{confirmed[:n], append(make([]byte, n+4), confirmed[min(n+4, len(confirmed)):]...)} {
+			data := slices.Concat(confirmed, torn)
+			os.WriteFile(path, data, 0o600)
+			lost, err := Mend(path, len(record))
+			if after, _ := os.ReadFile(path); lost > 0 || err != nil || !bytes.Equal(after, data) {
+				t.Fatalf("torn at %d: %d lost, %v", n, lost, err)
+			}
+		}
+	}
 }

@@ -1,0 +1,58 @@
+package order
+
+import (
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	for i := range c.configs {
+		c.configs[i].SnapshotEvery = 1000
+	}
+	live := all[:5]
+	c.start(live...)
+	for range 5 {
+		c.commit(live...)
+	}
+	c.stop(live...)
+	rollBack := c.backUp(1)
+	d := &disk{dir: c.dir(1)}
+	s := must(d.open(0))
+	s.skip()
+	s.skip()
+	s.Close()
+	firstBlock := int(s.offset)
+
+	change := func(path string, f func([]byte) []byte) func() {
+		return func() { os.WriteFile(path, f(must(os.ReadFile(path))), 0o600) }
+	}
+	flip := func(path string, at int) func() {
+		return change(path, func(b []byte) []byte { b[at] ^= 1; return b })
+	}
+	check := func(name string, harm func(), want string) {
+		rollBack()
+		harm()
+		cfg, reports := c.configs[0], ""
+		cfg.Damaged = func(what string) { reports += what + "; " }
+		err := must(New(cfg, &testApp{cluster: c, applied: map[[32]byte]bool{}})).chain.load()
+		if err != nil || !strings.Contains(reports, want) || want == "" && reports != "" {
+			t.Errorf("%s: reported %q, want %q (%v)", name, reports, want, err)
+		}
+	}
+	check("no harm", func() {}, "")
+	check("a torn block", change(d.path(0), func(b []byte) []byte { return b[:len(b)-1] }), "")
+	check("a torn vote", change(walPath(d.dir), func(b []byte) []byte { return b[:len(b)-1] }), "")
+	for seed := range uint64(10) {
+		check("lost power", func() { c.tear(1, rand.New(rand.NewPCG(seed, 0))) }, "")
+	}
+	check("a snapshot", flip(d.path(0), recordHeader), "the snapshot in")
+	check("a block", flip(d.path(0), firstBlock+recordHeader), "a block in")
+	check("a block's length", flip(d.path(0), firstBlock), "after block 0 are missing")
+	check("a segment cut short", func() { os.Truncate(d.path(0), int64(firstBlock)) }, "after block 0 are missing")
+	check("no segment", func() { os.Remove(d.path(0)) }, "after block 0 are missing")
+	check("the votes", flip(walPath(d.dir), 10), "engine/wal")
+}
