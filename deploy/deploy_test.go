@@ -18,15 +18,9 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/server"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // scrape starts a server and returns its metrics.
 func scrape(t *testing.T) string {
@@ -35,7 +29,7 @@ func scrape(t *testing.T) string {
 		t.Fatal(err)
 	}
 	defer release()
-	config := must(server.Load(must(localnet.Create(t.TempDir(), localnet.Plan{Addresses: addresses})).Home(1)))
+	config := must.Get(server.Load(must.Get(localnet.Create(t.TempDir(), localnet.Plan{Addresses: addresses})).Home(1)))
 	config.Logger = slog.New(slog.DiscardHandler)
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
@@ -44,7 +38,7 @@ func scrape(t *testing.T) string {
 	for {
 		if resp, err := http.Get("http://" + config.Settings.Listen.Private + "/metrics"); err == nil {
 			defer resp.Body.Close()
-			return string(must(io.ReadAll(resp.Body)))
+			return string(must.Get(io.ReadAll(resp.Body)))
 		}
 		select {
 		case err := <-ended:
@@ -64,9 +58,9 @@ func TestOnlyExportedSeriesAreNamed(t *testing.T) {
 	series := regexp.MustCompile(`\b((?:lanternwall|process|go)_\w+)(\{[^}]*\})?`)
 	label := regexp.MustCompile(`(\w+)=~?"([^"]*)"`)
 	for name, text := range map[string]string{
-		"alerts.yml":     string(must(os.ReadFile("alerts.yml"))),
+		"alerts.yml":     string(must.Get(os.ReadFile("alerts.yml"))),
 		"dashboard.json": strings.Join(dashboardQueries(), "\n"),
-		"operators.md":   string(must(os.ReadFile("../docs/operators.md"))),
+		"operators.md":   string(must.Get(os.ReadFile("../docs/operators.md"))),
 	} {
 		found := series.FindAllStringSubmatch(text, -1)
 		if len(found) == 0 {
@@ -91,7 +85,7 @@ func dashboardQueries() (queries []string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	must(0, json.Unmarshal(must(os.ReadFile("dashboard.json")), &dashboard))
+	must.Get(0, json.Unmarshal(must.Get(os.ReadFile("dashboard.json")), &dashboard))
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			queries = append(queries, strings.ReplaceAll(target.Expr, "$__rate_interval", "5m"))
@@ -123,15 +117,15 @@ func TestDashboardQueriesParse(t *testing.T) {
 		rules += fmt.Sprintf("  - {record: query%d, expr: %q}\n", i, query)
 	}
 	path := filepath.Join(t.TempDir(), "rules.yml")
-	must(0, os.WriteFile(path, []byte(rules), 0o600))
+	must.Get(0, os.WriteFile(path, []byte(rules), 0o600))
 	run(t, "promtool", "check", "rules", path)
 }
 
 func TestUnit(t *testing.T) {
 	// The check wants the program to exist, so the test's own stands in.
-	unit := strings.Replace(string(must(os.ReadFile("lanternwall.service"))), "/usr/local/bin/lanternwall", must(os.Executable()), 1)
+	unit := strings.Replace(string(must.Get(os.ReadFile("lanternwall.service"))), "/usr/local/bin/lanternwall", must.Get(os.Executable()), 1)
 	path := filepath.Join(t.TempDir(), "lanternwall.service")
-	must(0, os.WriteFile(path, []byte(unit), 0o644))
+	must.Get(0, os.WriteFile(path, []byte(unit), 0o644))
 	if output := run(t, "systemd-analyze", "verify", path); strings.Contains(output, "lanternwall.service") {
 		t.Errorf("systemd has warnings:\n%s", output)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 var (
@@ -23,13 +24,6 @@ var (
 
 func example() *federationtest.Federation {
 	return federationtest.New(federationtest.Options{Seed: "federation", MinCrowd: 500})
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func TestVectors(t *testing.T) {
@@ -48,12 +42,12 @@ func TestVectors(t *testing.T) {
 		return vectors{strings.ReplaceAll(f.Fingerprint(), " ", ""), f.Origin(), i.String(), hex.EncodeToString(client.Seed()), hex.EncodeToString(e.Bytes())}
 	}
 	if f := example(); *update {
-		must(0, os.WriteFile("testdata/federation.toml", f.Marshal(), 0o644))
-		must(0, os.WriteFile("testdata/vectors.json", must(json.MarshalIndent(compute(f.Federation, f.Invite(6)), "", " ")), 0o644))
+		must.Get(0, os.WriteFile("testdata/federation.toml", f.Marshal(), 0o644))
+		must.Get(0, os.WriteFile("testdata/vectors.json", must.Get(json.MarshalIndent(compute(f.Federation, f.Invite(6)), "", " ")), 0o644))
 	}
 	var want vectors
-	must(0, json.Unmarshal(must(os.ReadFile("testdata/vectors.json")), &want))
-	if got := compute(must(federation.Load("testdata/federation.toml")), must(federation.ParseInvitation(want.Invitation))); got != want {
+	must.Get(0, json.Unmarshal(must.Get(os.ReadFile("testdata/vectors.json")), &want))
+	if got := compute(must.Get(federation.Load("testdata/federation.toml")), must.Get(federation.ParseInvitation(want.Invitation))); got != want {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -124,7 +118,7 @@ func TestBadFiles(t *testing.T) {
 
 func TestKeys(t *testing.T) {
 	f := example()
-	if n, err := f.Number(must(federation.ParseServerKey(f.Key(4).Marshal()))); n != 4 {
+	if n, err := f.Number(must.Get(federation.ParseServerKey(f.Key(4).Marshal()))); n != 4 {
 		t.Errorf("server 4 is %d: %v", n, err)
 	}
 	mixed := *f.Key(4)
@@ -160,7 +154,7 @@ func TestTrapEntryCannotStealAnInvitation(t *testing.T) {
 	e := f.Invite(1).Enrol(client)
 	for i := range federation.EnrolmentSize {
 		b := e.Bytes()
-		if b[i] ^= 1; must(federation.ParseEnrolment(b)).Verify(f.Federation) == nil {
+		if b[i] ^= 1; must.Get(federation.ParseEnrolment(b)).Verify(f.Federation) == nil {
 			t.Fatalf("accepted with byte %d changed", i)
 		}
 	}

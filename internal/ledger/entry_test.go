@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -67,20 +68,20 @@ func TestVectors(t *testing.T) {
 			}
 			v.Blocks, v.Snapshot = append(v.Blocks, b), hex.EncodeToString(w.Snapshot())
 		}
-		if err := os.WriteFile(path, must(json.MarshalIndent(v, "", " ")), 0o644); err != nil {
+		if err := os.WriteFile(path, must.Get(json.MarshalIndent(v, "", " ")), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
 	var v vectors
-	if err := json.Unmarshal(must(os.ReadFile(path)), &v); err != nil {
+	if err := json.Unmarshal(must.Get(os.ReadFile(path)), &v); err != nil {
 		t.Fatal(err)
 	}
-	fed := must(federation.Parse([]byte(v.Federation)))
+	fed := must.Get(federation.Parse([]byte(v.Federation)))
 	l := New(fed)
 	for i, b := range v.Blocks {
 		var entries []Signed
 		for _, raw := range b.Entries {
-			entries = append(entries, must(Parse(fed, must(hex.DecodeString(raw)))))
+			entries = append(entries, must.Get(Parse(fed, must.Get(hex.DecodeString(raw)))))
 		}
 		if l.Apply(time.UnixMilli(b.Time), entries); snapshotHash(l) != b.Snapshot {
 			t.Fatalf("the state differs after block %d", i)
@@ -89,13 +90,6 @@ func TestVectors(t *testing.T) {
 	if hex.EncodeToString(l.Snapshot()) != v.Snapshot {
 		t.Error("the final snapshot differs")
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func TestEntriesSurviveTheLog(t *testing.T) {
@@ -191,7 +185,7 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 					block, doubled = append(block, s), append(doubled, s, s)
 				}
 			}
-			before, twin := w.Rounds(), must(Restore(w.fed.Federation, w.Snapshot()))
+			before, twin := w.Rounds(), must.Get(Restore(w.fed.Federation, w.Snapshot()))
 			w.Apply(w.clock, block)
 			if twin.Apply(w.clock, doubled); !bytes.Equal(w.Snapshot(), twin.Snapshot()) || !reflect.DeepEqual(w.Rounds(), twin.Rounds()) {
 				t.Fatalf("seed %d: the ledgers differ", seed)
@@ -249,9 +243,9 @@ func FuzzParse(f *testing.F) {
 		if !bytes.Equal(Sign(fed, key, s.Entry), raw) {
 			t.Fatal("a second encoding")
 		}
-		l := must(Restore(fed, snapshot))
+		l := must.Get(Restore(fed, snapshot))
 		l.Apply(epoch, from(s.Entry, seven...))
-		must(Restore(fed, l.Snapshot()))
+		must.Get(Restore(fed, l.Snapshot()))
 	})
 }
 
@@ -304,7 +298,7 @@ func BenchmarkRound(b *testing.B) {
 			for b.Loop() {
 				*w.rounds[2] = round{}
 				for _, entry := range raw {
-					w.Apply(epoch, []Signed{must(Parse(w.fed.Federation, entry))})
+					w.Apply(epoch, []Signed{must.Get(Parse(w.fed.Federation, entry))})
 				}
 			}
 		})
@@ -332,7 +326,7 @@ func BenchmarkEnrol(b *testing.B) {
 		e.Enrolments = append(e.Enrolments, w.fed.Invite(i+1).Enrol(secretKey(i)))
 	}
 	raw := Sign(w.fed.Federation, w.fed.Key(1), e)
-	apply := func() { w.Apply(epoch, []Signed{must(Parse(w.fed.Federation, raw))}) }
+	apply := func() { w.Apply(epoch, []Signed{must.Get(Parse(w.fed.Federation, raw))}) }
 	b.Run("new", func(b *testing.B) {
 		for b.Loop() {
 			w.Ledger = New(w.fed.Federation)

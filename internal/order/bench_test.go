@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
@@ -67,7 +68,7 @@ func benchmarkCommit(b *testing.B, roundTrip time.Duration, dead int, load bool)
 
 // proposers returns the servers in the order in which they take turns.
 func proposers(c *cluster) (order []int) {
-	for _, v := range must(newChain(c.configs[0], nil)).validators.Validators {
+	for _, v := range must.Get(newChain(c.configs[0], nil)).validators.Validators {
 		order = append(order, c.configs[0].server(v.PubKey.Bytes()))
 	}
 	return order

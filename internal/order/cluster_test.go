@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
@@ -180,7 +181,7 @@ func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, er
 		c.t.Errorf("a request of %d bytes got an answer of %d", len(raw), len(answer))
 	}
 	if lie := c.lie.Load(); lie != nil && (err == nil || err == errNotHeld) {
-		if answer, err = (*lie)(to, must(parseRequest(raw)), append([]byte{}, answer...)), nil; answer == nil {
+		if answer, err = (*lie)(to, must.Get(parseRequest(raw)), append([]byte{}, answer...)), nil; answer == nil {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
@@ -189,7 +190,7 @@ func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, er
 }
 
 func (c *cluster) relay(from, to int, target string) string {
-	l := must(net.Listen("tcp", freeAddress(c.t)))
+	l := must.Get(net.Listen("tcp", freeAddress(c.t)))
 	c.t.Cleanup(func() { l.Close() })
 	cut := func() bool { return c.unlinked.Load() || c.cut[from].Load() || c.cut[to].Load() }
 	go func() {
@@ -249,7 +250,7 @@ func (c *cluster) files(server int) (paths []string) {
 
 func (c *cluster) diskUse(server int) (total int64) {
 	for _, path := range c.files(server) {
-		total += must(os.Stat(path)).Size()
+		total += must.Get(os.Stat(path)).Size()
 	}
 	return total
 }
@@ -257,7 +258,7 @@ func (c *cluster) diskUse(server int) (total int64) {
 func (c *cluster) start(servers ...int) {
 	for _, s := range servers {
 		app := &testApp{cluster: c, applied: map[[32]byte]bool{}}
-		log := must(New(c.configs[s-1], app))
+		log := must.Get(New(c.configs[s-1], app))
 		ctx, cancel := context.WithCancel(context.Background())
 		var wg sync.WaitGroup
 		wg.Go(func() {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
@@ -21,14 +23,14 @@ func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
 	c.stop(live...)
 	rollBack := c.backUp(1)
 	d := &disk{dir: c.dir(1)}
-	s := must(d.open(0))
+	s := must.Get(d.open(0))
 	s.skip()
 	s.skip()
 	s.Close()
 	firstBlock := int(s.offset)
 
 	change := func(path string, f func([]byte) []byte) func() {
-		return func() { os.WriteFile(path, f(must(os.ReadFile(path))), 0o600) }
+		return func() { os.WriteFile(path, f(must.Get(os.ReadFile(path))), 0o600) }
 	}
 	flip := func(path string, at int) func() {
 		return change(path, func(b []byte) []byte { b[at] ^= 1; return b })
@@ -38,7 +40,7 @@ func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
 		harm()
 		cfg, reports := c.configs[0], ""
 		cfg.Damaged = func(what string) { reports += what + "; " }
-		err := must(New(cfg, &testApp{cluster: c, applied: map[[32]byte]bool{}})).chain.load()
+		err := must.Get(New(cfg, &testApp{cluster: c, applied: map[[32]byte]bool{}})).chain.load()
 		if err != nil || !strings.Contains(reports, want) || want == "" && reports != "" {
 			t.Errorf("%s: reported %q, want %q (%v)", name, reports, want, err)
 		}

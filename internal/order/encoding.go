@@ -11,6 +11,8 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 // version begins every snapshot and request.
@@ -29,7 +31,7 @@ type decided struct {
 func (d *decided) bytes() []byte {
 	var b cryptobyte.Builder
 	addField(&b, commitBytes(d.commit))
-	b.AddBytes(must(must(d.block.ToProto()).Marshal()))
+	b.AddBytes(must.Get(must.Get(d.block.ToProto()).Marshal()))
 	return b.BytesOrPanic()
 }
 
@@ -62,7 +64,7 @@ func commitBytes(c *types.Commit) []byte {
 	if c == nil {
 		return nil
 	}
-	return must(c.ToProto().Marshal())
+	return must.Get(c.ToProto().Marshal())
 }
 
 func parseCommit(b []byte) (*types.Commit, error) {
@@ -230,12 +232,4 @@ func readHeight(s *cryptobyte.String, height *int64) bool {
 	ok := s.ReadUint64(&h) && h < 1<<62
 	*height = int64(h)
 	return ok
-}
-
-// must is for encoding values that are known to be well formed.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

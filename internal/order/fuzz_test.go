@@ -20,6 +20,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 // A sample is a log of one block, made by hand from fixed keys and times.
@@ -35,14 +37,14 @@ func sampleLog(t testing.TB, dir string) *Log {
 	for i := range cfg.Peers {
 		cfg.Peers[i].Key = testKey(i + 1).Public().(ed25519.PublicKey)
 	}
-	return must(New(cfg, &testApp{cluster: &cluster{t: t}, applied: map[[32]byte]bool{}}))
+	return must.Get(New(cfg, &testApp{cluster: &cluster{t: t}, applied: map[[32]byte]bool{}}))
 }
 
 func newSample(t testing.TB) sample {
 	s := sample{log: sampleLog(t, t.TempDir())}
 	c := s.log.chain
-	block := must(c.state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.GetProposer().Address))
-	parts := must(block.MakePartSet(types.BlockPartSizeBytes))
+	block := must.Get(c.state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.GetProposer().Address))
+	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 	commit := &types.Commit{Height: 1, BlockID: id, Signatures: slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, servers)}
 	for i, v := range c.validators.Validators[:quorum] {
@@ -51,7 +53,7 @@ func newSample(t testing.TB) sample {
 		commit.Signatures[i] = s.vote.CommitSig()
 	}
 	s.block = &decided{block, commit, parts}
-	s.snapshot = snapshot{must(execute(c.state, s.block)), []byte("app"), commit}
+	s.snapshot = snapshot{must.Get(execute(c.state, s.block)), []byte("app"), commit}
 	if err := c.load(); err != nil {
 		t.Fatal(err)
 	}
@@ -72,19 +74,19 @@ func TestVectors(t *testing.T) {
 	vectors := map[string]string{"chain_id": s.log.chain.id}
 	for name, b := range map[string][]byte{
 		"request":     request{askSnapshot, 200, 7}.bytes(),
-		"report":      must(s.log.Answer(1, request{}.bytes())),
-		"blocks":      must(s.log.Answer(1, request{kind: askBlocks}.bytes())),
+		"report":      must.Get(s.log.Answer(1, request{}.bytes())),
+		"blocks":      must.Get(s.log.Answer(1, request{kind: askBlocks}.bytes())),
 		"snapshot":    s.snapshot.body(),
 		"entry_frame": entryFrame(1, []byte("entry")),
 		"vote_frame":  s.voteFrame(),
 	} {
 		vectors[name] = hex.EncodeToString(b)
 	}
-	got := append(must(json.MarshalIndent(vectors, "", "\t")), '\n')
+	got := append(must.Get(json.MarshalIndent(vectors, "", "\t")), '\n')
 	if *update {
 		os.WriteFile("testdata/vectors.json", got, 0o644)
 	}
-	if !bytes.Equal(got, must(os.ReadFile("testdata/vectors.json"))) {
+	if !bytes.Equal(got, must.Get(os.ReadFile("testdata/vectors.json"))) {
 		t.Errorf("the encodings have changed:\n%s", got)
 	}
 }
@@ -95,7 +97,7 @@ func FuzzAnswer(f *testing.F) {
 		f.Add(request{kind: kind}.bytes())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if _, err := s.log.Answer(1, b); err == nil && !bytes.Equal(must(parseRequest(b)).bytes(), b) {
+		if _, err := s.log.Answer(1, b); err == nil && !bytes.Equal(must.Get(parseRequest(b)).bytes(), b) {
 			t.Error("the request has two encodings")
 		}
 	})
@@ -103,7 +105,7 @@ func FuzzAnswer(f *testing.F) {
 
 func FuzzReport(f *testing.F) {
 	s := newSample(f)
-	f.Add(must(s.log.Answer(1, request{}.bytes())))
+	f.Add(must.Get(s.log.Answer(1, request{}.bytes())))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r, err := parseReport(b)
 		if err != nil {
@@ -154,7 +156,7 @@ func FuzzCatchUp(f *testing.F) {
 	var chunk cryptobyte.Builder
 	addField(&chunk, commitBytes(s.block.commit))
 	chunk.AddBytes(body)
-	f.Add(must(s.log.Answer(1, request{kind: askBlocks}.bytes())))
+	f.Add(must.Get(s.log.Answer(1, request{kind: askBlocks}.bytes())))
 	f.Add(chunk.BytesOrPanic())
 	offered := offer{height: 1, size: uint32(len(body)), hash: sha256.Sum256(body)}
 	f.Fuzz(func(t *testing.T, answer []byte) {
@@ -174,7 +176,7 @@ func FuzzCatchUp(f *testing.F) {
 func FuzzSegment(f *testing.F) {
 	s := newSample(f)
 	path := s.log.chain.disk.path(0)
-	f.Add(must(os.ReadFile(path)))
+	f.Add(must.Get(os.ReadFile(path)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		os.WriteFile(path, b, 0o600)
 		c := sampleLog(t, s.log.cfg.Dir).chain
@@ -187,7 +189,7 @@ func FuzzSegment(f *testing.F) {
 func FuzzWAL(f *testing.F) {
 	s := newSample(f)
 	wal := bytes.NewBuffer(endOfHeight(0))
-	own := must(consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: &cmtcons.MsgInfo{
+	own := must.Get(consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: &cmtcons.MsgInfo{
 		Msg: *(&cmtcons.Vote{Vote: s.vote.ToProto()}).Wrap().(*cmtcons.Message)}}}))
 	consensus.NewWALEncoder(wal).Encode(&consensus.TimedWALMessage{Msg: own})
 	f.Add(wal.Bytes())
@@ -206,9 +208,9 @@ func FuzzFrames(f *testing.F) {
 	step := consensusFrame(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &cmtcons.NewRoundStep{Height: 1, Step: 3, LastCommitRound: -1}})
 	valid := consensusFrame(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &cmtcons.NewValidBlock{Height: 1,
 		BlockPartSetHeader: s.block.commit.BlockID.ToProto().PartSetHeader, BlockParts: s.block.parts.BitArray().ToProto()}})
-	part := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 2, Part: *must(s.block.parts.GetPart(0).ToProto())}})
+	part := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 2, Part: *must.Get(s.block.parts.GetPart(0).ToProto())}})
 	f.Add(slices.Concat(step, valid, part, s.voteFrame(), newFrame(pingChannel), entryFrame(1, []byte("entry"))))
-	e := must(s.log.startEngine(f.Context()))
+	e := must.Get(s.log.startEngine(f.Context()))
 	f.Cleanup(func() { e.stop() })
 	f.Fuzz(func(t *testing.T, b []byte) {
 		l := newLink(e.network, 1, nil)

@@ -15,6 +15,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 // alone returns a cluster of which only server 7 still runs, stuck at a height.
@@ -42,10 +44,10 @@ func (n *node) hear(e *engine, kind cmtproto.SignedMsgType, height int64, round 
 func TestTwinBlocks(t *testing.T) {
 	t.Parallel()
 	for name, twin := range map[string]func(*cmtproto.Block) []byte{
-		"padded": func(b *cmtproto.Block) []byte { return append(must(b.Marshal()), 15<<3, 1) },
+		"padded": func(b *cmtproto.Block) []byte { return append(must.Get(b.Marshal()), 15<<3, 1) },
 		"invalid": func(b *cmtproto.Block) []byte {
 			b.LastCommit.Round++
-			return must(b.Marshal())
+			return must.Get(b.Marshal())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,11 +61,11 @@ func TestTwinBlocks(t *testing.T) {
 				c.await("a fresh round", func() bool { return e.state.GetRoundState().Round == round })
 				proposer = n.cfg.server(e.state.GetRoundState().Validators.GetProposer().PubKey.Bytes())
 			}
-			block := must(e.state.GetState().MakeBlock(height, nil, n.chain.head().commit, nil, n.chain.validators.Validators[0].Address))
-			parts := must(block.MakePartSet(types.BlockPartSizeBytes))
+			block := must.Get(e.state.GetState().MakeBlock(height, nil, n.chain.head().commit, nil, n.chain.validators.Validators[0].Address))
+			parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 			id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 
-			other := types.NewPartSetFromData(twin(must(block.ToProto())), types.BlockPartSizeBytes)
+			other := types.NewPartSetFromData(twin(must.Get(block.ToProto())), types.BlockPartSizeBytes)
 			proposal := types.NewProposal(height, round, -1, types.BlockID{Hash: id.Hash, PartSetHeader: other.Header()})
 			proposal.Signature = ed25519.Sign(testKey(proposer), types.ProposalSignBytes(n.chain.id, proposal.ToProto()))
 			e.state.SetProposalAndBlock(proposal, nil, other, "liar")
@@ -93,7 +95,7 @@ func TestATwinIsNotTakenWhenCatchingUp(t *testing.T) {
 func TestJunkCannotFillTheDisk(t *testing.T) {
 	t.Parallel()
 	c, n := alone(t)
-	part := must(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
+	part := must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
 	junk := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 1, Part: *part}})
 	for range 8 {
 		conn := c.dialAs(testKey(1), n.chain.id, 7)
@@ -138,7 +140,7 @@ func TestLongHeightKeepsItsVotes(t *testing.T) {
 	c.await("the engine to roll its log", func() bool { return size() < 10<<20 })
 	time.Sleep(2 * retryInterval)
 	c.stop(7)
-	if signed := must(prepareWAL(c.dir(7), height)); signed.height != height+1 {
+	if signed := must.Get(prepareWAL(c.dir(7), height)); signed.height != height+1 {
 		t.Errorf("forgot its vote at height %d", height+1)
 	}
 }

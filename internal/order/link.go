@@ -15,6 +15,8 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 // A frame is a channel byte, a length in three bytes, and a payload. Channels
@@ -61,7 +63,7 @@ func entryFrame(height int64, entry []byte) []byte {
 }
 
 func consensusFrame(e p2p.Envelope) []byte {
-	return newFrame(e.ChannelID, must(e.Message.(p2p.Wrapper).Wrap().(*cmtcons.Message).Marshal()))
+	return newFrame(e.ChannelID, must.Get(e.Message.(p2p.Wrapper).Wrap().(*cmtcons.Message).Marshal()))
 }
 
 func readFrame(r io.Reader) (channel byte, payload []byte, err error) {

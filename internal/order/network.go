@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/internal/lobby"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -67,7 +68,7 @@ func (n *network) newRound() {
 
 // tlsConfig is for both ends, and lets in the other six servers.
 func tlsConfig(cfg Config, chain string) *tls.Config {
-	return must(wire.PinnedTLS(cfg.Key, "lanternwall/v1 order "+chain, func(s tls.ConnectionState) bool {
+	return must.Get(wire.PinnedTLS(cfg.Key, "lanternwall/v1 order "+chain, func(s tls.ConnectionState) bool {
 		server := serverOf(cfg, s)
 		return server != 0 && server != cfg.Self
 	}))

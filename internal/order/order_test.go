@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
@@ -74,7 +75,7 @@ func TestBulk(t *testing.T) {
 // beginning of a write to each file.
 func (c *cluster) tear(server int, random *rand.Rand) {
 	for _, path := range c.files(server) {
-		b := must(os.ReadFile(path))
+		b := must.Get(os.ReadFile(path))
 		torn := [][]byte{b[:random.IntN(min(len(b), 20)+1)], make([]byte, random.IntN(5000))}[random.IntN(2)]
 		os.WriteFile(path, append(b, torn...), 0o600)
 	}
@@ -83,7 +84,7 @@ func (c *cluster) tear(server int, random *rand.Rand) {
 // damage truncates, changes or deletes each of a stopped server's files.
 func (c *cluster) damage(server int, random *rand.Rand) {
 	for _, path := range c.files(server) {
-		b := append(must(os.ReadFile(path)), 0)
+		b := append(must.Get(os.ReadFile(path)), 0)
 		switch at := random.IntN(len(b)); random.IntN(3) {
 		case 0:
 			os.WriteFile(path, b[:at], 0o600)
@@ -110,7 +111,7 @@ func TestBlockLostFromEveryDisk(t *testing.T) {
 	height, witness := c.freeze(live...), c.node(1)
 	c.stop(live...)
 	for _, s := range live {
-		file := must((&disk{dir: c.dir(s)}).open(0))
+		file := must.Get((&disk{dir: c.dir(s)}).open(0))
 		file.Close()
 		if err := os.Truncate(file.Name(), file.size-1); err != nil {
 			t.Fatal(err)
@@ -186,14 +187,14 @@ func TestRunRefusesWhatIsNotItsOwn(t *testing.T) {
 	t.Parallel()
 	c := started(t, 1, 2, 3, 4, 5)
 	c.stop(all...)
-	run := func(cfg Config) error { return must(New(cfg, &testApp{cluster: c})).Run(t.Context()) }
+	run := func(cfg Config) error { return must.Get(New(cfg, &testApp{cluster: c})).Run(t.Context()) }
 
 	other := c.configs[0]
 	other.Chain[0] ^= 1
 	if err := run(other); err == nil || !strings.Contains(err.Error(), "another federation") {
 		t.Errorf("with another federation's folder: %v", err)
 	}
-	busy := must(net.Listen("tcp", c.configs[0].Listen))
+	busy := must.Get(net.Listen("tcp", c.configs[0].Listen))
 	if err := run(c.configs[0]); err == nil || !strings.Contains(err.Error(), c.configs[0].Listen) {
 		t.Errorf("on a busy port: %v", err)
 	}

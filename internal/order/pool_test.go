@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 type checkFunc struct {
@@ -144,7 +146,7 @@ func TestHostileProposalsAreRejected(t *testing.T) {
 		"too large":        {2, [][]byte{make([]byte, MaxEntry+1)}, false},
 		"before any clock": {1, make([][]byte, 1), false},
 	} {
-		r := must(application{}.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Txs: c.txs}))
+		r := must.Get(application{}.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Txs: c.txs}))
 		if r.IsAccepted() != c.accept {
 			t.Errorf("%s: accepted = %v", name, r.IsAccepted())
 		}

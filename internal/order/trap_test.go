@@ -24,6 +24,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
@@ -213,7 +214,7 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 			if r.kind != askReport {
 				return nil
 			}
-			report := must(parseReport(honest))
+			report := must.Get(parseReport(honest))
 			report.commit.Height += 1e6
 			return report.bytes()
 		},
@@ -229,7 +230,7 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 			if s := cryptobyte.String(honest); r.kind != askBlocks || !readField(&s, &record) {
 				return honest
 			}
-			d := must(parseDecided(record))
+			d := must.Get(parseDecided(record))
 			d.block.Data = types.Data{Txs: types.Txs{[]byte("forged")}}
 			d.block.DataHash = d.block.Data.Hash()
 			d.commit.BlockID.Hash = d.block.Header.Hash()
@@ -306,7 +307,7 @@ func (c *cluster) dialAs(key ed25519.PrivateKey, chain string, server int) *tls.
 	cfg.Key = key
 	client := tlsConfig(cfg, chain)
 	client.VerifyConnection = nil
-	conn := tls.Client(must(net.Dial("tcp", c.configs[server-1].Listen)), client)
+	conn := tls.Client(must.Get(net.Dial("tcp", c.configs[server-1].Listen)), client)
 	conn.SetDeadline(time.Now().Add(patience))
 	c.t.Cleanup(func() { conn.Close() })
 	return conn
@@ -353,7 +354,7 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 			i, _ := n.chain.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Peers[s-1].Key).Address())
 			commit.Signatures[i].Timestamp = time.Now().Add(skew)
 		}
-		for _, at := range []time.Time{n.app.time, must(sm.MedianTimeLegacy(commit, n.chain.validators))} {
+		for _, at := range []time.Time{n.app.time, must.Get(sm.MedianTimeLegacy(commit, n.chain.validators))} {
 			if off := time.Since(at).Abs(); off > time.Hour {
 				t.Errorf("the log's time is off by %v", off)
 			}

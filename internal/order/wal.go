@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 
 	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 // The engine writes every message of the current height to its write-ahead log,
@@ -30,7 +31,7 @@ func walPath(dir string) string { return filepath.Join(dir, "engine", "wal") }
 func endOfHeight(height int64) []byte {
 	var b bytes.Buffer
 	end := &consensus.TimedWALMessage{Time: time.Now().UTC(), Msg: consensus.EndHeightMessage{Height: height}}
-	return must(&b, consensus.NewWALEncoder(&b).Encode(end)).Bytes()
+	return must.Get(&b, consensus.NewWALEncoder(&b).Encode(end)).Bytes()
 }
 
 // rescueRolledWALs takes out of the engine's folder the files that it has moved

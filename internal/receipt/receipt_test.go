@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 var (
@@ -105,27 +106,20 @@ func TestVectors(t *testing.T) {
 			m, b := members[2*size], tree.Receipt(2*size, sigs).Bytes()
 			file.Vectors = append(file.Vectors, vector{m.Client, hex.EncodeToString(m.Header[:]), hex.EncodeToString(b), verify(fed.Federation, b, round, m)})
 		}
-		if err := os.WriteFile(path, must(json.MarshalIndent(file, "", " ")), 0o644); err != nil {
+		if err := os.WriteFile(path, must.Get(json.MarshalIndent(file, "", " ")), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if err := json.Unmarshal(must(os.ReadFile(path)), &file); err != nil {
+	if err := json.Unmarshal(must.Get(os.ReadFile(path)), &file); err != nil {
 		t.Fatal(err)
 	}
-	f := must(federation.Parse([]byte(file.Federation)))
+	f := must.Get(federation.Parse([]byte(file.Federation)))
 	for i, v := range file.Vectors {
-		m := Member{v.Client, [32]byte(must(hex.DecodeString(v.Header)))}
-		if got := verify(f, must(hex.DecodeString(v.Receipt)), file.Round, m); !slices.Equal(got, v.Signers) {
+		m := Member{v.Client, [32]byte(must.Get(hex.DecodeString(v.Header)))}
+		if got := verify(f, must.Get(hex.DecodeString(v.Receipt)), file.Round, m); !slices.Equal(got, v.Signers) {
 			t.Errorf("vector %d: signers %v, want %v", i, got, v.Signers)
 		}
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func FuzzParse(f *testing.F) {

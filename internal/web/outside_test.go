@@ -21,32 +21,26 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lanternwall/lanternwall/internal/browsertest"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/plain"
 	"github.com/lanternwall/lanternwall/record"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // Torchwood's tile client checks every entry against a checkpoint that the
 // served policy, read by transparency-dev's parser, accepts.
 func TestTransparencyLogClient(t *testing.T) {
 	f := newFixture(t)
-	fetcher := must(torchwood.NewTileFetcher(f.serve()))
-	policy := must(fetcher.ReadEndpoint(t.Context(), "policy"))
-	quorum := must(witness.ParsePolicy(policy))
+	fetcher := must.Get(torchwood.NewTileFetcher(f.serve()))
+	policy := must.Get(fetcher.ReadEndpoint(t.Context(), "policy"))
+	quorum := must.Get(witness.ParsePolicy(policy))
 	var logKeys []note.Verifier
 	for line := range strings.Lines(string(policy)) {
 		if fields := strings.Fields(line); len(fields) > 1 && fields[0] == "log" {
-			logKeys = append(logKeys, must(note.NewVerifier(fields[1])))
+			logKeys = append(logKeys, must.Get(note.NewVerifier(fields[1])))
 		}
 	}
 	open := func(signed []byte) tlog.Tree {
-		checkpoint := must(torchwood.ParseCheckpoint(must(note.Open(signed, note.VerifierList(logKeys...))).Text))
+		checkpoint := must.Get(torchwood.ParseCheckpoint(must.Get(note.Open(signed, note.VerifierList(logKeys...))).Text))
 		if !quorum.Satisfied(signed) || checkpoint.Origin != logKeys[0].Name() {
 			t.Fatalf("the policy refuses\n%s", signed)
 		}
@@ -57,8 +51,8 @@ func TestTransparencyLogClient(t *testing.T) {
 		for len(f.Rounds) < size {
 			f.add(f.Record(fmt.Sprint(len(f.Rounds))), 2, 3, 5, 6, 7)
 		}
-		tree := open(must(fetcher.ReadEndpoint(t.Context(), "checkpoint")))
-		client := must(torchwood.NewClient(fetcher))
+		tree := open(must.Get(fetcher.ReadEndpoint(t.Context(), "checkpoint")))
+		client := must.Get(torchwood.NewClient(fetcher))
 		var next int64
 		for next < tree.N { // Entries may stop before a partial tile
 			for n, entry := range client.Entries(t.Context(), tree, next) {
@@ -75,7 +69,7 @@ func TestTransparencyLogClient(t *testing.T) {
 			t.Fatalf("%d entries of %d", next, size)
 		}
 		if older.N > 0 {
-			consistency := must(tlog.ProveTree(tree.N, older.N, torchwood.TileHashReaderWithContext(t.Context(), tree, fetcher)))
+			consistency := must.Get(tlog.ProveTree(tree.N, older.N, torchwood.TileHashReaderWithContext(t.Context(), tree, fetcher)))
 			if err := tlog.CheckTree(consistency, tree.N, tree.Hash, older.N, older.Hash); err != nil {
 				t.Fatal(err)
 			}
