@@ -1,7 +1,8 @@
 #!/bin/sh
-# Builds a release into dist/: one static program for each platform, shell
-# completions, and SHA256SUMS. The same commit and version of Go give the same
-# bytes, so each operator can build it and compare, and need not trust a download.
+# Builds a release into dist/: two static programs for each platform (the full
+# one, and the small one for sources), shell completions, and SHA256SUMS. The same
+# commit and version of Go give the same bytes, so each operator can build it and
+# compare, and need not trust a download.
 #
 # Usage: deploy/release.sh [OS/ARCH ...]
 set -eu
@@ -20,10 +21,12 @@ rm -rf dist
 mkdir dist
 for platform; do
 	os=${platform%/*} arch=${platform#*/}
-	name=lanternwall-$os-$arch
-	[ "$os" != windows ] || name=$name.exe
-	echo "building $name" >&2
-	GOOS=$os GOARCH=$arch go build -trimpath -ldflags='-s -w' -o "dist/$name" ./cmd/lanternwall
+	for program in lanternwall lanternwall-source; do
+		name=$program-$os-$arch
+		[ "$os" != windows ] || name=$name.exe
+		echo "building $name" >&2
+		GOOS=$os GOARCH=$arch go build -trimpath -ldflags='-s -w' -o "dist/$name" "./cmd/$program"
+	done
 done
 for shell in bash zsh fish powershell; do
 	go run -trimpath ./cmd/lanternwall completion $shell >dist/lanternwall-completion.$shell

@@ -45,6 +45,5 @@ before the first idea was ready.
 
 ## After those
 
-- A command for sources that does not link the server ([structure.md](structure.md)).
 - Replacing a member without founding a new federation.
 - An outside review, the lattice estimator on the pad, and a report to CometBFT of the [twin blocks](review-ordering.md).

@@ -3,46 +3,18 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 )
 
 func main() {
-	// The first signal asks for a clean stop; a second one ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "lanternwall:", err)
-		os.Exit(1)
-	}
-}
-
-func rootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "lanternwall",
-		Short:         "An anonymous public bulletin for independent newsrooms",
-		Long:          "Lanternwall is an anonymous public bulletin for independent newsrooms.\nTo see it work on this machine, run: lanternwall demo",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	group := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title})
-		for _, c := range commands {
-			c.GroupID = title
-			root.AddCommand(c)
-		}
-	}
-	group("For sources:", joinCommand(), clientCommand(), postCommand(), lockCommand())
-	group("For readers:", readCommand(), verifyCommand(), mirrorCommand())
-	group("For operators and newsrooms:", initCommand(), federationCommand(), serverCommand(), statusCommand(), voteCommand(), newsroomCommand())
-	group("To try and to test:", demoCommand(), drillCommand(), swarmCommand(), mergeCommand())
-	root.AddCommand(versionCommand())
-	return root
+	root := cli.Root("To see it work on this machine, run: lanternwall demo", mirrorCommand())
+	cli.Group(root, "For operators and newsrooms:", initCommand(), federationCommand(), serverCommand(), statusCommand(), voteCommand(), newsroomCommand())
+	cli.Group(root, "To try and to test:", demoCommand(), drillCommand(), swarmCommand(), mergeCommand())
+	cli.Main(root)
 }
 
 func folderFlag(cmd *cobra.Command, whose string) *string {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -20,16 +22,31 @@ func TestMain(m *testing.M) {
 }
 
 func TestScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{
-		Dir: "testdata",
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"ports":      scriptPorts,
-			"federation": scriptFederation,
-			"eventually": scriptEventually,
-			"capture":    scriptCapture,
-			"replace":    scriptReplace,
-		},
-	})
+	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: scriptCommands})
+}
+
+// The sources' guide again, with the small program in the place of this one.
+func TestTheSmallProgramDoesAllThatASourceNeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("skipped: builds a program, and runs seven servers")
+	}
+	t.Parallel()
+	bin := t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", filepath.Join(bin, "lanternwall"), "../lanternwall-source").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	testscript.Run(t, testscript.Params{Files: []string{"testdata/source.txtar"}, Cmds: scriptCommands, Setup: func(env *testscript.Env) error {
+		env.Setenv("PATH", bin+string(os.PathListSeparator)+env.Getenv("PATH"))
+		return nil
+	}})
+}
+
+var scriptCommands = map[string]func(*testscript.TestScript, bool, []string){
+	"ports":      scriptPorts,
+	"federation": scriptFederation,
+	"eventually": scriptEventually,
+	"capture":    scriptCapture,
+	"replace":    scriptReplace,
 }
 
 // scriptPorts sets PORT1 to PORT7, each to the first of five free ports.

@@ -7,11 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 	"github.com/lanternwall/lanternwall/internal/mirror"
 )
 
 func mirrorCommand() *cobra.Command {
-	var source sourceFlags
+	var source cli.BulletinFlags
 	cmd := &cobra.Command{
 		Use:   "mirror --federation FILE --dir DIR",
 		Short: "Keep a verified copy of the bulletin, and serve it",
@@ -20,12 +21,12 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 		Example: "  lanternwall mirror --federation federation.toml --dir /var/lib/lanternwall-mirror",
 		Args:    cobra.NoArgs,
 	}
-	source.add(cmd)
+	source.Add(cmd)
 	dir := cmd.Flags().String("dir", "", "keep the copy in `DIR`")
 	address := cmd.Flags().String("listen", "127.0.0.1:8080", "serve HTTP at `HOST:PORT`")
 	cmd.MarkFlagRequired("dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		fed, reader, err := source.open()
+		fed, reader, err := source.Open()
 		if err != nil {
 			return err
 		}
@@ -39,7 +40,7 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 			return fmt.Errorf("cannot serve the mirror (%w): choose another address with --listen", err)
 		}
 		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-		reader.OnError = seldom(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
+		reader.OnError = cli.Seldom(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
 		fmt.Fprintf(cmd.OutOrStdout(), "Mirroring %q at http://%s/\n", fed.Name, listener.Addr())
 		return m.Run(cmd.Context(), reader, listener, log)
 	}

@@ -40,6 +40,7 @@ func TestAdvice(t *testing.T) {
 		change func(*server.Status)
 	}{
 		{"All is well", 0, func(*server.Status) {}},
+		{"Round 9 was aborted because too few", 1, func(s *server.Status) { s.TooFew = true }},
 		{"Make room", 1, func(s *server.Status) { s.State = server.DiskFailing }},
 		{"needs no help", 1, func(s *server.Status) { s.State = server.CatchingUp }},
 		{"agree on nothing", 1, func(s *server.Status) { s.State = server.LogStalled }},

@@ -46,6 +46,9 @@ func Assess(s *server.Status) Report {
 	if s.State == server.Serving && len(s.Newsrooms) == 0 {
 		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
 	}
+	if r.TooFew {
+		r.advise("Round %d was aborted because too few took part, and no post comes out until more do. If the clients can reach the servers, ask the newsrooms for more members.", s.NextRound-1)
+	}
 	return r
 }
 

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/style"
 )
 
@@ -105,7 +106,10 @@ func (v *view) servePost(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the post was cut short: send it again", http.StatusBadRequest)
 		return
 	}
-	id, err := v.client.Post(string(text))
+	var id client.PostID
+	if err = checkText(string(text)); err == nil {
+		id, err = v.client.Post(string(text))
+	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		return

@@ -100,6 +100,16 @@ func TestOnlyTheOwnerGetsIn(t *testing.T) {
 	}
 }
 
+func TestAPostOfOnlySpacesIsRefused(t *testing.T) {
+	_, address, _ := offline(t, client.Config{})
+	for text, refused := range map[string]bool{" ": true, "\t\r\n": true, "\u00a0\u3000": true, " a ": false} {
+		_, err := caller{t.Context(), &http.Transport{DisableKeepAlives: true}}.read(http.MethodPost, address+"posts", text)
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "only spaces") {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}
+
 func TestBadStarts(t *testing.T) {
 	dir, _, stop := offline(t, client.Config{})
 	try := func(dir, listen, want string) {

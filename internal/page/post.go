@@ -22,7 +22,7 @@ import (
 // sentence at each step, and returns nil once the text is published. It talks
 // to nothing but that client.
 func Post(ctx context.Context, dir, text string, progress func(string)) error {
-	if err := record.CheckText(text); err != nil {
+	if err := checkText(text); err != nil {
 		return err
 	}
 	transport := new(http.Transport) // which, unlike the default, uses no proxy
@@ -49,6 +49,15 @@ func Post(ctx context.Context, dir, text string, progress func(string)) error {
 		return errors.New("stopped watching, but the client still has the post and will publish it: do not send it again")
 	}
 	return errors.New("the client stopped before the post was published: start it again, and see on its page whether the post is still queued")
+}
+
+// checkText also refuses a text of only spaces. The protocol allows one, but from
+// a person it is a slip, and a post cannot be called back.
+func checkText(text string) error {
+	if text != "" && strings.TrimSpace(text) == "" {
+		return errors.New("the post has only spaces: write something first")
+	}
+	return record.CheckText(text)
 }
 
 // watch reports a post's steps, and whether the stream lasted until the last.

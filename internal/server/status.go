@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // Status is what the private port's /status reports. It has totals only.
@@ -23,6 +24,7 @@ type Status struct {
 	Connections int       `json:"connections"`
 
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
+	TooFew         bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
 	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
 	Peers  []PeerStatus  `json:"peers"`
@@ -68,6 +70,10 @@ func (s *server) status() Status {
 	}
 	if problem != nil {
 		status.Problem = problem.Error()
+	}
+	if leaves, err := s.archive.Leaves(status.NextRound-1, 1); err == nil { // it fails before the first round
+		newest, _ := record.Summarize(leaves[0])
+		status.TooFew = newest.Outcome == record.TooFew
 	}
 	s.chain.view(func(l *ledger.Ledger) {
 		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.Motions()

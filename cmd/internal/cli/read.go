@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ import (
 )
 
 func readCommand() *cobra.Command {
-	var source sourceFlags
+	var source BulletinFlags
 	var from uint64
 	var follow, asJSON bool
 	cmd := &cobra.Command{
@@ -32,14 +32,14 @@ a round is printed only once five co-signatures have been checked on this machin
   lanternwall read --federation federation.toml --from 4200 --follow --json`,
 		Args: cobra.NoArgs,
 	}
-	source.add(cmd)
+	source.Add(cmd)
 	cmd.Flags().Uint64Var(&from, "from", 0, "start at round `N`")
 	last := cmd.Flags().Uint64("last", 0, "start with the newest `N` rounds")
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing rounds as they are published")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object a round, which verify can check later")
 	cmd.MarkFlagsMutuallyExclusive("from", "last")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		_, reader, err := source.open()
+		_, reader, err := source.Open()
 		if err != nil {
 			return err
 		}
@@ -54,7 +54,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		}
 		show := func(r *record.Round) error { return printRound(cmd.OutOrStdout(), r, asJSON) }
 		if follow {
-			reader.OnError = seldom(func(url string, err error) {
+			reader.OnError = Seldom(func(url string, err error) {
 				cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, plain.Text(err.Error()))
 			})
 			return followRounds(ctx, reader, from, show)
@@ -109,8 +109,8 @@ func explainRead(err error) error {
 	return fmt.Errorf("cannot read the bulletin (%s): check your connection, or name a server or mirror with --server", plain.Text(err.Error()))
 }
 
-// seldom passes on at most one error every five minutes for each server.
-func seldom(report func(url string, err error)) func(string, error) {
+// Seldom passes on at most one error every five minutes for each server.
+func Seldom(report func(url string, err error)) func(string, error) {
 	var mu sync.Mutex
 	reported := make(map[string]time.Time)
 	return func(url string, err error) {
@@ -155,18 +155,20 @@ func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 	return err
 }
 
-// sourceFlags say which bulletin to read, and where.
-type sourceFlags struct {
+// BulletinFlags say which bulletin to read, and where.
+type BulletinFlags struct {
 	federation string
 	servers    []string
 }
 
-func (s *sourceFlags) add(cmd *cobra.Command) {
+// Add gives cmd the flags.
+func (s *BulletinFlags) Add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.federation, "federation", "federation.toml", "the federation's `FILE`")
 	cmd.Flags().StringArrayVar(&s.servers, "server", nil, "ask only this server or mirror, by `NUMBER or URL`; may be repeated")
 }
 
-func (s *sourceFlags) open() (*federation.Federation, *bulletin.Reader, error) {
+// Open returns the federation and a reader of its bulletin.
+func (s *BulletinFlags) Open() (*federation.Federation, *bulletin.Reader, error) {
 	fed, err := federation.Load(s.federation)
 	if err != nil {
 		return nil, nil, err
