@@ -124,3 +124,4 @@ I proposed bounding the compressed length, and 6595b4e does; its test fails with
 costs 35 ms, and the receipts' p99 in my drill fell from 5.3 to 1.3 s. But 60 such messages fit in a link's allowance, so the total is the same: about 2.6 s
 of CPU a round for each client of a hostile entry. And since nothing is late any more, those clients stay. Again nobody missed a round. It is now among
 [the limits](../docs/threat-model.md#limits-of-progress). The padding servers were a private change to the drill, and were not kept.
+It was [bounded later](structure.md#four-small-faults).

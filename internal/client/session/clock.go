@@ -17,6 +17,7 @@ type Time struct {
 // "The client's clock"). Waits run on the steady clock and need no correcting.
 type clock struct {
 	wall     time.Time     // the machine's date and time at Session.now
+	woke     time.Time     // when the client last found that it had slept, or been frozen
 	offset   time.Duration // the federation's time less the machine's
 	surveyAt time.Time     // not before then are all the servers asked the time
 }
@@ -34,6 +35,9 @@ type sample struct {
 func (s *Session) tick(t Time) {
 	now, wall := t.Steady, t.Wall
 	jumped := (wall.Sub(s.wall) - now.Sub(s.now)).Abs() > s.patience
+	if jumped || now.Sub(s.wake) > s.patience {
+		s.woke = now
+	}
 	s.now, s.wall = now, wall
 	if !jumped {
 		return

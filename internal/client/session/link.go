@@ -13,6 +13,8 @@ type peer struct {
 	link   *Link // or nil
 	sample sample
 
+	deflated int // rounds that it has sent so, since the last new record from anyone
+
 	trouble  error     // what went wrong there last, or nil
 	since    time.Time // when it did
 	failures int       // since it last delivered something co-signed

@@ -66,6 +66,9 @@ func (s *Session) onRound(l *Link, encoded []byte) error {
 	}
 	s.want, s.crowd = r.Number+1, r.Participants
 	l.spent = 0
+	for _, p := range s.peers {
+		p.deflated = 0
+	}
 	s.judgeEntry(l, r)
 	s.queue.Settle(r, s.whyMissing(r))
 	if own := s.round(r.Number); own != nil {

@@ -120,7 +120,7 @@ func New(cfg Config, now Time) *Session {
 		fed: cfg.Federation, enrolment: cfg.Enrolment, network: cfg.Network, queue: cfg.Queue,
 		number: cfg.Number, confirmed: cfg.Confirmed, enrolled: cfg.Confirmed, want: cfg.Resume,
 		rand: rand.New(rand.NewChaCha8(cfg.Seed)), waits: waitsFor(cfg.Federation.Period),
-		now: now.Steady, clock: clock{wall: now.Wall},
+		now: now.Steady, wake: now.Steady, clock: clock{wall: now.Wall},
 	}
 	for _, i := range s.rand.Perm(federation.Size) {
 		s.peers = append(s.peers, &peer{server: i + 1})
@@ -194,19 +194,38 @@ func (s *Session) receive(a Arrival) {
 // least a 512th of it. An honest server comes near only after a long absence.
 const allowance = 4 * record.MaxRound
 
-func (s *Session) handle(l *Link, m wire.Message) error {
-	cost := allowance / 512
-	var round []byte
+// Between two new records a server may send this many deflated rounds, on all its
+// links together. Padding can make each cost tens of milliseconds.
+// An honest server deflates only the newest round, so it sends one.
+const maxDeflated = 3
+
+// charge counts a message against its server's limits, and returns the round
+// that it carries, if any. A server that goes over is shunned.
+func (s *Session) charge(l *Link, m wire.Message) (round []byte, err error) {
+	p, cost := l.peer, allowance/512
 	if m, ok := m.(*wire.Round); ok {
-		var err error
-		if round, err = m.Inflate(record.MaxRound); err != nil {
-			return err
+		if m.Deflated {
+			p.deflated++
+		}
+		if p.deflated <= maxDeflated {
+			if round, err = m.Inflate(record.MaxRound); err != nil {
+				return nil, err
+			}
 		}
 		cost = max(cost, len(m.Bytes), len(round))
 	}
-	if l.spent += cost; l.spent > allowance {
-		s.shun(l.peer)
-		return errors.New("too much said")
+	if l.spent += cost; l.spent > allowance || p.deflated > maxDeflated {
+		p.deflated = 0 // it may yet be the only one that can be reached
+		s.shun(p)
+		return nil, errors.New("too much said")
+	}
+	return round, nil
+}
+
+func (s *Session) handle(l *Link, m wire.Message) error {
+	round, err := s.charge(l, m)
+	if err != nil {
+		return err
 	}
 	if m, ok := m.(*wire.Status); ok {
 		s.onStatus(l, m)

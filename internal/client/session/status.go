@@ -85,9 +85,10 @@ func (s *Session) diagnose() (stalled bool, problem error) {
 			}
 		}
 	}
-	// An entry that claims to be well cannot hide a stall for long.
+	// An entry that claims to be well cannot hide a stall for long. But a record is
+	// not overdue for the time in which the client was not there to take it.
 	if r := s.round(s.want); r != nil && s.entry != nil && s.due(s.deadline(r).Add(2*s.period)) {
-		stalled = stalled || s.due(r.learned.Add(2*s.period))
+		stalled = stalled || s.due(r.learned.Add(2*s.period)) && s.due(s.woke.Add(s.period))
 	}
 	return stalled, problem
 }

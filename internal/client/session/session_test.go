@@ -1,0 +1,129 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+	"github.com/lanternwall/lanternwall/record/recordtest"
+)
+
+// The rules are mostly tested through the package client, against servers in
+// virtual time. These tests need an exact sequence of inputs instead.
+
+const period = 30 * time.Second
+
+// A script steps a session by hand. It is that session's Network and Queue, and
+// takes part in no round.
+type script struct {
+	*Session
+	log    *recordtest.Log
+	time   Time
+	unused uint64
+	shown  Status
+}
+
+type silence struct{}
+
+func (silence) Send(...wire.Message)        {}
+func (silence) Progress() (time.Time, bool) { return time.Time{}, false }
+func (silence) Close()                      {}
+
+func (s *script) Dial(*Link, int, int) Socket  { return silence{} }
+func (s *script) Unused() uint64               { return s.unused }
+func (s *script) Saved(uint64, uint32, []int)  {}
+func (s *script) Settle(*record.Round, string) {}
+func (s *script) Build(round uint64, _ record.Terms, _ uint32) (*submission.Submission, error) {
+	s.unused = round + 1
+	return nil, errors.New("not in this test")
+}
+
+// start returns a script whose session has an entry, and two rounds open.
+func start() *script {
+	fed, now := federationtest.New(federationtest.Options{Period: period}), time.Unix(1_800_000_000, 0)
+	s := &script{log: recordtest.New(fed), time: Time{now, now}}
+	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Network: s, Queue: s}, s.time)
+	s.step(Arrival{})
+	s.greet()
+	s.say(s.publish(period))
+	s.say(s.publish(2 * period))
+	return s
+}
+
+func (s *script) step(a Arrival)     { s.shown, _ = s.Step(s.time, a) }
+func (s *script) say(m wire.Message) { s.step(Arrival{Link: s.peers[0].link, Message: m}) }
+func (s *script) greet() {
+	s.say(&wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
+}
+
+// publish returns the next record, whose terms have a deadline that far away.
+func (s *script) publish(in time.Duration) *wire.Round {
+	r := s.log.Record(string(bytes.Repeat([]byte("a"), record.MaxText)))
+	r.Next.Deadline = s.time.Wall.Add(in)
+	return wire.Deflate(s.log.Add(r).Bytes())
+}
+
+// pass lets time go by, with every step that the session asks for.
+func (s *script) pass(d time.Duration) {
+	for end := s.time.Steady.Add(d); s.time.Steady.Before(end); s.step(Arrival{}) {
+		by := min(s.wake.Sub(s.time.Steady), end.Sub(s.time.Steady))
+		s.time = Time{s.time.Steady.Add(by), s.time.Wall.Add(by)}
+	}
+}
+
+func TestWakingIsNotAStall(t *testing.T) {
+	for name, steady := range map[string]time.Duration{"frozen": time.Hour, "asleep": 0} {
+		s := start()
+		s.pass(2*period + time.Second)
+		s.time = Time{s.time.Steady.Add(steady), s.time.Wall.Add(time.Hour)}
+		s.step(Arrival{})
+		s.greet()
+		if s.shown.Entry == 0 || s.shown.Stalled {
+			t.Errorf("%s: on waking, %+v", name, s.shown)
+		}
+		if s.pass(period); !s.shown.Stalled {
+			t.Errorf("%s: a period later, with no record, %+v", name, s.shown)
+		}
+	}
+	s := start()
+	if s.pass(3 * period); !s.shown.Stalled {
+		t.Error("a client that never slept did not report a record two periods overdue")
+	}
+}
+
+func TestAServerGetsFewRoundsInflated(t *testing.T) {
+	for _, redial := range []bool{false, true} {
+		s := start()
+		entry, old := s.peers[0], wire.Deflate(s.log.Rounds[0].Bytes())
+		if !old.Deflated {
+			t.Fatal("the round is not deflated")
+		}
+		for range 10 { // an honest server may repeat what a helper brought first
+			s.say(old)
+			s.say(s.publish(2 * period))
+		}
+		for i := range maxDeflated {
+			if s.say(old); s.entry == nil || s.entry.peer != entry {
+				t.Fatalf("the entry was left after %d rounds", i+1)
+			}
+			if redial {
+				s.step(Arrival{Link: entry.link, Err: io.EOF})
+				for entry.link == nil {
+					s.pass(100 * time.Millisecond)
+				}
+				s.greet()
+			}
+		}
+		// Inflating this one would fail, which loses the link but shuns nobody.
+		s.say(&wire.Round{Bytes: []byte{0xff}, Deflated: true})
+		if s.peers[len(s.peers)-1] != entry || entry.link != nil {
+			t.Errorf("redial %v: the server was not shunned", redial)
+		}
+	}
+}
