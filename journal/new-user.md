@@ -28,10 +28,10 @@ for that reason. With host names it went through the proxy, and failed without i
 
 ## Left as it is
 
-- A client that wakes says for under a second that the federation is stalled.
-- `status` says "All is well" while rounds abort for too small a crowd.
-- Other damage in `data/` (the log's files, the whole archive or its index) gave no error and no warning: the server dropped or ignored it, and went on serving.
-- A post of only spaces is accepted, and shows as an empty line.
+Other damage in `data/` (the log's files, the whole archive or its index) gave no error and no warning: the server dropped or ignored it, and went on serving.
+
+Three more were left that day, and [mended later](structure.md#four-small-faults): a client that woke said for under a second that the federation was
+stalled; `status` said "All is well" while rounds aborted for too small a crowd; and a post of only spaces was accepted.
 
 ## Not tried
 

@@ -1,7 +1,8 @@
 # Making the tree easy to audit
 
 The parts were written side by side, and worked. This is what a first reading of them together found, following one post from
-`lanternwall post` to a reader. No format, limit or wait was changed. [The architecture](../docs/architecture.md) shows the result.
+`lanternwall post` to a reader. No format, limit or wait was changed. [A second pass](#the-second-pass) did two things that the
+first had left. [The architecture](../docs/architecture.md) shows the result.
 
 ## What a source must trust
 
@@ -24,8 +25,8 @@ rest are mostly names for conditions that had none. The trouble with the client 
 Its rules were right, but could not be held against the protocol. A link's `owed` was both a time and a state, `invited` was a second
 flag that could never be set with it, and one function chose a server, declined others, began a new pass and sent the header.
 
-- An offer on a link is now one of three named states, with its four moves listed ([`link.go`](../client/link.go)).
-- `contribute` in [`submit.go`](../client/submit.go) reads as the protocol does: over? time to build? still waiting? then upload, offer,
+- An offer on a link is now one of three named states, with its four moves listed ([`link.go`](../internal/client/session/link.go)).
+- `contribute` in [`submit.go`](../internal/client/session/submit.go) reads as the protocol does: over? time to build? still waiting? then upload, offer,
   or start another pass. Each question is a function.
 - All the code that sees a post is in [`queue.go`](../client/queue.go), 146 lines. It was spread over three files, and five more places
   reached into the outbox for a round's number. That traffic cannot depend on the queue can now be checked by reading one file.
@@ -40,7 +41,7 @@ The first attempt showed nothing, because the old client matched *itself* in onl
 thread without preemption, 7,999 of 8,000 runs of the old client gave their scenario's usual trace, and 3,598 of 3,600 of the new gave
 that same trace. The three strays were in three scenarios, and each happened once. Two conditions made wrong on purpose changed 54 and 24 scenarios.
 
-**Not done: a pure state machine** in a package of its own. The rules already run on one goroutine, wait for no socket, and are tested
+**Not done then: a pure state machine** in a package of its own. The rules already run on one goroutine, wait for no socket, and are tested
 in virtual time. But they must see how far an upload has got, and must sync the outbox before they send. As inputs and outputs those
 would be one more layer to audit. We did not build it to find out.
 
@@ -75,6 +76,52 @@ log's status that nothing read, two methods that only tests called, a wrapper, a
 - **`localnet` imports `federationtest`,** because the demo needs all seven keys in one place. Neither `client` nor `server` imports
   anything of ours meant for tests or drills, except the 37 lines of hooks in `client/trace`.
 - **`must`,** six lines, is repeated in the tests of several packages, and `cpuSeconds` in the server and the drill.
-- **It is one program.** A source's binary also holds the server, and so runs the initialisers of CometBFT and its many dependencies
-  (`testing` and testify among them), which the count above leaves out. The `client` package needs only eight other modules.
-  A second command for sources alone would make the count the whole truth, and is the first thing that we would do next.
+
+## The second pass
+
+| | before (3c43dfe) | after |
+| --- | --- | --- |
+| the program that a source runs | `lanternwall` | `lanternwall-source` |
+| its lines of our Go | 26,396 | 9,396 |
+| without comments and blank lines | 20,995 | 7,085 |
+| other modules linked | 110 | 11 |
+| lines of Go in their linked packages | 723,321 | 51,859 |
+| size, stripped, for linux/amd64 | 35.6 MB | 8.6 MB |
+| `internal/page` and its imports, as counted above | 8,291 | 8,451 |
+| `client` | 2,037 | 1,017, and 1,167 in `session` |
+
+**A program for sources.** The count at the top was not the whole truth: a source's binary also held the server and the drill, and ran the initialisers
+of CometBFT. The small program has `join`, `client`, `post`, `lock`, `read`, `verify` and `version`, from the same code as the full one. One test lists
+what it may link, and another plays the sources' guide with it. It calls itself `lanternwall`, so that every message and guide is true of both.
+
+**The rules are now the pure package [`session`](../internal/client/session/session.go)** (1190c0a). We had feared a layer of inputs and outputs. Three
+interfaces with eight methods did instead, as in `tally`: the rules ask a socket how far it has got, and `Build` returns once the outbox is synced.
+The client grew by 147 lines, the mends below included, and we found little to delete. In return, the code that decides when to speak can no longer
+name a post or the outbox, and a test keeps it so. It still imports `wire`, for the messages.
+
+We compared the two clients as before, in 400 new scenarios with about 145,000 dials, writes, syncs, events and samples of the status, three times each.
+In 393 all six runs were the same to the nanosecond. In the other seven the old client does not always match itself, so each client ran those 60 times
+more: every trace of the new one was also a trace of the old. One wait made wrong on purpose changed 20 scenarios, against 2 to 5 between any other run and the old client's first.
+
+## Four small faults
+
+These came after that comparison, and each has a test.
+
+**Padded rounds** [cost a client 2.6 s a round](outside.md#again-after-the-last-fixes). It was worse than we had written: the allowance is a link's, and a server that
+hangs up just short of it gets five links in a period. Comparing a stream's length with what it yields would not do, because each costly block
+can yield a few hundred bytes. But an honest server deflates only the newest round. So a server may now send three deflated rounds between
+new records, on all its links together, and is shunned at the fourth. CPU in the session for one period, without TLS; one run before and two after:
+
+| a hostile entry sends | before | after |
+| --- | --- | --- |
+| 256 KiB of empty blocks, each with its own codes | 2.65 s | 0.10 to 0.11 s |
+| the same, and hangs up to be dialled again | 12.3 s | 0.11 to 0.12 s |
+| the same, before a round of 3.3 MB | 1.23 s | 0.16 to 0.18 s |
+| plain rounds of 3.3 MB, hanging up likewise | 0.15 s | 0.17 to 0.22 s |
+
+The last row is not mended, and is about 80 MB. Counting all messages by server, not by link, would mend it. But in a long stall honest servers' greetings
+would then add up until they were shunned, and the crowd would go to the quiet liars.
+
+**A client that woke** reported a stall, because a record was two periods overdue: it had not been there to take it. It now waits a period
+after waking, unless the servers themselves say so. **`status`** now says when the newest round was aborted for too small a crowd. **A post of only
+spaces** is refused by `post` and by the page; the protocol and the package `client` still allow one.
