@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
+	"github.com/lanternwall/lanternwall/internal/must"
 )
 
 func TestAFolderKeepsNoTraceOfAPublishedPost(t *testing.T) {
@@ -35,8 +36,8 @@ func TestAFolderKeepsNoTraceOfAPublishedPost(t *testing.T) {
 			w.until(5, 0.65)
 			w.crash()
 			// Even whoever has the keys finds the same.
-			id := must(folder.OpenIdentity(must(w.folder.ReadFile(folder.IdentityFile)), ""))
-			images = append(images, must(id.OpenState(must(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Image())
+			id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
+			images = append(images, must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Image())
 		})
 	}
 	if !bytes.Equal(images[0], images[1]) {
@@ -46,7 +47,7 @@ func TestAFolderKeepsNoTraceOfAPublishedPost(t *testing.T) {
 
 func newFolder(t *testing.T, cfg client.Config) (string, client.Config) {
 	path := t.TempDir()
-	dir := must(client.OpenDir(path))
+	dir := must.Get(client.OpenDir(path))
 	t.Cleanup(func() { dir.Close() })
 	cfg.Folder = dir
 	fed := federationtest.New(federationtest.Options{})
@@ -58,8 +59,8 @@ func newFolder(t *testing.T, cfg client.Config) (string, client.Config) {
 
 // queue leaves a post waiting in a folder.
 func queue(t *testing.T, cfg client.Config, text string) {
-	c := must(client.Open(cfg))
-	must(c.Post(text))
+	c := must.Get(client.Open(cfg))
+	must.Get(c.Post(text))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	if err := c.Run(ctx); err != nil {
@@ -80,7 +81,7 @@ func TestPassphrase(t *testing.T) {
 			t.Errorf("passphrase %q: %v, want %v", passphrase, err, want)
 		}
 	}
-	for _, entry := range must(os.ReadDir(path)) {
+	for _, entry := range must.Get(os.ReadDir(path)) {
 		if file, _ := os.ReadFile(filepath.Join(path, entry.Name())); bytes.Contains(file, []byte("a secret")) {
 			t.Errorf("%s holds the text", entry.Name())
 		}
@@ -96,7 +97,7 @@ func TestDamageIsNamedAndLosesNothing(t *testing.T) {
 	}
 	other := federationtest.New(federationtest.Options{}).Marshal()
 	for _, name := range []string{folder.IdentityFile, folder.OutboxFile, folder.FederationFile} {
-		good := must(cfg.Folder.ReadFile(name))
+		good := must.Get(cfg.Folder.ReadFile(name))
 		flipped := slices.Clone(good)
 		flipped[len(good)-9] ^= 0x80
 		for _, bad := range [][]byte{nil, good[:len(good)/2], flipped, other} {
@@ -107,7 +108,7 @@ func TestDamageIsNamedAndLosesNothing(t *testing.T) {
 		}
 		cfg.Folder.WriteFile(name, good)
 	}
-	if c := must(client.Open(cfg)); len(c.Waiting()) != 1 {
+	if c := must.Get(client.Open(cfg)); len(c.Waiting()) != 1 {
 		t.Errorf("waiting: %v", c.Waiting())
 	}
 	if _, err := client.Open(client.Config{Folder: new(client.Memory)}); err != client.ErrNotJoined {
@@ -118,14 +119,14 @@ func TestDamageIsNamedAndLosesNothing(t *testing.T) {
 func TestBadPosts(t *testing.T) {
 	t.Parallel()
 	_, cfg := newFolder(t, client.Config{})
-	c := must(client.Open(cfg))
+	c := must.Get(client.Open(cfg))
 	for _, text := range []string{"", strings.Repeat("x", 161), "\xff"} {
 		if _, err := c.Post(text); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
 	}
 	for range outbox.Slots {
-		must(c.Post(strings.Repeat("x", 160)))
+		must.Get(c.Post(strings.Repeat("x", 160)))
 	}
 	if _, err := c.Post("one more"); err != client.ErrFull {
 		t.Errorf("a full queue: %v", err)
@@ -184,7 +185,7 @@ func TestJoinKeepsTheHonestAddressesAndItsKey(t *testing.T) {
 		if err := client.Join(t.Context(), cfg, fed.Invite(1).String()); err == nil || !strings.Contains(err.Error(), "not lost") {
 			t.Fatalf("Join: %v", err)
 		}
-		keys = append(keys, must(folder.OpenIdentity(must(cfg.Folder.ReadFile(folder.IdentityFile)), "")).Key)
+		keys = append(keys, must.Get(folder.OpenIdentity(must.Get(cfg.Folder.ReadFile(folder.IdentityFile)), "")).Key)
 		for _, s := range fed.Servers {
 			if _, ok := dialled.Load(s.ClientAddress); !ok {
 				t.Errorf("%s was never tried", s.ClientAddress)

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/localnet"
 	"github.com/lanternwall/lanternwall/internal/localnet/localnettest"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func (s *source) run(cfg client.Config) {
 			}
 		}
 	}
-	s.Client = must(client.Open(cfg))
+	s.Client = must.Get(client.Open(cfg))
 	ctx, cancel := context.WithCancel(trace.With(context.Background(), &trace.Hooks{
 		Conn: func(_ int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn { return tap{c, s} },
 	}))
@@ -102,7 +103,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 // publish posts a text, and returns its round after checking that it is there once.
 func (s *source) publish(text string) (round uint64) {
 	s.t.Helper()
-	id := must(s.Post(text))
+	id := must.Get(s.Post(text))
 	eventually(s.t, text, func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -206,7 +207,7 @@ func testProxy(t *testing.T, n *localnet.Net) {
 	if _, err := exec.LookPath("microsocks"); err != nil {
 		browsertest.Missing(t, "microsocks")
 	}
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	free := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	address := free.Addr().String()
 	free.Close()
 	// -b makes it prefer IPv4 for localhost, which is where the servers are.

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -93,7 +94,7 @@ func simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) 
 		for i := range w.keys {
 			var secret []byte
 			secret, w.keys[i] = submission.GenerateSealingKey()
-			w.secrets[i] = must(submission.ParseSealingSecret(secret))
+			w.secrets[i] = must.Get(submission.ParseSealingSecret(secret))
 		}
 		w.folder = &spyFolder{w: w}
 		if err := client.Create(client.Config{Folder: w.folder}, fed.Federation, fed.Invite(1)); err != nil {
@@ -113,13 +114,6 @@ func simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) 
 			}
 		})
 	})
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 // do changes or reads the world.
@@ -206,7 +200,7 @@ func (w *world) decrypt(sub *submission.Submission) []record.Post {
 	scheme := submission.Scheme{Federation: w.fed.ID(), Round: sub.Header.Round, Shape: table.ShapeFor(w.fed.Capacity)}
 	var pads [7]field.Vector
 	for i := range 5 {
-		seeds := must(scheme.Unseal(w.secrets[i], sub.Header, i+1, sub.Packets[i]))
+		seeds := must.Get(scheme.Unseal(w.secrets[i], sub.Header, i+1, sub.Packets[i]))
 		pads[i] = scheme.Pads().Pad(scheme.KeyShare(i+1, []submission.Held{{Header: sub.Header, Seeds: seeds}}))
 	}
 	pad, _ := share.Open(pads, len(sub.Ciphertext))
@@ -278,7 +272,7 @@ func (f *spyFolder) WriteFile(name string, data []byte) (err error) {
 
 // run starts the client from its folder.
 func (w *world) run() {
-	w.client = must(client.Open(client.Config{Folder: w.folder, Dial: w.dial, OnEvent: func(e client.Event) {
+	w.client = must.Get(client.Open(client.Config{Folder: w.folder, Dial: w.dial, OnEvent: func(e client.Event) {
 		if e.Post != 0 {
 			time.Sleep(time.Millisecond) // which must not show
 			w.do(func() { w.events = append(w.events, e) })
@@ -297,7 +291,7 @@ func (w *world) crash() {
 	w.do(func() { w.folder.lose = false })
 }
 
-func (w *world) post(text string) client.PostID { return must(w.client.Post(text)) }
+func (w *world) post(text string) client.PostID { return must.Get(w.client.Post(text)) }
 
 // wantPublished checks the rounds in which a text has appeared.
 func (w *world) wantPublished(text string, want ...uint64) {
@@ -367,7 +361,7 @@ func (s *server) run() {
 	s.ctx, cancel = context.WithCancel(s.world.ctx)
 	defer cancel()
 	context.AfterFunc(s.ctx, func() { s.Close() })
-	door := must(wire.NewAcceptor(s.fed.Key(s.n).Identity, func(ed25519.PublicKey) bool { return true }))
+	door := must.Get(wire.NewAcceptor(s.fed.Key(s.n).Identity, func(ed25519.PublicKey) bool { return true }))
 	conn, _, err := door.Accept(s.ctx, s)
 	if err != nil {
 		return
@@ -427,7 +421,7 @@ func (s *server) hear(conn wire.Conn) error {
 	case *wire.Enrol:
 		s.do(func() { s.out = append(s.out, &wire.Refusal{Reason: wire.Used}) })
 	case *wire.Offer:
-		header := must(submission.ParseHeader(m.Header))
+		header := must.Get(submission.ParseHeader(m.Header))
 		var dawdle time.Duration
 		s.do(func() { dawdle = s.manner[s.n].dawdle })
 		sleep(s.ctx, dawdle)

@@ -62,6 +62,9 @@ would be one more layer to audit. We did not build it to find out.
 | reading an operator's file, with advice on failure | 2 | `server.ReadFile` |
 | the two faulty servers | 5 | `federation.Faulty` |
 | three uploads a round, in client and server | 2 | `wire.MaxUploads` |
+| `must`, in tests (second pass) | 9 | `must.Get` |
+| a process's CPU time (second pass) | 2 | `cputime.Seconds` |
+| a drill's set-up, in tests (second pass) | 3 | `play` |
 
 Two imports pointed upwards: `order` into `server/lobby`, and `internal/client/page` into `client`, whose helpers it sat among. They are
 now `internal/lobby` and `internal/page`. `deadcode` found nothing but helpers for tests. Reading found a little more: a field of the
@@ -75,7 +78,6 @@ log's status that nothing read, two methods that only tests called, a wrapper, a
 - **Hash labels stay beside their hashes,** where an auditor looks for them. Some end in a zero byte and some do not; that is a format.
 - **`localnet` imports `federationtest`,** because the demo needs all seven keys in one place. Neither `client` nor `server` imports
   anything of ours meant for tests or drills, except the 37 lines of hooks in `client/trace`.
-- **`must`,** six lines, is repeated in the tests of several packages, and `cpuSeconds` in the server and the drill.
 
 ## The second pass
 
