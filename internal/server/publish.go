@@ -36,7 +36,7 @@ func (s *server) publish(ctx context.Context, round *record.Round) error {
 			s.logger.Info("round is out", "round", round.Number, "outcome", round.Outcome.String(), "participants", round.Participants,
 				"posts", len(round.Posts), "unrecovered", round.Unrecovered, "convicted", len(round.Convicted), r.timing.attr())
 		}
-		s.newest.Store(&newestRound{round.Number, sync.OnceValue(func() *wire.Round { return wire.Deflate(round.Bytes()) })})
+		s.newest.Store(s.deflateLater(round))
 		s.news.Ring()
 		return nil
 	})
@@ -78,16 +78,31 @@ func (s *server) catchUp(ctx context.Context, from int) {
 
 // The newest round goes to every client, so it is worth compressing, once.
 type newestRound struct {
-	number   uint64
-	deflated func() *wire.Round
+	number      uint64
+	alone, next func() *wire.Round // next is for a connection that has just carried the round before
 }
 
-// serveFollower sends a client one published round.
-func (s *server) serveFollower(conn wire.Conn, n uint64) error {
-	if newest := s.newest.Load(); newest != nil && newest.number == n {
-		return conn.Send(newest.deflated())
+func (s *server) deflateLater(round *record.Round) *newestRound {
+	return &newestRound{
+		number: round.Number,
+		alone:  sync.OnceValue(func() *wire.Round { return wire.Deflate(round.Bytes(), nil) }),
+		next: sync.OnceValue(func() *wire.Round {
+			previous, _ := s.archive.Bytes(round.Number - 1) // without it, only longer
+			return wire.Deflate(round.Bytes(), previous)
+		}),
 	}
-	return s.serveRounds(conn, n, 1)
+}
+
+// serveFollower sends a client one published round, perhaps right after the one before.
+func (s *server) serveFollower(conn wire.Conn, n uint64, inSequence bool) error {
+	switch newest := s.newest.Load(); {
+	case newest == nil || newest.number != n:
+		return s.serveRounds(conn, n, 1)
+	case inSequence:
+		return conn.Send(newest.next())
+	default:
+		return conn.Send(newest.alone())
+	}
 }
 
 // serveRounds sends up to count published rounds.

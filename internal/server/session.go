@@ -103,22 +103,22 @@ func (c *session) listen(ctx context.Context) {
 
 // speak sends the client each change of status, and the rounds that it follows.
 func (c *session) speak(ctx context.Context) {
-	next, following := uint64(0), false
+	next, following, inSequence := uint64(0), false, false
 	for {
 		news := c.s.news.Next() // before looking, or a change in between is missed
 		if c.sendStatus() != nil {
 			return
 		}
 		if following && next < c.s.archive.Next() {
-			if c.pace(ctx) != nil || c.s.serveFollower(c.conn, next) != nil {
+			if c.pace(ctx) != nil || c.s.serveFollower(c.conn, next, inSequence) != nil {
 				return
 			}
-			next++
+			next, inSequence = next+1, true
 			news = rung
 		}
 		select {
 		case next = <-c.follow:
-			following = true
+			following, inSequence = true, false
 		case <-news:
 		case <-ctx.Done():
 			return

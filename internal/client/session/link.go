@@ -40,6 +40,7 @@ type Link struct {
 	repeats   submission.Repeats
 
 	// For records.go.
+	inflater  wire.Inflater
 	helper    bool // it has been asked for a late record
 	following bool
 	from      uint64 // of the last Follow

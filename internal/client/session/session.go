@@ -208,7 +208,7 @@ func (s *Session) charge(l *Link, m wire.Message) (round []byte, err error) {
 			p.deflated++
 		}
 		if p.deflated <= maxDeflated {
-			if round, err = m.Inflate(record.MaxRound); err != nil {
+			if round, err = l.inflater.Inflate(m, record.MaxRound); err != nil {
 				return nil, err
 			}
 		}

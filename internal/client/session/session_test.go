@@ -66,7 +66,7 @@ func (s *script) greet() {
 func (s *script) publish(in time.Duration) *wire.Round {
 	r := s.log.Record(string(bytes.Repeat([]byte("a"), record.MaxText)))
 	r.Next.Deadline = s.time.Wall.Add(in)
-	return wire.Deflate(s.log.Add(r).Bytes())
+	return wire.Deflate(s.log.Add(r).Bytes(), nil)
 }
 
 // pass lets time go by, with every step that the session asks for.
@@ -100,7 +100,7 @@ func TestWakingIsNotAStall(t *testing.T) {
 func TestAServerGetsFewRoundsInflated(t *testing.T) {
 	for _, redial := range []bool{false, true} {
 		s := start()
-		entry, old := s.peers[0], wire.Deflate(s.log.Rounds[0].Bytes())
+		entry, old := s.peers[0], wire.Deflate(s.log.Rounds[0].Bytes(), nil)
 		if !old.Deflated {
 			t.Fatal("the round is not deflated")
 		}
