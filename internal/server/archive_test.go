@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/operator"
 )
 
@@ -23,12 +24,12 @@ func TestDamagedArchiveIsReported(t *testing.T) {
 
 	for _, name := range []string{"rounds", "index"} {
 		g.stop(1)
-		b := must(os.ReadFile(filepath.Join(archive, name)))
+		b := must.Get(os.ReadFile(filepath.Join(archive, name)))
 		b[100] ^= 1
 		os.WriteFile(filepath.Join(archive, name), b, 0o600)
 		g.start(1)
 		g.serving(1)
-		reply := must(http.Get(g.fed.Server(1).URL + "/api/v1/rounds/0"))
+		reply := must.Get(http.Get(g.fed.Server(1).URL + "/api/v1/rounds/0"))
 		reply.Body.Close()
 		if reply.StatusCode != http.StatusInternalServerError || !reported() {
 			t.Fatalf("with %s damaged a reader got %s, and reported is %v", name, reply.Status, reported())

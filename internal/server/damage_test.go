@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -32,12 +33,12 @@ func (g *rig) wantWarning(n, count int, part string) {
 // rewrite changes the files of server n that match a pattern.
 func (g *rig) rewrite(n int, pattern string, change func([]byte) []byte) {
 	g.t.Helper()
-	paths := must(filepath.Glob(filepath.Join(g.data(n), pattern)))
+	paths := must.Get(filepath.Glob(filepath.Join(g.data(n), pattern)))
 	if len(paths) == 0 {
 		g.t.Fatalf("server %d has no %s", n, pattern)
 	}
 	for _, path := range paths {
-		os.WriteFile(path, change(must(os.ReadFile(path))), 0o600)
+		os.WriteFile(path, change(must.Get(os.ReadFile(path))), 0o600)
 	}
 }
 
@@ -101,7 +102,7 @@ func TestDamagedRecordDoesNotTakeLaterOnesWithIt(t *testing.T) {
 	s.save(1, s.build("saved", nil))
 	g.until("all have saved their sums", func() bool {
 		return !slices.ContainsFunc(everyone, func(n int) bool {
-			return len(must(filepath.Glob(filepath.Join(g.data(n), "rounds", "*", "sums")))) == 0
+			return len(must.Get(filepath.Glob(filepath.Join(g.data(n), "rounds", "*", "sums")))) == 0
 		})
 	})
 	g.stop(everyone...)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -26,7 +27,7 @@ func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
 				if from != 1 {
 					return nil
 				}
-				round := must(record.ParseRound(m.Bytes))
+				round := must.Get(record.ParseRound(m.Bytes))
 				_, lines, _ := bytes.Cut(round.Checkpoint, []byte("\n\n"))
 				letter := &lines[bytes.IndexByte(lines, '\n')-20]
 				*letter = map[bool]byte{true: 'B', false: 'A'}[*letter == 'A']
@@ -72,7 +73,7 @@ func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) 
 	s := g.enrol()
 	sub := s.build("past the flood", nil)
 	card, began := g.fed.Server(1), time.Now()
-	conn := must(wire.Dial(t.Context(), nil, card.PeerAddress, g.Secrets.Key(7).Identity, card.Identity))
+	conn := must.Get(wire.Dial(t.Context(), nil, card.PeerAddress, g.Secrets.Key(7).Identity, card.Identity))
 	defer conn.Close()
 	go func() {
 		for conn.Send(&wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[0]}) == nil {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -45,7 +46,7 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 			conn.Close()
 		}
 		for _, bytes := range []string{"", "\x16\x03\x01\xff\xff", "GET /round/2 HTTP/1.1\r\nHost: wall\r\n\r\n", "GET /%zz HTTP/9\r\n\r\n"} {
-			conn := must(dialer.Dial("tcp", to))
+			conn := must.Get(dialer.Dial("tcp", to))
 			conn.Write([]byte(bytes))
 			conn.Close()
 		}

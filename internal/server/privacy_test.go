@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/drill/traitor"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -140,7 +141,7 @@ func (s *stage) gather(n int) {
 		if err := client.Create(config, s.fed, s.Invite(s.invited)); err != nil {
 			s.t.Fatal(err)
 		}
-		c := must(client.Open(config))
+		c := must.Get(client.Open(config))
 		s.crowd = append(s.crowd, c)
 		running.Go(func() { c.Run(ctx) })
 	}
@@ -196,7 +197,7 @@ func (s *stage) play(sc scene) {
 		if s.bend = nil; sc.thin {
 			s.bend = func(_, _ int, m wire.Message) wire.Message {
 				if f, ok := m.(*wire.Forward); ok {
-					if h := must(submission.ParseHeader(f.Header)); h.Client != s.crowd[0].Status().Number && h.Client != s.crowd[1].Status().Number {
+					if h := must.Get(submission.ParseHeader(f.Header)); h.Client != s.crowd[0].Status().Number && h.Client != s.crowd[1].Status().Number {
 						return nil
 					}
 				}
@@ -208,7 +209,7 @@ func (s *stage) play(sc scene) {
 		for _, c := range s.crowd[:max(sc.posters, s.fed.Capacity)] {
 			if len(c.Waiting()) < 2 {
 				s.posts++
-				must(c.Post(fmt.Sprint("secret number ", s.posts)))
+				must.Get(c.Post(fmt.Sprint("secret number ", s.posts)))
 			}
 		}
 		r := s.playRound(sc)
@@ -270,14 +271,14 @@ func (s *stage) rollCall(round uint64) (buckets [][]*upload) {
 					return false
 				}
 				if m, ok := m.(*wire.Receipt); ok {
-					proof = must(receipt.Parse(m.Bytes))
+					proof = must.Get(receipt.Parse(m.Bytes))
 					break
 				}
 			}
 			return true
 		})
 		if proof != nil {
-			must(proof.Verify(s.fed, round, u.member()))
+			must.Get(proof.Verify(s.fed, round, u.member()))
 			b, position := int(binary.BigEndian.Uint32(proof.Bytes()[1:])), int(proof.Bytes()[5])
 			buckets = grow(buckets, b)
 			buckets[b] = grow(buckets[b], position)
@@ -292,7 +293,7 @@ func grow[T any](s []T, index int) []T { return append(s, make([]T, max(index+1-
 // copySecrets takes every server's sealing keys before they can be erased.
 func (s *stage) copySecrets() {
 	for _, n := range everyone {
-		for _, path := range must(filepath.Glob(filepath.Join(s.data(n), "keys", "*.key"))) {
+		for _, path := range must.Get(filepath.Glob(filepath.Join(s.data(n), "keys", "*.key"))) {
 			data, _ := os.ReadFile(path)
 			if secret, err := submission.ParseSealingSecret(data); err == nil {
 				s.secrets[n][string(data)] = secret

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/share"
@@ -76,7 +77,7 @@ func (c tapped) Receive(limit int) (wire.Message, error) {
 		// The server may reuse a message's vectors, so the recording gets a copy.
 		var encoded bytes.Buffer
 		wire.Write(&encoded, m)
-		c.received(must(wire.Read(&encoded, limit)))
+		c.received(must.Get(wire.Read(&encoded, limit)))
 	}
 	return m, err
 }
@@ -150,7 +151,7 @@ func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Co
 	return tapped{conn, func(m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Offer:
-			sub, packets = &submission.Submission{Header: must(submission.ParseHeader(m.Header))}, 0
+			sub, packets = &submission.Submission{Header: must.Get(submission.ParseHeader(m.Header))}, 0
 		case *wire.Ciphertext:
 			sub.Ciphertext = slices.Clone(m.Words)
 		case *wire.Packet:
@@ -233,7 +234,7 @@ func (r *recording) cells(scheme submission.Scheme, u *upload) (cells [table.Lan
 // recording, or in a packet of it that a traitor's secret opens.
 func (r *recording) loot() map[submission.Seed]bool {
 	for packet := range r.packets {
-		h := must(submission.ParseHeader([]byte(packet[0])))
+		h := must.Get(submission.ParseHeader([]byte(packet[0])))
 		for _, owner := range hostile {
 			for _, as := range everyone {
 				if seeds := r.open(owner, as, h, []byte(packet[1])); seeds != nil {

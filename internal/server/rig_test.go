@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -81,13 +82,6 @@ func (l *lockedBuffer) String() string {
 	return l.b.String()
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // layOut makes a federation's folders, and starts nothing.
 func layOut(t *testing.T) *rig {
 	return layOutWith(t, federation.Federation{Period: 2 * time.Second, Capacity: 10, MinCrowd: 1})
@@ -99,7 +93,7 @@ func layOutWith(t *testing.T, rules federation.Federation) *rig {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	net := must(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
+	net := must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
 	g := &rig{Net: net, t: t, fed: net.Federation, round: 2}
 	t.Cleanup(func() {
 		g.stop(everyone...)
@@ -130,12 +124,12 @@ func (g *rig) untilAllKeys() {
 
 func (g *rig) start(servers ...int) {
 	for _, n := range servers {
-		config := must(server.Load(g.Home(n)))
+		config := must.Get(server.Load(g.Home(n)))
 		config.Logger = slog.New(slog.NewTextHandler(&g.logs[n], nil))
 		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn { return bentConn{conn, g, n, to} }
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
 			return func(raw []byte) {
-				entry := must(ledger.Parse(g.fed, raw))
+				entry := must.Get(ledger.Parse(g.fed, raw))
 				g.set(func() {
 					g.entries = append(g.entries, entry)
 					g.delayed = append(g.delayed, delayedEntry{entry, func() { submit(raw) }})
@@ -378,8 +372,8 @@ func (s *source) save(n int, sub *submission.Submission) []int {
 	if reply != wire.Send && reply != wire.Admitted {
 		s.g.t.Fatalf("server %d answered %d", n, reply)
 	}
-	proof := must(receipt.Parse(expect[*wire.Receipt](s.g.t, conn).Bytes))
-	return must(proof.Verify(s.g.fed, sub.Header.Round, receipt.Member{Client: s.id, Header: sub.Header.Hash()}))
+	proof := must.Get(receipt.Parse(expect[*wire.Receipt](s.g.t, conn).Bytes))
+	return must.Get(proof.Verify(s.g.fed, sub.Header.Round, receipt.Member{Client: s.id, Header: sub.Header.Hash()}))
 }
 
 func wantPosts(t *testing.T, round *record.Round, texts ...string) {

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/share"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -73,8 +74,8 @@ func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
 
 func TestSealingKeysAreReplacedAndErased(t *testing.T) {
 	g := newRig(t)
-	files := must(filepath.Glob(filepath.Join(g.data(1), "keys", "*")))
-	secret, public := must(os.ReadFile(files[0])), g.terms().SealingKeys[0]
+	files := must.Get(filepath.Glob(filepath.Join(g.data(1), "keys", "*")))
+	secret, public := must.Get(os.ReadFile(files[0])), g.terms().SealingKeys[0]
 	for bytes.Equal(g.terms().SealingKeys[0], public) {
 		if !g.onDisk(1, secret) || g.round > 30 {
 			t.Fatalf("round %d still names the first key; on disk: %v", g.round, g.onDisk(1, secret))
@@ -420,7 +421,7 @@ func TestBadStartSaysWhatToDo(t *testing.T) {
 	g.stop(1)
 
 	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Order, localnet.Web, localnet.Private} {
-		busy := must(net.Listen("tcp", g.Addresses.Of(1, port)))
+		busy := must.Get(net.Listen("tcp", g.Addresses.Of(1, port)))
 		refuses(1, "stop what is using")
 		busy.Close()
 	}
@@ -459,7 +460,7 @@ func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
 
 	// Server 1 forwards for it all the same, and then for a client in good standing.
 	card := g.fed.Server(2)
-	conn := must(wire.Dial(t.Context(), nil, card.PeerAddress, must(server.Load(g.Home(1))).Key.Identity, card.Identity))
+	conn := must.Get(wire.Dial(t.Context(), nil, card.PeerAddress, must.Get(server.Load(g.Home(1))).Key.Identity, card.Identity))
 	defer conn.Close()
 	forward := func(s *source) []byte {
 		sub := s.build("", nil)
