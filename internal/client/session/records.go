@@ -80,9 +80,12 @@ func (s *Session) onRound(l *Link, encoded []byte) error {
 	// archive, and so keep the client from ever asking anyone else.
 	if current := !s.local(r.Next.Deadline).Before(s.now); current {
 		s.askAt = s.now.Add(s.patience)
-		if s.want >= l.status.Next { // or the client is still catching up through a helper
+		// A helper may have one more, since two records can be current. If its word
+		// kept it any longer, a liar could stay, and outrun each honest entry in turn.
+		if s.want >= l.status.Next || s.helped {
 			s.dismissHelpers()
 		}
+		s.helped = true
 	}
 	return nil
 }
@@ -128,6 +131,7 @@ func (s *Session) askForLateRecord() {
 	}
 	s.askAt = s.now.Add(s.between(s.period/2, s.period) + s.patience)
 	s.dismissHelpers()
+	s.helped = false
 	for tried, helpers := 0, 0; tried < len(s.peers) && helpers < federation.Faulty; tried++ {
 		s.asked = (s.asked + 1) % len(s.peers)
 		p := s.peers[s.asked]

@@ -96,6 +96,7 @@ type Session struct {
 	want    uint64    // the next record
 	askAt   time.Time // not before then are others asked for it
 	asked   int       // where in peers to go on asking
+	helped  bool      // a current record has come since others were last asked
 	rounds  [2]*round // those whose terms are known, at their number modulo 2
 	crowd   int
 	diskErr error

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,5 +126,42 @@ func TestAServerGetsFewRoundsInflated(t *testing.T) {
 		if s.peers[len(s.peers)-1] != entry || entry.link != nil {
 			t.Errorf("redial %v: the server was not shunned", redial)
 		}
+	}
+}
+
+// Two liars can have each record before any honest server, by keeping their own
+// cosignatures back. If one of them could stay a helper by claiming to have more,
+// it would outrun one honest entry after another, until it was the entry itself.
+func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
+	s := start()
+	first, liar := s.peers[0], s.peers[2]
+	greetAll := func() {
+		for _, p := range slices.Clone(s.peers) {
+			if p.link != nil && !p.link.greeted() {
+				status := &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
+				if p == liar {
+					status.Next = 1 << 40
+				}
+				s.step(Arrival{Link: p.link, Message: status})
+			}
+		}
+	}
+	deadline := s.time.Wall.Add(period)
+	s.pass(period + period*3/4) // one record is late, so two others are asked
+	if liar.link == nil {
+		t.Fatal("the liar was not asked")
+	}
+	for range 12 {
+		greetAll()
+		m := s.publish(deadline.Add(2 * period).Sub(s.time.Wall))
+		s.step(Arrival{Link: liar.link, Message: m})
+		greetAll()
+		s.step(Arrival{Link: s.entry, Message: m}) // a moment later
+		deadline = deadline.Add(period)
+		s.pass(deadline.Add(time.Second).Sub(s.time.Wall))
+	}
+	if s.entry.peer != first || liar.link != nil {
+		t.Errorf("the entry was server %d and is %d; the liar is %d, and connected: %v",
+			first.server, s.entry.peer.server, liar.server, liar.link != nil)
 	}
 }
