@@ -146,7 +146,7 @@ func TestLongHeightKeepsItsVotes(t *testing.T) {
 }
 
 func TestAFloodSparesAPeersHandshake(t *testing.T) {
-	t.Parallel()
+	// Not in parallel: the flood must be over before the peer's own time runs out.
 	c, n := alone(t)
 	flooder := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 251, 0, 1)}}
 	peer := c.dialAs(testKey(1), n.chain.id, 7)

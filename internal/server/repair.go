@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/repair"
@@ -141,6 +142,10 @@ func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bo
 		case from := <-finished:
 			if done++; done == 1 {
 				hedge = time.Tick(max(time.Since(began), repairHedge))
+			}
+			if done == share.Servers-1-federation.Faulty {
+				// The last two may be liars, who could keep the attempt alive with a trickle.
+				time.AfterFunc(max(time.Since(began), repairTimeout), cancel)
 			}
 			if job.gave(from) < len(batch) || done == len(asked) {
 				askNext()

@@ -1,0 +1,228 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// saveTogether gets n posts saved through servers 1 to 6, in few buckets.
+func (g *rig) saveTogether(n int) (texts []string) {
+	var sources []*source
+	for range n {
+		sources = append(sources, g.enrol())
+	}
+	g.serving(1, 2, 3, 4, 5, 6)
+	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Holdings); return ok } })
+	var subs []*submission.Submission
+	for i, s := range sources {
+		texts = append(texts, fmt.Sprint("post ", i))
+		subs = append(subs, s.build(texts[i], nil))
+		s.upload(1, subs[i])
+	}
+	g.blocks(1, 5)
+	g.set(func() { g.delay = nil })
+	for i, s := range sources {
+		s.save(1, subs[i])
+	}
+	return texts
+}
+
+// slowRig is newRig with a function that may hold up each message to server 7.
+func slowRig(t *testing.T, holdUp func(ctx context.Context, from int, m wire.Message)) *rig {
+	t.Parallel()
+	g := layOut(t)
+	g.adjust = func(ctx context.Context, from int, config server.Config) server.Config {
+		bent := config.WrapPeer
+		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn {
+			if conn = bent(to, conn); to == 7 {
+				conn = slowConn{conn, func(m wire.Message) { holdUp(ctx, from, m) }}
+			}
+			return conn
+		}
+		return config
+	}
+	g.start(everyone...)
+	g.untilAllKeys()
+	return g
+}
+
+type slowConn struct {
+	wire.Conn
+	holdUp func(wire.Message)
+}
+
+func (c slowConn) Send(m wire.Message) error {
+	c.holdUp(m)
+	return c.Conn.Send(m)
+}
+
+func await(ctx, event context.Context) {
+	select {
+	case <-event.Done():
+	case <-ctx.Done():
+	}
+}
+
+func isSum(m wire.Message) bool {
+	held, ok := m.(*wire.Held)
+	return ok && len(held.Header) == 0 && len(held.Fragment) > 0
+}
+
+// isCostly reports whether a message asks for a repair that borrowing would beat.
+func isCostly(m wire.Message) bool {
+	want, ok := m.(*wire.WantHeld)
+	return ok && want.Fragments && len(want.Clients) > 2
+}
+
+// endorsements are the buckets that each server has endorsed. Use them under the rig's lock.
+type endorsements [8]map[uint32]bool
+
+func (e *endorsements) note(from int, m wire.Message) {
+	if m, ok := m.(*wire.Endorsement); ok {
+		if e[from] == nil {
+			e[from] = map[uint32]bool{}
+		}
+		e[from][m.Bucket] = true
+	}
+}
+
+// until7HasAll waits until server 7 has endorsed every bucket that any server has.
+func (g *rig) until7HasAll(e *endorsements) {
+	g.t.Helper()
+	g.until("server 7 has summed every bucket", func() (done bool) {
+		g.set(func() {
+			all := map[uint32]bool{}
+			for _, buckets := range e {
+				maps.Copy(all, buckets)
+			}
+			done = len(all) > 0 && len(e[7]) == len(all)
+		})
+		return done
+	})
+}
+
+// A server that missed a whole round takes its sums from its peers' sums, though
+// the first to answer lies, and is then good for the quorum.
+func TestReturningServerBorrowsSums(t *testing.T) {
+	lied, lie := context.WithCancel(t.Context())
+	defer lie()
+	g := slowRig(t, func(ctx context.Context, from int, m wire.Message) {
+		if from != 1 && isSum(m) {
+			await(ctx, lied)
+		}
+	})
+	g.stop(7)
+	var endorsed endorsements
+	g.set(func() {
+		g.bend = func(from, _ int, m wire.Message) wire.Message {
+			endorsed.note(from, m)
+			switch {
+			case from == 7 && isCostly(m):
+				return &wire.WantHeld{} // so only borrowing can succeed
+			case from == 1 && isSum(m):
+				lie()
+				return &wire.Held{Fragment: make(field.Vector, len(m.(*wire.Held).Fragment))}
+			}
+			return m
+		}
+	})
+	texts := g.saveTogether(8)
+	g.start(7)
+	if g.until7HasAll(&endorsed); lied.Err() == nil {
+		t.Fatal("nothing was borrowed")
+	}
+	g.stop(1, 2)
+	wantPosts(t, g.published(g.close(), 7), texts...)
+}
+
+// A server on a full link hears late that five have signed a bucket, and has
+// begun to repair it by then. It must change to borrowing, which it can afford.
+func TestSlowServerTurnsFromRepairToBorrowing(t *testing.T) {
+	repairing, began := context.WithCancel(t.Context())
+	defer began()
+	g := slowRig(t, func(ctx context.Context, _ int, m wire.Message) {
+		if _, ok := m.(*wire.Endorsement); ok {
+			await(ctx, repairing)
+		}
+	})
+	var endorsed endorsements
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			endorsed.note(from, m)
+			switch _, forward := m.(*wire.Forward); {
+			case to == 7 && forward:
+				return nil
+			case from == 7 && isCostly(m):
+				began()
+				return &wire.WantHeld{} // so only borrowing can succeed
+			}
+			return m
+		}
+	})
+	texts := g.saveTogether(8)
+	if g.until7HasAll(&endorsed); repairing.Err() == nil {
+		t.Fatal("no repair was begun")
+	}
+	g.stop(1, 2)
+	wantPosts(t, g.published(g.close(), 7), texts...)
+}
+
+// Servers 1 and 2 lie. They leave only three honest servers holding a batch, one
+// of which answers server 7's first request with nothing, as if it were a block
+// behind. If they could keep that attempt alive with a piece now and then, server
+// 7 would not ask again, and they would decide how long its repairs take.
+func TestLiarsCannotDrawOutARepair(t *testing.T) {
+	const submissions = 24
+	g := slowRig(t, func(ctx context.Context, from int, m wire.Message) {
+		if held, ok := m.(*wire.Held); ok && from <= 2 && len(held.Header) > 0 {
+			wait.For(ctx, 4*time.Second)
+		}
+	})
+	var endorsed endorsements
+	var asked [8]int
+	trickled := 0
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			endorsed.note(from, m)
+			switch m := m.(type) {
+			case *wire.Forward:
+				if to >= 6 {
+					return nil
+				}
+			case *wire.Endorsement:
+				if from <= 2 {
+					return nil
+				}
+			case *wire.WantHeld:
+				if from == 7 && len(m.Clients) > 2 {
+					asked[to]++
+				}
+				if from == 7 && (to == 6 || to == 5 && asked[5] == 1) {
+					return &wire.WantHeld{}
+				}
+			case *wire.Held:
+				if from == 1 && to == 7 {
+					trickled++
+				}
+			}
+			return m
+		}
+	})
+	g.saveTogether(submissions)
+	g.until7HasAll(&endorsed)
+	g.set(func() {
+		if asked[5] < 2 || trickled >= submissions {
+			t.Errorf("server 7 asked the honest server %d times, and waited for %d pieces from a liar", asked[5], trickled)
+		}
+	})
+}
