@@ -361,3 +361,34 @@ func TestADropoutRetriesInTheVeryNextRound(t *testing.T) {
 		})
 	}
 }
+
+// When the servers are overloaded, every client finds so at once. Their handshakes
+// must not become the load that keeps the servers from recovering.
+func TestOverloadedServersAreNotBuriedInHandshakes(t *testing.T) {
+	t.Parallel()
+	const rounds = 6
+	for name, overloaded := range map[string]manner{
+		"declining":       {reply: new(wire.Stalled)},
+		"slow to decline": {reply: new(wire.Stalled), dawdle: period / 10},
+	} {
+		for seed := range seeds() {
+			simulate(t, period, seed, func(w *world) {
+				w.run()
+				w.until(3, 0.05)
+				w.set(overloaded, everyone...)
+				w.until(3+rounds, 0.05)
+				w.do(func() {
+					t.Logf("%s: %.1f handshakes a round", name, float64(w.handshakes)/rounds)
+					if w.handshakes > 8*rounds {
+						t.Errorf("%s, seed %d: %d handshakes in %d rounds", name, seed, w.handshakes, rounds)
+					}
+				})
+				w.set(manner{}, everyone...)
+				w.until(4+rounds, 0.05)
+				if _, _, admitted := w.traffic(3 + rounds); !admitted {
+					t.Errorf("%s, seed %d: missed the first round after the overload", name, seed)
+				}
+			})
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -104,9 +105,13 @@ func (c *session) listen(ctx context.Context) {
 // speak sends the client each change of status, and the rounds that it follows.
 func (c *session) speak(ctx context.Context) {
 	next, following, inSequence := uint64(0), false, false
+	wasStalled := c.s.stalled.Load()
 	for {
 		news := c.s.news.Next() // before looking, or a change in between is missed
-		if c.sendStatus() != nil {
+		if c.s.stalled.Load() && !wasStalled {
+			c.holdBackBadNews(ctx)
+		}
+		if wasStalled = c.s.stalled.Load(); c.sendStatus() != nil {
 			return
 		}
 		if following && next < c.s.archive.Next() {
@@ -124,6 +129,15 @@ func (c *session) speak(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// holdBackBadNews waits a random while, or until the stall is over. A client that
+// hears of a stall tries the other six servers. If the log is slow because the
+// links are full, the whole crowd doing so at once keeps them full.
+func (c *session) holdBackBadNews(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, rand.N(c.s.fed.Period/4))
+	defer cancel()
+	c.s.news.Await(ctx, func() bool { return !c.s.stalled.Load() })
 }
 
 // rung is a bell that has already rung.

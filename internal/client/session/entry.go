@@ -20,7 +20,7 @@ const Believed = federation.Faulty + 1
 // of the crowd with the liars, who never admit to trouble.
 func (s *Session) chooseEntry() {
 	for _, p := range s.peers {
-		if p.link == nil && s.due(p.retry) {
+		if p.link == nil && s.due(p.retry) && s.mayDial(p) {
 			s.connect(p)
 		}
 		if s.fit(p.link) {

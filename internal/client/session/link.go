@@ -18,6 +18,7 @@ type peer struct {
 	trouble  error     // what went wrong there last, or nil
 	since    time.Time // when it did
 	failures int       // since it last delivered something co-signed
+	busy     time.Time // until then, having declined an offer as stalled, it is not dialled at all
 	retry    time.Time // the end of the back-off, during which it is not dialled as an entry
 }
 
@@ -61,7 +62,7 @@ const (
 	wantsBody
 )
 
-// These five may be asked of a nil link, and are then false.
+// These six may be asked of a nil link, and are then false.
 
 // open reports whether the client has not hung up on l.
 func (l *Link) open() bool { return l != nil && l.peer.link == l }
@@ -77,8 +78,24 @@ func (l *Link) callsUs(standing wire.Standing) bool {
 // working reports whether the server is connected, and has no complaint.
 func (l *Link) working() bool { return l.open() && l.greeted() && Complaint(l.status) == nil }
 
+// owesReply reports whether the server has yet to greet, or to answer an offer.
+func (l *Link) owesReply() bool { return l != nil && (!l.greeted() || l.exchange == owesAnswer) }
+
 // invitesBody reports whether the server is waiting for a body.
 func (l *Link) invitesBody() bool { return l != nil && l.exchange == wantsBody }
+
+// mayDial reports whether to look for service at one more server. Two liars can
+// send the client on, but when four are busy the trouble is general, and a crowd
+// that went round the servers would bury them in handshakes.
+func (s *Session) mayDial(p *peer) bool {
+	busy := 0
+	for _, q := range s.peers {
+		if !s.due(q.busy) || q.link.owesReply() {
+			busy++
+		}
+	}
+	return s.entry == nil || s.due(p.busy) && busy <= Believed
+}
 
 // connect starts a link to p. Each failure moves on to its next address.
 func (s *Session) connect(p *peer) {

@@ -152,7 +152,7 @@ func (s *Session) mayOffer(r *round, p *peer) bool {
 		return l.exchange == idle && (!l.greeted() || l.working()) // or it will say when it recovers
 	}
 	passing := p.trouble == ErrUnreachable || p.trouble == errStalled
-	return !p.backedOff(s.now) || passing && !r.laterPass
+	return s.mayDial(p) && (!p.backedOff(s.now) || passing && !r.laterPass)
 }
 
 // promising reports whether nothing is known against a server.
@@ -204,6 +204,8 @@ func (s *Session) onAnswer(l *Link, m *wire.Answer) {
 		return
 	case m.Reply == wire.Send:
 		s.hangUp(l) // the only way to decline
+	case m.Reply == wire.Stalled:
+		l.peer.busy = s.now.Add(s.period / 2)
 	case m.Reply == wire.Admitted && r != nil:
 		r.admitted.add(l.peer)
 	}
