@@ -147,7 +147,7 @@ func (r *round) forward(body *submission.Submission, hash [32]byte) {
 	}
 	for _, to := range s.links.Others() {
 		queued := s.links.Push(to, func(conn wire.Conn) error {
-			if !r.stillNeeds(body.Header.Client) {
+			if r.yieldToLog(); !r.stillNeeds(body.Header.Client) {
 				return nil
 			}
 			fragment := cut(to)

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -46,22 +45,6 @@ func (p *peerState) helped(ok bool) {
 	} else {
 		p.failures.Add(1)
 	}
-}
-
-func newUplink(mbit int) *rate.Limiter {
-	const burst = 1 << 20 // more than the largest fragment
-	if mbit == 0 {
-		return rate.NewLimiter(rate.Inf, burst)
-	}
-	return rate.NewLimiter(rate.Limit(mbit)*1e6/8, burst)
-}
-
-// sendFragment sends a message that carries a fragment, within the uplink's pace.
-func (r *round) sendFragment(conn wire.Conn, m wire.Message, fragment field.Vector) error {
-	if r.s.uplink.WaitN(r.ctx, len(fragment)*field.WordSize) != nil {
-		return nil // the round is over
-	}
-	return conn.Send(m)
 }
 
 // answerPeer deals with one message from a peer, within that peer's limits.

@@ -4,7 +4,7 @@
 // A submission passes through the files in this order:
 //
 //	session.go  a client connects and follows the bulletin (enrol.go, seats.go)
-//	entry.go    it uploads, and its entry forwards a part to each server
+//	entry.go    it uploads, and its entry forwards a part to each server (uplink.go)
 //	hold.go     each server checks its part, saves it, and tells the log
 //	bucket.go   the log admits it; servers add it up and sign its receipt
 //	repair.go   a server that missed it fetches it first (borrow.go)
@@ -33,8 +33,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/field"
@@ -51,7 +49,7 @@ const (
 	// tick is how often the server looks at what no bell announces: the clock,
 	// and the log's health. It is also how long entries gather into a batch.
 	tick = 100 * time.Millisecond
-	// stallAfter is the least silence of the log after which clients are sent elsewhere.
+	// stallAfter is the least silence of the log that counts as a stall.
 	stallAfter = 2500 * time.Millisecond
 )
 
@@ -71,7 +69,7 @@ type server struct {
 	keys    *keyring.Keyring
 	metrics *metrics
 	peers   [federation.Size]peerState
-	uplink  *rate.Limiter // paces fragments, by the byte
+	uplink  *uplink
 	repairs chan struct{} // one token for each batch under repair
 
 	clients    clients
@@ -207,6 +205,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { s.servePrivate(ctx, private) })
 	tasks.Go(func() { s.followLedger(ctx) })
 	tasks.Go(func() { s.watchHealth(ctx) })
+	tasks.Go(func() { s.steerUplink(ctx) })
 	tasks.Go(func() { s.rotateKeys(ctx) })
 	tasks.Go(func() { s.postEnrolments(ctx) })
 	for _, n := range s.links.Others() {
