@@ -392,3 +392,27 @@ func TestOverloadedServersAreNotBuriedInHandshakes(t *testing.T) {
 		}
 	}
 }
+
+// One liar cuts the upload at a moment when the honest servers decline second
+// copies, and the other becomes the entry. The client must not sit out the round.
+func TestLiarsCannotTurnAMomentsBacklogIntoAMissedRound(t *testing.T) {
+	t.Parallel()
+	for seed := range 5 * seeds() {
+		bad := favourites(t, seed)
+		honest := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return slices.Contains(bad, n) })
+		simulate(t, period, seed, func(w *world) {
+			w.run()
+			w.until(3, 0.05)
+			w.set(manner{cuts: true}, bad[0])
+			w.set(manner{reply: new(wire.Stalled)}, bad[1])
+			w.await(w.ctx, func() bool { return len(w.uploads[3]) > 0 })
+			w.set(manner{reply: new(wire.Stalled)}, honest...)
+			time.Sleep(time.Second)
+			w.set(manner{}, honest...)
+			w.until(4, 0.05)
+			if offers, uploads, admitted := w.traffic(3); !admitted {
+				t.Errorf("seed %d: missed the round, with offers %v and uploads %v", seed, offers, uploads)
+			}
+		})
+	}
+}

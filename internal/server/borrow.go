@@ -89,7 +89,7 @@ func (r *round) openPeersSums(b *bucket) field.Vector {
 }
 
 // serveBucket gives a peer this server's fragment sum of a bucket, if it has one.
-func (r *round) serveBucket(index uint32, conn wire.Conn) error {
+func (r *round) serveBucket(to int, index uint32, conn wire.Conn) error {
 	r.mu.Lock()
 	buckets := r.buckets
 	r.mu.Unlock()
@@ -99,7 +99,7 @@ func (r *round) serveBucket(index uint32, conn wire.Conn) error {
 	select {
 	case <-buckets[index].summed:
 		sum := buckets[index].fragment
-		return r.sendFragment(conn, &wire.Held{Fragment: sum}, sum)
+		return r.sendFragment(to, conn, &wire.Held{Fragment: sum}, sum)
 	default:
 		return nil
 	}

@@ -152,7 +152,7 @@ func (r *round) forward(body *submission.Submission, hash [32]byte) {
 			}
 			fragment := cut(to)
 			defer wire.Recycle(fragment)
-			return r.sendFragment(conn, &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment}, fragment)
+			return r.sendFragment(to, conn, &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment}, fragment)
 		})
 		if !queued {
 			s.metrics.dropped.Inc()

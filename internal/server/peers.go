@@ -23,6 +23,7 @@ type peerState struct {
 	forwards *rate.Limiter // set by paceForwards
 	requests *rate.Limiter // requests with large replies
 	replying chan struct{} // one token for each large reply that it has yet to read
+	pacing   chan struct{} // one token for each fragment that waits for the uplink
 	lending  *rate.Limiter // fragments given to it for repair
 	failures atomic.Int32  // repairs in a row that it did not help with
 
@@ -34,6 +35,7 @@ func (p *peerState) init() {
 	p.checking = make(chan struct{}, 4)
 	p.forwards = rate.NewLimiter(spareForwards, spareForwards)
 	p.replying = make(chan struct{}, 4)
+	p.pacing = make(chan struct{}, 16)
 	p.requests = rate.NewLimiter(100, 200)
 	p.lending = rate.NewLimiter(3000, 6000)
 	p.lies = map[lie]*Lie{}
@@ -91,7 +93,7 @@ func (s *server) reply(ctx context.Context, from int, request wire.Message, conn
 		}
 	case *wire.WantBucket:
 		if r := s.round(m.Round); r != nil {
-			err = r.serveBucket(m.Bucket, conn)
+			err = r.serveBucket(from, m.Bucket, conn)
 		}
 	case *wire.WantSum:
 		if r := s.round(m.Round); r != nil {

@@ -279,7 +279,7 @@ func (r *round) serveRepair(to int, m *wire.WantHeld, conn wire.Conn) error {
 		if h.fragment != nil && (!h.rebuilt || h.Header.CheckFragment(self, h.fragment) == nil) {
 			reply.Fragment = h.fragment
 		}
-		if err := r.sendFragment(conn, reply, reply.Fragment); err != nil {
+		if err := r.sendFragment(to, conn, reply, reply.Fragment); err != nil {
 			return err
 		}
 	}

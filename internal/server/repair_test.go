@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server"
@@ -225,4 +227,34 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 			t.Errorf("server 7 asked the honest server %d times, and waited for %d pieces from a liar", asked[5], trickled)
 		}
 	})
+}
+
+func TestForwardsWaitForASilentLog(t *testing.T) {
+	t.Parallel()
+	g := layOutWith(t, federation.Federation{Period: time.Hour, Capacity: 10, MinCrowd: 1}) // so no upload is declined
+	g.start(everyone...)
+	source := g.enrol()
+	sub := source.build("", nil)
+	g.serving(1)
+	var forwarded atomic.Bool
+	g.set(func() {
+		g.bend = func(_, _ int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Forward); ok {
+				forwarded.Store(true)
+			}
+			return m
+		}
+	})
+	g.stop(5, 6, 7)
+	for height := int64(0); height != g.status(1).Height; time.Sleep(3 * time.Second) {
+		height = g.status(1).Height
+	}
+	if _, reply := source.upload(1, sub); reply != wire.Send {
+		t.Fatalf("the entry answered %d", reply)
+	}
+	if time.Sleep(time.Second); forwarded.Load() {
+		t.Error("the entry forwards while the log is silent")
+	}
+	g.start(5)
+	g.until("the entry forwards", forwarded.Load)
 }

@@ -64,11 +64,14 @@ func (r *round) yieldToLog() {
 	r.s.chain.changed.Await(r.undecided, func() bool { return !r.s.logSilent() })
 }
 
-// sendFragment sends a message that carries a fragment, within the uplink's pace.
-func (r *round) sendFragment(conn wire.Conn, m wire.Message, fragment field.Vector) error {
-	bytes := len(fragment) * field.WordSize
+// sendFragment sends a peer a message that carries a fragment, within the uplink's
+// pace. No peer has more than its part of that, however many requests it makes.
+func (r *round) sendFragment(to int, conn wire.Conn, m wire.Message, fragment field.Vector) error {
+	bytes, places := len(fragment)*field.WordSize, r.s.peers[to-1].pacing
+	places <- struct{}{}
 	r.s.uplink.sent.Add(int64(bytes))
-	if r.s.uplink.pace.WaitN(r.ctx, bytes) != nil {
+	err := r.s.uplink.pace.WaitN(r.ctx, bytes)
+	if <-places; err != nil {
 		return nil // the round is over
 	}
 	return conn.Send(m)

@@ -205,13 +205,23 @@ func (s *Session) onAnswer(l *Link, m *wire.Answer) {
 	case m.Reply == wire.Send:
 		s.hangUp(l) // the only way to decline
 	case m.Reply == wire.Stalled:
-		l.peer.busy = s.now.Add(s.period / 2)
+		l.peer.busy = s.now.Add(s.restFor(r))
 	case m.Reply == wire.Admitted && r != nil:
 		r.admitted.add(l.peer)
 	}
 	if r != nil && r.turn == l {
 		s.endTurn(r, m.Reply)
 	}
+}
+
+// restFor returns how long to leave alone a server that has declined an offer. A
+// second copy is declined for a moment's backlog, and liars can choose that moment
+// to drop the first. So then there must be time to ask again.
+func (s *Session) restFor(r *round) time.Duration {
+	if r != nil && r.uploads > 0 {
+		return max(s.patience, s.deadline(r).Sub(s.now)/2)
+	}
+	return s.period / 2
 }
 
 // endTurn makes the next offer due at once, unless receipts may be on their way.
