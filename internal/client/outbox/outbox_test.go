@@ -66,17 +66,20 @@ func TestExactlyOnce(t *testing.T) {
 
 func TestChanceIsExact(t *testing.T) {
 	for _, chance := range []uint32{0, 1, 1000, record.Certain} {
-		var sent uint32
-		for draw := range record.Certain {
-			var box Outbox
-			box.Add(1, "x")
-			if box.Take(2, chance, uint16(draw), 0).ID != 0 {
-				sent++
+		t.Run(fmt.Sprint(chance), func(t *testing.T) {
+			t.Parallel()
+			var sent uint32
+			for draw := range record.Certain {
+				var box Outbox
+				box.Add(1, "x")
+				if box.Take(2, chance, uint16(draw), 0).ID != 0 {
+					sent++
+				}
 			}
-		}
-		if sent != chance {
-			t.Errorf("at a chance of %d, %d draws send", chance, sent)
-		}
+			if sent != chance {
+				t.Errorf("at a chance of %d, %d draws send", chance, sent)
+			}
+		})
 	}
 }
 
