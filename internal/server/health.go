@@ -68,7 +68,7 @@ func (s *server) state() (State, error) {
 		return DiskFailing, log.Err
 	case !log.Level || s.archive.Next()+1 < s.floor():
 		return CatchingUp, nil
-	case s.chain.silentFor() > max(stallAfter, s.fed.Period/6):
+	case s.logSilent():
 		return LogStalled, nil
 	}
 	return Serving, nil

@@ -231,11 +231,16 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 
 func TestForwardsWaitForASilentLog(t *testing.T) {
 	t.Parallel()
-	g := layOutWith(t, federation.Federation{Period: time.Hour, Capacity: 10, MinCrowd: 1}) // so no upload is declined
+	g := layOutWith(t, federation.Federation{Period: time.Minute, Capacity: 10, MinCrowd: 1}) // time for the body
 	g.start(everyone...)
 	source := g.enrol()
 	sub := source.build("", nil)
 	g.serving(1)
+	conn := g.dial(1, source.key)
+	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
+	if reply := expect[*wire.Answer](t, conn).Reply; reply != wire.Send {
+		t.Fatalf("the entry answered %d", reply)
+	}
 	var forwarded atomic.Bool
 	g.set(func() {
 		g.bend = func(_, _ int, m wire.Message) wire.Message {
@@ -246,11 +251,10 @@ func TestForwardsWaitForASilentLog(t *testing.T) {
 		}
 	})
 	g.stop(5, 6, 7)
-	for height := int64(0); height != g.status(1).Height; time.Sleep(3 * time.Second) {
-		height = g.status(1).Height
-	}
-	if _, reply := source.upload(1, sub); reply != wire.Send {
-		t.Fatalf("the entry answered %d", reply)
+	g.until("the log has stalled", func() bool { return g.status(1).State == server.LogStalled })
+	conn.Send(&wire.Ciphertext{Words: sub.Ciphertext})
+	for _, packet := range sub.Packets {
+		conn.Send(&wire.Packet{Sealed: packet})
 	}
 	if time.Sleep(time.Second); forwarded.Load() {
 		t.Error("the entry forwards while the log is silent")

@@ -51,7 +51,9 @@ func (u *uplink) steer(logSilent bool) {
 	u.pace.SetLimit(min(pace, u.most))
 }
 
-func (s *server) logSilent() bool { return s.chain.silentFor() > stallAfter }
+// logSilent reports whether the log has stalled. A lesser sign would not do: under
+// load, two absent proposers make gaps of some seconds, and then every byte counts.
+func (s *server) logSilent() bool { return s.chain.silentFor() > max(stallAfter, s.fed.Period/6) }
 
 func (s *server) steerUplink(ctx context.Context) {
 	for wait.For(ctx, tick) {

@@ -18,8 +18,10 @@ const (
 	// maxQueue is the most parcels that wait for one peer: one for each client
 	// that a server can have connected.
 	maxQueue = 15_000
-	// maxLag is how many more may wait for one peer than for the quorum.
-	maxLag = 2048
+	// maxLag is how many more may wait for one peer than for the quorum: an
+	// entry's whole part of a full round. The quick peers may be liars, and then a
+	// dropped forward keeps its client out, or comes back as a repair of thrice the size.
+	maxLag = 8192
 	// A stream collects parcels for gatherFor, and sends at most maxGathered at once.
 	gatherFor   = 20 * time.Millisecond
 	maxGathered = 16
