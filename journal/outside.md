@@ -125,3 +125,75 @@ costs 35 ms, and the receipts' p99 in my drill fell from 5.3 to 1.3 s. But 60 su
 of CPU a round for each client of a hostile entry. And since nothing is late any more, those clients stay. Again nobody missed a round. It is now among
 [the limits](../docs/threat-model.md#limits-of-progress). The padding servers were a private change to the drill, and were not kept.
 It was [bounded later](structure.md#four-small-faults).
+
+## A third time, after the work on overload
+
+Two more testers, who had written none of the code, added two workloads: *stutter*, with stalls just long enough to hold forwards back, and *narrows*, in which
+a server with a thin link is made one of only five. In the black box every other client is now the small program, and a server must warn once for each
+folder that it lost, and never after a mere kill. The checker is unchanged. Each column is one pass, five at a time; `go test ./...` passed after both.
+
+| workload | at b8a2e4e, and its slowest | at c4bfe2e | load | rounds (timed) | slowest, of the limit | aborted | posts | retries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| amnesia | passed, 0.8 s | passed | 25 | 30 (11) | 0.8 of 8 s | 1 too_few | 560 | 131 |
+| away | passed, 0.3 s | passed | 27 | 53 (43) | 0.3 of 4 s | 2 too_few | 312 | 41 |
+| blackouts | passed, 0.7 s | passed | 27 | 28 (6) | 0.8 of 8 s | 3 too_few, 1 gave_up | 830 | 238 |
+| brink | passed, 0.2 s | passed | 33 | 29 (29) | 0.3 of 6 s | 5 too_few | 340 | 186 |
+| cabal | passed, 2.4 s | passed | 136 | 25 (25) | 2.0 of 8 s | 0 | 480 | 62 |
+| censored | passed, 1.8 s | passed | 40 | 5 (5) | 1.8 of 60 s | 0 | 160 | 0 |
+| deep-jam | passed, 1.0 s | passed | 92 | 16 (16) | 0.9 of 10 s | 0 | 450 | 62 |
+| edges | passed, 1.7 s | passed | 81 | 29 (29) | 1.9 of 8 s | 0 | 780 | 90 |
+| fifth | passed, 1.0 s | passed | 35 | 22 (3) | 0.9 of 8 s | 4 too_few | 560 | 134 |
+| hoarders | passed, 0.8 s | passed | 44 | 48 (48) | 0.8 of 6 s | 0 | 144 | 42 |
+| jam | passed, 0.2 s | passed | 34 | 19 (19) | 0.2 of 8 s | 0 | 352 | 33 |
+| liar-wipe | passed, 1.0 s | passed | 136 | 28 (28) | 1.3 of 8 s | 0 | 720 | 83 |
+| long-pause | passed, 0.7 s | passed | 40 | 115 (115) | 0.3 of 6 s | 0 | 1368 | 144 |
+| narrows (34 Mbit/s) | **failed**, at 14 Mbit/s | passed | 40 | 21 (21) | 2.8 of 16 s | 0 | 2160 | 251 |
+| rolling | passed, 1.6 s | passed | 116 | 27 (27) | 1.5 of 8 s | 0 | 630 | 78 |
+| stampede | passed, 0.7 s | passed | 41 | 32 (32) | 0.6 of 6 s | 1 overfull | 598 | 465 |
+| stutter | passed, 2.9 s | passed | 42 | 34 (17) | 2.3 of 12 s | 1 too_few | 960 | 112 |
+| theseus | passed, 1.9 s | passed | 29 | 26 (26) | 1.7 of 10 s | 0 | 3960 | 456 |
+| thin-pipes | passed, 2.0 s | passed | 126 | 15 (15) | 1.8 of 16 s | 0 | 360 | 33 |
+
+The black box passed at both. At c4bfe2e 612 posts were owed, through 48 crashes of clients, 34 stops and 16 freezes.
+
+### A link too thin to count
+
+*narrows* first gave server 4 a link of 14 Mbit/s, and **failed**. One of the code's authors judged the test wrong and changed that one number to 34. The
+last tester checked the change from the records, and set it to 31. These are all its runs:
+
+| Mbit/s | code | verdict | slowest, of 16 s | aborted | submissions that missed their round | times that server 4 fell behind the log |
+| --- | --- | --- | --- | --- | --- | --- |
+| 14 | b8a2e4e | **failed** | 17.4 s | 2 gave_up, 2 too_few | 1,098 | 14 |
+| 14 | an older server | **failed** | 17.0 s | the same | 1,109 | 13 |
+| 14 | c4bfe2e | **failed** | 16.5 s | the same | 1,133 | 13 |
+| 34 | c4bfe2e | passed | 2.2 s | 0 | 2 | 0 |
+| 34 | c4bfe2e, in the pass above | passed | 2.8 s | 0 | 3 | 0 |
+| 31, as it now stands | c4bfe2e | passed | 2.4 s | 0 | 3 | 0 |
+| 22, a probe | c4bfe2e | passed | 7.3 s | 0 | 32 | 6 |
+
+The failures broke only `two_periods` and `no_needless_abort`. Every post still came out exactly once.
+
+**Was 14 unfair? Yes, narrowly.** A round is 8 s, so a link of *n* Mbit/s carries *n* MB a round. A forward is 40 KB, and a repair three times that.
+
+| what server 4 must take in from its peers | worked out | measured, at 34 |
+| --- | --- | --- |
+| with no fault: six sevenths of 360 forwards, the shares and the log | 13.5 MB | 15 MB |
+| when two liars leave it out, and it repairs two sevenths of 370 | 22 MB | 21 MB |
+| the same, if every client also uploads again whenever its patience allows | 31 MB | |
+
+So the link was 8% short with no fault at all, and a third short against the liars, and [the threat model](../docs/threat-model.md#what-is-claimed) asks for five servers
+"whose links can carry the round". Server 4's link was full, and it had fallen behind the log three times, before the first fault. It was a third faulty server.
+
+**That does not make the failure empty.** The first of the two rounds that gave up was uploaded before any fault, and a server that took the oldest round first, or
+declined forwards and borrowed sums, might have kept level. Ours never did for long: it stayed behind through the quiet rounds too. So a link a tenth too thin
+costs a whole fault, not a tenth of one. That is not mended, and [the list](../docs/promises.md#the-five-promises) now says it. The drill may make it worse than a cable
+would: its relay gives connections turns by the chunk, not by the byte, so the log's small messages each wait behind everyone's 16 KiB. That is from reading it, and was not measured.
+
+**Was 34 too easy? By a tenth.** The last row above is the least that must work, and is twice the average rate, as [the guide](../docs/operators.md#sizing-and-bandwidth) asks. It
+was chosen before it was played. At 22 the worst round fits only if nobody uploads twice, so nothing says that it must work; it was played once, to see the slack.
+But only there did server 4 fall behind. At 31 the workload tests a full link and late receipts, not a straggler.
+
+### What the tests miss
+
+c4bfe2e changed `TestForwardsWaitForASilentLog` along with its rule. It is as strict: with the wait taken out, it fails. But nothing holds the rule's other side. With that
+commit's two figures put back, and two more rules for overload taken out, all the tests of `internal/server` passed. [The list](../docs/promises.md#no-test-at-all) names the four.

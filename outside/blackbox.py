@@ -5,7 +5,8 @@
 
 It forms a federation as docs/operators.md says, joins clients as docs/sources.md says, and posts all the
 time while it kills, pauses and wipes servers and clients. What every `post` and `read` printed is kept in
-DIR/record.jsonl, and held against what those guides promise.
+DIR/record.jsonl, and held against what those guides promise. Every other client is the small program,
+which must be beside the full one.
 """
 
 import json
@@ -40,14 +41,19 @@ class Wall:
     def note(self, event, **fields):
         self.record.append(dict(event=event, t=time.time(), **fields))
 
+    def command(self, args):
+        args = [str(a) for a in args]
+        small = any(re.fullmatch(r"client\d*[13579]", a) for a in args)
+        return [self.program + "-source" if small else self.program, *args]
+
     def run(self, *args, check=True):
-        done = subprocess.run([self.program, *map(str, args)], cwd=self.folder, capture_output=True, text=True, timeout=90)
+        done = subprocess.run(self.command(args), cwd=self.folder, capture_output=True, text=True, timeout=90)
         if check and done.returncode:
             raise RuntimeError(f"{' '.join(map(str, args))}: {done.stderr}")
         return done
 
     def spawn(self, args, **options):
-        child = subprocess.Popen([self.program, *map(str, args)], cwd=self.folder, stdin=subprocess.DEVNULL, **options)
+        child = subprocess.Popen(self.command(args), cwd=self.folder, stdin=subprocess.DEVNULL, **options)
         self.children.append(child)
         return child
 
@@ -151,7 +157,7 @@ def torment(w):
         homes = [f"server{s}" for s in servers]
         time.sleep((at * PERIOD - time.time()) % PERIOD)
         w.send(sig, *homes)
-        w.note("down", servers=list(servers))
+        w.note("down", servers=list(servers), disk=disk)
         for home in homes if disk else []:
             shutil.rmtree(w.folder / home / "data")
             if disk == "old":
@@ -234,6 +240,8 @@ def collect(w):
         # Clients dial from ports above 19,999, and the servers listen below.
         address = log.name.startswith("server") and re.search(r"127\.0\.0\.1:[2-6]\d{4}", log.read_text())
         w.note("log", name=log.name, tells=bool(address) or "источника" in log.read_text())
+    for s in SERVERS:
+        w.note("warned", server=s, times=(w.folder / f"server{s}.log").read_text().count("the data folder is damaged"))
 
 
 def read_through_proxy(w):
@@ -320,6 +328,10 @@ def check(record):
     for e in by["log"]:
         if e["tells"]:
             yield f"{e['name']} has the text of a post, or a client's address"
+    for e in by["warned"]:  # an old copy is a sound folder, and may or may not be noticed
+        disks = [d["disk"] for d in by["down"] if d["disk"] and e["server"] in d["servers"]]
+        if "old" not in disks and e["times"] != len(disks):
+            yield f"server {e['server']} lost its folder {len(disks)} times, and warned of damage {e['times']} times"
     if len(set(owed(record))) < 200:
         yield "too few posts were accepted for the run to show anything"
 

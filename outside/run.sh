@@ -9,13 +9,13 @@ out=${1:-$(mktemp -d)}
 mkdir -p "$out" && out=$(cd "$out" && pwd)
 names=("${@:2}")
 if [ ${#names[@]} = 0 ]; then # the longest first
-	names=(long-pause censored blackbox hoarders stampede theseus blackouts amnesia away fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
+	names=(long-pause censored blackbox stutter narrows hoarders stampede theseus blackouts amnesia away fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
 fi
 
 commit=$(git -C "$here" rev-parse --short HEAD)
 mkdir "$out/source"
 git -C "$here/.." archive "$commit" | tar -x -C "$out/source"
-(cd "$out/source" && go build -o ../lanternwall ./cmd/lanternwall)
+(cd "$out/source" && go build -o ../ ./cmd/lanternwall ./cmd/lanternwall-source)
 rm -r "$out/source"
 python3 -B "$here/check_test.py"
 
