@@ -2,8 +2,11 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 func TestUplinkSlowsOnlyWhenItStarvesTheLog(t *testing.T) {
@@ -30,6 +33,15 @@ func TestUplinkSlowsOnlyWhenItStarvesTheLog(t *testing.T) {
 		}
 		if pace := run(100, 150e6, false); pace < 200e6 || pace > u.most {
 			t.Errorf("ten seconds after it, the pace is %g", pace)
+		}
+	}
+}
+
+func TestGapFromAbsentProposersIsNoSilence(t *testing.T) {
+	s := &server{fed: &federation.Federation{Period: 30 * time.Minute}, chain: &chain{}}
+	for gap, want := range map[time.Duration]bool{3 * time.Minute: false, 6 * time.Minute: true} {
+		if s.chain.lastBlock = time.Now().Add(-gap); s.logSilent() != want {
+			t.Errorf("after %v without a block, silent is %v", gap, !want)
 		}
 	}
 }

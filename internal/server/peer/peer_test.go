@@ -178,3 +178,13 @@ func (w watched) Close() error {
 	}
 	return w.Conn.Close()
 }
+
+// The quick peers may be two that hold nothing, and the slow ones then make the quorum.
+func TestSlowPeerLosesNothingOfAFullRound(t *testing.T) {
+	l := links(t, 1, "")
+	for i := range 50_000 / federation.Size {
+		if !l.Push(2, nil) {
+			t.Fatalf("parcel %d was dropped", i)
+		}
+	}
+}
