@@ -231,11 +231,11 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 
 func TestForwardsWaitForASilentLog(t *testing.T) {
 	t.Parallel()
-	g := layOutWith(t, federation.Federation{Period: time.Minute, Capacity: 10, MinCrowd: 1}) // time for the body
+	g := layOutWith(t, federation.Federation{Period: 2 * time.Minute, Capacity: 10, MinCrowd: 1}) // time for the body
 	g.start(everyone...)
+	g.serving(everyone...)
 	source := g.enrol()
 	sub := source.build("", nil)
-	g.serving(1)
 	conn := g.dial(1, source.key)
 	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
 	if reply := expect[*wire.Answer](t, conn).Reply; reply != wire.Send {
