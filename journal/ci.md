@@ -19,6 +19,11 @@ With `GOGC=300`, 500 schedules took 70 s of CPU on eight cores, against 87 s.
 
 **Not done.** The tests are not run beside the race tests, or beside drills. With the race detector on eight cores, two tests already failed for want
 of CPU: `TestAFloodSparesAPeersHandshake`, whose flood then outlasts the lobby's three seconds, and `TestReturningServerBorrowsSums`.
-The race step now waits for one test, `TestChanceIsExact`, which takes over two minutes on a single core.
+Both have since been mended, and the replacements checked by someone else.
 
-These figures add up to about 14.5 minutes. That is a sum, and not a run: the new script was played for real only on 12 cores.
+These figures add up to about 14.5 minutes. The first real run on 32 cores took 15 min 7 s, and failed: the race detector itself crashed in the client's tests, by a known
+bug of Go's with virtual clocks (golang/go#78156). Those tests now run on one thread under the detector.
+
+The next two runs failed under the detector too, each in a test that assumed a brisk log. With a test for every core, and seven servers in each, a first block took up to 30 s.
+`TestForwardsWaitForASilentLog` enrolled before the log had started; it now waits, and has a period of two minutes so that its round cannot close under it.
+`TestAnExcludedClientGetsNoSeatAndNoRoom` asked a server whose ledger was probably a block behind its archive; it now waits for that block. The detector also gets a quarter as many tests at once.

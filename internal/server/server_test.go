@@ -453,6 +453,12 @@ func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
 	good.save(1, good.build("", nil))
 	bad.save(2, bad.build("malformed", spoil))
 	g.published(g.close(), 2)
+	// It may have had the round from a peer, a block before its own ledger has the verdict.
+	var height int64
+	for _, n := range everyone {
+		height = max(height, g.status(n).Height)
+	}
+	g.until("server 2 is level", func() bool { return g.status(2).Height >= height })
 	if status := expect[*wire.Status](t, g.dial(2, bad.key)); status.Standing != wire.Excluded {
 		t.Fatalf("its standing is %d", status.Standing)
 	}
