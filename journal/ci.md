@@ -26,4 +26,5 @@ bug of Go's with virtual clocks (golang/go#78156). Those tests now run on one th
 
 The next two runs failed under the detector too, each in a test that assumed a brisk log. With a test for every core, and seven servers in each, a first block took up to 30 s.
 `TestForwardsWaitForASilentLog` enrolled before the log had started; it now waits, and has a period of two minutes so that its round cannot close under it.
-`TestAnExcludedClientGetsNoSeatAndNoRoom` asked a server whose ledger was probably a block behind its archive; it now waits for that block. The detector also gets a quarter as many tests at once.
+`TestAnExcludedClientGetsNoSeatAndNoRoom` asked a server that had the round from a peer before its own ledger had the verdict; it now waits for that block.
+We also ran fewer tests at once (d2b951b), and took that back: the load is what showed these two mistakes.
