@@ -37,3 +37,31 @@ stalled; `status` said "All is well" while rounds aborted for too small a crowd;
 
 The Docker image; the systemd unit and the commands that install the program and its user; Tor itself; any system but Linux; and an upgrade between two
 different versions.
+
+## A second pass, at b12b1e4
+
+Again from fresh clones. The README's two commands had empty Go caches and two cores; the other guides had warm caches and two other cores.
+
+| | |
+| --- | --- |
+| `go run ./cmd/lanternwall demo`, until it says what to try | 79 s, downloads included |
+| a post to the demo | published in 6 s, and on the bulletin's page |
+| interrupting the demo | it and its seven servers were gone in 0.4 s; the folder `demo/`, which git ignores, stays |
+| `go test ./...`, after the demo | passed in 5 min 6 s |
+| the small program, built as the guide says | 12.6 MB, against 51.4 MB; `join`, `client`, `post`, `lock`, `read` and `verify` worked |
+| the ceremony on loopback, `uplink_mbit`, votes, invitations, `status`, metrics and a restore | worked |
+| a server started without its archive, its log, its keys, or all of `data/` | each logged the warning that the guide describes; a post came out afterwards |
+| 64 bytes overwritten in an old round | `read --server 3` failed, `status` said what to do, and that mended it |
+| a mirror, every address of the API on it and on a server, and the shell loop | as documented; `verify` refused an altered round |
+| `smoke` (46 s), `smoke` with the guide's `thin` (too wide to bite at that size), and the recipe for many machines on loopback | every promise held, each at the first try |
+| `deploy/release.sh linux/amd64` | 9 s, with warm caches |
+
+**No command failed, but the guides left out three things,** now added. Building the small program replaces an installed full one, as both are
+`~/go/bin/lanternwall`. The small program lacks `federation show` and `mirror`, which the readers' guide uses. And the check of older rounds
+read as if the archive were to be deleted in any case, and did not say how damage shows.
+
+**Left as it is.** When a server answers 500 for a damaged round, `read` advises checking the connection, or naming a server with `--server`, even
+if one was named. A malformed `?wait=x` gets 200, not 400, if the round is already out.
+
+**Not tried.** systemd, Docker, Tor, a working proxy, and the `sudo` commands; the pages in a browser; the demo's suggested kills; running a client from a locked
+folder; routes, a move or an upgrade; damage to `data/rounds`; the readers' Go example; `LANTERNWALL_DRILLS`, and the larger workloads.
