@@ -90,3 +90,23 @@ These runs fail to bear out two explanations given above:
   machine. We do not know why. Compare CPU figures only within one table.
 - "A server's memory depends on how busy its machine is." The baseline reached 5.7 and 5.8 GB in two of its three runs with no
   other work on the machine, so other work is not needed to cause it. 7faf25c stayed under 1.7 GB in all three.
+
+## Again: 22d7d86 against 7a43b5f
+
+The same kind of machine and the same command, alternately, three times each. These six are all the runs made. None had a violation, an aborted round or a missed submission.
+
+| | 22d7d86 | 7a43b5f | change of the median |
+| --- | --- | --- | --- |
+| post to published, p50 (s) | 19.43 / 19.51 / 19.50 | 19.98 / 19.92 / 19.80 | **+2.1%** |
+| post to published, p99 (s) | 58.4 / 57.7 / 58.3 | 51.4 / 51.4 / 51.1 | -12% |
+| close to co-signed, p50 (ms) | 176 / 176 / 175 | 190 / 200 / 193 | **+10%** |
+| close to co-signed, max (ms) | 262 / 316 / 303 | 235 / 243 / 221 | -22% |
+| last byte to receipt, p99 (ms) | 539 / 619 / 516 | 293 / 286 / 286 | -47% |
+| server: CPU a round (s) | 14.7 / 15.3 / 14.3 | 12.7 / 12.4 / 12.7 | -14% |
+| server: peak memory (MB) | 2,343 / 7,580 / 2,270 | 1,656 / 1,706 / 1,680 | -28% |
+| server: out a round (MB) | 930 / 913 / 918 | 842 / 847 / 854 | -8% |
+| client: up a round (KB) | 288.4 / 288.4 / 288.3 | 282.7 / 282.4 / 282.4 | -2% |
+| client: down a round (KB) | 91.7 / 93.1 / 89.8 | 49.4 / 47.7 / 47.7 | -48% |
+| client: CPU a round (ms) | 14.0 / 14.0 / 13.6 | 7.9 / 7.9 / 7.8 | -44% |
+
+The download is where compression shows, and it is also why a client's CPU is 0.9 ms above that of 7faf25c. The median wait is worse again, by 0.4 s, and we still have not found why.

@@ -72,3 +72,44 @@ deny it the five, so single repair stays. Over the faulty rounds of `full` the p
 - **Slowing the forwards whenever blocks are slow.** Two hostile proposers can make blocks slow.
 - **A wider window for clients.** Sending until 0.8 of the period would cut the peak by a third, but a censored client could then not reach
   a third server in time.
+
+## Third attempt: a link that cannot carry the round at all
+
+The second attempt was tested on a link with a little to spare. Then we ran `full` with its clients on 200 machines, and it admitted 4,857 and 4,205 clients. A
+bare TCP program showed why: the tunnels between these machines slow down with their number. Among 208 a server took in 170 to 210 MB/s. The very same
+servers took 300 to 720 MB/s a minute later, with the clients' machines gone. A round is 6.1 GB, so it needed more than the whole period.
+
+That should have cost a fifth of the crowd, not nine tenths. We capped each server at 1.6 Gbit/s on 33 machines, which collapsed in the same way, and tried:
+
+| 50,000 clients, one run each | participants in rounds 2, 3, 4 (and 5) | published |
+| --- | --- | --- |
+| as it was (29b6edc) | 18,868; 15,552; 0; 0 | none |
+| fewer handshakes (46dd856) | 23,389; 7,731; 8,647; 16,442 | none |
+| and forwards stop after 2.5 s without a block | 32,742; 24,385; 26,036 | 2 of 3 |
+| instead, their pace is cut after 1.5 s | 31,024; 32,507; 34,955 | all |
+| the same after 2.5 s | 31,263; 27,319; 37,004; 38,143 | all |
+| both, after 2.5 s | 36,949; 38,354; 39,208; 39,773 | all |
+| the same, as committed (2eb01c6) | 33,480; 35,639; 40,446 | all |
+| both, after 5 s (c4bfe2e), on other machines | 39,853; 29,181 | both, and then we stopped it |
+
+The link could carry about 43,000. When the cap was lifted, the very next round had its whole crowd and took 1.9 s. The variants between were 2eb01c6 with one half switched off.
+
+**Our first guess was the handshakes, and it was at best half right.** Servers were using four cores and taking in almost nothing. A client whose offer was declined
+went round all seven every few seconds, 30 to 42 handshakes a round in the simulated world; it now stops at four busy servers, and makes 5 or 6. Servers also spread out
+the news of a stall. That took a third off the connections on the capped link, and did not save one round.
+
+**The log was starving.** It had made 66 blocks in three minutes, on links that were full of fragments the whole time. Everything was delivered, and
+nobody was admitted. So we built what we had rejected above: forwards yield when blocks stop.
+
+**And the reason for rejecting it was right.** With the threshold at 2.5 s, `wide` *failed* on a poor set of machines: with one server wiped and a liar away, the five
+that were left sent a third of their usual rate, and the next round aborted with 24,906 participants. Two absent proposers under load can make gaps of that length.
+We did not record the gaps, so that cause is inferred. In the same rounds the quick peers were a liar and a server without its sealing key, so thousands of forwards to two
+slow, needed servers were dropped, and came back as repairs. Now (c4bfe2e) forwards yield only in a stall, when the server takes no uploads anyway, and an
+entry keeps a whole round's forwards for a slow peer. That lets a paused peer cost 2.3 GB, where it cost 0.6.
+
+**We do not know that this cured it.** `wide` then passed, but on good machines. A run with three links capped like the poor ones was stopped before the period that had failed.
+
+A review of the first version also found that two liars could turn one second of backlog into a missed round, by cutting an upload just then, so that four
+servers were busy (5 of 20 schedules); and that they could take most of a cut pace with requests for repair. Both are closed (7a43b5f).
+
+Still not built: a limit on *uploads*. While clients were sending, they alone filled the capped link.

@@ -22,8 +22,8 @@ server would have to share its sums again and prove that it multiplied honestly;
 work (Boneh, Boyle, Corrigan-Gibbs, Gilboa and Ishai, 2019). We would first build the nine-server version, which needs no new proof, to
 learn the true costs, and ask the federation whether it would sooner find two more members than trust one more proof.
 
-Before that, two small things: leave unchanged sealing keys out of what a client downloads (8.5 KB a round), and let a client that only
-lends cover skip the posts. The second is safe only if it could never be told from a source, so it probably is not.
+A smaller step would be to let a client that only lends cover skip the posts. That is safe only if it could never be told from a source, so it
+probably is not.
 
 ## Colluders who jam cells
 
@@ -45,5 +45,6 @@ before the first idea was ready.
 
 ## After those
 
+- Admitting uploads no faster than a server's link can carry them ([full-links.md](full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all)).
 - Replacing a member without founding a new federation.
 - An outside review, the lattice estimator on the pad, and a report to CometBFT of the [twin blocks](review-ordering.md).

@@ -82,4 +82,12 @@ The drill's texts are random letters and shrink by 42%; a thousand pieces of thi
 which takes a client from about its target of 4 ms to well over it. We kept the compression because bytes come second among our numbers, and
 a millisecond in 30 s is not among them. Zstandard would probably decode faster, but it would be one more library that a source must trust.
 Bounding the output was not enough: an independent reading found that 4 MB of empty blocks held a client up for over half a second, so the
-input is bounded too. The sealing keys, 8.5 KB of every round and most of a quiet one, do not compress, and could be left out when unchanged. We have not done that.
+input is bounded too. The sealing keys, 8.5 KB of every round and most of a quiet one, do not compress, and could be left out when unchanged.
+
+## Leaving out the sealing keys
+
+We then did (29b6edc), with no change to the record and no new message. DEFLATE takes a preset dictionary, and we use the first 9 KiB of the last round on the same
+connection, which hold the keys. A client that has just connected gets them whole. We had thought of naming keys by hash in the terms, but then a client would need a
+way to ask for one that it lacks, and an entry could see which it lacked.
+
+Servers replace a key every ten rounds, so this should save about 7.5 KB of 8.5. A client's download in `smoke` is now 5.3 KB a round, which is less than the keys alone were.

@@ -92,3 +92,15 @@ the conditional jumps come from loops, bounds and public values. One branch pick
 - **The passphrase lock.** Argon2id as RFC 9106 recommends, with the flag and salt authenticated, and random nonces far below their limit.
 
 Not examined: CometBFT, the ledger's snapshots, the standard library's own timing, and code compiled for other processors than amd64.
+
+## A second reading
+
+At 885edb9, after the client's rules had moved, by someone who had not read the above first. It found nothing new in labels, randomness, the order of openings, the
+constant-time code or erasure, and no way to tell a post from none. It did not reach the assembly, measured timing, or the pad's estimate. It found three attacks on progress:
+
+- **A liar could herd clients to itself.** A server asked for one late record stayed a helper for as long as it claimed to have more. By delivering each record first it
+  made the client shun one honest entry after another. Helpers now go after two current records (885edb9).
+- **Two liars could draw out a repair** ([straggler.md](straggler.md#the-fix-had-a-hole)).
+- **With a third server down, two that stop reading fill the forward queues.** That is beyond the budget, and is now in the threat model.
+
+Nothing tested that the client really restarts itself with freed memory overwritten. A test does now.
