@@ -252,10 +252,7 @@ func TestForwardsWaitForASilentLog(t *testing.T) {
 	})
 	g.stop(5, 6, 7)
 	g.until("the log has stalled", func() bool { return g.status(1).State == server.LogStalled })
-	conn.Send(&wire.Ciphertext{Words: sub.Ciphertext})
-	for _, packet := range sub.Packets {
-		conn.Send(&wire.Packet{Sealed: packet})
-	}
+	sendBody(conn, sub)
 	if time.Sleep(time.Second); forwarded.Load() {
 		t.Error("the entry forwards while the log is silent")
 	}

@@ -348,12 +348,16 @@ func (s *source) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply
 	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
 	reply := expect[*wire.Answer](s.g.t, conn).Reply
 	if reply == wire.Send {
-		conn.Send(&wire.Ciphertext{Words: sub.Ciphertext})
-		for _, packet := range sub.Packets {
-			conn.Send(&wire.Packet{Sealed: packet})
-		}
+		sendBody(conn, sub)
 	}
 	return conn, reply
+}
+
+func sendBody(conn wire.Conn, sub *submission.Submission) {
+	conn.Send(&wire.Ciphertext{Words: sub.Ciphertext})
+	for _, packet := range sub.Packets {
+		conn.Send(&wire.Packet{Sealed: packet})
+	}
 }
 
 // upload offers until server n is in a state to decide.

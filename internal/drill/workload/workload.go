@@ -44,8 +44,8 @@ type Slow struct {
 	KbitS float64 `json:"kbit_s"`
 }
 
-// Thin caps what one server can take in from the others. That is no fault: the
-// server is held to every promise.
+// Thin caps what one server can take in from the others. The checker does not
+// excuse that server, so the cap must leave it enough for a round.
 type Thin struct {
 	Server int     `json:"server"`
 	MbitS  float64 `json:"mbit_s"`
