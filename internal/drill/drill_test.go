@@ -160,6 +160,9 @@ func attacks(t *testing.T, _ *report.Report, x *history.Index) {
 	}
 }
 
+// jam makes sure that the drill reached what it is for. Honest cells are drawn by
+// the real client, so no seed decides this. The gangs cover 60 of a lane's 89 cells
+// for two rounds, and of its 118 for four: all 300 posts escape once in 10⁹ runs.
 func jam(t *testing.T, _ *report.Report, x *history.Index) {
 	for _, post := range x.Posts {
 		for _, retry := range post.Retried {

@@ -36,6 +36,12 @@ func (f *forgery) make() []*submission.Submission {
 			e.Cells[lane] = field.Word(1 + f.plot.IntN(f.scheme.Shape.Width))
 		}
 		return []*submission.Submission{f.honest(e)}
+	case "blanket":
+		e := f.post()
+		for lane := range e.Cells {
+			e.Cells[lane] = field.Word(1 + f.Gang/3%f.scheme.Shape.Width) // no two gangs waste a cell on each other
+		}
+		return []*submission.Submission{f.honest(e)}
 	case "spam":
 		return []*submission.Submission{f.honest(f.post())}
 	}

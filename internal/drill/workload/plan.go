@@ -173,11 +173,11 @@ type Attacker struct {
 	Member int // its place in that gang
 }
 
-// Attackers lists the attackers: in pairs for "cancel", in threes for "collide".
+// Attackers lists the attackers: in pairs for "cancel", in threes for "collide" and "blanket".
 func (w *Workload) Attackers() []Attacker {
 	var all []Attacker
 	for _, a := range w.Attacks {
-		size := max(map[string]int{"cancel": 2, "collide": 3}[a.Kind], 1)
+		size := max(map[string]int{"cancel": 2, "collide": 3, "blanket": 3}[a.Kind], 1)
 		for i := range a.Clients {
 			index, member := w.Clients+len(all), i%size
 			all = append(all, Attacker{a, index, index - member, member})

@@ -70,7 +70,7 @@ type Fault struct {
 // The kinds of attack and of fault.
 var (
 	Convictable = []string{"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
-	Harmless    = []string{"bad-shares", "split", "replay", "cancel", "collide", "spam", "flood"}
+	Harmless    = []string{"bad-shares", "split", "replay", "cancel", "collide", "blanket", "spam", "flood"}
 	Benign      = []string{"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "full-disk", "skew"}
 	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry"}
 )
