@@ -28,7 +28,7 @@ repair hides this. We put a bad record before the sound one on all seven, which 
 come out, although its seeds were on every disk. Now only the bad record is lost.
 
 The usual way to find the next record, a search for a length and checksum that agree, was not built. A client chooses its seeds, so
-it could hide a record in them. All the records of one spool have one size, so `spool.Mend` looks only where a record must begin.
+it could hide a record in them. All the records of one spool have one size, so `spool.Open` looks only where a record must begin.
 
 ## What is left
 

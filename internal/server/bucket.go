@@ -2,14 +2,12 @@ package server
 
 import (
 	"encoding/binary"
-	"path/filepath"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/audit"
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/pad"
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/server/spool"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -134,12 +132,12 @@ func (r *round) addKeys(held []*holding) pad.Key {
 
 func (r *round) loadSums() (err error) {
 	var records [][]byte
-	if r.sumsFile, records, err = spool.Open(filepath.Join(r.dir, "sums")); err != nil {
+	if r.sumsFile, records, err = r.openSpool("sums", 4+field.WordSize*r.scheme.FragmentLen()); err != nil {
 		return err
 	}
 	r.savedSums = map[int]field.Vector{}
 	for _, record := range records {
-		if sum, err := field.Parse(record[min(4, len(record)):], r.scheme.FragmentLen()); err == nil {
+		if sum, err := field.Parse(record[4:], r.scheme.FragmentLen()); err == nil {
 			r.savedSums[int(binary.BigEndian.Uint32(record))] = sum
 		}
 	}

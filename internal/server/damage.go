@@ -9,10 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/spool"
-	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
 // A server mends a damaged data folder by itself. But a disk that has lost data
@@ -94,20 +92,11 @@ func (s *server) checkAgainstLedger() {
 	}
 }
 
-// mendSpools must run before the round's spools are opened. The sizes are those
-// of the records that saveHeld and sumBucket write.
-func (r *round) mendSpools() error {
-	for name, size := range map[string]int{
-		"held": submission.HeaderSize + submission.SeedsSize,
-		"sums": 4 + field.WordSize*r.scheme.FragmentLen(),
-	} {
-		lost, err := spool.Mend(filepath.Join(r.dir, name), size)
-		if lost > 0 {
-			r.warnOfDamage(fmt.Sprintf("%d of the records in the file %s failed their checksums", lost, name))
-		}
-		if err != nil {
-			return err
-		}
+// openSpool opens one of the round's spools, and reports any damage to it.
+func (r *round) openSpool(name string, size int) (*spool.Spool, [][]byte, error) {
+	file, records, lost, err := spool.Open(filepath.Join(r.dir, name), size)
+	if lost > 0 {
+		r.warnOfDamage(fmt.Sprintf("%d of the records in the file %s failed their checksums", lost, name))
 	}
-	return nil
+	return file, records, err
 }

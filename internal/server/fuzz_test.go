@@ -36,7 +36,7 @@ func FuzzRoundFiles(f *testing.F) {
 		for _, name := range []string{"held", "sums"} {
 			path := filepath.Join(dir, name)
 			os.WriteFile(path, framed, 0o600) // and not Append, whose syncs would starve the fuzzer
-			if _, records, _ := spool.Open(path); len(records) != 1 {
+			if _, records, _, _ := spool.Open(path, len(record)); len(records) != 1 {
 				t.Fatalf("%s has %d records", name, len(records))
 			}
 		}

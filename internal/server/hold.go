@@ -2,14 +2,12 @@ package server
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/server/spool"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -167,7 +165,7 @@ func (r *round) saveHeld(batch []*holding) error {
 // promises a fragment too. A later record of a client replaces an earlier one.
 func (r *round) loadHeld() (err error) {
 	var records [][]byte
-	if r.heldFile, records, err = spool.Open(filepath.Join(r.dir, "held")); err != nil {
+	if r.heldFile, records, err = r.openSpool("held", submission.HeaderSize+submission.SeedsSize); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -181,9 +179,6 @@ func (r *round) loadHeld() (err error) {
 }
 
 func parseHeld(record []byte) (submission.Held, bool) {
-	if len(record) != submission.HeaderSize+submission.SeedsSize {
-		return submission.Held{}, false
-	}
 	header, err := submission.ParseHeader(record[:submission.HeaderSize])
 	seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record[submission.HeaderSize:]))
 	return submission.Held{Header: header, Seeds: seeds}, err == nil

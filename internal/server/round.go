@@ -106,9 +106,6 @@ func (r *round) run() {
 
 // load reads what an earlier run saved of the round.
 func (r *round) load() error {
-	if err := r.mendSpools(); err != nil {
-		return err
-	}
 	if err := r.loadHeld(); err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@
 // A record is its length, its CRC-32C and its bytes. Whatever follows the last
 // sound record is taken for an append that a crash tore, which was never
 // confirmed, and is overwritten. What comes before it can only have been
-// damaged: see [Mend].
+// damaged: see [Open].
 package spool
 
 import (
@@ -33,66 +33,36 @@ type Spool struct {
 	end int64 // just after the last synced record
 }
 
-// Open returns the spool at path, and its records as far as the first that is
-// not sound. It writes nothing.
-func Open(path string) (*Spool, [][]byte, error) {
-	data, err := read(path)
-	if err != nil {
-		return nil, nil, err
+// Open returns the spool at path and its sound records, each of size bytes. It
+// takes the damaged ones out of the file, and counts them. It writes nothing to a
+// spool that is only torn.
+func Open(path string, size int) (s *Spool, records [][]byte, lost int, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, 0, err
 	}
-	records, end := parse(data)
-	return &Spool{path: path, end: int64(end)}, records, nil
+	if records, lost = parse(data, size); lost > 0 {
+		if err := durable.WriteFile(path, encode(records)); err != nil {
+			return nil, nil, lost, err
+		}
+	}
+	return &Spool{path: path, end: int64(len(records) * (headerSize + size))}, records, lost, nil
 }
 
-// Mend takes the damaged records out of a spool that is not open, and counts
-// them. Otherwise each would cost all the confirmed records after it. It leaves
-// alone a spool that is only torn.
-//
-// Every record must be size bytes long. A damaged length cannot say where the next
-// begins, and a search might find one that a client had hidden in its seeds.
-func Mend(path string, size int) (lost int, err error) {
-	data, err := read(path)
-	if err != nil {
-		return 0, err
-	}
-	records, end := parse(data)
+// parse returns the sound records, and how many unsound ones come before the last.
+// It looks only where a record must begin. A damaged length cannot say where the
+// next is, and a search might find one that a client had hidden in its seeds.
+func parse(data []byte, size int) (records [][]byte, lost int) {
 	unsound := 0
-	for slot := range slices.Chunk(data[end:], headerSize+size) {
-		if found, n := parse(slot); len(found) == 1 && n == headerSize+size {
-			records, lost = append(records, found[0]), unsound
+	for slot := range slices.Chunk(data, headerSize+size) {
+		if len(slot) == headerSize+size && binary.BigEndian.Uint32(slot) == uint32(size) &&
+			binary.BigEndian.Uint32(slot[4:]) == crc32.Checksum(slot[headerSize:], castagnoli) {
+			records, lost = append(records, slot[headerSize:]), unsound
 		} else {
 			unsound++
 		}
 	}
-	if lost == 0 {
-		return 0, nil
-	}
-	return lost, durable.WriteFile(path, encode(records))
-}
-
-func read(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return data, err
-}
-
-// parse returns the sound records at the start of data, and where they end.
-func parse(data []byte) (records [][]byte, end int) {
-	for rest := data; len(rest) > headerSize; rest = data[end:] {
-		size := uint64(binary.BigEndian.Uint32(rest))
-		if size == 0 || size > uint64(len(rest)-headerSize) {
-			break
-		}
-		record := rest[headerSize:][:size:size]
-		if crc32.Checksum(record, castagnoli) != binary.BigEndian.Uint32(rest[4:]) {
-			break
-		}
-		records = append(records, record)
-		end += headerSize + len(record)
-	}
-	return records, end
+	return records, lost
 }
 
 func encode(records [][]byte) []byte {
@@ -109,8 +79,8 @@ func encode(records [][]byte) []byte {
 	return data
 }
 
-// Append adds records, none of them empty. They are on disk if it returns nil.
-// After an error it may be called again, and writes to the same place.
+// Append adds records of the size given to [Open]. They are on disk if it returns
+// nil. After an error it may be called again, and writes to the same place.
 func (s *Spool) Append(records ...[]byte) error {
 	data := encode(records)
 	s.mu.Lock()

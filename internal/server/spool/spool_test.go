@@ -9,11 +9,12 @@ import (
 	"testing"
 )
 
+// reopen opens a spool of three-letter words, which must not be damaged.
 func reopen(t *testing.T, path string) (*Spool, string) {
 	t.Helper()
-	s, records, err := Open(path)
-	if err != nil {
-		t.Fatal(err)
+	s, records, lost, err := Open(path, 3)
+	if lost > 0 || err != nil {
+		t.Fatalf("%d lost, %v", lost, err)
 	}
 	return s, string(bytes.Join(records, []byte(" ")))
 }
@@ -21,16 +22,16 @@ func reopen(t *testing.T, path string) (*Spool, string) {
 // A crash can leave any part of an append, or zeros or rubbish in its place.
 func TestTornAppendLosesOnlyItself(t *testing.T) {
 	confirmed := encode([][]byte{[]byte("one"), []byte("two")})
-	torn := encode([][]byte{[]byte("a record that was never confirmed")})
+	torn := encode([][]byte{[]byte("six")})
 	for n := range torn {
-		for _, filler := range [][]byte{nil, make([]byte, len(torn)-n), bytes.Repeat([]byte{0xff}, len(torn)-n)} {
+		for _, filler := range [][]byte{nil, make([]byte, len(torn)-n), make([]byte, 40), bytes.Repeat([]byte{0xff}, len(torn)-n), bytes.Repeat([]byte{0xff}, 40)} {
 			path := filepath.Join(t.TempDir(), "spool")
-			os.WriteFile(path, bytes.Join([][]byte{confirmed, torn[:n], filler}, nil), 0o600)
+			os.WriteFile(path, slices.Concat(confirmed, torn[:n], filler), 0o600)
 			s, _ := reopen(t, path)
-			if err := s.Append([]byte("three")); err != nil {
+			if err := s.Append([]byte("ten")); err != nil {
 				t.Fatal(err)
 			}
-			if _, got := reopen(t, path); got != "one two three" {
+			if _, got := reopen(t, path); got != "one two ten" {
 				t.Fatalf("torn at %d: %q", n, got)
 			}
 		}
@@ -41,7 +42,7 @@ func TestAppendAfterFailure(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "round")
 	s, _ := reopen(t, filepath.Join(dir, "spool"))
 	os.WriteFile(dir, nil, 0o600) // in the folder's way
-	if s.Append([]byte("lost")) == nil {
+	if s.Append([]byte("six")) == nil {
 		t.Fatal("an append that could not be written was confirmed")
 	}
 	os.Remove(dir)
@@ -54,10 +55,19 @@ func TestAppendAfterFailure(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(encode([][]byte{[]byte("one"), []byte("two")}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if records, end := parse(data); !bytes.Equal(encode(records), data[:end]) {
-			t.Fatal("the records do not encode back")
+	f.Add(encode([][]byte{[]byte("one"), []byte("two")}), uint8(3))
+	f.Fuzz(func(t *testing.T, data []byte, size uint8) {
+		records, lost := parse(data, int(size))
+		slots := slices.Collect(slices.Chunk(data, headerSize+int(size)))[:len(records)+lost]
+		for _, record := range records {
+			at := slices.IndexFunc(slots, func(slot []byte) bool { return bytes.Equal(slot, encode([][]byte{record})) })
+			if at < 0 {
+				t.Fatal("the records do not encode back")
+			}
+			slots = slots[at+1:]
+		}
+		if len(slots) > 0 {
+			t.Fatal("a torn end was counted as lost")
 		}
 	})
 }
@@ -72,10 +82,10 @@ func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
 		data, hit := slices.Clone(sound), at/(headerSize+3)
 		data[at] ^= 0x10
 		os.WriteFile(path, data, 0o600)
-		if lost, err := Mend(path, 3); err != nil || (lost == 1) != (hit < 3) {
-			t.Fatalf("damaged at %d: %d lost, %v", at, lost, err)
+		s, records, lost, err := Open(path, 3)
+		if err != nil || len(records) != 3 || (lost == 1) != (hit < 3) {
+			t.Fatalf("damaged at %d: %q, %d lost, %v", at, records, lost, err)
 		}
-		s, _ := reopen(t, path)
 		if err := s.Append([]byte("new")); err != nil {
 			t.Fatal(err)
 		}
@@ -95,7 +105,7 @@ func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
 		for _, torn := range [][]byte{confirmed[:n], append(make([]byte, n+4), confirmed[min(n+4, len(confirmed)):]...)} {
 			data := slices.Concat(confirmed, torn)
 			os.WriteFile(path, data, 0o600)
-			lost, err := Mend(path, len(record))
+			_, _, lost, err := Open(path, len(record))
 			if after, _ := os.ReadFile(path); lost > 0 || err != nil || !bytes.Equal(after, data) {
 				t.Fatalf("torn at %d: %d lost, %v", n, lost, err)
 			}
