@@ -1,0 +1,94 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A sink counts the messages that are sent to it.
+type sink struct {
+	wire.Conn
+	sent atomic.Int64
+}
+
+func (s *sink) Send(wire.Message) error { s.sent.Add(1); return nil }
+
+// The delays are random, but the chance that half of 400 fall in one tenth of
+// their range is below 2^-250.
+func TestNewsOfAStallIsSpreadOut(t *testing.T) {
+	const crowd = 400
+	synctest.Test(t, func(t *testing.T) {
+		fed := federationtest.New(federationtest.Options{Period: 30 * time.Second}).Federation
+		s := &server{Config: Config{Now: time.Now}, fed: fed, chain: newChain(fed, nil), archive: must.Get(archive.Open(t.TempDir(), fed))}
+		defer s.archive.Close()
+		clients := new(sink)
+		for range crowd {
+			go (&session{s: s, conn: clients}).speak(t.Context())
+		}
+		// toldIn returns how many more clients have had a status after d.
+		toldIn := func(d time.Duration) int64 {
+			time.Sleep(d)
+			synctest.Wait()
+			return clients.sent.Swap(0)
+		}
+		stall := func(stalled bool) { s.stalled.Store(stalled); s.news.Ring() }
+		toldIn(0) // the greetings
+
+		stall(true)
+		told := int64(0)
+		for tenth := range 10 {
+			n := toldIn(fed.Period / 4 / 10)
+			if told += n; n >= crowd/2 {
+				t.Errorf("%d of %d clients were told in tenth %d of a quarter period", n, crowd, tenth+1)
+			}
+		}
+		if told != crowd {
+			t.Errorf("after a quarter of a period, %d of %d clients know of the stall", told, crowd)
+		}
+		stall(false)
+		if n := toldIn(0); n != crowd {
+			t.Errorf("%d of %d clients were told at once that it was over", n, crowd)
+		}
+
+		stall(true)
+		told = toldIn(fed.Period / 4 / 10)
+		stall(false)
+		if n := toldIn(fed.Period); n != told {
+			t.Errorf("%d clients had heard of a short stall, and %d were told something after it", told, n)
+		}
+	})
+}
+
+// A greedy peer asks for 2,000 fragments at once, and then a modest one for 100.
+func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &round{s: &server{uplink: newUplink(0)}, ctx: t.Context()}
+		r.s.uplink.pace.SetLimit(slowestPace)
+		fragment := make(field.Vector, 10_000)
+		ask := func(peer, fragments int, conn wire.Conn) (requests *sync.WaitGroup) {
+			r.s.peers[peer-1].init()
+			requests = new(sync.WaitGroup)
+			for range fragments {
+				requests.Go(func() { r.sendFragment(peer, conn, &wire.Held{Fragment: fragment}, fragment) })
+			}
+			synctest.Wait()
+			return requests
+		}
+		var greedy, modest sink
+		defer ask(2, 2000, &greedy).Wait()
+		before := greedy.sent.Load()
+		ask(3, 100, &modest).Wait()
+		if meanwhile := greedy.sent.Load() - before; modest.sent.Load() != 100 || meanwhile < 50 || meanwhile > 200 {
+			t.Errorf("one peer got %d fragments while the other got %d", meanwhile, modest.sent.Load())
+		}
+	})
+}
