@@ -47,7 +47,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		next, err := nextRound(ctx, reader)
 		// A follower can wait out an outage, unless it must know where to start.
 		if err != nil && (!follow || cmd.Flags().Changed("last") || errors.Is(err, record.ErrOtherFederation)) {
-			return explainRead(err)
+			return source.explain(err)
 		}
 		if cmd.Flags().Changed("last") {
 			from = next - min(next, *last)
@@ -65,7 +65,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		for n := from; n < next; n++ {
 			round, err := reader.Round(ctx, n)
 			if err != nil {
-				return explainRead(err)
+				return source.explain(err)
 			}
 			if err := show(round); err != nil {
 				return err
@@ -98,13 +98,15 @@ func followRounds(ctx context.Context, reader *bulletin.Reader, from uint64, sho
 	return nil
 }
 
-// explainRead neutralises err, parts of which a server may have chosen.
-func explainRead(err error) error {
+// explain neutralises err, parts of which a server may have chosen.
+func (s *BulletinFlags) explain(err error) error {
 	switch {
 	case errors.Is(err, record.ErrOtherFederation):
 		return errors.New("these servers publish another federation's bulletin: check that you have the right federation file")
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted before the newest round")
+	case len(s.servers) > 0:
+		return fmt.Errorf("cannot read the bulletin there (%s): name another server, or leave out --server to ask all seven", plain.Text(err.Error()))
 	}
 	return fmt.Errorf("cannot read the bulletin (%s): check your connection, or name a server or mirror with --server", plain.Text(err.Error()))
 }
