@@ -33,12 +33,12 @@ func (s *site) await(r *http.Request) error {
 	name, _, _ := strings.Cut(r.PathValue("round"), ".")
 	n, numbered := parseNumber(name)
 	wait := r.URL.Query().Get("wait")
-	if !numbered || wait == "" || n < s.source.Next() {
-		return nil
-	}
 	seconds, ok := parseNumber(wait)
-	if !ok {
+	if !ok && wait != "" {
 		return problem{http.StatusBadRequest, "wait must be a whole number of seconds."}
+	}
+	if !ok || !numbered || n < s.source.Next() {
+		return nil
 	}
 	select {
 	case s.waiting <- struct{}{}:
