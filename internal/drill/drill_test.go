@@ -162,7 +162,8 @@ func attacks(t *testing.T, _ *report.Report, x *history.Index) {
 
 // jam makes sure that the drill reached what it is for. Honest cells are drawn by
 // the real client, so no seed decides this. The gangs cover 60 of a lane's 89 cells
-// for two rounds, and of its 118 for four: all 300 posts escape once in 10⁹ runs.
+// for the first 50 posts, and of its 118 for the rest, and a post is caught if all five
+// of its cells are covered. All 300 escape less than once in 10⁷ runs.
 func jam(t *testing.T, _ *report.Report, x *history.Index) {
 	for _, post := range x.Posts {
 		for _, retry := range post.Retried {
