@@ -26,6 +26,7 @@ type network struct {
 type socket struct {
 	close   context.CancelFunc
 	writers *sync.WaitGroup
+	deliver func(wire.Message, error) (more bool)
 
 	mu    sync.Mutex
 	conn  wire.Conn      // nil while dialling
@@ -36,7 +37,7 @@ type socket struct {
 func (n *network) Dial(l *session.Link, server, try int) session.Socket {
 	ctx, cancel := context.WithCancel(n.ctx)
 	k, addresses := &socket{close: cancel, writers: &n.goroutines}, n.addresses(server)
-	deliver := func(m wire.Message, err error) (more bool) {
+	k.deliver = func(m wire.Message, err error) (more bool) {
 		select {
 		case n.arrivals <- session.Arrival{Link: l, Message: m, Err: err}:
 			return err == nil
@@ -47,14 +48,14 @@ func (n *network) Dial(l *session.Link, server, try int) session.Socket {
 	n.goroutines.Go(func() {
 		conn, err := n.connect(ctx, k, server, addresses[try%len(addresses)])
 		if err != nil {
-			deliver(nil, err)
+			k.deliver(nil, err)
 			return
 		}
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		k.start(conn)
 		for more := true; more; {
-			more = deliver(conn.Receive(record.MaxRound + wire.Small))
+			more = k.deliver(conn.Receive(record.MaxRound + wire.Small))
 		}
 	})
 	return k
@@ -63,7 +64,7 @@ func (n *network) Dial(l *session.Link, server, try int) session.Socket {
 func (n *network) connect(ctx context.Context, k *socket, server int, address string) (wire.Conn, error) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := n.dial(ctx, network, address)
-		return &meter{conn, n.Client, k}, err
+		return &meter{Conn: conn, client: n.Client, socket: k}, err
 	}
 	conn, err := wire.Dial(ctx, dial, address, n.id.Key, n.fed.Server(server).Identity)
 	if err == nil && n.hooks.Conn != nil {
@@ -119,11 +120,17 @@ type meter struct {
 	net.Conn
 	client *Client
 	socket *socket
+	untold int // bytes read that the session has not heard of
 }
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.Conn.Read(p)
 	m.client.received.Add(int64(n))
+	for m.untold += n; m.untold >= session.Chunk; m.untold -= session.Chunk {
+		if !m.socket.deliver(nil, nil) {
+			return n, net.ErrClosed // now, and not when the closing has caught up
+		}
+	}
 	return n, err
 }
 

@@ -76,6 +76,9 @@ type manner struct {
 	dawdle   time.Duration // before answering an offer
 	status   func(*wire.Status)
 	reply    *wire.Reply
+
+	floods       wire.Message // is sent whenever it has nothing to say
+	hangsUpAfter int          // bytes sent on a connection
 }
 
 const clientNumber = 77
@@ -339,6 +342,7 @@ type server struct {
 	ctx context.Context
 
 	repeats submission.Repeats
+	written int
 
 	// Under the world's lock.
 	out       []wire.Message
@@ -354,6 +358,16 @@ func (s *server) Read(p []byte) (int, error) {
 	s.await(s.ctx, func() bool { m = s.manner[s.n]; return !m.paused })
 	sleep(s.ctx, m.slowRead)
 	return s.Conn.Read(p)
+}
+
+func (s *server) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	most := s.manner[s.n].hangsUpAfter
+	s.mu.Unlock()
+	if s.written += len(p); most > 0 && s.written > most {
+		return 0, errors.New("hung up")
+	}
+	return s.Conn.Write(p)
 }
 
 func (s *server) run() {
@@ -407,6 +421,8 @@ func (s *server) say() (m wire.Message) {
 		return &wire.Receipt{Round: header.Round, Bytes: tree.Receipt(0, signatures).Bytes()}
 	case manner.chatty:
 		return &wire.Round{Bytes: s.log.Rounds[0].Bytes()}
+	case s.following:
+		return manner.floods
 	}
 	return nil
 }

@@ -121,9 +121,30 @@ new records, on all its links together, and is shunned at the fourth. CPU in the
 | the same, before a round of 3.3 MB | 1.23 s | 0.16 to 0.18 s |
 | plain rounds of 3.3 MB, hanging up likewise | 0.15 s | 0.17 to 0.22 s |
 
-The last row is not mended, and is about 80 MB. Counting all messages by server, not by link, would mend it. But in a long stall honest servers' greetings
+The last row is about 80 MB, and was [mended only later](#wasted-bytes). Counting all messages by server, not by link, would have mended it. But in a long stall honest servers' greetings
 would then add up until they were shunned, and the crowd would go to the quiet liars.
 
 **A client that woke** reported a stall, because a record was two periods overdue: it had not been there to take it. It now waits a period
 after waking, unless the servers themselves say so. **`status`** now says when the newest round was aborted for too small a crowd. **A post of only
 spaces** is refused by `post` and by the page; the protocol and the package `client` still allow one.
+
+## Wasted bytes
+
+The 80 MB above was too low. Only a Round was charged its length, so a receipt of 4 MiB for some other round cost a 512th of the allowance, and a message
+that never ended cost nothing. That also ruled out our first idea, to leave an entry whose rounds are unasked for or do not advance. So the client now counts
+what it reads, below TLS, against the server. It counts whole chunks of 16 KiB, which a greeting never fills: a long stall adds nothing up.
+
+Each new record lets *every* server off one copy. With only its sender let off, a liar who came first had the honest entry shunned; with every count set
+back to zero at each record, the liars wasted as much as before on unfinished messages. The tests fail either way. The limit stayed at 16 MiB, which an honest server that
+is streaming old records may need when the client skips.
+
+What a client received in 20 simulated rounds, with its first two choices hostile (honest service is 0.2 MiB); one run before and 30 after:
+
+| the two send, and then hang up | before | after |
+| --- | --- | --- |
+| plain rounds of 2 MB, 15 MiB a connection | 521 MiB | 32.4 MiB at most |
+| stray receipts of 1 MiB, 100 MiB a connection | 5,561 MiB | 32.3 MiB |
+| 3 MiB of a message that never ends | 106 MiB | 32.5 MiB at most |
+
+Our first build failed its test once, at 34.1 MiB: the reader went on after the session had hung up, until the closing caught up with it. It now stops at once.
+[The threat model](../docs/threat-model.md) lists what is still not counted.

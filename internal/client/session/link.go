@@ -13,6 +13,7 @@ type peer struct {
 	link   *Link // or nil
 	sample sample
 
+	waste    int // bytes that it has sent, less a copy of each record since
 	deflated int // rounds that it has sent so, since the last new record from anyone
 
 	trouble  error     // what went wrong there last, or nil
@@ -30,9 +31,9 @@ type Link struct {
 	peer   *peer
 	opened time.Time
 
-	status  *wire.Status // the latest; nil until the server has greeted us
-	refusal error        // its reply to our enrolment
-	spent   int          // of its allowance, since the last new record
+	status   *wire.Status // the latest; nil until the server has greeted us
+	refusal  error        // its reply to our enrolment
+	messages int          // since it last brought a new record
 
 	// For submit.go.
 	exchange  exchange

@@ -52,7 +52,11 @@ func (s *Session) follow(l *Link) {
 }
 
 // onRound takes in the next record, or the one that the client asked to skip to.
-func (s *Session) onRound(l *Link, encoded []byte) error {
+func (s *Session) onRound(l *Link, m *wire.Round) error {
+	encoded, err := l.inflater.Inflate(m, record.MaxRound)
+	if err != nil {
+		return err
+	}
 	r, err := record.ParseRound(encoded)
 	if err != nil {
 		return err
@@ -65,9 +69,11 @@ func (s *Session) onRound(l *Link, encoded []byte) error {
 		return err
 	}
 	s.want, s.crowd = r.Number+1, r.Participants
-	l.spent = 0
+	l.messages = 0
+	// Every server is let off a copy, and a chunk for TLS and the round's receipt. Or
+	// liars who came first with each record could have honest servers shunned.
 	for _, p := range s.peers {
-		p.deflated = 0
+		p.waste, p.deflated = max(p.waste-len(encoded)-Chunk, 0), 0
 	}
 	s.judgeEntry(l, r)
 	s.queue.Settle(r, s.whyMissing(r))

@@ -27,8 +27,9 @@ import (
 
 // A Network reaches the servers. Neither it nor its sockets ever block.
 type Network interface {
-	// Dial starts a connection. Each message from it, and the error that ends it,
-	// is to come back as an [Arrival] for l. Each try has the server's next address.
+	// Dial starts a connection. Each message from it, each [Chunk] of bytes and the
+	// error that ends it is to come back as an [Arrival] for l. Each try has the
+	// server's next address.
 	Dial(l *Link, server, try int) Socket
 }
 
@@ -41,12 +42,18 @@ type Socket interface {
 	Close()
 }
 
-// An Arrival is a message from a link, or the error that ended it.
+// An Arrival is a message from a link, or the error that ended it. With neither,
+// it says that one more [Chunk] has been read from the link.
 type Arrival struct {
 	Link    *Link
 	Message wire.Message
 	Err     error
 }
+
+// Chunk is the unit in which bytes are counted. They are counted as they are read,
+// below TLS, because a server can pad a message or never finish it. A greeting is
+// less than a chunk, so that those of a long stall do not add up.
+const Chunk = 16 << 10
 
 // A Queue holds the posts. No result of its methods may show whether it has any.
 type Queue interface {
@@ -179,55 +186,48 @@ func (s *Session) between(low, high time.Duration) time.Duration {
 }
 
 func (s *Session) receive(a Arrival) {
-	l, err := a.Link, a.Err
-	if !l.open() {
-		return // none, or closed since
-	}
-	if err == nil {
-		err = s.handle(l, a.Message)
-	}
-	if err != nil {
+	switch l := a.Link; {
+	case !l.open(): // none, or closed since
+	case a.Err != nil:
+		s.drop(l)
+	case !l.afford(a.Message):
+		// It may yet be the only one that can be reached, so leave room for a record.
+		l.peer.waste, l.peer.deflated = min(l.peer.waste, maxWaste-record.MaxRound), 0
+		s.shun(l.peer)
+		s.drop(l)
+	case a.Message != nil && s.handle(l, a.Message) != nil:
 		s.drop(l)
 	}
 }
 
-// Between two new records a link may cost this much, and a message counts for at
-// least a 512th of it. An honest server comes near only after a long absence.
-const allowance = 4 * record.MaxRound
+const (
+	// maxWaste is how many bytes a server may send, on all its links together,
+	// beyond one copy of each record. An honest one comes near only after a long absence.
+	maxWaste = 4 * record.MaxRound
+	// maxMessages is how many a link may carry without a new record.
+	maxMessages = 512
+	// maxDeflated is how many deflated rounds a server may send between two new
+	// records, on all its links together. Padding can make each cost tens of
+	// milliseconds. An honest server deflates only the newest round, so it sends one.
+	maxDeflated = 3
+)
 
-// Between two new records a server may send this many deflated rounds, on all its
-// links together. Padding can make each cost tens of milliseconds.
-// An honest server deflates only the newest round, so it sends one.
-const maxDeflated = 3
-
-// charge counts a message against its server's limits, and returns the round
-// that it carries, if any. A server that goes over is shunned.
-func (s *Session) charge(l *Link, m wire.Message) (round []byte, err error) {
-	p, cost := l.peer, allowance/512
-	if m, ok := m.(*wire.Round); ok {
-		if m.Deflated {
-			p.deflated++
-		}
-		if p.deflated <= maxDeflated {
-			if round, err = l.inflater.Inflate(m, record.MaxRound); err != nil {
-				return nil, err
-			}
-		}
-		cost = max(cost, len(m.Bytes), len(round))
+// afford counts a message, or a chunk if m is nil, and reports whether the server
+// is still within its limits.
+func (l *Link) afford(m wire.Message) bool {
+	p := l.peer
+	if m == nil {
+		p.waste += Chunk
+	} else {
+		l.messages++
 	}
-	if l.spent += cost; l.spent > allowance || p.deflated > maxDeflated {
-		p.deflated = 0 // it may yet be the only one that can be reached
-		s.shun(p)
-		return nil, errors.New("too much said")
+	if m, ok := m.(*wire.Round); ok && m.Deflated {
+		p.deflated++
 	}
-	return round, nil
+	return p.waste <= maxWaste && l.messages <= maxMessages && p.deflated <= maxDeflated
 }
 
 func (s *Session) handle(l *Link, m wire.Message) error {
-	round, err := s.charge(l, m)
-	if err != nil {
-		return err
-	}
 	if m, ok := m.(*wire.Status); ok {
 		s.onStatus(l, m)
 		return nil
@@ -240,7 +240,7 @@ func (s *Session) handle(l *Link, m wire.Message) error {
 		l.refusal = Refusals[m.Reason]
 		s.blame(l.peer, l.refusal)
 	case *wire.Round:
-		return s.onRound(l, round)
+		return s.onRound(l, m)
 	case *wire.Answer:
 		s.onAnswer(l, m)
 	case *wire.Receipt:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,6 +127,34 @@ func TestAServerGetsFewRoundsInflated(t *testing.T) {
 		if s.peers[len(s.peers)-1] != entry || entry.link != nil {
 			t.Errorf("redial %v: the server was not shunned", redial)
 		}
+	}
+}
+
+// A liar that comes first with a record makes the honest entry's copy useless.
+func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
+	s := start()
+	entry, liar := s.peers[0], s.peers[1]
+	read := func(size int) {
+		for range size / Chunk {
+			s.say(nil)
+		}
+	}
+	read(maxWaste - 1<<20)
+	for i := range 40 {
+		r := s.log.Record(slices.Repeat([]string{strings.Repeat("a", record.MaxText)}, 500)...)
+		m := &wire.Round{Bytes: s.log.Add(r).Bytes()}
+		if i%2 == 0 {
+			s.connect(liar)
+			liar.link.status = entry.link.status
+			s.step(Arrival{Link: liar.link, Message: m})
+		}
+		read(len(m.Bytes) + Chunk)
+		if s.say(m); s.peers[0] != entry || s.want != r.Number+1 {
+			t.Fatalf("at record %d the client wants %d, and prefers server %d to %d", r.Number, s.want, s.peers[0].server, entry.server)
+		}
+	}
+	if read(2 << 20); s.peers[len(s.peers)-1] != entry {
+		t.Error("bytes that brought nothing were not counted")
 	}
 }
 

@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+	"github.com/lanternwall/lanternwall/record/recordtest"
+)
+
+// largest fills a record with 2 MB of posts.
+func largest(r *record.Record) {
+	r.Posts = make([]record.Post, 12_000)
+	for i := range r.Posts {
+		r.Posts[i] = record.Post{Text: strings.Repeat("a", record.MaxText), Nonce: uint32(i)}
+	}
+	r.Count = len(r.Posts)
+}
+
+// A client's first two choices serve it, and fill the time between with waste.
+// They hang up before any one connection has cost much.
+func TestHostileEntriesWasteFewBytes(t *testing.T) {
+	t.Parallel()
+	const rounds = 20
+	bad := favourites(t, 1)
+	log := recordtest.New(federationtest.New(federationtest.Options{}))
+	first := log.Record()
+	largest(&first)
+	old := must.Get(record.ParseRound(log.Add(first).Bytes()))
+	for name, flood := range map[string]manner{
+		"plain rounds":        {floods: &wire.Round{Bytes: old.Bytes()}, hangsUpAfter: 15 << 20},
+		"stray receipts":      {floods: &wire.Receipt{Bytes: make([]byte, 1<<20)}, hangsUpAfter: 100 << 20},
+		"unfinished messages": {floods: &wire.Round{Bytes: make([]byte, record.MaxRound)}, hangsUpAfter: 3 << 20},
+	} {
+		simulate(t, period, 1, func(w *world) {
+			w.set(flood, bad...)
+			w.run()
+			w.until(2+rounds, 0.05)
+			if s := w.client.Status(); s.Received > 2*17<<20 || slices.Contains(bad, s.Entry) {
+				t.Errorf("%s: %d MiB received in %d rounds, and the entry is %d; the liars are %v", name, s.Received>>20, rounds, s.Entry, bad)
+			}
+			for round := range uint64(rounds) {
+				if _, _, admitted := w.traffic(2 + round); !admitted {
+					t.Errorf("%s: round %d was missed", name, 2+round)
+				}
+			}
+		})
+	}
+}
+
+// The entry has far more to send than any server may waste.
+func TestCatchingUpOnLargeRecordsIsNoWaste(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.do(func() { w.edit = largest })
+		w.set(manner{status: func(s *wire.Status) { s.Next = 0 }}, everyone...) // so that it skips none
+		w.until(14, 0.05)
+		w.run()
+		time.Sleep(time.Second)
+		if s := w.client.Status(); s.Round != 14 || s.Received < 24<<20 || w.dials != 1 {
+			t.Errorf("after %d dials and %d MiB, the client is at round %d", w.dials, s.Received>>20, s.Round)
+		}
+	})
+}
