@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/audit"
@@ -93,23 +94,28 @@ func (r *round) sumBucket(b *bucket) {
 }
 
 // fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
+// It gets what it lacks in the cheapest way that is open: by borrowing the sum,
+// by waiting for forwards, or by repair.
 func (r *round) fragmentSum(b *bucket) field.Vector {
-	r.awaitForwards(b.members)
-	for attempt := 0; ; attempt++ {
+	began := time.Now()
+	for {
 		held, missing := r.lookup(b.members, true)
-		if len(missing) == 0 {
+		// Six sums are as many bytes as the repair of two submissions.
+		borrow := func() bool { return len(missing) > 2 && r.mayBorrow(b) }
+		repair := func() bool { return !borrow() && !r.forwardsComing(began) }
+		switch {
+		case len(missing) == 0:
 			return r.addFragments(held)
+		case time.Since(began) < repairGrace:
+		case repair():
+			r.repairAll(r.undecided, missing, true, repair)
+		case borrow():
+			if sum := r.borrowSum(b); sum != nil {
+				return sum
+			}
 		}
-		if r.undecided.Err() != nil || attempt > 0 && !wait.For(r.undecided, tick) {
+		if _, missing = r.lookup(missing, true); len(missing) > 0 && !wait.For(r.undecided, tick) {
 			return nil
-		}
-		// Six sums are as many bytes as the repair of two submissions. A server
-		// whose link is full must take the cheaper way as soon as it opens.
-		mustRepair := func() bool { return len(missing) <= 2 || !r.mayBorrow(b) }
-		if mustRepair() {
-			r.repairAll(r.undecided, missing, true, mustRepair)
-		} else if sum := r.borrowSum(b); sum != nil {
-			return sum
 		}
 	}
 }

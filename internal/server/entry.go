@@ -69,10 +69,10 @@ func (s *server) overloaded(r *round, again bool) bool {
 	return s.behind() && (again || s.Now().Add(s.links.Backlog()).After(r.terms.Deadline))
 }
 
-// behind reports whether submissions are piling up here, on their way to the
-// other servers or to the log.
+// behind reports whether submissions are piling up, on their way to the other
+// servers, from them, or to the log.
 func (s *server) behind() bool {
-	return s.links.Backlog() > maxBacklog || s.log.Status().Queued > maxQueued
+	return s.links.Backlog() > maxBacklog || s.intake.full() || s.log.Status().Queued > maxQueued
 }
 
 // consider decides what to say to an authentic header.
@@ -134,7 +134,7 @@ func (r *round) stillNeeds(client uint32) bool {
 
 // forward sends each peer its part of a submission, and holds this server's.
 func (r *round) forward(body *submission.Submission, hash [32]byte) {
-	s, header := r.s, body.Header.Bytes()
+	s, header, taken := r.s, body.Header.Bytes(), time.Now()
 	// Whoever cuts the seventh fragment is the last to need the ciphertext.
 	var cuts atomic.Int32
 	cut := func(server int) field.Vector {
@@ -152,7 +152,8 @@ func (r *round) forward(body *submission.Submission, hash [32]byte) {
 			}
 			fragment := cut(to)
 			defer wire.Recycle(fragment)
-			return r.sendFragment(to, conn, &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment}, fragment)
+			m := &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment, Late: time.Since(taken) > maxBacklog}
+			return r.sendFragment(to, conn, m, fragment)
 		})
 		if !queued {
 			s.metrics.dropped.Inc()

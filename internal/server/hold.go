@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -30,12 +29,15 @@ var errNotHeld = errors.New("the submission fails a check")
 
 // receive checks a part that an entry forwarded. A failure blames nobody: the
 // entry cannot see inside a packet, and the client cannot stop a hostile entry.
-func (s *server) receive(m *wire.Forward) error {
+func (s *server) receive(from int, m *wire.Forward) error {
 	header, err := submission.ParseHeader(m.Header)
 	if err != nil {
 		return err
 	}
 	r, hash := s.round(header.Round), header.Hash()
+	if m.Late || r != nil && r.hasAdmitted(header.Client) {
+		s.intake.late(from, header.Round)
+	}
 	if r == nil || !r.wants(header.Client, hash) {
 		return nil
 	}
@@ -54,10 +56,14 @@ func (s *server) receive(m *wire.Forward) error {
 func (r *round) barred(id uint32) bool {
 	var client ledger.Client
 	r.s.chain.view(func(l *ledger.Ledger) { client, _ = l.Client(id) })
+	return client.Standing != ledger.Enrolled && !r.hasAdmitted(id)
+}
+
+func (r *round) hasAdmitted(client uint32) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, admitted := r.admitted[id]
-	return !admitted && client.Standing != ledger.Enrolled
+	_, admitted := r.admitted[client]
+	return admitted
 }
 
 // signedByClient reports whether an enrolled client signed the header, whatever
@@ -95,9 +101,6 @@ func (r *round) hold(header *submission.Header, hash [32]byte, packet []byte, fr
 	if r.wantsLocked(header.Client, hash) {
 		r.held[header.Client] = h
 		r.unannounced = append(r.unannounced, h)
-		if _, late := r.admitted[header.Client]; late {
-			r.lateForward = time.Now()
-		}
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		}
 		p.checking <- struct{}{}
 		defer func() { <-p.checking }()
-		if s.receive(m) != nil {
+		if s.receive(from, m) != nil {
 			s.metrics.rejected.Inc()
 		}
 		return nil

@@ -86,25 +86,6 @@ func (r *round) repairAll(ctx context.Context, missing []receipt.Member, fragmen
 	batches.Wait()
 }
 
-// awaitForwards gives missing submissions time to come by themselves.
-func (r *round) awaitForwards(members []receipt.Member) {
-	_, missing := r.lookup(members, true)
-	for start := time.Now(); len(missing) > 0 && wait.For(r.undecided, repairGrace); {
-		_, missing = r.lookup(members, true)
-		if !r.forwardsLag() || time.Since(start) > r.s.fed.Period/10 {
-			break
-		}
-	}
-}
-
-// forwardsLag reports whether admitted submissions are still coming in by
-// themselves. A link is then full, and repairing would fill three.
-func (r *round) forwardsLag() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return !r.closed() && time.Since(r.lateForward) < repairGrace
-}
-
 // repair makes one attempt at a batch. Three helpful peers are enough, so it
 // asks three, and then another whenever one falls short or is slow.
 //

@@ -41,12 +41,12 @@ type round struct {
 
 	changed wait.Bell // rings when view, buckets, feed or what peers said has changed
 
-	mu   sync.Mutex // guards all below, and the buckets' mutable fields
-	view ledger.Round
+	mu       sync.Mutex // guards all below, and the buckets' mutable fields
+	view     ledger.Round
+	closedAt time.Time // when this server saw the close, by its monotonic clock
 
 	held         map[uint32]*holding // by client
 	unannounced  []*holding
-	lateForward  time.Time // when one last came after its admission
 	borrowFailed time.Time
 	admitted     map[uint32]place // by client
 	buckets      []*bucket
@@ -116,7 +116,9 @@ func (r *round) load() error {
 func (r *round) update(view ledger.Round) {
 	r.mu.Lock()
 	old := r.view
-	r.view = view
+	if r.view = view; r.closed() && r.closedAt.IsZero() {
+		r.closedAt = time.Now()
+	}
 	r.mu.Unlock()
 	if view.Verdict != nil {
 		r.decide()

@@ -7,7 +7,7 @@
 //	entry.go    it uploads, and its entry forwards a part to each server (uplink.go)
 //	hold.go     each server checks its part, saves it, and tells the log
 //	bucket.go   the log admits it; servers add it up and sign its receipt
-//	repair.go   a server that missed it fetches it first (borrow.go)
+//	repair.go   a server that missed it fetches it first (intake.go, borrow.go)
 //	vote.go     the round closes
 //	finish.go   the audit, the verdict, the texts, the record (store.go, sum.go)
 //	publish.go  the record joins the archive
@@ -70,6 +70,7 @@ type server struct {
 	metrics *metrics
 	peers   [federation.Size]peerState
 	uplink  *uplink
+	intake  intake
 	repairs chan struct{} // one token for each batch under repair
 
 	clients    clients
