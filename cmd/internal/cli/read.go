@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,16 @@ a round is printed only once five co-signatures have been checked on this machin
 		if err != nil {
 			return err
 		}
+		// OnError is set before the first request, because Latest leaves some running.
+		var following atomic.Bool
+		warn := Seldom(func(url string, err error) {
+			cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, plain.Text(err.Error()))
+		})
+		reader.OnError = func(url string, err error) {
+			if following.Load() {
+				warn(url, err)
+			}
+		}
 		ctx := cmd.Context()
 		next, err := nextRound(ctx, reader)
 		// A follower can wait out an outage, unless it must know where to start.
@@ -54,9 +65,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		}
 		show := func(r *record.Round) error { return printRound(cmd.OutOrStdout(), r, asJSON) }
 		if follow {
-			reader.OnError = Seldom(func(url string, err error) {
-				cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, plain.Text(err.Error()))
-			})
+			following.Store(true)
 			return followRounds(ctx, reader, from, show)
 		}
 		if from >= next {
