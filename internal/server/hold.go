@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -15,14 +16,22 @@ import (
 // A holding is this server's checked part of one submission. It is never
 // changed once it is in round.held; it may be replaced.
 type holding struct {
-	submission.Held
-	hash     [32]byte
-	fragment field.Vector // in memory only: nil after a restart
-	rebuilt  bool         // the fragment came from repair, so the header may not name it
+	submission.Held // without seeds while the server lacks the round's sealing key
+	hash            [32]byte
+	fragment        field.Vector // in memory only: nil after a restart
+	rebuilt         bool         // the fragment came from repair, so the header may not name it
 }
 
 func (h *holding) member() receipt.Member {
 	return receipt.Member{Client: h.Header.Client, Header: h.hash}
+}
+
+// has reports whether the holding has its fragment or, if not asked that, its seeds.
+func (h *holding) has(fragment bool) bool {
+	if fragment {
+		return h.fragment != nil
+	}
+	return h.Seeds != nil
 }
 
 var errNotHeld = errors.New("the submission fails a check")
@@ -79,30 +88,47 @@ func (s *server) signedByClient(header *submission.Header) bool {
 // keeps it. See "Holding" in docs/protocol.md.
 func (r *round) hold(header *submission.Header, hash [32]byte, packet []byte, fragment field.Vector) error {
 	self := r.s.self
-	secret := r.s.keys.Secret(r.terms.SealingKeys[self-1])
-	if secret == nil || len(fragment) != r.scheme.FragmentLen() {
+	if len(fragment) != r.scheme.FragmentLen() {
 		return errNotHeld
 	}
 	if err := header.CheckFragment(self, fragment); err != nil {
 		return err
 	}
-	seeds, err := r.scheme.Unseal(secret, header, self, packet)
-	if err != nil {
-		return err
+	// A server that has lost its key can hold nothing. But with the fragment it
+	// has only seeds to repair, which are a hundredth of the bytes.
+	h := &holding{Held: submission.Held{Header: header}, hash: hash, fragment: fragment}
+	if secret := r.s.keys.Secret(r.terms.SealingKeys[self-1]); secret != nil {
+		var err error
+		if h.Seeds, err = r.scheme.Unseal(secret, header, self, packet); err != nil {
+			return err
+		}
 	}
 	select {
 	case <-r.loaded:
 	case <-r.ctx.Done():
 		return nil
 	}
-	h := &holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: hash, fragment: fragment}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.wantsLocked(header.Client, hash) {
-		r.held[header.Client] = h
-		r.unannounced = append(r.unannounced, h)
+		if h.Seeds != nil {
+			r.unannounced = append(r.unannounced, h)
+		}
+		r.keep(*h)
 	}
 	return nil
+}
+
+// keep adds to what the server has of a submission, or replaces another of the
+// same client. The caller holds r.mu.
+func (r *round) keep(h holding) {
+	if old := r.held[h.Header.Client]; old != nil && old.hash == h.hash {
+		h.Seeds = cmp.Or(old.Seeds, h.Seeds)
+		if old.fragment != nil {
+			h.fragment, h.rebuilt = old.fragment, old.rebuilt
+		}
+	}
+	r.held[h.Header.Client] = &h
 }
 
 // wants reports whether the server has a use for a client's submission.

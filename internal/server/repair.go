@@ -38,13 +38,13 @@ func repairBatch(fragments bool) int {
 	return receipt.MaxMembers
 }
 
-// lookup returns the holdings of those members that the server has, with their
-// fragments if asked, and the members it lacks.
+// lookup returns the holdings of those members whose fragments the server has, or
+// whose seeds, and the other members.
 func (r *round) lookup(members []receipt.Member, fragments bool) (held []*holding, missing []receipt.Member) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range members {
-		if h := r.held[m.Client]; h != nil && h.hash == m.Header && (h.fragment != nil || !fragments) {
+		if h := r.held[m.Client]; h != nil && h.hash == m.Header && h.has(fragments) {
 			held = append(held, h)
 		} else {
 			missing = append(missing, m)
@@ -138,7 +138,7 @@ func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bo
 		}
 	}
 	// These seeds are on other honest disks, so failing to save them loses nothing.
-	if held, _ := r.lookup(batch, fragments); len(held) > 0 {
+	if held, _ := r.lookup(batch, false); len(held) > 0 {
 		r.s.disk.note(r.saveHeld(held))
 	}
 }
@@ -230,14 +230,12 @@ func (j *repairJob) add(header *submission.Header, piece repair.Piece) {
 	if p.Seeds() == nil || j.fragments && !p.HasFragment() {
 		return
 	}
-	h := &holding{Held: submission.Held{Header: header, Seeds: p.Seeds()}, hash: p.hash, rebuilt: true}
+	h := holding{Held: submission.Held{Header: header, Seeds: p.Seeds()}, hash: p.hash, rebuilt: true}
 	if j.fragments {
 		h.fragment = p.Fragment(piece.To)
 	}
 	j.r.mu.Lock()
-	if old := j.r.held[header.Client]; old == nil || old.hash != h.hash || old.fragment == nil {
-		j.r.held[header.Client] = h
-	}
+	j.r.keep(h)
 	j.r.mu.Unlock()
 	j.r.s.metrics.repaired.Inc()
 	j.stuck.Reset(repairTimeout)
@@ -272,7 +270,7 @@ func (r *round) lend(client uint32, fragment bool) *holding {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p, h := r.admitted[client], r.held[client]
-	if p.bucket == nil || h == nil || h.hash != p.member().Header {
+	if p.bucket == nil || h == nil || h.hash != p.member().Header || h.Seeds == nil {
 		return nil
 	}
 	lent := &holding{Held: h.Held, rebuilt: h.rebuilt}
