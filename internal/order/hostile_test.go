@@ -145,19 +145,29 @@ func TestLongHeightKeepsItsVotes(t *testing.T) {
 	}
 }
 
+// The lobby also drops whoever has been in it for dialTimeout. If the peer is gone
+// after that long, the machine was too slow to show anything, and the scene is played again.
 func TestAFloodSparesAPeersHandshake(t *testing.T) {
-	// Not in parallel: the flood must be over before the peer's own time runs out.
 	c, n := alone(t)
 	flooder := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 251, 0, 1)}}
-	peer := c.dialAs(testKey(1), n.chain.id, 7)
-	for range 2 * maxHandshakes {
-		conn, err := flooder.Dial("tcp", c.configs[7-1].Listen)
-		if err != nil {
-			t.Skip("no second loopback address:", err)
+	c.await("a handshake that outlives a flood", func() bool {
+		began := time.Now()
+		peer := c.dialAs(testKey(1), n.chain.id, 7)
+		var flood []net.Conn
+		for range 2 * maxHandshakes {
+			conn, err := flooder.Dial("tcp", c.configs[7-1].Listen)
+			if err != nil {
+				t.Skip("no second loopback address:", err)
+			}
+			defer conn.Close()
+			flood = append(flood, conn)
 		}
-		defer conn.Close()
-	}
-	if _, _, err := readFrame(peer); err != nil {
-		t.Errorf("the peer was pushed out: %v", err)
-	}
+		flood[0].SetDeadline(began.Add(patience))
+		io.Copy(io.Discard, flood[0]) // until the lobby has overflowed
+		_, _, err := readFrame(peer)
+		if err != nil && time.Since(began) < dialTimeout {
+			t.Fatalf("the peer was pushed out: %v", err)
+		}
+		return err == nil
+	})
 }

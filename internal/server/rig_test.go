@@ -30,6 +30,9 @@ import (
 // patience bounds waits for what must happen. No test passes by being quick.
 const patience = 3 * time.Minute
 
+// lobbyPatience is how long a server keeps a connection whose key is not enrolled.
+const lobbyPatience = 30 * time.Second
+
 var everyone = []int{1, 2, 3, 4, 5, 6, 7}
 
 // A rig is seven real servers in this process, with the test standing at their
@@ -312,13 +315,25 @@ func expect[M wire.Message](t *testing.T, conn wire.Conn) M {
 func (g *rig) enrol() *source {
 	_, key, _ := ed25519.GenerateKey(nil)
 	g.invited++
-	conn := g.dial(1, key)
-	defer conn.Close()
-	conn.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
 	s := &source{g: g, key: key}
-	for s.id == 0 {
-		s.id = expect[*wire.Status](g.t, conn).Client
-	}
+	g.until("a client is enrolled", func() bool {
+		began := time.Now()
+		conn := g.dial(1, key)
+		defer conn.Close()
+		conn.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
+		for s.id == 0 {
+			m, err := conn.Receive(wire.Small)
+			if err != nil && time.Since(began) < lobbyPatience {
+				g.t.Fatalf("the server hung up on an enrolment: %v", err)
+			} else if err != nil {
+				return false // the log is slow: ask again, as the real client does
+			}
+			if status, ok := m.(*wire.Status); ok {
+				s.id = status.Client
+			}
+		}
+		return true
+	})
 	for _, n := range everyone {
 		g.until("all know the client", func() bool { return g.stops[n] == nil || g.status(n).Enrolled >= int(s.id) })
 	}
