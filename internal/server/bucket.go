@@ -78,6 +78,7 @@ func (r *round) sumBucket(b *bucket) {
 		b.claims[i] = h.Held.ClaimShare(r.s.self)
 	}
 	close(b.summed)
+	r.change(func() { r.summed++ })
 
 	if b.fragment == nil {
 		return
@@ -106,7 +107,7 @@ func (r *round) fragmentSum(b *bucket) field.Vector {
 		switch {
 		case len(missing) == 0:
 			return r.addFragments(held)
-		case time.Since(began) < repairGrace:
+		case time.Since(began) < repairGrace || r.yields():
 		case repair():
 			r.repairAll(r.undecided, missing, true, repair)
 		case borrow():

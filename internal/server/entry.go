@@ -13,6 +13,8 @@ import (
 const (
 	// maxBacklog is the longest that forwards wait while the links keep up.
 	maxBacklog = 500 * time.Millisecond
+	// lateAfter is the longest that they take, from the upload until a peer confirms them.
+	lateAfter = time.Second
 	// maxQueued is the most bytes of holdings that wait while the log keeps up:
 	// two seconds' worth at full size.
 	maxQueued = 200 << 10
@@ -66,13 +68,14 @@ func (c *session) offer(m *wire.Offer) error {
 // links are full, receipts are late for everyone, and if everyone then uploaded
 // again nobody would be admitted at all.
 func (s *server) overloaded(r *round, again bool) bool {
-	return s.behind() && (again || s.Now().Add(s.links.Backlog()).After(r.terms.Deadline))
+	return r.yields() || r.behind() && (again || s.Now().Add(s.links.Backlog()).After(r.terms.Deadline))
 }
 
 // behind reports whether submissions are piling up, on their way to the other
 // servers, from them, or to the log.
-func (s *server) behind() bool {
-	return s.links.Backlog() > maxBacklog || s.intake.full() || s.log.Status().Queued > maxQueued
+func (r *round) behind() bool {
+	s := r.s
+	return s.links.Backlog() > maxBacklog || r.seen().isFull(time.Now()) || s.log.Status().Queued > maxQueued
 }
 
 // consider decides what to say to an authentic header.
@@ -152,7 +155,8 @@ func (r *round) forward(body *submission.Submission, hash [32]byte) {
 			}
 			fragment := cut(to)
 			defer wire.Recycle(fragment)
-			m := &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment, Late: time.Since(taken) > maxBacklog}
+			m := &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment}
+			m.Late = time.Since(taken)+s.links.RoundTrip(to) > lateAfter
 			return r.sendFragment(to, conn, m, fragment)
 		})
 		if !queued {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -44,10 +45,14 @@ func (s *server) receive(from int, m *wire.Forward) error {
 		return err
 	}
 	r, hash := s.round(header.Round), header.Hash()
-	if m.Late || r != nil && r.hasAdmitted(header.Client) {
-		s.intake.late(from, header.Round)
+	if r == nil {
+		return nil
 	}
-	if r == nil || !r.wants(header.Client, hash) {
+	r.awaitTurn(from, m.Late)
+	checking := s.peers[from-1].checking
+	checking <- struct{}{}
+	defer func() { <-checking }()
+	if !r.wants(header.Client, hash) {
 		return nil
 	}
 	if !s.signedByClient(header) {
@@ -65,14 +70,10 @@ func (s *server) receive(from int, m *wire.Forward) error {
 func (r *round) barred(id uint32) bool {
 	var client ledger.Client
 	r.s.chain.view(func(l *ledger.Ledger) { client, _ = l.Client(id) })
-	return client.Standing != ledger.Enrolled && !r.hasAdmitted(id)
-}
-
-func (r *round) hasAdmitted(client uint32) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, admitted := r.admitted[client]
-	return admitted
+	_, admitted := r.admitted[id]
+	return !admitted && client.Standing != ledger.Enrolled
 }
 
 // signedByClient reports whether an enrolled client signed the header, whatever
@@ -115,6 +116,9 @@ func (r *round) hold(header *submission.Header, hash [32]byte, packet []byte, fr
 			r.unannounced = append(r.unannounced, h)
 		}
 		r.keep(*h)
+		if _, late := r.admitted[header.Client]; late {
+			r.intake.lagged = time.Now()
+		}
 	}
 	return nil
 }

@@ -1,61 +1,93 @@
 package server
 
 import (
-	"math"
-	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
 // A server whose link is full lacks admitted submissions because they are still in
 // its peers' queues. Repairing them would move three times the bytes over that same
-// link, and make more of them late. So it must tell late from withheld.
+// link, and make more of them late. So it must tell late from withheld. Only the
+// senders know, and two of them may lie. See "A full link" in docs/protocol.md.
 
-// intake remembers the last forward that came late from each peer: that had waited
-// in the peer's queue, or whose client was admitted already.
+// intake is what a server knows of the forwards that are on their way to it, for one round.
 type intake struct {
-	mu   sync.Mutex
-	last [federation.Size]lateForward
+	late     [federation.Size]time.Time // when each peer last said that its forward was late
+	lagged   time.Time                  // when any did, or one came after its admission
+	full     time.Time                  // when more had lately said so than could be lying
+	closed   time.Time                  // when this server saw the close
+	complete bool                       // it has added up every bucket since
 }
 
-type lateForward struct {
-	round uint64
-	came  time.Time
-}
-
-func (in *intake) late(from int, round uint64) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.last[from-1] = lateForward{round, time.Now()}
-}
-
-// lagging counts the peers that are still working through a queue, and have not
-// got past a round.
-func (in *intake) lagging(round uint64) (peers int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, f := range in.last {
-		if f.round <= round && time.Since(f.came) < maxBacklog {
+func (in *intake) noteLate(from int, now time.Time) {
+	in.late[from-1], in.lagged = now, now
+	peers := 0
+	for _, said := range in.late {
+		if now.Sub(said) < maxBacklog {
 			peers++
 		}
 	}
-	return peers
+	if peers > federation.Faulty {
+		in.full = now
+	}
 }
 
-// full reports whether more peers lag than could be pretending to.
-func (in *intake) full() bool { return in.lagging(math.MaxUint64) > federation.Faulty }
+// isFull reports whether forwards are piling up on their way here.
+func (in *intake) isFull(now time.Time) bool { return now.Sub(in.full) < maxBacklog }
 
-// forwardsComing reports whether to go on waiting for submissions that were admitted
-// at some time, and not repair them. Two peers can only pretend for a moment. With
-// a third, whose own link may be to blame, they still leave time for the round.
-func (r *round) forwardsComing(admitted time.Time) bool {
-	period, lagging := r.s.fed.Period, r.s.intake.lagging(r.number)
-	r.mu.Lock()
-	closed := r.closedAt
-	r.mu.Unlock()
-	if lagging > federation.Faulty || r.s.logSilent() { // see yieldToLog
-		return closed.IsZero() || time.Since(closed) < period/2
+// coming reports whether to go on waiting for submissions that were admitted at
+// some time, and not repair them. Two peers can put repair off only for a moment.
+func (in *intake) coming(admitted, now time.Time, period time.Duration) bool {
+	if now.Sub(in.lagged) >= maxBacklog {
+		return false
 	}
-	return lagging > 0 && closed.IsZero() && time.Since(admitted) < period/10
+	if now.Sub(in.full) < period/10 { // the queues do not all empty at once
+		return in.closed.IsZero() || now.Sub(in.closed) < period/2
+	}
+	return in.closed.IsZero() && now.Sub(admitted) < period/10
+}
+
+// overdue reports whether the round closed with the link full, and still needs it.
+func (in *intake) overdue(now time.Time, period time.Duration) bool {
+	return !in.complete && now.Sub(in.closed) < period/2 && in.closed.Sub(in.full) < period/10
+}
+
+// seen returns a copy of the round's intake.
+func (r *round) seen() *intake {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	in := r.intake
+	in.complete = r.closed() && r.summed == len(r.view.Buckets) || r.view.Verdict != nil
+	return &in
+}
+
+// yields reports whether the round must leave the link to the one before. Otherwise
+// the last few submissions of that one would get a small part of the link, and it
+// would be given up for want of them.
+func (r *round) yields() bool {
+	before := r.s.round(r.number - 1)
+	return before != nil && before.seen().overdue(time.Now(), r.s.fed.Period)
+}
+
+// forwardsComing reports whether submissions that were admitted at some time may
+// still come by themselves.
+func (r *round) forwardsComing(admitted time.Time) bool {
+	return r.seen().coming(admitted, time.Now(), r.s.fed.Period) || r.s.logSilent() // see yieldToLog
+}
+
+// awaitTurn holds up a peer's stream for as long as the round yields.
+func (r *round) awaitTurn(from int, late bool) {
+	for {
+		yields := r.yields()
+		if late || yields {
+			r.mu.Lock()
+			r.intake.noteLate(from, time.Now())
+			r.mu.Unlock()
+		}
+		if !yields || !wait.For(r.undecided, tick) {
+			return
+		}
+	}
 }

@@ -56,8 +56,6 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		if err := s.paceForwards(ctx, p); err != nil {
 			return err
 		}
-		p.checking <- struct{}{}
-		defer func() { <-p.checking }()
 		if s.receive(from, m) != nil {
 			s.metrics.rejected.Inc()
 		}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -258,4 +261,33 @@ func TestForwardsWaitForASilentLog(t *testing.T) {
 	}
 	g.start(5)
 	g.until("the entry forwards", forwarded.Load)
+}
+
+// A wiped server cannot open its packets until the terms name its new key. It must
+// not throw away the fragments too, and fetch three for each.
+func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
+	g := newRig(t)
+	g.stop(7)
+	if err := os.RemoveAll(filepath.Join(g.Home(7), server.DataDir)); err != nil {
+		t.Fatal(err)
+	}
+	g.start(7)
+	g.serving(7)
+	var endorsed endorsements
+	g.set(func() {
+		g.bend = func(from, _ int, m wire.Message) wire.Message {
+			endorsed.note(from, m)
+			if want, ok := m.(*wire.WantHeld); ok && want.Fragments || isSum(m) {
+				return &wire.WantHeld{} // so only the forwards can bring fragments
+			}
+			return m
+		}
+	})
+	texts := g.saveTogether(4)
+	g.until7HasAll(&endorsed)
+	if holders := submitted(g, func(ledger.Holdings) bool { return true }); slices.Contains(holders, 7) {
+		t.Error("server 7 announced what it could not open")
+	}
+	g.stop(1, 2)
+	wantPosts(t, g.published(g.close(), 7), texts...)
 }

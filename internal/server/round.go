@@ -41,15 +41,16 @@ type round struct {
 
 	changed wait.Bell // rings when view, buckets, feed or what peers said has changed
 
-	mu       sync.Mutex // guards all below, and the buckets' mutable fields
-	view     ledger.Round
-	closedAt time.Time // when this server saw the close, by its monotonic clock
+	mu   sync.Mutex // guards all below, and the buckets' mutable fields
+	view ledger.Round
 
 	held         map[uint32]*holding // by client
 	unannounced  []*holding
+	intake       intake
 	borrowFailed time.Time
 	admitted     map[uint32]place // by client
 	buckets      []*bucket
+	summed       int                  // how many of them
 	savedSums    map[int]field.Vector // from before a restart, by bucket
 	uploads      map[uint32]int       // by client
 	waiting      map[uint32]wire.Conn // by client: where to send its receipt
@@ -116,8 +117,8 @@ func (r *round) load() error {
 func (r *round) update(view ledger.Round) {
 	r.mu.Lock()
 	old := r.view
-	if r.view = view; r.closed() && r.closedAt.IsZero() {
-		r.closedAt = time.Now()
+	if r.view = view; r.closed() && r.intake.closed.IsZero() {
+		r.intake.closed = time.Now()
 	}
 	r.mu.Unlock()
 	if view.Verdict != nil {

@@ -70,7 +70,6 @@ type server struct {
 	metrics *metrics
 	peers   [federation.Size]peerState
 	uplink  *uplink
-	intake  intake
 	repairs chan struct{} // one token for each batch under repair
 
 	clients    clients

@@ -22,7 +22,7 @@ func (r *round) voteToClose() {
 		}
 	}
 	// What came in time and is still on its way gets a little longer.
-	for start := time.Now(); s.behind() && time.Since(start) < s.fed.Period/6; {
+	for start := time.Now(); r.behind() && time.Since(start) < s.fed.Period/6; {
 		if !wait.For(r.undecided, tick) {
 			return
 		}

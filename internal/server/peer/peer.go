@@ -66,6 +66,7 @@ type link struct {
 	turn     chan struct{} // held by the stream that is taking from the queue
 
 	oldest      atomic.Pointer[time.Time] // nothing in the queue has waited since before then
+	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
 	unreachable atomic.Bool               // a stream's last attempt to connect failed
 }
 

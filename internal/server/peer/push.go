@@ -64,6 +64,9 @@ func (l *Links) Backlog() time.Duration {
 	})
 }
 
+// RoundTrip returns how long a peer took to confirm the last batch that it did.
+func (l *Links) RoundTrip(to int) time.Duration { return time.Duration(l.peers[to-1].roundTrip.Load()) }
+
 // Push queues a parcel for a peer, and reports whether there was room. It is
 // lost without notice if the peer is down.
 //
@@ -154,6 +157,7 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 		}
 	}()
 	for ; parcels != nil; parcels = p.gather(ctx) {
+		began := time.Now()
 		for _, send := range parcels {
 			if send(conn) != nil {
 				return
@@ -164,6 +168,7 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 		}
 		select {
 		case <-acks:
+			p.roundTrip.Store(int64(time.Since(began)))
 		case <-time.After(ackTimeout):
 			return
 		case <-ctx.Done():
