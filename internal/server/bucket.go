@@ -78,7 +78,6 @@ func (r *round) sumBucket(b *bucket) {
 		b.claims[i] = h.Held.ClaimShare(r.s.self)
 	}
 	close(b.summed)
-	r.change(func() { r.summed++ })
 
 	if b.fragment == nil {
 		return

@@ -14,11 +14,10 @@ import (
 
 // intake is what a server knows of the forwards that are on their way to it, for one round.
 type intake struct {
-	late     [federation.Size]time.Time // when each peer last said that its forward was late
-	lagged   time.Time                  // when any did, or one came after its admission
-	full     time.Time                  // when more had lately said so than could be lying
-	closed   time.Time                  // when this server saw the close
-	complete bool                       // it has added up every bucket since
+	late   [federation.Size]time.Time // when each peer last said that its forward was late
+	lagged time.Time                  // when any did, or one came after its admission
+	full   time.Time                  // when more had lately said so than could be lying
+	closed time.Time                  // when this server saw the close
 }
 
 func (in *intake) noteLate(from int, now time.Time) {
@@ -49,9 +48,9 @@ func (in *intake) coming(admitted, now time.Time, period time.Duration) bool {
 	return in.closed.IsZero() && now.Sub(admitted) < period/10
 }
 
-// overdue reports whether the round closed with the link full, and still needs it.
+// overdue reports whether the round closed lately, with the link full.
 func (in *intake) overdue(now time.Time, period time.Duration) bool {
-	return !in.complete && now.Sub(in.closed) < period/2 && in.closed.Sub(in.full) < period/10
+	return now.Sub(in.closed) < period/2 && in.closed.Sub(in.full) < period/10
 }
 
 // seen returns a copy of the round's intake.
@@ -59,13 +58,12 @@ func (r *round) seen() *intake {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	in := r.intake
-	in.complete = r.closed() && r.summed == len(r.view.Buckets) || r.view.Verdict != nil
 	return &in
 }
 
-// yields reports whether the round must leave the link to the one before. Otherwise
-// the last few submissions of that one would get a small part of the link, and it
-// would be given up for want of them.
+// yields reports whether the round must leave the link to the one before, until that
+// is published. Otherwise that one's last few submissions, and then its shares, would
+// get a small part of the link, and it might be given up for want of them.
 func (r *round) yields() bool {
 	before := r.s.round(r.number - 1)
 	return before != nil && before.seen().overdue(time.Now(), r.s.fed.Period)

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/wait"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 const testPeriod = 30 * time.Second
@@ -25,7 +24,8 @@ func lonely(t *testing.T) (older, newer *round) {
 	s.links = must.Get(peer.New(peer.Config{Self: 7, Key: f.Keys[6].Identity}))
 	s.chain.lastBlock = time.Now().Add(time.Hour)
 	for n := uint64(5); n <= 6; n++ {
-		r := &round{s: s, number: n, ctx: t.Context(), view: ledger.Round{Buckets: [][]receipt.Member{{{Client: 1}}}}}
+		r := &round{s: s, number: n, view: ledger.Round{Buckets: [][]receipt.Member{{{Client: 1}}}}}
+		r.ctx, r.stop = context.WithCancel(t.Context())
 		r.undecided, r.decide = context.WithCancel(r.ctx)
 		s.rounds[n] = r
 	}
@@ -96,10 +96,9 @@ func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
 		end     func(older *round) // 5 s after its close
 		want    time.Duration
 	}{
-		"until it is added up": {[]int{1, 2, 3}, func(r *round) { r.change(func() { r.summed++ }) }, 5 * time.Second},
-		"or decided":           {[]int{1, 2, 3}, func(r *round) { r.change(func() { r.view.Verdict = new(record.Verdict) }) }, 5 * time.Second},
-		"or for half a period": {[]int{1, 2, 3}, func(*round) {}, testPeriod / 2},
-		"not on two's word":    {[]int{1, 2}, func(*round) {}, 0},
+		"until it is published": {[]int{1, 2, 3}, func(r *round) { r.stop() }, 5 * time.Second},
+		"or for half a period":  {[]int{1, 2, 3}, func(*round) {}, testPeriod / 2},
+		"not on two's word":     {[]int{1, 2}, func(*round) {}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -50,7 +50,6 @@ type round struct {
 	borrowFailed time.Time
 	admitted     map[uint32]place // by client
 	buckets      []*bucket
-	summed       int                  // how many of them
 	savedSums    map[int]field.Vector // from before a restart, by bucket
 	uploads      map[uint32]int       // by client
 	waiting      map[uint32]wire.Conn // by client: where to send its receipt
