@@ -28,3 +28,35 @@ The next two runs failed under the detector too, each in a test that assumed a b
 `TestForwardsWaitForASilentLog` enrolled before the log had started; it now waits, and has a period of two minutes so that its round cannot close under it.
 `TestAnExcludedClientGetsNoSeatAndNoRoom` asked a server that had the round from a peer before its own ledger had the verdict; it now waits for that block.
 We also ran fewer tests at once (d2b951b), and took that back: the load is what showed these two mistakes.
+
+## Failing by chance
+
+CI then failed once on the drill `jam`, with every promise kept: "the jam caught no honest post". Honest clients draw their cells from
+`crypto/rand`, so the seed did not decide that. With gangs in random cells, 60 gangs miss all of 50 posts in 19% of rounds at width 89, and
+in 59% at width 118. The gangs now divide the cells among themselves. More colluders were rejected, because over 240 posts the chance term falls.
+
+Someone else checked that, with a model made of the real plan, dropouts, decoder and rule for terms.
+
+| `jam` | runs of the model | no post caught | last post out, of 26 periods |
+| --- | ---: | --- | --- |
+| random cells | 40,000 | 787, or 2%; we had said 1% | 13 at worst |
+| cells divided | 440,000 | none, and never fewer than 3 posts; calculated, under 10⁻⁷ | 9 as a rule, 20 at worst |
+
+The chance term falls all the same, in 37% of runs before the last post is out, and recovers. With a client that forgets a jammed post, the drill fails on delivery.
+The check also showed that the threat model understated jamming, for its figures came from random cells. With 1,000 honest posts,
+240 colluders delay 0.1% of them in random cells, and 49% when they divide the cells.
+
+**The other drills.** The seed fixes who posts, drops out and stops. Only the cells, each client's moment and the coin for the chance are free.
+In at least 8,000 runs of the model each (800 of `bench`), every workload had its posts out with four periods or more to spare, and `overfull` and `quiet` never
+aborted more often than they may. We also let a tenth of all submissions miss their round at random, to stand for faults. No post was left in 40,000
+runs each, though `crashes` used its last period in three. The model has no servers, so it says nothing of a slow machine.
+
+**The tests.** Of those with real randomness, the likeliest to fail are the tally's: two honest posts draw the same cells in some one of
+its tiny tables about twice in 100,000 runs. We left that. What matters is time, and running the race tests on eight crowded cores found three things.
+
+- A real data race: `read --follow` set a field of its reader while slow requests still ran. The detector saw it in 2 runs of 50.
+- The server's tests gave an enrolment one connection, which a server keeps for 30 s. Under the detector a block can take that long. They now
+  connect again, as the real client does, but only after 30 s. `TestAFloodSparesAPeersHandshake` had the same mistake with three seconds, and has the same cure.
+- Under the detector, blocks of a megabyte need about a quarter of a core. `TestBulk` takes 9 s on one core, 38 s on half of one and 160 s on a quarter.
+  With less, it, `TestHostileLink` and `TestChaos` ran out of their 90 s for one block. We guessed that relaying made it worse; without it half a core still takes 30 s.
+  The server's tests pass with half a core each, and most time out at about a tenth. **Neither is mended:** do not run the race tests on a machine that has other work.
