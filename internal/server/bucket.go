@@ -102,7 +102,7 @@ func (r *round) fragmentSum(b *bucket) field.Vector {
 		held, missing := r.lookup(b.members, true)
 		// Six sums are as many bytes as the repair of two submissions.
 		borrow := func() bool { return len(missing) > 2 && r.mayBorrow(b) }
-		repair := func() bool { return !borrow() && !r.forwardsComing(began) }
+		repair := func() bool { return !borrow() && !r.forwardsComing(began) && !r.yields() }
 		switch {
 		case len(missing) == 0:
 			return r.addFragments(held)

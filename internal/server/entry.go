@@ -38,7 +38,7 @@ func (c *session) offer(m *wire.Offer) error {
 		reply = wire.Refused
 	case r == nil && header.Round < s.floor():
 		reply = wire.Closed
-	case r == nil:
+	case r == nil || r.premature():
 		reply = wire.Early
 	default:
 		reply = r.consider(id, hash, standing, s.overloaded(r, m.Again))
@@ -61,6 +61,13 @@ func (c *session) offer(m *wire.Offer) error {
 	r.waiting[id] = c.conn
 	r.sendReceipt(id)
 	return nil
+}
+
+// premature reports whether it is still the turn of the round before. Forwards must
+// queue in the order of their rounds, because a peer may stop reading at the newer.
+func (r *round) premature() bool {
+	before := r.s.round(r.number - 1)
+	return before != nil && before.seen().closed.IsZero() && r.s.Now().Before(before.terms.Deadline)
 }
 
 // overloaded reports whether a body would only add to a jam on the links: it

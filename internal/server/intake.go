@@ -12,11 +12,20 @@ import (
 // link, and make more of them late. So it must tell late from withheld. Only the
 // senders know, and two of them may lie. See "A full link" in docs/protocol.md.
 
+const (
+	// witnesses is how many peers must be late for the link to count as full. Three
+	// would not do: two may lie, and the third's own link may be the slow one.
+	witnesses = federation.Quorum - 1
+	// maxYield is less than a peer waits for a batch to be confirmed. After that it
+	// would drop the batch, and leave us one more connection that is not being read.
+	maxYield = 15 * time.Second
+)
+
 // intake is what a server knows of the forwards that are on their way to it, for one round.
 type intake struct {
 	late   [federation.Size]time.Time // when each peer last said that its forward was late
 	lagged time.Time                  // when any did, or one came after its admission
-	full   time.Time                  // when more had lately said so than could be lying
+	full   time.Time                  // when enough had lately said so
 	closed time.Time                  // when this server saw the close
 }
 
@@ -28,7 +37,7 @@ func (in *intake) noteLate(from int, now time.Time) {
 			peers++
 		}
 	}
-	if peers > federation.Faulty {
+	if peers >= witnesses {
 		in.full = now
 	}
 }
@@ -37,7 +46,7 @@ func (in *intake) noteLate(from int, now time.Time) {
 func (in *intake) isFull(now time.Time) bool { return now.Sub(in.full) < maxBacklog }
 
 // coming reports whether to go on waiting for submissions that were admitted at
-// some time, and not repair them. Two peers can put repair off only for a moment.
+// some time, and not repair them. Three peers can put repair off only for a moment.
 func (in *intake) coming(admitted, now time.Time, period time.Duration) bool {
 	if now.Sub(in.lagged) >= maxBacklog {
 		return false
@@ -50,7 +59,7 @@ func (in *intake) coming(admitted, now time.Time, period time.Duration) bool {
 
 // overdue reports whether the round closed lately, with the link full.
 func (in *intake) overdue(now time.Time, period time.Duration) bool {
-	return now.Sub(in.closed) < period/2 && in.closed.Sub(in.full) < period/10
+	return now.Sub(in.closed) < min(period/2, maxYield) && in.closed.Sub(in.full) < period/10
 }
 
 // seen returns a copy of the round's intake.

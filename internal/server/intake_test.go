@@ -62,23 +62,23 @@ func (r *round) timeToRepair() time.Duration {
 func TestRepairWaitsForLateForwardsButNotForLiars(t *testing.T) {
 	const always = time.Hour
 	for name, test := range map[string]struct {
-		two, third time.Duration // for how long peers lag
-		closed     bool
-		want       time.Duration
+		three, fourth time.Duration // for how long peers lag
+		closed        bool
+		want          time.Duration
 	}{
-		"nobody lags":                 {0, 0, false, 0},
-		"two liars":                   {always, 0, false, testPeriod / 10},
-		"two liars, after the close":  {always, 0, true, 0},
-		"a full link":                 {20 * time.Second, 20 * time.Second, false, 20 * time.Second},
-		"one queue empties first":     {20 * time.Second, 18 * time.Second, false, 20 * time.Second},
-		"liars go on after the third": {always, 10 * time.Second, false, 10*time.Second + testPeriod/10},
-		"full beyond the close":       {always, always, true, testPeriod / 2},
+		"nobody lags":                  {0, 0, false, 0},
+		"three peers":                  {always, 0, false, testPeriod / 10},
+		"three peers, after the close": {always, 0, true, 0},
+		"a full link":                  {20 * time.Second, 20 * time.Second, false, 20 * time.Second},
+		"one queue empties first":      {20 * time.Second, 18 * time.Second, false, 20 * time.Second},
+		"three go on after the fourth": {always, 10 * time.Second, false, 10*time.Second + testPeriod/10},
+		"full beyond the close":        {always, always, true, testPeriod / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r, _ := lonely(t)
-				r.lag(test.two, 1, 2)
-				r.lag(test.third, 3)
+				r.lag(test.three, 1, 2, 3) // two liars, and one whose own link is slow
+				r.lag(test.fourth, 4)
 				if test.closed {
 					r.closeNow()
 				}
@@ -96,9 +96,9 @@ func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
 		end     func(older *round) // 5 s after its close
 		want    time.Duration
 	}{
-		"until it is published": {[]int{1, 2, 3}, func(r *round) { r.stop() }, 5 * time.Second},
-		"or for half a period":  {[]int{1, 2, 3}, func(*round) {}, testPeriod / 2},
-		"not on two's word":     {[]int{1, 2}, func(*round) {}, 0},
+		"until it is published": {[]int{1, 2, 3, 5}, func(r *round) { r.stop() }, 5 * time.Second},
+		"or for half a period":  {[]int{1, 2, 3, 5}, func(*round) {}, testPeriod / 2},
+		"not on three's word":   {[]int{1, 2, 3}, func(*round) {}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
