@@ -13,8 +13,6 @@ import (
 const (
 	// maxBacklog is the longest that forwards wait while the links keep up.
 	maxBacklog = 500 * time.Millisecond
-	// lateAfter is the longest that they take, from the upload until a peer confirms them.
-	lateAfter = time.Second
 	// maxQueued is the most bytes of holdings that wait while the log keeps up:
 	// two seconds' worth at full size.
 	maxQueued = 200 << 10
@@ -82,7 +80,9 @@ func (s *server) overloaded(r *round, again bool) bool {
 // servers, from them, or to the log.
 func (r *round) behind() bool {
 	s := r.s
-	return s.links.Backlog() > maxBacklog || r.seen().isFull(time.Now()) || s.log.Status().Queued > maxQueued
+	// A shorter delay than this is not why a client lacks its receipt.
+	jammed := r.seen().delayedBy(s.fed.Period/10, time.Now())
+	return jammed || s.links.Backlog() > maxBacklog || s.log.Status().Queued > maxQueued
 }
 
 // consider decides what to say to an authentic header.
@@ -163,7 +163,7 @@ func (r *round) forward(body *submission.Submission, hash [32]byte) {
 			fragment := cut(to)
 			defer wire.Recycle(fragment)
 			m := &wire.Forward{Header: header, Packet: body.Packets[to-1], Fragment: fragment}
-			m.Late = time.Since(taken)+s.links.RoundTrip(to) > lateAfter
+			m.Delay = uint32((time.Since(taken) + s.links.RoundTrip(to)).Milliseconds())
 			return r.sendFragment(to, conn, m, fragment)
 		})
 		if !queued {

@@ -48,7 +48,7 @@ func (s *server) receive(from int, m *wire.Forward) error {
 	if r == nil {
 		return nil
 	}
-	r.awaitTurn(from, m.Late)
+	r.awaitTurn(from, time.Duration(m.Delay)*time.Millisecond)
 	checking := s.peers[from-1].checking
 	checking <- struct{}{}
 	defer func() { <-checking }()

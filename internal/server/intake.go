@@ -13,6 +13,8 @@ import (
 // senders know, and two of them may lie. See "A full link" in docs/protocol.md.
 
 const (
+	// lateAfter is how long a forward may take, from the upload until a peer confirms it.
+	lateAfter = time.Second
 	// witnesses is how many peers must be late for the link to count as full. Three
 	// would not do: two may lie, and the third's own link may be the slow one.
 	witnesses = federation.Quorum - 1
@@ -23,27 +25,38 @@ const (
 
 // intake is what a server knows of the forwards that are on their way to it, for one round.
 type intake struct {
-	late   [federation.Size]time.Time // when each peer last said that its forward was late
-	lagged time.Time                  // when any did, or one came after its admission
-	full   time.Time                  // when enough had lately said so
-	closed time.Time                  // when this server saw the close
+	last   [federation.Size]lateForward // from each peer
+	lagged time.Time                    // when any came late, or after its admission
+	full   time.Time                    // when enough peers' last did
+	closed time.Time                    // when this server saw the close
 }
 
-func (in *intake) noteLate(from int, now time.Time) {
-	in.late[from-1], in.lagged = now, now
-	peers := 0
-	for _, said := range in.late {
-		if now.Sub(said) < maxBacklog {
-			peers++
-		}
+type lateForward struct {
+	came  time.Time
+	delay time.Duration // as its sender has it
+}
+
+// note takes in the delay of a forward.
+func (in *intake) note(from int, delay time.Duration, now time.Time) {
+	if delay < lateAfter {
+		return
 	}
-	if peers >= witnesses {
+	in.last[from-1], in.lagged = lateForward{now, delay}, now
+	if in.delayedBy(lateAfter, now) {
 		in.full = now
 	}
 }
 
-// isFull reports whether forwards are piling up on their way here.
-func (in *intake) isFull(now time.Time) bool { return now.Sub(in.full) < maxBacklog }
+// delayedBy reports whether enough peers' forwards are taking at least so long.
+func (in *intake) delayedBy(d time.Duration, now time.Time) bool {
+	peers := 0
+	for _, f := range in.last {
+		if f.delay >= d && now.Sub(f.came) < maxBacklog {
+			peers++
+		}
+	}
+	return peers >= witnesses
+}
 
 // coming reports whether to go on waiting for submissions that were admitted at
 // some time, and not repair them. Three peers can put repair off only for a moment.
@@ -85,16 +98,13 @@ func (r *round) forwardsComing(admitted time.Time) bool {
 }
 
 // awaitTurn holds up a peer's stream for as long as the round yields.
-func (r *round) awaitTurn(from int, late bool) {
-	for {
-		yields := r.yields()
-		if late || yields {
-			r.mu.Lock()
-			r.intake.noteLate(from, time.Now())
-			r.mu.Unlock()
+func (r *round) awaitTurn(from int, delay time.Duration) {
+	for yields := true; yields; {
+		if yields = r.yields() && wait.For(r.undecided, tick); yields {
+			delay = max(delay+tick, lateAfter)
 		}
-		if !yields || !wait.For(r.undecided, tick) {
-			return
-		}
+		r.mu.Lock()
+		r.intake.note(from, delay, time.Now())
+		r.mu.Unlock()
 	}
 }

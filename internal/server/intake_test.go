@@ -37,7 +37,7 @@ func (r *round) lag(d time.Duration, peers ...int) {
 	for _, from := range peers {
 		go func() {
 			for start := time.Now(); time.Since(start) < d && r.ctx.Err() == nil; wait.For(r.ctx, tick) {
-				r.awaitTurn(from, true)
+				r.awaitTurn(from, lateAfter)
 			}
 		}()
 	}
@@ -112,7 +112,7 @@ func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
 				time.AfterFunc(5*time.Second, func() { test.end(older) })
 				forward := make(chan time.Duration, 1)
 				go func(start time.Time) {
-					newer.awaitTurn(4, false)
+					newer.awaitTurn(4, 0)
 					forward <- time.Since(start).Truncate(time.Second)
 				}(time.Now())
 				if repair, forward := newer.timeToRepair(), <-forward; repair != test.want || forward != test.want {

@@ -200,14 +200,14 @@ func (m *Receipt) walk(c *coder) {
 type Forward struct {
 	Header, Packet []byte
 	Fragment       field.Vector
-	Late           bool // it waited in the entry's queue, where more may be waiting
+	Delay          uint32 // milliseconds: its wait at the entry, and the last batch's round trip
 }
 
 func (*Forward) kind() kind { return 32 }
 func (m *Forward) walk(c *coder) {
 	c.bytes(&m.Header)
 	c.bytes(&m.Packet)
-	c.bool(&m.Late)
+	c.uint32(&m.Delay)
 	c.words(&m.Fragment)
 }
 
