@@ -112,4 +112,6 @@ entry keeps a whole round's forwards for a slow peer. That lets a paused peer co
 A review of the first version also found that two liars could turn one second of backlog into a missed round, by cutting an upload just then, so that four
 servers were busy (5 of 20 schedules); and that they could take most of a cut pace with requests for repair. Both are closed (7a43b5f).
 
+[A later look](late-or-missing.md) found a worse fault underneath, which these runs had hidden.
+
 Still not built: a limit on *uploads*. While clients were sending, they alone filled the capped link.

@@ -1,0 +1,78 @@
+# Late, or missing?
+
+[`wide` had failed](full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all) on machines of which three had slow links, and a repeat with three links
+capped had a round of 32 s that nobody had explained. We had blamed the yielding of forwards to the log, and changed that. **We had blamed the wrong thing,** or at best a part of it.
+
+## Making it happen on one machine
+
+Each try on many machines had cost an hour of a hundred cores, so we had one run of each variant and little insight. The drill's `thin` had not shown the fault, because
+it caps one server, and two slow servers are not needed. [`shaped.sh`](../benchmarks/shaped.sh) gives all seven a real queue in the kernel, on one machine. With a fifth of
+the crowd and a fifth of the speeds (480 Mbit/s for three servers and 760 for four, where a round needs 340), *every other round was given up*, with no fault and no attacker.
+It took five minutes to find out. We should have built it first.
+
+The three slow servers took in all that their links could carry, for whole periods: half again the size of a round, without finishing it. Five holders admit a submission, so
+the first slow server to get one admits it for the other two, who then lack it. They waited 3 s, and repaired it: three fragments, over the link on which the one that they
+wanted was queued. That made the next forwards later still. The 3 s were there so that liars could not put repair off for ever.
+
+## What we tried
+
+One run each of `wide` with 10,000 clients, most of them stopped early, two at a time on one machine. The figures are seconds from the close, for the first rounds.
+
+| | three links at 480 | three at 330 | all at 300 |
+| --- | --- | --- | --- |
+| as it was (08ab344) | given up, 21, given up, 19 | | (at 400: 32, 5, given up) |
+| the sender marks a forward late; no repair while three peers do (e71e045) | 1.4, 1.4, 1.5, 1.9 | given up, 6, 24, 21 | (at 400: 1.4, 1.5, 1.5) |
+| and go on waiting as the queues empty one by one | | 31, 8, 14, given up | |
+| and take no upload while the round before is still coming | | 32, 7, 30, 33 | |
+| and read no forward of the next round until this one is added up (bc37484) | 1.4, 1.4, 1.5, 1.9 | 8, 12, 7 | 24, 18, given up |
+| the same, until it is published (3d1acd1) | | | 11, 8, 4, 8 |
+
+The last two columns are links that cannot carry a round, and are only there to show how it degrades. The last run went on to give a round up, once a server withheld and another was wiped.
+
+**Two guesses were wrong,** the third and fourth rows. Then we printed, each second, what a slow server still lacked. Two seconds after the close it had all but 500
+submissions of 10,000. Those took it 30 s more, because the next round had begun, and its uploads and forwards got nine tenths of the link. With that mended, the sums were there
+in 6 s and the *shares* took 17, for the same reason. Yielding until the round is published cured that, and needed less code.
+
+**A wiped server** threw away every forward, because it could not open the packet, and then repaired or borrowed it all. It now keeps the fragment (156a180). In the first whole
+round after the wipe it took in 1.9 GB, against 2.6 (one run each, with other changes between).
+
+## Against the old code
+
+[`links.json`](../benchmarks/links.json) on an idle machine of 32 cores, alternately, three times each:
+
+    benchmarks/shaped.sh ./lanternwall benchmarks/links.json /tmp/links 760,480,760,760,760,480,480 4 --ready 9000
+
+| | 2dcd052 | bb851d8 |
+| --- | --- | --- |
+| verdict | failed, failed, failed | passed, passed, passed |
+| slowest round | 32.4 / 32.1 / 32.8 s | 1.52 / 1.50 / 1.54 s |
+| last byte to receipt, p50 and p99 | 16 and 40 s, in the second run | 9.8 and 19.9 s, in each |
+
+**The price is the receipts.** They wait for the slowest stream of the fifth server, and nothing hurries that now. On such links most come in the last seconds of the round.
+
+## Who may say that a link is full
+
+- *The receiver, from forwards that come after their admission.* That was our first version, and hostile clients alone can arrange it: offer to an honest entry, get admitted through another, then send the body.
+- *The helper, by not lending while its own queue to the asker is long.* That needs no trust, but the pieces from the first two helpers would be sent and thrown away for want of a third. Not built.
+- *Three senders, of whom one is honest.* A review showed that the honest one may be slow by its own fault, or be made so. With two liars and 240 hostile clients it made idle
+  servers decline uploads, and a round take 6.6 s instead of 0.2.
+- *A sender, only if its other peers are quick.* The review's own fix. It switches the rule off when all the links are thin.
+- **Four senders.** That is all the honest ones when two servers are away, and to fake it takes two liars and two jammed links.
+
+The review found two more faults, both in yielding. A stream stops at its first forward of the newer round, so a few clients who uploaded a round early could block the older
+round's forwards behind theirs (120 of 1,000 got through); entries now take no round before its turn. And with a long period the blocked streams timed out and were dialled
+again until the peer had no connections left; a yield now lasts 15 s at most.
+
+## One rule too many
+
+We had also made a full link a reason to decline a *second* upload, since the slow servers were the only ones still taking those. The independent check then wrote
+[`backwash`](../outside/workloads/backwash.json), in which two servers censor and spoil forwards, and **four clients missed a round** on links as fast as the guide asks (bb851d8). We guessed
+that receipts were too late. A log of every declined offer showed otherwise: forwards were only a second or two behind, yet for twelve seconds nearly every second upload was turned away.
+A client waits over four seconds before it tries again, so a delay of one is not why it is asking. A forward now carries its delay, and a server declines only for a tenth of a period (6530046).
+
+With three links at 520, one and a half times the average, the same workload still leaves clients out. [The promises](../docs/promises.md) have the figures.
+
+## Not built
+
+Moving a slow server's clients to the others would take a quarter off its link. But a client that is turned away pays for a handshake each round, and two liars who also
+say that they are busy could use it to make the client stop trying.
