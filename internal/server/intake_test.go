@@ -9,9 +9,12 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 const testPeriod = 30 * time.Second
@@ -40,6 +43,15 @@ func (r *round) lag(d time.Duration, peers ...int) {
 				r.awaitTurn(from, lateAfter)
 			}
 		}()
+	}
+}
+
+// delayed has some peers send one forward each, which says that it took so long.
+func (r *round) delayed(delay time.Duration, peers ...int) {
+	m := &wire.Forward{Header: (&submission.Header{Round: r.number}).Bytes(), Delay: uint32(delay.Milliseconds())}
+	for _, from := range peers {
+		r.s.peers[from-1].init()
+		r.s.receive(from, m)
 	}
 }
 
@@ -121,4 +133,80 @@ func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHowLongAForwardWaitsForItsTurn(t *testing.T) {
+	const ackTimeout = 20 * time.Second // after which its sender dials again
+	for name, test := range map[string]struct {
+		period, delay time.Duration
+		ago           time.Duration // from the older round's last forwards to its close
+		want          time.Duration
+	}{
+		"half a short period":        {10 * time.Second, lateAfter, 0, 5 * time.Second},
+		"less than its sender does":  {10 * time.Minute, lateAfter, 0, ackTimeout * 3 / 4},
+		"the forwards were not late": {testPeriod, lateAfter - time.Millisecond, 0, 0},
+		"the link was full lately":   {testPeriod, lateAfter, testPeriod/10 - tick, testPeriod / 2},
+		"the link was full earlier":  {testPeriod, lateAfter, testPeriod / 10, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				older, newer := lonely(t)
+				older.s.fed.Period = test.period
+				older.delayed(test.delay, 1, 2, 3, 4)
+				time.Sleep(test.ago)
+				older.closeNow()
+				start := time.Now()
+				if newer.delayed(0, 1); time.Since(start) != test.want {
+					t.Errorf("it waited %v, want %v", time.Since(start), test.want)
+				}
+			})
+		})
+	}
+}
+
+// They are on their way, so they must not be repaired when the yield ends.
+func TestForwardsThatWaitedCountAsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		older, newer := lonely(t)
+		older.delayed(lateAfter, 1, 2, 3, 4)
+		older.closeNow()
+		for from := 1; from <= 4; from++ {
+			go newer.delayed(0, from)
+		}
+		time.Sleep(2 * tick)
+		if !newer.seen().delayedBy(lateAfter, time.Now()) {
+			t.Error("they are not late")
+		}
+		time.Sleep(testPeriod / 10)
+		if !newer.seen().delayedBy(testPeriod/10, time.Now()) {
+			t.Error("their wait was not added to their delay")
+		}
+		older.stop()
+		time.Sleep(tick)
+	})
+}
+
+func TestLaterBlocksDoNotProlongAYield(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		older, newer := lonely(t)
+		older.lag(testPeriod, 1, 2, 3, 4)
+		older.closeNow()
+		time.Sleep(testPeriod / 2)
+		if older.update(older.view); newer.yields() {
+			t.Error("the round yields again")
+		}
+	})
+}
+
+// The entries hold their forwards back then, so none says that it is late.
+func TestRepairWaitsForASilentLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := lonely(t)
+		chain := r.s.chain
+		chain.lastBlock = time.Now().Add(-testPeriod)
+		time.AfterFunc(4*time.Second, func() { chain.Apply(order.Block{Time: time.Now()}) })
+		if got := r.timeToRepair(); got != 4*time.Second {
+			t.Errorf("repair began after %v, and the log spoke after 4s", got)
+		}
+	})
 }

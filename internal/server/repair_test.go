@@ -291,3 +291,20 @@ func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
 	g.stop(1, 2)
 	wantPosts(t, g.published(g.close(), 7), texts...)
 }
+
+// Its forwards would queue among the open round's, and a peer that yields stops
+// reading at the first of them.
+func TestEntryTakesNoRoundBeforeItsTurn(t *testing.T) {
+	t.Parallel()
+	g := layOutWith(t, federation.Federation{Period: time.Hour, Capacity: 10, MinCrowd: 1})
+	g.start(everyone...)
+	g.serving(everyone...)
+	source := g.enrol()
+	open := source.build("", nil)
+	g.round++
+	next := source.build("", nil)
+	source.save(1, open) // by now the entry knows the terms of both
+	if _, reply := source.offer(1, next); reply != wire.Early {
+		t.Errorf("the entry answered %d", reply)
+	}
+}

@@ -112,3 +112,19 @@ func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
 		}
 	}
 }
+
+// A client can choose its seeds so that a part of its record has the checksum of the whole.
+func TestShortRecordIsTornWhateverItsChecksum(t *testing.T) {
+	short := encode([][]byte{[]byte("tw")})
+	short[3] = 3 // its length
+	if records, lost := parse(append(encode([][]byte{[]byte("one")}), short...), 3); len(records) != 1 || lost > 0 {
+		t.Errorf("got %q, and %d lost", records, lost)
+	}
+}
+
+// If it were taken for empty, the next append would overwrite confirmed records.
+func TestUnreadableSpoolIsNotEmpty(t *testing.T) {
+	if _, _, _, err := Open(t.TempDir(), 3); err == nil {
+		t.Error("a folder was opened as a spool")
+	}
+}
