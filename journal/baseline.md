@@ -110,3 +110,24 @@ The same kind of machine and the same command, alternately, three times each. Th
 | client: CPU a round (ms) | 14.0 / 14.0 / 13.6 | 7.9 / 7.9 / 7.8 | -44% |
 
 The download is where compression shows, and it is also why a client's CPU is 0.9 ms above that of 7faf25c. The median wait is worse again, by 0.4 s, and we still have not found why.
+
+## Once more: 22d7d86 against 6530046
+
+As before, and these six are all the runs made. None had a violation, an aborted round or a missed submission. The host was busy in the first three runs, of which one was of 6530046.
+
+| | 22d7d86 | 6530046 | change of the median |
+| --- | --- | --- | --- |
+| post to published, p50 (s) | 19.71 / 19.62 / 19.52 | 20.00 / 19.80 / 19.88 | **+1.3%** |
+| from the post until a reader has its round, p50 (s) | 19.28 / 19.24 / 19.18 | 19.16 / 19.13 / 19.15 | -0.5% |
+| from then until its sender has, p50 (s) | 0.40 / 0.41 / 0.35 | 0.73 / 0.63 / 0.70 | **+0.3 s** |
+| post to published, p99 (s) | 56.3 / 56.8 / 54.5 | 51.6 / 51.0 / 51.6 | -8% |
+| close to co-signed, p50 (ms) | 188 / 195 / 185 | 205 / 188 / 189 | +1% |
+| last byte to receipt, p99 (ms) | 1,826 / 2,214 / 634 | 641 / 289 / 286 | -84% |
+| server: CPU a round (s) | 15.7 / 16.2 / 14.6 | 13.1 / 12.1 / 12.1 | -23% |
+| server: peak memory (MB) | 2,372 / 2,360 / 7,837 | 1,642 / 1,740 / 1,668 | -30% |
+| client: up a round (KB) | 289.3 / 289.7 / 288.4 | 282.4 / 282.4 / 282.4 | -2% |
+| client: down a round (KB) | 94.1 / 94.6 / 93.4 | 47.2 / 48.4 / 50.4 | -49% |
+| client: CPU a round (ms) | 13.9 / 14.8 / 13.5 | 7.9 / 7.6 / 7.8 | -44% |
+
+This time we split the median wait. Rounds come out no later; all of the loss is in getting a round to 10,000 clients at once. Inflating it costs each 0.9 ms, which is 0.3 s when
+they share 32 cores, so it is probably the drill's doing and no real client would see it.

@@ -57,7 +57,8 @@ round after the wipe it took in 1.9 GB, against 2.6 (one run each, with other ch
 - *Three senders, of whom one is honest.* A review showed that the honest one may be slow by its own fault, or be made so. With two liars and 240 hostile clients it made idle
   servers decline uploads, and a round take 6.6 s instead of 0.2.
 - *A sender, only if its other peers are quick.* The review's own fix. It switches the rule off when all the links are thin.
-- **Four senders.** That is all the honest ones when two servers are away, and to fake it takes two liars and two jammed links.
+- **Four senders.** That is all the honest ones when two servers are away, and to fake it takes two liars and two jammed senders. A second review did that, with 240 hostile
+  clients of 270, and had an idle server decline second uploads for ten seconds. We left it: so many could probably jam all five honest entries just as well.
 
 The review found two more faults, both in yielding. A stream stops at its first forward of the newer round, so a few clients who uploaded a round early could block the older
 round's forwards behind theirs (120 of 1,000 got through); entries now take no round before its turn. And with a long period the blocked streams timed out and were dialled
