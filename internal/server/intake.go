@@ -25,10 +25,11 @@ const (
 
 // intake is what a server knows of the forwards that are on their way to it, for one round.
 type intake struct {
-	last   [federation.Size]lateForward // from each peer
-	lagged time.Time                    // when any came late, or after its admission
-	full   time.Time                    // when enough peers' last did
-	closed time.Time                    // when this server saw the close
+	last     [federation.Size]lateForward // from each peer
+	lagged   time.Time                    // when any came late, or after its admission
+	full     time.Time                    // when enough peers' last did
+	repaired time.Time                    // when a fragment last was
+	closed   time.Time                    // when this server saw the close
 }
 
 type lateForward struct {
@@ -70,9 +71,12 @@ func (in *intake) coming(admitted, now time.Time, period time.Duration) bool {
 	return in.closed.IsZero() && now.Sub(admitted) < period/10
 }
 
-// overdue reports whether the round closed lately, with the link full.
+// overdue reports whether the round closed lately, with the link full. Once it has
+// been full, repairs can keep it so after the last late forward.
 func (in *intake) overdue(now time.Time, period time.Duration) bool {
-	return now.Sub(in.closed) < min(period/2, maxYield) && in.closed.Sub(in.full) < period/10
+	atClose := func(t time.Time) bool { return in.closed.Sub(t) < period/10 } // or since
+	busy := atClose(in.full) || !in.full.IsZero() && atClose(in.repaired)
+	return busy && now.Sub(in.closed) < min(period/2, maxYield)
 }
 
 // seen returns a copy of the round's intake.

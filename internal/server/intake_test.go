@@ -210,3 +210,22 @@ func TestRepairWaitsForASilentLog(t *testing.T) {
 		}
 	})
 }
+
+// When liars withhold, the late forwards end before the close, and repairs take their place.
+func TestRepairsKeepALinkFullButDoNotMakeItSo(t *testing.T) {
+	now := time.Now()
+	earlier := now.Add(-testPeriod / 2)
+	for name, test := range map[string]struct {
+		full, repaired time.Time
+		want           bool
+	}{
+		"full, then repairs":  {earlier, now, true},
+		"both long ago":       {earlier, earlier, false},
+		"repairs, never full": {time.Time{}, now, false},
+	} {
+		in := intake{full: test.full, repaired: test.repaired, closed: now}
+		if got := in.overdue(now, testPeriod); got != test.want {
+			t.Errorf("%s: overdue is %v", name, got)
+		}
+	}
+}

@@ -235,7 +235,9 @@ func (j *repairJob) add(header *submission.Header, piece repair.Piece) {
 		h.fragment = p.Fragment(piece.To)
 	}
 	j.r.mu.Lock()
-	j.r.keep(h)
+	if j.r.keep(h); j.fragments {
+		j.r.intake.repaired = time.Now()
+	}
 	j.r.mu.Unlock()
 	j.r.s.metrics.repaired.Inc()
 	j.stuck.Reset(repairTimeout)

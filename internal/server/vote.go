@@ -22,7 +22,8 @@ func (r *round) voteToClose() {
 		}
 	}
 	// What came in time and is still on its way gets a little longer.
-	for start := time.Now(); r.behind() && time.Since(start) < s.fed.Period/6; {
+	onItsWay := func() bool { return r.behind() || r.seen().delayedBy(lateAfter, time.Now()) }
+	for start := time.Now(); onItsWay() && time.Since(start) < s.fed.Period/6; {
 		if !wait.For(r.undecided, tick) {
 			return
 		}
