@@ -67,11 +67,19 @@ again until the peer had no connections left; a yield now lasts 15 s at most.
 ## One rule too many
 
 We had also made a full link a reason to decline a *second* upload, since the slow servers were the only ones still taking those. The independent check then wrote
-[`backwash`](../outside/workloads/backwash.json), in which two servers censor and spoil forwards, and **four clients missed a round** on links as fast as the guide asks (bb851d8). We guessed
+[`backwash`](../outside/workloads/backwash.json), in which two servers censor and spoil forwards, and **four clients missed a round** on links as fast as the guide asks (bb851d8; the old code left out 16). We guessed
 that receipts were too late. A log of every declined offer showed otherwise: forwards were only a second or two behind, yet for twelve seconds nearly every second upload was turned away.
 A client waits over four seconds before it tries again, so a delay of one is not why it is asking. A forward now carries its delay, and a server declines only for a tenth of a period (6530046).
 
-With three links at 520, one and a half times the average, the same workload still leaves clients out. [The promises](../docs/promises.md) have the figures.
+Our own run of that left nobody out. **The independent one still left out five,** on a busier machine. And with three links at 520, one and a half times the average, it gave a
+round up, which bb851d8 had not. Both looked like the price of our fixes:
+
+- With two servers withholding, four witnesses are *all* the honest peers, and their queues do not last equally long. One slow server stopped counting its link as full
+  before the close, though repairs were filling it. It took on the next round while two others stood idle, waiting for it. Repairs now keep a link full, once it has been (edd6748).
+- The vote to close used the same test as second uploads, and so had stopped waiting for forwards that were a second or two late. A censored client's third upload has
+  less than two seconds to spare. The vote now waits for any full link. We did not confirm that this was what befell the five.
+
+[The promises](../docs/promises.md) have the runs of that last version.
 
 ## Not built
 
