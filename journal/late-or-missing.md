@@ -79,7 +79,20 @@ round up, which bb851d8 had not. Both looked like the price of our fixes:
 - The vote to close used the same test as second uploads, and so had stopped waiting for forwards that were a second or two late. A censored client's third upload has
   less than two seconds to spare. The vote now waits for any full link. We did not confirm that this was what befell the five.
 
-[The promises](../docs/promises.md) have the runs of that last version.
+**Neither fix made `backwash` pass.** The independent runs, one each:
+
+| submissions that missed their round; slowest round | all links at 740 | three at 520 |
+| --- | --- | --- |
+| 2dcd052, before any of this | 16 | not run |
+| bb851d8, three witnesses | 4 | 1,059; 4.6 s |
+| 6530046, four, on a crowded machine | 5 | a round given up |
+| edd6748, as it stands | 2 | 7,705; 26.7 s |
+
+The 7,705 must include clients who were admitted and had no receipt in time: the rounds themselves were only about 3,300 short.
+
+On links thinner than the guide asks, and against two liars, the version that could be fooled by one slow sender did much the best. We kept four witnesses, because the attack on three
+works on links of any speed. What we would try next: four witnesses to *become* full and three to stay so; and, for the censored, moments that end before 0.6 of the period, or an
+offer to the third server that does not wait for the second's turn to end.
 
 ## Not built
 
