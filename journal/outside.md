@@ -197,3 +197,74 @@ But only there did server 4 fall behind. At 31 the workload tests a full link an
 
 c4bfe2e changed `TestForwardsWaitForASilentLog` along with its rule. It is as strict: with the wait taken out, it fails. But nothing holds the rule's other side. With that
 commit's two figures put back, and two more rules for overload taken out, all the tests of `internal/server` passed. [The list](../docs/promises.md#no-test-at-all) names the four.
+
+## A fourth time, with real links and real cuts
+
+Another tester who had written none of the code checked [the rules for a full link](late-or-missing.md), with both checkers unchanged. There was only one machine, of 32 cores, so the crowd was 10,000.
+
+**Cutting the power without a second machine.** A kill loses no write that the kernel has taken. [`power.py`](../outside/power.py) gives each server an ext4 image, and shuts that down without flushing its journal.
+In a first trial a synced file survived, an unsynced one vanished, and an unsynced append was dropped. The script now leaves an unsynced file before each cut, and stops if that survives.
+It is kinder than a real cut in two ways: connections are closed, and no sector is torn.
+
+With `clients` set to 10,000 in copies of `blackout.json`, `power.json` and `wide.json`:
+
+    outside/power.py ./lanternwall blackout.json /tmp/blackout 2:0:1234567 4:29:1234567
+    outside/power.py ./lanternwall blackout.json /tmp/peak 3:12:1234567
+    outside/power.py ./lanternwall power.json /tmp/power 7:12:2
+    benchmarks/shaped.sh ./lanternwall wide.json /tmp/wide 760,480,760,760,760,480,480 8
+    benchmarks/shaped.sh ./lanternwall outside/workloads/backwash.json /tmp/backwash 740,740,740,740,740,740,740 8
+
+Each cell is one run: its verdict, and the submissions that missed their round. Seconds are the slowest round's, from its deadline.
+
+| | bb851d8, 12 cores each | 6530046, three at a time on 28 cores | edd6748, 14 cores each |
+| --- | --- | --- | --- |
+| *backwash*, all at 740 | **failed**; 4; 2.8 s | **failed**; 5; 3.2 s | **failed**; 2; 2.6 s |
+| *backwash*, servers 2, 5 and 7 at 520 | **failed**; 1,059; 4.6 s | **failed**; 18,455; a round given up | **failed**; 7,705; 26.7 s |
+| *squeeze*, all at 740 | passed; 0; 2.0 s | passed; 0; 2.3 s | |
+| *wide*, three at 480 | passed; 105; 3.1 s | passed; 88; 4.2 s | passed; 135; 4.3 s |
+| *blackout*, two cuts | passed; 2,604; 26.6 s | passed; 1; 26.2 s | passed; 37; 21.0 s |
+| all seven cut 23 s into a period | passed; no abort; 21 s | | |
+| all seven cut 12 s into a period | passed; 3,206; a round given up | passed; 366; a round given up | |
+| *power* | passed; 0; 1.9 s | passed; 0; 1.9 s | |
+
+At 6530046 the cores were 93% to 98% busy at peak ingest, which may have made that column worse. In every column some swarm's timers ran 1 to 5 s late; where I looked, that was mostly just after a round was published.
+`run.sh` and the soak were begun at 6530046, and stopped within three minutes because the code had changed.
+
+### What it found
+
+**Two censors can cost a client a round, on links as fast as the guide asks. This is not mended.** It happened in all three versions, and at 2dcd052, which left out 16. It was always in the one round in which they also spoil forwards,
+so that the others must repair them. Few receipts then come until the last nine seconds. Censors who only withhold cost nobody a round at that speed, in *backwash* or in *squeeze*.
+
+**On thinner links the fixes did not help, and may have hurt.** At 520 the first version was much the best of the three. That is one run each, but the first and the last had cores to spare.
+
+**An abort feeds on a thin link.** At 6530046 the round that was given up left a backlog, which overfilled a round, which doubled the table. Links of 520 cannot carry that table, so four rounds took 18 to 21 s and three of them kept only about 70% of the crowd.
+When the drain ran out, 11 posts were still waiting. That run also failed `no_needless_abort`, `never_silent`, `exactly_once` and `texts_add_up`.
+
+**A flaw in the drill, not mended.** Another 60 posts of that run are in its last round, but count as never seen. When a run ends because its drain is over, the swarms stop a tenth of a second after that round appears, before the senders have verified it.
+It can make a run fail falsely, but not pass.
+
+**A cut at peak ingest costs that round,** as the threat model says it may, although no table was malformed. It was given up 32 s after its close, both times. Every sender of a saved post was told, and the median wait rose from 34 to 95 s.
+A cut after the uploads had ended cost no round, and every saved post came out in its own.
+
+**After a cut of all seven, receipts take about 10 s to start again.** At bb851d8 the servers began to serve, found the log stalled for a further 1 to 5 s, and began again. When the power came back 13 s into a period, that left so little time that 2,500 clients missed the round.
+
+***cabal* needs free cores.** It had failed three times on eight cores shared with other work, twice at 57d4786 and once at 08ab344. There an honest server got 0.22 to 0.25 of a core. On 24 free cores, at bb851d8, it passed with a slowest round of 2.1 s;
+an honest server then used 0.42, and each of the two flooders 7. So want of CPU is the likely cause. That does not show that a flood is harmless to a server that is short of it.
+
+### Where I was wrong
+
+- I took 23 s into a period for peak ingest, as the run at full size had. The times of the receipts showed that uploads come from 3 to 18 s. I played the cut again at 12 s, with another outcome, and moved *squeeze*'s pause from 18 s to 10.5 s after its first run.
+- I guessed that the new wait before repair had left the four clients out. The old code did worse.
+
+### The small workloads, and the soak
+
+At edd6748 `run.sh` passed all 19 workloads and the black box, five at a time on 28 cores, at loads of 35 to 143. Nearest to its limit was *cabal*, at 2.2 of 8 s. The black box owed 614 posts, through 50 crashes of clients,
+36 stops and 14 freezes. `go test ./...` passed too.
+
+**The soak failed, by both checkers.** 38 rounds between 11 and 74 aborted as `too_few`, the first before any fault; none did after that. I had given it four cores, where its earlier pass had eight, and had started two runs of 10,000 clients
+on the other cores at the same moment. Its swarm's timers ran over a second late, and up to 4.9 s, only until round 90. So I suspect the machine, but I did not find what held the swarm up, and four cores may simply be too few.
+To see whether the new code was to blame, I played the first 40 periods four more times on those cores, twice with 2dcd052 and twice with edd6748. Nobody missed a round in any. That is no pass of the soak, which I did not repeat.
+
+Servers 5 to 7 ran throughout. From the second tenth of the run to the last, each tenth's median was 84 to 88 MB of memory and 302 to 326 open files. Their folders grew from 8 MB in the third tenth to 12 MB in the last, about 12 KB a round.
+
+**Not done:** anything at full size or on separate machines; a crowd spread over 200 swarms; and, at edd6748, *squeeze*, *power* and the cut at peak ingest.
