@@ -117,3 +117,17 @@ func TestKeepJoinsPartsOfOneSubmissionOnly(t *testing.T) {
 		}
 	}
 }
+
+// After a restart the seeds are on disk already, and attempts may fail many times a second.
+func TestFailedRepairSavesNothingAgain(t *testing.T) {
+	r := keyless(t)
+	h := r.part(1)
+	h.Seeds, h.fragment = new(submission.Seeds), nil
+	r.held[1] = &h
+	r.linked("", func(c net.Conn) net.Conn { return c })
+	r.repair(t.Context(), []receipt.Member{h.member()}, true)
+	clear(r.held)
+	if err := r.loadHeld(); err != nil || len(r.held) > 0 {
+		t.Errorf("%d holdings were saved, %v", len(r.held), err)
+	}
+}

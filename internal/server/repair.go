@@ -138,7 +138,8 @@ func (r *round) repair(ctx context.Context, batch []receipt.Member, fragments bo
 		}
 	}
 	// These seeds are on other honest disks, so failing to save them loses nothing.
-	if held, _ := r.lookup(batch, false); len(held) > 0 {
+	held, _ := r.lookup(batch, fragments)
+	if held = slices.DeleteFunc(held, func(h *holding) bool { return h.Seeds == nil }); len(held) > 0 {
 		r.s.disk.note(r.saveHeld(held))
 	}
 }
