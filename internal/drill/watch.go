@@ -48,7 +48,7 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	last, _, _ := w.timeline.Last()
+	last, _ := w.timeline.Last()
 	for limit := time.Now().Add(r.Linger()); !w.level(last, start) && time.Now().Before(limit); {
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -89,7 +89,7 @@ func (w *watcher) read(ctx context.Context, server int) {
 			}
 			return
 		}
-		if last, _, known := w.timeline.Last(); known && round.Number > last {
+		if last, known := w.timeline.Last(); known && round.Number > last {
 			return
 		}
 		e := w.event(round, terms[round.Number%2])

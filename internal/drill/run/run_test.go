@@ -62,9 +62,9 @@ func TestTimeline(t *testing.T) {
 			timeline.see(round)
 		}
 		start, first, _ := timeline.Start()
-		last, complete, _ := timeline.Last()
-		if start.Unix() != 40 || first != 5 || last != wantLast || complete != (postedIn <= 9) {
-			t.Errorf("posted in %d: starts at %d with round %d, ends with %d, complete %v", postedIn, start.Unix(), first, last, complete)
+		last, _ := timeline.Last()
+		if start.Unix() != 40 || first != 5 || last != wantLast {
+			t.Errorf("posted in %d: starts at %d with round %d, ends with %d", postedIn, start.Unix(), first, last)
 		}
 	}
 }

@@ -25,15 +25,14 @@ type Timeline struct {
 
 	run *Run
 
-	mu       sync.Mutex
-	changed  wait.Bell // rings at every round
-	next     uint64
-	terms    map[uint64]record.Terms
-	start    time.Time
-	first    uint64
-	last     uint64
-	missing  map[string]int // planned texts that are not out yet
-	complete bool
+	mu      sync.Mutex
+	changed wait.Bell // rings at every round
+	next    uint64
+	terms   map[uint64]record.Terms
+	start   time.Time
+	first   uint64
+	last    uint64
+	missing map[string]int // planned texts that are not out yet
 }
 
 // Timeline follows the bulletin until ctx ends.
@@ -101,7 +100,7 @@ func (t *Timeline) see(r *record.Round) {
 
 func (t *Timeline) end() {
 	if !isClosed(t.Ended) {
-		t.last, t.complete = t.next-1, len(t.missing) == 0
+		t.last = t.next - 1
 		close(t.Ended)
 	}
 }
@@ -123,13 +122,12 @@ func (t *Timeline) Start() (start time.Time, round uint64, known bool) {
 	return t.start, t.first, true
 }
 
-// Last returns the run's last round, if that is known, and whether every
-// planned post was out by then.
-func (t *Timeline) Last() (round uint64, complete, known bool) {
+// Last returns the run's last round, if that is known.
+func (t *Timeline) Last() (round uint64, known bool) {
 	if !isClosed(t.Ended) {
-		return 0, false, false
+		return 0, false
 	}
-	return t.last, t.complete, true
+	return t.last, true
 }
 
 // AwaitStart waits until the start is known. It gives up if the crowd has not

@@ -113,10 +113,9 @@ func (s *swarm) play(ctx context.Context) error {
 	case <-s.timeline.Ended:
 	case <-ctx.Done():
 	}
-	// The posts are out; their senders may not all have seen that yet.
-	_, complete, _ := s.timeline.Last()
+	// The last round is out, but not every sender has seen it yet.
 	limit := time.Now().Add(s.Linger())
-	for complete && s.unfinished.Load() > 0 && time.Now().Before(limit) && ctx.Err() == nil {
+	for s.unfinished.Load() > 0 && time.Now().Before(limit) && ctx.Err() == nil {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return context.Cause(ctx)
@@ -158,7 +157,7 @@ func (s *swarm) tally(round uint64, change func(*history.Uploads)) {
 // of a round though they ran all through its window and were not to drop out.
 func (s *swarm) tallyMissed() {
 	start, first, _ := s.timeline.Start()
-	last, _, ended := s.timeline.Last()
+	last, ended := s.timeline.Last()
 	for round := first; ended && round <= last; round++ {
 		terms, _ := s.timeline.Terms(context.Background(), round) // known, since the round is out
 		closes := terms.Deadline.Sub(start)
