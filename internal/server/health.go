@@ -3,13 +3,17 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
-// diskHealth remembers failed writes for long enough to bridge their retries.
+// diskHealth remembers a failed write for as long as it is being repeated, however
+// slowly, and any other for a moment.
 type diskHealth struct {
+	repeating atomic.Int32
+
 	mu     sync.Mutex
 	err    error
 	failed time.Time
@@ -28,7 +32,7 @@ func (d *diskHealth) note(err error) {
 func (d *diskHealth) problem() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if time.Since(d.failed) > 3*diskRetry {
+	if d.repeating.Load() == 0 && time.Since(d.failed) > 3*diskRetry {
 		return nil
 	}
 	return d.err
@@ -38,15 +42,20 @@ func (d *diskHealth) problem() error {
 // to be acknowledged afterwards waits too, so a full disk stops the server
 // promising, and it carries on by itself once there is room.
 func (s *server) persist(ctx context.Context, write func() error) error {
-	for {
-		err := write()
-		if err == nil {
+	err := write()
+	if err == nil {
+		return nil
+	}
+	s.disk.note(err)
+	s.disk.repeating.Add(1)
+	defer s.disk.repeating.Add(-1)
+	for wait.For(ctx, diskRetry) {
+		if err = write(); err == nil {
 			return nil
 		}
-		if s.disk.note(err); !wait.For(ctx, diskRetry) {
-			return ctx.Err()
-		}
+		s.disk.note(err)
 	}
+	return ctx.Err()
 }
 
 // A State says whether a server can take submissions, and if not, why.
