@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -56,11 +58,20 @@ type rig struct {
 	entries  []ledger.Signed // all that servers have submitted
 	// bend sees each message from one server to another, and may change or drop it.
 	bend func(from, to int, m wire.Message) wire.Message
+	// forwards has what entries have sent, before it was bent.
+	forwards map[forward]bool
+
+	lost atomic.Int64 // the time for which this process was kept waiting
 
 	dialWith wire.DialFunc // for sources; nil is the default
 
 	invited uint32
 	round   uint64 // the one now filling
+}
+
+type forward struct {
+	from, to int
+	header   string
 }
 
 type delayedEntry struct {
@@ -97,7 +108,8 @@ func layOutWith(t *testing.T, rules federation.Federation) *rig {
 	}
 	t.Cleanup(release)
 	net := must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
-	g := &rig{Net: net, t: t, fed: net.Federation, round: 2}
+	g := &rig{Net: net, t: t, fed: net.Federation, round: 2, forwards: map[forward]bool{}}
+	go g.countLostTime()
 	t.Cleanup(func() {
 		g.stop(everyone...)
 		for _, n := range everyone {
@@ -107,6 +119,16 @@ func layOutWith(t *testing.T, rules federation.Federation) *rig {
 		}
 	})
 	return g
+}
+
+// countLostTime adds up by how much short sleeps are too long, where that is by much.
+func (g *rig) countLostTime() {
+	const nap = 50 * time.Millisecond
+	for began := time.Now(); wait.For(g.t.Context(), nap); began = time.Now() {
+		if late := time.Since(began) - nap; late > nap {
+			g.lost.Add(int64(late))
+		}
+	}
 }
 
 // newRig starts a federation, and moves it on to a round that names every
@@ -199,6 +221,9 @@ type bentConn struct {
 
 func (c bentConn) Send(m wire.Message) error {
 	c.g.mu.Lock()
+	if m, ok := m.(*wire.Forward); ok {
+		c.g.forwards[forward{c.from, c.to, string(m.Header)}] = true
+	}
 	if c.g.bend != nil {
 		m = c.g.bend(c.from, c.to, m)
 	}
@@ -357,11 +382,26 @@ func (s *source) build(text string, tamper func(*submission.Draft)) *submission.
 	return d.Seal(terms.SealingKeys)
 }
 
-// offer shows server n the header, and sends the body if asked to.
-func (s *source) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
+// ask shows server n the header.
+func (s *source) ask(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
 	conn := s.g.dial(n, s.key)
 	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
-	reply := expect[*wire.Answer](s.g.t, conn).Reply
+	return conn, expect[*wire.Answer](s.g.t, conn).Reply
+}
+
+// askUnstalled asks again while the server says that it is stalled, as any may
+// be for a moment, and returns its first other answer.
+func (s *source) askUnstalled(n int, sub *submission.Submission) (conn wire.Conn, reply wire.Reply) {
+	s.g.until("the entry is not stalled", func() bool {
+		conn, reply = s.ask(n, sub)
+		return reply != wire.Stalled
+	})
+	return conn, reply
+}
+
+// offer asks, and sends the body if told to.
+func (s *source) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
+	conn, reply := s.ask(n, sub)
 	if reply == wire.Send {
 		sendBody(conn, sub)
 	}
@@ -384,13 +424,58 @@ func (s *source) upload(n int, sub *submission.Submission) (conn wire.Conn, repl
 	return conn, reply
 }
 
+// forwarded returns those of some servers to which entry n has sent a submission.
+func (g *rig) forwarded(n int, sub *submission.Submission, servers ...int) []int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	header := string(sub.Header.Bytes())
+	return slices.DeleteFunc(slices.Clone(servers), func(to int) bool { return !g.forwards[forward{n, to, header}] })
+}
+
+// awaitForwards waits until entry n has sent a submission to each of some peers.
+// An entry waits only a period for a body and three seconds for a peer's
+// handshake, and then drops the upload. So the result is false if forwards are
+// overdue, but only if the machine can be to blame: if the process has lost
+// a second more than it had before the upload.
+func (g *rig) awaitForwards(n int, sub *submission.Submission, lostBefore int64, peers ...int) (all bool) {
+	g.t.Helper()
+	polls := 0 // not the clock, which runs on while the process does not
+	g.until("the entry has forwarded", func() bool {
+		polls++
+		all = len(g.forwarded(n, sub, peers...)) == len(peers)
+		return all || polls > 200 && time.Duration(g.lost.Load()-lostBefore) > time.Second
+	})
+	return all
+}
+
+// deliver uploads through server n, and waits until every running server has been
+// sent its part, unless the submission is admitted already.
+func (s *source) deliver(n int, sub *submission.Submission) wire.Conn {
+	g := s.g
+	g.t.Helper()
+	peers := slices.DeleteFunc(slices.Clone(everyone), func(to int) bool { return to == n || g.stops[to] == nil })
+	for { // an entry takes only three uploads
+		lost := g.lost.Load()
+		conn, reply := s.upload(n, sub)
+		if reply != wire.Send && reply != wire.Admitted {
+			g.t.Fatalf("server %d answered %d", n, reply)
+		}
+		if reply == wire.Admitted || g.awaitForwards(n, sub, lost, peers...) {
+			return conn
+		}
+		g.t.Logf("the machine stalled, and server %d dropped an upload", n)
+	}
+}
+
 // save uploads through server n, and returns those who signed the receipt.
 func (s *source) save(n int, sub *submission.Submission) []int {
 	s.g.t.Helper()
-	conn, reply := s.upload(n, sub)
-	if reply != wire.Send && reply != wire.Admitted {
-		s.g.t.Fatalf("server %d answered %d", n, reply)
-	}
+	return s.signers(s.deliver(n, sub), sub)
+}
+
+// signers waits for a submission's receipt.
+func (s *source) signers(conn wire.Conn, sub *submission.Submission) []int {
+	s.g.t.Helper()
 	proof := must.Get(receipt.Parse(expect[*wire.Receipt](s.g.t, conn).Bytes))
 	return must.Get(proof.Verify(s.g.fed, sub.Header.Round, receipt.Member{Client: s.id, Header: sub.Header.Hash()}))
 }

@@ -94,14 +94,19 @@ func TestTwoDownGoOnAndThreeStall(t *testing.T) {
 
 	sub := s.build("after the stall", nil)
 	g.stop(5)
-	g.until("clients are told of the stall", func() bool {
-		conn := g.dial(1, s.key)
+	g.until("clients are told of the stall, and declined", func() bool {
+		before, conn := g.status(1), g.dial(1, s.key)
 		defer conn.Close()
-		return expect[*wire.Status](t, conn).Stalled
+		if before.State != server.LogStalled || !expect[*wire.Status](t, conn).Stalled {
+			return false
+		}
+		// A last block may have been on its way, if the log was slow before it was stopped.
+		_, reply := s.offer(1, sub)
+		if reply != wire.Stalled && g.status(1).Height == before.Height {
+			t.Fatalf("a stalled server answered %d", reply)
+		}
+		return reply == wire.Stalled
 	})
-	if _, reply := s.offer(1, sub); reply != wire.Stalled {
-		t.Fatalf("a stalled server answered %d", reply)
-	}
 	g.start(7)
 	g.serving(1, 2, 3, 4, 7)
 	s.save(1, sub)
@@ -223,7 +228,7 @@ func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
 	holders := func() []int { return submitted(g, func(ledger.Holdings) bool { return true }) }
 	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Holdings); return ok } })
 	g.serving(everyone...)
-	s.upload(1, sub)
+	s.deliver(1, sub)
 	g.until("all hold it", func() bool { return len(holders()) == 7 })
 	g.stop(everyone...)
 	g.set(func() { g.delay, g.delayed, g.entries = nil, nil, nil })
@@ -320,7 +325,7 @@ func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 		t.Skip(err)
 	}
 	sub := s.build("waited for room", nil)
-	s.upload(1, sub)
+	s.deliver(1, sub)
 	g.until("the server says so", func() bool { return strings.Contains(g.logs[5].String(), "cannot write to disk") })
 	g.blocks(1, 5)
 	if holders := submitted(g, func(ledger.Holdings) bool { return true }); slices.Contains(holders, 5) {
