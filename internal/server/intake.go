@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/wait"
 )
 
@@ -20,7 +21,7 @@ const (
 	witnesses = federation.Quorum - 1
 	// maxYield is less than a peer waits for a batch to be confirmed. After that it
 	// would drop the batch, and leave us one more connection that is not being read.
-	maxYield = 15 * time.Second
+	maxYield = peer.AckTimeout * 3 / 4
 )
 
 // intake is what a server knows of the forwards that are on their way to it, for one round.

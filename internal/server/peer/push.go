@@ -13,8 +13,8 @@ const (
 	// streams is the number of connections that push to one peer. At full size
 	// a pair of servers needs 65 MB/s, and a stream carries 1.5 MB a round trip.
 	streams = 16
-	// ackTimeout is how long a peer may take to confirm a batch.
-	ackTimeout = 20 * time.Second
+	// AckTimeout is how long a peer may take to confirm a batch.
+	AckTimeout = 20 * time.Second
 	// maxQueue is the most parcels that wait for one peer: one for each client
 	// that a server can have connected.
 	maxQueue = 15_000
@@ -169,7 +169,7 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 		select {
 		case <-acks:
 			p.roundTrip.Store(int64(time.Since(began)))
-		case <-time.After(ackTimeout):
+		case <-time.After(AckTimeout):
 			return
 		case <-ctx.Done():
 			return
