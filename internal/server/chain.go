@@ -14,8 +14,8 @@ import (
 // rest of the server reads.
 type chain struct {
 	fed     *federation.Federation
-	onVote  func(from int, vote ledger.Vote)
-	changed wait.Bell // rings after every block
+	onEntry func(ledger.Signed) // sees every entry of a block, also those that had no effect
+	changed wait.Bell           // rings after every block
 
 	mu        sync.RWMutex
 	ledger    *ledger.Ledger
@@ -23,8 +23,8 @@ type chain struct {
 	steady    time.Time // since when blocks have come without a long gap
 }
 
-func newChain(fed *federation.Federation, onVote func(int, ledger.Vote)) *chain {
-	return &chain{fed: fed, onVote: onVote, ledger: ledger.New(fed)}
+func newChain(fed *federation.Federation, onEntry func(ledger.Signed)) *chain {
+	return &chain{fed: fed, onEntry: onEntry, ledger: ledger.New(fed)}
 }
 
 // view calls f with the ledger, which f must neither change nor keep.
@@ -80,9 +80,7 @@ func (c *chain) Apply(block order.Block) {
 	c.lastBlock = now
 	c.mu.Unlock()
 	for _, entry := range entries {
-		if vote, ok := entry.Entry.(ledger.Vote); ok {
-			c.onVote(entry.From, vote)
-		}
+		c.onEntry(entry)
 	}
 	c.changed.Ring()
 }
@@ -104,6 +102,16 @@ func (c *chain) Restore(snapshot []byte) error {
 	c.mu.Unlock()
 	c.changed.Ring()
 	return nil
+}
+
+// noteEntry remembers who said what, which the ledger does not keep.
+func (s *server) noteEntry(entry ledger.Signed) {
+	switch e := entry.Entry.(type) {
+	case ledger.Vote:
+		s.noteVote(entry.From, e)
+	case ledger.Holdings:
+		s.noteHoldings(entry.From, e)
+	}
 }
 
 // post signs an entry and sends it to the log, which repeats it until it has

@@ -134,10 +134,14 @@ func (c *session) readBody(r *round, header *submission.Header) (*submission.Sub
 	return body, nil
 }
 
-// stillNeeds reports whether a client's submission is or can be in the audit.
-func (r *round) stillNeeds(client uint32) bool {
+// stillNeeds reports whether a peer has a use for a submission: it is or can be in
+// the audit, and no other entry's copy has got there first.
+func (r *round) stillNeeds(to int, client uint32, hash [32]byte) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if header, ok := r.heard[to-1].holds[client]; ok && header == hash {
+		return false
+	}
 	_, admitted := r.admitted[client]
 	return r.undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.view.Buckets))
 }
@@ -157,7 +161,7 @@ func (r *round) forward(body *submission.Submission, hash [32]byte) {
 	}
 	for _, to := range s.links.Others() {
 		queued := s.links.Push(to, func(conn wire.Conn) error {
-			if r.yieldToLog(); !r.stillNeeds(body.Header.Client) {
+			if r.yieldToLog(); !r.stillNeeds(to, body.Header.Client, hash) {
 				return nil
 			}
 			fragment := cut(to)

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/must"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -145,4 +147,26 @@ func TestForwardSaysHowLongItTook(t *testing.T) {
 		}
 	}
 	expectDelay(2, confirming)
+}
+
+func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, next := lonely(t)
+		hash := [32]byte{1}
+		// Nobody is enrolled here, so 0 is the only number in range.
+		r.s.noteHoldings(1, ledger.Holdings{Round: r.number, Members: []receipt.Member{{Client: 0, Header: hash}, {Client: 1, Header: hash}}})
+		if r.stillNeeds(1, 0, hash) {
+			t.Error("the peer is sent what it holds")
+		}
+		if !r.stillNeeds(2, 0, hash) || !r.stillNeeds(1, 0, [32]byte{2}) || !next.stillNeeds(1, 0, hash) {
+			t.Error("its word counted for another peer, header or round")
+		}
+		if !r.stillNeeds(1, 1, hash) {
+			t.Error("a client that does not exist was remembered")
+		}
+		go r.serveFeed(t.Context(), 1, nil)
+		if synctest.Wait(); !r.stillNeeds(1, 0, hash) {
+			t.Error("its word outlasted its restart")
+		}
+	})
 }

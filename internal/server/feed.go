@@ -20,8 +20,9 @@ import (
 
 // heard is what one peer has said about a round, apart from its shares.
 type heard struct {
-	cosignature []byte          // not yet checked
-	vote        *record.Verdict // from the log
+	cosignature []byte              // not yet checked
+	vote        *record.Verdict     // from the log
+	holds       map[uint32][32]byte // from the log: the header that it has announced for each client
 	unsubscribe context.CancelFunc
 }
 
@@ -44,6 +45,7 @@ func (r *round) serveFeed(ctx context.Context, to int, conn wire.Conn) error {
 		earlier()
 	}
 	r.heard[to-1].unsubscribe = cancel
+	r.heard[to-1].holds = nil // it may have restarted, and lost its fragments
 	r.mu.Unlock()
 	for sent := 0; ; sent++ {
 		var feed []wire.Message

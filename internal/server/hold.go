@@ -185,6 +185,27 @@ func (r *round) announce() {
 	}
 }
 
+// noteHoldings records what a peer has announced, so that it is not sent that again.
+func (s *server) noteHoldings(from int, e ledger.Holdings) {
+	r := s.round(e.Round)
+	if r == nil || from == s.self {
+		return
+	}
+	var enrolled int
+	s.chain.view(func(l *ledger.Ledger) { enrolled = l.Clients() })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := &r.heard[from-1]
+	if h.holds == nil {
+		h.holds = map[uint32][32]byte{}
+	}
+	for _, m := range e.Members {
+		if int64(m.Client) <= int64(enrolled) { // or a liar could make the map grow without end
+			h.holds[m.Client] = m.Header
+		}
+	}
+}
+
 // saveHeld writes headers and seeds, one record each.
 func (r *round) saveHeld(batch []*holding) error {
 	records := make([][]byte, len(batch))

@@ -232,6 +232,31 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 	})
 }
 
+// On a full link, second copies of what has come would crowd out what has not.
+func TestASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T) {
+	g := newRig(t)
+	twice, later := g.enrol(), g.enrol()
+	sub := twice.build("sent twice", nil)
+	g.serving(everyone...)
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Forward); ok && (from == 1 && to > 3 || from == 2 && to > 5) {
+				return nil
+			}
+			return m
+		}
+	})
+	twice.deliver(1, sub)
+	g.until("three hold it", func() bool { return len(g.holders(sub)) == 3 })
+	// This needs a later entry from each of the three, so server 2 has seen the earlier ones.
+	later.save(2, later.build("", nil))
+	twice.save(2, sub)
+	wantPosts(t, g.finish(), "sent twice")
+	if got := g.forwarded(2, sub, everyone...); !slices.Equal(got, []int{4, 5, 6, 7}) {
+		t.Errorf("the second copy went to %v", got)
+	}
+}
+
 func TestForwardsWaitForASilentLog(t *testing.T) {
 	t.Parallel()
 	g := layOutWith(t, federation.Federation{Period: 2 * time.Minute, Capacity: 10, MinCrowd: 1}) // time for the body

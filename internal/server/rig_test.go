@@ -432,7 +432,7 @@ func (g *rig) forwarded(n int, sub *submission.Submission, servers ...int) []int
 	return slices.DeleteFunc(slices.Clone(servers), func(to int) bool { return !g.forwards[forward{n, to, header}] })
 }
 
-// awaitForwards waits until entry n has sent a submission to each of some peers.
+// awaitForwards waits until entry n has sent a submission to each of some peers that lack it.
 // An entry waits only a period for a body and three seconds for a peer's
 // handshake, and then drops the upload. So the result is false if forwards are
 // overdue, but only if the machine can be to blame: if the process has lost
@@ -442,14 +442,21 @@ func (g *rig) awaitForwards(n int, sub *submission.Submission, lostBefore int64,
 	polls := 0 // not the clock, which runs on while the process does not
 	g.until("the entry has forwarded", func() bool {
 		polls++
-		all = len(g.forwarded(n, sub, peers...)) == len(peers)
+		served := append(g.forwarded(n, sub, peers...), g.holders(sub)...)
+		all = !slices.ContainsFunc(peers, func(to int) bool { return !slices.Contains(served, to) })
 		return all || polls > 200 && time.Duration(g.lost.Load()-lostBefore) > time.Second
 	})
 	return all
 }
 
+// holders returns the servers that have announced a submission.
+func (g *rig) holders(sub *submission.Submission) []int {
+	member := receipt.Member{Client: sub.Header.Client, Header: sub.Header.Hash()}
+	return submitted(g, func(e ledger.Holdings) bool { return slices.Contains(e.Members, member) })
+}
+
 // deliver uploads through server n, and waits until every running server has been
-// sent its part, unless the submission is admitted already.
+// sent its part or has announced it, unless the submission is admitted already.
 func (s *source) deliver(n int, sub *submission.Submission) wire.Conn {
 	g := s.g
 	g.t.Helper()

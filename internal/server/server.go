@@ -110,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	s.uplink = newUplink(config.Settings.UplinkMbit)
 	s.stalled.Store(true)
 	s.metrics = newMetrics(s)
-	s.chain = newChain(s.fed, s.noteVote)
+	s.chain = newChain(s.fed, s.noteEntry)
 	for i := range s.peers {
 		s.peers[i].init()
 	}
