@@ -81,7 +81,7 @@ func (s *server) overloaded(r *round, again bool) bool {
 func (r *round) behind() bool {
 	s := r.s
 	// A shorter delay than this is not why a client lacks its receipt.
-	jammed := time.Since(r.seen().jammed) < time.Second
+	jammed := r.seen().delayedBy(s.fed.Period/10, time.Now())
 	return jammed || s.links.Backlog() > maxBacklog || s.log.Status().Queued > maxQueued
 }
 

@@ -30,8 +30,7 @@ type intake struct {
 	lagged   time.Time                    // when any came late, or after its admission
 	full     time.Time                    // when enough peers' last did
 	repaired time.Time                    // when a fragment last was
-	jammed   time.Time
-	closed   time.Time // when this server saw the close
+	closed   time.Time                    // when this server saw the close
 }
 
 type lateForward struct {
@@ -48,24 +47,17 @@ func (in *intake) note(from int, delay time.Duration, now time.Time) {
 	if in.delayedBy(lateAfter, now) {
 		in.full = now
 	}
-	if now.Sub(in.full) < 3*time.Second && in.count(3*time.Second, now) >= witnesses-1 {
-		in.jammed = now
-	}
 }
 
 // delayedBy reports whether enough peers' forwards are taking at least so long.
 func (in *intake) delayedBy(d time.Duration, now time.Time) bool {
-	return in.count(d, now) >= witnesses
-}
-
-func (in *intake) count(d time.Duration, now time.Time) int {
 	peers := 0
 	for _, f := range in.last {
 		if f.delay >= d && now.Sub(f.came) < maxBacklog {
 			peers++
 		}
 	}
-	return peers
+	return peers >= witnesses
 }
 
 // coming reports whether to go on waiting for submissions that were admitted at
