@@ -68,8 +68,7 @@ func TestTwoBadServersCostNoRound(t *testing.T) {
 }
 
 // A censor does best to use up every wait to the last moment. That tells only on
-// a client whose moment is late in the window, so this takes many rounds. The third
-// server must still have time when it is busy.
+// a client whose moment is late in the window, so this takes many rounds.
 func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 	t.Parallel()
 	const rounds, answer = 60, period/14 - 100*time.Millisecond
@@ -81,7 +80,6 @@ func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 		"both read slowly":   {{withhold: true, slowRead: 400 * time.Millisecond}, {withhold: true, slowRead: 400 * time.Millisecond}},
 	} {
 		simulate(t, period, 0, func(w *world) {
-			w.do(func() { w.admitIn = period / 12 })
 			w.run()
 			w.until(3, 0.05)
 			w.set(pair[0], bad[0])

@@ -180,6 +180,9 @@ def exactly_once(h):
     for post in h.posts:
         if times[post] != 1:
             yield f"post {post} of client {h.posts[post]['client']} was published {times[post]} times"
+    for e in h.events["published"]:
+        if e["round"] > h.end["round"]:
+            yield f"post {e['post']} was published only after the run's last round"
 
 
 @rule

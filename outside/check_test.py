@@ -69,6 +69,7 @@ DOCTORED = [
     ("saved_is_kept", change(in_round(2), unrecovered=0)),
     ("exactly_once", drop(event="published", post=2)),
     ("exactly_once", add(event="published", t=91, client=1, post=1, round=3)),
+    ("exactly_once", change(dict(event="end"), round=3)),
     ("texts_add_up", change(in_round(3), posts=["same"])),
     ("texts_add_up", change(in_round(4), posts=[])),
     ("one_a_round", change(dict(post=2), client=1)),

@@ -219,19 +219,18 @@ func (s *Session) onAnswer(l *Link, m *wire.Answer) {
 // to drop the first. So then there must be time to ask again.
 func (s *Session) restFor(r *round) time.Duration {
 	if r != nil && r.uploads > 0 {
-		return s.longestTurn(r, s.now)
+		return max(s.patience, s.deadline(r).Sub(s.now)/2)
 	}
 	return s.period / 2
 }
 
 // endTurn makes the next offer due at once, unless receipts may be on their way.
-// Then it is due a patience after the last, or sooner if time is short.
+// Then it is due a patience after the last.
 func (s *Session) endTurn(r *round, reply wire.Reply) {
 	passedOn := r.uploads > 0 && reply == wire.Admitted
 	r.next = s.now
 	if r.upload.working() || passedOn {
-		began := s.now.Add(-r.turn.took)
-		r.next = began.Add(min(s.patience, s.longestTurn(r, began)))
+		r.next = s.now.Add(s.patience - r.turn.took)
 	}
 	r.turn = nil
 }
@@ -275,18 +274,10 @@ func (s *Session) upload(r *round, l *Link) {
 	r.turn, r.upload = l, l
 	r.uploaded.add(l.peer)
 	r.uploads++
+	// A server that answers and reads just fast enough gets, for that and for its
+	// receipts, half of the time that is left. Two such leave time for a third.
 	began := s.now.Add(-l.took)
-	turn := s.longestTurn(r, began)
-	if r.uploads == 1 {
-		turn = max(turn, s.patience) // or late terms would make the whole crowd hasty
-	}
-	r.uploadBy = began.Add(turn)
-}
-
-// longestTurn is what a server gets that answers and reads just fast enough: half
-// of the time that is left. Two such leave a quarter for a third.
-func (s *Session) longestTurn(r *round, began time.Time) time.Duration {
-	return max(s.prompt, s.deadline(r).Sub(began)/2)
+	r.uploadBy = began.Add(max(s.patience, s.deadline(r).Sub(began)/2))
 }
 
 // The receipt.
