@@ -94,6 +94,59 @@ func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 	}
 }
 
+// Two liars use up most of a late moment's time, and then the honest servers are
+// busy for an instant. There must be time to ask again.
+func TestADeclineNearTheDeadlineCostsNoRound(t *testing.T) {
+	t.Parallel()
+	const rounds, answer = 60, period/14 - 100*time.Millisecond
+	for seed := range seeds() {
+		bad := favourites(t, seed)
+		honest := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return slices.Contains(bad, n) })
+		for name, pair := range map[string][2]manner{
+			"both swallow":    {{withhold: true}, {withhold: true}},
+			"the second cuts": {{withhold: true, dawdle: answer}, {cuts: true, dawdle: answer}},
+		} {
+			simulate(t, period, seed, func(w *world) {
+				w.run()
+				for round := uint64(3); round < rounds; round++ {
+					w.until(round, 0.05)
+					w.set(pair[0], bad[0])
+					w.set(pair[1], bad[1])
+					w.set(manner{reply: new(wire.Stalled)}, honest...)
+					w.await(w.ctx, func() bool {
+						return slices.ContainsFunc(w.offers[round], func(n int) bool { return slices.Contains(honest, n) })
+					})
+					time.Sleep(time.Second)
+					w.set(manner{}, honest...)
+					w.until(round, 1)
+					if offers, uploads, admitted := w.traffic(round); !admitted {
+						t.Errorf("%s, seed %d: missed round %d, with offers %v and uploads %v", name, seed, round, offers, uploads)
+					}
+				}
+			})
+		}
+	}
+}
+
+// A third upload would share the line with the second, and neither would be in time.
+func TestAThinUplinkFinishesItsSecondUploadAlone(t *testing.T) {
+	t.Parallel()
+	const rounds = 60
+	order := favourites(t, 0)
+	simulate(t, period, 0, func(w *world) {
+		w.run()
+		w.until(3, 0.05)
+		w.set(manner{slowRead: 250 * time.Millisecond}, order[1])
+		w.set(manner{withhold: true, dawdle: period/14 - 100*time.Millisecond}, order[0])
+		w.until(rounds, 0.05)
+		for round := uint64(3); round < rounds; round++ {
+			if _, uploads, admitted := w.traffic(round); !admitted || len(uploads) > 2 {
+				t.Errorf("round %d: uploads %v, admitted %v", round, uploads, admitted)
+			}
+		}
+	})
+}
+
 func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds() {

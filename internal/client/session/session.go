@@ -114,12 +114,17 @@ type waits struct {
 	period   time.Duration
 	patience time.Duration // for receipts, after the last byte
 	prompt   time.Duration // for a greeting or an answer, before asking another server
+	pause    time.Duration // the least between offers, once a server has had the body
 	lead     time.Duration // to build a submission and sync the outbox
 }
 
 func waitsFor(period time.Duration) waits {
-	patience := max(period/7, 2*time.Second)
-	return waits{period, patience, patience / 2, min(max(period/100, 100*time.Millisecond), period/10)}
+	const least = 2 * time.Second // that admission may take
+	patience := max(period/7, least)
+	return waits{
+		period: period, patience: patience, prompt: patience / 2, pause: max(patience/2, least),
+		lead: min(max(period/100, 100*time.Millisecond), period/10),
+	}
 }
 
 // New returns a session that is due its first step.

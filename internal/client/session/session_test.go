@@ -194,3 +194,15 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 			first.server, s.entry.peer.server, liar.server, liar.link != nil)
 	}
 }
+
+// At a short period the end is always near, and a slow block must not hurry the crowd.
+func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
+	for period, want := range map[time.Duration]time.Duration{5 * time.Second: 2 * time.Second, 70 * time.Second: 5 * time.Second} {
+		s := start()
+		s.waits = waitsFor(period)
+		r := s.round(s.want)
+		if got := s.halfOfRest(r, s.deadline(r)); got != want {
+			t.Errorf("at a period of %v they are %v apart, want %v", period, got, want)
+		}
+	}
+}

@@ -131,12 +131,13 @@ func (s *Session) waitsForTurn(r *round) bool {
 // Offering the header.
 
 // nextToOffer returns the first server that is yet to have an offer in this pass,
-// taking those with recent trouble last. It returns nil at the end of the pass.
+// taking last those with recent trouble and those that have had the body. It returns
+// nil at the end of the pass.
 func (s *Session) nextToOffer(r *round) (troubled *peer) {
 	for _, p := range s.peers {
 		switch {
 		case r.offered.has(p) || !s.mayOffer(r, p):
-		case s.promising(p):
+		case s.promising(p) && !r.uploaded.has(p):
 			return p
 		case troubled == nil:
 			troubled = p
@@ -184,7 +185,11 @@ func (s *Session) offer(r *round, p *peer) {
 // startPass goes round the servers again, after a while.
 func (s *Session) startPass(r *round) {
 	r.offered, r.laterPass = serverSet{}, true
-	r.turn, r.next = nil, s.now.Add(s.between(s.prompt, s.patience))
+	wait := s.between(s.prompt, s.patience)
+	if r.uploads > 0 {
+		wait = min(wait, s.halfOfRest(r, s.now))
+	}
+	r.turn, r.next = nil, s.now.Add(wait)
 }
 
 // onAnswer never ends the attempt, for any answer may be a lie.
@@ -219,18 +224,24 @@ func (s *Session) onAnswer(l *Link, m *wire.Answer) {
 // to drop the first. So then there must be time to ask again.
 func (s *Session) restFor(r *round) time.Duration {
 	if r != nil && r.uploads > 0 {
-		return max(s.patience, s.deadline(r).Sub(s.now)/2)
+		return s.halfOfRest(r, s.now)
 	}
 	return s.period / 2
 }
 
+// halfOfRest returns half of the time from t to the deadline, or a pause if that is more.
+func (s *Session) halfOfRest(r *round, t time.Time) time.Duration {
+	return max(s.pause, s.deadline(r).Sub(t)/2)
+}
+
 // endTurn makes the next offer due at once, unless receipts may be on their way.
-// Then it is due a patience after the last.
+// Then it is due a patience after the last, or sooner if time is short.
 func (s *Session) endTurn(r *round, reply wire.Reply) {
 	passedOn := r.uploads > 0 && reply == wire.Admitted
 	r.next = s.now
 	if r.upload.working() || passedOn {
-		r.next = s.now.Add(s.patience - r.turn.took)
+		began := s.now.Add(-r.turn.took)
+		r.next = began.Add(min(s.patience, s.halfOfRest(r, began)))
 	}
 	r.turn = nil
 }
@@ -276,8 +287,9 @@ func (s *Session) upload(r *round, l *Link) {
 	r.uploads++
 	// A server that answers and reads just fast enough gets, for that and for its
 	// receipts, half of the time that is left. Two such leave time for a third.
+	// But it gets a patience at least: a thin uplink cannot carry two uploads at once.
 	began := s.now.Add(-l.took)
-	r.uploadBy = began.Add(max(s.patience, s.deadline(r).Sub(began)/2))
+	r.uploadBy = began.Add(max(s.patience, s.halfOfRest(r, began)))
 }
 
 // The receipt.
