@@ -246,13 +246,17 @@ func TestASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T) {
 			return m
 		}
 	})
+	// Server 2 forgets what a peer has announced whenever that subscribes, which it
+	// does again and again until server 2 has begun the round.
+	g.following(1, g.round)
+	g.following(2, g.round)
 	twice.deliver(1, sub)
 	g.until("three hold it", func() bool { return len(g.holders(sub)) == 3 })
 	// This needs a later entry from each of the three, so server 2 has seen the earlier ones.
 	later.save(2, later.build("", nil))
-	twice.save(2, sub)
+	twice.save(2, sub) // which waits until 4 to 7 have been sent theirs
 	wantPosts(t, g.finish(), "sent twice")
-	if got := g.forwarded(2, sub, everyone...); !slices.Equal(got, []int{4, 5, 6, 7}) {
+	if got := g.forwarded(2, sub, 1, 3); len(got) > 0 {
 		t.Errorf("the second copy went to %v", got)
 	}
 }

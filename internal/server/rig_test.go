@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -58,8 +59,10 @@ type rig struct {
 	entries  []ledger.Signed // all that servers have submitted
 	// bend sees each message from one server to another, and may change or drop it.
 	bend func(from, to int, m wire.Message) wire.Message
-	// forwards has what entries have sent, before it was bent.
+	// forwards has those that have arrived, and those that bend has dropped.
 	forwards map[forward]bool
+	// subscriptions has those that have arrived and not ended, with their connections.
+	subscriptions map[subscription]wire.Conn
 
 	lost atomic.Int64 // the time for which this process was kept waiting
 
@@ -72,6 +75,11 @@ type rig struct {
 type forward struct {
 	from, to int
 	header   string
+}
+
+type subscription struct {
+	from, to int
+	round    uint64
 }
 
 type delayedEntry struct {
@@ -108,7 +116,7 @@ func layOutWith(t *testing.T, rules federation.Federation) *rig {
 	}
 	t.Cleanup(release)
 	net := must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
-	g := &rig{Net: net, t: t, fed: net.Federation, round: 2, forwards: map[forward]bool{}}
+	g := &rig{Net: net, t: t, fed: net.Federation, round: 2, forwards: map[forward]bool{}, subscriptions: map[subscription]wire.Conn{}}
 	go g.countLostTime()
 	t.Cleanup(func() {
 		g.stop(everyone...)
@@ -149,6 +157,9 @@ func (g *rig) untilAllKeys() {
 
 func (g *rig) start(servers ...int) {
 	for _, n := range servers {
+		g.set(func() {
+			maps.DeleteFunc(g.subscriptions, func(s subscription, _ wire.Conn) bool { return s.from == n || s.to == n })
+		})
 		config := must.Get(server.Load(g.Home(n)))
 		config.Logger = slog.New(slog.NewTextHandler(&g.logs[n], nil))
 		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn { return bentConn{conn, g, n, to} }
@@ -221,17 +232,32 @@ type bentConn struct {
 
 func (c bentConn) Send(m wire.Message) error {
 	c.g.mu.Lock()
-	if m, ok := m.(*wire.Forward); ok {
-		c.g.forwards[forward{c.from, c.to, string(m.Header)}] = true
+	if _, ok := m.(*wire.Done); ok {
+		maps.DeleteFunc(c.g.subscriptions, func(_ subscription, conn wire.Conn) bool { return conn == c.Conn })
 	}
+	f, forwarding := m.(*wire.Forward)
 	if c.g.bend != nil {
 		m = c.g.bend(c.from, c.to, m)
+	}
+	if forwarding && m == nil {
+		c.g.forwards[forward{c.from, c.to, string(f.Header)}] = true
 	}
 	c.g.mu.Unlock()
 	if m == nil {
 		return nil
 	}
 	return c.Conn.Send(m)
+}
+
+func (c bentConn) Receive(limit int) (wire.Message, error) {
+	m, err := c.Conn.Receive(limit)
+	switch m := m.(type) {
+	case *wire.Forward:
+		c.g.set(func() { c.g.forwards[forward{c.to, c.from, string(m.Header)}] = true })
+	case *wire.Subscribe:
+		c.g.set(func() { c.g.subscriptions[subscription{c.to, c.from, m.Round}] = c.Conn })
+	}
+	return m, err
 }
 
 func (g *rig) until(what string, done func() bool) {
@@ -455,12 +481,26 @@ func (g *rig) holders(sub *submission.Submission) []int {
 	return submitted(g, func(e ledger.Holdings) bool { return slices.Contains(e.Members, member) })
 }
 
+// following waits until server n's running peers have subscribed to its feed of a round, and returns them.
+func (g *rig) following(n int, round uint64) []int {
+	g.t.Helper()
+	peers := slices.DeleteFunc(slices.Clone(everyone), func(peer int) bool { return peer == n || g.stops[peer] == nil })
+	g.until("the peers follow the round", func() (all bool) {
+		g.set(func() {
+			all = !slices.ContainsFunc(peers, func(peer int) bool { return g.subscriptions[subscription{peer, n, round}] == nil })
+		})
+		return all
+	})
+	return peers
+}
+
 // deliver uploads through server n, and waits until every running server has been
 // sent its part or has announced it, unless the submission is admitted already.
 func (s *source) deliver(n int, sub *submission.Submission) wire.Conn {
 	g := s.g
 	g.t.Helper()
-	peers := slices.DeleteFunc(slices.Clone(everyone), func(to int) bool { return to == n || g.stops[to] == nil })
+	// A server drops forwards for a round that it has not begun.
+	peers := g.following(n, sub.Header.Round)
 	for { // an entry takes only three uploads
 		lost := g.lost.Load()
 		conn, reply := s.upload(n, sub)
