@@ -52,16 +52,25 @@ func (s *source) WriteFile(name string, data []byte) error {
 
 type tap struct {
 	wire.Conn
-	s *source
+	s        *source
+	uploaded uint64 // the last round whose body went this way
 }
 
-func (c tap) Send(m wire.Message) error {
+func (c *tap) Send(m wire.Message) error {
 	var encoded bytes.Buffer
 	wire.Write(&encoded, m)
 	c.s.mu.Lock()
 	if _, ok := m.(*wire.Offer); ok && len(c.s.synced) > 0 {
 		c.s.round = c.s.Status().Round
 		c.s.did[c.s.round], c.s.synced = c.s.synced, nil
+	}
+	// Packets leave out what they share with the last on their connection. So their
+	// sizes compare only where that carried the round before.
+	if _, ok := m.(*wire.Ciphertext); ok {
+		if c.uploaded+1 != c.s.round {
+			c.s.did[c.s.round] = append(c.s.did[c.s.round], "after a gap")
+		}
+		c.uploaded = c.s.round
 	}
 	c.s.did[c.s.round] = append(c.s.did[c.s.round], fmt.Sprintf("%T %d", m, encoded.Len()))
 	c.s.mu.Unlock()
@@ -83,7 +92,7 @@ func (s *source) run(cfg client.Config) {
 	}
 	s.Client = must.Get(client.Open(cfg))
 	ctx, cancel := context.WithCancel(trace.With(context.Background(), &trace.Hooks{
-		Conn: func(_ int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn { return tap{c, s} },
+		Conn: func(_ int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn { return &tap{Conn: c, s: s} },
 	}))
 	done := make(chan error)
 	go func() { done <- s.Run(ctx) }()
@@ -163,7 +172,7 @@ func TestWithRealServers(t *testing.T) {
 			writer.mu.Unlock()
 			if len(with) == 10 && slices.Equal(with, without) { // a sync, an offer, a ciphertext, seven packets
 				break
-			} else if len(with) == len(without) && len(with) <= 10 || tries == 10 {
+			} else if len(with) == len(without) && len(with) <= 10 && !failedOver(with) && !failedOver(without) || tries == 10 {
 				t.Fatalf("with a post: %q\nwithout: %q", with, without)
 			}
 		}
@@ -184,6 +193,8 @@ func TestWithRealServers(t *testing.T) {
 		s.publish("and one paused")
 	})
 }
+
+func failedOver(did []string) bool { return strings.Count(strings.Join(did, ""), "Offer") > 1 }
 
 func listening(address string) bool {
 	conn, err := net.Dial("tcp", address)
