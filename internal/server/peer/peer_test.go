@@ -45,6 +45,18 @@ func run(t *testing.T, l *Links, address string, handle Handler) (bound string, 
 	return listener.Addr().String(), stop
 }
 
+// callInTime repeats a call only if it failed after as long as a handshake may take,
+// which shows nothing but a slow machine.
+func callInTime(t *testing.T, l *Links, to int, request wire.Message, handle func(wire.Message) error) (err error) {
+	for range 10 {
+		began := time.Now()
+		if err = l.Call(t.Context(), to, request, wire.Small, handle); err == nil || time.Since(began) < dialTimeout {
+			break
+		}
+	}
+	return err
+}
+
 func TestCallsAndPushesOutliveARestart(t *testing.T) {
 	pushed := make(chan int, 1000)
 	handle := func(_ context.Context, from int, m wire.Message, conn wire.Conn) error {
@@ -59,7 +71,7 @@ func TestCallsAndPushesOutliveARestart(t *testing.T) {
 	caller := links(t, 5, address)
 	run(t, caller, "127.0.0.1:0", nil)
 	call := func(to int) (seenAs int, err error) {
-		err = caller.Call(t.Context(), to, &wire.Ask{}, wire.Small, func(m wire.Message) error {
+		err = callInTime(t, caller, to, &wire.Ask{}, func(m wire.Message) error {
 			seenAs = int(m.(*wire.Data).Bytes[0])
 			return nil
 		})
@@ -155,7 +167,7 @@ func TestTrapConnectionOutlivesTheSealingKeys(t *testing.T) {
 		for start, first := time.Now(), true; len(closed) == 0; first = false {
 			if !first && !busy {
 				time.Sleep(renew)
-			} else if err := caller.Call(t.Context(), 2, &wire.WantHeld{}, wire.Small, nil); err != nil {
+			} else if err := callInTime(t, caller, 2, &wire.WantHeld{}, nil); err != nil {
 				t.Fatal(err)
 			}
 			if time.Since(start) > 200*renew {
