@@ -60,3 +60,28 @@ its tiny tables about twice in 100,000 runs. We left that. What matters is time,
 - Under the detector, blocks of a megabyte need about a quarter of a core. `TestBulk` takes 9 s on one core, 38 s on half of one and 160 s on a quarter.
   With less, it, `TestHostileLink` and `TestChaos` ran out of their 90 s for one block. We guessed that relaying made it worse; without it half a core still takes 30 s.
   The server's tests pass with half a core each, and most time out at about a tenth. **Neither is mended:** do not run the race tests on a machine that has other work.
+
+## Starved under the detector
+
+CI failed again in `TestForwardsWaitForASilentLog`: its one offer met a server that was catching up for 200 ms. The cause is the processor. Under the
+detector a test of seven servers wants nearly two cores, and `go test` gave it one, which it shared with other packages. On eight cores, eight such tests took 14.4 s on disk,
+13.9 s in memory and 13.9 s beside eight loops of idle priority, so it is neither the disk nor the simulation. `GOGC=400` saved no processor time.
+
+| cores for each test | 4 | 1 | 1/2 | 1/4 |
+| --- | --- | --- | --- | --- |
+| a test takes, as a rule | 4 to 10 s | 9 to 20 s | 30 to 70 s | 27 failed; most never saw a first round |
+
+So the race step again runs fewer tests at once, one for every five cores. We had taken such a limit back because load finds mistakes. It finds them by chance,
+and so we looked for them on purpose: by stopping the whole process for 1 to 8 s every few seconds, and with a build whose servers say "catching up" on a quarter of their ticks and whose goroutines nap at random.
+
+| mistake | failed before | after |
+| --- | --- | --- |
+| two tests made one offer, which a stalled server declines | 8 of 22 | 0 of 24 |
+| one upload must bring a receipt, but an entry waits only a period for the body and 3 s for a peer's handshake | 7 in two runs of the package | 0 in three |
+| the client's test compared packets' sizes when one client had connected anew | 5 of 25 | 0 of 25 |
+| a call between peers had one handshake | 2 of 54 | 0 of 200 |
+
+The rig uploads again only if forwards are overdue and the process has measurably been kept waiting, so on a quiet machine an entry that drops a first upload still fails.
+Our first version counted a forward when it was sent. That was too early: a peer may hang up on a slow handshake, or not have begun the round.
+Reading the tests also showed a fault in the server. `disk-failing` lapsed 750 ms after a failed write, so a disk that is slow to refuse passed for sound between attempts.
+The log's, the page's and the commands' tests survived the pauses unchanged. The drill `smoke` judges real time, so it was not paused.
