@@ -1,0 +1,215 @@
+package server_test
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A source is a client made by hand, so that it does only what a test says.
+type source struct {
+	g   *rig
+	key ed25519.PrivateKey
+	id  uint32
+}
+
+func (g *rig) dial(n int, key ed25519.PrivateKey) wire.Conn {
+	card := g.fed.Server(n)
+	var conn wire.Conn
+	g.until("a server takes a connection", func() bool {
+		var err error
+		conn, err = wire.Dial(g.t.Context(), g.dialWith, card.ClientAddress, key, card.Identity)
+		return err == nil
+	})
+	g.t.Cleanup(func() { conn.Close() })
+	conn.SetReadDeadline(time.Now().Add(patience))
+	return conn
+}
+
+// expect returns the next message of type M.
+func expect[M wire.Message](t *testing.T, conn wire.Conn) M {
+	t.Helper()
+	for {
+		m, err := conn.Receive(record.MaxRound)
+		if err != nil {
+			t.Fatalf("waiting for a %T: %v", *new(M), err)
+		}
+		if m, ok := m.(M); ok {
+			return m
+		}
+	}
+}
+
+func (g *rig) enrol() *source {
+	_, key, _ := ed25519.GenerateKey(nil)
+	g.invited++
+	s := &source{g: g, key: key}
+	g.until("a client is enrolled", func() bool {
+		began := time.Now()
+		conn := g.dial(1, key)
+		defer conn.Close()
+		conn.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
+		for s.id == 0 {
+			m, err := conn.Receive(wire.Small)
+			if err != nil && time.Since(began) < lobbyPatience {
+				g.t.Fatalf("the server hung up on an enrolment: %v", err)
+			} else if err != nil {
+				return false // the log is slow: ask again, as the real client does
+			}
+			if status, ok := m.(*wire.Status); ok {
+				s.id = status.Client
+			}
+		}
+		return true
+	})
+	for _, n := range everyone {
+		g.until("all know the client", func() bool { return g.stops[n] == nil || g.status(n).Enrolled >= int(s.id) })
+	}
+	return s
+}
+
+// build makes a submission to the filling round. If there is a tamper, it runs
+// just before the header is signed.
+func (s *source) build(text string, tamper func(*submission.Draft)) *submission.Submission {
+	terms := s.g.terms()
+	scheme := submission.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
+	entry := scheme.Shape.NewEntry(record.Post{Text: text}, text != "", rand.Reader)
+	d := scheme.Draw(s.id)
+	d.Claim(entry)
+	d.Encrypt(entry)
+	d.Commit()
+	if tamper != nil {
+		tamper(d)
+	}
+	d.Sign(s.key)
+	return d.Seal(terms.SealingKeys)
+}
+
+// ask shows server n the header.
+func (s *source) ask(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
+	conn := s.g.dial(n, s.key)
+	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
+	return conn, expect[*wire.Answer](s.g.t, conn).Reply
+}
+
+// askUnstalled asks again while the server says that it is stalled, as any may
+// be for a moment, and returns its first other answer.
+func (s *source) askUnstalled(n int, sub *submission.Submission) (conn wire.Conn, reply wire.Reply) {
+	s.g.until("the entry is not stalled", func() bool {
+		conn, reply = s.ask(n, sub)
+		return reply != wire.Stalled
+	})
+	return conn, reply
+}
+
+// offer asks, and sends the body if told to.
+func (s *source) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
+	conn, reply := s.ask(n, sub)
+	if reply == wire.Send {
+		sendBody(conn, sub)
+	}
+	return conn, reply
+}
+
+func sendBody(conn wire.Conn, sub *submission.Submission) {
+	conn.Send(&wire.Ciphertext{Words: sub.Ciphertext})
+	for _, packet := range sub.Packets {
+		conn.Send(&wire.Packet{Sealed: packet})
+	}
+}
+
+// upload offers until server n is in a state to decide.
+func (s *source) upload(n int, sub *submission.Submission) (conn wire.Conn, reply wire.Reply) {
+	s.g.until("the entry is ready", func() bool {
+		conn, reply = s.offer(n, sub)
+		return reply != wire.Stalled && reply != wire.Early
+	})
+	return conn, reply
+}
+
+// forwarded returns those of some servers to which entry n has sent a submission.
+func (g *rig) forwarded(n int, sub *submission.Submission, servers ...int) []int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	header := string(sub.Header.Bytes())
+	return slices.DeleteFunc(slices.Clone(servers), func(to int) bool { return !g.forwards[forward{n, to, header}] })
+}
+
+// awaitForwards waits until entry n has sent a submission to each of some peers that lack it.
+// An entry waits only a period for a body and three seconds for a peer's
+// handshake, and then drops the upload. So the result is false if forwards are
+// overdue, but only if the machine can be to blame: if the process has lost
+// a second more than it had before the upload.
+func (g *rig) awaitForwards(n int, sub *submission.Submission, lostBefore int64, peers ...int) (all bool) {
+	g.t.Helper()
+	polls := 0 // not the clock, which runs on while the process does not
+	g.until("the entry has forwarded", func() bool {
+		polls++
+		served := append(g.forwarded(n, sub, peers...), g.holders(sub)...)
+		all = !slices.ContainsFunc(peers, func(to int) bool { return !slices.Contains(served, to) })
+		return all || polls > 200 && time.Duration(g.lost.Load()-lostBefore) > time.Second
+	})
+	return all
+}
+
+// holders returns the servers that have announced a submission.
+func (g *rig) holders(sub *submission.Submission) []int {
+	member := receipt.Member{Client: sub.Header.Client, Header: sub.Header.Hash()}
+	return submitted(g, func(e ledger.Holdings) bool { return slices.Contains(e.Members, member) })
+}
+
+// following waits until server n's running peers have subscribed to its feed of a round, and returns them.
+func (g *rig) following(n int, round uint64) []int {
+	g.t.Helper()
+	peers := slices.DeleteFunc(slices.Clone(everyone), func(peer int) bool { return peer == n || g.stops[peer] == nil })
+	g.until("the peers follow the round", func() (all bool) {
+		g.set(func() {
+			all = !slices.ContainsFunc(peers, func(peer int) bool { return g.subscriptions[subscription{peer, n, round}] == nil })
+		})
+		return all
+	})
+	return peers
+}
+
+// deliver uploads through server n, and waits until every running server has been
+// sent its part or has announced it, unless the submission is admitted already.
+func (s *source) deliver(n int, sub *submission.Submission) wire.Conn {
+	g := s.g
+	g.t.Helper()
+	// A server drops forwards for a round that it has not begun.
+	peers := g.following(n, sub.Header.Round)
+	for { // an entry takes only three uploads
+		lost := g.lost.Load()
+		conn, reply := s.upload(n, sub)
+		if reply != wire.Send && reply != wire.Admitted {
+			g.t.Fatalf("server %d answered %d", n, reply)
+		}
+		if reply == wire.Admitted || g.awaitForwards(n, sub, lost, peers...) {
+			return conn
+		}
+		g.t.Logf("the machine stalled, and server %d dropped an upload", n)
+	}
+}
+
+// save uploads through server n, and returns those who signed the receipt.
+func (s *source) save(n int, sub *submission.Submission) []int {
+	s.g.t.Helper()
+	return s.signers(s.deliver(n, sub), sub)
+}
+
+// signers waits for a submission's receipt.
+func (s *source) signers(conn wire.Conn, sub *submission.Submission) []int {
+	s.g.t.Helper()
+	proof := must.Get(receipt.Parse(expect[*wire.Receipt](s.g.t, conn).Bytes))
+	return must.Get(proof.Verify(s.g.fed, sub.Header.Round, receipt.Member{Client: s.id, Header: sub.Header.Hash()}))
+}
