@@ -86,13 +86,48 @@ round up, which bb851d8 had not. Both looked like the price of our fixes:
 | 2dcd052, before any of this | 16 | not run |
 | bb851d8, three witnesses | 4 | 1,059; 4.6 s |
 | 6530046, four, on a crowded machine | 5 | a round given up |
-| edd6748, as it stands | 2 | 7,705; 26.7 s |
+| edd6748 | 2 | 7,705; 26.7 s |
 
 The 7,705 must include clients who were admitted and had no receipt in time: the rounds themselves were only about 3,300 short.
 
 On links thinner than the guide asks, and against two liars, the version that could be fooled by one slow sender did much the best. We kept four witnesses, because the attack on three
-works on links of any speed. What we would try next: four witnesses to *become* full and three to stay so; and, for the censored, moments that end before 0.6 of the period, or an
-offer to the third server that does not wait for the second's turn to end.
+works on links of any speed. 
+## The link was full of copies
+
+We had two ideas for what to try next: three witnesses to *stay* full, and less time for a client's second server. **Neither was it.** Before building them we printed, every two seconds, what each server took in.
+In the last seconds of a round, up to 70% of the forwards that reached a slow server were of submissions that it already had. The clients of the two liars need their second uploads, and others send one when
+a fast server's queue has emptied before the rest. Each went to all six peers, and the first copy, still in its own queue, went too.
+
+The log already says who holds what. So an entry now looks, when a forward's turn comes, whether that peer has announced the header, and drops it if so (86ee683). A liar can switch off only its own forwards.
+This needs no judgement of whether a link is full, and we should have looked for such a rule before tuning ones that do.
+
+`backwash` with three links at 520, on 12 cores each, old and new side by side, with the cores swapped each time:
+
+| | 071a2c1 | 678b0a7 |
+| --- | --- | --- |
+| verdict | failed, failed, failed | failed, failed, failed |
+| submissions without a receipt in time | 477 / 3,055 / 5,273 | 98 / 726 / 87 |
+| the smallest crowd, of about 9,495 | 9,291 / 8,192 / 8,259 | 9,425 / 9,410 / 9,445 |
+| slowest round | 5.0 / 8.8 / 13.7 s | 4.0 / 6.5 / 3.9 s |
+| a client's upload, a round | 377 / 376 / 377 KB | 375 / 381 / 384 KB |
+
+Our other runs of that workload, with counters built in, had 1,728 such submissions before the change, and 72, 480, 41 and 270 with it and early forms of the client's change below.
+
+**It still fails, and we do not expect to make it pass.** In its worst round the busiest server takes in 1.8 GB, which is 27 s of a 520 Mbit/s link, and the first upload comes after 3. A liar that wanted to could fill
+the rest with forwards that fail their checks. The guide asks for 740.
+
+**The cost.** In `bench`, three times each, a server's CPU went from 12.8, 12.9 and 12.9 s a round to 13.4, 13.2 and 13.3, and a client's from 8.0 to 8.3 ms. Bytes and waits were the same. Some of that 3% may come from always
+running second, since a client that meets no fault does no more than before. A repeat in the other order fell on a busy host and settled nothing: 14.5 to 17.1 s for the old code, one run of which left 2,311 out, and 13.2 to 15.3 for the new.
+
+### What lost
+
+- **Three witnesses to decline a second upload while the link is full** (fa6d454). One run left out 183, inside the spread of the runs without it. Uploads were 6% fewer. It is easier to fake, so it went.
+- **Half of the time left for the second server, even if that is under a patience** (9d08eba). It left a twice-censored client 3 s for its third server instead of 1.7. A review then gave a 512 kbit/s client *one* censor:
+  its third upload began before its second had ended, they shared the line, and it missed 3 to 7 rounds in 100 where it had missed none. At a period of 5 s it also made a slow log cost a fifth more uploads.
+  A client could remember how quick its uploads are, but its entry decides that, and a proxy hides it. **Two censors who use up every wait still leave the latest clients only 1.7 s.**
+
+What stayed of that (678b0a7) costs no uploads. A client that was declined with under 4.3 s left used to wait a patience, and so never asked again; it now waits half of what is left. And it asks last those who have had its body.
+The test for the first found the second: each new pass began with the liar, who took two seconds to answer.
 
 ## Not built
 
