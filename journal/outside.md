@@ -268,3 +268,50 @@ To see whether the new code was to blame, I played the first 40 periods four mor
 Servers 5 to 7 ran throughout. From the second tenth of the run to the last, each tenth's median was 84 to 88 MB of memory and 302 to 326 open files. Their folders grew from 8 MB in the third tenth to 12 MB in the last, about 12 KB a round.
 
 **Not done:** anything at full size or on separate machines; a crowd spread over 200 swarms; and, at edd6748, *squeeze*, *power* and the cut at peak ingest.
+
+## A fifth time, with thin uplinks
+
+Another tester who had written none of the code checked 4ef7de3, in which entries skip forwards that a peer has announced, and clients ask again sooner near the deadline. The commands are those above.
+Every run had cores of its own, though they shared the machine's memory and disk. That *backwash* would be played three times was settled beforehand.
+
+| run | cores | verdict | submissions that missed their round | slowest | the last time |
+| --- | --- | --- | --- | --- | --- |
+| *backwash*, all at 740 | 14 | passed, passed, passed | 0, 0, 0 | 2.7, 3.0, 3.1 s | failed; 2 |
+| *backwash*, three at 520 | 14 | **failed** | 359 | 4.1 s | failed; 7,705; 26.7 s |
+| *undertow*, new | 10 | **failed** | 8 | 2.1 s | |
+| *wide*, three at 480 | 10 | passed | 12 | 3.9 s | passed; 135 |
+| *power* | 10 | passed | 0 | 1.9 s | passed; 0 |
+| *blackout*, two cuts | 10 | passed | 2,503 | 26.9 s, across the cut | passed; 37 |
+| *soak* | 8 | passed | 90 | 0.7 s | failed, on 4 cores |
+
+`run.sh` passed all 19 workloads and the black box, five at a time on 28 cores. The black box owed 623 posts, through 51 crashes of clients, 33 stops and 15 freezes. `go test ./...` passed, with its temporary folders in memory.
+
+**A censor can cost a client on a thin uplink its round. This is not mended.** No workload had put censors and slow clients together at 30 s. In [*undertow*](../outside/workloads/undertow.json) 1,488 of 3,000 clients
+upload at 512 kbit/s, which takes 4.4 s, and all that missed a round were among them. With two censors, 4 and 3 missed the two rounds. That is what arithmetic predicts: three such uploads do not fit in the 12 s after the latest moment.
+With one censor, one client missed the round in which an honest server was killed 10.5 s before the deadline; nobody missed the round with an earlier kill, or the one with none. I did not trace these clients, nor play older code.
+
+    ./lanternwall drill outside/workloads/undertow.json --out /tmp/undertow
+
+**Three passes of *backwash* are not much margin.** The old code left out only 2, and in the hard round the slowest receipt still took 20 to 21 s.
+
+***blackout* left out far more than last time,** and about as many as at bb851d8. It had 10 cores, against 14 and 12 then. One run cannot tell whether that or the code is the cause.
+
+**In the soak,** servers 5 to 7 had a median of 81 to 86 MB and 299 to 314 open files in every tenth of the run, and their folders ended at 12 MB. In *wide* a swarm's timers once ran 8 s late.
+
+### The tests that were changed
+
+Several fault tests had been made to bear a stalling machine. I read each change, and broke the code in ten ways. The rig's patience was cut to a minute for this.
+
+| change | what I broke | as strict? |
+| --- | --- | --- |
+| 3885554, ede8215: senders see a run's last round | the new rule of `check.py`; its test fails | yes, together. Both checkers fail a post that comes out after the last round |
+| 7bbd265, 28b973e: the server's rig | no answer of *stalled*; a round taken early; no receipt after *admitted*; no wait for a silent log; no skipping of forwards. Each fails its test | yes, but for the next row |
+| 7bbd265: `TestForwardsWaitForASilentLog` | forwards are dropped, not held, while the log is silent | **no.** It fails on a calm machine, but **passes if the process is stopped once for 1.5 s**, since it then uploads afresh. The old test fails with the same stop |
+| 20fdace: packets' sizes | a real post gets longer packets; it fails | yes for sizes. A post that only sometimes caused a new connection would now be tried again |
+| 4ef7de3: calls between peers | no new call after a restart; no renewal of connections. Both fail | yes, except for a call that fails only after 3 s, and then works |
+| 087e67e: fewer tests at once under the race detector | read only | yes: none is left out |
+
+9d08eba had also made `TestTwoDawdlingCensorsCostNoRound` harder, with a third server that takes 2.5 s, and ede8215 took that back along with the code.
+So the test is as it was at edd6748. The harder form fails at 4ef7de3, as [the 1.7 s](late-or-missing.md#what-lost) says that it must.
+
+**Not done:** anything at full size or on separate machines; *squeeze*; the cut of all seven at peak ingest.
