@@ -261,10 +261,19 @@ func TestASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T) {
 	}
 }
 
+// A stalled machine can lose the forwards. A second upload would then prove nothing
+// about the first, so the test starts afresh until it has seen them wait and arrive.
 func TestForwardsWaitForASilentLog(t *testing.T) {
 	t.Parallel()
+	for arrived := false; !arrived && !t.Failed(); {
+		arrived = forwardsOutlastASilence(t)
+	}
+}
+
+func forwardsOutlastASilence(t *testing.T) (arrived bool) {
 	g := layOutWith(t, federation.Federation{Period: 2 * time.Minute, Capacity: 10, MinCrowd: 1}) // time for the body
 	g.start(everyone...)
+	defer g.stop(everyone...)
 	g.serving(everyone...)
 	source := g.enrol()
 	sub := source.build("", nil)
@@ -287,9 +296,7 @@ func TestForwardsWaitForASilentLog(t *testing.T) {
 	}
 	g.start(5)
 	g.until("the log speaks", func() bool { return g.status(entry).Height > silent.Height })
-	if !g.awaitForwards(entry, sub, lost, peers...) {
-		source.deliver(entry, sub)
-	}
+	return g.awaitForwards(entry, sub, lost, peers...)
 }
 
 // A wiped server cannot open its packets until the terms name its new key. It must
