@@ -129,6 +129,10 @@ running second, since a client that meets no fault does no more than before. A r
 What stayed of that (678b0a7) costs no uploads. A client that was declined with under 4.3 s left used to wait a patience, and so never asked again; it now waits half of what is left. And it asks last those who have had its body.
 The test for the first found the second: each new pass began with the liar, who took two seconds to answer.
 
+With both changes, [the independent check](outside.md) passed `backwash` three times of three with all links at 740. So did the old server in our two runs on 16 cores, so we cannot say that the changes are why.
+That check also found that [thin uplinks lose rounds to censors](../outside/workloads/undertow.json), as they did before. The cure that we would try is for a client whose uploads are slow to draw its moment
+from the first quarter of the period. It needs a review first, because an entry could then move one client's moments by reading slowly.
+
 ## Not built
 
 Moving a slow server's clients to the others would take a quarter off its link. But a client that is turned away pays for a handshake each round, and two liars who also

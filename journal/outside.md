@@ -240,7 +240,7 @@ so that the others must repair them. Few receipts then come until the last nine 
 **An abort feeds on a thin link.** At 6530046 the round that was given up left a backlog, which overfilled a round, which doubled the table. Links of 520 cannot carry that table, so four rounds took 18 to 21 s and three of them kept only about 70% of the crowd.
 When the drain ran out, 11 posts were still waiting. That run also failed `no_needless_abort`, `never_silent`, `exactly_once` and `texts_add_up`.
 
-**A flaw in the drill, not mended.** Another 60 posts of that run are in its last round, but count as never seen. When a run ends because its drain is over, the swarms stop a tenth of a second after that round appears, before the senders have verified it.
+**A flaw in the drill, since mended (3885554).** Another 60 posts of that run are in its last round, but count as never seen. When a run ends because its drain is over, the swarms stop a tenth of a second after that round appears, before the senders have verified it.
 It can make a run fail falsely, but not pass.
 
 **A cut at peak ingest costs that round,** as the threat model says it may, although no table was malformed. It was given up 32 s after its close, both times. Every sender of a saved post was told, and the median wait rose from 34 to 95 s.
@@ -288,7 +288,8 @@ Every run had cores of its own, though they shared the machine's memory and disk
 
 **A censor can cost a client on a thin uplink its round. This is not mended.** No workload had put censors and slow clients together at 30 s. In [*undertow*](../outside/workloads/undertow.json) 1,488 of 3,000 clients
 upload at 512 kbit/s, which takes 4.4 s, and all that missed a round were among them. With two censors, 4 and 3 missed the two rounds. That is what arithmetic predicts: three such uploads do not fit in the 12 s after the latest moment.
-With one censor, one client missed the round in which an honest server was killed 10.5 s before the deadline; nobody missed the round with an earlier kill, or the one with none. I did not trace these clients, nor play older code.
+With one censor, one client missed the round in which an honest server was killed 10.5 s before the deadline; nobody missed the round with an earlier kill, or the one with none. I did not trace these clients.
+The fault is not new: played once more side by side, 071a2c1 had 9 misses and 678b0a7 had 10.
 
     ./lanternwall drill outside/workloads/undertow.json --out /tmp/undertow
 
@@ -310,6 +311,8 @@ Several fault tests had been made to bear a stalling machine. I read each change
 | 20fdace: packets' sizes | a real post gets longer packets; it fails | yes for sizes. A post that only sometimes caused a new connection would now be tried again |
 | 4ef7de3: calls between peers | no new call after a restart; no renewal of connections. Both fail | yes, except for a call that fails only after 3 s, and then works |
 | 087e67e: fewer tests at once under the race detector | read only | yes: none is left out |
+
+d414e83 makes the test of a silent log start afresh after a stall. Someone else checked that: the dropped forwards now fail it with the stop too.
 
 9d08eba had also made `TestTwoDawdlingCensorsCostNoRound` harder, with a third server that takes 2.5 s, and ede8215 took that back along with the code.
 So the test is as it was at edd6748. The harder form fails at 4ef7de3, as [the 1.7 s](late-or-missing.md#what-lost) says that it must.
