@@ -30,6 +30,13 @@ func favourites(t *testing.T, seed byte) (servers []int) {
 	return servers
 }
 
+func allBut(servers []int) []int {
+	return slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return slices.Contains(servers, n) })
+}
+
+// justInTime is how long a server can take to answer before the client asks another.
+const justInTime = period/14 - 100*time.Millisecond
+
 var faults = map[string]manner{
 	"dead":          {dead: true},
 	"paused":        {paused: true},
@@ -71,12 +78,12 @@ func TestTwoBadServersCostNoRound(t *testing.T) {
 // a client whose moment is late in the window, so this takes many rounds.
 func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 	t.Parallel()
-	const rounds, answer = 60, period/14 - 100*time.Millisecond
+	const rounds = 60
 	bad := favourites(t, 0)
-	swallows := manner{withhold: true, dawdle: answer}
+	swallows := manner{withhold: true, dawdle: justInTime}
 	for name, pair := range map[string][2]manner{
 		"both swallow":       {swallows, swallows},
-		"then says admitted": {swallows, {withhold: true, dawdle: answer, reply: new(wire.Admitted)}},
+		"then says admitted": {swallows, {withhold: true, dawdle: justInTime, reply: new(wire.Admitted)}},
 		"both read slowly":   {{withhold: true, slowRead: 400 * time.Millisecond}, {withhold: true, slowRead: 400 * time.Millisecond}},
 	} {
 		simulate(t, period, 0, func(w *world) {
@@ -98,13 +105,13 @@ func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 // busy for an instant. There must be time to ask again.
 func TestADeclineNearTheDeadlineCostsNoRound(t *testing.T) {
 	t.Parallel()
-	const rounds, answer = 60, period/14 - 100*time.Millisecond
+	const rounds = 60
 	for seed := range seeds() {
 		bad := favourites(t, seed)
-		honest := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return slices.Contains(bad, n) })
+		honest := allBut(bad)
 		for name, pair := range map[string][2]manner{
 			"both swallow":    {{withhold: true}, {withhold: true}},
-			"the second cuts": {{withhold: true, dawdle: answer}, {cuts: true, dawdle: answer}},
+			"the second cuts": {{withhold: true, dawdle: justInTime}, {cuts: true, dawdle: justInTime}},
 		} {
 			simulate(t, period, seed, func(w *world) {
 				w.run()
@@ -137,7 +144,7 @@ func TestAThinUplinkFinishesItsSecondUploadAlone(t *testing.T) {
 		w.run()
 		w.until(3, 0.05)
 		w.set(manner{slowRead: 250 * time.Millisecond}, order[1])
-		w.set(manner{withhold: true, dawdle: period/14 - 100*time.Millisecond}, order[0])
+		w.set(manner{withhold: true, dawdle: justInTime}, order[0])
 		w.until(rounds, 0.05)
 		for round := uint64(3); round < rounds; round++ {
 			if _, uploads, admitted := w.traffic(round); !admitted || len(uploads) > 2 {
@@ -452,7 +459,7 @@ func TestLiarsCannotTurnAMomentsBacklogIntoAMissedRound(t *testing.T) {
 	t.Parallel()
 	for seed := range 5 * seeds() {
 		bad := favourites(t, seed)
-		honest := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return slices.Contains(bad, n) })
+		honest := allBut(bad)
 		simulate(t, period, seed, func(w *world) {
 			w.run()
 			w.until(3, 0.05)
