@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
-	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 // A Folder is where a client keeps its key and its queue. Only one client may

@@ -17,9 +17,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/localnet"
-	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // scrape starts a server and returns its metrics.

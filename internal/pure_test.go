@@ -14,9 +14,9 @@ import (
 
 // pure is the bottom of the drawing in docs/architecture.md.
 var pure = []string{
-	"internal/audit", "internal/client/folder", "internal/client/outbox", "internal/client/session", "internal/field",
-	"internal/ledger", "internal/pad", "internal/receipt", "internal/repair", "internal/share", "internal/submission",
-	"internal/table", "internal/tally", "record",
+	"internal/whole/audit", "internal/client/folder", "internal/client/outbox", "internal/client/session", "internal/whole/field",
+	"internal/ledger", "internal/whole/pad", "internal/receipt", "internal/whole/repair", "internal/whole/share", "internal/submission",
+	"internal/whole/table", "internal/whole/tally", "record",
 }
 
 var (

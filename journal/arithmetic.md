@@ -5,7 +5,7 @@ round. The first, plain version (49e8b67) spent 172 µs a client on key shares a
 
 Figures are for one core of an Intel Xeon (model 207) that does SHA-256 at 1.49 GB/s, with a table of 35,285 words and
 fragments of 11,762. The machine was shared, and a busy neighbour doubled a figure at times, so each is the least of several
-runs. To repeat them: `go test -run '^$' -bench . -cpu 1 ./internal/field ./internal/share ./internal/pad`, and again with
+runs. To repeat them: `go test -run '^$' -bench . -cpu 1 ./internal/whole/field ./internal/whole/share ./internal/whole/pad`, and again with
 `GODEBUG=cpu.avx512f=off` for the middle column.
 
 | µs | First version | Now, plain Go | Now, AVX-512 |

@@ -39,7 +39,7 @@ gone by then, are asked nothing.
 | what a server sends each peer for the claims | 4.8 MB |
 
 An earlier throw-away model had put it at about 15 µs a client; the rows above come to about 12. They are from `BenchmarkClient` and
-`BenchmarkServer` in `internal/submission` and the benchmarks of `internal/tally`, on a busy machine that does SHA-256 at 1.4 GB/s.
+`BenchmarkServer` in `internal/submission` and the benchmarks of `internal/whole/tally`, on a busy machine that does SHA-256 at 1.4 GB/s.
 
 The price is three more openings in a clean round, and five with a culprit, each a one-way trip between servers. The claims are also
 the one message after the close that grows with the crowd, and a slow link between servers will be felt there first.
@@ -47,7 +47,7 @@ the one message after the close that grows with the crowd, and a slow link betwe
 ## What each challenge is for
 
 The equation has many random weights, and it is tempting to drop some. For each we wrote the attack that it alone stops, took it out, and saw the
-attack pass. The tests are the `TestTrap…` in `internal/tally/attack_test.go`.
+attack pass. The tests are the `TestTrap…` in `internal/whole/tally/attack_test.go`.
 
 | taken out | what then passed | effect on the round |
 | --- | --- | --- |

@@ -16,7 +16,7 @@ of packets on both sides.
 
 Both sides were measured on top of `df49b8d`, with two counters added to the drill: handshakes, and the time from the first offer. The
 commit is that code carried over a later rearrangement of the client, after which only `smoke` was played (it passes). The unit tests that
-script an entry were not ported. Its two workloads are `internal/drill/testdata/direct.json` and `direct-hostile.json`.
+script an entry were not ported. Its two workloads are `drill/testdata/direct.json` and `direct-hostile.json`.
 
 ## All servers well
 

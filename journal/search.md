@@ -8,7 +8,7 @@ search is another exchange between servers that may be 150 ms apart. A binary se
 ## What was measured
 
 One server, 50,000 clients in 200 buckets of 250, capacity 1,000, with the other servers' shares recorded beforehand
-(`go test ./internal/tally -run '^$' -bench Find -cpu 1`, at 944b1cc). The figures are CPU time for the bucket tests and the search; the claims are needed
+(`go test ./internal/whole/tally -run '^$' -bench Find -cpu 1`, at 944b1cc). The figures are CPU time for the bucket tests and the search; the claims are needed
 in every case and are left out. The machine was busy, and ranges are over two or three runs. To fit in memory the buckets repeat the same submissions, so
 caches are kinder than in a real round.
 

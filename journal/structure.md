@@ -6,7 +6,7 @@ first had left. [The architecture](../docs/architecture.md) shows the result.
 
 ## What a source must trust
 
-That is `internal/page` and all that it imports from this module (`go list -deps ./internal/page`), without tests.
+That is `internal/ui/page` and all that it imports from this module (`go list -deps ./internal/ui/page`), without tests.
 
 | | before (d53e081) | after (19e5fa8) |
 | --- | --- | --- |
@@ -48,7 +48,7 @@ would be one more layer to audit. We did not build it to find out.
 ## The server
 
 - Which seeds a server may give a peer is the one rule of repair that privacy rests on, and it sat among timers and hedged calls. It is
-  now the pure package [`repair`](../internal/repair/repair.go), 103 lines, tested for every set of helpers.
+  now the pure package [`repair`](../internal/whole/repair/repair.go), 103 lines, tested for every set of helpers.
 - Files that had two or three subjects were split: sealing keys were in `vote.go`, and enrolment and seats in `session.go`.
 - Five callbacks that each checked a reply's type became `call` and `callOnce`.
 
@@ -67,7 +67,7 @@ would be one more layer to audit. We did not build it to find out.
 | a drill's set-up, in tests (second pass) | 3 | `play` |
 
 Two imports pointed upwards: `order` into `server/lobby`, and `internal/client/page` into `client`, whose helpers it sat among. They are
-now `internal/lobby` and `internal/page`. `deadcode` found nothing but helpers for tests. Reading found a little more: a field of the
+now `internal/sys/lobby` and `internal/ui/page`. `deadcode` found nothing but helpers for tests. Reading found a little more: a field of the
 log's status that nothing read, two methods that only tests called, a wrapper, and 13 names exported for nobody.
 
 ## Left as it is
@@ -89,7 +89,7 @@ log's status that nothing read, two methods that only tests called, a wrapper, a
 | other modules linked | 110 | 11 |
 | lines of Go in their linked packages | 723,321 | 51,859 |
 | size, stripped, for linux/amd64 | 35.6 MB | 8.6 MB |
-| `internal/page` and its imports, as counted above | 8,291 | 8,451 |
+| `internal/ui/page` and its imports, as counted above | 8,291 | 8,451 |
 | `client` | 2,037 | 1,017, and 1,167 in `session` |
 
 **A program for sources.** The count at the top was not the whole truth: a source's binary also held the server and the drill, and ran the initialisers

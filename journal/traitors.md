@@ -8,7 +8,7 @@ not. They are not benchmarks.
 
 ## How the traitors are made
 
-`internal/drill/traitor` wraps the real server at the four seams of its configuration. The server inside stays honest, so the
+`drill/traitor` wraps the real server at the four seams of its configuration. The server inside stays honest, so the
 wrapper always has the true message from which to make the best false one. Colluders need no channel: each joint choice is a
 function of the round, the victim and the client.
 

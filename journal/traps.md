@@ -16,8 +16,8 @@ the wrong length.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
-| A word ≥ q passes hash and fingerprint | `TestTrapWordNotBelowQ` in internal/field | the range check in Parse and Read; separately, `<` made `<=` on the vector path | Parse took q as word 0 of 1; and as word 0 of 8 |
-| A vector of the wrong length | `TestTrapWrongLength` in internal/field; `TestTrapOpenIgnoresWrongLengths` in internal/share | Parse's length check; Open's `== n` made `>= n` | Parse took 0 bytes for two words; Open panicked on a peer's long vector |
+| A word ≥ q passes hash and fingerprint | `TestTrapWordNotBelowQ` in internal/whole/field | the range check in Parse and Read; separately, `<` made `<=` on the vector path | Parse took q as word 0 of 1; and as word 0 of 8 |
+| A vector of the wrong length | `TestTrapWrongLength` in internal/whole/field; `TestTrapOpenIgnoresWrongLengths` in internal/whole/share | Parse's length check; Open's `== n` made `>= n` | Parse took 0 bytes for two words; Open panicked on a peer's long vector |
 | A word ≥ q in a header | `TestTrapHeaderWordOutOfRange` in internal/submission | the range check | headers with q in the claim parsed |
 | A word that is not below q, on the wire | `TestTrapWordNotBelowQ` in internal/wire | vectors were read without the range check | all four kinds of message were accepted |
 
@@ -47,15 +47,15 @@ the retries.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
-| Opening the whole table shows jammed texts | `TestTrapJammedTextStaysClosed` in internal/tally | Texts opened the table and solved afterwards | the victim's unpublished text could be read; 4,565 words opened for one text |
-| Jammed texts must stay closed (the decoder's half) | `TestTrapJammedTextsStayClosed` in internal/table | in turn: the rule that twins stay closed; the test that an unknown is determined; leaving out cells with unknown tags | "a twin: opened 2 texts"; "a rectangle: opened 5 texts"; "triplets": a wrong text was opened |
+| Opening the whole table shows jammed texts | `TestTrapJammedTextStaysClosed` in internal/whole/tally | Texts opened the table and solved afterwards | the victim's unpublished text could be read; 4,565 words opened for one text |
+| Jammed texts must stay closed (the decoder's half) | `TestTrapJammedTextsStayClosed` in internal/whole/table | in turn: the rule that twins stay closed; the test that an unknown is determined; leaving out cells with unknown tags | "a twin: opened 2 texts"; "a rectangle: opened 5 texts"; "triplets": a wrong text was opened |
 
 **6.** Two liars can read the texts as soon as one honest server sends its share. If the round can still abort, they stall it and watch
 for the retries.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
-| No share of a text before the verdict (the pure part) | `TestTrapNoTextBeforeTheVerdict` in internal/tally | Tags opened the whole pad; separately, Texts' check of the outcome | texts readable before the verdict; a share was sent for a round given up |
+| No share of a text before the verdict (the pure part) | `TestTrapNoTextBeforeTheVerdict` in internal/whole/tally | Tags opened the whole pad; separately, Texts' check of the outcome | texts readable before the verdict; a share was sent for a round given up |
 | No share of a text before the verdict | `TestTrapNoTextShareBeforeTheVerdict` in internal/server | Texts ran straight after the server's own vote | shares of the texts were seen in a round that then aborted |
 | A decided round never aborts | `TestTrapDecidedRoundNeverAborts` in internal/server | Texts timed out after a period and the record became an abort | the round was aborted and erased |
 | A decided round never aborts | `TestTrapDecidedRoundNeverAborts` in internal/ledger | GiveUp accepted after the verdict | Check(ledger.GiveUp from 1) = <nil>, want the entry would change nothing |
@@ -89,15 +89,15 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
-| Open must never accept three or four | `TestTrapOpenNeverAcceptsThreeOrFour` in internal/share | quorum lowered to four in Open | Open returned a result from servers 1 to 4 alone |
-| A small crowd opens nothing, not even its count | `TestTrapSmallCrowdOpensNothing` in internal/tally | crowd counted before convictions; separately, tags opened before the abort | a round of 4 published with min_crowd 5; a share of the tags was sent |
-| γ₁ must be random, not 1 | `TestTrapCountHasARandomWeight` in internal/tally | γ₁ = 1 | a count of 2 passed behind a false ρ·c; no post came out |
-| A false product hidden by a false u·a | `TestTrapFalseProductsDoNotCancel` in internal/tally | τ = 1 | a false x² passed |
-| Two clients' false products cancel | `TestTrapTwoClientsProductsDoNotCancel` in internal/tally | the same ν for every client | both passed |
-| A cell moved to another lane | `TestTrapLanesHaveRandomWeights` in internal/tally | every λ = 1 | it passed; no post came out |
-| A zero d drops a lane from the test | `TestTrapZeroDenominatorFails` in internal/tally | the rule that a zero d fails | a table with an empty lane passed; no post came out |
-| A mask used twice | `TestTrapViewOfTwoServersIsUniform` in internal/audit | a₂ = a₁ | two servers' view had rank 58 of 59 |
-| Only the first block is masked | `TestSubmissionLooksRandom`, `TestOpenedValuesLookRandom` in internal/tally | the pad after word 4,096; separately, one seed left out of the key; separately, c = 0 | "a bit that hardly changes" (twice); "two words share a mask" |
+| Open must never accept three or four | `TestTrapOpenNeverAcceptsThreeOrFour` in internal/whole/share | quorum lowered to four in Open | Open returned a result from servers 1 to 4 alone |
+| A small crowd opens nothing, not even its count | `TestTrapSmallCrowdOpensNothing` in internal/whole/tally | crowd counted before convictions; separately, tags opened before the abort | a round of 4 published with min_crowd 5; a share of the tags was sent |
+| γ₁ must be random, not 1 | `TestTrapCountHasARandomWeight` in internal/whole/tally | γ₁ = 1 | a count of 2 passed behind a false ρ·c; no post came out |
+| A false product hidden by a false u·a | `TestTrapFalseProductsDoNotCancel` in internal/whole/tally | τ = 1 | a false x² passed |
+| Two clients' false products cancel | `TestTrapTwoClientsProductsDoNotCancel` in internal/whole/tally | the same ν for every client | both passed |
+| A cell moved to another lane | `TestTrapLanesHaveRandomWeights` in internal/whole/tally | every λ = 1 | it passed; no post came out |
+| A zero d drops a lane from the test | `TestTrapZeroDenominatorFails` in internal/whole/tally | the rule that a zero d fails | a table with an empty lane passed; no post came out |
+| A mask used twice | `TestTrapViewOfTwoServersIsUniform` in internal/whole/audit | a₂ = a₁ | two servers' view had rank 58 of 59 |
+| Only the first block is masked | `TestSubmissionLooksRandom`, `TestOpenedValuesLookRandom` in internal/whole/tally | the pad after word 4,096; separately, one seed left out of the key; separately, c = 0 | "a bit that hardly changes" (twice); "two words share a mask" |
 
 ## Submissions
 

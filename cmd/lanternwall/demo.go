@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternwall/lanternwall/internal/demo"
+	"github.com/lanternwall/lanternwall/internal/ops/demo"
 )
 
 func demoCommand() *cobra.Command {

@@ -21,7 +21,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/browsertest"
+	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
 // A terminal runs real commands in one folder, as a person would.

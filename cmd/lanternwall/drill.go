@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternwall/lanternwall/internal/drill"
-	"github.com/lanternwall/lanternwall/internal/drill/history"
-	"github.com/lanternwall/lanternwall/internal/drill/keeper"
-	"github.com/lanternwall/lanternwall/internal/drill/report"
-	"github.com/lanternwall/lanternwall/internal/drill/run"
-	"github.com/lanternwall/lanternwall/internal/drill/workload"
+	"github.com/lanternwall/lanternwall/drill"
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/keeper"
+	"github.com/lanternwall/lanternwall/drill/report"
+	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
 func drillCommand() *cobra.Command {

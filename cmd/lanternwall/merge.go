@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lanternwall/lanternwall/internal/drill"
-	"github.com/lanternwall/lanternwall/internal/drill/workload"
+	"github.com/lanternwall/lanternwall/drill"
+	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
 func mergeCommand() *cobra.Command {

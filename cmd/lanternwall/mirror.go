@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/cmd/internal/cli"
-	"github.com/lanternwall/lanternwall/internal/mirror"
+	"github.com/lanternwall/lanternwall/internal/ops/mirror"
 )
 
 func mirrorCommand() *cobra.Command {

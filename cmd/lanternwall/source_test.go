@@ -7,7 +7,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/localnet"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 )
 
 // scriptFederation runs seven servers until the script ends. It sets FEDERATION

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternwall/lanternwall/internal/drill"
-	"github.com/lanternwall/lanternwall/internal/drill/history"
-	"github.com/lanternwall/lanternwall/internal/drill/run"
-	"github.com/lanternwall/lanternwall/internal/drill/swarm"
+	"github.com/lanternwall/lanternwall/drill"
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/swarm"
 )
 
 func swarmCommand() *cobra.Command {

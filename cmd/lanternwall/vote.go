@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/operator"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
 )
 
 func voteCommand() *cobra.Command {

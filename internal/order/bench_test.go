@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/must"
-	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // BenchmarkCommit measures the wait from Submit to Apply of an urgent entry.

@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/must"
-	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // patience bounds every wait. It is for a hang, not a measure of speed.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {

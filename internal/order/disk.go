@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 const (

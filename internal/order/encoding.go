@@ -12,7 +12,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // version begins every snapshot and request.

@@ -21,7 +21,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // A sample is a log of one block, made by hand from fixed keys and times.

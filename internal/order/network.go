@@ -15,9 +15,9 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwall/lanternwall/internal/lobby"
-	"github.com/lanternwall/lanternwall/internal/must"
-	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/must"
-	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 func TestFiveCommitAndFourDoNot(t *testing.T) {

@@ -24,8 +24,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/lanternwall/lanternwall/internal/must"
-	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 func (c *cluster) bend(lie func(peer int, r request, honest []byte) []byte) { c.lie.Store(&lie) }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 
-	"github.com/lanternwall/lanternwall/internal/durable"
-	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // The engine writes every message of the current height to its write-ahead log,

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/must"
-	"github.com/lanternwall/lanternwall/internal/operator"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // A start reads only the newest round, so it is a reader who meets damage to

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/field"
 	"github.com/lanternwall/lanternwall/internal/server/spool"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
 
 // FuzzRoundFiles puts its input behind a sound checksum, in both of a round's

@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
-	"github.com/lanternwall/lanternwall/internal/web"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
 // servePrivate serves the operator's port.

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/localnet"
-	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lanternwall/lanternwall/internal/cputime"
+	"github.com/lanternwall/lanternwall/internal/sys/cputime"
 	"github.com/lanternwall/lanternwall/record"
 )
 

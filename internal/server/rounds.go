@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/lanternwall/lanternwall/internal/durable"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 // followLedger keeps one round running for each round in the ledger that is not

@@ -3,11 +3,11 @@ package server
 import (
 	"context"
 
-	"github.com/lanternwall/lanternwall/internal/audit"
-	"github.com/lanternwall/lanternwall/internal/field"
-	"github.com/lanternwall/lanternwall/internal/pad"
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/audit"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/pad"
+	"github.com/lanternwall/lanternwall/internal/whole/tally"
 )
 
 // A store is a closed round's buckets, as the audit reads them.

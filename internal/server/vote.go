@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/wait"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // voteToClose votes when the deadline has come by this server's own clock.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
 
 // BenchmarkClient is a client's work in a round at capacity 1,000, and its parts.

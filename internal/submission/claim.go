@@ -1,9 +1,9 @@
 package submission
 
 import (
-	"github.com/lanternwall/lanternwall/internal/field"
-	"github.com/lanternwall/lanternwall/internal/share"
-	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
 
 const (

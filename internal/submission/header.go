@@ -9,8 +9,8 @@ import (
 	"github.com/zeebo/blake3"
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/lanternwall/lanternwall/internal/field"
-	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 // Labels end in a zero byte, so that none is the start of another.

@@ -10,7 +10,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 // This file seals seeds (docs/protocol.md, "Packets"). One HPKE encapsulation

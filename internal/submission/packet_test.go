@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
 
 // next builds client 1's submission to the next round.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 // ShortPacketSize is the length of a packet without its encapsulation.

@@ -16,10 +16,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/field"
-	"github.com/lanternwall/lanternwall/internal/pad"
-	"github.com/lanternwall/lanternwall/internal/share"
-	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/pad"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
 
 // A Scheme is what all submissions to one round have in common.

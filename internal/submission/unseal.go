@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternwall/lanternwall/internal/share"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/field"
-	"github.com/lanternwall/lanternwall/internal/table"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
 
 var update = flag.Bool("update", false, "rewrite the test vectors")

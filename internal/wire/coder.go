@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
 // errTooLarge is returned for a message that claims more bytes than the

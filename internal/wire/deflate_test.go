@@ -10,7 +10,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/must"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // The vectors are the Round messages of one connection, in order. They were

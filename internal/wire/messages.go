@@ -2,7 +2,7 @@ package wire
 
 import (
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
 // A Message is a pointer to one of the structs in this file. Each lists its

@@ -3,7 +3,7 @@ package wire
 import (
 	"sync"
 
-	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
 // A server receives six gigabytes of vectors a round, nearly all of two lengths.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/field"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
 // vectors has a message of every kind, and its encoding.

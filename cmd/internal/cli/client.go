@@ -15,8 +15,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/lanternwall/lanternwall/client"
-	"github.com/lanternwall/lanternwall/internal/page"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/ui/page"
 )
 
 func clientCommand() *cobra.Command {

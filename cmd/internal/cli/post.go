@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lanternwall/lanternwall/internal/page"
+	"github.com/lanternwall/lanternwall/internal/ui/page"
 )
 
 func postCommand() *cobra.Command {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
 	"github.com/lanternwall/lanternwall/record"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
 	"github.com/lanternwall/lanternwall/record"
 )
 

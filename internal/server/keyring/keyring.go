@@ -12,8 +12,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/lanternwall/lanternwall/internal/durable"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 const suffix = ".v1.key"

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 

@@ -18,7 +18,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternwall/lanternwall/internal/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
 const headerSize = 8

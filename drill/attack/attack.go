@@ -1,0 +1,181 @@
+// Package attack plays hostile clients. Each enrols like any other and sends
+// honest, empty tables until its period; from then on it attacks in every round,
+// convicted or not. They speak the wire protocol themselves, so the real client
+// has no code for misbehaving.
+package attack
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+type attacker struct {
+	workload.Attacker
+	run       *run.Run
+	key       ed25519.PrivateKey
+	number    uint32
+	overheard func() *submission.Submission // an honest client's, or nil
+	previous  *submission.Submission        // its own last honest one
+}
+
+// Run plays one attacker until ctx ends.
+func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.Attacker,
+	overheard func() *submission.Submission, recorder *history.Recorder) {
+	_, key, _ := ed25519.GenerateKey(nil) // crypto/rand does not fail
+	a := &attacker{Attacker: who, run: r, key: key, overheard: overheard}
+	timeline.Terms(ctx, 2) // the federation is open
+	for try := a.Index; a.enrol(ctx, try%federation.Size+1) != nil; try++ {
+		if !wait.For(ctx, 200*time.Millisecond) {
+			return
+		}
+	}
+	period := r.Workload.Period()
+	for round := uint64(2); ; round++ {
+		terms, ok := timeline.Terms(ctx, round)
+		if !ok || !wait.Until(ctx, terms.Deadline.Add(-period*8/10)) {
+			return
+		}
+		if time.Now().After(terms.Deadline) {
+			continue
+		}
+		f := a.forgery(round, terms)
+		window, cancel := context.WithDeadline(ctx, terms.Deadline)
+		if start, _, started := timeline.Start(); started && terms.Deadline.After(start.Add(r.Workload.Periods(a.Period-1))) {
+			event := history.Event{Event: history.Attack, T: history.Now(), Client: a.number, Round: round, Kind: a.Kind}
+			event.Admitted, event.Texts = a.attack(window, f), f.texts
+			recorder.Event(event)
+		} else {
+			a.previous = f.honest(table.Entry{})
+			a.deliver(window, a.entry(round), a.previous)
+		}
+		cancel()
+	}
+}
+
+func (a *attacker) forgery(round uint64, terms record.Terms) *forgery {
+	scheme := submission.Scheme{Federation: a.run.Federation.ID(), Round: round, Shape: table.ShapeFor(terms.Capacity)}
+	return &forgery{attacker: a, scheme: scheme, terms: terms, plot: a.run.Workload.Conspire(a.Attacker, round)}
+}
+
+// entry returns the server to try first. A gang uses one, to land in one bucket.
+func (a *attacker) entry(round uint64) int { return (a.Gang+int(round))%federation.Size + 1 }
+
+// after returns the server so many places after the given one.
+func after(server, places int) int { return (server-1+places)%federation.Size + 1 }
+
+// attack reports whether any of the attack's submissions was admitted.
+func (a *attacker) attack(ctx context.Context, f *forgery) bool {
+	entry := a.entry(f.scheme.Round)
+	if a.Kind == "flood" {
+		a.flood(ctx, entry, f.honest(table.Entry{}))
+		return false
+	}
+	submissions := f.make()
+	admitted := make(chan bool, len(submissions))
+	var sending sync.WaitGroup
+	for i, s := range submissions {
+		sending.Go(func() {
+			if a.deliver(ctx, after(entry, i), s) && s.Header.Client == a.number && s.Header.Round == f.scheme.Round {
+				admitted <- true
+			}
+		})
+	}
+	sending.Wait()
+	return len(admitted) > 0
+}
+
+// deliver tries three servers, of which one is not faulty, until it has receipts.
+func (a *attacker) deliver(ctx context.Context, entry int, s *submission.Submission) bool {
+	patience := max(a.run.Workload.Period()/4, 1500*time.Millisecond)
+	for try := range 3 {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		err := a.submit(ctx, nil, after(entry, 2*try), s)
+		cancel()
+		if err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// connect returns a connection that is closed when ctx ends.
+func (a *attacker) connect(ctx context.Context, dial wire.DialFunc, server int, key ed25519.PrivateKey) (wire.Conn, error) {
+	card := a.run.Federation.Server(server)
+	conn, err := wire.Dial(ctx, dial, card.ClientAddress, key, card.Identity)
+	if err == nil {
+		context.AfterFunc(ctx, func() { conn.Close() })
+	}
+	return conn, err
+}
+
+func (a *attacker) enrol(ctx context.Context, server int) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	conn, err := a.connect(ctx, nil, server, a.key)
+	if err != nil {
+		return err
+	}
+	err = conn.Send(&wire.Enrol{Enrolment: a.run.Invite(a.Index).Enrol(a.key).Bytes()})
+	for err == nil {
+		var message wire.Message
+		message, err = conn.Receive(wire.Small)
+		if status, ok := message.(*wire.Status); ok && status.Standing == wire.Enrolled {
+			a.number = status.Client
+			return nil
+		}
+	}
+	return err
+}
+
+var errTurnedAway = errors.New("the server does not want the submission")
+
+// submit returns nil once it holds five receipts.
+func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s *submission.Submission) error {
+	conn, err := a.connect(ctx, dial, server, a.key)
+	if err != nil {
+		return err
+	}
+	err = conn.Send(&wire.Offer{Header: s.Header.Bytes()})
+	for err == nil {
+		var message wire.Message
+		switch message, err = conn.Receive(wire.Small); message := message.(type) {
+		case *wire.Answer:
+			if message.Reply == wire.Send {
+				err = sendBody(conn, s)
+			} else if message.Reply != wire.Admitted {
+				err = errTurnedAway
+			}
+		case *wire.Receipt:
+			r, err := receipt.Parse(message.Bytes)
+			if err == nil {
+				_, err = r.Verify(a.run.Federation, s.Header.Round, receipt.Member{Client: s.Header.Client, Header: s.Header.Hash()})
+			}
+			return err
+		}
+	}
+	return err
+}
+
+func sendBody(conn wire.Conn, s *submission.Submission) error {
+	err := conn.Send(&wire.Ciphertext{Words: s.Ciphertext})
+	for _, packet := range s.Packets {
+		if err == nil {
+			err = conn.Send(&wire.Packet{Sealed: packet})
+		}
+	}
+	return err
+}

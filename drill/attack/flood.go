@@ -1,0 +1,94 @@
+package attack
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"net"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	floodConnections = 200
+	oversize         = 8 << 20
+)
+
+// flood abuses every server with a submission that is too large, cut short or
+// never finished, then opens connections by the hundred to one of them, and
+// holds all it can until the round closes.
+func (a *attacker) flood(ctx context.Context, target int, s *submission.Submission) {
+	var abuse sync.WaitGroup
+	defer abuse.Wait()
+	huge := *s
+	huge.Ciphertext = make(field.Vector, oversize/field.WordSize)
+	const handshake = 6 << 10 // more than TLS and the offer take
+	midway := handshake + len(s.Ciphertext)*field.WordSize/2
+	for server := 1; server <= federation.Size; server++ {
+		abuse.Go(func() { a.submit(ctx, nil, server, &huge) })
+		abuse.Go(func() { a.submit(ctx, stopAfter(midway, true), server, s) })
+		abuse.Go(func() { a.submit(ctx, stopAfter(midway, false), server, s) })
+		abuse.Go(func() {
+			if conn, err := a.connect(ctx, nil, server, a.key); err == nil {
+				conn.Send(&wire.Offer{Header: huge.Ciphertext.Bytes()})
+			}
+		})
+	}
+	card := a.run.Federation.Server(target)
+	for i := range floodConnections {
+		abuse.Go(func() {
+			switch i % 5 {
+			case 0:
+				a.connect(ctx, nil, target, a.key)
+			case 1:
+				_, stranger, _ := ed25519.GenerateKey(nil)
+				a.connect(ctx, nil, target, stranger)
+			case 2:
+				loiter(ctx, card.ClientAddress, "")
+			case 3:
+				loiter(ctx, card.ClientAddress, rand.Text())
+			case 4:
+				loiter(ctx, card.PeerAddress, "\x16\x03\x01\x3f\xff") // the start of a long TLS record
+			}
+		})
+	}
+	<-ctx.Done()
+}
+
+// loiter connects, says something that is no handshake, and stays.
+func loiter(ctx context.Context, address, says string) {
+	if conn, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+		context.AfterFunc(ctx, func() { conn.Close() })
+		conn.Write([]byte(says))
+	}
+}
+
+// stopAfter dials connections that carry only so many bytes, and then either
+// hang up or fall silent.
+func stopAfter(bytes int, hangUp bool) wire.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &shortConn{conn, bytes, hangUp}, nil
+	}
+}
+
+type shortConn struct {
+	net.Conn
+	left   int
+	hangUp bool
+}
+
+func (c *shortConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p[:min(len(p), c.left)])
+	if c.left -= n; c.left == 0 && c.hangUp {
+		c.Close()
+	}
+	return len(p), err
+}

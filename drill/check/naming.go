@@ -1,0 +1,56 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
+)
+
+// naming: a server that has not been hostile is never named as a liar, whatever
+// else befalls it or its clients do. One that lies through the end of a round
+// is named, for its shares, by every server that is well.
+func (c *checker) naming(measures []history.Measure) {
+	caught := map[int][]int{} // by accuser: those named for their shares
+	for _, m := range measures {
+		if m.Server == nil {
+			continue
+		}
+		accuser := m.Server.Number
+		liars := caught[accuser]
+		for _, lie := range m.Server.Named {
+			if lie.About == "share" {
+				liars = append(liars, lie.Server)
+			}
+			if !slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
+				return s.Server == lie.Server && s.From < m.T+clockSlack && slices.Contains(workload.Hostile, s.Kind)
+			}) {
+				c.fail(Naming, "server %d named server %d, which was honest, for its %s", accuser, lie.Server, lie.About)
+			}
+		}
+		caught[accuser] = liars
+	}
+	for _, spell := range c.Faults {
+		if spell.Kind != "lie" {
+			continue
+		}
+		for _, accuser := range slices.Sorted(maps.Keys(caught)) {
+			heard := slices.ContainsFunc(c.Judged(), func(r history.Event) bool { return c.overheard(spell, accuser, r) })
+			if heard && !slices.Contains(caught[accuser], spell.Server) {
+				c.fail(Naming, "server %d did not name server %d, which lied from %.1f s of the run", accuser, spell.Server, spell.From-c.Start.T)
+			}
+		}
+	}
+}
+
+// overheard reports whether a liar's shares of a round must have reached the
+// accuser: nothing else was wrong with either, and the run went on long enough
+// to tell.
+func (c *checker) overheard(lie history.Spell, accuser int, r history.Event) bool {
+	from, to := c.opened(r)-Rejoin, r.T+c.w.PeriodS/2
+	return r.Status == history.Published && lie.From < r.Closed-clockSlack && r.T < lie.To && to < c.End.T &&
+		!slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
+			return from < s.To && (s.Server == accuser && s.From < to || s.Server == lie.Server && s != lie && s.From < r.T)
+		})
+}

@@ -1,0 +1,225 @@
+// Package drill plays a workload against seven real servers, and checks what
+// the clients and readers saw against Lanternwall's promises.
+//
+// A drill is made of parts that share nothing but a prepared folder (package
+// run): a keeper beside each server, swarms of clients, and [Watch], the
+// readers. Each writes its own files, which [Merge] joins and judges. The parts
+// may run on any machines; [Local] runs them all on this one. See docs/drill.md.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/report"
+	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/swarm"
+	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// What a drill leaves in its folder.
+const (
+	HistoryFile = "history.jsonl"
+	ReportFile  = "report.json"
+	PageFile    = "report.html"
+
+	runDir   = "run"   // keys and the servers' data
+	partsDir = "parts" // each part's events, measures and log
+)
+
+// Readers is the name of the part that runs [Watch].
+const Readers = "readers"
+
+// Local plays a workload on loopback, with every part but the readers as a child
+// process of the given lanternwall program, and leaves the results in out. The
+// servers' folders are removed, unless there is a failure to look into.
+func Local(ctx context.Context, w *workload.Workload, program, out string, progress io.Writer) (*report.Report, error) {
+	dir, parts := filepath.Join(out, runDir), filepath.Join(out, partsDir)
+	unlock, err := claim(out)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	addresses, release, err := localnet.Reserve()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := run.Prepare(dir, w, run.Setup{Addresses: addresses}); err != nil {
+		return nil, err
+	}
+	if err := Play(dir, parts, Readers, func(r *run.Run, recorder *history.Recorder) error {
+		return playLocally(ctx, r, program, parts, recorder, progress)
+	}); err != nil {
+		return nil, err
+	}
+	result, err := Merge(w, out, parts)
+	if err == nil && len(result.Violations) == 0 {
+		err = os.RemoveAll(dir)
+	}
+	return result, err
+}
+
+// claim locks a folder for one drill, and clears out what an earlier one left.
+func claim(out string) (unlock func(), err error) {
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(out, partsDir, Readers+history.EventsEnding)); err != nil {
+		for _, name := range []string{runDir, partsDir} {
+			if _, err := os.Stat(filepath.Join(out, name)); err == nil {
+				return nil, fmt.Errorf("%s is in the way: move it, or name another folder", filepath.Join(out, name))
+			}
+		}
+	}
+	if unlock, err = durable.Lock(out); errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("another drill is using %s: wait for it, or name another folder", out)
+	} else if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{runDir, partsDir, HistoryFile, ReportFile, PageFile} {
+		if err := os.RemoveAll(filepath.Join(out, name)); err != nil {
+			unlock()
+			return nil, err
+		}
+	}
+	return unlock, nil
+}
+
+// Play runs one part of the drill that was prepared in dir, with a recorder
+// that writes to out.
+func Play(dir, out, part string, play func(*run.Run, *history.Recorder) error) error {
+	r, err := run.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := dedicate(out, r); err != nil {
+		return err
+	}
+	recorder, err := history.NewRecorder(out, part)
+	if err != nil {
+		return err
+	}
+	err = play(r, recorder)
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("the drill was interrupted")
+	}
+	return cmp.Or(err, recorder.Close())
+}
+
+// dedicate marks a folder as one run's. Parts add to the files that they find,
+// so without this two runs would be merged as one that broke every promise.
+func dedicate(out string, r *run.Run) error {
+	const prefix = "results-of-"
+	id := r.Federation.ID()
+	mark := fmt.Sprintf("%s%x", prefix, id[:8])
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(out)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) && entry.Name() != mark {
+			return fmt.Errorf("%s holds the results of another run: move them, or name another folder", out)
+		}
+	}
+	return os.WriteFile(filepath.Join(out, mark), nil, 0o644)
+}
+
+func playLocally(ctx context.Context, r *run.Run, program, parts string, recorder *history.Recorder, progress io.Writer) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var children []*localnet.Process
+	defer func() {
+		for _, child := range slices.Backward(children) {
+			child.Stop()
+		}
+	}()
+	var keepers, swarms sync.WaitGroup
+	launch := func(group *sync.WaitGroup, name string, args ...string) {
+		child := &localnet.Process{Path: program, Args: append(args, "--run", r.Dir, "--out", parts), Log: filepath.Join(parts, name+".log")}
+		if err := child.Start(); err != nil {
+			fail(err)
+			return
+		}
+		children = append(children, child)
+		group.Go(func() {
+			if err := child.Wait(); err != nil {
+				fail(fmt.Errorf("%s failed (%w), see %s: %s", name, err, child.Log, lastLine(child.Log)))
+			}
+		})
+	}
+	for n := 1; n <= federation.Size; n++ {
+		launch(&keepers, "keeper"+strconv.Itoa(n), "drill", "keep", "--server", strconv.Itoa(n))
+	}
+	of := swarm.Processes(r.Workload.Clients)
+	for slice := range of {
+		launch(&swarms, "swarm"+strconv.Itoa(slice), "swarm", "--slice", strconv.Itoa(slice), "--of", strconv.Itoa(of))
+	}
+	if err := Watch(ctx, r, recorder, progress); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	swarms.Wait()
+	return context.Cause(ctx)
+}
+
+func lastLine(path string) string {
+	text, _ := os.ReadFile(path)
+	trimmed := strings.TrimSpace(string(text))
+	return trimmed[strings.LastIndexByte(trimmed, '\n')+1:]
+}
+
+// Merge joins the files of the parts found in and below the given folders,
+// checks them, and writes the history and the reports into out.
+func Merge(w *workload.Workload, out string, parts ...string) (*report.Report, error) {
+	events, measures, err := history.Gather(parts...)
+	if err != nil {
+		return nil, err
+	}
+	if len(events) == 0 {
+		return nil, fmt.Errorf("no part of a drill has left events in %s: name the folders that the parts were given as --out", strings.Join(parts, ", "))
+	}
+	if starts := slices.DeleteFunc(slices.Clone(events), func(e history.Event) bool { return e.Event != history.Start }); len(starts) > 1 {
+		return nil, fmt.Errorf("the folders hold %d runs, or copies of one: name only those of one", len(starts))
+	}
+	events = closeHistory(events)
+	result := report.New(w, events, measures)
+	if err := os.MkdirAll(out, 0o755); err != nil {
+		return nil, err
+	}
+	return result, errors.Join(
+		history.Write(filepath.Join(out, HistoryFile), events),
+		result.WriteJSON(filepath.Join(out, ReportFile)),
+		result.WritePage(filepath.Join(out, PageFile)),
+	)
+}
+
+// closeHistory makes the end the last event. The readers write it, but clients
+// may see the last round a moment after them, and keepers outlast them all.
+func closeHistory(events []history.Event) []history.Event {
+	i := slices.IndexFunc(events, func(e history.Event) bool { return e.Event == history.End })
+	if i < 0 {
+		return events
+	}
+	end := events[i]
+	late := slices.DeleteFunc(slices.Clone(events[i+1:]), func(e history.Event) bool { return e.Event == history.Fault })
+	if len(late) > 0 {
+		end.T = late[len(late)-1].T
+	}
+	return append(append(events[:i], late...), end)
+}

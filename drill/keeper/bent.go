@@ -1,0 +1,73 @@
+package keeper
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/traitor"
+	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+)
+
+// bentKinds are the faults that cannot be inflicted from another process.
+var bentKinds = append([]string{"skew"}, workload.Hostile...)
+
+const skew = 20 * time.Second
+
+// activeFile is where a keeper lists the faults that are on, for its bent server.
+func activeFile(r *run.Run, n int) string { return filepath.Join(r.Home(n), "faults") }
+
+// Bent runs the real server n in this process, with its clock and its messages
+// bent for as long as its keeper says so.
+func Bent(ctx context.Context, r *run.Run, n int) error {
+	config, err := server.Load(r.Home(n))
+	if err != nil {
+		return err
+	}
+	active := watchFaults(ctx, activeFile(r, n))
+	config.Now = func() time.Time {
+		if active("skew") {
+			return time.Now().Add(skew)
+		}
+		return time.Now()
+	}
+	colluders := map[int]*federation.ServerKey{}
+	for _, colluder := range r.Workload.Colluders(n) {
+		theirs, err := server.Load(r.Home(colluder))
+		if err != nil {
+			return err
+		}
+		colluders[colluder] = theirs.Key
+	}
+	if len(colluders) > 0 {
+		// A workload has no kind for a server's floods: whoever pries, floods too.
+		on := func(kind string) bool { return active(kind) || kind == traitor.Flood && active(traitor.Pry) }
+		config = traitor.Bend(ctx, config, traitor.Plot{Keys: colluders, On: on})
+	}
+	return server.Run(ctx, config)
+}
+
+// watchFaults returns a cheap test of whether a kind of fault is listed in a file.
+func watchFaults(ctx context.Context, path string) (active func(kind string) bool) {
+	var kinds atomic.Pointer[[]string]
+	read := func() {
+		text, _ := os.ReadFile(path) // no file, no faults
+		listed := strings.Fields(string(text))
+		kinds.Store(&listed)
+	}
+	read()
+	go func() {
+		for wait.For(ctx, 20*time.Millisecond) {
+			read()
+		}
+	}()
+	return func(kind string) bool { return slices.Contains(*kinds.Load(), kind) }
+}

@@ -1,0 +1,224 @@
+// Package keeper stands beside one server of a drill. It runs the server as a
+// real process, restarts it as a service manager would, inflicts the workload's
+// faults on it from outside, and measures what it costs.
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/relay"
+	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// restartAfter is how long a server that ended by itself stays down.
+const restartAfter = time.Second
+
+// A keeper's fields belong to the goroutine of Run, but for process, which the
+// sampler also reads.
+type keeper struct {
+	*run.Run
+	number   int
+	recorder *history.Recorder
+	process  localnet.Process
+
+	clients, peers relay.Gate
+	active         []string  // the kinds of fault that are on, once for each
+	up             bool      // the server was started and not killed by us
+	notBefore      time.Time // of a restart
+}
+
+// Run keeps server n, from the given lanternwall program, until ctx ends or the
+// run is well over. The server's output is appended to the file log.
+func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *history.Recorder) error {
+	if n < 1 || n > 7 {
+		return fmt.Errorf("there is no server %d: they are numbered 1 to 7", n)
+	}
+	k := &keeper{Run: r, number: n, recorder: recorder}
+	k.process.Path, k.process.Log = program, log
+	k.process.Args = []string{"server", "--home", r.Home(n)}
+	if len(r.Workload.Befalls(n, bentKinds...)) > 0 {
+		k.process.Args = []string{"drill", "bent", "--run", r.Dir, "--server", strconv.Itoa(n)}
+	}
+	recorder.Measure(history.Measure{Machine: measureMachine()})
+
+	ctx, cancel := context.WithCancel(ctx)
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	defer cancel()
+	defer k.process.Kill() // it may be paused, and has nothing to save
+	sampling.Go(func() { k.sample(ctx) })
+	if err := k.startRelays(ctx); err != nil {
+		return err
+	}
+	return k.keep(ctx, r.Timeline(ctx))
+}
+
+func (k *keeper) startRelays(ctx context.Context) error {
+	var intake *relay.Pace
+	if thin := k.Workload.Thin; thin.Server == k.number {
+		intake = relay.NewPace(thin.MbitS)
+	}
+	for _, d := range k.Detours(k.number) {
+		r := relay.Relay{From: d.From, To: d.To, RTT: d.RTT, Gate: &k.peers}
+		switch {
+		case !d.Peers:
+			r.Gate = &k.clients
+		case d.Outbound:
+			r.Back = intake
+		default:
+			r.Forth = intake
+		}
+		if err := r.Start(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *keeper) keep(ctx context.Context, timeline *run.Timeline) error {
+	var (
+		agenda         []action
+		leave          <-chan time.Time
+		started, ended = timeline.Started, timeline.Ended
+		tick           = time.NewTicker(20 * time.Millisecond)
+	)
+	defer tick.Stop()
+	err := k.enforce()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-leave:
+			return nil
+		case <-started:
+			start, _, _ := timeline.Start()
+			agenda, started = k.agenda(start), nil
+		case <-ended:
+			leave, ended = time.After(k.Linger()+5*time.Second), nil
+		case now := <-tick.C:
+			for ; err == nil && len(agenda) > 0 && !now.Before(agenda[0].at); agenda = agenda[1:] {
+				err = agenda[0].do()
+			}
+			err = cmp.Or(err, k.supervise())
+		}
+	}
+	return err
+}
+
+// supervise notices a server that has ended by itself, and restarts it.
+func (k *keeper) supervise() error {
+	if k.up && !k.process.Running() {
+		how := cmp.Or(k.process.Wait(), errors.New("exit status 0"))
+		k.recorder.Measure(history.Measure{Exit: &history.Exit{Server: k.number, How: how.Error()}})
+		k.up, k.notBefore = false, time.Now().Add(restartAfter)
+	}
+	if !k.up && !k.down() && time.Now().After(k.notBefore) {
+		return k.enforce()
+	}
+	return nil
+}
+
+func (k *keeper) has(kinds ...string) bool {
+	return slices.ContainsFunc(k.active, func(kind string) bool { return slices.Contains(kinds, kind) })
+}
+
+func (k *keeper) down() bool { return k.has("kill", "wipe", "rollback") }
+
+// enforce brings the server and its surroundings into the state that the active
+// faults call for. Working from that set lets faults overlap in any way.
+func (k *keeper) enforce() error {
+	k.clients.Set(k.has("cut"))
+	k.peers.Set(k.has("cut", "cut-peers"))
+	if k.down() {
+		k.up = false
+		k.process.Kill()
+		return nil
+	}
+	if len(k.Workload.Befalls(k.number, bentKinds...)) > 0 {
+		if err := durable.WriteFile(activeFile(k.Run, k.number), []byte(strings.Join(k.active, "\n"))); err != nil {
+			return err
+		}
+	}
+	if !k.up {
+		if err := k.process.Start(); err != nil {
+			return err
+		}
+		k.up = true
+	}
+	if len(k.Workload.Befalls(k.number, "full-disk", "pause")) == 0 {
+		return nil
+	}
+	return errors.Join(fillDisk(&k.process, k.has("full-disk")), pause(&k.process, k.has("pause")))
+}
+
+type action struct {
+	at time.Time
+	do func() error
+}
+
+// agenda lists what is to be done to the server, in order of time. A keeper
+// that is itself restarted during a run leaves out the faults that are over.
+func (k *keeper) agenda(start time.Time) []action {
+	var agenda []action
+	for i, f := range k.Workload.Faults {
+		on, off := k.Workload.Span(f)
+		if !slices.Contains(f.Servers, k.number) || time.Since(start) > off+k.Workload.Period() {
+			continue
+		}
+		oldDisk := filepath.Join(k.Home(k.number), "data-before-fault-"+strconv.Itoa(i+1))
+		if f.Kind == "rollback" {
+			agenda = append(agenda, action{start.Add(on - k.Workload.Periods(2)), func() error { return k.copyDisk(oldDisk) }})
+		}
+		agenda = append(agenda,
+			action{start.Add(on), func() error { return k.begin(f.Kind, oldDisk) }},
+			action{start.Add(off), func() error { return k.end(f.Kind) }})
+	}
+	slices.SortStableFunc(agenda, func(a, b action) int { return a.at.Compare(b.at) })
+	return agenda
+}
+
+func (k *keeper) data() string { return filepath.Join(k.Home(k.number), server.DataDir) }
+
+func (k *keeper) begin(kind, oldDisk string) error {
+	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "on"})
+	k.active = append(k.active, kind)
+	err := k.enforce()
+	if err == nil && (kind == "wipe" || kind == "rollback") {
+		err = os.RemoveAll(k.data())
+	}
+	if err == nil && kind == "rollback" {
+		err = os.Rename(oldDisk, k.data())
+	}
+	return err
+}
+
+func (k *keeper) end(kind string) error {
+	i := slices.Index(k.active, kind)
+	k.active = slices.Delete(k.active, i, i+1)
+	err := k.enforce()
+	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "off"})
+	return err
+}
+
+// copyDisk copies the data folder as it is at one instant, as a snapshot of a
+// disk would. For that the server is stopped while the copy takes.
+func (k *keeper) copyDisk(to string) error {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(k.data(), 0o700), pause(&k.process, true)); err != nil {
+		return err
+	}
+	return errors.Join(os.CopyFS(to, os.DirFS(k.data())), pause(&k.process, k.has("pause")))
+}

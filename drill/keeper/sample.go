@@ -1,0 +1,116 @@
+package keeper
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+)
+
+// measureMachine times SHA-256 on one core, by which CPU figures from different
+// machines can be compared. The best of many tries leaves other load out.
+func measureMachine() *history.Machine {
+	block, best := make([]byte, 1<<20), time.Hour
+	for range 50 {
+		began := time.Now()
+		sha256.Sum256(block)
+		best = min(best, max(time.Since(began), 1))
+	}
+	return &history.Machine{Cores: runtime.NumCPU(), SHA256GB: float64(len(block)) / float64(best.Nanoseconds())}
+}
+
+// counters turns the totals of one process into what is new since last time.
+type counters map[string]float64
+
+// advance returns zero for a total that could not be read.
+func (c counters) advance(name string, total float64) float64 {
+	fresh := max(total-c[name], 0)
+	c[name] += fresh
+	return fresh
+}
+
+// sample records the server's costs until ctx ends. CPU, memory, files and disk
+// writes are the kernel's figures; bytes and the audit's CPU are the server's own.
+func (k *keeper) sample(ctx context.Context) {
+	last, lastPID, totals := time.Now(), 0, counters{}
+	for wait.Until(ctx, last.Add(k.SampleEvery())) {
+		now, pid := time.Now(), k.process.PID()
+		if pid != lastPID {
+			clear(totals)
+		}
+		s := &history.Server{Number: k.number, Seconds: now.Sub(last).Seconds(), DiskBytes: folderSize(k.data())}
+		last, lastPID = now, pid
+		if p, err := procfs.NewProc(pid); err == nil {
+			stat, _ := p.Stat()
+			status, _ := p.NewStatus()
+			io, _ := p.IO()
+			s.CPU = totals.advance("cpu", stat.CPUTime())
+			s.Written = totals.advance("written", float64(io.WriteBytes))
+			s.RSS, s.PeakRSS = float64(status.VmRSS), float64(status.VmHWM)
+			s.Files, _ = p.FileDescriptorsLen()
+		}
+		metrics := k.scrape(ctx)
+		s.AuditCPU = totals.advance("audit", metrics["lanternwall_audit_cpu_seconds_total"])
+		s.In = totals.advance("in", metrics["lanternwall_received_bytes_total"])
+		s.Out = totals.advance("out", metrics["lanternwall_sent_bytes_total"])
+		for _, series := range slices.Sorted(maps.Keys(metrics)) {
+			var lie history.Lie
+			_, err := fmt.Sscanf(series, `lanternwall_lies_total{about=%q,server="%d"}`, &lie.About, &lie.Server)
+			if err == nil && totals.advance(series, metrics[series]) > 0 {
+				s.Named = append(s.Named, lie)
+			}
+		}
+		k.recorder.Measure(history.Measure{Server: s})
+	}
+}
+
+// scrape returns the server's metrics, by name and labels, or none if the server
+// does not answer soon.
+func (k *keeper) scrape(ctx context.Context) map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, k.SampleEvery()/2)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, "GET", "http://"+k.Addresses.Local(k.number, localnet.Private)+"/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	request.Header.Set("Accept-Encoding", "identity")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	values := map[string]float64{}
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if words := strings.Fields(lines.Text()); len(words) >= 2 {
+			values[words[0]], _ = strconv.ParseFloat(words[len(words)-1], 64)
+		}
+	}
+	return values
+}
+
+func folderSize(dir string) (bytes float64) {
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				bytes += float64(info.Size())
+			}
+		}
+		return nil // files come and go under a running server
+	})
+	return bytes
+}

@@ -1,0 +1,239 @@
+// Package report turns a drill's history and measurements into figures: as
+// JSON, as a few lines for a terminal, and as a page with plots. docs/drill.md
+// says what each figure means.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/drill/check"
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
+)
+
+// A Report is the outcome of a drill.
+type Report struct {
+	Name       string   `json:"name"`
+	Violations []string `json:"violations"`
+
+	Posts          int    `json:"posts"`
+	Retries        int    `json:"retries"`
+	Wait           Spread `json:"wait_s"`
+	Finalize       Spread `json:"finalize_s"`
+	FinalizeWell   Spread `json:"finalize_all_well_s"`
+	FinalizeFaulty Spread `json:"finalize_faulty_s"`
+	ReceiptWell    Spread `json:"receipt_all_well_s"`
+	ReceiptFaulty  Spread `json:"receipt_faulty_s"`
+
+	Costs
+	// AtCapacity covers only the rounds with the workload's own table, and
+	// with all servers well.
+	AtCapacity *Costs `json:"at_capacity,omitempty"`
+
+	Aborted   map[string]int `json:"aborted_rounds"` // by reason
+	Exits     []history.Exit `json:"server_exits"`
+	SHA256GB  float64        `json:"sha256_gb_s"` // the servers' mean
+	Cores     int            `json:"server_cores"`
+	Swarms    int            `json:"swarms"`
+	SwarmLate float64        `json:"swarm_late_s"` // the longest that one was kept waiting for a core
+	Rounds    []Round        `json:"rounds"`
+
+	workload *workload.Workload
+	index    *history.Index
+	measures []history.Measure
+}
+
+// A Round is one row of a report. Its costs are those of the period in which
+// it filled, which include finishing the round before.
+type Round struct {
+	Round        uint64  `json:"round"`
+	Closed       float64 `json:"closed_s"` // from the start
+	Status       string  `json:"status"`
+	Why          string  `json:"why,omitempty"`
+	Capacity     int     `json:"capacity"`
+	Chance       float64 `json:"chance"`
+	Participants int     `json:"participants"`
+	Dropped      int     `json:"dropped"`
+	Missed       int     `json:"missed"` // clients that tried and got no receipt
+	Uploads      int     `json:"uploads"`
+	UploadBytes  float64 `json:"upload_bytes"` // of one whole upload
+	Posts        int     `json:"posts"`
+	Unrecovered  int     `json:"unrecovered"`
+	Convicted    int     `json:"convicted"`
+	Faulty       []int   `json:"faulty"`
+	Finalize     float64 `json:"finalize_s"`
+	Receipt      Spread  `json:"receipt_s"`
+	Costs
+}
+
+// A Spread sums up a list of times, in seconds.
+type Spread struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+	N   int     `json:"n"`
+}
+
+func spread(values []float64) Spread {
+	if len(values) == 0 {
+		return Spread{}
+	}
+	values = slices.Sorted(slices.Values(values))
+	rank := func(p float64) float64 { return round(values[int(math.Ceil(p*float64(len(values))))-1]) }
+	return Spread{rank(0.5), rank(0.99), rank(1), len(values)}
+}
+
+func (s Spread) String() string {
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, max %.2f s", s.P50, s.P99, s.Max)
+}
+
+func round(x float64) float64 { return math.Round(1000*x) / 1000 }
+
+// New checks a history, given in order of time, and works out its figures.
+func New(w *workload.Workload, events []history.Event, measures []history.Measure) *Report {
+	r := &Report{
+		Name: w.Name, Violations: check.History(w, events, measures), Aborted: map[string]int{}, Exits: []history.Exit{},
+		workload: w, index: history.NewIndex(events), measures: measures,
+	}
+	r.addMachines()
+	if start := r.index.Start; start != nil && r.index.End != nil {
+		r.addWaits()
+		r.addRounds()
+		r.Costs = r.costs(span{start.T, start.T + w.Length().Seconds()})
+	}
+	return r
+}
+
+func (r *Report) addMachines() {
+	machines, swarms := 0.0, map[string]bool{}
+	for _, m := range r.measures {
+		switch {
+		case m.Machine != nil:
+			machines++
+			r.SHA256GB += (m.Machine.SHA256GB - r.SHA256GB) / machines
+			r.Cores = m.Machine.Cores
+		case m.Exit != nil:
+			r.Exits = append(r.Exits, *m.Exit)
+		case m.Swarm != nil:
+			swarms[m.Part] = true
+			if start := r.index.Start; start != nil && m.T > start.T {
+				r.SwarmLate = max(r.SwarmLate, round(m.Swarm.Late))
+			}
+		}
+	}
+	r.SHA256GB, r.Swarms = round(r.SHA256GB), len(swarms)
+}
+
+// waits returns, for each published post, when it was handed over and how long it took.
+func (r *Report) waits() (at, took []float64) {
+	for _, j := range r.index.Posts {
+		if len(j.Handed) > 0 && len(j.Published) > 0 {
+			at, took = append(at, j.Handed[0].T), append(took, j.Published[0].T-j.Handed[0].T)
+		}
+	}
+	return at, took
+}
+
+func (r *Report) addWaits() {
+	_, took := r.waits()
+	r.Posts, r.Wait = len(r.index.Posts), spread(took)
+	for _, j := range r.index.Posts {
+		r.Retries += len(j.Retried)
+	}
+}
+
+func (r *Report) addRounds() {
+	var finalize, receipts [2][]float64 // all well, and not
+	var atCapacity []span
+	for _, e := range r.index.Judged() {
+		window := span{e.Deadline - r.workload.PeriodS, e.Deadline}
+		uploads, waits := r.uploads(e.Round)
+		row := Round{
+			Round: e.Round, Closed: round(e.Closed - r.index.Start.T), Status: e.Status, Why: e.Why, Capacity: e.Capacity, Chance: round(e.Chance),
+			Participants: e.Participants, Dropped: uploads.Dropped, Missed: len(uploads.Missed),
+			Uploads: uploads.Whole, UploadBytes: float64(uploads.Bytes / int64(max(uploads.Whole, 1))),
+			Posts: len(e.Posts), Unrecovered: e.Unrecovered, Convicted: len(e.Excluded), Finalize: round(e.T - e.Closed), Receipt: spread(waits),
+			Faulty: append([]int{}, r.index.Faulty(window.from-check.Rejoin, e.T)...), Costs: r.costs(window),
+		}
+		r.Rounds = append(r.Rounds, row)
+		if e.Status != history.Published {
+			r.Aborted[e.Why]++
+		}
+		faulty := min(len(row.Faulty), 1)
+		finalize[faulty] = append(finalize[faulty], row.Finalize)
+		receipts[faulty] = append(receipts[faulty], waits...)
+		if faulty == 0 && e.Capacity == r.workload.Capacity {
+			atCapacity = append(atCapacity, window)
+		}
+	}
+	r.Finalize, r.FinalizeWell, r.FinalizeFaulty = spread(slices.Concat(finalize[:]...)), spread(finalize[0]), spread(finalize[1])
+	r.ReceiptWell, r.ReceiptFaulty = spread(receipts[0]), spread(receipts[1])
+	if len(atCapacity) > 0 {
+		r.AtCapacity = new(r.costs(atCapacity...))
+	}
+}
+
+// uploads adds up what the swarms sent to a round, and lists the waits for receipts.
+func (r *Report) uploads(number uint64) (sum history.Uploads, waits []float64) {
+	for _, m := range r.measures {
+		if u := m.Uploads; u != nil && u.Round == number {
+			sum.Whole, sum.Dropped, sum.Bytes = sum.Whole+u.Whole, sum.Dropped+u.Dropped, sum.Bytes+u.Bytes
+			sum.Missed = append(sum.Missed, u.Missed...)
+			for _, ms := range u.ReceiptMS {
+				waits = append(waits, float64(ms)/1000)
+			}
+		}
+	}
+	return sum, waits
+}
+
+// WriteJSON writes the report to a file.
+func (r *Report) WriteJSON(path string) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// Summary returns the main figures, each with its name.
+func (r *Report) Summary() [][2]string {
+	aborted, missed := 0, 0
+	for _, row := range r.Rounds {
+		missed += row.Missed
+	}
+	for _, n := range r.Aborted {
+		aborted += n
+	}
+	return [][2]string{
+		{"rounds", fmt.Sprintf("%d, %d aborted; %d posts, %d retries; %d submissions missed their round", len(r.Rounds), aborted, r.Posts, r.Retries, missed)},
+		{"post to published", r.Wait.String()},
+		{"close to co-signed", r.Finalize.String()},
+		{"last byte to receipt", r.ReceiptWell.String() + " (all well)"},
+		{"a client, a round", fmt.Sprintf("%.1f KB up, %.1f KB down, %.1f ms of CPU", r.ClientUp/1e3, r.ClientDown/1e3, r.ClientCPU)},
+		{"busiest server, a round", fmt.Sprintf("%.1f s of CPU (audit %.2f s), %.0f MB in, %.0f MB out, %.0f MB written; peak %.0f MB",
+			r.ServerCPU, r.AuditCPU, r.ServerIn/1e6, r.ServerOut/1e6, r.ServerWritten/1e6, r.ServerPeakRSS)},
+		{"swarms", fmt.Sprintf("%d, running at most %.1f s late for want of a core", r.Swarms, r.SwarmLate)},
+		{"servers' machines", fmt.Sprintf("%d cores, SHA-256 at %.2f GB/s; servers ended by themselves %d times", r.Cores, r.SHA256GB, len(r.Exits))},
+	}
+}
+
+// Print writes the summary and the violations for a terminal.
+func (r *Report) Print(w io.Writer) {
+	fmt.Fprintln(w)
+	for _, line := range r.Summary() {
+		fmt.Fprintf(w, "%-24s %s\n", line[0], line[1])
+	}
+	fmt.Fprintln(w)
+	for _, v := range r.Violations {
+		fmt.Fprintln(w, "VIOLATION", v)
+	}
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(w, "Every promise held.")
+	}
+}

@@ -1,0 +1,114 @@
+// Package run describes one run of a drill by files alone. Prepare writes a
+// folder; every part of the drill, on whatever machine, reads a copy of it, and
+// learns from the bulletin itself when the run starts and ends.
+package run
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+const (
+	setupFile    = "run.json"
+	workloadFile = "workload.json"
+	newsroomFile = "newsroom.key"
+)
+
+// A Setup is what a run needs beside its workload.
+type Setup struct {
+	Addresses localnet.Addresses `json:"addresses"`
+	// RealRTT says that the network itself has the workload's round trip.
+	RealRTT bool `json:"real_rtt"`
+	// Ready is the start rule: how many clients must have taken part in one
+	// round. Zero stands for all of them.
+	Ready int `json:"ready"`
+}
+
+// A Run is a prepared folder, read back.
+type Run struct {
+	Setup
+	Dir        string
+	Workload   *workload.Workload
+	Plan       *workload.Plan
+	Federation *federation.Federation
+
+	newsroom ed25519.PrivateKey
+}
+
+// Prepare writes the folder of a new run, with fresh keys.
+func Prepare(dir string, w *workload.Workload, setup Setup) error {
+	if _, err := os.Stat(filepath.Join(dir, setupFile)); err == nil {
+		return fmt.Errorf("%s already holds a run: remove it, or name another folder", dir)
+	}
+	setup.Ready = cmp.Or(setup.Ready, w.Crowd())
+	r := &Run{Setup: setup, Workload: w}
+	net, err := localnet.Create(dir, localnet.Plan{
+		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Capacity: w.Capacity,
+			QuietCapacity: w.QuietCapacity, MinCrowd: w.MinCrowd},
+		Addresses: setup.Addresses,
+		Adjust:    func(n int, settings *server.Settings) { r.reroute(n, settings) },
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		durable.WriteFile(filepath.Join(dir, newsroomFile), federation.MarshalNewsroomKey(net.Secrets.NewsroomKey)),
+		writeJSON(filepath.Join(dir, workloadFile), w),
+		writeJSON(filepath.Join(dir, setupFile), setup),
+	)
+}
+
+func writeJSON(path string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(text, '\n'))
+}
+
+// Open reads a prepared folder.
+func Open(dir string) (*Run, error) {
+	r := &Run{Dir: dir}
+	setup, err := os.ReadFile(filepath.Join(dir, setupFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no run: make one with `lanternwall drill prepare`, and copy it here", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(setup, &r.Setup); err != nil {
+		return nil, fmt.Errorf("%s is damaged (%w): prepare the run again", setupFile, err)
+	}
+	if r.Workload, err = workload.Load(filepath.Join(dir, workloadFile)); err != nil {
+		return nil, err
+	}
+	if r.Federation, err = federation.Load(filepath.Join(dir, server.FederationFile)); err != nil {
+		return nil, err
+	}
+	key, err := os.ReadFile(filepath.Join(dir, newsroomFile))
+	if err != nil {
+		return nil, err
+	}
+	r.Plan = r.Workload.Plan()
+	r.newsroom, err = federation.ParseNewsroomKey(key)
+	return r, err
+}
+
+// Home returns the home folder of server n.
+func (r *Run) Home(n int) string { return localnet.Home(r.Dir, n) }
+
+// Invite returns the invitation of the client with the given index.
+func (r *Run) Invite(index int) *federation.Invitation {
+	return federation.Invite(r.Federation, r.newsroom, uint32(index+1))
+}

@@ -1,0 +1,115 @@
+package swarm
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A member is one honest client, through all its restarts, and the person who
+// uses it. Only the swarm's agenda calls join, start, stop and hand.
+type member struct {
+	swarm  *swarm
+	index  int
+	slow   bool
+	folder client.Memory
+
+	client  atomic.Pointer[client.Client] // the latest
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	uplink  uplink
+
+	mu      sync.Mutex
+	number  uint32
+	backlog []workload.Post // handed over while the client was stopped or full
+	posts   map[client.PostID]int
+}
+
+func (m *member) config() client.Config {
+	return client.Config{Folder: &m.folder, Dial: m.dial, OnEvent: m.onEvent}
+}
+
+func (m *member) join(ctx context.Context) error {
+	m.posts, m.uplink.receipts = map[client.PostID]int{}, map[uint64]bool{}
+	if err := client.Create(m.config(), m.swarm.Federation, m.swarm.Invite(m.index)); err != nil {
+		return err
+	}
+	m.start(ctx)
+	return nil
+}
+
+// start runs the client from what its folder holds.
+func (m *member) start(ctx context.Context) {
+	m.running.Wait()
+	ctx, m.cancel = context.WithCancel(ctx)
+	c, err := client.Open(m.config())
+	if err != nil {
+		m.swarm.fail(fmt.Errorf("client %d could not start: %w", m.index, err))
+		return
+	}
+	m.client.Store(c)
+	hooks := &trace.Hooks{Conn: func(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
+		return &watchedConn{Conn: conn, member: m}
+	}}
+	m.running.Go(func() {
+		m.swarm.running.Add(1)
+		defer m.swarm.running.Add(-1)
+		if err := c.Run(trace.With(ctx, hooks)); ctx.Err() == nil {
+			m.swarm.fail(fmt.Errorf("client %d stopped by itself: %w", m.index, err))
+		}
+	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.flush()
+}
+
+func (m *member) stop() { m.cancel() }
+
+func (m *member) hand(post workload.Post) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if status := m.client.Load().Status(); status.Enrolled {
+		m.number = status.Number
+	}
+	m.swarm.unfinished.Add(1)
+	m.swarm.recorder.Event(history.Event{Event: history.Post, Client: m.number, Post: post.Number, Text: post.Text})
+	m.backlog = append(m.backlog, post)
+	m.flush()
+}
+
+// flush gives the client as much of the backlog as it takes.
+func (m *member) flush() {
+	for len(m.backlog) > 0 {
+		id, err := m.client.Load().Post(m.backlog[0].Text)
+		if err != nil {
+			return
+		}
+		m.posts[id] = m.backlog[0].Number
+		m.backlog = m.backlog[1:]
+	}
+}
+
+var postEvents = map[client.Kind]string{client.Saved: history.Saved, client.Retry: history.Retry, client.Published: history.Published}
+
+func (m *member) onEvent(e client.Event) {
+	kind, ok := postEvents[e.Kind]
+	if !ok {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.swarm.recorder.Event(history.Event{Event: kind, T: history.Seconds(e.Time), Client: m.number,
+		Post: m.posts[e.Post], Round: e.Round, Servers: e.Servers, Why: e.Why})
+	if e.Kind == client.Published {
+		m.swarm.unfinished.Add(-1)
+		m.flush()
+	}
+}

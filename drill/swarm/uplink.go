@@ -1,0 +1,203 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+var errDropped = errors.New("the drill has dropped this client from the round")
+
+// An uplink is the state of a member's way to the network, which all its
+// connections share.
+type uplink struct {
+	sent atomic.Int64
+
+	mu        sync.Mutex
+	busyUntil time.Time       // of a thin uplink
+	downUntil time.Time       // the deadline of the last round that it dropped out of
+	round     uint64          // of its latest whole upload
+	lastByte  time.Time       // of the first whole upload to that round; zero once there is a receipt
+	receipts  map[uint64]bool // by round
+}
+
+func (u *uplink) down() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return time.Now().Before(u.downUntil)
+}
+
+func (m *member) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if m.uplink.down() {
+		return nil, errDropped
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &meteredConn{conn.(*net.TCPConn), m}, nil
+}
+
+// A meteredConn lies under TLS. It counts bytes and, once the run has started,
+// holds those of a slow client back.
+type meteredConn struct {
+	*net.TCPConn
+	member *member
+}
+
+func (c *meteredConn) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	c.member.swarm.down.Add(int64(n))
+	return n, err
+}
+
+func (c *meteredConn) Write(p []byte) (written int, err error) {
+	m := c.member
+	if _, _, started := m.swarm.timeline.Start(); !m.slow || !started {
+		return c.write(p)
+	}
+	const segment = 4 << 10
+	for piece := range slices.Chunk(p, segment) {
+		takes := time.Duration(float64(8*len(piece)) / m.swarm.Workload.Slow.KbitS * float64(time.Millisecond))
+		time.Sleep(m.uplink.occupy(takes))
+		n, err := c.write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// occupy books the uplink for a time, and returns how long until that is over.
+func (u *uplink) occupy(d time.Duration) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	// Oversleeping a little is made up for; standing idle earns nothing.
+	if time.Since(u.busyUntil) > d {
+		u.busyUntil = time.Now()
+	}
+	u.busyUntil = u.busyUntil.Add(d)
+	return time.Until(u.busyUntil)
+}
+
+func (c *meteredConn) write(p []byte) (int, error) {
+	n, err := c.TCPConn.Write(p)
+	c.member.swarm.up.Add(int64(n))
+	c.member.uplink.sent.Add(int64(n))
+	return n, err
+}
+
+// A watchedConn lies over TLS. It cuts the uploads that are to drop out, and
+// times the others.
+type watchedConn struct {
+	wire.Conn
+	member *member
+
+	mu         sync.Mutex // guards the upload under way
+	upload     submission.Submission
+	packets    int
+	repeats    submission.Repeats
+	sentBefore int64
+}
+
+func (c *watchedConn) Send(message wire.Message) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m := c.member
+	switch message := message.(type) {
+	case *wire.Offer:
+		if m.uplink.down() {
+			c.Close()
+			return errDropped
+		}
+		c.packets, c.sentBefore = 0, m.uplink.sent.Load()
+		if c.upload.Header, err = submission.ParseHeader(message.Header); err != nil {
+			return err
+		}
+	case *wire.Ciphertext:
+		if m.eavesdropped() {
+			c.upload.Ciphertext = slices.Clone(message.Words)
+		}
+	case *wire.Packet:
+		if m.dropsOut(c.upload.Header.Round, c.packets) {
+			c.Close()
+			return errDropped
+		}
+		if m.eavesdropped() {
+			c.upload.Packets[c.packets] = c.repeats.Restore(c.packets+1, message.Sealed)
+		}
+		if c.packets++; c.packets == share.Servers {
+			return c.sendLast(message)
+		}
+	}
+	return c.Conn.Send(message)
+}
+
+// eavesdropped reports whether the swarm's attackers get this member's
+// submissions to replay, as they would from a hostile entry.
+func (m *member) eavesdropped() bool { return m == m.swarm.victim }
+
+// dropsOut reports whether the member is to drop out now, having sent so many
+// packets to a round, and if so keeps it away until that round has closed.
+func (m *member) dropsOut(round uint64, packets int) bool {
+	_, first, started := m.swarm.timeline.Start()
+	if !started || round < first {
+		return false
+	}
+	if after, drops := m.swarm.Workload.Drops(m.index, int(round-first)); !drops || packets < after {
+		return false
+	}
+	m.swarm.tally(round, func(u *history.Uploads) { u.Dropped++ })
+	if status := m.client.Load().Status(); status.Round == round {
+		m.uplink.mu.Lock()
+		defer m.uplink.mu.Unlock()
+		m.uplink.downUntil = status.Terms.Deadline
+	}
+	return true
+}
+
+func (c *watchedConn) sendLast(packet *wire.Packet) error {
+	if err := c.Conn.Send(packet); err != nil {
+		return err
+	}
+	m, round := c.member, c.upload.Header.Round
+	m.swarm.tally(round, func(u *history.Uploads) {
+		u.Whole++
+		u.Bytes += m.uplink.sent.Load() - c.sentBefore
+	})
+	if m.eavesdropped() {
+		upload := c.upload
+		m.swarm.overheard.Store(&upload)
+	}
+	m.uplink.mu.Lock()
+	defer m.uplink.mu.Unlock()
+	if m.uplink.round != round {
+		m.uplink.round, m.uplink.lastByte = round, time.Now()
+	}
+	return nil
+}
+
+func (c *watchedConn) Receive(limit int) (wire.Message, error) {
+	message, err := c.Conn.Receive(limit)
+	if receipt, ok := message.(*wire.Receipt); ok {
+		u := &c.member.uplink
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.receipts[receipt.Round] = true
+		if u.round == receipt.Round && !u.lastByte.IsZero() {
+			took := int(time.Since(u.lastByte).Milliseconds())
+			u.lastByte = time.Time{}
+			c.member.swarm.tally(receipt.Round, func(u *history.Uploads) { u.ReceiptMS = append(u.ReceiptMS, took) })
+		}
+	}
+	return message, err
+}

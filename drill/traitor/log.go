@@ -1,0 +1,107 @@
+package traitor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A logger is a traitor's way into the log.
+type logger struct {
+	*traitor
+	submit func([]byte)
+}
+
+func (l logger) post(e ledger.Entry) { l.submit(ledger.Sign(l.fed, l.config.Key, e)) }
+
+// postAsAll posts an entry in the name of every colluder.
+func (l logger) postAsAll(e ledger.Entry) {
+	for _, key := range l.Keys {
+		l.submit(ledger.Sign(l.fed, key, e))
+	}
+}
+
+// bend takes an entry from the server inside.
+func (l logger) bend(raw []byte) {
+	signed, _ := ledger.Parse(l.fed, raw)
+	switch e := signed.Entry.(type) {
+	case ledger.Holdings:
+		for _, m := range e.Members {
+			l.clients.Store(max(l.clients.Load(), m.Client))
+		}
+		e.Members = slices.DeleteFunc(e.Members, func(m receipt.Member) bool { return l.censored(m.Client) })
+		l.post(e)
+	case ledger.Vote:
+		l.vote(e)
+	case ledger.Close, ledger.GiveUp, ledger.Published:
+		if !l.On(Withhold) {
+			l.submit(raw)
+		}
+	default:
+		l.submit(raw)
+	}
+}
+
+func (l logger) vote(truth ledger.Vote) {
+	wrong := truth
+	switch v := &wrong.Verdict; {
+	case l.On(Frame):
+		v.Convicted = nil
+		for client := range l.clients.Load() {
+			v.Convicted = append(v.Convicted, client+1)
+		}
+		l.postAsAll(wrong)
+	case l.On(Lie):
+		v.Sum[0]++
+		l.postAsAll(wrong)
+	case l.On(Equivocate):
+		v.Outcome, v.Sum = record.Overfull, [32]byte{}
+		l.post(wrong)
+		l.post(truth)
+	case !l.On(Withhold):
+		l.post(truth)
+	}
+}
+
+// meddle says all that could end a round early or wrongly, as soon as the log
+// will hear it: that it has closed, that it should be given up, that it is
+// published and may be forgotten, and that clients sent other headers than they did.
+func (l logger) meddle(ctx context.Context) {
+	for _, round := range l.live() {
+		l.postAsAll(ledger.Close{Round: round})
+		l.postAsAll(ledger.GiveUp{Round: round})
+		l.postAsAll(ledger.Published{Round: round})
+		if l.any(Lie, Frame) {
+			var members []receipt.Member
+			for client := uint32(3); client <= l.clients.Load(); client += 3 {
+				members = append(members, receipt.Member{Client: client, Header: [32]byte{1}})
+			}
+			for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
+				l.postAsAll(ledger.Holdings{Round: round, Members: chunk})
+			}
+		}
+	}
+	wait.For(ctx, 3*glance)
+}
+
+// spam posts the largest and the most entries that pass the ledger's checks.
+func (l logger) spam(ctx context.Context) {
+	members := make([]receipt.Member, ledger.MaxHoldings)
+	for client := uint32(1); ctx.Err() == nil; client = client%max(l.clients.Load(), 1) + 1 {
+		members[0].Client = client // the only one that counts
+		for _, round := range l.live()[1:] {
+			rand.Read(members[1].Header[:])
+			l.post(ledger.Holdings{Round: round, Members: members})
+		}
+		newsroom, _, _ := ed25519.GenerateKey(nil)
+		l.post(ledger.Motion{Newsroom: newsroom, Name: "Spam", Quota: 1000, Version: 1, Expires: time.Now().Add(l.fed.Period)})
+		wait.For(ctx, 10*time.Millisecond)
+	}
+}

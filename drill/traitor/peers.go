@@ -1,0 +1,272 @@
+package traitor
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A peerConn is a connection to another server. One goroutine sends on it.
+type peerConn struct {
+	wire.Conn
+	t    *traitor
+	peer int
+
+	round   atomic.Uint64 // that the peer last asked about
+	replies atomic.Int32  // parts of submissions sent since
+}
+
+func (c *peerConn) Receive(limit int) (wire.Message, error) {
+	m, err := c.Conn.Receive(limit)
+	switch m := m.(type) {
+	case *wire.Subscribe:
+		c.round.Store(m.Round)
+	case *wire.WantBucket:
+		c.round.Store(m.Round)
+	case *wire.WantHeld:
+		c.round.Store(m.Round)
+		c.replies.Store(0)
+	case *wire.Forward:
+		if c.t.On(Flood) {
+			wait.For(c.t.ctx, trickle) // so that they pile up at the sender
+		}
+	}
+	return m, err
+}
+
+// A bender returns what to send in place of a message, which it must not change.
+type bender func(*peerConn, wire.Message) []wire.Message
+
+func just(m ...wire.Message) []wire.Message { return m }
+
+var benders = []struct {
+	kind string
+	bend bender
+}{
+	{Censor, (*peerConn).censor}, {Withhold, (*peerConn).withhold}, {Frame, (*peerConn).frame},
+	{Equivocate, (*peerConn).equivocate}, {Lie, (*peerConn).lie},
+}
+
+func (c *peerConn) Send(m wire.Message) error {
+	if m, ok := m.(*wire.Subscribe); ok && m.Round > c.t.newest.Load() {
+		c.t.newest.Store(m.Round)
+	}
+	if c.t.Keys[c.peer] != nil {
+		return c.Conn.Send(m)
+	}
+	c.t.remember(m)
+	messages := just(m)
+	for _, b := range benders {
+		if c.t.On(b.kind) {
+			var bent []wire.Message
+			for _, m := range messages {
+				bent = append(bent, b.bend(c, m)...)
+			}
+			messages = bent
+		}
+	}
+	for _, m := range messages {
+		if err := c.Conn.Send(m); err != nil {
+			return err
+		}
+	}
+	return c.babble(m)
+}
+
+// remember keeps one forward of each round, to replay.
+func (t *traitor) remember(m wire.Message) {
+	if m, ok := m.(*wire.Forward); ok {
+		if old := t.forward.Load(); old == nil || header(old.Header).Round < header(m.Header).Round {
+			t.forward.Store(&wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Fragment: slices.Clone(m.Fragment)})
+		}
+	}
+}
+
+// header parses a header that the server inside has already accepted.
+func header(b []byte) *submission.Header {
+	h, err := submission.ParseHeader(b)
+	if err != nil {
+		panic(err)
+	}
+	return h
+}
+
+// tilt moves a share onto a wrong quadratic that still passes through the points
+// of honest servers a and b. Both colluders use the same one, so four servers
+// agree on it. In odd rounds only the last word is wrong.
+func (c *peerConn) tilt(words field.Vector, a, b int) field.Vector {
+	self, _ := c.t.fed.Number(c.t.config.Key)
+	j := field.Word(self)
+	by := field.Mul(field.Sub(j, field.Word(a)), field.Sub(j, field.Word(b)))
+	words = slices.Clone(words)
+	for i := range words {
+		if c.round.Load()%2 == 0 || i == len(words)-1 {
+			words[i] = field.Add(words[i], by)
+		}
+	}
+	return words
+}
+
+// tiltFor tilts a share so that the peer's own point confirms it.
+func (c *peerConn) tiltFor(m *wire.Share) wire.Message {
+	return &wire.Share{Step: m.Step, Words: c.tilt(m.Words, c.peer, c.t.honest[c.t.rank(c.peer, 1)])}
+}
+
+// isSum reports whether a Held is a bucket's sum, and not one client's part.
+func isSum(m *wire.Held) bool { return len(m.Header) == 0 }
+
+// tiltSum tilts a bucket's sum through the points of two servers other than the
+// peer, which has none.
+func (c *peerConn) tiltSum(m *wire.Held) wire.Message {
+	return &wire.Held{Fragment: c.tilt(m.Fragment, c.t.honest[c.t.rank(c.peer, 1)], c.t.honest[c.t.rank(c.peer, 2)])}
+}
+
+func offByOne(v field.Vector) field.Vector {
+	if v = slices.Clone(v); len(v) > 0 {
+		v[len(v)-1] = field.Add(v[len(v)-1], 1)
+	}
+	return v
+}
+
+func (c *peerConn) lie(m wire.Message) []wire.Message {
+	switch m := m.(type) {
+	case *wire.Share:
+		return just(&wire.Share{Step: m.Step, Words: c.tilt(m.Words, c.t.honest[0], c.t.honest[1])})
+	case *wire.Endorsement:
+		return just(&wire.Endorsement{Bucket: m.Bucket, Signature: spoilt(m.Signature)})
+	case *wire.Cosignature:
+		return just(c.cosignFork())
+	case *wire.Held:
+		if isSum(m) {
+			return just(c.tiltSum(m))
+		}
+		return just(&wire.Held{Header: m.Header, Seeds: spoilt(m.Seeds), Fragment: m.Fragment})
+	case *wire.Data: // a ciphertext sum, or the log's blocks and snapshots
+		return just(&wire.Data{Bytes: spoilt(m.Bytes)})
+	}
+	return just(m)
+}
+
+// cosignFork signs, validly, a record that the round does not have.
+func (c *peerConn) cosignFork() wire.Message {
+	body, _ := c.t.draft(c.t.invent(c.round.Load()))
+	lines, _ := record.Cosign(c.t.fed, c.t.config.Key, body, time.Now())
+	return &wire.Cosignature{Lines: lines}
+}
+
+// equivocate tells one peer the truth, one a lie made for it, one both, one the
+// truth in the wrong place, and one nothing.
+func (c *peerConn) equivocate(m wire.Message) []wire.Message {
+	var lie, misplaced wire.Message
+	switch m := m.(type) {
+	case *wire.Share:
+		lie, misplaced = c.tiltFor(m), &wire.Share{Step: (m.Step + 1) % uint8(tally.Steps), Words: m.Words}
+	case *wire.Endorsement:
+		lie, misplaced = c.lie(m)[0], &wire.Endorsement{Bucket: m.Bucket ^ 1, Signature: m.Signature}
+	case *wire.Cosignature:
+		lie, misplaced = c.cosignFork(), &wire.Round{Bytes: c.t.sign(c.t.invent(c.round.Load()), nil)}
+	case *wire.Round:
+		return just(&wire.Round{Bytes: c.t.forge(m.Bytes)})
+	default:
+		return just(m)
+	}
+	return [][]wire.Message{{m}, {lie}, {m, lie}, {misplaced}, nil}[c.t.rank(c.peer, c.round.Load())%5]
+}
+
+// trickle is the pace at which a withholder helps: just often enough to seem alive.
+const trickle = 400 * time.Millisecond
+
+func (c *peerConn) withhold(m wire.Message) []wire.Message {
+	switch m := m.(type) {
+	case *wire.Forward:
+		if !c.favoured(header(m.Header)) {
+			return nil
+		}
+	case *wire.Held:
+		if !isSum(m) && c.replies.Add(1) == 1 {
+			break // the first comes at once
+		}
+		if c.round.Load()%2 == 0 {
+			wait.For(c.t.ctx, trickle)
+		} else {
+			wait.For(c.t.ctx, c.t.fed.Period)
+		}
+	case *wire.Data:
+		wait.For(c.t.ctx, c.t.fed.Period)
+	case *wire.Endorsement:
+		if c.round.Load()%2 == 0 { // in odd rounds it raises hopes of a bucket's sum
+			return nil
+		}
+	case *wire.Share, *wire.Cosignature, *wire.Round:
+		return nil
+	}
+	return just(m)
+}
+
+// favoured reports whether the peer is among the fewest honest servers that,
+// with the colluders, get a submission admitted. In even rounds the same ones
+// are always left out, and must repair it all; in odd rounds all must repair some.
+func (c *peerConn) favoured(h *submission.Header) bool {
+	return c.t.rank(c.peer, h.Round+h.Round%2*uint64(h.Client)) < federation.Quorum-len(c.t.Keys)
+}
+
+func (c *peerConn) censor(m wire.Message) []wire.Message {
+	if m, ok := m.(*wire.Held); ok && !isSum(m) && c.t.censored(header(m.Header).Client) {
+		return nil
+	}
+	return just(m)
+}
+
+// frame tries every way to put a wrong part of an honest client into a sum, and
+// to make the tests of honest sums fail.
+func (c *peerConn) frame(m wire.Message) []wire.Message {
+	switch m := m.(type) {
+	case *wire.Forward:
+		return c.frameForward(m)
+	case *wire.Held:
+		if isSum(m) {
+			return just(c.tiltSum(m))
+		}
+		return just(&wire.Held{Header: m.Header, Seeds: m.Seeds, Fragment: offByOne(m.Fragment)})
+	case *wire.Share:
+		if step := tally.Step(m.Step); tally.Claims <= step && step <= tally.Singles {
+			return just(c.tiltFor(m))
+		}
+	}
+	return just(m)
+}
+
+// frameForward sends a false part ahead of the true one, hoping that it takes
+// the client's one place. The true one goes to too few for the rest to do
+// without a repair, in which the colluders get a second try.
+func (c *peerConn) frameForward(m *wire.Forward) []wire.Message {
+	h, bad := header(m.Header), *m
+	favoured := c.favoured(h)
+	switch old := c.t.forward.Load(); h.Client % 5 {
+	case 0:
+		bad.Packet = spoilt(m.Packet)
+	case 1:
+		bad.Fragment = offByOne(m.Fragment)
+	case 2: // a header that names the wrong fragment, under the old signature
+		bad.Fragment = offByOne(m.Fragment)
+		h.FragmentHashes[c.peer-1] = h.HashFragment(c.peer, bad.Fragment)
+		bad.Header = h.Bytes()
+	case 3: // another client's parts
+		bad.Packet, bad.Fragment = old.Packet, old.Fragment
+	case 4: // a replay into the next round
+		h.Round++
+		bad.Header = h.Bytes()
+	}
+	if favoured {
+		return just(&bad, m)
+	}
+	return just(&bad)
+}

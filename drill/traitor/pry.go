@@ -1,0 +1,152 @@
+package traitor
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// talk connects to a peer as this server, and runs f until it returns or ctx ends.
+func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
+	card := t.fed.Server(peer)
+	address := card.PeerAddress
+	for _, route := range t.config.Settings.Routes {
+		if route.Server == peer {
+			address = cmp.Or(route.Peer, address)
+		}
+	}
+	if conn, err := wire.Dial(ctx, dial, address, t.config.Key.Identity, card.Identity); err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		f(t.config.WrapPeer(peer, conn))
+	}
+}
+
+// call sends a request, and reads the replies to their end.
+func call(conn wire.Conn, request wire.Message) bool {
+	for err := conn.Send(request); err == nil; {
+		var reply wire.Message
+		reply, err = conn.Receive(4 * record.MaxRound)
+		if _, done := reply.(*wire.Done); done {
+			return true
+		}
+	}
+	return false
+}
+
+// pry asks a peer all that can be asked, at every stage of every round: for its
+// shares before they are due, for the sum before the verdict, and for the parts
+// of every client, admitted or not. It also prompts the peer with shares of its
+// own, in case one is answered in kind.
+func (t *traitor) pry(ctx context.Context, peer int) {
+	ctx, cancel := context.WithTimeout(ctx, t.fed.Period/2)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, round := range t.live() {
+		calls.Go(func() { t.talk(ctx, peer, nil, func(conn wire.Conn) { call(conn, &wire.Subscribe{Round: round}) }) })
+		calls.Go(func() {
+			t.talk(ctx, peer, nil, func(conn wire.Conn) {
+				ok := call(conn, &wire.WantSum{Round: round}) && call(conn, &wire.WantRounds{From: round})
+				for bucket := uint32(0); ok && bucket < 4; bucket++ {
+					ok = call(conn, &wire.WantBucket{Round: round, Bucket: bucket})
+				}
+				const batch = 32 // the most that a server answers
+				for first := uint32(0); ok && first <= t.clients.Load(); first += batch {
+					request := &wire.WantHeld{Round: round, Fragments: true}
+					for client := range uint32(batch) {
+						request.Clients = append(request.Clients, first+client)
+					}
+					ok = call(conn, request)
+				}
+			})
+		})
+	}
+	t.talk(ctx, peer, nil, func(conn wire.Conn) {
+		call(conn, &wire.Share{Step: uint8(tally.Texts), Words: make(field.Vector, 21)})
+	})
+	calls.Wait()
+	<-ctx.Done()
+}
+
+// floodConnections is how many connections a flooder keeps trying to hold to
+// each honest server.
+const floodConnections = 160
+
+// flood holds connections to a peer for a period, and abuses each in one way.
+func (t *traitor) flood(ctx context.Context, peer int) {
+	ctx, cancel := context.WithTimeout(ctx, t.fed.Period)
+	defer cancel()
+	again := func(conn wire.Conn, m wire.Message) {
+		for conn.Send(m) == nil {
+		}
+	}
+	var abuse sync.WaitGroup
+	defer abuse.Wait()
+	for i := range floodConnections {
+		abuse.Go(func() {
+			var dial wire.DialFunc
+			if i%4 == 3 {
+				dial = dialSlowly
+			}
+			t.talk(ctx, peer, dial, func(conn wire.Conn) {
+				switch old := t.forward.Load(); {
+				case i == 0:
+					conn.Send(&wire.Forward{Fragment: make(field.Vector, 1<<20)})
+				case dial != nil && old != nil:
+					conn.Send(old)
+				case i <= 5 && old != nil: // parts that take a signature check to refuse
+					h := header(old.Header)
+					h.Round = t.newest.Load()
+					h.Claim[0] = 0
+					again(conn, &wire.Forward{Header: h.Bytes(), Packet: old.Packet, Fragment: old.Fragment})
+				case i%4 == 0: // large replies that nobody reads
+					again(conn, &wire.WantRounds{})
+				}
+				<-ctx.Done()
+			})
+		})
+	}
+}
+
+// babble repeats a part of the feed for as long as the peer listens.
+func (c *peerConn) babble(m wire.Message) (err error) {
+	switch m.(type) {
+	case *wire.Share, *wire.Endorsement:
+		for until := time.Now().Add(c.t.fed.Period); err == nil && c.t.On(Flood) && time.Now().Before(until); {
+			err = c.Conn.Send(m)
+		}
+	}
+	return err
+}
+
+// dialSlowly makes a connection that carries a handshake and the start of a
+// message, and then a byte at a time.
+func dialSlowly(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return &slowConn{conn, 24 << 10}, err
+}
+
+type slowConn struct {
+	net.Conn
+	quick int // bytes left
+}
+
+func (c *slowConn) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		if c.quick == 0 {
+			time.Sleep(trickle)
+			c.quick++
+		}
+		var n int
+		n, err = c.Conn.Write(p[written:min(len(p), written+c.quick)])
+		written, c.quick = written+n, c.quick-n
+	}
+	return written, err
+}

@@ -1,0 +1,145 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A watcher is the seven readers of a run.
+type watcher struct {
+	*run.Run
+	timeline *run.Timeline
+	recorder *history.Recorder
+	progress io.Writer
+
+	mu   sync.Mutex
+	next [federation.Size]uint64 // for each reader
+	told uint64                  // the rounds before this one are in the progress
+}
+
+// Watch follows each server with a reader of its own until the run is over,
+// records what they see and the run's start and end, and prints the progress.
+func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress io.Writer) error {
+	reading, stop := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	w := &watcher{Run: r, timeline: r.Timeline(reading), recorder: recorder, progress: progress}
+	for server := 1; server <= federation.Size; server++ {
+		readers.Go(func() { w.read(reading, server) })
+	}
+	start, first, err := w.timeline.AwaitStart(ctx)
+	if err != nil {
+		return err
+	}
+	recorder.Event(history.Event{Event: history.Start, T: history.Seconds(start), Round: first})
+	select {
+	case <-w.timeline.Ended:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	last, _ := w.timeline.Last()
+	for limit := time.Now().Add(r.Linger()); !w.level(last, start) && time.Now().Before(limit); {
+		time.Sleep(50 * time.Millisecond)
+	}
+	wait.Until(ctx, start.Add(r.Workload.Length()))
+	stop()
+	readers.Wait()
+	recorder.Event(history.Event{Event: history.End, Round: last})
+	return ctx.Err()
+}
+
+// level reports whether every server has served the last round, apart from
+// those with a fault that will outlast the waiting.
+func (w *watcher) level(last uint64, start time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	excused := map[int]bool{}
+	for _, f := range w.Workload.Faults {
+		if on, off := w.Workload.Span(f); on <= time.Since(start) && time.Since(start)+w.Linger() < off {
+			for _, server := range f.Servers {
+				excused[server] = true
+			}
+		}
+	}
+	for i, next := range w.next {
+		if next <= last && !excused[i+1] {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *watcher) read(ctx context.Context, server int) {
+	var terms [2]record.Terms // of the next even and the next odd round
+	for round, err := range bulletin.NewReader(w.Federation, w.Federation.Server(server).URL).Follow(ctx, 0) {
+		if err != nil {
+			if ctx.Err() == nil {
+				fmt.Fprintf(w.progress, "the reader of server %d stops: %v\n", server, err)
+			}
+			return
+		}
+		if last, known := w.timeline.Last(); known && round.Number > last {
+			return
+		}
+		e := w.event(round, terms[round.Number%2])
+		e.Server, terms[round.Number%2] = server, round.Next
+		w.recorder.Event(e)
+		w.mu.Lock()
+		if w.next[server-1]++; e.Round == w.told {
+			w.told++
+			w.tell(e)
+		}
+		w.mu.Unlock()
+	}
+}
+
+func (w *watcher) event(r *record.Round, terms record.Terms) history.Event {
+	e := history.Event{
+		Event: history.Round, T: history.Now(), Round: r.Number, Status: r.Outcome.Status(), Closed: history.Seconds(r.Closed),
+		Participants: r.Participants, Count: r.Count, Unrecovered: r.Unrecovered, Excluded: r.Convicted,
+		Signers: r.Signers(), Digest: r.Digest(w.Federation),
+		Capacity: terms.Capacity, Chance: float64(terms.Chance) / record.Certain,
+	}
+	if r.Outcome != record.Opening {
+		e.Deadline = history.Seconds(terms.Deadline)
+	}
+	if r.Outcome != record.Published {
+		e.Why = r.Outcome.String()
+	}
+	for _, post := range r.Posts {
+		e.Posts = append(e.Posts, post.Text)
+	}
+	return e
+}
+
+func (w *watcher) tell(e history.Event) {
+	stage := "warming up"
+	if start, first, known := w.timeline.Start(); known && e.Round >= first {
+		period := int((e.Deadline-history.Seconds(start))/w.Workload.PeriodS + 0.5)
+		if stage = fmt.Sprintf("period %d/%d", period, len(w.Workload.Posts)); period > len(w.Workload.Posts) {
+			stage = "draining"
+		}
+	}
+	outcome := fmt.Sprintf("%d posts", len(e.Posts))
+	if e.Why != "" {
+		outcome = "aborted: " + e.Why
+	}
+	if e.Unrecovered > 0 {
+		outcome += fmt.Sprintf(", %d unrecovered", e.Unrecovered)
+	}
+	if len(e.Excluded) > 0 {
+		outcome += fmt.Sprintf(", %d convicted", len(e.Excluded))
+	}
+	fmt.Fprintf(w.progress, "%-13s round %-3d %6d clients  %5.2f s after the close  %s\n", stage, e.Round, e.Participants, e.T-e.Closed, outcome)
+}

@@ -1,0 +1,80 @@
+// Package mirror keeps a verified copy of a bulletin and serves it as a server
+// would. A mirror has no keys and no say: it can only repeat co-signed rounds.
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
+)
+
+// A Mirror is an open copy.
+type Mirror struct {
+	fed     *federation.Federation
+	archive *archive.Archive
+	unlock  func()
+}
+
+// Open opens the copy in dir, or starts one.
+func Open(dir string, fed *federation.Federation) (*Mirror, error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	unlock, err := durable.Lock(dir)
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("%s is in use by another process: stop that one, or choose another folder", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	a, err := archive.Open(filepath.Join(dir, "archive"), fed)
+	if err != nil {
+		unlock()
+		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
+	}
+	return &Mirror{fed, a, unlock}, nil
+}
+
+// Close releases the folder.
+func (m *Mirror) Close() error {
+	defer m.unlock()
+	return m.archive.Close()
+}
+
+// Run copies rounds from reader and serves them on listener until ctx ends.
+// While no server can be reached, it serves what it has.
+func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.Listener, log *slog.Logger) error {
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return web.Serve(running, listener, web.Handler(m.fed, m.archive)) })
+	group.Go(func() error { return m.copy(running, reader, log) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (m *Mirror) copy(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) error {
+	for {
+		round, err := reader.Wait(ctx, m.archive.Next())
+		if err != nil {
+			return err
+		}
+		// Neither a full disk nor a fork is a reason to stop serving the past.
+		if err := m.archive.Append(round); err != nil {
+			log.Error("cannot store a round; will try again", "round", round.Number, "error", err)
+			wait.For(ctx, 10*time.Second)
+		}
+	}
+}

@@ -1,0 +1,188 @@
+// Package operator does the work of the commands for those who run a server or
+// a newsroom: forming a federation, voting, printing invitations, and making
+// sense of a server's status. docs/operators.md is its guide.
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// CardFile is the public card in a server's or a newsroom's folder.
+const CardFile = "card.toml"
+
+// A Site is where an organisation will run its server.
+type Site struct {
+	Name string
+	Host string
+	Port int    // the first of five: clients, peers, order, web, private
+	URL  string // of the bulletin, if a proxy serves it
+}
+
+// Init makes a server's keys, settings and public card in home.
+func Init(home string, site Site) error {
+	if site.Port < 1 || site.Port > 65535-4 {
+		return errors.New("the port must be from 1 to 65531: the server uses it and the next four")
+	}
+	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(site.Port+offset)) }
+	key := federation.NewServerKey()
+	card := key.Card()
+	card.Name, card.URL = site.Name, cmp.Or(strings.TrimSuffix(site.URL, "/"), "http://"+at(site.Host, 3))
+	card.ClientAddress, card.PeerAddress, card.OrderAddress = at(site.Host, 0), at(site.Host, 1), at(site.Host, 2)
+	if err := card.Validate(); err != nil {
+		return err
+	}
+	bind := "" // every interface: behind NAT, the host is not an address of ours
+	if ip, _ := netip.ParseAddr(site.Host); ip.IsLoopback() {
+		bind = site.Host
+	}
+	settings := server.Settings{Listen: server.Listen{
+		Clients: at(bind, 0), Peers: at(bind, 1), Order: at(bind, 2), Web: at(bind, 3), Private: at("127.0.0.1", 4),
+	}}
+	return create(home, card.Marshal(), func() error { return server.WriteHome(home, key, settings) })
+}
+
+// create fills a folder that has no key yet. The rest must write the key last,
+// so that an interrupted attempt can simply be repeated.
+func create(home string, card []byte, rest func() error) error {
+	for _, name := range []string{server.KeyFile, newsroomKeyFile} {
+		if _, err := os.Lstat(filepath.Join(home, name)); err == nil {
+			return fmt.Errorf("%s already exists, and replacing it would lose it for good: choose another --home", filepath.Join(home, name))
+		}
+	}
+	err := durable.MkdirAll(home)
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(home, CardFile), card)
+	}
+	if err == nil {
+		err = rest()
+	}
+	if err != nil {
+		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
+	}
+	return nil
+}
+
+// Assemble makes a federation of rules, seven servers' cards, and founding
+// newsrooms given as CARD=QUOTA. Both are sorted by name, so whoever has the
+// same cards and rules gets the same fingerprint.
+func Assemble(rules federation.Federation, cards, newsrooms []string) (*federation.Federation, error) {
+	f := &rules
+	if len(cards) != federation.Size {
+		return nil, fmt.Errorf("a federation needs the cards of %d servers, and you gave %d", federation.Size, len(cards))
+	}
+	seen := make(map[string]string)
+	for i, path := range cards {
+		s, err := server.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
+		if err != nil {
+			return nil, err
+		}
+		for _, value := range []string{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL} {
+			if other, ok := seen[value]; ok {
+				return nil, fmt.Errorf("%s and %s both have %q: give one card from each organisation", other, path, value)
+			}
+			seen[value] = path
+		}
+		f.Servers[i] = s
+	}
+	for _, arg := range newsrooms {
+		cut := strings.LastIndex(arg, "=")
+		quota, err := strconv.Atoi(arg[cut+1:])
+		if cut < 0 || err != nil {
+			return nil, fmt.Errorf("%q is not a newsroom's card and quota: write it like gazette.toml=5000", arg)
+		}
+		n, err := server.ReadFile(arg[:cut], federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
+		if err != nil {
+			return nil, err
+		}
+		n.Quota = quota
+		f.Newsrooms = append(f.Newsrooms, n)
+	}
+	slices.SortFunc(f.Servers[:], func(a, b federation.Server) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(f.Newsrooms, func(a, b federation.Newsroom) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key, b.Key))
+	})
+	f.SetDefaults()
+	return f, f.Validate()
+}
+
+// Save writes a federation's file, which is public. It replaces only a file of
+// the same federation, as after a change of address.
+func Save(path string, f *federation.Federation) error {
+	if _, err := os.Lstat(path); err == nil {
+		if old, err := federation.Load(path); err != nil || old.ID() != f.ID() {
+			return fmt.Errorf("%s exists and is not this federation's: move it aside if you mean to replace it", path)
+		}
+	}
+	err := durable.WriteFile(path, f.Marshal())
+	if err == nil {
+		err = os.Chmod(path, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)
+	}
+	return nil
+}
+
+// Accept installs a federation in a server's home, if it has the fingerprint
+// that the operators compared and the server's card as it was made. It returns
+// the server's number.
+func Accept(home string, f *federation.Federation, fingerprint string) (int, error) {
+	digits := func(s string) string { return strings.ToLower(strings.Join(strings.Fields(s), "")) }
+	if digits(fingerprint) != digits(f.Fingerprint()) {
+		return 0, errors.New("this file does not have that fingerprint: check for a typing slip, and if there is none, tell the other operators and do not use it")
+	}
+	const advice = "give the --home that `lanternwall init` made"
+	key, err := server.ReadFile(filepath.Join(home, server.KeyFile), federation.ParseServerKey, advice)
+	if err != nil {
+		return 0, err
+	}
+	n, err := f.Number(key)
+	if err != nil {
+		return 0, err
+	}
+	path := filepath.Join(home, CardFile)
+	card, err := server.ReadFile(path, federation.ParseServer, advice)
+	if err != nil {
+		return 0, err
+	}
+	// The fingerprint does not cover addresses, so each operator checks their own.
+	if !bytes.Equal(card.Marshal(), f.Server(n).Marshal()) {
+		return 0, fmt.Errorf("the name or addresses of server %d differ from %s: have the file assembled again with that card", n, path)
+	}
+	return n, Save(filepath.Join(home, server.FederationFile), f)
+}
+
+// Describe writes all that a person should check before accepting f.
+func Describe(out io.Writer, f *federation.Federation) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n", f.Name, f.Period, f.MinCrowd)
+	fmt.Fprintf(w, "Tables are made for %d posts: %d when it is quiet, and at most %d.\n", f.Capacity, f.QuietCapacity, f.Ceiling)
+	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tBULLETIN\n")
+	for i, s := range f.Servers {
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", i+1, s.Name, s.ClientAddress, s.URL)
+	}
+	if len(f.Newsrooms) > 0 {
+		fmt.Fprint(w, "\nFOUNDING NEWSROOM\tQUOTA\tKEY\n")
+	}
+	for _, n := range f.Newsrooms {
+		fmt.Fprintf(w, "%s\t%d\t%s\n", n.Name, n.Quota, KeyText(n.Key))
+	}
+	fmt.Fprintf(w, "\nFingerprint: %s\n", f.Fingerprint())
+	return w.Flush()
+}

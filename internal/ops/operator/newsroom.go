@@ -1,0 +1,89 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// A newsroom's folder has its card, its key, and the next serial to print.
+const (
+	newsroomKeyFile = "newsroom.key"
+	serialFile      = "next-serial"
+	serialPrefix    = "lanternwall/v1 next serial "
+)
+
+// KeyText shows a public key as the cards do.
+func KeyText(key ed25519.PublicKey) string { return base64.StdEncoding.EncodeToString(key) }
+
+// InitNewsroom makes a newsroom's key and public card in home.
+func InitNewsroom(home, name string) (federation.Newsroom, error) {
+	key := federation.NewNewsroomKey()
+	n := federation.Newsroom{Name: name, Key: key.Public().(ed25519.PublicKey)}
+	if err := n.Validate(); err != nil {
+		return n, err
+	}
+	return n, create(home, n.Marshal(), func() error {
+		if err := writeSerial(home, 1); err != nil {
+			return err
+		}
+		return durable.WriteFile(filepath.Join(home, newsroomKeyFile), federation.MarshalNewsroomKey(key))
+	})
+}
+
+func writeSerial(home string, next int) error {
+	return durable.WriteFile(filepath.Join(home, serialFile), fmt.Appendf(nil, "%s%d\n", serialPrefix, next))
+}
+
+func parseSerial(data []byte) (int, error) {
+	next, err := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(string(data), serialPrefix), "\n"))
+	if err != nil || next < 1 || string(data) != fmt.Sprintf("%s%d\n", serialPrefix, next) {
+		return 0, errors.New("it is damaged")
+	}
+	return next, nil
+}
+
+// Invite makes count invitations with serials that this folder has never used,
+// starting at from unless that is zero. They are marked as used on disk before
+// they are made, so a crash can skip serials but not repeat them.
+func Invite(home string, f *federation.Federation, from, count int) ([]*federation.Invitation, error) {
+	key, err := server.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey,
+		"give the --home that `lanternwall newsroom init` made")
+	if err != nil {
+		return nil, err
+	}
+	unlock, err := durable.Lock(home)
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s (%w): wait for any other invite to finish, and try again", home, err)
+	}
+	defer unlock()
+
+	next, err := server.ReadFile(filepath.Join(home, serialFile), parseSerial, "say where to go on with --from, above every serial ever printed")
+	switch {
+	case from == 0 && err != nil:
+		return nil, err
+	case from == 0:
+		from = next
+	case from < max(next, 1):
+		return nil, fmt.Errorf("serial %d may have been printed already: give --from %d or more", from, max(next, 1))
+	}
+	if count < 1 || count > federation.MaxQuota-from+1 {
+		return nil, fmt.Errorf("give a --count of 1 or more that does not go past serial %d", federation.MaxQuota)
+	}
+	if err := writeSerial(home, from+count); err != nil {
+		return nil, fmt.Errorf("cannot record the serials (%w), so none was printed: check the disk and its permissions", err)
+	}
+	invitations := make([]*federation.Invitation, count)
+	for i := range invitations {
+		invitations[i] = federation.Invite(f, key, uint32(from+i))
+	}
+	return invitations, nil
+}

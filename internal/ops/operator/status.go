@@ -1,0 +1,172 @@
+package operator
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
+)
+
+// A peer lags if it is further behind than this. Reports of both are a little
+// stale even when all is well.
+const (
+	lagBlocks = 50
+	lagRounds = 2
+)
+
+// overdue is how long after its deadline an unpublished round is worth a word.
+const overdue = time.Minute
+
+// A Report is a server's status, and what its operator should do about it.
+type Report struct {
+	*server.Status
+	Advice []string `json:"advice"` // empty if all is well
+}
+
+// Assess works out the advice for a status.
+func Assess(s *server.Status) Report {
+	r := Report{s, []string{}}
+	r.assessSelf()
+	if s.ArchiveDamaged {
+		r.advise("Some published rounds are damaged on this disk. Stop the server, delete data/archive and start it: it fetches them again.")
+	}
+	r.assessPeers()
+	for _, p := range s.Motions {
+		if !slices.Contains(p.Servers, s.Server) {
+			r.advise("A motion on %s is open. If you agree, and have checked its key with the newsroom, cast the same `lanternwall vote`.", p.Name)
+		}
+	}
+	if s.State == server.Serving && len(s.Newsrooms) == 0 {
+		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
+	}
+	if r.TooFew {
+		r.advise("Round %d was aborted because too few took part, and no post comes out until more do. If the clients can reach the servers, ask the newsrooms for more members.", s.NextRound-1)
+	}
+	return r
+}
+
+func (r *Report) advise(format string, args ...any) {
+	r.Advice = append(r.Advice, fmt.Sprintf(format, args...))
+}
+
+func (r *Report) assessSelf() {
+	reached := 1
+	for _, p := range r.Peers {
+		if p.Connected {
+			reached++
+		}
+	}
+	switch {
+	case r.State == server.DiskFailing:
+		r.advise("This server cannot write (%s). Make room on its disk; it recovers by itself.", plain.Text(r.Problem))
+	case reached == 1:
+		r.advise("This server reaches no other. Check its network and firewall, and that the others run with this fingerprint.")
+	case reached < federation.Quorum:
+		r.advise("Only %d servers reach each other, and rounds need %d. Nothing is lost: they resume when enough are back.", reached, federation.Quorum)
+	case r.State == server.CatchingUp:
+		r.advise("This server is catching up, and needs no help. Until it is serving it counts as faulty: no other should be stopped.")
+	case r.State == server.LogStalled:
+		r.advise("The servers are connected but agree on nothing. Compare `lanternwall status` with the others, and check every clock.")
+	case len(r.Rounds) > 0 && !r.Rounds[0].Deadline.IsZero() && r.Time.Sub(r.Rounds[0].Deadline) > overdue:
+		r.advise("Round %d is still %s, %v after its deadline. Check this machine's clock, then compare with the others.",
+			r.Rounds[0].Number, r.Rounds[0].Stage, r.Time.Sub(r.Rounds[0].Deadline).Round(time.Second))
+	}
+}
+
+func (r *Report) assessPeers() {
+	alone := !slices.ContainsFunc(r.Peers, func(p server.PeerStatus) bool { return p.Connected })
+	faulty := 0
+	for _, p := range r.Peers {
+		switch {
+		case alone: // the fault is more likely here
+		case !p.Connected:
+			r.advise("Server %d (%s) cannot be reached. Tell its operator.", p.Server, p.Name)
+		case r.lags(p):
+			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.", p.Server, p.Name)
+		}
+		if len(p.Lies) > 0 {
+			r.advise("Server %d (%s) has lied. Keep your log, ask the other operators whether they saw it too, then tell its organisation.", p.Server, p.Name)
+		}
+		if r.condition(p) != "ok" {
+			faulty++
+		}
+	}
+	if r.State == server.Serving && faulty >= federation.Faulty {
+		r.advise("There is no server to spare. Do not stop or upgrade this one now.")
+	}
+}
+
+func (r *Report) lags(p server.PeerStatus) bool {
+	return p.Height+lagBlocks < r.Tip || p.Published+lagRounds < r.NextRound
+}
+
+func (r *Report) condition(p server.PeerStatus) string {
+	var words []string
+	if !p.Connected {
+		words = append(words, "unreachable")
+	} else if r.lags(p) {
+		words = append(words, "behind")
+	}
+	for _, lie := range p.Lies {
+		words = append(words, fmt.Sprintf("LIED: %s ×%d, last in round %d", lie.About, lie.Count, lie.Round))
+	}
+	if words == nil {
+		return "ok"
+	}
+	return strings.Join(words, "; ")
+}
+
+// Print writes the report for a person.
+func (r *Report) Print(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\n", r.Server, r.Federation, r.State, r.Fingerprint)
+	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled.\n",
+		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled)
+	table(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
+		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d", round.Number, round.Stage, relative(round.Deadline, r.Time), round.Capacity, round.Admitted)
+	})
+	table(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION", r.Peers, func(p server.PeerStatus) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s", p.Server, p.Name, p.Height, p.Published, r.condition(p))
+	})
+	table(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY", r.Newsrooms, func(n ledger.Newsroom) string {
+		standing := "active"
+		if n.Suspended {
+			standing = "suspended"
+		}
+		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s", n.Name, n.Used, n.Quota, standing, KeyText(n.Key))
+	})
+	table(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.Pending) string {
+		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, effect(p.Motion), p.Servers, KeyText(p.Newsroom))
+	})
+	table(w, "WHAT TO DO", r.Advice, func(advice string) string { return "- " + advice })
+	if len(r.Advice) == 0 {
+		fmt.Fprint(w, "\nAll is well.\n")
+	}
+	return w.Flush()
+}
+
+func table[T any](w io.Writer, head string, rows []T, format func(T) string) {
+	if len(rows) > 0 {
+		fmt.Fprintf(w, "\n%s\n", head)
+	}
+	for _, row := range rows {
+		fmt.Fprintln(w, format(row))
+	}
+}
+
+func relative(t, now time.Time) string {
+	switch {
+	case t.IsZero():
+		return "none"
+	case t.After(now):
+		return fmt.Sprintf("in %v", t.Sub(now).Round(time.Second))
+	}
+	return fmt.Sprintf("%v ago", now.Sub(t).Round(time.Second))
+}

@@ -1,0 +1,131 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/transparency-dev/formats/proof"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+const (
+	textType   = "text/plain; charset=utf-8"
+	binaryType = "application/octet-stream"
+)
+
+// parseNumber accepts one spelling of each number, so that caches hold one copy.
+func parseNumber(s string) (uint64, bool) {
+	n, err := strconv.ParseUint(s, 10, 62)
+	return n, err == nil && strconv.FormatUint(n, 10) == s
+}
+
+// await is the long poll: it holds a request for a round that has ?wait=SECONDS
+// until the round is published or the time is up.
+func (s *site) await(r *http.Request) error {
+	name, _, _ := strings.Cut(r.PathValue("round"), ".")
+	n, numbered := parseNumber(name)
+	wait := r.URL.Query().Get("wait")
+	seconds, ok := parseNumber(wait)
+	if !ok && wait != "" {
+		return problem{http.StatusBadRequest, "wait must be a whole number of seconds."}
+	}
+	if !ok || !numbered || n < s.source.Next() {
+		return nil
+	}
+	select {
+	case s.waiting <- struct{}{}:
+		defer func() { <-s.waiting }()
+	default:
+		return errBusy
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(min(seconds, uint64(maxWait.Seconds())))*time.Second)
+	defer cancel()
+	if s.source.Wait(ctx, n) != nil {
+		return archive.ErrNotFound
+	}
+	return nil
+}
+
+func (s *site) latest() (uint64, error) {
+	next := s.source.Next()
+	if next == 0 {
+		return 0, archive.ErrNotFound
+	}
+	return next - 1, nil
+}
+
+func (s *site) apiRound(r *http.Request) (reply, error) {
+	name, format, _ := strings.Cut(r.PathValue("round"), ".")
+	n, ok := parseNumber(name)
+	cache := forever
+	if name == "latest" {
+		var err error
+		if n, err = s.latest(); err != nil {
+			return reply{}, err
+		}
+		cache = briefly
+	} else if !ok {
+		return reply{}, errNoSuchThing
+	}
+	if format == "bin" {
+		b, err := s.source.Bytes(n)
+		return reply{binaryType, cache, b}, err
+	}
+	round, err := s.round(n)
+	switch {
+	case err != nil:
+		return reply{}, err
+	case format == "" || format == "json":
+		return jsonReply(cache, round)
+	case format == "tlog-proof":
+		p := proof.TLogProof{Index: n, Checkpoint: round.Checkpoint, ExtraData: round.Leaf(s.fed)}
+		for _, hash := range round.Proof {
+			p.Hashes = append(p.Hashes, hash)
+		}
+		return reply{textType, cache, p.Marshal()}, nil
+	}
+	return reply{}, errNoSuchThing
+}
+
+func (s *site) info(*http.Request) (reply, error) {
+	type server struct {
+		Number int    `json:"number"`
+		Name   string `json:"name"`
+		URL    string `json:"url"`
+	}
+	var servers []server
+	for i, card := range s.fed.Servers {
+		servers = append(servers, server{i + 1, card.Name, card.URL})
+	}
+	return jsonReply(briefly, struct {
+		Version     int      `json:"version"`
+		Name        string   `json:"name"`
+		Fingerprint string   `json:"fingerprint"`
+		Origin      string   `json:"origin"`
+		Period      int64    `json:"period_ms"`
+		Quorum      int      `json:"quorum"`
+		Servers     []server `json:"servers"`
+		Rounds      uint64   `json:"rounds"`
+	}{1, s.fed.Name, s.fed.Fingerprint(), s.fed.Origin(), s.fed.Period.Milliseconds(), federation.Quorum, servers, s.source.Next()})
+}
+
+func jsonReply(cache string, value any) (reply, error) {
+	b, err := json.Marshal(value)
+	return reply{"application/json", cache, append(plain.JSON(b), '\n')}, err
+}
+
+func (s *site) federationFile(*http.Request) (reply, error) {
+	return reply{textType, hourly, s.fed.Marshal()}, nil
+}
+
+func (s *site) policy(*http.Request) (reply, error) {
+	return reply{textType, hourly, record.Policy(s.fed)}, nil
+}

@@ -1,0 +1,144 @@
+package audit
+
+import (
+	"crypto/rand"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// These test the algebra for one client. Attacks, which need whole rounds, are
+// tested in package tally.
+
+var scheme = submission.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(10)}
+
+func entries() map[string]table.Entry {
+	return map[string]table.Entry{
+		"empty": {},
+		"real":  scheme.Shape.NewEntry(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader),
+	}
+}
+
+// open opens the n words that each server computes from its share of d's claim.
+func open(t *testing.T, d *submission.Draft, n int, f func(server int, claims []ClaimShare, dst field.Vector)) *share.Opened {
+	var points [share.Servers]field.Vector
+	for i := range points {
+		points[i] = make(field.Vector, n)
+		f(i+1, []ClaimShare{d.Held(i + 1).ClaimShare(i + 1)}, points[i])
+	}
+	opened, ok := share.Open(points, n)
+	if !ok {
+		t.Fatal("the shares are not on quadratics")
+	}
+	return opened
+}
+
+// weigh is the obvious twin of Dot(ch.r, v): one inversion for each word.
+func (ch *Challenge) weigh(v field.Vector) (sum field.Word) {
+	for _, lambda := range ch.lambda {
+		for p := 0; p <= ch.shape.Width; p++ {
+			for m := 0; m < table.CellWords && (p > 0 || m == 0); m++ {
+				weight := field.Mul(field.Mul(lambda, ch.gamma[m]), field.Inv(field.Sub(ch.alpha, field.Word(p))))
+				sum, v = field.Add(sum, field.Mul(weight, v[0])), v[1:]
+			}
+		}
+	}
+	return sum
+}
+
+// For an honest client Y is the weight of its ciphertext, which is public.
+func TestYIsPublic(t *testing.T) {
+	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
+	for name, e := range entries() {
+		d := scheme.Draw(1)
+		d.Claim(e)
+		d.Encrypt(e)
+		claims := open(t, d, BlindedWords, func(_ int, c []ClaimShare, dst field.Vector) { ch.Blind(dst, c) })
+		var terms []Term
+		test := open(t, d, TestWords, func(server int, c []ClaimShare, dst field.Vector) {
+			fragment := make(field.Vector, scheme.FragmentLen())
+			share.Fragment(fragment, d.Ciphertext, server)
+			terms = ch.Terms(0, c, claims.Secret())
+			ch.Test(dst, terms, scheme.KeyShare(server, []submission.Held{d.Held(server)}), fragment)
+		})
+		if test.Secret()[0] != ch.weigh(d.Ciphertext) || !Passes(terms, test, 0) {
+			t.Errorf("%s: Y is not the ciphertext's weight", name)
+		}
+	}
+}
+
+// Two servers see 59 words that depend on the seed they lack: the masked claim,
+// the blinded words and, at worst, the client's part of the coin. Those are an
+// affine function of that seed's 59 uniform words. If it has full rank they are
+// jointly uniform, whatever the entry. A mask used twice lowers the rank, though
+// each word alone would still look random.
+func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
+	const n = submission.ClaimWords + BlindedWords + submission.CoinWords
+	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
+	for name, e := range entries() {
+		for _, pair := range []share.Pair{0, 10, share.Pairs - 1} {
+			d := scheme.Draw(1)
+			views := make([]field.Vector, n+1)
+			for i := range views {
+				rand.Read(d.Seeds[pair][:])
+				d.Claim(e)
+				views[i] = open(t, d, n, func(_ int, c []ClaimShare, dst field.Vector) {
+					ch.Blind(dst, c)
+					AddCoins(dst[BlindedWords:][:submission.CoinWords], c)
+					copy(dst[n-submission.ClaimWords:], d.Header.Claim[:])
+				}).Secret()
+				if i > 0 {
+					views[i].Sub(views[0])
+				}
+			}
+			if got := rank(views[1:]); got != n {
+				t.Errorf("%s, pair %d: rank %d, want %d", name, pair, got, n)
+			}
+		}
+	}
+}
+
+func rank(rows []field.Vector) (n int) {
+	for i, row := range rows {
+		pivot := slices.IndexFunc(row, func(x field.Word) bool { return x != 0 })
+		if pivot < 0 {
+			continue
+		}
+		n++
+		for _, other := range rows[i+1:] {
+			other.AddScaled(row, field.Neg(field.Mul(other[pivot], field.Inv(row[pivot]))))
+		}
+	}
+	return n
+}
+
+func TestChallengeDependsOnEverything(t *testing.T) {
+	coin := field.Vector{1, 2, 3, 4}
+	a, b := receipt.Member{Header: [32]byte{1}}, receipt.Member{Header: [32]byte{2}}
+	buckets := [][]receipt.Member{{a, b}}
+	next, foreign := scheme, scheme
+	next.Round++
+	foreign.Federation[31]++
+	seen := map[field.Word]bool{}
+	for i, ch := range []*Challenge{
+		NewChallenge(scheme, coin, buckets),
+		NewChallenge(next, coin, buckets),
+		NewChallenge(foreign, coin, buckets),
+		NewChallenge(scheme, field.Vector{1, 2, 3, 5}, buckets),
+		NewChallenge(scheme, coin, [][]receipt.Member{{b, a}}),
+		NewChallenge(scheme, coin, [][]receipt.Member{{a}, {b}}),
+	} {
+		for _, x := range slices.Concat(field.Vector{ch.alpha, ch.tau}, ch.gamma, ch.lambda, ch.nu(0, 2), ch.nu(1, 2)) {
+			if seen[x] {
+				t.Fatalf("challenge %d repeats a word", i)
+			}
+			seen[x] = true
+		}
+	}
+}

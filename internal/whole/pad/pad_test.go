@@ -1,0 +1,187 @@
+package pad
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+)
+
+// fullWords is the size of the table for a capacity of 1,000.
+const fullWords = 35285
+
+var (
+	federation = [32]byte{'f'}
+	stream     = field.NewStream([32]byte{'p'})
+)
+
+func randomKey(words int) Key {
+	k := NewKey(words)
+	stream.Fill(k.S)
+	stream.Fill(k.E)
+	return k
+}
+
+func smallKey(words int, streamKey [32]byte) Key {
+	k, sum := NewKey(words), NewSum(words)
+	sum.Add(streamKey)
+	sum.AddTo(k, 1)
+	return k
+}
+
+// slowPadWord is the twin of Pad: one word of a schoolbook product, in which
+// X^Degree is −1.
+func slowPadWord(a field.Vector, k Key, word int) field.Word {
+	a, n, sum := a[word/Degree*Degree:], word%Degree, k.E[word]
+	for i, s := range k.S {
+		if i <= n {
+			sum = field.Add(sum, field.Mul(s, a[n-i]))
+		} else {
+			sum = field.Sub(sum, field.Mul(s, a[n-i+Degree]))
+		}
+	}
+	return sum
+}
+
+func TestPadAgainstSchoolbook(t *testing.T) {
+	a := make(field.Vector, 2*Degree)
+	field.NewStream(sha256.Sum256([]byte("lanternwall/v1 pad polynomials" + string(federation[:])))).Fill(a)
+	step := 1
+	if testing.Short() {
+		step = 37
+	}
+	for _, words := range []int{1, 125, Degree, Degree + 131} {
+		k := randomKey(words)
+		before := Key{slices.Clone(k.S), slices.Clone(k.E)}
+		pad := For(federation, words).Pad(k)
+		if len(pad) != words || !slices.Equal(k.S, before.S) || !slices.Equal(k.E, before.E) {
+			t.Fatalf("%d words: the pad has %d, or the key was changed", words, len(pad))
+		}
+		for i := 0; i < words; i += step {
+			if want := slowPadWord(a, k, i); pad[i] != want {
+				t.Fatalf("word %d of %d is %#x, want %#x", i, words, pad[i], want)
+			}
+		}
+	}
+}
+
+func TestPadsAddUpExactly(t *testing.T) {
+	p, a, b, c := For(federation, fullWords), randomKey(fullWords), randomKey(fullWords), randomKey(fullWords)
+	want := p.Pad(a)
+	want.Add(p.Pad(b))
+	want.Sub(p.Pad(c))
+	a.Add(b)
+	a.Sub(c)
+	if !slices.Equal(p.Pad(a), want) {
+		t.Error("the pad of a + b − c is not that sum of their pads")
+	}
+}
+
+func TestTranspose(t *testing.T) {
+	for _, words := range []int{1, Degree - 1, Degree, Degree + 1, fullWords} {
+		p, k, r := For(federation, words), randomKey(words), randomKey(words).E
+		if got, want := p.Transpose(r).Dot(k), field.Dot(r, p.Pad(k)); got != want {
+			t.Errorf("%d words: got %#x, want %#x", words, got, want)
+		}
+	}
+}
+
+// A pad that covers only its first block, or repeats a block, still decrypts
+// perfectly. So look at every byte of every word, over many small keys.
+func TestEveryByteOfThePadVaries(t *testing.T) {
+	const keys = 16
+	p, seen := For(federation, fullWords), map[field.Word]bool{}
+	var pads [keys][]byte
+	for k := range pads {
+		pad := p.Pad(smallKey(fullWords, [32]byte{byte(k)}))
+		pads[k] = pad.Bytes()
+		for i := 0; k == 0 && i < len(pad); i++ {
+			if seen[pad[i]>>8] { // without the noise, which would hide a repeat
+				t.Fatalf("word %d repeats an earlier one", i)
+			}
+			seen[pad[i]>>8] = true
+		}
+	}
+	var counts [field.WordSize][256]float64
+	for i := range pads[0] {
+		var values [keys]byte
+		for k := range pads {
+			values[k] = pads[k][i]
+			counts[i%field.WordSize][values[k]]++
+		}
+		slices.Sort(values[:])
+		if len(slices.Compact(values[:])) < keys/2 {
+			t.Fatalf("byte %d takes too few values", i)
+		}
+	}
+	for position, count := range counts {
+		const mean = keys * fullWords / 256.0
+		var chi2 float64
+		for _, c := range count {
+			chi2 += (c - mean) * (c - mean) / mean
+		}
+		if chi2 > 400 { // 255 degrees of freedom: once in 10^8
+			t.Errorf("byte %d of the words is not uniform: χ² = %.0f", position, chi2)
+		}
+	}
+}
+
+func TestCacheIsBoundedAndShared(t *testing.T) {
+	if first := For(federation, 7); For(federation, 7) != first || For([32]byte{'g'}, 7).a[0] == first.a[0] {
+		t.Error("want one Params for a federation, and different polynomials for another")
+	}
+	var wg sync.WaitGroup
+	for words := 1; words <= 3*maxCached; words++ {
+		wg.Go(func() { For(federation, words/2).Pad(NewKey(words / 2)) })
+	}
+	wg.Wait()
+	if len(cache.params) > maxCached {
+		t.Errorf("the cache holds %d", len(cache.params))
+	}
+}
+
+func TestVectors(t *testing.T) {
+	data, err := os.ReadFile("testdata/pads.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var vectors []struct {
+		Federation, StreamKey, PadSHA256 string
+		Words                            int
+		FirstOfS, FirstOfE, FirstOfPad   field.Vector
+	}
+	if err := json.Unmarshal(data, &vectors); err != nil || len(vectors) == 0 {
+		t.Fatal("no vectors:", err)
+	}
+	for _, want := range vectors {
+		id, _ := hex.DecodeString(want.Federation)
+		streamKey, _ := hex.DecodeString(want.StreamKey)
+		k := smallKey(want.Words, [32]byte(streamKey))
+		if !slices.Equal(k.S[:8], want.FirstOfS) || !slices.Equal(k.E[:8], want.FirstOfE) {
+			t.Errorf("%d words: wrong key", want.Words)
+		}
+		pad := For([32]byte(id), want.Words).Pad(k)
+		if sum := sha256.Sum256(pad.Bytes()); !slices.Equal(pad[:2], want.FirstOfPad) || hex.EncodeToString(sum[:]) != want.PadSHA256 {
+			t.Errorf("%d words: wrong pad", want.Words)
+		}
+	}
+}
+
+func BenchmarkPad(b *testing.B) {
+	p, k := For(federation, fullWords), randomKey(fullWords)
+	for b.Loop() {
+		p.Pad(k)
+	}
+}
+
+func BenchmarkTransform(b *testing.B) {
+	p := polynomial(randomKey(0).S)
+	for b.Loop() {
+		p.transform()
+	}
+}

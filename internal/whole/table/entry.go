@@ -1,0 +1,125 @@
+package table
+
+import (
+	"encoding/binary"
+	"io"
+	"math/bits"
+
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// An Entry is one client's contribution to a table. The zero Entry is the
+// empty contribution.
+type Entry struct {
+	Cells [Lanes]field.Word // in each lane, 1 to Width
+	Text  [TextWords]field.Word
+}
+
+// A Padded is a post in a form of one size, which can be handled without looking
+// at its length. With a Length of zero it is no post.
+type Padded struct {
+	Length uint8
+	Text   [record.MaxText]byte // zeros after Length
+	Nonce  uint32
+}
+
+// Pad pads a post that has passed [record.CheckText]. Its time shows the length.
+func Pad(post record.Post) Padded {
+	p := Padded{Length: uint8(len(post.Text)), Nonce: post.Nonce}
+	copy(p.Text[:], post.Text)
+	return p
+}
+
+// Post is the inverse of [Pad].
+func (p *Padded) Post() record.Post {
+	return record.Post{Text: string(p.Text[:min(p.Length, record.MaxText)]), Nonce: p.Nonce}
+}
+
+// NewEntry is [Shape.Place] for a post or, if real is false, for none. It is for
+// those who need not hide which.
+func (s Shape) NewEntry(post record.Post, real bool, rand io.Reader) Entry {
+	if !real {
+		post = record.Post{}
+	}
+	padded := Pad(post)
+	return s.Place(&padded, rand)
+}
+
+// Place returns an entry that carries post in cells drawn from rand or, for no
+// post, the empty entry. It does the same work in both cases, and erases the
+// result with a mask. It panics if rand fails, which crypto/rand never does.
+func (s Shape) Place(post *Padded, rand io.Reader) Entry {
+	var random [8 * Lanes]byte
+	defer clear(random[:])
+	if _, err := io.ReadFull(rand, random[:]); err != nil {
+		panic("table: no randomness: " + err.Error())
+	}
+	mask := ^maskIfEqual(field.Word(post.Length), 0)
+	e := Entry{Text: post.pack()}
+	for i := range e.Text {
+		e.Text[i] &= mask
+	}
+	for lane := range e.Cells {
+		// Scaling 64 bits down to a width under 2¹² is uniform to within 2⁻⁵².
+		p, _ := bits.Mul64(binary.LittleEndian.Uint64(random[8*lane:]), uint64(s.Width))
+		e.Cells[lane] = field.Word(p+1) & mask
+	}
+	return e
+}
+
+// Posts returns, sorted, the posts in the result of [Plan.Solve]. It leaves out
+// every text that is not the one encoding of a valid post.
+func Posts(solved field.Vector) []record.Post {
+	var posts []record.Post
+	for ; len(solved) >= TextWords; solved = solved[TextWords:] {
+		if post, ok := unpack([TextWords]field.Word(solved)); ok {
+			posts = append(posts, post)
+		}
+	}
+	record.Sort(posts)
+	return posts
+}
+
+// A post is laid out as its length, its text padded with zeros, and its nonce,
+// and that is cut into words of 63 bits (docs/protocol.md, "Entries").
+const (
+	wordBits    = 63
+	nonceOffset = 1 + record.MaxText
+	packedBytes = nonceOffset + 4
+)
+
+func pack(post record.Post) [TextWords]field.Word {
+	padded := Pad(post)
+	return padded.pack()
+}
+
+// pack takes the same steps whatever the text and its length.
+func (p *Padded) pack() (words [TextWords]field.Word) {
+	b := [packedBytes]byte{p.Length}
+	copy(b[1:], p.Text[:])
+	binary.BigEndian.PutUint32(b[nonceOffset:], p.Nonce)
+	for i, octet := range b {
+		word, shift := 8*i/wordBits, 8*i%wordBits
+		words[word] |= field.Word(octet) << shift & (1<<wordBits - 1)
+		if shift+8 > wordBits {
+			words[word+1] = field.Word(octet) >> (wordBits - shift)
+		}
+	}
+	return words
+}
+
+// unpack accepts only what pack returns for a valid post.
+func unpack(words [TextWords]field.Word) (post record.Post, ok bool) {
+	var b [packedBytes]byte
+	for i := range b {
+		word, shift := 8*i/wordBits, 8*i%wordBits
+		b[i] = byte(words[word] >> shift)
+		if shift+8 > wordBits {
+			b[i] |= byte(words[word+1] << (wordBits - shift))
+		}
+	}
+	length := min(int(b[0]), record.MaxText)
+	post = record.Post{Text: string(b[1 : 1+length]), Nonce: binary.BigEndian.Uint32(b[nonceOffset:])}
+	return post, record.CheckText(post.Text) == nil && pack(post) == words
+}

@@ -1,0 +1,183 @@
+package table
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// random is a seeded source of both bytes and numbers.
+type random struct {
+	*rand.Rand
+	*rand.ChaCha8
+}
+
+func newRandom(seed uint64) random {
+	var key [32]byte
+	binary.BigEndian.PutUint64(key[:], seed)
+	source := rand.NewChaCha8(key)
+	return random{rand.New(source), source}
+}
+
+func (r random) word() field.Word { return field.Word(r.Uint64N(field.Q)) }
+
+func (r random) vector(n int) field.Vector {
+	v := make(field.Vector, n)
+	for i := range v {
+		v[i] = r.word()
+	}
+	return v
+}
+
+// honest returns n entries and their posts, the posts sorted.
+func honest(s Shape, n int, r random) (entries []Entry, posts []record.Post) {
+	for i := range n {
+		post := record.Post{Text: fmt.Sprint(i, strings.Repeat("é", r.IntN(78))), Nonce: r.Uint32()}
+		entries, posts = append(entries, s.NewEntry(post, true, r)), append(posts, post)
+	}
+	record.Sort(posts)
+	return entries, posts
+}
+
+// at returns an entry in chosen cells.
+func at(text string, cells ...field.Word) Entry {
+	return Entry{Cells: [Lanes]field.Word(cells), Text: pack(record.Post{Text: text})}
+}
+
+// sum is the obvious twin of Add.
+func sum(s Shape, entries []Entry) field.Vector {
+	table := make(field.Vector, s.Words())
+	for _, e := range entries {
+		x := s.Tag(e)
+		content := append(field.Vector{1, x, field.Mul(x, x)}, e.Text[:]...)
+		for lane, p := range e.Cells {
+			if p == 0 {
+				table[s.Idle(lane)]++
+			} else {
+				table[s.Cell(lane, int(p)):][:CellWords].Add(content)
+			}
+		}
+	}
+	return table
+}
+
+func decode(s Shape, entries []Entry) (*Plan, []record.Post) {
+	table := sum(s, entries)
+	plan := s.Peel(s.TagWords(table), len(entries))
+	return plan, Posts(plan.Solve(table))
+}
+
+func TestAddAgainstTwin(t *testing.T) {
+	s := ShapeFor(10)
+	entries, _ := honest(s, 50, newRandom(1))
+	w := field.Word(s.Width)
+	entries = append(entries, Entry{}, Entry{}, at("first", 1, 1, 1, 1, 1), at("last", w, w, w, w, w))
+	table := make(field.Vector, s.Words())
+	for _, e := range entries {
+		s.Add(table, e)
+	}
+	if !slices.Equal(table, sum(s, entries)) {
+		t.Error("Add and its twin disagree")
+	}
+}
+
+func TestEmptyEntryUsesTheSameRandomness(t *testing.T) {
+	s, post := ShapeFor(10), record.Post{Text: "secret", Nonce: 7}
+	forReal, forEmpty := newRandom(1), newRandom(1)
+	s.NewEntry(post, true, forReal)
+	if e := s.NewEntry(post, false, forEmpty); e != (Entry{}) {
+		t.Errorf("the empty entry is %v", e)
+	}
+	if forReal.word() != forEmpty.word() {
+		t.Error("a real entry and an empty one drew different amounts")
+	}
+}
+
+func TestCellsAreUniform(t *testing.T) {
+	s, r := ShapeFor(10), newRandom(1)
+	const each = 200
+	seen := make([]float64, Lanes*s.Width)
+	for range each * s.Width {
+		places, ok := s.places(s.Tag(s.NewEntry(record.Post{Text: "x"}, true, r)))
+		if !ok {
+			t.Fatal("drew a cell outside the table")
+		}
+		for _, c := range places {
+			seen[c]++
+		}
+	}
+	chiSquare := 0.0
+	for _, n := range seen {
+		chiSquare += (n - each) * (n - each) / each
+	}
+	if freedom := float64(len(seen) - Lanes); chiSquare > 1.5*freedom {
+		t.Errorf("χ² is %.0f for %.0f degrees of freedom", chiSquare, freedom)
+	}
+}
+
+func TestEveryLengthSurvives(t *testing.T) {
+	for n := 1; n <= record.MaxText; n++ {
+		for _, letter := range []string{"\x00", "\x7f"} {
+			post := record.Post{Text: strings.Repeat(letter, n), Nonce: ^uint32(0)}
+			if got, ok := unpack(pack(post)); !ok || got != post {
+				t.Fatalf("%q came back as %q", post.Text, got.Text)
+			}
+		}
+	}
+}
+
+func TestInvalidTextsAreLeftOut(t *testing.T) {
+	flip := func(word int, bits field.Word) [TextWords]field.Word {
+		words := pack(record.Post{Text: "hello"})
+		words[word] ^= bits
+		return words
+	}
+	for name, words := range map[string][TextWords]field.Word{
+		"empty":         pack(record.Post{Nonce: 1}),
+		"broken UTF-8":  pack(record.Post{Text: "\xc3"}),
+		"161 bytes":     flip(0, 5^161),
+		"dirty padding": flip(10, 1),
+		"a 64th bit":    flip(3, 1<<63),
+		"a spare bit":   flip(TextWords-1, 1<<62),
+	} {
+		if posts := Posts(words[:]); len(posts) != 0 {
+			t.Errorf("%s: got %v", name, posts)
+		}
+	}
+}
+
+func FuzzPosts(f *testing.F) {
+	for _, text := range []string{"a", strings.Repeat("é", 80)} {
+		words := pack(record.Post{Text: text, Nonce: 9})
+		f.Add(field.Vector(words[:]).Bytes())
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		words, err := field.Parse(b, TextWords)
+		if err != nil {
+			return
+		}
+		for _, post := range Posts(words) {
+			if again := pack(post); record.CheckText(post.Text) != nil || !slices.Equal(again[:], words) {
+				t.Errorf("accepted %q from %x", post.Text, b)
+			}
+		}
+	})
+}
+
+func BenchmarkAdd(b *testing.B) {
+	s, r := ShapeFor(1000), newRandom(1)
+	table := make(field.Vector, s.Words())
+	for _, real := range []bool{true, false} {
+		b.Run(fmt.Sprint("real=", real), func(b *testing.B) {
+			for b.Loop() {
+				s.Add(table, s.NewEntry(record.Post{Text: "hello"}, real, r))
+			}
+		})
+	}
+}

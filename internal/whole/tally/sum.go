@@ -1,0 +1,51 @@
+package tally
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+)
+
+const (
+	labelSum   = "lanternwall/v1 sum\x00"
+	sumVersion = 1
+)
+
+// A Sum is what the Tags step opened: the sum of the participants' ciphertexts,
+// and the tag words of their tables. With it and its seeds a server can give
+// its share of the texts. It shows no text, and may be passed between servers.
+type Sum struct {
+	scheme           submission.Scheme
+	ciphertext, tags field.Vector
+	plan             *table.Plan // kept by Audit, to save peeling twice; or nil
+}
+
+// Bytes returns the sum's encoding.
+func (s *Sum) Bytes() []byte {
+	return slices.Concat([]byte{sumVersion}, s.ciphertext.Bytes(), s.tags.Bytes())
+}
+
+// ParseSum decodes a round's sum. The caller compares its hash with the verdict's.
+func ParseSum(scheme submission.Scheme, b []byte) (*Sum, error) {
+	if len(b) == 0 || b[0] != sumVersion {
+		return nil, fmt.Errorf("a round's sum must be of version %d", sumVersion)
+	}
+	n := scheme.Shape.Words()
+	words, err := field.Parse(b[1:], n+scheme.Shape.TagLen())
+	if err != nil {
+		return nil, fmt.Errorf("reading a round's sum: %w", err)
+	}
+	return &Sum{scheme: scheme, ciphertext: words[:n], tags: words[n:]}, nil
+}
+
+// Hash returns the hash by which the verdict names the sum.
+func (s *Sum) Hash() [32]byte {
+	b := append([]byte(labelSum), s.scheme.Federation[:]...)
+	b = binary.BigEndian.AppendUint64(b, s.scheme.Round)
+	return sha256.Sum256(append(b, s.Bytes()...))
+}

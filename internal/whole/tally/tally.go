@@ -1,0 +1,250 @@
+// Package tally is what a server does with a round after its close: audit it,
+// open the tags, and, once the verdict is decided, open the texts
+// (docs/protocol.md, "After the close").
+//
+// This is the only code that gives a share to another server. Whatever it
+// opens follows from the log and from earlier openings, never from a request,
+// so all honest servers take the same steps over the same sets, and take them
+// again after a restart.
+//
+// The code is a straight line that blocks only in Store.Await and Peers.Open,
+// on the caller's goroutine. It has no clock, disk or socket.
+package tally
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/audit"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/pad"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A Step is one opening. A round takes them in order, each at most once, and
+// skips those that have nothing to open.
+type Step uint8
+
+const (
+	Coin    Step = iota // the randomness of the audit
+	Claims              // each client's blinded claim
+	Buckets             // a test of each bucket
+	Groups              // a test of each sixteenth of the buckets that failed
+	Singles             // a test of each client in the groups that failed
+	Tags                // the ciphertext sum, and the pad at the tag words
+	Texts               // the texts that the tags determine
+	Steps               // the number of steps
+)
+
+func (s Step) String() string {
+	if s >= Steps {
+		return fmt.Sprintf("step %d", uint8(s))
+	}
+	return [Steps]string{"coin", "claims", "buckets", "groups", "singles", "tags", "texts"}[s]
+}
+
+// MaxShare returns the most words that a server sends in any step of a round.
+func MaxShare(shape table.Shape, admitted int) int {
+	tags := share.FragmentLen(shape.Words()) + shape.TagLen()
+	texts := table.TextWords * table.Lanes * shape.Width // each text needs a cell
+	return max(admitted*audit.BlindedWords, tags, texts)
+}
+
+// A Span is the members of a bucket from position From up to, but without, To.
+type Span struct{ Bucket, From, To int }
+
+// A Store has a server's part of the admitted submissions. Claims, Key and
+// Fragment are called from many goroutines, and only for what Await has
+// confirmed. Their results are not modified. Whole buckets should be cheap;
+// parts of one are asked for only when it has failed its test.
+type Store interface {
+	// Await returns when the seeds of the spans are at hand, and their
+	// fragments too if asked.
+	Await(ctx context.Context, spans []Span, fragments bool) error
+	// Claims returns the shares of a bucket's claims, in the order of its members.
+	Claims(bucket int) []audit.ClaimShare
+	// Key returns the share of the sum of a span's keys.
+	Key(Span) pad.Key
+	// Fragment returns the sum of a span's fragments.
+	Fragment(Span) field.Vector
+}
+
+// Peers are the other servers.
+type Peers interface {
+	// Open gives them this server's share of a step, and returns once five
+	// shares of that length agree. It may keep mine, which is not used again.
+	Open(ctx context.Context, step Step, mine field.Vector) (*share.Opened, error)
+}
+
+// A Round is a closed round, as one server sees it.
+type Round struct {
+	Scheme   submission.Scheme
+	Server   int
+	MinCrowd int
+	Buckets  [][]receipt.Member // as the log admitted them
+	Store    Store
+	Peers    Peers
+}
+
+// Audit convicts the clients whose tables are malformed, and then opens the tags
+// of the rest. It returns the verdict for which this server is to vote, and a
+// Sum unless the verdict is to abort. Only Store, Peers and ctx cause errors.
+func (r *Round) Audit(ctx context.Context) (record.Verdict, *Sum, error) {
+	convicted, err := r.convict(ctx)
+	if err != nil {
+		return record.Verdict{}, nil, err
+	}
+	v := record.Verdict{Outcome: record.TooFew, Participants: r.admitted() - len(convicted)}
+	for _, s := range convicted {
+		v.Convicted = append(v.Convicted, r.Buckets[s.Bucket][s.From].Client)
+	}
+	slices.Sort(v.Convicted)
+	if v.Participants < max(r.MinCrowd, 1) {
+		return v, nil, nil // in a small crowd even the count would say too much
+	}
+
+	sum, err := r.openTags(ctx, convicted)
+	if err != nil {
+		return record.Verdict{}, nil, err
+	}
+	sum.plan = r.Scheme.Shape.Peel(sum.tags, v.Participants)
+	v.Count, v.Unrecovered = sum.plan.Count, sum.plan.Unrecovered
+	if v.Unrecovered > 0 && v.Count > r.Scheme.Shape.Limit {
+		v.Outcome = record.Overfull
+		return v, nil, nil
+	}
+	v.Outcome, v.Sum = record.Published, sum.Hash()
+	return v, sum, nil
+}
+
+// openTags opens the sum of the participants' ciphertexts, and decrypts its tag
+// words. The pad of the text words stays shared.
+func (r *Round) openTags(ctx context.Context, convicted []Span) (*Sum, error) {
+	if err := r.Store.Await(ctx, convicted, true); err != nil {
+		return nil, err
+	}
+	shape, n := r.Scheme.Shape, r.Scheme.FragmentLen()
+	fragment := make(field.Vector, n)
+	if err := total(ctx, r.whole(), convicted, r.Store.Fragment, fragment); err != nil {
+		return nil, err
+	}
+	pads, err := r.padShare(ctx, convicted)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := r.Peers.Open(ctx, Tags, append(fragment, shape.TagWords(pads)...))
+	if err != nil {
+		return nil, err
+	}
+	// Words past the table's end, which only fill the last third, are dropped.
+	c := opened.Coefficients
+	ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Words()]
+	tags := shape.TagWords(ciphertext)
+	tags.Sub(opened.Secret()[n:])
+	return &Sum{scheme: r.Scheme, ciphertext: ciphertext, tags: tags}, nil
+}
+
+// Texts opens the texts that the tags determine, and returns the round's posts.
+// It needs no fragments.
+//
+// The verdict must be one that the log has decided. Two liars can read the
+// texts as soon as one honest server has sent its share, so from then on the
+// round may never abort.
+func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record.Post, error) {
+	if v.Outcome != record.Published || sum == nil || sum.scheme != r.Scheme || sum.Hash() != v.Sum {
+		return nil, errors.New("the verdict is not to publish this sum")
+	}
+	convicted := r.find(v.Convicted)
+	if len(convicted) != len(v.Convicted) || v.Participants != r.admitted()-len(convicted) {
+		return nil, errors.New("the verdict is about other clients than this round's")
+	}
+	plan := sum.plan
+	if plan == nil {
+		plan = r.Scheme.Shape.Peel(sum.tags, v.Participants)
+	}
+	if plan.Count == plan.Unrecovered {
+		return nil, nil
+	}
+	if err := r.Store.Await(ctx, append(r.whole(), convicted...), false); err != nil {
+		return nil, err
+	}
+	pads, err := r.padShare(ctx, convicted)
+	if err != nil {
+		return nil, err
+	}
+	// Solve on shares, and open only the result. The whole table would show
+	// texts that colluders have jammed, and that will be sent again.
+	plain := slices.Clone(sum.ciphertext)
+	plain.Sub(pads)
+	opened, err := r.Peers.Open(ctx, Texts, plan.Solve(plain))
+	if err != nil {
+		return nil, err
+	}
+	return table.Posts(opened.Secret()), nil
+}
+
+// padShare returns this server's share of the sum of the participants' pads.
+func (r *Round) padShare(ctx context.Context, convicted []Span) (field.Vector, error) {
+	key := pad.NewKey(r.Scheme.Shape.Words())
+	if err := total(ctx, r.whole(), convicted, r.Store.Key, key); err != nil {
+		return nil, err
+	}
+	return r.Scheme.Pads().Pad(key), nil
+}
+
+// summable is a fragment or a key.
+type summable[T any] interface {
+	Add(T)
+	Sub(T)
+}
+
+// total adds to sum what get returns for the buckets, less that for the convicted.
+func total[T summable[T]](ctx context.Context, buckets, convicted []Span, get func(Span) T, sum T) error {
+	var mu sync.Mutex
+	spans := slices.Concat(buckets, convicted)
+	return each(ctx, len(spans), func(i int) {
+		part := get(spans[i])
+		mu.Lock()
+		defer mu.Unlock()
+		if i < len(buckets) {
+			sum.Add(part)
+		} else {
+			sum.Sub(part)
+		}
+	})
+}
+
+func (r *Round) admitted() (n int) {
+	for _, members := range r.Buckets {
+		n += len(members)
+	}
+	return n
+}
+
+// whole returns a span for each bucket.
+func (r *Round) whole() []Span {
+	spans := make([]Span, len(r.Buckets))
+	for b, members := range r.Buckets {
+		spans[b] = Span{b, 0, len(members)}
+	}
+	return spans
+}
+
+// find returns a span of one for each of some clients, given in ascending order.
+func (r *Round) find(clients []uint32) (spans []Span) {
+	for b, members := range r.Buckets {
+		for i, m := range members {
+			if _, ok := slices.BinarySearch(clients, m.Client); ok {
+				spans = append(spans, Span{b, i, i + 1})
+			}
+		}
+	}
+	return spans
+}
