@@ -17,7 +17,7 @@ import (
 func largest(r *record.Record) {
 	r.Posts = make([]record.Post, 12_000)
 	for i := range r.Posts {
-		r.Posts[i] = record.Post{Text: strings.Repeat("a", record.MaxText), Nonce: uint32(i)}
+		r.Posts[i] = record.Post{Text: strings.Repeat("a", record.MaxText), Nonce: uint64(i)}
 	}
 	r.Count = len(r.Posts)
 }

@@ -98,7 +98,7 @@ func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
 func (q *queue) Build(round uint64, terms record.Terms, client uint32) (*submission.Submission, error) {
 	coins := random()
 	q.mu.Lock()
-	post := q.state.Outbox.Take(round, terms.Chance, uint16(coins>>32), uint32(coins))
+	post := q.state.Outbox.Take(round, terms.Chance, uint16(coins>>32), coins&(1<<32-1))
 	q.mu.Unlock()
 
 	scheme := submission.Scheme{Federation: q.id.Federation, Round: round, Shape: table.ShapeFor(terms.Capacity)}

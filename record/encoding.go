@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -72,6 +73,7 @@ func (r *Record) check() error {
 		return errors.New("the round has an unknown outcome")
 	case r.Number >= 1<<62, r.Next.Chance > Certain, badYear(r.Closed), badYear(r.Next.Deadline),
 		slices.ContainsFunc([]int{r.Participants, r.Count, r.Unrecovered, r.Next.Capacity}, outOfRange),
+		slices.ContainsFunc(r.Posts, func(p Post) bool { return p.Nonce > MaxNonce }),
 		slices.ContainsFunc(r.Next.SealingKeys[:], func(key []byte) bool { return len(key) > math.MaxUint16 }):
 		return errors.New("a number in the round is out of range")
 	case r.Outcome != Published && len(r.Posts) > 0:
@@ -164,19 +166,19 @@ func (r *Record) addPosts(b *cryptobyte.Builder) {
 	for _, post := range r.Posts {
 		b.AddUint8(uint8(len(post.Text)))
 		b.AddBytes([]byte(post.Text))
-		b.AddUint32(post.Nonce)
+		b.AddBytes(binary.BigEndian.AppendUint64(nil, post.Nonce)[1:])
 	}
 }
 
 func (r *Record) postsSize() (size int) {
 	for _, post := range r.Posts {
-		size += 1 + len(post.Text) + 4
+		size += 1 + len(post.Text) + 7
 	}
 	return size
 }
 
 func (r *Record) readPosts(s *cryptobyte.String) bool {
-	const shortest = 1 + 1 + 4
+	const shortest = 1 + 1 + 7
 	var n int
 	if !readInt(s, &n) || n > len(*s)/shortest {
 		return false
@@ -186,12 +188,12 @@ func (r *Record) readPosts(s *cryptobyte.String) bool {
 	all := string(*s)
 	for range n {
 		var length uint8
-		var nonce uint32
+		var nonce [8]byte
 		start := len(all) - len(*s) + 1
-		if !s.ReadUint8(&length) || !s.Skip(int(length)) || !s.ReadUint32(&nonce) {
+		if !s.ReadUint8(&length) || !s.Skip(int(length)) || !s.CopyBytes(nonce[1:]) {
 			return false
 		}
-		r.Posts = append(r.Posts, Post{all[start : start+int(length)], nonce})
+		r.Posts = append(r.Posts, Post{all[start : start+int(length)], binary.BigEndian.Uint64(nonce[:])})
 	}
 	return true
 }

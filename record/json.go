@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -24,7 +25,7 @@ type jsonRound struct {
 	Count        int       `json:"count"`
 	Unrecovered  int       `json:"unrecovered"`
 	Convicted    []uint32  `json:"convicted"`
-	Nonces       []uint32  `json:"nonces"`
+	Nonces       []string  `json:"nonces"`
 	Sum          []byte    `json:"sum"`
 	Next         struct {
 		Deadline    time.Time       `json:"deadline"`
@@ -42,13 +43,13 @@ func (r *Round) MarshalJSON() ([]byte, error) {
 	j := jsonRound{
 		Version: version, Round: r.Number, Status: r.Outcome.Status(), Outcome: r.Outcome.String(),
 		Closed: milliseconds(r.Closed), Participants: r.Participants, Count: r.Count, Unrecovered: r.Unrecovered,
-		Posts: []string{}, Nonces: []uint32{}, Sum: r.Sum[:], Checkpoint: string(r.Checkpoint),
+		Posts: []string{}, Nonces: []string{}, Sum: r.Sum[:], Checkpoint: string(r.Checkpoint),
 		Signers:   append([]int{}, r.Signers()...),
 		Convicted: append([]uint32{}, r.Convicted...),
 		Proof:     append(Proof{}, r.Proof...),
 	}
 	for _, post := range r.Posts {
-		j.Posts, j.Nonces = append(j.Posts, post.Text), append(j.Nonces, post.Nonce)
+		j.Posts, j.Nonces = append(j.Posts, post.Text), append(j.Nonces, fmt.Sprintf("%014x", post.Nonce))
 	}
 	j.Next.Deadline, j.Next.Capacity, j.Next.Chance = milliseconds(r.Next.Deadline), r.Next.Capacity, r.Next.Chance
 	for i, key := range r.Next.SealingKeys {
@@ -84,7 +85,8 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	}}
 	copy(round.Sum[:], j.Sum)
 	for i, text := range j.Posts {
-		round.Posts = append(round.Posts, Post{text, j.Nonces[i]})
+		nonce, _ := strconv.ParseUint(j.Nonces[i], 16, 56) // a bad one does not encode back
+		round.Posts = append(round.Posts, Post{text, nonce})
 	}
 	if err := cmp.Or(round.check(), round.checkTexts()); err != nil {
 		return err

@@ -29,6 +29,9 @@ const (
 	// MaxText is the length of the longest post, in bytes.
 	MaxText = 160
 
+	// MaxNonce is the largest nonce. A nonce has 56 bits.
+	MaxNonce = 1<<56 - 1
+
 	// Certain is the [Terms.Chance] at which every waiting post is sent.
 	Certain = 1 << 16
 )
@@ -40,7 +43,7 @@ const (
 // hold markup, terminal escapes and direction overrides.
 type Post struct {
 	Text  string
-	Nonce uint32
+	Nonce uint64 // at most MaxNonce
 }
 
 // CheckText returns an error unless text is 1 to [MaxText] bytes of UTF-8.

@@ -222,14 +222,14 @@ func TestJSONShowsOnlyWhatWasSigned(t *testing.T) {
 	_, r := sample()
 	b, _ := json.Marshal(r)
 	for from, to := range map[string]string{
-		`"status":"published"`:  `"status":"aborted"`,
-		`"outcome":"published"`: `"outcome":""`,
-		`"signers":[1,3,4,6,7]`: `"signers":[1,2,3,4,5,6,7]`,
-		`"posts":[`:             `"posts":["a lie"],"Posts":[`,
-		`"count":5`:             `"count":5,"note":"endorsed"`,
-		`"nonces":[2,`:          `"nonces":[`,
-		`"version":1`:           `"version":2`,
-		`09:01:30Z`:             `09:01:30.0001Z`,
+		`"status":"published"`:        `"status":"aborted"`,
+		`"outcome":"published"`:       `"outcome":""`,
+		`"signers":[1,3,4,6,7]`:       `"signers":[1,2,3,4,5,6,7]`,
+		`"posts":[`:                   `"posts":["a lie"],"Posts":[`,
+		`"count":5`:                   `"count":5,"note":"endorsed"`,
+		`"nonces":["00000000000002",`: `"nonces":[`,
+		`"version":1`:                 `"version":2`,
+		`09:01:30Z`:                   `09:01:30.0001Z`,
 	} {
 		if !bytes.Contains(b, []byte(from)) {
 			t.Fatalf("no %s in %s", from, b)

@@ -149,7 +149,7 @@ func (f *forgery) victims() []int {
 func (f *forgery) post() table.Entry {
 	text := fmt.Sprintf("%s by attacker %d, round %d, no. %d", f.Kind, f.Index, f.scheme.Round, len(f.texts)+1)
 	f.texts = append(f.texts, text)
-	return f.scheme.Shape.NewEntry(record.Post{Text: text, Nonce: rand.Uint32()}, true, crand.Reader)
+	return f.scheme.Shape.NewEntry(record.Post{Text: text, Nonce: uint64(rand.Uint32())}, true, crand.Reader)
 }
 
 // noise returns a table of random words, the same for all of a gang.

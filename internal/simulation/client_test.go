@@ -101,7 +101,7 @@ func (c *client) draft(s submission.Scheme) *upload {
 
 func (u *upload) write(text string) {
 	w := u.client.w
-	u.post = record.Post{Text: text, Nonce: w.Uint32()}
+	u.post = record.Post{Text: text, Nonce: uint64(w.Uint32())}
 	u.entry = u.Scheme.Shape.NewEntry(u.post, true, w.bytes)
 }
 

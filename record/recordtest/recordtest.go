@@ -30,7 +30,7 @@ func (l *Log) Record(texts ...string) record.Record {
 		Next:    record.Terms{Deadline: closed.Add(2 * fed.Period), Capacity: fed.Capacity, Chance: record.Certain},
 	}
 	for i, text := range texts {
-		r.Posts = append(r.Posts, record.Post{Text: text, Nonce: uint32(i + 1)})
+		r.Posts = append(r.Posts, record.Post{Text: text, Nonce: uint64(i + 1)})
 	}
 	record.Sort(r.Posts)
 	return r

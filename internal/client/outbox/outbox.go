@@ -39,7 +39,7 @@ func (p *Post) setIf(when int, q *Post) {
 	p.ID ^= (p.ID ^ q.ID) & mask
 	p.round ^= (p.round ^ q.round) & mask
 	p.sent ^= (p.sent ^ q.sent) & uint8(mask)
-	p.Nonce ^= (p.Nonce ^ q.Nonce) & uint32(mask)
+	p.Nonce ^= (p.Nonce ^ q.Nonce) & mask
 	p.Length ^= (p.Length ^ q.Length) & uint8(mask)
 	subtle.ConstantTimeCopy(when, p.Text[:], q.Text[:])
 }
@@ -94,7 +94,7 @@ func (o *Outbox) Add(id uint64, text string) error {
 // the post to send in it, or the zero Post. The chance must come from that
 // round's own terms; draw and nonce are fresh random numbers. The outbox must be
 // on disk again before the header leaves.
-func (o *Outbox) Take(round uint64, chance uint32, draw uint16, nonce uint32) (taken Post) {
+func (o *Outbox) Take(round uint64, chance uint32, draw uint16, nonce uint64) (taken Post) {
 	if round < o.unused {
 		panic("outbox: a second header for one round")
 	}
@@ -146,14 +146,14 @@ func (o *Outbox) Settle(r *record.Record) (id uint64, published bool) {
 // in returns 1 if posts has p's text and nonce, and 0 if not. It reads them all.
 func (p *Post) in(posts []record.Post) (listed int) {
 	for _, q := range posts {
-		listed |= equal(uint64(q.Nonce), uint64(p.Nonce)) & equal(uint64(len(q.Text)), uint64(p.Length)) &
+		listed |= equal(q.Nonce, p.Nonce) & equal(uint64(len(q.Text)), uint64(p.Length)) &
 			subtle.ConstantTimeCompare([]byte(q.Text), p.Text[:len(q.Text)])
 	}
 	return listed
 }
 
 const (
-	slotSize = 8 + 1 + 8 + 4 + 1 + record.MaxText
+	slotSize = 8 + 1 + 8 + 8 + 1 + record.MaxText
 
 	// ImageSize is the length of every image.
 	ImageSize = 8 + Slots*slotSize
@@ -168,7 +168,7 @@ func (o *Outbox) Image() []byte {
 		b.AddUint64(p.ID)
 		b.AddUint8(p.sent)
 		b.AddUint64(p.round)
-		b.AddUint32(p.Nonce)
+		b.AddUint64(p.Nonce)
 		b.AddUint8(p.Length)
 		b.AddBytes(p.Text[:])
 	}
@@ -184,7 +184,7 @@ func Parse(image []byte) (*Outbox, error) {
 	}
 	for i := range o.slots {
 		var p Post
-		if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint32(&p.Nonce) ||
+		if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.Nonce) ||
 			!s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
 			return nil, malformed
 		}

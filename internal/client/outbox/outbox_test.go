@@ -25,7 +25,7 @@ func TestExactlyOnce(t *testing.T) {
 			for ; want+2 <= r.Number || prompt && want < r.Number; want++ {
 				box.Settle(&records[want])
 			}
-			p := box.Take(r.Number, chance, 1<<15, uint32(r.Number))
+			p := box.Take(r.Number, chance, 1<<15, r.Number)
 			image = box.Image()
 			for _, p := range box.Posts() {
 				queued[p.Post().Text] = true

@@ -21,7 +21,7 @@ type Entry struct {
 type Padded struct {
 	Length uint8
 	Text   [record.MaxText]byte // zeros after Length
-	Nonce  uint32
+	Nonce  uint64               // a whole table has room for the low 32 bits only
 }
 
 // Pad pads a post that has passed [record.CheckText]. Its time shows the length.
@@ -98,7 +98,7 @@ func pack(post record.Post) [TextWords]field.Word {
 func (p *Padded) pack() (words [TextWords]field.Word) {
 	b := [packedBytes]byte{p.Length}
 	copy(b[1:], p.Text[:])
-	binary.BigEndian.PutUint32(b[nonceOffset:], p.Nonce)
+	binary.BigEndian.PutUint32(b[nonceOffset:], uint32(p.Nonce))
 	for i, octet := range b {
 		word, shift := 8*i/wordBits, 8*i%wordBits
 		words[word] |= field.Word(octet) << shift & (1<<wordBits - 1)
@@ -120,6 +120,6 @@ func unpack(words [TextWords]field.Word) (post record.Post, ok bool) {
 		}
 	}
 	length := min(int(b[0]), record.MaxText)
-	post = record.Post{Text: string(b[1 : 1+length]), Nonce: binary.BigEndian.Uint32(b[nonceOffset:])}
+	post = record.Post{Text: string(b[1 : 1+length]), Nonce: uint64(binary.BigEndian.Uint32(b[nonceOffset:]))}
 	return post, record.CheckText(post.Text) == nil && pack(post) == words
 }

@@ -38,7 +38,7 @@ func (r random) vector(n int) field.Vector {
 // honest returns n entries and their posts, the posts sorted.
 func honest(s Shape, n int, r random) (entries []Entry, posts []record.Post) {
 	for i := range n {
-		post := record.Post{Text: fmt.Sprint(i, strings.Repeat("é", r.IntN(78))), Nonce: r.Uint32()}
+		post := record.Post{Text: fmt.Sprint(i, strings.Repeat("é", r.IntN(78))), Nonce: uint64(r.Uint32())}
 		entries, posts = append(entries, s.NewEntry(post, true, r)), append(posts, post)
 	}
 	record.Sort(posts)
@@ -124,7 +124,7 @@ func TestCellsAreUniform(t *testing.T) {
 func TestEveryLengthSurvives(t *testing.T) {
 	for n := 1; n <= record.MaxText; n++ {
 		for _, letter := range []string{"\x00", "\x7f"} {
-			post := record.Post{Text: strings.Repeat(letter, n), Nonce: ^uint32(0)}
+			post := record.Post{Text: strings.Repeat(letter, n), Nonce: 1<<32 - 1}
 			if got, ok := unpack(pack(post)); !ok || got != post {
 				t.Fatalf("%q came back as %q", post.Text, got.Text)
 			}

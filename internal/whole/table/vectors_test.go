@@ -25,7 +25,7 @@ func newDecodeVector(width, posts, empty int) decodeVector {
 	s, stream := Shape{Width: width}, field.NewStream([32]byte{})
 	entries := make([]Entry, posts+empty)
 	for i := range posts {
-		entries[i].Text = pack(record.Post{Text: fmt.Sprint("post ", i), Nonce: uint32(i)})
+		entries[i].Text = pack(record.Post{Text: fmt.Sprint("post ", i), Nonce: uint64(i)})
 		for lane := range Lanes {
 			entries[i].Cells[lane] = 1 + stream.Word()%field.Word(width)
 		}

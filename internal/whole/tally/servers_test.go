@@ -55,7 +55,7 @@ func (w *world) honest(text string) *client {
 	w.clients++
 	c := &client{Draft: w.scheme.Draw(1_000_000 - w.clients)}
 	if text != "" {
-		c.post = &record.Post{Text: text, Nonce: w.clients}
+		c.post = &record.Post{Text: text, Nonce: uint64(w.clients)}
 		c.entry = w.scheme.Shape.NewEntry(*c.post, true, rand.Reader)
 	}
 	c.build()
