@@ -10,6 +10,7 @@
 package federation
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -35,8 +36,6 @@ const (
 	// Quorum is the number of servers that every decision needs.
 	Quorum = Size - Faulty
 
-	// MaxCapacity is the most posts that a round's table can be sized for.
-	MaxCapacity = 7000
 	// MaxName is the longest name of a federation, server or newsroom, in bytes.
 	MaxName = 64
 	// MaxNewsrooms is the most newsrooms that a federation can have.
@@ -53,8 +52,10 @@ type Federation struct {
 	Name   string
 	Period time.Duration // between two deadlines
 
-	// Capacity is the number of posts that the first rounds are sized for.
-	// With demand, it moves between QuietCapacity and Ceiling.
+	Tables Tables
+	// Capacity is the number of posts that the first rounds are sized for. With
+	// demand, a whole table moves between QuietCapacity and Ceiling. Factored
+	// tables have neither: they never shrink below their first size.
 	Capacity, QuietCapacity, Ceiling int
 	// MinCrowd is the fewest participants for which a round may be opened.
 	MinCrowd int
@@ -95,6 +96,7 @@ func (f *Federation) ID() [32]byte {
 	b.AddBytes([]byte("lanternwall/v1 federation"))
 	addString(b, f.Name)
 	b.AddUint64(uint64(f.Period.Milliseconds()))
+	addString(b, string(f.Tables))
 	for _, n := range []int{f.Capacity, f.QuietCapacity, f.Ceiling, f.MinCrowd} {
 		b.AddUint32(uint32(n))
 	}
@@ -134,17 +136,6 @@ func (f *Federation) Origin() string {
 	return "lanternwall/" + hex.EncodeToString(id[:])
 }
 
-// SetDefaults fills in QuietCapacity and Ceiling where they are zero: the
-// table never shrinks below Capacity, and grows to twice that.
-func (f *Federation) SetDefaults() {
-	if f.QuietCapacity == 0 {
-		f.QuietCapacity = f.Capacity
-	}
-	if f.Ceiling == 0 {
-		f.Ceiling = min(2*f.Capacity, MaxCapacity)
-	}
-}
-
 // Validate reports the first thing that keeps f from being run.
 func (f *Federation) Validate() error {
 	if err := CheckName(f.Name); err != nil {
@@ -153,18 +144,12 @@ func (f *Federation) Validate() error {
 	switch {
 	case f.Period < 100*time.Millisecond || f.Period > time.Hour || f.Period%time.Millisecond != 0:
 		return errors.New("the period must be whole milliseconds, from 100ms to 1h")
-	case f.Capacity < 1 || f.Capacity > MaxCapacity:
-		return fmt.Errorf("the capacity must be from 1 to %d", MaxCapacity)
-	case f.QuietCapacity < 1 || f.QuietCapacity > f.Capacity:
-		return errors.New("the quiet capacity must be from 1 to the capacity")
-	case f.Ceiling < f.Capacity || f.Ceiling > MaxCapacity:
-		return fmt.Errorf("the ceiling must be from the capacity to %d", MaxCapacity)
 	case f.MinCrowd < 1 || f.MinCrowd > MaxQuota:
 		return fmt.Errorf("the minimum crowd must be from 1 to %d", MaxQuota)
 	case len(f.Newsrooms) > MaxNewsrooms:
 		return fmt.Errorf("there can be at most %d newsrooms", MaxNewsrooms)
 	}
-	return f.validateMembers()
+	return cmp.Or(f.Tables.Validate(), f.validateTables(), f.validateMembers())
 }
 
 // validateMembers refuses a key that appears twice, which would let one

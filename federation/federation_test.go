@@ -23,7 +23,7 @@ var (
 )
 
 func example() *federationtest.Federation {
-	return federationtest.New(federationtest.Options{Seed: "federation", MinCrowd: 500})
+	return federationtest.New(federationtest.Options{Seed: "federation", Tables: federation.Whole, MinCrowd: 500})
 }
 
 func TestVectors(t *testing.T) {
@@ -102,6 +102,10 @@ func TestBadFiles(t *testing.T) {
 		{"\ncapacity = 1000", "\ncapacity = 0", "the capacity must"},
 		{"quiet_capacity = 1000", "quiet_capacity = 1001", "quiet capacity"},
 		{"ceiling = 2000", "ceiling = 999", "ceiling"},
+		{"tables = 'whole'", "tables = 'half'", "the tables must"},
+		{"tables = 'whole'", "", "the tables must"},
+		{"tables = 'whole'", "tables = 'factored'", "only whole tables"},
+		{"\ncapacity = 1000", "\ncapacity = 7001", "from 1 to 7000"},
 		{"'Server 2'", `"Server \u202e2"`, "server 2: the name"},
 		{"127.0.0.1:7431", "127.0.0.1", "server 3: the address"},
 		{"http://127.0.0.1:7444", "javascript:alert(1)", "server 4: the URL"},
@@ -113,6 +117,18 @@ func TestBadFiles(t *testing.T) {
 		if _, err := federation.Parse([]byte(strings.Replace(good, c.old, c.new, 1))); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q: got %v, want %q", c.new, err, c.want)
 		}
+	}
+}
+
+func TestFactoredTablesCarryThreeTimesTheCapacity(t *testing.T) {
+	for capacity, want := range map[int]int{1: 2048, 2048: 2048, 2049: 4096, 32768: 32768} {
+		made := federationtest.New(federationtest.Options{Tables: federation.Factored, Capacity: capacity})
+		if f := must.Get(federation.Parse(made.Marshal())); f.ID() != made.ID() || f.LeastWidth() != want {
+			t.Errorf("capacity %d: width %d, want %d, from\n%s", capacity, f.LeastWidth(), want, made.Marshal())
+		}
+	}
+	if _, err := federationtest.Make(federationtest.Options{Tables: federation.Factored, Capacity: 32769}); err == nil {
+		t.Error("a capacity was accepted that the widest table cannot carry three times")
 	}
 }
 

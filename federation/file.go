@@ -28,9 +28,10 @@ const (
 type federationFile struct {
 	Name          string         `toml:"name"`
 	Period        string         `toml:"period"`
+	Tables        Tables         `toml:"tables"`
 	Capacity      int            `toml:"capacity"`
-	QuietCapacity int            `toml:"quiet_capacity"`
-	Ceiling       int            `toml:"ceiling"`
+	QuietCapacity int            `toml:"quiet_capacity,omitempty"`
+	Ceiling       int            `toml:"ceiling,omitempty"`
 	MinCrowd      int            `toml:"min_crowd"`
 	Servers       []serverFile   `toml:"server"`
 	Newsrooms     []newsroomFile `toml:"newsroom,omitempty"`
@@ -112,10 +113,14 @@ func Parse(data []byte) (*Federation, error) {
 	if err != nil {
 		return nil, errors.New("the period must be a duration, like 30s")
 	}
+	// A file names its tables, so that its meaning does not hang on a default.
+	if err := file.Tables.Validate(); err != nil {
+		return nil, err
+	}
 	if len(file.Servers) != Size {
 		return nil, fmt.Errorf("it lists %d servers, not %d", len(file.Servers), Size)
 	}
-	f := &Federation{Name: file.Name, Period: period, Capacity: file.Capacity,
+	f := &Federation{Name: file.Name, Period: period, Tables: file.Tables, Capacity: file.Capacity,
 		QuietCapacity: file.QuietCapacity, Ceiling: file.Ceiling, MinCrowd: file.MinCrowd}
 	for i, s := range file.Servers {
 		f.Servers[i] = s.server()
@@ -132,7 +137,7 @@ func Parse(data []byte) (*Federation, error) {
 
 // Marshal returns the contents of federation.toml.
 func (f *Federation) Marshal() []byte {
-	file := federationFile{Name: f.Name, Period: f.Period.String(), Capacity: f.Capacity,
+	file := federationFile{Name: f.Name, Period: f.Period.String(), Tables: f.Tables, Capacity: f.Capacity,
 		QuietCapacity: f.QuietCapacity, Ceiling: f.Ceiling, MinCrowd: f.MinCrowd}
 	for _, s := range f.Servers {
 		file.Servers = append(file.Servers, s.file())

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwall/lanternwall/drill/keeper"
 	"github.com/lanternwall/lanternwall/drill/report"
 	"github.com/lanternwall/lanternwall/drill/run"
-	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
 func drillCommand() *cobra.Command {
@@ -27,7 +26,7 @@ func drillCommand() *cobra.Command {
 			"was broken. Its subcommands, with swarm and merge, do the same on many machines.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(c *cobra.Command, args []string) error {
-			w, err := workload.Load(args[0])
+			w, err := loadWorkload(c, args[0])
 			if err != nil {
 				return err
 			}
@@ -42,6 +41,7 @@ func drillCommand() *cobra.Command {
 			return judge(c, result, out)
 		},
 	}
+	tablesFlag(c)
 	requiredFolder(c, &out, "out", "the folder for the history and the report")
 	c.AddCommand(prepareCommand(), keepCommand(), watchCommand(), bentCommand())
 	return c
@@ -80,8 +80,8 @@ func prepareCommand() *cobra.Command {
 		Use:   "prepare WORKLOAD.json --run DIR --hosts A,B,C,D,E,F,G",
 		Short: "Write the keys and files of a drill on many machines",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			w, err := workload.Load(args[0])
+		RunE: func(c *cobra.Command, args []string) error {
+			w, err := loadWorkload(c, args[0])
 			if err != nil {
 				return err
 			}
@@ -92,6 +92,7 @@ func prepareCommand() *cobra.Command {
 			return run.Prepare(dir, w, setup)
 		},
 	}
+	tablesFlag(c)
 	requiredFolder(c, &dir, "run", "the folder to write, and then copy to every machine")
 	c.Flags().StringSliceVar(&hosts, "hosts", nil, "the machines of servers 1 to 7")
 	c.Flags().IntVar(&setup.Addresses.BasePort, "port", 7400, "the first of 256 ports to use")

@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/drill"
-	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
 func mergeCommand() *cobra.Command {
@@ -16,7 +15,7 @@ func mergeCommand() *cobra.Command {
 			"folders, checks them against every promise, and writes the history and the report.",
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(c *cobra.Command, args []string) error {
-			w, err := workload.Load(args[0])
+			w, err := loadWorkload(c, args[0])
 			if err != nil {
 				return err
 			}
@@ -27,6 +26,7 @@ func mergeCommand() *cobra.Command {
 			return judge(c, result, out)
 		},
 	}
+	tablesFlag(c)
 	requiredFolder(c, &out, "out", "the folder for the history and the report")
 	return c
 }

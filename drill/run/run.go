@@ -55,7 +55,7 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 	setup.Ready = cmp.Or(setup.Ready, w.Crowd())
 	r := &Run{Setup: setup, Workload: w}
 	net, err := localnet.Create(dir, localnet.Plan{
-		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Capacity: w.Capacity,
+		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Tables: w.Tables, Capacity: w.Capacity,
 			QuietCapacity: w.QuietCapacity, MinCrowd: w.MinCrowd},
 		Addresses: setup.Addresses,
 		Adjust:    func(n int, settings *server.Settings) { r.reroute(n, settings) },

@@ -12,30 +12,33 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // A Workload says what the clients and the servers go through.
 type Workload struct {
-	Name          string   `json:"name"`
-	About         string   `json:"about"`
-	Seed          int64    `json:"seed"`
-	Clients       int      `json:"clients"`
-	Capacity      int      `json:"capacity"`
-	PeriodS       float64  `json:"period_s"`
-	QuietCapacity int      `json:"quiet_capacity"`
-	MinCrowd      int      `json:"min_crowd"`
-	Posts         []int    `json:"posts"`
-	Arrival       string   `json:"arrival"`
-	Skew          float64  `json:"skew"`
-	Texts         string   `json:"texts"`
-	Dropout       float64  `json:"dropout"`
-	Churn         float64  `json:"churn"`
-	Slow          Slow     `json:"slow"`
-	Thin          Thin     `json:"thin"`
-	RTTMillis     float64  `json:"rtt_ms"`
-	Attacks       []Attack `json:"attacks"`
-	Faults        []Fault  `json:"faults"`
-	Drain         int      `json:"drain"`
+	Name          string            `json:"name"`
+	About         string            `json:"about"`
+	Seed          int64             `json:"seed"`
+	Clients       int               `json:"clients"`
+	Tables        federation.Tables `json:"tables"`
+	Capacity      int               `json:"capacity"`
+	PeriodS       float64           `json:"period_s"`
+	QuietCapacity int               `json:"quiet_capacity"`
+	MinCrowd      int               `json:"min_crowd"`
+	Posts         []int             `json:"posts"`
+	Arrival       string            `json:"arrival"`
+	Skew          float64           `json:"skew"`
+	Texts         string            `json:"texts"`
+	Dropout       float64           `json:"dropout"`
+	Churn         float64           `json:"churn"`
+	Slow          Slow              `json:"slow"`
+	Thin          Thin              `json:"thin"`
+	RTTMillis     float64           `json:"rtt_ms"`
+	Attacks       []Attack          `json:"attacks"`
+	Faults        []Fault           `json:"faults"`
+	Drain         int               `json:"drain"`
 }
 
 // Slow puts a share of the clients on a thin uplink.
@@ -98,7 +101,7 @@ func Parse(data []byte) (*Workload, error) {
 	if err := json.Unmarshal(data, &given); err != nil {
 		return nil, err
 	}
-	w := &Workload{Capacity: 1000, PeriodS: 30, Arrival: "spread", Texts: "mixed", Drain: 10}
+	w := &Workload{Tables: federation.DefaultTables, Capacity: 1000, PeriodS: 30, Arrival: "spread", Texts: "mixed", Drain: 10}
 	strict := json.NewDecoder(bytes.NewReader(data))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode(w); err != nil {
@@ -125,6 +128,7 @@ func (w *Workload) validate() error {
 	}
 	share := func(x float64) bool { return 0 <= x && x <= 1 }
 	need(w.Clients > 0, `"clients" must be at least 1`)
+	need(w.Tables.Validate() == nil, `"tables" must be "factored" or "whole"`)
 	need(w.Capacity > 0, `"capacity" must be at least 1`)
 	need(w.PeriodS > 0, `"period_s" must be positive`)
 	need(0 < w.QuietCapacity && w.QuietCapacity <= w.Capacity, `"quiet_capacity" must be between 1 and "capacity"`)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/record"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // with returns a small workload in which the given fields are replaced.
@@ -29,7 +31,7 @@ func parse(t *testing.T, fields string) *Workload {
 }
 
 func TestDefaults(t *testing.T) {
-	want := &Workload{Name: "x", Seed: 1, Clients: 1000, Posts: []int{300, 0, 900}, Capacity: 1000, PeriodS: 30,
+	want := &Workload{Name: "x", Tables: federation.DefaultTables, Seed: 1, Clients: 1000, Posts: []int{300, 0, 900}, Capacity: 1000, PeriodS: 30,
 		QuietCapacity: 1000, MinCrowd: 500, Arrival: "spread", Texts: "mixed", Drain: 10}
 	if got := parse(t, `"name": "x"`); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
@@ -49,6 +51,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		`"dropout": 1.5`:         "dropout",
 		`"arrival": "late"`:      "arrival",
 		`"slow": {"share": 0.1}`: "kbit_s",
+		`"tables": "half"`:       "tables",
 		`"quiet_capacity": 2000`: "quiet_capacity",
 		`"attacks": [{"period": 1, "clients": 1, "kind": "bribe"}]`: "bribe",
 		`"faults": [{"period": 1, "servers": [8], "kind": "kill"}]`: "servers",

@@ -15,9 +15,10 @@ import (
 // Options describes a federation. Every field has a default.
 type Options struct {
 	Name                             string
-	Period                           time.Duration // 30 s
-	Capacity, QuietCapacity, Ceiling int           // 1,000, and the federation's defaults
-	MinCrowd                         int           // 1
+	Period                           time.Duration     // 30 s
+	Tables                           federation.Tables // as for a new federation
+	Capacity, QuietCapacity, Ceiling int               // 1,000, and the federation's defaults; factored tables use only the first
+	MinCrowd                         int               // 1
 
 	// Addresses that are left empty get ports on loopback, with no check that
 	// they are free.
@@ -50,8 +51,11 @@ func New(o Options) *Federation {
 func Make(o Options) (*Federation, error) {
 	f := &Federation{NewsroomKey: o.key("newsroom", 1), Federation: &federation.Federation{
 		Name: cmp.Or(o.Name, "Test federation"), Period: cmp.Or(o.Period, 30*time.Second), Capacity: cmp.Or(o.Capacity, 1000),
-		QuietCapacity: o.QuietCapacity, Ceiling: o.Ceiling, MinCrowd: cmp.Or(o.MinCrowd, 1),
+		Tables: cmp.Or(o.Tables, federation.DefaultTables), MinCrowd: cmp.Or(o.MinCrowd, 1),
 	}}
+	if f.Tables == federation.Whole {
+		f.QuietCapacity, f.Ceiling = o.QuietCapacity, o.Ceiling
+	}
 	f.SetDefaults()
 	f.Newsrooms = []federation.Newsroom{{
 		Name: "Test newsroom", Key: f.NewsroomKey.Public().(ed25519.PublicKey), Quota: federation.MaxQuota,

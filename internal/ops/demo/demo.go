@@ -25,6 +25,7 @@ import (
 type Options struct {
 	Dir     string
 	Period  time.Duration
+	Tables  federation.Tables
 	Crowd   int    // cover clients
 	Program string // the lanternwall executable
 	Command string // how the person runs it, for the hints
@@ -79,7 +80,7 @@ func Run(ctx context.Context, o Options) error {
 
 	d := &demo{Options: o}
 	d.net, err = localnet.Create(filepath.Join(o.Dir, serversDir), localnet.Plan{Addresses: ports, Rules: federation.Federation{
-		Name: "Lanternwall demo", Period: o.Period, Capacity: capacity, MinCrowd: minCrowd,
+		Name: "Lanternwall demo", Period: o.Period, Tables: o.Tables, Capacity: capacity, MinCrowd: minCrowd,
 	}})
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ type Net struct {
 // servers' home folders into dir.
 func Create(dir string, p Plan) (*Net, error) {
 	r, a := p.Rules, p.Addresses
-	options := federationtest.Options{Name: r.Name, Period: r.Period, Capacity: r.Capacity,
+	options := federationtest.Options{Name: r.Name, Period: r.Period, Tables: r.Tables, Capacity: r.Capacity,
 		QuietCapacity: r.QuietCapacity, Ceiling: r.Ceiling, MinCrowd: r.MinCrowd}
 	for n := 1; n <= federation.Size; n++ {
 		options.Addresses[n-1] = federationtest.Addresses{

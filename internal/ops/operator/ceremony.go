@@ -172,7 +172,11 @@ func Accept(home string, f *federation.Federation, fingerprint string) (int, err
 func Describe(out io.Writer, f *federation.Federation) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n", f.Name, f.Period, f.MinCrowd)
-	fmt.Fprintf(w, "Tables are made for %d posts: %d when it is quiet, and at most %d.\n", f.Capacity, f.QuietCapacity, f.Ceiling)
+	if f.Tables == federation.Whole {
+		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n", f.Capacity, f.QuietCapacity, f.Ceiling)
+	} else {
+		fmt.Fprintf(w, "Tables are factored, and made for %d posts. They carry %d, and grow with demand.\n", f.Capacity, federation.PostsPerWidth*f.LeastWidth())
+	}
 	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tBULLETIN\n")
 	for i, s := range f.Servers {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", i+1, s.Name, s.ClientAddress, s.URL)

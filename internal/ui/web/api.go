@@ -111,10 +111,11 @@ func (s *site) info(*http.Request) (reply, error) {
 		Fingerprint string   `json:"fingerprint"`
 		Origin      string   `json:"origin"`
 		Period      int64    `json:"period_ms"`
+		Tables      string   `json:"tables"`
 		Quorum      int      `json:"quorum"`
 		Servers     []server `json:"servers"`
 		Rounds      uint64   `json:"rounds"`
-	}{1, s.fed.Name, s.fed.Fingerprint(), s.fed.Origin(), s.fed.Period.Milliseconds(), federation.Quorum, servers, s.source.Next()})
+	}{1, s.fed.Name, s.fed.Fingerprint(), s.fed.Origin(), s.fed.Period.Milliseconds(), string(s.fed.Tables), federation.Quorum, servers, s.source.Next()})
 }
 
 func jsonReply(cache string, value any) (reply, error) {

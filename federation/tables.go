@@ -1,0 +1,90 @@
+package federation
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Tables says how a federation's clients send their tables.
+type Tables string
+
+const (
+	// Factored tables are sent as two short factors, which the servers multiply.
+	Factored Tables = "factored"
+	// Whole tables are sent cell by cell.
+	Whole Tables = "whole"
+
+	// DefaultTables is the kind that a new federation gets unless it asks for one.
+	DefaultTables = Whole
+)
+
+const (
+	// MaxCapacity is the most posts that a whole table can be sized for.
+	MaxCapacity = 7000
+
+	// MinWidth and MaxWidth bound the number of cells in each lane of a
+	// factored table. It is always a power of two.
+	MinWidth, MaxWidth = 2048, 32768
+	// PostsPerWidth times a factored table's width is its limit: the most posts
+	// that it is sure to carry.
+	PostsPerWidth = 3
+)
+
+// Validate returns an error unless t is one of the two kinds.
+func (t Tables) Validate() error {
+	if t != Factored && t != Whole {
+		return fmt.Errorf("the tables must be %q or %q", Factored, Whole)
+	}
+	return nil
+}
+
+// SetDefaults fills in the rules about tables that are zero. A whole table then
+// never shrinks below Capacity, and grows to twice that.
+func (f *Federation) SetDefaults() {
+	if f.Tables == "" {
+		f.Tables = DefaultTables
+	}
+	if f.Tables != Whole {
+		return
+	}
+	if f.QuietCapacity == 0 {
+		f.QuietCapacity = f.Capacity
+	}
+	if f.Ceiling == 0 {
+		f.Ceiling = min(2*f.Capacity, MaxCapacity)
+	}
+}
+
+func (f *Federation) validateTables() error {
+	most := MaxCapacity
+	if f.Tables == Factored {
+		most = MaxWidth
+	}
+	switch {
+	case f.Capacity < 1 || f.Capacity > most:
+		return fmt.Errorf("the capacity must be from 1 to %d", most)
+	case f.Tables != Whole:
+		if f.QuietCapacity != 0 || f.Ceiling != 0 {
+			return errors.New("only whole tables have a quiet capacity and a ceiling: leave them out")
+		}
+	case f.QuietCapacity < 1 || f.QuietCapacity > f.Capacity:
+		return errors.New("the quiet capacity must be from 1 to the capacity")
+	case f.Ceiling < f.Capacity || f.Ceiling > most:
+		return fmt.Errorf("the ceiling must be from the capacity to %d", most)
+	}
+	return nil
+}
+
+// LeastWidth returns the narrowest factored table that f uses. Its limit is at
+// least three times the capacity.
+func (f *Federation) LeastWidth() int { return WidthFor(3 * f.Capacity) }
+
+// WidthFor returns the narrowest factored table whose limit is at least posts,
+// or the widest if there is none.
+func WidthFor(posts int) int {
+	width := MinWidth
+	for width < MaxWidth && PostsPerWidth*width < posts {
+		width *= 2
+	}
+	return width
+}
