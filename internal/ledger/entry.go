@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -26,7 +27,7 @@ const (
 type Entry interface {
 	kind() uint8
 	// walk writes the entry, or reads one of its type, and returns it.
-	walk(*coder) Entry
+	walk(*coder.Coder) Entry
 	// check returns an error unless the entry would change the ledger. It
 	// changes nothing itself.
 	check(l *Ledger, from int) error
@@ -88,53 +89,53 @@ func (SealingKey) kind() uint8 { return 6 }
 func (Enrol) kind() uint8      { return 7 }
 func (Motion) kind() uint8     { return 8 }
 
-func (e Close) walk(c *coder) Entry     { number(c, &e.Round, 8); return e }
-func (e GiveUp) walk(c *coder) Entry    { number(c, &e.Round, 8); return e }
-func (e Published) walk(c *coder) Entry { number(c, &e.Round, 8); return e }
+func (e Close) walk(c *coder.Coder) Entry     { coder.Number(c, &e.Round, 8); return e }
+func (e GiveUp) walk(c *coder.Coder) Entry    { coder.Number(c, &e.Round, 8); return e }
+func (e Published) walk(c *coder.Coder) Entry { coder.Number(c, &e.Round, 8); return e }
 
-func (e Holdings) walk(c *coder) Entry {
-	number(c, &e.Round, 8)
-	list(c, &e.Members, MaxHoldings, c.member)
+func (e Holdings) walk(c *coder.Coder) Entry {
+	coder.Number(c, &e.Round, 8)
+	walkMembers(c, &e.Members, MaxHoldings)
 	return e
 }
 
-func (e Vote) walk(c *coder) Entry {
-	number(c, &e.Round, 8)
-	c.verdict(&e.Verdict)
-	c.require(e.Verdict.Outcome != record.Opening && e.Verdict.Outcome != record.GaveUp) // the ledger's own
+func (e Vote) walk(c *coder.Coder) Entry {
+	coder.Number(c, &e.Round, 8)
+	walkVerdict(c, &e.Verdict)
+	c.Require(e.Verdict.Outcome != record.Opening && e.Verdict.Outcome != record.GaveUp) // the ledger's own
 	return e
 }
 
-func (e SealingKey) walk(c *coder) Entry {
-	number(c, &e.Serial, 8)
-	c.bytes(&e.Key, MaxSealingKey)
-	c.require(len(e.Key) > 0)
+func (e SealingKey) walk(c *coder.Coder) Entry {
+	coder.Number(c, &e.Serial, 8)
+	c.Bytes(&e.Key, MaxSealingKey)
+	c.Require(len(e.Key) > 0)
 	return e
 }
 
-func (e Enrol) walk(c *coder) Entry {
-	list(c, &e.Enrolments, MaxEnrolments, func(p *federation.Enrolment) {
-		if !c.reading {
-			c.fixed(p.Bytes())
+func (e Enrol) walk(c *coder.Coder) Entry {
+	coder.List(c, &e.Enrolments, MaxEnrolments, 1, func(p *federation.Enrolment) {
+		if !c.Reading() {
+			c.Fixed(p.Bytes())
 			return
 		}
 		var b [federation.EnrolmentSize]byte
 		var err error
-		c.fixed(b[:])
+		c.Fixed(b[:])
 		*p, err = federation.ParseEnrolment(b[:])
-		c.require(err == nil)
+		c.Require(err == nil)
 	})
 	return e
 }
 
-func (e Motion) walk(c *coder) Entry {
-	c.bytes((*[]byte)(&e.Newsroom), ed25519.PublicKeySize)
-	c.string(&e.Name, federation.MaxName)
-	number(c, &e.Quota, 4)
-	c.bool(&e.Suspended)
-	number(c, &e.Version, 8)
-	c.time(&e.Expires)
-	c.require(e.newsroom().Validate() == nil)
+func (e Motion) walk(c *coder.Coder) Entry {
+	c.Bytes((*[]byte)(&e.Newsroom), ed25519.PublicKeySize)
+	c.String(&e.Name, federation.MaxName)
+	coder.Number(c, &e.Quota, 4)
+	c.Bool(&e.Suspended)
+	coder.Number(c, &e.Version, 8)
+	c.Time(&e.Expires)
+	c.Require(e.newsroom().Validate() == nil)
 	return e
 }
 
@@ -152,9 +153,8 @@ func Sign(fed *federation.Federation, key *federation.ServerKey, e Entry) []byte
 	if err != nil {
 		panic(err)
 	}
-	c := &coder{out: []byte{version, uint8(from), e.kind()}}
-	e.walk(c)
-	return append(c.out, ed25519.Sign(key.Identity, signedBytes(fed, c.out))...)
+	body := coder.Append([]byte{version, uint8(from), e.kind()}, func(c *coder.Coder) { e.walk(c) })
+	return append(body, ed25519.Sign(key.Identity, signedBytes(fed, body))...)
 }
 
 // signedBytes hashes the body first: SHA-256 is in hardware where Ed25519's
@@ -184,9 +184,8 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 	if !ed25519.Verify(fed.Server(from).Identity, signedBytes(fed, body), signature) {
 		return Signed{}, errors.New("the entry is not signed by a server of this federation")
 	}
-	c := reader(body[3:])
-	e := kinds[kind].walk(c)
-	if !c.done() {
+	var e Entry
+	if !coder.Parse(body[3:], func(c *coder.Coder) { e = kinds[kind].walk(c) }) {
 		return Signed{}, errMalformed
 	}
 	return Signed{from, e}, nil

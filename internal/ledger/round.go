@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -123,10 +124,9 @@ func (e Vote) check(l *Ledger, from int) error {
 
 func (e Vote) apply(l *Ledger, from int) {
 	id := l.fed.ID()
-	c := &coder{out: append([]byte("lanternwall/v1 ledger ballot"), id[:]...)}
-	e.walk(c)
+	ballot := coder.Append(append([]byte("lanternwall/v1 ledger ballot"), id[:]...), func(c *coder.Coder) { e.walk(c) })
 	r := l.auditing(e.Round)
-	r.ballots[from-1] = sha256.Sum256(c.out)
+	r.ballots[from-1] = sha256.Sum256(ballot)
 	var alike set
 	for i, ballot := range r.ballots {
 		if ballot == r.ballots[from-1] {

@@ -10,141 +10,139 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
-	c := &coder{out: make([]byte, 0, 64<<10+128*len(l.clients))}
-	l.walk(c)
-	return c.out
+	return coder.Append(make([]byte, 0, 64<<10+128*len(l.clients)), l.walk)
 }
 
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
 // crash the ledger, but cannot tell a false one: that takes three servers' word.
 func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
 	l := &Ledger{fed: fed}
-	c := reader(snapshot)
-	if l.walk(c); !c.done() || !l.reindex() {
+	if !coder.Parse(snapshot, l.walk) || !l.reindex() {
 		return nil, errors.New("the ledger's snapshot is damaged, or of another federation or version")
 	}
 	return l, nil
 }
 
-func (l *Ledger) walk(c *coder) {
+func (l *Ledger) walk(c *coder.Coder) {
 	v, id := uint8(version), l.fed.ID()
-	number(c, &v, 1)
-	c.fixed(id[:])
-	c.require(v == version && id == l.fed.ID())
-	c.time(&l.now)
+	coder.Number(c, &v, 1)
+	c.Fixed(id[:])
+	c.Require(v == version && id == l.fed.ID())
+	c.Time(&l.now)
 	for i := range l.servers {
 		l.servers[i].walk(c)
 	}
-	list(c, &l.newsrooms, federation.MaxNewsrooms, func(n *Newsroom) {
-		c.bytes((*[]byte)(&n.Key), ed25519.PublicKeySize)
-		c.string(&n.Name, federation.MaxName)
-		number(c, &n.Quota, 4)
-		c.bool(&n.Suspended)
-		number(c, &n.Version, 8)
-		c.require(n.Validate() == nil)
+	coder.List(c, &l.newsrooms, federation.MaxNewsrooms, 1, func(n *Newsroom) {
+		c.Bytes((*[]byte)(&n.Key), ed25519.PublicKeySize)
+		c.String(&n.Name, federation.MaxName)
+		coder.Number(c, &n.Quota, 4)
+		c.Bool(&n.Suspended)
+		coder.Number(c, &n.Version, 8)
+		c.Require(n.Validate() == nil)
 	})
-	list(c, &l.clients, MaxClients, func(k *client) {
-		c.fixed(k.key[:])
-		number(c, &k.newsroom, 2)
-		number(c, &k.serial, 4)
-		c.bool(&k.excluded)
-		c.require(int(k.newsroom) < len(l.newsrooms))
+	coder.List(c, &l.clients, MaxClients, 1, func(k *client) {
+		c.Fixed(k.key[:])
+		coder.Number(c, &k.newsroom, 2)
+		coder.Number(c, &k.serial, 4)
+		c.Bool(&k.excluded)
+		c.Require(int(k.newsroom) < len(l.newsrooms))
 	})
-	number(c, &l.demand, 4)
-	c.require(0 <= l.demand && l.demand <= MaxClients)
+	coder.Number(c, &l.demand, 4)
+	c.Require(0 <= l.demand && l.demand <= MaxClients)
 	l.walkRounds(c)
 }
 
-func (s *server) walk(c *coder) {
-	c.bytes(&s.key, MaxSealingKey)
-	number(c, &s.keySerial, 8)
-	number(c, &s.keyRound, 8)
-	number(c, &s.published, 8)
-	list(c, &s.motions, maxMotions, func(p *Motion) {
-		if m := p.walk(c).(Motion); c.reading {
+func (s *server) walk(c *coder.Coder) {
+	c.Bytes(&s.key, MaxSealingKey)
+	coder.Number(c, &s.keySerial, 8)
+	coder.Number(c, &s.keyRound, 8)
+	coder.Number(c, &s.published, 8)
+	coder.List(c, &s.motions, maxMotions, 1, func(p *Motion) {
+		if m := p.walk(c).(Motion); c.Reading() {
 			*p = m
 		}
 	})
-	number(c, &s.spent.keys, 1)
-	number(c, &s.spent.motions, 1)
-	c.bool(&s.spent.forged)
+	coder.Number(c, &s.spent.keys, 1)
+	coder.Number(c, &s.spent.motions, 1)
+	c.Bool(&s.spent.forged)
 }
 
-func (l *Ledger) walkRounds(c *coder) {
-	number(c, &l.first, 8)
-	number(c, &l.closed, 1)
-	length(c, &l.rounds, maxUnpublished+2)
-	c.require(l.first < 1<<63 && len(l.rounds) != 1 && l.decided() <= l.closed && l.closed <= min(len(l.rounds), maxUnpublished))
+func (l *Ledger) walkRounds(c *coder.Coder) {
+	coder.Number(c, &l.first, 8)
+	coder.Number(c, &l.closed, 1)
+	coder.Length(c, &l.rounds, maxUnpublished+2, 1)
+	c.Require(l.first < 1<<63 && len(l.rounds) != 1 && l.decided() <= l.closed && l.closed <= min(len(l.rounds), maxUnpublished))
 	for i := range l.rounds {
-		if c.reading {
+		if c.Reading() {
 			l.rounds[i] = new(round)
 		}
 		r := l.rounds[i]
 		walkTerms(c, &r.terms)
-		list(c, &r.buckets, MaxClients, func(b *[]receipt.Member) {
-			list(c, b, receipt.MaxMembers, c.member)
-			c.require(len(*b) > 0)
+		coder.List(c, &r.buckets, MaxClients, 1, func(b *[]receipt.Member) {
+			walkMembers(c, b, receipt.MaxMembers)
+			c.Require(len(*b) > 0)
 		})
 		switch {
 		case i < l.decided():
-			c.time(&r.closedAt)
-			c.time(&r.decidedAt)
-			walkVerdict(c, &r.verdict)
-			c.require(r.verdict != nil)
+			c.Time(&r.closedAt)
+			c.Time(&r.decidedAt)
+			walkOptionalVerdict(c, &r.verdict)
+			c.Require(r.verdict != nil)
 		case i < l.closed:
-			c.time(&r.closedAt)
-			number(c, &r.giveUps, 1)
+			c.Time(&r.closedAt)
+			coder.Number(c, &r.giveUps, 1)
 			for k := range r.ballots {
-				c.fixed(r.ballots[k][:])
+				c.Fixed(r.ballots[k][:])
 			}
-			walkVerdict(c, &r.agreed)
+			walkOptionalVerdict(c, &r.agreed)
 		default:
-			number(c, &r.closes, 1)
+			coder.Number(c, &r.closes, 1)
 			r.admission.walk(c)
 		}
 	}
 }
 
-func walkTerms(c *coder, t *record.Terms) {
-	c.time(&t.Deadline)
-	number(c, &t.Capacity, 2)
-	number(c, &t.Chance, 4)
+func walkTerms(c *coder.Coder, t *record.Terms) {
+	c.Time(&t.Deadline)
+	coder.Number(c, &t.Capacity, 2)
+	coder.Number(c, &t.Chance, 4)
 	for i := range t.SealingKeys {
-		c.bytes(&t.SealingKeys[i], MaxSealingKey)
+		c.Bytes(&t.SealingKeys[i], MaxSealingKey)
 	}
 }
 
-func walkVerdict(c *coder, p **record.Verdict) {
+func walkOptionalVerdict(c *coder.Coder, p **record.Verdict) {
 	present := *p != nil
-	if c.bool(&present); !present {
+	if c.Bool(&present); !present {
 		return
 	}
-	if c.reading {
+	if c.Reading() {
 		*p = new(record.Verdict)
 	}
-	c.verdict(*p)
+	walkVerdict(c, *p)
 }
 
-func (a *admission) walk(c *coder) {
+func (a *admission) walk(c *coder.Coder) {
 	for i := range a.cost {
-		number(c, &a.cost[i], 4)
+		coder.Number(c, &a.cost[i], 4)
 	}
-	list(c, &a.heard, MaxClients+1, func(s *set) { number(c, s, 1) })
+	coder.List(c, &a.heard, MaxClients+1, 1, func(s *set) { coder.Number(c, s, 1) })
 
 	members := slices.SortedFunc(maps.Keys(a.holders), compareMembers)
-	if length(c, &members, federation.Size*MaxClients); c.reading {
+	if coder.Length(c, &members, federation.Size*MaxClients, 1); c.Reading() {
 		a.holders = make(map[receipt.Member]set)
 	}
-	for i := 0; i < len(members) && !c.failed; i++ {
-		c.member(&members[i])
-		c.require(i == 0 || compareMembers(members[i-1], members[i]) < 0)
+	for i := 0; i < len(members) && !c.Failed(); i++ {
+		walkMember(c, &members[i])
+		c.Require(i == 0 || compareMembers(members[i-1], members[i]) < 0)
 		holders := a.holders[members[i]]
-		if number(c, &holders, 1); c.reading {
+		if coder.Number(c, &holders, 1); c.Reading() {
 			a.holders[members[i]] = holders
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"compress/flate"
 	"io"
+
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
 // maxDeflated is enough for a full round at the usual capacity. It bounds the
@@ -44,14 +46,14 @@ func (i *Inflater) Inflate(m *Round, limit int) (encoded []byte, err error) {
 
 func inflate(deflated, dictionary []byte, limit int) ([]byte, error) {
 	if len(deflated) > maxDeflated {
-		return nil, errTooLarge
+		return nil, coder.ErrTooLarge
 	}
 	b := bytes.NewBuffer(make([]byte, 0, min(2*len(deflated)+len(dictionary), limit)))
 	if _, err := b.ReadFrom(io.LimitReader(flate.NewReaderDict(bytes.NewReader(deflated), dictionary), int64(limit)+1)); err != nil {
 		return nil, err
 	}
 	if b.Len() > limit {
-		return nil, errTooLarge
+		return nil, coder.ErrTooLarge
 	}
 	return b.Bytes(), nil
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -48,7 +49,7 @@ func TestDeflateNeverCostsBytesAndInflateIsBounded(t *testing.T) {
 	if got, err := new(Inflater).Inflate(m, len(text)); len(m.Bytes) > len(text)/10 || err != nil || !bytes.Equal(got, text) {
 		t.Errorf("%d bytes became %d, and then %d: %v", len(text), len(m.Bytes), len(got), err)
 	}
-	if _, err := new(Inflater).Inflate(m, len(text)-1); !errors.Is(err, errTooLarge) {
+	if _, err := new(Inflater).Inflate(m, len(text)-1); !errors.Is(err, coder.ErrTooLarge) {
 		t.Errorf("one byte over the limit: %v", err)
 	}
 }
@@ -56,7 +57,7 @@ func TestDeflateNeverCostsBytesAndInflateIsBounded(t *testing.T) {
 func TestLongStreamsAreNeitherSentNorInflated(t *testing.T) {
 	emptyBlock := []byte{0, 0, 0, 0xff, 0xff}
 	round := Deflate(make([]byte, 300), nil).Bytes
-	for blocks, want := range map[int]error{10: nil, maxDeflated / len(emptyBlock): errTooLarge} {
+	for blocks, want := range map[int]error{10: nil, maxDeflated / len(emptyBlock): coder.ErrTooLarge} {
 		padded := &Round{Bytes: append(bytes.Repeat(emptyBlock, blocks), round...), Deflated: true}
 		if _, err := new(Inflater).Inflate(padded, 1<<20); !errors.Is(err, want) {
 			t.Errorf("after %d empty blocks: %v", blocks, err)

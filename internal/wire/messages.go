@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
@@ -12,7 +13,7 @@ import (
 // receipts and shares are carried as bytes, and checked by whoever uses them.
 type Message interface {
 	kind() kind
-	walk(c *coder)
+	walk(c *coder.Coder)
 }
 
 // kind is the first byte of a message.
@@ -77,20 +78,20 @@ type Status struct {
 }
 
 func (*Status) kind() kind { return 1 }
-func (m *Status) walk(c *coder) {
-	enum(c, &m.Standing, Excluded)
-	c.uint32(&m.Client)
-	c.uint64(&m.Next)
-	c.bool(&m.Stalled)
-	c.uint64(&m.Now)
+func (m *Status) walk(c *coder.Coder) {
+	coder.Enum(c, &m.Standing, Excluded)
+	c.Uint32(&m.Client)
+	c.Uint64(&m.Next)
+	c.Bool(&m.Stalled)
+	c.Uint64(&m.Now)
 }
 
 // Enrol asks a server to put a client's enrolment in the log. The reply is a
 // Status once it is there, or a Refusal.
 type Enrol struct{ Enrolment []byte }
 
-func (*Enrol) kind() kind      { return 2 }
-func (m *Enrol) walk(c *coder) { c.bytes(&m.Enrolment) }
+func (*Enrol) kind() kind            { return 2 }
+func (m *Enrol) walk(c *coder.Coder) { walkBytes(c, &m.Enrolment) }
 
 // Reason says why an enrolment was refused.
 type Reason uint8
@@ -105,15 +106,15 @@ const (
 // Refusal is the reply to an Enrol that cannot succeed.
 type Refusal struct{ Reason Reason }
 
-func (*Refusal) kind() kind      { return 3 }
-func (m *Refusal) walk(c *coder) { enum(c, &m.Reason, Withdrawn) }
+func (*Refusal) kind() kind            { return 3 }
+func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, Withdrawn) }
 
 // Follow asks for every round from this one on, each as soon as it is
 // published. A later Follow replaces an earlier one.
 type Follow struct{ From uint64 }
 
-func (*Follow) kind() kind      { return 4 }
-func (m *Follow) walk(c *coder) { c.uint64(&m.From) }
+func (*Follow) kind() kind            { return 4 }
+func (m *Follow) walk(c *coder.Coder) { c.Uint64(&m.From) }
 
 // Round carries an encoded, co-signed round.
 type Round struct {
@@ -122,9 +123,9 @@ type Round struct {
 }
 
 func (*Round) kind() kind { return 5 }
-func (m *Round) walk(c *coder) {
-	c.bytes(&m.Bytes)
-	c.bool(&m.Deflated)
+func (m *Round) walk(c *coder.Coder) {
+	walkBytes(c, &m.Bytes)
+	c.Bool(&m.Deflated)
 }
 
 // Offer shows a server a submission's header, and asks if it wants the body.
@@ -134,9 +135,9 @@ type Offer struct {
 }
 
 func (*Offer) kind() kind { return 6 }
-func (m *Offer) walk(c *coder) {
-	c.bytes(&m.Header)
-	c.bool(&m.Again)
+func (m *Offer) walk(c *coder.Coder) {
+	walkBytes(c, &m.Header)
+	c.Bool(&m.Again)
 }
 
 // MaxUploads is how many bodies a client sends in one round, so that one goes to
@@ -162,23 +163,23 @@ type Answer struct {
 }
 
 func (*Answer) kind() kind { return 7 }
-func (m *Answer) walk(c *coder) {
-	c.uint64(&m.Round)
-	enum(c, &m.Reply, Refused)
+func (m *Answer) walk(c *coder.Coder) {
+	c.Uint64(&m.Round)
+	coder.Enum(c, &m.Reply, Refused)
 }
 
 // Ciphertext is a client's encrypted table.
 type Ciphertext struct{ Words field.Vector }
 
-func (*Ciphertext) kind() kind      { return 8 }
-func (m *Ciphertext) walk(c *coder) { c.words(&m.Words) }
+func (*Ciphertext) kind() kind            { return 8 }
+func (m *Ciphertext) walk(c *coder.Coder) { walkWords(c, &m.Words) }
 
 // Packet is one server's sealed seeds. Seven follow a Ciphertext, in the
 // servers' order.
 type Packet struct{ Sealed []byte }
 
-func (*Packet) kind() kind      { return 9 }
-func (m *Packet) walk(c *coder) { c.bytes(&m.Sealed) }
+func (*Packet) kind() kind            { return 9 }
+func (m *Packet) walk(c *coder.Coder) { walkBytes(c, &m.Sealed) }
 
 // Receipt carries the proof that a submission was admitted.
 type Receipt struct {
@@ -187,9 +188,9 @@ type Receipt struct {
 }
 
 func (*Receipt) kind() kind { return 10 }
-func (m *Receipt) walk(c *coder) {
-	c.uint64(&m.Round)
-	c.bytes(&m.Bytes)
+func (m *Receipt) walk(c *coder.Coder) {
+	c.Uint64(&m.Round)
+	walkBytes(c, &m.Bytes)
 }
 
 // Between servers. The server that dialled sends requests. Forwards come in
@@ -204,11 +205,11 @@ type Forward struct {
 }
 
 func (*Forward) kind() kind { return 32 }
-func (m *Forward) walk(c *coder) {
-	c.bytes(&m.Header)
-	c.bytes(&m.Packet)
-	c.uint32(&m.Delay)
-	c.words(&m.Fragment)
+func (m *Forward) walk(c *coder.Coder) {
+	walkBytes(c, &m.Header)
+	walkBytes(c, &m.Packet)
+	c.Uint32(&m.Delay)
+	walkWords(c, &m.Fragment)
 }
 
 // Subscribe asks for all that a server has said, and will say, about a round:
@@ -216,8 +217,8 @@ func (m *Forward) walk(c *coder) {
 // a peer has no way to choose what is opened.
 type Subscribe struct{ Round uint64 }
 
-func (*Subscribe) kind() kind      { return 33 }
-func (m *Subscribe) walk(c *coder) { c.uint64(&m.Round) }
+func (*Subscribe) kind() kind            { return 33 }
+func (m *Subscribe) walk(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // Endorsement is a server's signature on a bucket, from which receipts are made.
 type Endorsement struct {
@@ -226,9 +227,9 @@ type Endorsement struct {
 }
 
 func (*Endorsement) kind() kind { return 34 }
-func (m *Endorsement) walk(c *coder) {
-	c.uint32(&m.Bucket)
-	c.bytes(&m.Signature)
+func (m *Endorsement) walk(c *coder.Coder) {
+	c.Uint32(&m.Bucket)
+	walkBytes(c, &m.Signature)
 }
 
 // Share is a server's share of one of the steps after the close.
@@ -238,16 +239,16 @@ type Share struct {
 }
 
 func (*Share) kind() kind { return 35 }
-func (m *Share) walk(c *coder) {
-	enum(c, &m.Step, 255)
-	c.words(&m.Words)
+func (m *Share) walk(c *coder.Coder) {
+	coder.Enum(c, &m.Step, 255)
+	walkWords(c, &m.Words)
 }
 
 // Cosignature is a server's signature lines for a round's checkpoint.
 type Cosignature struct{ Lines []byte }
 
-func (*Cosignature) kind() kind      { return 36 }
-func (m *Cosignature) walk(c *coder) { c.bytes(&m.Lines) }
+func (*Cosignature) kind() kind            { return 36 }
+func (m *Cosignature) walk(c *coder.Coder) { walkBytes(c, &m.Lines) }
 
 // WantHeld asks for parts of admitted submissions, to repair them. The replies
 // are a Held for each client of which the server has any.
@@ -258,10 +259,10 @@ type WantHeld struct {
 }
 
 func (*WantHeld) kind() kind { return 37 }
-func (m *WantHeld) walk(c *coder) {
-	c.uint64(&m.Round)
-	c.bool(&m.Fragments)
-	c.numbers(&m.Clients)
+func (m *WantHeld) walk(c *coder.Coder) {
+	c.Uint64(&m.Round)
+	c.Bool(&m.Fragments)
+	coder.List(c, &m.Clients, coder.Any, 4, c.Uint32)
 }
 
 // Held is what a server has of one submission. Seeds are those of the pairs
@@ -272,10 +273,10 @@ type Held struct {
 }
 
 func (*Held) kind() kind { return 38 }
-func (m *Held) walk(c *coder) {
-	c.bytes(&m.Header)
-	c.bytes(&m.Seeds)
-	c.words(&m.Fragment)
+func (m *Held) walk(c *coder.Coder) {
+	walkBytes(c, &m.Header)
+	walkBytes(c, &m.Seeds)
+	walkWords(c, &m.Fragment)
 }
 
 // WantBucket asks for a server's sum of a bucket's fragments. The reply is a
@@ -286,40 +287,40 @@ type WantBucket struct {
 }
 
 func (*WantBucket) kind() kind { return 44 }
-func (m *WantBucket) walk(c *coder) {
-	c.uint64(&m.Round)
-	c.uint32(&m.Bucket)
+func (m *WantBucket) walk(c *coder.Coder) {
+	c.Uint64(&m.Round)
+	c.Uint32(&m.Bucket)
 }
 
 // WantSum asks for the ciphertext sum and tags that a decided verdict names by
 // hash. The reply is a Data, if the server has them.
 type WantSum struct{ Round uint64 }
 
-func (*WantSum) kind() kind      { return 39 }
-func (m *WantSum) walk(c *coder) { c.uint64(&m.Round) }
+func (*WantSum) kind() kind            { return 39 }
+func (m *WantSum) walk(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // WantRounds asks for published rounds from this one on. The replies are some
 // Rounds, in order.
 type WantRounds struct{ From uint64 }
 
-func (*WantRounds) kind() kind      { return 40 }
-func (m *WantRounds) walk(c *coder) { c.uint64(&m.From) }
+func (*WantRounds) kind() kind            { return 40 }
+func (m *WantRounds) walk(c *coder.Coder) { c.Uint64(&m.From) }
 
 // Ask carries a question from one server's log to another's. The reply is a
 // Data, unless the log has no answer.
 type Ask struct{ Question []byte }
 
-func (*Ask) kind() kind      { return 41 }
-func (m *Ask) walk(c *coder) { c.bytes(&m.Question) }
+func (*Ask) kind() kind            { return 41 }
+func (m *Ask) walk(c *coder.Coder) { walkBytes(c, &m.Question) }
 
 // Data is the reply to a WantSum or an Ask.
 type Data struct{ Bytes []byte }
 
-func (*Data) kind() kind      { return 42 }
-func (m *Data) walk(c *coder) { c.bytes(&m.Bytes) }
+func (*Data) kind() kind            { return 42 }
+func (m *Data) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
 
 // Done ends the replies to a request.
 type Done struct{}
 
-func (*Done) kind() kind  { return 43 }
-func (*Done) walk(*coder) {}
+func (*Done) kind() kind        { return 43 }
+func (*Done) walk(*coder.Coder) {}

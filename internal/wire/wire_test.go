@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
@@ -64,7 +65,7 @@ func TestVectors(t *testing.T) {
 		if m, err := Read(bytes.NewReader(b), len(b)); err != nil || !reflect.DeepEqual(m, v.message) {
 			t.Errorf("%T decodes as %v, %v", v.message, m, err)
 		}
-		if _, err := Read(bytes.NewReader(b), len(b)-1); !errors.Is(err, errTooLarge) {
+		if _, err := Read(bytes.NewReader(b), len(b)-1); !errors.Is(err, coder.ErrTooLarge) {
 			t.Errorf("%T one byte over the limit: %v", v.message, err)
 		}
 		for n := range b {

@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// The layouts that entries and snapshots have in common.
+
+func walkMembers(c *coder.Coder, p *[]receipt.Member, limit int) {
+	coder.List(c, p, limit, 1, func(m *receipt.Member) { walkMember(c, m) })
+}
+
+func walkMember(c *coder.Coder, m *receipt.Member) {
+	coder.Number(c, &m.Client, 4)
+	c.Fixed(m.Header[:])
+}
+
+func walkVerdict(c *coder.Coder, v *record.Verdict) {
+	coder.Number(c, &v.Outcome, 1)
+	for _, n := range []*int{&v.Participants, &v.Count, &v.Unrecovered} {
+		coder.Number(c, n, 4)
+		c.Require(*n >= 0)
+	}
+	c.Fixed(v.Sum[:])
+	walkClients(c, &v.Convicted)
+	c.Require(v.Outcome.Valid())
+}
+
+// walkClients moves an ascending set of clients as a bitmap with no zero byte at
+// its end. A list would be shorter for one culprit, but a vote must fit in an
+// entry even if every client is convicted.
+func walkClients(c *coder.Coder, p *[]uint32) {
+	var bitmap []byte
+	if !c.Reading() && len(*p) > 0 {
+		bitmap = make([]byte, slices.Max(*p)/8+1)
+		for _, id := range *p {
+			bitmap[id/8] |= 1 << (id % 8)
+		}
+	}
+	if c.Bytes(&bitmap, MaxClients/8+1); !c.Reading() {
+		return
+	}
+	c.Require(len(bitmap) == 0 || bitmap[len(bitmap)-1] != 0)
+	for id := range uint32(8 * len(bitmap)) {
+		if bitmap[id/8]>>(id%8)&1 == 1 {
+			*p = append(*p, id)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package coder
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"reflect"
+	"testing"
+	"time"
+)
+
+type sample struct {
+	Kind    uint8
+	Size    int
+	On      bool
+	When    time.Time
+	Name    string
+	Numbers []uint32
+	Rest    []byte
+}
+
+func (s *sample) walk(c *Coder) {
+	Enum(c, &s.Kind, 2)
+	Number(c, &s.Size, 2)
+	c.Bool(&s.On)
+	c.Time(&s.When)
+	c.String(&s.Name, 2)
+	List(c, &s.Numbers, Any, 4, c.Uint32)
+	c.Bytes(&s.Rest, Any)
+}
+
+var good = sample{2, 258, true, time.UnixMilli(3).UTC(), "ab", []uint32{4}, nil}
+
+func TestLayout(t *testing.T) {
+	const want = "02" + "0102" + "01" + "0000000000000003" + "000000026162" + "0000000100000004" + "00000000"
+	b := Append(nil, good.walk)
+	if hex.EncodeToString(b) != want {
+		t.Errorf("wrote %x, want %s", b, want)
+	}
+	if got := new(sample); !Parse(b, got.walk) || !reflect.DeepEqual(*got, good) {
+		t.Errorf("read %+v", got)
+	}
+	for n := range b {
+		if Parse(b[:n], new(sample).walk) {
+			t.Errorf("accepted the first %d bytes", n)
+		}
+	}
+	if Parse(append(b, 0), new(sample).walk) {
+		t.Error("accepted a byte too many")
+	}
+}
+
+func TestOnlyTheReaderRefuses(t *testing.T) {
+	for _, bad := range []sample{{Kind: 3}, {Name: "abc"}} {
+		var b bytes.Buffer
+		if err := Write(&b, bad.walk); err != nil || Parse(b.Bytes(), new(sample).walk) {
+			t.Errorf("%+v was not written (%v), or was accepted", bad, err)
+		}
+	}
+}
+
+func TestNoListIsMadeThatTheInputCannotFill(t *testing.T) {
+	var numbers []uint32
+	err := Read(bytes.NewReader([]byte{0, 0, 0, 3}), 4+3*4-1, func(c *Coder) { List(c, &numbers, Any, 4, c.Uint32) })
+	if !errors.Is(err, ErrTooLarge) || numbers != nil {
+		t.Errorf("made %d numbers, and said %v", len(numbers), err)
+	}
+}
+
+func FuzzEachValueHasOneEncoding(f *testing.F) {
+	f.Add(Append(nil, good.walk))
+	f.Add(Append(nil, (&sample{Rest: make([]byte, 5000)}).walk)) // long enough for a write of its own
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var s sample
+		var again bytes.Buffer
+		if Parse(data, s.walk) && (Write(&again, s.walk) != nil || !bytes.Equal(again.Bytes(), data)) {
+			t.Errorf("%+v has two encodings", s)
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"io"
+
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+)
+
+// Write encodes a message: its kind, then its fields in order.
+func Write(w io.Writer, m Message) error {
+	return coder.Write(w, func(c *coder.Coder) {
+		k := m.kind()
+		coder.Number(c, &k, 1)
+		m.walk(c)
+	})
+}
+
+// Read decodes one message of at most limit bytes, and reads nothing after it.
+func Read(r io.Reader, limit int) (Message, error) {
+	var m Message
+	err := coder.Read(r, limit, func(c *coder.Coder) {
+		var k kind
+		coder.Number(c, &k, 1)
+		empty, known := kinds[k]
+		if c.Require(known); known {
+			m = empty()
+			m.walk(c)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// walkBytes moves a byte string. One that was read is never nil, so a receiver can
+// tell a peer that sent nothing of use from one that has not spoken.
+func walkBytes(c *coder.Coder, p *[]byte) {
+	if n := c.Count(len(*p), coder.Any, 1); c.Reading() {
+		*p = make([]byte, n)
+	}
+	c.Fixed(*p)
+}
