@@ -71,7 +71,7 @@ func comparePosts(a, b Post) int {
 // Terms are what a client must know to take part in a round.
 type Terms struct {
 	Deadline    time.Time       // when the round stops taking submissions
-	Capacity    int             // the number of posts its table is made for
+	Capacity    int             // the posts its table is made for; a factored table's width
 	Chance      uint32          // out of Certain: how likely a waiting post is to be sent
 	SealingKeys [servers][]byte // indexed by server-1; nil if the server has none
 }

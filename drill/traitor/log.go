@@ -34,7 +34,9 @@ func (l logger) bend(raw []byte) {
 	switch e := signed.Entry.(type) {
 	case ledger.Holdings:
 		for _, m := range e.Members {
-			l.clients.Store(max(l.clients.Load(), m.Client))
+			if _, contributor := receipt.ContributorOf(m.Client); !contributor {
+				l.clients.Store(max(l.clients.Load(), m.Client))
+			}
 		}
 		e.Members = slices.DeleteFunc(e.Members, func(m receipt.Member) bool { return l.censored(m.Client) })
 		l.post(e)

@@ -9,15 +9,20 @@ import (
 
 // admission counts the holdings of a round that is filling. A client is in the
 // round when five servers hold the same header of its, and in no other way.
+// With factored tables, a server's contribution is admitted in the same way.
 type admission struct {
 	// heard has, for each client, the servers whose holding has been counted:
 	// one each, so a liar adds at most one header a client to holders. Once the
 	// client is admitted it is everyone.
-	heard   []set
-	holders map[receipt.Member]set  // headers that have fewer than five
-	cost    [federation.Size]uint32 // of each server's entries so far
-	fresh   []receipt.Member        // admitted in this block; empty between blocks
+	heard         []set
+	contributions [federation.Size]set    // the same, for each server's contribution
+	holders       map[receipt.Member]set  // headers that have fewer than five
+	cost          [federation.Size]uint32 // of each server's entries so far
+	fresh         []receipt.Member        // admitted in this block; empty between blocks
 }
+
+// maxMembers is the most that one round can admit.
+const maxMembers = MaxClients + federation.Size
 
 const everyone set = 1<<federation.Size - 1
 
@@ -30,8 +35,19 @@ const (
 	costSlack     = 4 * MaxHoldings
 )
 
-// counts reports whether from's holding of that client would be counted.
+// heardFor returns the set that is kept for a client or a contributor.
+func (a *admission) heardFor(id uint32) *set {
+	if server, ok := receipt.ContributorOf(id); ok {
+		return &a.contributions[server-1]
+	}
+	return &a.heard[id]
+}
+
+// counts reports whether from's holding of that client or contributor would be counted.
 func (l *Ledger) counts(r *round, from int, id uint32) bool {
+	if _, ok := receipt.ContributorOf(id); ok {
+		return l.factored() && !r.heardFor(id).has(from)
+	}
 	if int64(id) < int64(len(r.heard)) && r.heard[id].has(from) {
 		return false
 	}
@@ -64,17 +80,17 @@ func (e Holdings) apply(l *Ledger, from int) {
 			continue
 		}
 		if holders := r.holders[m] | only(from); holders.quorum() {
-			r.heard[m.Client] = everyone
+			*r.heardFor(m.Client) = everyone
 			r.fresh = append(r.fresh, m)
 			delete(r.holders, m)
 		} else {
-			r.heard[m.Client] |= only(from)
+			*r.heardFor(m.Client) |= only(from)
 			r.holders[m] = holders
 		}
 	}
 }
 
-// formBuckets cuts the clients that this block admitted into buckets.
+// formBuckets cuts the members that this block admitted into buckets.
 func (r *round) formBuckets() {
 	r.buckets = slices.AppendSeq(r.buckets, slices.Chunk(r.fresh, receipt.MaxMembers))
 	r.fresh = nil

@@ -23,7 +23,7 @@ const (
 )
 
 // An Entry is something that one server says to all, through the log. It is a
-// value of one of the types below, not a pointer to one.
+// value of one of the types in kinds, not a pointer to one.
 type Entry interface {
 	kind() uint8
 	// walk writes the entry, or reads one of its type, and returns it.
@@ -78,16 +78,18 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}}
+var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}}
 
-func (Holdings) kind() uint8   { return 1 }
-func (Close) kind() uint8      { return 2 }
-func (Vote) kind() uint8       { return 3 }
-func (GiveUp) kind() uint8     { return 4 }
-func (Published) kind() uint8  { return 5 }
-func (SealingKey) kind() uint8 { return 6 }
-func (Enrol) kind() uint8      { return 7 }
-func (Motion) kind() uint8     { return 8 }
+func (Holdings) kind() uint8    { return 1 }
+func (Close) kind() uint8       { return 2 }
+func (Vote) kind() uint8        { return 3 }
+func (GiveUp) kind() uint8      { return 4 }
+func (Published) kind() uint8   { return 5 }
+func (SealingKey) kind() uint8  { return 6 }
+func (Enrol) kind() uint8       { return 7 }
+func (Motion) kind() uint8      { return 8 }
+func (CommitTags) kind() uint8  { return 9 }
+func (CommitTexts) kind() uint8 { return 10 }
 
 func (e Close) walk(c *coder.Coder) Entry     { coder.Number(c, &e.Round, 8); return e }
 func (e GiveUp) walk(c *coder.Coder) Entry    { coder.Number(c, &e.Round, 8); return e }
@@ -103,6 +105,19 @@ func (e Vote) walk(c *coder.Coder) Entry {
 	coder.Number(c, &e.Round, 8)
 	walkVerdict(c, &e.Verdict)
 	c.Require(e.Verdict.Outcome != record.Opening && e.Verdict.Outcome != record.GaveUp) // the ledger's own
+	return e
+}
+
+func (e CommitTags) walk(c *coder.Coder) Entry {
+	coder.Number(c, &e.Round, 8)
+	c.Fixed(e.Hash[:])
+	return e
+}
+
+func (e CommitTexts) walk(c *coder.Coder) Entry {
+	coder.Number(c, &e.Round, 8)
+	c.Fixed(e.Ballot[:])
+	c.Fixed(e.Hash[:])
 	return e
 }
 

@@ -50,7 +50,7 @@ type Ledger struct {
 	rounds []*round
 	first  uint64 // the number of rounds[0]
 	closed int
-	demand int // in the latest round that had a count
+	sizer  sizer
 
 	servers [federation.Size]server
 	register
@@ -80,12 +80,14 @@ func (s set) quorum() bool        { return bits.OnesCount8(uint8(s)) >= federati
 
 // New returns the ledger before the first block.
 func New(fed *federation.Federation) *Ledger {
-	l := &Ledger{fed: fed, now: time.UnixMilli(0).UTC(), register: newRegister()}
+	l := &Ledger{fed: fed, sizer: newSizer(fed), now: time.UnixMilli(0).UTC(), register: newRegister()}
 	for _, n := range fed.Newsrooms {
 		l.setNewsroom(Newsroom{Newsroom: n})
 	}
 	return l
 }
+
+func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 
 // Check returns an error unless the entry would have an effect now. An urgent
 // entry must not wait behind others; quotas keep the urgent ones few.

@@ -329,7 +329,7 @@ func TestTrapPaddedHoldingsRunOut(t *testing.T) {
 
 func TestUrgency(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
-	for kind, want := range []bool{false, true, true, true, true, true, false, false} {
+	for kind, want := range []bool{false, true, true, true, true, true, false, false, true, true} {
 		if urgent, _ := w.Check(Signed{1, kinds[kind+1]}); urgent != want {
 			t.Errorf("%T: urgent is %v", kinds[kind+1], urgent)
 		}

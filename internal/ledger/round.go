@@ -25,6 +25,25 @@ type Round struct {
 	Verdict *record.Verdict    // nil until it is decided
 	Decided time.Time
 	Next    record.Terms // of round Number+2, once decided
+
+	// With factored tables, the servers' hashes of their points, in log order.
+	// Both are only ever appended to. Texts is empty until a verdict to publish.
+	Tags, Texts []Commitment
+}
+
+// EnoughContributions reports whether an honest server is sure to be among
+// those whose contributions are admitted. If none is, the liars may know every
+// coin of a round of factored tables, so it must abort before any is opened.
+func (r Round) EnoughContributions() bool {
+	n := 0
+	for _, bucket := range r.Buckets {
+		for _, m := range bucket {
+			if _, ok := receipt.ContributorOf(m.Client); ok {
+				n++
+			}
+		}
+	}
+	return n > federation.Faulty
 }
 
 // Record returns the record of a decided round, without its posts.
@@ -50,6 +69,8 @@ type round struct {
 	admission // until the close
 	closes    set
 
+	commitments // from the close on
+
 	// From the close to the verdict.
 	giveUps set
 	ballots [federation.Size][32]byte // the hash of each server's verdict, or zero
@@ -62,7 +83,7 @@ func (l *Ledger) Rounds() []Round {
 	rounds := make([]Round, len(l.rounds))
 	for i, r := range l.rounds {
 		rounds[i] = Round{Number: l.first + uint64(i), Terms: r.terms, Buckets: slices.Clip(r.buckets),
-			Closed: r.closedAt, Verdict: r.verdict, Decided: r.decidedAt}
+			Closed: r.closedAt, Verdict: r.verdict, Decided: r.decidedAt, Tags: slices.Clip(r.tags), Texts: slices.Clip(r.texts)}
 		if r.verdict != nil {
 			rounds[i].Next = l.rounds[i+2].terms
 		}
@@ -122,11 +143,15 @@ func (e Vote) check(l *Ledger, from int) error {
 	return effectIf(r != nil && r.agreed == nil && r.ballots[from-1] == [32]byte{})
 }
 
+// Ballot returns the hash by which votes are compared.
+func (e Vote) Ballot(fed *federation.Federation) [32]byte {
+	id := fed.ID()
+	return sha256.Sum256(coder.Append(append([]byte("lanternwall/v1 ledger ballot"), id[:]...), func(c *coder.Coder) { e.walk(c) }))
+}
+
 func (e Vote) apply(l *Ledger, from int) {
-	id := l.fed.ID()
-	ballot := coder.Append(append([]byte("lanternwall/v1 ledger ballot"), id[:]...), func(c *coder.Coder) { e.walk(c) })
 	r := l.auditing(e.Round)
-	r.ballots[from-1] = sha256.Sum256(ballot)
+	r.ballots[from-1] = e.Ballot(l.fed)
 	var alike set
 	for i, ballot := range r.ballots {
 		if ballot == r.ballots[from-1] {
@@ -155,7 +180,8 @@ func (l *Ledger) decideRounds() {
 
 // decide ends r, the oldest round without a verdict, and adds the round two after it.
 func (l *Ledger) decide(r *round, v record.Verdict) {
-	*r = round{terms: r.terms, buckets: r.buckets, closedAt: r.closedAt, verdict: &v, decidedAt: l.now}
+	*r = round{terms: r.terms, buckets: r.buckets, closedAt: r.closedAt, verdict: &v, decidedAt: l.now,
+		commitments: l.settle(r.commitments, l.first+uint64(l.decided()), v)}
 	for _, id := range v.Convicted {
 		if c := l.client(id); c != nil {
 			c.excluded = true

@@ -22,7 +22,7 @@ func (l *Ledger) Snapshot() []byte {
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
 // crash the ledger, but cannot tell a false one: that takes three servers' word.
 func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
-	l := &Ledger{fed: fed}
+	l := &Ledger{fed: fed, sizer: newSizer(fed)}
 	if !coder.Parse(snapshot, l.walk) || !l.reindex() {
 		return nil, errors.New("the ledger's snapshot is damaged, or of another federation or version")
 	}
@@ -53,8 +53,7 @@ func (l *Ledger) walk(c *coder.Coder) {
 		c.Bool(&k.excluded)
 		c.Require(int(k.newsroom) < len(l.newsrooms))
 	})
-	coder.Number(c, &l.demand, 4)
-	c.Require(0 <= l.demand && l.demand <= MaxClients)
+	l.sizer.walk(c)
 	l.walkRounds(c)
 }
 
@@ -84,7 +83,7 @@ func (l *Ledger) walkRounds(c *coder.Coder) {
 		}
 		r := l.rounds[i]
 		walkTerms(c, &r.terms)
-		coder.List(c, &r.buckets, MaxClients, 1, func(b *[]receipt.Member) {
+		coder.List(c, &r.buckets, maxMembers, 1, func(b *[]receipt.Member) {
 			walkMembers(c, b, receipt.MaxMembers)
 			c.Require(len(*b) > 0)
 		})
@@ -94,6 +93,7 @@ func (l *Ledger) walkRounds(c *coder.Coder) {
 			c.Time(&r.decidedAt)
 			walkOptionalVerdict(c, &r.verdict)
 			c.Require(r.verdict != nil)
+			r.commitments.walk(c, true)
 		case i < l.closed:
 			c.Time(&r.closedAt)
 			coder.Number(c, &r.giveUps, 1)
@@ -101,6 +101,7 @@ func (l *Ledger) walkRounds(c *coder.Coder) {
 				c.Fixed(r.ballots[k][:])
 			}
 			walkOptionalVerdict(c, &r.agreed)
+			r.commitments.walk(c, false)
 		default:
 			coder.Number(c, &r.closes, 1)
 			r.admission.walk(c)
@@ -132,10 +133,13 @@ func (a *admission) walk(c *coder.Coder) {
 	for i := range a.cost {
 		coder.Number(c, &a.cost[i], 4)
 	}
+	for i := range a.contributions {
+		coder.Number(c, &a.contributions[i], 1)
+	}
 	coder.List(c, &a.heard, MaxClients+1, 1, func(s *set) { coder.Number(c, s, 1) })
 
 	members := slices.SortedFunc(maps.Keys(a.holders), compareMembers)
-	if coder.Length(c, &members, federation.Size*MaxClients, 1); c.Reading() {
+	if coder.Length(c, &members, federation.Size*maxMembers, 1); c.Reading() {
 		a.holders = make(map[receipt.Member]set)
 	}
 	for i := 0; i < len(members) && !c.Failed(); i++ {
