@@ -44,7 +44,7 @@ const (
 const Readers = "readers"
 
 // Local plays a workload on loopback, with every part but the readers as a child
-// process of the given lanternwall program, and leaves the results in out. The
+// process of the given lanternwall-drill program, and leaves the results in out. The
 // servers' folders are removed, unless there is a failure to look into.
 func Local(ctx context.Context, w *workload.Workload, program, out string, progress io.Writer) (*report.Report, error) {
 	dir, parts := filepath.Join(out, runDir), filepath.Join(out, partsDir)
@@ -165,7 +165,7 @@ func playLocally(ctx context.Context, r *run.Run, program, parts string, recorde
 		})
 	}
 	for n := 1; n <= federation.Size; n++ {
-		launch(&keepers, "keeper"+strconv.Itoa(n), "drill", "keep", "--server", strconv.Itoa(n))
+		launch(&keepers, "keeper"+strconv.Itoa(n), "keep", "--server", strconv.Itoa(n))
 	}
 	of := swarm.Processes(r.Workload.Clients)
 	for slice := range of {

@@ -45,11 +45,11 @@ type played struct {
 // play runs a drill if it is wanted, and fails the test if a promise is broken.
 func play(t *testing.T, folder, name string) played {
 	out := wanted(t, name)
-	w, err := workload.Load(filepath.Join(folder, name+".json"))
+	w, err := workload.Load(filepath.Join("workloads", folder, name+".json"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := drill.Local(t.Context(), w, localnettest.Binary(t), out, t.Output())
+	result, err := drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), out, t.Output())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,25 +65,24 @@ func play(t *testing.T, folder, name string) played {
 
 // TestWorkloads requires that every promise holds, and of some workloads more.
 func TestWorkloads(t *testing.T) {
-	const public = "../workloads"
 	for _, test := range []struct {
 		folder, name string
 		more         func(*testing.T, *report.Report, *history.Index)
 	}{
-		{public, "smoke", smoke},
-		{public, "overfull", overfull},
-		{public, "bench", uploadAtCapacity},
-		{public, "attacks", attacks},
-		{public, "crashes", nil},
-		{public, "traitors", nil},
-		{public, "outage", nil},
-		{public, "quiet", quiet},
-		{"testdata", "steady", steady},
-		{"testdata", "jam", jam},
-		{"testdata", "overlap", nil},
-		{"testdata", "censors", nil},
-		{"testdata", "treason", nil},
-		{"testdata", "medley", nil},
+		{"standard", "smoke", smoke},
+		{"standard", "overfull", overfull},
+		{"standard", "bench", uploadAtCapacity},
+		{"standard", "attacks", attacks},
+		{"standard", "crashes", nil},
+		{"standard", "traitors", nil},
+		{"standard", "outage", nil},
+		{"standard", "quiet", quiet},
+		{"tests", "steady", steady},
+		{"tests", "jam", jam},
+		{"tests", "overlap", nil},
+		{"tests", "censors", nil},
+		{"tests", "treason", nil},
+		{"tests", "medley", nil},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if d := play(t, test.folder, test.name); test.more != nil {
@@ -179,7 +178,7 @@ func jam(t *testing.T, _ *report.Report, x *history.Index) {
 // TestParts follows the recipe for many machines: every part has its own copy
 // of the prepared folder and its own output, and ends by itself.
 func TestParts(t *testing.T) {
-	out, program := wanted(t, "parts"), localnettest.Binary(t)
+	out, program := wanted(t, "parts"), localnettest.Binary(t, "lanternwall-drill")
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)
@@ -190,12 +189,12 @@ func TestParts(t *testing.T) {
 			t.Errorf("%v: %v\n%s", args, err, output)
 		}
 	}
-	const smoke = "../workloads/smoke.json"
+	const smoke = "workloads/standard/smoke.json"
 	prepared, results := t.TempDir(), t.TempDir()
-	run("drill", "prepare", smoke, "--run", prepared, "--hosts", strings.Join(addresses.Hosts[:], ","), "--port", strconv.Itoa(addresses.BasePort))
-	parts := [][]string{{"drill", "watch"}}
+	run("prepare", smoke, "--run", prepared, "--hosts", strings.Join(addresses.Hosts[:], ","), "--port", strconv.Itoa(addresses.BasePort))
+	parts := [][]string{{"watch"}}
 	for i := range 7 {
-		parts = append(parts, []string{"drill", "keep", "--server", strconv.Itoa(i + 1)}, []string{"swarm", "--slice", strconv.Itoa(i), "--of", "7"})
+		parts = append(parts, []string{"keep", "--server", strconv.Itoa(i + 1)}, []string{"swarm", "--slice", strconv.Itoa(i), "--of", "7"})
 	}
 	var machines sync.WaitGroup
 	for i, args := range parts {

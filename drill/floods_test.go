@@ -9,7 +9,7 @@ import (
 // TestFloods measures the five honest servers from outside, before and during
 // every flood that clients and two peers can make.
 func TestFloods(t *testing.T) {
-	d := play(t, "testdata", "floods")
+	d := play(t, "tests", "floods")
 	events, measures, err := history.Gather(d.out)
 	if err != nil {
 		t.Fatal(err)

@@ -13,7 +13,7 @@ import (
 // resume and that its reader gets every one. The rest makes sure that the run
 // really was that case.
 func TestSleeper(t *testing.T) {
-	d := play(t, "testdata", "sleeper")
+	d := play(t, "tests", "sleeper")
 	if log, _ := os.ReadFile(filepath.Join(d.out, "parts", "server6.log")); !bytes.Contains(log, []byte("restored a snapshot")) {
 		t.Error("server 6 needed no snapshot, so it did not sleep for long enough")
 	}

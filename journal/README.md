@@ -2,7 +2,8 @@
 
 One file for each decision that shaped Lanternwall: the problem, the options with their numbers, the choice, and what went wrong on
 the way. Each was written with the code, and its figures are from that moment, mostly on a shared and busy machine. For the system as it
-is now, see [the protocol](../docs/protocol.md) and [the benchmarks](../docs/benchmarks.md).
+is now, see [the protocol](../docs/protocol.md) and [the benchmarks](../docs/benchmarks.md). Commands and paths are as they were then:
+`lanternwall drill` is now `lanternwall-drill`, and its workloads and scripts are under [`drill/`](../drill/README.md).
 
 ## The first decision
 

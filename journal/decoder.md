@@ -9,7 +9,7 @@ and one in 100,000 at the limit.
 ## Both were built
 
 Plain peeling takes posts out of cells that hold just one. It needs no sum of squares, so its cells have 23 words, not 24. It is
-`internal/whole/table/plain` at commit `10f20c1`, and was removed once measured. All rows are for 1,400 posts.
+`internal/table/plain` at commit `10f20c1`, and was removed once measured. All rows are for 1,400 posts.
 
 | decoder | lanes × width | table, bytes | rounds that lose a post | decoding |
 | --- | --- | ---: | --- | ---: |

@@ -6,7 +6,7 @@ capped had a round of 32 s that nobody had explained. We had blamed the yielding
 ## Making it happen on one machine
 
 Each try on many machines had cost an hour of a hundred cores, so we had one run of each variant and little insight. The drill's `thin` had not shown the fault, because
-it caps one server, and two slow servers are not needed. [`shaped.sh`](../benchmarks/shaped.sh) gives all seven a real queue in the kernel, on one machine. With a fifth of
+it caps one server, and two slow servers are not needed. [`shaped.sh`](../drill/benchmarks/shaped.sh) gives all seven a real queue in the kernel, on one machine. With a fifth of
 the crowd and a fifth of the speeds (480 Mbit/s for three servers and 760 for four, where a round needs 340), *every other round was given up*, with no fault and no attacker.
 It took five minutes to find out. We should have built it first.
 
@@ -38,7 +38,7 @@ round after the wipe it took in 1.9 GB, against 2.6 (one run each, with other ch
 
 ## Against the old code
 
-[`links.json`](../benchmarks/links.json) on an idle machine of 32 cores, alternately, three times each:
+[`links.json`](../drill/workloads/benchmarks/links.json) on an idle machine of 32 cores, alternately, three times each:
 
     benchmarks/shaped.sh ./lanternwall benchmarks/links.json /tmp/links 760,480,760,760,760,480,480 4 --ready 9000
 
@@ -67,7 +67,7 @@ again until the peer had no connections left; a yield now lasts 15 s at most.
 ## One rule too many
 
 We had also made a full link a reason to decline a *second* upload, since the slow servers were the only ones still taking those. The independent check then wrote
-[`backwash`](../outside/workloads/backwash.json), in which two servers censor and spoil forwards, and **four clients missed a round** on links as fast as the guide asks (bb851d8; the old code left out 16). We guessed
+[`backwash`](../drill/workloads/outside/backwash.json), in which two servers censor and spoil forwards, and **four clients missed a round** on links as fast as the guide asks (bb851d8; the old code left out 16). We guessed
 that receipts were too late. A log of every declined offer showed otherwise: forwards were only a second or two behind, yet for twelve seconds nearly every second upload was turned away.
 A client waits over four seconds before it tries again, so a delay of one is not why it is asking. A forward now carries its delay, and a server declines only for a tenth of a period (6530046).
 
@@ -130,7 +130,7 @@ What stayed of that (678b0a7) costs no uploads. A client that was declined with 
 The test for the first found the second: each new pass began with the liar, who took two seconds to answer.
 
 With both changes, [the independent check](outside.md) passed `backwash` three times of three with all links at 740. So did the old server in our two runs on 16 cores, so we cannot say that the changes are why.
-That check also found that [thin uplinks lose rounds to censors](../outside/workloads/undertow.json), as they did before. The cure that we would try is for a client whose uploads are slow to draw its moment
+That check also found that [thin uplinks lose rounds to censors](../drill/workloads/outside/undertow.json), as they did before. The cure that we would try is for a client whose uploads are slow to draw its moment
 from the first quarter of the period. It needs a review first, because an entry could then move one client's moments by reading slowly.
 
 ## Not built

@@ -2,7 +2,7 @@
 
 **The problem.** The drill's checker was written by those who wrote the drill, and the public workloads are the ones that the code was
 tuned on. A mistake that they share would pass. So someone who had written none of it listed the promises from the documents, and wrote
-a second checker before reading the first: [`outside/`](../outside). [The list](../docs/promises.md) has the result.
+a second checker before reading the first: [`outside/`](../drill/outside). [The list](../docs/promises.md) has the result.
 
 ## Choices
 
@@ -202,7 +202,7 @@ commit's two figures put back, and two more rules for overload taken out, all th
 
 Another tester who had written none of the code checked [the rules for a full link](late-or-missing.md), with both checkers unchanged. There was only one machine, of 32 cores, so the crowd was 10,000.
 
-**Cutting the power without a second machine.** A kill loses no write that the kernel has taken. [`power.py`](../outside/power.py) gives each server an ext4 image, and shuts that down without flushing its journal.
+**Cutting the power without a second machine.** A kill loses no write that the kernel has taken. [`power.py`](../drill/benchmarks/power.py) gives each server an ext4 image, and shuts that down without flushing its journal.
 In a first trial a synced file survived, an unsynced one vanished, and an unsynced append was dropped. The script now leaves an unsynced file before each cut, and stops if that survives.
 It is kinder than a real cut in two ways: connections are closed, and no sector is torn.
 
@@ -286,7 +286,7 @@ Every run had cores of its own, though they shared the machine's memory and disk
 
 `run.sh` passed all 19 workloads and the black box, five at a time on 28 cores. The black box owed 623 posts, through 51 crashes of clients, 33 stops and 15 freezes. `go test ./...` passed, with its temporary folders in memory.
 
-**A censor can cost a client on a thin uplink its round. This is not mended.** No workload had put censors and slow clients together at 30 s. In [*undertow*](../outside/workloads/undertow.json) 1,488 of 3,000 clients
+**A censor can cost a client on a thin uplink its round. This is not mended.** No workload had put censors and slow clients together at 30 s. In [*undertow*](../drill/workloads/outside/undertow.json) 1,488 of 3,000 clients
 upload at 512 kbit/s, which takes 4.4 s, and all that missed a round were among them. With two censors, 4 and 3 missed the two rounds. That is what arithmetic predicts: three such uploads do not fit in the 12 s after the latest moment.
 With one censor, one client missed the round in which an honest server was killed 10.5 s before the deadline; nobody missed the round with an earlier kill, or the one with none. I did not trace these clients.
 The fault is not new: played once more side by side, 071a2c1 had 9 misses and 678b0a7 had 10.

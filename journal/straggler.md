@@ -5,7 +5,7 @@ guessed slower processors. The servers' own samples said otherwise: server 1 too
 Its link was full. Nobody missed it while six others were there, and then two went away.
 
 We made that happen on purpose: a server's link capped at 2.3 Gbit/s, 20 malformed tables, and two other servers gone just after the close
-([`straggler.json`](../benchmarks/straggler.json) is the same on one machine). The first try gave 27.7 s.
+([`straggler.json`](../drill/workloads/benchmarks/straggler.json) is the same on one machine). The first try gave 27.7 s.
 
 ## Five faults, each of which fed the others
 

@@ -8,12 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/cmd/internal/cli"
+	"github.com/lanternwall/lanternwall/cmd/internal/serve"
 )
 
 func main() {
 	root := cli.Root("To see it work on this machine, run: lanternwall demo", mirrorCommand())
-	cli.Group(root, "For operators and newsrooms:", initCommand(), federationCommand(), serverCommand(), statusCommand(), voteCommand(), newsroomCommand())
-	cli.Group(root, "To try and to test:", demoCommand(), drillCommand(), swarmCommand(), mergeCommand())
+	cli.Group(root, "For operators and newsrooms:", initCommand(), federationCommand(), serve.Command(), statusCommand(), voteCommand(), newsroomCommand())
+	cli.Group(root, "To try it:", demoCommand())
 	cli.Main(root)
 }
 

@@ -25,6 +25,20 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: scriptCommands})
 }
 
+func TestItLinksNoAttacker(t *testing.T) {
+	for _, system := range []string{"linux", "darwin", "windows"} {
+		list := exec.Command("go", "list", "-deps", ".")
+		list.Env, list.Stderr = append(os.Environ(), "GOOS="+system), os.Stderr
+		out, err := list.Output()
+		if err != nil || !strings.Contains(string(out), "lanternwall/internal/server\n") {
+			t.Fatalf("go list for %s: %v\n%s", system, err, out)
+		}
+		if linked := regexp.MustCompile(`lanternwall/drill\b.*`).FindAll(out, -1); linked != nil {
+			t.Errorf("on %s it links %s", system, linked)
+		}
+	}
+}
+
 // The sources' guide again, with the small program in the place of this one.
 func TestTheSmallProgramDoesAllThatASourceNeeds(t *testing.T) {
 	if testing.Short() {

@@ -41,7 +41,7 @@ type keeper struct {
 	notBefore      time.Time // of a restart
 }
 
-// Run keeps server n, from the given lanternwall program, until ctx ends or the
+// Run keeps server n, from the given lanternwall-drill program, until ctx ends or the
 // run is well over. The server's output is appended to the file log.
 func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *history.Recorder) error {
 	if n < 1 || n > 7 {
@@ -51,7 +51,7 @@ func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *
 	k.process.Path, k.process.Log = program, log
 	k.process.Args = []string{"server", "--home", r.Home(n)}
 	if len(r.Workload.Befalls(n, bentKinds...)) > 0 {
-		k.process.Args = []string{"drill", "bent", "--run", r.Dir, "--server", strconv.Itoa(n)}
+		k.process.Args = []string{"bent", "--run", r.Dir, "--server", strconv.Itoa(n)}
 	}
 	recorder.Measure(history.Measure{Machine: measureMachine()})
 

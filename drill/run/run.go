@@ -83,7 +83,7 @@ func Open(dir string) (*Run, error) {
 	r := &Run{Dir: dir}
 	setup, err := os.ReadFile(filepath.Join(dir, setupFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s holds no run: make one with `lanternwall drill prepare`, and copy it here", dir)
+		return nil, fmt.Errorf("%s holds no run: make one with `lanternwall-drill prepare`, and copy it here", dir)
 	} else if err != nil {
 		return nil, err
 	}

@@ -151,7 +151,10 @@ func TestGangsAndColluders(t *testing.T) {
 
 // A prepared run keeps its workload in the form that json.Marshal gives.
 func FuzzParse(f *testing.F) {
-	paths, _ := filepath.Glob("../../workloads/*.json")
+	paths, _ := filepath.Glob("../workloads/*/*.json")
+	if len(paths) == 0 {
+		f.Fatal("found no workloads")
+	}
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		if _, parseErr := Parse(data); err != nil || parseErr != nil {

@@ -27,7 +27,7 @@ type load struct {
 
 func workload(t *testing.T, name string) load {
 	l := load{Capacity: 1000, Drain: 10}
-	data, err := os.ReadFile("../../workloads/" + name + ".json")
+	data, err := os.ReadFile("../../drill/workloads/standard/" + name + ".json")
 	if err == nil {
 		err = json.Unmarshal(data, &l)
 	}

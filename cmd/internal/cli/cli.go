@@ -14,11 +14,9 @@ import (
 // Root returns a program with those commands. More for readers may be given.
 func Root(about string, forReaders ...*cobra.Command) *cobra.Command {
 	root := &cobra.Command{
-		Use:           "lanternwall",
-		Short:         "An anonymous public bulletin for independent newsrooms",
-		Long:          "Lanternwall is an anonymous public bulletin for independent newsrooms.\n" + about,
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use:   "lanternwall",
+		Short: "An anonymous public bulletin for independent newsrooms",
+		Long:  "Lanternwall is an anonymous public bulletin for independent newsrooms.\n" + about,
 	}
 	Group(root, "For sources:", joinCommand(), clientCommand(), postCommand(), lockCommand())
 	Group(root, "For readers:", append(forReaders, readCommand(), verifyCommand())...)
@@ -40,8 +38,9 @@ func Main(root *cobra.Command) {
 	// The first signal asks for a clean stop; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
+	root.SilenceUsage, root.SilenceErrors = true, true
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "lanternwall:", err)
+		fmt.Fprintln(os.Stderr, root.Name()+":", err)
 		os.Exit(1)
 	}
 }

@@ -64,7 +64,7 @@ func Run(ctx context.Context, o Options) error {
 		return errors.New("choose a period from 1s to 10m")
 	}
 	if o.Crowd < minCrowd || o.Crowd > 1000 {
-		return fmt.Errorf("choose a crowd of %d to 1000; lanternwall drill runs larger ones", minCrowd)
+		return fmt.Errorf("choose a crowd of %d to 1000; lanternwall-drill runs larger ones", minCrowd)
 	}
 	unlock, err := claim(o.Dir)
 	if err != nil {

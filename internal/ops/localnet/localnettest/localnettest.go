@@ -12,17 +12,17 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 )
 
-// Binary builds the lanternwall program in a folder that lasts as long as the
+// Binary builds a program of cmd/ in a folder that lasts as long as the
 // test, and returns its path.
-func Binary(t testing.TB) string {
+func Binary(t testing.TB, name string) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "lanternwall")
+	path := filepath.Join(t.TempDir(), name)
 	if runtime.GOOS == "windows" {
 		path += ".exe"
 	}
-	build := exec.Command("go", "build", "-ldflags=-s -w", "-o", path, "github.com/lanternwall/lanternwall/cmd/lanternwall")
+	build := exec.Command("go", "build", "-ldflags=-s -w", "-o", path, "github.com/lanternwall/lanternwall/cmd/"+name)
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building lanternwall: %v\n%s", err, output)
+		t.Fatalf("building %s: %v\n%s", name, err, output)
 	}
 	return path
 }
@@ -40,7 +40,7 @@ func Start(t testing.TB, rules federation.Federation) *localnet.Net {
 	if err != nil {
 		t.Fatal(err)
 	}
-	binary := Binary(t)
+	binary := Binary(t, "lanternwall")
 	t.Cleanup(n.Stop)
 	if err := n.Start(binary); err != nil {
 		t.Fatal(err)

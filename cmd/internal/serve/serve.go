@@ -1,4 +1,6 @@
-package main
+// Package serve is the command that runs a server. The operators' program and the
+// drill both have it, so the drill's honest servers are the ones that are shipped.
+package serve
 
 import (
 	"log/slog"
@@ -8,7 +10,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 )
 
-func serverCommand() *cobra.Command {
+// Command returns the command "server".
+func Command() *cobra.Command {
 	var home string
 	var asJSON, verbose bool
 	cmd := &cobra.Command{

@@ -3,6 +3,8 @@
 
     power.py PROGRAM WORKLOAD OUT PERIOD:SECONDS:SERVERS...
 
+PROGRAM is lanternwall-drill.
+
 `4:29:1234567` cuts all seven, 29 s into period 4, for 10 s. A cut waits for the round before to be
 published, so `4:0:2` comes just after that.
 
@@ -37,7 +39,7 @@ class Machine:
 
     def __init__(self, program, out, number):
         self.image, self.disk = out / f"disk{number}.img", out / f"disk{number}"
-        self.command = [program, "drill", "keep", "--run", self.disk / "run", "--server", str(number), "--out", out / "parts"]
+        self.command = [program, "keep", "--run", self.disk / "run", "--server", str(number), "--out", out / "parts"]
         self.disk.mkdir()
         run("mkfs.ext4", "-q", self.image, "4G")
         run("mount", "-o", "loop", self.image, self.disk)
@@ -102,14 +104,14 @@ def main(program, workload, out, *cuts):
     out = Path(out).resolve()
     (out / "parts").mkdir(parents=True)
     run("ip", "link", "set", "lo", "up")
-    run(program, "drill", "prepare", workload, "--run", out / "run", "--hosts", ",".join(f"127.0.0.{n}" for n in SERVERS))
+    run(program, "prepare", workload, "--run", out / "run", "--hosts", ",".join(f"127.0.0.{n}" for n in SERVERS))
     folders = ["--run", out / "run", "--out", out / "parts"]
     machines, crowd = {}, []
     try:
         for n in SERVERS:
             machines[n] = Machine(program, out, n)
         crowd += [subprocess.Popen([program, "swarm", "--slice", str(i), "--of", str(SWARMS), *folders]) for i in range(SWARMS)]
-        crowd.append(subprocess.Popen([program, "drill", "watch", *folders]))
+        crowd.append(subprocess.Popen([program, "watch", *folders]))
         for cut in cuts:
             period, seconds, servers = cut.split(":")
             servers = [int(digit) for digit in servers]
@@ -129,7 +131,7 @@ def main(program, workload, out, *cuts):
             part.terminate()
             part.send_signal(signal.SIGCONT)
     own = subprocess.run([program, "merge", workload, out / "parts", "--out", out], check=False)
-    other = subprocess.run([sys.executable, "-B", Path(__file__).with_name("check.py"), workload, out / "history.jsonl"], check=False)
+    other = subprocess.run([sys.executable, "-B", Path(__file__).resolve().parents[1] / "outside" / "check.py", workload, out / "history.jsonl"], check=False)
     if own.returncode or other.returncode:
         sys.exit(f"FAIL: the disks are kept in {out}")
     for m in machines.values():

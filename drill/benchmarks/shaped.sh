@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Plays a workload on one machine, with each server behind a link of its own.
 #
-# Usage: benchmarks/shaped.sh PROGRAM WORKLOAD OUT MBIT,MBIT,... SWARMS [FLAGS OF "drill prepare"]
+# Usage: drill/benchmarks/shaped.sh PROGRAM WORKLOAD OUT MBIT,MBIT,... SWARMS [FLAGS OF "prepare"]
+#
+# PROGRAM is lanternwall-drill.
 #
 # There is one speed for each of the seven servers. It caps all that the server
 # takes in: uploads, forwards and the log wait in one queue, which drops packets
@@ -17,7 +19,7 @@ workload=$2 swarms=$5
 IFS=, read -ra speeds <<<"$4"
 mkdir "$3"
 out=$(realpath "$3")
-program=$out/lanternwall
+program=$out/lanternwall-drill
 cp "$1" "$program"
 
 ip link set lo up
@@ -37,19 +39,19 @@ done
 ip route add local 127.0.1.0/24 dev lo src 127.0.0.1 table 8
 ip rule add pref 8 table 8
 
-"$program" drill prepare "$workload" --run "$out/run" --hosts "$(echo 127.0.1.{1..7} | tr ' ' ,)" "${@:6}"
+"$program" prepare "$workload" --run "$out/run" --hosts "$(echo 127.0.1.{1..7} | tr ' ' ,)" "${@:6}"
 mkdir "$out/parts"
 trap 'jobs -pr | xargs -r kill; wait' EXIT
 for n in {1..7}; do
 	cp -r "$out/run" "$out/run$n"
 	mkdir "$out/parts/server$n"
 	chown -R "6100$n" "$out/run$n" "$out/parts/server$n"
-	setpriv --reuid "6100$n" "$program" drill keep --run "$out/run$n" --server "$n" --out "$out/parts/server$n" &
+	setpriv --reuid "6100$n" "$program" keep --run "$out/run$n" --server "$n" --out "$out/parts/server$n" &
 done
 for ((slice = 0; slice < swarms; slice++)); do
 	"$program" swarm --run "$out/run" --slice "$slice" --of "$swarms" --out "$out/parts/swarms" &
 done
-"$program" drill watch --run "$out/run" --out "$out/parts/readers" &
+"$program" watch --run "$out/run" --out "$out/parts/readers" &
 wait
 rm -r "$program" "$out"/run*
 "$1" merge "$workload" "$out/parts" --out "$out"

@@ -2,7 +2,7 @@
 # Repeats the outside checks on one machine: the black-box test, and each workload, judged by both the
 # drill's checker and check.py. It builds the committed HEAD, so that the result belongs to a commit.
 #
-#   outside/run.sh [OUT [NAME...]]      NAME is blackbox or a workload; JOBS sets how many run at once
+#   drill/outside/run.sh [OUT [NAME...]]      NAME is blackbox or a workload; JOBS sets how many run at once
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 out=${1:-$(mktemp -d)}
@@ -14,8 +14,8 @@ fi
 
 commit=$(git -C "$here" rev-parse --short HEAD)
 mkdir "$out/source"
-git -C "$here/.." archive "$commit" | tar -x -C "$out/source"
-(cd "$out/source" && go build -o ../ ./cmd/lanternwall ./cmd/lanternwall-source)
+git -C "$here/../.." archive "$commit" | tar -x -C "$out/source"
+(cd "$out/source" && go build -o ../ ./cmd/...)
 rm -r "$out/source"
 python3 -B "$here/check_test.py"
 
@@ -24,7 +24,7 @@ play() {
 	if [ "$1" = blackbox ]; then
 		python3 -B "$here/blackbox.py" "$out/lanternwall" "$out/$1" || status=1
 	else
-		if ! "$out/lanternwall" drill "$here/workloads/$1.json" --out "$out/$1" >"$out/$1.log" 2>&1; then
+		if ! "$out/lanternwall-drill" "$here/../workloads/outside/$1.json" --out "$out/$1" >"$out/$1.log" 2>&1; then
 			echo "FAIL $1: the drill itself says so, in $out/$1.log"
 			status=1
 		fi
@@ -33,7 +33,7 @@ play() {
 			echo "FAIL $1: a server ended by itself"
 			status=1
 		fi
-		python3 -B "$here/check.py" "$here/workloads/$1.json" "$out/$1/history.jsonl" || status=1
+		python3 -B "$here/check.py" "$here/../workloads/outside/$1.json" "$out/$1/history.jsonl" || status=1
 	fi
 	echo "  $1 ended at a load of $(cut -d' ' -f1 /proc/loadavg) on $(nproc) cores"
 	return $status

@@ -1,3 +1,5 @@
+// Lanternwall-drill tests a federation under load, faults and attacks. It holds the
+// attackers and the lying servers, which the operators' program does not link.
 package main
 
 import (
@@ -9,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lanternwall/lanternwall/cmd/internal/cli"
+	"github.com/lanternwall/lanternwall/cmd/internal/serve"
 	"github.com/lanternwall/lanternwall/drill"
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/keeper"
@@ -16,14 +20,16 @@ import (
 	"github.com/lanternwall/lanternwall/drill/run"
 )
 
+func main() { cli.Main(drillCommand()) }
+
 func drillCommand() *cobra.Command {
 	var out string
 	c := &cobra.Command{
-		Use:   "drill WORKLOAD.json --out DIR",
+		Use:   "lanternwall-drill WORKLOAD.json --out DIR",
 		Short: "Play a workload against seven real servers, and check every promise",
-		Long: "Drill plays a workload against seven real servers on this machine, checks what\n" +
+		Long: "This plays a workload against seven real servers on this machine, checks what\n" +
 			"the clients and readers saw against every promise, and exits non-zero if one\n" +
-			"was broken. Its subcommands, with swarm and merge, do the same on many machines.",
+			"was broken. Its subcommands do the same on many machines.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(c *cobra.Command, args []string) error {
 			w, err := loadWorkload(c, args[0])
@@ -43,7 +49,9 @@ func drillCommand() *cobra.Command {
 	}
 	tablesFlag(c)
 	requiredFolder(c, &out, "out", "the folder for the history and the report")
-	c.AddCommand(prepareCommand(), keepCommand(), watchCommand(), bentCommand())
+	honest := serve.Command() // for keepers to run
+	honest.Hidden = true
+	c.AddCommand(prepareCommand(), keepCommand(), watchCommand(), swarmCommand(), mergeCommand(), honest, bentCommand())
 	return c
 }
 
@@ -66,7 +74,7 @@ func requiredFolder(c *cobra.Command, value *string, name, usage string) {
 
 // partFlags adds the two flags that every part of a drill has.
 func partFlags(c *cobra.Command, dir, out *string) {
-	requiredFolder(c, dir, "run", "a copy of the folder that drill prepare wrote")
+	requiredFolder(c, dir, "run", "a copy of the folder that prepare wrote")
 	requiredFolder(c, out, "out", "the folder for what this part records")
 }
 
