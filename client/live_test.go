@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
@@ -247,7 +248,11 @@ func testProxy(t *testing.T, n *localnet.Net) {
 		t.Error("joining gave the proxy no name")
 	}
 
-	s.WriteFile(folder.FederationFile, bytes.ReplaceAll(n.Federation.Marshal(), []byte("127.0.0.1"), []byte("localhost")))
+	named := n.Secrets
+	for _, server := range everyone {
+		named = named.Moved(server, federationtest.Addresses{Client: strings.Replace(named.Server(server).ClientAddress, "127.0.0.1", "localhost", 1)})
+	}
+	s.WriteFile(folder.FederationFile, named.Marshal())
 	cfg.Proxy = "" // the folder remembers it
 	s.run(cfg)
 	s.publish("by proxy")

@@ -16,9 +16,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -42,8 +39,6 @@ const (
 	MaxNewsrooms = 1024
 	// MaxQuota is the most invitations that one newsroom can be given.
 	MaxQuota = 1_000_000
-
-	maxURL = 255
 )
 
 // A Federation is seven servers and the rules that they have agreed on.
@@ -67,11 +62,7 @@ type Federation struct {
 // A Server is one organisation's public card.
 type Server struct {
 	Name string
-
-	ClientAddress string // host:port that sources connect to
-	PeerAddress   string // host:port for the links between servers
-	OrderAddress  string // host:port for the ordering log
-	URL           string // where it serves the bulletin over HTTP
+	Addresses
 
 	Identity ed25519.PublicKey // TLS, ledger entries and receipts
 	Order    ed25519.PublicKey // votes of the ordering log
@@ -90,7 +81,7 @@ type Newsroom struct {
 func (f *Federation) Server(n int) Server { return f.Servers[n-1] }
 
 // ID identifies a valid federation. It covers everything but the servers'
-// addresses, so that a server can move: connections are authenticated by key.
+// [Addresses], which each server signs for itself.
 func (f *Federation) ID() [32]byte {
 	b := cryptobyte.NewBuilder(make([]byte, 0, 2048))
 	b.AddBytes([]byte("lanternwall/v1 federation"))
@@ -195,18 +186,12 @@ func (s Server) Validate() error {
 	if err := CheckName(s.Name); err != nil {
 		return fmt.Errorf("the %w", err)
 	}
-	for _, address := range []string{s.ClientAddress, s.PeerAddress, s.OrderAddress} {
-		host, port, err := net.SplitHostPort(address)
-		if n, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || n < 1 || n > 65535 || !printable(host) {
-			return fmt.Errorf("the address %q must be a host and port, like wall.example.org:7401", address)
-		}
-	}
 	for _, key := range s.keys() {
 		if len(key) != ed25519.PublicKeySize {
 			return errors.New("a key is missing or cut short")
 		}
 	}
-	return checkURL(s.URL)
+	return s.Signed(s.Addresses)
 }
 
 // Validate reports the first thing that is wrong with the newsroom.
@@ -239,13 +224,4 @@ func printable(s string) bool {
 		return unicode.IsControl(r) || r == 0x061c || r == 0x200e || r == 0x200f ||
 			0x2028 <= r && r <= 0x202e || 0x2066 <= r && r <= 0x2069
 	})
-}
-
-func checkURL(s string) error {
-	u, err := url.Parse(s)
-	if err != nil || len(s) > maxURL || !printable(s) || u.Scheme != "http" && u.Scheme != "https" ||
-		u.Host == "" || u.User != nil || strings.ContainsAny(s, " ?#") || strings.HasSuffix(s, "/") {
-		return fmt.Errorf("the URL %q must look like https://wall.example.org, with no slash at the end", s)
-	}
-	return nil
 }

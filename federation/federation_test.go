@@ -58,6 +58,14 @@ func TestIDCoversAllButAddresses(t *testing.T) {
 	id := f.ID()
 	var visit func(name string, v reflect.Value)
 	visit = func(name string, v reflect.Value) {
+		if a, ok := v.Addr().Interface().(*federation.Addresses); ok {
+			old := *a
+			if *a = (federation.Addresses{}); f.ID() != id {
+				t.Error("addresses change the ID")
+			}
+			*a = old
+			return
+		}
 		old := reflect.ValueOf(v.Interface())
 		switch v.Kind() {
 		case reflect.Struct:
@@ -77,8 +85,8 @@ func TestIDCoversAllButAddresses(t *testing.T) {
 		default:
 			v.SetInt(v.Int() + int64(time.Millisecond))
 		}
-		if address := strings.HasSuffix(name, "Address") || name == "URL"; address != (f.ID() == id) {
-			t.Errorf("changing %s: same ID is %v", name, !address)
+		if f.ID() == id {
+			t.Errorf("changing %s leaves the ID the same", name)
 		}
 		v.Set(old)
 	}

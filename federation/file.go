@@ -43,6 +43,8 @@ type serverFile struct {
 	PeerAddress   string `toml:"peer_address"`
 	OrderAddress  string `toml:"order_address"`
 	URL           string `toml:"url"`
+	Version       uint64 `toml:"address_version"`
+	Signature     string `toml:"address_signature"`
 	Identity      key32  `toml:"identity_key"`
 	Order         key32  `toml:"order_key"`
 	Log           key32  `toml:"log_key"`
@@ -82,12 +84,17 @@ func (k key32) bytes() []byte {
 
 func (s Server) file() serverFile {
 	return serverFile{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL,
+		s.Version, base64.StdEncoding.EncodeToString(s.Signature[:]),
 		encodeKey(s.Identity), encodeKey(s.Order), encodeKey(s.Log), encodeKey(s.Witness)}
 }
 
 func (s serverFile) server() Server {
-	return Server{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL,
-		s.Identity.bytes(), s.Order.bytes(), s.Log.bytes(), s.Witness.bytes()}
+	// A version or signature that is left out, or cut short, fails as a wrong one does.
+	a := Addresses{Version: max(s.Version, FirstVersion), ClientAddress: s.ClientAddress, PeerAddress: s.PeerAddress, OrderAddress: s.OrderAddress, URL: s.URL}
+	if signature, err := base64.StdEncoding.Strict().DecodeString(s.Signature); err == nil && len(signature) == len(a.Signature) && s.Version != 0 {
+		a.Signature = [ed25519.SignatureSize]byte(signature)
+	}
+	return Server{s.Name, a, s.Identity.bytes(), s.Order.bytes(), s.Log.bytes(), s.Witness.bytes()}
 }
 
 // Load reads and validates a federation file.
@@ -148,7 +155,7 @@ func (f *Federation) Marshal() []byte {
 	// The fingerprint is left out on purpose: a copy in a comment would be
 	// compared in place of the real one, and anyone can edit a comment.
 	return encode("A Lanternwall federation. Servers are numbered 1 to 7 in this order.\n"+
-		"# Changing anything but an address or a URL makes it a different federation.", federationFormat, file)
+		"# Do not edit it: each server signs its addresses, and the fingerprint covers the rest.", federationFormat, file)
 }
 
 // Marshal returns the server's public card, as a file.

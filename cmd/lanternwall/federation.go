@@ -11,8 +11,8 @@ import (
 )
 
 func federationCommand() *cobra.Command {
-	return parent("federation", "Assemble, check and accept a federation's file",
-		assembleCommand(), showCommand(), acceptCommand())
+	return parent("federation", "Assemble, check and accept a federation's file, or move a server",
+		assembleCommand(), showCommand(), acceptCommand(), moveCommand())
 }
 
 func assembleCommand() *cobra.Command {
@@ -34,7 +34,7 @@ same fingerprint, in any order. Only addresses can be changed afterwards.`,
 				return err
 			}
 			cmd.PrintErrf("Wrote %s. Send it to all seven operators, and compare the fingerprint by voice.\n\n", out)
-			return operator.Describe(cmd.OutOrStdout(), fed)
+			return operator.Describe(cmd.OutOrStdout(), fed, nil)
 		},
 	}
 	flags := cmd.Flags()
@@ -53,18 +53,24 @@ same fingerprint, in any order. Only addresses can be changed afterwards.`,
 }
 
 func showCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "show FILE",
-		Short: "Print a federation's rules, members and fingerprint",
+		Short: "Print a federation's rules, members, addresses and fingerprint",
 		Args:  needs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			fed, err := federation.Load(args[0])
-			if err != nil {
-				return err
-			}
-			return operator.Describe(cmd.OutOrStdout(), fed)
-		},
 	}
+	since := cmd.Flags().String("since", "", "also print what has changed since this earlier `FILE`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		fed, err := federation.Load(args[0])
+		var earlier *federation.Federation
+		if err == nil && *since != "" {
+			earlier, err = federation.Load(*since)
+		}
+		if err != nil {
+			return err
+		}
+		return operator.Describe(cmd.OutOrStdout(), fed, earlier)
+	}
+	return cmd
 }
 
 func acceptCommand() *cobra.Command {
@@ -73,7 +79,8 @@ func acceptCommand() *cobra.Command {
 		Short: "Check a federation's file and install it in a server's folder",
 		Long: `Accept installs FILE if it has this server's card unchanged, and the fingerprint
 that the other six operators have read out to you. Do not take the fingerprint
-from the message that brought the file.`,
+from the message that brought the file. It prints every address, and any that
+differ from the file already installed. Of two versions it keeps the newer.`,
 		Args: needs(1),
 	}
 	home := folderFlag(cmd, "the server's")
@@ -84,11 +91,36 @@ from the message that brought the file.`,
 		if err != nil {
 			return err
 		}
-		n, err := operator.Accept(*home, fed, *fingerprint)
+		n, err := operator.Accept(cmd.OutOrStdout(), *home, fed, *fingerprint)
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "This is server %d of %s. Start it, or restart it, with: lanternwall server --home %s\n", n, fed.Name, *home)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nThis is server %d of %s. Start it, or restart it, with: lanternwall server --home %s\n", n, fed.Name, *home)
+		return err
+	}
+	return cmd
+}
+
+func moveCommand() *cobra.Command {
+	var to operator.Site
+	cmd := &cobra.Command{
+		Use:   "move --home DIR --host HOST",
+		Short: "Sign new addresses for a server",
+		Long: `Move signs new addresses with this server's key. The server announces them when
+it next starts. The other servers and running clients then follow by themselves.`,
+		Example: `  lanternwall federation move --host new.example.org --url https://new.example.org`,
+		Args:    cobra.NoArgs,
+	}
+	home := folderFlag(cmd, "the server's")
+	cmd.Flags().StringVar(&to.Host, "host", "", "the new `HOST` name or address (default: as before)")
+	cmd.Flags().IntVar(&to.Port, "port", 0, "the first of its ports (default: as before)")
+	cmd.Flags().StringVar(&to.URL, "url", "", "the bulletin's public `URL`, if a proxy serves it (default: as before)")
+	cmd.MarkFlagsOneRequired("host", "port", "url")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := operator.Move(cmd.OutOrStdout(), *home, to, time.Now()); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), "\nCheck that [listen] in server.toml suits these addresses. Then start the server, or restart it.")
 		return err
 	}
 	return cmd

@@ -67,10 +67,16 @@ func Make(o Options) (*Federation, error) {
 		}
 		s := f.Keys[i].Card()
 		s.Name = fmt.Sprintf("Server %d", n)
-		s.ClientAddress = cmp.Or(a.Client, fmt.Sprintf("127.0.0.1:74%d1", n))
-		s.PeerAddress = cmp.Or(a.Peer, fmt.Sprintf("127.0.0.1:74%d2", n))
-		s.OrderAddress = cmp.Or(a.Order, fmt.Sprintf("127.0.0.1:74%d3", n))
-		s.URL = cmp.Or(a.URL, fmt.Sprintf("http://127.0.0.1:74%d4", n))
+		var err error
+		if s.Addresses, err = f.Keys[i].Sign(federation.Addresses{
+			Version:       federation.FirstVersion,
+			ClientAddress: cmp.Or(a.Client, fmt.Sprintf("127.0.0.1:74%d1", n)),
+			PeerAddress:   cmp.Or(a.Peer, fmt.Sprintf("127.0.0.1:74%d2", n)),
+			OrderAddress:  cmp.Or(a.Order, fmt.Sprintf("127.0.0.1:74%d3", n)),
+			URL:           cmp.Or(a.URL, fmt.Sprintf("http://127.0.0.1:74%d4", n)),
+		}); err != nil {
+			return nil, err
+		}
 		f.Servers[i] = s
 	}
 	return f, f.Validate()
@@ -90,4 +96,20 @@ func (f *Federation) Key(n int) *federation.ServerKey { return f.Keys[n-1] }
 // Invite returns an invitation from the newsroom. Serials count from 1.
 func (f *Federation) Invite(serial uint32) *federation.Invitation {
 	return federation.Invite(f.Federation, f.NewsroomKey, serial)
+}
+
+// Moved returns a copy of f in which server n has signed new addresses, one version
+// on. Those that are left empty stay as they were.
+func (f *Federation) Moved(n int, to Addresses) *Federation {
+	old := f.Server(n)
+	a, err := f.Key(n).Sign(federation.Addresses{
+		Version: old.Version + 1, ClientAddress: cmp.Or(to.Client, old.ClientAddress), PeerAddress: cmp.Or(to.Peer, old.PeerAddress),
+		OrderAddress: cmp.Or(to.Order, old.OrderAddress), URL: cmp.Or(to.URL, old.URL),
+	})
+	if err != nil {
+		panic(err)
+	}
+	public := *f.Federation
+	public.Servers[n-1].Addresses = a
+	return &Federation{&public, f.Keys, f.NewsroomKey}
 }

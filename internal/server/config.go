@@ -169,6 +169,24 @@ func ReadFile[T any](path string, parse func([]byte) (T, error), advice string) 
 	return value, nil
 }
 
+// SaveFederation writes a federation's file, which is public. Where the file that
+// it replaces has newer addresses, it keeps those.
+func SaveFederation(path string, f *federation.Federation) error {
+	newest := federation.NewDirectory(f)
+	if old, err := federation.Load(path); err == nil && old.ID() == f.ID() {
+		newest = federation.NewDirectory(old)
+		newest.Merge(f)
+	}
+	err := durable.WriteFile(path, newest.Federation().Marshal())
+	if err == nil {
+		err = os.Chmod(path, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)
+	}
+	return nil
+}
+
 // route returns the addresses at which to reach server n.
 func (c *Config) route(n int) (peer, order string) {
 	card := c.Federation.Server(n)

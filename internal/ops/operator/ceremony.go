@@ -34,16 +34,30 @@ type Site struct {
 	URL  string // of the bulletin, if a proxy serves it
 }
 
+// at returns the address of one of the site's five ports.
+func (s Site) at(host string, offset int) string {
+	return net.JoinHostPort(host, strconv.Itoa(s.Port+offset))
+}
+
+func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addresses, error) {
+	if s.Port < 1 || s.Port > 65535-4 {
+		return federation.Addresses{}, errors.New("the port must be from 1 to 65531: the server uses it and the next four")
+	}
+	return key.Sign(federation.Addresses{
+		Version: version, ClientAddress: s.at(s.Host, 0), PeerAddress: s.at(s.Host, 1), OrderAddress: s.at(s.Host, 2),
+		URL: cmp.Or(strings.TrimSuffix(s.URL, "/"), "http://"+s.at(s.Host, 3)),
+	})
+}
+
 // Init makes a server's keys, settings and public card in home.
 func Init(home string, site Site) error {
-	if site.Port < 1 || site.Port > 65535-4 {
-		return errors.New("the port must be from 1 to 65531: the server uses it and the next four")
-	}
-	at := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(site.Port+offset)) }
 	key := federation.NewServerKey()
 	card := key.Card()
-	card.Name, card.URL = site.Name, cmp.Or(strings.TrimSuffix(site.URL, "/"), "http://"+at(site.Host, 3))
-	card.ClientAddress, card.PeerAddress, card.OrderAddress = at(site.Host, 0), at(site.Host, 1), at(site.Host, 2)
+	card.Name = site.Name
+	var err error
+	if card.Addresses, err = site.sign(key, federation.FirstVersion); err != nil {
+		return err
+	}
 	if err := card.Validate(); err != nil {
 		return err
 	}
@@ -52,7 +66,7 @@ func Init(home string, site Site) error {
 		bind = site.Host
 	}
 	settings := server.Settings{Listen: server.Listen{
-		Clients: at(bind, 0), Peers: at(bind, 1), Order: at(bind, 2), Web: at(bind, 3), Private: at("127.0.0.1", 4),
+		Clients: site.at(bind, 0), Peers: site.at(bind, 1), Order: site.at(bind, 2), Web: site.at(bind, 3), Private: site.at("127.0.0.1", 4),
 	}}
 	return create(home, card.Marshal(), func() error { return server.WriteHome(home, key, settings) })
 }
@@ -122,27 +136,20 @@ func Assemble(rules federation.Federation, cards, newsrooms []string) (*federati
 }
 
 // Save writes a federation's file, which is public. It replaces only a file of
-// the same federation, as after a change of address.
+// the same federation, and keeps whichever addresses are newer.
 func Save(path string, f *federation.Federation) error {
 	if _, err := os.Lstat(path); err == nil {
 		if old, err := federation.Load(path); err != nil || old.ID() != f.ID() {
 			return fmt.Errorf("%s exists and is not this federation's: move it aside if you mean to replace it", path)
 		}
 	}
-	err := durable.WriteFile(path, f.Marshal())
-	if err == nil {
-		err = os.Chmod(path, 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)
-	}
-	return nil
+	return server.SaveFederation(path, f)
 }
 
 // Accept installs a federation in a server's home, if it has the fingerprint
-// that the operators compared and the server's card as it was made. It returns
-// the server's number.
-func Accept(home string, f *federation.Federation, fingerprint string) (int, error) {
+// that the operators compared and the server's card as it was made. It writes
+// every address to out, and what has changed, and returns the server's number.
+func Accept(out io.Writer, home string, f *federation.Federation, fingerprint string) (int, error) {
 	digits := func(s string) string { return strings.ToLower(strings.Join(strings.Fields(s), "")) }
 	if digits(fingerprint) != digits(f.Fingerprint()) {
 		return 0, errors.New("this file does not have that fingerprint: check for a typing slip, and if there is none, tell the other operators and do not use it")
@@ -161,15 +168,23 @@ func Accept(home string, f *federation.Federation, fingerprint string) (int, err
 	if err != nil {
 		return 0, err
 	}
-	// The fingerprint does not cover addresses, so each operator checks their own.
-	if !bytes.Equal(card.Marshal(), f.Server(n).Marshal()) {
-		return 0, fmt.Errorf("the name or addresses of server %d differ from %s: have the file assembled again with that card", n, path)
+	if card.Name != f.Server(n).Name {
+		return 0, fmt.Errorf("the name of server %d differs from %s: have the file assembled again with that card", n, path)
 	}
-	return n, Save(filepath.Join(home, server.FederationFile), f)
+	path = filepath.Join(home, server.FederationFile)
+	installed, _ := federation.Load(path) // nil the first time; Save deals with damage
+	if err := Save(path, f); err != nil {
+		return 0, err
+	}
+	return n, Describe(out, f, installed)
 }
 
-// Describe writes all that a person should check before accepting f.
-func Describe(out io.Writer, f *federation.Federation) error {
+// Describe writes all that a person should check before accepting f. If there is
+// an earlier copy of the federation's file, it also writes what has changed.
+func Describe(out io.Writer, f, earlier *federation.Federation) error {
+	if earlier != nil && earlier.ID() != f.ID() {
+		return errors.New("the two files are of different federations: compare their fingerprints")
+	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n", f.Name, f.Period, f.MinCrowd)
 	if f.Tables == federation.Whole {
@@ -177,9 +192,13 @@ func Describe(out io.Writer, f *federation.Federation) error {
 	} else {
 		fmt.Fprintf(w, "Tables are factored, and made for %d posts. They carry %d, and grow with demand.\n", f.Capacity, federation.PostsPerWidth*f.LeastWidth())
 	}
-	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tBULLETIN\n")
+	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tORDER\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\n", i+1, s.Name, s.ClientAddress, s.URL)
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\n", i+1, s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL, s.Version)
+	}
+	fmt.Fprintln(w, "Each server has signed its addresses.")
+	if earlier != nil {
+		describeMoves(w, earlier, f)
 	}
 	if len(f.Newsrooms) > 0 {
 		fmt.Fprint(w, "\nFOUNDING NEWSROOM\tQUOTA\tKEY\n")

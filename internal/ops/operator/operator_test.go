@@ -125,3 +125,14 @@ func FuzzStatus(f *testing.F) {
 		}
 	})
 }
+
+func TestAMoveOutranksThoseThatABackupForgot(t *testing.T) {
+	now := time.Date(2027, 1, 5, 14, 30, 0, 0, time.UTC)
+	forgotten := nextVersion(nextVersion(federation.FirstVersion, now), now)
+	if restored := nextVersion(federation.FirstVersion, now.Add(time.Minute)); restored <= forgotten {
+		t.Errorf("version %d came after %d", restored, forgotten)
+	}
+	if slow := nextVersion(forgotten, now.AddDate(-1, 0, 0)); slow <= forgotten {
+		t.Errorf("with a slow clock, version %d came after %d", slow, forgotten)
+	}
+}

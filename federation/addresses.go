@@ -1,0 +1,167 @@
+package federation
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+const (
+	// FirstVersion is that of the addresses on a new card.
+	FirstVersion = 1
+	// MaxAddress is the longest address or URL, in bytes.
+	MaxAddress = 255
+	// MaxAddresses is the longest result of [Addresses.Bytes].
+	MaxAddresses = 8 + 4*(1+MaxAddress) + ed25519.SignatureSize
+)
+
+// Addresses are where one server is reached, in its own signed words. They are
+// outside the federation's ID, so that a server can move. Whoever passes them on
+// can withhold them, or pass on older ones, but cannot change them.
+type Addresses struct {
+	Version uint64 // of two, the higher holds
+
+	ClientAddress string // host:port that sources connect to
+	PeerAddress   string // host:port for the links between servers
+	OrderAddress  string // host:port for the ordering log
+	URL           string // where it serves the bulletin over HTTP
+
+	Signature [ed25519.SignatureSize]byte // by the server's identity key
+}
+
+// ErrUnsigned means that a server's addresses lack its signature.
+var ErrUnsigned = errors.New("its addresses are not signed by that server, so someone may have altered them")
+
+// Sign returns a with the server's signature, or says what is wrong with a.
+func (k *ServerKey) Sign(a Addresses) (Addresses, error) {
+	if err := a.check(); err != nil {
+		return Addresses{}, err
+	}
+	copy(a.Signature[:], ed25519.Sign(k.Identity, a.signed()))
+	return a, nil
+}
+
+// Signed returns an error unless a is well formed, and signed by s.
+func (s Server) Signed(a Addresses) error {
+	if err := a.check(); err != nil {
+		return err
+	}
+	if !ed25519.Verify(s.Identity, a.signed(), a.Signature[:]) {
+		return ErrUnsigned
+	}
+	return nil
+}
+
+// signed has no federation ID, because a card is made before its federation.
+func (a Addresses) signed() []byte { return append([]byte("lanternwall/v1 addresses"), a.body()...) }
+
+func (a Addresses) body() []byte {
+	var b cryptobyte.Builder
+	b.AddUint64(a.Version)
+	for _, s := range []string{a.ClientAddress, a.PeerAddress, a.OrderAddress, a.URL} {
+		addString(&b, s)
+	}
+	return b.BytesOrPanic()
+}
+
+// Bytes encodes the addresses and their signature.
+func (a Addresses) Bytes() []byte { return append(a.body(), a.Signature[:]...) }
+
+// ParseAddresses decodes addresses without verifying them: see [Server.Signed].
+func ParseAddresses(b []byte) (a Addresses, err error) {
+	s := cryptobyte.String(b)
+	ok := s.ReadUint64(&a.Version)
+	for _, field := range []*string{&a.ClientAddress, &a.PeerAddress, &a.OrderAddress, &a.URL} {
+		var text cryptobyte.String
+		ok = ok && s.ReadUint8LengthPrefixed(&text)
+		*field = string(text)
+	}
+	if !ok || !s.CopyBytes(a.Signature[:]) || !s.Empty() {
+		return Addresses{}, errors.New("malformed addresses")
+	}
+	return a, a.check()
+}
+
+// The ledger must give the same answer on every server, and what net/url accepts
+// changes with the version of Go. So the grammar is spelt out.
+const hostPattern = `(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\])`
+
+var (
+	addressPattern = regexp.MustCompile(`^` + hostPattern + `:([1-9][0-9]{0,4})$`)
+	urlPattern     = regexp.MustCompile(`^https?://` + hostPattern + `(?::([1-9][0-9]{0,4}))?(?:/[A-Za-z0-9._~-]+)*$`)
+)
+
+// matches takes a pattern whose one group is a port, if there is one.
+func matches(pattern *regexp.Regexp, s string) bool {
+	match := pattern.FindStringSubmatch(s)
+	if match == nil || len(s) > MaxAddress {
+		return false
+	}
+	port, _ := strconv.Atoi(match[1])
+	return port <= math.MaxUint16
+}
+
+func checkURL(s string) error {
+	if !matches(urlPattern, s) {
+		return fmt.Errorf("the URL %q must look like https://wall.example.org, with no slash at the end", s)
+	}
+	return nil
+}
+
+func (a Addresses) check() error {
+	for _, address := range []string{a.ClientAddress, a.PeerAddress, a.OrderAddress} {
+		if !matches(addressPattern, address) {
+			return fmt.Errorf("the address %q must be a host and port, like wall.example.org:7401", address)
+		}
+	}
+	if a.Version < FirstVersion || a.Version > math.MaxInt64 { // the most that TOML can hold
+		return fmt.Errorf("the version of its addresses must be from %d to %d", FirstVersion, int64(math.MaxInt64))
+	}
+	return checkURL(a.URL)
+}
+
+// A Directory is a federation with the newest addresses that have been heard of.
+// Its methods may be called concurrently.
+type Directory struct{ current atomic.Pointer[Federation] }
+
+// NewDirectory starts from the addresses in f.
+func NewDirectory(f *Federation) *Directory {
+	d := new(Directory)
+	d.current.Store(f)
+	return d
+}
+
+// Federation returns the federation as it is known now. The result never changes.
+func (d *Directory) Federation() *Federation { return d.current.Load() }
+
+// Learn takes a as the addresses of server n, if they are newer than those known
+// and that server has signed them. It reports whether it did.
+func (d *Directory) Learn(n int, a Addresses) (learnt bool, err error) {
+	for {
+		known := d.current.Load()
+		if a.Version <= known.Server(n).Version {
+			return false, nil
+		}
+		if err := known.Server(n).Signed(a); err != nil {
+			return false, err
+		}
+		next := *known
+		next.Servers[n-1].Addresses = a
+		if d.current.CompareAndSwap(known, &next) {
+			return true, nil
+		}
+	}
+}
+
+// Merge learns all that it can from another copy of the federation's file.
+func (d *Directory) Merge(other *Federation) {
+	for i, s := range other.Servers {
+		d.Learn(i+1, s.Addresses) // those of another federation do not verify
+	}
+}

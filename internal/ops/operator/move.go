@@ -1,0 +1,91 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// Move signs new addresses for the server in home, puts them in its card and its
+// federation file, and writes what has changed to out. What to leaves out stays
+// as it was. The server announces them when it next starts.
+func Move(out io.Writer, home string, to Site, now time.Time) error {
+	config, err := server.Load(home)
+	if err != nil {
+		return err
+	}
+	before := config.Federation
+	n, err := before.Number(config.Key)
+	if err != nil {
+		return err
+	}
+	old := before.Server(n)
+	from := siteOf(old.Addresses)
+	to.Host, to.Port, to.URL = cmp.Or(to.Host, from.Host), cmp.Or(to.Port, from.Port), cmp.Or(to.URL, from.URL)
+	after := *before
+	if after.Servers[n-1].Addresses, err = to.sign(config.Key, nextVersion(old.Version, now)); err != nil {
+		return err
+	}
+	if err := Save(filepath.Join(home, server.FederationFile), &after); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(filepath.Join(home, CardFile), after.Server(n).Marshal()); err != nil {
+		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
+	}
+	describeMoves(out, before, &after)
+	return nil
+}
+
+// siteOf undoes [Site.sign]. The URL is empty unless it is a proxy's.
+func siteOf(a federation.Addresses) (s Site) {
+	var port string
+	s.Host, port, _ = net.SplitHostPort(a.ClientAddress)
+	s.Port, _ = strconv.Atoi(port)
+	if a.URL != "http://"+s.at(s.Host, 3) {
+		s.URL = a.URL
+	}
+	return s
+}
+
+// nextVersion is the date and time as one number, like 20270105143000. A mere
+// count would be forgotten by a server that is restored from an old backup.
+func nextVersion(last uint64, now time.Time) uint64 {
+	date, _ := strconv.ParseUint(now.UTC().Format("20060102150405"), 10, 64)
+	return max(last+1, date)
+}
+
+// describeMoves writes each address that differs between two files of one federation.
+func describeMoves(w io.Writer, before, after *federation.Federation) {
+	changed := false
+	for i, s := range after.Servers {
+		old := before.Servers[i]
+		switch {
+		case s.Addresses == old.Addresses:
+			continue
+		case s.Version > old.Version:
+			fmt.Fprintf(w, "\nServer %d (%s) has moved, from version %d to %d:\n", i+1, s.Name, old.Version, s.Version)
+		default:
+			fmt.Fprintf(w, "\nServer %d (%s) has version %d here, which does not replace the version %d that you have:\n", i+1, s.Name, s.Version, old.Version)
+		}
+		changed = true
+		for _, a := range [][3]string{
+			{"clients", old.ClientAddress, s.ClientAddress}, {"peers", old.PeerAddress, s.PeerAddress},
+			{"order", old.OrderAddress, s.OrderAddress}, {"bulletin", old.URL, s.URL},
+		} {
+			if a[1] != a[2] {
+				fmt.Fprintf(w, "  %-8s  %s -> %s\n", a[0], a[1], a[2])
+			}
+		}
+	}
+	if !changed {
+		fmt.Fprintln(w, "\nNo address has changed.")
+	}
+}
