@@ -20,20 +20,24 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+var update = flag.Bool("update", false, "rewrite the test vectors")
 
 // story is a list of blocks that uses every kind of entry, and leaves a round
-// at every stage.
+// at every stage. With whole tables, the contributions and hashes have no effect.
 func story(fed *federationtest.Federation) [][]Signed {
 	n := fed.Newsrooms[0]
 	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
+	ballot := Vote{3, published}.Ballot(fed.Federation)
 	return [][]Signed{
 		from(SealingKey{1, []byte("sealing key")}, five...),
 		from(enrol(fed.Invite(1).Enrol(secretKey(1)), fed.Invite(2).Enrol(secretKey(2))), 6),
-		slices.Concat(from(Holdings{2, members(1, 2, 0)}, five...), from(Published{0}, five...)),
+		slices.Concat(from(Holdings{2, append(members(1, 2, 0), contributions(1, 3, 0)...)}, five...), from(Published{0}, five...)),
 		slices.Concat(from(Close{2}, five...), from(Close{3}, five...)),
 		slices.Concat(from(Vote{2, verdict}, five...), from(Vote{3, published}, 1), from(GiveUp{3}, 7)),
-		{{1, Holdings{4, members(1, 2, 1)}}, {7, Holdings{4, members(1, 1, 2)}}, {7, Close{4}},
+		slices.Concat(from(CommitTags{3, [32]byte{1}}, 4, 2), from(CommitTexts{3, ballot, [32]byte{2}}, 3), from(CommitTexts{Round: 3}, 7)),
+		slices.Concat(from(Vote{3, published}, 2, 3, 4, 5), from(Close{4}, five...)),
+		slices.Concat(from(CommitTexts{3, ballot, [32]byte{3}}, 7), from(CommitTags{Round: 4}, 1), from(CommitTexts{Round: 4}, 1), from(Vote{4, published}, 1), from(GiveUp{4}, 7)),
+		{{1, Holdings{5, members(1, 2, 1)}}, {7, Holdings{5, append(members(1, 1, 2), contributions(7, 7, 0)...)}}, {7, Close{5}},
 			{2, Motion{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
 	}
 }
@@ -56,9 +60,13 @@ func snapshotHash(l *Ledger) string {
 }
 
 func TestVectors(t *testing.T) {
-	const path = "testdata/vectors.json"
+	checkVectors(t, "testdata/vectors.json", whole)
+	checkVectors(t, "testdata/factored.json", factored)
+}
+
+func checkVectors(t *testing.T, path string, o federationtest.Options) {
 	if *update {
-		w := newWorld(t, federationtest.Options{})
+		w := newWorld(t, o)
 		v := vectors{Federation: string(w.fed.Marshal())}
 		for i, entries := range story(w.fed) {
 			w.Apply(epoch.Add(time.Duration(i)*20*time.Second), entries)
@@ -84,11 +92,11 @@ func TestVectors(t *testing.T) {
 			entries = append(entries, must.Get(Parse(fed, must.Get(hex.DecodeString(raw)))))
 		}
 		if l.Apply(time.UnixMilli(b.Time), entries); snapshotHash(l) != b.Snapshot {
-			t.Fatalf("the state differs after block %d", i)
+			t.Fatalf("%s: the state differs after block %d", path, i)
 		}
 	}
 	if hex.EncodeToString(l.Snapshot()) != v.Snapshot {
-		t.Error("the final snapshot differs")
+		t.Errorf("%s: the final snapshot differs", path)
 	}
 }
 
@@ -148,7 +156,8 @@ func TestInvalidEntries(t *testing.T) {
 func randomEntry(w *world, r *rand.Rand) Entry {
 	round := w.first + r.Uint64N(uint64(len(w.rounds))+1)
 	id := r.Uint32N(uint32(w.Clients()) + 2)
-	switch r.IntN(12) {
+	verdict := record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 4000, Convicted: []uint32{uint32(round)}}
+	switch r.IntN(16) {
 	case 0:
 		return Close{round}
 	case 1:
@@ -161,7 +170,13 @@ func randomEntry(w *world, r *rand.Rand) Entry {
 		n := w.newsrooms[0]
 		return Motion{n.Key, n.Name, n.Quota, r.IntN(4) == 0, n.Version + 1, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 5, 6:
-		return Vote{round, record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 3000, Convicted: []uint32{uint32(round)}}}
+		return Vote{round, verdict}
+	case 7:
+		return CommitTags{round, [32]byte{byte(id)}}
+	case 8, 9:
+		return CommitTexts{round, Vote{round, verdict}.Ballot(w.fed.Federation), [32]byte{byte(id)}}
+	case 10:
+		return Holdings{round, contributions(r.IntN(8), 8, byte(r.IntN(2)))}
 	}
 	return Holdings{round, members(id, id+r.Uint32N(8), byte(r.IntN(2)))}
 }
@@ -176,8 +191,8 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 	}
 	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 1))
-		w := opened(t, federationtest.Options{}, 60)
-		for range 400 {
+		w := opened(t, []federationtest.Options{factored, whole}[seed%2], 60)
+		for range 540 {
 			w.clock = w.clock.Add(time.Duration(r.IntN(4000)-1000) * time.Millisecond)
 			var block, doubled []Signed
 			for range r.IntN(5) {
@@ -216,6 +231,13 @@ func extends(now, old Round) bool {
 	if old.Verdict == nil {
 		now.Verdict, now.Decided, now.Next = nil, old.Decided, old.Next
 	}
+	begins := func(list, with []Commitment) bool {
+		return len(list) >= len(with) && slices.Equal(list[:len(with)], with)
+	}
+	if !begins(now.Tags, old.Tags) || !begins(now.Texts, old.Texts) {
+		return false
+	}
+	now.Tags, now.Texts = old.Tags, old.Texts
 	if len(now.Buckets) == 0 {
 		now.Buckets = nil
 	}
@@ -224,7 +246,7 @@ func extends(now, old Round) bool {
 
 // FuzzParse plays a hostile server: the fuzzer's bytes are properly signed.
 func FuzzParse(f *testing.F) {
-	w := newWorld(f, federationtest.Options{})
+	w := newWorld(f, factored)
 	fed, key := w.fed.Federation, w.fed.Key(7)
 	for _, block := range story(w.fed) {
 		w.Apply(epoch, block)
@@ -250,25 +272,30 @@ func FuzzParse(f *testing.F) {
 }
 
 func FuzzRestore(f *testing.F) {
-	w := newWorld(f, federationtest.Options{})
-	blocks := story(w.fed)
-	f.Add(w.Snapshot())
-	for _, block := range blocks {
-		w.Apply(epoch, block)
+	worlds := []*world{newWorld(f, whole), newWorld(f, factored)}
+	stories := make([][][]Signed, len(worlds))
+	for i, w := range worlds {
+		stories[i] = story(w.fed)
 		f.Add(w.Snapshot())
+		for _, block := range stories[i] {
+			w.Apply(epoch, block)
+			f.Add(w.Snapshot())
+		}
 	}
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		l, err := Restore(w.fed.Federation, snapshot)
-		if err != nil {
-			return
-		}
-		if !bytes.Equal(l.Snapshot(), snapshot) {
-			t.Fatal("a second encoding")
-		}
-		for _, block := range blocks {
-			l.Apply(epoch, block)
-			l.Rounds()
-			l.Motions()
+		for i, w := range worlds {
+			l, err := Restore(w.fed.Federation, snapshot)
+			if err != nil {
+				continue
+			}
+			if !bytes.Equal(l.Snapshot(), snapshot) {
+				t.Fatal("a second encoding")
+			}
+			for _, block := range stories[i] {
+				l.Apply(epoch, block)
+				l.Rounds()
+				l.Motions()
+			}
 		}
 	})
 }

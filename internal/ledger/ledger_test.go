@@ -116,7 +116,7 @@ func members(first, last uint32, header byte) (m []receipt.Member) {
 var published = record.Verdict{Outcome: record.Published, Participants: 3}
 
 func TestOpening(t *testing.T) {
-	w := newWorld(t, federationtest.Options{QuietCapacity: 10})
+	w := newWorld(t, federationtest.Options{Tables: federation.Whole, QuietCapacity: 10})
 	w.say(SealingKey{1, []byte("key")}, 1, 2, 3, 4)
 	w.refuses(errNoEffect, Close{0}, 1)
 	if len(w.Rounds()) != 0 {
