@@ -48,6 +48,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | | the question |
 | --- | --- |
 | [structure.md](structure.md) | How much a source must trust, and how to rewrite a client without changing what it does |
+| [merging.md](merging.md) | One coder and one file format in place of five, which saved no lines, and the loops that only look alike |
 
 ## Trying to break it
 

@@ -29,6 +29,7 @@ come out, although its seeds were on every disk. Now only the bad record is lost
 
 The usual way to find the next record, a search for a length and checksum that agree, was not built. A client chooses its seeds, so
 it could hide a record in them. All the records of one spool have one size, so `spool.Open` looks only where a record must begin.
+(Records may now have any length, and [the search is salted](merging.md#three-file-formats).)
 
 ## What is left
 

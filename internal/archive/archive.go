@@ -1,6 +1,7 @@
 // Package archive keeps every published round on disk, in order, for good.
 //
-// It is two append-only files. "rounds" has the encoded rounds end to end.
+// It is two append-only files of [spool] records. "rounds" has the encoded rounds,
+// each salted with its number so that it cannot be taken for another.
 // "index" has one fixed-size entry a round: where it lies, its leaf, and the
 // hashes that tiles need. A round is in the archive once its entry is synced,
 // which happens after its bytes are. Memory and open files do not grow with
@@ -19,6 +20,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -185,13 +187,14 @@ func (a *Archive) Append(r *record.Round) error {
 		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
 	}
 	// Writing at known offsets replaces whatever a failed attempt left behind.
-	if err := writeSynced(a.rounds, b, a.end); err != nil {
+	framed := spool.Salt(r.Number).Frame(nil, b)
+	if err := writeSynced(a.rounds, framed, a.end); err != nil {
 		return err
 	}
-	if err := writeSynced(a.index, a.entryFor(r, b).bytes(), int64(r.Number)*entrySize); err != nil {
+	if err := writeSynced(a.index, a.entryFor(r, framed).bytes(), int64(r.Number)*entrySize); err != nil {
 		return err
 	}
-	a.end += int64(len(b))
+	a.end += int64(len(framed))
 
 	a.mu.Lock()
 	defer a.mu.Unlock()

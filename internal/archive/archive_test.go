@@ -196,6 +196,17 @@ func TestDamageIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestARoundIsNotServedForAnother(t *testing.T) {
+	dir := t.TempDir()
+	fill(t, open(t, dir), logOf(3).Rounds)
+	b, _ := os.ReadFile(filepath.Join(dir, "index"))
+	copy(b, b[entrySize:2*entrySize])
+	os.WriteFile(filepath.Join(dir, "index"), b, 0o600)
+	if _, err := open(t, dir).Bytes(0); !errors.Is(err, errDamaged) {
+		t.Errorf("round 0, with round 1's place in the index: %v", err)
+	}
+}
+
 // Level 2 begins at 65,536 rounds, too many to sign here, so this checks the
 // entries of made-up rounds at those positions.
 func TestUpperTileLevels(t *testing.T) {

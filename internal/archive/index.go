@@ -1,15 +1,14 @@
 package archive
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
-	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -19,24 +18,23 @@ const (
 	tileLevels = 3
 
 	entryVersion = 1
-	entrySize    = int64(1 + 8 + 4 + 4 + record.LeafSize + tileLevels*tlog.HashSize + 4)
+	entrySize    = int64(spool.HeaderSize + 1 + 8 + 4 + record.LeafSize + tileLevels*tlog.HashSize)
 )
 
 var errDamaged = errors.New("damaged on disk; remove the archive's folder, and it will be fetched again")
 
 // An entry is one round's line in the index.
 type entry struct {
-	Offset   int64
-	Length   uint32
-	Checksum uint32 // of the round's bytes
-	Leaf     []byte
+	Offset int64
+	Length uint32 // with its header
+	Leaf   []byte
 	// Subtrees[l-1] is the hash of the 256^l leaves that end with this one,
 	// if the round completes such a subtree.
 	Subtrees [tileLevels]tlog.Hash
 }
 
 func (a *Archive) entryFor(r *record.Round, b []byte) *entry {
-	e := &entry{Offset: a.end, Length: uint32(len(b)), Checksum: crc32.ChecksumIEEE(b), Leaf: r.Leaf(a.fed)}
+	e := &entry{Offset: a.end, Length: uint32(len(b)), Leaf: r.Leaf(a.fed)}
 	for i := range e.Subtrees {
 		if height := tileHeight * (i + 1); (r.Number+1)%(1<<height) == 0 {
 			e.Subtrees[i] = r.Subtree(a.fed, height)
@@ -45,40 +43,31 @@ func (a *Archive) entryFor(r *record.Round, b []byte) *entry {
 	return e
 }
 
-func (e *entry) bytes() []byte {
-	var b cryptobyte.Builder
-	b.AddUint8(entryVersion)
-	b.AddUint64(uint64(e.Offset))
-	b.AddUint32(e.Length)
-	b.AddUint32(e.Checksum)
-	b.AddBytes(e.Leaf)
-	for _, hash := range e.Subtrees {
-		b.AddBytes(hash[:])
+func (e *entry) walk(c *coder.Coder) {
+	coder.Number(c, &e.Offset, 8)
+	c.Uint32(&e.Length)
+	c.Require(0 <= e.Offset && e.Offset < 1<<62 && e.Length <= spool.HeaderSize+record.MaxRound)
+	c.Fixed(e.Leaf)
+	for i := range e.Subtrees {
+		c.Fixed(e.Subtrees[i][:])
 	}
-	out := b.BytesOrPanic()
-	return binary.BigEndian.AppendUint32(out, crc32.ChecksumIEEE(out))
+}
+
+func (e *entry) bytes() []byte {
+	return spool.Plain.Frame(nil, coder.Append([]byte{entryVersion}, e.walk))
 }
 
 // parseEntry reads the entrySize bytes of b.
 func parseEntry(b []byte) (*entry, error) {
-	s := cryptobyte.String(b[1 : entrySize-4])
-	if crc32.ChecksumIEEE(b[:entrySize-4]) != binary.BigEndian.Uint32(b[entrySize-4:]) {
-		return nil, errDamaged
-	}
-	if b[0] != entryVersion {
+	b, _ = spool.Plain.Cut(b)
+	if len(b) > 0 && b[0] != entryVersion {
 		return nil, fmt.Errorf("of version %d; upgrade lanternwall", b[0])
 	}
-	var e entry
-	var offset uint64
-	if !s.ReadUint64(&offset) || !s.ReadUint32(&e.Length) || !s.ReadUint32(&e.Checksum) ||
-		!s.ReadBytes(&e.Leaf, record.LeafSize) || offset >= 1<<62 || e.Length > record.MaxRound {
+	e := &entry{Leaf: make([]byte, record.LeafSize)}
+	if len(b) == 0 || !coder.Parse(b[1:], e.walk) {
 		return nil, errDamaged
 	}
-	e.Offset = int64(offset)
-	for i := range e.Subtrees {
-		s.CopyBytes(e.Subtrees[i][:])
-	}
-	return &e, nil
+	return e, nil
 }
 
 // entries reads the entries of count rounds.
@@ -107,7 +96,8 @@ func (a *Archive) read(n uint64) (*entry, []byte, error) {
 	e := entries[0]
 	b := make([]byte, e.Length)
 	_, err = a.rounds.ReadAt(b, e.Offset)
-	if err == io.EOF || err == nil && crc32.ChecksumIEEE(b) != e.Checksum {
+	b, sound := spool.Salt(n).Cut(b)
+	if err == io.EOF || err == nil && !sound {
 		a.damaged.Store(true)
 		err = fmt.Errorf("round %d is %w", n, errDamaged)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
 func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
@@ -24,10 +25,10 @@ func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
 	rollBack := c.backUp(1)
 	d := &disk{dir: c.dir(1)}
 	s := must.Get(d.open(0))
-	s.skip()
-	s.skip()
+	s.Skip()
+	s.Skip()
 	s.Close()
-	firstBlock := int(s.offset)
+	firstBlock := int(s.Offset)
 
 	change := func(path string, f func([]byte) []byte) func() {
 		return func() { os.WriteFile(path, f(must.Get(os.ReadFile(path))), 0o600) }
@@ -51,8 +52,8 @@ func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
 	for seed := range uint64(10) {
 		check("lost power", func() { c.tear(1, rand.New(rand.NewPCG(seed, 0))) }, "")
 	}
-	check("a snapshot", flip(d.path(0), recordHeader), "the snapshot in")
-	check("a block", flip(d.path(0), firstBlock+recordHeader), "a block in")
+	check("a snapshot", flip(d.path(0), spool.HeaderSize), "the snapshot in")
+	check("a block", flip(d.path(0), firstBlock+spool.HeaderSize), "a block in")
 	check("a block's length", flip(d.path(0), firstBlock), "after block 0 are missing")
 	check("a segment cut short", func() { os.Truncate(d.path(0), int64(firstBlock)) }, "after block 0 are missing")
 	check("no segment", func() { os.Remove(d.path(0)) }, "after block 0 are missing")

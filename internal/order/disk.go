@@ -2,7 +2,6 @@ package order
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,16 +15,16 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
 const (
 	keptSegments = 4
-	recordHeader = 4 + sha256.Size // the length, then the hash
 	// snapshotChunk leaves room in an answer for the commit.
 	snapshotChunk = MaxAnswer - 4096
 )
 
-// A disk holds the chain as segment files. A segment is a sequence of records:
+// A disk holds the chain as segment files. A segment is a sequence of [spool] records:
 // a snapshot's body, its commit, and then the blocks that follow. It appears
 // whole with its snapshot, is only appended to, and is pruned by deleting it.
 //
@@ -37,7 +36,6 @@ type disk struct {
 	// These belong to the chain's writer.
 	queue []write
 	end   int64 // of the last whole record in the newest segment
-	torn  bool  // there may be other bytes after it
 
 	mu     sync.Mutex
 	offers []offer // one for each segment, oldest first; replaced, never changed
@@ -65,23 +63,17 @@ func (d *disk) hold(offers []offer) {
 	d.offers = offers[max(0, len(offers)-keptSegments):]
 }
 
-func appendRecord(records, data []byte) []byte {
-	hash := sha256.Sum256(data)
-	records = binary.BigEndian.AppendUint32(records, uint32(len(data)))
-	return append(append(records, hash[:]...), data...)
-}
-
 func (d *disk) queueSnapshot(height int64, body, commit []byte) {
-	records := appendRecord(appendRecord(nil, body), commit)
-	o := &offer{height, uint32(len(body)), [sha256.Size]byte(records[4:])}
+	records := spool.Plain.Frame(nil, body, commit)
+	o := &offer{height, uint32(len(body)), sha256.Sum256(body)}
 	d.queue = append(d.queue, write{o, records})
 }
 
 func (d *disk) queueBlock(record []byte) {
 	if n := len(d.queue); n > 0 {
-		d.queue[n-1].records = appendRecord(d.queue[n-1].records, record)
+		d.queue[n-1].records = spool.Plain.Frame(d.queue[n-1].records, record)
 	} else {
-		d.queue = append(d.queue, write{records: appendRecord(nil, record)})
+		d.queue = append(d.queue, write{records: spool.Plain.Frame(nil, record)})
 	}
 }
 
@@ -117,24 +109,10 @@ func (d *disk) appendBlocks(w write) error {
 		return err
 	}
 	offers := d.held()
-	f, err := os.OpenFile(d.path(offers[len(offers)-1].height), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
+	if err := durable.WriteTail(d.path(offers[len(offers)-1].height), d.end, w.records); err != nil {
 		return err
 	}
-	defer f.Close()
-	if d.torn {
-		if err := f.Truncate(d.end); err != nil {
-			return err
-		}
-	}
-	d.torn = true
-	if _, err := f.WriteAt(w.records, d.end); err != nil {
-		return err
-	}
-	if err := f.Sync(); err != nil {
-		return err
-	}
-	d.end, d.torn = d.end+int64(len(w.records)), false
+	d.end += int64(len(w.records))
 	return nil
 }
 
@@ -145,7 +123,7 @@ func (d *disk) beginSegment(w write) error {
 	if err := durable.WriteFile(d.path(w.snapshot.height), w.records); err != nil {
 		return err
 	}
-	d.end, d.torn = int64(len(w.records)), false
+	d.end = int64(len(w.records))
 	d.hold(append(slices.Clone(d.held()), *w.snapshot))
 	d.prune()
 	return nil
@@ -182,8 +160,8 @@ func (d *disk) load(restore func(body, commit []byte) error, replay func(record 
 			return err
 		}
 		defer s.Close()
-		body, bodyOK := s.next()
-		commit, commitOK := s.next()
+		body, bodyOK := s.Next()
+		commit, commitOK := s.Next()
 		if !bodyOK || !commitOK {
 			damaged("the snapshot in " + f.Name() + " fails its checksum")
 			continue
@@ -208,12 +186,12 @@ func (d *disk) load(restore func(body, commit []byte) error, replay func(record 
 
 // replay passes on a segment's blocks until one is unsound or refused, and leaves
 // d.end before that one. It reports whether a crash could have left the rest.
-func (d *disk) replay(s *segment, accept func(record []byte) bool) (onlyTorn bool) {
+func (d *disk) replay(s *spool.Reader, accept func(record []byte) bool) (onlyTorn bool) {
 	for {
-		d.end, d.torn = s.offset, true
-		record, whole := s.next()
+		d.end = s.Offset
+		record, whole := s.Next()
 		if !whole {
-			_, followed := s.next()
+			_, followed := s.Next()
 			return !followed
 		} else if !accept(record) {
 			return false
@@ -233,13 +211,13 @@ func (d *disk) blocksAfter(height int64) ([]byte, error) {
 		}
 		defer s.Close()
 		for n := 2 + height - o.height; n > 0; n-- {
-			if !s.skip() {
+			if !s.Skip() {
 				return nil, errNotHeld
 			}
 		}
 		var b cryptobyte.Builder
 		for size := 0; ; {
-			record, ok := s.next()
+			record, ok := s.Next()
 			if size += 3 + len(record); !ok || size > MaxAnswer {
 				return b.Bytes()
 			}
@@ -258,14 +236,14 @@ func (d *disk) snapshotFrom(height int64, offset uint32) ([]byte, error) {
 		return nil, errNotHeld
 	}
 	defer s.Close()
-	s.skip()
-	left := s.offset - recordHeader - int64(offset)
-	commit, ok := s.next()
+	s.Skip()
+	left := s.Offset - spool.HeaderSize - int64(offset)
+	commit, ok := s.Next()
 	if !ok || left <= 0 {
 		return nil, errNotHeld
 	}
 	chunk := make([]byte, min(left, snapshotChunk))
-	if _, err := s.ReadAt(chunk, recordHeader+int64(offset)); err != nil {
+	if _, err := s.ReadAt(chunk, spool.HeaderSize+int64(offset)); err != nil {
 		return nil, err
 	}
 	var b cryptobyte.Builder
@@ -274,44 +252,4 @@ func (d *disk) snapshotFrom(height int64, offset uint32) ([]byte, error) {
 	return b.Bytes()
 }
 
-// A segment reads the records of a segment file in order.
-type segment struct {
-	*os.File
-	offset, size int64
-}
-
-func (d *disk) open(height int64) (*segment, error) {
-	f, err := os.Open(d.path(height))
-	if err != nil {
-		return nil, err
-	}
-	info, err := f.Stat()
-	if err != nil {
-		f.Close()
-		return nil, err
-	}
-	return &segment{File: f, size: info.Size()}, nil
-}
-
-// skip moves past a record without checking it.
-func (s *segment) skip() bool {
-	var length [4]byte
-	_, err := s.ReadAt(length[:], s.offset)
-	end := s.offset + recordHeader + int64(binary.BigEndian.Uint32(length[:]))
-	if err != nil || end > s.size {
-		return false
-	}
-	s.offset = end
-	return true
-}
-
-// next returns the next record, if it is whole.
-func (s *segment) next() ([]byte, bool) {
-	start := s.offset
-	if !s.skip() {
-		return nil, false
-	}
-	b := make([]byte, s.offset-start)
-	_, err := s.ReadAt(b, start)
-	return b[recordHeader:], err == nil && sha256.Sum256(b[recordHeader:]) == [sha256.Size]byte(b[4:])
-}
+func (d *disk) open(height int64) (*spool.Reader, error) { return spool.NewReader(d.path(height)) }

@@ -113,7 +113,7 @@ func TestBlockLostFromEveryDisk(t *testing.T) {
 	for _, s := range live {
 		file := must.Get((&disk{dir: c.dir(s)}).open(0))
 		file.Close()
-		if err := os.Truncate(file.Name(), file.size-1); err != nil {
+		if err := os.Truncate(file.Name(), file.Size-1); err != nil {
 			t.Fatal(err)
 		}
 	}

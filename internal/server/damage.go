@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server/spool"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
 // A server mends a damaged data folder by itself. But a disk that has lost data
@@ -94,9 +94,9 @@ func (s *server) checkAgainstLedger() {
 
 // openSpool opens one of the round's spools, and reports any damage to it.
 func (r *round) openSpool(name string, size int) (*spool.Spool, [][]byte, error) {
-	file, records, lost, err := spool.Open(filepath.Join(r.dir, name), size)
+	file, records, lost, err := spool.Open(filepath.Join(r.dir, name), r.s.Key.Identity)
 	if lost > 0 {
-		r.warnOfDamage(fmt.Sprintf("%d of the records in the file %s failed their checksums", lost, name))
+		r.warnOfDamage(fmt.Sprintf("records in the file %s failed their checksums", name))
 	}
-	return file, records, err
+	return file, slices.DeleteFunc(records, func(b []byte) bool { return len(b) != size }), err
 }

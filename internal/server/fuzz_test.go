@@ -3,14 +3,13 @@ package server
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/server/spool"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
@@ -26,21 +25,17 @@ func FuzzRoundFiles(f *testing.F) {
 	}
 	f.Add(held)
 	f.Add(make([]byte, 4+field.WordSize*scheme.FragmentLen()))
-	dir := f.TempDir()
+	dir, s := f.TempDir(), &server{Config: Config{Key: federationtest.New(federationtest.Options{}).Key(1)}}
 	f.Fuzz(func(t *testing.T, record []byte) {
-		if len(record) == 0 {
-			return // a spool holds no empty record
-		}
-		framed := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(record))),
-			binary.BigEndian.AppendUint32(nil, crc32.Checksum(record, crc32.MakeTable(crc32.Castagnoli))), record)
+		framed := spool.SaltOf(s.Key.Identity).Frame(nil, record)
 		for _, name := range []string{"held", "sums"} {
 			path := filepath.Join(dir, name)
 			os.WriteFile(path, framed, 0o600) // and not Append, whose syncs would starve the fuzzer
-			if _, records, _, _ := spool.Open(path, len(record)); len(records) != 1 {
+			if _, records, _, _ := spool.Open(path, s.Key.Identity); len(records) != 1 {
 				t.Fatalf("%s has %d records", name, len(records))
 			}
 		}
-		r := &round{dir: dir, scheme: scheme, held: map[uint32]*holding{}}
+		r := &round{s: s, dir: dir, scheme: scheme, held: map[uint32]*holding{}}
 		if err := r.load(); err != nil {
 			t.Fatal(err)
 		}

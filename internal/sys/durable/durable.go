@@ -36,6 +36,25 @@ func WriteFile(path string, data []byte) error {
 	return SyncDir(filepath.Dir(path))
 }
 
+// WriteTail replaces all that follows offset in the file at path, which it creates
+// if need be. A crash may leave any part of data there.
+func WriteTail(path string, offset int64, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = f.Truncate(offset); err == nil {
+		_, err = f.WriteAt(data, offset)
+	}
+	if err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil || offset > 0 {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
 // Shred calls unlink, which is to replace or remove the small file at path, and
 // if that succeeds overwrites the bytes that the file had. That defeats tools that
 // recover deleted files from most disks, but not snapshots, copy-on-write file

@@ -2,6 +2,8 @@ package spool
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,10 +11,17 @@ import (
 	"testing"
 )
 
-// reopen opens a spool of three-letter words, which must not be damaged.
+var (
+	secret = []byte("the server's")
+	salt   = SaltOf(secret)
+)
+
+func encode(records [][]byte) []byte { return salt.Frame(nil, records...) }
+
+// reopen opens a spool of words, which must not be damaged.
 func reopen(t *testing.T, path string) (*Spool, string) {
 	t.Helper()
-	s, records, lost, err := Open(path, 3)
+	s, records, lost, err := Open(path, secret)
 	if lost > 0 || err != nil {
 		t.Fatalf("%d lost, %v", lost, err)
 	}
@@ -54,20 +63,33 @@ func TestAppendAfterFailure(t *testing.T) {
 	}
 }
 
-func FuzzParse(f *testing.F) {
-	f.Add(encode([][]byte{[]byte("one"), []byte("two")}), uint8(3))
-	f.Fuzz(func(t *testing.T, data []byte, size uint8) {
-		records, lost := parse(data, int(size))
-		slots := slices.Collect(slices.Chunk(data, headerSize+int(size)))[:len(records)+lost]
+// What a failed append left must not show behind a shorter one, and look like damage.
+func TestAppendLeavesNothingOfAFailedOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "spool")
+	s, _ := reopen(t, path)
+	os.WriteFile(path, encode([][]byte{[]byte("written but"), []byte("not synced")}), 0o600)
+	if err := s.Append([]byte("one")); err != nil {
+		t.Fatal(err)
+	}
+	if _, got := reopen(t, path); got != "one" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func FuzzSearch(f *testing.F) {
+	f.Add(encode([][]byte{[]byte("one"), nil, []byte("three")}))
+	f.Add(slices.Concat([]byte("damage"), encode([][]byte{[]byte("one")}), []byte("torn")))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, lost := salt.search(data)
 		for _, record := range records {
-			at := slices.IndexFunc(slots, func(slot []byte) bool { return bytes.Equal(slot, encode([][]byte{record})) })
-			if at < 0 {
+			before, after, ok := bytes.Cut(data, salt.Frame(nil, record))
+			if !ok {
 				t.Fatal("the records do not encode back")
 			}
-			slots = slots[at+1:]
+			data, lost = after, lost-min(len(before), 1)
 		}
-		if len(slots) > 0 {
-			t.Fatal("a torn end was counted as lost")
+		if lost != 0 {
+			t.Fatal("the damage was miscounted")
 		}
 	})
 }
@@ -75,14 +97,18 @@ func FuzzParse(f *testing.F) {
 // Whichever byte is damaged, only its own record is lost. The last record cannot
 // be told from a torn one.
 func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
-	words := []string{"one", "two", "six", "ten"}
+	words := []string{"a", "three", strings.Repeat("long", 20), "of"}
 	sound := encode(bytes.Fields([]byte(strings.Join(words, " "))))
 	path := filepath.Join(t.TempDir(), "spool")
-	for at := range sound {
-		data, hit := slices.Clone(sound), at/(headerSize+3)
+	var owner []int
+	for i, word := range words {
+		owner = append(owner, slices.Repeat([]int{i}, HeaderSize+len(word))...)
+	}
+	for at, hit := range owner {
+		data := slices.Clone(sound)
 		data[at] ^= 0x10
 		os.WriteFile(path, data, 0o600)
-		s, records, lost, err := Open(path, 3)
+		s, records, lost, err := Open(path, secret)
 		if err != nil || len(records) != 3 || (lost == 1) != (hit < 3) {
 			t.Fatalf("damaged at %d: %q, %d lost, %v", at, records, lost, err)
 		}
@@ -96,16 +122,26 @@ func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
 	}
 }
 
+// A bad sector takes headers with it.
+func TestLongDamageLosesOnlyWhatItTouches(t *testing.T) {
+	data := encode([][]byte{[]byte("one"), make([]byte, 300), make([]byte, 700), []byte("four")})
+	clear(data[20:532])
+	if records, lost := salt.search(data); string(bytes.Join(records, []byte(" "))) != "one four" || lost != 1 {
+		t.Errorf("got %q, and %d lost", records, lost)
+	}
+}
+
 // A client chooses most of its record's bytes, and can make them look like records.
+// It may even run a server, and know that one's secret.
 func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
-	record := append(encode([][]byte{[]byte("forged"), []byte("twice")}), "and more"...)
+	record := append(SaltOf([]byte("another server's")).Frame(Plain.Frame(nil, []byte("forged")), []byte("twice")), "and more"...)
 	confirmed := encode([][]byte{record})
 	path := filepath.Join(t.TempDir(), "spool")
 	for n := range confirmed {
 		for _, torn := range [][]byte{confirmed[:n], append(make([]byte, n+4), confirmed[min(n+4, len(confirmed)):]...)} {
 			data := slices.Concat(confirmed, torn)
 			os.WriteFile(path, data, 0o600)
-			_, _, lost, err := Open(path, len(record))
+			_, _, lost, err := Open(path, secret)
 			if after, _ := os.ReadFile(path); lost > 0 || err != nil || !bytes.Equal(after, data) {
 				t.Fatalf("torn at %d: %d lost, %v", n, lost, err)
 			}
@@ -115,16 +151,16 @@ func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
 
 // A client can choose its seeds so that a part of its record has the checksum of the whole.
 func TestShortRecordIsTornWhateverItsChecksum(t *testing.T) {
-	short := encode([][]byte{[]byte("tw")})
-	short[3] = 3 // its length
-	if records, lost := parse(append(encode([][]byte{[]byte("one")}), short...), 3); len(records) != 1 || lost > 0 {
+	short := encode([][]byte{[]byte("two")})[:HeaderSize+2]
+	binary.BigEndian.PutUint32(short[8:], crc32.Update(binary.BigEndian.Uint32(short[4:]), castagnoli, []byte("tw")))
+	if records, lost := salt.search(append(encode([][]byte{[]byte("one")}), short...)); len(records) != 1 || lost > 0 {
 		t.Errorf("got %q, and %d lost", records, lost)
 	}
 }
 
 // If it were taken for empty, the next append would overwrite confirmed records.
 func TestUnreadableSpoolIsNotEmpty(t *testing.T) {
-	if _, _, _, err := Open(t.TempDir(), 3); err == nil {
+	if _, _, _, err := Open(t.TempDir(), secret); err == nil {
 		t.Error("a folder was opened as a spool")
 	}
 }

@@ -1,0 +1,93 @@
+package spool
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+)
+
+// HeaderSize is what a record takes on disk besides its own bytes. The header is
+// the length, the CRC-32C of the length, and the CRC-32C of the length and the bytes.
+const HeaderSize = 12
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A Salt is the value from which both checksums start. A record is sound only
+// with the salt that it was written with.
+type Salt uint32
+
+// Plain is the salt for records that are read only where one must begin.
+const Plain Salt = 0
+
+// Frame appends records to b, each after its header.
+func (s Salt) Frame(b []byte, records ...[]byte) []byte {
+	for _, record := range records {
+		b = binary.BigEndian.AppendUint32(b, uint32(len(record)))
+		sum := crc32.Update(uint32(s), castagnoli, b[len(b)-4:])
+		b = binary.BigEndian.AppendUint32(b, sum)
+		b = binary.BigEndian.AppendUint32(b, crc32.Update(sum, castagnoli, record))
+		b = append(b, record...)
+	}
+	return b
+}
+
+// Cut returns the record with which b begins, if that is whole and sound.
+func (s Salt) Cut(b []byte) (record []byte, ok bool) {
+	if len(b) < HeaderSize {
+		return nil, false
+	}
+	end, sum := framedSize(b), crc32.Update(uint32(s), castagnoli, b[:4])
+	if end > int64(len(b)) || sum != binary.BigEndian.Uint32(b[4:]) ||
+		crc32.Update(sum, castagnoli, b[HeaderSize:end]) != binary.BigEndian.Uint32(b[8:]) {
+		return nil, false
+	}
+	return b[HeaderSize:end:end], true
+}
+
+func framedSize(header []byte) int64 { return HeaderSize + int64(binary.BigEndian.Uint32(header)) }
+
+// A Reader reads [Plain] records in order, from a file that is too large to load.
+type Reader struct {
+	*os.File
+	Offset int64 // of the next record
+	Size   int64 // of the file when it was opened
+}
+
+// NewReader opens a file of records. The caller must close it.
+func NewReader(path string) (*Reader, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return &Reader{File: f, Size: info.Size()}, nil
+}
+
+// Skip moves past a record without checking it.
+func (r *Reader) Skip() bool {
+	var length [4]byte
+	_, err := r.ReadAt(length[:], r.Offset)
+	end := r.Offset + framedSize(length[:])
+	if err != nil || end > r.Size {
+		return false
+	}
+	r.Offset = end
+	return true
+}
+
+// Next moves past a record as Skip does, and returns it if it is sound.
+func (r *Reader) Next() (record []byte, ok bool) {
+	start := r.Offset
+	if !r.Skip() {
+		return nil, false
+	}
+	b := make([]byte, r.Offset-start)
+	if _, err := r.ReadAt(b, start); err != nil {
+		return nil, false
+	}
+	return Plain.Cut(b)
+}

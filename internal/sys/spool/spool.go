@@ -1,0 +1,101 @@
+// Package spool is the one format of the server's files that grow: checksummed
+// records, end to end. The log's segments and the archive are made of them too.
+//
+// A [Spool] is such a file that is read once, when it is opened. A server keeps
+// each round's secrets in spools rather than in a database, so that deleting the
+// files really is the end of them.
+//
+// Whatever follows a spool's last sound record is taken for an append that a crash
+// tore, which was never confirmed, and is overwritten. What comes before it can
+// only have been damaged.
+package spool
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// A Spool is safe for concurrent use. It holds no file open between calls.
+type Spool struct {
+	path string
+	salt Salt
+
+	mu  sync.Mutex
+	end int64 // just after the last synced record
+}
+
+// SaltOf returns the salt of a spool with this secret.
+func SaltOf(secret []byte) Salt {
+	sum := sha256.Sum256(slices.Concat([]byte("lanternwall/v1 spool salt\x00"), secret))
+	return Salt(binary.BigEndian.Uint32(sum[:]))
+}
+
+// Open returns the spool at path and its sound records. It takes damaged stretches
+// out of the file, and counts them. It writes nothing to a spool that is only torn.
+//
+// The secret must be the same each time, and unknown to whoever chooses the records'
+// bytes. A damaged length cannot say where the next record is, so Open searches for
+// it, and must not find one that a client has hidden in its seeds.
+func Open(path string, secret []byte) (s *Spool, records [][]byte, lost int, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, 0, err
+	}
+	salt := SaltOf(secret)
+	if records, lost = salt.search(data); lost > 0 {
+		if err := durable.WriteFile(path, salt.Frame(nil, records...)); err != nil {
+			return nil, nil, lost, err
+		}
+	}
+	return &Spool{path: path, salt: salt, end: size(records)}, records, lost, nil
+}
+
+// search returns the sound records, and how many unsound stretches come before the last.
+func (s Salt) search(data []byte) (records [][]byte, lost int) {
+	for at, end := 0, 0; at < len(data); {
+		record, ok := s.Cut(data[at:])
+		if !ok {
+			at++
+			continue
+		}
+		if at > end {
+			lost++
+		}
+		end = at + HeaderSize + len(record)
+		records, at = append(records, record), end
+	}
+	return records, lost
+}
+
+func size(records [][]byte) (n int64) {
+	for _, record := range records {
+		n += HeaderSize + int64(len(record))
+	}
+	return n
+}
+
+// Append adds records, each shorter than 4 GiB. They are on disk if it returns
+// nil. After an error it may be called again, and writes to the same place.
+func (s *Spool) Append(records ...[]byte) error {
+	data := s.salt.Frame(make([]byte, 0, size(records)), records...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.end == 0 {
+		if err := durable.MkdirAll(filepath.Dir(s.path)); err != nil {
+			return err
+		}
+	}
+	err := durable.WriteTail(s.path, s.end, data)
+	if err == nil {
+		s.end += int64(len(data))
+	}
+	return err
+}
