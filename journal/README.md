@@ -28,7 +28,8 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | --- | --- |
 | [ordering.md](ordering.md) | Why CometBFT's consensus, without its node |
 | [ledger.md](ledger.md) | How to keep a hostile proposer from doing harm |
-| [terms.md](terms.md) | When the table grows and shrinks |
+| [terms.md](terms.md) | When a whole table grows and shrinks |
+| [factored-ledger.md](factored-ledger.md) | The width of a factored table, the servers' own seeds, and the order of their hashes |
 | [server.md](server.md) | How one path serves for starting, restarting and catching up |
 | [damage.md](damage.md) | How to tell a damaged disk from a power cut, and the one bit that cost a whole spool |
 | [records.md](records.md) | How rounds become a transparency log |

@@ -122,6 +122,14 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | A proposer includes garbage | `TestTrapProposerCannotForgeEntries` in internal/ledger | the signature check | accepted with bit 9 flipped |
 | No two servers can mint clients | `TestTrapTwoServersCannotMintClients` in internal/ledger | verifying enrolments in Apply | two servers enrolled a client of their own |
 | Spammers ignore the chance | `TestTrapSpammersCannotDriveTheChanceToNothing` in internal/ledger | the cap of demand at the participants | the chance fell to 262 in 65536 |
+| A liar changes the hash of its point, or gets in front of others | `TestTrapFirstHashesStayInLogOrder` in internal/ledger | one hash for each server, in each of the three lists; separately, late hashes were put in front | a second hash was taken; the list 6, 2, 1 became 1, 6, 2 |
+| A restored server has forgotten the hashes | `TestTrapFirstHashesStayInLogOrder` in internal/ledger | the list for the tags, from the snapshot | server 7's second hash was taken |
+| The sixth and seventh votes are dropped, and their hashes are the honest ones | `TestTrapSixthAndSeventhHashesCount` in internal/ledger | hashes refused after the fifth vote; separately, after the verdict | one hash of seven was listed; six of seven |
+| A hash under a losing ballot holds a place | `TestTrapHashUnderALosingBallotHoldsNoPlace` in internal/ledger | the ballot's check at the verdict; separately, after it | the liar's hash came first; a replay of it took the server's one place |
+| The network leaves only hostile seeds in a round | `TestTrapRoundNeedsThreeServersContributions` in internal/ledger | two contributions were enough; separately, clients counted too | ten clients and the two liars were enough |
+| A vote convicts a server's contribution | `TestContributorIsNoClient` in internal/ledger | contributors were numbered from 500,001 | a vote's bitmap reached them |
+| The largest round is too large for a vote | `TestTrapLargestRoundSurvivesLogAndSnapshot` in internal/ledger | a verdict's counts were cut to 16 bits | 98,304 posts became 32,768 |
+| An overfull round has no count to grow by | `TestWidths` in internal/ledger | the jump to the widest table that the crowd can need | a width of 4,096 for 50,000 clients |
 | An entry forges a receipt | `TestTrapEntryCannotForgeAReceipt` in internal/receipt | the round, from hashes and signature | accepted for another round |
 | An entry steals an invitation | `TestTrapEntryCannotStealAnInvitation` in federation | the client's key, from what the one-time key signs | accepted with byte 132 changed |
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // A story is a history to be broken. In the sound one the period is 10 s, round
@@ -77,6 +78,22 @@ func atServer(server int, change func(*history.Event)) func(*history.Event) {
 
 func abort(why string, count int) func(*history.Event) {
 	return func(e *history.Event) { e.Status, e.Why, e.Count = history.Aborted, why, count }
+}
+
+// overfill aborts round 5 of factored tables, with a capacity of 1, after one post and so many spammers got in.
+func (s *story) overfill(spammers int) {
+	s.w.Tables = federation.Factored
+	s.round(5, abort(history.Overfull, 0))
+	s.round(5, func(e *history.Event) { e.Capacity = 1 })
+	s.w.Posts[1]++
+	s.add(history.Event{Event: history.Post, T: 29, Client: 3, Post: 3, Text: "c"},
+		history.Event{Event: history.Saved, T: 43, Client: 3, Post: 3, Round: 5, Servers: five},
+		history.Event{Event: history.Retry, T: 51, Client: 3, Post: 3, Round: 5},
+		history.Event{Event: history.Published, T: 71, Client: 3, Post: 3, Round: 7})
+	s.round(7, func(e *history.Event) { e.Posts = []string{"c"} })
+	for range spammers {
+		s.add(history.Event{Event: history.Attack, T: 42, Client: attacker + 1, Round: 5, Kind: "spam", Admitted: true, Texts: []string{"y"}})
+	}
 }
 
 func (s *story) fault(kind string, from, to float64, servers ...int) {
@@ -152,6 +169,7 @@ func TestBrokenHistories(t *testing.T) {
 		{Progress, "took 21.0 s", func(s *story) { s.round(lastRound, func(e *history.Event) { e.T += 20 }) }},
 		{Progress, "aborted (gave_up)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.GaveUp, 0)) }},
 		{Progress, "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
+		{Progress, "aborted (overfull)", func(s *story) { s.overfill(2) }},
 		{Progress, "aborted (overfull)", func(s *story) { s.round(5, abort(history.Overfull, 14)) }},
 		{Progress, "round 9 aborted", func(s *story) { s.fault("kill", 45, 55, 1, 2, 3); s.round(9, abort(history.TooFew, 0)) }},
 		{Progress, "no round came out", func(s *story) { s.fault("kill", 45, 70, 1, 2); s.pauseAfter(5, 30) }},
@@ -200,8 +218,9 @@ func TestBrokenHistories(t *testing.T) {
 
 func TestSoundHistories(t *testing.T) {
 	for name, change := range map[string]func(*story){
-		"plain":    func(*story) {},
-		"overfull": func(s *story) { s.round(5, abort(history.Overfull, 15)) },
+		"plain":                   func(*story) {},
+		"overfull":                func(s *story) { s.round(5, abort(history.Overfull, 15)) },
+		"overfull factored table": func(s *story) { s.overfill(3) },
 		"outage": func(s *story) {
 			s.fault("kill", 45, 100, 1, 2, 3)
 			s.pauseAfter(5, 55)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // sequence: every reader sees the same co-signed rounds, in order, with no gap.
@@ -82,13 +84,33 @@ func (c *checker) progress() {
 		}
 		switch {
 		case r.Status == history.Published:
-		case r.Why == history.Overfull && 10*r.Count > 14*r.Capacity:
+		case r.Why == history.Overfull && c.overfull(r):
 		case r.Why == history.TooFew && c.thinCrowd():
 		default:
 			c.fail(Progress, "round %d aborted (%s) with %d participants and %d posts", r.Round, r.Why, r.Participants, r.Count)
 		}
 	}
 	c.stall(last, c.End.T)
+}
+
+// overfull reports whether a round had more posts than its table must carry. A
+// factored table that fails gives no count, so the clients' own word is taken.
+func (c *checker) overfull(r history.Event) bool {
+	if c.w.Tables != federation.Factored {
+		return 10*r.Count > 14*r.Capacity
+	}
+	posts := 0
+	for _, j := range c.Posts {
+		if inRound(j.Saved, r.Round) {
+			posts++
+		}
+	}
+	for _, a := range c.Attacks {
+		if a.Round == r.Round && a.Admitted && !slices.Contains(workload.Convictable, a.Kind) {
+			posts += len(a.Texts)
+		}
+	}
+	return posts > 3*r.Capacity
 }
 
 // stall complains if, between two times with no round, three periods passed

@@ -167,7 +167,7 @@ func (r *Report) addRounds() {
 		faulty := min(len(row.Faulty), 1)
 		finalize[faulty] = append(finalize[faulty], row.Finalize)
 		receipts[faulty] = append(receipts[faulty], waits...)
-		if faulty == 0 && e.Capacity == r.workload.Capacity {
+		if faulty == 0 && e.Capacity == r.workload.FirstCapacity() {
 			atCapacity = append(atCapacity, window)
 		}
 	}

@@ -166,6 +166,14 @@ func (w *Workload) Periods(n int) time.Duration { return time.Duration(n) * w.Pe
 // Length is how long new posts are handed out.
 func (w *Workload) Length() time.Duration { return w.Periods(len(w.Posts)) }
 
+// FirstCapacity is the capacity in the first rounds' terms. A factored table's is rounded up.
+func (w *Workload) FirstCapacity() int {
+	if w.Tables == federation.Factored {
+		return (&federation.Federation{Capacity: w.Capacity}).LeastWidth()
+	}
+	return w.Capacity
+}
+
 // RTT is the round trip between servers.
 func (w *Workload) RTT() time.Duration { return seconds(w.RTTMillis / 1000) }
 

@@ -190,7 +190,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	if f.Tables == federation.Whole {
 		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n", f.Capacity, f.QuietCapacity, f.Ceiling)
 	} else {
-		fmt.Fprintf(w, "Tables are factored, and made for %d posts. They carry %d, and grow with demand.\n", f.Capacity, federation.PostsPerWidth*f.LeastWidth())
+		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with demand.\n", f.Capacity, federation.PostsPerWidth*f.LeastWidth())
 	}
 	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tORDER\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {
