@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -25,7 +24,7 @@ func FuzzRoundFiles(f *testing.F) {
 	}
 	f.Add(held)
 	f.Add(make([]byte, 4+field.WordSize*scheme.FragmentLen()))
-	dir, s := f.TempDir(), &server{Config: Config{Key: federationtest.New(federationtest.Options{}).Key(1)}}
+	dir, s := f.TempDir(), &server{Config: Config{Key: testFed.Key(1)}}
 	f.Fuzz(func(t *testing.T, record []byte) {
 		framed := spool.SaltOf(s.Key.Identity).Frame(nil, record)
 		for _, name := range []string{"held", "sums"} {

@@ -21,7 +21,7 @@ var testFed = federationtest.New(federationtest.Options{Period: testPeriod})
 
 // keyless returns a round of server 7, which has lost its sealing keys.
 func keyless(t *testing.T) *round {
-	s := &server{fed: testFed.Federation, self: 7, keys: must.Get(keyring.Open(t.TempDir()))}
+	s := &server{Config: Config{Key: testFed.Key(7)}, fed: testFed.Federation, self: 7, keys: must.Get(keyring.Open(t.TempDir()))}
 	r := &round{s: s, ctx: t.Context(), dir: t.TempDir(), loaded: make(chan struct{}), held: map[uint32]*holding{}, admitted: map[uint32]place{}}
 	r.scheme.Shape = table.ShapeFor(1)
 	if err := r.loadHeld(); err != nil {
