@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,25 +46,28 @@ type Reader struct {
 	OnError func(url string, err error)
 
 	fed       *federation.Federation
-	urls      []string
-	spare     int          // how many of urls the Reader can do without
+	directory *federation.Directory
+	urls      []string     // nil for the federation's own
+	sources   int          // how many servers or mirrors it reads from
+	spare     int          // how many of them it can do without
 	preferred atomic.Int32 // index of the last one that served a round
+
+	mu         sync.Mutex
+	askedWhere time.Time
 }
 
 // NewReader returns a Reader of all the federation's servers or, if any are
-// given, of only the servers or mirrors at these base URLs.
+// given, of only the servers or mirrors at these base URLs. The first kind
+// follows servers that move, while it waits for rounds.
 func NewReader(fed *federation.Federation, urls ...string) *Reader {
-	r := &Reader{fed: fed}
+	r := &Reader{fed: fed, directory: federation.NewDirectory(fed), sources: len(urls)}
 	for _, url := range urls {
 		r.urls = append(r.urls, strings.TrimSuffix(url, "/"))
 	}
 	if len(urls) == 0 {
-		r.spare = federation.Faulty
-		for _, server := range fed.Servers {
-			r.urls = append(r.urls, server.URL)
-		}
+		r.sources, r.spare = federation.Size, federation.Faulty
 	}
-	r.preferred.Store(rand.Int32N(int32(len(r.urls))))
+	r.preferred.Store(rand.Int32N(int32(r.sources)))
 	return r
 }
 
@@ -75,14 +79,14 @@ func NewReader(fed *federation.Federation, urls ...string) *Reader {
 func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer, len(r.urls))
-	for i := range r.urls {
+	answers := make(chan answer, r.sources)
+	for i := range r.sources {
 		go func() { answers <- r.ask(ctx, i, request{latest: true}) }()
 	}
 	var newest *record.Round
 	var failure error
 	answered := 0
-	for heard := 0; heard < len(r.urls) && answered < len(r.urls)-r.spare; heard++ {
+	for heard := 0; heard < r.sources && answered < r.sources-r.spare; heard++ {
 		switch a := <-answers; {
 		case a.err != nil && a.err != ErrNotPublished:
 			failure = telling(failure, a.err)
@@ -139,20 +143,20 @@ func (r *Reader) Follow(ctx context.Context, from uint64) iter.Seq2[*record.Roun
 
 // race asks one server after another for a round, moving on when one fails or
 // is slow, and returns the first that verifies.
-func (r *Reader) race(ctx context.Context, req request) (*record.Round, error) {
-	ctx, cancel := context.WithCancel(ctx)
+func (r *Reader) race(caller context.Context, req request) (*record.Round, error) {
+	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	var queue []int
-	for i, first := 0, int(r.preferred.Load()); i < len(r.urls); i++ {
-		queue = append(queue, (first+i)%len(r.urls))
+	for i, first := 0, int(r.preferred.Load()); i < r.sources; i++ {
+		queue = append(queue, (first+i)%r.sources)
 	}
 	// A server that withholds looks like one that waits. Of three, one is honest.
-	width := len(r.urls)
+	width := r.sources
 	if req.wait {
 		width = federation.Faulty + 1
 	}
-	answers := make(chan answer, len(r.urls))
-	due := make([]time.Time, len(r.urls))
+	answers := make(chan answer, r.sources)
+	due := make([]time.Time, r.sources)
 	var failure error
 	for asking, missing := 0, 0; asking > 0 || len(queue) > 0; {
 		if len(queue) > 0 && asking < width {
@@ -177,13 +181,16 @@ func (r *Reader) race(ctx context.Context, req request) (*record.Round, error) {
 				return a.round, nil
 			case req.wait:
 				queue = append(queue, a.source)
+				if a.err != ErrNotPublished {
+					r.askWhere(caller)
+				}
 			case a.err != ErrNotPublished:
 				failure = telling(failure, a.err)
 			default:
 				missing++
 			}
 		}
-		if missing >= len(r.urls)-r.spare || missing > r.spare && asking+len(queue) == 0 {
+		if missing >= r.sources-r.spare || missing > r.spare && asking+len(queue) == 0 {
 			return nil, fmt.Errorf("round %d is %w", req.number, ErrNotPublished)
 		}
 	}

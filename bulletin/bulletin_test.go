@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
@@ -41,7 +42,7 @@ func newWorld(t *testing.T, rounds int) *world {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { w.archive.Close() })
-	w.honest = web.Handler(w.log.Federation.Federation, w.archive)
+	w.honest = web.Handler(federation.NewDirectory(w.log.Federation.Federation).Federation, w.archive)
 	for range 10 {
 		w.log.Publish("a post")
 	}

@@ -35,12 +35,13 @@ type answer struct {
 }
 
 func (r *Reader) ask(ctx context.Context, source int, req request) answer {
-	round, err := r.fetch(ctx, r.urls[source], req)
+	base := r.url(source)
+	round, err := r.fetch(ctx, base, req)
 	if err != nil && err != ErrNotPublished {
 		if r.OnError != nil && ctx.Err() == nil {
-			r.OnError(r.urls[source], err)
+			r.OnError(base, err)
 		}
-		err = fmt.Errorf("%s: %w", r.urls[source], err)
+		err = fmt.Errorf("%s: %w", base, err)
 	}
 	return answer{source, round, err}
 }

@@ -17,7 +17,8 @@
 //
 // The rules for when and to whom the client speaks are in internal/client/session,
 // and this package is the I/O around them: the loop in client.go, the sockets in
-// socket.go, and in queue.go the only code that sees a post. Joining is in join.go.
+// socket.go, and in queue.go the only code that sees a post. Joining is in join.go,
+// and following servers that move in addresses.go.
 package client
 
 import (
@@ -66,7 +67,7 @@ type Client struct {
 	sent, received atomic.Int64
 
 	// mu is never held across I/O. Other goroutines than Run's change nothing
-	// in state but to add to its outbox.
+	// in state but to add to its outbox, and to note moves.
 	mu      sync.Mutex
 	state   *folder.State
 	unsaved []PostID // accepted, and in no image on disk yet
@@ -137,6 +138,7 @@ func (c *Client) run(ctx context.Context) {
 	}
 	s, timer := session.New(cfg, now(hooks)), time.NewTimer(0)
 	defer timer.Stop()
+	lookout := newLookout(cfg.Seed)
 	for ctx.Err() == nil {
 		var a session.Arrival
 		select {
@@ -147,6 +149,9 @@ func (c *Client) run(ctx context.Context) {
 		}
 		status, wake := s.Step(now(hooks), a)
 		c.report(status)
+		if lookout.due(status.Round) {
+			n.lookAround()
+		}
 		timer.Reset(time.Until(wake))
 	}
 }

@@ -52,8 +52,3 @@ func (d direct) DialContext(ctx context.Context, network, address string) (net.C
 func (d direct) Dial(network, address string) (net.Conn, error) {
 	return d.DialContext(context.Background(), network, address)
 }
-
-// addresses returns where a server may be found.
-func (c *Client) addresses(server int) []string {
-	return append([]string{c.fed.Server(server).ClientAddress}, c.id.Addresses[server-1]...)
-}

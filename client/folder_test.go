@@ -161,18 +161,22 @@ func TestJoinRefusesAnotherFederation(t *testing.T) {
 	}
 }
 
-// Two of an invitation's three servers publish the right federation with
-// addresses of their own choosing, and the third is slow.
-func TestJoinKeepsTheHonestAddressesAndItsKey(t *testing.T) {
+// Of an invitation's three servers, one publishes altered addresses, one publishes
+// old ones, and the honest one is slow.
+func TestJoinUsesTheNewestSignedAddressesAndKeepsItsKey(t *testing.T) {
 	t.Parallel()
 	var late sync.Once
 	fed := publishing(t, func(fed *federationtest.Federation, server int) []byte {
-		if server == 4 {
-			late.Do(func() { time.Sleep(4 * time.Second) })
+		switch server {
+		case 2:
+			return bytes.ReplaceAll(fed.Marshal(), []byte("honest.example"), []byte("hostile.example"))
+		case 3:
 			return fed.Marshal()
 		}
-		return bytes.ReplaceAll(fed.Marshal(), []byte("honest.example"), []byte("hostile.example"))
+		late.Do(func() { time.Sleep(4 * time.Second) })
+		return fed.Moved(5, federationtest.Addresses{Client: "moved.example:5"}).Marshal()
 	})
+	newest := fed.Moved(5, federationtest.Addresses{Client: "moved.example:5"})
 	var dialled sync.Map
 	cfg := client.Config{Folder: new(client.Memory), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		if dialled.Store(address, true); strings.Contains(address, ".example") {
@@ -186,9 +190,14 @@ func TestJoinKeepsTheHonestAddressesAndItsKey(t *testing.T) {
 			t.Fatalf("Join: %v", err)
 		}
 		keys = append(keys, must.Get(folder.OpenIdentity(must.Get(cfg.Folder.ReadFile(folder.IdentityFile)), "")).Key)
-		for _, s := range fed.Servers {
-			if _, ok := dialled.Load(s.ClientAddress); !ok {
+		for _, s := range newest.Servers {
+			if _, ok := dialled.LoadAndDelete(s.ClientAddress); !ok {
 				t.Errorf("%s was never tried", s.ClientAddress)
+			}
+		}
+		for address := range dialled.Range {
+			if strings.Contains(address.(string), ".example") {
+				t.Errorf("%s was tried", address)
 			}
 		}
 	}

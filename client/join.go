@@ -5,9 +5,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +20,6 @@ import (
 const (
 	fetchTimeout = 45 * time.Second // allows for Tor
 	enrolTimeout = 90 * time.Second
-	maxAddress   = 300 // bytes: more than any host name and port
 )
 
 // Join sets up a new client in cfg.Folder. It fetches the federation that the
@@ -40,39 +39,27 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if err != nil {
 		return err
 	}
-	copies, err := fetchFederation(ctx, dial, inv)
+	fed, err := fetchFederation(ctx, dial, inv)
 	if err != nil {
 		return err
 	}
-	id.Addresses = otherAddresses(copies)
-	if err := create(cfg, copies[0], id); err != nil {
+	if err := create(cfg, fed, id); err != nil {
 		return err
 	}
-	c := &Client{fed: copies[0], id: id, folder: cfg.Folder, dial: dial}
+	c := &Client{fed: fed, id: id, folder: cfg.Folder, dial: dial}
 	if c.state, err = readState(cfg.Folder, id); err != nil {
 		return err
 	}
-	if c.state.Number, err = c.enrol(ctx); err != nil {
+	known := c.state.Moves
+	number, err := c.enrol(ctx)
+	if err == errTooFew && c.state.Moves != known {
+		number, err = c.enrol(ctx) // the file was old, and a server has said where the others are
+	}
+	if err != nil {
 		return err
 	}
-	c.state.Confirmed = true
+	c.state.Number, c.state.Confirmed = number, true
 	return c.save()
-}
-
-// otherAddresses returns the client addresses on which later copies of the
-// federation file differ from the first. The ID leaves out addresses, so a hostile
-// server can give wrong ones. One of the three copies is honest; keeping all
-// keeps that one.
-func otherAddresses(copies []*federation.Federation) (others [federation.Size][]string) {
-	for _, fed := range copies[1:] {
-		for i, s := range fed.Servers {
-			known := s.ClientAddress == copies[0].Servers[i].ClientAddress || slices.Contains(others[i], s.ClientAddress)
-			if !known && len(s.ClientAddress) < maxAddress {
-				others[i] = append(others[i], s.ClientAddress)
-			}
-		}
-	}
-	return others
 }
 
 // Create is [Join] for those who have the federation file. It connects to
@@ -108,7 +95,7 @@ func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, erro
 		return nil, err
 	}
 	id.Enrolment = inv.Enrol(id.Key).Bytes()
-	id.Proxy, id.Addresses = cmp.Or(cfg.Proxy, id.Proxy), [federation.Size][]string{}
+	id.Proxy = cmp.Or(cfg.Proxy, id.Proxy)
 	return id, nil
 }
 
@@ -127,37 +114,50 @@ func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 	return cfg.Folder.WriteFile(folder.IdentityFile, id.Seal(cfg.Passphrase))
 }
 
-// fetchFederation returns the copies of the federation file that have the
-// invitation's ID, and at least one. It waits for all: the quick ones may be the
-// two hostile servers', with nothing but their own relays for addresses.
-func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.Invitation) ([]*federation.Federation, error) {
+// fetchFederation returns the federation that has the invitation's ID, with the
+// newest addresses in any copy of its file. It waits for all the copies, because
+// the quick ones may be old.
+func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.Invitation) (*federation.Federation, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	web := &http.Client{
 		Transport:     &http.Transport{DialContext: dial, DisableKeepAlives: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	answers := make(chan *federation.Federation)
-	for _, url := range inv.URLs {
-		go func() { answers <- fetchCopy(ctx, web, url+"/federation.toml") }()
+	type answer struct {
+		fed *federation.Federation
+		err error
 	}
-	var copies []*federation.Federation
+	answers := make(chan answer)
+	for _, url := range inv.URLs {
+		go func() {
+			fed, err := federation.Parse(fetch(ctx, web, url+"/federation.toml"))
+			answers <- answer{fed, err}
+		}()
+	}
+	var newest *federation.Directory
 	failure := ErrUnreachable
 	for range inv.URLs {
-		if fed := <-answers; fed != nil && fed.ID() == inv.Federation {
-			copies = append(copies, fed)
-		} else if fed != nil {
+		switch a := <-answers; {
+		case errors.Is(a.err, federation.ErrUnsigned):
+			failure = fmt.Errorf("the invitation leads to a false federation file (%w): do not go on, and ask for another invitation", a.err)
+		case a.err != nil:
+		case a.fed.ID() != inv.Federation:
 			failure = errors.New("the servers show another federation than the invitation names: do not go on, and tell your newsroom")
+		case newest == nil:
+			newest = federation.NewDirectory(a.fed)
+		default:
+			newest.Merge(a.fed)
 		}
 	}
-	if len(copies) == 0 {
+	if newest == nil {
 		return nil, failure
 	}
-	return copies, nil
+	return newest.Federation(), nil
 }
 
-// fetchCopy returns the federation file at url, or nil.
-func fetchCopy(ctx context.Context, web *http.Client, url string) *federation.Federation {
+// fetch returns as much as can be had of the file at url.
+func fetch(ctx context.Context, web *http.Client, url string) []byte {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil
@@ -167,12 +167,8 @@ func fetchCopy(ctx context.Context, web *http.Client, url string) *federation.Fe
 		return nil
 	}
 	defer response.Body.Close()
-	file, err := io.ReadAll(io.LimitReader(response.Body, federation.MaxFile))
-	if err != nil {
-		return nil
-	}
-	fed, _ := federation.Parse(file)
-	return fed
+	file, _ := io.ReadAll(io.LimitReader(response.Body, federation.MaxFile))
+	return file
 }
 
 // A claim is what one server says of an enrolment.
@@ -180,6 +176,8 @@ type claim struct {
 	number uint32
 	err    error
 }
+
+var errTooFew = errors.New("too few servers answered to finish joining: run the same command again later; the invitation is not lost")
 
 // enrol asks every server to enrol the client, and returns what three agree on.
 func (c *Client) enrol(ctx context.Context) (uint32, error) {
@@ -199,26 +197,12 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 			return said.number, said.err
 		}
 	}
-	return 0, errors.New("too few servers answered to finish joining: run the same command again later; the invitation is not lost")
+	return 0, errTooFew
 }
 
-// enrolAt returns the first claim heard at any of a server's addresses.
+// enrolAt returns what one server says.
 func (c *Client) enrolAt(ctx context.Context, server int) claim {
-	addresses := c.addresses(server)
-	claims := make(chan claim, len(addresses))
-	for _, address := range addresses {
-		go func() { claims <- c.enrolVia(ctx, server, address) }()
-	}
-	for range addresses {
-		if said := <-claims; said.err != ErrUnreachable {
-			return said
-		}
-	}
-	return claim{err: ErrUnreachable}
-}
-
-func (c *Client) enrolVia(ctx context.Context, server int, address string) claim {
-	conn, err := wire.Dial(ctx, c.dial, address, c.id.Key, c.fed.Server(server).Identity)
+	conn, err := c.reach(ctx, c.dial, c.id.Key, server)
 	if err != nil {
 		return claim{err: ErrUnreachable}
 	}

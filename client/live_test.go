@@ -23,7 +23,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
-	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -136,13 +135,7 @@ func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *s
 }
 
 func TestWithRealServers(t *testing.T) {
-	if testing.Short() {
-		t.Skip("skipped: starts seven servers")
-	}
-	n := localnettest.Start(t, federation.Federation{Period: 2 * time.Second, Capacity: 10})
-	eventually(t, "the servers listening", func() bool {
-		return !slices.ContainsFunc(everyone, func(server int) bool { return !listening(n.Addresses.Local(server, localnet.Web)) })
-	})
+	n := startServers(t)
 
 	t.Run("an invitation works once", func(t *testing.T) {
 		first := join(t, client.Config{}, n.Invite(1))

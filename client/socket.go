@@ -34,9 +34,9 @@ type socket struct {
 	moved time.Time      // when the network last took bytes
 }
 
-func (n *network) Dial(l *session.Link, server, try int) session.Socket {
+func (n *network) Dial(l *session.Link, server int) session.Socket {
 	ctx, cancel := context.WithCancel(n.ctx)
-	k, addresses := &socket{close: cancel, writers: &n.goroutines}, n.addresses(server)
+	k := &socket{close: cancel, writers: &n.goroutines}
 	k.deliver = func(m wire.Message, err error) (more bool) {
 		select {
 		case n.arrivals <- session.Arrival{Link: l, Message: m, Err: err}:
@@ -46,7 +46,7 @@ func (n *network) Dial(l *session.Link, server, try int) session.Socket {
 		}
 	}
 	n.goroutines.Go(func() {
-		conn, err := n.connect(ctx, k, server, addresses[try%len(addresses)])
+		conn, err := n.connect(ctx, k, server)
 		if err != nil {
 			k.deliver(nil, err)
 			return
@@ -61,12 +61,12 @@ func (n *network) Dial(l *session.Link, server, try int) session.Socket {
 	return k
 }
 
-func (n *network) connect(ctx context.Context, k *socket, server int, address string) (wire.Conn, error) {
+func (n *network) connect(ctx context.Context, k *socket, server int) (wire.Conn, error) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := n.dial(ctx, network, address)
 		return &meter{Conn: conn, client: n.Client, socket: k}, err
 	}
-	conn, err := wire.Dial(ctx, dial, address, n.id.Key, n.fed.Server(server).Identity)
+	conn, err := n.reach(ctx, dial, n.id.Key, server)
 	if err == nil && n.hooks.Conn != nil {
 		conn = n.hooks.Conn(server, n.id.Key, conn)
 	}

@@ -13,6 +13,7 @@ var (
 	ErrExcluded    = session.ErrExcluded    // the client sent a malformed table
 	ErrSuspended   = session.ErrSuspended   // its newsroom is suspended
 	ErrUsed        = session.ErrUsed        // the invitation has been used
+	ErrCancelled   = session.ErrCancelled   // the invitation has been cancelled
 	ErrInvalid     = session.ErrInvalid     // the invitation is not accepted
 )
 

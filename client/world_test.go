@@ -77,8 +77,9 @@ type manner struct {
 	status   func(*wire.Status)
 	reply    *wire.Reply
 
-	floods       wire.Message // is sent whenever it has nothing to say
-	hangsUpAfter int          // bytes sent on a connection
+	moves        []wire.Message // are sent before its greeting
+	floods       wire.Message   // is sent whenever it has nothing to say
+	hangsUpAfter int            // bytes sent on a connection
 }
 
 const clientNumber = 77
@@ -347,6 +348,7 @@ type server struct {
 	// Under the world's lock.
 	out       []wire.Message
 	told      *wire.Status
+	toldMoves int
 	following bool
 	dripped   time.Time
 	next      uint64
@@ -397,6 +399,9 @@ func (s *server) say() (m wire.Message) {
 	switch {
 	case manner.dead || manner.paused:
 		return nil
+	case s.toldMoves < len(manner.moves):
+		s.toldMoves++
+		return manner.moves[s.toldMoves-1]
 	case s.told == nil || s.told.Stalled != manner.stalled:
 		s.told = &wire.Status{Standing: wire.Enrolled, Client: clientNumber, Next: next, Stalled: manner.stalled, Now: uint64(time.Now().UnixMilli())}
 		status := *s.told

@@ -40,14 +40,14 @@ func inviteCommand() *cobra.Command {
 		Use:   "invite --home DIR --federation FILE",
 		Short: "Print invitations, one a line",
 		Long: `Invite prints invitations for "lanternwall join". Each works once, and only if its
-serial number is within the newsroom's quota. The folder remembers the last serial,
-so none is printed twice. It needs no network.`,
+serial number is within the newsroom's quota and has not been cancelled. The folder
+remembers the last serial, so none is printed twice. It needs no network.`,
 		Args: cobra.NoArgs,
 	}
 	home := folderFlag(cmd, "the newsroom's")
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	count := cmd.Flags().Int("count", 1, "how many to print")
-	from := cmd.Flags().Int("from", 0, "skip ahead to this `SERIAL`, after restoring the folder from a backup")
+	from := cmd.Flags().Int("from", 0, "skip ahead to this `SERIAL`, after restoring the folder from a backup, or past cancelled ones")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		fed, err := federation.Load(*file)
 		if err != nil {

@@ -12,7 +12,7 @@ import (
 
 func voteCommand() *cobra.Command {
 	return parent("vote", "Vote on a newsroom's quota or suspension",
-		motionCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER", 2, nil),
+		motionCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
 		motionCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),
 		motionCommand("resume NEWSROOM", "End a newsroom's suspension", 1, new(false)))
 }
@@ -23,6 +23,8 @@ func motionCommand(use, short string, args int, suspended *bool) *cobra.Command 
 		Use:   use,
 		Short: short,
 		Long: short + `.
+
+Lowering a quota cancels the unused invitations above it for good.
 
 It takes effect once five servers have cast the same vote within a week. NEWSROOM
 is a name or key from "lanternwall status", or the path of a newsroom's card.

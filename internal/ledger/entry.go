@@ -78,7 +78,7 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}}
+var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}}
 
 func (Holdings) kind() uint8    { return 1 }
 func (Close) kind() uint8       { return 2 }

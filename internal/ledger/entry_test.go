@@ -39,6 +39,7 @@ func story(fed *federationtest.Federation) [][]Signed {
 		slices.Concat(from(CommitTexts{3, ballot, [32]byte{3}}, 7), from(CommitTags{Round: 4}, 1), from(CommitTexts{Round: 4}, 1), from(Vote{4, published}, 1), from(GiveUp{4}, 7)),
 		{{1, Holdings{5, members(1, 2, 1)}}, {7, Holdings{5, append(members(1, 1, 2), contributions(7, 7, 0)...)}}, {7, Close{5}},
 			{2, Motion{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
+		append(from(Motion{n.Key, n.Name, 40, false, 1, epoch.Add(time.Hour)}, five...), Signed{6, move(fed, 6, 20270105143000)}),
 	}
 }
 

@@ -63,6 +63,8 @@ type server struct {
 	published uint64   // how many rounds it says it has published
 	motions   []Motion // its votes that have not carried or lapsed
 	spent     spent
+
+	whereabouts whereabouts
 }
 
 // spent is what a server has used up since the last close.
@@ -149,7 +151,7 @@ func (e SealingKey) check(l *Ledger, from int) error {
 
 func (e SealingKey) apply(l *Ledger, from int) {
 	s := &l.servers[from-1]
-	s.key, s.keySerial, s.keyRound = e.Key, e.Serial, l.first+uint64(l.closed)
+	s.key, s.keySerial, s.keyRound = e.Key, e.Serial, l.NextToClose()
 	s.spent.keys++
 }
 

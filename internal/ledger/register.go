@@ -13,6 +13,7 @@ import (
 var (
 	errEnrolled        = errors.New("this client is already enrolled")
 	ErrUsed            = errors.New("this invitation has been used; ask your newsroom for another")
+	ErrCancelled       = errors.New("this invitation was cancelled when its newsroom's quota was lowered; ask the newsroom for another")
 	errOverQuota       = errors.New("this invitation is beyond its newsroom's quota; ask the newsroom to have it raised")
 	errUnknownNewsroom = errors.New("the federation does not know this invitation's newsroom; ask the newsroom whether it has been voted in")
 	ErrSuspended       = errors.New("this invitation's newsroom is suspended; ask another newsroom for one")
@@ -40,9 +41,10 @@ type Client struct {
 // A Newsroom is one that five servers have voted on, or a founding one.
 type Newsroom struct {
 	federation.Newsroom
-	Suspended bool   `json:"suspended"`
-	Version   uint64 `json:"version"` // how many motions on it have carried
-	Used      int    `json:"used"`    // invitations
+	Suspended bool    `json:"suspended"`
+	Version   uint64  `json:"version"`   // how many motions on it have carried
+	Used      int     `json:"used"`      // invitations
+	Cancelled Serials `json:"cancelled"` // for good, unless they were used first
 }
 
 // register lists newsrooms and clients, in order of arrival, with indexes.
@@ -104,7 +106,8 @@ func (r *register) addClient(c client) {
 
 func (r *register) setNewsroom(n Newsroom) {
 	if i, ok := lookup(r.newsroomByKey, n.Key); ok {
-		n.Used = r.newsrooms[i].Used
+		old := r.newsrooms[i]
+		n.Used, n.Cancelled = old.Used, old.Cancelled.With(Span{n.Quota + 1, old.Quota})
 		r.newsrooms[i] = n
 		return
 	}
@@ -142,6 +145,8 @@ func (l *Ledger) CanEnrol(e federation.Enrolment) error {
 		return errUnknownNewsroom
 	case l.used[invitation{i, e.Serial}]:
 		return ErrUsed
+	case l.newsrooms[i].Cancelled.has(int(e.Serial)):
+		return ErrCancelled
 	case l.newsrooms[i].Suspended:
 		return ErrSuspended
 	case e.Serial == 0 || e.Serial > uint32(l.newsrooms[i].Quota):

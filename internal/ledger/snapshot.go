@@ -44,6 +44,7 @@ func (l *Ledger) walk(c *coder.Coder) {
 		coder.Number(c, &n.Quota, 4)
 		c.Bool(&n.Suspended)
 		coder.Number(c, &n.Version, 8)
+		n.Cancelled.walk(c)
 		c.Require(n.Validate() == nil)
 	})
 	coder.List(c, &l.clients, MaxClients, 1, func(k *client) {
@@ -70,6 +71,7 @@ func (s *server) walk(c *coder.Coder) {
 	coder.Number(c, &s.spent.keys, 1)
 	coder.Number(c, &s.spent.motions, 1)
 	c.Bool(&s.spent.forged)
+	s.whereabouts.walk(c)
 }
 
 func (l *Ledger) walkRounds(c *coder.Coder) {

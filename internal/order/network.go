@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -111,13 +112,21 @@ func (n *network) dialAll() {
 func (n *network) dial(server int) {
 	ctx, cancel := context.WithTimeout(n.ctx, dialTimeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", n.cfg.Peers[server-1].Address)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", n.cfg.Locate(server))
 	if err != nil {
 		return
 	}
 	defer raw.Close()
-	conn := tls.Client(n.cfg.Meter(raw), n.tls)
-	if conn.HandshakeContext(ctx) == nil && serverOf(n.cfg, conn.ConnectionState()) == server {
+	// Only that server may finish the handshake. A liar can give an honest server's
+	// address as its own, where the new link would replace our real one.
+	pinned := n.tls.Clone()
+	pinned.VerifyConnection = func(s tls.ConnectionState) error {
+		if serverOf(n.cfg, s) != server {
+			return errors.New("another server answered")
+		}
+		return n.tls.VerifyConnection(s)
+	}
+	if conn := tls.Client(n.cfg.Meter(raw), pinned); conn.HandshakeContext(ctx) == nil {
 		n.serve(conn)
 	}
 }

@@ -87,6 +87,9 @@ type Config struct {
 	// channel. It is called concurrently, and must return when ctx ends.
 	Ask func(ctx context.Context, peer int, request []byte) ([]byte, error)
 
+	// Locate, if set, returns where to dial a peer now, in place of its Address.
+	Locate func(peer int) string
+
 	// Lied, if set, is told of each answer that no honest server would give.
 	Lied func(peer int)
 	// Damaged, if set, is told at the start of each fault in Dir that no crash can
@@ -144,6 +147,9 @@ func New(cfg Config, app App) (*Log, error) {
 	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.Locate == nil {
+		cfg.Locate = func(peer int) string { return cfg.Peers[peer-1].Address }
 	}
 	if cfg.Lied == nil {
 		cfg.Lied = func(int) {}

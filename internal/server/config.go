@@ -69,7 +69,8 @@ type Listen struct {
 }
 
 // A Route reaches a peer at other addresses than those on its card, for
-// instance over a private link. An empty address leaves the card's.
+// instance over a private link. An empty address leaves the card's. A route
+// stays as it is when that peer moves.
 type Route struct {
 	Server int    `toml:"server"`
 	Peer   string `toml:"peer,omitempty"`
@@ -188,15 +189,15 @@ func SaveFederation(path string, f *federation.Federation) error {
 }
 
 // route returns the addresses at which to reach server n.
-func (c *Config) route(n int) (peer, order string) {
-	card := c.Federation.Server(n)
-	peer, order = card.PeerAddress, card.OrderAddress
-	for _, r := range c.Settings.Routes {
+func (s *server) route(n int) Route {
+	card := s.directory.Federation().Server(n)
+	route := Route{n, card.PeerAddress, card.OrderAddress}
+	for _, r := range s.Settings.Routes {
 		if r.Server == n {
-			peer, order = cmp.Or(r.Peer, peer), cmp.Or(r.Order, order)
+			route.Peer, route.Order = cmp.Or(r.Peer, route.Peer), cmp.Or(r.Order, route.Order)
 		}
 	}
-	return peer, order
+	return route
 }
 
 // ownerFile, in the data folder, says whose it is.

@@ -24,6 +24,8 @@ func (c *session) enrol(ctx context.Context, m *wire.Enrol) error {
 		return c.sendStatus()
 	case errors.Is(refusal, ledger.ErrUsed):
 		return c.conn.Send(&wire.Refusal{Reason: wire.Used})
+	case errors.Is(refusal, ledger.ErrCancelled):
+		return c.conn.Send(&wire.Refusal{Reason: wire.Cancelled})
 	case errors.Is(refusal, ledger.ErrSuspended):
 		return c.conn.Send(&wire.Refusal{Reason: wire.Withdrawn})
 	}

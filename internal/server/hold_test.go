@@ -47,8 +47,9 @@ func (r *round) linked(address string, meter func(net.Conn) net.Conn) {
 	config := peer.Config{Self: r.s.self, Key: testFed.Key(r.s.self).Identity, MaxRequest: 1 << 20, Renew: testPeriod, Meter: meter}
 	config.Wrap = func(_ int, c wire.Conn) wire.Conn { return c }
 	for i, card := range testFed.Servers {
-		config.Keys[i], config.Addresses[i] = card.Identity, address
+		config.Keys[i] = card.Identity
 	}
+	config.Locate = func(int) string { return address }
 	r.s.links = must.Get(peer.New(config))
 }
 

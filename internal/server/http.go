@@ -50,5 +50,5 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 }
 
 func (s *server) serveWeb(ctx context.Context, l net.Listener) {
-	web.Serve(ctx, meteredListener{l, s.metrics}, s.WrapWeb(web.Handler(s.fed, s.archive)))
+	web.Serve(ctx, meteredListener{l, s.metrics}, s.WrapWeb(web.Handler(s.directory.Federation, s.archive)))
 }

@@ -99,6 +99,8 @@ func (s *server) reply(ctx context.Context, from int, request wire.Message, conn
 		}
 	case *wire.WantRounds:
 		err = s.serveRounds(conn, m.From, roundsPerCall)
+	case *wire.Moved:
+		err = s.hearMove(from, m)
 	case *wire.Ask:
 		if answer, none := s.log.Answer(from, m.Question); none == nil {
 			err = conn.Send(&wire.Data{Bytes: answer})

@@ -61,6 +61,8 @@ type server struct {
 	data   string // the data folder
 	logger *slog.Logger
 
+	directory *federation.Directory // fed, with the newest addresses
+
 	chain   *chain
 	log     *order.Log
 	submit  func(entry []byte)
@@ -108,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 		enrolments: make(chan federation.Enrolment, maxStrangers),
 	}
 	s.uplink = newUplink(config.Settings.UplinkMbit)
+	s.directory = federation.NewDirectory(s.fed)
 	s.stalled.Store(true)
 	s.metrics = newMetrics(s)
 	s.chain = newChain(s.fed, s.noteEntry)
@@ -141,6 +144,7 @@ func (s *server) connect() (err error) {
 		Self:       s.self,
 		Key:        s.Key.Identity,
 		MaxRequest: 2*wire.Small + field.WordSize*share.FragmentLen(table.ShapeFor(s.fed.Ceiling).Words()),
+		Locate:     func(n int) string { return s.route(n).Peer },
 		Renew:      keyRounds / 2 * s.fed.Period,
 		Meter:      s.metrics.meter,
 		Wrap:       s.WrapPeer,
@@ -153,6 +157,7 @@ func (s *server) connect() (err error) {
 		Key:     s.Key.Order,
 		Logger:  s.logger,
 		Now:     s.Now,
+		Locate:  func(n int) string { return s.route(n).Order },
 		Ask:     s.ask,
 		Meter:   s.metrics.meter,
 		Lied:    func(server int) { s.caught(server, lieLog, s.archive.Next()) },
@@ -160,7 +165,6 @@ func (s *server) connect() (err error) {
 	}
 	for i, card := range s.fed.Servers {
 		links.Keys[i], log.Peers[i].Key = card.Identity, card.Order
-		links.Addresses[i], log.Peers[i].Address = s.route(i + 1)
 	}
 	if s.links, err = peer.New(links); err != nil {
 		return err
@@ -208,7 +212,10 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { s.steerUplink(ctx) })
 	tasks.Go(func() { s.rotateKeys(ctx) })
 	tasks.Go(func() { s.postEnrolments(ctx) })
+	tasks.Go(func() { s.announceMove(ctx) })
+	tasks.Go(func() { s.followMoves(ctx) })
 	for _, n := range s.links.Others() {
+		tasks.Go(func() { s.introduce(ctx, n) })
 		tasks.Go(func() { s.catchUp(ctx, n) })
 	}
 	err = s.log.Run(ctx)

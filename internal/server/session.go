@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/lobby"
@@ -54,8 +55,9 @@ type session struct {
 	repeats submission.Repeats // belongs to listen
 
 	mu      sync.Mutex
-	told    *wire.Status  // the last one sent
-	limiter *rate.Limiter // the session's own, and its client's once that is known
+	told    *wire.Status            // the last one sent
+	moves   [federation.Size]uint64 // the versions of the last ones sent
+	limiter *rate.Limiter           // the session's own, and its client's once that is known
 	client  *clientState
 }
 
@@ -170,6 +172,11 @@ func (c *session) sendStatus() error {
 	defer c.mu.Unlock()
 	status := &wire.Status{Next: s.archive.Next(), Stalled: s.stalled.Load(), Now: uint64(s.Now().UnixMilli())}
 	status.Client, status.Standing = s.standing(c.key)
+	// After reading the standing, so that a client that hears of its enrolment has
+	// heard of every move before it.
+	if err := c.sendMoves(); err != nil {
+		return err
+	}
 	if c.told != nil && c.told.Standing == status.Standing && c.told.Stalled == status.Stalled {
 		return nil
 	}

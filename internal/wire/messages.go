@@ -33,6 +33,7 @@ func init() {
 	register[Ciphertext]()
 	register[Packet]()
 	register[Receipt]()
+	register[Moved]()
 	register[Forward]()
 	register[Subscribe]()
 	register[Endorsement]()
@@ -101,13 +102,14 @@ const (
 	Used                    // the invitation has enrolled another client
 	NoQuota                 // the newsroom is unknown, or the serial is beyond its quota
 	Withdrawn               // the newsroom is suspended
+	Cancelled               // a lowered quota has cancelled the invitation
 )
 
 // Refusal is the reply to an Enrol that cannot succeed.
 type Refusal struct{ Reason Reason }
 
 func (*Refusal) kind() kind            { return 3 }
-func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, Withdrawn) }
+func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, Cancelled) }
 
 // Follow asks for every round from this one on, each as soon as it is
 // published. A later Follow replaces an earlier one.
@@ -191,6 +193,23 @@ func (*Receipt) kind() kind { return 10 }
 func (m *Receipt) walk(c *coder.Coder) {
 	c.Uint64(&m.Round)
 	walkBytes(c, &m.Bytes)
+}
+
+// Moved carries a server's signed addresses. A server sends its clients one for
+// each move in the log, before any Status. It tells its peers only of its own.
+type Moved struct {
+	Server    uint8
+	Addresses []byte
+}
+
+// NewMoved returns the news that a server is at those addresses.
+func NewMoved(server int, a federation.Addresses) *Moved { return &Moved{uint8(server), a.Bytes()} }
+
+func (*Moved) kind() kind { return 12 }
+func (m *Moved) walk(c *coder.Coder) {
+	coder.Enum(c, &m.Server, federation.Size)
+	c.Require(m.Server > 0)
+	c.Bytes(&m.Addresses, federation.MaxAddresses)
 }
 
 // Between servers. The server that dialled sends requests. Forwards come in

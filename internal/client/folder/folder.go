@@ -22,7 +22,7 @@ import (
 
 // The files' names.
 const (
-	FederationFile = "federation.toml" // readable, so that a server's address can be corrected
+	FederationFile = "federation.toml" // as published when the client joined
 	IdentityFile   = "identity"        // written when joining
 	OutboxFile     = "outbox"          // written once a round
 )
@@ -48,9 +48,6 @@ type Identity struct {
 	Key        ed25519.PrivateKey
 	Enrolment  []byte // federation.EnrolmentSize bytes
 	Proxy      string
-	// Addresses are further client addresses for each server, kept when the
-	// copies of the federation file did not agree.
-	Addresses [federation.Size][]string
 }
 
 // Seal encrypts the identity under a passphrase. With an empty one, the
@@ -61,12 +58,6 @@ func (id *Identity) Seal(passphrase string) []byte {
 	b.AddBytes(id.Key.Seed())
 	b.AddBytes(id.Enrolment)
 	addString(&b, id.Proxy)
-	for i, addresses := range id.Addresses {
-		for _, address := range addresses {
-			b.AddUint8(uint8(i + 1))
-			addString(&b, address)
-		}
-	}
 	head := make([]byte, 2+saltSize)
 	head[0], head[1] = version, uint8(min(len(passphrase), 1))
 	rand.Read(head[2:])
@@ -103,17 +94,10 @@ func parseIdentity(s cryptobyte.String) (*Identity, error) {
 	var seed []byte
 	var text cryptobyte.String
 	if !s.CopyBytes(id.Federation[:]) || !s.ReadBytes(&seed, ed25519.SeedSize) ||
-		!s.ReadBytes(&id.Enrolment, federation.EnrolmentSize) || !s.ReadUint16LengthPrefixed(&text) {
+		!s.ReadBytes(&id.Enrolment, federation.EnrolmentSize) || !s.ReadUint16LengthPrefixed(&text) || !s.Empty() {
 		return nil, errIdentity
 	}
 	id.Key, id.Proxy = ed25519.NewKeyFromSeed(seed), string(text)
-	for last := uint8(1); !s.Empty(); {
-		var server uint8
-		if !s.ReadUint8(&server) || server < last || server > federation.Size || !s.ReadUint16LengthPrefixed(&text) {
-			return nil, errIdentity
-		}
-		id.Addresses[server-1], last = append(id.Addresses[server-1], string(text)), server
-	}
 	return id, nil
 }
 
@@ -144,16 +128,34 @@ type State struct {
 	// servers than can lie have said so.
 	Number    uint32
 	Confirmed bool
+	Moves     [federation.Size]Move // zero for a server that has not been heard to move
 	Outbox    outbox.Outbox
 }
+
+// A Move is a server's address for clients, whose signature has been checked.
+type Move struct {
+	Version uint64
+	Address string
+}
+
+const (
+	moveSize = 8 + 1 + federation.MaxAddress // padded
+	movesAt  = 5
+	outboxAt = movesAt + federation.Size*moveSize
+)
 
 // SealState encrypts s under a key that only the identity yields. The result
 // has one size, and none of it repeats from one call to the next.
 func (id *Identity) SealState(s *State) []byte {
-	plain := make([]byte, 5, 5+outbox.ImageSize)
+	plain := make([]byte, outboxAt, outboxAt+outbox.ImageSize)
 	if s.Confirmed {
 		plain[0] = 1
 		binary.BigEndian.PutUint32(plain[1:], s.Number)
+	}
+	for i, m := range s.Moves {
+		slot := plain[movesAt+i*moveSize:][:moveSize]
+		binary.BigEndian.PutUint64(slot, m.Version)
+		slot[8] = uint8(copy(slot[9:], m.Address))
 	}
 	plain = append(plain, s.Outbox.Image()...)
 	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
@@ -165,12 +167,17 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 		return nil, errOutbox
 	}
 	plain, err := id.outboxCipher().Open(nil, nil, file[1:], file[:1])
-	if err != nil || len(plain) < 5 {
+	if err != nil || len(plain) < outboxAt {
 		return nil, errOutbox
 	}
-	box, err := outbox.Parse(plain[5:])
+	box, err := outbox.Parse(plain[outboxAt:])
 	if err != nil {
 		return nil, errOutbox
 	}
-	return &State{Confirmed: plain[0] == 1, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}, nil
+	s := &State{Confirmed: plain[0] == 1, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
+	for i := range s.Moves {
+		slot := plain[movesAt+i*moveSize:][:moveSize]
+		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(slot[9:][:slot[8]])}
+	}
+	return s, nil
 }

@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
 )
 
 func example() *Identity {
-	id := &Identity{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Enrolment: make([]byte, federation.EnrolmentSize), Proxy: "socks5://tor:9050"}
-	id.Addresses[2] = []string{"a:1", "b:2"}
-	return id
+	return &Identity{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Enrolment: make([]byte, federation.EnrolmentSize), Proxy: "socks5://tor:9050"}
 }
 
 // FuzzIdentity tries its input as the file, and as what the file encrypts.
@@ -38,12 +37,13 @@ func FuzzIdentity(f *testing.F) {
 func FuzzState(f *testing.F) {
 	id := example()
 	s := &State{Number: 7, Confirmed: true}
+	s.Moves[6] = Move{2, strings.Repeat("a", federation.MaxAddress)}
 	s.Outbox.Add(1, "text")
 	f.Add(id.SealState(s))
 	size := len(id.SealState(new(State)))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		got, err := id.OpenState(file)
-		if err == nil && (len(file) != size || got.Number != 7 || !bytes.Equal(got.Outbox.Image(), s.Outbox.Image())) {
+		if err == nil && (len(file) != size || got.Number != 7 || got.Moves != s.Moves || !bytes.Equal(got.Outbox.Image(), s.Outbox.Image())) {
 			t.Errorf("opened %+v", got)
 		}
 	})

@@ -98,10 +98,10 @@ func (s *Session) mayDial(p *peer) bool {
 	return s.entry == nil || s.due(p.busy) && busy <= Believed
 }
 
-// connect starts a link to p. Each failure moves on to its next address.
+// connect starts a link to p.
 func (s *Session) connect(p *peer) {
 	p.link = &Link{peer: p, opened: s.now}
-	p.link.socket = s.network.Dial(p.link, p.server, p.failures)
+	p.link.socket = s.network.Dial(p.link, p.server)
 }
 
 // dropDead ends the links that have kept the client waiting for too long.

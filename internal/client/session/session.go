@@ -28,9 +28,8 @@ import (
 // A Network reaches the servers. Neither it nor its sockets ever block.
 type Network interface {
 	// Dial starts a connection. Each message from it, each [Chunk] of bytes and the
-	// error that ends it is to come back as an [Arrival] for l. Each try has the
-	// server's next address.
-	Dial(l *Link, server, try int) Socket
+	// error that ends it is to come back as an [Arrival] for l.
+	Dial(l *Link, server int) Socket
 }
 
 // A Socket is one connection.

@@ -37,7 +37,7 @@ func (silence) Send(...wire.Message)        {}
 func (silence) Progress() (time.Time, bool) { return time.Time{}, false }
 func (silence) Close()                      {}
 
-func (s *script) Dial(*Link, int, int) Socket  { return silence{} }
+func (s *script) Dial(*Link, int) Socket       { return silence{} }
 func (s *script) Unused() uint64               { return s.unused }
 func (s *script) Saved(uint64, uint32, []int)  {}
 func (s *script) Settle(*record.Round, string) {}

@@ -15,12 +15,15 @@ var (
 	ErrExcluded    = errors.New("this client was excluded for a malformed table: ask your newsroom for a new invitation")
 	ErrSuspended   = errors.New("the newsroom that invited you is suspended: ask it what to do")
 	ErrUsed        = errors.New("the invitation has already been used: ask your newsroom for another")
+	ErrCancelled   = errors.New("the invitation has been cancelled: ask your newsroom for another")
 	ErrInvalid     = errors.New("the federation does not accept the invitation: ask your newsroom whether its quota covers it, or for another")
 
 	errStalled = errors.New("the federation is stalled: try again later")
 
 	// Refusals are the reasons for which a server may refuse an enrolment.
-	Refusals = map[wire.Reason]error{wire.Invalid: ErrInvalid, wire.Used: ErrUsed, wire.NoQuota: ErrInvalid, wire.Withdrawn: ErrSuspended}
+	Refusals = map[wire.Reason]error{
+		wire.Invalid: ErrInvalid, wire.Used: ErrUsed, wire.NoQuota: ErrInvalid, wire.Withdrawn: ErrSuspended, wire.Cancelled: ErrCancelled,
+	}
 )
 
 // Complaint returns why a server says that it cannot serve the client, or nil.
@@ -79,7 +82,7 @@ func (s *Session) diagnose() (stalled bool, problem error) {
 	problem = s.diskErr
 	if !s.fit(s.entry) {
 		stalled = count[errStalled] > 0 && count[errStalled]+count[ErrUnreachable] >= Believed
-		for _, err := range []error{ErrInvalid, ErrUsed, ErrSuspended, ErrExcluded} {
+		for _, err := range []error{ErrInvalid, ErrCancelled, ErrUsed, ErrSuspended, ErrExcluded} {
 			if count[err] >= Believed {
 				problem = err
 			}

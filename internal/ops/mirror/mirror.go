@@ -23,7 +23,6 @@ import (
 
 // A Mirror is an open copy.
 type Mirror struct {
-	fed     *federation.Federation
 	archive *archive.Archive
 	unlock  func()
 }
@@ -44,7 +43,7 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		unlock()
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
-	return &Mirror{fed, a, unlock}, nil
+	return &Mirror{a, unlock}, nil
 }
 
 // Close releases the folder.
@@ -57,7 +56,7 @@ func (m *Mirror) Close() error {
 // While no server can be reached, it serves what it has.
 func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.Listener, log *slog.Logger) error {
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return web.Serve(running, listener, web.Handler(m.fed, m.archive)) })
+	group.Go(func() error { return web.Serve(running, listener, web.Handler(reader.Federation, m.archive)) })
 	group.Go(func() error { return m.copy(running, reader, log) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

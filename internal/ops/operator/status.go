@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -135,12 +136,12 @@ func (r *Report) Print(out io.Writer) error {
 	table(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION", r.Peers, func(p server.PeerStatus) string {
 		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s", p.Server, p.Name, p.Height, p.Published, r.condition(p))
 	})
-	table(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY", r.Newsrooms, func(n ledger.Newsroom) string {
+	table(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n ledger.Newsroom) string {
 		standing := "active"
 		if n.Suspended {
 			standing = "suspended"
 		}
-		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s", n.Name, n.Used, n.Quota, standing, KeyText(n.Key))
+		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s\t%s", n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(n.Cancelled.String(), "none"))
 	})
 	table(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.Pending) string {
 		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, effect(p.Motion), p.Servers, KeyText(p.Newsroom))

@@ -98,22 +98,34 @@ func draft(known []ledger.Newsroom, which string) (ledger.Motion, error) {
 
 // standing reports whether this server's vote is in the log or no longer needed.
 func standing(s *server.Status, m ledger.Motion) (sentence string, in bool) {
+	var after ledger.Serials // what would be cancelled, once the motion carried
 	for _, n := range s.Newsrooms {
-		if !n.Key.Equal(m.Newsroom) || n.Version < m.Version {
+		if !n.Key.Equal(m.Newsroom) {
+			continue
+		}
+		if n.Version < m.Version {
+			after = n.Cancelled.With(ledger.Span{First: m.Quota + 1, Last: n.Quota})
 			continue
 		}
 		if n.Quota != m.Quota || n.Suspended != m.Suspended {
 			return fmt.Sprintf("Another motion on %s carried first: see `lanternwall status`.", m.Name), true
 		}
-		return fmt.Sprintf("Carried: %s has %s.", m.Name, effect(m)), true
+		return fmt.Sprintf("Carried: %s has %s.%s", m.Name, effect(m), cancelled("are", n.Cancelled)), true
 	}
 	for _, p := range s.Motions {
 		if p.Alike(m) && slices.Contains(p.Servers, s.Server) {
-			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.",
-				m.Name, KeyText(m.Newsroom), effect(m), len(p.Servers), federation.Quorum), true
+			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.%s",
+				m.Name, KeyText(m.Newsroom), effect(m), len(p.Servers), federation.Quorum, cancelled("would be", after)), true
 		}
 	}
 	return "", false
+}
+
+func cancelled(verb string, serials ledger.Serials) string {
+	if len(serials) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" Its unused invitations numbered %s %s cancelled for good.", serials, verb)
 }
 
 func effect(m ledger.Motion) string {

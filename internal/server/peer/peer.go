@@ -32,10 +32,11 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interva
 
 // Config describes one server's side of the links.
 type Config struct {
-	Self      int
-	Key       ed25519.PrivateKey
-	Keys      [federation.Size]ed25519.PublicKey
-	Addresses [federation.Size]string
+	Self int
+	Key  ed25519.PrivateKey
+	Keys [federation.Size]ed25519.PublicKey
+	// Locate returns where to dial a peer now.
+	Locate func(peer int) string
 	// MaxRequest is the size of the largest request or pushed message.
 	MaxRequest int
 	// Renew is how long a connection is kept for further calls; it is closed
@@ -172,7 +173,7 @@ func (l *Links) dial(ctx context.Context, to int) (wire.Conn, error) {
 		}
 		return l.config.Meter(raw), nil
 	}
-	conn, err := wire.Dial(ctx, dial, l.config.Addresses[to-1], l.config.Key, l.config.Keys[to-1])
+	conn, err := wire.Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
 	if err != nil {
 		return nil, err
 	}

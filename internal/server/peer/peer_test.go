@@ -23,8 +23,9 @@ func links(t *testing.T, self int, address string) *Links {
 		Wrap:  func(_ int, c wire.Conn) wire.Conn { return c },
 	}
 	for i, card := range fed.Servers {
-		config.Keys[i], config.Addresses[i] = card.Identity, address
+		config.Keys[i] = card.Identity
 	}
+	config.Locate = func(int) string { return address }
 	l, err := New(config)
 	if err != nil {
 		t.Fatal(err)

@@ -86,7 +86,7 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 	case format == "" || format == "json":
 		return jsonReply(cache, round)
 	case format == "tlog-proof":
-		p := proof.TLogProof{Index: n, Checkpoint: round.Checkpoint, ExtraData: round.Leaf(s.fed)}
+		p := proof.TLogProof{Index: n, Checkpoint: round.Checkpoint, ExtraData: round.Leaf(s.fed())}
 		for _, hash := range round.Proof {
 			p.Hashes = append(p.Hashes, hash)
 		}
@@ -102,7 +102,7 @@ func (s *site) info(*http.Request) (reply, error) {
 		URL    string `json:"url"`
 	}
 	var servers []server
-	for i, card := range s.fed.Servers {
+	for i, card := range s.fed().Servers {
 		servers = append(servers, server{i + 1, card.Name, card.URL})
 	}
 	return jsonReply(briefly, struct {
@@ -115,7 +115,7 @@ func (s *site) info(*http.Request) (reply, error) {
 		Quorum      int      `json:"quorum"`
 		Servers     []server `json:"servers"`
 		Rounds      uint64   `json:"rounds"`
-	}{1, s.fed.Name, s.fed.Fingerprint(), s.fed.Origin(), s.fed.Period.Milliseconds(), string(s.fed.Tables), federation.Quorum, servers, s.source.Next()})
+	}{1, s.fed().Name, s.fed().Fingerprint(), s.fed().Origin(), s.fed().Period.Milliseconds(), string(s.fed().Tables), federation.Quorum, servers, s.source.Next()})
 }
 
 func jsonReply(cache string, value any) (reply, error) {
@@ -124,9 +124,9 @@ func jsonReply(cache string, value any) (reply, error) {
 }
 
 func (s *site) federationFile(*http.Request) (reply, error) {
-	return reply{textType, hourly, s.fed.Marshal()}, nil
+	return reply{textType, hourly, s.fed().Marshal()}, nil
 }
 
 func (s *site) policy(*http.Request) (reply, error) {
-	return reply{textType, hourly, record.Policy(s.fed)}, nil
+	return reply{textType, hourly, record.Policy(s.fed())}, nil
 }

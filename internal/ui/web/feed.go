@@ -55,7 +55,7 @@ func (s *site) feed(*http.Request) (reply, error) {
 		return reply{}, err
 	}
 	feed := atomFeed{
-		ID: named(s.fed.ID()), Title: s.fed.Name, Author: "Anonymous", Updated: time.Unix(0, 0).UTC(),
+		ID: named(s.fed().ID()), Title: s.fed().Name, Author: "Anonymous", Updated: time.Unix(0, 0).UTC(),
 		Links: []atomLink{{"self", "/feed.atom"}, {"alternate", "/"}},
 	}
 	for _, c := range withPosts(cards) {
@@ -64,7 +64,7 @@ func (s *site) feed(*http.Request) (reply, error) {
 			return reply{}, err
 		}
 		feed.Entries = append(feed.Entries, atomEntry{
-			ID:      named(tlog.RecordHash(c.Round.Leaf(s.fed))),
+			ID:      named(tlog.RecordHash(c.Round.Leaf(s.fed()))),
 			Title:   fmt.Sprintf("Round %d: %s", c.Number, count(c.Posts, "post")),
 			Updated: c.Closed,
 			Link:    atomLink{"alternate", fmt.Sprintf("/round/%d", c.Number)},

@@ -77,7 +77,7 @@ type signer struct {
 }
 
 func (s *site) render(name, cache string, p page) (reply, error) {
-	p.Federation = s.fed
+	p.Federation = s.fed()
 	var b bytes.Buffer
 	err := templates.ExecuteTemplate(&b, name, p)
 	return reply{"text/html; charset=utf-8", cache, b.Bytes()}, err
@@ -124,7 +124,7 @@ func (s *site) front(r *http.Request) (reply, error) {
 	}
 	if len(recent) > 0 {
 		p.Summary, p.Newest = recent[0], recent[0].Number
-		p.Overdue = p.Live && time.Since(p.Summary.Closed) > max(4*s.fed.Period, 30*time.Second)
+		p.Overdue = p.Live && time.Since(p.Summary.Closed) > max(4*s.fed().Period, 30*time.Second)
 		p.Charts = []chart{
 			newChart("Crowd", recent, func(s record.Summary) int { return s.Participants }),
 			newChart("Posts", recent, func(s record.Summary) int { return s.Posts }),
@@ -166,11 +166,11 @@ func (s *site) pageFor(r *http.Request) (page, error) {
 		return page{}, err
 	}
 	p := page{
-		Title: fmt.Sprintf("Round %d", n), Card: newCard(round, everything, len(round.Posts)), Digest: round.Digest(s.fed),
+		Title: fmt.Sprintf("Round %d", n), Card: newCard(round, everything, len(round.Posts)), Digest: round.Digest(s.fed()),
 		Oldest: max(n, 1) - 1, Next: n + 1, HasNext: n+1 < s.source.Next(),
 	}
 	signers := round.Signers()
-	for i, server := range s.fed.Servers {
+	for i, server := range s.fed().Servers {
 		p.Servers = append(p.Servers, signer{server, slices.Contains(signers, i+1)})
 	}
 	return p, nil

@@ -59,13 +59,14 @@ const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; 
 	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 
 type site struct {
-	fed     *federation.Federation
+	fed     func() *federation.Federation
 	source  Source
 	waiting chan struct{}
 }
 
 // Handler serves the rounds of source. It expects to be at the root of its host.
-func Handler(fed *federation.Federation, source Source) http.Handler {
+// It asks fed for the federation each time, because servers move.
+func Handler(fed func() *federation.Federation, source Source) http.Handler {
 	s := &site{fed: fed, source: source, waiting: make(chan struct{}, maxWaiting)}
 	mux := http.NewServeMux()
 	// Three lanes, so that a flood of searches starves neither the pages nor

@@ -16,6 +16,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/record"
@@ -44,7 +45,7 @@ func newFixture(t testing.TB) *fixture {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { a.Close() })
-	return &fixture{recordtest.New(secrets), t, a, Handler(secrets.Federation, a)}
+	return &fixture{recordtest.New(secrets), t, a, Handler(federation.NewDirectory(secrets.Federation).Federation, a)}
 }
 
 func (f *fixture) add(r record.Record, signers ...int) {
@@ -181,7 +182,7 @@ func TestWorkIsBoundedAndNothingIsSkipped(t *testing.T) {
 		f.publish(fmt.Sprintf("needle %d", n))
 	}
 	source := &counted{Source: f.archive}
-	f.handler = Handler(f.Federation.Federation, source)
+	f.handler = Handler(federation.NewDirectory(f.Federation.Federation).Federation, source)
 	onward := regexp.MustCompile(`class="onward" href="([^"]+)"`)
 	for start, want := range map[string]int{"/": rounds, "/search?q=needle": rounds, "/search?q=absent": 0} {
 		found, limit := 0, searchReach.opened

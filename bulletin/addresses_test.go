@@ -1,0 +1,54 @@
+package bulletin_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
+)
+
+type transport func(*http.Request) (*http.Response, error)
+
+func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// Four servers have moved. Of the three that the reader can reach, one offers
+// addresses of its own making, one offers the old ones, and one is honest.
+func TestAReaderFollowsServersThatMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 3)
+		old, now := w.log.Federation, w.log.Federation
+		for n := 1; n <= 4; n++ {
+			now = now.Moved(n, federationtest.Addresses{URL: fmt.Sprintf("http://new%d.example", n)})
+		}
+		forged := *now.Federation
+		forged.Servers[0].Version, forged.Servers[0].URL = 9, "http://hostile.example"
+		w.honest = web.Handler(federation.NewDirectory(now.Federation).Federation, w.archive)
+		r := bulletin.NewReader(old.Federation)
+		r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+			switch url := "http://" + r.URL.Host; {
+			case url == old.Server(7).URL:
+				return respond(http.StatusOK, bytes.NewReader(forged.Marshal()))
+			case url == old.Server(6).URL:
+				return respond(http.StatusOK, bytes.NewReader(old.Marshal()))
+			case url == old.Server(5).URL && r.URL.Path == "/federation.toml", strings.HasPrefix(url, "http://new"):
+				return honest(w, r)
+			}
+			return nil, errors.New("refused")
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := r.Wait(ctx, 2); err != nil || !bytes.Equal(r.Federation().Marshal(), now.Marshal()) {
+			t.Errorf("%v, with this file:\n%s", err, r.Federation().Marshal())
+		}
+	})
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// This file follows servers that move (docs/protocol.md, "Moving"). What it
+// learns is kept in the folder's state, so it causes no write of its own.
+
+const (
+	// maxMoves is how many Moved a connection may bring at once: as many as the
+	// ledger lets all seven servers make. Each period allows one more.
+	maxMoves = 4 * federation.Size
+
+	// lookEvery is how many rounds pass between two looks around.
+	lookEvery = 1000
+	lookWait  = 45 * time.Second // allows for Tor
+)
+
+// whereabouts returns the newest that is known of where a server is.
+func (c *Client) whereabouts(server int) folder.Move {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	card := c.fed.Server(server)
+	if learnt := c.state.Moves[server-1]; learnt.Version > card.Version {
+		return learnt
+	}
+	return folder.Move{Version: card.Version, Address: card.ClientAddress}
+}
+
+// learn takes in news of a move, from whichever server.
+func (c *Client) learn(m *wire.Moved) error {
+	server := int(m.Server)
+	a, err := federation.ParseAddresses(m.Addresses)
+	if err != nil || a.Version <= c.whereabouts(server).Version {
+		return err
+	}
+	if err := c.fed.Server(server).Signed(a); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if known := &c.state.Moves[server-1]; a.Version > known.Version {
+		*known = folder.Move{Version: a.Version, Address: a.ClientAddress}
+	}
+	return nil
+}
+
+// reach connects to a server at its newest address.
+func (c *Client) reach(ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int) (wire.Conn, error) {
+	address := c.whereabouts(server).Address
+	conn, err := wire.Dial(ctx, dial, address, key, c.fed.Server(server).Identity)
+	if err != nil {
+		return nil, err
+	}
+	return &learningConn{conn, c, server, address, rate.NewLimiter(rate.Every(c.fed.Period), maxMoves)}, nil
+}
+
+// A learningConn takes each Moved out of what a server sends.
+type learningConn struct {
+	wire.Conn
+	client  *Client
+	server  int
+	address string // that was dialled
+	moves   *rate.Limiter
+}
+
+var errMoved = errors.New("the server has left this address")
+
+// Receive fails once the server is known to be elsewhere. Whoever has its old
+// address now may be relaying, in order to watch the client or to cut it off.
+func (c *learningConn) Receive(limit int) (wire.Message, error) {
+	for {
+		m, err := c.Conn.Receive(limit)
+		moved, isMove := m.(*wire.Moved)
+		switch {
+		case err != nil:
+			return nil, err
+		case !isMove && c.client.whereabouts(c.server).Address != c.address:
+			return nil, errMoved
+		case !isMove:
+			return m, nil
+		case !c.moves.Allow():
+			return nil, errors.New("too many moves")
+		}
+		if err := c.client.learn(moved); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// A lookout says when to look around: once in lookEvery rounds, at a point that
+// no server knows.
+type lookout struct{ offset, last uint64 }
+
+// newLookout hashes the seed, because servers see the schedule that also comes from it.
+func newLookout(seed [32]byte) *lookout {
+	hash := sha256.Sum256(append([]byte("lanternwall/v1 look around"), seed[:]...))
+	return &lookout{offset: binary.BigEndian.Uint64(hash[:]) % lookEvery}
+}
+
+// due takes the round that is filling, or 0 if that is not known.
+func (l *lookout) due(round uint64) bool {
+	due := l.last != 0 && (round+l.offset)/lookEvery > (l.last+l.offset)/lookEvery
+	l.last = max(l.last, round)
+	return due
+}
+
+// lookAround hears every server's greeting, which comes after its news of moves.
+// Otherwise an entry could keep quiet about them until it was the client's only
+// way in. It uses a new key each time, so no server learns which client looked.
+func (n *network) lookAround() {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := n.dial(ctx, network, address)
+		return &meter{Conn: conn, client: n.Client, socket: &socket{deliver: func(wire.Message, error) bool { return true }}}, err
+	}
+	for server := 1; server <= federation.Size; server++ {
+		n.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(n.ctx, lookWait)
+			defer cancel()
+			_, key, _ := ed25519.GenerateKey(nil) // it never fails
+			if conn, err := n.reach(ctx, dial, key, server); err == nil {
+				context.AfterFunc(ctx, func() { conn.Close() })
+				conn.Receive(wire.Small)
+			}
+		})
+	}
+}

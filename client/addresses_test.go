@@ -1,0 +1,114 @@
+package client_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// move takes servers to new addresses, and returns the news of it. Nothing answers
+// at the old ones, which the world calls server 0.
+func (w *world) move(servers ...int) (news []wire.Message) {
+	w.do(func() {
+		w.manner[0].dead = true
+		for _, n := range servers {
+			w.fed = w.fed.Moved(n, federationtest.Addresses{Client: strings.Repeat("w", 30*n) + ".example:1"})
+			news = append(news, wire.NewMoved(n, w.fed.Server(n).Addresses))
+		}
+	})
+	return news
+}
+
+// saved returns what the client's folder says of moves.
+func (w *world) saved() [7]folder.Move {
+	id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
+	return must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Moves
+}
+
+func TestAMoveIsRememberedAndShowsNothingOfAPost(t *testing.T) {
+	t.Parallel()
+	var seen [2][]string
+	for posts := range 2 {
+		simulate(t, period, 1, func(w *world) {
+			size := len(must.Get(w.folder.ReadFile(folder.OutboxFile)))
+			w.set(manner{moves: w.move(1, 2, 3, 4, 5, 6)}, 7)
+			w.run()
+			if posts > 0 {
+				w.post("a secret")
+			}
+			w.until(4, 0.99)
+			w.crash()
+			w.set(manner{dead: true}, 7) // the only one that knew
+			w.run()
+			w.until(7, 0.01)
+			if _, _, admitted := w.traffic(6); !admitted {
+				t.Error("after a crash, the client did not find the servers that had moved")
+			}
+			w.do(func() { seen[posts] = slices.Sorted(slices.Values(w.seen)) })
+			if now := len(must.Get(w.folder.ReadFile(folder.OutboxFile))); now != size {
+				t.Errorf("the outbox went from %d bytes to %d", size, now)
+			}
+		})
+	}
+	if !slices.Equal(seen[0], seen[1]) {
+		t.Errorf("without a post:\n%s\nwith one:\n%s", strings.Join(seen[0], "\n"), strings.Join(seen[1], "\n"))
+	}
+}
+
+// The only server that has not moved serves the client well, and says nothing.
+func TestAnEntryCannotHideAMoveForGood(t *testing.T) {
+	t.Parallel()
+	const seed, looks = 253, 9 // with this seed, the client looks around in this round
+	simulate(t, period, seed, func(w *world) {
+		w.run()
+		w.until(3, 0.01)
+		entry := w.client.Status().Entry
+		others := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return n == entry })
+		w.set(manner{moves: w.move(others[1:]...)}, others...)
+		var before, after int
+		w.do(func() { before = w.dials })
+		w.until(looks-2, 0.01)
+		if w.do(func() { after = w.dials }); after != before || w.saved() != [7]folder.Move{} {
+			t.Errorf("%d connections in ordinary rounds", after-before)
+		}
+		w.until(looks+2, 0.01)
+		if w.do(func() { after = w.dials }); after != before+7 {
+			t.Errorf("%d connections to look around once", after-before)
+		}
+		w.set(manner{dead: true}, entry, others[0])
+		w.until(looks+5, 0.01)
+		if _, _, admitted := w.traffic(looks + 4); !admitted {
+			t.Error("five servers are well, but the entry has switched this client off")
+		}
+	})
+}
+
+func TestAServerCannotMoveAnotherOrTalkOfMovesForEver(t *testing.T) {
+	t.Parallel()
+	for name, news := range map[string]func(*federationtest.Federation) []wire.Message{
+		"another's signature": func(fed *federationtest.Federation) []wire.Message {
+			return []wire.Message{wire.NewMoved(1, fed.Moved(7, federationtest.Addresses{Client: "relay.example:1"}).Server(7).Addresses)}
+		},
+		"too many": func(fed *federationtest.Federation) []wire.Message {
+			return slices.Repeat([]wire.Message{wire.NewMoved(7, fed.Server(7).Addresses)}, 100)
+		},
+	} {
+		simulate(t, period, 1, func(w *world) {
+			w.set(manner{dead: true}, everyone...)
+			w.set(manner{moves: news(w.fed)}, 7)
+			w.run()
+			w.until(4, 0.01)
+			if w.client.Status().Entry != 0 {
+				t.Errorf("%s: the client did not hang up", name)
+			}
+			if w.stop(); w.saved() != [7]folder.Move{} {
+				t.Errorf("%s: the client believes %v", name, w.saved())
+			}
+		})
+	}
+}

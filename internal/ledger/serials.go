@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+)
+
+// A Span is the serial numbers from First to Last. It is empty if First is greater.
+type Span struct {
+	First int `json:"first"`
+	Last  int `json:"last"`
+}
+
+// Serials is a set of invitations' serial numbers: ascending spans, none of them
+// empty, with a gap between any two. It is never changed in place.
+type Serials []Span
+
+// With returns the set with a span added.
+func (s Serials) With(added Span) (union Serials) {
+	if added.First > added.Last {
+		return s
+	}
+	for _, span := range s {
+		if span.Last+1 < added.First || added.Last+1 < span.First {
+			union = append(union, span)
+		} else {
+			added = Span{min(span.First, added.First), max(span.Last, added.Last)}
+		}
+	}
+	union = append(union, added)
+	slices.SortFunc(union, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
+	return union
+}
+
+func (s Serials) has(serial int) bool {
+	return slices.ContainsFunc(s, func(span Span) bool { return span.First <= serial && serial <= span.Last })
+}
+
+// String is like "101 to 500, 601 to 700".
+func (s Serials) String() string {
+	var spans []string
+	for _, span := range s {
+		spans = append(spans, fmt.Sprintf("%d to %d", span.First, span.Last))
+	}
+	return strings.Join(spans, ", ")
+}
+
+func (s *Serials) walk(c *coder.Coder) {
+	least := 1
+	coder.List(c, (*[]Span)(s), federation.MaxQuota/2, 8, func(span *Span) {
+		coder.Number(c, &span.First, 4)
+		coder.Number(c, &span.Last, 4)
+		c.Require(least <= span.First && span.First <= span.Last && span.Last <= federation.MaxQuota)
+		least = span.Last + 2
+	})
+}
