@@ -21,7 +21,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	home "github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -102,16 +102,16 @@ func TestTrapNobodyBecomesAClientsOnlyWayIn(t *testing.T) {
 
 // moveServer does what docs/operators.md says, and returns the server's new card.
 func moveServer(t *testing.T, n *localnet.Net, number int) federation.Server {
-	home, at := n.Home(number), func(port localnet.Port) string { return n.Addresses.Local(number, localnet.Spare+port) }
+	dir, at := n.Home(number), func(port localnet.Port) string { return n.Addresses.Local(number, localnet.Spare+port) }
 	n.Server(number).Stop()
 	_, port, _ := net.SplitHostPort(at(localnet.Clients))
-	if err := operator.Move(t.Output(), home, operator.Site{Port: must.Get(strconv.Atoi(port))}, time.Now()); err != nil {
+	if err := operator.Move(t.Output(), dir, operator.Site{Port: must.Get(strconv.Atoi(port))}, time.Now()); err != nil {
 		t.Fatal(err)
 	}
-	config := must.Get(server.Load(home))
+	config := must.Get(home.Load(dir))
 	l := &config.Settings.Listen
 	l.Clients, l.Peers, l.Order, l.Web = at(localnet.Clients), at(localnet.Peers), at(localnet.Order), at(localnet.Web)
-	if err := errors.Join(server.WriteHome(home, config.Key, config.Settings), n.Server(number).Start()); err != nil {
+	if err := errors.Join(home.WriteHome(dir, config.Key, config.Settings), n.Server(number).Start()); err != nil {
 		t.Fatal(err)
 	}
 	return config.Federation.Server(number)
@@ -129,7 +129,7 @@ func TestEveryServerMovesUnderARunningClient(t *testing.T) {
 		}
 		for _, number := range servers {
 			eventually(t, "a move in the file of a server that was not told", func() bool {
-				return must.Get(federation.Load(filepath.Join(n.Home(number%7+1), server.FederationFile))).Server(number).Addresses == want.Server(number).Addresses
+				return must.Get(federation.Load(filepath.Join(n.Home(number%7+1), home.FederationFile))).Server(number).Addresses == want.Server(number).Addresses
 			})
 		}
 	}
