@@ -62,13 +62,12 @@ func (s *server) introduce(ctx context.Context, to int) {
 // it has no quota.
 func (s *server) hearMove(from int, m *wire.Moved) error {
 	a, err := federation.ParseAddresses(m.Addresses)
-	if err == nil {
-		_, err = s.directory.Learn(from, a)
+	if err == nil && int(m.Server) == from {
+		if _, err := s.directory.Learn(from, a); err == nil {
+			return nil
+		}
 	}
-	if err != nil || int(m.Server) != from {
-		return s.caught(from, lieRequest, s.archive.Next())
-	}
-	return nil
+	return s.caught(from, lieRequest, s.archive.Next())
 }
 
 // followMoves learns each move that is in the log, and keeps it in the federation file.

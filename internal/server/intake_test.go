@@ -24,7 +24,7 @@ const testPeriod = 30 * time.Second
 func lonely(t *testing.T) (older, newer *round) {
 	f := federationtest.New(federationtest.Options{Period: testPeriod})
 	s := &server{fed: f.Federation, self: 7, chain: newChain(f.Federation, nil), rounds: map[uint64]*round{}, repairs: make(chan struct{}, 1)}
-	s.links = must.Get(peer.New(peer.Config{Self: 7, Key: f.Keys[6].Identity}))
+	s.links = must.Get(peer.New(peer.Config{Self: 7, Key: f.Keys[6].Identity, Locate: func(int) string { return "" }}))
 	s.chain.lastBlock = time.Now().Add(time.Hour)
 	for n := uint64(5); n <= 6; n++ {
 		r := &round{s: s, number: n, view: ledger.Round{Buckets: [][]receipt.Member{{{Client: 1}}}}}

@@ -1,0 +1,59 @@
+package server_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
+	g := newRig(t)
+	elsewhere := federationtest.Addresses{URL: "http://elsewhere.example"}
+	own, others := g.Secrets.Moved(7, elsewhere).Server(7).Addresses, g.Secrets.Moved(6, elsewhere).Server(6).Addresses
+	for _, c := range []struct {
+		news  *wire.Moved
+		taken bool
+	}{
+		{&wire.Moved{Server: 7, Addresses: []byte{1}}, false},
+		{wire.NewMoved(7, others), false},
+		{wire.NewMoved(6, own), false},
+		{wire.NewMoved(7, own), true},
+	} {
+		card := g.fed.Server(1)
+		conn := must.Get(wire.Dial(t.Context(), nil, card.PeerAddress, g.Secrets.Key(7).Identity, card.Identity))
+		must.Get(0, conn.Send(c.news))
+		if _, err := conn.Receive(wire.Small); (err == nil) != c.taken {
+			t.Errorf("%+v: %v", c.news, err)
+		}
+		conn.Close()
+	}
+}
+
+func TestAnOldBackupDoesNotMoveAServerBack(t *testing.T) {
+	g := newRig(t)
+	file := func(n int) string { return filepath.Join(g.Home(n), server.FederationFile) }
+	moved := g.Secrets.Moved(7, federationtest.Addresses{URL: "http://elsewhere.example"})
+	knows := func(n int) bool {
+		return must.Get(federation.Load(file(n))).Server(7).Addresses == moved.Server(7).Addresses
+	}
+	g.stop(7)
+	must.Get(0, server.SaveFederation(file(7), moved.Federation))
+	g.start(7)
+	g.until("server 1 has kept the move", func() bool { return knows(1) })
+
+	g.stop(7)
+	must.Get(0, os.RemoveAll(filepath.Join(g.Home(7), server.DataDir)))
+	must.Get(0, os.WriteFile(file(7), g.fed.Marshal(), 0o600))
+	g.start(7)
+	g.until("server 7 has learnt its own move", func() bool { return knows(7) })
+	if !knows(1) || !strings.Contains(g.logs[7].String(), "newer addresses for this server") {
+		t.Error("the move was undone, or the operator was not told")
+	}
+}
