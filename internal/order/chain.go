@@ -78,6 +78,17 @@ func (c *chain) head() head {
 	return c.last
 }
 
+// index returns a server's place among the engine's validators.
+func (c *chain) index(server int) int32 {
+	index, _ := c.validators.GetByAddress(cmted25519.PubKey(c.cfg.Peers[server-1].Key).Address())
+	return index
+}
+
+// serverAt is the inverse of index.
+func (c *chain) serverAt(index int32) int {
+	return c.cfg.server(c.validators.Validators[index].PubKey.Bytes())
+}
+
 // verify checks that five servers signed a commit. It checks every signature
 // and address, because the engine panics on a stored commit with a bad one.
 func (c *chain) verify(commit *types.Commit) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
@@ -14,18 +15,25 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// idleInterval is the pause before an empty block. An entry ends it at once.
-const idleInterval = 300 * time.Millisecond
+const (
+	// idleInterval is the pause before an empty block. An entry ends it at once.
+	idleInterval = 300 * time.Millisecond
+	// tripAllowance is what the first round allows for a message and its answer.
+	// Each later one allows tripGrowth more, until the network is slow no longer.
+	tripAllowance  = 200 * time.Millisecond
+	tripGrowth     = 50 * time.Millisecond
+	gossipInterval = 10 * time.Millisecond
+)
 
 func engineConfig(dir string) *config.ConsensusConfig {
 	c := config.DefaultConsensusConfig()
 	c.SetWalFile(walPath(dir))
 	c.TimeoutPropose, c.TimeoutProposeDelta = 500*time.Millisecond, 200*time.Millisecond
-	c.TimeoutPrevote, c.TimeoutPrevoteDelta = 100*time.Millisecond, 50*time.Millisecond
-	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = 20*time.Millisecond, 50*time.Millisecond
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = tripAllowance, tripGrowth
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = 2*tripAllowance, 2*tripGrowth // see ticker
 	c.TimeoutCommit = 10 * time.Millisecond
 	c.CreateEmptyBlocksInterval = idleInterval
-	c.PeerGossipSleepDuration = 10 * time.Millisecond
+	c.PeerGossipSleepDuration = gossipInterval
 	c.PeerQueryMaj23SleepDuration = 500 * time.Millisecond
 	return c
 }
@@ -39,6 +47,9 @@ type engine struct {
 	reactor *consensus.Reactor
 	events  *types.EventBus
 	network *network
+
+	endRound func(height int64, round int32) // cuts short the wait after precommits
+	named    [servers]atomic.Int64           // the last height at which each was seen to sign twice
 }
 
 func (l *Log) startEngine(ctx context.Context) (*engine, error) {
@@ -52,10 +63,12 @@ func (l *Log) startEngine(ctx context.Context) (*engine, error) {
 	host := &host{chain: l.chain, pool: l.pool, fail: e.fail}
 
 	e.state = consensus.NewState(engineConfig(l.cfg.Dir), l.chain.state.Copy(),
-		newExecutor(l.chain.state, host, host.commit), blockStore{host: host}, host, host)
+		newExecutor(l.chain.state, host, host.commit), blockStore{host: host}, host, e)
 	e.reactor = consensus.NewReactor(e.state, false)
-	e.network = newNetwork(e.ctx, l.cfg, l.chain, l.pool, e.reactor)
-	e.state.SetTimeoutTicker(newTicker(consensus.TimeoutTicker.ScheduleTimeout, e.proposerAbsent))
+	e.network = newNetwork(e.ctx, l.cfg, l.chain, l.pool, e.reactor, e.compare)
+	ticker := newTicker(consensus.TimeoutTicker.ScheduleTimeout, e.proposerAbsent, e.settle)
+	e.endRound = ticker.endRound
+	e.state.SetTimeoutTicker(ticker)
 	e.state.SetPrivValidator(&signer{engine: e, key: l.cfg.Key, now: l.cfg.Now, last: signed})
 	e.state.SetLogger(logger)
 	e.reactor.SetLogger(logger)
@@ -71,6 +84,7 @@ func (l *Log) startEngine(ctx context.Context) (*engine, error) {
 		e.state.Wait()
 		e.fail(errors.New("consensus stopped"))
 	}()
+	go e.remind()
 	e.network.dialAll()
 	return e, nil
 }

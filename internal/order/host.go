@@ -24,8 +24,7 @@ type host struct {
 	pool  *pool
 	fail  context.CancelCauseFunc
 
-	decided  *decided      // between SaveBlock and commit
-	accusing [servers]bool // whom this engine has already logged
+	decided *decided // between SaveBlock and commit
 }
 
 // commit is the engine's last step for each block, and our only one.
@@ -41,15 +40,6 @@ func (h *host) commit(next sm.State) {
 }
 
 func (h *host) TxsAvailable() <-chan struct{} { return h.pool.available }
-
-// ReportConflictingVotes only logs: an honest server that lost its disk can do this.
-func (h *host) ReportConflictingVotes(a, _ *types.Vote) {
-	server := h.chain.cfg.server(h.chain.validators.Validators[a.ValidatorIndex].PubKey.Bytes())
-	if !h.accusing[server-1] {
-		h.accusing[server-1] = true
-		h.chain.cfg.Logger.Warn("a server cast two different votes on one block; it lost its disk, or is lying", "server", server, "height", a.Height)
-	}
-}
 
 // blockStore serves the chain's recent blocks to the engine's gossip.
 type blockStore struct {

@@ -3,10 +3,10 @@ package order
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"strconv"
 	"time"
 
@@ -86,14 +86,15 @@ type link struct {
 	p2p.Peer
 	network    *network
 	server     int
-	conn       *tls.Conn
+	conn       net.Conn
 	ctx        context.Context
 	close      context.CancelFunc
 	fast, slow chan []byte          // frames to send; slow is for bulk entries
 	state      *consensus.PeerState // set before the link is shared
+	told       told                 // belongs to remind
 }
 
-func newLink(n *network, server int, conn *tls.Conn) *link {
+func newLink(n *network, server int, conn net.Conn) *link {
 	l := &link{network: n, server: server, conn: conn, fast: make(chan []byte, linkQueue), slow: make(chan []byte, linkQueue)}
 	l.ctx, l.close = context.WithCancel(n.ctx)
 	return l
@@ -190,6 +191,13 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 	// one a duplicate, which moves the engine no further, for ever.
 	if v := wrapped.GetVote().GetVote(); v != nil && v.Type == cmtproto.PrevoteType && v.ValidatorIndex == n.index {
 		return nil
+	}
+	// The only claim that we take is that a block is decided: see ReportConflictingVotes.
+	if c := wrapped.GetVoteSetMaj23(); c != nil && (c.Type != cmtproto.PrecommitType || len(c.BlockID.Hash) == 0) {
+		return nil
+	}
+	if p := wrapped.GetProposal(); p != nil {
+		n.compare(&p.Proposal)
 	}
 	message, err := wrapped.Unwrap()
 	if err == nil {

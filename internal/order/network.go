@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/internal/sys/lobby"
@@ -38,7 +38,8 @@ type network struct {
 	chain   *chain
 	pool    *pool
 	reactor *consensus.Reactor
-	index   int32 // ours among the engine's validators
+	compare func(*cmtproto.Proposal) // is shown each proposal that arrives
+	index   int32                    // ours among the engine's validators
 
 	proposed atomic.Int64 // the last height at which we proposed
 
@@ -50,9 +51,8 @@ type network struct {
 	links [servers]*link
 }
 
-func newNetwork(ctx context.Context, cfg Config, c *chain, p *pool, r *consensus.Reactor) *network {
-	index, _ := c.validators.GetByAddress(cmted25519.PubKey(cfg.Peers[cfg.Self-1].Key).Address())
-	n := &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), chain: c, pool: p, reactor: r, index: index}
+func newNetwork(ctx context.Context, cfg Config, c *chain, p *pool, r *consensus.Reactor, compare func(*cmtproto.Proposal)) *network {
+	n := &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), chain: c, pool: p, reactor: r, compare: compare, index: c.index(cfg.Self)}
 	for i := range servers {
 		n.sending[i], n.receiving[i] = rate.NewLimiter(linkRate, linkBurst), rate.NewLimiter(linkRate, linkBurst)
 	}
@@ -134,7 +134,7 @@ func (n *network) dial(server int) {
 // serve runs an authenticated connection until it should be closed.
 func (n *network) serve(conn *tls.Conn) {
 	server := serverOf(n.cfg, conn.ConnectionState())
-	l := newLink(n, server, conn)
+	l := newLink(n, server, n.cfg.Wrap(server, conn))
 	n.reactor.InitPeer(l)
 	n.mu.Lock()
 	if old := n.links[server-1]; old != nil {

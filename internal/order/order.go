@@ -2,7 +2,8 @@
 // crash or lie. It knows nothing of what the entries mean.
 //
 // Agreement is CometBFT's: its consensus state machine, gossip and write-ahead
-// log run unchanged (engine.go). What surrounds them is ours, because the stock
+// log run unchanged (engine.go), with three more rules that keep two liars from
+// stalling it (locks.go). What surrounds them is ours, because the stock
 // node cannot come back unaided: the pool of pending entries (pool.go), the
 // links between servers (network.go), the files (disk.go, wal.go) and catching up
 // (catchup.go). Start reading at [Log.Run]. The rules are in docs/protocol.md,
@@ -92,11 +93,17 @@ type Config struct {
 
 	// Lied, if set, is told of each answer that no honest server would give.
 	Lied func(peer int)
+	// SignedTwice, if set, is told of a server that signed two different votes or
+	// proposals at one step, once for each block. An honest server can do so too,
+	// on the one block at which it comes back with a lost or an old disk.
+	SignedTwice func(server int)
 	// Damaged, if set, is told at the start of each fault in Dir that no crash can
 	// have caused. The Log mends it by catching up.
 	Damaged func(what string)
 	// Meter, if set, is applied to each socket, to count its bytes.
 	Meter func(net.Conn) net.Conn
+	// Wrap, if set, is applied to each link inside its TLS, to record or bend its frames.
+	Wrap func(peer int, conn net.Conn) net.Conn
 
 	// SnapshotEvery is the number of blocks between snapshots, the same on all
 	// servers; default 200. Between three and four times as many are kept.
@@ -153,6 +160,12 @@ func New(cfg Config, app App) (*Log, error) {
 	}
 	if cfg.Lied == nil {
 		cfg.Lied = func(int) {}
+	}
+	if cfg.SignedTwice == nil {
+		cfg.SignedTwice = func(int) {}
+	}
+	if cfg.Wrap == nil {
+		cfg.Wrap = func(_ int, c net.Conn) net.Conn { return c }
 	}
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(string) {}

@@ -20,10 +20,17 @@ type timeout = struct {
 	Step     cstypes.RoundStepType `json:"step"`
 }
 
-// A ticker is the engine's one timer. Unlike the stock one, it does not wait for
-// the proposal of a server that is away.
+// A ticker is the engine's one timer. It differs from the stock one in two ways.
+//
+// It does not wait for the proposal of a server that is away.
+//
+// And it splits the wait after five precommits in two. At half time it makes the
+// engine precommit, if it has not, which the engine would put off until the end.
+// The first half lets a slow server join in a good round. The second lets the
+// others learn of its lock before the next round begins (see locks.go).
 type ticker[T ~timeout] struct {
 	absent func() bool
+	begin  func() // is called before each round's proposal is made or awaited
 	fired  chan T
 
 	mu     sync.Mutex
@@ -31,13 +38,16 @@ type ticker[T ~timeout] struct {
 	timer  *time.Timer
 }
 
-func newTicker[T ~timeout](_ func(consensus.TimeoutTicker, T), absent func() bool) *ticker[T] {
-	return &ticker[T]{absent: absent, fired: make(chan T, 1)}
+func newTicker[T ~timeout](_ func(consensus.TimeoutTicker, T), absent func() bool, begin func()) *ticker[T] {
+	return &ticker[T]{absent: absent, begin: begin, fired: make(chan T, 1)}
 }
 
 // ScheduleTimeout replaces the pending timeout with one for a later step.
 func (t *ticker[T]) ScheduleTimeout(asked T) {
 	next := timeout(asked)
+	if next.Step == cstypes.RoundStepPropose {
+		t.begin()
+	}
 	if (next.Step == cstypes.RoundStepNewRound || next.Step == cstypes.RoundStepPropose) && t.absent() {
 		next.Duration = 0
 	}
@@ -46,24 +56,48 @@ func (t *ticker[T]) ScheduleTimeout(asked T) {
 	if cmp.Or(cmp.Compare(next.Height, t.latest.Height), cmp.Compare(next.Round, t.latest.Round), cmp.Compare(next.Step, t.latest.Step)) <= 0 {
 		return
 	}
+	t.latest = next
+	if next.Step == cstypes.RoundStepPrecommitWait {
+		half := timeout{next.Duration / 2, next.Height, next.Round, cstypes.RoundStepPrevoteWait}
+		next.Duration -= half.Duration
+		t.set(half, next)
+	} else {
+		t.set(next)
+	}
+}
+
+// endRound ends a round's wait after precommits now, if that is the one pending.
+func (t *ticker[T]) endRound(height int64, round int32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.latest.Height == height && t.latest.Round == round && t.latest.Step == cstypes.RoundStepPrecommitWait {
+		t.set(timeout{0, height, round, t.latest.Step})
+	}
+}
+
+// set replaces what is pending with timeouts that follow one another. The caller
+// holds t.mu.
+func (t *ticker[T]) set(due ...timeout) {
 	if t.timer != nil {
 		t.timer.Stop()
 	}
-	t.latest = next
-	t.timer = time.AfterFunc(next.Duration, func() { t.fire(next) })
-}
-
-func (t *ticker[T]) fire(due timeout) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if due != t.latest {
-		return
-	}
-	select {
-	case <-t.fired: // an earlier one, which this replaces
-	default:
-	}
-	t.fired <- T(due)
+	var timer *time.Timer
+	timer = time.AfterFunc(due[0].Duration, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if timer != t.timer {
+			return
+		}
+		select {
+		case <-t.fired: // an earlier one, which this replaces
+		default:
+		}
+		t.fired <- T(due[0])
+		if len(due) > 1 {
+			t.set(due[1:]...)
+		}
+	})
+	t.timer = timer
 }
 
 func (t *ticker[T]) Chan() <-chan T        { return t.fired }

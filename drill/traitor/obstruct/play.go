@@ -1,0 +1,184 @@
+package obstruct
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// A play is the colluders' part in one round: the moves that a strategy can make.
+type play struct {
+	*Obstructor
+	height int64
+	round  int32
+	random *rand.Rand
+	ours   bool      // a colluder is the proposer
+	honest []int     // in the order of their next turns to propose
+	began  time.Time // when the first of them was heard to be in this round
+	model  []byte    // a valid block for this height, if ours
+}
+
+func newPlay(o *Obstructor, round position) *play {
+	p := &play{Obstructor: o, height: round.height, round: round.round, began: time.Now(),
+		random: rand.New(rand.NewPCG(uint64(o.Seed), uint64(round.height)<<20+uint64(round.round)+1)),
+		ours:   o.proposer(round.height, round.round) == o.Self}
+	for later := range int32(federation.Size) {
+		if server := o.proposer(p.height, p.round+1+later); o.Keys[server] == nil {
+			p.honest = append(p.honest, server)
+		}
+	}
+	return p
+}
+
+func (p *play) run() {
+	if p.ours && !p.until(p.findModel) || !p.await(cstypes.RoundStepPropose, p.honest...) {
+		return
+	}
+	choice := rand.New(rand.NewPCG(uint64(p.Seed), uint64(p.height)<<20))
+	p.Strategies[choice.IntN(len(p.Strategies))].play(p)
+}
+
+// until waits for a condition on the Obstructor's state, and reports whether it came.
+func (p *play) until(done func() bool) bool {
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		p.mu.Lock()
+		ok, over := done(), p.begun.height > p.height
+		p.mu.Unlock()
+		if ok || over {
+			return ok
+		}
+	}
+	return false
+}
+
+// await waits until the servers have reached or passed a step of this round.
+func (p *play) await(step cstypes.RoundStepType, servers ...int) bool {
+	return p.until(func() bool {
+		return !slices.ContainsFunc(servers, func(s int) bool { return p.at[s].before(position{p.height, p.round, step}) })
+	})
+}
+
+func (p *play) findModel() bool {
+	for round, heard := range p.proposals {
+		if round.height == p.height && heard.parts.IsComplete() {
+			p.model = must.Get(io.ReadAll(heard.parts.GetReader()))
+			return true
+		}
+	}
+	return false
+}
+
+// proposed waits for an honest proposer's block, and returns its ID.
+func (p *play) proposed() (id types.BlockID) {
+	p.until(func() bool {
+		heard := p.proposals[position{height: p.height, round: p.round}]
+		if heard != nil {
+			id = heard.id
+		}
+		return heard != nil
+	})
+	return id
+}
+
+// block returns a valid block of our own, whose one entry is junk of about that size.
+func (p *play) block(name string, size int) proposal {
+	var pb cmtproto.Block
+	if err := pb.Unmarshal(p.model); err != nil {
+		panic(err)
+	}
+	block := must.Get(types.BlockFromProto(&pb))
+	block.Data = types.Data{Txs: types.Txs{append(fmt.Append(nil, "?", name, p.round), make([]byte, size)...)}}
+	block.DataHash = block.Data.Hash()
+	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
+	return proposal{types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, parts}
+}
+
+var (
+	nothing = types.BlockID{}
+	// A vote for junk counts towards "five of any kind", and unlike five votes for
+	// nothing, never ends a wait.
+	junk = types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
+)
+
+func (p *play) send(channel byte, message p2p.Wrapper, to []int) {
+	payload := must.Get(message.Wrap().(*cmtcons.Message).Marshal())
+	frame := append(binary.BigEndian.AppendUint32(nil, uint32(channel)<<24|uint32(len(payload))), payload...)
+	if !p.On() {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, server := range to {
+		select {
+		case p.links[server] <- frame:
+		default:
+		}
+	}
+}
+
+// announce sends a proposal without its block. It cites an earlier round's
+// majority of prevotes, or with -1 none.
+func (p *play) announce(id types.BlockID, cites int32, to ...int) {
+	signed := types.NewProposal(p.height, p.round, cites, id).ToProto()
+	signed.Signature = ed25519.Sign(p.Keys[p.Self], types.ProposalSignBytes(p.chain, signed))
+	p.send(consensus.DataChannel, &cmtcons.Proposal{Proposal: *signed}, to)
+}
+
+func (p *play) deliver(b proposal, to ...int) {
+	for i := range int(b.parts.Total()) {
+		p.send(consensus.DataChannel, &cmtcons.BlockPart{Height: p.height, Round: p.round, Part: *must.Get(b.parts.GetPart(i).ToProto())}, to)
+	}
+}
+
+func (p *play) propose(b proposal, cites int32, to ...int) {
+	p.announce(b.id, cites, to...)
+	p.deliver(b, to...)
+}
+
+// vote sends every colluder's vote.
+func (p *play) vote(kind cmtproto.SignedMsgType, round int32, id types.BlockID, to ...int) {
+	for i, server := range p.validators {
+		if key := p.Keys[server]; key != nil {
+			v := (&types.Vote{Type: kind, Height: p.height, Round: round, BlockID: id, Timestamp: p.began.UTC(),
+				ValidatorAddress: p.address(server), ValidatorIndex: int32(i)}).ToProto()
+			v.Signature = ed25519.Sign(key, types.VoteSignBytes(p.chain, v))
+			p.send(consensus.VoteChannel, &cmtcons.Vote{Vote: v}, to)
+		}
+	}
+}
+
+func (p *play) prevote(id types.BlockID, to ...int) { p.vote(cmtproto.PrevoteType, p.round, id, to...) }
+
+func (p *play) precommit(id types.BlockID, to ...int) {
+	p.vote(cmtproto.PrecommitType, p.round, id, to...)
+}
+
+// revote sends second votes in both of the ways that can make them count: after
+// a claim of a majority, and twice.
+func (p *play) revote(kind cmtproto.SignedMsgType, id types.BlockID, to ...int) {
+	p.send(consensus.StateChannel, &cmtcons.VoteSetMaj23{Height: p.height, Round: p.round, Type: kind, BlockID: id.ToProto()}, to)
+	p.vote(kind, p.round, id, to...)
+	p.vote(kind, p.round, id, to...)
+}
+
+// timeout returns the length of a timeout in this round, from milliseconds.
+func (p *play) timeout(first, growth int) time.Duration {
+	return time.Duration(first+growth*int(p.round)) * time.Millisecond
+}
+
+// upTo returns a random time.
+func (p *play) upTo(d time.Duration) time.Duration { return time.Duration(p.random.Int64N(int64(d))) }
