@@ -75,6 +75,7 @@ func TestWorkloads(t *testing.T) {
 		{"standard", "attacks", attacks},
 		{"standard", "crashes", nil},
 		{"standard", "traitors", nil},
+		{"standard", "deadlock", nil},
 		{"standard", "outage", nil},
 		{"standard", "quiet", quiet},
 		{"tests", "steady", steady},

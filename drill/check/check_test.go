@@ -126,6 +126,14 @@ func (s *story) name(at float64, server int, accusers ...int) {
 	}
 }
 
+// nameTwice is name, for signing twice.
+func (s *story) nameTwice(at float64, server int, accusers ...int) {
+	s.name(at, server, accusers...)
+	for _, m := range s.measures[len(s.measures)-len(accusers):] {
+		m.Server.Named[0].About = signedTwice
+	}
+}
+
 func (s *story) exit(server int, at float64) {
 	s.measures = append(s.measures, history.Measure{T: at, Exit: &history.Exit{Server: server}})
 }
@@ -201,6 +209,9 @@ func TestBrokenHistories(t *testing.T) {
 		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("kill", 45, 55, 5); s.name(50, 5, 2) }},
 		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("pry", 65, 75, 5); s.name(50, 5, 2) }},
 		{Naming, "server 7 did not name server 5", func(s *story) { s.fault("lie", 40, 59, 5); s.name(52, 5, 1, 2, 3, 4, 6); s.name(52, 0, 7) }},
+		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("kill", 45, 55, 5); s.nameTwice(60, 5, 2) }},
+		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("wipe", 45, 55, 5); s.name(60, 5, 2) }},
+		{Naming, "server 7 did not name server 5", func(s *story) { s.fault("obstruct", 20, 59, 5); s.nameTwice(52, 5, 1); s.name(52, 0, 7) }},
 
 		{Drill, "no start or no end", func(s *story) { s.edit(history.End, lastRound, remove) }},
 		{Drill, "3 posts were planned", func(s *story) { s.w.Posts[1] = 1 }},
@@ -234,6 +245,8 @@ func TestSoundHistories(t *testing.T) {
 		"dead server's reader":   func(s *story) { s.fault("kill", 85, 999, 3); s.round(lastRound, atServer(3, remove)) },
 		"convicted again in N+1": func(s *story) { s.round(4, func(e *history.Event) { e.Excluded = []uint32{attacker} }) },
 		"liar named":             func(s *story) { s.fault("lie", 40, 59, 5); s.name(52, 5, 1, 2, 3, 4, 6, 7) },
+		"obstructor named":       func(s *story) { s.fault("obstruct", 20, 59, 5); s.nameTwice(52, 5, 1, 2, 3, 4, 6, 7) },
+		"wiped, and named":       func(s *story) { s.fault("wipe", 45, 55, 5); s.nameTwice(60, 5, 2) },
 		"back in three rounds":   func(s *story) { s.miss(3, 4, 5, 7, 8) },
 		"exit on a full disk":    func(s *story) { s.fault("full-disk", 45, 55, 1); s.exit(1, 55.02) },
 		"one text twice": func(s *story) {

@@ -8,11 +8,15 @@ import (
 	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
+const signedTwice = "signed-twice-or-lost-disk"
+
 // naming: a server that has not been hostile is never named as a liar, whatever
-// else befalls it or its clients do. One that lies through the end of a round
-// is named, for its shares, by every server that is well.
+// else befalls it or its clients do, but for signing twice after it lost its disk.
+// One that lies through the end of a round is named, for its shares, by every
+// server that is well. So is one that obstructs for long, for signing twice.
 func (c *checker) naming(measures []history.Measure) {
-	caught := map[int][]int{} // by accuser: those named for their shares
+	caught := map[int][]int{}  // by accuser: those named for their shares
+	twice := map[[2]int]bool{} // by accuser and accused
 	for _, m := range measures {
 		if m.Server == nil {
 			continue
@@ -23,8 +27,13 @@ func (c *checker) naming(measures []history.Measure) {
 			if lie.About == "share" {
 				liars = append(liars, lie.Server)
 			}
+			causes := workload.Hostile
+			if lie.About == signedTwice {
+				twice[[2]int{accuser, lie.Server}] = true
+				causes = []string{"obstruct", "wipe", "rollback"}
+			}
 			if !slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
-				return s.Server == lie.Server && s.From < m.T+clockSlack && slices.Contains(workload.Hostile, s.Kind)
+				return s.Server == lie.Server && s.From < m.T+clockSlack && slices.Contains(causes, s.Kind)
 			}) {
 				c.fail(Naming, "server %d named server %d, which was honest, for its %s", accuser, lie.Server, lie.About)
 			}
@@ -32,16 +41,26 @@ func (c *checker) naming(measures []history.Measure) {
 		caught[accuser] = liars
 	}
 	for _, spell := range c.Faults {
-		if spell.Kind != "lie" {
-			continue
-		}
 		for _, accuser := range slices.Sorted(maps.Keys(caught)) {
-			heard := slices.ContainsFunc(c.Judged(), func(r history.Event) bool { return c.overheard(spell, accuser, r) })
+			if c.sawObstruct(spell, accuser) && !twice[[2]int{accuser, spell.Server}] {
+				c.fail(Naming, "server %d did not name server %d, which obstructed from %.1f s of the run", accuser, spell.Server, spell.From-c.Start.T)
+			}
+			heard := spell.Kind == "lie" && slices.ContainsFunc(c.Judged(), func(r history.Event) bool { return c.overheard(spell, accuser, r) })
 			if heard && !slices.Contains(caught[accuser], spell.Server) {
 				c.fail(Naming, "server %d did not name server %d, which lied from %.1f s of the run", accuser, spell.Server, spell.From-c.Start.T)
 			}
 		}
 	}
+}
+
+// sawObstruct reports whether the accuser must have seen a server sign twice: it
+// obstructed for 30 s, which is several turns as proposer, and both were well.
+func (c *checker) sawObstruct(spell history.Spell, accuser int) bool {
+	from, to := spell.From-Rejoin, spell.From+30
+	return spell.Kind == "obstruct" && accuser != spell.Server && to < min(spell.To, c.End.T) &&
+		!slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
+			return from < s.To && s.From < to && (s.Server == accuser || s.Server == spell.Server && s != spell)
+		})
 }
 
 // overheard reports whether a liar's shares of a round must have reached the

@@ -7,11 +7,26 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/drill/traitor/obstruct"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
+
+// obstructor returns what bends the links of the log itself.
+func (t *traitor) obstructor() *obstruct.Obstructor {
+	c := obstruct.Config{Chain: t.fed.ID(), Self: must.Get(t.fed.Number(t.config.Key)), Keys: map[int]ed25519.PrivateKey{},
+		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.On(Obstruct) }}
+	for i, card := range t.fed.Servers {
+		c.Public[i] = card.Order
+	}
+	for n, key := range t.Keys {
+		c.Keys[n] = key.Order
+	}
+	return obstruct.New(c)
+}
 
 // A logger is a traitor's way into the log.
 type logger struct {

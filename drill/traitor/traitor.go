@@ -10,6 +10,7 @@ package traitor
 import (
 	"context"
 	"crypto/ed25519"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -30,12 +31,15 @@ const (
 	Frame      = "frame"      // honest clients are made to look malformed
 	Pry        = "pry"        // every request, about every round and client
 	Flood      = "flood"      // as many connections, bytes and log entries as peers will take
+	Obstruct   = "obstruct"   // votes and proposals that are meant to stop the log
 )
 
 // A Plot is what a traitor knows.
 type Plot struct {
 	Keys map[int]*federation.ServerKey // of the colluders, this server among them
 	On   func(kind string) bool
+	Seed int64         // of its random choices
+	RTT  time.Duration // between servers
 }
 
 type traitor struct {
@@ -64,6 +68,10 @@ func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
 	}
 	config.WrapPeer = func(peer int, conn wire.Conn) wire.Conn {
 		return &peerConn{Conn: t.config.WrapPeer(peer, conn), t: t, peer: peer}
+	}
+	obstructor := t.obstructor()
+	config.WrapOrder = func(peer int, conn net.Conn) net.Conn {
+		return obstructor.Wrap(peer, t.config.WrapOrder(peer, conn))
 	}
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
 		return &clientConn{Conn: t.config.WrapClient(key, conn), t: t}

@@ -75,7 +75,7 @@ var (
 	Convictable = []string{"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
 	Harmless    = []string{"bad-shares", "split", "replay", "cancel", "collide", "blanket", "spam", "flood"}
 	Benign      = []string{"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "full-disk", "skew"}
-	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry"}
+	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct"}
 )
 
 // Load reads a workload file.

@@ -43,6 +43,7 @@ type Config struct {
 	// record or bend what crosses it. Load sets each to change nothing.
 	Now        func() time.Time
 	WrapPeer   func(peer int, conn wire.Conn) wire.Conn
+	WrapOrder  func(peer int, conn net.Conn) net.Conn
 	WrapClient func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
 	WrapWeb    func(http.Handler) http.Handler
 	WrapSubmit func(submit func(entry []byte)) func(entry []byte)
@@ -137,6 +138,7 @@ func Load(dir string) (Config, error) {
 		WrapPeer:   func(_ int, conn wire.Conn) wire.Conn { return conn },
 		WrapClient: func(_ ed25519.PublicKey, conn wire.Conn) wire.Conn { return conn },
 		WrapWeb:    func(h http.Handler) http.Handler { return h },
+		WrapOrder:  func(_ int, conn net.Conn) net.Conn { return conn },
 		WrapSubmit: func(submit func([]byte)) func([]byte) { return submit },
 	}
 	var err error

@@ -24,7 +24,12 @@ const (
 	lieLog         lie = "log"         // a height or block of the log that five servers did not sign
 )
 
-var allLies = []lie{lieShare, lieVerdict, lieReceipt, lieCosignature, lieRepair, lieSum, lieRound, lieRequest, lieLog}
+// SignedTwice is the lie of two different votes or proposals at one step of the log.
+// It is the only one that an honest server can tell: once, on coming back with a
+// lost or an old disk. Its name says so wherever an operator reads it.
+const SignedTwice = "signed-twice-or-lost-disk"
+
+var allLies = []lie{lieShare, lieVerdict, lieReceipt, lieCosignature, lieRepair, lieSum, lieRound, lieRequest, lieLog, SignedTwice}
 
 var errLied = errors.New("the peer lied")
 

@@ -162,6 +162,9 @@ func (s *server) connect() (err error) {
 		Meter:   s.metrics.meter,
 		Lied:    func(server int) { s.caught(server, lieLog, s.archive.Next()) },
 		Damaged: func(what string) { s.warnOfDamage("log", what, refetchLog) },
+
+		Wrap:        s.WrapOrder,
+		SignedTwice: func(server int) { s.caught(server, SignedTwice, s.archive.Next()) },
 	}
 	for i, card := range s.fed.Servers {
 		links.Keys[i], log.Peers[i].Key = card.Identity, card.Order
