@@ -43,6 +43,11 @@ type Config struct {
 	Folder     Folder
 	Passphrase string // locks a new folder, and opens a locked one
 
+	// Read makes a new client one that is sent every round's posts. Only [Join] and
+	// [Create] look at it, and it cannot be changed later: someone who began to read
+	// just after posting would have shown who posted.
+	Read bool
+
 	// Proxy is a URL like socks5://127.0.0.1:9050. Every connection and name
 	// look-up then goes through it, or fails. The folder remembers it, so that
 	// leaving it out later cannot expose the client; "none" makes it forget.
@@ -98,7 +103,7 @@ func Open(cfg Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	c.status = Status{Enrolled: c.state.Confirmed, Number: c.state.Number, Proxied: proxy != "" && proxy != noProxy}
+	c.status = Status{Enrolled: c.state.Confirmed, Number: c.state.Number, Reads: id.Reads, Proxied: proxy != "" && proxy != noProxy}
 	return c, nil
 }
 
@@ -130,7 +135,7 @@ func (c *Client) run(ctx context.Context) {
 	defer q.sealer.Erase()
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Network: n, Queue: q,
-		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: c.state.Outbox.Resume(),
+		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: c.state.Outbox.Resume(), Reads: c.id.Reads,
 	}
 	rand.Read(cfg.Seed[:])
 	if hooks.Seed != nil {

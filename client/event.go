@@ -23,7 +23,7 @@ const (
 
 // Events that are not about a post.
 const (
-	Verified Kind = "verified" // Record is the next co-signed round
+	Verified Kind = "verified" // Record is the next co-signed round; it has its posts only if the client reads
 	Changed  Kind = "changed"  // Client.Status has news
 )
 
@@ -36,7 +36,7 @@ type Event struct {
 	Round   uint64
 	Servers []int
 	Why     string
-	Record  *record.Round
+	Record  *record.Record
 }
 
 // events delivers events in order, on a goroutine that lasts while there are

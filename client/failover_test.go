@@ -408,7 +408,7 @@ func TestAChattyEntryIsLeft(t *testing.T) {
 func TestADropoutRetriesInTheVeryNextRound(t *testing.T) {
 	t.Parallel()
 	for seed := range 5 * seeds() {
-		simulate(t, period, seed, func(w *world) {
+		factored.simulate(t, period, seed, func(w *world) {
 			w.set(manner{cuts: true}, everyone...)
 			w.run()
 			w.post("again")

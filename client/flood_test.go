@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -31,11 +31,11 @@ func TestHostileEntriesWasteFewBytes(t *testing.T) {
 	log := recordtest.New(federationtest.New(federationtest.Options{}))
 	first := log.Record()
 	largest(&first)
-	old := must.Get(record.ParseRound(log.Add(first).Bytes()))
+	old := update.NewSource(log.Federation.Federation, log.Add(first), false).Message(nil, wire.Posts)
 	for name, flood := range map[string]manner{
-		"plain rounds":        {floods: &wire.Round{Bytes: old.Bytes()}, hangsUpAfter: 15 << 20},
+		"plain rounds":        {floods: old, hangsUpAfter: 15 << 20},
 		"stray receipts":      {floods: &wire.Receipt{Bytes: make([]byte, 1<<20)}, hangsUpAfter: 100 << 20},
-		"unfinished messages": {floods: &wire.Round{Bytes: make([]byte, record.MaxRound)}, hangsUpAfter: 3 << 20},
+		"unfinished messages": {floods: &wire.Update{Details: make([]byte, update.Limit(false)-wire.Small)}, hangsUpAfter: 3 << 20},
 	} {
 		simulate(t, period, 1, func(w *world) {
 			w.set(flood, bad...)
@@ -56,13 +56,13 @@ func TestHostileEntriesWasteFewBytes(t *testing.T) {
 // The entry has far more to send than any server may waste.
 func TestCatchingUpOnLargeRecordsIsNoWaste(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	reading.simulate(t, period, 1, func(w *world) {
 		w.do(func() { w.edit = largest })
 		w.set(manner{status: func(s *wire.Status) { s.Next = 0 }}, everyone...) // so that it skips none
-		w.until(14, 0.05)
+		w.until(28, 0.05)
 		w.run()
-		time.Sleep(time.Second)
-		if s := w.client.Status(); s.Round != 14 || s.Received < 24<<20 || w.dials != 1 {
+		time.Sleep(2 * time.Second)
+		if s := w.client.Status(); s.Round != 28 || s.Received < 48<<20 || w.dials != 1 {
 			t.Errorf("after %d dials and %d MiB, the client is at round %d", w.dials, s.Received>>20, s.Round)
 		}
 	})

@@ -94,7 +94,7 @@ func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, erro
 	if err != nil {
 		return nil, err
 	}
-	id.Enrolment = inv.Enrol(id.Key).Bytes()
+	id.Enrolment, id.Reads = inv.Enrol(id.Key).Bytes(), cfg.Read
 	id.Proxy = cmp.Or(cfg.Proxy, id.Proxy)
 	return id, nil
 }

@@ -127,7 +127,7 @@ func (s *source) publish(text string) (round uint64) {
 
 func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *source {
 	s := &source{t: t}
-	cfg.Folder = &s.Memory
+	cfg.Folder, cfg.Read = &s.Memory, true
 	if err := client.Join(t.Context(), cfg, invitation.String()); err != nil {
 		t.Fatal(err)
 	}

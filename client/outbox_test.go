@@ -39,26 +39,10 @@ func TestPostsGoOneARoundInOrder(t *testing.T) {
 	})
 }
 
-func TestAPostJustBeforeTheMomentMakesIt(t *testing.T) {
-	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
-		w.run()
-		w.until(3, 0.05)
-		moment := w.client.Status().Moment
-		time.Sleep(time.Until(moment) - 400*time.Millisecond)
-		w.post("late")
-		w.until(4, 0.05)
-		w.wantPublished("late", 3)
-		if !w.offered[3].Equal(moment) {
-			t.Errorf("sent at %v, want %v", w.offered[3], moment)
-		}
-	})
-}
-
 func TestRetries(t *testing.T) {
 	t.Parallel()
-	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Published: 3, record.Overfull: 4} {
-		simulate(t, period, 1, func(w *world) {
+	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Published: 4, record.Overfull: 4} {
+		factored.simulate(t, period, 1, func(w *world) {
 			w.abort(2, outcome)
 			w.run()
 			w.post("again")
@@ -76,7 +60,8 @@ func TestRetries(t *testing.T) {
 
 func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	factored.simulate(t, period, 1, func(w *world) {
+		w.set(manner{noReceipt: true}, everyone...)
 		w.do(func() {
 			w.edit = func(r *record.Record) {
 				if r.Number == 2 {
@@ -190,7 +175,7 @@ func TestAFailedWriteSendsNothing(t *testing.T) {
 	t.Parallel()
 	for _, lose := range []bool{true, false} {
 		for _, crash := range []bool{true, false} {
-			simulate(t, period, 1, func(w *world) {
+			factored.simulate(t, period, 1, func(w *world) {
 				w.run()
 				w.post("first")
 				w.post("second")
@@ -237,35 +222,56 @@ func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
 			w.set(manner{}, everyone...)
 		},
 		"terms late":  func(w *world) { w.set(manner{hides: true}, everyone...); w.until(5, 0.7); w.set(manner{}, everyone...) },
+		"no receipts": func(w *world) { w.set(manner{noReceipt: true}, everyone...) },
+		"digests withheld": func(w *world) {
+			w.set(manner{noReceipt: true, stingy: true}, everyone...)
+			w.until(5, 0.7)
+			w.set(manner{}, everyone...)
+		},
+		"entry withholds all": func(w *world) {
+			w.set(manner{withhold: true}, everyone...)
+			entry(manner{withhold: true, stingy: true})(w)
+			w.until(5, 0)
+			w.set(manner{}, everyone...)
+		},
+		"jammed":      func(w *world) { w.abort(3, record.Published) },
 		"short stop":  restart(func(w *world) { w.stop() }, 0),
 		"short crash": restart((*world).crash, 1),
 		"long crash":  restart((*world).crash, 20),
 	} {
-		t.Run(name, func(t *testing.T) {
-			var traces [][]string
-			for _, posts := range []int{0, 1, 5} {
-				simulate(t, period, 2, func(w *world) {
-					w.run()
-					w.until(3, 0.05)
-					for i := range posts {
-						w.post(strings.Repeat(fmt.Sprint(i), 1+39*i))
-					}
-					trouble(w)
-					time.Sleep(9 * period)
-					w.stop()
-					if len(w.client.Waiting()) > 0 {
-						t.Errorf("posts are still waiting:%s", w.story())
-					}
-					w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.seen))) })
-				})
+		for _, s := range []setting{whole, factored, reading} {
+			t.Run(fmt.Sprint(name, s), func(t *testing.T) {
+				t.Parallel()
+				s.compareTraces(t, trouble)
+			})
+		}
+	}
+}
+
+func (s setting) compareTraces(t *testing.T, trouble func(*world)) {
+	var traces [][]string
+	for _, posts := range []int{0, 1, 5} {
+		s.simulate(t, period, 2, func(w *world) {
+			w.crowded(3)
+			w.run()
+			w.until(3, 0.05)
+			for i := range posts {
+				w.post(strings.Repeat(fmt.Sprint(i), 1+39*i))
 			}
-			for _, other := range traces[1:] {
-				for i := range max(len(other), len(traces[0])) {
-					if i >= len(other) || i >= len(traces[0]) || other[i] != traces[0][i] {
-						t.Fatalf("the traces part at step %d:\n%.300q\n%.300q", i, traces[0][i:], other[i:])
-					}
-				}
+			trouble(w)
+			time.Sleep(9 * period)
+			w.stop()
+			if len(w.client.Waiting()) > 0 {
+				t.Errorf("posts are still waiting:%s", w.story())
 			}
+			w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.seen))) })
 		})
+	}
+	for _, other := range traces[1:] {
+		for i := range max(len(other), len(traces[0])) {
+			if i >= len(other) || i >= len(traces[0]) || other[i] != traces[0][i] {
+				t.Fatalf("the traces part at step %d:\n%.300q\n%.300q", i, traces[0][i:], other[i:])
+			}
+		}
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
+	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/record"
@@ -39,7 +41,7 @@ func (c *Client) Post(text string) (PostID, error) {
 	if c.stopped {
 		return 0, ErrStopped
 	}
-	if err := c.state.Outbox.Add(uint64(id), text); err != nil {
+	if err := c.state.Outbox.Add(uint64(id), text, time.Now()); err != nil {
 		return 0, err
 	}
 	c.unsaved = append(c.unsaved, id)
@@ -86,6 +88,10 @@ func random() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
+// maxNonce is the largest nonce that the table carries whole. With a larger one,
+// the client would never find its post among the digests, and send it again.
+const maxNonce = 1<<32 - 1
+
 // A queue is the client's [session.Queue]. Only Run's goroutine uses it.
 type queue struct {
 	*Client
@@ -95,10 +101,10 @@ type queue struct {
 
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
 
-func (q *queue) Build(round uint64, terms record.Terms, client uint32) (*submission.Submission, error) {
-	coins := random()
+func (q *queue) Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error) {
+	turn := outbox.Turn{Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(), Draw: uint16(random()), Nonce: random() & maxNonce}
 	q.mu.Lock()
-	post := q.state.Outbox.Take(round, terms.Chance, uint16(coins>>32), coins&(1<<32-1))
+	post := q.state.Outbox.Take(turn)
 	q.mu.Unlock()
 
 	scheme := submission.Scheme{Federation: q.id.Federation, Round: round, Shape: table.ShapeFor(terms.Capacity)}
@@ -121,12 +127,15 @@ func (q *queue) Saved(round uint64, client uint32, servers []int) {
 }
 
 // Settle is the only way in which a post is ever sent again.
-func (q *queue) Settle(r *record.Round, why string) {
+func (q *queue) Settle(res session.Result) {
+	r := res.Record
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})
-	id, published := q.state.Outbox.Settle(&r.Record)
-	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: why}
+	id, published := q.state.Outbox.Settle(r, outbox.Evidence{
+		Federation: q.id.Federation, Included: res.Included, Digests: res.Digests, InTime: res.InTime,
+	})
+	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
 	if published {
 		e.Kind, e.Why = Published, ""
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 // A network is the client's [session.Network], for one call of Run.
@@ -55,7 +55,7 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		k.start(conn)
 		for more := true; more; {
-			more = k.deliver(conn.Receive(record.MaxRound + wire.Small))
+			more = k.deliver(conn.Receive(update.Limit(n.id.Reads)))
 		}
 	})
 	return k

@@ -23,6 +23,7 @@ type Status struct {
 	Number   uint32 // the client's number in the ledger, if Enrolled
 	Entry    int    // the server it is connected to, from 1 to 7, or 0
 	Proxied  bool
+	Reads    bool // it is sent every round's posts
 
 	// Stalled means that the federation is publishing nothing for now.
 	Stalled bool
@@ -30,10 +31,13 @@ type Status struct {
 	Problem error
 
 	// Round is the one now filling, if Terms has a deadline. The next table leaves
-	// at Moment, if that is known, with any post accepted until just before.
+	// at Moment, if that is known.
 	Round  uint64
 	Terms  record.Terms
 	Moment time.Time
+	// CutOff, if it is known, is the next one. A round takes only posts that were
+	// accepted before its cut-off, which is the same for every client.
+	CutOff time.Time
 
 	Crowd          int           // participants in the last round verified
 	ClockError     time.Duration // add it to this machine's time to get the servers'
@@ -55,8 +59,8 @@ func (c *Client) report(s session.Status) {
 	defer c.mu.Unlock()
 	old := c.status
 	c.status = Status{
-		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Stalled: s.Stalled, Problem: s.Problem,
-		Round: s.Round, Terms: s.Terms, Moment: s.Moment, Crowd: s.Crowd, ClockError: s.ClockError,
+		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads, Stalled: s.Stalled, Problem: s.Problem,
+		Round: s.Round, Terms: s.Terms, Moment: s.Moment, CutOff: s.CutOff, Crowd: s.Crowd, ClockError: s.ClockError,
 	}
 	if c.status.isNews(old) {
 		c.events.add(Event{Kind: Changed})
@@ -66,5 +70,5 @@ func (c *Client) report(s session.Status) {
 // isNews reports whether s differs enough from old for a [Changed] event.
 func (s Status) isNews(old Status) bool {
 	return s.Enrolled != old.Enrolled || s.Entry != old.Entry || s.Stalled != old.Stalled || s.Problem != old.Problem ||
-		s.Round != old.Round || !s.Moment.Equal(old.Moment) || s.ClockError != old.ClockError
+		s.Round != old.Round || !s.Moment.Equal(old.Moment) || !s.CutOff.Equal(old.CutOff) || s.ClockError != old.ClockError
 }

@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
@@ -43,7 +45,10 @@ type world struct {
 	changed           chan struct{}
 	manner            [8]manner
 	log               *recordtest.Log
+	sources           []*update.Source
+	digested          []uint64             // rounds whose digests have been sent
 	edit              func(*record.Record) // may change each record before it is signed
+	others            int                  // posts in each round that are not the client's
 	halted            bool                 // no round closes
 	admitIn           time.Duration        // from a body to its admission
 	admitted          map[uint64]*submission.Submission
@@ -63,19 +68,21 @@ type world struct {
 
 // A manner is how one server behaves. The zero one is honest.
 type manner struct {
-	dead     bool // refuses and drops connections
-	paused   bool // neither reads nor writes
-	stalled  bool
-	silent   bool // never answers an offer
-	hides    bool // sends no records
-	withhold bool // takes bodies, and drops them
-	cuts     bool // hangs up in the middle of a body
-	chatty   bool // repeats an old record whenever it has nothing to say
-	slowRead time.Duration
-	drip     time.Duration // between records
-	dawdle   time.Duration // before answering an offer
-	status   func(*wire.Status)
-	reply    *wire.Reply
+	dead      bool // refuses and drops connections
+	paused    bool // neither reads nor writes
+	stalled   bool
+	silent    bool // never answers an offer
+	hides     bool // sends no records
+	stingy    bool // sends records without their digests or posts
+	noReceipt bool // passes bodies on, and keeps the receipts
+	withhold  bool // takes bodies, and drops them
+	cuts      bool // hangs up in the middle of a body
+	chatty    bool // repeats an old record whenever it has nothing to say
+	slowRead  time.Duration
+	drip      time.Duration // between records
+	dawdle    time.Duration // before answering an offer
+	status    func(*wire.Status)
+	reply     *wire.Reply
 
 	moves        []wire.Message // are sent before its greeting
 	floods       wire.Message   // is sent whenever it has nothing to say
@@ -84,10 +91,27 @@ type manner struct {
 
 const clientNumber = 77
 
-// simulate runs a test in a new world. The seed fixes the client's schedule.
+// A setting is the kind of federation and client that a world has.
+type setting struct {
+	tables federation.Tables
+	reads  bool
+}
+
+var (
+	whole    = setting{tables: federation.Whole}
+	factored = setting{tables: federation.Factored}
+	reading  = setting{tables: federation.Factored, reads: true}
+)
+
+// simulate runs a test in a world with whole tables, whose client does not read.
 func simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) {
+	whole.simulate(t, period, seed, test)
+}
+
+// simulate runs a test in a new world. The seed fixes the client's schedule.
+func (s setting) simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		fed := federationtest.New(federationtest.Options{Period: period, Capacity: 10, Seed: "world"})
+		fed := federationtest.New(federationtest.Options{Period: period, Tables: s.tables, Capacity: 10, Seed: "world"})
 		ctx, cancel := context.WithCancel(context.Background())
 		w := &world{
 			t: t, ctx: ctx, fed: fed, start: time.Now(), log: recordtest.New(fed), changed: make(chan struct{}),
@@ -101,7 +125,7 @@ func simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) 
 			w.secrets[i] = must.Get(submission.ParseSealingSecret(secret))
 		}
 		w.folder = &spyFolder{w: w}
-		if err := client.Create(client.Config{Folder: w.folder}, fed.Federation, fed.Invite(1)); err != nil {
+		if err := client.Create(client.Config{Folder: w.folder, Read: s.reads}, fed.Federation, fed.Invite(1)); err != nil {
 			t.Fatal(err)
 		}
 		w.running.Go(w.publish)
@@ -192,10 +216,14 @@ func (w *world) publish() {
 			r.Closed, r.Next.Deadline, r.Next.SealingKeys = w.deadline(round), w.deadline(round+2), w.keys
 			if sub := w.admitted[round]; sub != nil {
 				r.Posts = w.decrypt(sub)
-				r.Count = len(r.Posts)
 			}
+			for i := range w.others {
+				r.Posts = append(r.Posts, record.Post{Text: fmt.Sprintf("z%0159d", i), Nonce: uint64(i)})
+			}
+			record.Sort(r.Posts)
+			r.Count = len(r.Posts)
 			w.edit(&r)
-			w.log.Add(r)
+			w.sources = append(w.sources, update.NewSource(w.fed.Federation, w.log.Add(r), false))
 		})
 	}
 }
@@ -213,12 +241,19 @@ func (w *world) decrypt(sub *submission.Submission) []record.Post {
 	return table.Posts(scheme.Shape.Peel(scheme.Shape.TagWords(plain), 1).Solve(plain))
 }
 
-// abort makes a round end in the given way.
+// crowded adds that many other people's posts to every round.
+func (w *world) crowded(posts int) { w.do(func() { w.others = posts }) }
+
+// abort makes a round end in the given way. If that is Published, every post is unrecovered.
 func (w *world) abort(round uint64, outcome record.Outcome) {
 	w.do(func() {
 		w.edit = func(r *record.Record) {
 			if r.Number == round {
-				r.Outcome, r.Posts, r.Count = outcome, nil, 0
+				if r.Outcome, r.Posts = outcome, nil; outcome == record.Published {
+					r.Unrecovered = r.Count
+				} else {
+					r.Count = 0
+				}
 			}
 		}
 	})
@@ -308,7 +343,7 @@ func (w *world) wantPublished(text string, want ...uint64) {
 func (w *world) published(text string) (rounds []uint64) {
 	w.do(func() {
 		for _, r := range w.log.Rounds {
-			if len(r.Posts) > 0 && r.Posts[0].Text == text {
+			if slices.ContainsFunc(r.Posts, func(p record.Post) bool { return p.Text == text }) {
 				rounds = append(rounds, r.Number)
 			}
 		}
@@ -349,9 +384,8 @@ type server struct {
 	out       []wire.Message
 	told      *wire.Status
 	toldMoves int
-	following bool
+	follow    *wire.Follow // for the next record
 	dripped   time.Time
-	next      uint64
 	waiting   []uint64 // rounds whose receipts are owed
 }
 
@@ -412,10 +446,10 @@ func (s *server) say() (m wire.Message) {
 	case len(s.out) > 0:
 		m, s.out = s.out[0], s.out[1:]
 		return m
-	case s.following && s.next < next && !manner.hides && !manner.stalled && time.Since(s.dripped) >= manner.drip:
-		s.next, s.dripped = s.next+1, time.Now()
-		return &wire.Round{Bytes: s.log.Rounds[s.next-1].Bytes()}
-	case len(s.waiting) > 0 && s.admitted[s.waiting[0]] != nil && !manner.withhold:
+	case s.follow != nil && s.follow.From < next && !manner.hides && !manner.stalled && time.Since(s.dripped) >= manner.drip:
+		s.dripped = time.Now()
+		return s.nextUpdate()
+	case len(s.waiting) > 0 && s.admitted[s.waiting[0]] != nil && !manner.withhold && !manner.noReceipt:
 		header := s.admitted[s.waiting[0]].Header
 		tree := receipt.NewTree(s.fed.Federation, header.Round, 0, []receipt.Member{{Client: header.Client, Header: header.Hash()}})
 		var signatures [7][]byte
@@ -425,11 +459,29 @@ func (s *server) say() (m wire.Message) {
 		s.waiting = s.waiting[1:]
 		return &wire.Receipt{Round: header.Round, Bytes: tree.Receipt(0, signatures).Bytes()}
 	case manner.chatty:
-		return &wire.Round{Bytes: s.log.Rounds[0].Bytes()}
-	case s.following:
+		return s.sources[0].Message(nil, wire.NoDetail)
+	case s.follow != nil:
 		return manner.floods
 	}
 	return nil
+}
+
+func (s *server) nextUpdate() *wire.Update {
+	f := *s.follow
+	s.follow = &wire.Follow{From: f.From + 1, Chained: true}
+	if f.Detail == wire.Posts {
+		s.follow.Detail = wire.Posts
+	}
+	if s.manner[s.n].stingy {
+		f.Detail = wire.NoDetail
+	} else if f.Detail == wire.Digests {
+		s.digested = append(s.digested, f.From)
+	}
+	var previous *record.Brief
+	if f.Chained {
+		previous = s.sources[f.From-1].Brief
+	}
+	return s.sources[f.From].Message(previous, f.Detail)
 }
 
 func (s *server) hear(conn wire.Conn) error {
@@ -437,8 +489,8 @@ func (s *server) hear(conn wire.Conn) error {
 	switch m := m.(type) {
 	case *wire.Follow:
 		time.Sleep(time.Microsecond) // or it would tie with the choice of the next record
-		s.note("follow from %d at %d", m.From, s.n)
-		s.do(func() { s.following, s.next = true, m.From })
+		s.note("follow %+v at %d", *m, s.n)
+		s.do(func() { s.follow = m })
 	case *wire.Enrol:
 		s.do(func() { s.out = append(s.out, &wire.Refusal{Reason: wire.Used}) })
 	case *wire.Offer:

@@ -16,7 +16,7 @@ import (
 var pure = []string{
 	"internal/whole/audit", "internal/client/folder", "internal/client/outbox", "internal/client/session", "internal/whole/field",
 	"internal/ledger", "internal/whole/pad", "internal/receipt", "internal/whole/repair", "internal/whole/share", "internal/submission",
-	"internal/whole/table", "internal/whole/tally", "record", "internal/sys/coder",
+	"internal/whole/table", "internal/whole/tally", "record", "internal/update", "internal/sys/coder",
 }
 
 var (

@@ -108,14 +108,29 @@ func VerifyCosignature(fed *federation.Federation, server int, body, lines []byt
 // verifyWitnessLine checks the cosignature, and only the form of the log line.
 // The caller has checked the body's origin.
 func verifyWitnessLine(fed *federation.Federation, server int, body, lines []byte) error {
-	log, key := noteKeys(fed, origin(body), server)
+	return verifyWitness(fed, server, body, witnessSignature(fed, server, lines))
+}
+
+// cosignatureSize is the length of a cosignature: a time and a signature.
+const cosignatureSize = 8 + ed25519.SignatureSize
+
+// witnessSignature returns the cosignature in a server's two lines, or nil if
+// either is malformed.
+func witnessSignature(fed *federation.Federation, server int, lines []byte) []byte {
+	log, key := noteKeys(fed, fed.Origin(), server)
 	first, second := cutLine(lines)
 	_, wellFormed := log.signature(first, ed25519.SignatureSize)
-	signature, ok := key.signature(second, 8+ed25519.SignatureSize)
-	if wellFormed && ok {
+	if signature, ok := key.signature(second, cosignatureSize); wellFormed && ok {
+		return signature
+	}
+	return nil
+}
+
+func verifyWitness(fed *federation.Federation, server int, body, signature []byte) error {
+	if signature != nil {
 		// C2SP caps the time at 2^63-1; a liar must not get a line in that others refuse.
 		seconds := binary.BigEndian.Uint64(signature)
-		if 0 < seconds && seconds < 1<<63 && ed25519.Verify(key.public, cosigned(seconds, body), signature[8:]) {
+		if 0 < seconds && seconds < 1<<63 && ed25519.Verify(fed.Server(server).Witness, cosigned(seconds, body), signature[8:]) {
 			return nil
 		}
 	}

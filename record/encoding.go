@@ -13,13 +13,31 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 const version = 1
 
-// MaxRound bounds an encoded round. The largest table yields fewer than 12,000
-// posts (2 MB), and seven full servers fewer than 110,000 convictions.
-const MaxRound = 4 << 20
+// The limits on a round follow from the largest table. A limit that a real round
+// could pass would stop the bulletin for good.
+const (
+	// MaxPosts is the number of cells in the largest table, four lanes of the
+	// greatest width. No table yields more posts than it has cells.
+	MaxPosts = 4 * federation.MaxWidth
+	// MaxConvicted is the most clients that a federation can ever enrol.
+	MaxConvicted = 500_000
+
+	maxFixed    = 256 // numbers, lengths and hashes
+	maxPost     = 1 + MaxText + 7
+	maxKeys     = servers * (2 + math.MaxUint16)
+	maxEvidence = 1 + 64*tlog.HashSize + 2 + math.MaxUint16 // a proof and a checkpoint
+
+	// MaxBrief bounds an encoded brief, and a round without its posts: 2.5 MB.
+	MaxBrief = maxFixed + 4*MaxConvicted + maxKeys + maxEvidence
+	// MaxRound bounds an encoded round: 24.5 MB.
+	MaxRound = MaxBrief + MaxPosts*maxPost
+)
 
 // Bytes returns the round's one binary encoding.
 func (r *Round) Bytes() []byte {
@@ -29,10 +47,7 @@ func (r *Round) Bytes() []byte {
 	r.addConvicted(&b)
 	r.addSealingKeys(&b)
 	r.addPosts(&b)
-	b.AddUint8(uint8(len(r.Proof)))
-	for _, hash := range r.Proof {
-		b.AddBytes(hash[:])
-	}
+	addProof(&b, r.Proof)
 	b.AddUint16(uint16(len(r.Checkpoint)))
 	b.AddBytes(r.Checkpoint)
 	return b.BytesOrPanic()
@@ -47,7 +62,7 @@ func ParseRound(b []byte) (*Round, error) {
 	r := new(Round)
 	s := cryptobyte.String(b)
 	if len(b) > MaxRound || !s.Skip(1) || !r.readNumbers(&s) || !r.readConvicted(&s) || !r.readSealingKeys(&s) ||
-		!r.readPosts(&s) || !r.readProof(&s) || !readBytes(&s, &r.Checkpoint) || !s.Empty() {
+		!r.readPosts(&s) || !readProof(&s, &r.Proof) || !readBytes(&s, &r.Checkpoint) || !s.Empty() {
 		return nil, errors.New("the round is cut short or malformed")
 	}
 	if err := cmp.Or(r.check(), r.checkTexts()); err != nil {
@@ -73,6 +88,7 @@ func (r *Record) check() error {
 		return errors.New("the round has an unknown outcome")
 	case r.Number >= 1<<62, r.Next.Chance > Certain, badYear(r.Closed), badYear(r.Next.Deadline),
 		slices.ContainsFunc([]int{r.Participants, r.Count, r.Unrecovered, r.Next.Capacity}, outOfRange),
+		len(r.Posts) > MaxPosts, len(r.Convicted) > MaxConvicted,
 		slices.ContainsFunc(r.Posts, func(p Post) bool { return p.Nonce > MaxNonce }),
 		slices.ContainsFunc(r.Next.SealingKeys[:], func(key []byte) bool { return len(key) > math.MaxUint16 }):
 		return errors.New("a number in the round is out of range")
@@ -170,21 +186,14 @@ func (r *Record) addPosts(b *cryptobyte.Builder) {
 	}
 }
 
-func (r *Record) postsSize() (size int) {
-	for _, post := range r.Posts {
-		size += 1 + len(post.Text) + 7
-	}
-	return size
-}
-
 func (r *Record) readPosts(s *cryptobyte.String) bool {
 	const shortest = 1 + 1 + 7
 	var n int
-	if !readInt(s, &n) || n > len(*s)/shortest {
+	if !readInt(s, &n) || n > min(len(*s)/shortest, MaxPosts) {
 		return false
 	}
 	r.Posts = slices.Grow(r.Posts, n)
-	// The texts are cut from one copy: every client parses every round.
+	// The texts are cut from one copy: every reader parses every round.
 	all := string(*s)
 	for range n {
 		var length uint8
@@ -198,7 +207,14 @@ func (r *Record) readPosts(s *cryptobyte.String) bool {
 	return true
 }
 
-func (r *Round) readProof(s *cryptobyte.String) bool {
+func addProof(b *cryptobyte.Builder, proof Proof) {
+	b.AddUint8(uint8(len(proof)))
+	for _, hash := range proof {
+		b.AddBytes(hash[:])
+	}
+}
+
+func readProof(s *cryptobyte.String, proof *Proof) bool {
 	var n uint8
 	if !s.ReadUint8(&n) {
 		return false
@@ -208,7 +224,7 @@ func (r *Round) readProof(s *cryptobyte.String) bool {
 		if !s.CopyBytes(hash[:]) {
 			return false
 		}
-		r.Proof = append(r.Proof, hash)
+		*proof = append(*proof, hash)
 	}
 	return true
 }

@@ -11,39 +11,53 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-const leafLabel = "lanternwall/v1 record\x00"
+const (
+	leafLabel    = "lanternwall/v1 record\x00"
+	postsLabel   = "lanternwall/v1 record posts\x00"
+	digestsLabel = "lanternwall/v1 record digests\x00"
+)
 
 // LeafSize is the length of every leaf: label, federation, the record's
-// numbers, how many posts and convictions it lists, and three hashes.
-const LeafSize = len(leafLabel) + 32 + numbersSize + 4 + 4 + 3*sha256.Size
+// numbers, how many posts and convictions it lists, and four hashes.
+const LeafSize = len(leafLabel) + 32 + numbersSize + 4 + 4 + 4*sha256.Size
 
 const numbersSize = 8 + 1 + 3*4 + 32 + 8 + 8 + 4 + 4
 
-// Leaf returns the record's entry in the transparency log. An entry holds at
-// most 65,535 bytes and a round's posts may not fit, so hashes stand for the
-// three lists.
-func (r *Record) Leaf(fed *federation.Federation) []byte {
-	id := fed.ID()
+// Leaf returns the record's entry in the transparency log. Hashes stand for its
+// lists: the convicted, the sealing keys, the posts' own hashes, and their digests.
+func (r *Record) Leaf(fed *federation.Federation) []byte { return r.unsigned(fed).leaf(fed) }
+
+func (brief *Brief) leaf(fed *federation.Federation) []byte {
+	id, r := fed.ID(), &brief.Record
 	b := cryptobyte.NewFixedBuilder(make([]byte, 0, LeafSize))
 	b.AddBytes([]byte(leafLabel))
 	b.AddBytes(id[:])
 	r.addNumbers(b)
 	b.AddUint32(uint32(len(r.Convicted)))
-	b.AddUint32(uint32(len(r.Posts)))
-	b.AddBytes(hashList("lanternwall/v1 record convicted\x00", id, 4*len(r.Convicted), r.addConvicted))
-	b.AddBytes(hashList("lanternwall/v1 record sealing keys\x00", id, servers*len(r.Next.SealingKeys[0]), r.addSealingKeys))
-	b.AddBytes(hashList("lanternwall/v1 record posts\x00", id, r.postsSize(), r.addPosts))
+	b.AddUint32(uint32(brief.Listed))
+	for _, hash := range [][32]byte{
+		hashList("lanternwall/v1 record convicted\x00", fed, r.addConvicted),
+		hashList("lanternwall/v1 record sealing keys\x00", fed, r.addSealingKeys),
+		brief.posts, brief.digests,
+	} {
+		b.AddBytes(hash[:])
+	}
 	return b.BytesOrPanic()
 }
 
-// hashList hashes what add writes, which is about size bytes.
-func hashList(label string, id [32]byte, size int, add func(*cryptobyte.Builder)) []byte {
-	b := cryptobyte.NewBuilder(make([]byte, 0, 128+size))
-	b.AddBytes([]byte(label))
-	b.AddBytes(id[:])
-	add(b)
-	sum := sha256.Sum256(b.BytesOrPanic())
-	return sum[:]
+// hashList hashes what add writes.
+func hashList(label string, fed *federation.Federation, add func(*cryptobyte.Builder)) [32]byte {
+	var b cryptobyte.Builder
+	add(&b)
+	return hashBytes(label, fed, b.BytesOrPanic())
+}
+
+func hashBytes(label string, fed *federation.Federation, list []byte) [32]byte {
+	id, h := fed.ID(), sha256.New()
+	h.Write([]byte(label))
+	h.Write(id[:])
+	h.Write(list)
+	return [32]byte(h.Sum(nil))
 }
 
 // Digest returns the record's leaf hash in hexadecimal. Two readers saw the

@@ -5,7 +5,8 @@
 // leaves of a C2SP transparency log whose index is the round's number. A
 // [Round] is a record with the evidence that five of the seven servers
 // co-signed it; [Round.Verify] checks that evidence with nothing but the
-// federation file.
+// federation file. A [Brief] is a round without its posts, which is what most
+// clients are sent.
 //
 // The package has no clock, disk or socket. Its formats are specified in
 // docs/protocol.md, "Records and the bulletin".

@@ -106,15 +106,23 @@ func (r *Round) Subtree(fed *federation.Federation, height int) tlog.Hash {
 	return fold(r.leafHash(fed), r.Proof[:height])
 }
 
-// nextProof adds the round's own leaf to the subtrees before it, merging those
-// of equal size as a binary counter carries.
 func (r *Round) nextProof(fed *federation.Federation) Proof {
-	carries := bits.TrailingZeros64(r.Number + 1)
-	return append(Proof{r.Subtree(fed, carries)}, r.Proof[carries:]...)
+	return nextProof(r.Number, r.leafHash(fed), r.Proof)
+}
+
+// nextProof adds a round's own leaf to the subtrees before it, merging those
+// of equal size as a binary counter carries.
+func nextProof(number uint64, leaf tlog.Hash, proof Proof) Proof {
+	carries := bits.TrailingZeros64(number + 1)
+	return append(Proof{fold(leaf, proof[:carries])}, proof[carries:]...)
 }
 
 func (r *Record) body(fed *federation.Federation, proof Proof) []byte {
-	return fmt.Appendf(nil, "%s\n%d\n%s\n", fed.Origin(), r.Number+1, fold(r.leafHash(fed), proof))
+	return checkpointBody(fed, r.Number, r.leafHash(fed), proof)
+}
+
+func checkpointBody(fed *federation.Federation, number uint64, leaf tlog.Hash, proof Proof) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", fed.Origin(), number+1, fold(leaf, proof))
 }
 
 func (r *Record) leafHash(fed *federation.Federation) tlog.Hash {

@@ -18,8 +18,6 @@ type clientConn struct {
 	t      *traitor
 	client atomic.Uint32 // its number, once the server inside has said it
 
-	inflater wire.Inflater // of what the server inside sends
-
 	swallowing int  // messages of a body that the server inside must not see
 	swallowed  bool // some, so that the server inside cannot restore short packets
 }
@@ -59,15 +57,11 @@ func (c *clientConn) Send(m wire.Message) error {
 	if isStatus {
 		c.client.Store(status.Client)
 	}
-	var encoded []byte
-	if round, ok := m.(*wire.Round); ok {
-		encoded, _ = c.inflater.Inflate(round, record.MaxRound)
-	}
 	switch client := c.client.Load(); {
 	case c.t.censored(client) && !isStatus:
 		return nil
 	case c.t.On(Equivocate) && client%2 == 1:
-		m = c.mislead(m, encoded)
+		m = c.mislead(m)
 	case c.t.On(Frame) && client%2 == 0 && isStatus:
 		excluded := *status
 		excluded.Standing = wire.Excluded
@@ -78,7 +72,7 @@ func (c *clientConn) Send(m wire.Message) error {
 
 // mislead tries to make a client believe that a post is saved when it is not,
 // send it again when it is, or lose track of the time.
-func (c *clientConn) mislead(m wire.Message, round []byte) wire.Message {
+func (c *clientConn) mislead(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Status:
 		wrong := *m
@@ -89,8 +83,8 @@ func (c *clientConn) mislead(m wire.Message, round []byte) wire.Message {
 		return &wire.Answer{Round: m.Round, Reply: []wire.Reply{m.Reply, m.Reply, wire.Admitted, wire.Closed}[rand.N(4)]}
 	case *wire.Receipt:
 		return &wire.Receipt{Round: m.Round, Bytes: spoilt(m.Bytes)}
-	case *wire.Round:
-		return wire.Deflate(c.t.forge(round), nil)
+	case *wire.Update:
+		return c.t.forgeUpdate(m)
 	}
 	return m
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -69,6 +71,23 @@ func (t *traitor) forge(encoded []byte) []byte {
 		}
 	}
 	return round.Bytes()
+}
+
+// forgeUpdate returns something to pass off as a true update. Without its digests,
+// or with others, a client could think that its post is missing.
+func (t *traitor) forgeUpdate(m *wire.Update) *wire.Update {
+	forged := *m
+	switch round := t.published(m.Round); {
+	case len(m.Details) > 0 && rand.N(3) == 0:
+		forged.Detail, forged.Details = wire.NoDetail, nil
+	case len(m.Details) > 0 && rand.N(2) == 0:
+		forged.Details = spoilt(m.Details)
+	case round != nil:
+		if round, err := record.ParseRound(t.forge(round.Bytes())); err == nil {
+			return update.NewSource(t.fed, round, false).Message(nil, min(m.Detail, wire.Posts))
+		}
+	}
+	return &forged
 }
 
 // invent returns a record which says that a round aborted. Whoever believed it

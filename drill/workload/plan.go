@@ -165,6 +165,9 @@ func (w *Workload) Drops(client, nth int) (shares int, drops bool) {
 // IsSlow reports whether a client is on the thin uplink.
 func (w *Workload) IsSlow(client int) bool { return w.draw("slow", client).Float64() < w.Slow.Share }
 
+// Reads reports whether a client is sent every round's posts.
+func (w *Workload) Reads(client int) bool { return w.draw("reads", client).Float64() < w.Readers }
+
 // An Attacker is one of the clients that an Attack adds.
 type Attacker struct {
 	Attack

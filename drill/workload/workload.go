@@ -32,6 +32,7 @@ type Workload struct {
 	Skew          float64           `json:"skew"`
 	Texts         string            `json:"texts"`
 	Dropout       float64           `json:"dropout"`
+	Readers       float64           `json:"readers"`
 	Churn         float64           `json:"churn"`
 	Slow          Slow              `json:"slow"`
 	Thin          Thin              `json:"thin"`
@@ -137,7 +138,7 @@ func (w *Workload) validate() error {
 	need(w.Arrival == "spread" || w.Arrival == "together", `"arrival" must be "spread" or "together"`)
 	need(w.Texts == "mixed" || w.Texts == "full" || w.Texts == "same", `"texts" must be "mixed", "full" or "same"`)
 	need(w.Skew >= 0 && w.RTTMillis >= 0 && w.Drain >= 0, `"skew", "rtt_ms" and "drain" cannot be negative`)
-	need(share(w.Dropout) && share(w.Churn) && share(w.Slow.Share), `"dropout", "churn" and the share of "slow" must be between 0 and 1`)
+	need(share(w.Dropout) && share(w.Churn) && share(w.Readers) && share(w.Slow.Share), `"dropout", "churn", "readers" and the share of "slow" must be between 0 and 1`)
 	need(w.Slow.Share == 0 || w.Slow.KbitS > 0, `"slow" needs a positive "kbit_s"`)
 	need(w.Thin == Thin{} || 1 <= w.Thin.Server && w.Thin.Server <= 7 && w.Thin.MbitS > 0, `"thin" needs a "server" from 1 to 7 and a positive "mbit_s"`)
 	for _, a := range w.Attacks {

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -36,7 +35,6 @@ func (s *server) publish(ctx context.Context, round *record.Round) error {
 			s.logger.Info("round is out", "round", round.Number, "outcome", round.Outcome.String(), "participants", round.Participants,
 				"posts", len(round.Posts), "unrecovered", round.Unrecovered, "convicted", len(round.Convicted), r.timing.attr())
 		}
-		s.newest.Store(s.deflateLater(round))
 		s.news.Ring()
 		return nil
 	})
@@ -76,41 +74,11 @@ func (s *server) catchUp(ctx context.Context, from int) {
 	}
 }
 
-// The newest round goes to every client, so it is worth compressing, once.
-type newestRound struct {
-	number      uint64
-	alone, next func() *wire.Round // next is for a connection that has just carried the round before
-}
-
-func (s *server) deflateLater(round *record.Round) *newestRound {
-	return &newestRound{
-		number: round.Number,
-		alone:  sync.OnceValue(func() *wire.Round { return wire.Deflate(round.Bytes(), nil) }),
-		next: sync.OnceValue(func() *wire.Round {
-			previous, _ := s.archive.Bytes(round.Number - 1) // without it, only longer
-			return wire.Deflate(round.Bytes(), previous)
-		}),
-	}
-}
-
-// serveFollower sends a client one published round, perhaps right after the one before.
-func (s *server) serveFollower(conn wire.Conn, n uint64, inSequence bool) error {
-	switch newest := s.newest.Load(); {
-	case newest == nil || newest.number != n:
-		return s.serveRounds(conn, n, 1)
-	case inSequence:
-		return conn.Send(newest.next())
-	default:
-		return conn.Send(newest.alone())
-	}
-}
-
 // serveRounds sends up to count published rounds.
 func (s *server) serveRounds(conn wire.Conn, from uint64, count int) error {
 	for n := from; n < s.archive.Next() && n-from < uint64(count); n++ {
-		encoded, err := s.archive.Bytes(n)
+		encoded, err := s.readRound(n)
 		if err != nil {
-			s.logger.Error("cannot read a published round; stop the server and move its archive aside", "round", n, "error", err)
 			return err
 		}
 		if err := conn.Send(&wire.Round{Bytes: encoded}); err != nil {

@@ -83,7 +83,7 @@ type server struct {
 	stalled  atomic.Bool
 	disk     diskHealth
 	damage   damage
-	newest   atomic.Pointer[newestRound]
+	sources  sources
 	archival sync.Mutex // one Append at a time
 
 	mu     sync.Mutex

@@ -486,30 +486,3 @@ func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
 		t.Error("a server holds a submission that can never be admitted")
 	}
 }
-
-// Whatever a connection has carried, each round on it can be read, and one that
-// follows the round before does not bring the sealing keys again.
-func TestFollowersAreSparedTheSealingKeys(t *testing.T) {
-	g := newRig(t)
-	conn := g.dial(1, g.enrol().key)
-	var inflater wire.Inflater
-	read := func(n uint64) int {
-		t.Helper()
-		m := expect[*wire.Round](t, conn)
-		if got, err := inflater.Inflate(m, record.MaxRound); err != nil || !bytes.Equal(got, g.published(n, 1).Bytes()) {
-			t.Fatalf("round %d came out wrong: %v", n, err)
-		}
-		return len(m.Bytes)
-	}
-	newest := g.published(g.close(), 1).Number
-	for _, from := range []uint64{newest, newest, 0} {
-		conn.Send(&wire.Follow{From: from})
-		for n := from; n <= newest; n++ {
-			read(n)
-		}
-	}
-	// A round may come with several new keys, but not three running.
-	if least := min(read(g.close()), read(g.close()), read(g.close())); least > 6000 {
-		t.Errorf("an empty round takes %d bytes", least)
-	}
-}

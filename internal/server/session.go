@@ -36,7 +36,7 @@ func (s *server) serveClients(ctx context.Context, l net.Listener, door *wire.Ac
 		if err != nil {
 			return
 		}
-		c := &session{s: s, conn: s.WrapClient(key, conn), key: key, known: known, follow: make(chan uint64, 1)}
+		c := &session{s: s, conn: s.WrapClient(key, conn), key: key, known: known, follow: make(chan wire.Follow, 1)}
 		ctx, c.hangUp = context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { c.conn.Close() })
 		c.run(ctx)
@@ -50,7 +50,7 @@ type session struct {
 	key    ed25519.PublicKey
 	known  func()
 	hangUp context.CancelFunc
-	follow chan uint64 // from listen to speak
+	follow chan wire.Follow // from listen to speak
 
 	repeats submission.Repeats // belongs to listen
 
@@ -95,7 +95,7 @@ func (c *session) listen(ctx context.Context) {
 			err = c.offer(m)
 		case *wire.Follow:
 			select {
-			case c.follow <- m.From:
+			case c.follow <- *m:
 			case <-ctx.Done():
 			}
 		default:
@@ -106,7 +106,7 @@ func (c *session) listen(ctx context.Context) {
 
 // speak sends the client each change of status, and the rounds that it follows.
 func (c *session) speak(ctx context.Context) {
-	next, following, inSequence := uint64(0), false, false
+	var f *follower // nil until the client follows
 	wasStalled := c.s.stalled.Load()
 	for {
 		news := c.s.news.Next() // before looking, or a change in between is missed
@@ -116,16 +116,15 @@ func (c *session) speak(ctx context.Context) {
 		if wasStalled = c.s.stalled.Load(); c.sendStatus() != nil {
 			return
 		}
-		if following && next < c.s.archive.Next() {
-			if c.pace(ctx) != nil || c.s.serveFollower(c.conn, next, inSequence) != nil {
+		if f != nil && f.From < c.s.archive.Next() {
+			if c.pace(ctx) != nil || c.s.sendNext(ctx, c.conn, f) != nil {
 				return
 			}
-			next, inSequence = next+1, true
 			news = rung
 		}
 		select {
-		case next = <-c.follow:
-			following, inSequence = true, false
+		case m := <-c.follow:
+			f = &follower{Follow: m}
 		case <-news:
 		case <-ctx.Done():
 			return

@@ -21,7 +21,7 @@ import (
 const protocol = "lanternwall/1"
 
 // Small is a limit for [Conn.Receive] that fits any message but those that
-// carry a vector, a round or Data.
+// carry a vector, a round, an update or Data.
 const Small = 4 << 10
 
 // A Conn carries messages to and from one authenticated party. After any error

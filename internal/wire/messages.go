@@ -27,6 +27,7 @@ func init() {
 	register[Enrol]()
 	register[Refusal]()
 	register[Follow]()
+	register[Update]()
 	register[Round]()
 	register[Offer]()
 	register[Answer]()
@@ -111,24 +112,54 @@ type Refusal struct{ Reason Reason }
 func (*Refusal) kind() kind            { return 3 }
 func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, Cancelled) }
 
-// Follow asks for every round from this one on, each as soon as it is
-// published. A later Follow replaces an earlier one.
-type Follow struct{ From uint64 }
+// Detail says what a client is sent of a round, beside its brief.
+type Detail uint8
 
-func (*Follow) kind() kind            { return 4 }
-func (m *Follow) walk(c *coder.Coder) { c.Uint64(&m.From) }
+const (
+	NoDetail Detail = iota
+	Digests
+	Posts
+	DeflatedPosts // a server's choice, when Posts are asked for
+)
 
-// Round carries an encoded, co-signed round.
-type Round struct {
-	Bytes    []byte
-	Deflated bool // only to clients: see [Deflate]
+// Follow asks for an Update on every round from this one on, each as soon as it
+// is published. A later Follow replaces an earlier one.
+type Follow struct {
+	From    uint64
+	Chained bool   // the client has the brief of the round before From
+	Detail  Detail // Digests are for the first round only, and Posts for all
 }
 
-func (*Round) kind() kind { return 5 }
-func (m *Round) walk(c *coder.Coder) {
-	walkBytes(c, &m.Bytes)
-	c.Bool(&m.Deflated)
+func (*Follow) kind() kind { return 4 }
+func (m *Follow) walk(c *coder.Coder) {
+	c.Uint64(&m.From)
+	c.Bool(&m.Chained)
+	coder.Enum(c, &m.Detail, Posts)
 }
+
+// Update tells a client of a published round. Package update makes and checks it.
+type Update struct {
+	Round   uint64
+	Chained bool // Brief leaves out what follows from the round before
+	Brief   []byte
+	Detail  Detail
+	Details []byte
+}
+
+func (*Update) kind() kind { return 11 }
+func (m *Update) walk(c *coder.Coder) {
+	c.Uint64(&m.Round)
+	c.Bool(&m.Chained)
+	walkBytes(c, &m.Brief)
+	coder.Enum(c, &m.Detail, DeflatedPosts)
+	walkBytes(c, &m.Details)
+}
+
+// Round carries an encoded, co-signed round from one server to another.
+type Round struct{ Bytes []byte }
+
+func (*Round) kind() kind            { return 5 }
+func (m *Round) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
 
 // Offer shows a server a submission's header, and asks if it wants the body.
 type Offer struct {

@@ -11,7 +11,7 @@ import (
 
 func joinCommand() *cobra.Command {
 	var flags clientFlags
-	var lock bool
+	var lock, read bool
 	cmd := &cobra.Command{
 		Use:   "join [INVITATION]",
 		Short: "Set up a client, with an invitation from a newsroom",
@@ -26,7 +26,7 @@ func joinCommand() *cobra.Command {
 			if _, err := federation.ParseInvitation(invitation); err != nil {
 				return err // before any folder is made
 			}
-			cfg := client.Config{Proxy: flags.proxy}
+			cfg := client.Config{Proxy: flags.proxy, Read: read}
 			if flags.passphraseFile != "" || lock {
 				if cfg.Passphrase, err = newPassphrase(cmd, flags.passphraseFile); err != nil {
 					return err
@@ -53,5 +53,6 @@ func joinCommand() *cobra.Command {
 	}
 	flags.add(cmd)
 	cmd.Flags().BoolVar(&lock, "passphrase", false, "ask for a passphrase to lock the folder with")
+	cmd.Flags().BoolVar(&read, "read", false, "also fetch every round's posts, which takes more data; this cannot be changed later")
 	return cmd
 }

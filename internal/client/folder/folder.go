@@ -47,6 +47,7 @@ type Identity struct {
 	Federation [32]byte
 	Key        ed25519.PrivateKey
 	Enrolment  []byte // federation.EnrolmentSize bytes
+	Reads      bool   // it is sent every round's posts
 	Proxy      string
 }
 
@@ -57,6 +58,11 @@ func (id *Identity) Seal(passphrase string) []byte {
 	b.AddBytes(id.Federation[:])
 	b.AddBytes(id.Key.Seed())
 	b.AddBytes(id.Enrolment)
+	var reads uint8
+	if id.Reads {
+		reads = 1
+	}
+	b.AddUint8(reads)
 	addString(&b, id.Proxy)
 	head := make([]byte, 2+saltSize)
 	head[0], head[1] = version, uint8(min(len(passphrase), 1))
@@ -92,12 +98,14 @@ func OpenIdentity(file []byte, passphrase string) (*Identity, error) {
 func parseIdentity(s cryptobyte.String) (*Identity, error) {
 	id := new(Identity)
 	var seed []byte
+	var reads uint8
 	var text cryptobyte.String
 	if !s.CopyBytes(id.Federation[:]) || !s.ReadBytes(&seed, ed25519.SeedSize) ||
-		!s.ReadBytes(&id.Enrolment, federation.EnrolmentSize) || !s.ReadUint16LengthPrefixed(&text) || !s.Empty() {
+		!s.ReadBytes(&id.Enrolment, federation.EnrolmentSize) || !s.ReadUint8(&reads) || reads > 1 ||
+		!s.ReadUint16LengthPrefixed(&text) || !s.Empty() {
 		return nil, errIdentity
 	}
-	id.Key, id.Proxy = ed25519.NewKeyFromSeed(seed), string(text)
+	id.Key, id.Reads, id.Proxy = ed25519.NewKeyFromSeed(seed), reads == 1, string(text)
 	return id, nil
 }
 

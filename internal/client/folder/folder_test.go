@@ -6,12 +6,13 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 )
 
 func example() *Identity {
-	return &Identity{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Enrolment: make([]byte, federation.EnrolmentSize), Proxy: "socks5://tor:9050"}
+	return &Identity{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Enrolment: make([]byte, federation.EnrolmentSize), Reads: true, Proxy: "socks5://tor:9050"}
 }
 
 // FuzzIdentity tries its input as the file, and as what the file encrypts.
@@ -38,7 +39,7 @@ func FuzzState(f *testing.F) {
 	id := example()
 	s := &State{Number: 7, Confirmed: true}
 	s.Moves[6] = Move{2, strings.Repeat("a", federation.MaxAddress)}
-	s.Outbox.Add(1, "text")
+	s.Outbox.Add(1, "text", time.Unix(1, 0))
 	f.Add(id.SealState(s))
 	size := len(id.SealState(new(State)))
 	f.Fuzz(func(t *testing.T, file []byte) {

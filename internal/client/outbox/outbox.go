@@ -9,13 +9,14 @@ package outbox
 
 import (
 	"crypto/subtle"
+	"encoding/binary"
 	"errors"
 	"math/bits"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -28,9 +29,10 @@ var ErrFull = errors.New("64 posts are already waiting: try again when one has b
 // A Post is a text on its way to the bulletin. The zero Post is an unused slot.
 type Post struct {
 	ID uint64 // random and not zero: a counter would show that the outbox has been used
-	table.Padded
-	sent  uint8  // 1 if it may be in round, with this nonce
-	round uint64 // if not sent, the first round that it may go in
+	record.Padded
+	sent    uint8  // 1 if it may be in round, with this nonce
+	round   uint64 // if not sent, the first round that it may go in
+	written uint64 // in Unix milliseconds, by this machine's clock
 }
 
 // setIf makes p a copy of q if when is 1, and leaves it if when is 0.
@@ -38,6 +40,7 @@ func (p *Post) setIf(when int, q *Post) {
 	mask := -uint64(when)
 	p.ID ^= (p.ID ^ q.ID) & mask
 	p.round ^= (p.round ^ q.round) & mask
+	p.written ^= (p.written ^ q.written) & mask
 	p.sent ^= (p.sent ^ q.sent) & uint8(mask)
 	p.Nonce ^= (p.Nonce ^ q.Nonce) & mask
 	p.Length ^= (p.Length ^ q.Length) & uint8(mask)
@@ -77,8 +80,8 @@ func (o *Outbox) length() (n int) {
 // Posts returns a copy of the queue.
 func (o *Outbox) Posts() []Post { return slices.Clone(o.slots[:o.length()]) }
 
-// Add puts a text at the end of the queue.
-func (o *Outbox) Add(id uint64, text string) error {
+// Add puts a text, written now, at the end of the queue.
+func (o *Outbox) Add(id uint64, text string, now time.Time) error {
 	if err := record.CheckText(text); err != nil {
 		return err
 	}
@@ -86,47 +89,74 @@ func (o *Outbox) Add(id uint64, text string) error {
 	if n == Slots {
 		return ErrFull
 	}
-	o.slots[n] = Post{ID: id, Padded: table.Pad(record.Post{Text: text})}
+	o.slots[n] = Post{ID: id, Padded: record.Pad(record.Post{Text: text}), written: milliseconds(now)}
 	return nil
 }
 
-// Take uses up a round, which must not be before [Outbox.Unused], and returns
-// the post to send in it, or the zero Post. The chance must come from that
-// round's own terms; draw and nonce are fresh random numbers. The outbox must be
-// on disk again before the header leaves.
-func (o *Outbox) Take(round uint64, chance uint32, draw uint16, nonce uint64) (taken Post) {
-	if round < o.unused {
+func milliseconds(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
+
+// A Turn is a round in which the client is about to take part.
+type Turn struct {
+	Round       uint64 // not before [Outbox.Unused]
+	Chance      uint32 // from that round's own terms
+	CutOff, Now time.Time
+	Draw        uint16 // fresh and random,
+	Nonce       uint64 // and so is this
+}
+
+// Take uses up a round, and returns the post to send in it, or the zero Post. The
+// outbox must be on disk again before the header leaves.
+//
+// Only a post written before the cut-off may go, however late the turn comes.
+// Otherwise whoever saw or delayed a client's upload would know which posts it
+// could have held.
+func (o *Outbox) Take(t Turn) (taken Post) {
+	if t.Round < o.unused {
 		panic("outbox: a second header for one round")
 	}
-	o.unused = round + 1
-	looking := atMost(uint64(draw)+1, uint64(chance))
+	o.unused = t.Round + 1
+	cutOff, now := milliseconds(t.CutOff), milliseconds(t.Now)
+	looking := atMost(uint64(t.Draw)+1, uint64(t.Chance))
 	for i := range o.slots {
 		p := &o.slots[i]
-		this := looking & atMost(1, p.ID) & atMost(p.round, round) &^ int(p.sent)
+		this := looking & atMost(1, p.ID) & atMost(p.round, t.Round) &^ int(p.sent) &^ atMost(cutOff, p.written)
 		looking &^= this
+		// If the clock has been set back, a post must not wait for it to catch up.
+		p.written ^= (p.written ^ now) & -uint64(atMost(now, p.written))
 		marked := *p
-		marked.sent, marked.round, marked.Nonce = 1, round, nonce
+		marked.sent, marked.round, marked.Nonce = 1, t.Round, t.Nonce
 		p.setIf(this, &marked)
 		taken.setIf(this, &marked)
 	}
 	return taken
 }
 
+// Evidence is what proves the fate of a post that was sent in a round.
+type Evidence struct {
+	Federation [32]byte
+	Included   bool           // a receipt and the record show that the submission was published,
+	Digests    record.Digests // or else these are all the round's digests
+	InTime     bool           // it came in time for a retry in the very next round
+}
+
 // Settle applies a verified record. It returns the ID of the post that was sent
 // in that round, or zero. If published, the post is overwritten; if not, it waits
 // to be sent again.
-func (o *Outbox) Settle(r *record.Record) (id uint64, published bool) {
+func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool) {
 	var sent Post
 	for i := range o.slots {
 		p := &o.slots[i]
 		sent.setIf(int(p.sent)&equal(p.round, r.Number), p)
 	}
-	listed := sent.in(r.Posts)
+	listed := among(sent.Hash(e.Federation, r.Number), e.Digests)
+	if e.Included {
+		listed = 1
+	}
 	sent.sent, sent.round, sent.Nonce = 0, r.Number+1, 0
-	if r.Outcome != record.Published || r.Unrecovered > 0 {
-		// The servers may have counted this post, and can watch for its return. In
-		// the next round that would show that its sender had this record in time,
-		// which an entry decides. Everyone in the round after has it, for its terms.
+	if !e.InTime || r.Outcome != record.Published || r.Unrecovered > 0 {
+		// A post that comes back in the next round shows that its sender had this record
+		// in time, which its entry must not decide. And the servers may have counted it,
+		// and can watch for its return. Everyone in the round after has the record.
 		sent.round++
 	}
 	closingUp := 0
@@ -143,17 +173,18 @@ func (o *Outbox) Settle(r *record.Record) (id uint64, published bool) {
 	return sent.ID, listed == 1
 }
 
-// in returns 1 if posts has p's text and nonce, and 0 if not. It reads them all.
-func (p *Post) in(posts []record.Post) (listed int) {
-	for _, q := range posts {
-		listed |= equal(q.Nonce, p.Nonce) & equal(uint64(len(q.Text)), uint64(p.Length)) &
-			subtle.ConstantTimeCompare([]byte(q.Text), p.Text[:len(q.Text)])
+// among returns 1 if the digest of that hash is one of digests, and 0 if not. It
+// reads them all.
+func among(hash [32]byte, digests record.Digests) (listed int) {
+	own := binary.BigEndian.Uint64(hash[:])
+	for digest := range slices.Chunk(digests, record.DigestSize) {
+		listed |= equal(binary.BigEndian.Uint64(digest), own)
 	}
 	return listed
 }
 
 const (
-	slotSize = 8 + 1 + 8 + 8 + 1 + record.MaxText
+	slotSize = 8 + 1 + 8 + 8 + 8 + 1 + record.MaxText
 
 	// ImageSize is the length of every image.
 	ImageSize = 8 + Slots*slotSize
@@ -168,6 +199,7 @@ func (o *Outbox) Image() []byte {
 		b.AddUint64(p.ID)
 		b.AddUint8(p.sent)
 		b.AddUint64(p.round)
+		b.AddUint64(p.written)
 		b.AddUint64(p.Nonce)
 		b.AddUint8(p.Length)
 		b.AddBytes(p.Text[:])
@@ -184,8 +216,8 @@ func Parse(image []byte) (*Outbox, error) {
 	}
 	for i := range o.slots {
 		var p Post
-		if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.Nonce) ||
-			!s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
+		if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.written) ||
+			!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
 			return nil, malformed
 		}
 		if p.ID == 0 {
@@ -195,7 +227,7 @@ func Parse(image []byte) (*Outbox, error) {
 		if record.CheckText(p.Post().Text) != nil || p.sent > 1 || p.sent == 1 && (p.round < o.Resume() || p.round >= o.unused) {
 			return nil, malformed
 		}
-		p.Padded = table.Pad(p.Post()) // so that stray padding does not encode back
+		p.Padded = record.Pad(p.Post()) // so that stray padding does not encode back
 		o.slots[i] = p
 	}
 	if !slices.Equal(o.Image(), image) {

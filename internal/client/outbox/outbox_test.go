@@ -4,11 +4,28 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
+	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/record"
 )
+
+var (
+	fed            = federationtest.New(federationtest.Options{Seed: "outbox"}).Federation
+	written, later = time.Unix(1e9, 0), time.Unix(2e9, 0)
+)
+
+// turn is a round in which any waiting post may go.
+func turn(round, nonce uint64) Turn {
+	return Turn{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonce: nonce}
+}
+
+// byDigests is the evidence of a record that came in time.
+func byDigests(r *record.Record) Evidence {
+	return Evidence{Federation: fed.ID(), Digests: r.Digests(fed), InTime: true}
+}
 
 // Whatever becomes of each round, and wherever the client crashes, every post
 // that reached an image is published exactly once.
@@ -23,9 +40,9 @@ func TestExactlyOnce(t *testing.T) {
 		play := func(chance uint32, outcome record.Outcome, admitted, prompt bool) {
 			r := record.Record{Number: uint64(len(records)), Verdict: record.Verdict{Outcome: outcome}}
 			for ; want+2 <= r.Number || prompt && want < r.Number; want++ {
-				box.Settle(&records[want])
+				box.Settle(&records[want], byDigests(&records[want]))
 			}
-			p := box.Take(r.Number, chance, 1<<15, r.Number)
+			p := box.Take(Turn{Round: r.Number, Chance: chance, CutOff: later, Now: later, Draw: 1 << 15, Nonce: r.Number})
 			image = box.Image()
 			for _, p := range box.Posts() {
 				queued[p.Post().Text] = true
@@ -38,7 +55,7 @@ func TestExactlyOnce(t *testing.T) {
 		}
 		var id uint64
 		t.Repeat(map[string]func(*rapid.T){
-			"post": func(*rapid.T) { id++; box.Add(id, fmt.Sprint("post ", id)) },
+			"post": func(*rapid.T) { id++; box.Add(id, fmt.Sprint("post ", id), written) },
 			"round": func(t *rapid.T) {
 				play(rapid.Uint32Range(0, record.Certain).Draw(t, "chance"),
 					rapid.SampledFrom([]record.Outcome{record.Published, record.Overfull, record.GaveUp}).Draw(t, "outcome"),
@@ -71,8 +88,8 @@ func TestChanceIsExact(t *testing.T) {
 			var sent uint32
 			for draw := range record.Certain {
 				var box Outbox
-				box.Add(1, "x")
-				if box.Take(2, chance, uint16(draw), 0).ID != 0 {
+				box.Add(1, "x", written)
+				if box.Take(Turn{Round: 2, Chance: chance, CutOff: later, Now: later, Draw: uint16(draw)}).ID != 0 {
 					sent++
 				}
 			}
@@ -86,9 +103,9 @@ func TestChanceIsExact(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	var box Outbox
 	f.Add(box.Image())
-	box.Add(1, "first")
-	box.Add(2, "второй")
-	box.Take(9, record.Certain, 0, 5)
+	box.Add(1, "first", written)
+	box.Add(2, "второй", written)
+	box.Take(turn(9, 5))
 	f.Add(box.Image())
 	f.Fuzz(func(t *testing.T, image []byte) {
 		if box, err := Parse(image); err == nil && !bytes.Equal(box.Image(), image) {
@@ -109,17 +126,28 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 	} {
 		for _, prompt := range []bool{true, false} {
 			var box Outbox
-			box.Add(1, "watched for")
-			box.Take(5, record.Certain, 0, 0)
+			box.Add(1, "watched for", written)
+			box.Take(turn(5, 0))
 			lost := &record.Record{Number: 5, Verdict: verdict}
 			if prompt {
-				box.Settle(lost)
+				box.Settle(lost, byDigests(lost))
 			}
-			next := box.Take(6, record.Certain, 0, 0)
-			box.Settle(lost) // it carries the terms of round 7
-			if after := box.Take(7, record.Certain, 0, 0); next.ID != 0 || after.ID == 0 {
+			next := box.Take(turn(6, 0))
+			box.Settle(lost, byDigests(lost)) // it carries the terms of round 7
+			if after := box.Take(turn(7, 0)); next.ID != 0 || after.ID == 0 {
 				t.Errorf("%v, record in time %v: sent in round 6 %v, in round 7 %v", verdict.Outcome, prompt, next.ID != 0, after.ID != 0)
 			}
 		}
+	}
+}
+
+// A clock that was a year fast when the post was written must not hold it for a year.
+func TestAPostFromTheFutureWaitsOneRound(t *testing.T) {
+	var box Outbox
+	box.Add(1, "early", later.AddDate(1, 0, 0))
+	next := turn(6, 0)
+	next.CutOff = later.Add(time.Minute)
+	if first, second := box.Take(turn(5, 0)), box.Take(next); first.ID != 0 || second.ID == 0 {
+		t.Errorf("sent in the first round %v, in the second %v", first.ID != 0, second.ID != 0)
 	}
 }

@@ -16,28 +16,32 @@ import (
 
 // queued is a post that is put together without running any code under test.
 func queued(id uint64, text string) Post {
-	p := Post{ID: id, Padded: table.Padded{Length: uint8(len(text))}}
+	p := Post{ID: id, Padded: record.Padded{Length: uint8(len(text))}}
 	copy(p.Text[:], text)
 	return p
 }
 
 // The test plays one round with each of some queues, in a process that counts how
-// often each block of the outbox and the table runs. The counts must not differ.
+// often each block of the outbox, the record and the table runs. The counts must not differ.
 func TestTrapQueueSteersNoBranch(t *testing.T) {
 	long := strings.Repeat("z", record.MaxText)
 	queues := map[string][Slots]Post{
 		"empty":     {},
 		"published": {queued(1, long), queued(2, "b")},
+		"too late":  {{ID: 1, Padded: queued(1, "b").Padded, written: 1 << 60}},
 		"lost":      {queued(1, "b")},
 	}
 	if name := os.Getenv("LANTERNWALL_QUEUE"); name != "" {
 		box := Outbox{slots: queues[name]}
-		p := box.Take(5, record.Certain, 0, 9)
+		p := box.Take(turn(5, 9))
 		shape := table.ShapeFor(10)
 		shape.Add(make(field.Vector, shape.Words()), shape.Place(&p.Padded, rand.Reader))
 		box.Image()
 		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: long, Nonce: 9}}
-		box.Settle(&record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts})
+		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
+		box.Settle(r, byDigests(r))
+		box.Take(turn(6, 9))
+		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
 		return
 	}
 	if testing.Short() {
@@ -46,7 +50,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 	var first []string
 	for name := range queues {
 		profile := filepath.Join(t.TempDir(), "counts")
-		play := exec.CommandContext(t.Context(), "go", "test", "-run=^"+t.Name()+"$", "-covermode=count", "-coverpkg=.,../../whole/table", "-coverprofile="+profile, "-count=1")
+		play := exec.CommandContext(t.Context(), "go", "test", "-run=^"+t.Name()+"$", "-covermode=count", "-coverpkg=.,../../../record,../../whole/table", "-coverprofile="+profile, "-count=1")
 		play.Env = append(os.Environ(), "LANTERNWALL_QUEUE="+name)
 		if out, err := play.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
@@ -68,9 +72,10 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 
 func TestPublishedTextIsOverwritten(t *testing.T) {
 	var box Outbox
-	box.Add(1, "mine")
-	p := box.Take(5, record.Certain, 0, 9)
-	box.Settle(&record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: []record.Post{p.Post()}})
+	box.Add(1, "mine", written)
+	p := box.Take(turn(5, 9))
+	r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: []record.Post{p.Post()}}
+	box.Settle(r, byDigests(r))
 	if box.slots != [Slots]Post{} {
 		t.Error("the outbox keeps something of a published post")
 	}
@@ -79,8 +84,9 @@ func TestPublishedTextIsOverwritten(t *testing.T) {
 func BenchmarkRound(b *testing.B) {
 	r := &record.Record{Posts: slices.Repeat([]record.Post{{Text: strings.Repeat("z", record.MaxText)}}, 1000)}
 	var box Outbox
+	evidence := byDigests(r)
 	for ; b.Loop(); r.Number++ {
-		box.Take(r.Number, record.Certain, 0, 0)
-		box.Settle(r)
+		box.Take(turn(r.Number, 0))
+		box.Settle(r, evidence)
 	}
 }

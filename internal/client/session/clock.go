@@ -18,6 +18,7 @@ type Time struct {
 type clock struct {
 	wall     time.Time     // the machine's date and time at Session.now
 	woke     time.Time     // when the client last found that it had slept, or been frozen
+	doubted  time.Time     // when the machine's clock last jumped, or a server disputed it
 	offset   time.Duration // the federation's time less the machine's
 	surveyAt time.Time     // not before then are all the servers asked the time
 }
@@ -42,7 +43,7 @@ func (s *Session) tick(t Time) {
 	if !jumped {
 		return
 	}
-	s.surveyAt, s.askAt = now, now.Add(s.patience)
+	s.doubted, s.surveyAt, s.askAt = now, now, now.Add(s.patience)
 	for _, p := range s.peers {
 		if p.link != nil {
 			s.hangUp(p.link)
@@ -93,9 +94,22 @@ func (s *Session) disagreements() (ahead, behind []time.Duration) {
 	return ahead, behind
 }
 
+// trustsClock is false while the offset is in doubt: until three servers agree
+// with it, and for a prompt at most. A wrong one would move the round's cut-off.
+func (s *Session) trustsClock() bool {
+	ahead, behind := s.disagreements()
+	agreeing := -len(ahead) - len(behind)
+	for _, p := range s.peers {
+		if s.hasFreshSample(p) {
+			agreeing++
+		}
+	}
+	return agreeing >= Believed || s.due(s.doubted.Add(s.prompt))
+}
+
 // survey greets the servers whose time is not known.
 func (s *Session) survey() {
-	s.surveyAt = s.now.Add(4 * s.period)
+	s.doubted, s.surveyAt = s.now, s.now.Add(4*s.period)
 	for _, p := range s.peers {
 		if p.link == nil && !s.hasFreshSample(p) {
 			s.connect(p)

@@ -115,7 +115,7 @@ func (s *Session) shun(p *peer) {
 
 // judgeEntry shuns the server through which the client missed a published round,
 // or which has let three records in a row come from others.
-func (s *Session) judgeEntry(from *Link, r *record.Round) {
+func (s *Session) judgeEntry(from *Link, r *record.Record) {
 	from.outrun = 0
 	if s.fit(from) {
 		from.peer.failures = 0

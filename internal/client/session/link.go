@@ -13,8 +13,7 @@ type peer struct {
 	link   *Link // or nil
 	sample sample
 
-	waste    int // bytes that it has sent, less a copy of each record since
-	deflated int // rounds that it has sent so, since the last new record from anyone
+	waste int // bytes that it has sent, less a copy of each record since
 
 	trouble  error     // what went wrong there last, or nil
 	since    time.Time // when it did
@@ -42,11 +41,9 @@ type Link struct {
 	repeats   submission.Repeats
 
 	// For records.go.
-	inflater  wire.Inflater
-	helper    bool // it has been asked for a late record
-	following bool
-	from      uint64 // of the last Follow
-	outrun    int    // records that others delivered since it last delivered one
+	helper bool         // it has been asked for a late record
+	follow *wire.Follow // the last one sent, or nil
+	outrun int          // records that others delivered since it last delivered one
 }
 
 // An exchange says how far an offer has got on a link. Its only moves are:

@@ -1,9 +1,10 @@
 package session
 
 import (
+	"errors"
 	"time"
 
-	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -17,6 +18,7 @@ type round struct {
 	learned time.Time     // when the terms arrived
 	moment  time.Time     // when to send, by the federation's clock
 	grace   time.Duration // how long after the deadline the record is late
+	hurry   time.Duration // how long before the cut-off the record before is late, if a retry may hang on it
 	attempt
 }
 
@@ -33,7 +35,7 @@ func (s *Session) deadline(r *round) time.Time { return s.local(r.terms.Deadline
 
 // maySkip reports whether the client may pass over records. It may not pass over
 // one for a round in which it made a header, with a post or without.
-func (s *Session) maySkip() bool { return s.want >= s.queue.Unused() }
+func (s *Session) maySkip() bool { return !s.mayHaveUsed(s.want) }
 
 // follow asks a link for the records that the client needs. After an absence,
 // those are the last two, which carry the terms of the rounds to come.
@@ -45,38 +47,58 @@ func (s *Session) follow(l *Link) {
 	if s.maySkip() {
 		from = max(from, max(l.status.Next, 2)-2)
 	}
-	if !l.following || from > max(l.from, s.want) {
-		l.following, l.from = true, from
-		l.socket.Send(&wire.Follow{From: from})
+	if l.follow != nil && from <= max(l.follow.From, s.want) && (!s.unsettled || l.askedForDigests(from)) {
+		return
 	}
+	l.follow = &wire.Follow{From: from, Chained: s.hasRoundBefore(from)}
+	if s.reads {
+		l.follow.Detail = wire.Posts
+	} else if s.unsettled || s.expectsToNeedDigests(from) {
+		l.follow.Detail = wire.Digests
+	}
+	l.socket.Send(l.follow)
 }
 
-// onRound takes in the next record, or the one that the client asked to skip to.
-func (s *Session) onRound(l *Link, m *wire.Round) error {
-	encoded, err := l.inflater.Inflate(m, record.MaxRound)
-	if err != nil {
-		return err
-	}
-	r, err := record.ParseRound(encoded)
-	if err != nil {
-		return err
-	}
-	skippedTo := s.maySkip() && r.Number > s.want && r.Number == l.from
-	if r.Number != s.want && !skippedTo {
+func (l *Link) askedForDigests(number uint64) bool {
+	return l.follow != nil && l.follow.From == number && l.follow.Detail == wire.Digests
+}
+
+func (s *Session) hasRoundBefore(number uint64) bool {
+	return s.last != nil && s.last.Record.Number+1 == number
+}
+
+// awaited reports whether an update is of the next record, or of the one that the
+// client asked to skip to, and in a form that it can use. Others are no fault:
+// they may answer an earlier Follow, or come after another server's copy.
+func (s *Session) awaited(l *Link, m *wire.Update) bool {
+	skippedTo := s.maySkip() && m.Round > s.want && l.follow != nil && m.Round == l.follow.From
+	return (m.Round == s.want || skippedTo) && (!m.Chained || s.hasRoundBefore(m.Round)) &&
+		(m.Detail != wire.NoDetail || !l.askedForDigests(m.Round))
+}
+
+// onUpdate takes in a record, if it can be settled. If not, the client does nothing
+// that depends on it but to ask for the digests, and the record is soon late.
+func (s *Session) onUpdate(l *Link, m *wire.Update) error {
+	if !s.awaited(l, m) {
 		return nil
 	}
-	if _, err := r.Verify(s.fed); err != nil {
+	if hasPosts := m.Detail == wire.Posts || m.Detail == wire.DeflatedPosts; hasPosts != s.reads {
+		return errors.New("not the kind of update that was asked for")
+	}
+	v, err := update.Verify(s.fed, m, s.last)
+	if err != nil {
 		return err
 	}
-	s.want, s.crowd = r.Number+1, r.Participants
-	l.messages = 0
-	// Every server is let off a copy, and a chunk for TLS and the round's receipt. Or
-	// liars who came first with each record could have honest servers shunned.
-	for _, p := range s.peers {
-		p.waste, p.deflated = max(p.waste-len(encoded)-Chunk, 0), 0
+	result, settled := s.result(v)
+	if s.unsettled = !settled; s.unsettled {
+		return nil
 	}
+	r := v.Record
+	s.want, s.last, s.crowd = r.Number+1, v.Brief, r.Participants
+	l.messages = 0
+	s.excuseCopy(len(m.Brief), v.Brief)
 	s.judgeEntry(l, r)
-	s.queue.Settle(r, s.whyMissing(r))
+	s.queue.Settle(result)
 	if own := s.round(r.Number); own != nil {
 		s.finish(own)
 	}
@@ -96,26 +118,31 @@ func (s *Session) onRound(l *Link, m *wire.Round) error {
 	return nil
 }
 
-// whyMissing says why a post that was sent in a round would not be in its record.
-func (s *Session) whyMissing(r *record.Round) string {
-	switch own := s.round(r.Number); {
-	case r.Outcome != record.Published:
-		return r.Outcome.Reason()
-	case r.Unrecovered > 0 && (own == nil || own.saved):
-		return "other posts jammed its cells in the table"
+// excuseCopy lets every server off the longest honest copy of a new record, and a
+// chunk for TLS, sealing keys and the round's receipt. Or liars who came first with
+// each record could have honest servers shunned.
+func (s *Session) excuseCopy(briefSize int, brief *record.Brief) {
+	details := brief.Listed * record.DigestSize
+	if s.reads {
+		details = brief.MaxPostBytes()
 	}
-	return "it did not reach five servers before the round closed"
+	for _, p := range s.peers {
+		p.waste = max(p.waste-briefSize-details-Chunk, 0)
+	}
 }
 
 // learnTerms starts a round. Its moment is drawn before anything is known of its
 // post. If the terms come after the moment, the client sends as soon as it has built.
 func (s *Session) learnTerms(number uint64, terms record.Terms) {
-	opens := terms.Deadline.Add(-s.period)
-	s.rounds[number%2] = &round{
+	r := &round{
 		number: number, terms: terms, learned: s.now,
-		moment: opens.Add(s.between(s.period/10, s.period*6/10)),
+		moment: terms.Deadline.Add(s.between(0, s.spread) - s.cutOff),
 		grace:  s.between(s.period/2, s.period*3/4),
 	}
+	if s.retriesAtOnce() {
+		r.hurry = s.between(s.patience, s.patience*5/4) // not all at one instant
+	}
+	s.rounds[number%2] = r
 	if s.round(s.want) == nil {
 		s.rounds[s.want%2] = nil // passed over
 	}
@@ -130,25 +157,31 @@ func (s *Session) recordIsLate() bool {
 }
 
 // askForLateRecord makes helpers of two more servers, so that one of the three
-// asked is honest. Without an entry, chooseEntry is trying them all already.
+// asked is honest. Without an entry, chooseEntry is trying them all already, but
+// one by one, and keeping to each one's back-off. A hurry leaves no time for that.
 func (s *Session) askForLateRecord() {
-	if !s.recordIsLate() || s.entry == nil {
+	hurry := s.mustHurry()
+	if !hurry && (!s.recordIsLate() || s.entry == nil) {
 		return
 	}
 	s.askAt = s.now.Add(s.between(s.period/2, s.period) + s.patience)
 	s.dismissHelpers()
 	s.helped = false
-	for tried, helpers := 0, 0; tried < len(s.peers) && helpers < federation.Faulty; tried++ {
+	asked := 0
+	if s.entry != nil {
+		asked++
+	}
+	for tried := 0; tried < len(s.peers) && asked < Believed; tried++ {
 		s.asked = (s.asked + 1) % len(s.peers)
 		p := s.peers[s.asked]
-		if p == s.entry.peer || p.link == nil && p.backedOff(s.now) {
+		if p.link != nil && p.link == s.entry || p.link == nil && p.backedOff(s.now) && !hurry {
 			continue
 		}
 		if p.link == nil {
 			s.connect(p)
 		}
 		p.link.helper = true
-		helpers++
+		asked++
 	}
 }
 

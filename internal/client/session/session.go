@@ -9,9 +9,11 @@
 // Each part of the rules has a file, in the terms that link.go defines:
 //
 //	records.go  Following the bulletin
+//	settle.go   Settling a round
 //	entry.go    Choosing an entry
 //	submit.go   Getting into a round
 //	clock.go    The client's clock
+//	timing.go   Its waits, for each kind of table
 package session
 
 import (
@@ -21,6 +23,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -59,12 +62,13 @@ type Queue interface {
 	// Unused returns the first round for which no header has been made.
 	Unused() uint64
 	// Build uses up a round, and returns its only submission once that is durable.
-	Build(round uint64, terms record.Terms, client uint32) (*submission.Submission, error)
+	// A post that was not written before the cut-off stays out of it.
+	Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error)
 	// Saved says that those servers have signed the submission into its round,
 	// which also confirms the client's number.
 	Saved(round uint64, client uint32, servers []int)
-	// Settle hands over each verified record, and why it would lack a post of ours.
-	Settle(r *record.Round, why string)
+	// Settle hands over the result of each round that the client follows.
+	Settle(Result)
 }
 
 // Config is what a session starts from.
@@ -73,6 +77,7 @@ type Config struct {
 	Enrolment  []byte
 	Number     uint32 // the client's, if Confirmed
 	Confirmed  bool
+	Reads      bool     // it is sent every round's posts
 	Resume     uint64   // the first record that it needs
 	Seed       [32]byte // for schedules only
 	Network    Network
@@ -83,6 +88,7 @@ type Config struct {
 type Session struct {
 	fed       *federation.Federation
 	enrolment []byte
+	reads     bool
 	network   Network
 	queue     Queue
 	rand      *rand.Rand
@@ -94,44 +100,28 @@ type Session struct {
 	now  time.Time // when this step began
 	wake time.Time // the earliest time that a rule of this step waits for
 	clock
-	waits
+	timing
 
 	peers []*peer // all seven, in this client's order of preference
 	entry *Link
 
-	want    uint64    // the next record
-	askAt   time.Time // not before then are others asked for it
-	asked   int       // where in peers to go on asking
-	helped  bool      // a current record has come since others were last asked
-	rounds  [2]*round // those whose terms are known, at their number modulo 2
-	crowd   int
-	diskErr error
-}
-
-// waits all follow from the period.
-type waits struct {
-	period   time.Duration
-	patience time.Duration // for receipts, after the last byte
-	prompt   time.Duration // for a greeting or an answer, before asking another server
-	pause    time.Duration // the least between offers, once a server has had the body
-	lead     time.Duration // to build a submission and sync the outbox
-}
-
-func waitsFor(period time.Duration) waits {
-	const least = 2 * time.Second // that admission may take
-	patience := max(period/7, least)
-	return waits{
-		period: period, patience: patience, prompt: patience / 2, pause: max(patience/2, least),
-		lead: min(max(period/100, 100*time.Millisecond), period/10),
-	}
+	want      uint64        // the next record
+	last      *record.Brief // of the one before it, unless the client has only just started
+	unsettled bool          // its brief has come, and is of no use without the digests
+	askAt     time.Time     // not before then are others asked for it
+	asked     int           // where in peers to go on asking
+	helped    bool          // a current record has come since others were last asked
+	rounds    [2]*round     // those whose terms are known, at their number modulo 2
+	crowd     int
+	diskErr   error
 }
 
 // New returns a session that is due its first step.
 func New(cfg Config, now Time) *Session {
 	s := &Session{
 		fed: cfg.Federation, enrolment: cfg.Enrolment, network: cfg.Network, queue: cfg.Queue,
-		number: cfg.Number, confirmed: cfg.Confirmed, enrolled: cfg.Confirmed, want: cfg.Resume,
-		rand: rand.New(rand.NewChaCha8(cfg.Seed)), waits: waitsFor(cfg.Federation.Period),
+		number: cfg.Number, confirmed: cfg.Confirmed, enrolled: cfg.Confirmed, want: cfg.Resume, reads: cfg.Reads,
+		rand: rand.New(rand.NewChaCha8(cfg.Seed)), timing: timingFor(cfg.Federation.Period, cfg.Federation.Tables),
 		now: now.Steady, wake: now.Steady, clock: clock{wall: now.Wall},
 	}
 	for _, i := range s.rand.Perm(federation.Size) {
@@ -194,9 +184,9 @@ func (s *Session) receive(a Arrival) {
 	case !l.open(): // none, or closed since
 	case a.Err != nil:
 		s.drop(l)
-	case !l.afford(a.Message):
+	case !s.afford(l, a.Message):
 		// It may yet be the only one that can be reached, so leave room for a record.
-		l.peer.waste, l.peer.deflated = min(l.peer.waste, maxWaste-record.MaxRound), 0
+		l.peer.waste = min(l.peer.waste, maxWaste)
 		s.shun(l.peer)
 		s.drop(l)
 	case a.Message != nil && s.handle(l, a.Message) != nil:
@@ -205,30 +195,23 @@ func (s *Session) receive(a Arrival) {
 }
 
 const (
-	// maxWaste is how many bytes a server may send, on all its links together,
-	// beyond one copy of each record. An honest one comes near only after a long absence.
-	maxWaste = 4 * record.MaxRound
+	// maxWaste is how many bytes a server may send, on all its links together, beyond
+	// one copy of each record and room for the next. An honest one comes near only
+	// after a long absence.
+	maxWaste = 12 << 20
 	// maxMessages is how many a link may carry without a new record.
 	maxMessages = 512
-	// maxDeflated is how many deflated rounds a server may send between two new
-	// records, on all its links together. Padding can make each cost tens of
-	// milliseconds. An honest server deflates only the newest round, so it sends one.
-	maxDeflated = 3
 )
 
 // afford counts a message, or a chunk if m is nil, and reports whether the server
 // is still within its limits.
-func (l *Link) afford(m wire.Message) bool {
-	p := l.peer
+func (s *Session) afford(l *Link, m wire.Message) bool {
 	if m == nil {
-		p.waste += Chunk
+		l.peer.waste += Chunk
 	} else {
 		l.messages++
 	}
-	if m, ok := m.(*wire.Round); ok && m.Deflated {
-		p.deflated++
-	}
-	return p.waste <= maxWaste && l.messages <= maxMessages && p.deflated <= maxDeflated
+	return l.peer.waste <= maxWaste+update.Limit(s.reads) && l.messages <= maxMessages
 }
 
 func (s *Session) handle(l *Link, m wire.Message) error {
@@ -243,8 +226,8 @@ func (s *Session) handle(l *Link, m wire.Message) error {
 	case *wire.Refusal:
 		l.refusal = Refusals[m.Reason]
 		s.blame(l.peer, l.refusal)
-	case *wire.Round:
-		return s.onRound(l, m)
+	case *wire.Update:
+		return s.onUpdate(l, m)
 	case *wire.Answer:
 		s.onAnswer(l, m)
 	case *wire.Receipt:

@@ -3,14 +3,15 @@ package session
 import (
 	"bytes"
 	"errors"
-	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -22,7 +23,7 @@ import (
 const period = 30 * time.Second
 
 // A script steps a session by hand. It is that session's Network and Queue, and
-// takes part in no round.
+// takes part in no round. The session reads.
 type script struct {
 	*Session
 	log    *recordtest.Log
@@ -37,20 +38,20 @@ func (silence) Send(...wire.Message)        {}
 func (silence) Progress() (time.Time, bool) { return time.Time{}, false }
 func (silence) Close()                      {}
 
-func (s *script) Dial(*Link, int) Socket       { return silence{} }
-func (s *script) Unused() uint64               { return s.unused }
-func (s *script) Saved(uint64, uint32, []int)  {}
-func (s *script) Settle(*record.Round, string) {}
-func (s *script) Build(round uint64, _ record.Terms, _ uint32) (*submission.Submission, error) {
+func (s *script) Dial(*Link, int) Socket      { return silence{} }
+func (s *script) Unused() uint64              { return s.unused }
+func (s *script) Saved(uint64, uint32, []int) {}
+func (s *script) Settle(Result)               {}
+func (s *script) Build(round uint64, _ record.Terms, _ time.Time, _ uint32) (*submission.Submission, error) {
 	s.unused = round + 1
 	return nil, errors.New("not in this test")
 }
 
 // start returns a script whose session has an entry, and two rounds open.
 func start() *script {
-	fed, now := federationtest.New(federationtest.Options{Period: period}), time.Unix(1_800_000_000, 0)
+	fed, now := federationtest.New(federationtest.Options{Period: period, Tables: federation.Whole}), time.Unix(1_800_000_000, 0)
 	s := &script{log: recordtest.New(fed), time: Time{now, now}}
-	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Network: s, Queue: s}, s.time)
+	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Reads: true, Network: s, Queue: s}, s.time)
 	s.step(Arrival{})
 	s.greet()
 	s.say(s.publish(period))
@@ -65,10 +66,10 @@ func (s *script) greet() {
 }
 
 // publish returns the next record, whose terms have a deadline that far away.
-func (s *script) publish(in time.Duration) *wire.Round {
+func (s *script) publish(in time.Duration) *wire.Update {
 	r := s.log.Record(string(bytes.Repeat([]byte("a"), record.MaxText)))
 	r.Next.Deadline = s.time.Wall.Add(in)
-	return wire.Deflate(s.log.Add(r).Bytes(), nil)
+	return update.NewSource(s.fed, s.log.Add(r), true).Message(nil, wire.Posts)
 }
 
 // pass lets time go by, with every step that the session asks for.
@@ -99,34 +100,38 @@ func TestWakingIsNotAStall(t *testing.T) {
 	}
 }
 
-func TestAServerGetsFewRoundsInflated(t *testing.T) {
-	for _, redial := range []bool{false, true} {
-		s := start()
-		entry, old := s.peers[0], wire.Deflate(s.log.Rounds[0].Bytes(), nil)
-		if !old.Deflated {
-			t.Fatal("the round is not deflated")
-		}
-		for range 10 { // an honest server may repeat what a helper brought first
-			s.say(old)
-			s.say(s.publish(2 * period))
-		}
-		for i := range maxDeflated {
-			if s.say(old); s.entry == nil || s.entry.peer != entry {
-				t.Fatalf("the entry was left after %d rounds", i+1)
-			}
-			if redial {
-				s.step(Arrival{Link: entry.link, Err: io.EOF})
-				for entry.link == nil {
-					s.pass(100 * time.Millisecond)
-				}
-				s.greet()
-			}
-		}
-		// Inflating this one would fail, which loses the link but shuns nobody.
-		s.say(&wire.Round{Bytes: []byte{0xff}, Deflated: true})
-		if s.peers[len(s.peers)-1] != entry || entry.link != nil {
-			t.Errorf("redial %v: the server was not shunned", redial)
-		}
+// Padding can make posts take tens of milliseconds to inflate. So only those of the
+// record that the client wants are, and bad ones cost the server its link.
+func TestOnlyAwaitedPostsAreInflated(t *testing.T) {
+	s := start()
+	entry, next := s.entry, s.publish(3*period)
+	if next.Detail != wire.DeflatedPosts {
+		t.Fatal("the posts are not deflated")
+	}
+	old := update.NewSource(s.fed, s.log.Rounds[0], true).Message(nil, wire.Posts)
+	old.Details, next.Details = []byte{0xff}, []byte{0xff}
+	if s.say(old); !entry.open() {
+		t.Error("the posts of an old record were inflated")
+	}
+	if s.say(next); entry.open() || !entry.peer.backedOff(s.now) {
+		t.Error("bad posts cost their sender nothing")
+	}
+}
+
+// A server may stream on, chained, past the point to which the client then asks to skip.
+func TestAnUpdateChainedToAnUnknownRoundIsNoFault(t *testing.T) {
+	s := start()
+	entry := s.entry
+	for range 6 {
+		s.publish(period)
+	}
+	s.say(&wire.Status{Standing: wire.Enrolled, Next: 8})
+	source := update.NewSource(s.fed, s.log.Rounds[6], false)
+	if s.say(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts)); !entry.open() || s.want != 2 {
+		t.Fatalf("connected: %v, and wants round %d", entry.open(), s.want)
+	}
+	if s.say(source.Message(nil, wire.Posts)); s.want != 7 {
+		t.Errorf("after the answer to its Follow, the client wants round %d", s.want)
 	}
 }
 
@@ -139,16 +144,16 @@ func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 			s.say(nil)
 		}
 	}
-	read(maxWaste - 1<<20)
+	read(maxWaste + update.Limit(true) - 1<<20)
 	for i := range 40 {
 		r := s.log.Record(slices.Repeat([]string{strings.Repeat("a", record.MaxText)}, 500)...)
-		m := &wire.Round{Bytes: s.log.Add(r).Bytes()}
+		m := update.NewSource(s.fed, s.log.Add(r), false).Message(nil, wire.Posts)
 		if i%2 == 0 {
 			s.connect(liar)
 			liar.link.status = entry.link.status
 			s.step(Arrival{Link: liar.link, Message: m})
 		}
-		read(len(m.Bytes) + Chunk)
+		read(len(m.Brief) + len(m.Details) + Chunk)
 		if s.say(m); s.peers[0] != entry || s.want != r.Number+1 {
 			t.Fatalf("at record %d the client wants %d, and prefers server %d to %d", r.Number, s.want, s.peers[0].server, entry.server)
 		}
@@ -199,7 +204,7 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
 	for period, want := range map[time.Duration]time.Duration{5 * time.Second: 2 * time.Second, 70 * time.Second: 5 * time.Second} {
 		s := start()
-		s.waits = waitsFor(period)
+		s.timing = timingFor(period, federation.Whole)
 		r := s.round(s.want)
 		if got := s.halfOfRest(r, s.deadline(r)); got != want {
 			t.Errorf("at a period of %v they are %v apart, want %v", period, got, want)

@@ -47,7 +47,7 @@ type Status struct {
 	Problem           error
 	Round             uint64
 	Terms             record.Terms
-	Moment            time.Time
+	Moment, CutOff    time.Time
 	ClockError        time.Duration
 }
 
@@ -60,6 +60,9 @@ func (s *Session) status() Status {
 	}
 	// If both rounds are still open, the earlier one is shown.
 	for _, r := range []*round{s.round(s.want + 1), s.round(s.want)} {
+		if r != nil && !s.due(s.cutOffOf(r)) {
+			next.CutOff = r.terms.Deadline.Add(-s.cutOff)
+		}
 		if r != nil && !s.due(s.deadline(r)) {
 			next.Round, next.Terms = r.number, r.terms
 			if s.unbuilt(r) {

@@ -82,10 +82,10 @@ func (s *Session) finish(r *round) {
 
 func (s *Session) unbuilt(r *round) bool { return r.number >= s.queue.Unused() }
 
-// timeToBuild reports whether the moment is at most a lead away, and the client
-// has a number to put in its header.
+// timeToBuild reports whether the cut-off has passed, the moment is at most a lead
+// away, and the client has a number to put in its header.
 func (s *Session) timeToBuild(r *round) bool {
-	return s.due(s.local(r.moment).Add(-s.lead)) && (s.confirmed || s.fit(s.entry))
+	return s.due(s.cutOffOf(r)) && s.due(s.local(r.moment).Add(-s.lead)) && s.trustsClock() && (s.confirmed || s.fit(s.entry))
 }
 
 // timeToSend returns the moment, or later if that leaves under half a lead. It is
@@ -102,7 +102,7 @@ func (s *Session) timeToSend(r *round) time.Time {
 // nothing is sent, because a restart would not know of it.
 func (s *Session) build(r *round) {
 	r.next = s.timeToSend(r)
-	if r.body, s.diskErr = s.queue.Build(r.number, r.terms, s.number); s.diskErr == nil {
+	if r.body, s.diskErr = s.queue.Build(r.number, r.terms, s.cutOffOf(r), s.number); s.diskErr == nil {
 		r.member = receipt.Member{Client: s.number, Header: r.body.Header.Hash()}
 	}
 }
@@ -116,7 +116,7 @@ func (s *Session) waitsForUpload(r *round) bool {
 		return false
 	}
 	moved, _ := r.upload.socket.Progress()
-	return !s.due(moved.Add(s.patience)) && !s.due(r.uploadBy)
+	return !s.due(moved.Add(s.resend)) && !s.due(r.uploadBy)
 }
 
 // waitsForTurn reports whether it is too soon to go on. A server's turn ends
@@ -235,13 +235,13 @@ func (s *Session) halfOfRest(r *round, t time.Time) time.Duration {
 }
 
 // endTurn makes the next offer due at once, unless receipts may be on their way.
-// Then it is due a patience after the last, or sooner if time is short.
+// Then it is due a resend after the last, or sooner if time is short.
 func (s *Session) endTurn(r *round, reply wire.Reply) {
 	passedOn := r.uploads > 0 && reply == wire.Admitted
 	r.next = s.now
 	if r.upload.working() || passedOn {
 		began := s.now.Add(-r.turn.took)
-		r.next = began.Add(min(s.patience, s.halfOfRest(r, began)))
+		r.next = began.Add(min(s.resend, s.halfOfRest(r, began)))
 	}
 	r.turn = nil
 }
@@ -287,9 +287,9 @@ func (s *Session) upload(r *round, l *Link) {
 	r.uploads++
 	// A server that answers and reads just fast enough gets, for that and for its
 	// receipts, half of the time that is left. Two such leave time for a third.
-	// But it gets a patience at least: a thin uplink cannot carry two uploads at once.
+	// But it gets a resend at least: a thin uplink cannot carry two uploads at once.
 	began := s.now.Add(-l.took)
-	r.uploadBy = began.Add(max(s.patience, s.halfOfRest(r, began)))
+	r.uploadBy = began.Add(min(max(s.resend, s.halfOfRest(r, began)), s.longestTurn))
 }
 
 // The receipt.

@@ -201,7 +201,7 @@ func (d *demo) startOwn(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	err = client.Create(client.Config{Folder: folder}, d.net.Federation, d.net.Invite(1))
+	err = client.Create(client.Config{Folder: folder, Read: true}, d.net.Federation, d.net.Invite(1))
 	if err = errors.Join(err, folder.Close()); err != nil {
 		return "", err
 	}

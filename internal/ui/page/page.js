@@ -85,13 +85,15 @@ async function show(state) {
   $("#name").textContent = state.name;
   showCondition(state.condition + (state.well && state.proxied ? ", by proxy" : ""), state.well);
   $("#crowd").textContent = state.newest ? state.crowd.toLocaleString() : "–";
+  $("#bulletin").hidden = !state.reads;
+  $("#unread").hidden = state.reads;
   const megabytes = state.perDay / 1e6;
   $("#data").textContent = !megabytes ? "–" : megabytes < 1000 ? `${Math.round(megabytes)} MB` : `${(megabytes / 1000).toFixed(1)} GB`;
   leaves = state.leavesIn && performance.now() + state.leavesIn;
   showCountdown();
   $("#mine").hidden = state.posts.length === 0;
   $("#mine ul").replaceChildren(...state.posts.toReversed().map(showPost));
-  if (state.newest !== newest) {
+  if (state.reads && state.newest !== newest) {
     newest = state.newest;
     await showRounds();
   }

@@ -37,7 +37,7 @@ func start(t *testing.T, fed *federationtest.Federation, serial uint32, cfg clie
 	dir = t.TempDir()
 	folder, err := client.OpenDir(dir)
 	check(t, err)
-	check(t, client.Create(client.Config{Folder: folder}, fed.Federation, fed.Invite(serial)))
+	check(t, client.Create(client.Config{Folder: folder, Read: cfg.Read}, fed.Federation, fed.Invite(serial)))
 	folder.Close()
 
 	ctx, cancel := context.WithCancel(context.Background())
@@ -152,8 +152,8 @@ func TestWithRealServers(t *testing.T) {
 		t.Skip("skipped: starts seven servers")
 	}
 	n := localnettest.Start(t, federation.Federation{Name: "The Harbour Bulletin", Period: 2 * time.Second, Capacity: 10})
-	dir, address, stop := start(t, n.Secrets, 1, client.Config{})
-	other, _, _ := start(t, n.Secrets, 2, client.Config{})
+	dir, address, stop := start(t, n.Secrets, 1, client.Config{Read: true})
+	other, otherAddress, _ := start(t, n.Secrets, 2, client.Config{})
 
 	t.Run("three servers down", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
@@ -204,6 +204,10 @@ func TestWithRealServers(t *testing.T) {
 		if !browsertest.Eval[bool](t, tab, `performance.getEntriesByType("resource").every(r => r.name.startsWith(location.href))`) {
 			t.Error("the page loaded something from elsewhere")
 		}
+
+		// A client that does not read says so, and what not to do about it.
+		browsertest.Do(t, tab, chromedp.Navigate(otherAddress))
+		until(`$("#unread").checkVisibility() && !$("#bulletin").checkVisibility() && / MB| GB/.test($("#data").textContent)`)
 
 		// A new tab learns that a post was published, but not which.
 		browsertest.Do(t, tab, chromedp.Navigate(address))

@@ -8,11 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
-	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -31,8 +28,9 @@ type view struct {
 	mu      sync.Mutex
 	changed wait.Bell
 	posts   []*post
-	rounds  []*record.Round // oldest first
-	said    string          // the last news
+	rounds  []*record.Record // oldest first
+	spent   []int64          // the client's bytes so far, as each of them came
+	said    string           // the last news
 }
 
 // state is what the page's script and the post command are sent.
@@ -41,8 +39,9 @@ type state struct {
 	Condition string `json:"condition"`
 	Well      bool   `json:"well"`
 	Proxied   bool   `json:"proxied"`
+	Reads     bool   `json:"reads"`
 	Crowd     int    `json:"crowd"`
-	LeavesIn  int64  `json:"leavesIn"` // milliseconds until a new post can leave; 0 if unknown
+	LeavesIn  int64  `json:"leavesIn"` // milliseconds in which a new post still makes the next round; 0 if unknown
 	PerDay    int64  `json:"perDay"`   // bytes, estimated; 0 if unknown
 	Newest    uint64 `json:"newest"`   // the number of the newest round, plus one
 	Posts     []post `json:"posts"`
@@ -75,8 +74,10 @@ func (v *view) apply(e client.Event) {
 			v.news(now)
 		}
 	case client.Verified:
-		if v.rounds = append(v.rounds, e.Record); len(v.rounds) > keptRounds {
-			v.rounds = slices.Delete(v.rounds, 0, 1)
+		status := v.client.Status()
+		v.rounds, v.spent = append(v.rounds, e.Record), append(v.spent, status.Sent+status.Received)
+		if len(v.rounds) > keptRounds {
+			v.rounds, v.spent = slices.Delete(v.rounds, 0, 1), slices.Delete(v.spent, 0, 1)
 		}
 	default:
 		v.advance(e)
@@ -109,7 +110,7 @@ func (v *view) advance(e client.Event) {
 func describe(e client.Event) string {
 	switch e.Kind {
 	case client.Accepted:
-		return "waiting for the client's next table"
+		return "waiting for the next round"
 	case client.Sent:
 		return fmt.Sprintf("sending in round %d", e.Round)
 	case client.Saved:
@@ -141,18 +142,20 @@ func (v *view) state() (state, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	fed, status := v.client.Federation(), v.client.Status()
-	s := state{Name: fed.Name, Proxied: status.Proxied, Crowd: status.Crowd, Posts: []post{}}
+	s := state{Name: fed.Name, Proxied: status.Proxied, Reads: status.Reads, Crowd: status.Crowd, Posts: []post{}}
 	s.Condition, s.Well = condition(status)
 	for _, p := range v.posts {
 		s.Posts = append(s.Posts, *p)
 	}
-	if !status.Moment.IsZero() {
-		s.LeavesIn = time.Until(status.Moment.Add(-status.ClockError)).Milliseconds()
+	if !status.CutOff.IsZero() {
+		s.LeavesIn = time.Until(status.CutOff.Add(-status.ClockError)).Milliseconds()
 	}
 	if n := len(v.rounds); n > 0 {
-		last := v.rounds[n-1]
-		bytes := 8*table.ShapeFor(last.Next.Capacity).Words() + submission.HeaderSize + federation.Size*submission.ShortPacketSize + len(last.Bytes())
-		s.Newest, s.PerDay = last.Number+1, int64(bytes)*int64(24*time.Hour/fed.Period)
+		s.Newest = v.rounds[n-1].Number + 1
+	}
+	// The first two rounds come together, as the client starts.
+	if n := len(v.spent); n > 2 {
+		s.PerDay = (v.spent[n-1] - v.spent[1]) / int64(n-2) * int64(24*time.Hour/fed.Period)
 	}
 	return s, v.changed.Next()
 }

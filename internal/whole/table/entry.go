@@ -16,47 +16,27 @@ type Entry struct {
 	Text  [TextWords]field.Word
 }
 
-// A Padded is a post in a form of one size, which can be handled without looking
-// at its length. With a Length of zero it is no post.
-type Padded struct {
-	Length uint8
-	Text   [record.MaxText]byte // zeros after Length
-	Nonce  uint64               // a whole table has room for the low 32 bits only
-}
-
-// Pad pads a post that has passed [record.CheckText]. Its time shows the length.
-func Pad(post record.Post) Padded {
-	p := Padded{Length: uint8(len(post.Text)), Nonce: post.Nonce}
-	copy(p.Text[:], post.Text)
-	return p
-}
-
-// Post is the inverse of [Pad].
-func (p *Padded) Post() record.Post {
-	return record.Post{Text: string(p.Text[:min(p.Length, record.MaxText)]), Nonce: p.Nonce}
-}
-
 // NewEntry is [Shape.Place] for a post or, if real is false, for none. It is for
 // those who need not hide which.
 func (s Shape) NewEntry(post record.Post, real bool, rand io.Reader) Entry {
 	if !real {
 		post = record.Post{}
 	}
-	padded := Pad(post)
+	padded := record.Pad(post)
 	return s.Place(&padded, rand)
 }
 
 // Place returns an entry that carries post in cells drawn from rand or, for no
 // post, the empty entry. It does the same work in both cases, and erases the
 // result with a mask. It panics if rand fails, which crypto/rand never does.
-func (s Shape) Place(post *Padded, rand io.Reader) Entry {
+func (s Shape) Place(post *record.Padded, rand io.Reader) Entry {
 	var random [8 * Lanes]byte
 	defer clear(random[:])
 	if _, err := io.ReadFull(rand, random[:]); err != nil {
 		panic("table: no randomness: " + err.Error())
 	}
 	mask := ^maskIfEqual(field.Word(post.Length), 0)
-	e := Entry{Text: post.pack()}
+	e := Entry{Text: packPadded(post)}
 	for i := range e.Text {
 		e.Text[i] &= mask
 	}
@@ -90,12 +70,13 @@ const (
 )
 
 func pack(post record.Post) [TextWords]field.Word {
-	padded := Pad(post)
-	return padded.pack()
+	padded := record.Pad(post)
+	return packPadded(&padded)
 }
 
-// pack takes the same steps whatever the text and its length.
-func (p *Padded) pack() (words [TextWords]field.Word) {
+// packPadded takes the same steps whatever the text and its length. There is room
+// for only the low 32 bits of the nonce.
+func packPadded(p *record.Padded) (words [TextWords]field.Word) {
 	b := [packedBytes]byte{p.Length}
 	copy(b[1:], p.Text[:])
 	binary.BigEndian.PutUint32(b[nonceOffset:], uint32(p.Nonce))

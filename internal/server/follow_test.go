@@ -1,0 +1,44 @@
+package server_test
+
+import (
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// Each Follow gets what it asks for, of old rounds and of new. A round that follows
+// one that the client has does not bring the sealing keys again.
+func TestFollowersGetWhatTheyAskFor(t *testing.T) {
+	g := newRig(t)
+	conn := g.dial(1, g.enrol().key)
+	var newest uint64
+	for newest < 6 {
+		newest = g.published(g.close(), 1).Number
+	}
+	for _, follow := range []wire.Follow{
+		{From: newest}, {From: 0, Chained: true}, {From: 1, Chained: true, Detail: wire.Digests}, {From: 1, Detail: wire.Posts},
+	} {
+		conn.Send(&follow)
+		var previous *record.Brief
+		if follow.Chained && follow.From > 0 {
+			previous = g.published(follow.From-1, 1).Brief(g.fed)
+		}
+		least := record.MaxRound
+		for n, detail := follow.From, follow.Detail; n <= newest; n++ {
+			m := expect[*wire.Update](t, conn)
+			v, err := update.Verify(g.fed, m, previous)
+			if err != nil || m.Round != n || m.Chained != (previous != nil) || m.Detail != detail {
+				t.Fatalf("after %+v, in place of round %d: round %d, chained %v, detail %d: %v", follow, n, m.Round, m.Chained, m.Detail, err)
+			}
+			if previous, least = v.Brief, min(least, len(m.Brief)); detail == wire.Digests {
+				detail = wire.NoDetail
+			}
+		}
+		// A round may come with new keys, but not five running.
+		if follow.From < newest && least > 600 {
+			t.Errorf("after %+v, the shortest brief takes %d bytes", follow, least)
+		}
+	}
+}
