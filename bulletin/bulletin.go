@@ -31,7 +31,8 @@ const (
 	hedge    = 250 * time.Millisecond // before a silent server's neighbour is asked too
 	rest     = 500 * time.Millisecond // least time between two requests to a failing server
 	longPoll = 10 * time.Second       // how long a server is asked to hold a request
-	patience = 30 * time.Second       // for one whole request
+	patience = 30 * time.Second       // for a request, and for each further stride of its reply
+	stride   = 1 << 20                // bytes
 )
 
 // A Reader fetches and verifies rounds. It is safe for concurrent use once its

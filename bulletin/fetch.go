@@ -1,12 +1,14 @@
 package bulletin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -66,8 +68,10 @@ func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.R
 }
 
 func (r *Reader) get(ctx context.Context, address string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, err
@@ -84,7 +88,7 @@ func (r *Reader) get(ctx context.Context, address string) ([]byte, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	b, err := io.ReadAll(io.LimitReader(response.Body, record.MaxRound+1))
+	b, err := readPatiently(io.LimitReader(response.Body, record.MaxRound+1), timer)
 	switch response.StatusCode {
 	case http.StatusOK:
 		return b, err
@@ -92,4 +96,18 @@ func (r *Reader) get(ctx context.Context, address string) ([]byte, error) {
 		return nil, ErrNotPublished
 	}
 	return nil, fmt.Errorf("answered with HTTP status %d", response.StatusCode)
+}
+
+// readPatiently reads all of r, and starts the timer again after each stride. The
+// largest round takes minutes on a slow line, and no reader can pass over it.
+func readPatiently(r io.Reader, timer *time.Timer) ([]byte, error) {
+	var b bytes.Buffer
+	for {
+		if _, err := io.CopyN(&b, r, stride); err == io.EOF {
+			return b.Bytes(), nil
+		} else if err != nil {
+			return nil, err
+		}
+		timer.Reset(patience)
+	}
 }

@@ -19,16 +19,14 @@ func TestPostsGoOneARoundInOrder(t *testing.T) {
 		w.run()
 		w.post("one")
 		w.until(3, 0.05)
-		if got, want := w.story(), " accepted queued sent2 saved2 published2"; got != want {
-			t.Errorf("events:%s, want%s", got, want)
-		}
+		w.wantStory(" accepted queued sent2 saved2 published2")
 		w.post("same")
 		w.post("same")
 		w.until(7, 0.05)
 		w.wantPublished("same", 3, 4)
 		for round := uint64(2); round < 7; round++ {
 			offers, uploads, _ := w.traffic(round)
-			gone := w.offered[round].Sub(w.deadline(round - 1))
+			gone := w.offered[round][0].Sub(w.deadline(round - 1))
 			if len(offers) != 1 || len(uploads) != 1 || gone < period/10 || gone > period*6/10 {
 				t.Errorf("round %d: offers %v and uploads %v, %v into the window", round, offers, uploads, gone)
 			}

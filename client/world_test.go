@@ -49,14 +49,16 @@ type world struct {
 	digested          []uint64             // rounds whose digests have been sent
 	edit              func(*record.Record) // may change each record before it is signed
 	others            int                  // posts in each round that are not the client's
+	rotates           bool                 // each server changes its sealing key every ten rounds, and nothing is decrypted
 	halted            bool                 // no round closes
 	admitIn           time.Duration        // from a body to its admission
 	admitted          map[uint64]*submission.Submission
 	offers            map[uint64][]int
 	uploads           map[uint64][]int
 	headers           map[uint64]map[string]bool
-	offered           map[uint64]time.Time // first
-	seen              []string             // all that the network and the disk saw the client do
+	offered           map[uint64][]time.Time
+	seen              []string // all that the network and the disk saw the client do
+	read              []string // every text that the client was sent
 	events            []client.Event
 	dials, handshakes int
 
@@ -117,7 +119,7 @@ func (s setting) simulate(t *testing.T, period time.Duration, seed byte, test fu
 			t: t, ctx: ctx, fed: fed, start: time.Now(), log: recordtest.New(fed), changed: make(chan struct{}),
 			edit: func(*record.Record) {}, admitIn: 300 * time.Millisecond, stop: func() {}, hooks: trace.Hooks{Seed: &[32]byte{seed}},
 			admitted: map[uint64]*submission.Submission{}, offers: map[uint64][]int{}, uploads: map[uint64][]int{},
-			headers: map[uint64]map[string]bool{}, offered: map[uint64]time.Time{},
+			headers: map[uint64]map[string]bool{}, offered: map[uint64][]time.Time{},
 		}
 		for i := range w.keys {
 			var secret []byte
@@ -212,9 +214,12 @@ func (w *world) publish() {
 			return
 		}
 		w.do(func() {
+			if i := round % 10; w.rotates && i < 7 {
+				_, w.keys[i] = submission.GenerateSealingKey()
+			}
 			r := w.log.Record()
 			r.Closed, r.Next.Deadline, r.Next.SealingKeys = w.deadline(round), w.deadline(round+2), w.keys
-			if sub := w.admitted[round]; sub != nil {
+			if sub := w.admitted[round]; sub != nil && !w.rotates {
 				r.Posts = w.decrypt(sub)
 			}
 			for i := range w.others {
@@ -312,7 +317,11 @@ func (f *spyFolder) WriteFile(name string, data []byte) (err error) {
 // run starts the client from its folder.
 func (w *world) run() {
 	w.client = must.Get(client.Open(client.Config{Folder: w.folder, Dial: w.dial, OnEvent: func(e client.Event) {
-		if e.Post != 0 {
+		if e.Kind == client.Verified {
+			for _, post := range e.Record.Posts {
+				w.read = append(w.read, post.Text)
+			}
+		} else if e.Post != 0 {
 			time.Sleep(time.Millisecond) // which must not show
 			w.do(func() { w.events = append(w.events, e) })
 		}
@@ -349,6 +358,13 @@ func (w *world) published(text string) (rounds []uint64) {
 		}
 	})
 	return rounds
+}
+
+func (w *world) wantStory(want string) {
+	w.t.Helper()
+	if got := w.story(); got != want {
+		w.t.Errorf("events:%s, want%s", got, want)
+	}
 }
 
 func (w *world) story() (s string) {
@@ -509,8 +525,9 @@ func (s *server) answer(header *submission.Header) (m manner, reply wire.Reply) 
 	round := header.Round
 	s.do(func() {
 		if s.offers[round] = append(s.offers[round], s.n); s.headers[round] == nil {
-			s.headers[round], s.offered[round] = map[string]bool{}, time.Now()
+			s.headers[round] = map[string]bool{}
 		}
+		s.offered[round] = append(s.offered[round], time.Now())
 		s.headers[round][string(header.Bytes())] = true
 		switch m = s.manner[s.n]; {
 		case m.silent:

@@ -242,8 +242,9 @@ func TestJSONShowsOnlyWhatWasSigned(t *testing.T) {
 
 func TestVectors(t *testing.T) {
 	type vector struct {
-		Round                *record.Round
-		Binary, Leaf, Digest string
+		Round                       *record.Round
+		Binary, Leaf, Digest        string
+		Brief, Chained, PostDigests string
 	}
 	type file struct {
 		Federation, Policy string
@@ -251,8 +252,12 @@ func TestVectors(t *testing.T) {
 	}
 	log, _ := sample()
 	want := file{Federation: string(fed.Marshal()), Policy: string(record.Policy(fed))}
+	var previous *record.Brief
 	for _, r := range log.Rounds {
-		want.Rounds = append(want.Rounds, vector{r, hex.EncodeToString(r.Bytes()), hex.EncodeToString(r.Leaf(fed)), r.Digest(fed)})
+		brief := r.Brief(fed)
+		want.Rounds = append(want.Rounds, vector{r, hex.EncodeToString(r.Bytes()), hex.EncodeToString(r.Leaf(fed)), r.Digest(fed),
+			hex.EncodeToString(brief.Bytes(nil)), hex.EncodeToString(brief.Bytes(previous)), hex.EncodeToString(r.Digests(fed))})
+		previous = brief
 		summary, err := record.Summarize(r.Leaf(fed))
 		if err != nil || summary != (record.Summary{Number: r.Number, Outcome: r.Outcome, Closed: r.Closed,
 			Participants: r.Participants, Convicted: len(r.Convicted), Posts: len(r.Posts)}) {
@@ -335,7 +340,7 @@ func FuzzVerifyCosignature(f *testing.F) {
 	})
 }
 
-// What every client does every round: parse and verify 1,000 full posts.
+// What every reader does every round: parse and verify 1,000 full posts.
 func BenchmarkParseAndVerify(b *testing.B) {
 	var texts []string
 	for i := range 1000 {

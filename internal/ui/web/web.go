@@ -43,6 +43,7 @@ const (
 	maxWaiting     = 1500 // long polls, so that they never hold every connection
 	maxWait        = 30 * time.Second
 	maxQueueing    = 5 * time.Second // for a turn to work
+	slowest        = 32 << 10        // bytes a second at which a reader can still take the largest round
 	maxSending     = 64 << 20        // bytes of large replies that slow readers have yet to take, in each lane
 	smallReply     = 64 << 10
 )
@@ -198,9 +199,12 @@ func secure(h http.Header) {
 func send(w http.ResponseWriter, r *http.Request, rep reply, sending *atomic.Int64) error {
 	if size := int64(len(rep.body)); size > smallReply {
 		defer sending.Add(-size)
-		if sending.Add(size) > maxSending {
+		// The largest round is more than the limit by itself, in some forms.
+		if all := sending.Add(size); all > maxSending && all > size {
 			return errBusy
 		}
+		deadline := time.Now().Add(time.Minute + time.Duration(size/slowest)*time.Second)
+		http.NewResponseController(w).SetWriteDeadline(deadline) // failing that, the server's own will do
 	}
 	w.Header().Set("Content-Type", rep.contentType)
 	w.Header().Set("Cache-Control", rep.cache)

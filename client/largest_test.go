@@ -1,0 +1,68 @@
+package client_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
+	"github.com/lanternwall/lanternwall/record"
+	"github.com/lanternwall/lanternwall/record/recordtest"
+)
+
+// Nobody can pass over a round. So one that is too large for any part of the way
+// would stop the bulletin, or a reader of it, for good.
+func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
+	t.Parallel()
+	const posts = 4 * federation.MaxWidth // one in every cell: more than the table's limit of 98,304
+	var log *recordtest.Log
+	for _, s := range []setting{factored, reading} {
+		s.simulate(t, period, 1, func(w *world) {
+			w.set(manner{noReceipt: true}, everyone...) // so that it needs the digests
+			w.run()
+			w.post("one of many")
+			w.until(2, 0.9)
+			w.crowded(posts - 1)
+			w.until(3, 0.2)
+			w.wantStory(" accepted queued sent2 published2")
+			w.stop()
+			if log = w.log; s.reads && len(w.read) != posts {
+				t.Errorf("the client read %d posts", len(w.read))
+			}
+		})
+	}
+
+	fed, largest := log.Federation.Federation, log.Rounds[2]
+	dir := t.TempDir()
+	a := must.Get(archive.Open(dir, fed))
+	for _, r := range log.Rounds {
+		if err := a.Append(r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a.Close()
+	a = must.Get(archive.Open(dir, fed))
+	defer a.Close()
+	site := web.Handler(func() *federation.Federation { return fed }, a)
+	server := httptest.NewServer(site)
+	defer server.Close()
+	if got, err := bulletin.NewReader(fed, server.URL).Round(t.Context(), 2); err != nil || !reflect.DeepEqual(got.Posts, largest.Posts) {
+		t.Errorf("a reader did not get the round: %v", err)
+	}
+	for _, path := range []string{"/", "/feed.atom", "/round/2", "/api/v1/rounds/2.json"} {
+		reply := httptest.NewRecorder()
+		if site.ServeHTTP(reply, httptest.NewRequest("GET", path, nil)); reply.Code != http.StatusOK {
+			t.Errorf("%s: status %d", path, reply.Code)
+		}
+		var r record.Round
+		if reply.Header().Get("Content-Type") == "application/json" && (json.Unmarshal(reply.Body.Bytes(), &r) != nil || len(r.Posts) != posts) {
+			t.Errorf("%s has %d posts", path, len(r.Posts))
+		}
+	}
+}
