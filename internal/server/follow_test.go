@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/update"
@@ -25,20 +26,24 @@ func TestFollowersGetWhatTheyAskFor(t *testing.T) {
 		if follow.Chained && follow.From > 0 {
 			previous = g.published(follow.From-1, 1).Brief(g.fed)
 		}
-		least := record.MaxRound
 		for n, detail := follow.From, follow.Detail; n <= newest; n++ {
 			m := expect[*wire.Update](t, conn)
 			v, err := update.Verify(g.fed, m, previous)
 			if err != nil || m.Round != n || m.Chained != (previous != nil) || m.Detail != detail {
 				t.Fatalf("after %+v, in place of round %d: round %d, chained %v, detail %d: %v", follow, n, m.Round, m.Chained, m.Detail, err)
 			}
-			if previous, least = v.Brief, min(least, len(m.Brief)); detail == wire.Digests {
+			rest := len(m.Brief)
+			for i, key := range v.Record.Next.SealingKeys {
+				if previous != nil && !bytes.Equal(key, previous.Record.Next.SealingKeys[i]) {
+					rest -= len(key)
+				}
+			}
+			if previous != nil && rest > 600 {
+				t.Errorf("after %+v, round %d takes %d bytes beside its new keys", follow, n, rest)
+			}
+			if previous = v.Brief; detail == wire.Digests {
 				detail = wire.NoDetail
 			}
-		}
-		// A round may come with new keys, but not five running.
-		if follow.From < newest && least > 600 {
-			t.Errorf("after %+v, the shortest brief takes %d bytes", follow, least)
 		}
 	}
 }
