@@ -1,0 +1,476 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"go/ast"
+	"go/printer"
+	"go/token"
+	"go/types"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/tools/go/packages"
+	"golang.org/x/tools/go/types/typeutil"
+)
+
+// A check is one expression that can get something refused.
+type check struct {
+	pkg      *pkg
+	function string
+	text     string // says when it refuses; with function, its key in the list
+	from, to token.Position
+	kind     kind
+	answer   string // from the list: a test, an exemption, or nothing
+}
+
+// A kind says how a check is removed. It is the name of a function in switches.
+type kind string
+
+const (
+	refuses  kind = "guardRefuses"  // a condition that refuses when true
+	requires kind = "guardRequires" // a condition that refuses when false
+	fails    kind = "guardFails"    // an error that is passed on unseen
+	limits   kind = "guardLimits"   // the most that will be read
+)
+
+// A function is a declared one, with the function literals inside it.
+type function struct {
+	*ast.FuncDecl
+	pkg  *pkg
+	info *types.Info
+	fset *token.FileSet
+}
+
+type finder struct {
+	functions []*function
+	declared  map[types.Object]*function
+	outside   map[types.Object]bool // variables that may hold something from outside
+	judges    map[*function]bool    // functions with a check that ends in an error
+	found     map[ast.Expr]bool
+}
+
+// find fills in the checks of the packages.
+func find(pkgs []*pkg, loaded map[*pkg]*packages.Package) {
+	f := &finder{declared: map[types.Object]*function{}, outside: map[types.Object]bool{},
+		judges: map[*function]bool{}, found: map[ast.Expr]bool{}}
+	for _, p := range pkgs {
+		l := loaded[p]
+		for _, file := range l.Syntax {
+			if slices.Contains(p.ownFiles, filepath.Base(l.Fset.Position(file.Pos()).Filename)) {
+				continue
+			}
+			for _, d := range file.Decls {
+				if d, ok := d.(*ast.FuncDecl); ok && d.Body != nil {
+					fn := &function{d, p, l.TypesInfo, l.Fset}
+					f.functions, f.declared[l.TypesInfo.Defs[d.Name]] = append(f.functions, fn), fn
+				}
+			}
+		}
+	}
+	// What is learned of one function can add to another, so go round until nothing is.
+	for before := -1; before != len(f.outside)+len(f.judges)+len(f.found); {
+		before = len(f.outside) + len(f.judges) + len(f.found)
+		for _, fn := range f.functions {
+			f.follow(fn)
+			f.search(fn, fn.Type, fn.Body)
+		}
+	}
+	for _, p := range pkgs {
+		slices.SortFunc(p.checks, func(a, b *check) int {
+			return cmp.Or(cmp.Compare(a.from.Filename, b.from.Filename), a.from.Offset-b.from.Offset)
+		})
+		seen := map[string]int{}
+		for _, c := range p.checks {
+			key := c.key()
+			if seen[key]++; seen[key] > 1 {
+				c.text += fmt.Sprintf(" #%d", seen[key])
+			}
+		}
+	}
+}
+
+func (c *check) key() string { return c.function + "\t" + c.text }
+
+// follow marks the variables of fn that hold something from outside, and the
+// parameters to which fn passes one. It does not follow what is stored in fields.
+func (f *finder) follow(fn *function) {
+	mark := func(from ast.Expr, to ...ast.Expr) {
+		for _, e := range to {
+			if id, ok := e.(*ast.Ident); ok && fn.info.ObjectOf(id) != nil && f.fromOutside(fn, from) {
+				f.outside[fn.info.ObjectOf(id)] = true
+			}
+		}
+	}
+	ast.Inspect(fn.FuncDecl, func(n ast.Node) bool {
+		switch n := n.(type) {
+		case *ast.Ident:
+			if v, ok := fn.info.ObjectOf(n).(*types.Var); ok && !v.IsField() && (arrives(v.Type()) || isInput(v)) {
+				f.outside[v] = true
+			}
+		case *ast.AssignStmt:
+			for _, value := range n.Rhs {
+				mark(value, n.Lhs...)
+			}
+		case *ast.RangeStmt:
+			mark(n.X, n.Key, n.Value)
+		case *ast.CallExpr:
+			if callee := f.callee(fn, n); callee != nil && callee.pkg == fn.pkg {
+				params := callee.info.Defs[callee.Name].(*types.Func).Signature().Params()
+				for i, arg := range n.Args[:min(len(n.Args), params.Len())] {
+					if f.fromOutside(fn, arg) {
+						f.outside[params.At(i)] = true
+					}
+				}
+			}
+		}
+		return true
+	})
+}
+
+// arrives reports whether values of a type come from outside.
+func arrives(t types.Type) bool {
+	name := strings.TrimLeft(strings.ReplaceAll(t.String(), module, ""), "*[]")
+	_, isStruct := t.Underlying().(*types.Struct)
+	_, isPointer := t.(*types.Pointer)
+	return outsideTypes.MatchString(name) || (isStruct || isPointer) && isMessage(t, name)
+}
+
+// isInput reports whether a variable is a parameter with bytes, or a sender's number.
+func isInput(v *types.Var) bool {
+	t := v.Type().String()
+	return v.Kind() == types.ParamVar && (t == "[]byte" || t == "int" && v.Name() == "from")
+}
+
+func isMessage(t types.Type, name string) bool {
+	if !strings.HasPrefix(name, "internal/wire.") && !strings.HasPrefix(name, "internal/ledger.") {
+		return false
+	}
+	return slices.ContainsFunc(typeutil.IntuitiveMethodSet(t, nil), func(m *types.Selection) bool { return m.Obj().Name() == "kind" })
+}
+
+func (f *finder) fromOutside(fn *function, n ast.Node) bool {
+	for n := range ast.Preorder(n) {
+		if id, ok := n.(*ast.Ident); ok && f.outside[fn.info.ObjectOf(id)] {
+			return true
+		}
+	}
+	return false
+}
+
+// callee returns the function that is called, if it is one of those searched.
+func (f *finder) callee(fn *function, call *ast.CallExpr) *function {
+	return f.declared[typeutil.Callee(fn.info, call)]
+}
+
+var (
+	judging  = regexp.MustCompile(`(?i)^(parse|verify|valid|check|decode|unmarshal|unseal|inflate|atoi|sscan|new.*key$|.*fromproto$)`)
+	checking = regexp.MustCompile(`(?i)^(verify|valid|check)`)
+)
+
+// search finds the checks in one function or function literal.
+func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockStmt) {
+	exposed := f.fromOutside(fn, fn.FuncDecl)
+	branch := func(cond ast.Expr, then, otherwise []ast.Stmt) {
+		switch yes, no := fn.ending(signature, then), fn.ending(signature, otherwise); {
+		case yes == withError:
+			f.judges[fn] = f.split(fn, cond, refuses) || f.judges[fn]
+		case no == withError && yes != not:
+			f.judges[fn] = f.split(fn, cond, requires) || f.judges[fn]
+		case no == quietly && yes == withValue && exposed:
+			f.split(fn, cond, requires)
+		case yes == quietly && exposed:
+			f.split(fn, cond, refuses)
+		case yes == not && exposed && f.isGate(fn, cond):
+			f.split(fn, cond, requires)
+		}
+	}
+	next := map[ast.Stmt][]ast.Stmt{}
+	ast.Inspect(body, func(n ast.Node) bool {
+		switch n := n.(type) {
+		case *ast.FuncLit:
+			f.search(fn, n.Type, n.Body)
+			return false
+		case *ast.BlockStmt:
+			if last := len(n.List) - 1; last > 0 {
+				next[n.List[last-1]] = n.List[last:]
+			}
+		case *ast.IfStmt:
+			if block, ok := n.Else.(*ast.BlockStmt); ok {
+				next[n] = block.List
+			}
+			branch(n.Cond, n.Body.List, next[n])
+		case *ast.SwitchStmt:
+			for _, clause := range n.Body.List {
+				for _, cond := range clause.(*ast.CaseClause).List {
+					if n.Tag == nil {
+						branch(cond, clause.(*ast.CaseClause).Body, nil)
+					}
+				}
+			}
+		case *ast.ReturnStmt:
+			if len(n.Results) > 0 {
+				f.passedOn(fn, n.Results[len(n.Results)-1])
+			}
+		case *ast.CallExpr:
+			switch name := fn.calleeName(n); name {
+			case "require", "effectIf":
+				f.judges[fn] = f.split(fn, n.Args[0], requires) || f.judges[fn]
+			case "LimitReader", "MaxBytesReader":
+				f.add(fn, n.Args[len(n.Args)-1], limits, "reads more than "+fn.source(n.Args[len(n.Args)-1]))
+			case "Or", "Join":
+				for _, arg := range n.Args {
+					f.passedOn(fn, arg)
+				}
+			}
+		}
+		return true
+	})
+}
+
+// passedOn adds a call such as x.Verify(), whose error is returned without an if.
+func (f *finder) passedOn(fn *function, e ast.Expr) {
+	call, ok := e.(*ast.CallExpr)
+	if !ok || !isError(fn.info.TypeOf(e)) {
+		return
+	}
+	if f.judges[f.callee(fn, call)] {
+		f.judges[fn] = true
+	}
+	if checking.MatchString(fn.calleeName(call)) {
+		f.add(fn, e, fails, fn.source(call.Fun)+" fails")
+		f.judges[fn] = true
+	}
+}
+
+// isGate reports whether a condition lets work be done only after something
+// from outside has been verified, or compared with a bound.
+func (f *finder) isGate(fn *function, cond ast.Expr) bool {
+	switch e := ast.Unparen(cond).(type) {
+	case *ast.CallExpr:
+		return checking.MatchString(fn.calleeName(e)) || fn.calleeName(e) == "Equal"
+	case *ast.BinaryExpr:
+		switch e.Op {
+		case token.LAND:
+			return f.isGate(fn, e.X) || f.isGate(fn, e.Y)
+		case token.LSS, token.LEQ:
+			return f.fromOutside(fn, e.X) && !f.fromOutside(fn, e.Y)
+		case token.EQL:
+			return fn.isNil(e.Y) && isError(fn.info.TypeOf(e.X)) && f.judgement(fn, e.X) != nil
+		}
+	}
+	return false
+}
+
+// An ending is how a branch ends.
+type ending int
+
+const (
+	not       ending = iota // it goes on to the next statement
+	withValue               // it returns something
+	quietly                 // it returns nothing or a constant, or skips an item
+	withError               // it returns an error, or reports one
+)
+
+func (fn *function) ending(signature *ast.FuncType, branch []ast.Stmt) ending {
+	if len(branch) == 0 {
+		return not
+	}
+	for _, s := range branch {
+		switch s := s.(type) {
+		case *ast.ExprStmt:
+			if call, ok := s.X.(*ast.CallExpr); ok && reporters.MatchString(fn.source(call.Fun)) {
+				return withError
+			}
+		case *ast.AssignStmt:
+			if len(branch) == 1 && len(s.Lhs) == 1 && isError(fn.info.TypeOf(s.Lhs[0])) && fn.makesError(s.Rhs[0]) {
+				return withError
+			}
+		}
+	}
+	switch last := branch[len(branch)-1].(type) {
+	case *ast.BranchStmt:
+		return quietly
+	case *ast.ReturnStmt:
+		if n := len(last.Results); n > 0 && isError(fn.info.TypeOf(signature.Results.List[len(signature.Results.List)-1].Type)) {
+			if _, variable := last.Results[n-1].(*ast.Ident); variable && !fn.isNil(last.Results[n-1]) || fn.makesError(last.Results[n-1]) {
+				return withError
+			}
+		}
+		if slices.ContainsFunc(last.Results, fn.isValue) && !strings.HasSuffix(fn.source(last), "false") {
+			return withValue
+		}
+		return quietly
+	}
+	return not
+}
+
+func (fn *function) isValue(e ast.Expr) bool {
+	if literal, ok := e.(*ast.CompositeLit); ok {
+		return len(literal.Elts) > 0
+	}
+	t := fn.info.Types[e]
+	return t.Value == nil && !t.IsNil() && !isError(t.Type) || fn.source(e) == "true"
+}
+
+// makesError reports whether e is an error that is never nil.
+func (fn *function) makesError(e ast.Expr) bool {
+	switch e := e.(type) {
+	case *ast.CallExpr:
+		return reporters.MatchString(fn.source(e.Fun))
+	case *ast.SelectorExpr:
+		return fn.makesError(e.Sel)
+	case *ast.Ident:
+		v, ok := fn.info.Uses[e].(*types.Var)
+		return ok && v.Parent() == v.Pkg().Scope()
+	}
+	return true // a literal
+}
+
+// split adds each part of a condition that can refuse by itself, and reports
+// whether there is any.
+func (f *finder) split(fn *function, cond ast.Expr, k kind) bool {
+	cond = ast.Unparen(cond)
+	if fn.info.Types[cond].Value != nil {
+		return false
+	}
+	text := fn.source(cond)
+	if _, binary := cond.(*ast.BinaryExpr); k == requires && binary {
+		text = "!(" + text + ")"
+	} else if k == requires {
+		text = "!" + text
+	}
+	switch e := cond.(type) {
+	case *ast.UnaryExpr:
+		if e.Op == token.NOT {
+			return f.split(fn, e.X, map[kind]kind{refuses: requires, requires: refuses}[k])
+		}
+	case *ast.BinaryExpr:
+		switch {
+		case e.Op == token.LOR && k == refuses, e.Op == token.LAND && k == requires:
+			left, right := f.split(fn, e.X, k), f.split(fn, e.Y, k)
+			return left || right
+		case fn.isNil(e.Y) && isError(fn.info.TypeOf(e.X)):
+			call := f.judgement(fn, e.X)
+			if call == nil || (e.Op == token.NEQ) != (k == refuses) {
+				return false
+			}
+			text = fn.source(call.Fun) + " fails"
+		}
+	case *ast.Ident:
+		switch value := fn.lastValue(e).(type) {
+		case *ast.BinaryExpr:
+			return f.split(fn, value, k)
+		case *ast.CallExpr:
+			text += " from " + fn.source(value.Fun)
+			f.within(fn, value, k)
+		}
+	case *ast.CallExpr:
+		if fn.waits(e) || slices.Contains([]string{"Is", "As"}, fn.calleeName(e)) {
+			return false
+		}
+		f.within(fn, e, k)
+	}
+	f.add(fn, cond, k, text)
+	return true
+}
+
+// within adds the parts of a function whose answer is a check.
+func (f *finder) within(fn *function, call *ast.CallExpr, k kind) {
+	callee := f.callee(fn, call)
+	if callee == nil || f.found[call.Fun] {
+		return
+	}
+	f.found[call.Fun] = true
+	refusal, joint := "true", token.LOR
+	if k == requires {
+		refusal, joint = "false", token.LAND
+	}
+	ast.Inspect(callee.Body, func(n ast.Node) bool {
+		switch n := n.(type) {
+		case *ast.IfStmt:
+			if len(n.Body.List) > 0 && strings.HasSuffix(callee.source(n.Body.List[len(n.Body.List)-1]), refusal) {
+				f.split(callee, n.Cond, refuses)
+			}
+		case *ast.ReturnStmt:
+			if len(n.Results) > 0 {
+				if e, ok := n.Results[len(n.Results)-1].(*ast.BinaryExpr); ok && e.Op == joint {
+					f.split(callee, e, k)
+				}
+			}
+		}
+		_, literal := n.(*ast.FuncLit)
+		return !literal
+	})
+}
+
+// judgement returns the call that an error came from, if that call passes
+// judgement on its input. A disk or a network that fails refuses nothing.
+func (f *finder) judgement(fn *function, err ast.Expr) *ast.CallExpr {
+	if id, ok := err.(*ast.Ident); ok {
+		err = fn.lastValue(id)
+	}
+	call, ok := err.(*ast.CallExpr)
+	if !ok || fn.waits(call) {
+		return nil
+	}
+	if name := fn.calleeName(call); judging.MatchString(name) || f.judges[f.callee(fn, call)] ||
+		name == "Open" && len(call.Args) > 1 || // of a cipher
+		name == "Or" && slices.ContainsFunc(call.Args, func(e ast.Expr) bool { return f.judgement(fn, e) != nil }) {
+		return call
+	}
+	return nil
+}
+
+// waits reports whether a call takes a context, and so can fail for lack of time.
+func (fn *function) waits(call *ast.CallExpr) bool {
+	return len(call.Args) > 0 && fn.info.TypeOf(call.Args[0]).String() == "context.Context"
+}
+
+// lastValue returns what is assigned to a variable last before this use, or nil.
+func (fn *function) lastValue(use *ast.Ident) (value ast.Expr) {
+	for n := range ast.Preorder(fn.Body) {
+		if s, ok := n.(*ast.AssignStmt); ok && s.End() <= use.Pos() {
+			for i, left := range s.Lhs {
+				if id, ok := left.(*ast.Ident); ok && fn.info.ObjectOf(id) == fn.info.ObjectOf(use) {
+					value = s.Rhs[min(i, len(s.Rhs)-1)]
+				}
+			}
+		}
+	}
+	return value
+}
+
+func (f *finder) add(fn *function, e ast.Expr, k kind, text string) {
+	if f.found[e] {
+		return
+	}
+	f.found[e] = true
+	name := fn.Name.Name
+	if fn.Recv != nil {
+		name = strings.TrimPrefix(fn.source(fn.Recv.List[0].Type), "*") + "." + name
+	}
+	fn.pkg.checks = append(fn.pkg.checks, &check{pkg: fn.pkg, function: name, text: text, kind: k,
+		from: fn.fset.Position(e.Pos()), to: fn.fset.Position(e.End())})
+}
+
+func (fn *function) calleeName(call *ast.CallExpr) string {
+	if callee := typeutil.Callee(fn.info, call); callee != nil {
+		return callee.Name()
+	}
+	return ""
+}
+
+// source returns the code of a node, on one line.
+func (fn *function) source(n ast.Node) string {
+	var b bytes.Buffer
+	printer.Fprint(&b, fn.fset, n)
+	return strings.Join(strings.Fields(b.String()), " ")
+}
+
+func (fn *function) isNil(e ast.Expr) bool { return fn.info.Types[e].IsNil() }
+
+func isError(t types.Type) bool { return t != nil && t.String() == "error" }

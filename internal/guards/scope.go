@@ -1,0 +1,65 @@
+package main
+
+import "regexp"
+
+const module = "github.com/lanternwall/lanternwall/"
+
+// A scope is a package, or with "/..." a tree of them, whose checks are listed.
+type scope struct {
+	dir      string
+	testedIn []string // other packages whose tests may answer for its checks
+	ownFiles []string // files that handle only what this machine wrote, or its owner
+}
+
+// The first scope that fits a package applies. Every package must be in a scope
+// or in leftOut, so that a new one is not forgotten.
+var scopes = []scope{
+	{dir: "bulletin"},
+	{dir: "client", ownFiles: []string{"folder.go", "queue.go"}},
+	{dir: "federation", ownFiles: []string{"key.go"}},
+	{dir: "record"},
+	{dir: "internal/archive"},
+	{dir: "internal/client/session", testedIn: []string{"client"}},
+	{dir: "internal/ledger"},
+	{dir: "internal/order/...", ownFiles: []string{"disk.go", "wal.go"}},
+	{dir: "internal/receipt"},
+	{dir: "internal/round/...", testedIn: []string{"internal/server"}},
+	{dir: "internal/server", ownFiles: []string{"config.go", "damage.go", "store.go"}},
+	{dir: "internal/server/peer"},
+	{dir: "internal/submission"},
+	{dir: "internal/sys/lobby"},
+	{dir: "internal/ui/page"},
+	{dir: "internal/ui/web"},
+	{dir: "internal/whole/..."},
+	{dir: "internal/wire"},
+}
+
+// leftOut are the packages that are not searched, and why.
+var leftOut = map[string]string{
+	"cmd/...":                   "they read their owner's arguments, and leave the rest to other packages",
+	"deploy":                    "for tests",
+	"drill/...":                 "for tests",
+	"federation/federationtest": "for tests",
+	"record/recordtest":         "for tests",
+	"internal":                  "for tests",
+	"internal/client/...":       "they read the client's own folder",
+	"internal/factored/...":     "not yet listed",
+	"internal/guards/...":       "for tests",
+	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
+	"internal/server/keyring":   "it reads the server's own disk",
+	"internal/server/spool":     "it reads the server's own disk",
+	"internal/simulation":       "for tests",
+	"internal/sys/...":          "they take no input from outside",
+	"internal/ui/browsertest":   "for tests",
+	"internal/ui/plain":         "it escapes text, and refuses none",
+	"internal/ui/style":         "it takes no input",
+}
+
+// outsideTypes are what arrives from others, besides the messages of package
+// wire and the entries of the ledger.
+var outsideTypes = regexp.MustCompile(`^(net/http\.(Request|Response)|internal/wire\.Message|internal/ledger\.Signed|` +
+	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.Round|federation\.(Enrolment|Invitation)|` +
+	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
+
+// reporters are the functions that make an error, or tell someone of one.
+var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?(caught|fail|refuse))$`)
