@@ -202,7 +202,14 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			if block, ok := n.Else.(*ast.BlockStmt); ok {
 				next[n] = block.List
 			}
-			branch(n.Cond, n.Body.List, next[n])
+			then := n.Body.List
+			if last := len(then) - 1; last >= 0 && fn.ending(signature, next[n]) == withError {
+				// Success may lie inside several ifs, with one error after them all.
+				if inner, ok := then[last].(*ast.IfStmt); ok && fn.ending(signature, inner.Body.List) != withError {
+					then, next[inner] = inner.Body.List, next[n]
+				}
+			}
+			branch(n.Cond, then, next[n])
 		case *ast.SwitchStmt:
 			for _, clause := range n.Body.List {
 				for _, cond := range clause.(*ast.CaseClause).List {
@@ -217,7 +224,7 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			}
 		case *ast.CallExpr:
 			switch name := fn.calleeName(n); name {
-			case "require", "effectIf":
+			case "Require", "effectIf":
 				f.judges[fn] = f.split(fn, n.Args[0], requires) || f.judges[fn]
 			case "LimitReader", "MaxBytesReader":
 				f.add(fn, n.Args[len(n.Args)-1], limits, "reads more than "+fn.source(n.Args[len(n.Args)-1]))
@@ -355,7 +362,9 @@ func (f *finder) split(fn *function, cond ast.Expr, k kind) bool {
 			return left || right
 		case fn.isNil(e.Y) && isError(fn.info.TypeOf(e.X)):
 			call := f.judgement(fn, e.X)
-			if call == nil || (e.Op == token.NEQ) != (k == refuses) {
+			if call != nil && fn.calleeName(call) == "Or" {
+				return true // each of its arguments is a check
+			} else if call == nil || (e.Op == token.NEQ) != (k == refuses) {
 				return false
 			}
 			text = fn.source(call.Fun) + " fails"
@@ -397,7 +406,7 @@ func (f *finder) within(fn *function, call *ast.CallExpr, k kind) {
 			}
 		case *ast.ReturnStmt:
 			if len(n.Results) > 0 {
-				if e, ok := n.Results[len(n.Results)-1].(*ast.BinaryExpr); ok && e.Op == joint {
+				if e, ok := n.Results[len(n.Results)-1].(*ast.BinaryExpr); ok && (e.Op == joint || len(callee.Body.List) > 1) {
 					f.split(callee, e, k)
 				}
 			}

@@ -27,6 +27,7 @@ var scopes = []scope{
 	{dir: "internal/server", ownFiles: []string{"config.go", "damage.go", "store.go"}},
 	{dir: "internal/server/peer"},
 	{dir: "internal/submission"},
+	{dir: "internal/sys/coder", testedIn: []string{"internal/wire", "internal/ledger"}},
 	{dir: "internal/sys/lobby"},
 	{dir: "internal/ui/page"},
 	{dir: "internal/ui/web"},
