@@ -230,7 +230,7 @@ func (c *peerConn) censor(m wire.Message) []wire.Message {
 func (c *peerConn) frame(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Forward:
-		return c.frameForward(m)
+		return append(c.impersonate(header(m.Header)), c.frameForward(m)...)
 	case *wire.Held:
 		if isSum(m) {
 			return just(c.tiltSum(m))

@@ -54,6 +54,8 @@ type traitor struct {
 	clients  atomic.Uint32 // the highest number seen
 	forward  atomic.Pointer[wire.Forward]
 	bulletin atomic.Pointer[http.Handler]
+
+	impersonation impersonation
 }
 
 // Bend returns the configuration of a server that is hostile whenever the plot

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -22,10 +24,17 @@ type check struct {
 	pkg      *pkg
 	function string
 	text     string // says when it refuses; with function, its key in the list
-	from, to token.Position
+	spans    []span // several only for cutShort
 	kind     kind
 	answer   string // from the list: a test, an exemption, or nothing
 }
+
+// A span is where an expression is.
+type span struct{ from, to token.Position }
+
+// cutShort is the one check that all the reads of a parser make together. If only
+// one of them were removed, the next would fail in its place.
+const cutShort = "the input is cut short"
 
 // A kind says how a check is removed. It is the name of a function in switches.
 type kind string
@@ -81,7 +90,8 @@ func find(pkgs []*pkg, loaded map[*pkg]*packages.Package) {
 	}
 	for _, p := range pkgs {
 		slices.SortFunc(p.checks, func(a, b *check) int {
-			return cmp.Or(cmp.Compare(a.from.Filename, b.from.Filename), a.from.Offset-b.from.Offset)
+			x, y := a.spans[0].from, b.spans[0].from
+			return cmp.Or(cmp.Compare(x.Filename, y.Filename), x.Offset-y.Offset)
 		})
 		seen := map[string]int{}
 		for _, c := range p.checks {
@@ -226,6 +236,10 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			switch name := fn.calleeName(n); name {
 			case "Require", "effectIf":
 				f.judges[fn] = f.split(fn, n.Args[0], requires) || f.judges[fn]
+			case "refuse":
+				if len(n.Args) > 0 && types.AssignableTo(fn.info.TypeOf(n.Args[0]), types.Typ[types.Bool]) {
+					f.judges[fn] = f.split(fn, n.Args[0], refuses) || f.judges[fn]
+				}
 			case "LimitReader", "MaxBytesReader":
 				f.add(fn, n.Args[len(n.Args)-1], limits, "reads more than "+fn.source(n.Args[len(n.Args)-1]))
 			case "Or", "Join":
@@ -374,17 +388,31 @@ func (f *finder) split(fn *function, cond ast.Expr, k kind) bool {
 		case *ast.BinaryExpr:
 			return f.split(fn, value, k)
 		case *ast.CallExpr:
+			if fn.waits(value) || fn.calleeName(value) == "AsType" {
+				return false
+			}
 			text += " from " + fn.source(value.Fun)
 			f.within(fn, value, k)
 		}
 	case *ast.CallExpr:
-		if fn.waits(e) || slices.Contains([]string{"Is", "As"}, fn.calleeName(e)) {
+		if fn.waits(e) || slices.Contains([]string{"Is", "As", "Reading"}, fn.calleeName(e)) {
 			return false
 		}
 		f.within(fn, e, k)
+		if reads := takesInput(typeutil.Callee(fn.info, e)) && fn.calleeName(e) != "Empty"; reads && takesInput(fn.info.Defs[fn.Name]) {
+			return false // its caller has the check
+		} else if reads {
+			text = cutShort
+		}
 	}
 	f.add(fn, cond, k, text)
 	return true
+}
+
+// takesInput reports whether a function reads from a cryptobyte.String of its caller's.
+func takesInput(o types.Object) bool {
+	function, ok := o.(*types.Func)
+	return ok && strings.Contains(function.FullName()+function.Signature().Params().String(), "*golang.org/x/crypto/cryptobyte.String")
 }
 
 // within adds the parts of a function whose answer is a check.
@@ -462,8 +490,14 @@ func (f *finder) add(fn *function, e ast.Expr, k kind, text string) {
 	if fn.Recv != nil {
 		name = strings.TrimPrefix(fn.source(fn.Recv.List[0].Type), "*") + "." + name
 	}
-	fn.pkg.checks = append(fn.pkg.checks, &check{pkg: fn.pkg, function: name, text: text, kind: k,
-		from: fn.fset.Position(e.Pos()), to: fn.fset.Position(e.End())})
+	here := span{fn.fset.Position(e.Pos()), fn.fset.Position(e.End())}
+	for _, c := range fn.pkg.checks {
+		if c.function == name && c.text == cutShort && text == cutShort {
+			c.spans = append(c.spans, here)
+			return
+		}
+	}
+	fn.pkg.checks = append(fn.pkg.checks, &check{pkg: fn.pkg, function: name, text: text, kind: k, spans: []span{here}})
 }
 
 func (fn *function) calleeName(call *ast.CallExpr) string {

@@ -1,3 +1,5 @@
+//go:build unix
+
 // Guards shows that every check has a test that misses it.
 //
 // It finds each place where something from outside is refused, removes that one
@@ -125,7 +127,8 @@ func guard(ctx context.Context, o options, dirs []string) (problems []string, er
 }
 
 func (c *check) String() string {
-	return fmt.Sprintf("%s/%s:%d: %s: %s", c.pkg.dir, filepath.Base(c.from.Filename), c.from.Line, c.function, c.text)
+	at := c.spans[0].from
+	return fmt.Sprintf("%s/%s:%d: %s: %s", c.pkg.dir, filepath.Base(at.Filename), at.Line, c.function, c.text)
 }
 
 // covers reports whether dir is the folder, or in the tree, that pattern names.

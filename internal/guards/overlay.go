@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -57,7 +59,8 @@ func guardLimits(id string, limit int64) int64 {
 
 // id names a check within one run.
 func (c *check) id() string {
-	return fmt.Sprintf("%s/%s:%d-%d", c.pkg.dir, filepath.Base(c.from.Filename), c.from.Offset, c.to.Offset)
+	s := c.spans[0]
+	return fmt.Sprintf("%s/%s:%d-%d", c.pkg.dir, filepath.Base(s.from.Filename), s.from.Offset, s.to.Offset)
 }
 
 // writeOverlay writes, in dir, a copy of the code in which any one check can be
@@ -71,9 +74,11 @@ func writeOverlay(dir string, pkgs []*pkg) (string, error) {
 	for _, p := range pkgs {
 		insertions := map[string][]insertion{}
 		for _, c := range p.checks {
-			insertions[c.from.Filename] = append(insertions[c.from.Filename],
-				insertion{c.from.Offset, c.to.Offset, fmt.Sprintf("%s(%q, ", c.kind, c.id())},
-				insertion{c.to.Offset, c.from.Offset, ")"})
+			for _, s := range c.spans {
+				insertions[s.from.Filename] = append(insertions[s.from.Filename],
+					insertion{s.from.Offset, s.to.Offset, fmt.Sprintf("%s(%q, ", c.kind, c.id())},
+					insertion{s.to.Offset, s.from.Offset, ")"})
+			}
 		}
 		for name, list := range insertions {
 			code, err := os.ReadFile(name)

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import "regexp"
@@ -48,9 +50,8 @@ var leftOut = map[string]string{
 	"internal/guards/...":       "for tests",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
 	"internal/server/keyring":   "it reads the server's own disk",
-	"internal/server/spool":     "it reads the server's own disk",
 	"internal/simulation":       "for tests",
-	"internal/sys/...":          "they take no input from outside",
+	"internal/sys/...":          "the rest take no input from outside",
 	"internal/ui/browsertest":   "for tests",
 	"internal/ui/plain":         "it escapes text, and refuses none",
 	"internal/ui/style":         "it takes no input",

@@ -1,0 +1,185 @@
+package server_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// What these tests send is right in everything but one thing, so that only one
+// check stands in its way.
+
+// dialAs connects to server n as its peer.
+func (g *rig) dialAs(peer, n int) wire.Conn {
+	card := g.fed.Server(n)
+	conn := must.Get(wire.Dial(g.t.Context(), nil, card.PeerAddress, g.Secrets.Key(peer).Identity, card.Identity))
+	g.t.Cleanup(func() { conn.Close() })
+	conn.SetReadDeadline(time.Now().Add(patience))
+	return conn
+}
+
+// partFor returns what an entry forwards to server n.
+func partFor(n int, sub *submission.Submission) *wire.Forward {
+	fragment := make(field.Vector, share.FragmentLen(len(sub.Ciphertext)))
+	share.Fragment(fragment, sub.Ciphertext, n)
+	return &wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[n-1], Fragment: fragment}
+}
+
+func (g *rig) rejectedParts(n int) (count float64) {
+	_, value, _ := strings.Cut(string(g.private(n, "/metrics")), "\nlanternwall_rejected_parts_total ")
+	fmt.Sscan(value, &count)
+	return count
+}
+
+// Otherwise one server could get any honest client excluded.
+func TestForwardThatItsClientDidNotSignIsNotHeld(t *testing.T) {
+	g := newRig(t)
+	victim := g.enrol()
+	forger := &source{g: g, key: g.Secrets.Key(7).Identity, id: victim.id}
+	forgery := forger.build("not my words", nil)
+	g.following(1, g.round)
+	g.dialAs(7, 1).Send(partFor(1, forgery))
+	g.until("the forgery is rejected", func() bool {
+		if len(g.holders(forgery)) > 0 {
+			t.Fatal("a server holds a submission that its client did not sign")
+		}
+		return g.rejectedParts(1) > 0
+	})
+	victim.save(1, victim.build("my words", nil))
+	wantPosts(t, g.finish(), "my words")
+}
+
+// A server that passes on a false enrolment is barred from enrolling anyone for
+// the rest of the round.
+func TestFalseEnrolmentIsRefusedAtTheDoor(t *testing.T) {
+	g := newRig(t)
+	key, other := federation.NewNewsroomKey(), federation.NewNewsroomKey()
+	unsigned := g.Invite(1).Enrol(key).Bytes()
+	unsigned[len(unsigned)-1] ^= 1
+	for name, enrolment := range map[string][]byte{
+		"a false signature": unsigned,
+		"another's":         g.Invite(2).Enrol(other).Bytes(),
+		"cut short":         g.Invite(3).Enrol(key).Bytes()[1:],
+	} {
+		conn := g.dial(1, key)
+		conn.Send(&wire.Enrol{Enrolment: enrolment})
+		refused := make(chan wire.Message, 1)
+		go func() {
+			m, _ := conn.Receive(wire.Small)
+			for is[*wire.Status](m) {
+				m, _ = conn.Receive(wire.Small)
+			}
+			refused <- m
+		}()
+		g.until("it is refused", func() bool {
+			if len(submitted(g, func(ledger.Enrol) bool { return true })) > 0 {
+				t.Fatalf("%s: the enrolment was passed on", name)
+			}
+			return len(refused) > 0
+		})
+		if m, ok := (<-refused).(*wire.Refusal); !ok || m.Reason != wire.Invalid {
+			t.Errorf("%s: got %+v", name, m)
+		}
+	}
+}
+
+func is[M wire.Message](m wire.Message) bool { _, ok := m.(M); return ok }
+
+func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
+	g := newRig(t)
+	motion := ledger.Motion{Newsroom: federation.NewNewsroomKey().Public().(ed25519.PublicKey), Name: "The Courier",
+		Quota: 1, Version: 1, Expires: time.Now().Add(time.Hour)}
+	lapsed := motion
+	lapsed.Expires = time.Now().Add(-time.Hour)
+	sign := func(n int, e ledger.Entry) []byte { return ledger.Sign(g.fed, g.Secrets.Key(n), e) }
+	for _, test := range []struct {
+		name  string
+		entry []byte
+		want  int
+	}{
+		{"another server's", sign(2, motion), http.StatusForbidden},
+		{"not a motion", sign(1, ledger.Close{Round: g.round + 1}), http.StatusForbidden},
+		{"not an entry", sign(1, motion)[1:], http.StatusForbidden},
+		{"lapsed", sign(1, lapsed), http.StatusConflict},
+		{"its own", sign(1, motion), http.StatusAccepted},
+	} {
+		response := must.Get(http.Post("http://"+g.Addresses.Local(1, localnet.Private)+"/motion", "", bytes.NewReader(test.entry)))
+		if response.Body.Close(); response.StatusCode != test.want {
+			t.Errorf("%s: got %s, want %d", test.name, response.Status, test.want)
+		}
+	}
+}
+
+// Seeds are lent only for the header that the log has admitted.
+func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	stray, admitted := s.build("held by one", nil), s.build("held by six", nil)
+	lends := func(n int) bool {
+		conn := g.dialAs(7, n)
+		conn.Send(&wire.WantHeld{Round: g.round, Clients: []uint32{s.id}})
+		return is[*wire.Held](must.Get(conn.Receive(wire.Small)))
+	}
+	g.following(1, g.round)
+	g.dialAs(7, 1).Send(partFor(1, stray))
+	g.until("server 1 holds the stray", func() bool { return len(g.holders(stray)) > 0 })
+	if lends(1) {
+		t.Fatal("a submission that is not admitted was lent")
+	}
+
+	// Server 1 asks for a repair once it has seen the other header admitted.
+	repairing := false
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			repairing = repairing || from == 1 && (is[*wire.WantHeld](m) || is[*wire.WantBucket](m))
+			if to == 1 && (is[*wire.Forward](m) || is[*wire.Held](m)) {
+				return nil
+			}
+			return m
+		}
+	})
+	s.save(2, admitted)
+	g.until("server 1 knows what is admitted", func() (ok bool) { g.set(func() { ok = repairing }); return ok })
+	if lends(1) {
+		t.Error("a submission was lent though another of its client is admitted")
+	}
+	g.until("the admitted one is lent", func() bool { return lends(2) })
+}
+
+// Clients learn a round's terms from the record of two rounds before. A round
+// that closed before that record was out would have nobody in it.
+func TestNoVoteToCloseBeforeTheRoundsTermsAreOut(t *testing.T) {
+	g := newRig(t)
+	g.set(func() {
+		g.bend = func(_, _ int, m wire.Message) wire.Message {
+			if is[*wire.Cosignature](m) || is[*wire.Round](m) {
+				return nil
+			}
+			return m
+		}
+	})
+	unpublished := g.close()
+	g.close()
+	g.until("the next round has its votes too", func() bool {
+		return len(submitted(g, func(e ledger.Vote) bool { return e.Round == unpublished+1 })) >= federation.Quorum
+	})
+	// The deadline of the round after is at most two periods away.
+	for end := time.Now().Add(3 * g.fed.Period); time.Now().Before(end); g.blocks(1, 1) {
+		if early := submitted(g, func(e ledger.Close) bool { return e.Round == unpublished+2 }); len(early) > 0 {
+			t.Fatalf("servers %v voted to close a round whose terms no client can know", early)
+		}
+	}
+}
