@@ -194,7 +194,7 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			f.split(fn, cond, requires)
 		case yes == quietly && exposed:
 			f.split(fn, cond, refuses)
-		case yes == not && exposed && f.isGate(fn, cond):
+		case exposed && f.isGate(fn, cond):
 			f.split(fn, cond, requires)
 		}
 	}
@@ -233,11 +233,17 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 				f.passedOn(fn, n.Results[len(n.Results)-1])
 			}
 		case *ast.CallExpr:
-			switch name := fn.calleeName(n); name {
+			for _, arg := range n.Args {
+				// A function that is handed over to say who may come in.
+				if literal, ok := arg.(*ast.FuncLit); ok && f.callee(fn, n) != nil && f.fromOutside(fn, literal.Type) {
+					f.parts(fn, literal.Body, requires)
+				}
+			}
+			switch fn.calleeName(n) {
 			case "Require", "effectIf":
 				f.judges[fn] = f.split(fn, n.Args[0], requires) || f.judges[fn]
 			case "refuse":
-				if len(n.Args) > 0 && types.AssignableTo(fn.info.TypeOf(n.Args[0]), types.Typ[types.Bool]) {
+				if len(n.Args) > 0 && isBool(fn.info.TypeOf(n.Args[0])) {
 					f.judges[fn] = f.split(fn, n.Args[0], refuses) || f.judges[fn]
 				}
 			case "LimitReader", "MaxBytesReader":
@@ -268,7 +274,7 @@ func (f *finder) passedOn(fn *function, e ast.Expr) {
 }
 
 // isGate reports whether a condition lets work be done only after something
-// from outside has been verified, or compared with a bound.
+// from outside has been verified, or compared with a bound or a hash.
 func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 	switch e := ast.Unparen(cond).(type) {
 	case *ast.CallExpr:
@@ -280,7 +286,11 @@ func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 		case token.LSS, token.LEQ:
 			return f.fromOutside(fn, e.X) && !f.fromOutside(fn, e.Y)
 		case token.EQL:
-			return fn.isNil(e.Y) && isError(fn.info.TypeOf(e.X)) && f.judgement(fn, e.X) != nil
+			if fn.isNil(e.Y) {
+				return isError(fn.info.TypeOf(e.X)) && f.judgement(fn, e.X) != nil
+			}
+			_, hash := fn.info.TypeOf(e.X).Underlying().(*types.Array)
+			return hash && f.fromOutside(fn, e)
 		}
 	}
 	return false
@@ -417,25 +427,29 @@ func takesInput(o types.Object) bool {
 
 // within adds the parts of a function whose answer is a check.
 func (f *finder) within(fn *function, call *ast.CallExpr, k kind) {
-	callee := f.callee(fn, call)
-	if callee == nil || f.found[call.Fun] {
-		return
+	if callee := f.callee(fn, call); callee != nil && !f.found[call.Fun] {
+		f.found[call.Fun] = true
+		f.parts(callee, callee.Body, k)
 	}
-	f.found[call.Fun] = true
+}
+
+// parts adds each way in which a function can give the answer that refuses.
+func (f *finder) parts(fn *function, body *ast.BlockStmt, k kind) {
 	refusal, joint := "true", token.LOR
 	if k == requires {
 		refusal, joint = "false", token.LAND
 	}
-	ast.Inspect(callee.Body, func(n ast.Node) bool {
+	ast.Inspect(body, func(n ast.Node) bool {
 		switch n := n.(type) {
 		case *ast.IfStmt:
-			if len(n.Body.List) > 0 && strings.HasSuffix(callee.source(n.Body.List[len(n.Body.List)-1]), refusal) {
-				f.split(callee, n.Cond, refuses)
+			if then := n.Body.List; len(then) > 0 && strings.HasSuffix(fn.source(then[len(then)-1]), refusal) {
+				f.split(fn, n.Cond, refuses)
 			}
 		case *ast.ReturnStmt:
 			if len(n.Results) > 0 {
-				if e, ok := n.Results[len(n.Results)-1].(*ast.BinaryExpr); ok && (e.Op == joint || len(callee.Body.List) > 1) {
-					f.split(callee, e, k)
+				e, ok := n.Results[len(n.Results)-1].(*ast.BinaryExpr)
+				if ok && isBool(fn.info.TypeOf(e)) && (e.Op == joint || len(body.List) > 1) {
+					f.split(fn, e, k)
 				}
 			}
 		}
@@ -517,3 +531,5 @@ func (fn *function) source(n ast.Node) string {
 func (fn *function) isNil(e ast.Expr) bool { return fn.info.Types[e].IsNil() }
 
 func isError(t types.Type) bool { return t != nil && t.String() == "error" }
+
+func isBool(t types.Type) bool { return types.AssignableTo(t, types.Typ[types.Bool]) }

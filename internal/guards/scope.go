@@ -50,6 +50,7 @@ var leftOut = map[string]string{
 	"internal/guards/...":       "for tests",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
 	"internal/server/keyring":   "it reads the server's own disk",
+	"internal/server/spool":     "it reads the server's own disk",
 	"internal/simulation":       "for tests",
 	"internal/sys/...":          "the rest take no input from outside",
 	"internal/ui/browsertest":   "for tests",
@@ -59,7 +60,7 @@ var leftOut = map[string]string{
 
 // outsideTypes are what arrives from others, besides the messages of package
 // wire and the entries of the ledger.
-var outsideTypes = regexp.MustCompile(`^(net/http\.(Request|Response)|internal/wire\.Message|internal/ledger\.Signed|` +
+var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.Message|internal/ledger\.Signed|` +
 	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.Round|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 

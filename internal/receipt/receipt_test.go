@@ -138,3 +138,22 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestMalformedReceipts(t *testing.T) {
+	_, tree, sigs := bucket(2, 1, 2, 3, 4, 5)
+	good, deep := tree.Receipt(0, sigs).Bytes(), tree.Receipt(0, sigs)
+	deep.path = make([][32]byte, maxDepth+1)
+	eighth := bytes.Clone(good)
+	eighth[len(good)-5*len(sigs[0])-1] |= 1 << federation.Size
+	for name, b := range map[string][]byte{
+		"only a version":    good[:1],
+		"a signature short": good[:len(good)-len(sigs[0])],
+		"a byte more":       append(bytes.Clone(good), 0),
+		"too long a path":   deep.Bytes(),
+		"an eighth signer":  eighth,
+	} {
+		if _, err := Parse(b); err == nil {
+			t.Errorf("%s: it parses", name)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package bulletin_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+)
+
+func TestWhatItTakesToCallARoundUnpublished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent := func(_ *world, r *http.Request) (*http.Response, error) {
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		}
+		w := newWorld(t, 1)
+		w.bad = map[int]behaviour{1: silent, 2: silent}
+		began := time.Now()
+		if _, err := w.reader().Round(t.Context(), 5); !errors.Is(err, bulletin.ErrNotPublished) || time.Since(began) > 5*time.Second {
+			t.Errorf("when five say so: %v, after %v", err, time.Since(began))
+		}
+		w.bad = map[int]behaviour{1: down, 2: down, 3: down, 4: down}
+		if _, err := w.reader().Round(t.Context(), 5); !errors.Is(err, bulletin.ErrNotPublished) {
+			t.Errorf("when three say so, and the rest are down: %v", err)
+		}
+		if _, err := w.reader(1).Latest(t.Context()); err == nil || strings.Contains(err.Error(), "only 0") {
+			t.Errorf("when nobody answers: %v", err)
+		}
+	})
+}

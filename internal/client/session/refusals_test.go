@@ -1,0 +1,88 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// Each message here is right in everything but one thing.
+
+// A client that believed a false record would send a published post again, and so
+// give it away.
+func TestRecordNeedsFiveCosignatures(t *testing.T) {
+	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
+		s := start()
+		want := s.want
+		s.say(&wire.Round{Bytes: s.log.Sign(s.log.Record(), signers...).Bytes()})
+		if believed := s.want > want; believed != (len(signers) >= federation.Quorum) {
+			t.Errorf("signed by %v: believed is %v", signers, believed)
+		}
+	}
+}
+
+// offered returns a script whose session has sent its entry a header, and the
+// receipts that any servers could sign for it.
+func offered() (*script, *round, func(signers ...int) *wire.Receipt) {
+	s := start()
+	r := s.round(s.want)
+	r.member = receipt.Member{Client: 9, Header: [32]byte{1}}
+	return s, r, func(signers ...int) *wire.Receipt {
+		tree := receipt.NewTree(s.fed, r.number, 0, []receipt.Member{r.member})
+		var signatures [federation.Size][]byte
+		for _, n := range signers {
+			signatures[n-1] = tree.Sign(s.log.Federation.Key(n))
+		}
+		return &wire.Receipt{Round: r.number, Bytes: tree.Receipt(0, signatures).Bytes()}
+	}
+}
+
+// An entry that could make a client believe a false receipt could censor it.
+func TestReceiptNeedsFiveSignatures(t *testing.T) {
+	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
+		s, r, signed := offered()
+		r.first = s.peers[0]
+		if s.say(signed(signers...)); r.saved != (len(signers) >= federation.Quorum) {
+			t.Errorf("signed by %v: saved is %v", signers, r.saved)
+		}
+	}
+}
+
+func TestNothingIsTakenOutOfTurn(t *testing.T) {
+	s, r, signed := offered()
+	if s.say(signed(1, 2, 3, 4, 5)); r.saved {
+		t.Error("a receipt was taken before any offer")
+	}
+	if s.say(&wire.Answer{Round: r.number, Reply: wire.Admitted}); slices.Contains(r.admitted[:], true) {
+		t.Error("an answer was taken before any offer")
+	}
+	r.first = s.peers[0]
+	later := signed(1, 2, 3, 4, 5)
+	later.Round += 2
+	if s.say(later); r.saved {
+		t.Error("a receipt was taken under the number of another round")
+	}
+	s.connect(s.peers[1])
+	if s.step(Arrival{Link: s.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.saved {
+		t.Error("a server was heard before it had greeted")
+	}
+}
+
+func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
+	s, r, _ := offered()
+	for name, m := range map[string]wire.Message{
+		"a round":   &wire.Round{Bytes: []byte("nonsense")},
+		"a receipt": &wire.Receipt{Round: r.number, Bytes: []byte("nonsense")},
+		"a request": &wire.Follow{},
+	} {
+		s, r, _ = offered()
+		link := s.entry
+		r.first = link.peer
+		if s.say(m); link.open() {
+			t.Errorf("%s: the link is still open", name)
+		}
+	}
+}

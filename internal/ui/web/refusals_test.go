@@ -1,0 +1,88 @@
+package web
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+)
+
+func TestAddressesThatNameNothing(t *testing.T) {
+	f := newFixture(t)
+	f.publish("one")
+	f.publish("two")
+	for _, path := range []string{
+		"/api/v1/rounds/01", "/api/v1/rounds/x.bin", "/?before=0", "/?before=01", "/search?q=one&before=x",
+		"/round/0/post/01", "/round/x/post/1", "/tile/0/x", "/tile/0/x009/x223/x372/x036/x854/x775/808.p/1",
+	} {
+		if w := f.get(path); w.Code != http.StatusNotFound {
+			t.Errorf("%s: status %d", path, w.Code)
+		}
+	}
+}
+
+// With every place for a long poll taken, requests that need not wait still get through.
+func TestOnlyRequestsForFutureRoundsWait(t *testing.T) {
+	f := newFixture(t)
+	f.publish("one")
+	s := &site{fed: f.Federation.Federation, source: f.archive} // with no places
+	mux := http.NewServeMux()
+	s.lane(mux, plainError)("GET /{round}", s.apiRound)
+	f.handler = mux
+	for path, want := range map[string]int{
+		"/1?wait=1": http.StatusServiceUnavailable, "/0?wait=1": http.StatusOK, "/1": http.StatusNotFound, "/01?wait=1": http.StatusNotFound,
+	} {
+		if w := f.get(path); w.Code != want {
+			t.Errorf("%s: status %d, want %d", path, w.Code, want)
+		}
+	}
+}
+
+// A failing source returns malformed leaves, or fails after some reads.
+type failing struct {
+	Source
+	reads     *int
+	malformed bool
+}
+
+func (s failing) Leaves(from uint64, count int) ([][]byte, error) {
+	if *s.reads--; s.malformed {
+		return make([][]byte, count), nil
+	} else if *s.reads == -1 {
+		return nil, errors.New("damaged on disk")
+	}
+	return s.Source.Leaves(from, count)
+}
+
+// A page with posts missing would look like a quiet day.
+func TestNoPageIsMadeFromADamagedArchive(t *testing.T) {
+	f := newFixture(t)
+	f.publish("one")
+	for _, test := range []struct {
+		path      string
+		reads     int
+		malformed bool
+	}{{"/", 0, false}, {"/", 1, false}, {"/", 0, true}, {"/feed.atom", 0, false}, {"/search?q=one", 0, false}} {
+		f.handler = Handler(f.Federation.Federation, failing{f.archive, &test.reads, test.malformed})
+		if w := f.get(test.path); w.Code != http.StatusInternalServerError {
+			t.Errorf("%+v: status %d", test, w.Code)
+		}
+	}
+}
+
+func TestEachLimitOnAReadersWorkHoldsAlone(t *testing.T) {
+	f := newFixture(t)
+	for range 3 {
+		f.publish(slices.Repeat([]string{"post"}, 2)...)
+	}
+	s := &site{fed: f.Federation.Federation, source: f.archive}
+	for _, limit := range []reach{
+		{leaves: 9, opened: 1, posts: 9, shown: 9, each: 9},
+		{leaves: 9, opened: 9, posts: 2, shown: 9, each: 9},
+		{leaves: 9, opened: 9, posts: 9, shown: 2, each: 9},
+	} {
+		if cards, _, err := s.timeline(3, limit, everything); err != nil || len(cards) != 1 {
+			t.Errorf("%+v: %d rounds were opened, %v", limit, len(cards), err)
+		}
+	}
+}
