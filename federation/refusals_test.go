@@ -128,11 +128,6 @@ func TestMalformedEnrolments(t *testing.T) {
 	if short.Verify(f.Federation) == nil {
 		t.Error("a newsroom's short key verifies")
 	}
-	short = good
-	short.Client = good.Client[:ed25519.PublicKeySize-1]
-	if short.Verify(f.Federation) == nil {
-		t.Error("a client's short key verifies")
-	}
 }
 
 func TestMalformedAddresses(t *testing.T) {

@@ -1,15 +1,17 @@
 package archive
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -58,15 +60,31 @@ func TestTilesAreNotMadeFromADamagedIndex(t *testing.T) {
 
 func TestEntriesWithAGoodChecksumAndBadContents(t *testing.T) {
 	leaf := make([]byte, record.LeafSize)
-	later := bytes.Clone((&entry{Leaf: leaf}).bytes()[:entrySize-4])
+	later := (&entry{Leaf: leaf}).bytes()[spool.HeaderSize:]
 	later[0]++
 	for name, b := range map[string][]byte{
-		"a later version": binary.BigEndian.AppendUint32(later, crc32.ChecksumIEEE(later)),
-		"a far offset":    (&entry{Leaf: leaf, Offset: 1 << 62}).bytes(),
-		"a long round":    (&entry{Leaf: leaf, Length: record.MaxRound + 1}).bytes(),
+		"a later version":   spool.Plain.Frame(nil, later),
+		"a negative offset": (&entry{Leaf: leaf, Offset: -1}).bytes(),
+		"a far offset":      (&entry{Leaf: leaf, Offset: 1 << 62}).bytes(),
+		"a long round":      (&entry{Leaf: leaf, Length: 2 * record.MaxRound}).bytes(),
 	} {
 		if _, err := parseEntry(b); err == nil {
 			t.Errorf("%s: it parses", name)
 		}
+	}
+}
+
+// Five servers can sign a post that no reader would parse, and the archive could
+// then not be opened again.
+func TestARoundThatCannotBeReadBackIsNotKept(t *testing.T) {
+	a, r := open(t, t.TempDir()), logOf(0).Record("a")
+	r.Posts[0].Text = "\xff"
+	body := fmt.Appendf(nil, "%s\n1\n%s\n", secrets.Origin(), tlog.RecordHash(r.Leaf(secrets.Federation)))
+	var lines [federation.Size][]byte
+	for i := range lines {
+		lines[i], _ = record.Cosign(secrets.Federation, secrets.Key(i+1), body, r.Closed)
+	}
+	if err := a.Append(&record.Round{Record: r, Checkpoint: record.Assemble(body, lines)}); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+		t.Errorf("Append: %v", err)
 	}
 }

@@ -164,6 +164,9 @@ func isMessage(t types.Type, name string) bool {
 
 func (f *finder) fromOutside(fn *function, n ast.Node) bool {
 	for n := range ast.Preorder(n) {
+		if call, ok := n.(*ast.CallExpr); ok && strings.HasPrefix(strings.ToLower(fn.calleeName(call)), "parse") {
+			return true
+		}
 		if id, ok := n.(*ast.Ident); ok && f.outside[fn.info.ObjectOf(id)] {
 			return true
 		}
@@ -178,13 +181,15 @@ func (f *finder) callee(fn *function, call *ast.CallExpr) *function {
 
 var (
 	judging  = regexp.MustCompile(`(?i)^(parse|verify|valid|check|decode|unmarshal|unseal|inflate|atoi|sscan|new.*key$|.*fromproto$)`)
+	counting = regexp.MustCompile(`(?i)\b(quorum|faulty|believed)\b`)
 	checking = regexp.MustCompile(`(?i)^(verify|valid|check)`)
 )
 
 // search finds the checks in one function or function literal.
 func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockStmt) {
-	exposed := f.fromOutside(fn, fn.FuncDecl)
+	handlesInput := f.fromOutside(fn, fn.FuncDecl)
 	branch := func(cond ast.Expr, then, otherwise []ast.Stmt) {
+		exposed := handlesInput || counting.MatchString(fn.source(cond))
 		switch yes, no := fn.ending(signature, then), fn.ending(signature, otherwise); {
 		case yes == withError:
 			f.judges[fn] = f.split(fn, cond, refuses) || f.judges[fn]
@@ -274,12 +279,17 @@ func (f *finder) passedOn(fn *function, e ast.Expr) {
 }
 
 // isGate reports whether a condition lets work be done only after something
-// from outside has been verified, or compared with a bound or a hash.
+// from outside has been verified, or compared with a bound or a hash, or said by
+// enough servers.
 func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 	switch e := ast.Unparen(cond).(type) {
 	case *ast.CallExpr:
-		return checking.MatchString(fn.calleeName(e)) || fn.calleeName(e) == "Equal"
+		name := fn.calleeName(e)
+		return checking.MatchString(name) || counting.MatchString(name) || name == "Equal"
 	case *ast.BinaryExpr:
+		if slices.Contains([]token.Token{token.GTR, token.GEQ, token.EQL}, e.Op) && counting.MatchString(fn.source(e.Y)) {
+			return true
+		}
 		switch e.Op {
 		case token.LAND:
 			return f.isGate(fn, e.X) || f.isGate(fn, e.Y)
@@ -317,7 +327,7 @@ func (fn *function) ending(signature *ast.FuncType, branch []ast.Stmt) ending {
 				return withError
 			}
 		case *ast.AssignStmt:
-			if len(branch) == 1 && len(s.Lhs) == 1 && isError(fn.info.TypeOf(s.Lhs[0])) && fn.makesError(s.Rhs[0]) {
+			if len(branch) == 1 && isError(fn.info.TypeOf(s.Lhs[0])) && fn.makesError(s.Rhs[0]) || reporters.MatchString(fn.source(s.Rhs[0])) {
 				return withError
 			}
 		}

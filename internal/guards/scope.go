@@ -64,5 +64,5 @@ var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|n
 	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.Round|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 
-// reporters are the functions that make an error, or tell someone of one.
-var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?(caught|fail|refuse))$`)
+// reporters are the functions and values that make an error, or tell someone of one.
+var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?(caught|fail|refuse|Lied|.*_REJECT))$`)

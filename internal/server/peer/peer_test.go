@@ -201,3 +201,23 @@ func TestSlowPeerLosesNothingOfAFullRound(t *testing.T) {
 		}
 	}
 }
+
+// Or one peer could take the connections that the other five need.
+func TestAPeerGetsOnlySoManyConnections(t *testing.T) {
+	l := links(t, 2, "")
+	for open, want := range map[int32]bool{maxIncoming - 1: true, maxIncoming: false} {
+		l.peers[0].incoming.Store(open)
+		conn := new(hungUp)
+		if l.serve(t.Context(), 1, conn, nil); conn.heard != want {
+			t.Errorf("with %d open: listened to is %v", open, conn.heard)
+		}
+	}
+}
+
+type hungUp struct {
+	wire.Conn
+	heard bool
+}
+
+func (c *hungUp) Receive(int) (wire.Message, error) { c.heard = true; return nil, net.ErrClosed }
+func (c *hungUp) Close() error                      { return nil }

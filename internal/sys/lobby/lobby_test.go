@@ -71,7 +71,7 @@ func TestSilentStrangersKeepNobodyOut(t *testing.T) {
 func TestTotal(t *testing.T) {
 	dial := start(t, Limits{Strangers: 2, Total: 2, Patience: time.Hour})
 	first, second := dial(), dial()
-	if !answers(first) || !answers(second) || !dropped(dial()) || !answers(first) {
+	if !answers(first) || !answers(second) || answers(dial()) || !dropped(dial()) || !answers(first) {
 		t.Error("want the first two served and the third refused")
 	}
 }

@@ -88,6 +88,7 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*repair.Piece){
 		"a wrong seed":       func(p *repair.Piece) { p.Seeds[len(p.Seeds)-1] ^= 1 },
 		"too few seeds":      func(p *repair.Piece) { p.Seeds = p.Seeds[1:] },
+		"a seed too many":    func(p *repair.Piece) { p.Seeds = append(p.Seeds, p.Seeds[:len(submission.Seed{})]...) },
 		"a wrong fragment":   func(p *repair.Piece) { p.Fragment[0] = field.Add(p.Fragment[0], 1) },
 		"a short fragment":   func(p *repair.Piece) { p.Fragment = p.Fragment[1:] },
 		"another's fragment": func(p *repair.Piece) { _, p.Fragment = d.part(3) },
@@ -97,6 +98,18 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 		if p.Check(d.Scheme, d.Header) == nil {
 			t.Errorf("%s passed", name)
 		}
+	}
+}
+
+// A hostile client can sign a header that names fragments of any length.
+func TestAFragmentMustFitTheRound(t *testing.T) {
+	d := deal()
+	p, larger := d.piece(1, 2), submission.Scheme{Shape: table.ShapeFor(100)}
+	if p.Check(larger, d.Header) == nil {
+		t.Error("a fragment of another size of table passed")
+	}
+	if p.Fragment = nil; p.Check(larger, d.Header) != nil {
+		t.Error("seeds alone did not pass")
 	}
 }
 

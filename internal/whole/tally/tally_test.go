@@ -286,6 +286,8 @@ func FuzzParseSum(f *testing.F) {
 	valid := append([]byte{sumVersion}, noise(scheme.Shape.Words()+scheme.Shape.TagLen()).Bytes()...)
 	f.Add(valid)
 	f.Add(valid[1:])
+	f.Add([]byte{})
+	f.Add(append([]byte{sumVersion + 1}, valid[1:]...))
 	f.Add(append(bytes.Clone(valid[:len(valid)-8]), bytes.Repeat([]byte{0xff}, 8)...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if sum, err := ParseSum(scheme, b); err == nil && (!bytes.Equal(sum.Bytes(), b) || slices.Max(sum.tags) >= field.Q) {

@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+func wantError(t *testing.T, what string, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("%s: got %v, want %q", what, err, want)
+	}
+}
+
+// A source who mistypes the proxy must not be connected without it.
+func TestAMistypedProxyIsRefusedEverywhere(t *testing.T) {
+	fed := federationtest.New(federationtest.Options{})
+	joined := client.Config{Folder: new(client.Memory)}
+	if err := client.Create(joined, fed.Federation, fed.Invite(1)); err != nil {
+		t.Fatal(err)
+	}
+	for _, proxy := range []string{"127.0.0.1:9050", "http://127.0.0.1:9050", "socks5://:9050", "socks5://127.0.0.1", "socks5://a:1/" + strings.Repeat("a", 1024)} {
+		cfg := client.Config{Folder: new(client.Memory), Proxy: proxy, Dial: func(context.Context, string, string) (net.Conn, error) {
+			t.Errorf("%.30s: the client dialled", proxy)
+			return nil, net.ErrClosed
+		}}
+		wantError(t, "Create", client.Create(cfg, fed.Federation, fed.Invite(1)), "the proxy must")
+		wantError(t, "Join", client.Join(t.Context(), cfg, fed.Invite(1).String()), "the proxy must")
+		cfg.Folder = joined.Folder
+		_, err := client.Open(cfg)
+		wantError(t, "Open", err, "the proxy must")
+	}
+}
+
+func TestAnInvitationMustFitTheFederationAndTheFolder(t *testing.T) {
+	fed, other := federationtest.New(federationtest.Options{}), federationtest.New(federationtest.Options{})
+	cfg := client.Config{Folder: new(client.Memory)}
+	wantError(t, "not an invitation", client.Join(t.Context(), cfg, "hello"), "not an invitation")
+	wantError(t, "another's file", client.Create(cfg, other.Federation, fed.Invite(1)), "another federation")
+	if err := client.Create(cfg, fed.Federation, fed.Invite(1)); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, "another's folder", client.Create(cfg, other.Federation, other.Invite(1)), "already holds")
+
+	c := must.Get(client.Open(cfg))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	c.Run(ended)
+	wantError(t, "a second run", c.Run(ended), "twice")
+}
+
+func TestJoinDoesNotReadAnEndlessFile(t *testing.T) {
+	const endless = 100 * federation.MaxFile
+	var sent atomic.Int64
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for err := error(nil); err == nil && sent.Add(1<<20) < endless; {
+			_, err = w.Write(make([]byte, 1<<20))
+		}
+	}))
+	defer web.Close()
+	invitation := federationtest.New(federationtest.Options{}).Invite(1)
+	invitation.URLs = []string{web.URL}
+	if err := client.Join(t.Context(), client.Config{Folder: new(client.Memory)}, invitation.String()); err == nil || sent.Load() >= endless {
+		t.Errorf("after %d bytes: %v", sent.Load(), err)
+	}
+}

@@ -1,0 +1,260 @@
+package order
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// Each input here is right in everything but one thing.
+
+// unknownField is a field of a protocol buffer that readers skip.
+var unknownField = []byte{15 << 3, 1}
+
+// fieldThen returns a field, and what follows it.
+func fieldThen(field, rest []byte) []byte {
+	var b cryptobyte.Builder
+	addField(&b, field)
+	return append(b.BytesOrPanic(), rest...)
+}
+
+// commitWith returns the bytes of the sample's commit after a change.
+func (s sample) commitWith(change func(*cmtproto.Commit)) []byte {
+	var pb cmtproto.Commit
+	pb.Unmarshal(commitBytes(s.block.commit))
+	change(&pb)
+	return must.Get(pb.Marshal())
+}
+
+func unsigned(c *cmtproto.Commit)  { c.Signatures[0].Signature[0] ^= 1 }
+func elsewhere(c *cmtproto.Commit) { c.BlockID.Hash[0] ^= 1 }
+func higher(c *cmtproto.Commit)    { c.Height++ }
+
+func TestMalformedCommits(t *testing.T) {
+	s := newSample(t)
+	for name, b := range map[string][]byte{
+		"six places":      s.commitWith(func(c *cmtproto.Commit) { c.Signatures = c.Signatures[1:] }),
+		"height zero":     s.commitWith(func(c *cmtproto.Commit) { c.Height = 0 }),
+		"a round below 0": s.commitWith(func(c *cmtproto.Commit) { c.Round = -1 }),
+		"a second form":   append(commitBytes(s.block.commit), unknownField...),
+	} {
+		if _, err := parseCommit(b); err == nil {
+			t.Errorf("%s: it parses", name)
+		}
+	}
+	if c, err := parseCommit(nil); c != nil || err != nil {
+		t.Errorf("the commit of height 0 is %v, %v", c, err)
+	}
+}
+
+func TestFalseBlocksAreNotTaken(t *testing.T) {
+	s := newSample(t)
+	commit, block := commitBytes(s.block.commit), must.Get(must.Get(s.block.block.ToProto()).Marshal())
+	// named returns a block with a commit that names its bytes, but is not signed for them.
+	named := func(hash, block []byte) []byte {
+		parts := types.NewPartSetFromData(block, types.BlockPartSizeBytes).Header()
+		return fieldThen(s.commitWith(func(c *cmtproto.Commit) { c.BlockID.Hash, c.BlockID.PartSetHeader = hash, parts.ToProto() }), block)
+	}
+	c := s.log.chain
+	huge := types.MakeBlock(1, []types.Tx{make([]byte, maxBlock)}, &types.Commit{}, nil)
+	huge.Header = s.block.block.Header
+	huge.DataHash = huge.Data.Hash()
+	for name, b := range map[string][]byte{
+		"no commit":        fieldThen(nil, block),
+		"no block":         fieldThen(commit, nil),
+		"another's height": fieldThen(s.commitWith(higher), block),
+		"another's hash":   fieldThen(s.commitWith(elsewhere), block),
+		"a second form":    named(s.block.block.Hash(), slices.Concat(block, unknownField)),
+		"too large":        named(huge.Hash(), must.Get(must.Get(huge.ToProto()).Marshal())),
+	} {
+		if _, err := parseDecided(b); err == nil {
+			t.Errorf("%s: it parses", name)
+		}
+	}
+
+	good := fieldThen(s.block.bytes(), nil)
+	must.Get(c.verifyBlocks(good, 0))
+	if _, err := c.verifyBlocks(good, 1); err == nil {
+		t.Error("a block of another height was taken")
+	}
+	for name, change := range map[string]func(*cmtproto.Commit){
+		"a false signature": unsigned,
+		"a false address":   func(c *cmtproto.Commit) { c.Signatures[0].ValidatorAddress[0] ^= 1 },
+	} {
+		if _, err := c.verifyBlocks(fieldThen(fieldThen(s.commitWith(change), block), nil), 0); err == nil {
+			t.Errorf("%s: the block was taken", name)
+		}
+	}
+}
+
+// Five servers have signed these, so the log has forked, or this server's folder is another's.
+func TestABlockMustFollowOurs(t *testing.T) {
+	s := newSample(t)
+	for name, change := range map[string]func(*chain){
+		"a gap":          func(c *chain) { c.state.LastBlockHeight = -1 },
+		"another parent": func(c *chain) { c.state.LastBlockID = s.block.commit.BlockID },
+	} {
+		l := sampleLog(t, t.TempDir())
+		change(l.chain)
+		if err := l.adopt(&missed{blocks: []*decided{s.block}}); err == nil || !strings.Contains(err.Error(), "does not follow") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestFalseSnapshotsAreNotTaken(t *testing.T) {
+	s := newSample(t)
+	body, commit := s.snapshot.body(), commitBytes(s.block.commit)
+	fetch := func(body, commit []byte, size int) error {
+		s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return fieldThen(commit, body), nil }
+		_, err := s.log.fetchSnapshot(t.Context(), 1, offer{height: 1, size: uint32(size), hash: sha256.Sum256(body)})
+		return err
+	}
+	if err := fetch(body, commit, len(body)); err != nil {
+		t.Fatal(err)
+	}
+	if fetch(body, commit, len(body)-1) == nil {
+		t.Error("a snapshot longer than its offer was taken")
+	}
+	for name, change := range map[string]func(*cmtproto.Commit){"unsigned": unsigned, "of another block": elsewhere, "of another height": higher} {
+		if fetch(body, s.commitWith(change), len(body)) == nil {
+			t.Errorf("a snapshot was taken with a commit that is %s", name)
+		}
+	}
+
+	withState := func(change func(*cmtstate.State), more ...byte) []byte {
+		pb := must.Get(s.snapshot.state.ToProto())
+		change(pb)
+		return append([]byte{version}, fieldThen(append(must.Get(pb.Marshal()), more...), nil)...)
+	}
+	for name, test := range map[string]struct{ body, commit []byte }{
+		"a later version":     {append([]byte{version + 1}, body[1:]...), commit},
+		"a second form":       {withState(func(*cmtstate.State) {}, unknownField...), commit},
+		"no validators":       {withState(func(s *cmtstate.State) { s.Validators = nil }), commit},
+		"no block's rules":    {withState(func(s *cmtstate.State) { s.ConsensusParams.Block = nil }), commit},
+		"no evidence's rules": {withState(func(s *cmtstate.State) { s.ConsensusParams.Evidence = nil }), commit},
+		"no keys' rules":      {withState(func(s *cmtstate.State) { s.ConsensusParams.Validator = nil }), commit},
+		"no version's rules":  {withState(func(s *cmtstate.State) { s.ConsensusParams.Version = nil }), commit},
+		"no commit":           {body, nil},
+		"another's commit":    {body, s.commitWith(elsewhere)},
+		"junk at height zero": {(&snapshot{state: sampleLog(t, t.TempDir()).chain.state}).body(), []byte("junk")},
+	} {
+		if _, err := parseSnapshot(test.body, test.commit); err == nil {
+			t.Errorf("%s: it parses", name)
+		}
+	}
+}
+
+func TestMalformedRequestsAndReports(t *testing.T) {
+	s, good := newSample(t), request{}.bytes()
+	for name, b := range map[string][]byte{
+		"only a version":  good[:1],
+		"a later version": append([]byte{version + 1}, good[1:]...),
+		"an unknown kind": request{kind: askSnapshot + 1}.bytes(),
+		"a huge height":   request{height: 1 << 62}.bytes(),
+		"a byte more":     append(slices.Clone(good), 0),
+	} {
+		if _, err := s.log.Answer(1, b); err == nil {
+			t.Errorf("%s: the request was answered", name)
+		}
+	}
+	if _, err := sampleLog(t, t.TempDir()).Answer(1, good); err == nil {
+		t.Error("a server reported height 0 before it had read its disk")
+	}
+
+	var many report
+	for height := range int64(keptSegments + 1) {
+		many.offers = append(many.offers, offer{height: height})
+	}
+	for name, b := range map[string][]byte{
+		"nothing":         {},
+		"voting twice":    append([]byte{2}, new(report).bytes()[1:]...),
+		"an offer twice":  (&report{offers: []offer{{height: 1}, {height: 1}}}).bytes(),
+		"too many offers": many.bytes(),
+	} {
+		if _, err := parseReport(b); err == nil {
+			t.Errorf("%s: the report parses", name)
+		}
+	}
+}
+
+func TestMalformedFrames(t *testing.T) {
+	if _, _, err := readFrame(bytes.NewReader(newFrame(pingChannel, make([]byte, maxPayload+1)))); err == nil {
+		t.Error("a frame that is too large was read")
+	}
+	s := newSample(t)
+	e := must.Get(s.log.startEngine(t.Context()))
+	defer e.stop()
+	l := newLink(e.network, 1, nil) // the engine does not know it, and panics at any message
+	defer l.close()
+	for name, test := range map[string]struct {
+		frame []byte
+		want  string
+	}{
+		"an entry without a height": {newFrame(entryChannel, []byte("short")), errMalformed.Error()},
+		"an entry too large":        {entryFrame(1, make([]byte, MaxEntry+1)), errMalformed.Error()},
+		"a vote and then junk":      {append(s.voteFrame(), 0xff), "EOF"},
+		"a panic":                   {s.voteFrame(), "bad consensus message"},
+	} {
+		if err := l.receive(test.frame[0], test.frame[4:]); err == nil || !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestProposalsBeyondTheLimitsAreRejected(t *testing.T) {
+	for name, r := range map[string]*abci.RequestProcessProposal{
+		"too many entries":       {Height: 2, Txs: make([][]byte, MaxEntries+1)},
+		"an entry too large":     {Height: 2, Txs: [][]byte{make([]byte, MaxEntry+1)}},
+		"an entry with no clock": {Height: 1, Txs: [][]byte{{1}}},
+	} {
+		if must.Get(application{}.ProcessProposal(t.Context(), r)).IsAccepted() {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestImpossibleConfigurations(t *testing.T) {
+	for name, spoil := range map[string]func(*Config){
+		"server 0":         func(c *Config) { c.Self = 0 },
+		"server 8":         func(c *Config) { c.Self = 8 },
+		"no key":           func(c *Config) { c.Key = nil },
+		"a peer's no key":  func(c *Config) { c.Peers[0].Key = nil },
+		"two with one key": func(c *Config) { c.Peers[0].Key = c.Peers[1].Key },
+	} {
+		cfg := sampleLog(t, t.TempDir()).cfg
+		spoil(&cfg)
+		if _, err := New(cfg, nil); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+// A liar could otherwise make a server believe that it is behind, and stop voting.
+func TestAReportedHeightMustBeProved(t *testing.T) {
+	s := newSample(t)
+	for name, answer := range map[string][]byte{
+		"true":      append([]byte{1}, fieldThen(commitBytes(s.block.commit), nil)...),
+		"unsigned":  append([]byte{1}, fieldThen(s.commitWith(unsigned), nil)...),
+		"malformed": {2},
+	} {
+		l := sampleLog(t, t.TempDir())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		l.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { cancel(); return answer, nil }
+		if l.poll(ctx, 1); l.reports[0].at.IsZero() == (name == "true") {
+			t.Errorf("%s: the report is %+v", name, l.reports[0])
+		}
+	}
+}

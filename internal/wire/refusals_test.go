@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"bytes"
+	"compress/flate"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"math/big"
+	"net"
+	"runtime"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+func TestUnknownKindIsRefused(t *testing.T) {
+	if m, err := Read(bytes.NewReader([]byte{0xff}), Small); err == nil {
+		t.Errorf("got %v", m)
+	}
+}
+
+// The clients' port lets in any key, but it must be one Ed25519 key.
+func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
+	_, serverKey := newKey()
+	_, clientKey := newKey()
+	door := must.Get(NewAcceptor(serverKey, func(ed25519.PublicKey) bool { return true }))
+	one := must.Get(PinnedTLS(clientKey, protocol, nil)).Certificates[0]
+	two := tls.Certificate{Certificate: [][]byte{one.Certificate[0], one.Certificate[0]}, PrivateKey: clientKey}
+	other, template := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &x509.Certificate{SerialNumber: big.NewInt(1)}
+	ecdsa := tls.Certificate{Certificate: [][]byte{must.Get(x509.CreateCertificate(rand.Reader, template, template, other.Public(), other))}, PrivateKey: other}
+
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	for name, certificate := range map[string]tls.Certificate{"one": one, "two": two, "ECDSA": ecdsa} {
+		config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{protocol}, InsecureSkipVerify: true}
+		client := tls.Client(must.Get(net.Dial("tcp", listener.Addr().String())), config)
+		go client.Handshake()
+		conn, _, err := door.Accept(t.Context(), must.Get(listener.Accept()))
+		if (err == nil) != (name == "one") {
+			t.Errorf("%s: %v", name, err)
+		}
+		if client.Close(); err == nil {
+			conn.Close()
+		}
+	}
+}
+
+func TestABombIsNotInflated(t *testing.T) {
+	var bomb bytes.Buffer
+	w := must.Get(flate.NewWriter(&bomb, flate.DefaultCompression))
+	w.Write(make([]byte, 32<<20))
+	w.Close()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := inflate(bomb.Bytes(), nil, 1<<10)
+	if runtime.ReadMemStats(&after); err == nil || after.TotalAlloc-before.TotalAlloc > 16<<20 {
+		t.Errorf("%d bytes were allocated: %v", after.TotalAlloc-before.TotalAlloc, err)
+	}
+}
