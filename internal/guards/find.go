@@ -218,6 +218,12 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 				next[n] = block.List
 			}
 			then := n.Body.List
+			if len(then) == 1 {
+				// One of several steps whose errors meet at a later if.
+				if s, ok := then[0].(*ast.AssignStmt); ok && len(s.Rhs) == 1 {
+					f.passedOn(fn, s.Rhs[0])
+				}
+			}
 			if last := len(then) - 1; last >= 0 && fn.ending(signature, next[n]) == withError {
 				// Success may lie inside several ifs, with one error after them all.
 				if inner, ok := then[last].(*ast.IfStmt); ok && fn.ending(signature, inner.Body.List) != withError {
@@ -263,7 +269,7 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 	})
 }
 
-// passedOn adds a call such as x.Verify(), whose error is returned without an if.
+// passedOn adds a call such as x.Verify(), whose error has no if of its own.
 func (f *finder) passedOn(fn *function, e ast.Expr) {
 	call, ok := e.(*ast.CallExpr)
 	if !ok || !isError(fn.info.TypeOf(e)) {
