@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 func wantError(t *testing.T, what string, err error, want string) {
@@ -72,5 +75,29 @@ func TestJoinDoesNotReadAnEndlessFile(t *testing.T) {
 	invitation.URLs = []string{web.URL}
 	if err := client.Join(t.Context(), client.Config{Folder: new(client.Memory)}, invitation.String()); err == nil || sent.Load() >= endless {
 		t.Errorf("after %d bytes: %v", sent.Load(), err)
+	}
+}
+
+// Two liars could otherwise give a client a false number, or talk it out of joining.
+func TestJoinBelievesThreeServersAndNotTwo(t *testing.T) {
+	fed := publishing(t, func(fed *federationtest.Federation, _ int) []byte { return fed.Marshal() })
+	for answering, want := range map[int]string{2: "too few servers", 3: "already been used"} {
+		cfg := client.Config{Folder: new(client.Memory), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			n := 1 + slices.IndexFunc(fed.Servers[:], func(s federation.Server) bool { return s.ClientAddress == address })
+			if n == 0 {
+				return new(net.Dialer).DialContext(ctx, network, address)
+			} else if n > answering {
+				return nil, net.ErrClosed
+			}
+			ours, theirs := net.Pipe()
+			door := must.Get(wire.NewAcceptor(fed.Key(n).Identity, func(ed25519.PublicKey) bool { return true }))
+			go func() {
+				if conn, _, err := door.Accept(ctx, theirs); err == nil {
+					conn.Send(&wire.Refusal{Reason: wire.Used})
+				}
+			}()
+			return ours, nil
+		}}
+		wantError(t, "Join", client.Join(t.Context(), cfg, fed.Invite(1).String()), want)
 	}
 }

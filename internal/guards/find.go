@@ -221,7 +221,9 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			if len(then) == 1 {
 				// One of several steps whose errors meet at a later if.
 				if s, ok := then[0].(*ast.AssignStmt); ok && len(s.Rhs) == 1 {
-					f.passedOn(fn, s.Rhs[0])
+					if call := f.judgement(fn, s.Rhs[0]); call != nil && isError(fn.info.TypeOf(call)) {
+						f.add(fn, call, fails, fn.source(call.Fun)+" fails")
+					}
 				}
 			}
 			if last := len(then) - 1; last >= 0 && fn.ending(signature, next[n]) == withError {
@@ -269,7 +271,7 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 	})
 }
 
-// passedOn adds a call such as x.Verify(), whose error has no if of its own.
+// passedOn adds a call such as x.Verify(), whose error is returned without an if.
 func (f *finder) passedOn(fn *function, e ast.Expr) {
 	call, ok := e.(*ast.CallExpr)
 	if !ok || !isError(fn.info.TypeOf(e)) {

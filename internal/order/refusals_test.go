@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // Each input here is right in everything but one thing.
@@ -88,6 +91,12 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 	must.Get(c.verifyBlocks(good, 0))
 	if _, err := c.verifyBlocks(good, 1); err == nil {
 		t.Error("a block of another height was taken")
+	}
+	liar := 0
+	s.log.cfg.Lied = func(peer int) { liar = peer }
+	s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return good[:len(good)-1], nil }
+	if _, err := s.log.fetchBlocks(t.Context(), 3, 0, time.Minute); err == nil || liar != 3 {
+		t.Errorf("for blocks that are cut short, server %d is named: %v", liar, err)
 	}
 	for name, change := range map[string]func(*cmtproto.Commit){
 		"a false signature": unsigned,
@@ -212,6 +221,32 @@ func TestMalformedFrames(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+	s.vote.Type, s.vote.ValidatorIndex = cmtproto.PrevoteType, e.network.index
+	if err := l.receive(s.voteFrame()[0], s.voteFrame()[4:]); err != nil {
+		t.Errorf("the server's own prevote came back, and reached the engine: %v", err)
+	}
+
+	config := must.Get(wire.PinnedTLS(testKey(1), "test", func(tls.ConnectionState) bool { return true }))
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	l.conn = tls.Server(ours, config)
+	go func() {
+		defer theirs.Close()
+		tls.Client(theirs, config).Write(newFrame(entryChannel))
+	}()
+	if err := l.read(); err != errMalformed {
+		t.Errorf("a link with a malformed frame ended with %v", err)
+	}
+}
+
+func TestTheNewestSnapshotThatThreeOfferIsTaken(t *testing.T) {
+	var reports []heard
+	for peer := 1; peer <= 6; peer++ {
+		reports = append(reports, heard{peer: peer, report: report{offers: []offer{{height: 400 - 200*int64(peer/4)}}}})
+	}
+	if best, _ := vouched(reports); best.height != 400 {
+		t.Errorf("got the one at height %d", best.height)
+	}
 }
 
 func TestProposalsBeyondTheLimitsAreRejected(t *testing.T) {
@@ -256,5 +291,15 @@ func TestAReportedHeightMustBeProved(t *testing.T) {
 		if l.poll(ctx, 1); l.reports[0].at.IsZero() == (name == "true") {
 			t.Errorf("%s: the report is %+v", name, l.reports[0])
 		}
+	}
+}
+
+func TestAnEntryIsQueuedOnceAndOnlyIfItFits(t *testing.T) {
+	l := sampleLog(t, t.TempDir())
+	for _, size := range []int{1, 1, MaxEntry + 1} {
+		l.Submit(make([]byte, size))
+	}
+	if queued := l.pool.sources[l.cfg.Self-1].unchecked.entries; len(queued) != 1 {
+		t.Errorf("%d entries were queued", len(queued))
 	}
 }

@@ -98,3 +98,9 @@ func TestAFloodPushesOutOnlyItsOwn(t *testing.T) {
 		t.Error("a flood from one address pushed out a newcomer from another")
 	}
 }
+
+func TestARoomFullOfKnownPartiesLetsNobodyIn(t *testing.T) {
+	if full := (room{limits: Limits{Strangers: 1, Total: 1}, total: 1}); full.enter(new(stranger)) {
+		t.Error("a stranger got in")
+	}
+}

@@ -13,12 +13,13 @@ func TestAddressesThatNameNothing(t *testing.T) {
 	f.publish("two")
 	for _, path := range []string{
 		"/api/v1/rounds/01", "/api/v1/rounds/x.bin", "/?before=0", "/?before=01", "/search?q=one&before=x",
-		"/round/0/post/01", "/round/x/post/1", "/tile/0/x018/x446/x744/x073/x709/x551/615.p/1", "/tile/0/x", "/tile/0/x009/x223/x372/x036/x854/x775/808.p/1",
+		"/round/0/post/01", "/round/x/post/1", "/tile/0/x", "/tile/0/x009/x223/x372/x036/x854/x775/808.p/1",
 	} {
 		if w := f.get(path); w.Code != http.StatusNotFound {
 			t.Errorf("%s: status %d", path, w.Code)
 		}
 	}
+	f.wants("/round/2/post/1", "not been published")
 }
 
 // With every place for a long poll taken, requests that need not wait still get through.
