@@ -5,7 +5,11 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
 )
+
+func (f *fixture) current() *federation.Federation { return f.Federation.Federation }
 
 func TestAddressesThatNameNothing(t *testing.T) {
 	f := newFixture(t)
@@ -26,7 +30,7 @@ func TestAddressesThatNameNothing(t *testing.T) {
 func TestOnlyRequestsForFutureRoundsWait(t *testing.T) {
 	f := newFixture(t)
 	f.publish("one")
-	s := &site{fed: f.Federation.Federation, source: f.archive} // with no places
+	s := &site{fed: f.current, source: f.archive} // with no places
 	mux := http.NewServeMux()
 	s.lane(mux, plainError)("GET /{round}", s.apiRound)
 	f.handler = mux
@@ -64,7 +68,7 @@ func TestNoPageIsMadeFromADamagedArchive(t *testing.T) {
 		reads     int
 		malformed bool
 	}{{"/", 0, false}, {"/", 1, false}, {"/", 0, true}, {"/feed.atom", 0, false}, {"/search?q=one", 0, false}} {
-		f.handler = Handler(f.Federation.Federation, failing{f.archive, &test.reads, test.malformed})
+		f.handler = Handler(f.current, failing{f.archive, &test.reads, test.malformed})
 		if w := f.get(test.path); w.Code != http.StatusInternalServerError {
 			t.Errorf("%+v: status %d", test, w.Code)
 		}
@@ -76,7 +80,7 @@ func TestEachLimitOnAReadersWorkHoldsAlone(t *testing.T) {
 	for range 3 {
 		f.publish(slices.Repeat([]string{"post"}, 2)...)
 	}
-	s := &site{fed: f.Federation.Federation, source: f.archive}
+	s := &site{fed: f.current, source: f.archive}
 	for _, limit := range []reach{
 		{leaves: 9, opened: 1, posts: 9, shown: 9, each: 9},
 		{leaves: 9, opened: 9, posts: 2, shown: 9, each: 9},
