@@ -218,14 +218,7 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 				next[n] = block.List
 			}
 			then := n.Body.List
-			if len(then) == 1 {
-				// One of several steps whose errors meet at a later if.
-				if s, ok := then[0].(*ast.AssignStmt); ok && len(s.Rhs) == 1 {
-					if call := f.judgement(fn, s.Rhs[0]); call != nil && isError(fn.info.TypeOf(call)) {
-						f.add(fn, call, fails, fn.source(call.Fun)+" fails")
-					}
-				}
-			}
+			f.step(fn, then)
 			if last := len(then) - 1; last >= 0 && fn.ending(signature, next[n]) == withError {
 				// Success may lie inside several ifs, with one error after them all.
 				if inner, ok := then[last].(*ast.IfStmt); ok && fn.ending(signature, inner.Body.List) != withError {
@@ -241,6 +234,8 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 					}
 				}
 			}
+		case *ast.CaseClause:
+			f.step(fn, n.Body)
 		case *ast.ReturnStmt:
 			if len(n.Results) > 0 {
 				f.passedOn(fn, n.Results[len(n.Results)-1])
@@ -283,6 +278,18 @@ func (f *finder) passedOn(fn *function, e ast.Expr) {
 	if checking.MatchString(fn.calleeName(call)) {
 		f.add(fn, e, fails, fn.source(call.Fun)+" fails")
 		f.judges[fn] = true
+	}
+}
+
+// step adds a call that ends a branch, and leaves its error for an if further on.
+func (f *finder) step(fn *function, branch []ast.Stmt) {
+	if len(branch) == 0 {
+		return
+	}
+	if s, ok := branch[len(branch)-1].(*ast.AssignStmt); ok {
+		if call := f.judgement(fn, s.Rhs[len(s.Rhs)-1]); call != nil && isError(fn.info.TypeOf(call)) {
+			f.add(fn, call, fails, fn.source(call.Fun)+" fails")
+		}
 	}
 }
 

@@ -33,6 +33,7 @@ var scopes = []scope{
 	{dir: "internal/sys/lobby"},
 	{dir: "internal/ui/page"},
 	{dir: "internal/ui/web"},
+	{dir: "internal/update"},
 	{dir: "internal/whole/..."},
 	{dir: "internal/wire"},
 }
@@ -50,7 +51,6 @@ var leftOut = map[string]string{
 	"internal/guards/...":       "for tests",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
 	"internal/server/keyring":   "it reads the server's own disk",
-	"internal/server/spool":     "it reads the server's own disk",
 	"internal/simulation":       "for tests",
 	"internal/sys/...":          "the rest take no input from outside",
 	"internal/ui/browsertest":   "for tests",
@@ -61,7 +61,7 @@ var leftOut = map[string]string{
 // outsideTypes are what arrives from others, besides the messages of package
 // wire and the entries of the ledger.
 var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.Message|internal/ledger\.Signed|` +
-	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.Round|federation\.(Enrolment|Invitation)|` +
+	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 
 // reporters are the functions and values that make an error, or tell someone of one.

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"compress/flate"
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/elliptic"
@@ -11,7 +10,6 @@ import (
 	"crypto/x509"
 	"math/big"
 	"net"
-	"runtime"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -46,18 +44,5 @@ func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 		if client.Close(); err == nil {
 			conn.Close()
 		}
-	}
-}
-
-func TestABombIsNotInflated(t *testing.T) {
-	var bomb bytes.Buffer
-	w := must.Get(flate.NewWriter(&bomb, flate.DefaultCompression))
-	w.Write(make([]byte, 32<<20))
-	w.Close()
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := inflate(bomb.Bytes(), nil, 1<<10)
-	if runtime.ReadMemStats(&after); err == nil || after.TotalAlloc-before.TotalAlloc > 16<<20 {
-		t.Errorf("%d bytes were allocated: %v", after.TotalAlloc-before.TotalAlloc, err)
 	}
 }

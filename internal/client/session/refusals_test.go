@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func TestRecordNeedsFiveCosignatures(t *testing.T) {
 	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		s := start()
 		want := s.want
-		s.say(&wire.Round{Bytes: s.log.Sign(s.log.Record(), signers...).Bytes()})
+		s.say(update.NewSource(s.fed, s.log.Sign(s.log.Record(), signers...), false).Message(nil, wire.Posts))
 		if believed := s.want > want; believed != (len(signers) >= federation.Quorum) {
 			t.Errorf("signed by %v: believed is %v", signers, believed)
 		}
@@ -74,7 +75,7 @@ func TestNothingIsTakenOutOfTurn(t *testing.T) {
 func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
 	s, r, _ := offered()
 	for name, m := range map[string]wire.Message{
-		"a round":   &wire.Round{Bytes: []byte("nonsense")},
+		"a round":   &wire.Update{Round: r.number, Brief: []byte("nonsense"), Detail: wire.Posts},
 		"a receipt": &wire.Receipt{Round: r.number, Bytes: []byte("nonsense")},
 		"a request": &wire.Follow{},
 	} {
