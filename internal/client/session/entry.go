@@ -80,7 +80,12 @@ func (s *Session) blame(p *peer, trouble error) {
 	longest := min(s.prompt<<min(p.failures, 10), 2*s.period)
 	wait := s.between(longest/2, longest)
 	if s.entry == nil && trouble == ErrUnreachable {
-		wait = min(wait, s.offlineWait())
+		// All such back-offs end together, so that the client tries its first choice
+		// first. Otherwise it would shake hands with one server after another.
+		if !s.redial.After(s.now) {
+			s.redial = s.now.Add(min(wait, s.offlineWait()))
+		}
+		wait = s.redial.Sub(s.now)
 	}
 	p.trouble, p.since, p.retry = trouble, s.now, s.now.Add(wait)
 	p.failures++
@@ -120,7 +125,7 @@ func (s *Session) judgeEntry(from *Link, r *record.Record) {
 	if s.fit(from) {
 		from.peer.failures = 0
 	}
-	if own := s.round(r.Number); own != nil && own.awaitsReceipt() && r.Outcome == record.Published {
+	if own := s.round(r.Number); own != nil && own.awaitsReceipt() && r.Outcome == record.Published && !s.wasOffline(own) {
 		s.shun(own.first)
 	}
 	if l := s.entry; l != nil && l != from {
@@ -128,4 +133,16 @@ func (s *Session) judgeEntry(from *Link, r *record.Record) {
 			s.shun(l.peer)
 		}
 	}
+}
+
+// wasOffline reports whether the client has failed to reach five servers since a
+// round's moment. Two liars cannot bring that about, so the fault was its own.
+func (s *Session) wasOffline(r *round) bool {
+	failed := 0
+	for _, p := range s.peers {
+		if p.trouble == ErrUnreachable && !p.since.Before(s.local(r.moment)) {
+			failed++
+		}
+	}
+	return failed >= federation.Quorum
 }

@@ -102,8 +102,9 @@ type Session struct {
 	clock
 	timing
 
-	peers []*peer // all seven, in this client's order of preference
-	entry *Link
+	peers  []*peer // all seven, in this client's order of preference
+	entry  *Link
+	redial time.Time // when a client without an entry next tries the servers that it could not reach
 
 	want      uint64        // the next record
 	last      *record.Brief // of the one before it, unless the client has only just started
