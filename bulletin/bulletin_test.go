@@ -1,12 +1,14 @@
 package bulletin_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -252,6 +254,37 @@ func TestFollowStopsAtAFork(t *testing.T) {
 			if err == nil && r.Number > 0 {
 				t.Fatal("followed a fork")
 			}
+		}
+	})
+}
+
+// slowBody gives 64 KiB a second, until its request is cancelled.
+type slowBody struct {
+	io.ReadCloser
+	ctx context.Context
+}
+
+func (b slowBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p[:min(len(p), 64<<10)])
+	time.Sleep(time.Duration(n) * time.Second / (64 << 10))
+	return n, cmp.Or(b.ctx.Err(), err)
+}
+
+// No reader can pass over a round, so a large one must get through a slow line.
+func TestALargeRoundMayTakeMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 10)
+		w.log.Publish(slices.Repeat([]string{strings.Repeat("x", record.MaxText)}, 30_000)...)
+		w.publish()
+		w.bad = map[int]behaviour{1: func(w *world, r *http.Request) (*http.Response, error) {
+			reply := httptest.NewRecorder()
+			w.honest.ServeHTTP(reply, r)
+			response := reply.Result()
+			response.Body = slowBody{response.Body, r.Context()}
+			return response, nil
+		}}
+		if _, err := w.reader(1).Round(t.Context(), 10); err != nil {
+			t.Error(err)
 		}
 	})
 }

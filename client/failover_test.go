@@ -56,7 +56,7 @@ func TestTwoBadServersCostNoRound(t *testing.T) {
 	for seed := range seeds() {
 		bad := favourites(t, seed)
 		for name, fault := range faults {
-			simulate(t, period, seed, func(w *world) {
+			simulateBoth(t, period, seed, func(w *world) {
 				w.run()
 				w.until(3, 0.05)
 				w.set(fault, bad...)
@@ -86,7 +86,7 @@ func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 		"then says admitted": {swallows, {withhold: true, dawdle: justInTime, reply: new(wire.Admitted)}},
 		"both read slowly":   {{withhold: true, slowRead: 400 * time.Millisecond}, {withhold: true, slowRead: 400 * time.Millisecond}},
 	} {
-		simulate(t, period, 0, func(w *world) {
+		simulateBoth(t, period, 0, func(w *world) {
 			w.run()
 			w.until(3, 0.05)
 			w.set(pair[0], bad[0])
@@ -159,7 +159,7 @@ func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
 	for seed := range seeds() {
 		bad := favourites(t, seed)
 		for name, fault := range faults {
-			simulate(t, 5*time.Second, seed, func(w *world) {
+			simulateBoth(t, 5*time.Second, seed, func(w *world) {
 				w.run()
 				w.until(3, 0.05)
 				w.set(fault, bad...)
@@ -255,7 +255,7 @@ func TestTrapOneSlowBlockCausesNoSecondUpload(t *testing.T) {
 func TestTrapAStallDoesNotHerdClientsToLiars(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds() {
-		simulate(t, period, seed, func(w *world) {
+		simulateBoth(t, period, seed, func(w *world) {
 			w.run()
 			w.until(3, 0.7)
 			home := w.client.Status().Entry
@@ -460,7 +460,7 @@ func TestLiarsCannotTurnAMomentsBacklogIntoAMissedRound(t *testing.T) {
 	for seed := range 5 * seeds() {
 		bad := favourites(t, seed)
 		honest := allBut(bad)
-		simulate(t, period, seed, func(w *world) {
+		simulateBoth(t, period, seed, func(w *world) {
 			w.run()
 			w.until(3, 0.05)
 			w.set(manner{cuts: true}, bad[0])

@@ -267,7 +267,7 @@ func TestAClientThatDoesNotReadIsSentLittle(t *testing.T) {
 		}
 		w.until(10+rounds, 0.2)
 		received := (w.client.Status().Received - before.Received) / rounds
-		if t.Logf("%d bytes a round, and %d handshakes for %d dropouts", received, w.handshakes-handshakes, rounds/10); received > 2900 {
+		if t.Logf("%d bytes a round, and %d handshakes for %d dropouts", received, w.handshakes-handshakes, rounds/10); received > 2900 || w.handshakes-handshakes > rounds/10 {
 			t.Error("that is too many")
 		}
 	})

@@ -110,6 +110,16 @@ func simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) 
 	whole.simulate(t, period, seed, test)
 }
 
+// simulateBoth runs it with each kind of table.
+func simulateBoth(t *testing.T, period time.Duration, seed byte, test func(*world)) {
+	for _, s := range []setting{whole, factored} {
+		before := t.Failed()
+		if s.simulate(t, period, seed, test); t.Failed() && !before {
+			t.Logf("that was with %s tables", s.tables)
+		}
+	}
+}
+
 // simulate runs a test in a new world. The seed fixes the client's schedule.
 func (s setting) simulate(t *testing.T, period time.Duration, seed byte, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {

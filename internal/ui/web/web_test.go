@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -224,6 +225,15 @@ func TestLongPoll(t *testing.T) {
 		f.publish()
 		polls.Wait()
 	})
+}
+
+// As JSON, a round of 70,000 posts of control characters is over the limit alone.
+func TestAReplyOverTheLimitOnMemoryIsStillSent(t *testing.T) {
+	w := httptest.NewRecorder()
+	w.Body = nil // discards
+	if err := send(w, httptest.NewRequest("GET", "/", nil), reply{binaryType, forever, make([]byte, maxSending+1)}, new(atomic.Int64)); err != nil {
+		t.Error(err)
+	}
 }
 
 // stuck is a reader that stops taking bytes.
