@@ -48,8 +48,8 @@ type engine struct {
 	events  *types.EventBus
 	network *network
 
-	endRound func(height int64, round int32) // cuts short the wait after precommits
-	named    [servers]atomic.Int64           // the last height at which each was seen to sign twice
+	hasten func(timeout)         // the ticker's
+	named  [servers]atomic.Int64 // the last height at which each was seen to sign twice
 }
 
 func (l *Log) startEngine(ctx context.Context) (*engine, error) {
@@ -67,7 +67,7 @@ func (l *Log) startEngine(ctx context.Context) (*engine, error) {
 	e.reactor = consensus.NewReactor(e.state, false)
 	e.network = newNetwork(e.ctx, l.cfg, l.chain, l.pool, e.reactor, e.compare)
 	ticker := newTicker(consensus.TimeoutTicker.ScheduleTimeout, e.proposerAbsent, e.settle)
-	e.endRound = ticker.endRound
+	e.hasten = ticker.hasten
 	e.state.SetTimeoutTicker(ticker)
 	e.state.SetPrivValidator(&signer{engine: e, key: l.cfg.Key, now: l.cfg.Now, last: signed})
 	e.state.SetLogger(logger)
@@ -127,6 +127,12 @@ func (e *engine) refuseTwin() {
 	}
 }
 
+// The two messages of the engine that we act on. See upgrade_test.go.
+const (
+	saysAssembled = "received complete proposal block"
+	saysPanicked  = "CONSENSUS FAILURE!!!"
+)
+
 // engineLogger passes the engine's complaints to slog. Nearly all are about a
 // peer's message, which a hostile peer could repeat without end, so they are
 // debug output. It is also the only way that the engine tells of a failed write
@@ -142,7 +148,7 @@ func (engineLogger) Debug(string, ...any)        {}
 func (l engineLogger) With(...any) cmtlog.Logger { return l }
 
 func (l engineLogger) Info(msg string, _ ...any) {
-	if msg == "received complete proposal block" {
+	if msg == saysAssembled {
 		l.assembled()
 	}
 }
@@ -159,7 +165,7 @@ func (l engineLogger) Error(msg string, pairs ...any) {
 	err, _ := cause.(error)
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
 		l.fail(diskError(pathErr))
-	} else if msg == "CONSENSUS FAILURE!!!" {
+	} else if msg == saysPanicked {
 		l.fail(fmt.Errorf("consensus failed: %.300v", cause))
 	} else if !errors.Is(err, errRefused) {
 		l.logger.Debug("consensus: "+msg, "err", cause)

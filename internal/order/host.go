@@ -16,7 +16,7 @@ import (
 // This file answers the interfaces through which CometBFT reaches an
 // application and its stores. They are wide, and consensus uses little of them:
 // each type embeds the interface, left nil, and defines the methods that
-// v0.40.1 calls. Check those again when changing the version.
+// the engine calls. TestEngineCallsOnlyWhatWeDefine holds that against its source.
 
 // A host connects one engine to the chain and the pool.
 type host struct {

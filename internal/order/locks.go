@@ -65,7 +65,7 @@ func (e *engine) remind() {
 		// After five prevotes for nothing there is no lock to wait for. This is how
 		// the turn of a crashed proposer ends.
 		if id, ok := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); ok && id.IsZero() && now.TriggeredTimeoutPrecommit {
-			e.endRound(now.Height, now.Round)
+			e.hasten(timeout{Height: now.Height, Round: now.Round, Step: cstypes.RoundStepPrecommitWait})
 		}
 	}
 }

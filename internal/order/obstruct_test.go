@@ -45,6 +45,7 @@ func newObstruction(t testing.TB, roundTrip time.Duration, pair func(proposers [
 	o.commit(all...)
 	o.on.Store(true)
 	t.Cleanup(func() {
+		o.on.Store(false)
 		for _, s := range o.honest {
 			if o.named[s-1].Load() {
 				t.Errorf("server %d is honest, and was named", s)
@@ -76,17 +77,18 @@ func TestTwoServersCannotStopTheLog(t *testing.T) {
 
 var (
 	obstructFor  = flag.Duration("obstruct.for", time.Minute, "how long BenchmarkObstruct plays each pair")
+	obstructRTT  = flag.Duration("obstruct.rtt", 150*time.Millisecond, "the round trip at which BenchmarkObstruct plays, besides 0")
 	obstructSeed = flag.Int64("obstruct.seed", 1, "the seed of BenchmarkObstruct")
 	obstructOnly = flag.String("obstruct.only", "", "the one strategy that BenchmarkObstruct plays")
 )
 
 // BenchmarkObstruct measures the longest time for which an honest server applies
-// no block, while two others obstruct. Use -benchtime 1x. Each case wants two cores.
+// no block, while two others obstruct. Use -benchtime 1x.
 func BenchmarkObstruct(b *testing.B) {
 	strategies := slices.DeleteFunc(slices.Clone(obstruct.All), func(s obstruct.Strategy) bool {
 		return *obstructOnly != "" && s.Name != *obstructOnly
 	})
-	for _, roundTrip := range []time.Duration{0, 150 * time.Millisecond} {
+	for _, roundTrip := range []time.Duration{0, *obstructRTT} {
 		for first := 1; first <= servers; first++ {
 			for second := first + 1; second <= servers; second++ {
 				b.Run(fmt.Sprintf("rtt=%v/pair=%d%d", roundTrip, first, second), func(b *testing.B) {

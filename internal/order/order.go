@@ -7,7 +7,7 @@
 // node cannot come back unaided: the pool of pending entries (pool.go), the
 // links between servers (network.go), the files (disk.go, wal.go) and catching up
 // (catchup.go). Start reading at [Log.Run]. The rules are in docs/protocol.md,
-// "Ordering".
+// "Ordering". All that we rely on in CometBFT is listed in upgrade_test.go.
 package order
 
 import (

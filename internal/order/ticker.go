@@ -66,12 +66,12 @@ func (t *ticker[T]) ScheduleTimeout(asked T) {
 	}
 }
 
-// endRound ends a round's wait after precommits now, if that is the one pending.
-func (t *ticker[T]) endRound(height int64, round int32) {
+// hasten replaces what is pending with a sooner timeout, if both are of one round.
+func (t *ticker[T]) hasten(due timeout) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.latest.Height == height && t.latest.Round == round && t.latest.Step == cstypes.RoundStepPrecommitWait {
-		t.set(timeout{0, height, round, t.latest.Step})
+	if t.latest.Height == due.Height && t.latest.Round == due.Round {
+		t.set(due)
 	}
 }
 

@@ -120,10 +120,14 @@ func (o *Obstructor) Wrap(peer int, outside net.Conn) net.Conn {
 	}()
 	go func() {
 		defer hangUp()
+		swallowed := false
 		for frame, m := range frames(inside) {
 			o.overhear(m)
-			if helps := frame[0] == consensus.DataChannel || frame[0] == consensus.VoteChannel; helps && o.On() {
+			if on := o.On(); on && (frame[0] == consensus.DataChannel || frame[0] == consensus.VoteChannel) {
+				swallowed = true
 				continue
+			} else if swallowed && !on {
+				return // on a new link the server, now honest again, sends it all afresh
 			}
 			select {
 			case out <- frame:

@@ -65,6 +65,13 @@ func (p *play) until(done func() bool) bool {
 	return false
 }
 
+// current reports whether the play should go on: no honest server has begun a later round.
+func (p *play) current() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.begun == position{height: p.height, round: p.round} && p.On()
+}
+
 // await waits until the servers have reached or passed a step of this round.
 func (p *play) await(step cstypes.RoundStepType, servers ...int) bool {
 	return p.until(func() bool {

@@ -20,12 +20,14 @@ type Strategy struct {
 // The strategies, each described at its function.
 var (
 	SplitLock  = Strategy{"split-lock", splitLock}
-	LateLock   = Strategy{"late-lock", lateLock}
+	LateLock   = Strategy{"late-lock", func(p *play) { lateLock(p, p.timeout(200, 50)) }}
+	LastLock   = Strategy{"last-lock", func(p *play) { lateLock(p, p.timeout(400, 100)) }}
 	LoneCommit = Strategy{"lone-commit", loneCommit}
 	Dawdle     = Strategy{"dawdle", dawdle}
 	Random     = Strategy{"random", random}
+	Medley     = Strategy{"medley", medley}
 
-	All = []Strategy{SplitLock, LateLock, LoneCommit, Dawdle, Random}
+	All = []Strategy{SplitLock, LateLock, LastLock, LoneCommit, Dawdle, Random, Medley}
 )
 
 // large is the size of a block that honest servers are slow to pass on.
@@ -60,11 +62,11 @@ func splitLock(p *play) {
 }
 
 // lateLock is splitLock against the rules as they are. The victim is kept from
-// precommitting, and is shown the majority just before the last moment at which
-// it can lock, or just before the round ends. The next to propose lacks the block.
-func lateLock(p *play) {
+// precommitting, and is shown the majority almost that long after its fifth
+// precommit: when it can last lock, or when the round ends. The next to propose
+// lacks the block.
+func lateLock(p *play, last time.Duration) {
 	if !p.ours {
-		hurry(p)
 		return
 	}
 	a, others, victim := p.block("a", p.random.IntN(2)*large), p.honest[:4], p.honest[4]
@@ -75,10 +77,6 @@ func lateLock(p *play) {
 	p.await(cstypes.RoundStepPrevoteWait, others...)
 	time.Sleep(p.timeout(200, 50) - p.RTT/2) // to arrive with the others' precommits
 	p.precommit(junk, p.honest...)
-	last := p.timeout(200, 50)
-	if p.random.IntN(4) == 0 {
-		last *= 2
-	}
 	time.Sleep(last - 10*time.Millisecond - p.upTo(30*time.Millisecond))
 	p.revote(cmtproto.PrevoteType, a.id, victim)
 	p.deliver(a, victim)
@@ -122,6 +120,21 @@ func dawdle(p *play) {
 	time.Sleep(time.Until(p.began.Add(p.timeout(500, 200) - p.RTT - 40*time.Millisecond)))
 	p.propose(p.block("a", 0), -1, p.honest[:3]...)
 	p.propose(p.block("b", 0), -1, p.honest[3:]...)
+}
+
+// medley plays another strategy in each round, under a flood of second votes whose
+// signatures every honest server has to check.
+func medley(p *play) {
+	go func() {
+		for n := byte(0); p.current(); n++ {
+			id := junk
+			id.Hash = slices.Repeat([]byte{n}, 32)
+			p.vote(cmtproto.PrevoteType, max(0, p.round-1), id, p.honest...)
+			time.Sleep(2 * time.Millisecond)
+		}
+	}()
+	strategies := []Strategy{SplitLock, LateLock, LastLock, LoneCommit, Dawdle, Dawdle, Random}
+	strategies[p.random.IntN(len(strategies))].play(p)
 }
 
 // random sends each honest server its own few messages, each at a random time or
