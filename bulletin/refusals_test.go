@@ -1,9 +1,11 @@
 package bulletin_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,6 +31,28 @@ func TestWhatItTakesToCallARoundUnpublished(t *testing.T) {
 		}
 		if _, err := w.reader(1).Latest(t.Context()); err == nil || strings.Contains(err.Error(), "only 0") {
 			t.Errorf("when nobody answers: %v", err)
+		}
+	})
+}
+
+// A failing server must not make every reader fetch seven files, again and again.
+func TestAReaderSeldomAsksWhereServersAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		for want, r := range map[int32]*bulletin.Reader{7: w.reader(), 0: w.reader(1)} {
+			var asked atomic.Int32
+			r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Path == "/federation.toml" {
+					asked.Add(1)
+				}
+				return nil, errors.New("refused")
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			r.Wait(ctx, 0)
+			cancel()
+			if synctest.Wait(); asked.Load() != want {
+				t.Errorf("it asked %d times, want %d", asked.Load(), want)
+			}
 		}
 	})
 }

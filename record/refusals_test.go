@@ -35,6 +35,8 @@ func TestRoundsOutsideTheRules(t *testing.T) {
 		"a distant close":    {"out of range", func(r *record.Round) { r.Closed = distant }},
 		"a distant deadline": {"out of range", func(r *record.Round) { r.Next.Deadline = distant }},
 		"a wide nonce":       {"out of range", func(r *record.Round) { r.Posts[3].Nonce += record.MaxNonce + 1 }},
+		"too many posts":     {"out of range", func(r *record.Round) { r.Posts = make([]record.Post, record.MaxPosts+1) }},
+		"too many convicted": {"out of range", func(r *record.Round) { r.Convicted = make([]uint32, record.MaxConvicted+1) }},
 		"a long key":         {"out of range", func(r *record.Round) { r.Next.SealingKeys[0] = make([]byte, 1<<16) }},
 		"a long post":        {"bytes of UTF-8", func(r *record.Round) { r.Posts[3].Text += strings.Repeat("a", 256) }},
 		"a short proof":      {"wrong length", func(r *record.Round) { r.Proof = r.Proof[1:] }},
@@ -77,12 +79,6 @@ func TestMalformedRounds(t *testing.T) {
 	}
 	if err := new(record.Round).UnmarshalJSON([]byte(file[:len(file)-1])); err == nil || !strings.Contains(err.Error(), "JSON") {
 		t.Errorf("a file that is cut short: %v", err)
-	}
-	for r.Convicted = nil; len(r.Convicted) <= record.MaxRound/4; {
-		r.Convicted = append(r.Convicted, uint32(len(r.Convicted)))
-	}
-	if _, err := record.ParseRound(r.Bytes()); err == nil {
-		t.Error("a round that is too large parses")
 	}
 }
 
@@ -151,5 +147,52 @@ func TestCosignaturesThatOthersWouldRefuse(t *testing.T) {
 	}
 	if err := record.VerifyCosignature(other, 1, body, slices.Concat(good...)); !errors.Is(err, record.ErrOtherFederation) {
 		t.Errorf("a cosignature of another log: %v", err)
+	}
+}
+
+func TestMalformedBriefs(t *testing.T) {
+	log, _ := sample()
+	for name, test := range map[string]struct {
+		previous *record.Brief
+		spoil    func(*record.Brief)
+		more     []byte
+	}{
+		"a byte more":        {nil, func(*record.Brief) {}, []byte{0}},
+		"too many posts":     {nil, func(b *record.Brief) { b.Listed = record.MaxPosts + 1 }, nil},
+		"no outcome":         {nil, func(b *record.Brief) { b.Record.Outcome = 0 }, nil},
+		"too long a proof":   {nil, func(b *record.Brief) { b.Record.Number = 4 }, nil},
+		"not the next round": {log.Rounds[2].Brief(fed), func(b *record.Brief) { b.Record.Number = 5 }, nil},
+	} {
+		b := log.Rounds[3].Brief(fed)
+		test.spoil(b)
+		if _, err := record.ParseBrief(fed, append(b.Bytes(test.previous), test.more...), test.previous); err == nil {
+			t.Errorf("%s: it parses", name)
+		}
+	}
+}
+
+// Each list here has the hash that its brief names.
+func TestPostsThatDoNotFitTheirBrief(t *testing.T) {
+	for name, spoil := range map[string]func(*record.Round){
+		"unsorted":      func(r *record.Round) { slices.Reverse(r.Posts) },
+		"an empty post": func(r *record.Round) { r.Posts[0].Text = "" },
+	} {
+		_, r := sample()
+		spoil(r)
+		if _, _, err := r.Brief(fed).WithPosts(fed, r.PostBytes()); err == nil {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+	log, r := sample()
+	if _, _, err := log.Rounds[2].Brief(fed).WithPosts(fed, nil); err == nil {
+		t.Error("no bytes are accepted as no posts")
+	}
+	b := r.Brief(fed)
+	if _, _, err := b.WithPosts(fed, append(r.PostBytes(), 0)); err == nil {
+		t.Error("a byte more is accepted")
+	}
+	b.Listed++
+	if _, _, err := b.WithPosts(fed, r.PostBytes()); err == nil || b.CheckDigests(fed, r.Digests(fed)) == nil {
+		t.Error("fewer posts or digests than are listed are accepted")
 	}
 }

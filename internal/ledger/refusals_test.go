@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -35,6 +36,7 @@ func TestSignedButMalformedEntries(t *testing.T) {
 		"another version":       with(body(Close{2}), 0, version+1),
 		"kind zero":             with(body(Close{2}), 2, 0),
 		"an unknown kind":       with(body(Close{2}), 2, byte(len(kinds))),
+		"a move to nowhere":     body(Move{federation.Addresses{Version: 2}}),
 		"a byte more":           append(body(Close{2}), 0),
 		"a bitmap ending in 00": with(body(Vote{2, record.Verdict{Outcome: record.Published, Convicted: []uint32{1}}}), -1, 0),
 	} {
@@ -119,6 +121,14 @@ func TestImpossibleSnapshots(t *testing.T) {
 	} {
 		if _, err := Restore(w.fed.Federation, snapshot); err == nil {
 			t.Errorf("%s: restored", name)
+		}
+	}
+}
+
+func TestSerialsHaveOneForm(t *testing.T) {
+	for _, serials := range []Serials{{{0, 1}}, {{1, 2}, {3, 4}}, {{2, 1}}, {{1, federation.MaxQuota + 1}}} {
+		if coder.Parse(coder.Append(nil, serials.walk), new(Serials).walk) {
+			t.Errorf("%v parses", serials)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
 	"net"
@@ -12,6 +13,10 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtstate "github.com/cometbft/cometbft/proto/tendermint/state"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -226,6 +231,15 @@ func TestMalformedFrames(t *testing.T) {
 		t.Errorf("the server's own prevote came back, and reached the engine: %v", err)
 	}
 
+	for _, claim := range []*cmtcons.VoteSetMaj23{
+		{Height: 2, Type: cmtproto.PrevoteType, BlockID: s.block.commit.BlockID.ToProto()}, {Height: 2, Type: cmtproto.PrecommitType},
+	} {
+		frame := consensusFrame(p2p.Envelope{ChannelID: consensus.StateChannel, Message: claim})
+		if err := l.receive(frame[0], frame[4:]); err != nil || len(l.fast) > 0 { // it would reply
+			t.Errorf("the claim %v reached the engine: %v", claim, err)
+		}
+	}
+
 	config := must.Get(wire.PinnedTLS(testKey(1), "test", func(tls.ConnectionState) bool { return true }))
 	ours, theirs := net.Pipe()
 	defer ours.Close()
@@ -301,5 +315,92 @@ func TestAnEntryIsQueuedOnceAndOnlyIfItFits(t *testing.T) {
 	}
 	if queued := l.pool.sources[l.cfg.Self-1].unchecked.entries; len(queued) != 1 {
 		t.Errorf("%d entries were queued", len(queued))
+	}
+}
+
+// idle returns an engine that is in the sample's first round, and does not run.
+func (s sample) idle(signedTwice func(int)) *engine {
+	c, cfg := s.log.chain, s.log.cfg
+	cfg.SignedTwice = signedTwice
+	e := &engine{state: new(consensus.State), network: &network{chain: c, cfg: cfg}}
+	e.state.Validators = c.validators.Copy()
+	e.state.Votes = cstypes.NewHeightVoteSet(c.id, 1, e.state.Validators)
+	return e
+}
+
+// Anyone can pass on a proposal, so nothing but two of its own may get a proposer named.
+func TestAProposerIsNamedOnlyForTwoProposals(t *testing.T) {
+	s := newSample(t)
+	c := s.log.chain
+	proposer := c.cfg.server(c.validators.GetProposer().PubKey.Bytes())
+	s.log.cfg.Self = proposer%servers + 1
+	first := types.NewProposal(1, 0, -1, s.block.commit.BlockID)
+	for name, test := range map[string]struct {
+		held   *types.Proposal
+		signer int
+		change func(*cmtproto.Proposal)
+	}{
+		"":                {first, proposer, func(*cmtproto.Proposal) {}},
+		"the first":       {nil, proposer, func(*cmtproto.Proposal) {}},
+		"another's":       {first, s.log.cfg.Self, func(*cmtproto.Proposal) {}},
+		"the same again":  {first, proposer, func(p *cmtproto.Proposal) { p.BlockID = first.BlockID.ToProto() }},
+		"the next height": {first, proposer, func(p *cmtproto.Proposal) { p.Height++ }},
+		"the next round":  {first, proposer, func(p *cmtproto.Proposal) { p.Round++ }},
+		"a malformed one": {first, proposer, func(p *cmtproto.Proposal) { p.Type = 0 }},
+	} {
+		named := 0
+		e := s.idle(func(server int) { named = server })
+		e.state.Proposal = test.held
+		p := first.ToProto()
+		p.BlockID.Hash = make([]byte, sha256.Size)
+		test.change(p)
+		p.Signature = ed25519.Sign(testKey(test.signer), types.ProposalSignBytes(c.id, p))
+		if e.compare(p); (named == proposer) != (name == "") {
+			t.Errorf("%q: server %d is named", name, named)
+		}
+	}
+}
+
+// The engine keeps every vote for a block that is claimed, so a claim must rest on an honest vote.
+func TestASecondVoteCountsOnlyBesideThreeOthers(t *testing.T) {
+	s := newSample(t)
+	c, block := s.log.chain, s.block.commit.BlockID
+	prevote := func(index int32, id types.BlockID) *types.Vote {
+		v := &types.Vote{Type: cmtproto.PrevoteType, Height: 1, BlockID: id, ValidatorIndex: index, ValidatorAddress: c.validators.Validators[index].Address}
+		v.Signature = ed25519.Sign(testKey(c.serverAt(index)), types.VoteSignBytes(c.id, v.ToProto()))
+		return v
+	}
+	for _, test := range []struct {
+		others int32
+		kind   cmtproto.SignedMsgType
+		want   bool
+	}{{3, cmtproto.PrevoteType, true}, {2, cmtproto.PrevoteType, false}, {3, cmtproto.PrecommitType, false}} {
+		e := s.idle(func(int) {})
+		prevotes := e.state.Votes.Prevotes(0)
+		for index := range test.others {
+			prevotes.AddVote(prevote(index, block))
+		}
+		prevotes.AddVote(prevote(6, types.BlockID{}))
+		reported := prevote(6, block)
+		reported.Type = test.kind
+		e.ReportConflictingVotes(nil, reported)
+		if counted, _ := prevotes.AddVote(prevote(6, block)); counted != test.want {
+			t.Errorf("%+v: counted is %v", test, counted)
+		}
+	}
+}
+
+func TestTheDialledServerMustNameTheLog(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	l := sampleLog(t, t.TempDir())
+	l.cfg.Locate = func(int) string { return listener.Addr().String() }
+	go newNetwork(t.Context(), l.cfg, l.chain, l.pool, nil, nil).dial(1)
+	config := must.Get(wire.PinnedTLS(testKey(1), "", nil))
+	config.NextProtos, config.VerifyConnection = nil, nil
+	conn := tls.Server(must.Get(listener.Accept()), config)
+	defer conn.Close()
+	if conn.Handshake() == nil {
+		t.Error("a server that named no log was taken")
 	}
 }

@@ -47,6 +47,7 @@ func TestEveryKindOfUpdate(t *testing.T) {
 		}
 		for name, spoil := range map[string]func(*wire.Update){
 			"another number": func(m *wire.Update) { m.Round++ },
+			"a short brief":  func(m *wire.Update) { m.Brief = m.Brief[1:] },
 			"other details":  func(m *wire.Update) { m.Details = append([]byte{1}, m.Details...) },
 			"a false signer": func(m *wire.Update) { m.Brief[len(m.Brief)-1] ^= 1 },
 		} {

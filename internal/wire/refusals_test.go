@@ -46,3 +46,11 @@ func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAServerCanHaveMoved(t *testing.T) {
+	for _, server := range []uint8{0, 8} {
+		if _, err := Read(bytes.NewReader(encode(t, &Moved{Server: server})), Small); err == nil {
+			t.Errorf("server %d has moved", server)
+		}
+	}
+}

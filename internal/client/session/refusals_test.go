@@ -87,3 +87,12 @@ func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
 		}
 	}
 }
+
+// A server that is asked for digests gains nothing by sending the brief again.
+func TestABriefAloneIsNotAwaitedWhenDigestsAre(t *testing.T) {
+	s := start()
+	s.entry.follow = &wire.Follow{From: s.want, Detail: wire.Digests}
+	if s.awaited(s.entry, &wire.Update{Round: s.want}) || !s.awaited(s.entry, &wire.Update{Round: s.want, Detail: wire.Digests}) {
+		t.Error("want only the update with digests")
+	}
+}
