@@ -132,7 +132,8 @@ func (c *Client) run(ctx context.Context) {
 	hooks := trace.From(ctx)
 	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Arrival)}, &queue{Client: c}
 	defer n.goroutines.Wait()
-	defer q.sealer.Erase()
+	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
+	defer q.sender.Sealer.Erase()
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Network: n, Queue: q,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: c.state.Outbox.Resume(), Reads: c.id.Reads,

@@ -66,7 +66,7 @@ func (c *tap) Send(m wire.Message) error {
 	}
 	// Packets leave out what they share with the last on their connection. So their
 	// sizes compare only where that carried the round before.
-	if _, ok := m.(*wire.Ciphertext); ok {
+	if _, ok := m.(*wire.Body); ok {
 		if c.uploaded+1 != c.s.round {
 			c.s.did[c.s.round] = append(c.s.did[c.s.round], "after a gap")
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
+	"github.com/lanternwall/lanternwall/internal/kinds/form"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -88,28 +88,24 @@ func random() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
-// maxNonce is the largest nonce that the table carries whole. With a larger one,
-// the client would never find its post among the digests, and send it again.
-const maxNonce = 1<<32 - 1
-
 // A queue is the client's [session.Queue]. Only Run's goroutine uses it.
 type queue struct {
 	*Client
-	sealer submission.Sealer
+	sender submission.Sender
 	posts  [2]PostID // for events only: those of the last rounds built, at their number modulo 2
 }
 
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
 
 func (q *queue) Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error) {
-	turn := outbox.Turn{Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(), Draw: uint16(random()), Nonce: random() & maxNonce}
+	table := form.For(q.fed, round, terms)
+	// With a nonce that the table cuts short, the client would never find its post, and send it again.
+	turn := outbox.Turn{Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(), Draw: uint16(random()), Nonce: random() & table.MaxNonce()}
 	q.mu.Lock()
 	post := q.state.Outbox.Take(turn)
 	q.mu.Unlock()
 
-	scheme := submission.Scheme{Federation: q.id.Federation, Round: round, Shape: table.ShapeFor(terms.Capacity)}
-	entry := scheme.Shape.Place(&post.Padded, rand.Reader)
-	body, err := scheme.Build(client, q.id.Key, &q.sealer, terms.SealingKeys, entry)
+	body, err := q.sender.Build(round, client, table, terms.SealingKeys, &post.Padded)
 	if err == nil {
 		err = q.save()
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -244,14 +245,14 @@ func (w *world) publish() {
 }
 
 func (w *world) decrypt(sub *submission.Submission) []record.Post {
-	scheme := submission.Scheme{Federation: w.fed.ID(), Round: sub.Header.Round, Shape: table.ShapeFor(w.fed.Capacity)}
+	scheme := upload.Scheme{Federation: w.fed.ID(), Round: sub.Header.Round, Shape: table.ShapeFor(w.fed.Capacity)}
 	var pads [7]field.Vector
 	for i := range 5 {
-		seeds := must.Get(scheme.Unseal(w.secrets[i], sub.Header, i+1, sub.Packets[i]))
+		seeds := must.Get(w.secrets[i].Unseal(sub.Header, i+1, sub.Packets[i]))
 		pads[i] = scheme.Pads().Pad(scheme.KeyShare(i+1, []submission.Held{{Header: sub.Header, Seeds: seeds}}))
 	}
-	pad, _ := share.Open(pads, len(sub.Ciphertext))
-	plain := slices.Clone(sub.Ciphertext)
+	pad, _ := share.Open(pads, len(field.Words(sub.Body)))
+	plain := slices.Clone(field.Words(sub.Body))
 	plain.Sub(pad.Secret())
 	return table.Posts(scheme.Shape.Peel(scheme.Shape.TagWords(plain), 1).Solve(plain))
 }
@@ -563,7 +564,7 @@ func (s *server) takeBody(conn wire.Conn, header *submission.Header, m manner) e
 	if err != nil {
 		return err
 	}
-	sub, round := &submission.Submission{Header: header, Ciphertext: first.(*wire.Ciphertext).Words}, header.Round
+	sub, round := &submission.Submission{Header: header, Body: first.(*wire.Body).Bytes}, header.Round
 	s.do(func() { s.uploads[round] = append(s.uploads[round], s.n) })
 	for i := range sub.Packets {
 		packet, err := conn.Receive(wire.Small)

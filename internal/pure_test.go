@@ -15,8 +15,8 @@ import (
 // pure is the bottom of the drawing in docs/architecture.md.
 var pure = []string{
 	"internal/whole/audit", "internal/client/folder", "internal/client/outbox", "internal/client/session", "internal/whole/field",
-	"internal/ledger", "internal/whole/pad", "internal/receipt", "internal/whole/repair", "internal/whole/share", "internal/submission",
-	"internal/whole/table", "internal/whole/tally", "record", "internal/update", "internal/sys/coder",
+	"internal/ledger", "internal/whole/pad", "internal/receipt", "internal/whole/share", "internal/submission",
+	"internal/whole/table", "internal/whole/tally", "internal/whole/upload", "internal/whole", "internal/round", "internal/round/task", "internal/kinds", "internal/kinds/form", "record", "internal/update", "internal/sys/coder",
 }
 
 var (

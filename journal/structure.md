@@ -48,7 +48,7 @@ would be one more layer to audit. We did not build it to find out.
 ## The server
 
 - Which seeds a server may give a peer is the one rule of repair that privacy rests on, and it sat among timers and hedged calls. It is
-  now the pure package [`repair`](../internal/whole/repair/repair.go), 103 lines, tested for every set of helpers.
+  now the pure package `repair`, 103 lines, tested for every set of helpers.
 - Files that had two or three subjects were split: sealing keys were in `vote.go`, and enrolment and seats in `session.go`.
 - Five callbacks that each checked a reply's type became `call` and `callOnce`.
 

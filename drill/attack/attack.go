@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -67,7 +68,7 @@ func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.A
 }
 
 func (a *attacker) forgery(round uint64, terms record.Terms) *forgery {
-	scheme := submission.Scheme{Federation: a.run.Federation.ID(), Round: round, Shape: table.ShapeFor(terms.Capacity)}
+	scheme := upload.Scheme{Federation: a.run.Federation.ID(), Round: round, Shape: table.ShapeFor(terms.Capacity)}
 	return &forgery{attacker: a, scheme: scheme, terms: terms, plot: a.run.Workload.Conspire(a.Attacker, round)}
 }
 
@@ -171,7 +172,7 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 }
 
 func sendBody(conn wire.Conn, s *submission.Submission) error {
-	err := conn.Send(&wire.Ciphertext{Words: s.Ciphertext})
+	err := conn.Send(&wire.Body{Bytes: s.Body})
 	for _, packet := range s.Packets {
 		if err == nil {
 			err = conn.Send(&wire.Packet{Sealed: packet})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -25,16 +24,16 @@ func (a *attacker) flood(ctx context.Context, target int, s *submission.Submissi
 	var abuse sync.WaitGroup
 	defer abuse.Wait()
 	huge := *s
-	huge.Ciphertext = make(field.Vector, oversize/field.WordSize)
+	huge.Body = make([]byte, oversize)
 	const handshake = 6 << 10 // more than TLS and the offer take
-	midway := handshake + len(s.Ciphertext)*field.WordSize/2
+	midway := handshake + len(s.Body)/2
 	for server := 1; server <= federation.Size; server++ {
 		abuse.Go(func() { a.submit(ctx, nil, server, &huge) })
 		abuse.Go(func() { a.submit(ctx, stopAfter(midway, true), server, s) })
 		abuse.Go(func() { a.submit(ctx, stopAfter(midway, false), server, s) })
 		abuse.Go(func() {
 			if conn, err := a.connect(ctx, nil, server, a.key); err == nil {
-				conn.Send(&wire.Offer{Header: huge.Ciphertext.Bytes()})
+				conn.Send(&wire.Offer{Header: huge.Body})
 			}
 		})
 	}

@@ -9,13 +9,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // A forgery makes what one attacker sends in one round.
 type forgery struct {
 	*attacker
-	scheme submission.Scheme
+	scheme upload.Scheme
 	terms  record.Terms
 	plot   *rand.Rand // the same for all of a gang
 	texts  []string   // of the well-formed posts made so far
@@ -50,7 +51,7 @@ func (f *forgery) make() []*submission.Submission {
 
 // malformed returns a draft whose table is not the one that it claims. Its
 // hashes and signature will be right, so that only the audit can find it.
-func (f *forgery) malformed() *submission.Draft {
+func (f *forgery) malformed() *upload.Draft {
 	shape := f.scheme.Shape
 	var claimed table.Entry
 	if f.Kind == "one-word" || f.Kind == "two-posts" || f.Kind == "stuff" {
@@ -109,7 +110,7 @@ func (f *forgery) split() []*submission.Submission {
 	fragment := make(field.Vector, f.scheme.FragmentLen())
 	for _, server := range f.victims() {
 		share.Fragment(fragment, other, server)
-		d.Header.FragmentHashes[server-1] = d.Header.HashFragment(server, fragment)
+		d.Statement.FragmentHashes[server-1] = upload.HashFragment(d.Header, server, fragment)
 	}
 	d.Sign(f.key)
 	return []*submission.Submission{d.Seal(f.terms.SealingKeys)}
@@ -130,9 +131,10 @@ func (f *forgery) replay() *submission.Submission {
 	}
 	header := *old.Header
 	header.Round, header.Client = f.scheme.Round, f.number
-	d := submission.Draft{Scheme: f.scheme, Header: &header, Ciphertext: old.Ciphertext}
+	d := upload.Draft{Draft: &submission.Draft{Header: &header}, Scheme: f.scheme, Ciphertext: field.Words(old.Body)}
+	d.Statement, _ = upload.ParseStatement(header.Claim) // it was an honest one
 	d.Sign(f.key)
-	return &submission.Submission{Header: &header, Ciphertext: old.Ciphertext, Packets: old.Packets}
+	return &submission.Submission{Header: &header, Body: old.Body, Packets: old.Packets}
 }
 
 // victims picks servers to cheat: mostly one or two, which leaves enough to be admitted.
@@ -161,14 +163,14 @@ func (f *forgery) noise() field.Vector {
 	return words
 }
 
-func (f *forgery) draft(e table.Entry) *submission.Draft {
+func (f *forgery) draft(e table.Entry) *upload.Draft {
 	d := f.scheme.Draw(f.number)
 	d.Claim(e)
 	d.Encrypt(e)
 	return d
 }
 
-func (f *forgery) finish(d *submission.Draft) *submission.Submission {
+func (f *forgery) finish(d *upload.Draft) *submission.Submission {
 	d.Commit()
 	d.Sign(f.key)
 	return d.Seal(f.terms.SealingKeys)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -123,9 +122,9 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 		if c.upload.Header, err = submission.ParseHeader(message.Header); err != nil {
 			return err
 		}
-	case *wire.Ciphertext:
+	case *wire.Body:
 		if m.eavesdropped() {
-			c.upload.Ciphertext = slices.Clone(message.Words)
+			c.upload.Body = slices.Clone(message.Bytes)
 		}
 	case *wire.Packet:
 		if m.dropsOut(c.upload.Header.Round, c.packets) {
@@ -135,7 +134,7 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 		if m.eavesdropped() {
 			c.upload.Packets[c.packets] = c.repeats.Restore(c.packets+1, message.Sealed)
 		}
-		if c.packets++; c.packets == share.Servers {
+		if c.packets++; c.packets == submission.Servers {
 			return c.sendLast(message)
 		}
 	}

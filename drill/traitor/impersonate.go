@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -31,9 +32,9 @@ func (c *peerConn) impersonate(h *submission.Header) []wire.Message {
 	if f == nil || f.Header.Round != h.Round || f.Header.Client != h.Client {
 		return nil
 	}
-	fragment := make(field.Vector, share.FragmentLen(len(f.Ciphertext)))
-	share.Fragment(fragment, f.Ciphertext, c.peer)
-	return just(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Fragment: fragment})
+	fragment := make(field.Vector, share.FragmentLen(len(field.Words(f.Body))))
+	share.Fragment(fragment, field.Words(f.Body), c.peer)
+	return just(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Piece: fragment.Bytes()})
 }
 
 // forgeSubmission returns nil if the server inside has not published the round's terms.
@@ -42,7 +43,7 @@ func (t *traitor) forgeSubmission(h *submission.Header) *submission.Submission {
 	if before == nil {
 		return nil
 	}
-	d := submission.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(before.Next.Capacity)}.Draw(h.Client)
+	d := upload.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(before.Next.Capacity)}.Draw(h.Client)
 	d.Ciphertext = make(field.Vector, d.Scheme.Shape.Words()) // without its pad, so it decrypts to noise
 	d.Commit()
 	d.Sign(t.config.Key.Identity)

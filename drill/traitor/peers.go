@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -85,7 +86,7 @@ func (c *peerConn) Send(m wire.Message) error {
 func (t *traitor) remember(m wire.Message) {
 	if m, ok := m.(*wire.Forward); ok {
 		if old := t.forward.Load(); old == nil || header(old.Header).Round < header(m.Header).Round {
-			t.forward.Store(&wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Fragment: slices.Clone(m.Fragment)})
+			t.forward.Store(&wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Piece: slices.Clone(m.Piece)})
 		}
 	}
 }
@@ -102,22 +103,22 @@ func header(b []byte) *submission.Header {
 // tilt moves a share onto a wrong quadratic that still passes through the points
 // of honest servers a and b. Both colluders use the same one, so four servers
 // agree on it. In odd rounds only the last word is wrong.
-func (c *peerConn) tilt(words field.Vector, a, b int) field.Vector {
+func (c *peerConn) tilt(share []byte, a, b int) []byte {
 	self, _ := c.t.fed.Number(c.t.config.Key)
 	j := field.Word(self)
 	by := field.Mul(field.Sub(j, field.Word(a)), field.Sub(j, field.Word(b)))
-	words = slices.Clone(words)
+	words := slices.Clone(field.Words(share))
 	for i := range words {
 		if c.round.Load()%2 == 0 || i == len(words)-1 {
 			words[i] = field.Add(words[i], by)
 		}
 	}
-	return words
+	return words.Bytes()
 }
 
 // tiltFor tilts a share so that the peer's own point confirms it.
 func (c *peerConn) tiltFor(m *wire.Share) wire.Message {
-	return &wire.Share{Step: m.Step, Words: c.tilt(m.Words, c.peer, c.t.honest[c.t.rank(c.peer, 1)])}
+	return &wire.Share{Step: m.Step, Bytes: c.tilt(m.Bytes, c.peer, c.t.honest[c.t.rank(c.peer, 1)])}
 }
 
 // isSum reports whether a Held is a bucket's sum, and not one client's part.
@@ -126,20 +127,21 @@ func isSum(m *wire.Held) bool { return len(m.Header) == 0 }
 // tiltSum tilts a bucket's sum through the points of two servers other than the
 // peer, which has none.
 func (c *peerConn) tiltSum(m *wire.Held) wire.Message {
-	return &wire.Held{Fragment: c.tilt(m.Fragment, c.t.honest[c.t.rank(c.peer, 1)], c.t.honest[c.t.rank(c.peer, 2)])}
+	return &wire.Held{Piece: c.tilt(m.Piece, c.t.honest[c.t.rank(c.peer, 1)], c.t.honest[c.t.rank(c.peer, 2)])}
 }
 
-func offByOne(v field.Vector) field.Vector {
-	if v = slices.Clone(v); len(v) > 0 {
+func offByOne(piece []byte) []byte {
+	v := slices.Clone(field.Words(piece))
+	if len(v) > 0 {
 		v[len(v)-1] = field.Add(v[len(v)-1], 1)
 	}
-	return v
+	return v.Bytes()
 }
 
 func (c *peerConn) lie(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Share:
-		return just(&wire.Share{Step: m.Step, Words: c.tilt(m.Words, c.t.honest[0], c.t.honest[1])})
+		return just(&wire.Share{Step: m.Step, Bytes: c.tilt(m.Bytes, c.t.honest[0], c.t.honest[1])})
 	case *wire.Endorsement:
 		return just(&wire.Endorsement{Bucket: m.Bucket, Signature: spoilt(m.Signature)})
 	case *wire.Cosignature:
@@ -148,7 +150,7 @@ func (c *peerConn) lie(m wire.Message) []wire.Message {
 		if isSum(m) {
 			return just(c.tiltSum(m))
 		}
-		return just(&wire.Held{Header: m.Header, Seeds: spoilt(m.Seeds), Fragment: m.Fragment})
+		return just(&wire.Held{Header: m.Header, Seeds: spoilt(m.Seeds), Piece: m.Piece})
 	case *wire.Data: // a ciphertext sum, or the log's blocks and snapshots
 		return just(&wire.Data{Bytes: spoilt(m.Bytes)})
 	}
@@ -168,7 +170,7 @@ func (c *peerConn) equivocate(m wire.Message) []wire.Message {
 	var lie, misplaced wire.Message
 	switch m := m.(type) {
 	case *wire.Share:
-		lie, misplaced = c.tiltFor(m), &wire.Share{Step: (m.Step + 1) % uint8(tally.Steps), Words: m.Words}
+		lie, misplaced = c.tiltFor(m), &wire.Share{Step: (m.Step + 1) % uint8(tally.Steps), Bytes: m.Bytes}
 	case *wire.Endorsement:
 		lie, misplaced = c.lie(m)[0], &wire.Endorsement{Bucket: m.Bucket ^ 1, Signature: m.Signature}
 	case *wire.Cosignature:
@@ -235,7 +237,7 @@ func (c *peerConn) frame(m wire.Message) []wire.Message {
 		if isSum(m) {
 			return just(c.tiltSum(m))
 		}
-		return just(&wire.Held{Header: m.Header, Seeds: m.Seeds, Fragment: offByOne(m.Fragment)})
+		return just(&wire.Held{Header: m.Header, Seeds: m.Seeds, Piece: offByOne(m.Piece)})
 	case *wire.Share:
 		if step := tally.Step(m.Step); tally.Claims <= step && step <= tally.Singles {
 			return just(c.tiltFor(m))
@@ -254,13 +256,15 @@ func (c *peerConn) frameForward(m *wire.Forward) []wire.Message {
 	case 0:
 		bad.Packet = spoilt(m.Packet)
 	case 1:
-		bad.Fragment = offByOne(m.Fragment)
+		bad.Piece = offByOne(m.Piece)
 	case 2: // a header that names the wrong fragment, under the old signature
-		bad.Fragment = offByOne(m.Fragment)
-		h.FragmentHashes[c.peer-1] = h.HashFragment(c.peer, bad.Fragment)
+		bad.Piece = offByOne(m.Piece)
+		s, _ := upload.ParseStatement(h.Claim)
+		s.FragmentHashes[c.peer-1] = upload.HashFragment(h, c.peer, field.Words(bad.Piece))
+		h.Claim = s.Bytes()
 		bad.Header = h.Bytes()
 	case 3: // another client's parts
-		bad.Packet, bad.Fragment = old.Packet, old.Fragment
+		bad.Packet, bad.Piece = old.Packet, old.Piece
 	case 4: // a replay into the next round
 		h.Round++
 		bad.Header = h.Bytes()

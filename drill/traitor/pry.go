@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -59,7 +58,7 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 				}
 				const batch = 32 // the most that a server answers
 				for first := uint32(0); ok && first <= t.clients.Load(); first += batch {
-					request := &wire.WantHeld{Round: round, Fragments: true}
+					request := &wire.WantHeld{Round: round, Pieces: true}
 					for client := range uint32(batch) {
 						request.Clients = append(request.Clients, first+client)
 					}
@@ -69,7 +68,7 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 		})
 	}
 	t.talk(ctx, peer, nil, func(conn wire.Conn) {
-		call(conn, &wire.Share{Step: uint8(tally.Texts), Words: make(field.Vector, 21)})
+		call(conn, &wire.Share{Step: uint8(tally.Texts), Bytes: make([]byte, 168)})
 	})
 	calls.Wait()
 	<-ctx.Done()
@@ -98,14 +97,14 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 			t.talk(ctx, peer, dial, func(conn wire.Conn) {
 				switch old := t.forward.Load(); {
 				case i == 0:
-					conn.Send(&wire.Forward{Fragment: make(field.Vector, 1<<20)})
+					conn.Send(&wire.Forward{Piece: make([]byte, 8<<20)})
 				case dial != nil && old != nil:
 					conn.Send(old)
 				case i <= 5 && old != nil: // parts that take a signature check to refuse
 					h := header(old.Header)
 					h.Round = t.newest.Load()
-					h.Claim[0] = 0
-					again(conn, &wire.Forward{Header: h.Bytes(), Packet: old.Packet, Fragment: old.Fragment})
+					h.Claim[0]++
+					again(conn, &wire.Forward{Header: h.Bytes(), Packet: old.Packet, Piece: old.Piece})
 				case i%4 == 0: // large replies that nobody reads
 					again(conn, &wire.WantRounds{})
 				}

@@ -25,7 +25,9 @@ func link(self, peer int) *peerConn {
 // The drill shows something only if the lies are the best there are.
 func TestFourServersAgreeOnTheLie(t *testing.T) {
 	truth := func(n int) field.Vector { return field.Vector{field.Word(9 + 5*n + 2*n*n)} }
-	lie := func(n int) field.Vector { return link(n, 5).tiltFor(&wire.Share{Words: truth(n)}).(*wire.Share).Words }
+	lie := func(n int) field.Vector {
+		return field.Words(link(n, 5).tiltFor(&wire.Share{Bytes: truth(n).Bytes()}).(*wire.Share).Bytes)
+	}
 	wrong := map[int]field.Vector{3: lie(3), 4: lie(4), 5: truth(5)}
 	if !slices.Equal(share.Rebuild(wrong, 6), truth(6)) || share.Rebuild(wrong, 0)[0] == 9 {
 		t.Error("the lies are not on a wrong quadratic through the points of servers 5 and 6")

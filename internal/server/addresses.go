@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -67,7 +68,7 @@ func (s *server) hearMove(from int, m *wire.Moved) error {
 			return nil
 		}
 	}
-	return s.caught(from, lieRequest, s.archive.Next())
+	return s.caught(from, round.LieRequest, s.archive.Next())
 }
 
 // followMoves learns each move that is in the log, and keeps it in the federation file.

@@ -2,11 +2,11 @@ package server
 
 import (
 	"sync"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -14,18 +14,14 @@ import (
 // rest of the server reads.
 type chain struct {
 	fed     *federation.Federation
-	onEntry func(ledger.Signed) // sees every entry of a block, also those that had no effect
-	changed wait.Bell           // rings after every block
+	series  *round.Series // is told of each change
+	changed wait.Bell     // rings after every block
 
-	mu        sync.RWMutex
-	ledger    *ledger.Ledger
-	lastBlock time.Time // by the monotonic clock, as is steady
-	steady    time.Time // since when blocks have come without a long gap
+	mu     sync.RWMutex
+	ledger *ledger.Ledger
 }
 
-func newChain(fed *federation.Federation, onEntry func(ledger.Signed)) *chain {
-	return &chain{fed: fed, onEntry: onEntry, ledger: ledger.New(fed)}
-}
+func newChain(fed *federation.Federation) *chain { return &chain{fed: fed, ledger: ledger.New(fed)} }
 
 // view calls f with the ledger, which f must neither change nor keep.
 func (c *chain) view(f func(*ledger.Ledger)) {
@@ -38,20 +34,6 @@ func (c *chain) view(f func(*ledger.Ledger)) {
 func (c *chain) rounds() (rounds []ledger.Round) {
 	c.view(func(l *ledger.Ledger) { rounds = l.Rounds() })
 	return rounds
-}
-
-// steadyFor returns how long blocks had been coming steadily when the last came.
-func (c *chain) steadyFor() time.Duration {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.lastBlock.Sub(c.steady)
-}
-
-// silentFor returns the time since the last block.
-func (c *chain) silentFor() time.Duration {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return time.Since(c.lastBlock)
 }
 
 // Check implements [order.App].
@@ -71,17 +53,10 @@ func (c *chain) Apply(block order.Block) {
 			entries = append(entries, entry)
 		}
 	}
-	now := time.Now()
 	c.mu.Lock()
 	c.ledger.Apply(block.Time, entries)
-	if now.Sub(c.lastBlock) > max(5*time.Second, c.fed.Period/3) {
-		c.steady = now
-	}
-	c.lastBlock = now
 	c.mu.Unlock()
-	for _, entry := range entries {
-		c.onEntry(entry)
-	}
+	c.series.Block(entries)
 	c.changed.Ring()
 }
 
@@ -100,18 +75,24 @@ func (c *chain) Restore(snapshot []byte) error {
 	c.mu.Lock()
 	c.ledger = restored
 	c.mu.Unlock()
+	c.series.Restored()
 	c.changed.Ring()
 	return nil
 }
 
-// noteEntry remembers who said what, which the ledger does not keep.
-func (s *server) noteEntry(entry ledger.Signed) {
-	switch e := entry.Entry.(type) {
-	case ledger.Vote:
-		s.noteVote(entry.From, e)
-	case ledger.Holdings:
-		s.noteHoldings(entry.From, e)
+// commonLog is the [round.Log].
+type commonLog struct{ *server }
+
+func (l commonLog) View(f func(*ledger.Ledger)) { l.chain.view(f) }
+func (l commonLog) Submit(entry []byte)         { l.submit(entry) }
+func (l commonLog) Queued() int                 { return l.log.Status().Queued }
+
+func (l commonLog) Level() bool {
+	level := l.log.Status().Level
+	if level {
+		l.damage.checked.Do(l.checkAgainstLedger)
 	}
+	return level
 }
 
 // post signs an entry and sends it to the log, which repeats it until it has

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
 // A server mends a damaged data folder by itself. But a disk that has lost data
@@ -40,10 +39,6 @@ func (s *server) warnOfDamage(part, found, remedy string) {
 			"where", filepath.Join(s.data, part), "found", found, "remedy", remedy,
 			"check", "unless you deleted or restored these files yourself, check the disk, its mount and the kernel's log; then see that lanternwall status says serving")
 	}
-}
-
-func (r *round) warnOfDamage(found string) {
-	r.s.warnOfDamage(filepath.Join("rounds", filepath.Base(r.dir)), found, refetchParts)
 }
 
 func missing(path string) bool {
@@ -90,13 +85,4 @@ func (s *server) checkAgainstLedger() {
 	if lostRounds {
 		s.warnOfDamage("archive", fmt.Sprintf("rounds %d to %d are missing", s.damage.archived, published-1), refetchRounds)
 	}
-}
-
-// openSpool opens one of the round's spools, and reports any damage to it.
-func (r *round) openSpool(name string, size int) (*spool.Spool, [][]byte, error) {
-	file, records, lost, err := spool.Open(filepath.Join(r.dir, name), r.s.Key.Identity)
-	if lost > 0 {
-		r.warnOfDamage(fmt.Sprintf("records in the file %s failed their checksums", name))
-	}
-	return file, slices.DeleteFunc(records, func(b []byte) bool { return len(b) != size }), err
 }

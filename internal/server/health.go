@@ -70,14 +70,15 @@ const (
 
 func (s *server) state() (State, error) {
 	log := s.log.Status()
+	behind, silent := s.rounds.Health()
 	switch disk := s.disk.problem(); {
 	case disk != nil:
 		return DiskFailing, disk
 	case log.Err != nil:
 		return DiskFailing, log.Err
-	case !log.Level || s.archive.Next()+1 < s.floor():
+	case !log.Level || behind:
 		return CatchingUp, nil
-	case s.logSilent():
+	case silent:
 		return LogStalled, nil
 	}
 	return Serving, nil

@@ -20,10 +20,9 @@ func (s *server) rotateKeys(ctx context.Context) {
 	type attempt struct{ serial, round uint64 }
 	var posted attempt
 	s.chain.changed.Await(ctx, func() bool {
-		if !s.log.Status().Level {
+		if !(commonLog{s}).Level() {
 			return false
 		}
-		s.damage.checked.Do(s.checkAgainstLedger)
 		k := s.ownKeys()
 		next := attempt{k.serial + 1, k.round}
 		lost := s.keys.Secret(k.newest) == nil

@@ -1,17 +1,15 @@
 package server
 
 import (
-	"log/slog"
 	"net"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lanternwall/lanternwall/internal/sys/cputime"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -20,7 +18,7 @@ type metrics struct {
 	registry *prometheus.Registry
 
 	received, sent, auditCPU      prometheus.Counter
-	rejected, dropped, repaired   prometheus.Counter
+	events                        map[round.Event]prometheus.Counter
 	posts, unrecovered, convicted prometheus.Counter
 	rounds, lies                  *prometheus.CounterVec
 	participants, capacity        prometheus.Gauge
@@ -44,13 +42,15 @@ func newMetrics(s *server) *metrics {
 	}
 
 	m := &metrics{
-		registry:     registry,
-		received:     counter("received_bytes_total", "Bytes read from clients, readers and peers."),
-		sent:         counter("sent_bytes_total", "Bytes written to clients, readers and peers."),
-		auditCPU:     counter("audit_cpu_seconds_total", "CPU time of the whole process while an audit was running."),
-		rejected:     counter("rejected_parts_total", "Parts of submissions that failed a check."),
-		dropped:      counter("dropped_forwards_total", "Parts not forwarded because a peer was too slow."),
-		repaired:     counter("repaired_total", "Admitted submissions that had to be fetched from peers."),
+		registry: registry,
+		received: counter("received_bytes_total", "Bytes read from clients, readers and peers."),
+		sent:     counter("sent_bytes_total", "Bytes written to clients, readers and peers."),
+		auditCPU: counter("audit_cpu_seconds_total", "CPU time of the whole process while an audit was running."),
+		events: map[round.Event]prometheus.Counter{
+			round.Rejected: counter("rejected_parts_total", "Parts of submissions that failed a check."),
+			round.Dropped:  counter("dropped_forwards_total", "Parts not forwarded because a peer was too slow."),
+			round.Repaired: counter("repaired_total", "Admitted submissions that had to be fetched from peers."),
+		},
 		posts:        counter("posts_total", "Posts published."),
 		unrecovered:  counter("unrecovered_total", "Posts that a table did not determine, and that were sent again."),
 		convicted:    counter("convicted_total", "Convictions for a malformed table."),
@@ -108,12 +108,6 @@ func (m *metrics) published(round *record.Round, now time.Time) {
 	m.finalize.Observe(now.Sub(round.Closed).Seconds())
 }
 
-// timeAudit counts the process's CPU time until done is called.
-func (m *metrics) timeAudit() (done func()) {
-	start := cputime.Seconds()
-	return func() { m.auditCPU.Add(max(0, cputime.Seconds()-start)) }
-}
-
 // meter counts a connection's bytes into the totals.
 func (m *metrics) meter(conn net.Conn) net.Conn { return metered{conn, m} }
 
@@ -145,27 +139,4 @@ func (c metered) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.m.sent.Add(float64(n))
 	return n, err
-}
-
-// timing notes when a round reached each stage, for its one line in the log.
-type timing struct {
-	mu     sync.Mutex
-	last   time.Time
-	stages []any
-}
-
-func (t *timing) mark(stage string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	if !t.last.IsZero() {
-		t.stages = append(t.stages, stage, now.Sub(t.last).Round(time.Millisecond))
-	}
-	t.last = now
-}
-
-func (t *timing) attr() slog.Attr {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slog.Group("took", t.stages...)
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -28,7 +26,7 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 	const crowd = 400
 	synctest.Test(t, func(t *testing.T) {
 		fed := federationtest.New(federationtest.Options{Period: 30 * time.Second}).Federation
-		s := &server{Config: Config{Now: time.Now}, fed: fed, chain: newChain(fed, nil), archive: must.Get(archive.Open(t.TempDir(), fed))}
+		s := &server{Config: Config{Now: time.Now}, fed: fed, chain: newChain(fed), archive: must.Get(archive.Open(t.TempDir(), fed))}
 		defer s.archive.Close()
 		clients := new(sink)
 		for range crowd {
@@ -64,31 +62,6 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 		stall(false)
 		if n := toldIn(fed.Period); n != told {
 			t.Errorf("%d clients had heard of a short stall, and %d were told something after it", told, n)
-		}
-	})
-}
-
-// A greedy peer asks for 2,000 fragments at once, and then a modest one for 100.
-func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := &round{s: &server{uplink: newUplink(0)}, ctx: t.Context()}
-		r.s.uplink.pace.SetLimit(slowestPace)
-		fragment := make(field.Vector, 10_000)
-		ask := func(peer, fragments int, conn wire.Conn) (requests *sync.WaitGroup) {
-			r.s.peers[peer-1].init()
-			requests = new(sync.WaitGroup)
-			for range fragments {
-				requests.Go(func() { r.sendFragment(peer, conn, &wire.Held{Fragment: fragment}, fragment) })
-			}
-			synctest.Wait()
-			return requests
-		}
-		var greedy, modest sink
-		defer ask(2, 2000, &greedy).Wait()
-		before := greedy.sent.Load()
-		ask(3, 100, &modest).Wait()
-		if meanwhile := greedy.sent.Load() - before; modest.sent.Load() != 100 || meanwhile < 50 || meanwhile > 200 {
-			t.Errorf("one peer got %d fragments while the other got %d", meanwhile, modest.sent.Load())
 		}
 	})
 }

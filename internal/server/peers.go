@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -19,34 +18,19 @@ var errUnexpected = errors.New("unexpected message")
 // peerState is what a server keeps about one peer, across rounds. The limits
 // are far above what an honest peer needs, and far below what would do harm.
 type peerState struct {
-	checking chan struct{} // one token for each of its forwards being checked
 	forwards *rate.Limiter // set by paceForwards
 	requests *rate.Limiter // requests with large replies
 	replying chan struct{} // one token for each large reply that it has yet to read
-	pacing   chan struct{} // one token for each fragment that waits for the uplink
-	lending  *rate.Limiter // fragments given to it for repair
-	failures atomic.Int32  // repairs in a row that it did not help with
 
 	mu   sync.Mutex
-	lies map[lie]*Lie
+	lies map[round.Lie]*Lie
 }
 
 func (p *peerState) init() {
-	p.checking = make(chan struct{}, 4)
 	p.forwards = rate.NewLimiter(spareForwards, spareForwards)
 	p.replying = make(chan struct{}, 4)
-	p.pacing = make(chan struct{}, 16)
 	p.requests = rate.NewLimiter(100, 200)
-	p.lending = rate.NewLimiter(3000, 6000)
-	p.lies = map[lie]*Lie{}
-}
-
-func (p *peerState) helped(ok bool) {
-	if ok {
-		p.failures.Store(0)
-	} else {
-		p.failures.Add(1)
-	}
+	p.lies = map[round.Lie]*Lie{}
 }
 
 // answerPeer deals with one message from a peer, within that peer's limits.
@@ -56,9 +40,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		if err := s.paceForwards(ctx, p); err != nil {
 			return err
 		}
-		if s.receive(from, m) != nil {
-			s.metrics.rejected.Inc()
-		}
+		s.rounds.Receive(from, m)
 		return nil
 	}
 	if err := p.requests.Wait(ctx); err != nil {
@@ -75,30 +57,9 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 	return conn.Send(&wire.Done{})
 }
 
-// reply sends the replies to a request. This is all that a peer can ask.
+// reply sends the replies to a request.
 func (s *server) reply(ctx context.Context, from int, request wire.Message, conn wire.Conn) (err error) {
 	switch m := request.(type) {
-	case *wire.Subscribe:
-		if r := s.awaitRound(ctx, m.Round); r != nil {
-			err = r.serveFeed(ctx, from, conn)
-		}
-		if err == nil {
-			err = s.serveRounds(conn, m.Round, 1)
-		}
-	case *wire.WantHeld:
-		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Fragments) {
-			err = r.serveRepair(from, m, conn)
-		}
-	case *wire.WantBucket:
-		if r := s.round(m.Round); r != nil {
-			err = r.serveBucket(from, m.Bucket, conn)
-		}
-	case *wire.WantSum:
-		if r := s.round(m.Round); r != nil {
-			err = r.serveSum(conn)
-		}
-	case *wire.WantRounds:
-		err = s.serveRounds(conn, m.From, roundsPerCall)
 	case *wire.Moved:
 		err = s.hearMove(from, m)
 	case *wire.Ask:
@@ -106,7 +67,7 @@ func (s *server) reply(ctx context.Context, from int, request wire.Message, conn
 			err = conn.Send(&wire.Data{Bytes: answer})
 		}
 	default:
-		err = s.caught(from, lieRequest, s.archive.Next())
+		err = s.rounds.Answer(ctx, from, request, conn)
 	}
 	return err
 }
@@ -127,44 +88,18 @@ func (s *server) paceForwards(ctx context.Context, p *peerState) error {
 	return p.forwards.Wait(ctx)
 }
 
-// awaitRound is like round, but allows for the asker being a block ahead.
-func (s *server) awaitRound(ctx context.Context, n uint64) (r *round) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	s.news.Await(ctx, func() bool { r = s.round(n); return r != nil || n < s.archive.Next() })
-	return r
-}
-
 // ask carries a question from this server's log to a peer's.
-func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, error) {
-	answer, err := callOnce[*wire.Data](ctx, s, to, &wire.Ask{Question: question}, order.MaxAnswer+wire.Small)
-	if err != nil {
-		return nil, err
-	} else if answer == nil {
-		return nil, errors.New("the peer has no answer")
-	}
-	return answer.Bytes, nil
-}
-
-// call makes a request of a peer, all of whose replies must be of type M.
-func call[M wire.Message](ctx context.Context, s *server, to int, request wire.Message, limit int, handle func(M) error) error {
-	return s.links.Call(ctx, to, request, limit, func(m wire.Message) error {
-		if reply, ok := m.(M); ok {
-			return handle(reply)
-		}
-		return errUnexpected
-	})
-}
-
-// callOnce is call for a request that has one reply, or none.
-func callOnce[M wire.Message](ctx context.Context, s *server, to int, request wire.Message, limit int) (reply M, err error) {
-	replied := false
-	err = call(ctx, s, to, request, limit, func(m M) error {
-		if replied {
+func (s *server) ask(ctx context.Context, to int, question []byte) (answer []byte, err error) {
+	err = s.links.Call(ctx, to, &wire.Ask{Question: question}, order.MaxAnswer+wire.Small, func(m wire.Message) error {
+		data, ok := m.(*wire.Data)
+		if !ok || answer != nil {
 			return errUnexpected
 		}
-		reply, replied = m, true
+		answer = data.Bytes
 		return nil
 	})
-	return reply, err
+	if err == nil && answer == nil {
+		err = errors.New("the peer has no answer")
+	}
+	return answer, err
 }

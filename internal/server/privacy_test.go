@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -154,8 +155,8 @@ func (s *stage) recruit() *source {
 	return recruit
 }
 
-func (s *stage) scheme() submission.Scheme {
-	return submission.Scheme{Federation: s.fed.ID(), Round: s.round, Shape: table.ShapeFor(s.terms().Capacity)}
+func (s *stage) scheme() upload.Scheme {
+	return upload.Scheme{Federation: s.fed.ID(), Round: s.round, Shape: table.ShapeFor(s.terms().Capacity)}
 }
 
 func (s *stage) spam() table.Entry {
@@ -172,7 +173,7 @@ func (s *stage) attack(by *source, e table.Entry, malformed bool) {
 	}
 	d.Sign(by.key)
 	sub := d.Seal(s.terms().SealingKeys)
-	s.add(&upload{Submission: sub, key: by.key, own: &e, malformed: malformed})
+	s.add(&sent{Submission: sub, key: by.key, own: &e, malformed: malformed})
 	by.upload(hostile[0], sub)
 }
 
@@ -257,7 +258,7 @@ func (s *stage) awaitVotes(round uint64, servers ...int) {
 
 // rollCall finds out from receipts, which five servers sign, who is where in a
 // closed round.
-func (s *stage) rollCall(round uint64) (buckets [][]*upload) {
+func (s *stage) rollCall(round uint64) (buckets [][]*sent) {
 	for _, u := range s.uploadsTo(round) {
 		var proof *receipt.Receipt
 		s.until("a server says whether a client is in", func() bool {

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -30,7 +31,7 @@ type recording struct {
 	rounds      map[uint64]*played
 
 	lock    sync.Mutex
-	uploads []*upload
+	uploads []*sent
 	bytes   map[string]bool // every message and file
 	packets map[[2]string]bool
 	shares  []heardShare
@@ -42,16 +43,16 @@ type heardShare struct {
 	*wire.Share
 }
 
-// An upload is a submission that some client sent.
-type upload struct {
+// A sent is a submission that some client uploaded.
+type sent struct {
 	*submission.Submission
 	key       ed25519.PrivateKey
 	own       *table.Entry // if the client is an accomplice
 	malformed bool
-	seeds     map[share.Pair]submission.Seed // filled by unseal
+	seeds     map[submission.Pair]submission.Seed // filled by unseal
 }
 
-func (u *upload) member() receipt.Member {
+func (u *sent) member() receipt.Member {
 	return receipt.Member{Client: u.Header.Client, Header: u.Header.Hash()}
 }
 
@@ -132,7 +133,7 @@ func (r *recording) hear(round uint64, from int, header []byte, m wire.Message) 
 		r.packets[[2]string{string(m.Header), string(m.Packet)}] = true
 	case *wire.Share:
 		if slices.Contains(honest, from) {
-			r.shares = append(r.shares, heardShare{round, from, &wire.Share{Step: m.Step, Words: slices.Clone(m.Words)}})
+			r.shares = append(r.shares, heardShare{round, from, &wire.Share{Step: m.Step, Bytes: slices.Clone(m.Bytes)}})
 		}
 	}
 }
@@ -152,35 +153,35 @@ func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Co
 		switch m := m.(type) {
 		case *wire.Offer:
 			sub, packets = &submission.Submission{Header: must.Get(submission.ParseHeader(m.Header))}, 0
-		case *wire.Ciphertext:
-			sub.Ciphertext = slices.Clone(m.Words)
+		case *wire.Body:
+			sub.Body = slices.Clone(m.Bytes)
 		case *wire.Packet:
 			sub.Packets[packets] = repeats.Restore(packets+1, slices.Clone(m.Sealed))
 			if packets++; packets == share.Servers {
-				r.add(&upload{Submission: sub, key: key})
+				r.add(&sent{Submission: sub, key: key})
 			}
 		}
 	}, func(wire.Message) {}}
 }
 
-func (r *recording) add(u *upload) {
+func (r *recording) add(u *sent) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	if !slices.ContainsFunc(r.uploads, func(old *upload) bool { return *old.Header == *u.Header }) {
+	if !slices.ContainsFunc(r.uploads, func(old *sent) bool { return old.Header.Hash() == u.Header.Hash() }) {
 		r.uploads = append(r.uploads, u)
 	}
 }
 
-func (r *recording) uploadsTo(round uint64) []*upload {
+func (r *recording) uploadsTo(round uint64) []*sent {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	return slices.DeleteFunc(slices.Clone(r.uploads), func(u *upload) bool { return u.Header.Round != round })
+	return slices.DeleteFunc(slices.Clone(r.uploads), func(u *sent) bool { return u.Header.Round != round })
 }
 
 // open tries a server's secrets on a packet, as if it were meant for server as.
 func (r *recording) open(owner, as int, h *submission.Header, packet []byte) *submission.Seeds {
 	for _, secret := range r.secrets[owner] {
-		if seeds, err := (submission.Scheme{Federation: r.id, Round: h.Round}).Unseal(secret, h, as, packet); err == nil {
+		if seeds, err := secret.Unseal(h, as, packet); err == nil {
 			return seeds
 		}
 	}
@@ -188,12 +189,12 @@ func (r *recording) open(owner, as int, h *submission.Header, packet []byte) *su
 }
 
 // unseal returns an upload's seeds, by way of all the servers' secrets.
-func (r *recording) unseal(u *upload) map[share.Pair]submission.Seed {
+func (r *recording) unseal(u *sent) map[submission.Pair]submission.Seed {
 	if u.seeds == nil {
-		u.seeds = map[share.Pair]submission.Seed{}
+		u.seeds = map[submission.Pair]submission.Seed{}
 		for _, n := range everyone {
 			if seeds := r.open(n, n, u.Header, u.Packets[n-1]); seeds != nil {
-				for i, pair := range share.Held(n) {
+				for i, pair := range submission.PairsOf(n) {
 					u.seeds[pair] = seeds[i]
 				}
 			}
@@ -203,13 +204,13 @@ func (r *recording) unseal(u *upload) map[share.Pair]submission.Seed {
 }
 
 // decrypt returns an upload's table, if the seeds are right.
-func decrypt(scheme submission.Scheme, u *upload, seeds map[share.Pair]submission.Seed) field.Vector {
-	d := submission.Draft{Scheme: scheme, Header: u.Header}
+func decrypt(scheme upload.Scheme, u *sent, seeds map[submission.Pair]submission.Seed) field.Vector {
+	d := upload.Draft{Scheme: scheme, Draft: &submission.Draft{Header: u.Header}}
 	for pair, seed := range seeds {
 		d.Seeds[pair] = seed
 	}
 	d.Encrypt(table.Entry{})
-	plain := slices.Clone(u.Ciphertext)
+	plain := slices.Clone(field.Words(u.Body))
 	plain.Sub(d.Ciphertext)
 	scheme.Shape.Add(plain, table.Entry{})
 	return plain
@@ -220,7 +221,7 @@ func decode(shape table.Shape, plain field.Vector, participants int) []record.Po
 }
 
 // cells returns where an upload's post lies, if it has one.
-func (r *recording) cells(scheme submission.Scheme, u *upload) (cells [table.Lanes]field.Word, posted bool) {
+func (r *recording) cells(scheme upload.Scheme, u *sent) (cells [table.Lanes]field.Word, posted bool) {
 	plain := decrypt(scheme, u, r.unseal(u))
 	for lane := range cells {
 		for p := 1; p <= scheme.Shape.Width; p++ {
@@ -278,7 +279,7 @@ func (r *recording) checkSeeds(t *testing.T) {
 				have++
 			}
 		}
-		if have == share.Pairs-1 {
+		if have == submission.Pairs-1 {
 			complete++
 		}
 	}
@@ -297,7 +298,7 @@ func (r *recording) checkShares(t *testing.T) {
 	wrong := map[[2]uint64]bool{}
 	for _, s := range r.shares {
 		round, step := r.rounds[s.round], tally.Step(s.Step)
-		if round != nil && round.searched(step) && slices.Equal(s.Words, round.named[step][s.from-1]) {
+		if round != nil && round.searched(step) && slices.Equal(field.Words(s.Bytes), round.named[step][s.from-1]) {
 			steps[step]++
 		} else if key := [2]uint64{s.round, uint64(step)}; !wrong[key] {
 			wrong[key] = true
@@ -315,7 +316,7 @@ func (r *recording) checkTexts(t *testing.T) {
 	for number, round := range r.rounds {
 		posts := map[record.Post]bool{}
 		for _, u := range r.uploadsTo(number) {
-			seeds := map[share.Pair]submission.Seed{}
+			seeds := map[submission.Pair]submission.Seed{}
 			for pair, seed := range r.unseal(u) {
 				if loot[seed] {
 					seeds[pair] = seed

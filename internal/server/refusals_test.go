@@ -33,9 +33,9 @@ func (g *rig) dialAs(peer, n int) wire.Conn {
 
 // partFor returns what an entry forwards to server n.
 func partFor(n int, sub *submission.Submission) *wire.Forward {
-	fragment := make(field.Vector, share.FragmentLen(len(sub.Ciphertext)))
-	share.Fragment(fragment, sub.Ciphertext, n)
-	return &wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[n-1], Fragment: fragment}
+	fragment := make(field.Vector, share.FragmentLen(len(field.Words(sub.Body))))
+	share.Fragment(fragment, field.Words(sub.Body), n)
+	return &wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[n-1], Piece: fragment.Bytes()}
 }
 
 func (g *rig) rejectedParts(n int) (count float64) {

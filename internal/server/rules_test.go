@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -19,16 +20,16 @@ type points = [share.Servers]field.Vector
 // docs/protocol.md, "After the close", name for it. Those are worked out here
 // from who was admitted and who cheated, without package tally.
 type played struct {
-	scheme  submission.Scheme
+	scheme  upload.Scheme
 	record  *record.Round
-	buckets [][]*upload
+	buckets [][]*sent
 	named   [tally.Steps]points
 
 	posts               []record.Post // that honest clients sent to it
 	published, withheld int           // of those that were admitted
 
 	// What the traitors know: their own points, and what is public or theirs.
-	participants []*upload
+	participants []*sent
 	ciphertext   field.Vector
 	pads         points
 	plan         *table.Plan
@@ -37,7 +38,7 @@ type played struct {
 func (p *played) searched(step tally.Step) bool { return step < tally.Steps && p.named[step][0] != nil }
 
 func (p *played) has(client uint32) bool {
-	return slices.ContainsFunc(p.participants, func(u *upload) bool { return u.Header.Client == client })
+	return slices.ContainsFunc(p.participants, func(u *sent) bool { return u.Header.Client == client })
 }
 
 func eachServer(point func(n int) field.Vector) (p points) {
@@ -52,10 +53,10 @@ func secretOf(p points) field.Vector {
 	return opened.Secret()
 }
 
-func heldBy(n int, uploads []*upload) (held []submission.Held) {
+func heldBy(n int, uploads []*sent) (held []submission.Held) {
 	for _, u := range uploads {
 		seeds := new(submission.Seeds)
-		for i, pair := range share.Held(n) {
+		for i, pair := range submission.PairsOf(n) {
 			seeds[i] = u.seeds[pair]
 		}
 		held = append(held, submission.Held{Header: u.Header, Seeds: seeds})
@@ -63,23 +64,23 @@ func heldBy(n int, uploads []*upload) (held []submission.Held) {
 	return held
 }
 
-func (p *played) sum(uploads []*upload) field.Vector {
+func (p *played) sum(uploads []*sent) field.Vector {
 	sum := make(field.Vector, p.scheme.Shape.Words())
 	for _, u := range uploads {
-		sum.Add(u.Ciphertext)
+		sum.Add(field.Words(u.Body))
 	}
 	return sum
 }
 
-func (p *played) fragment(n int, uploads []*upload) field.Vector {
+func (p *played) fragment(n int, uploads []*sent) field.Vector {
 	fragment := make(field.Vector, p.scheme.FragmentLen())
 	share.Fragment(fragment, p.sum(uploads), n)
 	return fragment
 }
 
-func isMalformed(u *upload) bool { return u.malformed }
+func isMalformed(u *sent) bool { return u.malformed }
 
-func (s *stage) conclude(scheme submission.Scheme, buckets [][]*upload, result *record.Round) *played {
+func (s *stage) conclude(scheme upload.Scheme, buckets [][]*sent, result *record.Round) *played {
 	p, shape := &played{scheme: scheme, record: result, buckets: buckets}, scheme.Shape
 	s.rounds[result.Number] = p
 	p.participants = slices.DeleteFunc(slices.Concat(buckets...), isMalformed)
@@ -121,15 +122,15 @@ func (p *played) less(pad field.Vector) field.Vector {
 
 // nameAudit names the shares up to the end of the search.
 func (p *played) nameAudit() {
-	claims := func(n int, uploads []*upload) (claims []audit.ClaimShare) {
+	claims := func(n int, uploads []*sent) (claims []audit.ClaimShare) {
 		for _, held := range heldBy(n, uploads) {
-			claims = append(claims, held.ClaimShare(n))
+			claims = append(claims, upload.ClaimShare(n, held))
 		}
 		return claims
 	}
 	all := slices.Concat(p.buckets...)
 	p.named[tally.Coin] = eachServer(func(n int) field.Vector {
-		coin := make(field.Vector, submission.CoinWords)
+		coin := make(field.Vector, upload.CoinWords)
 		audit.AddCoins(coin, claims(n, all))
 		return coin
 	})
@@ -146,7 +147,7 @@ func (p *played) nameAudit() {
 		return blinded
 	})
 
-	terms, opened := map[*upload]*[share.Servers]audit.Term{}, secretOf(p.named[tally.Claims])
+	terms, opened := map[*sent]*[share.Servers]audit.Term{}, secretOf(p.named[tally.Claims])
 	for b, bucket := range p.buckets {
 		for _, u := range bucket {
 			terms[u] = new([share.Servers]audit.Term)
@@ -172,7 +173,7 @@ func (p *played) nameAudit() {
 			}
 			return tests
 		})
-		var parts [][]*upload
+		var parts [][]*sent
 		for _, group := range groups {
 			if len(group) > 1 && slices.ContainsFunc(group, isMalformed) {
 				parts = slices.AppendSeq(parts, slices.Chunk(group, (len(group)+15)/16))
@@ -186,13 +187,13 @@ func (p *played) nameAudit() {
 // share and their own two. It ignores which step the share claims to be of, and
 // tries its last words as each thing that would give texts away.
 func (p *played) reconstruct(s heardShare) (posts []record.Post) {
-	shape := p.scheme.Shape
+	shape, words := p.scheme.Shape, field.Words(s.Bytes)
 	open := func(point func(pad field.Vector) field.Vector) field.Vector {
 		a, b := point(p.pads[hostile[0]-1]), point(p.pads[hostile[1]-1])
-		if len(a) == 0 || len(s.Words) < len(a) {
+		if len(a) == 0 || len(words) < len(a) {
 			return nil
 		}
-		return share.Rebuild(map[int]field.Vector{hostile[0]: a, hostile[1]: b, s.from: s.Words[len(s.Words)-len(a):]}, 0)
+		return share.Rebuild(map[int]field.Vector{hostile[0]: a, hostile[1]: b, s.from: words[len(words)-len(a):]}, 0)
 	}
 	posts = table.Posts(open(func(pad field.Vector) field.Vector { return p.plan.Solve(p.less(pad)) }))
 	plain := open(p.less)

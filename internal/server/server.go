@@ -1,24 +1,14 @@
 // Package server is one of a federation's seven servers: the sockets, files and
-// clocks around the pure packages ledger, submission, repair and tally.
-//
-// A submission passes through the files in this order:
+// clocks around the pure packages ledger and round.
 //
 //	session.go  a client connects and follows the bulletin (enrol.go, seats.go)
-//	entry.go    it uploads, and its entry forwards a part to each server (uplink.go)
-//	hold.go     each server checks its part, saves it, and tells the log
-//	bucket.go   the log admits it; servers add it up and sign its receipt
-//	repair.go   a server that missed it fetches it first (intake.go, borrow.go)
-//	vote.go     the round closes
-//	finish.go   the audit, the verdict, the texts, the record (store.go, sum.go)
-//	publish.go  the record joins the archive
-//
-// Whatever a peer can ask is in peers.go, and shares leave only through feed.go.
-// Rounds start and are erased in rounds.go, and sealing keys in keys.go. What the
-// operator is told of a damaged disk is in damage.go.
-//
-// The server reacts to state, never to events. Each goroutine waits until the
-// ledger or a round is in the state it needs, and then does its work. So
-// starting afresh, restarting, and jumping ahead to a snapshot are one case.
+//	entry.go    it uploads
+//	peers.go    what other servers send, and how fast they may
+//	chain.go    the ledger, as the log's application
+//	disk.go     the rounds' files (damage.go, health.go)
+//	publish.go  the archive
+//	keys.go     sealing keys
+//	monitor.go  what the operator is told (metrics.go, status.go)
 package server
 
 import (
@@ -31,27 +21,20 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/kinds"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-const (
-	// tick is how often the server looks at what no bell announces: the clock,
-	// and the log's health. It is also how long entries gather into a batch.
-	tick = 100 * time.Millisecond
-	// stallAfter is the least silence of the log that counts as a stall.
-	stallAfter = 2500 * time.Millisecond
-)
+const tick = round.Tick
 
 type server struct {
 	Config
@@ -71,23 +54,18 @@ type server struct {
 	keys    *keyring.Keyring
 	metrics *metrics
 	peers   [federation.Size]peerState
-	uplink  *uplink
-	repairs chan struct{} // one token for each batch under repair
+	rounds  *round.Series
 
 	clients    clients
 	enrolments chan federation.Enrolment
 
-	// news rings when a round starts, ends or is published, and when the server
+	// news rings when a round is published, and when the server
 	// stalls or recovers.
-	news     wait.Bell
-	stalled  atomic.Bool
-	disk     diskHealth
-	damage   damage
-	sources  sources
-	archival sync.Mutex // one Append at a time
-
-	mu     sync.Mutex
-	rounds map[uint64]*round // running, or ended and not yet erased
+	news    wait.Bell
+	stalled atomic.Bool
+	disk    diskHealth
+	damage  damage
+	sources sources
 }
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error
@@ -104,16 +82,13 @@ func Run(ctx context.Context, config Config) error {
 		self:       self,
 		data:       filepath.Join(config.Home, DataDir),
 		logger:     config.Logger.With("server", self),
-		repairs:    make(chan struct{}, maxRepairs),
 		clients:    clients{byNumber: map[uint32]*clientState{}},
-		rounds:     map[uint64]*round{},
 		enrolments: make(chan federation.Enrolment, maxStrangers),
 	}
-	s.uplink = newUplink(config.Settings.UplinkMbit)
 	s.directory = federation.NewDirectory(s.fed)
 	s.stalled.Store(true)
 	s.metrics = newMetrics(s)
-	s.chain = newChain(s.fed, s.noteEntry)
+	s.chain = newChain(s.fed)
 	for i := range s.peers {
 		s.peers[i].init()
 	}
@@ -138,12 +113,13 @@ func Run(ctx context.Context, config Config) error {
 	return s.run(ctx)
 }
 
-// connect prepares the links to the other servers, and the log.
+// connect prepares the links to the other servers, the log and the rounds.
 func (s *server) connect() (err error) {
+	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
 	links := peer.Config{
 		Self:       s.self,
 		Key:        s.Key.Identity,
-		MaxRequest: 2*wire.Small + field.WordSize*share.FragmentLen(table.ShapeFor(s.fed.Ceiling).Words()),
+		MaxRequest: 2*wire.Small + submission.MaxClaim + kind.MaxPiece(),
 		Locate:     func(n int) string { return s.route(n).Peer },
 		Renew:      keyRounds / 2 * s.fed.Period,
 		Meter:      s.metrics.meter,
@@ -176,7 +152,12 @@ func (s *server) connect() (err error) {
 		return err
 	}
 	s.submit = s.WrapSubmit(s.log.Submit)
-	return nil
+	s.rounds, err = round.New(round.Config{
+		Federation: s.fed, Key: s.Key, Kind: kind, Scheduler: new(wait.Turns), Clock: s.Now, Secret: s.keys.Secret,
+		Log: commonLog{s}, Peers: s.links, Disk: &roundFiles{s: s}, Archive: shelf{s}, Monitor: monitor{s},
+	})
+	s.chain.series = s.rounds
+	return err
 }
 
 func (s *server) run(ctx context.Context) error {
@@ -210,16 +191,14 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { s.serveClients(ctx, clients, door) })
 	tasks.Go(func() { s.serveWeb(ctx, web) })
 	tasks.Go(func() { s.servePrivate(ctx, private) })
-	tasks.Go(func() { s.followLedger(ctx) })
+	tasks.Go(func() { s.rounds.Run(ctx) })
 	tasks.Go(func() { s.watchHealth(ctx) })
-	tasks.Go(func() { s.steerUplink(ctx) })
 	tasks.Go(func() { s.rotateKeys(ctx) })
 	tasks.Go(func() { s.postEnrolments(ctx) })
 	tasks.Go(func() { s.announceMove(ctx) })
 	tasks.Go(func() { s.followMoves(ctx) })
 	for _, n := range s.links.Others() {
 		tasks.Go(func() { s.introduce(ctx, n) })
-		tasks.Go(func() { s.catchUp(ctx, n) })
 	}
 	err = s.log.Run(ctx)
 	stop()

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -39,7 +40,7 @@ func (g *rig) onDisk(n int, secret []byte) (found bool) {
 	return found
 }
 
-func spoil(d *submission.Draft) {
+func spoil(d *upload.Draft) {
 	d.Ciphertext[9] = field.Add(d.Ciphertext[9], 1)
 	d.Commit()
 }
@@ -54,11 +55,11 @@ func isTexts(m wire.Message) bool {
 func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
 	g := newRig(t)
 	s := g.enrol()
-	var seeds [share.Pairs]submission.Seed
-	signers := s.save(3, s.build("hello", func(d *submission.Draft) { seeds = d.Seeds }))
+	var seeds [submission.Pairs]submission.Seed
+	signers := s.save(3, s.build("hello", func(d *upload.Draft) { seeds = d.Seeds }))
 	for _, n := range signers {
 		for pair, seed := range seeds {
-			entitled := !share.Pair(pair).Has(n)
+			entitled := !submission.Pair(pair).Has(n)
 			g.until("a server has saved its seeds and no others", func() bool { return g.onDisk(n, seed[:]) == entitled })
 		}
 	}
@@ -118,7 +119,7 @@ func TestTwoDownGoOnAndThreeStall(t *testing.T) {
 func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
 	g := newRig(t)
 	s := g.enrol()
-	sub := s.build("lied about", func(d *submission.Draft) { d.Header.FragmentHashes[5][0]++; d.Header.FragmentHashes[6][0]++ })
+	sub := s.build("lied about", func(d *upload.Draft) { d.Statement.FragmentHashes[5][0]++; d.Statement.FragmentHashes[6][0]++ })
 	s.save(1, sub)
 	g.stop(1, 2)
 	wantPosts(t, g.finish(), "lied about")
@@ -138,7 +139,7 @@ func TestRepairDespiteTwoLiars(t *testing.T) {
 				}
 			case *wire.Held:
 				if from <= 2 {
-					return &wire.Held{Header: m.Header, Seeds: make([]byte, len(m.Seeds)), Fragment: m.Fragment}
+					return &wire.Held{Header: m.Header, Seeds: make([]byte, len(m.Seeds)), Piece: m.Piece}
 				}
 			case *wire.Share, *wire.Cosignature:
 				if from <= 2 {
@@ -287,7 +288,7 @@ func TestLiarIsNamed(t *testing.T) {
 				return &wire.Endorsement{Bucket: e.Bucket, Signature: make([]byte, len(e.Signature))}
 			}
 			if s, ok := m.(*wire.Share); ok && from == 3 && to == 1 {
-				return &wire.Share{Step: s.Step, Words: make(field.Vector, len(s.Words))}
+				return &wire.Share{Step: s.Step, Bytes: make([]byte, len(s.Bytes))}
 			}
 			return m
 		}
@@ -357,7 +358,7 @@ func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
 	}
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	hangsUp("an oversized message", g.dial(1, stranger), &wire.Offer{Header: make([]byte, 1<<20)})
-	hangsUp("a body without an offer", g.dial(1, s.key), &wire.Ciphertext{Words: sub.Ciphertext})
+	hangsUp("a body without an offer", g.dial(1, s.key), &wire.Body{Bytes: sub.Body})
 	hangsUp("a peer's request", g.dial(1, s.key), &wire.Subscribe{Round: g.round})
 	first := g.dial(2, s.key)
 	for conn := first; ; conn = g.dial(2, s.key) {
@@ -374,7 +375,7 @@ func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
 		}
 	}
 	short := *sub
-	short.Ciphertext = sub.Ciphertext[1:]
+	short.Body = sub.Body[field.WordSize:]
 	for range 3 {
 		conn, _ := s.upload(1, &short)
 		hangsUp("a short ciphertext", conn)
@@ -475,9 +476,9 @@ func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
 	defer conn.Close()
 	forward := func(s *source) []byte {
 		sub := s.build("", nil)
-		fragment := make(field.Vector, share.FragmentLen(len(sub.Ciphertext)))
-		share.Fragment(fragment, sub.Ciphertext, 2)
-		conn.Send(&wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[1], Fragment: fragment})
+		fragment := make(field.Vector, share.FragmentLen(len(field.Words(sub.Body))))
+		share.Fragment(fragment, field.Words(sub.Body), 2)
+		conn.Send(&wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[1], Piece: fragment.Bytes()})
 		return sub.Header.Bytes()
 	}
 	g.serving(2)

@@ -87,7 +87,7 @@ func (c *session) pace(ctx context.Context) error {
 func (c *session) listen(ctx context.Context) {
 	for err := error(nil); err == nil; err = errors.Join(err, c.pace(ctx)) {
 		var m wire.Message
-		m, err = c.conn.Receive(wire.Small)
+		m, err = c.conn.Receive(wire.Small + submission.MaxClaim)
 		switch m := m.(type) {
 		case *wire.Enrol:
 			err = c.enrol(ctx, m)

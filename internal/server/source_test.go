@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -80,9 +81,9 @@ func (g *rig) enrol() *source {
 
 // build makes a submission to the filling round. If there is a tamper, it runs
 // just before the header is signed.
-func (s *source) build(text string, tamper func(*submission.Draft)) *submission.Submission {
+func (s *source) build(text string, tamper func(*upload.Draft)) *submission.Submission {
 	terms := s.g.terms()
-	scheme := submission.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
+	scheme := upload.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
 	entry := scheme.Shape.NewEntry(record.Post{Text: text}, text != "", rand.Reader)
 	d := scheme.Draw(s.id)
 	d.Claim(entry)
@@ -122,7 +123,7 @@ func (s *source) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply
 }
 
 func sendBody(conn wire.Conn, sub *submission.Submission) {
-	conn.Send(&wire.Ciphertext{Words: sub.Ciphertext})
+	conn.Send(&wire.Body{Bytes: sub.Body})
 	for _, packet := range sub.Packets {
 		conn.Send(&wire.Packet{Sealed: packet})
 	}

@@ -26,7 +26,7 @@ type parting struct {
 // TestTrapSeizedMemory reads all of a client process's memory after three rounds,
 // and looks for every seed and every used secret of its chains.
 func TestTrapSeizedMemory(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
 		playSuspect(t, f)
 		return
@@ -50,7 +50,7 @@ func TestTrapSeizedMemory(t *testing.T) {
 	}
 	for step, sub := range p.Sent {
 		for i, packet := range sub.Packets {
-			seeds, err := Scheme{f.Federation, sub.Header.Round, f.Shape}.Unseal(f.secrets[i], sub.Header, i+1, packet)
+			seeds, err := f.secrets[i].Unseal(sub.Header, i+1, packet)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -77,7 +77,7 @@ func playSuspect(t *testing.T, f *fixture) {
 			runtime.GC()
 		}
 	})
-	p := parting{Sent: []*Submission{f.next(t), f.next(t), f.next(t)}, Decoy: f.sealer[0].secret}
+	p := parting{Sent: []*Submission{f.next(t), f.next(t), f.next(t)}, Decoy: f.Sealer[0].secret}
 	built.Store(true)
 	collector.Wait()
 	runtime.GC()

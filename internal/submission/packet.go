@@ -9,8 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 // This file seals seeds (docs/protocol.md, "Packets"). One HPKE encapsulation
@@ -64,7 +62,7 @@ func (r *ratchet) cipher(h *Header, server int) cipher.AEAD {
 	var buffer [160]byte
 	defer clear(buffer[:])
 	hash := h.Hash()
-	key := sha256.Sum256(append(append(h.bind(buffer[:0], labelPacket, server), hash[:]...), r[:]...))
+	key := sha256.Sum256(append(append(h.Bind(buffer[:0], labelPacket, server), hash[:]...), r[:]...))
 	defer clear(key[:])
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
@@ -85,7 +83,7 @@ func (h *Header) chainInfo(server int) []byte {
 
 // A Sealer is a client's chains, one for each server. The zero value is ready.
 // It must stay in memory: a new one costs a millisecond, and needs nobody's leave.
-type Sealer [share.Servers]chain
+type Sealer [Servers]chain
 
 // Erase forgets the chains.
 func (s *Sealer) Erase() { clear(s[:]) }

@@ -5,18 +5,16 @@ import (
 	"slices"
 	"sync"
 	"testing"
-
-	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
 
 // next builds client 1's submission to the next round.
 func (f *fixture) next(t *testing.T) *Submission {
 	f.Round++
-	return f.build(t, 1, table.Entry{})
+	return f.build(t, 1)
 }
 
 func (f *fixture) opens(secret *SealingSecret, sub *Submission, packet []byte) bool {
-	_, err := Scheme{f.Federation, sub.Header.Round, f.Shape}.Unseal(secret, sub.Header, 1, packet)
+	_, err := secret.Unseal(sub.Header, 1, packet)
 	return err == nil
 }
 
@@ -32,7 +30,7 @@ func (s *SealingSecret) keyless(other *SealingSecret) *SealingSecret {
 func sameChain(a, b []byte) bool { return bytes.Equal(a[:encapsulationSize], b[:encapsulationSize]) }
 
 func TestAnyPacketOpensWithOrWithoutTheOthers(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	var subs []*Submission
 	for i := range 2*maxSteps + 1 {
 		subs = append(subs, f.next(t))
@@ -59,7 +57,7 @@ func TestAnyPacketOpensWithOrWithoutTheOthers(t *testing.T) {
 }
 
 func TestAChainEndsWithItsPurpose(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	before := f.next(t)
 	f.keys[0], f.secrets[0] = f.keys[1], f.secrets[1] // as a hostile server might
 	after := f.next(t)
@@ -69,20 +67,20 @@ func TestAChainEndsWithItsPurpose(t *testing.T) {
 	if !sameChain(before.Packets[1], after.Packets[1]) || sameChain(after.Packets[0], after.Packets[1]) {
 		t.Error("one server's key touched another's chain")
 	}
-	if renumbered := f.build(t, 2, table.Entry{}); !f.opens(f.secrets[0], renumbered, renumbered.Packets[0]) {
+	if renumbered := f.build(t, 2); !f.opens(f.secrets[0], renumbered, renumbered.Packets[0]) {
 		t.Error("a chain outlived its client's number")
 	}
 	f.keys[0] = nil
-	if f.next(t); f.sealer[0].secret != (ratchet{}) {
+	if f.next(t); f.Sealer[0].secret != (ratchet{}) {
 		t.Error("a secret outlived its key")
 	}
 }
 
 // A hostile entry has recorded every packet, and then gets the client's memory.
 func TestTrapSeizedClient(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	sent := []*Submission{f.next(t), f.next(t), f.next(t)}
-	seized := f.sealer[0].secret
+	seized := f.Sealer[0].secret
 	read := func(sub *Submission) bool {
 		r := seized
 		for range 2 * maxSteps {
@@ -106,7 +104,7 @@ func TestTrapSeizedClient(t *testing.T) {
 
 // A virtual machine resumed twice from one image uses one step twice.
 func TestTrapClonedClient(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	f.next(t)
 	keystream := func(sealer Sealer) []byte {
 		d := f.draft(1)
@@ -117,13 +115,13 @@ func TestTrapClonedClient(t *testing.T) {
 		}
 		return stream
 	}
-	if bytes.Equal(keystream(f.sealer), keystream(f.sealer)) {
+	if bytes.Equal(keystream(f.Sealer), keystream(f.Sealer)) {
 		t.Error("a key and nonce were used twice")
 	}
 }
 
 func TestTrapEntryDisplacesAChain(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	d := f.draft(1)
 	sub := d.Seal(f.keys)
 	f.opens(f.secrets[0], sub, sub.Packets[0])
@@ -146,9 +144,9 @@ func TestTrapEntryDisplacesAChain(t *testing.T) {
 
 // Even the client's own word is not taken for a step beyond the last.
 func TestStepsAndMemoryAreBounded(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	sub := f.next(t)
-	d, c := f.draft(1), f.sealer[0]
+	d, c := f.draft(1), f.Sealer[0]
 	for range maxSteps - 1 {
 		c.secret.advance()
 	}
@@ -165,7 +163,7 @@ func TestStepsAndMemoryAreBounded(t *testing.T) {
 }
 
 func TestRepeats(t *testing.T) {
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	var client, entry Repeats
 	for i := range maxSteps + 2 {
 		for j, packet := range f.next(t).Packets {
@@ -197,7 +195,7 @@ func FuzzRepeats(f *testing.F) {
 // in the clear, or sealed twice with one key, would show as a bit that never changes.
 func TestEveryBitOfTheSealedSeedsVaries(t *testing.T) {
 	const samples = 128
-	f := newFixture(t, 2)
+	f := newFixture(t)
 	held := f.draft(1).Held(1)
 	for name, key := range map[string][]byte{"sealed": f.keys[0], "filler for a missing key": nil} {
 		var ones [8 * SeedsSize]int

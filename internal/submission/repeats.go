@@ -3,8 +3,6 @@ package submission
 import (
 	"bytes"
 	"slices"
-
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 // ShortPacketSize is the length of a packet without its encapsulation.
@@ -14,7 +12,7 @@ const ShortPacketSize = PacketSize - encapsulationSize
 // (docs/protocol.md, "Short packets"). Each end has one, which lasts as long as the
 // connection, and holds the latest encapsulation for each server. Nothing in it
 // is secret, and the other servers still get whole packets.
-type Repeats [share.Servers][]byte
+type Repeats [Servers][]byte
 
 // Shorten returns what a client sends for a server's packet.
 func (r *Repeats) Shorten(server int, packet []byte) []byte {

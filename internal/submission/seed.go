@@ -3,16 +3,14 @@ package submission
 import (
 	"crypto/sha256"
 	"encoding/binary"
-
-	"github.com/lanternwall/lanternwall/internal/whole/pad"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"slices"
 )
 
 // A Seed is a client's secret for one round and one pair of servers. The five
 // servers outside the pair know it (docs/protocol.md, "Seeds").
 type Seed [32]byte
 
-// Seeds are the seeds that one server knows, in the order of share.Held.
+// Seeds are the seeds that one server knows, in the order of PairsOf.
 type Seeds [15]Seed
 
 // SeedsSize is the length of the encoding of Seeds.
@@ -36,7 +34,7 @@ func SeedsFrom(b *[SeedsSize]byte) *Seeds {
 	return s
 }
 
-// Held is what one server keeps of a submission, beside its fragment. The seeds
+// Held is what one server keeps of a submission, beside any piece of its body. The seeds
 // have been checked against the header.
 type Held struct {
 	Header *Header
@@ -44,38 +42,79 @@ type Held struct {
 }
 
 // CheckSeed reports whether seed is the one that the header names for pair.
-func (h *Header) CheckSeed(pair share.Pair, seed Seed) bool {
-	return 0 <= pair && pair < share.Pairs && h.derive(labelSeedHash, pair, &seed) == h.SeedHashes[pair]
+func (h *Header) CheckSeed(pair Pair, seed Seed) bool {
+	return 0 <= pair && pair < Pairs && h.Derive(labelSeedHash, pair, &seed) == h.SeedHashes[pair]
 }
 
-// KeyShare returns a server's share of the sum of the keys of up to 256 clients.
-func (s Scheme) KeyShare(server int, held []Held) pad.Key {
-	words := s.Shape.Words()
-	sum, key := pad.NewSum(words), pad.NewKey(words)
-	// The weights are the same for every client, so each is applied only once.
-	for i, pair := range share.Held(server) {
-		for _, c := range held {
-			sum.Add(c.Header.derive(labelKey, pair, &c.Seeds[i]))
-		}
-		sum.AddTo(key, share.Weight(pair, server))
-	}
-	return key
-}
-
-// derive hashes a seed for one purpose. Because the result is bound to the
+// Derive hashes a seed for one purpose. Because the result is bound to the
 // client, nobody can take part with another's seeds, or with their hashes.
-func (h *Header) derive(label string, pair share.Pair, seed *Seed) [32]byte {
+func (h *Header) Derive(label string, pair Pair, seed *Seed) [32]byte {
 	var buffer [128]byte
 	defer clear(buffer[:])
-	return sha256.Sum256(append(h.bind(buffer[:0], label, int(pair)), seed[:]...))
+	return sha256.Sum256(append(h.Bind(buffer[:0], label, int(pair)), seed[:]...))
 }
 
-// bind appends a label and what it applies to: this submission, and a server or
+// Bind appends a label and what it applies to: this submission, and a server or
 // a pair.
-func (h *Header) bind(b []byte, label string, index int) []byte {
+func (h *Header) Bind(b []byte, label string, index int) []byte {
 	b = append(b, label...)
 	b = append(b, h.Federation[:]...)
 	b = binary.BigEndian.AppendUint64(b, h.Round)
 	b = binary.BigEndian.AppendUint32(b, h.Client)
 	return append(b, byte(index))
+}
+
+// shared lists which of a server's seeds the client dealt to the other server too.
+func shared(server, other int) (indices []int) {
+	for i, pair := range PairsOf(server) {
+		if !pair.Has(other) {
+			indices = append(indices, i)
+		}
+	}
+	return indices
+}
+
+// For returns those of server from's seeds that it may lend to another: only what
+// the client dealt to that one too, so that repair teaches nobody anything.
+func (s *Seeds) For(from, to int) (lent []byte) {
+	for _, i := range shared(from, to) {
+		lent = append(lent, s[i][:]...)
+	}
+	return lent
+}
+
+// CheckLent reports whether lent is what [Seeds.For] gives for this header.
+func (h *Header) CheckLent(lent []byte, from, to int) bool {
+	pairs, indices := PairsOf(to), shared(to, from)
+	if len(lent) != len(indices)*len(Seed{}) {
+		return false
+	}
+	for k, i := range indices {
+		if !h.CheckSeed(pairs[i], Seed(lent[k*len(Seed{}):])) {
+			return false
+		}
+	}
+	return true
+}
+
+// Borrowed gathers a server's seeds from what others lend it. Any three lenders
+// are enough. The zero value is empty.
+type Borrowed struct {
+	seeds Seeds
+	known [len(Seeds{})]bool
+}
+
+// Add takes in seeds that have passed [Header.CheckLent].
+func (b *Borrowed) Add(lent []byte, from, to int) {
+	for k, i := range shared(to, from) {
+		b.seeds[i], b.known[i] = Seed(lent[k*len(Seed{}):]), true
+	}
+}
+
+// Seeds returns the server's seeds, or nil while any is missing.
+func (b *Borrowed) Seeds() *Seeds {
+	if slices.Contains(b.known[:], false) {
+		return nil
+	}
+	return &b.seeds
 }

@@ -1,70 +1,65 @@
-// Package submission is what a client sends in a round, and the checks that a
-// server makes on its part of it (docs/protocol.md, "Submissions").
+// Package submission is what a client sends in a round, whatever the kind of
+// table (docs/protocol.md, "Submissions").
 //
 // A client draws one seed for each pair of servers, and all its other secrets
-// come from those: the key that encrypts its table, and the masks of its claim
-// about what the table holds. A signed Header commits to everything, so whoever
-// carries a submission can lose it, but cannot change it.
+// come from those. Each server's seeds are sealed to it. A signed Header commits
+// to everything, so whoever carries a submission can lose it, but cannot change it.
 //
-// A client calls Scheme.Build. A server calls Header.Verify, Scheme.Unseal and
-// Header.CheckFragment, and later Scheme.KeyShare and Held.ClaimShare.
+// A client calls Sender.Build. A server calls Header.Verify and SealingSecret.Unseal.
 package submission
 
 import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
-	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/pad"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/record"
 )
 
-// A Scheme is what all submissions to one round have in common.
-type Scheme struct {
-	Federation [32]byte
-	Round      uint64
-	Shape      table.Shape
+// A Form is one round's table, as a client fills it in.
+type Form interface {
+	// Fill sets the draft's claim, and its body if the table has one. No branch
+	// and no memory access may depend on the post, and no secret may outlive the
+	// call but on the stack.
+	Fill(d *Draft, post *record.Padded)
+	// Sizes returns the lengths of the claim and of the body.
+	Sizes() (claim, body int)
+	// MaxNonce returns the largest nonce that the table has room for.
+	MaxNonce() uint64
 }
-
-// FragmentLen returns the number of words in a fragment.
-func (s Scheme) FragmentLen() int { return share.FragmentLen(s.Shape.Words()) }
-
-// Pads returns the public parameters of the round's pads.
-func (s Scheme) Pads() *pad.Params { return pad.For(s.Federation, s.Shape.Words()) }
 
 // A Submission is all that a client uploads in a round. It holds no secret.
 type Submission struct {
-	Header     *Header
-	Ciphertext field.Vector
-	Packets    [share.Servers][]byte // each of PacketSize bytes
+	Header  *Header
+	Body    []byte          // what does not fit in the header, if anything
+	Packets [Servers][]byte // each of PacketSize bytes
 }
 
-// Build makes a client's submission of e, which is zero for an empty table.
-// No branch and no memory access depends on e. Seeds and key are overwritten
-// before it returns, and the table never exists without its pad. The client
-// passes the same sealer every round; it cannot open what it has sealed.
-func (s Scheme) Build(client uint32, key ed25519.PrivateKey, sealer *Sealer, sealingKeys [share.Servers][]byte, e table.Entry) (*Submission, error) {
-	if len(key) != ed25519.PrivateKeySize {
-		return nil, fmt.Errorf("the client's key has %d bytes, not %d", len(key), ed25519.PrivateKeySize)
+// A Sender makes one client's submissions. It cannot open what it has sealed.
+type Sender struct {
+	Federation [32]byte
+	Key        ed25519.PrivateKey
+	Sealer     Sealer
+}
+
+// Build makes the submission of a post, or of none, and overwrites its seeds.
+func (s *Sender) Build(round uint64, client uint32, form Form, sealingKeys [Servers][]byte, post *record.Padded) (*Submission, error) {
+	if len(s.Key) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("the client's key has %d bytes, not %d", len(s.Key), ed25519.PrivateKeySize)
 	}
 	// The first call grows the stack, which would otherwise be moved, secrets and all.
 	clearStack()
 	defer clearStack()
-	return s.build(client, key, sealer, sealingKeys, e), nil
+	return s.build(round, client, form, sealingKeys, post), nil
 }
 
 //go:noinline
-func (s Scheme) build(client uint32, key ed25519.PrivateKey, sealer *Sealer, sealingKeys [share.Servers][]byte, e table.Entry) *Submission {
-	d := s.Draw(client)
+func (s *Sender) build(round uint64, client uint32, form Form, sealingKeys [Servers][]byte, post *record.Padded) *Submission {
+	d := Draw(s.Federation, round, client)
 	defer d.Erase()
-	d.Sealer = sealer
-	d.Claim(e)
-	d.Encrypt(e)
-	d.Commit()
-	d.Sign(key)
+	d.Sealer = &s.Sealer
+	form.Fill(d, post)
+	d.Header.Sign(s.Key)
 	return d.Seal(sealingKeys)
 }
 
@@ -85,84 +80,49 @@ func clearStack() {
 //go:noinline
 func erase(b []byte) { clear(b) }
 
-// A Draft is a submission on its way through the stages of Build, which are its
-// methods. Each stage reads the fields as it finds them.
+// A Draft is a submission on its way through the stages of Build. Each stage
+// reads the fields as it finds them.
 type Draft struct {
-	Scheme     Scheme
-	Header     *Header
-	Seeds      [share.Pairs]Seed
-	Ciphertext field.Vector
-	Sealer     *Sealer
+	Header *Header
+	Seeds  [Pairs]Seed
+	Body   []byte
+	Sealer *Sealer
 }
 
 // Draw starts a draft with fresh seeds, and a sealer of its own.
-func (s Scheme) Draw(client uint32) *Draft {
-	d := &Draft{Scheme: s, Header: &Header{Federation: s.Federation, Round: s.Round, Client: client}, Sealer: new(Sealer)}
-	for {
-		for pair := range d.Seeds {
-			rand.Read(d.Seeds[pair][:])
-		}
-		// A zero ρ would get this client convicted. The chance is under 2^-61.
-		words := d.words()
-		usable := !slices.Contains(words[:table.Lanes], 0)
-		clear(words)
-		if usable {
-			return d
-		}
-	}
+func Draw(federation [32]byte, round uint64, client uint32) *Draft {
+	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}, Sealer: new(Sealer)}
+	d.Redraw()
+	return d
 }
 
-// Encrypt sets the ciphertext to the pad of the seeds' key plus the table of e.
-func (d *Draft) Encrypt(e table.Entry) {
-	words := d.Scheme.Shape.Words()
-	sum, key := pad.NewSum(words), pad.NewKey(words)
+// Redraw replaces the seeds.
+func (d *Draft) Redraw() {
 	for pair := range d.Seeds {
-		sum.Add(d.Header.derive(labelKey, share.Pair(pair), &d.Seeds[pair]))
+		rand.Read(d.Seeds[pair][:])
 	}
-	clear(key.E) // it is zero, but a fresh page that is read first faults twice
-	sum.AddTo(key, 1)
-	d.Ciphertext = d.Scheme.Pads().PadInPlace(key)
-	d.Scheme.Shape.Add(d.Ciphertext, e)
-	clear(key.S)
+	d.HashSeeds()
 }
 
-// Commit puts the hashes of the seeds and of the fragments in the header.
-func (d *Draft) Commit() {
-	h := d.Header
+// HashSeeds puts the hashes of the seeds in the header.
+func (d *Draft) HashSeeds() {
 	for pair := range d.Seeds {
-		h.SeedHashes[pair] = h.derive(labelSeedHash, share.Pair(pair), &d.Seeds[pair])
+		d.Header.SeedHashes[pair] = d.Header.Derive(labelSeedHash, Pair(pair), &d.Seeds[pair])
 	}
-	fragment := make(field.Vector, d.Scheme.FragmentLen())
-	for server := 1; server <= share.Servers; server++ {
-		share.Fragment(fragment, d.Ciphertext, server)
-		h.FragmentHashes[server-1] = h.HashFragment(server, fragment)
-	}
-}
-
-// Sign finishes the header: first the fingerprints, whose points depend on all
-// the fields before them, and then the signature.
-func (d *Draft) Sign(key ed25519.PrivateKey) {
-	h := d.Header
-	for i, point := range h.points() {
-		for t, third := range share.Thirds(d.Ciphertext) {
-			h.Fingerprints[i][t] = field.Evaluate(third, point)
-		}
-	}
-	copy(h.Signature[:], ed25519.Sign(key, h.signed()))
 }
 
 // Held returns what a server is to hold of the draft. The seeds are a copy.
 func (d *Draft) Held(server int) Held {
 	seeds := new(Seeds)
-	for i, pair := range share.Held(server) {
+	for i, pair := range PairsOf(server) {
 		seeds[i] = d.Seeds[pair]
 	}
 	return Held{d.Header, seeds}
 }
 
 // Seal makes each server's packet, and returns the finished submission.
-func (d *Draft) Seal(sealingKeys [share.Servers][]byte) *Submission {
-	sub := &Submission{Header: d.Header, Ciphertext: d.Ciphertext}
+func (d *Draft) Seal(sealingKeys [Servers][]byte) *Submission {
+	sub := &Submission{Header: d.Header, Body: d.Body}
 	for i, key := range sealingKeys {
 		held := d.Held(i + 1)
 		sub.Packets[i] = d.Sealer[i].seal(held, i+1, key)

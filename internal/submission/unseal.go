@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 const (
@@ -61,18 +59,15 @@ func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
 // Public returns the key to which clients seal.
 func (s *SealingSecret) Public() []byte { return s.key.PublicKey().Bytes() }
 
-// Unseal opens a server's packet. It checks that the header is of this
-// federation and round, and that it names every one of the seeds. The caller has
-// checked the header's signature, or else anyone could make its client cost more.
-func (s Scheme) Unseal(secret *SealingSecret, h *Header, server int, packet []byte) (*Seeds, error) {
-	if h.Federation != s.Federation || h.Round != s.Round {
-		return nil, errors.New("the header is for another federation or round")
-	}
+// Unseal opens a server's packet, and checks that the header names every one of
+// the seeds. The caller has checked the header's federation and round, and its
+// signature, or else anyone could make its client cost more.
+func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, error) {
 	if len(packet) != PacketSize || packet[encapsulationSize] >= maxSteps {
 		return nil, fmt.Errorf("a packet must be %d bytes long, with a step below %d", PacketSize, maxSteps)
 	}
 	encapsulation, step, sealed := packet[:encapsulationSize], packet[encapsulationSize], packet[encapsulationSize+1:]
-	c, err := secret.chain(h, server, encapsulation)
+	c, err := s.chain(h, server, encapsulation)
 	if err != nil {
 		return nil, fmt.Errorf("opening a packet: %w", err)
 	}
@@ -88,14 +83,14 @@ func (s Scheme) Unseal(secret *SealingSecret, h *Header, server int, packet []by
 	}
 	defer clear(plain)
 	seeds := SeedsFrom((*[SeedsSize]byte)(plain))
-	for i, pair := range share.Held(server) {
+	for i, pair := range PairsOf(server) {
 		if !h.CheckSeed(pair, seeds[i]) {
 			return nil, errors.New("the packet holds a seed that its header does not name")
 		}
 	}
 	// Anyone can make a packet that opens, but only the client has these seeds:
 	// any two other servers lack one. So nobody else can displace its chain.
-	secret.remember(h.Client, c)
+	s.remember(h.Client, c)
 	return seeds, nil
 }
 

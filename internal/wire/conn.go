@@ -21,8 +21,11 @@ import (
 const protocol = "lanternwall/1"
 
 // Small is a limit for [Conn.Receive] that fits any message but those that
-// carry a vector, a round, an update or Data.
+// carry a header, a body, a share, a round, an update or Data.
 const Small = 4 << 10
+
+// A Sender is the half of a [Conn] that sends.
+type Sender interface{ Send(Message) error }
 
 // A Conn carries messages to and from one authenticated party. After any error
 // it must be closed.

@@ -1,9 +1,10 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
 // A Message is a pointer to one of the structs in this file. Each lists its
@@ -31,7 +32,7 @@ func init() {
 	register[Round]()
 	register[Offer]()
 	register[Answer]()
-	register[Ciphertext]()
+	register[Body]()
 	register[Packet]()
 	register[Receipt]()
 	register[Moved]()
@@ -181,7 +182,7 @@ const MaxUploads = federation.Faulty + 1
 type Reply uint8
 
 const (
-	Send     Reply = iota // send a Ciphertext and seven Packets now
+	Send     Reply = iota // send any Body, and seven Packets now
 	Admitted              // already in the round: a Receipt follows
 	Stalled               // this server cannot take submissions now
 	Closed                // the round has closed
@@ -201,13 +202,13 @@ func (m *Answer) walk(c *coder.Coder) {
 	coder.Enum(c, &m.Reply, Refused)
 }
 
-// Ciphertext is a client's encrypted table.
-type Ciphertext struct{ Words field.Vector }
+// Body is what of a submission does not fit in its header: a whole table, encrypted.
+type Body struct{ Bytes []byte }
 
-func (*Ciphertext) kind() kind            { return 8 }
-func (m *Ciphertext) walk(c *coder.Coder) { walkWords(c, &m.Words) }
+func (*Body) kind() kind            { return 8 }
+func (m *Body) walk(c *coder.Coder) { walkBuffer(c, &m.Bytes) }
 
-// Packet is one server's sealed seeds. Seven follow a Ciphertext, in the
+// Packet is one server's sealed seeds. Seven end an upload, in the
 // servers' order.
 type Packet struct{ Sealed []byte }
 
@@ -247,10 +248,13 @@ func (m *Moved) walk(c *coder.Coder) {
 // batches that end with a Done, which is sent back; every other request has any
 // number of replies and then a Done.
 
+// AckTimeout is how long a peer may take to confirm a batch of forwards.
+const AckTimeout = 20 * time.Second
+
 // Forward gives a server its part of a submission.
 type Forward struct {
 	Header, Packet []byte
-	Fragment       field.Vector
+	Piece          []byte // of the body
 	Delay          uint32 // milliseconds: its wait at the entry, and the last batch's round trip
 }
 
@@ -259,7 +263,7 @@ func (m *Forward) walk(c *coder.Coder) {
 	walkBytes(c, &m.Header)
 	walkBytes(c, &m.Packet)
 	c.Uint32(&m.Delay)
-	walkWords(c, &m.Fragment)
+	walkBuffer(c, &m.Piece)
 }
 
 // Subscribe asks for all that a server has said, and will say, about a round:
@@ -285,13 +289,13 @@ func (m *Endorsement) walk(c *coder.Coder) {
 // Share is a server's share of one of the steps after the close.
 type Share struct {
 	Step  uint8
-	Words field.Vector
+	Bytes []byte
 }
 
 func (*Share) kind() kind { return 35 }
 func (m *Share) walk(c *coder.Coder) {
 	coder.Enum(c, &m.Step, 255)
-	walkWords(c, &m.Words)
+	walkBytes(c, &m.Bytes)
 }
 
 // Cosignature is a server's signature lines for a round's checkpoint.
@@ -303,34 +307,34 @@ func (m *Cosignature) walk(c *coder.Coder) { walkBytes(c, &m.Lines) }
 // WantHeld asks for parts of admitted submissions, to repair them. The replies
 // are a Held for each client of which the server has any.
 type WantHeld struct {
-	Round     uint64
-	Fragments bool // or only headers and seeds
-	Clients   []uint32
+	Round   uint64
+	Pieces  bool // or only headers and seeds
+	Clients []uint32
 }
 
 func (*WantHeld) kind() kind { return 37 }
 func (m *WantHeld) walk(c *coder.Coder) {
 	c.Uint64(&m.Round)
-	c.Bool(&m.Fragments)
+	c.Bool(&m.Pieces)
 	coder.List(c, &m.Clients, coder.Any, 4, c.Uint32)
 }
 
 // Held is what a server has of one submission. Seeds are those of the pairs
-// that contain neither server, in order. Fragment may be empty.
+// that contain neither server, in order. Piece may be empty.
 type Held struct {
 	Header, Seeds []byte
-	Fragment      field.Vector
+	Piece         []byte // of the body
 }
 
 func (*Held) kind() kind { return 38 }
 func (m *Held) walk(c *coder.Coder) {
 	walkBytes(c, &m.Header)
 	walkBytes(c, &m.Seeds)
-	walkWords(c, &m.Fragment)
+	walkBuffer(c, &m.Piece)
 }
 
-// WantBucket asks for a server's sum of a bucket's fragments. The reply is a
-// Held with only a Fragment, if the server has it.
+// WantBucket asks for a server's sum of a bucket's pieces. The reply is a
+// Held with only a Piece, if the server has it.
 type WantBucket struct {
 	Round  uint64
 	Bucket uint32
@@ -342,8 +346,8 @@ func (m *WantBucket) walk(c *coder.Coder) {
 	c.Uint32(&m.Bucket)
 }
 
-// WantSum asks for the ciphertext sum and tags that a decided verdict names by
-// hash. The reply is a Data, if the server has them.
+// WantSum asks for the sum that a decided verdict names by
+// hash. The reply is a Data, if the server has it.
 type WantSum struct{ Round uint64 }
 
 func (*WantSum) kind() kind            { return 39 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/hex"
 	"errors"
@@ -12,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
 // vectors has a message of every kind, and its encoding.
@@ -28,17 +28,17 @@ var vectors = []struct {
 	{&Round{[]byte{1}}, "05" + "0000000101"},
 	{&Offer{[]byte{1, 2}, true}, "06" + "000000020102" + "01"},
 	{&Answer{3, Closed}, "07" + "0000000000000003" + "03"},
-	{&Ciphertext{field.Vector{1, field.Q - 1}}, "08" + "00000002" + "0100000000000000" + "00000000ffffffff"},
+	{&Body{[]byte{1, 2}}, "08" + "000000020102"},
 	{&Packet{[]byte{9}}, "09" + "0000000109"},
 	{&Receipt{3, []byte{9}}, "0a" + "0000000000000003" + "0000000109"},
 	{&Moved{7, []byte{9}}, "0c" + "07" + "0000000109"},
-	{&Forward{[]byte{1}, []byte{2}, field.Vector{3}, 4}, "20" + "0000000101" + "0000000102" + "00000004" + "000000010300000000000000"},
+	{&Forward{[]byte{1}, []byte{2}, []byte{3}, 4}, "20" + "0000000101" + "0000000102" + "00000004" + "0000000103"},
 	{&Subscribe{3}, "21" + "0000000000000003"},
 	{&Endorsement{4, []byte{5}}, "22" + "00000004" + "0000000105"},
-	{&Share{6, field.Vector{}}, "23" + "06" + "00000000"},
+	{&Share{6, []byte{}}, "23" + "06" + "00000000"},
 	{&Cosignature{[]byte{1}}, "24" + "0000000101"},
 	{&WantHeld{3, true, []uint32{1, 2}}, "25" + "0000000000000003" + "01" + "000000020000000100000002"},
-	{&Held{[]byte{1}, []byte{2}, field.Vector{}}, "26" + "0000000101" + "0000000102" + "00000000"},
+	{&Held{[]byte{1}, []byte{2}, []byte{}}, "26" + "0000000101" + "0000000102" + "00000000"},
 	{&WantSum{3}, "27" + "0000000000000003"},
 	{&WantRounds{3}, "28" + "0000000000000003"},
 	{&Ask{[]byte{1}}, "29" + "0000000101"},
@@ -74,15 +74,6 @@ func TestVectors(t *testing.T) {
 			if _, err := Read(bytes.NewReader(b[:n]), len(b)); err == nil {
 				t.Errorf("%T was accepted with only %d bytes", v.message, n)
 			}
-		}
-	}
-}
-
-func TestTrapWordNotBelowQ(t *testing.T) {
-	big := field.Vector{1, field.Q}
-	for _, m := range []Message{&Ciphertext{big}, &Forward{Fragment: big}, &Share{Words: big}, &Held{Fragment: big}} {
-		if _, err := Read(bytes.NewReader(encode(t, m)), Small); !errors.Is(err, field.ErrRange) {
-			t.Errorf("%T with a word of q: %v", m, err)
 		}
 	}
 }
@@ -133,8 +124,8 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 	serverPublic, serverKey := newKey()
 	clientPublic, clientKey := newKey()
 	otherPublic, otherKey := newKey()
-	sent := &Ciphertext{make(field.Vector, 3*batchSize/8+5)}
-	field.NewStream([32]byte{}).Fill(sent.Words)
+	sent := &Body{make([]byte, 3*batchSize+40)}
+	rand.Read(sent.Bytes)
 	roundTrip := func(own ed25519.PrivateKey, expect ed25519.PublicKey) (Message, error) {
 		c, err := Dial(t.Context(), nil, echo(t, serverKey, clientPublic), own, expect)
 		if err != nil {

@@ -276,7 +276,10 @@ func (s *Session) declineInvitations() {
 }
 
 func (s *Session) upload(r *round, l *Link) {
-	messages := []wire.Message{&wire.Ciphertext{Words: r.body.Ciphertext}}
+	var messages []wire.Message
+	if len(r.body.Body) > 0 {
+		messages = append(messages, &wire.Body{Bytes: r.body.Body})
+	}
 	for i, packet := range r.body.Packets {
 		messages = append(messages, &wire.Packet{Sealed: l.repeats.Shorten(i+1, packet)})
 	}

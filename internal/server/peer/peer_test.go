@@ -83,7 +83,7 @@ func TestCallsAndPushesOutliveARestart(t *testing.T) {
 			t.Fatalf("life %d: seen as %d, %v", life, seenAs, err)
 		}
 		for from := 0; from != 5; { // a push is not a promise
-			caller.Push(2, func(conn wire.Conn) error { return conn.Send(&wire.Forward{}) })
+			caller.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
 			select {
 			case from = <-pushed:
 			case <-time.After(50 * time.Millisecond):

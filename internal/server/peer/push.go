@@ -13,8 +13,6 @@ const (
 	// streams is the number of connections that push to one peer. At full size
 	// a pair of servers needs 65 MB/s, and a stream carries 1.5 MB a round trip.
 	streams = 16
-	// AckTimeout is how long a peer may take to confirm a batch.
-	AckTimeout = 20 * time.Second
 	// maxQueue is the most parcels that wait for one peer: one for each client
 	// that a server can have connected.
 	maxQueue = 15_000
@@ -31,7 +29,7 @@ const (
 
 // A Parcel writes one message when its turn comes. Making the message that
 // late lets six queues share the memory of what they are to send.
-type Parcel func(wire.Conn) error
+type Parcel = func(wire.Sender) error
 
 // A queued parcel knows since when.
 type queued struct {
@@ -169,7 +167,7 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 		select {
 		case <-acks:
 			p.roundTrip.Store(int64(time.Since(began)))
-		case <-time.After(AckTimeout):
+		case <-time.After(wire.AckTimeout):
 			return
 		case <-ctx.Done():
 			return

@@ -87,24 +87,16 @@ func (c *Coder) Fixed(b []byte) {
 	switch {
 	case c.err != nil:
 	case c.Reading():
-		c.Take(len(b), func(r io.Reader) error {
-			_, err := io.ReadFull(r, b)
-			return err
-		})
+		if c.refuse(len(b) > c.left, ErrTooLarge); c.err == nil {
+			c.left -= len(b)
+			_, c.err = io.ReadFull(c.r, b)
+		}
 	case c.w == nil || len(b) <= short:
 		c.pending = append(c.pending, b...)
 	default:
 		if c.flush(); c.err == nil {
 			_, c.err = c.w.Write(b)
 		}
-	}
-}
-
-// Take hands the input to read, which must take exactly size bytes of it.
-func (c *Coder) Take(size int, read func(io.Reader) error) {
-	if c.refuse(size > c.left, ErrTooLarge); c.err == nil {
-		c.left -= size
-		c.err = read(c.r)
 	}
 }
 

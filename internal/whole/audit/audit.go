@@ -15,15 +15,15 @@ package audit
 import (
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 )
 
 const (
-	products = submission.Products
+	products = upload.Products
 
 	// BlindedWords is the number of words opened for each client: τ·v + a for
 	// each product, d for each lane, and Z + c.
@@ -35,7 +35,7 @@ const (
 
 // A ClaimShare is one server's share of one client's claim. It does not depend
 // on the coin, so it can be made before the close.
-type ClaimShare = submission.Claim
+type ClaimShare = upload.Claim
 
 // AddCoins adds to a share of the coin the parts that these clients give.
 func AddCoins(coin field.Vector, claims []ClaimShare) {

@@ -10,13 +10,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // These test the algebra for one client. Attacks, which need whole rounds, are
 // tested in package tally.
 
-var scheme = submission.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(10)}
+var scheme = upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(10)}
 
 func entries() map[string]table.Entry {
 	return map[string]table.Entry{
@@ -26,11 +27,11 @@ func entries() map[string]table.Entry {
 }
 
 // open opens the n words that each server computes from its share of d's claim.
-func open(t *testing.T, d *submission.Draft, n int, f func(server int, claims []ClaimShare, dst field.Vector)) *share.Opened {
+func open(t *testing.T, d *upload.Draft, n int, f func(server int, claims []ClaimShare, dst field.Vector)) *share.Opened {
 	var points [share.Servers]field.Vector
 	for i := range points {
 		points[i] = make(field.Vector, n)
-		f(i+1, []ClaimShare{d.Held(i + 1).ClaimShare(i + 1)}, points[i])
+		f(i+1, []ClaimShare{upload.ClaimShare(i+1, d.Held(i+1))}, points[i])
 	}
 	opened, ok := share.Open(points, n)
 	if !ok {
@@ -79,10 +80,10 @@ func TestYIsPublic(t *testing.T) {
 // jointly uniform, whatever the entry. A mask used twice lowers the rank, though
 // each word alone would still look random.
 func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
-	const n = submission.ClaimWords + BlindedWords + submission.CoinWords
+	const n = upload.ClaimWords + BlindedWords + upload.CoinWords
 	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
 	for name, e := range entries() {
-		for _, pair := range []share.Pair{0, 10, share.Pairs - 1} {
+		for _, pair := range []submission.Pair{0, 10, submission.Pairs - 1} {
 			d := scheme.Draw(1)
 			views := make([]field.Vector, n+1)
 			for i := range views {
@@ -90,8 +91,8 @@ func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
 				d.Claim(e)
 				views[i] = open(t, d, n, func(_ int, c []ClaimShare, dst field.Vector) {
 					ch.Blind(dst, c)
-					AddCoins(dst[BlindedWords:][:submission.CoinWords], c)
-					copy(dst[n-submission.ClaimWords:], d.Header.Claim[:])
+					AddCoins(dst[BlindedWords:][:upload.CoinWords], c)
+					copy(dst[n-upload.ClaimWords:], d.Statement.Claim[:])
 				}).Secret()
 				if i > 0 {
 					views[i].Sub(views[0])

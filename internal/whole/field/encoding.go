@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -29,31 +28,29 @@ func (v Vector) Bytes() []byte {
 	return v.memory()
 }
 
-// Parse decodes b, which must be exactly n words, into a new vector.
+// Parse decodes b, which must be exactly n words. Like [Words], it may share b's memory.
 func Parse(b []byte, n int) (Vector, error) {
 	if len(b)%WordSize != 0 || len(b)/WordSize != n {
 		return nil, fmt.Errorf("got %d bytes where %d words were expected", len(b), n)
 	}
-	v := make(Vector, n)
-	copy(v.memory(), b)
-	v.swapIfBigEndian()
+	v := Words(b)
 	if !v.reduced() {
 		return nil, ErrRange
 	}
 	return v, nil
 }
 
-// Read fills into with words from r. After an error it holds zeros.
-func Read(r io.Reader, into Vector) error {
-	_, err := io.ReadFull(r, into.memory())
-	into.swapIfBigEndian()
-	if err == nil && !into.reduced() {
-		err = ErrRange
+// Words decodes what has passed [Parse] before. Where it can, it returns b's own
+// memory, since a server handles six gigabytes of words a round.
+func Words(b []byte) Vector {
+	start := unsafe.Pointer(unsafe.SliceData(b))
+	if len(b) >= WordSize && !bigEndian && uintptr(start)%WordSize == 0 {
+		return unsafe.Slice((*Word)(start), len(b)/WordSize)
 	}
-	if err != nil {
-		clear(into)
-	}
-	return err
+	v := make(Vector, len(b)/WordSize)
+	copy(v.memory(), b)
+	v.swapIfBigEndian()
+	return v
 }
 
 // reduced reports whether every word of v is below Q.

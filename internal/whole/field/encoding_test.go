@@ -7,11 +7,9 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"testing"
-	"testing/iotest"
 )
 
 func TestEncoding(t *testing.T) {
@@ -26,9 +24,8 @@ func TestEncoding(t *testing.T) {
 	if parsed, err := Parse(want, len(v)); err != nil || !slices.Equal(parsed, v) {
 		t.Fatalf("Parse does not undo Bytes: %v", err)
 	}
-	read := make(Vector, len(v))
-	if err := Read(iotest.OneByteReader(bytes.NewReader(want)), read); err != nil || !slices.Equal(read, v) {
-		t.Fatalf("Read does not undo Bytes: %v", err)
+	if odd := append([]byte{0}, want...)[1:]; !slices.Equal(Words(odd), v) {
+		t.Fatal("Words does not undo Bytes at an odd address")
 	}
 }
 
@@ -43,10 +40,6 @@ func TestTrapWordNotBelowQ(t *testing.T) {
 				if _, err := Parse(b, n); !errors.Is(err, ErrRange) {
 					t.Fatalf("Parse with %#x as word %d of %d: got %v", bad, i, n, err)
 				}
-				into := make(Vector, n)
-				if err := Read(bytes.NewReader(b), into); !errors.Is(err, ErrRange) || slices.Max(into) != 0 {
-					t.Fatalf("Read with %#x as word %d of %d: got %v and %#x", bad, i, n, err, into)
-				}
 			}
 		}
 	}
@@ -57,11 +50,6 @@ func TestTrapWrongLength(t *testing.T) {
 		if _, err := Parse(make([]byte, size), 2); err == nil {
 			t.Errorf("Parse took %d bytes for two words", size)
 		}
-	}
-	into := make(Vector, 2)
-	err := Read(bytes.NewReader(bytes.Repeat([]byte{0xff}, 15)), into)
-	if !errors.Is(err, io.ErrUnexpectedEOF) || slices.Max(into) != 0 {
-		t.Errorf("Read of 15 bytes for two words: got %v and %#x", err, into)
 	}
 }
 
@@ -77,12 +65,6 @@ func FuzzParse(f *testing.F) {
 		v, err := Parse(b, n)
 		if (err == nil) != valid || valid && !bytes.Equal(v.Bytes(), b) {
 			t.Fatalf("Parse(%x, %d) = %#x, %v", b, n, v, err)
-		}
-		if len(b)%WordSize == 0 && len(b)/WordSize == n {
-			into := make(Vector, n)
-			if err := Read(bytes.NewReader(b), into); (err == nil) != valid || valid && !slices.Equal(into, v) {
-				t.Fatalf("Read(%x) = %#x, %v", b, into, err)
-			}
 		}
 	})
 }

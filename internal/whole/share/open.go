@@ -3,6 +3,7 @@ package share
 import (
 	"slices"
 
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
@@ -83,7 +84,7 @@ func firstDispute(points *[Servers]field.Vector, servers []int, start, n int) in
 // of them share, or nil. There is at most one such quadratic, because two sets of
 // five have three servers in common.
 func quorumAt(points *[Servers]field.Vector, servers []int, i int) []int {
-	for p := range Pair(Pairs) {
+	for p := range submission.Pair(submission.Pairs) {
 		// Guess that the liars are in p, and let three others fix the quadratic.
 		others := slices.DeleteFunc(slices.Clone(servers), p.Has)
 		var guess [3]field.Word

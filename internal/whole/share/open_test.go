@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
@@ -58,10 +59,10 @@ func slowOpen(points [Servers]field.Vector, n int) (c [3]field.Vector, ok bool) 
 func TestTrapOpenNeverAcceptsThreeOrFour(t *testing.T) {
 	const n = 3
 	truth, honest := deal(n)
-	for liars := range Pair(Pairs) {
-		for dupes := range Pair(Pairs) {
+	for liars := range submission.Pair(submission.Pairs) {
+		for dupes := range submission.Pair(submission.Pairs) {
 			points, honestSet := honest, uint(1<<Servers-1)
-			for _, j := range members[liars] {
+			for _, j := range members(liars) {
 				if !dupes.Has(j) {
 					points[j-1] = slices.Clone(honest[j-1])
 					points[j-1].AddScaled(field.Vector{1, 2, 3}, Weight(dupes, j))
@@ -74,7 +75,7 @@ func TestTrapOpenNeverAcceptsThreeOrFour(t *testing.T) {
 				}
 				o, ok := Open(only(points, set), n)
 				if ok && !equal(o.Coefficients, truth) || ok != (bits.OnesCount(set&honestSet) >= 5) {
-					t.Fatalf("liars %v through %v, answers from %07b: got %v, %v", members[liars], members[dupes], set, o, ok)
+					t.Fatalf("liars %v through %v, answers from %07b: got %v, %v", members(liars), members(dupes), set, o, ok)
 				}
 			}
 		}
@@ -97,19 +98,19 @@ func TestOpenFindsOneWrongWordAnywhere(t *testing.T) {
 	const n = 2*block + 5
 	truth, points := deal(n)
 	places := []int{0, 1, block - 1, block, block + 1, n - 1}
-	for p := range Pair(Pairs) {
-		a, b := members[p][0]-1, members[p][1]-1
+	for p := range submission.Pair(submission.Pairs) {
+		a, b := members(p)[0]-1, members(p)[1]-1
 		for _, i := range places {
 			for _, k := range places {
 				points[a][i] ^= 1
 				points[b][k] ^= 1
 				o, ok := Open(points, n)
 				if !ok || !equal(o.Coefficients, truth) {
-					t.Fatalf("liars %v at words %d and %d: wrong result", members[p], i, k)
+					t.Fatalf("liars %v at words %d and %d: wrong result", members(p), i, k)
 				}
 				for j, v := range points {
 					if o.Agrees(j+1, v) == p.Has(j+1) {
-						t.Fatalf("liars %v at words %d and %d: Agrees is wrong about %d", members[p], i, k, j+1)
+						t.Fatalf("liars %v at words %d and %d: Agrees is wrong about %d", members(p), i, k, j+1)
 					}
 				}
 				points[a][i] ^= 1
@@ -154,7 +155,7 @@ func FuzzOpen(f *testing.F) {
 		for j := range points {
 			points[j] = slices.Clone(honest[j])
 			for lie := lies; len(lie) >= 3; lie = lie[3:] {
-				if who, i, along := lie[0], lie[1]%n, Pair(lie[2]%Pairs); who>>j&1 == 1 {
+				if who, i, along := lie[0], lie[1]%n, submission.Pair(lie[2]%submission.Pairs); who>>j&1 == 1 {
 					points[j][i] = field.Add(points[j][i], Weight(along, j+1))
 				}
 			}
@@ -192,4 +193,9 @@ func BenchmarkOpen(b *testing.B) {
 			}
 		})
 	}
+}
+
+func members(p submission.Pair) [2]int {
+	a, b := p.Servers()
+	return [2]int{a, b}
 }

@@ -1,7 +1,7 @@
 // Package share spreads values over seven servers as points on quadratics, and
 // opens them again when up to two servers lie.
 //
-// Secrets are dealt as one summand for each Pair of servers, which a server
+// Secrets are dealt as one summand for each pair of servers, which a server
 // turns into its point with Weight. Ciphertexts, which are not secret, are cut
 // into fragments. Open recovers either. See docs/protocol.md, "Shares",
 // "Fragments" and "Open".
@@ -9,57 +9,34 @@
 // Servers are numbered 1 to 7, and arrays of seven are indexed by server−1.
 package share
 
-import "github.com/lanternwall/lanternwall/internal/whole/field"
+import (
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+)
 
 const (
 	// Servers is the size of a federation.
-	Servers = 7
+	Servers = federation.Size
 	// Quorum is the number of servers that must agree. Three of any five are
 	// honest, and three points fix a quadratic.
-	Quorum = 5
-	// Pairs is the number of pairs of servers.
-	Pairs = Servers * (Servers - 1) / 2
+	Quorum = federation.Quorum
 )
 
-// A Pair is two servers. Pairs are numbered from 0 in the order {1,2}, {1,3},
-// …, {1,7}, {2,3}, …, {6,7}. A pair's summand goes to the five servers outside
-// it, so any two servers lack one.
-type Pair int
-
-var members, weights = func() (members [Pairs][2]int, weights [Pairs][Servers]field.Word) {
-	var p Pair
-	for a := 1; a <= Servers; a++ {
-		for b := a + 1; b <= Servers; b++ {
-			members[p] = [2]int{a, b}
-			for j := 1; j <= Servers; j++ {
-				weights[p][j-1] = at(basis(0, a, b), j)
-			}
-			p++
+var weights = func() (weights [submission.Pairs][Servers]field.Word) {
+	for p := range submission.Pair(submission.Pairs) {
+		a, b := p.Servers()
+		for j := 1; j <= Servers; j++ {
+			weights[p][j-1] = at(basis(0, a, b), j)
 		}
 	}
-	return members, weights
+	return weights
 }()
-
-// Has reports whether server is one of the two, and so must not see p's summand.
-func (p Pair) Has(server int) bool {
-	return members[p][0] == server || members[p][1] == server
-}
-
-// Held returns, in order, the pairs whose summands a server holds.
-func Held(server int) [15]Pair {
-	held := make([]Pair, 0, Pairs)
-	for p := range Pair(Pairs) {
-		if !p.Has(server) {
-			held = append(held, p)
-		}
-	}
-	return [15]Pair(held)
-}
 
 // Weight returns the value at server of the quadratic that is 1 at zero and
 // vanishes on the pair. A server's point for the secret Σ v_p is
 // Σ Weight(p, server)·v_p, in which the summands that it lacks have weight zero.
-func Weight(p Pair, server int) field.Word { return weights[p][server-1] }
+func Weight(p submission.Pair, server int) field.Word { return weights[p][server-1] }
 
 // basis returns the coefficients of the quadratic that is 1 at x, and 0 at a and b.
 func basis(x, a, b int) [3]field.Word {

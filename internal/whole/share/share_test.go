@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
@@ -32,9 +33,9 @@ func deal(n int) (c [3]field.Vector, points [Servers]field.Vector) {
 func TestAnyTwoServersLackExactlyOneSummand(t *testing.T) {
 	for a := 1; a <= Servers; a++ {
 		for b := a + 1; b <= Servers; b++ {
-			var lacking []Pair
-			heldA, heldB := Held(a), Held(b)
-			for p := range Pair(Pairs) {
+			var lacking []submission.Pair
+			heldA, heldB := submission.PairsOf(a), submission.PairsOf(b)
+			for p := range submission.Pair(submission.Pairs) {
 				if !slices.Contains(heldA[:], p) && !slices.Contains(heldB[:], p) {
 					lacking = append(lacking, p)
 				}
@@ -49,7 +50,7 @@ func TestAnyTwoServersLackExactlyOneSummand(t *testing.T) {
 func TestSummandsBecomeShares(t *testing.T) {
 	const n = 20
 	secret := make(field.Vector, n)
-	var summands [Pairs]field.Vector
+	var summands [submission.Pairs]field.Vector
 	for p := range summands {
 		summands[p] = random(n)
 		secret.Add(summands[p])
@@ -57,7 +58,7 @@ func TestSummandsBecomeShares(t *testing.T) {
 	var points [Servers]field.Vector
 	for j := range points {
 		points[j] = make(field.Vector, n)
-		for _, p := range Held(j + 1) {
+		for _, p := range submission.PairsOf(j + 1) {
 			points[j].AddScaled(summands[p], Weight(p, j+1))
 		}
 	}
@@ -113,7 +114,7 @@ func TestVectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	var want struct {
-		Weights    [Pairs][Servers]field.Word
+		Weights    [submission.Pairs][Servers]field.Word
 		Ciphertext field.Vector
 		Fragments  [Servers]field.Vector
 	}
@@ -124,7 +125,7 @@ func TestVectors(t *testing.T) {
 		if len(got) == 0 || !slices.Equal(got, want.Fragments[j]) {
 			t.Errorf("fragment %d is %d, want %d", j+1, got, want.Fragments[j])
 		}
-		for p := range Pair(Pairs) {
+		for p := range submission.Pair(submission.Pairs) {
 			if got := Weight(p, j+1); got != want.Weights[p][j] {
 				t.Errorf("Weight(%d, %d) = %d, want %d", p, j+1, got, want.Weights[p][j])
 			}

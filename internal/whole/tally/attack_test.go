@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -18,8 +19,8 @@ import (
 const (
 	statedP    = table.TextWords
 	statedW    = statedP + table.Lanes
-	statedUA   = statedW + submission.Products
-	statedRhoC = statedUA + submission.Products
+	statedUA   = statedW + upload.Products
+	statedRhoC = statedUA + upload.Products
 )
 
 const minusOne = field.Q - 1
@@ -38,7 +39,7 @@ func (c *client) changeCells(m int, by field.Word) {
 
 // misstate adds to a word of the client's claim.
 func (c *client) misstate(word int, by field.Word) {
-	c.Header.Claim[word] = field.Add(c.Header.Claim[word], by)
+	c.Statement.Claim[word] = field.Add(c.Statement.Claim[word], by)
 }
 
 func (c *client) cell(lane int) int { return c.Scheme.Shape.Cell(lane, int(c.entry.Cells[lane])) }
@@ -58,7 +59,7 @@ func (c *client) another() table.Entry {
 func (c *client) rho(lane int) field.Word {
 	var points [share.Servers]field.Vector
 	for i := range points {
-		points[i] = field.Vector{c.Held(i + 1).ClaimShare(i + 1).Rho[lane]}
+		points[i] = field.Vector{upload.ClaimShare(i+1, c.Held(i+1)).Rho[lane]}
 	}
 	opened, _ := share.Open(points, 1)
 	return opened.Secret()[0]
@@ -124,7 +125,7 @@ func TestEveryWordOfTheClaim(t *testing.T) {
 		w := newWorld(t, small)
 		w.crowd(4, 3)
 		var culprits []*client
-		for word := range submission.ClaimWords {
+		for word := range upload.ClaimWords {
 			c := w.honest(text)
 			c.misstate(word, 1)
 			culprits = append(culprits, c)
@@ -344,7 +345,7 @@ func TestTwoLiars(t *testing.T) {
 		// The best lie: a false first word, on a quadratic through two honest
 		// servers' points. Four servers then agree on it.
 		"frame": func(liars []int, server int, v field.Vector) field.Vector {
-			dupes := share.Pair(0)
+			dupes := submission.Pair(0)
 			for dupes.Has(liars[0]) || dupes.Has(liars[1]) {
 				dupes++
 			}
@@ -379,7 +380,7 @@ func FuzzMalformed(f *testing.F) {
 		c := w.honest(map[bool]string{true: "a post"}[post])
 		w.buckets[0] = slices.Insert(bucket, int(position)%5, c)
 		c.change(int(word)%len(c.Ciphertext), field.Word(by%field.Q))
-		c.misstate(int(stated)%submission.ClaimWords, field.Word(statedBy%field.Q))
+		c.misstate(int(stated)%upload.ClaimWords, field.Word(statedBy%field.Q))
 		if by%field.Q == 0 && statedBy%field.Q == 0 {
 			w.run().expect()
 		} else {

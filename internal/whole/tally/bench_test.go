@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 )
 
 // These time one server in a round of 50,000 clients at capacity 1,000. With
@@ -74,7 +75,7 @@ func (w *world) readyStore(server int) *readyStore {
 			if s.fragments[c] == nil {
 				s.held[c], s.fragments[c] = c.Held(server), make(field.Vector, w.scheme.FragmentLen())
 				share.Fragment(s.fragments[c], c.Ciphertext, server)
-				claims[c] = s.held[c].ClaimShare(server)
+				claims[c] = upload.ClaimShare(server, s.held[c])
 			}
 			s.claims[b] = append(s.claims[b], claims[c])
 		}

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 )
 
 // A sum decodes just as well when part of it was never masked, so no other test
@@ -62,19 +62,19 @@ func looksRandom(vectors []field.Vector) error {
 	return nil
 }
 
-func (c *client) redraw(pair share.Pair) {
+func (c *client) redraw(pair submission.Pair) {
 	rand.Read(c.Seeds[pair][:])
 	c.build()
 }
 
 func TestSubmissionLooksRandom(t *testing.T) {
 	skipIfShort(t)
-	for pair, text := range map[share.Pair]string{0: "", share.Pairs - 1: "a post"} {
+	for pair, text := range map[submission.Pair]string{0: "", submission.Pairs - 1: "a post"} {
 		c := newWorld(t, 1000).honest(text)
 		var vectors []field.Vector
 		for range samples {
 			c.redraw(pair)
-			vectors = append(vectors, slices.Concat(c.Header.Claim[:], c.Ciphertext))
+			vectors = append(vectors, slices.Concat(c.Statement.Claim[:], c.Ciphertext))
 		}
 		if err := looksRandom(vectors); err != nil {
 			t.Errorf("claim and ciphertext of %q: %v", text, err)

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 )
 
 // fanOut is the most parts into which a span that fails is split. Two splits
@@ -39,7 +39,7 @@ func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
 	if err := r.Store.Await(ctx, r.whole(), false); err != nil {
 		return nil, err
 	}
-	coin := make(field.Vector, submission.CoinWords)
+	coin := make(field.Vector, upload.CoinWords)
 	claims := make([][]audit.ClaimShare, len(r.Buckets))
 	starts := make([]int, len(r.Buckets)+1) // of each bucket's blinded words
 	for b := range claims {

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -25,7 +26,7 @@ var clientKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // A client is a submission in the making. Tests change it before they run a round.
 type client struct {
-	*submission.Draft
+	*upload.Draft
 	entry table.Entry
 	post  *record.Post            // nil if it has none
 	bend  func(*audit.ClaimShare) // applied to every server's share, if not nil
@@ -34,7 +35,7 @@ type client struct {
 // A world is a round's clients, and seven servers in memory.
 type world struct {
 	tb       testing.TB
-	scheme   submission.Scheme
+	scheme   upload.Scheme
 	minCrowd int
 	buckets  [][]*client
 	clients  uint32
@@ -46,7 +47,7 @@ type world struct {
 }
 
 func newWorld(tb testing.TB, capacity int) *world {
-	return &world{tb: tb, scheme: submission.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
+	return &world{tb: tb, scheme: upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
 }
 
 // honest returns a new client that posts text, or nothing if text is empty.
@@ -126,7 +127,7 @@ func (s *store) read(span Span, fragments bool) []*client {
 
 func (s *store) Claims(bucket int) (claims []audit.ClaimShare) {
 	for _, c := range s.read(Span{bucket, 0, len(s.buckets[bucket])}, false) {
-		claims = append(claims, c.Held(s.server).ClaimShare(s.server))
+		claims = append(claims, upload.ClaimShare(s.server, c.Held(s.server)))
 		if c.bend != nil {
 			c.bend(&claims[len(claims)-1])
 		}

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // and the tag words of their tables. With it and its seeds a server can give
 // its share of the texts. It shows no text, and may be passed between servers.
 type Sum struct {
-	scheme           submission.Scheme
+	scheme           upload.Scheme
 	ciphertext, tags field.Vector
 	plan             *table.Plan // kept by Audit, to save peeling twice; or nil
 }
@@ -31,7 +31,7 @@ func (s *Sum) Bytes() []byte {
 }
 
 // ParseSum decodes a round's sum. The caller compares its hash with the verdict's.
-func ParseSum(scheme submission.Scheme, b []byte) (*Sum, error) {
+func ParseSum(scheme upload.Scheme, b []byte) (*Sum, error) {
 	if len(b) == 0 || b[0] != sumVersion {
 		return nil, fmt.Errorf("a round's sum must be of version %d", sumVersion)
 	}

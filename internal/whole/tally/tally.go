@@ -19,12 +19,12 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -85,7 +85,7 @@ type Peers interface {
 
 // A Round is a closed round, as one server sees it.
 type Round struct {
-	Scheme   submission.Scheme
+	Scheme   upload.Scheme
 	Server   int
 	MinCrowd int
 	Buckets  [][]receipt.Member // as the log admitted them

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -282,7 +282,7 @@ func TestEveryBucketSplitsDownToSingles(t *testing.T) {
 }
 
 func FuzzParseSum(f *testing.F) {
-	scheme := submission.Scheme{Shape: table.Shape{Width: 1}}
+	scheme := upload.Scheme{Shape: table.Shape{Width: 1}}
 	valid := append([]byte{sumVersion}, noise(scheme.Shape.Words()+scheme.Shape.TagLen()).Bytes()...)
 	f.Add(valid)
 	f.Add(valid[1:])

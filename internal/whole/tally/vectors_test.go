@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
 )
 
 var update = flag.Bool("update", false, "rewrite the test vectors")
@@ -32,7 +33,7 @@ const (
 )
 
 func TestVectors(t *testing.T) {
-	w := &world{tb: t, scheme: submission.Scheme{
+	w := &world{tb: t, scheme: upload.Scheme{
 		Federation: [32]byte(bytes.Repeat([]byte{1}, 32)), Round: 7, Shape: table.Shape{Width: 3},
 	}}
 	clients := make([]*client, 19)
@@ -41,6 +42,7 @@ func TestVectors(t *testing.T) {
 		for pair := range c.Seeds {
 			c.Seeds[pair] = submission.Seed(bytes.Repeat([]byte{byte(pair)}, 32))
 		}
+		c.HashSeeds()
 		c.build()
 		if i < 3 {
 			for m := range c.entry.Text {

@@ -1,0 +1,18 @@
+// Package kinds names the kinds of table, for a server. Its folder form does so for
+// a client, which must link no server. Nothing else in the product names one.
+package kinds
+
+import (
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/whole"
+)
+
+// For returns one server's tables. An uplinkMbit other than zero limits what it sends of bodies.
+func For(fed *federation.Federation, uplinkMbit int) round.Kind {
+	switch fed.Tables {
+	case federation.Whole:
+		return whole.New(fed, uplinkMbit)
+	}
+	panic("kinds: this program was built without " + string(fed.Tables) + " tables")
+}

@@ -1,0 +1,121 @@
+package round
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// No wait may depend on any two peers. These are the two ways to ask several.
+
+const (
+	// Hedge is the least time that peers get before they count as slow.
+	Hedge = 500 * time.Millisecond
+	// Patience is how long a canvass goes on without getting anywhere.
+	Patience = 5 * time.Second
+)
+
+var (
+	errUnexpected = errors.New("unexpected message")
+	errLied       = errors.New("the peer lied")
+)
+
+// Caught names a lying server to the operator, and returns an error. Nothing else
+// follows: whom to trust is for people to decide.
+func (h *Host) Caught(server int, about Lie, round uint64) error {
+	h.Monitor.Lied(server, about, round)
+	return errLied
+}
+
+// Call makes a request of a peer, all of whose replies must be of type M. Handle has the turn.
+func Call[M wire.Message](ctx context.Context, h *Host, to int, request wire.Message, limit int, handle func(M) error) error {
+	return h.try(func() error {
+		return h.Peers.Call(ctx, to, request, limit, func(m wire.Message) error {
+			err := errUnexpected
+			if reply, ok := m.(M); ok {
+				h.Do(func() { err = handle(reply) })
+			}
+			return err
+		})
+	})
+}
+
+// pester has a task for each peer call ask, again and again, until ctx ends. Unless
+// ask reports that it got somewhere, there is a pause.
+func (h *Host) pester(ctx context.Context, group *task.Group, pause time.Duration, ask func(from int) bool) {
+	for _, from := range h.Others {
+		h.Start(group, func() {
+			for ctx.Err() == nil {
+				if !ask(from) {
+					h.Sleep(ctx, pause)
+				}
+			}
+		})
+	}
+}
+
+// A Canvass is one attempt to get something that takes answers from several peers.
+type Canvass struct {
+	Peers  []int // all six, in the order in which to ask them
+	First  int   // how many to ask at once
+	Linger time.Duration
+	// Ask asks one peer, and reports whether that did all that one can. It calls
+	// progress whenever the attempt gets somewhere.
+	Ask  func(ctx context.Context, from int, progress func()) bool
+	Done func() bool
+}
+
+// Canvass asks the first peers, and then another whenever one falls short or is
+// slow. Slow means slower than the first to finish. When all are slow, the cause is
+// this server's own link, and asking more would make it worse.
+//
+// The last two peers may be liars, who could keep the attempt alive with a trickle.
+// So they get as long again as four took, or Linger if that is more.
+func (h *Host) Canvass(ctx context.Context, c Canvass) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer h.After(Hedge, cancel) // not at once: a finished call leaves its connection warm
+	var changed task.Bell
+	began, moved := h.Now(), h.Now()
+	asked, finished, wanted := 0, 0, c.First
+	var hedge time.Duration
+	var nextHedge, cutOff time.Time
+	ask := func(from int) {
+		enough := c.Ask(ctx, from, func() { moved = h.Now(); changed.Ring() })
+		if finished++; finished == 1 {
+			hedge = max(h.Since(began), Hedge)
+			nextHedge = h.Now().Add(hedge)
+		}
+		if finished == len(c.Peers)-federation.Faulty {
+			cutOff = h.Now().Add(max(h.Since(began), c.Linger))
+		}
+		if !enough || finished == wanted {
+			wanted++
+		}
+		changed.Ring()
+	}
+	for ctx.Err() == nil && !c.Done() && finished < len(c.Peers) {
+		left := Patience - h.Since(moved)
+		if !cutOff.IsZero() {
+			left = min(left, -h.Since(cutOff))
+		}
+		if left <= 0 {
+			cancel()
+			return
+		}
+		if finished > 0 {
+			if h.Since(nextHedge) >= 0 {
+				wanted, nextHedge = wanted+1, h.Now().Add(hedge)
+			}
+			left = min(left, -h.Since(nextHedge))
+		}
+		for ; asked < min(wanted, len(c.Peers)); asked++ {
+			from := c.Peers[asked]
+			h.Go(func() { ask(from) })
+		}
+		h.Wait(ctx, changed.Next(), max(left, 0))
+	}
+}

@@ -1,0 +1,92 @@
+package round
+
+import (
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A Bucket is up to 256 clients that the log admitted together.
+type Bucket struct {
+	Index   int
+	Members []receipt.Member
+	Signed  int // by how many servers
+
+	tree       *receipt.Tree
+	signatures [federation.Size][]byte
+}
+
+// A place is where a client is in the round.
+type place struct {
+	bucket   *Bucket
+	position int
+}
+
+func (p place) member() receipt.Member { return p.bucket.Members[p.position] }
+
+// admit starts work on each bucket that appears in the ledger.
+func (r *Round) admit() {
+	for r.Await(r.Alive, func() bool { return len(r.buckets) < len(r.Buckets) }) == nil {
+		b := &Bucket{Index: len(r.buckets), Members: r.Buckets[len(r.buckets)]}
+		r.Aside(func() { b.tree = receipt.NewTree(r.Federation, r.Number, b.Index, b.Members) })
+		r.buckets = append(r.buckets, b)
+		for i, m := range b.Members {
+			r.admitted[m.Client] = place{b, i}
+		}
+		r.Changed.Ring()
+		r.Spawn(func() { r.sign(b) })
+	}
+}
+
+// sign signs a bucket, once the table has all that it needs of it.
+func (r *Round) sign(b *Bucket) {
+	if !r.table.Prepare(b) {
+		return
+	}
+	var signature []byte
+	r.Aside(func() { signature = b.tree.Sign(r.Key) })
+	r.say(&wire.Endorsement{Bucket: uint32(b.Index), Signature: signature})
+	r.endorse(b, r.Self, signature)
+}
+
+func (r *Round) hearEndorsement(from int, m *wire.Endorsement) {
+	// The peer may have seen the bucket's block a moment before this server.
+	if r.Await(r.Alive, func() bool { return uint64(m.Bucket) < uint64(len(r.buckets)) }) != nil {
+		return
+	}
+	b, valid := r.buckets[m.Bucket], false
+	if r.Aside(func() { valid = b.tree.Verify(from, m.Signature) }); !valid {
+		r.Caught(from, LieReceipt, r.Number)
+		return
+	}
+	r.endorse(b, from, m.Signature)
+}
+
+// endorse adds a valid signature to a bucket. The fifth sends the receipts.
+func (r *Round) endorse(b *Bucket, server int, signature []byte) {
+	if b.signatures[server-1] != nil {
+		return
+	}
+	b.signatures[server-1] = signature
+	if b.Signed++; b.Signed == federation.Quorum {
+		for _, m := range b.Members {
+			r.sendReceipt(m.Client)
+		}
+	}
+}
+
+// sendReceipt sends a client its receipt, if there is one and the client is
+// waiting for it here.
+func (r *Round) sendReceipt(client uint32) {
+	conn, p := r.waiting[client], r.admitted[client]
+	if conn == nil || p.bucket == nil || p.bucket.Signed < federation.Quorum {
+		return
+	}
+	delete(r.waiting, client)
+	signatures := p.bucket.signatures
+	r.Go(func() { // a client that does not read must delay nobody
+		r.Aside(func() {
+			conn.Send(&wire.Receipt{Round: r.Number, Bytes: p.bucket.tree.Receipt(p.position, signatures).Bytes()})
+		})
+	})
+}

@@ -1,0 +1,23 @@
+// Package round is one server's part in each round, from the first forward to
+// erasure. It has no socket, file, lock or clock: [Config] supplies them, so the
+// server and the simulation run the same code.
+//
+// A submission passes through the files in this order:
+//
+//	entry.go    its entry takes it, and forwards a part to each server
+//	hold.go     each server checks its part, saves it, and tells the log
+//	bucket.go   the log admits it, and servers sign its receipt
+//	repair.go   a server that missed it fetches it first
+//	vote.go     the round closes
+//	finish.go   the audit, the verdict, the texts, the record
+//	publish.go  the record joins the archive
+//
+// A [Series] starts and erases the rounds, and is all that a server calls. What a
+// round needs of a kind of table is in table.go. Shares leave only through feed.go.
+//
+// The code reacts to state, never to events. Each task waits until the ledger or
+// the round is in the state it needs, and then does its work. So starting afresh,
+// restarting, and jumping ahead to a snapshot are one case.
+//
+// The methods of Series take the turn (see package task). Everything else needs it.
+package round

@@ -1,0 +1,136 @@
+package round
+
+import (
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// consider decides what to say to an authentic header.
+func (r *Round) consider(header *submission.Header, hash [32]byte, standing ledger.Standing, again bool) wire.Reply {
+	p, admitted := r.admitted[header.Client]
+	switch welcome := r.table.Welcome(again); {
+	case welcome == wire.Early:
+		return welcome
+	case admitted && p.member().Header == hash:
+		return wire.Admitted
+	case r.closed():
+		return wire.Closed
+	case admitted || standing != ledger.Enrolled || r.uploads[header.Client] >= wire.MaxUploads || len(header.Claim) != r.layout.Claim:
+		return wire.Refused
+	case welcome != wire.Send:
+		return welcome
+	}
+	r.uploads[header.Client]++
+	return wire.Send
+}
+
+// forward sends each peer its part of a submission, and holds this server's.
+func (r *Round) forward(sub *submission.Submission) error {
+	var cut func(server int) []byte
+	var header []byte
+	m, taken := receipt.Member{Client: sub.Header.Client}, r.Now()
+	if err := r.try(func() (err error) {
+		header, m.Header = sub.Header.Bytes(), sub.Header.Hash()
+		cut, err = r.table.Split(sub.Body)
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, to := range r.Others {
+		queued := r.Peers.Push(to, func(conn wire.Sender) error {
+			var send bool
+			if r.Do(func() { r.table.Depart(); send = r.stillNeeds(to, m) }); !send {
+				return nil
+			}
+			part := &wire.Forward{Header: header, Packet: sub.Packets[to-1], Piece: cut(to)}
+			defer wire.Recycle(part.Piece)
+			r.Do(func() {
+				part.Delay = uint32((r.Since(taken) + r.Peers.RoundTrip(to)).Milliseconds())
+				send = r.table.Pace(to, part.Piece)
+			})
+			if !send {
+				return nil
+			}
+			return conn.Send(part)
+		})
+		if !queued {
+			r.Monitor.Count(Dropped)
+		}
+	}
+	if r.wants(m) {
+		var piece []byte
+		if r.Aside(func() { piece = cut(r.Self) }); r.hold(sub.Header, m.Header, sub.Packets[r.Self-1], piece) != nil {
+			r.Monitor.Count(Rejected)
+		}
+	}
+	return nil
+}
+
+// stillNeeds reports whether a peer has a use for a submission: it is or can be in
+// the audit, and no other entry's copy has got there first.
+func (r *Round) stillNeeds(to int, m receipt.Member) bool {
+	if header, ok := r.heard[to-1].holds[m.Client]; ok && header == m.Header {
+		return false
+	}
+	_, admitted := r.admitted[m.Client]
+	return r.Undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.Buckets))
+}
+
+// noteHoldings records what a peer has announced, so that it is not sent that again.
+func (r *Round) noteHoldings(from int, e ledger.Holdings) {
+	if from == r.Self {
+		return
+	}
+	h, enrolled := &r.heard[from-1], r.enrolled()
+	if h.holds == nil {
+		h.holds = map[uint32][32]byte{}
+	}
+	for _, m := range e.Members {
+		if int64(m.Client) <= int64(enrolled) { // or a liar could make the map grow without end
+			h.holds[m.Client] = m.Header
+		}
+	}
+}
+
+// contribute gets seeds of this server's own admitted, if the table wants them. They
+// are on disk before they leave, so that a restart does not make a second header.
+func (r *Round) contribute() {
+	if !r.layout.Contributions || r.closed() {
+		return
+	}
+	const file = "contribution"
+	me := receipt.Contributor(r.Self)
+	sub := parseContribution(r.read(file))
+	if sub == nil {
+		sender := submission.Sender{Federation: r.Federation.ID(), Key: r.Key.Identity}
+		r.Aside(func() { sub, _ = sender.Build(r.Number, me, blank(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
+		sender.Sealer.Erase()
+		if r.write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
+			return
+		}
+	}
+	for again := true; again && !r.closed() && r.admitted[me].bucket == nil; again = r.Sleep(r.Undecided, r.Federation.Period/8) {
+		r.forward(sub)
+	}
+}
+
+// A blank is a form whose claim is so many zeros.
+type blank int
+
+func (b blank) Sizes() (claim, body int)                   { return int(b), 0 }
+func (b blank) MaxNonce() uint64                           { return 0 }
+func (b blank) Fill(d *submission.Draft, _ *record.Padded) { d.Header.Claim = make([]byte, b) }
+
+func parseContribution(b []byte) *submission.Submission {
+	const packets = submission.Servers * submission.PacketSize
+	header, err := submission.ParseHeader(b[min(packets, len(b)):])
+	if err != nil {
+		return nil
+	}
+	return &submission.Submission{Header: header, Packets: [submission.Servers][]byte(slices.Collect(slices.Chunk(b[:packets], submission.PacketSize)))}
+}

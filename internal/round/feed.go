@@ -1,0 +1,178 @@
+package round
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// What a server has to say about a round, it appends to the round's feed. Each
+// peer subscribes to it, and gets all of it again if either restarts. So there
+// is no retransmission to get wrong, and no request that could name a share.
+
+// heard is what one peer has said about a round, apart from its shares.
+type heard struct {
+	cosignature []byte              // not yet checked
+	vote        *record.Verdict     // from the log
+	holds       map[uint32][32]byte // from the log: the header that it has announced for each client
+	unsubscribe context.CancelFunc
+}
+
+// Shares has what each server gave in one step, or nil.
+type Shares [federation.Size][]byte
+
+// A Judge reports whether a share is the one that its server should have given.
+// It is called without the turn.
+type Judge func(server int, share []byte) bool
+
+type step struct {
+	given  bool
+	shares Shares
+	judge  Judge // once the step is over
+}
+
+// say adds a message to the feed.
+func (r *Round) say(m wire.Message) {
+	r.feed = append(r.feed, m)
+	r.Changed.Ring()
+}
+
+// Give gives the peers this server's share of a step, unless it has. It is the only
+// way that a share leaves the server.
+func (r *Round) Give(step int, mine []byte) {
+	if s := &r.steps[step]; !s.given {
+		s.given, s.shares[r.Self-1] = true, mine
+		r.say(&wire.Share{Step: uint8(step), Bytes: mine})
+	}
+}
+
+// Shares returns the shares of a step that are at hand. A peer's may be anything,
+// and may be replaced by another.
+func (r *Round) Shares(step int) Shares { return r.steps[step].shares }
+
+// Open gives this server's share of a step, and calls open, without the turn, whenever
+// more have come, until it returns a judge. That one then sees every share, late ones too.
+func (r *Round) Open(ctx context.Context, step int, mine []byte, open func(Shares) Judge) error {
+	s := &r.steps[step]
+	r.Mark(r.layout.Steps[step] + "_work")
+	defer r.Mark(r.layout.Steps[step] + "_open")
+	r.Give(step, mine)
+	var judge Judge
+	if err := r.Await(ctx, func() bool {
+		shares := s.shares
+		r.Aside(func() { judge = open(shares) })
+		return judge != nil
+	}); err != nil {
+		return err
+	}
+	shares := s.shares
+	s.judge, s.shares = judge, Shares{}
+	r.Go(func() {
+		for i, share := range shares {
+			r.judge(judge, i+1, share)
+		}
+	})
+	return nil
+}
+
+func (r *Round) judge(judge Judge, from int, share []byte) {
+	right := true
+	if r.Aside(func() { right = share == nil || judge(from, share) }); !right {
+		r.Caught(from, LieShare, r.Number)
+	}
+}
+
+// serveFeed sends a peer the feed, past and future, until the round ends.
+func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.Go(func() { r.Wait(r.Alive, ctx.Done(), task.Forever); cancel() })
+	peer := &r.heard[to-1]
+	if peer.unsubscribe != nil {
+		peer.unsubscribe()
+	}
+	peer.unsubscribe = cancel
+	peer.holds = nil // it may have restarted, and lost its pieces
+	for sent := 0; r.Await(ctx, func() bool { return sent < len(r.feed) }) == nil; sent++ {
+		if err := r.Send(conn, r.feed[sent]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listen follows one peer's feed, until the round or the connection ends.
+func (r *Round) listen(from int) bool {
+	// The call outlives the round a little, so that it can end cleanly and leave
+	// its connection for the next.
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	r.Go(func() {
+		r.Wait(r.Alive, ctx.Done(), task.Forever)
+		r.Sleep(ctx, time.Second)
+		cancel()
+	})
+	// If more clients enrol and make a share too long, the next call allows for them.
+	limit := max(record.MaxRound, r.layout.Share(r.enrolled())) + wire.Small
+	said := map[topic]bool{}
+	Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit, func(m wire.Message) error {
+		if said[topicOf(m)] {
+			return r.Caught(from, LieRequest, r.Number)
+		}
+		said[topicOf(m)] = true
+		return r.hear(from, m)
+	})
+	return false
+}
+
+// A topic is what a message of a feed is about. A feed has one message on each,
+// which bounds the work that a peer can cause with it.
+type topic struct {
+	kind  string
+	index uint32
+}
+
+func topicOf(m wire.Message) topic {
+	switch m := m.(type) {
+	case *wire.Endorsement:
+		return topic{"bucket", m.Bucket}
+	case *wire.Share:
+		return topic{"step", uint32(m.Step)}
+	case *wire.Cosignature:
+		return topic{kind: "cosignature"}
+	}
+	return topic{kind: "round"}
+}
+
+// hear takes in one message of a peer's feed.
+func (r *Round) hear(from int, m wire.Message) error {
+	if r.Alive.Err() != nil {
+		return nil
+	}
+	switch m := m.(type) {
+	case *wire.Endorsement:
+		r.hearEndorsement(from, m)
+	case *wire.Share:
+		if int(m.Step) >= len(r.steps) || len(m.Bytes) > r.layout.Share(r.enrolled()) {
+			return errUnexpected
+		}
+		if s := &r.steps[m.Step]; s.judge != nil {
+			r.judge(s.judge, from, m.Bytes)
+		} else {
+			s.shares[from-1] = m.Bytes
+			r.Changed.Ring()
+		}
+	case *wire.Cosignature:
+		r.heard[from-1].cosignature = m.Lines
+		r.Changed.Ring()
+	case *wire.Round:
+		return r.adopt(r.Alive, from, m)
+	default:
+		return errUnexpected
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package round
+
+import (
+	"context"
+	"errors"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+const sumFile = "sum"
+
+// finish takes the round from its close to the bulletin. It returns early if
+// the round ends, as when the other servers publish it first.
+func (r *Round) finish() {
+	if r.Await(r.Alive, func() bool { return r.closed() && len(r.buckets) == len(r.Buckets) }) != nil {
+		return
+	}
+	r.Mark("closed")
+	if r.Verdict == nil {
+		r.failed("audit", r.audit())
+	}
+
+	// No share of a text leaves this server before the verdict is in the log.
+	// From here on the round publishes or waits; it cannot abort.
+	if r.Await(r.Alive, func() bool { return r.Verdict != nil }) != nil {
+		return
+	}
+	r.Mark("verdict")
+	defer r.checkVotes()
+	result := r.Record()
+	if result.Outcome == record.Published {
+		err := r.findSum(result.Verdict)
+		if err == nil {
+			result.Posts, err = r.table.Texts(r.Alive, result.Verdict)
+		}
+		if r.failed("open the texts", err) {
+			return
+		}
+	}
+	r.Mark("texts")
+	r.failed("co-sign", r.cosign(result))
+}
+
+// failed reports an error, unless it only says that the work is no longer needed.
+func (r *Round) failed(what string, err error) bool {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		r.Monitor.Failed(r.Number, what, err)
+	}
+	return err != nil
+}
+
+// audit runs the steps up to the verdict, and votes for it once the sum is on disk.
+// With that and the seeds, a server can finish a decided round however often it is restarted.
+func (r *Round) audit() error {
+	done := r.Monitor.Auditing()
+	verdict, sum, err := r.table.Audit(r.Undecided)
+	if done(); err == nil && sum != nil {
+		r.sum, err = sum, r.write(sumFile, sum)
+	}
+	if err != nil {
+		return err
+	}
+	r.Mark("audit")
+	r.Post(ledger.Vote{Round: r.Number, Verdict: verdict})
+	return nil
+}
+
+// findSum gives the table the sum that the verdict names: from the audit, from disk,
+// or from a peer.
+func (r *Round) findSum(v record.Verdict) error {
+	if r.sum != nil && r.table.Adopt(v, r.sum) {
+		return nil
+	}
+	r.sum = nil
+	if saved := r.read(sumFile); saved != nil {
+		if r.table.Adopt(v, saved) {
+			r.sum = saved
+			return nil
+		}
+		r.Monitor.Damaged(r.Number, "the saved sum is not the one that the verdict names")
+	}
+	asking, found := context.WithCancel(r.Alive)
+	defer found()
+	var askers task.Group
+	r.pester(asking, &askers, 2*Tick, func(from int) bool {
+		Call(asking, r.Host, from, &wire.WantSum{Round: r.Number}, wire.Small+r.layout.Sum, func(m *wire.Data) error {
+			if !r.table.Adopt(v, m.Bytes) {
+				return r.Caught(from, LieSum, r.Number)
+			}
+			r.sum = m.Bytes
+			found()
+			return nil
+		})
+		return false
+	})
+	if r.Join(&askers); r.sum == nil {
+		return r.Alive.Err()
+	}
+	return r.write(sumFile, r.sum)
+}
+
+// serveSum gives a peer the sum that a decided verdict names.
+func (r *Round) serveSum(conn wire.Sender) error {
+	if r.sum == nil || r.Verdict == nil || r.Verdict.Outcome != record.Published {
+		return nil
+	}
+	return r.Send(conn, &wire.Data{Bytes: r.sum})
+}
+
+// cosign signs the checkpoint that ends in this record, and publishes the round
+// once five servers have. Records follow from the log alone, so even a server
+// with an old disk cannot sign two different ones.
+func (r *Round) cosign(result record.Record) error {
+	if err := r.Until(r.Alive, &r.news, func() bool { return r.Archive.Next() >= r.Number }); err != nil {
+		return err
+	}
+	out := &record.Round{Record: result}
+	var body []byte
+	var lines [federation.Size][]byte
+	err := r.try(func() (err error) {
+		if body, out.Proof, err = r.Archive.Draft(&out.Record); err == nil {
+			lines[r.Self-1], err = record.Cosign(r.Federation, r.Key, body, r.Clock())
+		}
+		return err
+	})
+	if r.Archive.Next() > r.Number {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.say(&wire.Cosignature{Lines: lines[r.Self-1]})
+	signers := 1
+	if err := r.Await(r.Alive, func() bool {
+		for _, from := range r.Others {
+			offered := r.heard[from-1].cosignature
+			if r.heard[from-1].cosignature = nil; offered == nil || lines[from-1] != nil {
+				continue
+			}
+			if r.try(func() error { return record.VerifyCosignature(r.Federation, from, body, offered) }) != nil {
+				r.Caught(from, LieCosignature, r.Number)
+				continue
+			}
+			lines[from-1] = offered
+			signers++
+		}
+		return signers >= federation.Quorum
+	}); err != nil {
+		return err
+	}
+	out.Checkpoint = record.Assemble(body, lines)
+	return r.publish(r.Alive, out)
+}

@@ -1,0 +1,204 @@
+package round
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const heldFile = "held"
+
+// A Holding is this server's checked part of one submission. It is never
+// changed once the round has it; it may be replaced.
+type Holding struct {
+	submission.Held        // without seeds while the server lacks the round's sealing key
+	Piece           []byte // in memory only: nil after a restart
+
+	hash    [32]byte
+	rebuilt bool // the piece came from repair, so the header may not name it
+	saved   bool // it was read from disk
+}
+
+func (h *Holding) member() receipt.Member {
+	return receipt.Member{Client: h.Header.Client, Header: h.hash}
+}
+
+func (r *Round) hasPiece(h *Holding) bool { return len(h.Piece) == r.layout.Piece }
+
+var errNotHeld = errors.New("the submission fails a check")
+
+// signed reports whether key signed the header, for this federation. It needs no turn.
+func (h *Host) signed(header *submission.Header, key ed25519.PublicKey) bool {
+	return header.Federation == h.Federation.ID() && header.Verify(key)
+}
+
+// sender returns the key and standing of a client, or of a server as a contributor.
+func (r *Round) sender(number uint32) (client ledger.Client) {
+	if server, ok := receipt.ContributorOf(number); ok && r.layout.Contributions {
+		return ledger.Client{Key: r.Federation.Server(server).Identity, Standing: ledger.Enrolled}
+	}
+	r.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(number) })
+	return client
+}
+
+// receive checks a part that an entry forwarded.
+func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *wire.Forward) error {
+	r.table.Arrive(from, time.Duration(m.Delay)*time.Millisecond)
+	checking := &r.peers[from-1].checking
+	if !r.Take(r.Alive, checking) {
+		return nil
+	}
+	defer checking.Release()
+	if !r.wants(receipt.Member{Client: header.Client, Header: hash}) {
+		return nil
+	}
+	client, authentic := r.sender(header.Client), false
+	if r.Aside(func() { authentic = r.signed(header, client.Key) }); !authentic {
+		return errNotHeld
+	}
+	// Holding for those whom the ledger will not admit would let a hostile entry spend
+	// this server's memory in the name of everyone who was ever excluded or suspended.
+	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != ledger.Enrolled {
+		return nil
+	}
+	return r.hold(header, hash, m.Packet, m.Piece)
+}
+
+// check judges a claim and a server's piece. It needs no turn.
+func (r *Round) check(header *submission.Header, server int, piece []byte) error {
+	if len(header.Claim) != r.layout.Claim || len(piece) != r.layout.Piece {
+		return errNotHeld
+	}
+	return r.table.Check(header, server, piece)
+}
+
+// hold checks this server's part of a submission whose header is authentic, and
+// keeps it. See "Holding" in docs/protocol.md.
+func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []byte) error {
+	h := &Holding{Held: submission.Held{Header: header}, Piece: piece, hash: hash}
+	if err := r.try(func() error {
+		err := r.check(header, r.Self, piece)
+		// A server that has lost its key can hold nothing. But with the piece it
+		// has only seeds to repair, which are a hundredth of the bytes.
+		if secret := r.Secret(r.Terms.SealingKeys[r.Self-1]); err == nil && secret != nil {
+			h.Seeds, err = secret.Unseal(header, r.Self, packet)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	if r.Await(r.Alive, func() bool { return r.loaded }) != nil || !r.wants(h.member()) {
+		return nil
+	}
+	if h.Seeds != nil {
+		r.unannounced = append(r.unannounced, h)
+	}
+	r.keep(*h)
+	if _, late := r.admitted[header.Client]; late {
+		r.Seen.Straggler = r.Now()
+	}
+	return nil
+}
+
+// keep adds to what the server has of a submission, or replaces another of the same client.
+func (r *Round) keep(h Holding) {
+	if old := r.held[h.Header.Client]; old != nil && old.hash == h.hash {
+		h.Seeds = cmp.Or(old.Seeds, h.Seeds)
+		if old.Piece != nil {
+			h.Piece, h.rebuilt = old.Piece, old.rebuilt
+		}
+	}
+	r.held[h.Header.Client] = &h
+}
+
+// wants reports whether the server has a use for a submission.
+func (r *Round) wants(m receipt.Member) bool {
+	if r.Verdict != nil {
+		return false
+	}
+	have := r.held[m.Client]
+	if have != nil && have.hash == m.Header {
+		return !r.hasPiece(have) // lost in a restart
+	}
+	if p, ok := r.admitted[m.Client]; ok {
+		return p.member() == m // whatever else this client sent us
+	}
+	return have == nil // one submission a client and round
+}
+
+// announce saves new holdings and then posts them to the log, a batch at a time.
+// Every admitted seed is therefore on the disk of an honest server.
+func (r *Round) announce() {
+	for r.Sleep(r.Undecided, Tick) {
+		batch := r.unannounced
+		r.unannounced = nil
+		if r.saveHeld(r.Alive, batch) != nil {
+			return
+		}
+		// Those that other servers have got admitted meanwhile need no announcing.
+		var members []receipt.Member
+		for _, h := range batch {
+			if _, in := r.admitted[h.Header.Client]; !in && !r.closed() {
+				members = append(members, h.member())
+			}
+		}
+		for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
+			r.Post(ledger.Holdings{Round: r.Number, Members: chunk})
+		}
+	}
+}
+
+// saveHeld writes headers and seeds, one record each.
+func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
+	if batch = slices.DeleteFunc(slices.Clone(batch), func(h *Holding) bool { return h.saved }); len(batch) == 0 {
+		return nil
+	}
+	var records [][]byte
+	r.Aside(func() {
+		for _, h := range batch {
+			records = append(records, append(h.Seeds.Bytes(), h.Header.Bytes()...))
+		}
+	})
+	return r.Save(ctx, heldFile, records...)
+}
+
+// loadHeld reads them back. A later record of a client replaces an earlier one. A
+// holding promises the piece too, so it is announced again only if it needs none.
+func (r *Round) loadHeld() error {
+	records, err := r.Load(heldFile, submission.SeedsSize+submission.BareHeader+r.layout.Claim)
+	var held []*Holding
+	r.Aside(func() {
+		for _, record := range records {
+			if header, err := submission.ParseHeader(record[submission.SeedsSize:]); err == nil {
+				seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record))
+				held = append(held, &Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: header.Hash(), saved: true})
+			}
+		}
+	})
+	for _, h := range held {
+		r.held[h.Header.Client] = h
+	}
+	r.unannounced = slices.DeleteFunc(held, func(h *Holding) bool { return r.held[h.Header.Client] != h || !r.hasPiece(h) })
+	return err
+}
+
+// Lookup returns the holdings of those members whose pieces the server has, or
+// whose seeds, and the other members.
+func (r *Round) Lookup(members []receipt.Member, pieces bool) (held []*Holding, missing []receipt.Member) {
+	for _, m := range members {
+		if h := r.held[m.Client]; h != nil && h.hash == m.Header && (pieces && r.hasPiece(h) || !pieces && h.Seeds != nil) {
+			held = append(held, h)
+		} else {
+			missing = append(missing, m)
+		}
+	}
+	return held, missing
+}

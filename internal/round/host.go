@@ -1,0 +1,226 @@
+package round
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+const (
+	// Tick is how often a server looks at what no bell announces, such as the
+	// clock. It is also how long holdings gather into a batch.
+	Tick = 100 * time.Millisecond
+	// stallAfter is the least silence of the log that counts as a stall.
+	stallAfter = 2500 * time.Millisecond
+)
+
+// Config is the server that the rounds run in. Its methods that take a context may
+// block, and are called without the turn. The others must be quick.
+type Config struct {
+	Federation *federation.Federation
+	Key        *federation.ServerKey
+	Kind       Kind
+
+	Scheduler task.Scheduler
+	Clock     func() time.Time // the time of day, which may be wrong
+	// Secret returns the secret of one of this server's sealing keys, or nil.
+	Secret func(public []byte) *submission.SealingSecret
+
+	Log     Log
+	Peers   Peers
+	Disk    Disk
+	Archive Archive
+	Monitor Monitor
+}
+
+// Log is the servers' common log.
+type Log interface {
+	// View calls f with the ledger, which f must neither change nor keep.
+	View(f func(*ledger.Ledger))
+	// Submit repeats a signed entry until it is committed or has lost its point.
+	// It is called without the turn.
+	Submit(entry []byte)
+	// Level reports whether this server has caught up with its peers' logs.
+	Level() bool
+	// Queued returns how many bytes of entries are waiting for a block.
+	Queued() int
+}
+
+// Peers are the links to the other servers.
+type Peers interface {
+	// Call makes a request, and passes on each reply of at most limit bytes.
+	Call(ctx context.Context, to int, request wire.Message, limit int, reply func(wire.Message) error) error
+	// Push queues a function that sends something, without a promise, and reports
+	// whether there was room. The function is called without the turn.
+	Push(to int, send func(wire.Sender) error) bool
+	// Backlog returns how long pushes are waiting for the slowest peer of a quorum.
+	Backlog() time.Duration
+	// RoundTrip returns how long a peer took to confirm its last pushes.
+	RoundTrip(to int) time.Duration
+}
+
+// Disk holds each round's files. A method that fails tries again until ctx ends. What
+// has been written outlasts a power cut.
+type Disk interface {
+	// Load returns the sound records of a file, each of size bytes.
+	Load(ctx context.Context, round uint64, file string, size int) ([][]byte, error)
+	// Append adds records to a file that has been loaded.
+	Append(ctx context.Context, round uint64, file string, records ...[]byte) error
+	// Write replaces a file, whole or not at all.
+	Write(ctx context.Context, round uint64, file string, data []byte) error
+	// Read returns what Write wrote, or nil. It is called without the turn.
+	Read(round uint64, file string) []byte
+	// Erase destroys the files of all rounds before floor.
+	Erase(ctx context.Context, floor uint64) error
+}
+
+// Archive holds the published rounds. Only Next is called with the turn.
+type Archive interface {
+	Next() uint64
+	Bytes(n uint64) ([]byte, error)
+	// Draft returns the checkpoint that would end in this record, and its proof.
+	Draft(*record.Record) (body []byte, proof record.Proof, err error)
+	// Publish appends the next round. If it fails, it tries again until ctx ends.
+	Publish(ctx context.Context, round *record.Round) error
+}
+
+// Monitor is told what an operator should know. Nothing depends on it.
+type Monitor interface {
+	Lied(server int, about Lie, round uint64)
+	// Failed says that this server leaves something to the others.
+	Failed(round uint64, what string, err error)
+	GivingUp(round uint64)
+	Damaged(round uint64, found string)
+	Count(Event)
+	Auditing() (done func())
+	// Finished says that a round in which this server was at work is out.
+	Finished(round *record.Round, took []Stage)
+}
+
+// An Event is something worth counting.
+type Event int
+
+const (
+	Rejected Event = iota // a part of a submission failed a check
+	Dropped               // a part was not forwarded, because a peer was too slow
+	Repaired              // an admitted submission was fetched from peers
+)
+
+// A Stage is how long one step after the close took.
+type Stage struct {
+	Name string
+	Took time.Duration
+}
+
+// A Lie is something that no honest server sends, whatever it has been sent.
+type Lie string
+
+const (
+	LieShare       Lie = "share"       // a share that is not what the others' show that it must be
+	LieVerdict     Lie = "verdict"     // a vote for another verdict than the audit's
+	LieReceipt     Lie = "receipt"     // a bad signature on a bucket
+	LieCosignature Lie = "cosignature" // a bad signature on a checkpoint, or one on another record
+	LieRepair      Lie = "repair"      // a header, seed or piece other than the admitted one
+	LieSum         Lie = "sum"         // a sum other than the verdict's
+	LieRound       Lie = "round"       // a round that five servers did not sign
+	LieRequest     Lie = "request"     // a request that the protocol does not have, or a reply said twice
+)
+
+// A Host is what all of one server's rounds share.
+type Host struct {
+	Config
+	task.Tasks
+	Self   int
+	Others []int
+	// Repairs has a slot for each batch that may be under repair at once.
+	Repairs task.Slots
+
+	peers [federation.Size]peer
+	// news rings after each block, and when a round starts or is published.
+	news      task.Bell
+	lastBlock time.Time
+	steady    time.Time // since when blocks have come without a long gap
+	appending task.Slots
+	published func(*record.Round)
+}
+
+// peer is what a server keeps about another, across rounds. The limits are far above
+// what an honest peer needs, and far below what would do harm.
+type peer struct {
+	checking task.Slots    // for its forwards
+	lending  *rate.Limiter // of the pieces given to it for repair
+	failures int           // repairs in a row that it did not help with
+}
+
+func newHost(config Config, self int) *Host {
+	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self}
+	h.Repairs.Free, h.appending.Free = 20, 1
+	for i := range h.peers {
+		h.peers[i] = peer{checking: task.Slots{Free: 4}, lending: rate.NewLimiter(3000, 6000)}
+		if i+1 != self {
+			h.Others = append(h.Others, i+1)
+		}
+	}
+	return h
+}
+
+// Post signs an entry and sends it to the log.
+func (h *Host) Post(entry ledger.Entry) {
+	h.Aside(func() { h.Log.Submit(ledger.Sign(h.Federation, h.Key, entry)) })
+}
+
+// views returns the rounds that the ledger has not dropped, oldest first.
+func (h *Host) views() (views []ledger.Round) {
+	h.Log.View(func(l *ledger.Ledger) { views = l.Rounds() })
+	return views
+}
+
+func (h *Host) enrolled() (clients int) {
+	h.Log.View(func(l *ledger.Ledger) { clients = l.Clients() })
+	return clients
+}
+
+// floor returns the first round not known to be published: by this server, or
+// by the five whose word made the ledger drop it.
+func (h *Host) floor() uint64 {
+	floor := h.Archive.Next()
+	if views := h.views(); len(views) > 0 {
+		floor = max(floor, views[0].Number)
+	}
+	return floor
+}
+
+func (h *Host) noteBlock() {
+	if h.Since(h.lastBlock) > max(5*time.Second, h.Federation.Period/3) {
+		h.steady = h.Now()
+	}
+	h.lastBlock = h.Now()
+}
+
+// LogSilent reports whether the log has stalled. A lesser sign would not do: under
+// load, two absent proposers make gaps of some seconds.
+func (h *Host) LogSilent() bool { return h.Since(h.lastBlock) > max(stallAfter, h.Federation.Period/6) }
+
+// AwaitLog waits while the log is silent.
+func (h *Host) AwaitLog(ctx context.Context) {
+	h.Until(ctx, &h.news, func() bool { return !h.LogSilent() })
+}
+
+// try runs something that may block, without the turn.
+func (h *Host) try(f func() error) (err error) {
+	h.Aside(func() { err = f() })
+	return err
+}
+
+// Send sends a message, without the turn.
+func (h *Host) Send(to wire.Sender, m wire.Message) error {
+	return h.try(func() error { return to.Send(m) })
+}

@@ -1,0 +1,85 @@
+package round
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+const (
+	// roundsPerCall bounds the reply to one WantRounds.
+	roundsPerCall = 64
+	callTimeout   = 20 * time.Second
+)
+
+var errNotNext = errors.New("not the round that the archive needs next")
+
+// publish appends a co-signed round to the archive, unless it is there already.
+func (h *Host) publish(ctx context.Context, round *record.Round) error {
+	if !h.Take(ctx, &h.appending) {
+		return ctx.Err()
+	}
+	defer h.appending.Release()
+	if round.Number != h.Archive.Next() {
+		return nil
+	}
+	if err := h.try(func() error { return h.Archive.Publish(ctx, round) }); err != nil {
+		return err
+	}
+	h.published(round)
+	h.news.Ring()
+	return nil
+}
+
+// adopt publishes a round that a peer sent.
+func (h *Host) adopt(ctx context.Context, from int, m *wire.Round) error {
+	next := h.Archive.Next()
+	var round *record.Round
+	if h.try(func() (err error) {
+		if round, err = record.ParseRound(m.Bytes); err == nil && round.Number == next {
+			_, err = round.VerifyForLog(h.Federation) // all that the archive will check
+		}
+		return err
+	}) != nil {
+		return h.Caught(from, LieRound, next)
+	}
+	if round.Number != next {
+		return errNotNext
+	}
+	return h.publish(ctx, round)
+}
+
+// catchUp waits until the archive lacks published rounds, and fetches some from one
+// peer. All but the quickest peer soon find that they are sending what the archive
+// already has, and rest.
+func (h *Host) catchUp(ctx context.Context, from int) bool {
+	if h.Until(ctx, &h.news, func() bool { return h.Archive.Next() < h.floor() }) != nil {
+		return false
+	}
+	ctx, cancel := h.Timeout(ctx, callTimeout)
+	defer cancel()
+	next := h.Archive.Next()
+	err := Call(ctx, h, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m *wire.Round) error {
+		return h.adopt(ctx, from, m)
+	})
+	return err == nil && h.Archive.Next() > next
+}
+
+// serveRounds sends up to count published rounds.
+func (h *Host) serveRounds(conn wire.Sender, from uint64, count int) error {
+	return h.try(func() error {
+		for n := from; n < h.Archive.Next() && n-from < uint64(count); n++ {
+			encoded, err := h.Archive.Bytes(n)
+			if err == nil {
+				err = conn.Send(&wire.Round{Bytes: encoded})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

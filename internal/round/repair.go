@@ -1,0 +1,194 @@
+package round
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// Three honest servers hold each admitted submission. Between them they have every
+// seed, and three pieces give all the others. See "Repair" in docs/protocol.md.
+const lenders = 3
+
+// repairBatch returns how many submissions are asked for in one request.
+func repairBatch(pieces bool) int {
+	if pieces {
+		return 32
+	}
+	return receipt.MaxMembers
+}
+
+// Obtain returns the holdings of admitted members, in order, having repaired
+// those whose pieces, or else whose seeds, the server lacks.
+func (r *Round) Obtain(ctx context.Context, members []receipt.Member, pieces bool) ([]*Holding, error) {
+	for first := true; ; first = false {
+		held, missing := r.Lookup(members, pieces)
+		if len(missing) == 0 {
+			return held, nil
+		}
+		if ctx.Err() != nil || !first && !r.Sleep(ctx, Tick) {
+			return nil, ctx.Err()
+		}
+		r.Repair(ctx, missing, pieces, func() bool { return true })
+	}
+}
+
+// Repair makes one attempt at each batch that is still worthwhile when its turn comes.
+func (r *Round) Repair(ctx context.Context, missing []receipt.Member, pieces bool, worthwhile func() bool) {
+	var batches task.Group
+	for batch := range slices.Chunk(missing, repairBatch(pieces)) {
+		if r.Take(ctx, &r.Repairs) {
+			r.Start(&batches, func() {
+				defer r.Repairs.Release()
+				if worthwhile() {
+					r.repair(ctx, batch, pieces)
+				}
+			})
+		}
+	}
+	r.Join(&batches)
+}
+
+// A wreck is the checked parts of one submission so far.
+type wreck struct {
+	hash   [32]byte
+	seeds  submission.Borrowed
+	pieces map[int][]byte // by lender
+}
+
+func (r *Round) repair(ctx context.Context, batch []receipt.Member, pieces bool) {
+	_, batch = r.Lookup(batch, pieces)
+	wrecks := map[uint32]*wreck{} // by client; removed when whole
+	for _, m := range batch {
+		wrecks[m.Client] = &wreck{hash: m.Header, pieces: map[int][]byte{}}
+	}
+	if len(wrecks) == 0 {
+		return
+	}
+	r.Canvass(ctx, Canvass{
+		Peers: r.helpfulFirst(), First: lenders, Linger: Patience,
+		Done: func() bool { return len(wrecks) == 0 },
+		Ask: func(ctx context.Context, from int, progress func()) bool {
+			gave, err := r.borrow(ctx, from, wrecks, pieces, progress)
+			if r.peers[from-1].failures++; err == nil && gave > 0 { // a trickle is no help
+				r.peers[from-1].failures = 0
+			}
+			return gave == len(batch)
+		},
+	})
+	// These seeds are on other honest disks, so one try at saving them is enough.
+	held, _ := r.Lookup(batch, pieces)
+	held = slices.DeleteFunc(held, func(h *Holding) bool { return h.Seeds == nil })
+	once, cancel := context.WithCancel(ctx)
+	cancel()
+	r.saveHeld(once, held)
+}
+
+// helpfulFirst returns the peers in an order that differs from one call to the next,
+// those that have lately failed to help with a repair last.
+func (r *Round) helpfulFirst() []int {
+	peers := slices.Clone(r.Others)
+	dice := rand.New(rand.NewPCG(uint64(r.Now().UnixNano()), uint64(r.Self)))
+	dice.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(r.peers[a-1].failures, r.peers[b-1].failures) })
+	return peers
+}
+
+// borrow fetches from one peer its parts of what is not yet whole, and returns how
+// many submissions it helped with.
+func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, pieces bool, progress func()) (gave int, err error) {
+	// In order, so that the parts of one submission come together.
+	request := &wire.WantHeld{Round: r.Number, Pieces: pieces, Clients: slices.Sorted(maps.Keys(wrecks))}
+	asked := map[[32]byte]bool{}
+	for _, client := range request.Clients {
+		asked[wrecks[client].hash] = true
+	}
+	if len(asked) == 0 {
+		return 0, nil
+	}
+	err = Call(ctx, r.Host, from, request, wire.Small+r.layout.Claim+r.layout.Piece, func(m *wire.Held) error {
+		var header *submission.Header
+		if r.Aside(func() { header = r.checkLent(from, m, asked) }); header == nil {
+			return r.Caught(from, LieRepair, r.Number)
+		}
+		if len(m.Piece) > 0 || !pieces {
+			gave++
+		}
+		w := wrecks[header.Client]
+		if w == nil {
+			return nil
+		}
+		if w.seeds.Add(m.Seeds, from, r.Self); len(m.Piece) > 0 && len(w.pieces) < lenders {
+			w.pieces[from] = m.Piece
+		}
+		if w.seeds.Seeds() == nil || pieces && len(w.pieces) < lenders {
+			return nil
+		}
+		h := Holding{Held: submission.Held{Header: header, Seeds: w.seeds.Seeds()}, hash: w.hash, rebuilt: true}
+		if pieces {
+			// It is right because the three are. It must not be checked against the
+			// header, in which a hostile client may have put any hash for it.
+			r.Aside(func() { h.Piece = r.table.Rebuild(w.pieces, r.Self) })
+			r.Seen.Rebuild = r.Now()
+		}
+		if wrecks[header.Client] != nil {
+			r.keep(h)
+			r.Monitor.Count(Repaired)
+			delete(wrecks, header.Client)
+			progress()
+		}
+		return nil
+	})
+	return gave, err
+}
+
+// checkLent returns the header of a part that was asked for and is right, or nil. An
+// honest server's always is. It needs no turn.
+func (r *Round) checkLent(from int, m *wire.Held, asked map[[32]byte]bool) *submission.Header {
+	header, err := submission.ParseHeader(m.Header)
+	if err != nil {
+		return nil
+	}
+	hash := header.Hash()
+	if !asked[hash] || !header.CheckLent(m.Seeds, from, r.Self) || len(m.Piece) > 0 && r.check(header, from, m.Piece) != nil {
+		return nil
+	}
+	delete(asked, hash)
+	return header
+}
+
+// serveRepair gives a peer this server's parts of admitted submissions: the
+// piece, which is no secret, and only those seeds that the client dealt to
+// that peer too.
+func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
+	for _, client := range m.Clients {
+		p, h := r.admitted[client], r.held[client]
+		if p.bucket == nil || h == nil || h.member() != p.member() || h.Seeds == nil {
+			continue
+		}
+		reply := new(wire.Held)
+		if m.Pieces && r.peers[to-1].lending.AllowN(r.Now(), 1) {
+			reply.Piece = slices.Clone(h.Piece) // the round may end, and reuse its memory
+		}
+		r.Aside(func() {
+			reply.Header, reply.Seeds = h.Header.Bytes(), h.Seeds.For(r.Self, to)
+			if h.rebuilt && r.check(h.Header, r.Self, reply.Piece) != nil {
+				reply.Piece = nil
+			}
+		})
+		if !r.table.Pace(to, reply.Piece) {
+			return nil
+		}
+		if err := r.Send(conn, reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}

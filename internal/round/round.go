@@ -1,0 +1,147 @@
+package round
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A Round is a server's work on one round, from when its terms are known until
+// it is published. What it exports is for its [Table], which changes none of it.
+type Round struct {
+	*Host
+	Number       uint64
+	Terms        record.Terms
+	ledger.Round // the log's newest word on it; unlike the two above, it needs the turn
+
+	Alive     context.Context // ends when the round is published, or the server stops
+	Undecided context.Context // ends at the verdict too
+	// Changed rings when the log's word, the buckets or what any server said has changed.
+	Changed task.Bell
+	// Seen says when this server saw the close, and last saw a forward come after
+	// its admission, or a piece rebuilt.
+	Seen struct{ Close, Straggler, Rebuild time.Time }
+
+	table        Table
+	layout       Layout
+	before       *Round
+	stop, decide context.CancelFunc
+	tasks        task.Group
+	loaded       bool // its files have been read
+
+	held        map[uint32]*Holding // by client
+	unannounced []*Holding
+	buckets     []*Bucket
+	admitted    map[uint32]place       // by client
+	uploads     map[uint32]int         // by client
+	waiting     map[uint32]wire.Sender // by client: where to send its receipt
+
+	feed  []wire.Message // all that this server has said about the round
+	heard [federation.Size]heard
+	steps []step
+	sum   []byte // see [Table.Audit]
+
+	marked time.Time
+	stages []Stage
+}
+
+func newRound(ctx context.Context, h *Host, view ledger.Round, before *Round) *Round {
+	r := &Round{
+		Host: h, Number: view.Number, Terms: view.Terms, Round: view, before: before,
+		held: map[uint32]*Holding{}, admitted: map[uint32]place{}, uploads: map[uint32]int{}, waiting: map[uint32]wire.Sender{},
+	}
+	r.Alive, r.stop = context.WithCancel(ctx)
+	r.Undecided, r.decide = context.WithCancel(r.Alive)
+	r.table = h.Kind.Open(r)
+	r.layout = r.table.Layout()
+	r.steps = make([]step, len(r.layout.Steps))
+	return r
+}
+
+// run starts the round's tasks, once it has read what an earlier run saved.
+func (r *Round) run() {
+	if r.loadHeld() != nil {
+		return
+	}
+	r.loaded = true
+	r.Changed.Ring()
+	for _, f := range []func(){r.announce, r.admit, r.contribute, r.voteToClose, r.voteToGiveUp, r.finish} {
+		r.Spawn(f)
+	}
+	// These write none of the round's files, so erasing them need not wait.
+	r.pester(r.Alive, new(task.Group), 2*Tick, r.listen)
+}
+
+// end stops the round's tasks, and gives its pieces' memory to the next.
+func (r *Round) end() {
+	r.stop()
+	r.Join(&r.tasks)
+	for _, h := range r.held {
+		wire.Recycle(h.Piece)
+	}
+	clear(r.held)
+	r.before = nil
+}
+
+// update takes in the ledger's newest view of the round.
+func (r *Round) update(view ledger.Round) {
+	if r.Round = view; r.closed() && r.Seen.Close.IsZero() {
+		r.Seen.Close = r.Now()
+	}
+	if view.Verdict != nil {
+		r.decide()
+	}
+	r.Changed.Ring()
+}
+
+// closed reports whether the round admits no more.
+func (r *Round) closed() bool { return !r.Closed.IsZero() }
+
+// Spawn starts a task that must end with Alive. The round's files are erased only after it has.
+func (r *Round) Spawn(f func()) { r.Start(&r.tasks, f) }
+
+// Await waits until done is true. It looks whenever Changed rings.
+func (r *Round) Await(ctx context.Context, done func() bool) error {
+	return r.Until(ctx, &r.Changed, done)
+}
+
+// Before returns the table of the round before, or nil if that one is over.
+func (r *Round) Before() Table {
+	if r.before == nil || r.before.Alive.Err() != nil {
+		return nil
+	}
+	return r.before.table
+}
+
+// Load returns the records of one of the round's files, each of size bytes.
+func (r *Round) Load(file string, size int) (records [][]byte, err error) {
+	r.Aside(func() { records, err = r.Disk.Load(r.Alive, r.Number, file, size) })
+	return records, err
+}
+
+// Save adds records to a file that has been loaded. It tries again until ctx ends.
+func (r *Round) Save(ctx context.Context, file string, records ...[]byte) error {
+	return r.try(func() error { return r.Disk.Append(ctx, r.Number, file, records...) })
+}
+
+func (r *Round) read(file string) (data []byte) {
+	r.Aside(func() { data = r.Disk.Read(r.Number, file) })
+	return data
+}
+
+func (r *Round) write(file string, data []byte) error {
+	return r.try(func() error { return r.Disk.Write(r.Alive, r.Number, file, data) })
+}
+
+// Mark notes that the round has reached a stage, for its one line in the operator's log.
+func (r *Round) Mark(stage string) {
+	if !r.marked.IsZero() {
+		r.stages = append(r.stages, Stage{stage, r.Since(r.marked)})
+	}
+	r.marked = r.Now()
+}

@@ -1,0 +1,240 @@
+package round
+
+import (
+	"context"
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A Series is all of one server's rounds. It is safe for concurrent use.
+type Series struct {
+	h      *Host
+	rounds map[uint64]*Round // running, or ended and not yet erased
+}
+
+// New returns a series that is not yet running. The key must be one of the federation's.
+func New(config Config) (*Series, error) {
+	self, err := config.Federation.Number(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	s := &Series{h: newHost(config, self), rounds: map[uint64]*Round{}}
+	s.h.published = func(out *record.Round) {
+		if r := s.round(out.Number); r != nil {
+			r.Mark("cosign")
+			s.h.Monitor.Finished(out, r.stages)
+		}
+	}
+	return s, nil
+}
+
+// round returns the running round with that number, or nil.
+func (s *Series) round(n uint64) *Round {
+	if r := s.rounds[n]; r != nil && r.Alive.Err() == nil {
+		return r
+	}
+	return nil
+}
+
+// Run keeps one round running for each in the ledger that is not yet published, and
+// erases those that are. It returns once ctx has ended and nothing more will be written.
+func (s *Series) Run(ctx context.Context) { s.h.Do(func() { s.run(ctx) }) }
+
+func (s *Series) run(ctx context.Context) {
+	h := s.h
+	var tasks task.Group
+	h.pester(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
+	var erased, reported uint64
+	h.Until(ctx, &h.news, func() bool {
+		views, next, floor := h.views(), h.Archive.Next(), h.floor()
+		if floor > erased {
+			erased = floor
+			h.Start(&tasks, func() {
+				s.endBelow(floor)
+				h.Aside(func() { h.Disk.Erase(ctx, floor) }) // also what an earlier run left
+			})
+		}
+		// Acting on an old ledger would be safe, since it is a prefix of the true
+		// one, but it would be work on rounds long over.
+		level := h.Log.Level()
+		for _, view := range views {
+			r := s.round(view.Number)
+			if r == nil && level && view.Number >= floor && ctx.Err() == nil {
+				r = newRound(ctx, h, view, s.round(view.Number-1))
+				s.rounds[r.Number] = r
+				r.Spawn(r.run)
+				h.news.Ring()
+			}
+			if r != nil {
+				r.update(view)
+			}
+		}
+		// The round may have been dropped already; peers still want to know that
+		// we keep up. It must be decided, as all but the ledger's last two are.
+		decided := len(views) > 0 && next <= views[len(views)-2].Number
+		if level && decided && reported < next {
+			reported = next
+			h.Post(ledger.Published{Round: next - 1})
+		}
+		return false
+	})
+	s.endBelow(1<<64 - 1)
+	h.Join(&tasks)
+}
+
+func (s *Series) endBelow(floor uint64) {
+	var over []*Round
+	for _, n := range slices.Sorted(maps.Keys(s.rounds)) {
+		if n < floor {
+			s.rounds[n].stop()
+			over = append(over, s.rounds[n])
+		}
+	}
+	for _, r := range over {
+		r.end()
+		delete(s.rounds, r.Number)
+	}
+}
+
+// Block says that the ledger has applied a block with these entries, whatever their
+// effect. The rounds remember who said what, which the ledger does not keep.
+func (s *Series) Block(entries []ledger.Signed) {
+	s.h.Do(func() {
+		s.h.noteBlock()
+		for _, entry := range entries {
+			switch e := entry.Entry.(type) {
+			case ledger.Vote:
+				if r := s.round(e.Round); r != nil {
+					r.heard[entry.From-1].vote = &e.Verdict
+				}
+			case ledger.Holdings:
+				if r := s.round(e.Round); r != nil {
+					r.noteHoldings(entry.From, e)
+				}
+			}
+		}
+		s.h.news.Ring()
+	})
+}
+
+// Restored says that the ledger has jumped to a snapshot.
+func (s *Series) Restored() { s.h.Do(s.h.news.Ring) }
+
+// Health reports whether the archive is behind the ledger, and whether the log has
+// stalled. In either case the server should take no uploads.
+func (s *Series) Health() (behind, silent bool) {
+	s.h.Do(func() { behind, silent = s.h.Archive.Next()+1 < s.h.floor(), s.h.LogSilent() })
+	return behind, silent
+}
+
+// Offer decides what to say to a client, known by its key, that shows a header. After
+// Send, the client uploads a body of the size returned, and its packets.
+// See "Submitting" in docs/protocol.md.
+func (s *Series) Offer(key ed25519.PublicKey, header *submission.Header, again bool) (reply wire.Reply, body int) {
+	var client ledger.Client
+	s.h.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(header.Client) })
+	if !key.Equal(client.Key) || !s.h.signed(header, key) {
+		return wire.Refused, 0
+	}
+	hash := header.Hash()
+	s.h.Do(func() {
+		switch r := s.round(header.Round); {
+		case r != nil:
+			reply, body = r.consider(header, hash, client.Standing, again), r.layout.Body
+		case header.Round < s.h.floor():
+			reply = wire.Closed
+		default:
+			reply = wire.Early
+		}
+	})
+	return reply, body
+}
+
+// Upload takes a submission whose header was answered with Send. The body is no
+// longer the caller's.
+func (s *Series) Upload(sub *submission.Submission) (err error) {
+	s.h.Do(func() {
+		if r := s.round(sub.Header.Round); r != nil {
+			err = r.forward(sub)
+		}
+	})
+	return err
+}
+
+// SendReceipt sends a client its receipt, as soon as there is one.
+func (s *Series) SendReceipt(header *submission.Header, to wire.Sender) {
+	s.h.Do(func() {
+		if r := s.round(header.Round); r != nil {
+			r.waiting[header.Client] = to
+			r.sendReceipt(header.Client)
+		}
+	})
+}
+
+// Receive takes a part that an entry forwarded. A failure blames nobody: the entry
+// cannot see inside a packet, and the client cannot stop a hostile entry.
+func (s *Series) Receive(from int, m *wire.Forward) {
+	header, err := submission.ParseHeader(m.Header)
+	if err == nil {
+		hash := header.Hash()
+		s.h.Do(func() {
+			if r := s.round(header.Round); r != nil {
+				err = r.receive(from, header, hash, m)
+			}
+		})
+	}
+	if err != nil {
+		s.h.Do(func() { s.h.Monitor.Count(Rejected) })
+	}
+}
+
+// Answer sends the replies to a peer's request. This is all that a peer can ask of the rounds.
+func (s *Series) Answer(ctx context.Context, from int, request wire.Message, conn wire.Sender) (err error) {
+	s.h.Do(func() { err = s.answer(ctx, from, request, conn) })
+	return err
+}
+
+func (s *Series) answer(ctx context.Context, from int, request wire.Message, conn wire.Sender) error {
+	switch m := request.(type) {
+	case *wire.Subscribe:
+		if r := s.awaitRound(ctx, m.Round); r != nil {
+			if err := r.serveFeed(ctx, from, conn); err != nil {
+				return err
+			}
+		}
+		return s.h.serveRounds(conn, m.Round, 1)
+	case *wire.WantRounds:
+		return s.h.serveRounds(conn, m.From, roundsPerCall)
+	case *wire.WantHeld:
+		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Pieces) {
+			return r.serveRepair(from, m, conn)
+		}
+	case *wire.WantSum:
+		if r := s.round(m.Round); r != nil {
+			return r.serveSum(conn)
+		}
+	case *wire.WantBucket:
+		if r := s.round(m.Round); r != nil {
+			return r.table.Lend(from, m.Bucket, conn)
+		}
+	default:
+		return s.h.Caught(from, LieRequest, s.h.Archive.Next())
+	}
+	return nil
+}
+
+// awaitRound is like round, but allows for the asker being a block ahead.
+func (s *Series) awaitRound(ctx context.Context, n uint64) (r *Round) {
+	ctx, cancel := s.h.Timeout(ctx, time.Second)
+	defer cancel()
+	s.h.Until(ctx, &s.h.news, func() bool { r = s.round(n); return r != nil || n < s.h.Archive.Next() })
+	return r
+}

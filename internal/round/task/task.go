@@ -1,0 +1,143 @@
+// Package task lets straight-line code wait, without a clock, lock or goroutine
+// of its own.
+//
+// Tasks take turns: one runs at a time, until it waits or steps aside. So their
+// shared state needs no lock, and whoever supplies the [Scheduler] chooses the
+// order of everything. A server supplies goroutines and the real clock. The
+// simulation supplies a seed.
+package task
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// Forever is a wait with no limit.
+const Forever time.Duration = -1
+
+// A Scheduler hands out the turn.
+type Scheduler interface {
+	// Now returns a time that never goes back. It is for measuring only.
+	Now() time.Time
+	// Go starts a task.
+	Go(func())
+	// Do runs f with the turn. The caller must not have it.
+	Do(f func())
+	// Aside runs f without the turn, which the caller has. It is for whatever
+	// blocks or takes long. Other tasks may run meanwhile.
+	Aside(f func())
+	// Wait gives up the turn until ctx ends, wake is closed, or d has passed.
+	Wait(ctx context.Context, wake <-chan struct{}, d time.Duration)
+}
+
+// Tasks are the ways to wait. They all need the turn, as do the other types here.
+type Tasks struct{ Scheduler }
+
+// Since returns the time that has passed since then.
+func (t Tasks) Since(then time.Time) time.Duration { return t.Now().Sub(then) }
+
+// Sleep waits for d, and reports whether ctx is still alive.
+func (t Tasks) Sleep(ctx context.Context, d time.Duration) bool {
+	t.Wait(ctx, nil, max(d, 0))
+	return ctx.Err() == nil
+}
+
+// After runs f as a task, once d has passed.
+func (t Tasks) After(d time.Duration, f func()) {
+	t.Go(func() { t.Sleep(context.Background(), d); f() })
+}
+
+// Timeout returns a context that ends after d.
+func (t Tasks) Timeout(ctx context.Context, d time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	t.Go(func() { t.Sleep(ctx, d); cancel() })
+	return ctx, cancel
+}
+
+// A Bell wakes whoever is waiting for some state to change. It says nothing of
+// what changed: the woken look for themselves, so no event can be missed.
+type Bell struct{ next chan struct{} }
+
+// Next returns a channel that is closed at the next ring.
+func (b *Bell) Next() <-chan struct{} {
+	if b.next == nil {
+		b.next = make(chan struct{})
+	}
+	return b.next
+}
+
+// Ring wakes everyone who is waiting.
+func (b *Bell) Ring() {
+	if b.next != nil {
+		close(b.next)
+		b.next = nil
+	}
+}
+
+// Until calls done now and after every ring, until it is true or ctx ends. Done
+// may step aside: a ring meanwhile is not missed.
+func (t Tasks) Until(ctx context.Context, b *Bell, done func() bool) error {
+	for ctx.Err() == nil {
+		rung := b.Next()
+		if done() {
+			return nil
+		}
+		t.Wait(ctx, rung, Forever)
+	}
+	return ctx.Err()
+}
+
+// A Group is tasks whose end can be awaited.
+type Group struct {
+	running int
+	ended   Bell
+}
+
+// Start starts a task in a group.
+func (t Tasks) Start(g *Group, f func()) {
+	g.running++
+	t.Go(func() {
+		f()
+		if g.running--; g.running == 0 {
+			g.ended.Ring()
+		}
+	})
+}
+
+// Join waits until all of a group's tasks have ended.
+func (t Tasks) Join(g *Group) {
+	t.Until(context.Background(), &g.ended, func() bool { return g.running == 0 })
+}
+
+// Slots let only so many tasks do a thing at once, in the order of their coming.
+type Slots struct {
+	Free  int
+	queue []*Bell
+}
+
+// Take waits for a slot, and reports whether it got one before ctx ended.
+func (t Tasks) Take(ctx context.Context, s *Slots) bool {
+	me := new(Bell)
+	s.queue = append(s.queue, me)
+	got := s.Free > 0 && len(s.queue) == 1 || t.Until(ctx, me, func() bool { return s.Free > 0 && s.queue[0] == me }) == nil
+	if got {
+		s.Free--
+	}
+	at := slices.Index(s.queue, me)
+	s.queue = slices.Delete(s.queue, at, at+1)
+	s.callNext()
+	return got
+}
+
+// Release gives a slot back.
+func (s *Slots) Release() {
+	s.Free++
+	s.callNext()
+}
+
+func (s *Slots) callNext() {
+	if s.Free > 0 && len(s.queue) > 0 {
+		s.queue[0].Ring()
+	}
+}

@@ -1,0 +1,72 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// voteToClose votes when the deadline has come by this server's own clock.
+func (r *Round) voteToClose() {
+	// Clients learn a round's terms from the record of two rounds before. Waiting
+	// for it also keeps the ledger from running ahead of the bulletin.
+	if r.Until(r.Undecided, &r.news, func() bool { return r.Archive.Next()+1 >= r.Number }) != nil {
+		return
+	}
+	// The clock is read again and again, because it may be set while we wait.
+	for left := time.Duration(1); left > 0; left = r.Terms.Deadline.Sub(r.Clock()) {
+		if !r.Sleep(r.Undecided, min(left, Tick)) {
+			return
+		}
+	}
+	// What came in time and is still on its way gets a little longer.
+	for start := r.Now(); r.table.OnItsWay() && r.Since(start) < r.Federation.Period/6; {
+		if !r.Sleep(r.Undecided, Tick) {
+			return
+		}
+	}
+	r.Post(ledger.Close{Round: r.Number})
+}
+
+// voteToGiveUp votes once the round has had a whole period, with the log
+// running, in which a verdict could have been decided. It counts only the time
+// up to the last block, so that a stalled log does not collect such votes.
+func (r *Round) voteToGiveUp() {
+	if r.Until(r.Undecided, &r.news, r.nextToDecide) != nil {
+		return
+	}
+	since, period := r.Now(), r.Federation.Period
+	overdue := func() bool { return r.lastBlock.Sub(since) >= period && r.lastBlock.Sub(r.steady) >= period }
+	if r.Until(r.Undecided, &r.news, overdue) != nil {
+		return
+	}
+	r.Monitor.GivingUp(r.Number)
+	r.Post(ledger.GiveUp{Round: r.Number})
+}
+
+// nextToDecide reports whether the round is closed, and the oldest without a verdict.
+func (r *Round) nextToDecide() bool {
+	for _, view := range r.views() {
+		if view.Verdict == nil {
+			return view.Number == r.Number && !view.Closed.IsZero()
+		}
+	}
+	return false
+}
+
+// checkVotes names the servers that voted for another verdict than the one that
+// five agreed on. Honest servers all reach the same.
+func (r *Round) checkVotes() {
+	for i, h := range r.heard {
+		if h.vote != nil && r.Verdict.Outcome != record.GaveUp && !sameVerdict(*h.vote, *r.Verdict) {
+			r.Caught(i+1, LieVerdict, r.Number)
+		}
+	}
+}
+
+func sameVerdict(a, b record.Verdict) bool {
+	return a.Outcome == b.Outcome && a.Participants == b.Participants && a.Count == b.Count &&
+		a.Unrecovered == b.Unrecovered && a.Sum == b.Sum && slices.Equal(a.Convicted, b.Convicted)
+}

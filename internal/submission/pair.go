@@ -1,0 +1,41 @@
+package submission
+
+import "github.com/lanternwall/lanternwall/federation"
+
+const (
+	// Servers are numbered from 1, and arrays of them are indexed by server−1.
+	Servers = federation.Size
+	// Pairs is the number of pairs of servers.
+	Pairs = Servers * (Servers - 1) / 2
+)
+
+// A Pair is two servers. Pairs are numbered from 0 in the order {1,2}, {1,3},
+// …, {1,7}, {2,3}, …, {6,7}. A pair's seed goes to the five servers outside
+// it, so any two servers lack one.
+type Pair int
+
+var members = func() (members [][2]int) {
+	for a := 1; a <= Servers; a++ {
+		for b := a + 1; b <= Servers; b++ {
+			members = append(members, [2]int{a, b})
+		}
+	}
+	return members
+}()
+
+// Servers returns the two, the lower first.
+func (p Pair) Servers() (a, b int) { return members[p][0], members[p][1] }
+
+// Has reports whether server is one of the two, and so must not see p's seed.
+func (p Pair) Has(server int) bool { return members[p][0] == server || members[p][1] == server }
+
+// PairsOf returns, in order, the pairs whose seeds a server holds.
+func PairsOf(server int) [len(Seeds{})]Pair {
+	held := make([]Pair, 0, Pairs)
+	for p := range Pair(Pairs) {
+		if !p.Has(server) {
+			held = append(held, p)
+		}
+	}
+	return [len(Seeds{})]Pair(held)
+}

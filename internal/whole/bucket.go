@@ -1,0 +1,142 @@
+package whole
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/audit"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/pad"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	sumsFile = "sums"
+	// repairGrace is how long a missing submission is given to turn out merely
+	// late. Repair moves three times the bytes of a forward.
+	repairGrace = 200 * time.Millisecond
+)
+
+// A bucket is the sums of up to 256 clients.
+type bucket struct {
+	fragment field.Vector // nil if the verdict came first
+	key      pad.Key
+	claims   []audit.ClaimShare
+}
+
+// Split cuts a ciphertext into fragments.
+func (s *sums) Split(body []byte) (func(server int) []byte, error) {
+	ciphertext, err := field.Parse(body, s.scheme.Shape.Words())
+	var cuts atomic.Int32
+	return func(server int) []byte {
+		fragment := field.Words(wire.NewBuffer(field.WordSize * s.scheme.FragmentLen()))
+		share.Fragment(fragment, ciphertext, server)
+		if cuts.Add(1) == share.Servers { // whoever cuts the seventh is the last to need it
+			wire.Recycle(body)
+		}
+		return fragment.Bytes()
+	}, err
+}
+
+func (s *sums) Rebuild(three map[int][]byte, server int) []byte {
+	fragments := map[int]field.Vector{}
+	for from, piece := range three {
+		fragments[from] = field.Words(piece)
+	}
+	return share.Rebuild(fragments, server).Bytes()
+}
+
+// Prepare adds up a bucket. Only the fragment sum is saved: the rest comes from the
+// seeds, which are on disk already.
+func (s *sums) Prepare(admitted *round.Bucket) bool {
+	if s.Await(s.Alive, func() bool { return s.saved != nil }) != nil {
+		return false
+	}
+	b := &bucket{fragment: s.saved[admitted.Index]}
+	saved := b.fragment != nil
+	if !saved {
+		b.fragment = s.fragmentSum(admitted)
+	}
+	held, err := s.Obtain(s.Alive, admitted.Members, false)
+	if err != nil {
+		return false
+	}
+	s.Aside(func() {
+		b.key = s.addKeys(held)
+		b.claims = make([]audit.ClaimShare, len(held))
+		for i, h := range held {
+			b.claims[i] = upload.ClaimShare(s.Self, h.Held)
+		}
+	})
+	s.buckets[admitted.Index] = b
+	s.Changed.Ring()
+	if saved || b.fragment == nil {
+		return saved
+	}
+	return s.Save(s.Alive, sumsFile, binary.BigEndian.AppendUint32(slices.Clip(b.fragment.Bytes()), uint32(admitted.Index))) == nil
+}
+
+func (s *sums) load() {
+	size := field.WordSize * s.scheme.FragmentLen()
+	records, err := s.Load(sumsFile, size+4)
+	if err != nil {
+		return
+	}
+	s.saved = map[int]field.Vector{}
+	for _, record := range records {
+		if sum, err := field.Parse(record[:size], s.scheme.FragmentLen()); err == nil {
+			s.saved[int(binary.BigEndian.Uint32(record[size:]))] = sum
+		}
+	}
+	s.Changed.Ring()
+}
+
+// fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
+// It gets what it lacks in the cheapest way that is open: by borrowing the sum,
+// by waiting for forwards, or by repair.
+func (s *sums) fragmentSum(b *round.Bucket) (sum field.Vector) {
+	began := s.Now()
+	for {
+		held, missing := s.Lookup(b.Members, true)
+		// Six sums are as many bytes as the repair of two submissions.
+		borrow := func() bool { return len(missing) > 2 && s.mayBorrow(b) }
+		repair := func() bool { return !borrow() && !s.forwardsComing(began) && !s.yields() }
+		switch {
+		case len(missing) == 0:
+			s.Aside(func() { sum = s.addFragments(held) })
+			return sum
+		case s.Since(began) < repairGrace || s.yields():
+		case repair():
+			s.Repair(s.Undecided, missing, true, repair)
+		case borrow():
+			if sum := s.borrowSum(b); sum != nil {
+				return sum
+			}
+		}
+		if _, missing = s.Lookup(missing, true); len(missing) > 0 && !s.Sleep(s.Undecided, round.Tick) {
+			return nil
+		}
+	}
+}
+
+func (s *sums) addFragments(held []*round.Holding) field.Vector {
+	sum := make(field.Vector, s.scheme.FragmentLen())
+	for _, h := range held {
+		sum.Add(field.Words(h.Piece))
+	}
+	return sum
+}
+
+func (s *sums) addKeys(held []*round.Holding) pad.Key {
+	seeds := make([]submission.Held, len(held))
+	for i, h := range held {
+		seeds[i] = h.Held
+	}
+	return s.scheme.KeyShare(s.Self, seeds)
+}

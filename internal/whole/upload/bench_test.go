@@ -1,0 +1,54 @@
+package upload
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+)
+
+// BenchmarkClient is a client's work in a round at capacity 1,000, and its parts.
+func BenchmarkClient(b *testing.B) {
+	f := newFixture(b, 1000)
+	d := f.draft(1)
+	bench(b, "Build real", func() { f.build(b, 1, f.entry) })
+	bench(b, "Build empty", func() { f.build(b, 1, table.Entry{}) })
+	bench(b, "Draw and Claim", func() { f.Draw(1).Claim(f.entry) })
+	bench(b, "Encrypt", func() { d.Encrypt(f.entry) })
+	bench(b, "Commit", d.Commit)
+	bench(b, "Sign", func() { d.Sign(clientKey) })
+	bench(b, "Seal, 15 times in 16 to known keys", func() { d.Seal(f.keys) })
+	bench(b, "Seal to new keys", func() { d.Sealer.Erase(); d.Seal(f.keys) })
+}
+
+// BenchmarkServer is what a server does for each client before the close.
+func BenchmarkServer(b *testing.B) {
+	f := newFixture(b, 1000)
+	sub := f.build(b, 1, f.entry)
+	h, mine := sub.Header, fragment(field.Words(sub.Body), 1)
+	seeds, err := f.secrets[0].Unseal(h, 1, sub.Packets[0])
+	if err != nil {
+		b.Fatal(err)
+	}
+	held := submission.Held{Header: h, Seeds: seeds}
+	bench(b, "Verify", func() { h.Verify(clientPublic) })
+	bench(b, "Unseal", func() { f.secrets[0].Unseal(h, 1, sub.Packets[0]) })
+	bench(b, "CheckFragment", func() { Check(h, 1, mine) })
+	bench(b, "ClaimShare", func() { ClaimShare(1, held) })
+	for _, n := range []int{1, 16, 256} {
+		bucket := slices.Repeat([]submission.Held{held}, n)
+		bench(b, fmt.Sprint("KeyShare of ", n), func() { f.KeyShare(1, bucket) })
+	}
+}
+
+func bench(b *testing.B, name string, f func()) {
+	b.Run(name, func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			f()
+		}
+	})
+}

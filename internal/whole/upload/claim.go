@@ -1,0 +1,103 @@
+package upload
+
+import (
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+)
+
+const (
+	// Products is the number of products in a claim: one a lane, and x·x.
+	Products = table.Lanes + 1
+	// CoinWords is the length of a client's part of the coin.
+	CoinWords = 4
+	// ClaimWords is the number of words that a client states, masked, in its header.
+	ClaimWords = table.TextWords + table.Lanes + 2*Products + table.Lanes
+
+	// A seed gives freeWords words that are used as they are, then the masks.
+	freeWords = table.Lanes + Products + 1 + CoinWords
+	seedWords = freeWords + ClaimWords
+)
+
+// A Claim is a client's statement of what its table holds, with the random
+// words that let it be tested in secret; or it is a server's share of all that.
+// The names are those of docs/protocol.md, "The claim".
+type Claim struct {
+	// These come from the seeds.
+	Rho  [table.Lanes]field.Word // hides a cell; not zero
+	A    [Products]field.Word    // hides the factor v of a product
+	C    field.Word              // hides the contents of a cell
+	Coin [CoinWords]field.Word
+
+	// These are stated by the client, and may be false.
+	Text [table.TextWords]field.Word
+	P    [table.Lanes]field.Word // the cells
+	W    [Products]field.Word    // u·v
+	UA   [Products]field.Word    // u·a
+	RhoC [table.Lanes]field.Word // ρ·c
+}
+
+// Factors returns the factors of the six products: (ρ, p) for each lane, and
+// then (x, x) for the tag. They are linear in the claim, so shares give shares.
+func (c *Claim) Factors(shape table.Shape) (u, v [Products]field.Word) {
+	copy(u[:], c.Rho[:])
+	copy(v[:], c.P[:])
+	x := field.Evaluate(c.P[:], field.Word(shape.Width+1))
+	u[table.Lanes], v[table.Lanes] = x, x
+	return u, v
+}
+
+// set fills the claim from seedWords words, in the order of its fields.
+func (c *Claim) set(v field.Vector) {
+	v = v[copy(c.Rho[:], v):]
+	v = v[copy(c.A[:], v):]
+	c.C, v = v[0], v[1:]
+	for _, part := range [][]field.Word{c.Coin[:], c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
+		v = v[copy(part, v):]
+	}
+}
+
+// Claim states the masked claim that the table holds e.
+func (d *Draft) Claim(e table.Entry) {
+	var c Claim
+	words := d.words()
+	c.set(words)
+	c.Text, c.P = e.Text, e.Cells
+	u, v := c.Factors(d.Scheme.Shape)
+	for k := range Products {
+		c.W[k], c.UA[k] = field.Mul(u[k], v[k]), field.Mul(u[k], c.A[k])
+	}
+	for l := range table.Lanes {
+		c.RhoC[l] = field.Mul(c.Rho[l], c.C)
+	}
+	stated := field.Vector(d.Statement.Claim[:0])
+	for _, part := range [][]field.Word{c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
+		stated = append(stated, part...)
+	}
+	stated.Sub(words[freeWords:])
+	clear(words)
+}
+
+// ClaimShare returns a server's share of the claim in a header that has passed [Check].
+func ClaimShare(server int, h submission.Held) (c Claim) {
+	sum, words := make(field.Vector, seedWords), make(field.Vector, seedWords)
+	copy(sum[freeWords:], field.Words(h.Header.Claim[hashesSize:committedSize])) // a public word is its own share
+	for i, pair := range submission.PairsOf(server) {
+		field.NewStream(h.Header.Derive(labelWords, pair, &h.Seeds[i])).Fill(words)
+		sum.AddScaled(words, share.Weight(pair, server))
+	}
+	c.set(sum)
+	return c
+}
+
+// words returns the sum of the words of all the seeds.
+func (d *Draft) words() field.Vector {
+	sum, words := make(field.Vector, seedWords), make(field.Vector, seedWords)
+	for pair := range d.Seeds {
+		field.NewStream(d.Header.Derive(labelWords, submission.Pair(pair), &d.Seeds[pair])).Fill(words)
+		sum.Add(words)
+	}
+	clear(words)
+	return sum
+}

@@ -1,0 +1,98 @@
+package upload
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/zeebo/blake3"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+)
+
+const (
+	points = 2 // at which a fingerprint is taken
+
+	hashesSize    = share.Servers * sha256.Size
+	committedSize = hashesSize + ClaimWords*field.WordSize
+	// StatementSize is the length of a statement's encoding.
+	StatementSize = committedSize + points*3*field.WordSize
+)
+
+// A Statement is what a header says of a whole table, as its Claim.
+type Statement struct {
+	FragmentHashes [share.Servers][32]byte
+	Claim          [ClaimWords]field.Word // masked
+	Fingerprints   [points][3]field.Word  // each third of the ciphertext, at each point
+}
+
+// Bytes returns the statement's encoding.
+func (s *Statement) Bytes() []byte {
+	b := make([]byte, 0, StatementSize)
+	for i := range s.FragmentHashes {
+		b = append(b, s.FragmentHashes[i][:]...)
+	}
+	b = append(b, field.Vector(s.Claim[:]).Bytes()...)
+	for i := range s.Fingerprints {
+		b = append(b, field.Vector(s.Fingerprints[i][:]).Bytes()...)
+	}
+	return b
+}
+
+// ParseStatement decodes a header's Claim.
+func ParseStatement(b []byte) (s Statement, err error) {
+	for i := range s.FragmentHashes {
+		b = b[copy(s.FragmentHashes[i][:], b):]
+	}
+	words, err := field.Parse(b, ClaimWords+points*3)
+	if err != nil {
+		return s, err
+	}
+	words = words[copy(s.Claim[:], words):]
+	for i := range s.Fingerprints {
+		words = words[copy(s.Fingerprints[i][:], words):]
+	}
+	return s, nil
+}
+
+// HashFragment returns the hash by which a header names a server's fragment.
+// It is the one use of BLAKE3, because it is the one long input.
+func HashFragment(h *submission.Header, server int, fragment field.Vector) [32]byte {
+	d := blake3.New()
+	d.Write(h.Bind(nil, labelFragment, server))
+	d.Write(fragment.Bytes())
+	return [32]byte(d.Sum(nil))
+}
+
+// Check checks that a header has a statement, that fragment is the one that it
+// names for server, and that it lies on the same quadratic as every other that
+// passes. The caller has checked the fragment's length and words, with field.Parse.
+//
+// It must not be used on a fragment rebuilt from three that passed: that one is
+// right, whatever hash a hostile client gave for it.
+func Check(h *submission.Header, server int, fragment field.Vector) error {
+	s, err := ParseStatement(h.Claim)
+	if err != nil {
+		return err
+	}
+	if HashFragment(h, server, fragment) != s.FragmentHashes[server-1] {
+		return errors.New("the fragment is not the one that its header names")
+	}
+	for i, point := range Points(h) {
+		if field.Evaluate(fragment, point) != field.Evaluate(s.Fingerprints[i][:], field.Word(server)) {
+			return errors.New("the fragment does not match its header's fingerprints")
+		}
+	}
+	return nil
+}
+
+// Points returns where a header's fingerprints are taken. They depend on all that
+// comes before the fingerprints, so no fragment can be chosen to suit them.
+func Points(h *submission.Header) field.Vector {
+	committed := h.Bytes()[:submission.BareHeader-ed25519.SignatureSize+committedSize]
+	at := make(field.Vector, points)
+	field.NewStream(sha256.Sum256(append([]byte(labelPoints), committed...))).Fill(at)
+	return at
+}

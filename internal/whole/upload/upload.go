@@ -1,0 +1,148 @@
+// Package upload is a client's whole table: how it is encrypted, what the header
+// states about it, and how a server checks its fragment of it (docs/protocol.md,
+// "Submissions").
+//
+// A client's seeds give the key that encrypts its table, and the masks of its claim
+// about what the table holds. A client uses a Scheme as its [submission.Form]. A
+// server calls Check, and later Scheme.KeyShare and ClaimShare.
+package upload
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/pad"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// Labels end in a zero byte, so that none is the start of another.
+const (
+	labelPoints   = "lanternwall/v1 fingerprint points\x00"
+	labelFragment = "lanternwall/v1 fragment\x00"
+	labelKey      = "lanternwall/v1 seed key\x00"
+	labelWords    = "lanternwall/v1 seed words\x00"
+)
+
+// A Scheme is what all submissions to one round have in common.
+type Scheme struct {
+	Federation [32]byte
+	Round      uint64
+	Shape      table.Shape
+}
+
+// For returns the scheme of the round with those terms.
+func For(federation [32]byte, round uint64, terms record.Terms) Scheme {
+	return Scheme{federation, round, table.ShapeFor(terms.Capacity)}
+}
+
+// FragmentLen returns the number of words in a fragment.
+func (s Scheme) FragmentLen() int { return share.FragmentLen(s.Shape.Words()) }
+
+// Pads returns the public parameters of the round's pads.
+func (s Scheme) Pads() *pad.Params { return pad.For(s.Federation, s.Shape.Words()) }
+
+// KeyShare returns a server's share of the sum of the keys of up to 256 clients.
+func (s Scheme) KeyShare(server int, held []submission.Held) pad.Key {
+	words := s.Shape.Words()
+	sum, key := pad.NewSum(words), pad.NewKey(words)
+	// The weights are the same for every client, so each is applied only once.
+	for i, pair := range submission.PairsOf(server) {
+		for _, c := range held {
+			sum.Add(c.Header.Derive(labelKey, pair, &c.Seeds[i]))
+		}
+		sum.AddTo(key, share.Weight(pair, server))
+	}
+	return key
+}
+
+// Sizes implements [submission.Form].
+func (s Scheme) Sizes() (claim, body int) { return StatementSize, field.WordSize * s.Shape.Words() }
+
+// MaxNonce implements [submission.Form].
+func (s Scheme) MaxNonce() uint64 { return 1<<32 - 1 }
+
+// Fill implements [submission.Form]. The table never exists without its pad.
+func (s Scheme) Fill(draft *submission.Draft, post *record.Padded) {
+	d, e := s.start(draft), s.Shape.Place(post, rand.Reader)
+	d.Claim(e)
+	d.Encrypt(e)
+	d.Commit()
+	d.finish()
+}
+
+// A Draft is a table on its way through the stages of Fill, which are its
+// methods. Each stage reads the fields as it finds them.
+type Draft struct {
+	*submission.Draft
+	Scheme     Scheme
+	Statement  Statement
+	Ciphertext field.Vector
+}
+
+// Draw starts a draft with fresh seeds.
+func (s Scheme) Draw(client uint32) *Draft {
+	return s.start(submission.Draw(s.Federation, s.Round, client))
+}
+
+func (s Scheme) start(draft *submission.Draft) *Draft {
+	for d := (&Draft{Draft: draft, Scheme: s}); ; d.Redraw() {
+		// A zero ρ would get this client convicted. The chance is under 2^-61.
+		words := d.words()
+		usable := !slices.Contains(words[:table.Lanes], 0)
+		clear(words)
+		if usable {
+			return d
+		}
+	}
+}
+
+// Encrypt sets the ciphertext to the pad of the seeds' key plus the table of e.
+func (d *Draft) Encrypt(e table.Entry) {
+	words := d.Scheme.Shape.Words()
+	sum, key := pad.NewSum(words), pad.NewKey(words)
+	for pair := range d.Seeds {
+		sum.Add(d.Header.Derive(labelKey, submission.Pair(pair), &d.Seeds[pair]))
+	}
+	clear(key.E) // it is zero, but a fresh page that is read first faults twice
+	sum.AddTo(key, 1)
+	d.Ciphertext = d.Scheme.Pads().PadInPlace(key)
+	d.Scheme.Shape.Add(d.Ciphertext, e)
+	clear(key.S)
+}
+
+// Commit states the hashes of the fragments.
+func (d *Draft) Commit() {
+	fragment := make(field.Vector, d.Scheme.FragmentLen())
+	for server := 1; server <= share.Servers; server++ {
+		share.Fragment(fragment, d.Ciphertext, server)
+		d.Statement.FragmentHashes[server-1] = HashFragment(d.Header, server, fragment)
+	}
+}
+
+// finish states the fingerprints, whose points depend on all else in the header.
+func (d *Draft) finish() {
+	d.Header.Claim = d.Statement.Bytes()
+	for i, point := range Points(d.Header) {
+		for t, third := range share.Thirds(d.Ciphertext) {
+			d.Statement.Fingerprints[i][t] = field.Evaluate(third, point)
+		}
+	}
+	d.Header.Claim, d.Body = d.Statement.Bytes(), d.Ciphertext.Bytes()
+}
+
+// Sign finishes the header and the body.
+func (d *Draft) Sign(key ed25519.PrivateKey) {
+	d.finish()
+	d.Header.Sign(key)
+}
+
+// Held returns what a server is to hold of the draft, as it stands.
+func (d *Draft) Held(server int) submission.Held {
+	d.Header.Claim = d.Statement.Bytes()
+	return d.Draft.Held(server)
+}

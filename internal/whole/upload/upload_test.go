@@ -1,0 +1,182 @@
+package upload
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+var (
+	clientKey    = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
+	clientPublic = clientKey.Public().(ed25519.PublicKey)
+)
+
+// A fixture is a round, and its servers' sealing keys.
+type fixture struct {
+	Scheme
+	secrets [share.Servers]*submission.SealingSecret
+	keys    [share.Servers][]byte
+	entry   table.Entry
+	sealer  submission.Sealer
+}
+
+func newFixture(tb testing.TB, capacity int) *fixture {
+	f := &fixture{Scheme: Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
+	f.entry = f.Shape.NewEntry(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader)
+	for i := range f.keys {
+		secret, public := submission.GenerateSealingKey()
+		parsed, err := submission.ParseSealingSecret(secret)
+		if err != nil {
+			tb.Fatal(err)
+		}
+		f.secrets[i], f.keys[i] = parsed, public
+	}
+	return f
+}
+
+func (f *fixture) build(tb testing.TB, client uint32, e table.Entry) *submission.Submission {
+	d := f.Draw(client)
+	d.Sealer = &f.sealer
+	d.Claim(e)
+	d.Encrypt(e)
+	d.Commit()
+	d.Sign(clientKey)
+	return d.Seal(f.keys)
+}
+
+// draft returns a draft that is ready to be signed.
+func (f *fixture) draft(client uint32) *Draft {
+	d := f.Draw(client)
+	d.Claim(f.entry)
+	d.Encrypt(f.entry)
+	d.Commit()
+	return d
+}
+
+func fragment(ciphertext field.Vector, server int) field.Vector {
+	v := make(field.Vector, share.FragmentLen(len(ciphertext)))
+	share.Fragment(v, ciphertext, server)
+	return v
+}
+
+func TestServersCanCheckAndDecryptASum(t *testing.T) {
+	f := newFixture(t, 10)
+	want, sum := make(field.Vector, f.Shape.Words()), make(field.Vector, f.Shape.Words())
+	var held [share.Servers][]submission.Held
+	for client, e := range []table.Entry{f.entry, {}, f.entry} {
+		sub := f.build(t, uint32(client), e)
+		f.Shape.Add(want, e)
+		sum.Add(field.Words(sub.Body))
+		h, err := submission.ParseHeader(sub.Header.Bytes())
+		if err != nil || h.Hash() != sub.Header.Hash() || !h.Verify(clientPublic) {
+			t.Fatalf("the header did not survive: %v", err)
+		}
+		for i, packet := range sub.Packets {
+			seeds, err := f.secrets[i].Unseal(h, i+1, packet)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := Check(h, i+1, fragment(field.Words(sub.Body), i+1)); err != nil {
+				t.Fatal(err)
+			}
+			held[i] = append(held[i], submission.Held{Header: h, Seeds: seeds})
+		}
+	}
+	var pads [share.Servers]field.Vector
+	for i := range pads {
+		pads[i] = f.Pads().Pad(f.KeyShare(i+1, held[i]))
+	}
+	opened, ok := share.Open(pads, len(sum))
+	if !ok {
+		t.Fatal("the key shares disagree")
+	}
+	if sum.Sub(opened.Secret()); !slices.Equal(sum, want) {
+		t.Error("the sum did not decrypt")
+	}
+}
+
+func TestUploadIsTheSameSizeAndUnder300KB(t *testing.T) {
+	f := newFixture(t, 1000)
+	size := func(e table.Entry) int {
+		sub := f.build(t, 1, e)
+		return len(sub.Header.Bytes()) + len(sub.Body) + len(bytes.Join(sub.Packets[:], nil))
+	}
+	if real, empty := size(f.entry), size(table.Entry{}); real != empty || real > 300_000 {
+		t.Errorf("%d bytes with a post, %d without", real, empty)
+	} else {
+		t.Logf("%d bytes", real)
+	}
+}
+
+func TestTrapHeaderWordOutOfRange(t *testing.T) {
+	for i := range ClaimWords + points*3 {
+		var h Statement
+		if i < ClaimWords {
+			h.Claim[i] = field.Q
+		} else {
+			h.Fingerprints[i%2][i%3] = field.Q
+		}
+		if _, err := ParseStatement(h.Bytes()); err == nil {
+			t.Errorf("word %d may be Q", i)
+		}
+	}
+}
+
+// An entry that could change a fragment unnoticed could get a client convicted.
+// The fingerprint is no defence here: by now its points are public.
+func TestTrapEntryChangesAFragment(t *testing.T) {
+	sub := newFixture(t, 2).build(t, 1, table.Entry{})
+	if Check(sub.Header, 3, unnoticed(fragment(field.Words(sub.Body), 3), Points(sub.Header))) == nil {
+		t.Error("a changed fragment passed")
+	}
+}
+
+// unnoticed adds to v a polynomial that vanishes at both points.
+func unnoticed(v, at field.Vector) field.Vector {
+	v[:3].Add(field.Vector{field.Mul(at[0], at[1]), field.Neg(field.Add(at[0], at[1])), 1})
+	return v
+}
+
+// A client signs a header with one fragment off the quadratic, chosen to suit
+// the points that it saw before.
+func TestTrapClientSplitsItsCiphertext(t *testing.T) {
+	f := newFixture(t, 2)
+	for server := 1; server <= share.Servers; server++ {
+		d := f.draft(1)
+		d.Sign(clientKey)
+		odd := unnoticed(fragment(d.Ciphertext, server), Points(d.Header))
+		d.Statement.FragmentHashes[server-1] = HashFragment(d.Header, server, odd)
+		d.Sign(clientKey)
+		if Check(d.Header, server, odd) == nil {
+			t.Errorf("server %d took a fragment off the quadratic", server)
+		}
+		// The others hold it, and this server must be able to join them.
+		three := map[int]field.Vector{}
+		for other := server%share.Servers + 1; len(three) < 3; other = other%share.Servers + 1 {
+			three[other] = fragment(d.Ciphertext, other)
+			if err := Check(d.Header, other, three[other]); err != nil {
+				t.Error(err)
+			}
+		}
+		if !slices.Equal(share.Rebuild(three, server), fragment(d.Ciphertext, server)) {
+			t.Errorf("server %d rebuilt the wrong fragment", server)
+		}
+	}
+}
+
+func FuzzParseStatement(f *testing.F) {
+	f.Add(vectorDraft().Header.Claim)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if s, err := ParseStatement(b); err == nil && (!bytes.Equal(s.Bytes(), b) || slices.Max(s.Claim[:]) >= field.Q) {
+			t.Error("a statement has a second encoding")
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package upload
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+)
+
+var update = flag.Bool("update", false, "rewrite the test vectors")
+
+const (
+	vectorFile   = "testdata/submission.txt"
+	vectorServer = 3
+	vectorAbout  = `# One submission. Values are in hex, and words are 8 bytes, little-endian.
+#
+# The federation's ID is 32 bytes of 0x01. Round 7, client 9, width 40.
+# The client's Ed25519 seed is 32 bytes of 0x07.
+# The seed of pair T, from 0 to 20, is 32 bytes of value T.
+# The entry has cells 1, 2, 3, 4, 40, and text words 101, 102, ..., 121 (decimal).
+# Shares and packet are those of server 3, whose sealing secret is 32 bytes of 0x05.
+# Sealing is randomised, so the packet is one to open. It is at step 2 of its chain.
+`
+)
+
+func vectorDraft() *Draft {
+	d := Scheme{[32]byte(bytes.Repeat([]byte{1}, 32)), 7, table.Shape{Width: 40}}.Draw(9)
+	for pair := range d.Seeds {
+		d.Seeds[pair] = submission.Seed(bytes.Repeat([]byte{byte(pair)}, 32))
+	}
+	d.HashSeeds()
+	e := table.Entry{Cells: [table.Lanes]field.Word{1, 2, 3, 4, 40}}
+	for i := range e.Text {
+		e.Text[i] = field.Word(101 + i)
+	}
+	d.Claim(e)
+	d.Encrypt(e)
+	d.Commit()
+	d.Sign(clientKey)
+	return d
+}
+
+func vectorSecret(tb testing.TB) *submission.SealingSecret {
+	secret, err := submission.ParseSealingSecret(bytes.Repeat([]byte{5}, 32))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return secret
+}
+
+func readVectors(tb testing.TB) string {
+	b, err := os.ReadFile(vectorFile)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return string(b)
+}
+
+func vectorPacket(tb testing.TB) []byte {
+	if *update {
+		d, keys := vectorDraft(), [submission.Servers][]byte{vectorServer - 1: vectorSecret(tb).Public()}
+		d.Seal(keys)
+		d.Seal(keys)
+		return d.Seal(keys).Packets[vectorServer-1]
+	}
+	_, text, _ := strings.Cut(readVectors(tb), "\npacket = ")
+	packet, err := hex.DecodeString(strings.TrimSpace(text))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return packet
+}
+
+func TestVectors(t *testing.T) {
+	d, secret, packet := vectorDraft(), vectorSecret(t), vectorPacket(t)
+	seeds, err := secret.Unseal(d.Header, vectorServer, packet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	held := submission.Held{Header: d.Header, Seeds: seeds}
+	key, c := d.Scheme.KeyShare(vectorServer, []submission.Held{held}), ClaimShare(vectorServer, held)
+	claim := field.Vector(slices.Concat(c.Rho[:], c.A[:], []field.Word{c.C}, c.Coin[:], c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]))
+
+	got := vectorAbout + "\n"
+	got += fmt.Sprintf("header = %x\n", d.Header.Bytes())
+	got += fmt.Sprintf("header hash = %x\n", d.Header.Hash())
+	got += fmt.Sprintf("fingerprint points = %x\n", Points(d.Header).Bytes())
+	got += fmt.Sprintf("SHA-256 of ciphertext = %x\n", sha256.Sum256(d.Ciphertext.Bytes()))
+	got += fmt.Sprintf("SHA-256 of key share = %x\n", sha256.Sum256(slices.Concat(key.S, key.E).Bytes()))
+	got += fmt.Sprintf("claim share = %x\n", claim.Bytes())
+	got += fmt.Sprintf("packet = %x\n", packet)
+	if *update {
+		if err := os.WriteFile(vectorFile, []byte(got), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got != readVectors(t) {
+		t.Errorf("%s differs from:\n%s", vectorFile, got)
+	}
+}

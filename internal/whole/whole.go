@@ -1,0 +1,125 @@
+// Package whole is the kind of table that each client sends whole, encrypted
+// (docs/protocol.md, "Whole tables"). This package is the server's side of it, as
+// package round needs it. The folders beneath have the arithmetic:
+//
+//	upload  what a client sends     audit  the test on shares
+//	table   cells, and decoding     tally  the steps after the close
+//	pad     the encryption          share  shares and fragments
+//	field   words and vectors
+//
+// A whole table is 284 KB, and a round's worth can fill the links between servers.
+// The rules for that are in links.go and uplink.go. No other kind needs them.
+package whole
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+type kind struct {
+	ceiling int
+	uplink  *uplink
+}
+
+// New returns one server's whole tables. If uplinkMbit is set, the server sends no
+// more megabits a second of fragments than that.
+func New(fed *federation.Federation, uplinkMbit int) round.Kind {
+	return &kind{fed.Ceiling, newUplink(uplinkMbit)}
+}
+
+func (k *kind) MaxPiece() int {
+	return field.WordSize * share.FragmentLen(table.ShapeFor(k.ceiling).Words())
+}
+
+// sums are one round's table at one server: a [round.Table].
+type sums struct {
+	*round.Round
+	scheme upload.Scheme
+	uplink *uplink
+
+	intake       intake
+	borrowFailed time.Time
+	saved        map[int]field.Vector // fragment sums from before a restart; nil until read
+	buckets      map[int]*bucket      // those that are summed
+
+	sum *tally.Sum
+}
+
+func (k *kind) Open(r *round.Round) round.Table {
+	s := &sums{Round: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms), uplink: k.uplink, buckets: map[int]*bucket{}}
+	r.Spawn(s.load)
+	r.Spawn(s.steerUplink)
+	return s
+}
+
+func (s *sums) Layout() round.Layout {
+	shape := s.scheme.Shape
+	l := round.Layout{
+		Piece: field.WordSize * s.scheme.FragmentLen(),
+		Sum:   2 * field.WordSize * shape.Words(),
+		Share: func(clients int) int { return field.WordSize * tally.MaxShare(shape, clients) },
+	}
+	l.Claim, l.Body = s.scheme.Sizes()
+	for step := range tally.Steps {
+		l.Steps = append(l.Steps, step.String())
+	}
+	return l
+}
+
+func (s *sums) Check(header *submission.Header, server int, piece []byte) error {
+	fragment, err := field.Parse(piece, s.scheme.FragmentLen())
+	if err != nil {
+		return err
+	}
+	return upload.Check(header, server, fragment)
+}
+
+// steps returns the closed round as package tally sees it. That runs without the turn.
+func (s *sums) steps() *tally.Round {
+	closed := store{s, s.Buckets}
+	return &tally.Round{Scheme: s.scheme, Server: s.Self, MinCrowd: s.Federation.MinCrowd, Buckets: s.Buckets, Store: closed, Peers: closed}
+}
+
+func (s *sums) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
+	steps := s.steps()
+	var sum *tally.Sum
+	s.Aside(func() {
+		if v, sum, err = steps.Audit(ctx); sum != nil {
+			encoded = sum.Bytes()
+		}
+	})
+	s.sum = sum
+	return v, encoded, err
+}
+
+func (s *sums) Adopt(v record.Verdict, encoded []byte) (right bool) {
+	var sum *tally.Sum
+	own := s.sum
+	s.Aside(func() {
+		var err error
+		sum, err = tally.ParseSum(s.scheme, encoded)
+		if right = err == nil && sum.Hash() == v.Sum; right && own != nil && own.Hash() == v.Sum {
+			sum = own // it has been peeled already
+		}
+	})
+	if right {
+		s.sum = sum
+	}
+	return right
+}
+
+func (s *sums) Texts(ctx context.Context, v record.Verdict) (posts []record.Post, err error) {
+	steps, sum := s.steps(), s.sum
+	s.Aside(func() { posts, err = steps.Texts(ctx, v, sum) })
+	return posts, err
+}
