@@ -112,3 +112,21 @@ func TestAServerCannotMoveAnotherOrTalkOfMovesForEver(t *testing.T) {
 		})
 	}
 }
+
+// The server's old address still leads to it, perhaps through a relay, and its new
+// one does not answer. So a client that has no entry has left the old.
+func TestAClientLeavesAnAddressThatItsServerHasLeft(t *testing.T) {
+	t.Parallel()
+	simulate(t, period, 1, func(w *world) {
+		w.set(manner{dead: true}, 0, 1, 2, 3, 4, 5, 6)
+		w.run()
+		w.until(3, 0.9)
+		before := w.client.Status().Entry
+		moved := w.fed.Moved(7, federationtest.Addresses{Client: "new.example:1"})
+		w.set(manner{moves: []wire.Message{wire.NewMoved(7, moved.Server(7).Addresses)}}, 7)
+		w.until(5, 0.01)
+		if after := w.client.Status().Entry; before != 7 || after != 0 {
+			t.Errorf("its entry was %d, and is %d", before, after)
+		}
+	})
+}
