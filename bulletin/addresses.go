@@ -34,7 +34,7 @@ func (r *Reader) askWhere(ctx context.Context) {
 	r.askedWhere = time.Now()
 	for source := range r.sources {
 		go func() {
-			file, _ := r.get(ctx, r.url(source)+"/federation.toml")
+			file, _ := r.get(ctx, r.url(source)+"/federation.toml", federation.MaxFile)
 			if other, err := federation.Parse(file); err == nil {
 				r.directory.Merge(other)
 			}

@@ -49,7 +49,7 @@ func (r *Reader) ask(ctx context.Context, source int, req request) answer {
 }
 
 func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.Round, error) {
-	b, err := r.get(ctx, base+req.path())
+	b, err := r.get(ctx, base+req.path(), record.MaxRound)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,8 @@ func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.R
 	return round, nil
 }
 
-func (r *Reader) get(ctx context.Context, address string) ([]byte, error) {
+// get returns the body at address, of which it reads at most one byte over limit.
+func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
@@ -88,7 +89,7 @@ func (r *Reader) get(ctx context.Context, address string) ([]byte, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	b, err := readPatiently(io.LimitReader(response.Body, record.MaxRound+1), timer)
+	b, err := readPatiently(io.LimitReader(response.Body, limit+1), timer)
 	switch response.StatusCode {
 	case http.StatusOK:
 		return b, err
