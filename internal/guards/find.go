@@ -122,8 +122,8 @@ func (f *finder) follow(fn *function) {
 				f.outside[v] = true
 			}
 		case *ast.AssignStmt:
-			for _, value := range n.Rhs {
-				mark(value, n.Lhs...)
+			for i, left := range n.Lhs {
+				mark(n.Rhs[min(i, len(n.Rhs)-1)], left)
 			}
 		case *ast.RangeStmt:
 			mark(n.X, n.Key, n.Value)
@@ -238,7 +238,10 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			f.step(fn, n.Body)
 		case *ast.ReturnStmt:
 			if len(n.Results) > 0 {
-				f.passedOn(fn, n.Results[len(n.Results)-1])
+				last := n.Results[len(n.Results)-1]
+				if f.passedOn(fn, last); isCount(fn, last) {
+					f.split(fn, last, requires)
+				}
 			}
 		case *ast.CallExpr:
 			for _, arg := range n.Args {
@@ -302,14 +305,14 @@ func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 		name := fn.calleeName(e)
 		return checking.MatchString(name) || counting.MatchString(name) || name == "Equal"
 	case *ast.BinaryExpr:
-		if slices.Contains([]token.Token{token.GTR, token.GEQ, token.EQL}, e.Op) && counting.MatchString(fn.source(e.Y)) {
+		if isCount(fn, e) {
 			return true
 		}
 		switch e.Op {
 		case token.LAND:
 			return f.isGate(fn, e.X) || f.isGate(fn, e.Y)
 		case token.LSS, token.LEQ:
-			return f.fromOutside(fn, e.X) && !f.fromOutside(fn, e.Y)
+			return f.fromOutside(fn, e.X)
 		case token.EQL:
 			if fn.isNil(e.Y) {
 				return isError(fn.info.TypeOf(e.X)) && f.judgement(fn, e.X) != nil
@@ -319,6 +322,12 @@ func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 		}
 	}
 	return false
+}
+
+// isCount reports whether a condition says that there are enough servers.
+func isCount(fn *function, cond ast.Expr) bool {
+	e, ok := cond.(*ast.BinaryExpr)
+	return ok && slices.Contains([]token.Token{token.GTR, token.GEQ, token.EQL}, e.Op) && counting.MatchString(fn.source(e.Y))
 }
 
 // An ending is how a branch ends.
@@ -368,15 +377,18 @@ func (fn *function) isValue(e ast.Expr) bool {
 	if literal, ok := e.(*ast.CompositeLit); ok {
 		return len(literal.Elts) > 0
 	}
+	if _, work := e.(*ast.CallExpr); work && isError(fn.info.TypeOf(e)) {
+		return true
+	}
 	t := fn.info.Types[e]
 	return t.Value == nil && !t.IsNil() && !isError(t.Type) || fn.source(e) == "true"
 }
 
-// makesError reports whether e is an error that is never nil.
+// makesError reports whether e is an error that is never nil, or sends a refusal.
 func (fn *function) makesError(e ast.Expr) bool {
 	switch e := e.(type) {
 	case *ast.CallExpr:
-		return reporters.MatchString(fn.source(e.Fun))
+		return reporters.MatchString(fn.source(e.Fun)) || strings.Contains(fn.source(e), "wire.Refusal{")
 	case *ast.SelectorExpr:
 		return fn.makesError(e.Sel)
 	case *ast.Ident:
@@ -497,6 +509,16 @@ func (f *finder) judgement(fn *function, err ast.Expr) *ast.CallExpr {
 		name == "Open" && len(call.Args) > 1 || // of a cipher
 		name == "Or" && slices.ContainsFunc(call.Args, func(e ast.Expr) bool { return f.judgement(fn, e) != nil }) {
 		return call
+	}
+	// A function that only runs another passes on that one's judgement.
+	if len(call.Args) == 1 {
+		if literal, ok := call.Args[0].(*ast.FuncLit); ok {
+			for n := range ast.Preorder(literal.Body) {
+				if inner, ok := n.(*ast.CallExpr); ok && f.judgement(fn, inner) != nil {
+					return call
+				}
+			}
+		}
 	}
 	return nil
 }

@@ -25,8 +25,8 @@ var scopes = []scope{
 	{dir: "internal/ledger"},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "wal.go"}},
 	{dir: "internal/receipt"},
-	{dir: "internal/round/...", testedIn: []string{"internal/server"}},
-	{dir: "internal/server", ownFiles: []string{"config.go", "damage.go", "store.go"}},
+	{dir: "internal/round", testedIn: []string{"internal/server"}},
+	{dir: "internal/server", ownFiles: []string{"config.go", "damage.go", "disk.go", "keys.go"}},
 	{dir: "internal/server/peer"},
 	{dir: "internal/submission"},
 	{dir: "internal/sys/coder", testedIn: []string{"internal/wire", "internal/ledger"}},
@@ -34,6 +34,7 @@ var scopes = []scope{
 	{dir: "internal/ui/page"},
 	{dir: "internal/ui/web"},
 	{dir: "internal/update"},
+	{dir: "internal/whole", testedIn: []string{"internal/server"}},
 	{dir: "internal/whole/..."},
 	{dir: "internal/wire"},
 }
@@ -49,6 +50,8 @@ var leftOut = map[string]string{
 	"internal/client/...":       "they read the client's own folder",
 	"internal/factored/...":     "not yet listed",
 	"internal/guards/...":       "for tests",
+	"internal/kinds/...":        "it only names the kinds of table",
+	"internal/round/task":       "it takes no input from outside",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
 	"internal/server/keyring":   "it reads the server's own disk",
 	"internal/simulation":       "for tests",
@@ -60,9 +63,9 @@ var leftOut = map[string]string{
 
 // outsideTypes are what arrives from others, besides the messages of package
 // wire and the entries of the ledger.
-var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.Message|internal/ledger\.Signed|` +
+var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender)|internal/ledger\.Signed|` +
 	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 
 // reporters are the functions and values that make an error, or tell someone of one.
-var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?(caught|fail|refuse|Lied|.*_REJECT))$`)
+var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?([cC]aught|fail|refuse|Lied|.*_REJECT))$`)

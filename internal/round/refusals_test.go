@@ -1,0 +1,404 @@
+package round_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// What these tests send is right in everything but one thing, so that only one
+// check stands in its way.
+
+func (s *stand) offer(p part) wire.Reply {
+	reply, _ := s.Offer(keyOf(1).Public().(ed25519.PublicKey), p.Header, false)
+	return reply
+}
+
+func TestOffers(t *testing.T) {
+	for name, test := range map[string]struct {
+		want   wire.Reply
+		change func(*stand, *part)
+	}{
+		"sound":              {wire.Send, func(*stand, *part) {}},
+		"unsigned":           {wire.Refused, func(_ *stand, p *part) { p.Header.Signature[0] ^= 1 }},
+		"in another's name":  {wire.Refused, func(_ *stand, p *part) { *p = draw(2, 'a'); p.Header.Sign(keyOf(1)) }},
+		"another federation": {wire.Refused, func(_ *stand, p *part) { *p = drawFor([32]byte{}, number, 1, 'a') }},
+		"a long claim":       {wire.Refused, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number, 1, 'a', 'b') }},
+		"a past round":       {wire.Closed, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number-1, 1, 'a') }},
+		"a future round":     {wire.Early, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number+2, 1, 'a') }},
+		"closed":             {wire.Closed, func(s *stand, _ *part) { s.close() }},
+		"suspended":          {wire.Refused, func(s *stand, _ *part) { s.suspendAll() }},
+		"admitted":           {wire.Admitted, func(s *stand, p *part) { s.admit(*p) }},
+		"a second header":    {wire.Refused, func(s *stand, _ *part) { s.admit(draw(1, 'b')) }},
+		"an upload too many": {wire.Refused, func(s *stand, p *part) {
+			for range wire.MaxUploads {
+				s.offer(*p)
+			}
+		}},
+	} {
+		onStand(t, name, func(s *stand) {
+			p := draw(1, 'a')
+			test.change(s, &p)
+			if got := s.offer(p); got != test.want {
+				s.t.Errorf("the reply is %d, want %d", got, test.want)
+			}
+		})
+	}
+}
+
+// Without the first of these checks, one server could get any honest client excluded.
+func TestFalseForwardsAreRejected(t *testing.T) {
+	sound := func(s *stand) *wire.Forward { return s.forward(draw(1, 'a')) }
+	for name, forge := range map[string]func(*stand) *wire.Forward{
+		"signed by the entry": func(s *stand) *wire.Forward {
+			p := draw(1, 'a')
+			p.Header.Sign(fed.Key(2).Identity)
+			return s.forward(p)
+		},
+		"a contribution that the table does not take": func(s *stand) *wire.Forward {
+			p := draw(receipt.Contributor(2), 'a')
+			p.Header.Sign(fed.Key(2).Identity)
+			return s.forward(p)
+		},
+		"another federation": func(s *stand) *wire.Forward { return s.forward(drawFor([32]byte{}, number, 1, 'a')) },
+		"not enrolled":       func(s *stand) *wire.Forward { return s.forward(draw(3, 'a')) },
+		"a long claim":       func(s *stand) *wire.Forward { return s.forward(drawFor(fed.ID(), number, 1, 'a', 'b')) },
+		"no header":          func(s *stand) *wire.Forward { m := sound(s); m.Header = nil; return m },
+		"a long piece":       func(s *stand) *wire.Forward { m := sound(s); m.Piece = append(m.Piece, 0); return m },
+		"a wrong piece":      func(s *stand) *wire.Forward { m := sound(s); m.Piece[0]++; return m },
+		"a wrong packet":     func(s *stand) *wire.Forward { m := sound(s); m.Packet[len(m.Packet)-1]++; return m },
+		"a wrong piece, with the sealing key lost": func(s *stand) *wire.Forward {
+			s.do(func() { s.secret = nil })
+			m := sound(s)
+			m.Piece[0]++
+			return m
+		},
+	} {
+		onStand(t, name, func(s *stand) {
+			s.Receive(2, forge(s))
+			p := draw(1, 'a') // and the client has not lost its one place
+			if s.Receive(2, s.forward(p)); s.rejected != 1 || s.holding(p, true) == nil {
+				s.t.Errorf("%d parts were rejected, and it holds %+v", s.rejected, s.holding(p, true))
+			}
+		})
+	}
+}
+
+func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
+	for name, test := range map[string]struct {
+		held   bool
+		before func(*stand, part)
+	}{
+		"sound":                    {true, func(*stand, part) {}},
+		"suspended":                {false, func(s *stand, _ part) { s.suspendAll() }},
+		"admitted, then suspended": {true, func(s *stand, p part) { s.admit(p); s.suspendAll() }},
+		"a second header":          {false, func(s *stand, _ part) { s.Receive(2, s.forward(draw(1, 'b'))) }},
+		"another is admitted":      {false, func(s *stand, _ part) { s.admit(draw(1, 'b')) }},
+		"admitted over another":    {true, func(s *stand, p part) { s.Receive(2, s.forward(draw(1, 'b'))); s.admit(p) }},
+		"after the verdict":        {false, func(s *stand, _ part) { s.decide(toPublish) }},
+	} {
+		onStand(t, name, func(s *stand) {
+			p := draw(1, 'a')
+			test.before(s, p)
+			s.Receive(2, s.forward(p))
+			h := s.holding(p, true)
+			if (h != nil) != test.held || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Piece, p.piece(1))) {
+				s.t.Errorf("it holds %+v", h)
+			}
+		})
+	}
+	onStand(t, "a repeat is not even checked", func(s *stand) {
+		p := draw(1, 'a')
+		s.Receive(2, s.forward(p))
+		repeat := s.forward(p)
+		repeat.Piece[0]++
+		if s.Receive(2, repeat); s.rejected > 0 {
+			s.t.Error("it was checked")
+		}
+	})
+	onStand(t, "two headers at once", func(s *stand) {
+		first, second := draw(1, 'a'), draw(1, 'b')
+		s.unsealing = func() { s.unsealing = nil; s.Receive(3, s.forward(first)) }
+		if s.Receive(2, s.forward(second)); s.holding(first, true) == nil {
+			s.t.Error("the one that was checked last replaced the other")
+		}
+	})
+}
+
+// A liar's word counts only about itself, and only for clients that exist.
+func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		p := draw(3, 'a')
+		holds := ledger.Holdings{Round: number, Members: []receipt.Member{p.member()}}
+		s.log(holds, 2)
+		s.enrol(3)
+		s.log(holds, 3)
+		p.Body = p.Header.Claim
+		s.Upload(p.Seal(s.round.Terms.SealingKeys))
+		s.settle()
+		if slices.Sort(s.pushedTo); !slices.Equal(s.pushedTo, []int{2, 4, 5, 6, 7}) {
+			s.t.Errorf("it forwarded to %v", s.pushedTo)
+		}
+		s.close()
+		s.pushedTo = nil
+		s.Upload(p.Seal(s.round.Terms.SealingKeys))
+		if s.settle(); len(s.pushedTo) > 0 {
+			s.t.Errorf("after the close it forwarded to %v", s.pushedTo)
+		}
+	})
+}
+
+func TestAReceiptNeedsFiveServersTrueSignatures(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		p := draw(1, 'a')
+		var early, late inbox
+		s.SendReceipt(p.Header, &early)
+		s.admit(p, draw(2, 'a'))
+		tree := receipt.NewTree(fed.Federation, number, 0, s.ledger.Rounds()[number].Buckets[0])
+		signed := func(by int) wire.Message { return &wire.Endorsement{Signature: tree.Sign(fed.Key(by))} }
+		s.hear(2, signed(2), nil, signed(2))
+		s.hear(3, signed(3))
+		s.hear(4, signed(4))
+		s.hear(5, signed(6))
+		s.wantLies("5 receipt")
+		s.SendReceipt(p.Header, &late)
+		if s.settle(); len(early.messages)+len(late.messages) > 0 {
+			s.t.Fatal("a receipt was sent with four signatures")
+		}
+		if s.hear(6, signed(6)); len(late.messages) != 1 {
+			s.t.Fatalf("%d receipts were sent", len(late.messages))
+		}
+		must.Get(must.Get(receipt.Parse(late.messages[0].(*wire.Receipt).Bytes)).Verify(fed.Federation, number, p.member()))
+	})
+}
+
+func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
+	for name, messages := range map[string][]wire.Message{
+		"":                 {&wire.Share{Bytes: []byte("right")}},
+		"a step twice":     {&wire.Share{}, &wire.Share{}},
+		"no such step":     {&wire.Share{Step: 1}},
+		"too long a share": {&wire.Share{Bytes: []byte("longer")}},
+		"a request":        {&wire.WantSum{}},
+	} {
+		onStand(t, name, func(s *stand) {
+			if s.hear(2, messages...); (len(s.hungUp) > 0) != (name != "") {
+				s.t.Errorf("it hung up on %v", s.hungUp)
+			}
+		})
+	}
+}
+
+func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		right, wrong := &wire.Share{Bytes: []byte("right")}, &wire.Share{Bytes: []byte("wrong")}
+		s.hear(2, wrong)
+		s.hear(3, right)
+		s.round.Do(func() {
+			s.round.Open(s.t.Context(), 0, right.Bytes, func(round.Shares) round.Judge {
+				return func(_ int, share []byte) bool { return string(share) == "right" }
+			})
+		})
+		s.hear(4, wrong)
+		s.hear(5, right)
+		s.wantLies("2 share", "4 share")
+	})
+}
+
+// Seeds are lent only for the header that the log has admitted.
+func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
+	for name, test := range map[string]struct {
+		lent   int
+		before func(*stand, part, *wire.WantHeld)
+	}{
+		"admitted":            {1, func(s *stand, p part, _ *wire.WantHeld) { s.Receive(2, s.forward(p)); s.admit(p) }},
+		"not admitted":        {0, func(s *stand, p part, _ *wire.WantHeld) { s.Receive(2, s.forward(p)) }},
+		"not held":            {0, func(s *stand, p part, _ *wire.WantHeld) { s.admit(p) }},
+		"another is admitted": {0, func(s *stand, p part, _ *wire.WantHeld) { s.Receive(2, s.forward(p)); s.admit(draw(1, 'b')) }},
+		"held without seeds": {0, func(s *stand, p part, _ *wire.WantHeld) {
+			s.do(func() { s.secret = nil })
+			s.Receive(2, s.forward(p))
+			s.admit(p)
+		}},
+		"too many at once": {0, func(s *stand, p part, m *wire.WantHeld) {
+			s.Receive(2, s.forward(p))
+			s.admit(p)
+			m.Clients = slices.Repeat(m.Clients, 33)
+		}},
+	} {
+		onStand(t, name, func(s *stand) {
+			request := &wire.WantHeld{Round: number, Pieces: true, Clients: []uint32{1}}
+			test.before(s, draw(1, 'a'), request)
+			if replies := s.ask(request); len(replies) != test.lent {
+				s.t.Errorf("it lent %d parts", len(replies))
+			}
+		})
+	}
+}
+
+func TestRequestsAboutNoRoundGetNothing(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		for _, request := range []wire.Message{&wire.WantHeld{Round: 9, Clients: []uint32{1}}, &wire.WantSum{Round: 9}, &wire.WantBucket{Round: 9}, &wire.Subscribe{Round: 9}, &wire.Follow{}} {
+			if replies := s.ask(request); len(replies) > 0 {
+				s.t.Errorf("%T got %v", request, replies)
+			}
+		}
+		s.wantLies("2 request")
+	})
+}
+
+func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
+	for name, test := range map[string]struct {
+		lie    bool
+		change func(m *wire.Held, from int) []wire.Message
+	}{
+		"no header":      {true, func(m *wire.Held, _ int) []wire.Message { m.Header = nil; return []wire.Message{m} }},
+		"another header": {true, func(_ *wire.Held, from int) []wire.Message { return []wire.Message{draw(1, 'b').lent(from)} }},
+		"a wrong seed":   {true, func(m *wire.Held, _ int) []wire.Message { m.Seeds[0]++; return []wire.Message{m} }},
+		"a wrong piece":  {true, func(m *wire.Held, _ int) []wire.Message { m.Piece[0] += 3; return []wire.Message{m} }},
+		"no piece":       {false, func(m *wire.Held, _ int) []wire.Message { m.Piece = nil; return []wire.Message{m} }},
+	} {
+		for _, honest := range []int{2, 3} {
+			onStand(t, name, func(s *stand) {
+				p := draw(1, 'a')
+				s.admit(p)
+				s.do(func() {
+					s.answer = func(from int, _ wire.Message) []wire.Message {
+						if from == 7 {
+							return test.change(p.lent(from), from)
+						} else if from <= 1+honest {
+							return []wire.Message{p.lent(from)}
+						}
+						return nil
+					}
+				})
+				s.round.Do(func() { s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, true, func() bool { return true }) })
+				h := s.holding(p, true)
+				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Piece, p.piece(1))) {
+					s.t.Errorf("with %d honest lenders it holds %+v", honest, h)
+				}
+				if honest == 2 && test.lie {
+					s.wantLies("7 repair")
+				} else if !test.lie {
+					s.wantLies()
+				}
+			})
+		}
+	}
+	onStand(t, "seeds from two", func(s *stand) {
+		p := draw(1, 'a')
+		s.admit(p)
+		s.do(func() {
+			s.answer = func(from int, _ wire.Message) []wire.Message {
+				return []wire.Message{p.lent(from)}[:max(0, min(1, 4-from))]
+			}
+		})
+		s.round.Do(func() {
+			s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
+		})
+		if s.repaired > 0 {
+			s.t.Error("it was counted as repaired")
+		}
+	})
+}
+
+// The sum of a round that aborts, or may yet, is nobody's business.
+func TestTheSumIsServedOnlyAfterAVerdictToPublish(t *testing.T) {
+	for name, test := range map[string]struct {
+		audited bool
+		verdict record.Verdict
+		served  int
+	}{
+		"to publish":  {true, toPublish, 1},
+		"no verdict":  {true, record.Verdict{}, 0},
+		"to abort":    {true, record.Verdict{Outcome: record.TooFew}, 0},
+		"not audited": {false, toPublish, 0},
+	} {
+		onStand(t, name, func(s *stand) {
+			if test.audited {
+				s.audit <- toPublish
+			}
+			if s.close(); test.verdict.Outcome != 0 {
+				s.decide(test.verdict)
+			}
+			if replies := s.ask(&wire.WantSum{Round: number}); len(replies) != test.served {
+				s.t.Errorf("it sent %v", replies)
+			}
+			if s.texts != (test.served == 1) {
+				s.t.Errorf("the texts were opened: %v", s.texts)
+			}
+		})
+	}
+}
+
+func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		offered := []byte("another sum")
+		s.do(func() {
+			s.files["sum"] = offered
+			s.answer = func(from int, _ wire.Message) []wire.Message {
+				if from != 3 {
+					return nil
+				}
+				return []wire.Message{&wire.Data{Bytes: offered}}
+			}
+		})
+		s.decide(toPublish)
+		if s.wantLies("3 sum"); s.texts || !s.damaged {
+			s.t.Fatalf("the texts were opened: %v; damage was reported: %v", s.texts, s.damaged)
+		}
+		s.do(func() { offered = trueSum })
+		if s.settle(); !s.texts {
+			s.t.Error("the true sum was not opened")
+		}
+	})
+}
+
+// aborted decides the round, and returns its record, which is all that is left to sign.
+func (s *stand) aborted() record.Record {
+	s.decide(record.Verdict{Outcome: record.TooFew})
+	return s.ledger.Rounds()[number].Record()
+}
+
+func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.log(ledger.Vote{Round: number, Verdict: toPublish}, 7)
+		result := s.aborted()
+		body, _, _ := s.archive.Draft(&result)
+		signed := func(by int) wire.Message {
+			return &wire.Cosignature{Lines: must.Get(record.Cosign(fed.Federation, fed.Key(by), body, time.Now()))}
+		}
+		s.hear(2, signed(2), nil, signed(2))
+		s.hear(3, signed(3))
+		s.hear(4, signed(4))
+		if s.hear(5, signed(6)); s.archive.Next() != number {
+			s.t.Fatal("it was published with four signatures")
+		}
+		if s.hear(6, signed(6)); s.archive.Next() != number+1 {
+			s.t.Error("it was not published with five")
+		}
+		s.wantLies("5 cosignature", "7 verdict")
+	})
+}
+
+func TestOnlyTheNextRoundIsAdoptedAndOnlyIfCosigned(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		result := s.aborted()
+		s.hear(2, &wire.Round{Bytes: []byte("junk")})
+		s.hear(3, &wire.Round{Bytes: s.bulletin.Sign(result, 1, 2, 3, 4).Bytes()})
+		s.hear(4, &wire.Round{Bytes: s.bulletin.Sign(s.bulletin.Rounds[0].Record, 1).Bytes()}) // not worth checking
+		if s.wantLies("2 round", "3 round"); !slices.Equal(s.hungUp, []int{2, 3, 4}) || s.archive.Next() != number {
+			s.t.Fatalf("it hung up on %v, and the next round is %d", s.hungUp, s.archive.Next())
+		}
+		if s.hear(5, &wire.Round{Bytes: s.bulletin.Sign(result).Bytes()}); s.archive.Next() != number+1 {
+			s.t.Error("the true round was not adopted")
+		}
+	})
+}
