@@ -146,3 +146,21 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | An absent server's key is sealed to for its whole outage (found in review) | `TestTrapAbsentServersKeyIsUsedForEver` in internal/ledger | the limit on a key's age | the terms went on naming it |
 | Replaced outboxes and deleted sealing keys stay in free blocks (found in review) | `TestTrapOldOutboxStaysOnDisk` in client, `TestTrapErasedKeyStaysOnDisk` in internal/server/keyring | overwriting | the old bytes were read back |
 | The outbox's steps depend on the queue (found in review) | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Settle` returned early when nothing was sent | the counts of executed blocks differed |
+
+## What a client receives, and when it sends
+
+See [download.md](download.md). The tests are in `client` unless it says otherwise.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| A round is taken before it is settled | `TestTrapAnUnsettledRoundIsNotTaken` | a brief was always enough | with the digests withheld, one text came out in four rounds |
+| Digests are fetched only for a post | `TestTracesAreTheSameWithAndWithoutPosts` | a client with an empty queue settled nothing | its Follow differed, in the first round without a receipt |
+| A receipt is taken for more than it proves | `TestWhatSettlesARound` | in turn: the checks for an abort, for unrecovered posts, and for its own conviction | "published" for a post that was not, or no digests were fetched |
+| An entry hides one post from the digests | `TestTrapPostWithheldFromDigestsOrPosts` in record | the hash of the digests; separately, of the posts | a list with another post in its place was accepted |
+| Reading is turned on after posting | `TestTrapReadingCannotBeTurnedOn` | `Open` obeyed `Config.Read` | the client became a reader |
+| The time of sending shows the time of writing | `TestTrapOneCutOffForAll` | the cut-off; separately, the time of writing was not saved | a post written 30 ms too late made the round; then only after a restart |
+| Whole tables fail over as eagerly as factored ones | `TestTrapWholeTablesKeepTheirOwnTimes`, `TestTrapOneSlowBlockCausesNoSecondUpload` | both kinds had the factored times | a block of four seconds, or a thin uplink, caused a second upload |
+| An entry chooses the round of a retry | `TestTrapAnEntryCannotChooseTheRoundOfARetry` | asking two more servers before the cut-off; separately, the wait for N+2 at short periods | round 5 in place of 4 when the entry hid the record; round 4 in place of 5 when it did not |
+| A record that comes after the cut-off still allows a retry | `TestTrapARetryNeedsTheRecordByTheCutOff` | the comparison with the cut-off | a record 30 ms late let the post into round 4 |
+| The largest round is too large | `TestTrapTheLargestRoundIsTooLarge` | the old limit of 4 MiB, in `record`; separately, in `bulletin` | the client never took the round; the reader called it cut short |
+| It is too large for a slow reader, or for the web server's memory limit | `TestALargeRoundMayTakeMinutes` in bulletin, `TestAReplyOverTheLimitOnMemoryIsStillSent` in internal/ui/web | more time for each megabyte; the exception for a lone reply | the request was cancelled; "busy" with nobody else there |
