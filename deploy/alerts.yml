@@ -60,7 +60,7 @@ groups:
           action: "Keep your log, and ask the other operators whether they saw it too."
 
       - alert: LanternwallRoundsAborting
-        expr: sum without (outcome) (increase(lanternwall_rounds_total{outcome=~"overfull|gave_up"}[15m])) > 5
+        expr: sum without (outcome) (increase(lanternwall_rounds_total{outcome=~"overfull|gave_up|stalled"}[15m])) > 5
         labels: {severity: ticket}
         annotations:
           summary: "Rounds keep aborting."

@@ -81,6 +81,7 @@ func TestWorkloads(t *testing.T) {
 		{"tests", "steady", steady},
 		{"tests", "jam", jam},
 		{"tests", "overlap", nil},
+		{"tests", "stalls", stalls},
 		{"tests", "censors", nil},
 		{"tests", "treason", nil},
 		{"tests", "medley", nil},
@@ -130,6 +131,13 @@ func overfull(t *testing.T, r *report.Report, x *history.Index) {
 func uploadAtCapacity(t *testing.T, r *report.Report, _ *history.Index) {
 	if r.AtCapacity == nil || r.AtCapacity.ClientUp > 300_000 || r.Rounds[0].UploadBytes > 300_000 {
 		t.Errorf("a client uploads more than 300 KB: %+v, %+v", r.AtCapacity, r.Rounds[0])
+	}
+}
+
+// stalls makes sure that the stalls were long enough to have thinned a round.
+func stalls(t *testing.T, r *report.Report, _ *history.Index) {
+	if r.Aborted[history.Stalled] < 3 {
+		t.Errorf("the aborted rounds are %v", r.Aborted)
 	}
 }
 

@@ -28,6 +28,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | --- | --- |
 | [ordering.md](ordering.md) | Why CometBFT's consensus, without its node |
 | [ledger.md](ledger.md) | How to keep a hostile proposer from doing harm |
+| [stalls.md](stalls.md) | How to keep an outage from leaving a round with a tenth of its crowd |
 | [terms.md](terms.md) | When a whole table grows and shrinks |
 | [factored-ledger.md](factored-ledger.md) | The width of a factored table, the servers' own seeds, and the order of their hashes |
 | [server.md](server.md) | How one path serves for starting, restarting and catching up |

@@ -88,14 +88,15 @@ const (
 	TooFew            // the crowd was too small to hide in
 	Overfull          // more posts than the table can decode
 	GaveUp            // the servers reached no verdict in time
+	Stalled           // the servers could not take uploads for much of its time
 )
 
 var outcomeNames = [...]string{
-	Published: "published", Opening: "opening", TooFew: "too_few", Overfull: "overfull", GaveUp: "gave_up",
+	Published: "published", Opening: "opening", TooFew: "too_few", Overfull: "overfull", GaveUp: "gave_up", Stalled: "stalled",
 }
 
-// Valid reports whether o is one of the five outcomes.
-func (o Outcome) Valid() bool { return Published <= o && o <= GaveUp }
+// Valid reports whether o is one of the outcomes.
+func (o Outcome) Valid() bool { return Published <= o && o <= Stalled }
 
 // String returns the outcome's name in JSON, logs and metrics.
 func (o Outcome) String() string {
@@ -124,6 +125,8 @@ func (o Outcome) Reason() string {
 		return "more posts arrived than the table could hold"
 	case GaveUp:
 		return "the servers did not reach a verdict in time"
+	case Stalled:
+		return "the servers were held up and many could not join, so nothing was opened"
 	}
 	return ""
 }

@@ -176,6 +176,11 @@ func TestBrokenHistories(t *testing.T) {
 
 		{Progress, "took 21.0 s", func(s *story) { s.round(lastRound, func(e *history.Event) { e.T += 20 }) }},
 		{Progress, "aborted (gave_up)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.GaveUp, 0)) }},
+		{Progress, "published with only 1 participants", func(s *story) {
+			s.fault("kill", 45, 55, 1, 2, 3)
+			s.round(5, func(e *history.Event) { e.Participants = 1 })
+		}},
+		{Progress, "aborted (stalled)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.Stalled, 0)) }},
 		{Progress, "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
 		{Progress, "aborted (overfull)", func(s *story) { s.overfill(2) }},
 		{Progress, "aborted (overfull)", func(s *story) { s.round(5, abort(history.Overfull, 14)) }},

@@ -144,7 +144,7 @@ func (c *checker) exclusion() {
 			c.fail(Exclusion, "client %d was convicted in round %d, and got receipts for round %d", a.Client, first, a.Round)
 		}
 		r, seen := c.Round(a.Round)
-		if !seen || r.Why == history.GaveUp || !slices.Contains(workload.Convictable, a.Kind) {
+		if !seen || r.Why == history.GaveUp || r.Why == history.Stalled || !slices.Contains(workload.Convictable, a.Kind) {
 			continue
 		}
 		if a.Admitted && !slices.Contains(r.Excluded, a.Client) {

@@ -76,6 +76,10 @@ func (c *checker) progress() {
 	for _, r := range c.Judged() {
 		c.stall(last, r.T)
 		last = r.T
+		// No number of faults excuses this: such a round must be aborted.
+		if r.Status == history.Published && float64(r.Participants) < 0.75*c.present() {
+			c.fail(Progress, "round %d was published with only %d participants", r.Round, r.Participants)
+		}
 		if c.excused(c.opened(r), r.T) {
 			continue
 		}
@@ -125,11 +129,15 @@ func (c *checker) stall(from, to float64) {
 	}
 }
 
-// thinCrowd reports whether the workload itself may leave too few clients for
-// a round: a client that stops misses up to four.
+// present returns how many clients the workload leaves for a round: one that stops
+// misses up to four.
+func (c *checker) present() float64 {
+	return float64(c.w.Clients) * (1 - c.w.Dropout) * max(1-4*c.w.Churn, 0)
+}
+
+// thinCrowd reports whether the workload itself may leave too few clients for a round.
 func (c *checker) thinCrowd() bool {
-	present := float64(c.w.Clients) * (1 - c.w.Dropout) * max(1-4*c.w.Churn, 0)
-	return 0.9*present < float64(c.w.MinCrowd) && (c.w.Dropout > 0 || c.w.Churn > 0)
+	return 0.9*c.present() < float64(c.w.MinCrowd) && (c.w.Dropout > 0 || c.w.Churn > 0)
 }
 
 // exits: no server ends by itself, unless its disk is full. It may be found gone

@@ -29,6 +29,7 @@ const (
 	TooFew   = "too_few"
 	Overfull = "overfull"
 	GaveUp   = "gave_up"
+	Stalled  = "stalled"
 )
 
 // An Event is one line of a history. Which fields it has depends on its kind.

@@ -57,7 +57,7 @@ func (l logger) bend(raw []byte) {
 		l.post(e)
 	case ledger.Vote:
 		l.vote(e)
-	case ledger.Close, ledger.GiveUp, ledger.Published:
+	case ledger.Close, ledger.Stall, ledger.GiveUp, ledger.Published:
 		if !l.On(Withhold) {
 			l.submit(raw)
 		}
@@ -88,11 +88,11 @@ func (l logger) vote(truth ledger.Vote) {
 }
 
 // meddle says all that could end a round early or wrongly, as soon as the log
-// will hear it: that it has closed, that it should be given up, that it is
+// will hear it: that it has closed or stalled, that it should be given up, that it is
 // published and may be forgotten, and that clients sent other headers than they did.
 func (l logger) meddle(ctx context.Context) {
 	for _, round := range l.live() {
-		l.postAsAll(ledger.Close{Round: round})
+		l.postAsAll([]ledger.Entry{ledger.Close{Round: round}, ledger.Stall{Round: round}}[round%2])
 		l.postAsAll(ledger.GiveUp{Round: round})
 		l.postAsAll(ledger.Published{Round: round})
 		if l.any(Lie, Frame) {

@@ -42,8 +42,12 @@ type Holdings struct {
 	Members []receipt.Member
 }
 
-// Close says that the round's deadline has passed by the server's clock.
+// Close says that the round's deadline has passed by the server's clock, and that
+// the server was taking uploads while clients were sending them.
 type Close struct{ Round uint64 }
+
+// Stall is a vote to close by a server that was not taking uploads for all that time.
+type Stall struct{ Round uint64 }
 
 // Vote gives the result of the server's audit of a round.
 type Vote struct {
@@ -78,7 +82,7 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}}
+var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}}
 
 func (Holdings) kind() uint8    { return 1 }
 func (Close) kind() uint8       { return 2 }
@@ -90,8 +94,10 @@ func (Enrol) kind() uint8       { return 7 }
 func (Motion) kind() uint8      { return 8 }
 func (CommitTags) kind() uint8  { return 9 }
 func (CommitTexts) kind() uint8 { return 10 }
+func (Stall) kind() uint8       { return 12 }
 
 func (e Close) walk(c *coder.Coder) Entry     { coder.Number(c, &e.Round, 8); return e }
+func (e Stall) walk(c *coder.Coder) Entry     { coder.Number(c, &e.Round, 8); return e }
 func (e GiveUp) walk(c *coder.Coder) Entry    { coder.Number(c, &e.Round, 8); return e }
 func (e Published) walk(c *coder.Coder) Entry { coder.Number(c, &e.Round, 8); return e }
 
@@ -104,7 +110,7 @@ func (e Holdings) walk(c *coder.Coder) Entry {
 func (e Vote) walk(c *coder.Coder) Entry {
 	coder.Number(c, &e.Round, 8)
 	walkVerdict(c, &e.Verdict)
-	c.Require(e.Verdict.Outcome != record.Opening && e.Verdict.Outcome != record.GaveUp) // the ledger's own
+	c.Require(!byDefault(e.Verdict.Outcome))
 	return e
 }
 
@@ -204,4 +210,9 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 		return Signed{}, errMalformed
 	}
 	return Signed{from, e}, nil
+}
+
+// byDefault reports whether an outcome is the ledger's own, and not an audit's.
+func byDefault(o record.Outcome) bool {
+	return o == record.Opening || o == record.GaveUp || o == record.Stalled
 }

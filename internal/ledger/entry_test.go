@@ -160,7 +160,7 @@ func randomEntry(w *world, r *rand.Rand) Entry {
 	verdict := record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 4000, Convicted: []uint32{uint32(round)}}
 	switch r.IntN(16) {
 	case 0:
-		return Close{round}
+		return []Entry{Close{round}, Close{round}, Stall{round}}[r.IntN(3)]
 	case 1:
 		return GiveUp{round}
 	case 2:
@@ -231,6 +231,7 @@ func extends(now, old Round) bool {
 	}
 	if old.Verdict == nil {
 		now.Verdict, now.Decided, now.Next = nil, old.Decided, old.Next
+		now.Agreed = now.Agreed && old.Agreed
 	}
 	begins := func(list, with []Commitment) bool {
 		return len(list) >= len(with) && slices.Equal(list[:len(with)], with)

@@ -78,7 +78,8 @@ type set uint8
 
 func only(server int) set         { return 1 << (server - 1) }
 func (s set) has(server int) bool { return s&only(server) != 0 }
-func (s set) quorum() bool        { return bits.OnesCount8(uint8(s)) >= federation.Quorum }
+func (s set) size() int           { return bits.OnesCount8(uint8(s)) }
+func (s set) quorum() bool        { return s.size() >= federation.Quorum }
 
 // New returns the ledger before the first block.
 func New(fed *federation.Federation) *Ledger {

@@ -431,3 +431,23 @@ func TestMotionsAreBounded(t *testing.T) {
 		w.finish(uint64(round)+2, published)
 	}
 }
+
+func TestARoundIsOpenedOnlyIfThreeVouchForIt(t *testing.T) {
+	for vouchers := range 6 {
+		w := opened(t, federationtest.Options{}, 0)
+		w.say(Close{3}, five[:vouchers]...)
+		w.say(Stall{3}, five[vouchers:]...)
+		w.refuses(errNoEffect, Close{3}, five[4])
+		w.refuses(errNoEffect, Stall{3}, five[0])
+		w.say(Close{2}, five...)
+		stalled := vouchers < 3
+		if r := w.round(3); r.Closed.IsZero() || r.Agreed != stalled || r.Verdict != nil {
+			t.Fatalf("with %d vouchers, round 3 is %+v while round 2 is audited", vouchers, r)
+		}
+		w.say(Vote{3, published}, five...)
+		w.say(Vote{2, published}, five...)
+		if got := w.round(3).Verdict.Outcome; (got == record.Stalled) != stalled {
+			t.Errorf("with %d vouchers, the round is %v", vouchers, got)
+		}
+	}
+}

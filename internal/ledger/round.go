@@ -22,6 +22,7 @@ type Round struct {
 	Terms   record.Terms       // zero for rounds 0 and 1
 	Buckets [][]receipt.Member // who is admitted; only ever appended to, until the close
 	Closed  time.Time          // zero until it closes
+	Agreed  bool               // its verdict is known, though it may wait for that of the round before
 	Verdict *record.Verdict    // nil until it is decided
 	Decided time.Time
 	Next    record.Terms // of round Number+2, once decided
@@ -68,6 +69,7 @@ type round struct {
 
 	admission // until the close
 	closes    set
+	vouched   set // those of closes that were taking uploads
 
 	commitments // from the close on
 
@@ -83,7 +85,7 @@ func (l *Ledger) Rounds() []Round {
 	rounds := make([]Round, len(l.rounds))
 	for i, r := range l.rounds {
 		rounds[i] = Round{Number: l.first + uint64(i), Terms: r.terms, Buckets: slices.Clip(r.buckets),
-			Closed: r.closedAt, Verdict: r.verdict, Decided: r.decidedAt, Tags: slices.Clip(r.tags), Texts: slices.Clip(r.texts)}
+			Closed: r.closedAt, Agreed: r.agreed != nil || r.verdict != nil, Verdict: r.verdict, Decided: r.decidedAt, Tags: slices.Clip(r.tags), Texts: slices.Clip(r.texts)}
 		if r.verdict != nil {
 			rounds[i].Next = l.rounds[i+2].terms
 		}
@@ -117,13 +119,25 @@ func (e Close) check(l *Ledger, from int) error {
 	return effectIf(r != nil && !r.closes.has(from))
 }
 
-func (e Close) apply(l *Ledger, from int) { l.filling(e.Round).closes |= only(from) }
+func (e Close) apply(l *Ledger, from int) {
+	r := l.filling(e.Round)
+	r.closes |= only(from)
+	r.vouched |= only(from)
+}
 
-// closeRounds closes, in order, the rounds that have five votes.
+func (e Stall) check(l *Ledger, from int) error { return Close(e).check(l, from) }
+
+func (e Stall) apply(l *Ledger, from int) { l.filling(e.Round).closes |= only(from) }
+
+// closeRounds closes, in order, the rounds that have five votes. Unless three of them,
+// and so an honest one, vouch that clients could get in, the round is aborted unopened.
 func (l *Ledger) closeRounds() {
 	for l.closed < min(len(l.rounds), maxUnpublished) && l.rounds[l.closed].closes.quorum() {
 		r := l.rounds[l.closed]
-		r.closedAt, r.closes, r.admission = l.now, 0, admission{}
+		if r.vouched.size() <= federation.Faulty {
+			r.agreed = &record.Verdict{Outcome: record.Stalled}
+		}
+		r.closedAt, r.closes, r.vouched, r.admission = l.now, 0, 0, admission{}
 		l.closed++
 		for i := range l.servers {
 			l.servers[i].spent = spent{}

@@ -106,6 +106,7 @@ func (l *Ledger) walkRounds(c *coder.Coder) {
 			r.commitments.walk(c, false)
 		default:
 			coder.Number(c, &r.closes, 1)
+			coder.Number(c, &r.vouched, 1)
 			r.admission.walk(c)
 		}
 	}

@@ -20,7 +20,7 @@ func (r *Round) finish() {
 		return
 	}
 	r.Mark("closed")
-	if r.Verdict == nil {
+	if !r.Agreed {
 		r.failed("audit", r.audit())
 	}
 

@@ -18,8 +18,9 @@ const (
 	// Tick is how often a server looks at what no bell announces, such as the
 	// clock. It is also how long holdings gather into a batch.
 	Tick = 100 * time.Millisecond
-	// stallAfter is the least silence of the log that counts as a stall.
-	stallAfter = 2500 * time.Millisecond
+	// stallAfter is the least silence of the log that counts as a stall. Two hostile
+	// proposers can make a shorter one.
+	stallAfter = 5 * time.Second
 )
 
 // Config is the server that the rounds run in. Its methods that take a context may
@@ -78,6 +79,8 @@ type Disk interface {
 	Write(ctx context.Context, round uint64, file string, data []byte) error
 	// Read returns what Write wrote, or nil. It is called without the turn.
 	Read(round uint64, file string) []byte
+	// Failing reports whether writes are failing at present.
+	Failing() bool
 	// Erase destroys the files of all rounds before floor.
 	Erase(ctx context.Context, floor uint64) error
 }
@@ -147,9 +150,10 @@ type Host struct {
 	// news rings after each block, and when a round starts or is published.
 	news      task.Bell
 	lastBlock time.Time
-	steady    time.Time // since when blocks have come without a long gap
-	appending task.Slots
-	published func(*record.Round)
+	// From wellSince to wellUntil the server was able to take uploads, with no long break.
+	wellSince, wellUntil time.Time
+	appending            task.Slots
+	published            func(*record.Round)
 }
 
 // peer is what a server keeps about another, across rounds. The limits are far above
@@ -198,11 +202,19 @@ func (h *Host) floor() uint64 {
 	return floor
 }
 
-func (h *Host) noteBlock() {
-	if h.Since(h.lastBlock) > max(5*time.Second, h.Federation.Period/3) {
-		h.steady = h.Now()
+// behind reports whether the archive lacks rounds that clients need.
+func (h *Host) behind() bool { return h.Archive.Next()+1 < h.floor() }
+
+// noteBlock counts the server as well up to the last block, if it is. Only a block shows
+// that: without one, uploads can be taken but not admitted.
+func (h *Host) noteBlock(level bool) {
+	if !level || h.behind() || h.Disk.Failing() {
+		return
 	}
-	h.lastBlock = h.Now()
+	if h.lastBlock.Sub(h.wellUntil) > max(stallAfter, h.Federation.Period/4) {
+		h.wellSince = h.lastBlock
+	}
+	h.wellUntil = h.lastBlock
 }
 
 // LogSilent reports whether the log has stalled. A lesser sign would not do: under

@@ -65,6 +65,7 @@ func (s *Series) run(ctx context.Context) {
 		// Acting on an old ledger would be safe, since it is a prefix of the true
 		// one, but it would be work on rounds long over.
 		level := h.Log.Level()
+		h.noteBlock(level)
 		for _, view := range views {
 			r := s.round(view.Number)
 			if r == nil && level && view.Number >= floor && ctx.Err() == nil {
@@ -108,7 +109,7 @@ func (s *Series) endBelow(floor uint64) {
 // effect. The rounds remember who said what, which the ledger does not keep.
 func (s *Series) Block(entries []ledger.Signed) {
 	s.h.Do(func() {
-		s.h.noteBlock()
+		s.h.lastBlock = s.h.Now()
 		for _, entry := range entries {
 			switch e := entry.Entry.(type) {
 			case ledger.Vote:
@@ -131,7 +132,7 @@ func (s *Series) Restored() { s.h.Do(s.h.news.Ring) }
 // Health reports whether the archive is behind the ledger, and whether the log has
 // stalled. In either case the server should take no uploads.
 func (s *Series) Health() (behind, silent bool) {
-	s.h.Do(func() { behind, silent = s.h.Archive.Next()+1 < s.h.floor(), s.h.LogSilent() })
+	s.h.Do(func() { behind, silent = s.h.behind(), s.h.LogSilent() })
 	return behind, silent
 }
 

@@ -344,6 +344,7 @@ func (s *stand) Call(ctx context.Context, to int, request wire.Message, _ int, r
 func (s *stand) Load(context.Context, uint64, string, int) ([][]byte, error) { return nil, nil }
 func (s *stand) Append(context.Context, uint64, string, ...[]byte) error     { return nil }
 func (s *stand) Write(context.Context, uint64, string, []byte) error         { return nil }
+func (s *stand) Failing() bool                                               { return false }
 func (s *stand) Erase(context.Context, uint64) error                         { return nil }
 
 func (s *stand) Read(_ uint64, file string) (data []byte) {

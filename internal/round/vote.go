@@ -8,26 +8,44 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// voteToClose votes when the deadline has come by this server's own clock.
+// voteToClose votes when the deadline has come by this server's own clock. It also
+// says whether clients could get in, so that a stall never thins a published round.
+// See "Closing" in docs/protocol.md.
 func (r *Round) voteToClose() {
+	period := r.Federation.Period
 	// Clients learn a round's terms from the record of two rounds before. Waiting
 	// for it also keeps the ledger from running ahead of the bulletin.
 	if r.Until(r.Undecided, &r.news, func() bool { return r.Archive.Next()+1 >= r.Number }) != nil {
 		return
 	}
-	// The clock is read again and again, because it may be set while we wait.
-	for left := time.Duration(1); left > 0; left = r.Terms.Deadline.Sub(r.Clock()) {
-		if !r.Sleep(r.Undecided, min(left, Tick)) {
-			return
-		}
+	termsInTime := r.timeLeft() >= period/2
+	// Clients send in the middle half of the round's time.
+	r.sleepUntilLeft(period / 4)
+	now := r.Now()
+	if r.Until(r.Undecided, &r.news, func() bool { return !r.wellUntil.Before(now) }) != nil {
+		return
 	}
-	// What came in time and is still on its way gets a little longer.
-	for start := r.Now(); r.table.OnItsWay() && r.Since(start) < r.Federation.Period/6; {
-		if !r.Sleep(r.Undecided, Tick) {
-			return
-		}
+	vouch := termsInTime && r.timeLeft()+r.Since(r.wellSince) >= period*3/4
+	r.sleepUntilLeft(0)
+	// What came in time and is still on its way gets a little longer. So do the other
+	// servers' votes, if this one cannot vouch: the trouble may have been its alone.
+	for start := r.Now(); (!vouch || r.table.OnItsWay()) && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick); {
 	}
-	r.Post(ledger.Close{Round: r.Number})
+	switch {
+	case r.Undecided.Err() != nil:
+	case vouch:
+		r.Post(ledger.Close{Round: r.Number})
+	default:
+		r.Post(ledger.Stall{Round: r.Number})
+	}
+}
+
+func (r *Round) timeLeft() time.Duration { return r.Terms.Deadline.Sub(r.Clock()) }
+
+// sleepUntilLeft reads the clock again and again, because it may be set meanwhile.
+func (r *Round) sleepUntilLeft(d time.Duration) {
+	for r.timeLeft() > d && r.Sleep(r.Undecided, min(r.timeLeft()-d, Tick)) {
+	}
 }
 
 // voteToGiveUp votes once the round has had a whole period, with the log
@@ -38,7 +56,7 @@ func (r *Round) voteToGiveUp() {
 		return
 	}
 	since, period := r.Now(), r.Federation.Period
-	overdue := func() bool { return r.lastBlock.Sub(since) >= period && r.lastBlock.Sub(r.steady) >= period }
+	overdue := func() bool { return r.wellUntil.Sub(since) >= period && r.wellUntil.Sub(r.wellSince) >= period }
 	if r.Until(r.Undecided, &r.news, overdue) != nil {
 		return
 	}

@@ -65,6 +65,8 @@ func (d *roundFiles) Read(round uint64, file string) []byte {
 	return data
 }
 
+func (d *roundFiles) Failing() bool { return d.s.disk.problem() != nil }
+
 func (d *roundFiles) Erase(ctx context.Context, floor uint64) error {
 	for name := range d.spools.Range {
 		if name.(fileName).round < floor {

@@ -59,6 +59,10 @@ type rig struct {
 	// subscriptions has those that have arrived and not ended, with their connections.
 	subscriptions map[subscription]wire.Conn
 
+	// stalls lets servers say that they were stalled. Otherwise the rig takes that for a
+	// vote to close, since it holds rounds up far beyond their deadlines itself.
+	stalls atomic.Bool
+
 	lost atomic.Int64 // the time for which this process was kept waiting
 
 	dialWith wire.DialFunc // for sources; nil is the default
@@ -161,6 +165,10 @@ func (g *rig) start(servers ...int) {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
 			return func(raw []byte) {
 				entry := must.Get(ledger.Parse(g.fed, raw))
+				if stall, ok := entry.Entry.(ledger.Stall); ok && !g.stalls.Load() {
+					entry.Entry = ledger.Close(stall)
+					raw = ledger.Sign(g.fed, config.Key, entry.Entry)
+				}
 				g.set(func() {
 					g.entries = append(g.entries, entry)
 					g.delayed = append(g.delayed, delayedEntry{entry, func() { submit(raw) }})
