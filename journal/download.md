@@ -66,7 +66,7 @@ A post used to go in a round if it was written before its client's own moment, w
 that is the same for all. Looking at the queue at the cut-off is not enough, because an entry can withhold the terms until later, and a client can be
 restarted. So each post carries the time at which it was written, in the outbox too.
 
-Two old tests of a wrong clock then failed. A client built its submission before the servers had corrected its clock, and so used a false
+The old test of a wrong clock then failed. A client built its submission before the servers had corrected its clock, and so used a false
 cut-off. It now waits for three servers to agree with its clock, for a prompt at most.
 
 ## The round of a retry

@@ -73,13 +73,13 @@ func TestNothingIsTakenOutOfTurn(t *testing.T) {
 }
 
 func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
-	s, r, _ := offered()
+	_, r, _ := offered()
 	for name, m := range map[string]wire.Message{
 		"a round":   &wire.Update{Round: r.number, Brief: []byte("nonsense"), Detail: wire.Posts},
 		"a receipt": &wire.Receipt{Round: r.number, Bytes: []byte("nonsense")},
 		"a request": &wire.Follow{},
 	} {
-		s, r, _ = offered()
+		s, r, _ := offered()
 		link := s.entry
 		r.first = link.peer
 		if s.say(m); link.open() {

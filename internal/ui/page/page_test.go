@@ -208,6 +208,7 @@ func TestWithRealServers(t *testing.T) {
 		// A client that does not read says so, and what not to do about it.
 		browsertest.Do(t, tab, chromedp.Navigate(otherAddress))
 		until(`$("#unread").checkVisibility() && !$("#bulletin").checkVisibility() && / MB| GB/.test($("#data").textContent)`)
+		browsertest.Screenshots(t, tab, "client-unread")
 
 		// A new tab learns that a post was published, but not which.
 		browsertest.Do(t, tab, chromedp.Navigate(address))
