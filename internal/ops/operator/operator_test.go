@@ -51,6 +51,7 @@ func TestAdvice(t *testing.T) {
 		{"reaches no other", 1, func(s *server.Status) { cut(s, 6); s.State = server.CatchingUp }},
 		{"Server 3 (Group) is behind", 1, func(s *server.Status) { s.Peers[1].Height = 1 }},
 		{"Server 4 (Group) is behind", 1, func(s *server.Status) { s.Peers[2].Published = 1 }},
+		{"come back without its disk", 1, func(s *server.Status) { s.Peers[5].Lies = []server.Lie{{About: server.SignedTwice, Count: 1}} }},
 		{"LIED: share ×2, last in round 8", 1, func(s *server.Status) { s.Peers[5].Lies = []server.Lie{{About: "share", Count: 2, Round: 8}} }},
 		{"is open", 1, func(s *server.Status) { s.Motions = []ledger.Pending{{Servers: []int{2}}, {Servers: []int{1}}} }},
 	} {

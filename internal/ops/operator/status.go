@@ -92,7 +92,9 @@ func (r *Report) assessPeers() {
 		case r.lags(p):
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.", p.Server, p.Name)
 		}
-		if len(p.Lies) > 0 {
+		if len(p.Lies) == 1 && p.Lies[0].About == server.SignedTwice {
+			r.advise("Server %d (%s) has signed two different votes. Ask its operator whether it has just come back without its disk. If not, it has lied.", p.Server, p.Name)
+		} else if len(p.Lies) > 0 {
 			r.advise("Server %d (%s) has lied. Keep your log, ask the other operators whether they saw it too, then tell its organisation.", p.Server, p.Name)
 		}
 		if r.condition(p) != "ok" {
