@@ -77,6 +77,7 @@ trips from 0 to 120 ms, and never hung or disagreed. It stops engines in the pro
 
 ## Limits that remain
 
+- The timeouts and the gossip described here let two liars stop the log. That was [found and mended later](split-lock.md).
 - A wiped server that the others cannot do without may contradict its lost vote. It counts among the two faulty for that block.
 - With fewer than three servers that still hold a snapshot, the others wait, and say so. They do not start a second history unless five lose
   their disks while the other two are out of reach.

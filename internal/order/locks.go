@@ -20,7 +20,7 @@ import (
 // honest servers decide only if their proposer knows of the newest lock. Left to
 // itself the engine lets two liars hide one lock after another, for ever.
 //
-// Three rules stop that:
+// Three things stop that:
 //
 //  1. A server decides whether to lock at least one round trip before it ends a
 //     round (ticker.go).
@@ -31,7 +31,8 @@ import (
 //     learnt of out of turn ([engine.settle]).
 //
 // None of them does anything while blocks are decided in their first round. The
-// argument is in docs/protocol.md, "When a round of voting fails".
+// exact rules and the argument are in docs/protocol.md, "When a round
+// of voting fails".
 
 // showings is how often a majority's prevotes are sent, so that all five count.
 // The first showing brings the three honest ones, at the second the engine makes

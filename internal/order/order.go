@@ -2,7 +2,7 @@
 // crash or lie. It knows nothing of what the entries mean.
 //
 // Agreement is CometBFT's: its consensus state machine, gossip and write-ahead
-// log run unchanged (engine.go), with three more rules that keep two liars from
+// log run unchanged (engine.go), with a few more rules that keep two liars from
 // stalling it (locks.go). What surrounds them is ours, because the stock
 // node cannot come back unaided: the pool of pending entries (pool.go), the
 // links between servers (network.go), the files (disk.go, wal.go) and catching up

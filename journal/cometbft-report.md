@@ -1,0 +1,86 @@
+# Draft: four findings in CometBFT v0.40.1
+
+**This has not been sent.** Findings 3 and 4 can harm live chains. Send it through the private channel in CometBFT's security policy, and
+do so before this repository is made public.
+
+---
+
+We embed `consensus.State` and `consensus.Reactor` from v0.40.1, with seven validators of equal power, of which two may be Byzantine.
+Transport, stores and block sync are our own. Timeouts were shorter than your defaults: propose 500 + 200r ms, prevote 100 + 50r,
+precommit 20 + 50r; `peer_query_maj23_sleep_duration` was 500 ms. **We have run none of this against a stock node,** or any other version.
+All four lie in code that we did not change. None needs control of the network.
+
+## 1. Two of seven validators can stop the chain by hiding locks
+
+**What happens.** No block is decided for as long as the two keep it up. We saw none for 75 s, up to round 35, when we stopped.
+
+**How.** Both prevote nil to everyone. As proposer, one of them sees to it that four honest validators prevote for a block, and that one
+of them has not yet precommitted. Just before that one's `timeout_precommit` ends, they send it a `VoteSetMaj23` and their second
+prevotes, for the block. It locks, and enters the next round. From then on it prevotes for its locked block, and honest proposals get
+four prevotes. Before it gets to propose, the other Byzantine proposer locks a second victim on a newer block, and so on.
+
+**Why.** Termination (Lemma 6 of "The latest gossip on BFT consensus") needs every correct validator to learn of a lock's polka before
+leaving that round. Three things stand in the way.
+
+- `handleTimeout` for `RoundStepPrecommitWait` calls `enterPrecommit` and then `enterNewRound`. So a validator can lock with no time
+  left, however long the timeout is. With prevote 200 + 50r and precommit 400 + 100r we still saw rounds 0 to 5 fail.
+- A conflicting vote counts only after a `VoteSetMaj23`. `queryMaj23Routine` sends one only for the peer's current or proposed POL round,
+  and sleeps in between. A polka that needs conflicting votes therefore does not spread in time, or at all once the round is over.
+- `ValidBlock` is set only for a polka in the current round, so one that arrives later does not change what is proposed.
+
+We believe that this is related to tendermint/tendermint issue 7900.
+
+**What we did.** We make the validator precommit halfway through `timeout_precommit`. When a round fails, it sends each polka whole, and
+the locked block, to every peer at once. Precommitting at the *start* of that timeout looks unsafe for liveness: three fast honest
+validators and two Byzantine ones could always cut off a slow one.
+
+## 2. A commit that only one validator has seen can stop the chain
+
+Three honest validators precommit a block. The two Byzantine ones precommit something else to all. Later they show their second
+precommits to one validator that lacks the block. It enters `RoundStepCommit`, stops voting, and waits for the block. The others have
+moved on and reset `ProposalBlockParts`, so they do not serve it. It does not get them to count the conflicting precommits either, since
+it claims a majority only for their current round. The four that are left can never have +2/3 of any votes.
+
+We saw this strategy leave the chain without a block for 29 s, until we stopped it. The steps above are from reading the source; we did
+not trace that run. We now send a commit whole to any peer at its height, even before we have the block.
+
+## 3. A validator can lose its lock in a restart
+
+**This one bears on safety.** `Reactor.Receive` applies `VoteSetMaj23` straight to the vote set, so it never reaches the WAL. If a polka
+needed a conflicting prevote, replay rejects that vote, finds no polka and takes no lock. The validator has precommitted the block, and
+may now prevote for another in a later round. The signer does not object, since that is a new round.
+
+Byzantine validators can make any lock of their rounds rest on conflicting votes, at no cost. One ordinary restart of an honest
+validator at that height then adds a third amnesiac to the two, which is enough for a fork. We have a test that shows the lost lock. We
+did not build the fork.
+
+**What we did.** We drop claims about prevotes. From `ReportConflictingVotes`, which also runs in a replay, we claim any block that
+already has over a third of the prevotes. Writing the claims to the WAL would be the direct cure.
+
+## 4. One proposer can crash validators, again at every start
+
+A block's hash covers neither its encoding nor the height, round and block ID of its `LastCommit`. A proposer can so give some validators
+a *twin*: the same hash, with another part set. With an unknown protobuf field appended, `finalizeCommit` panics ("expected
+ProposalBlockParts header to be commit header"). With another `LastCommit.Round`, `enterPrecommit` panics at the polka. WAL replay
+repeats the panic, outside the `recover` of `receiveRoutine`.
+
+**What we did.** We drop an assembled block unless it encodes back to the same parts and its `LastCommit` verifies. Comparing whole
+`BlockID`s where the code now uses `HashesTo` would be the direct cure.
+
+## Two requests
+
+- Our only hook between assembling a block and using it is a log message. A real one would help embedders.
+- The WAL's size limit counts every file in its folder, and pruning can delete the current height's votes. It should never do that.
+
+## To reproduce
+
+In our repository, each of these fails when the defence named beside it is taken out.
+
+| finding | `go test ./internal/order -run` | defence |
+| --- | --- | --- |
+| 1 | `TestTwoServersCannotStopTheLog/split-lock` | `showPrevotes` in `locks.go` |
+| 2 | `TestACommitIsShown` | `showCommit` in `locks.go` |
+| 3 | `TestALockOutlivesARestart` | dropping `VoteSetMaj23` in `link.go`, and the claim in `ReportConflictingVotes` |
+| 4 | `TestTwinBlocks` | `refuseTwin` in `engine.go` |
+
+The attackers are in [`drill/traitor/obstruct`](../drill/traitor/obstruct/strategies.go).
