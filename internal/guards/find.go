@@ -197,7 +197,7 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			f.judges[fn] = f.split(fn, cond, requires) || f.judges[fn]
 		case no == quietly && yes == withValue && exposed:
 			f.split(fn, cond, requires)
-		case yes == quietly && exposed:
+		case yes == quietly && exposed && !fn.verifies(cond):
 			f.split(fn, cond, refuses)
 		case exposed && f.isGate(fn, cond):
 			f.split(fn, cond, requires)
@@ -303,7 +303,7 @@ func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 	switch e := ast.Unparen(cond).(type) {
 	case *ast.CallExpr:
 		name := fn.calleeName(e)
-		return checking.MatchString(name) || counting.MatchString(name) || name == "Equal"
+		return fn.verifies(e) || counting.MatchString(name) || name == "Equal"
 	case *ast.BinaryExpr:
 		if isCount(fn, e) {
 			return true
@@ -322,6 +322,15 @@ func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 		}
 	}
 	return false
+}
+
+// verifies reports whether a condition is true only if some verification passes.
+func (fn *function) verifies(cond ast.Expr) bool {
+	if e, ok := cond.(*ast.BinaryExpr); ok && e.Op == token.LAND {
+		return fn.verifies(e.X) || fn.verifies(e.Y)
+	}
+	call, ok := cond.(*ast.CallExpr)
+	return ok && (checking.MatchString(fn.calleeName(call)) || fn.calleeName(call) == "Adopt")
 }
 
 // isCount reports whether a condition says that there are enough servers.

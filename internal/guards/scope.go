@@ -25,7 +25,7 @@ var scopes = []scope{
 	{dir: "internal/ledger"},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "wal.go"}},
 	{dir: "internal/receipt"},
-	{dir: "internal/round", testedIn: []string{"internal/server"}},
+	{dir: "internal/round"},
 	{dir: "internal/server", ownFiles: []string{"config.go", "damage.go", "disk.go", "keys.go"}},
 	{dir: "internal/server/peer"},
 	{dir: "internal/submission"},

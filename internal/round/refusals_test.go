@@ -1,6 +1,7 @@
 package round_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"slices"
 	"testing"
@@ -292,6 +293,25 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 			})
 		}
 	}
+	onStand(t, "a fourth lender", func(s *stand) {
+		p, lost := draw(1, 'a'), draw(2, 'a')
+		s.admit(p, lost)
+		s.latency = time.Second
+		s.do(func() {
+			s.answer = func(from int, m wire.Message) []wire.Message {
+				if m.(*wire.WantHeld).Clients[0] != 1 {
+					return nil
+				}
+				return []wire.Message{p.lent(from)}
+			}
+		})
+		s.round.Do(func() {
+			s.round.Repair(s.t.Context(), []receipt.Member{p.member(), lost.member()}, true, func() bool { return true })
+		})
+		if s.wantLies(); s.repaired != 1 {
+			s.t.Errorf("%d were repaired", s.repaired)
+		}
+	})
 	onStand(t, "seeds from two", func(s *stand) {
 		p := draw(1, 'a')
 		s.admit(p)
@@ -305,6 +325,29 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		})
 		if s.repaired > 0 {
 			s.t.Error("it was counted as repaired")
+		}
+	})
+}
+
+// Four peers get all the time that they need. The last two may be liars.
+func TestTwoPeersCannotDrawOutACanvass(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		const honest = 4 * round.Patience
+		began, looks := time.Now(), 0
+		s.round.Do(func() {
+			s.round.Canvass(s.t.Context(), round.Canvass{
+				Peers: s.round.Others, First: 6, Linger: round.Patience,
+				Done: func() bool { looks++; return looks > 10_000 },
+				Ask: func(ctx context.Context, from int, progress func()) bool {
+					for from > 2 && (from > 5 || time.Since(began) < honest) && s.round.Sleep(ctx, time.Second) {
+						progress()
+					}
+					return false
+				},
+			})
+		})
+		if took := time.Since(began); took != 2*honest || looks > 10_000 {
+			s.t.Errorf("it took %v, and looked %d times", took, looks)
 		}
 	})
 }
@@ -339,7 +382,13 @@ func TestTheSumIsServedOnlyAfterAVerdictToPublish(t *testing.T) {
 }
 
 func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	onStand(t, "from the audit", func(s *stand) {
+		s.audit <- toPublish
+		if s.decide(record.Verdict{Outcome: record.Published}); s.texts {
+			s.t.Error("the texts were opened")
+		}
+	})
+	onStand(t, "from the disk or a peer", func(s *stand) {
 		offered := []byte("another sum")
 		s.do(func() {
 			s.files["sum"] = offered

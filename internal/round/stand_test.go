@@ -45,7 +45,8 @@ type stand struct {
 	bulletin      *recordtest.Log
 	feeds         [1 + federation.Size]chan wire.Message // nil ends the peer's connection
 	audit         chan record.Verdict
-	unsealing     func() // if set, runs while a part is being checked
+	latency       time.Duration // of peers' answers; each is a little slower than the one before
+	unsealing     func()        // if set, runs while a part is being checked
 
 	mu       sync.Mutex
 	ledger   *ledger.Ledger
@@ -305,6 +306,7 @@ func (s *stand) Push(to int, send func(wire.Sender) error) bool {
 func (s *stand) Call(ctx context.Context, to int, request wire.Message, _ int, reply func(wire.Message) error) error {
 	subscribe, ok := request.(*wire.Subscribe)
 	if !ok {
+		time.Sleep(s.latency * time.Duration(10+to) / 10)
 		var replies []wire.Message
 		if s.do(func() {
 			if s.answer != nil {

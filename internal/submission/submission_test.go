@@ -238,3 +238,18 @@ func FuzzCheckLent(f *testing.F) {
 		}
 	})
 }
+
+func TestLengthsAreChecked(t *testing.T) {
+	header := fixedDraft().Header
+	header.Claim = make([]byte, MaxClaim+1)
+	for _, b := range [][]byte{header.Bytes(), header.Bytes()[:BareHeader-1]} {
+		if _, err := ParseHeader(b); err == nil {
+			t.Errorf("a header of %d bytes parses", len(b))
+		}
+	}
+	key, _ := GenerateSealingKey()
+	secret, _ := ParseSealingSecret(key)
+	if _, err := secret.Unseal(header, 1, nil); err == nil {
+		t.Error("an empty packet opens")
+	}
+}

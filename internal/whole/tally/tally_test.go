@@ -171,6 +171,16 @@ func TestTrapNoTextBeforeTheVerdict(t *testing.T) {
 			t.Errorf("%s: no error", name)
 		}
 	}
+	v, stale := res.verdict, *res.sum
+	stale.scheme.Round--
+	v.Sum = stale.Hash()
+	for _, sum := range []*Sum{nil, &stale} {
+		r := res.rounds[0]
+		r.Peers = nil // it must not get so far
+		if _, err := r.Texts(t.Context(), v, sum); err == nil {
+			t.Error("a sum that is not this round's was opened")
+		}
+	}
 	res.expectSteps(Coin, Claims, Buckets, Tags)
 }
 

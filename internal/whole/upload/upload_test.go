@@ -130,6 +130,19 @@ func TestTrapHeaderWordOutOfRange(t *testing.T) {
 	}
 }
 
+// The fragment of an all-zero ciphertext fits fingerprints that were never read.
+func TestCheckRefusesAStatementThatDoesNotParse(t *testing.T) {
+	for word, sound := range map[field.Word]bool{field.Q - 1: true, field.Q: false} {
+		d := Scheme{Shape: table.ShapeFor(1)}.Draw(1)
+		d.Ciphertext, d.Statement.Claim[0] = make(field.Vector, d.Scheme.Shape.Words()), word
+		d.Commit()
+		d.finish()
+		if err := Check(d.Header, 1, make(field.Vector, d.Scheme.FragmentLen())); (err == nil) != sound {
+			t.Errorf("with %d in the claim: %v", word, err)
+		}
+	}
+}
+
 // An entry that could change a fragment unnoticed could get a client convicted.
 // The fingerprint is no defence here: by now its points are public.
 func TestTrapEntryChangesAFragment(t *testing.T) {

@@ -1,0 +1,141 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// These tests give malformed input to a server that is put together, but does not run.
+
+func idle(t *testing.T) (*server, *federationtest.Federation) {
+	fed := federationtest.New(federationtest.Options{})
+	s := &server{fed: fed.Federation, self: 1, data: t.TempDir(), chain: newChain(fed.Federation), logger: slog.New(slog.DiscardHandler)}
+	s.Key, s.Now, s.WrapSubmit = fed.Key(1), time.Now, func(submit func([]byte)) func([]byte) { return submit }
+	s.metrics, s.archive = newMetrics(s), must.Get(archive.Open(s.data, s.fed))
+	t.Cleanup(func() { s.archive.Close() })
+	if err := s.connect(); err != nil {
+		t.Fatal(err)
+	}
+	return s, fed
+}
+
+// A proposer can put anything in a block, and three servers can vouch for any snapshot.
+func TestTheLedgerTakesNoJunkFromTheLog(t *testing.T) {
+	s, fed := idle(t)
+	key := ledger.Sign(s.fed, fed.Key(2), ledger.SealingKey{Serial: 1, Key: []byte("key")})
+	if _, err := s.chain.Check(key[1:]); err == nil {
+		t.Error("a malformed entry passes")
+	}
+	s.chain.Apply(order.Block{Time: time.Now(), Entries: [][]byte{key[1:], key}})
+	if s.chain.Restore([]byte("junk")) == nil {
+		t.Error("a malformed snapshot was restored")
+	}
+	if _, serial, _ := s.chain.ledger.SealingKey(2); serial != 1 {
+		t.Error("the sound entry was lost")
+	}
+}
+
+// A script is a connection that says these things, and then hangs up.
+type script struct {
+	wire.Conn
+	says, heard []wire.Message
+}
+
+func (c *script) SetReadDeadline(time.Time) error { return nil }
+func (c *script) Send(m wire.Message) error       { c.heard = append(c.heard, m); return nil }
+
+func (c *script) Receive(int) (m wire.Message, err error) {
+	if len(c.says) == 0 {
+		return nil, io.EOF
+	}
+	m, c.says = c.says[0], c.says[1:]
+	return m, nil
+}
+
+func TestAnUploadIsABodyAndSevenPackets(t *testing.T) {
+	s, _ := idle(t)
+	packet := wire.Message(&wire.Packet{Sealed: make([]byte, submission.PacketSize)})
+	for name, change := range map[string]func(upload []wire.Message){
+		"":                   func([]wire.Message) {},
+		"no body":            func(m []wire.Message) { m[0] = packet },
+		"a body as a packet": func(m []wire.Message) { m[7] = m[0] },
+		"an empty packet":    func(m []wire.Message) { m[7] = &wire.Packet{} },
+	} {
+		upload := append([]wire.Message{&wire.Body{Bytes: []byte{1}}}, slices.Repeat([]wire.Message{packet}, 7)...)
+		change(upload)
+		c := &session{s: s, conn: &script{says: upload}}
+		if _, err := c.readUpload(new(submission.Header), 1); (err == nil) != (name == "") {
+			t.Errorf("%q: %v", name, err)
+		}
+	}
+}
+
+func TestAClientIsNotHeardAfterAMalformedOffer(t *testing.T) {
+	s, _ := idle(t)
+	conn := &script{says: []wire.Message{&wire.Offer{}, &wire.Offer{Header: new(submission.Header).Bytes()}}}
+	if (&session{s: s, conn: conn, limiter: newClientLimiter()}).listen(t.Context()); len(conn.heard) > 0 {
+		t.Errorf("it was told %+v", conn.heard[0])
+	}
+}
+
+func TestAMotionIsNotReadWithoutEnd(t *testing.T) {
+	s, _ := idle(t)
+	body := bytes.NewReader(make([]byte, 2*order.MaxEntry))
+	if s.takeMotion(httptest.NewRecorder(), httptest.NewRequest("POST", "/motion", body)); body.Len() == 0 {
+		t.Error("it was read to its end")
+	}
+}
+
+func TestTheLogsQuestionsGetOneAnswerOrNone(t *testing.T) {
+	s, fed := idle(t)
+	conn := new(script)
+	if s.reply(t.Context(), 2, &wire.Ask{Question: []byte("junk")}, conn); len(conn.heard) > 0 {
+		t.Errorf("a malformed question got %+v", conn.heard[0])
+	}
+
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	links := func(self int) *peer.Links {
+		config := peer.Config{Self: self, Key: fed.Key(self).Identity, MaxRequest: wire.Small, Renew: time.Hour,
+			Locate: func(int) string { return listener.Addr().String() },
+			Meter:  func(c net.Conn) net.Conn { return c }, Wrap: func(_ int, c wire.Conn) wire.Conn { return c }}
+		for i, card := range fed.Servers {
+			config.Keys[i] = card.Identity
+		}
+		return must.Get(peer.New(config))
+	}
+	data := &wire.Data{Bytes: []byte("answer")}
+	replies := map[string][]wire.Message{"one": {data}, "none": {}, "two": {data, data}, "another kind": {&wire.Share{}}}
+	go links(2).Run(t.Context(), listener, func(_ context.Context, _ int, m wire.Message, conn wire.Conn) error {
+		for _, reply := range replies[string(m.(*wire.Ask).Question)] {
+			conn.Send(reply)
+		}
+		return conn.Send(&wire.Done{})
+	})
+	s.links = links(1)
+	for name := range replies {
+		_, err := s.ask(t.Context(), 2, []byte(name))
+		for errors.Is(err, context.DeadlineExceeded) { // the handshake, on a busy machine
+			_, err = s.ask(t.Context(), 2, []byte(name))
+		}
+		if (err == nil) != (name == "one") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
