@@ -10,8 +10,10 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -93,6 +95,30 @@ func TestAClientIsNotHeardAfterAMalformedOffer(t *testing.T) {
 	if (&session{s: s, conn: conn, limiter: newClientLimiter()}).listen(t.Context()); len(conn.heard) > 0 {
 		t.Errorf("it was told %+v", conn.heard[0])
 	}
+}
+
+func TestAClientThatLosesItsStandingLosesItsSeat(t *testing.T) {
+	s, _ := idle(t)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if (&session{s: s, conn: new(script), client: new(clientState)}).speak(ctx); ctx.Err() != nil {
+			t.Error("the session went on")
+		}
+	})
+}
+
+// Its ledger may be too old to know the newsroom, and the client would believe a refusal.
+func TestAServerThatIsBehindRefusesNoEnrolment(t *testing.T) {
+	s, fed := idle(t)
+	key := federation.NewNewsroomKey()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if refusal, err := s.awaitEnrolment(ctx, federation.Invite(fed.Federation, key, 1).Enrol(key)); err == nil {
+			t.Errorf("it said: %v", refusal)
+		}
+	})
 }
 
 func TestAMotionIsNotReadWithoutEnd(t *testing.T) {

@@ -1,0 +1,93 @@
+package whole
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+var smallest = upload.Scheme{Shape: table.ShapeFor(1)}
+
+// A hostile client can sign for any fragment, and a hostile entry can change one.
+func TestAPieceMustBeTheNamedFragmentInWordsBelowQ(t *testing.T) {
+	s, zeros := &sums{scheme: smallest}, make(field.Vector, smallest.FragmentLen())
+	beyond := slices.Clone(zeros)
+	beyond[0] = field.Q // which is zero to a fingerprint
+	for name, test := range map[string]struct{ named, sent field.Vector }{
+		"":            {zeros, zeros},
+		"another":     {beyond, zeros},
+		"a word of q": {beyond, beyond},
+		"none":        {nil, nil},
+	} {
+		d := smallest.Draw(1)
+		d.Ciphertext = make(field.Vector, smallest.Shape.Words())
+		d.Statement.FragmentHashes[0] = upload.HashFragment(d.Header, 1, test.named)
+		d.Sign(federation.NewNewsroomKey())
+		if err := s.Check(d.Header, 1, test.sent.Bytes()); (err == nil) != (name == "") {
+			t.Errorf("%q: %v", name, err)
+		}
+	}
+}
+
+// lenders answer each request for a bucket's sum with what they have been given.
+type lenders struct {
+	round.Peers
+	round.Monitor
+	sums  map[int][]field.Vector
+	liars []int
+}
+
+func (l *lenders) Lied(server int, _ round.Lie, _ uint64) { l.liars = append(l.liars, server) }
+
+func (l *lenders) Call(_ context.Context, to int, _ wire.Message, _ int, reply func(wire.Message) error) error {
+	time.Sleep(time.Duration(to) * time.Millisecond)
+	for _, sum := range l.sums[to] {
+		if err := reply(&wire.Held{Piece: sum.Bytes()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
+	ciphertext := make(field.Vector, smallest.Shape.Words())
+	field.NewStream([32]byte{}).Fill(ciphertext)
+	of := func(server int) field.Vector {
+		sum := make(field.Vector, smallest.FragmentLen())
+		share.Fragment(sum, ciphertext, server)
+		return sum
+	}
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // for the calls to end
+		peers := &lenders{sums: map[int][]field.Vector{2: {of(1)}, 3: {of(3), of(1)}, 4: {of(4)}, 5: {of(5)}, 6: {of(6)}, 7: {of(7)}}}
+		host := &round.Host{Config: round.Config{Peers: peers, Monitor: peers}, Tasks: task.Tasks{Scheduler: new(wait.Turns)},
+			Self: 1, Others: []int{2, 3, 4, 5, 6, 7}, Repairs: task.Slots{Free: 1}}
+		s := &sums{Round: &round.Round{Host: host, Undecided: t.Context()}, scheme: smallest}
+		borrow := func(signed int) (own field.Vector) {
+			s.Do(func() { own = s.borrowSum(&round.Bucket{Signed: signed}) })
+			return own
+		}
+		if borrow(4) != nil {
+			t.Error("a sum was borrowed before five had signed the bucket")
+		}
+		if own := borrow(5); !slices.Equal(own, of(1)) || !slices.Equal(peers.liars, []int{2}) {
+			t.Errorf("it has a sum: %v; it has named %v", own != nil, peers.liars)
+		}
+		s.borrowFailed = time.Now()
+		if borrow(5) != nil {
+			t.Error("it borrowed again right after a failure")
+		}
+	})
+}
