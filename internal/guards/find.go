@@ -180,7 +180,7 @@ func (f *finder) callee(fn *function, call *ast.CallExpr) *function {
 }
 
 var (
-	judging  = regexp.MustCompile(`(?i)^(parse|verify|valid|check|decode|unmarshal|unseal|inflate|atoi|sscan|new.*key$|.*fromproto$)`)
+	judging  = regexp.MustCompile(`(?i)^(parse|verify|valid|check|decode|unmarshal|unseal|inflate|split|atoi|sscan|new.*key$|.*fromproto$)`)
 	counting = regexp.MustCompile(`(?i)\b(quorum|faulty|believed)\b`)
 	checking = regexp.MustCompile(`(?i)^(verify|valid|check)`)
 )

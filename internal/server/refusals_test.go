@@ -183,3 +183,20 @@ func TestNoVoteToCloseBeforeTheRoundsTermsAreOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatSendsNoBodyIsHungUpOn(t *testing.T) {
+	g := newRig(t)
+	s := g.enrol()
+	sub := s.build("at the second try", nil)
+	g.following(1, g.round)
+	conn, reply := s.askUnstalled(1, sub)
+	if conn.Send(&wire.Follow{}); reply != wire.Send {
+		t.Fatalf("the reply is %d", reply)
+	}
+	for m, err := conn.Receive(wire.Small); err == nil; m, err = conn.Receive(wire.Small) {
+		if !is[*wire.Status](m) {
+			t.Fatalf("it was sent %T", m)
+		}
+	}
+	s.save(1, sub)
+}
