@@ -397,7 +397,8 @@ func (fn *function) isValue(e ast.Expr) bool {
 func (fn *function) makesError(e ast.Expr) bool {
 	switch e := e.(type) {
 	case *ast.CallExpr:
-		return reporters.MatchString(fn.source(e.Fun)) || strings.Contains(fn.source(e), "wire.Refusal{")
+		wraps := slices.ContainsFunc(e.Args, func(arg ast.Expr) bool { return isError(fn.info.TypeOf(arg)) })
+		return wraps || reporters.MatchString(fn.source(e.Fun)) || strings.Contains(fn.source(e), "wire.Refusal{")
 	case *ast.SelectorExpr:
 		return fn.makesError(e.Sel)
 	case *ast.Ident:

@@ -142,6 +142,9 @@ func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
 		s.log(holds, 2)
 		s.enrol(3)
 		s.log(holds, 3)
+		if s.Upload(p.Seal(s.round.Terms.SealingKeys)) == nil {
+			s.t.Error("an upload without a body was taken")
+		}
 		p.Body = p.Header.Claim
 		s.Upload(p.Seal(s.round.Terms.SealingKeys))
 		s.settle()

@@ -241,6 +241,9 @@ func (letter) Check(h *submission.Header, server int, piece []byte) error {
 }
 
 func (letter) Split(body []byte) (func(int) []byte, error) {
+	if len(body) != 1 {
+		return nil, errors.New("not one letter")
+	}
 	return func(server int) []byte { return []byte{body[0] + byte(server)} }, nil
 }
 
