@@ -29,6 +29,9 @@ func TestWhatItTakesToCallARoundUnpublished(t *testing.T) {
 		if _, err := w.reader().Round(t.Context(), 5); !errors.Is(err, bulletin.ErrNotPublished) {
 			t.Errorf("when three say so, and the rest are down: %v", err)
 		}
+		if _, err := w.reader(1).Round(t.Context(), 0); err == nil || errors.Is(err, bulletin.ErrNotPublished) {
+			t.Errorf("when the only server is down: %v", err)
+		}
 		if _, err := w.reader(1).Latest(t.Context()); err == nil || strings.Contains(err.Error(), "only 0") {
 			t.Errorf("when nobody answers: %v", err)
 		}

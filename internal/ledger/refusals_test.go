@@ -33,12 +33,13 @@ func TestSignedButMalformedEntries(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, body := range map[string][]byte{
-		"another version":       with(body(Close{2}), 0, version+1),
-		"kind zero":             with(body(Close{2}), 2, 0),
-		"an unknown kind":       with(body(Close{2}), 2, byte(len(kinds))),
-		"a move to nowhere":     body(Move{federation.Addresses{Version: 2}}),
-		"a byte more":           append(body(Close{2}), 0),
-		"a bitmap ending in 00": with(body(Vote{2, record.Verdict{Outcome: record.Published, Convicted: []uint32{1}}}), -1, 0),
+		"another version":        with(body(Close{2}), 0, version+1),
+		"kind zero":              with(body(Close{2}), 2, 0),
+		"an unknown kind":        with(body(Close{2}), 2, byte(len(kinds))),
+		"a move to nowhere":      body(Move{federation.Addresses{Version: 2}}),
+		"a vote that it stalled": body(Vote{2, record.Verdict{Outcome: record.Stalled}}),
+		"a byte more":            append(body(Close{2}), 0),
+		"a bitmap ending in 00":  with(body(Vote{2, record.Verdict{Outcome: record.Published, Convicted: []uint32{1}}}), -1, 0),
 	} {
 		if parse(body) == nil {
 			t.Errorf("%s: accepted", name)

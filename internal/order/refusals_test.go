@@ -97,6 +97,10 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 	if _, err := c.verifyBlocks(good, 1); err == nil {
 		t.Error("a block of another height was taken")
 	}
+	s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return nil, nil }
+	if _, err := s.log.fetchBlocks(t.Context(), 3, 0, time.Minute); err == nil {
+		t.Error("no blocks were taken for some")
+	}
 	liar := 0
 	s.log.cfg.Lied = func(peer int) { liar = peer }
 	s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return good[:len(good)-1], nil }

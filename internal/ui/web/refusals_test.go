@@ -81,6 +81,9 @@ func TestEachLimitOnAReadersWorkHoldsAlone(t *testing.T) {
 		f.publish(slices.Repeat([]string{"post"}, 2)...)
 	}
 	s := &site{fed: f.current, source: f.archive}
+	if c := newCard(f.Rounds[0], everything, 1); len(c.Shown) != 1 {
+		t.Errorf("a card for one post shows %d", len(c.Shown))
+	}
 	for _, limit := range []reach{
 		{leaves: 9, opened: 1, posts: 9, shown: 9, each: 9},
 		{leaves: 9, opened: 9, posts: 2, shown: 9, each: 9},
