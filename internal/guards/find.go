@@ -245,9 +245,8 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			}
 		case *ast.CallExpr:
 			for _, arg := range n.Args {
-				// A function that is handed over to say who may come in.
-				if literal, ok := arg.(*ast.FuncLit); ok && f.callee(fn, n) != nil && f.fromOutside(fn, literal.Type) {
-					f.parts(fn, literal.Body, requires)
+				if literal, ok := arg.(*ast.FuncLit); ok {
+					f.handedOver(fn, n, literal)
 				}
 			}
 			switch fn.calleeName(n) {
@@ -267,6 +266,18 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 		}
 		return true
 	})
+}
+
+// handedOver adds the conditions of a function literal that says who may come in,
+// or how long to wait for the log or the peers.
+func (f *finder) handedOver(fn *function, call *ast.CallExpr, literal *ast.FuncLit) {
+	if name := fn.calleeName(call); name == "Await" || name == "Until" {
+		if s, ok := literal.Body.List[0].(*ast.ReturnStmt); ok {
+			f.split(fn, s.Results[0], requires)
+		}
+	} else if f.callee(fn, call) != nil && f.fromOutside(fn, literal.Type) {
+		f.parts(fn, literal.Body, requires)
+	}
 }
 
 // passedOn adds a call such as x.Verify(), whose error is returned without an if.

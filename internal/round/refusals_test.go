@@ -172,6 +172,7 @@ func TestAReceiptNeedsFiveServersTrueSignatures(t *testing.T) {
 		s.hear(3, signed(3))
 		s.hear(4, signed(4))
 		s.hear(5, signed(6))
+		s.hear(7, &wire.Endorsement{Bucket: 1})
 		s.wantLies("5 receipt")
 		s.SendReceipt(p.Header, &late)
 		if s.settle(); len(early.messages)+len(late.messages) > 0 {
@@ -198,6 +199,18 @@ func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASubscriberIsSentOnlyWhatHasBeenSaid(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.admit(draw(1, 'a'))
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		defer cancel()
+		var feed inbox
+		if s.Answer(ctx, 2, &wire.Subscribe{Round: number}, &feed); len(feed.messages) != 1 {
+			s.t.Errorf("it sent %v", feed.messages)
+		}
+	})
 }
 
 func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
@@ -451,6 +464,41 @@ func TestOnlyTheNextRoundIsAdoptedAndOnlyIfCosigned(t *testing.T) {
 		}
 		if s.hear(5, &wire.Round{Bytes: s.bulletin.Sign(result).Bytes()}); s.archive.Next() != number+1 {
 			s.t.Error("the true round was not adopted")
+		}
+	})
+}
+
+// Clients learn a round's terms from the record of two rounds before.
+func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.aborted() // and never published
+		for range 5 * fed.Period / time.Second {
+			time.Sleep(time.Second)
+			s.log(nil)
+		}
+		voted := func(round uint64) bool {
+			return slices.ContainsFunc(s.posted, func(e ledger.Entry) bool { return e == ledger.Close{Round: round} || e == ledger.Stall{Round: round} })
+		}
+		if !voted(number+1) || voted(number+2) {
+			s.t.Errorf("it has posted %+v", s.posted)
+		}
+		// Nor may the next round be signed before this one: the stand would be told of a failure.
+		s.log(ledger.Close{Round: number + 1}, five...)
+		s.log(ledger.Vote{Round: number + 1, Verdict: record.Verdict{Outcome: record.TooFew}}, five...)
+	})
+}
+
+// A server cannot know that clients could get in until it has seen a block since.
+func TestNoVoteToCloseWhileTheLogIsSilent(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		time.Sleep(3 * fed.Period)
+		if s.settle(); slices.ContainsFunc(s.posted, func(e ledger.Entry) bool { return e == ledger.Close{Round: number} || e == ledger.Stall{Round: number} }) {
+			s.t.Errorf("it has posted %+v", s.posted)
+		}
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		defer cancel()
+		if s.round.Do(func() { s.round.AwaitLog(ctx) }); ctx.Err() == nil {
+			s.t.Error("it did not wait for the log")
 		}
 	})
 }

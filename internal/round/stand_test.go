@@ -54,6 +54,7 @@ type stand struct {
 	round    *round.Round
 	files    map[string][]byte
 	answer   func(from int, request wire.Message) []wire.Message
+	posted   []ledger.Entry
 	hungUp   []int // the peers whose feeds it has left
 	pushedTo []int
 	lies     []string
@@ -258,6 +259,9 @@ func (letter) Rebuild(three map[int][]byte, server int) []byte {
 func (letter) Prepare(*round.Bucket) bool { return true }
 
 func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
+	if l.r.Closed.IsZero() {
+		l.s.t.Errorf("round %d was audited before its close", l.r.Number)
+	}
 	l.r.Aside(func() {
 		select {
 		case v = <-l.s.audit:
@@ -287,9 +291,12 @@ func (s *stand) sealingSecret([]byte) (secret *submission.SealingSecret) {
 // The log.
 
 func (s *stand) View(f func(*ledger.Ledger)) { s.do(func() { f(s.ledger) }) }
-func (s *stand) Submit([]byte)               {}
 func (s *stand) Level() bool                 { return true }
 func (s *stand) Queued() int                 { return 0 }
+
+func (s *stand) Submit(entry []byte) {
+	s.do(func() { s.posted = append(s.posted, must.Get(ledger.Parse(fed.Federation, entry)).Entry) })
+}
 
 // The peers.
 

@@ -159,31 +159,6 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 	g.until("the admitted one is lent", func() bool { return lends(2) })
 }
 
-// Clients learn a round's terms from the record of two rounds before. A round
-// that closed before that record was out would have nobody in it.
-func TestNoVoteToCloseBeforeTheRoundsTermsAreOut(t *testing.T) {
-	g := newRig(t)
-	g.set(func() {
-		g.bend = func(_, _ int, m wire.Message) wire.Message {
-			if is[*wire.Cosignature](m) || is[*wire.Round](m) {
-				return nil
-			}
-			return m
-		}
-	})
-	unpublished := g.close()
-	g.close()
-	g.until("the next round has its votes too", func() bool {
-		return len(submitted(g, func(e ledger.Vote) bool { return e.Round == unpublished+1 })) >= federation.Quorum
-	})
-	// The deadline of the round after is at most two periods away.
-	for end := time.Now().Add(3 * g.fed.Period); time.Now().Before(end); g.blocks(1, 1) {
-		if early := submitted(g, func(e ledger.Close) bool { return e.Round == unpublished+2 }); len(early) > 0 {
-			t.Fatalf("servers %v voted to close a round whose terms no client can know", early)
-		}
-	}
-}
-
 func TestAClientThatSendsNoBodyIsHungUpOn(t *testing.T) {
 	g := newRig(t)
 	s := g.enrol()
