@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -90,4 +92,23 @@ func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
 			t.Error("it borrowed again right after a failure")
 		}
 	})
+}
+
+func TestTheAuditWaitsForABucketsSums(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Turns)}}}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if (store{s, make([][]receipt.Member, 1)}).Await(ctx, []tally.Span{{}}, false) == nil {
+			t.Error("it went on without them")
+		}
+	})
+}
+
+func TestAPromptForwardPutsOffNoRepair(t *testing.T) {
+	var in intake
+	now := time.Now()
+	if in.note(2, lateAfter-1, now); in.coming(now, now, time.Minute) {
+		t.Error("more are expected")
+	}
 }
