@@ -55,6 +55,13 @@ func Open(path string, secret []byte) (s *Spool, records [][]byte, lost int, err
 			return nil, nil, lost, err
 		}
 	}
+	// The last run may have died between a write and its sync, and the caller is
+	// about to rely on these records. SyncDir does for a file too.
+	if len(records) > 0 {
+		if err := errors.Join(durable.SyncDir(path), durable.SyncDir(filepath.Dir(path))); err != nil {
+			return nil, nil, lost, err
+		}
+	}
 	return &Spool{path: path, salt: salt, end: size(records)}, records, lost, nil
 }
 
