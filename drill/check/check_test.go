@@ -91,8 +91,22 @@ func (s *story) overfill(spammers int) {
 		history.Event{Event: history.Retry, T: 51, Client: 3, Post: 3, Round: 5},
 		history.Event{Event: history.Published, T: 71, Client: 3, Post: 3, Round: 7})
 	s.round(7, func(e *history.Event) { e.Posts = []string{"c"} })
-	for range spammers {
-		s.add(history.Event{Event: history.Attack, T: 42, Client: attacker + 1, Round: 5, Kind: "spam", Admitted: true, Texts: []string{"y"}})
+	for i := range spammers {
+		s.add(spam(attacker + 1 + uint32(i)))
+	}
+}
+
+func spam(client uint32) history.Event {
+	return history.Event{Event: history.Attack, T: 42, Client: client, Round: 5, Kind: "spam", Admitted: true, Texts: []string{"y"}}
+}
+
+// nearlyOverfill is one post short of an excuse, with a third spammer that adds none.
+func nearlyOverfill(change func(*history.Event)) func(*story) {
+	return func(s *story) {
+		third := spam(attacker + 3)
+		change(&third)
+		s.overfill(2)
+		s.add(third)
 	}
 }
 
@@ -183,6 +197,10 @@ func TestBrokenHistories(t *testing.T) {
 		{Progress, "aborted (stalled)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.Stalled, 0)) }},
 		{Progress, "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
 		{Progress, "aborted (overfull)", func(s *story) { s.overfill(2) }},
+		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Client-- })},
+		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Admitted = false })},
+		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Round++ })},
+		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Texts = nil })},
 		{Progress, "aborted (overfull)", func(s *story) { s.round(5, abort(history.Overfull, 14)) }},
 		{Progress, "round 9 aborted", func(s *story) { s.fault("kill", 45, 55, 1, 2, 3); s.round(9, abort(history.TooFew, 0)) }},
 		{Progress, "no round came out", func(s *story) { s.fault("kill", 45, 70, 1, 2); s.pauseAfter(5, 30) }},

@@ -109,12 +109,13 @@ func (c *checker) overfull(r history.Event) bool {
 			posts++
 		}
 	}
+	attackers := map[uint32]bool{} // whatever one tries, a round takes one post of it
 	for _, a := range c.Attacks {
-		if a.Round == r.Round && a.Admitted && !slices.Contains(workload.Convictable, a.Kind) {
-			posts += len(a.Texts)
+		if a.Round == r.Round && a.Admitted && len(a.Texts) > 0 && !slices.Contains(workload.Convictable, a.Kind) {
+			attackers[a.Client] = true
 		}
 	}
-	return posts > 3*r.Capacity
+	return posts+len(attackers) > 3*r.Capacity
 }
 
 // stall complains if, between two times with no round, three periods passed
