@@ -107,7 +107,7 @@ func (r *Round) contribute() {
 	me := receipt.Contributor(r.Self)
 	sub := parseContribution(r.read(file))
 	if sub == nil {
-		sender := submission.Sender{Federation: r.Federation.ID(), Key: r.Key.Identity}
+		sender := submission.Sender{Federation: r.id, Key: r.Key.Identity}
 		r.Aside(func() { sub, _ = sender.Build(r.Number, me, blank(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
 		sender.Sealer.Erase()
 		if r.write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {

@@ -37,7 +37,7 @@ var errNotHeld = errors.New("the submission fails a check")
 
 // signed reports whether key signed the header, for this federation. It needs no turn.
 func (h *Host) signed(header *submission.Header, key ed25519.PublicKey) bool {
-	return header.Federation == h.Federation.ID() && header.Verify(key)
+	return header.Federation == h.id && header.Verify(key)
 }
 
 // sender returns the key and standing of a client, or of a server as a contributor.
@@ -78,6 +78,11 @@ func (r *Round) check(header *submission.Header, server int, piece []byte) error
 		return errNotHeld
 	}
 	return r.table.Check(header, server, piece)
+}
+
+// soundClaim judges the claim of a header that comes without a piece. It needs no turn.
+func (r *Round) soundClaim(header *submission.Header) bool {
+	return len(header.Claim) == r.layout.Claim && r.table.Check(header, r.Self, nil) == nil
 }
 
 // hold checks this server's part of a submission whose header is authentic, and
@@ -177,7 +182,7 @@ func (r *Round) loadHeld() error {
 	var held []*Holding
 	r.Aside(func() {
 		for _, record := range records {
-			if header, err := submission.ParseHeader(record[submission.SeedsSize:]); err == nil {
+			if header, err := submission.ParseHeader(record[submission.SeedsSize:]); err == nil && r.soundClaim(header) {
 				seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record))
 				held = append(held, &Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: header.Hash(), saved: true})
 			}

@@ -146,6 +146,7 @@ type Host struct {
 	// Repairs has a slot for each batch that may be under repair at once.
 	Repairs task.Slots
 
+	id    [32]byte // the federation's
 	peers [federation.Size]peer
 	// news rings after each block, and when a round starts or is published.
 	news      task.Bell
@@ -153,7 +154,7 @@ type Host struct {
 	// From wellSince to wellUntil the server was able to take uploads, with no long break.
 	wellSince, wellUntil time.Time
 	appending            task.Slots
-	published            func(*record.Round)
+	running              func(n uint64) *Round // or nil
 }
 
 // peer is what a server keeps about another, across rounds. The limits are far above
@@ -165,7 +166,7 @@ type peer struct {
 }
 
 func newHost(config Config, self int) *Host {
-	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self}
+	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self, id: config.Federation.ID()}
 	h.Repairs.Free, h.appending.Free = 20, 1
 	for i := range h.peers {
 		h.peers[i] = peer{checking: task.Slots{Free: 4}, lending: rate.NewLimiter(3000, 6000)}

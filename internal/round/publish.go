@@ -26,10 +26,14 @@ func (h *Host) publish(ctx context.Context, round *record.Round) error {
 	if round.Number != h.Archive.Next() {
 		return nil
 	}
+	r := h.running(round.Number) // first, because a block may end it as soon as it is out
 	if err := h.try(func() error { return h.Archive.Publish(ctx, round) }); err != nil {
 		return err
 	}
-	h.published(round)
+	if r != nil {
+		r.Mark("cosign")
+		h.Monitor.Finished(round, r.stages)
+	}
 	h.news.Ring()
 	return nil
 }

@@ -157,7 +157,7 @@ func (r *Round) checkLent(from int, m *wire.Held, asked map[[32]byte]bool) *subm
 		return nil
 	}
 	hash := header.Hash()
-	if !asked[hash] || !header.CheckLent(m.Seeds, from, r.Self) || len(m.Piece) > 0 && r.check(header, from, m.Piece) != nil {
+	if !asked[hash] || !r.soundClaim(header) || !header.CheckLent(m.Seeds, from, r.Self) || len(m.Piece) > 0 && r.check(header, from, m.Piece) != nil {
 		return nil
 	}
 	delete(asked, hash)

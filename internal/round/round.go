@@ -85,7 +85,6 @@ func (r *Round) end() {
 		wire.Recycle(h.Piece)
 	}
 	clear(r.held)
-	r.before = nil
 }
 
 // update takes in the ledger's newest view of the round.

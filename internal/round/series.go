@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 // A Series is all of one server's rounds. It is safe for concurrent use.
@@ -27,12 +26,7 @@ func New(config Config) (*Series, error) {
 		return nil, err
 	}
 	s := &Series{h: newHost(config, self), rounds: map[uint64]*Round{}}
-	s.h.published = func(out *record.Round) {
-		if r := s.round(out.Number); r != nil {
-			r.Mark("cosign")
-			s.h.Monitor.Finished(out, r.stages)
-		}
-	}
+	s.h.running = s.round
 	return s, nil
 }
 
@@ -102,6 +96,9 @@ func (s *Series) endBelow(floor uint64) {
 	for _, r := range over {
 		r.end()
 		delete(s.rounds, r.Number)
+		if next := s.rounds[r.Number+1]; next != nil {
+			next.before = nil // or it would keep this one's shares in memory
+		}
 	}
 }
 
@@ -128,6 +125,9 @@ func (s *Series) Block(entries []ledger.Signed) {
 
 // Restored says that the ledger has jumped to a snapshot.
 func (s *Series) Restored() { s.h.Do(s.h.news.Ring) }
+
+// Recheck says that the log may have become level, which no block need announce.
+func (s *Series) Recheck() { s.h.Do(s.h.news.Ring) }
 
 // Health reports whether the archive is behind the ledger, and whether the log has
 // stalled. In either case the server should take no uploads.

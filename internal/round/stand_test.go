@@ -235,7 +235,7 @@ func (letter) Layout() round.Layout {
 }
 
 func (letter) Check(h *submission.Header, server int, piece []byte) error {
-	if piece[0] != h.Claim[0]+byte(server) {
+	if piece != nil && piece[0] != h.Claim[0]+byte(server) {
 		return errors.New("not the claim's piece")
 	}
 	return nil

@@ -21,7 +21,7 @@ type Kind interface {
 type Table interface {
 	Layout() Layout
 	// Check judges a header's claim and a server's piece, whose lengths are right.
-	// It is called without the turn.
+	// With a nil piece it judges the claim alone. It is called without the turn.
 	Check(header *submission.Header, server int, piece []byte) error
 	// Prepare does the work on a bucket that need not wait for the close. It reports
 	// whether this server may sign the bucket: it has all that it needs of it, on disk.

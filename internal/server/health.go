@@ -94,6 +94,7 @@ func (s *server) watchHealth(ctx context.Context) {
 		last = state
 		s.stalled.Store(state != Serving)
 		s.news.Ring()
+		s.rounds.Recheck()
 		switch state {
 		case Serving:
 			s.logger.Info("serving")

@@ -1,6 +1,6 @@
 //go:build !race
 
-package submission
+package submission_test
 
 import (
 	"bufio"
@@ -15,24 +15,27 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
 // A parting is what the suspect tells the test before it is searched.
 type parting struct {
-	Sent  []*Submission
+	Sent  []*submission.Submission
 	Decoy [32]byte // a secret that is still in use
 }
 
 // TestTrapSeizedMemory reads all of a client process's memory after three rounds,
 // and looks for every seed and every used secret of its chains.
-func TestTrapSeizedMemory(t *testing.T) {
-	f := newFixture(t)
+func TestTrapSeizedMemory(t *testing.T) { forEachKind(t, 2, searchSuspect) }
+
+func searchSuspect(t *testing.T, f *client) {
 	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
-		playSuspect(t, f)
+		playSuspect(f)
 		return
 	}
-	suspect := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestTrapSeizedMemory$")
-	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+Erasing)
+	suspect := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+submission.Erasing)
 	in, _ := suspect.StdinPipe()
 	out, _ := suspect.StdoutPipe()
 	if err := suspect.Start(); err != nil {
@@ -41,7 +44,7 @@ func TestTrapSeizedMemory(t *testing.T) {
 	defer suspect.Wait()
 	defer in.Close()
 	var p parting
-	if gob.NewEncoder(in).Encode(f.keys) != nil || gob.NewDecoder(out).Decode(&p) != nil {
+	if gob.NewEncoder(in).Encode(f.terms.SealingKeys) != nil || gob.NewDecoder(out).Decode(&p) != nil {
 		t.Fatal("the suspect did not run")
 	}
 	memory := readMemory(t, suspect.Process.Pid)
@@ -54,11 +57,7 @@ func TestTrapSeizedMemory(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			r := f.secrets[i].known[1].first
-			for range step {
-				r.advance()
-			}
-			for n, secret := range append(seeds[:], Seed(r)) {
+			for n, secret := range append(seeds[:], f.secrets[i].SecretAt(1, step)) {
 				if bytes.Contains(memory, secret[:]) {
 					t.Errorf("secret %d of server %d's packet %d is still in memory", n, i+1, step)
 				}
@@ -67,8 +66,8 @@ func TestTrapSeizedMemory(t *testing.T) {
 	}
 }
 
-func playSuspect(t *testing.T, f *fixture) {
-	gob.NewDecoder(os.Stdin).Decode(&f.keys)
+func playSuspect(f *client) {
+	gob.NewDecoder(os.Stdin).Decode(&f.terms.SealingKeys)
 	// A real client collects in the middle of Build, too.
 	var built atomic.Bool
 	var collector sync.WaitGroup
@@ -77,7 +76,7 @@ func playSuspect(t *testing.T, f *fixture) {
 			runtime.GC()
 		}
 	})
-	p := parting{Sent: []*Submission{f.next(t), f.next(t), f.next(t)}, Decoy: f.Sealer[0].secret}
+	p := parting{Sent: []*submission.Submission{f.next(""), f.next("a post"), f.next("")}, Decoy: f.Sealer.Secret(1)}
 	built.Store(true)
 	collector.Wait()
 	runtime.GC()

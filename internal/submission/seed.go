@@ -116,5 +116,5 @@ func (b *Borrowed) Seeds() *Seeds {
 	if slices.Contains(b.known[:], false) {
 		return nil
 	}
-	return &b.seeds
+	return new(b.seeds) // a copy, so that it keeps nothing around b in memory
 }

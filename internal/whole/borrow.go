@@ -50,7 +50,9 @@ func (s *sums) borrowSum(b *round.Bucket) (own field.Vector) {
 				return nil
 			})
 			if own == nil {
-				own = s.ownSum(lent)
+				if sum := s.ownSum(lent); sum != nil {
+					own = sum
+				}
 			}
 			return true
 		},
@@ -62,18 +64,24 @@ func (s *sums) borrowSum(b *round.Bucket) (own field.Vector) {
 }
 
 // ownSum returns the fragment sum that follows from five of the peers', or nil.
-func (s *sums) ownSum(lent round.Shares) field.Vector {
-	opened, agrees := open(lent, s.scheme.FragmentLen())
-	if opened == nil {
-		return nil
-	}
-	for i, sum := range lent {
-		if len(sum) > 0 && !agrees(i+1, sum) {
-			s.Caught(i+1, round.LieRepair, s.Number)
+func (s *sums) ownSum(lent round.Shares) (own field.Vector) {
+	var liars []int
+	s.Aside(func() {
+		opened, agrees := open(lent, s.scheme.FragmentLen())
+		if opened == nil {
+			return
 		}
+		for i, sum := range lent {
+			if len(sum) > 0 && !agrees(i+1, sum) {
+				liars = append(liars, i+1)
+			}
+		}
+		own = make(field.Vector, s.scheme.FragmentLen())
+		share.Fragment(own, slices.Concat(opened.Coefficients[:]...), s.Self)
+	})
+	for _, liar := range liars {
+		s.Caught(liar, round.LieRepair, s.Number)
 	}
-	own := make(field.Vector, s.scheme.FragmentLen())
-	share.Fragment(own, slices.Concat(opened.Coefficients[:]...), s.Self)
 	return own
 }
 

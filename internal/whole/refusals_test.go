@@ -31,7 +31,7 @@ func TestAPieceMustBeTheNamedFragmentInWordsBelowQ(t *testing.T) {
 		"":            {zeros, zeros},
 		"another":     {beyond, zeros},
 		"a word of q": {beyond, beyond},
-		"none":        {nil, nil},
+		"none":        {field.Vector{}, field.Vector{}},
 	} {
 		d := smallest.Draw(1)
 		d.Ciphertext = make(field.Vector, smallest.Shape.Words())

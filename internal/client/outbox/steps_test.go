@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,8 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -34,8 +34,10 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 	if name := os.Getenv("LANTERNWALL_QUEUE"); name != "" {
 		box := Outbox{slots: queues[name]}
 		p := box.Take(turn(5, 9))
-		shape := table.ShapeFor(10)
-		shape.Add(make(field.Vector, shape.Words()), shape.Place(&p.Padded, rand.Reader))
+		for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
+			fed := &federation.Federation{Tables: tables}
+			form.For(fed, 5, record.Terms{Capacity: federation.MinWidth}).Fill(submission.Draw(fed.ID(), 5, 1), &p.Padded)
+		}
 		box.Image()
 		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: long, Nonce: 9}}
 		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
@@ -50,7 +52,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 	var first []string
 	for name := range queues {
 		profile := filepath.Join(t.TempDir(), "counts")
-		play := exec.CommandContext(t.Context(), "go", "test", "-run=^"+t.Name()+"$", "-covermode=count", "-coverpkg=.,../../../record,../../whole/table", "-coverprofile="+profile, "-count=1")
+		play := exec.CommandContext(t.Context(), "go", "test", "-run=^"+t.Name()+"$", "-covermode=count", "-coverpkg=.,../../../record,../../whole/table,../../whole/upload", "-coverprofile="+profile, "-count=1")
 		play.Env = append(os.Environ(), "LANTERNWALL_QUEUE="+name)
 		if out, err := play.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)

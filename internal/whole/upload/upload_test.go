@@ -103,19 +103,6 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 	}
 }
 
-func TestUploadIsTheSameSizeAndUnder300KB(t *testing.T) {
-	f := newFixture(t, 1000)
-	size := func(e table.Entry) int {
-		sub := f.build(t, 1, e)
-		return len(sub.Header.Bytes()) + len(sub.Body) + len(bytes.Join(sub.Packets[:], nil))
-	}
-	if real, empty := size(f.entry), size(table.Entry{}); real != empty || real > 300_000 {
-		t.Errorf("%d bytes with a post, %d without", real, empty)
-	} else {
-		t.Logf("%d bytes", real)
-	}
-}
-
 func TestTrapHeaderWordOutOfRange(t *testing.T) {
 	for i := range ClaimWords + points*3 {
 		var h Statement

@@ -2,7 +2,9 @@ package upload
 
 import (
 	"bytes"
+	"crypto/hpke"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"flag"
 	"fmt"
@@ -12,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
 )
@@ -80,6 +83,15 @@ func vectorPacket(tb testing.TB) []byte {
 	return packet
 }
 
+// firstSecret follows docs/protocol.md, "Packets", since package submission shows it to nobody.
+func firstSecret(h *submission.Header, packet []byte) []byte {
+	key := must.Get(hpke.MLKEM768X25519().NewPrivateKey(bytes.Repeat([]byte{5}, 32)))
+	info := append(binary.BigEndian.AppendUint32(slices.Concat([]byte("lanternwall/v1 chain\x00"), h.Federation[:]), h.Client), vectorServer)
+	encapsulation := packet[:submission.PacketSize-submission.ShortPacketSize]
+	recipient := must.Get(hpke.NewRecipient(encapsulation, key, hpke.HKDFSHA256(), hpke.ExportOnly(), info))
+	return must.Get(recipient.Export("lanternwall/v1 chain start\x00", 32))
+}
+
 func TestVectors(t *testing.T) {
 	d, secret, packet := vectorDraft(), vectorSecret(t), vectorPacket(t)
 	seeds, err := secret.Unseal(d.Header, vectorServer, packet)
@@ -97,6 +109,7 @@ func TestVectors(t *testing.T) {
 	got += fmt.Sprintf("SHA-256 of ciphertext = %x\n", sha256.Sum256(d.Ciphertext.Bytes()))
 	got += fmt.Sprintf("SHA-256 of key share = %x\n", sha256.Sum256(slices.Concat(key.S, key.E).Bytes()))
 	got += fmt.Sprintf("claim share = %x\n", claim.Bytes())
+	got += fmt.Sprintf("first secret of the chain = %x\n", firstSecret(d.Header, packet))
 	got += fmt.Sprintf("packet = %x\n", packet)
 	if *update {
 		if err := os.WriteFile(vectorFile, []byte(got), 0o644); err != nil {

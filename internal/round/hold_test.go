@@ -1,0 +1,72 @@
+package round
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+)
+
+var testFed = federationtest.New(federationtest.Options{})
+
+// emptyLog has a ledger in which nobody is enrolled.
+type emptyLog struct{ Log }
+
+func (emptyLog) View(f func(*ledger.Ledger)) { f(ledger.New(testFed.Federation)) }
+
+// bareHost is server 7, with no peers, disk or archive.
+func bareHost() *Host {
+	return newHost(Config{Federation: testFed.Federation, Scheduler: new(wait.Turns), Log: emptyLog{}}, 7)
+}
+
+func TestKeepJoinsPartsOfOneSubmissionOnly(t *testing.T) {
+	seeds, piece := new(submission.Seeds), []byte{1}
+	part := func(hash byte, seeds *submission.Seeds, piece []byte, rebuilt bool) Holding {
+		return Holding{Held: submission.Held{Header: &submission.Header{Client: 1}, Seeds: seeds}, Piece: piece, hash: [32]byte{hash}, rebuilt: rebuilt}
+	}
+	for name, test := range map[string]struct{ old, added, want Holding }{
+		"the seeds stay":                {part(1, seeds, nil, true), part(1, nil, piece, false), part(1, seeds, piece, false)},
+		"the piece stays":               {part(1, nil, piece, false), part(1, seeds, nil, true), part(1, seeds, piece, false)},
+		"a rebuilt piece stays suspect": {part(1, seeds, piece, true), part(1, seeds, nil, false), part(1, seeds, piece, true)},
+		"another header's seeds go":     {part(1, seeds, piece, false), part(2, nil, piece, false), part(2, nil, piece, false)},
+		"another header's piece goes":   {part(1, seeds, piece, false), part(2, seeds, nil, true), part(2, seeds, nil, true)},
+	} {
+		r := &Round{held: map[uint32]*Holding{1: &test.old}}
+		r.keep(test.added)
+		if got, want := r.held[1], test.want; got.hash != want.hash || got.Seeds != want.Seeds || !bytes.Equal(got.Piece, want.Piece) || got.rebuilt != want.rebuilt {
+			t.Errorf("%s: got %+v, want %+v", name, *got, want)
+		}
+	}
+}
+
+func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Series{h: bareHost(), rounds: map[uint64]*Round{}}
+		for n := uint64(5); n <= 6; n++ {
+			s.rounds[n] = &Round{Host: s.h, Number: n, Alive: t.Context(), Undecided: t.Context()}
+		}
+		r, next := s.rounds[5], s.rounds[6]
+		// Nobody is enrolled here, so 0 is the only number in range.
+		held, stranger := receipt.Member{Client: 0, Header: [32]byte{1}}, receipt.Member{Client: 1, Header: [32]byte{1}}
+		s.Block([]ledger.Signed{{From: 1, Entry: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, stranger}}}})
+		if r.stillNeeds(1, held) {
+			t.Error("the peer is sent what it holds")
+		}
+		if !r.stillNeeds(2, held) || !r.stillNeeds(1, receipt.Member{Header: [32]byte{2}}) || !next.stillNeeds(1, held) {
+			t.Error("its word counted for another peer, header or round")
+		}
+		if !r.stillNeeds(1, stranger) {
+			t.Error("a client that does not exist was remembered")
+		}
+		r.Go(func() { r.serveFeed(context.Background(), 1, nil) })
+		if synctest.Wait(); !r.stillNeeds(1, held) {
+			t.Error("its word outlasted its restart")
+		}
+	})
+}

@@ -1,0 +1,20 @@
+package server
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+)
+
+// A round cuts its records up without looking at their length.
+func TestARoundGetsOnlyRecordsOfItsSize(t *testing.T) {
+	s := &server{Config: Config{Key: federationtest.New(federationtest.Options{}).Key(1)}, data: t.TempDir()}
+	files := &roundFiles{s: s}
+	files.Load(t.Context(), 5, "held", 3)
+	files.Append(t.Context(), 5, "held", nil, []byte("one"), []byte("no"), []byte("three"), []byte("two"))
+	records, err := (&roundFiles{s: s}).Load(t.Context(), 5, "held", 3)
+	if got := string(bytes.Join(records, []byte(" "))); got != "one two" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

@@ -1,0 +1,273 @@
+package whole
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// lending has the peers answer each repair with what lend returns, if anything.
+func lending(lend func(from int) *wire.Held) func(*stand) {
+	return func(s *stand) {
+		s.answer = func(from int, request wire.Message) []wire.Message {
+			if _, ok := request.(*wire.WantHeld); ok {
+				if m := lend(from); m != nil {
+					return []wire.Message{m}
+				}
+			}
+			return nil
+		}
+	}
+}
+
+func spoil(piece []byte) { field.Words(piece)[1] = field.Add(field.Words(piece)[1], 1) }
+
+func TestServerWithoutItsKeyStillChecksFragments(t *testing.T) {
+	onStand(t, func(s *stand) {
+		p := deal(testScheme, 1)
+		spoiled, empty := p.forward(), p.forward()
+		spoil(spoiled.Piece)
+		empty.Piece = nil
+		s.Receive(1, spoiled)
+		if s.Receive(1, empty); s.rejected != 2 || s.holding(p, true) != nil {
+			s.t.Fatal("a spoiled fragment was kept")
+		}
+		if s.Receive(1, p.forward()); s.holding(p, true) == nil {
+			t.Error("a sound fragment was not kept")
+		}
+	})
+}
+
+func TestNothingIsLentWithoutItsSeeds(t *testing.T) {
+	p := deal(testScheme, 1)
+	var helpFrom time.Time
+	onStand(t, func(s *stand) {
+		lends := func() (lent bool) {
+			request := &wire.WantHeld{Round: s.older.Number, Pieces: true, Clients: []uint32{1}}
+			s.Answer(s.t.Context(), 1, request, sendFunc(func(wire.Message) { lent = true }))
+			return lent
+		}
+		s.Receive(1, p.forward())
+		if s.admit(s.older, p.member()); s.holding(p, true) == nil || lends() {
+			t.Error("a holding without seeds was lent")
+		}
+		if time.Sleep(2 * time.Second); !lends() {
+			t.Error("it was not lent once the seeds had been repaired")
+		}
+	}, func(*stand) { helpFrom = time.Now().Add(time.Second) }, lending(func(from int) *wire.Held {
+		if time.Now().Before(helpFrom) {
+			return nil
+		}
+		return p.lent(from, self)
+	}))
+}
+
+// A forward comes while its submission is under repair, and no peer helps.
+func TestRepairSavesNothingWithoutItsSeeds(t *testing.T) {
+	p := deal(testScheme, 1)
+	onStand(t, func(s *stand) {
+		s.admit(s.older, p.member())
+		if time.Sleep(time.Second); s.holding(p, true) == nil {
+			s.t.Fatal("the forward never came")
+		}
+		if n := s.records("held"); n > 0 {
+			t.Errorf("%d holdings were saved", n)
+		}
+	}, func(s *stand) { lending(func(int) *wire.Held { s.Receive(1, p.forward()); return nil })(s) })
+}
+
+// After a restart the seeds are on disk already, and attempts may fail many times a second.
+func TestFailedRepairSavesNothingAgain(t *testing.T) {
+	p := deal(testScheme, 1)
+	onStand(t, func(s *stand) {
+		s.admit(s.older, p.member())
+		if s.timeToRepair(s.older) > 0 || s.holding(p, false) == nil {
+			s.t.Fatal("the seeds were not read, or the fragment was not asked for")
+		}
+		if time.Sleep(time.Second); s.records("held") != 1 {
+			t.Errorf("%d holdings were saved", s.records("held")-1)
+		}
+	}, func(s *stand) { s.files["held"] = [][]byte{p.saved()} })
+}
+
+func TestAnyThreeHelpersSuffice(t *testing.T) {
+	p := deal(testScheme, 1)
+	for set := range uint(1 << (self - 1)) {
+		onStand(t, func(s *stand) {
+			s.admit(s.older, p.member())
+			time.Sleep(time.Second)
+			h, enough := s.holding(p, true), bits.OnesCount(set) >= 3
+			if (h != nil) != enough || enough && (*h.Seeds != *p.Draft.Draft.Held(self).Seeds || !bytes.Equal(h.Piece, p.piece(self))) {
+				t.Errorf("helped by %06b, it has the wrong part, or none", set)
+			}
+			s.wantLies()
+		}, lending(func(from int) *wire.Held {
+			if set>>(from-1)&1 == 0 {
+				return nil
+			}
+			return p.lent(from, self)
+		}))
+	}
+	// The other six servers' fragments follow too.
+	r := &sums{scheme: testScheme}
+	for set := range uint(1 << share.Servers) {
+		three := map[int][]byte{}
+		for from := 1; from <= share.Servers; from++ {
+			if set>>(from-1)&1 == 1 {
+				three[from] = p.piece(from)
+			}
+		}
+		for to := 1; to <= share.Servers && len(three) == 3; to++ {
+			if r.Check(p.Header, to, p.piece(to)) != nil || !bytes.Equal(r.Rebuild(three, to), p.piece(to)) {
+				t.Errorf("server %d, helped by %07b, has the wrong fragment", to, set)
+			}
+		}
+	}
+}
+
+// offered reports whether a repair ends well if server 1 lends this, and only 2 and 3
+// help. If not, server 1 must have been named.
+func offered(t *testing.T, p part, m *wire.Held) (taken bool) {
+	onStand(t, func(s *stand) {
+		s.admit(s.older, p.member())
+		time.Sleep(time.Second)
+		if taken = s.holding(p, true) != nil; taken || len(m.Piece) == 0 && bytes.Equal(m.Seeds, p.lent(1, self).Seeds) {
+			s.wantLies()
+		} else {
+			s.wantLies("1 repair")
+		}
+	}, lending(func(from int) *wire.Held {
+		return map[int]*wire.Held{1: m, 2: p.lent(2, self), 3: p.lent(3, self)}[from]
+	}))
+	return taken
+}
+
+func TestFalsePiecesAreRefused(t *testing.T) {
+	p := deal(testScheme, 1)
+	for name, change := range map[string]func(*wire.Held){
+		"a wrong seed":       func(m *wire.Held) { m.Seeds[len(m.Seeds)-1] ^= 1 },
+		"too few seeds":      func(m *wire.Held) { m.Seeds = m.Seeds[1:] },
+		"a seed too many":    func(m *wire.Held) { m.Seeds = append(m.Seeds, m.Seeds[:len(submission.Seed{})]...) },
+		"a wrong fragment":   func(m *wire.Held) { spoil(m.Piece) },
+		"a short fragment":   func(m *wire.Held) { m.Piece = m.Piece[field.WordSize:] },
+		"another's fragment": func(m *wire.Held) { m.Piece = p.piece(3) },
+	} {
+		m := p.lent(1, self)
+		if change(m); offered(t, p, m) {
+			t.Errorf("%s passed", name)
+		}
+	}
+}
+
+// A hostile client can sign a header that names fragments of any length.
+func TestAFragmentMustFitTheRound(t *testing.T) {
+	larger := testScheme
+	larger.Shape = table.ShapeFor(100)
+	p := deal(larger, 1)
+	for _, pieces := range []bool{true, false} {
+		onStand(t, func(s *stand) {
+			s.older.Do(func() {
+				s.older.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
+			})
+			if taken := s.holding(p, false) != nil; taken == pieces {
+				t.Errorf("with fragments of another size of table %v, the seeds are taken: %v", pieces, taken)
+			}
+		}, lending(func(from int) *wire.Held {
+			m := p.lent(from, self)
+			if !pieces {
+				m.Piece = nil
+			}
+			return m
+		}))
+	}
+}
+
+// Whatever passes the check is what the client dealt.
+func FuzzLent(f *testing.F) {
+	p := deal(testScheme, 1)
+	right := p.lent(1, self)
+	f.Add(right.Seeds, right.Piece)
+	f.Add(right.Seeds, []byte{})
+	f.Fuzz(func(t *testing.T, seeds, piece []byte) {
+		taken := offered(t, p, &wire.Held{Header: right.Header, Seeds: seeds, Piece: piece})
+		if taken != (bytes.Equal(seeds, right.Seeds) && bytes.Equal(piece, right.Piece)) {
+			t.Error("a false piece passed, or the true one did not")
+		}
+	})
+}
+
+// FuzzRoundFiles puts its input in both of a round's files. Whatever a restart takes
+// from them has only words below q, and encodes to the same bytes.
+func FuzzRoundFiles(f *testing.F) {
+	p := deal(testScheme, 1)
+	sum := append(p.piece(self), 0, 0, 0, 0)
+	f.Add(p.saved())
+	f.Add(sum)
+	f.Add(withQ(sum))
+	f.Add(claimingQ().saved())
+	f.Fuzz(func(t *testing.T, record []byte) {
+		onStand(t, func(s *stand) {
+			var held []*round.Holding
+			if header, err := submission.ParseHeader(record[min(submission.SeedsSize, len(record)):]); err == nil {
+				s.older.Do(func() {
+					held, _ = s.older.Lookup([]receipt.Member{{Client: header.Client, Header: header.Hash()}}, false)
+				})
+			}
+			for _, h := range held {
+				if _, err := upload.ParseStatement(h.Header.Claim); err != nil || !bytes.Equal(append(h.Seeds.Bytes(), h.Header.Bytes()...), record) {
+					t.Error("a holding has two encodings")
+				}
+			}
+			for bucket, sum := range s.older.saved {
+				if slices.Max(sum) >= field.Q || !bytes.Equal(binary.BigEndian.AppendUint32(slices.Clone(sum.Bytes()), uint32(bucket)), record) {
+					t.Error("a bucket's sum has two encodings")
+				}
+			}
+			if bytes.Equal(record, p.saved()) && len(held) == 0 || bytes.Equal(record, sum) && len(s.older.saved) == 0 {
+				t.Error("a sound record was not read")
+			}
+		}, func(s *stand) { s.files["held"], s.files[sumsFile] = [][]byte{record}, [][]byte{record} })
+	})
+}
+
+func TestAHeaderOfAnotherRoundOrFederationIsNotHeld(t *testing.T) {
+	earlier, later, foreign := testScheme, testScheme, testScheme
+	earlier.Round--
+	later.Round++
+	foreign.Federation[0]++
+	for name, scheme := range map[string]upload.Scheme{"an earlier round": earlier, "the next round": later, "another federation": foreign} {
+		onStand(t, func(s *stand) {
+			p := deal(scheme, 1)
+			if s.Receive(1, p.forward()); s.holding(p, true) != nil {
+				t.Errorf("it took a replay from %s", name)
+			}
+		})
+	}
+}
+
+// Its shares of the clients' keys and claims must go when it does.
+func TestAPublishedRoundIsLetGo(t *testing.T) {
+	onStand(t, func(s *stand) {
+		s.publishOlder()
+		time.Sleep(time.Minute)
+		older := weak.Make(s.older)
+		s.older = nil
+		if runtime.GC(); older.Value() != nil {
+			t.Error("it is still in memory")
+		}
+	})
+}

@@ -1,0 +1,153 @@
+package whole
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A word of q is a zero to a fingerprint, and then spoils sums with nobody to convict.
+// The wire carries any bytes, so each way in must refuse it. For the files, see
+// FuzzRoundFiles.
+
+// withQ returns a copy of b whose first word is q.
+func withQ(b []byte) []byte {
+	return append(binary.LittleEndian.AppendUint64(nil, uint64(field.Q)), b[field.WordSize:]...)
+}
+
+// namingQ returns a submission whose header names a fragment with q in place of a
+// zero, and that fragment. It passes the hash and the fingerprints.
+func namingQ(t *testing.T, server int) (part, []byte) {
+	p := deal(testScheme, 1)
+	piece := withQ(p.piece(server))
+	p.Statement.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Words(piece))
+	if p.Sign(keyOf(1)); upload.Check(p.Header, server, field.Words(piece)) != nil {
+		t.Fatal("something else is wrong with the fragment")
+	}
+	return p, piece
+}
+
+// claimingQ returns a submission with a word of q in its header.
+func claimingQ() part {
+	p := deal(testScheme, 1)
+	p.Statement.Claim[0] = field.Q
+	p.Sign(keyOf(1))
+	return p
+}
+
+func TestTrapWordOfQInABody(t *testing.T) {
+	onStand(t, func(s *stand) {
+		p := deal(testScheme, 1)
+		for _, body := range [][]byte{withQ(p.Body), p.Body[field.WordSize:], nil} {
+			if s.Upload(&submission.Submission{Header: p.Header, Body: body}) == nil || s.pushes > 0 {
+				t.Error("a malformed body was forwarded")
+			}
+		}
+		if s.Upload(&submission.Submission{Header: p.Header, Body: p.Body}) != nil || s.pushes != 6 {
+			t.Error("a sound body was not")
+		}
+	})
+}
+
+func TestTrapWordOfQInAForward(t *testing.T) {
+	p, piece := namingQ(t, self)
+	for name, m := range map[string]*wire.Forward{"piece": {Header: p.Header.Bytes(), Piece: piece}, "header": claimingQ().forward()} {
+		onStand(t, func(s *stand) {
+			if s.Receive(1, m); s.rejected != 1 {
+				t.Errorf("it passed in the %s", name)
+			}
+		})
+	}
+}
+
+func TestTrapWordOfQInALentPiece(t *testing.T) {
+	p, piece := namingQ(t, 1)
+	m := p.lent(1, self)
+	if m.Piece = piece; offered(t, p, m) {
+		t.Error("it passed")
+	}
+}
+
+func TestTrapWordOfQInALentHeader(t *testing.T) {
+	p := claimingQ()
+	onStand(t, func(s *stand) {
+		s.older.Do(func() {
+			s.older.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
+		})
+		if s.holding(p, false) != nil {
+			t.Error("it passed")
+		}
+	}, lending(func(from int) *wire.Held {
+		m := p.lent(from, self)
+		m.Piece = nil
+		return m
+	}))
+}
+
+// Server 1's sum would be right, were q allowed.
+func TestTrapWordOfQInABorrowedSum(t *testing.T) {
+	p := deal(testScheme, 1)
+	for lenders, want := range map[int][]byte{5: nil, 6: p.piece(self)} {
+		onStand(t, func(s *stand) {
+			own := inTurn(s.older, func() field.Vector { return s.older.borrowSum(&round.Bucket{Signed: 5}) })
+			if !bytes.Equal(own.Bytes(), want) {
+				t.Errorf("the sum from %d lenders is wrong", lenders)
+			}
+			if want != nil {
+				s.wantLies("1 repair")
+			}
+		}, func(s *stand) {
+			s.answer = func(from int, request wire.Message) []wire.Message {
+				if _, ok := request.(*wire.WantBucket); !ok || from > lenders {
+					return nil
+				} else if from == 1 {
+					return []wire.Message{&wire.Held{Piece: withQ(p.piece(1))}}
+				}
+				time.Sleep(tick)
+				return []wire.Message{&wire.Held{Piece: p.piece(from)}}
+			}
+		})
+	}
+}
+
+func TestTrapWordOfQInAShare(t *testing.T) {
+	zero := make([]byte, field.WordSize)
+	shares := round.Shares{withQ(zero), zero, zero, zero, zero}
+	if opened, _ := open(shares, 1); opened != nil {
+		t.Error("it counted as one of five")
+	}
+	shares[5] = zero
+	if _, judge := open(shares, 1); judge == nil || judge(1, shares[0]) || !judge(1, zero) {
+		t.Error("it was judged right, or spoiled the others")
+	}
+}
+
+func TestTrapWordOfQInASum(t *testing.T) {
+	shape := testScheme.Shape
+	sound := append([]byte{1}, make([]byte, field.WordSize*(shape.Words()+shape.TagLen()))...)
+	sum, err := tally.ParseSum(testScheme, sound)
+	if err != nil {
+		t.Fatal(err)
+	}
+	spoiled := slices.Concat(sound[:1], withQ(sound[1:]))
+	if _, err := tally.ParseSum(testScheme, spoiled); err == nil {
+		t.Error("it was read")
+	}
+	onStand(t, func(s *stand) {
+		v := record.Verdict{Sum: sum.Hash()}
+		if inTurn(s.older, func() bool { return s.older.Adopt(v, spoiled) || !s.older.Adopt(v, sound) }) {
+			t.Error("it was adopted, or the sound sum was not")
+		}
+	})
+}
