@@ -1,0 +1,109 @@
+// Package audit tests, on shares, that a client picked one post's cells or none, and
+// then moves its post to cells that nobody chose (docs/protocol.md, "The audit of
+// factors").
+//
+// A server opens [Challenge.Claims], and then [Challenge.Test], for each client. The
+// claims are uniform whatever the post. An honest client's test is zero.
+package audit
+
+import (
+	"github.com/lanternwall/lanternwall/internal/factored/bulk"
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
+)
+
+// ClaimsSize is the length of what is opened of each client's claim: a word for each
+// lane, and one for each product.
+const ClaimsSize = (table.Lanes + claim.Products) * gf.WordSize
+
+// A Challenge is what the audit's coin gives.
+type Challenge struct {
+	Alpha  gf.Word // never a cell's number
+	Lambda [table.Lanes]gf.Word
+	Tau    [claim.Products]gf.Word
+	Shifts []gf.Word // δ for each client, in the order of admission
+
+	inverses []gf.Word // 1/(α + p) for each cell p of a lane
+}
+
+// NewChallenge returns the challenge that a key gives, for some number of clients.
+func NewChallenge(key [32]byte, w table.Width, clients int) *Challenge {
+	words := gf.Uniform(key, 1+table.Lanes+claim.Products+clients)
+	c := &Challenge{Alpha: words[0] | 1<<63, inverses: make([]gf.Word, w)}
+	words = words[1:]
+	words = words[copy(c.Lambda[:], words):]
+	c.Shifts = words[copy(c.Tau[:], words):]
+
+	// Invert the product of them all, and take that apart again.
+	product := gf.Word(1)
+	for p := range c.inverses {
+		c.inverses[p], product = product, product.Mul(c.Alpha^gf.Word(p))
+	}
+	product = product.Inv()
+	for p := len(c.inverses) - 1; p >= 0; p-- {
+		c.inverses[p], product = c.inverses[p].Mul(product), product.Mul(c.Alpha^gf.Word(p))
+	}
+	return c
+}
+
+// Claims appends to b the share of a client's D_l and E_k, given the share of its picks
+// before any shift. It also returns the share of Σ λ_l·(α·A_l + s), which stays secret.
+func (c *Challenge) Claims(b []byte, s *share.Share, picks []byte) (_ []byte, lanes gf.Word) {
+	w := len(c.inverses)
+	parity := sum(picks[:w])
+	for lane, lambda := range c.Lambda {
+		a := lambda.Mul(bulk.Dot(c.inverses, picks[lane*w:][:w]))
+		lanes ^= a.Mul(c.Alpha) ^ lambda.Scale(parity)
+		b = gf.Append(b, a^s.N[lane])
+	}
+	for k, tau := range c.Tau {
+		_, v, _ := product(s, k)
+		b = gf.Append(b, tau.Mul(v)^s.M[k])
+	}
+	return b, lanes
+}
+
+// Test returns the share of a word that is zero for an honest client, given its opened
+// claims and what [Challenge.Claims] kept secret.
+func (c *Challenge) Test(s *share.Share, claims []byte, lanes gf.Word) gf.Word {
+	test := lanes ^ s.K
+	for lane, cell := range s.Cells {
+		test ^= gf.At(claims, lane).Mul(cell)
+	}
+	for k, tau := range c.Tau {
+		u, _, w := product(s, k)
+		test ^= gf.At(claims, table.Lanes+k).Mul(u) ^ tau.Mul(w)
+	}
+	return test
+}
+
+// Tag appends to b the share of a client's shifted tag, and of its cube. The shift is
+// added to all 64 bits. Otherwise colluders could make two tags equal, which would
+// cancel and leave their texts in other people's cells.
+func Tag(b []byte, s *share.Share, shift gf.Word) []byte {
+	// (x + δ)³ = x³ + δ·(x² + δ·(x + δ))
+	tag := s.X ^ shift
+	return gf.Append(b, tag, s.Cube^shift.Mul(s.Square^shift.Mul(tag)))
+}
+
+// product returns the shares of the factors of a product, and of what the client says
+// that it comes to.
+func product(s *share.Share, k int) (u, v, w gf.Word) {
+	if k == 0 {
+		return s.X, s.Square, s.Cube
+	}
+	return s.A[k-1], s.B[k-1], s.C[k-1]
+}
+
+// sum adds up a whole number of words' bytes.
+func sum(b []byte) byte {
+	var w gf.Word
+	for i := range len(b) / gf.WordSize {
+		w ^= gf.At(b, i)
+	}
+	w ^= w >> 32
+	w ^= w >> 16
+	return byte(w ^ w>>8)
+}

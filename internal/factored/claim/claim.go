@@ -1,0 +1,140 @@
+// Package claim is what a client puts in its header when tables are factored: the
+// cells that it picks, its text, and a proof that the picks are one post's or
+// none, all masked by its seeds (docs/protocol.md, "The factors").
+//
+// A client needs a [Form]. That is all of factored tables that its program needs.
+package claim
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/submission"
+)
+
+const (
+	// Triples is the number of triples: one for each check of each of two reveals.
+	Triples = 6
+	// Products is the number of products that a client proves: x·x², and the triples.
+	Products = 1 + Triples
+	// Coins is the number of coins: one for the audit, and one for each check.
+	Coins = 1 + Triples
+
+	// StatedSize is the length of the values that a client states. They follow the
+	// picks in its claim.
+	StatedSize = table.TextSize + (2+Triples+1)*gf.WordSize
+	// ValuesSize is the length of the encoding of [Values].
+	ValuesSize = StatedSize + (2*Triples+Products+table.Lanes)*gf.WordSize + Coins*len(Coin{})
+)
+
+// Split returns the two parts of a claim, without copying.
+func Split(claim []byte) (picks, stated []byte) {
+	return claim[:len(claim)-StatedSize], claim[len(claim)-StatedSize:]
+}
+
+// A Coin is four words that nobody knows until the servers open them.
+type Coin [4 * gf.WordSize]byte
+
+// Values are all of a client's secrets but its picks; or a share of them.
+type Values struct {
+	// The client states these, and may lie.
+	Text    table.Text
+	X, Cube gf.Word          // its tag x, and x³
+	C       [Triples]gf.Word // a·b
+	K       gf.Word          // Σ p·n + Σ u·m
+
+	// These are the sums of what the seeds give.
+	A, B  [Triples]gf.Word
+	M     [Products]gf.Word    // hides the factor v of a product
+	N     [table.Lanes]gf.Word // hides a lane's picks
+	Coins [Coins]Coin
+}
+
+// Read sets v from the first [ValuesSize] bytes of b, in the order of its fields.
+func (v *Values) Read(b []byte) {
+	b = b[copy(v.Text[:], b):]
+	v.X, v.Cube = gf.At(b, 0), gf.At(b, 1)
+	b = gf.Read(v.C[:], b[2*gf.WordSize:])
+	v.K, b = gf.At(b, 0), b[gf.WordSize:]
+	b = gf.Read(v.N[:], gf.Read(v.M[:], gf.Read(v.B[:], gf.Read(v.A[:], b))))
+	for i := range v.Coins {
+		b = b[copy(v.Coins[i][:], b):]
+	}
+}
+
+// A Part is one of the two streams that a seed gives. Its value is its label.
+type Part string
+
+const (
+	// PartPicks is the summand of the picks.
+	PartPicks Part = "lanternwall/v1 factored picks\x00"
+	// PartValues is the summand of the [Values], and then a veil key.
+	PartValues Part = "lanternwall/v1 factored values\x00"
+)
+
+// Summands add to dst the start of one part of a pair's summand.
+type Summands func(dst []byte, part Part, pair submission.Pair)
+
+// Expand returns the summands of a header's seeds. They are bound to the header's
+// federation, round and client, so a copy of a submission is noise under any other
+// name.
+func Expand(h *submission.Header, seed func(submission.Pair) *submission.Seed) Summands {
+	return func(dst []byte, part Part, pair submission.Pair) {
+		key := h.Derive(string(part), pair, seed(pair))
+		gf.AddStream(dst, &key)
+		clear(key[:])
+	}
+}
+
+// OfDraft returns the summands of all of a draft's seeds.
+func OfDraft(d *submission.Draft) Summands {
+	return Expand(d.Header, func(pair submission.Pair) *submission.Seed { return &d.Seeds[pair] })
+}
+
+// A Form is a round's table, as a client fills it in.
+type Form struct{ Width table.Width }
+
+// Sizes returns the lengths of the claim, and of the body: there is none.
+func (f Form) Sizes() (claim, body int) { return f.Width.PicksSize() + StatedSize, 0 }
+
+// Fill sets a draft's claim to that of a post, or of none, under a fresh tag. No branch
+// and no address depends on the post or the tag.
+//
+// The tag is overwritten, and must never be kept: the servers see the shifted tags
+// and know every shift, so it would name the post.
+func (f Form) Fill(d *submission.Draft, post *submission.Padded) {
+	var tag [gf.WordSize]byte
+	defer clear(tag[:])
+	rand.Read(tag[:])
+	text := table.NewText(post.Length, &post.Text, post.Nonce)
+	d.Header.Claim = New(OfDraft(d), f.Width, gf.At(tag[:], 0), &text)
+}
+
+// New returns the claim of a text under the tag x.
+func New(summands Summands, w table.Width, x gf.Word, text *table.Text) []byte {
+	claim, sum := make([]byte, w.PicksSize()+StatedSize), make([]byte, ValuesSize)
+	defer clear(sum)
+	picks, stated := Split(claim)
+	for pair := range submission.Pair(submission.Pairs) {
+		summands(picks, PartPicks, pair)
+		summands(sum, PartValues, pair)
+	}
+	w.Pick(picks, x, byte(1^subtle.ConstantTimeByteEq(text[0], 0)))
+
+	var v Values
+	defer func() { v = Values{} }()
+	v.Read(sum)
+	v.K = x.Mul(v.M[0])
+	for k := range Triples {
+		v.C[k] = v.A[k].Mul(v.B[k])
+		v.K ^= v.A[k].Mul(v.M[1+k])
+	}
+	for lane := range table.Lanes {
+		v.K ^= gf.Word(w.Cell(x, lane)).Mul(v.N[lane])
+	}
+	gf.Append(gf.Append(gf.Append(append(stated[:0], text[:]...), x, x.Cube()), v.C[:]...), v.K)
+	subtle.XORBytes(stated, stated, sum)
+	return claim
+}

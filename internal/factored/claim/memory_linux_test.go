@@ -1,0 +1,83 @@
+//go:build !race
+
+package claim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/subtle"
+	"encoding/gob"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/memorytest"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// TestTrapSeizedMemoryHasNoTag reads all of a client process's memory after it has built a
+// submission, and looks for its tag and for all that would give it.
+func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
+	var keys [submission.Servers][]byte
+	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
+		gob.NewDecoder(os.Stdin).Decode(&keys)
+		sender, post := submission.Sender{Key: ed25519.NewKeyFromSeed(make([]byte, 32))}, submission.Pad(record.Post{Text: "a post"})
+		sub, _ := sender.Build(2, 3, Form{2048}, keys, &post)
+		runtime.GC()
+		gob.NewEncoder(os.Stdout).Encode(sub)
+		io.Copy(io.Discard, os.Stdin)
+		runtime.KeepAlive(sub)
+		return
+	}
+	secret, public := submission.GenerateSealingKey()
+	for i := range keys {
+		keys[i] = public
+	}
+	suspect := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+submission.Erasing)
+	in, _ := suspect.StdinPipe()
+	out, _ := suspect.StdoutPipe()
+	if err := suspect.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer suspect.Wait()
+	defer in.Close()
+	var sub submission.Submission
+	if gob.NewEncoder(in).Encode(keys) != nil || gob.NewDecoder(out).Decode(&sub) != nil {
+		t.Fatal("the suspect did not run")
+	}
+	memory := memorytest.Read(t, suspect.Process.Pid)
+
+	d := &submission.Draft{Header: sub.Header}
+	key, _ := submission.ParseSealingSecret(secret)
+	for i, packet := range sub.Packets {
+		seeds, err := key.Unseal(sub.Header, i+1, packet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for k, pair := range submission.PairsOf(i + 1) {
+			d.Seeds[pair] = seeds[k]
+		}
+	}
+	sum := make([]byte, ValuesSize)
+	for pair := range submission.Pair(submission.Pairs) {
+		OfDraft(d)(sum, PartValues, pair)
+	}
+	var mask, v Values
+	mask.Read(sum)
+	_, stated := Split(sub.Header.Claim)
+	subtle.XORBytes(sum, sum, stated)
+	v.Read(sum)
+	if post, _ := v.Text.Post(); post.Text != "a post" || !bytes.Contains(memory, gf.Append(nil, v.X^mask.X)) {
+		t.Fatal("the search does not find even what is there")
+	}
+	for name, word := range map[string]gf.Word{"tag": v.X, "square": v.X.Square(), "cube": v.Cube, "mask": mask.X, "cube's mask": mask.Cube} {
+		if bytes.Contains(memory, gf.Append(nil, word)) {
+			t.Errorf("the %s is still in memory", name)
+		}
+	}
+}

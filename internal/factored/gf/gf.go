@@ -1,0 +1,96 @@
+// Package gf is the arithmetic of factored tables (docs/protocol.md, "Bytes and
+// words"). A byte is an element of GF(2⁸), and a [Word] one of GF(2⁶⁴). In both,
+// addition is XOR.
+//
+// Nothing here branches on a value or uses one as an address, so a client may use
+// it on its secrets.
+package gf
+
+import "encoding/binary"
+
+// WordSize is the length of a word's encoding.
+const WordSize = 8
+
+// A Word is eight bytes, lowest first: a polynomial in Y whose coefficients are
+// bytes, modulo Y⁸ + Y³ + Y + 9. A word below 256 is the byte of that value.
+type Word uint64
+
+// Mul returns the product of two bytes, modulo x⁸ + x⁴ + x³ + x² + 1.
+func Mul(a, b byte) byte { return byte(Word(a).Scale(b)) }
+
+// Inv returns the inverse of a byte, or zero for zero.
+func Inv(a byte) byte {
+	inverse := byte(1)
+	for range 7 { // a²⁵⁴ = a²·a⁴···a¹²⁸
+		a = Mul(a, a)
+		inverse = Mul(inverse, a)
+	}
+	return inverse
+}
+
+// double multiplies each of the eight bytes by x.
+func (a Word) double() Word {
+	const top = 0x8080808080808080
+	return (a&^top)<<1 ^ (a&top)>>7*0x1d
+}
+
+// Scale returns the product of a word and a byte.
+func (a Word) Scale(c byte) (product Word) {
+	for bit := range 8 {
+		product ^= a & -Word(c>>bit&1)
+		a = a.double()
+	}
+	return product
+}
+
+// Mul returns the product of two words.
+func (a Word) Mul(b Word) Word {
+	// The product has degree 14 in Y. Bit i of b's byte k adds a·xⁱ·Yᵏ to it.
+	var low, high Word
+	for range 8 {
+		a0, a1, a2, a3 := a&-(b&1), a&-(b>>8&1), a&-(b>>16&1), a&-(b>>24&1)
+		a4, a5, a6, a7 := a&-(b>>32&1), a&-(b>>40&1), a&-(b>>48&1), a&-(b>>56&1)
+		low ^= a0 ^ a1<<8 ^ a2<<16 ^ a3<<24 ^ a4<<32 ^ a5<<40 ^ a6<<48 ^ a7<<56
+		high ^= a1>>56 ^ a2>>48 ^ a3>>40 ^ a4>>32 ^ a5>>24 ^ a6>>16 ^ a7>>8
+		a, b = a.double(), b>>1
+	}
+	// Y⁸ = Y³ + Y + 9. High has degree 6, so only Y³·high passes Y⁷, by two
+	// bytes, and those need no further reduction.
+	high ^= high >> 40
+	return low ^ high<<24 ^ high<<8 ^ high.double().double().double() ^ high
+}
+
+// Square returns a². Squaring is linear over bits: (a + b)² = a² + b².
+func (a Word) Square() Word { return a.Mul(a) }
+
+// Cube returns a³.
+func (a Word) Cube() Word { return a.Mul(a).Mul(a) }
+
+// Inv returns the inverse of a word, or zero for zero.
+func (a Word) Inv() Word {
+	inverse := Word(1)
+	for range 63 {
+		a = a.Square()
+		inverse = inverse.Mul(a)
+	}
+	return inverse
+}
+
+// Append appends the encodings of some words to b.
+func Append(b []byte, words ...Word) []byte {
+	for _, w := range words {
+		b = binary.LittleEndian.AppendUint64(b, uint64(w))
+	}
+	return b
+}
+
+// At returns word i of an encoded list.
+func At(b []byte, i int) Word { return Word(binary.LittleEndian.Uint64(b[i*WordSize:])) }
+
+// Read fills words from the start of b, and returns the rest of b.
+func Read(words []Word, b []byte) []byte {
+	for i := range words {
+		words[i] = At(b, i)
+	}
+	return b[len(words)*WordSize:]
+}

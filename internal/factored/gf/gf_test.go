@@ -1,0 +1,98 @@
+package gf
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+)
+
+// slowMul multiplies bytes as polynomials, and divides by the modulus.
+func slowMul(a, b byte) byte {
+	product := 0
+	for i := range 8 {
+		if b>>i&1 == 1 {
+			product ^= int(a) << i
+		}
+	}
+	for i := 14; i >= 8; i-- {
+		if product>>i&1 == 1 {
+			product ^= 0x11d << (i - 8)
+		}
+	}
+	return byte(product)
+}
+
+// slowWordMul does the same with polynomials of bytes.
+func slowWordMul(a, b Word) Word {
+	var product [15]byte
+	for i := range 8 {
+		for j := range 8 {
+			product[i+j] ^= slowMul(byte(a>>(8*i)), byte(b>>(8*j)))
+		}
+	}
+	for i := 14; i >= 8; i-- {
+		lead := product[i]
+		for j, c := range [9]byte{0: 9, 1: 1, 3: 1, 8: 1} {
+			product[i-8+j] ^= slowMul(lead, c)
+		}
+	}
+	return At(product[:], 0)
+}
+
+func TestEveryByte(t *testing.T) {
+	for a := range 256 {
+		for b := range 256 {
+			if got, want := Mul(byte(a), byte(b)), slowMul(byte(a), byte(b)); got != want {
+				t.Fatalf("%d·%d = %d, not %d", a, b, got, want)
+			}
+		}
+		if a != 0 && Mul(byte(a), Inv(byte(a))) != 1 {
+			t.Fatalf("%d has the wrong inverse", a)
+		}
+	}
+}
+
+func TestWordsAgainstTheSlowTwin(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	words := []Word{0, 1, 255, 256, 1 << 63, 0xff << 56, ^Word(0)}
+	for range 150 {
+		words = append(words, Word(random.Uint64()))
+	}
+	for _, a := range words {
+		for _, b := range words {
+			if a.Mul(b) != slowWordMul(a, b) || a.Scale(byte(b)) != slowWordMul(a, b&255) {
+				t.Fatalf("%#x·%#x is wrong", a, b)
+			}
+		}
+		if a != 0 && a.Mul(a.Inv()) != 1 {
+			t.Fatalf("%#x has the wrong inverse", a)
+		}
+	}
+}
+
+// If Y^(256⁸) = Y, the modulus has no repeated factor, and each factor's degree divides
+// 8. If it had more than one, each degree would divide 4, and Y^(256⁴) would be Y.
+func TestTheModulusIsIrreducible(t *testing.T) {
+	const y = Word(256)
+	power := y
+	for squarings := 1; squarings <= 64; squarings++ {
+		if power = slowWordMul(power, power); (power == y) != (squarings == 64) {
+			t.Fatalf("after %d squarings Y is %#x", squarings, power)
+		}
+	}
+}
+
+// These are AES-256 of the blocks 0 and 1 under the zero key, from the GCM specification's
+// test cases 13 and 14.
+func TestStream(t *testing.T) {
+	const want = "dc95c078a2408989ad48a21492842087530f8afbc74536b9a963b4f1c4cb738b"
+	if got := hex.EncodeToString(Append(nil, Uniform([32]byte{}, 4)...)); got != want {
+		t.Fatal(got)
+	}
+}
+
+func BenchmarkMul(b *testing.B) {
+	for w := Word(0x123456789abcdef1); b.Loop(); {
+		w = w.Mul(w)
+	}
+}

@@ -1,0 +1,29 @@
+package gf
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+)
+
+var zeroCounter [aes.BlockSize]byte
+
+// AddStream adds to dst the start of a key's stream, which is AES-256 in counter
+// mode from zero.
+func AddStream(dst []byte, key *[32]byte) {
+	if addStreamWide(dst, key) {
+		return
+	}
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // the key has a valid length
+	}
+	cipher.NewCTR(block, zeroCounter[:]).XORKeyStream(dst, dst)
+}
+
+// Uniform returns the first n words of a key's stream.
+func Uniform(key [32]byte, n int) []Word {
+	b, words := make([]byte, n*WordSize), make([]Word, n)
+	AddStream(b, &key)
+	Read(words, b)
+	return words
+}

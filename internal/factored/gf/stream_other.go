@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package gf
+
+func addStreamWide(dst []byte, key *[32]byte) (done bool) { return }

@@ -1,0 +1,75 @@
+// Package reveal opens a table that is a sum of products of shared values
+// (docs/protocol.md, "Revealing a table").
+//
+// A server that multiplies two shares has a point on a polynomial of degree four.
+// Five points fix one, so seven cannot outvote two lies. If all seven agree, the table
+// is right. Otherwise a [Check] works out the true table's fingerprint from the
+// clients' own shares, and that picks out five points that give it.
+package reveal
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/factored/bulk"
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
+	"github.com/lanternwall/lanternwall/internal/submission"
+)
+
+// enough is the number of points that fix a polynomial of degree four.
+const enough = 5
+
+// Veil adds one pair's veil, f_T(j)·(j·g + j²·h), to a server's point. Streams is g and
+// then h, each as long as the point.
+//
+// The two servers of a pair know their own points and the table, which leaves two
+// unknowns in a polynomial of degree four. Those would link posts to their senders,
+// and so it takes two streams to hide them.
+func Veil(point, streams []byte, pair submission.Pair, server int) {
+	factor := share.Weight(pair, server)
+	for stream := range slices.Chunk(streams, len(point)) {
+		factor = gf.Mul(factor, byte(server))
+		bulk.AddScaled(point, stream, factor)
+	}
+}
+
+// Unanimous returns the table, of n bytes, if all seven points lie on one quartic.
+// Five of them are honest, so it is right. Six are not enough: two liars can put a
+// wrong quartic through four honest points.
+func Unanimous(points *share.Points, n int) (table []byte, ok bool) {
+	servers := points.Senders(n)
+	if len(servers) < submission.Servers || !points.Fits(servers[enough:], servers[:enough]) {
+		return nil, false
+	}
+	return points.At(servers[:enough], 0), true
+}
+
+// Liars returns the servers whose points are certainly false, given the true table.
+//
+// Two liars can put a wrong quartic through three honest points and the right table,
+// so a point that is off the quartic which gave the table may well be honest. A
+// server is named only if six others lie on a quartic that gives the table, or if all
+// seven points are here and it is in no five that give it.
+func Liars(points *share.Points, table []byte) (liars []int) {
+	servers := points.Senders(len(table))
+	if len(servers) < submission.Servers {
+		return nil
+	}
+	var good [submission.Servers + 1]bool
+	for five := range share.Choose(servers, enough) {
+		if !bytes.Equal(points.At(five, 0), table) {
+			continue
+		}
+		off := slices.DeleteFunc(slices.Clone(servers), func(server int) bool {
+			return slices.Contains(five, server) || points.Fits([]int{server}, five)
+		})
+		if len(off) <= 1 {
+			return off
+		}
+		for _, server := range five {
+			good[server] = true
+		}
+	}
+	return slices.DeleteFunc(servers, func(server int) bool { return good[server] })
+}

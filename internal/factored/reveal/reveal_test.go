@@ -1,0 +1,118 @@
+package reveal
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
+)
+
+const cells, rows = 32, 16
+
+var all = []int{1, 2, 3, 4, 5, 6, 7}
+
+// honest returns a table, and seven points on quartics that give it.
+func honest() (table []byte, points *share.Points) {
+	coefficients, points := make([]byte, 5*cells*rows), new(share.Points)
+	gf.AddStream(coefficients, &[32]byte{1})
+	for i := range points {
+		points[i] = make([]byte, cells*rows)
+		for degree := 4; degree >= 0; degree-- {
+			for k := range points[i] {
+				points[i][k] = gf.Mul(points[i][k], byte(i+1)) ^ coefficients[degree*cells*rows+k]
+			}
+		}
+	}
+	return coefficients[:cells*rows], points
+}
+
+// bend moves the liars' points to a quartic that meets the true one only at four roots.
+func bend(points *share.Points, liars, roots []int) {
+	for _, liar := range liars {
+		error := byte(1)
+		for _, root := range roots {
+			error = gf.Mul(error, byte(liar^root))
+		}
+		points[liar-1][5] ^= error
+	}
+}
+
+func others(servers []int) []int {
+	return slices.DeleteFunc(slices.Clone(all), func(s int) bool { return slices.Contains(servers, s) })
+}
+
+func TestSevenHonestPoints(t *testing.T) {
+	table, points := honest()
+	if got, ok := Unanimous(points, len(table)); !ok || !bytes.Equal(got, table) || len(Liars(points, table)) > 0 {
+		t.Fatal("they are not accepted as they are")
+	}
+}
+
+func TestTrapSixThatAgreeCanBeWrong(t *testing.T) {
+	for liars := range share.Choose(all, 2) {
+		for four := range share.Choose(others(liars), 4) {
+			table, points := honest()
+			bend(points, liars, four)
+			if _, ok := Unanimous(points, len(table)); ok {
+				t.Fatalf("liars %v were believed", liars)
+			}
+			check := NewCheck([32]byte{2}, cells, rows)
+			if got, ok := check.Accept(points, check.Fingerprint(table)); !ok || !bytes.Equal(got, table) {
+				t.Fatalf("the check did not find the table beside liars %v", liars)
+			}
+			points[others(append(four, liars...))[0]-1] = nil // the last honest point is late
+			if _, ok := Unanimous(points, len(table)); ok {
+				t.Fatalf("liars %v were believed, with %v", liars, four)
+			}
+			if got, ok := check.Accept(points, check.Fingerprint(table)); ok && !bytes.Equal(got, table) {
+				t.Fatalf("the check passed a false table from liars %v", liars)
+			}
+		}
+	}
+}
+
+func TestTrapLiarsCannotFrame(t *testing.T) {
+	for liars := range share.Choose(all, 2) {
+		// A root at zero leaves the table right.
+		for roots := range share.Choose(append(others(liars), 0), 4) {
+			for late := range 8 {
+				table, points := honest()
+				if bend(points, liars, roots); late > 0 {
+					points[late-1] = nil
+				}
+				for _, named := range Liars(points, table) {
+					if !slices.Contains(liars, named) {
+						t.Fatalf("liars %v framed %d through %v, with %d late", liars, named, roots, late)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestPlainLiarsAreNamed(t *testing.T) {
+	for n := 1; n <= 2; n++ {
+		for liars := range share.Choose(all, n) {
+			table, points := honest()
+			for _, liar := range liars {
+				points[liar-1][liar] ^= 1
+			}
+			if named := Liars(points, table); !slices.Equal(named, liars) {
+				t.Errorf("%v lied, and %v were named", liars, named)
+			}
+		}
+	}
+}
+
+func TestFingerprintAgainstTheSlowTwin(t *testing.T) {
+	table, _ := honest()
+	check, want := NewCheck([32]byte{3}, cells, rows), gf.Word(0)
+	for at, b := range table {
+		want ^= check.R[at%cells].Mul(gf.Word(b)).Mul(check.Gamma[at/cells])
+	}
+	if check.Fingerprint(table) != want {
+		t.Fatal("it is not rᵀ·table·γ")
+	}
+}

@@ -1,0 +1,179 @@
+package tally
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/reveal"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/submission"
+)
+
+func xor(a, b []byte) []byte {
+	sum := make([]byte, len(a))
+	subtle.XORBytes(sum, a, b)
+	return sum
+}
+
+// inject returns summands in which one pair's is changed by the given amounts.
+func inject(summands claim.Summands, pair submission.Pair, by map[claim.Part][]byte) claim.Summands {
+	return func(dst []byte, part claim.Part, p submission.Pair) {
+		if summands(dst, part, p); p == pair {
+			subtle.XORBytes(dst, dst, by[part])
+		}
+	}
+}
+
+// shifted returns a client's picks and payload in a table, in the clear.
+func shifted(t *Table, tag gf.Word, text table.Text) (picks, payload []byte) {
+	picks = make([]byte, t.Width.Cells())
+	for lane := range table.Lanes {
+		picks[lane*int(t.Width)+t.Width.Cell(tag, lane)] = min(text[0], 1)
+	}
+	if t.Payload == Tags {
+		return picks, gf.Append(nil, tag, tag.Cube())
+	}
+	return picks, text[:]
+}
+
+// impersonate returns a client that has m's header, and m's summands but for one pair's, and
+// yet sends another's post. Its masks are moved so that whatever p opened stays the same.
+func impersonate(w *world, p *play, place, other int, pair submission.Pair) *member {
+	m, c := w.clients[place], p.audit.challenge
+	tag := w.clients[other].x ^ c.Shifts[other]
+	twin := &member{draft: m.draft, x: tag ^ c.Shifts[place], text: w.clients[other].text}
+
+	// The masks' changes are the differences of what they hide.
+	var by claim.Values
+	for _, who := range []*member{m, twin} {
+		for k, check := range p.checks {
+			picks, payload := shifted(check.table, who.x^c.Shifts[place], who.text)
+			factors := check.Factors(nil, picks, payload, reveal.Triple{})
+			by.A[k] ^= gf.At(factors, 0)
+			by.B[k] ^= gf.At(factors, 1)
+		}
+		for lane, lambda := range c.Lambda {
+			by.N[lane] ^= lambda.Mul((c.Alpha ^ gf.Word(w.width.Cell(who.x, lane))).Inv()).Scale(min(who.text[0], 1))
+		}
+		by.M[0] ^= c.Tau[0].Mul(who.x.Square())
+	}
+	for k, b := range by.B {
+		by.M[1+k] = c.Tau[1+k].Mul(b)
+	}
+	values := gf.Append(make([]byte, claim.StatedSize), slices.Concat(by.A[:], by.B[:], by.M[:], by.N[:])...)
+
+	// An honest claim under those masks differs from the header's. The summand takes that up.
+	honest := claim.New(inject(m.summands, pair, map[claim.Part][]byte{claim.PartValues: values}), w.width, twin.x, &twin.text)
+	picks, stated := claim.Split(xor(honest, m.draft.Header.Claim))
+	copy(values, stated)
+	twin.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartPicks: picks, claim.PartValues: values})
+	return twin
+}
+
+// veilOf returns the streams under which a pair's veil is exactly the given points, if any do.
+func veilOf(points share.Points, pair submission.Pair) (g, h []byte, ok bool) {
+	// Two servers outside the pair give two equations g + j·h = point / (j·f(j)).
+	outside := slices.DeleteFunc([]int{1, 2, 3, 4, 5, 6, 7}, pair.Has)
+	i, j := byte(outside[0]), byte(outside[1])
+	unweigh := func(j byte, at int) byte {
+		return gf.Mul(points[j-1][at], gf.Inv(gf.Mul(j, share.Weight(pair, int(j)))))
+	}
+	for at := range points[0] {
+		h = append(h, gf.Mul(unweigh(i, at)^unweigh(j, at), gf.Inv(i^j)))
+		g = append(g, unweigh(i, at)^gf.Mul(i, h[at]))
+	}
+	for i, point := range points {
+		veil := make([]byte, len(point))
+		if reveal.Veil(veil, slices.Concat(g, h), pair, i+1); !bytes.Equal(veil, point) {
+			return nil, nil, false
+		}
+	}
+	return g, h, true
+}
+
+func difference(a, b share.Points) share.Points {
+	return seven(func(i int) []byte { return xor(a[i], b[i]) })
+}
+
+// This is the privacy argument of docs/protocol.md, carried out. For any two servers, the
+// posts can be dealt to other clients by changing only the summand and the veil that those
+// two lack, and then every header, share and point is the same as before.
+func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
+	for pair := range submission.Pair(submission.Pairs) {
+		w := newWorld(t, byte(pair), 16)
+		texts := w.crowd(7, 3)
+		first := w.expect(nil, texts)
+
+		twins := make([]*member, len(w.clients))
+		for i := range twins {
+			twins[i] = impersonate(w, first, i, (i+1+int(pair)%6)%len(twins), pair)
+		}
+		w.clients = twins
+		second := w.expect(nil, texts)
+
+		for n := range first.opens {
+			if !reflect.DeepEqual(first.opens[n], second.opens[n]) {
+				t.Fatalf("pair %d: the shares of opening %d show who posted", pair, n)
+			}
+		}
+		for payload := range first.points {
+			g, h, ok := veilOf(difference(first.points[payload], second.points[payload]), pair)
+			if !ok {
+				t.Fatalf("pair %d: no veil hides who posted in table %d", pair, payload)
+			}
+			if zero := make([]byte, len(g)); bytes.Equal(g, zero) || bytes.Equal(h, zero) {
+				t.Fatalf("pair %d: the experiment did not need both streams", pair)
+			}
+		}
+	}
+}
+
+// The argument needs the veil that two servers lack to be two uniform streams, and others for
+// each table. So changing only its key must change the points by such a veil.
+func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
+	w := newWorld(t, 1, 16)
+	w.crowd(3, 2)
+	points := func(payload Payload, width table.Width) share.Points {
+		return seven(func(i int) []byte { return w.round(i+1).Audit(claim.Coin{}).Table(payload, width, nil).Point() })
+	}
+	seen := map[[16]byte]bool{{}: true}
+	for pair := range submission.Pair(submission.Pairs) {
+		for _, c := range [][2]int{{int(Tags), 16}, {int(Texts), 16}, {int(Texts), 8}} {
+			m, summands := w.clients[0], w.clients[0].summands
+			before := points(Payload(c[0]), table.Width(c[1]))
+			m.summands = inject(summands, pair, map[claim.Part][]byte{claim.PartValues: append(make([]byte, claim.ValuesSize), 1)})
+			g, h, ok := veilOf(difference(before, points(Payload(c[0]), table.Width(c[1]))), pair)
+			if m.summands = summands; !ok {
+				t.Fatalf("pair %d's key changes more than its veil", pair)
+			}
+			for block := range slices.Chunk(append(g, h...), 16) {
+				if seen[[16]byte(block)] {
+					t.Fatalf("pair %d, table %v: a stream is missing, or is used twice", pair, c)
+				}
+				seen[[16]byte(block)] = true
+			}
+		}
+	}
+}
+
+// A client with no post has no picks, so its first factor is its mask alone. If two checks
+// shared a mask, that factor would repeat for exactly the clients who had no post.
+func TestTrapNoMaskOrCoinIsOpenedTwice(t *testing.T) {
+	w := newWorld(t, 2, 16)
+	p := w.expect(nil, w.crowd(6, 2))
+	seen := map[gf.Word]bool{}
+	for n, opened := range p.opened {
+		for i := range len(opened) / gf.WordSize {
+			if word := gf.At(opened, i); seen[word] && n != 2 { // the tests are all zero
+				t.Fatalf("word %d of opening %d was opened before", i, n)
+			}
+			seen[gf.At(opened, i)] = true
+		}
+	}
+}
