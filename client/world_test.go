@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -244,7 +245,31 @@ func (w *world) publish() {
 	}
 }
 
+// unmask is decrypt for a factored table.
+func (w *world) unmask(sub *submission.Submission) []record.Post {
+	d := &submission.Draft{Header: sub.Header}
+	for i, packet := range sub.Packets[:3] {
+		seeds := must.Get(w.secrets[i].Unseal(sub.Header, i+1, packet))
+		for k, pair := range submission.PairsOf(i + 1) {
+			d.Seeds[pair] = seeds[k]
+		}
+	}
+	var v claim.Values
+	_, stated := claim.Split(sub.Header.Claim)
+	copy(v.Text[:], stated)
+	for pair := range submission.Pair(submission.Pairs) {
+		claim.OfDraft(d)(v.Text[:], claim.PartValues, pair)
+	}
+	if post, ok := v.Text.Post(); ok {
+		return []record.Post{post}
+	}
+	return nil
+}
+
 func (w *world) decrypt(sub *submission.Submission) []record.Post {
+	if w.fed.Tables == federation.Factored {
+		return w.unmask(sub)
+	}
 	scheme := upload.Scheme{Federation: w.fed.ID(), Round: sub.Header.Round, Shape: table.ShapeFor(w.fed.Capacity)}
 	var pads [7]field.Vector
 	for i := range 5 {
@@ -560,18 +585,23 @@ func (s *server) answer(header *submission.Header) (m manner, reply wire.Reply) 
 }
 
 func (s *server) takeBody(conn wire.Conn, header *submission.Header, m manner) error {
-	first, err := conn.Receive(1 << 20)
+	next, err := conn.Receive(1 << 20)
 	if err != nil {
 		return err
 	}
-	sub, round := &submission.Submission{Header: header, Body: first.(*wire.Body).Bytes}, header.Round
+	sub, round := &submission.Submission{Header: header}, header.Round
 	s.do(func() { s.uploads[round] = append(s.uploads[round], s.n) })
 	for i := range sub.Packets {
-		packet, err := conn.Receive(wire.Small)
+		if body, ok := next.(*wire.Body); ok {
+			sub.Body = body.Bytes
+		}
+		if i > 0 || sub.Body != nil { // a factored table has no body
+			next, err = conn.Receive(wire.Small)
+		}
 		if err != nil || m.cuts {
 			return errors.New("cut")
 		}
-		sub.Packets[i] = s.repeats.Restore(i+1, packet.(*wire.Packet).Sealed)
+		sub.Packets[i] = s.repeats.Restore(i+1, next.(*wire.Packet).Sealed)
 	}
 	var wait time.Duration
 	s.do(func() { s.waiting, wait = []uint64{round}, s.admitIn })

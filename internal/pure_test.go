@@ -14,6 +14,8 @@ import (
 
 // pure is the bottom of the drawing in docs/architecture.md.
 var pure = []string{
+	"internal/factored", "internal/factored/audit", "internal/factored/bulk", "internal/factored/claim", "internal/factored/gf",
+	"internal/factored/reveal", "internal/factored/share", "internal/factored/table", "internal/factored/tally",
 	"internal/whole/audit", "internal/client/folder", "internal/client/outbox", "internal/client/session", "internal/whole/field",
 	"internal/ledger", "internal/whole/pad", "internal/receipt", "internal/whole/share", "internal/submission",
 	"internal/whole/table", "internal/whole/tally", "internal/whole/upload", "internal/whole", "internal/round", "internal/round/task", "internal/kinds", "internal/kinds/form", "record", "internal/update", "internal/sys/coder",

@@ -4,6 +4,7 @@ package kinds
 
 import (
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/factored"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/whole"
 )
@@ -11,6 +12,8 @@ import (
 // For returns one server's tables. An uplinkMbit other than zero limits what it sends of bodies.
 func For(fed *federation.Federation, uplinkMbit int) round.Kind {
 	switch fed.Tables {
+	case federation.Factored:
+		return factored.Kind{}
 	case federation.Whole:
 		return whole.New(fed, uplinkMbit)
 	}

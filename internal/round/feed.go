@@ -117,9 +117,12 @@ func (r *Round) listen(from int) bool {
 		cancel()
 	})
 	// If more clients enrol and make a share too long, the next call allows for them.
-	limit := max(record.MaxRound, r.layout.Share(r.enrolled())) + wire.Small
+	limit, enrolled := record.MaxRound, r.enrolled()
+	for step := range r.steps {
+		limit = max(limit, r.layout.Share(step, enrolled))
+	}
 	said := map[topic]bool{}
-	Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit, func(m wire.Message) error {
+	Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit+wire.Small, func(m wire.Message) error {
 		if said[topicOf(m)] {
 			return r.Caught(from, LieRequest, r.Number)
 		}
@@ -157,7 +160,7 @@ func (r *Round) hear(from int, m wire.Message) error {
 	case *wire.Endorsement:
 		r.hearEndorsement(from, m)
 	case *wire.Share:
-		if int(m.Step) >= len(r.steps) || len(m.Bytes) > r.layout.Share(r.enrolled()) {
+		if int(m.Step) >= len(r.steps) || len(m.Bytes) > r.layout.Share(int(m.Step), r.enrolled()) {
 			return errUnexpected
 		}
 		if s := &r.steps[m.Step]; s.judge != nil {

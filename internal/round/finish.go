@@ -35,7 +35,7 @@ func (r *Round) finish() {
 	if result.Outcome == record.Published {
 		err := r.findSum(result.Verdict)
 		if err == nil {
-			result.Posts, err = r.table.Texts(r.Alive, result.Verdict)
+			err = r.table.Texts(r.Alive, &result)
 		}
 		if r.failed("open the texts", err) {
 			return

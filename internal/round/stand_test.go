@@ -231,7 +231,7 @@ func (s *stand) Open(r *round.Round) round.Table {
 }
 
 func (letter) Layout() round.Layout {
-	return round.Layout{Claim: 1, Body: 1, Piece: 1, Sum: 16, Share: func(int) int { return 5 }, Steps: []string{"only"}}
+	return round.Layout{Claim: 1, Body: 1, Piece: 1, Sum: 16, Share: func(_, _ int) int { return 5 }, Steps: []string{"only"}}
 }
 
 func (letter) Check(h *submission.Header, server int, piece []byte) error {
@@ -275,9 +275,9 @@ func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err er
 
 func (letter) Adopt(v record.Verdict, sum []byte) bool { return sha256.Sum256(sum) == v.Sum }
 
-func (l letter) Texts(context.Context, record.Verdict) ([]record.Post, error) {
+func (l letter) Texts(context.Context, *record.Record) error {
 	l.s.do(func() { l.s.texts = true })
-	return nil, nil
+	return nil
 }
 
 func (s *stand) sealingSecret([]byte) (secret *submission.SealingSecret) {

@@ -34,20 +34,21 @@ type Table interface {
 	// Adopt reports whether sum is the one that a decided verdict names, and if so
 	// keeps it for Texts. This server may have had no part in the audit.
 	Adopt(v record.Verdict, sum []byte) bool
-	// Texts opens the posts. It is called only once the verdict is in the log.
-	Texts(ctx context.Context, v record.Verdict) ([]record.Post, error)
+	// Texts opens the posts and puts them in the record, which it may also make say that
+	// some are unrecovered. It is called only once the verdict is in the log.
+	Texts(ctx context.Context, result *record.Record) error
 
 	Bodies
 }
 
 // A Layout has the sizes of a round's messages, in bytes.
 type Layout struct {
-	Claim int                   // in every header
-	Body  int                   // that a client uploads beside its header
-	Piece int                   // of that body, which each server holds in memory
-	Sum   int                   // at most
-	Share func(clients int) int // at most, in any step
-	Steps []string              // the names of the steps at which shares are given
+	Claim int                         // in every header
+	Body  int                         // that a client uploads beside its header
+	Piece int                         // of that body, which each server holds in memory
+	Sum   int                         // at most
+	Share func(step, clients int) int // at most
+	Steps []string                    // the names of the steps at which shares are given
 
 	// Contributions says that each server adds seeds of its own to the round.
 	Contributions bool

@@ -123,7 +123,9 @@ func (s *source) offer(n int, sub *submission.Submission) (wire.Conn, wire.Reply
 }
 
 func sendBody(conn wire.Conn, sub *submission.Submission) {
-	conn.Send(&wire.Body{Bytes: sub.Body})
+	if len(sub.Body) > 0 {
+		conn.Send(&wire.Body{Bytes: sub.Body})
+	}
 	for _, packet := range sub.Packets {
 		conn.Send(&wire.Packet{Sealed: packet})
 	}

@@ -67,7 +67,7 @@ func (s *sums) Layout() round.Layout {
 	l := round.Layout{
 		Piece: field.WordSize * s.scheme.FragmentLen(),
 		Sum:   2 * field.WordSize * shape.Words(),
-		Share: func(clients int) int { return field.WordSize * tally.MaxShare(shape, clients) },
+		Share: func(_, clients int) int { return field.WordSize * tally.MaxShare(shape, clients) },
 	}
 	l.Claim, l.Body = s.scheme.Sizes()
 	for step := range tally.Steps {
@@ -122,8 +122,8 @@ func (s *sums) Adopt(v record.Verdict, encoded []byte) (right bool) {
 	return right
 }
 
-func (s *sums) Texts(ctx context.Context, v record.Verdict) (posts []record.Post, err error) {
+func (s *sums) Texts(ctx context.Context, result *record.Record) (err error) {
 	steps, sum := s.steps(), s.sum
-	s.Aside(func() { posts, err = steps.Texts(ctx, v, sum) })
-	return posts, err
+	s.Aside(func() { result.Posts, err = steps.Texts(ctx, result.Verdict, sum) })
+	return err
 }

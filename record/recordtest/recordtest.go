@@ -23,11 +23,15 @@ func New(fed *federationtest.Federation) *Log { return &Log{Federation: fed} }
 func (l *Log) Record(texts ...string) record.Record {
 	fed, number := l.Federation, len(l.Rounds)
 	closed := time.Date(2027, time.January, 4, 9, 0, 0, 0, time.UTC).Add(time.Duration(number) * fed.Period)
+	capacity := fed.Capacity
+	if fed.Tables == federation.Factored {
+		capacity = fed.LeastWidth()
+	}
 	r := record.Record{
 		Number:  uint64(number),
 		Verdict: record.Verdict{Outcome: record.Published, Participants: len(texts) + 20, Count: len(texts)},
 		Closed:  closed,
-		Next:    record.Terms{Deadline: closed.Add(2 * fed.Period), Capacity: fed.Capacity, Chance: record.Certain},
+		Next:    record.Terms{Deadline: closed.Add(2 * fed.Period), Capacity: capacity, Chance: record.Certain},
 	}
 	for i, text := range texts {
 		r.Posts = append(r.Posts, record.Post{Text: text, Nonce: uint64(i + 1)})

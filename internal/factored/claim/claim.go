@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 const (
@@ -99,12 +100,15 @@ type Form struct{ Width table.Width }
 // Sizes returns the lengths of the claim, and of the body: there is none.
 func (f Form) Sizes() (claim, body int) { return f.Width.PicksSize() + StatedSize, 0 }
 
+// MaxNonce returns the largest nonce that the table has room for.
+func (Form) MaxNonce() uint64 { return record.MaxNonce }
+
 // Fill sets a draft's claim to that of a post, or of none, under a fresh tag. No branch
 // and no address depends on the post or the tag.
 //
 // The tag is overwritten, and must never be kept: the servers see the shifted tags
 // and know every shift, so it would name the post.
-func (f Form) Fill(d *submission.Draft, post *submission.Padded) {
+func (f Form) Fill(d *submission.Draft, post *record.Padded) {
 	var tag [gf.WordSize]byte
 	defer clear(tag[:])
 	rand.Read(tag[:])

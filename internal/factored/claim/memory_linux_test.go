@@ -25,7 +25,7 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	var keys [submission.Servers][]byte
 	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
 		gob.NewDecoder(os.Stdin).Decode(&keys)
-		sender, post := submission.Sender{Key: ed25519.NewKeyFromSeed(make([]byte, 32))}, submission.Pad(record.Post{Text: "a post"})
+		sender, post := submission.Sender{Key: ed25519.NewKeyFromSeed(make([]byte, 32))}, record.Pad(record.Post{Text: "a post"})
 		sub, _ := sender.Build(2, 3, Form{2048}, keys, &post)
 		runtime.GC()
 		gob.NewEncoder(os.Stdout).Encode(sub)

@@ -3,6 +3,8 @@ package form
 
 import (
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
@@ -10,5 +12,11 @@ import (
 
 // For returns the form of a round's table.
 func For(fed *federation.Federation, round uint64, terms record.Terms) submission.Form {
-	return upload.For(fed.ID(), round, terms)
+	switch fed.Tables {
+	case federation.Factored:
+		return claim.Form{Width: table.Width(terms.Capacity)}
+	case federation.Whole:
+		return upload.For(fed.ID(), round, terms)
+	}
+	panic("form: this program was built without " + string(fed.Tables) + " tables")
 }

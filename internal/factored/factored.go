@@ -1,0 +1,261 @@
+// Package factored is the kind of table of which each client sends only two factors,
+// for the servers to multiply (docs/protocol.md, "Factored tables"). This package is the
+// server's side of it, as package round needs it: it says what is sent, and when. The
+// folders beneath have the arithmetic:
+//
+//	claim  what a client sends      audit   the test of one client
+//	table  cells, and peeling       reveal  veils, and the check of a table
+//	share  shares, and opening      tally   all that, over a whole round
+//	gf     bytes and words          bulk    long lists of bytes
+package factored
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/factored/tally"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// Kind is factored tables: a [round.Kind].
+type Kind struct{}
+
+func (Kind) MaxPiece() int { return 0 }
+
+func (Kind) Open(r *round.Round) round.Table {
+	return &factors{Round: r, width: table.Width(r.Terms.Capacity), shares: map[int][]*share.Share{}}
+}
+
+// factors are one round's table at one server: a [round.Table]. They are guarded by the turn.
+type factors struct {
+	*round.Round
+	round.NoBodies
+	width table.Width
+
+	shares map[int][]*share.Share // by bucket, in the order of its members
+	sum    *tally.Sum             // the one that the verdict names
+	texts  *pending               // the point of the texts, once it is being worked out
+}
+
+func (f *factors) Layout() round.Layout {
+	steps := tally.Steps(f.width)
+	l := round.Layout{
+		Sum: tally.MaxSum(f.width), Contributions: true,
+		Share: func(step, clients int) int { return steps[step].Fixed + clients*steps[step].PerClient },
+	}
+	l.Claim, l.Body = claim.Form{Width: f.width}.Sizes()
+	for _, step := range steps {
+		l.Steps = append(l.Steps, step.Name)
+	}
+	return l
+}
+
+// Check passes every claim: any bytes are some factors, and the audit judges those.
+func (f *factors) Check(*submission.Header, int, []byte) error { return nil }
+
+// OnItsWay reports whether forwards or holdings are piling up. The limit on the log's queue
+// is two seconds of holdings at full size.
+func (f *factors) OnItsWay() bool {
+	return f.Peers.Backlog() > 500*time.Millisecond || f.Log.Queued() > 200<<10
+}
+
+func (f *factors) Prepare(b *round.Bucket) bool {
+	held, err := f.Obtain(f.Alive, b.Members, false)
+	if err != nil {
+		return false
+	}
+	shares := make([]*share.Share, len(held))
+	f.Aside(func() {
+		for i, h := range held {
+			shares[i] = share.Of(h.Held, f.Self, f.width)
+		}
+	})
+	f.shares[b.Index] = shares
+	f.Changed.Ring()
+	return true
+}
+
+// clients returns the admitted clients, in order, without the servers' contributions.
+func (f *factors) clients() (clients []uint32) {
+	for _, m := range slices.Concat(f.Buckets...) {
+		if _, contributor := receipt.ContributorOf(m.Client); !contributor {
+			clients = append(clients, m.Client)
+		}
+	}
+	return clients
+}
+
+// blank returns the round as package tally sees it, but for its members.
+func (f *factors) blank() *tally.Round {
+	return &tally.Round{Federation: f.Federation.ID(), Number: f.Number, Width: f.width, Server: f.Self}
+}
+
+// gather waits for the shares of all that the closed round admitted.
+func (f *factors) gather(ctx context.Context) (*tally.Round, error) {
+	if err := f.Await(ctx, func() bool { return len(f.shares) == len(f.Buckets) }); err != nil {
+		return nil, err
+	}
+	r := f.blank()
+	for b, members := range f.Buckets {
+		for i, m := range members {
+			if _, contributor := receipt.ContributorOf(m.Client); contributor {
+				r.Contributions = append(r.Contributions, f.shares[b][i])
+			} else {
+				r.Clients = append(r.Clients, f.shares[b][i])
+			}
+		}
+	}
+	return r, nil
+}
+
+// open gives the share that work returns, and returns the secrets once five shares agree.
+func (f *factors) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
+	var mine []byte
+	f.Aside(func() { mine = work() })
+	err = f.Open(ctx, step, mine, func(shares round.Shares) round.Judge {
+		opened, ok := share.Open(share.Points(shares), len(mine))
+		if !ok {
+			return nil
+		}
+		secrets = opened.Secrets
+		return opened.Agrees
+	})
+	return secrets, err
+}
+
+func (f *factors) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
+	clients := f.clients()
+	v = record.Verdict{Outcome: record.TooFew, Participants: len(clients)}
+	if len(clients) == 0 || !f.EnoughContributions() {
+		return v, nil, nil
+	}
+	r, err := f.gather(ctx)
+	if err != nil {
+		return v, nil, err
+	}
+	coin, audit, convicted, err := f.convict(ctx, r)
+	if err != nil {
+		return v, nil, err
+	}
+	for _, place := range convicted {
+		v.Convicted = append(v.Convicted, clients[place])
+	}
+	slices.Sort(v.Convicted)
+	if v.Participants -= len(convicted); v.Participants < max(f.Federation.MinCrowd, 1) {
+		return v, nil, nil // in a small crowd even the count would say too much
+	}
+
+	tags, number := audit.Table(tally.Tags, f.width, convicted), f.Number
+	point := f.commit(tags, func(hash [32]byte) ledger.Entry { return ledger.CommitTags{Round: number, Hash: hash} })
+	revealed, err := f.reveal(ctx, tags, point, func() []ledger.Commitment { return f.Tags })
+	if err != nil {
+		return v, nil, err
+	}
+	var sum *tally.Sum
+	var peeled bool
+	if f.Aside(func() { sum, peeled = r.NewSum(coin, revealed) }); !peeled {
+		v.Outcome = record.Overfull
+		return v, nil, nil
+	}
+	encoded = sum.Bytes()
+	v.Outcome, v.Count, v.Sum = record.Published, len(sum.Tags), r.HashSum(encoded)
+	if v.Count > 0 {
+		f.commitTexts(v, audit.Table(tally.Texts, sum.Plan.Width, convicted))
+	}
+	return v, encoded, nil
+}
+
+// convict opens the audit's three steps, and returns the places of the clients that fail it.
+func (f *factors) convict(ctx context.Context, r *tally.Round) (coin claim.Coin, audit *tally.Audit, places []int, err error) {
+	opened, err := f.open(ctx, tally.StepCoin, r.Coin)
+	if err != nil {
+		return coin, nil, nil, err
+	}
+	coin = claim.Coin(opened)
+	var tests func([]byte) []byte
+	claims, err := f.open(ctx, tally.StepClaims, func() (mine []byte) {
+		audit = r.Audit(coin)
+		mine, tests = audit.Claims()
+		return mine
+	})
+	if err == nil {
+		opened, err = f.open(ctx, tally.StepTests, func() []byte { return tests(claims) })
+	}
+	return coin, audit, tally.Convicted(opened), err
+}
+
+func (f *factors) Adopt(v record.Verdict, encoded []byte) bool {
+	r := f.blank()
+	var sum *tally.Sum
+	f.Aside(func() {
+		if r.HashSum(encoded) == v.Sum {
+			sum, _ = r.ParseSum(encoded) // honest servers voted for it
+		}
+	})
+	if sum != nil {
+		f.sum = sum
+	}
+	return sum != nil
+}
+
+// pending is a point of the texts, which stays here until its ballot has won.
+type pending struct {
+	ballot [32]byte
+	table  *tally.Table
+	point  []byte // nil until it is worked out
+}
+
+// commitTexts starts on the point of the texts, and posts its hash. That need not wait for
+// the verdict, because it shows nothing.
+func (f *factors) commitTexts(v record.Verdict, texts *tally.Table) {
+	number := f.Number
+	p := &pending{ballot: ledger.Vote{Round: number, Verdict: v}.Ballot(f.Federation), table: texts}
+	f.texts = p
+	f.Spawn(func() {
+		p.point = f.commit(texts, func(hash [32]byte) ledger.Entry {
+			return ledger.CommitTexts{Round: number, Ballot: p.ballot, Hash: hash}
+		})
+		f.Changed.Ring()
+	})
+}
+
+func (f *factors) Texts(ctx context.Context, result *record.Record) error {
+	v, sum := result.Verdict, f.sum
+	if v.Count == 0 {
+		return nil
+	}
+	if f.texts == nil || f.texts.ballot != (ledger.Vote{Round: f.Number, Verdict: v}).Ballot(f.Federation) {
+		// This server has had no part in the audit since it last started.
+		r, err := f.gather(ctx)
+		if err != nil {
+			return err
+		}
+		var convicted []int
+		for place, client := range f.clients() {
+			if _, found := slices.BinarySearch(v.Convicted, client); found {
+				convicted = append(convicted, place)
+			}
+		}
+		f.commitTexts(v, r.Audit(sum.Coin).Table(tally.Texts, sum.Plan.Width, convicted))
+	}
+	if err := f.Await(ctx, func() bool { return f.texts.point != nil }); err != nil {
+		return err
+	}
+	revealed, err := f.reveal(ctx, f.texts.table, f.texts.point, func() []ledger.Commitment { return f.Round.Texts })
+	if err != nil {
+		return err
+	}
+	complete := false
+	if f.Aside(func() { result.Posts, complete = sum.Plan.Texts(revealed) }); !complete {
+		result.Unrecovered = 1 // so that every sender looks for their post
+	}
+	return nil
+}

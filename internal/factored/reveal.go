@@ -1,0 +1,156 @@
+package factored
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/reveal"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
+	"github.com/lanternwall/lanternwall/internal/factored/tally"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
+)
+
+// commit works out this server's point of a table, and posts its hash.
+func (f *factors) commit(t *tally.Table, entry func(hash [32]byte) ledger.Entry) (point []byte) {
+	var hash [32]byte
+	f.Aside(func() { point = t.Point(); hash = t.Hash(f.Self, point) })
+	f.Post(entry(hash))
+	return point
+}
+
+// A revealing is a server's work on one table (docs/protocol.md, "Revealing a table").
+type revealing struct {
+	*factors
+	table     *tally.Table
+	committed func() []ledger.Commitment // the table's hashes in this server's ledger
+
+	evidence
+	result []byte // the table, once it is accepted
+}
+
+// evidence is what a table is accepted on. Nothing in it is ever replaced.
+type evidence struct {
+	points share.Points // the first from each server
+	checks []judgement  // those that have been run
+}
+
+// A judgement is a check whose three steps are opened.
+type judgement struct {
+	check       *tally.Check
+	judged      []ledger.Commitment
+	fingerprint gf.Word
+}
+
+// reveal sends this server's point, and returns the table. Until ctx ends, the server goes
+// on helping the peers that do not have it yet.
+func (f *factors) reveal(ctx context.Context, t *tally.Table, point []byte, committed func() []ledger.Commitment) ([]byte, error) {
+	v := &revealing{factors: f, table: t, committed: committed}
+	name := tally.Steps(f.width)[t.Payload.PointStep()].Name
+	f.Mark(name + "_work")
+	defer f.Mark(name + "_open")
+	f.Give(t.Payload.PointStep(), point)
+	for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
+		f.Spawn(func() { v.check(ctx, k) })
+	}
+	weighed := 0
+	err := f.Await(ctx, func() bool {
+		if have := v.collect() + len(v.checks); have > weighed {
+			var result []byte
+			e := v.evidence
+			f.Aside(func() { result = e.accept(t) })
+			v.result, weighed = result, have
+		}
+		return v.result != nil
+	})
+	if err == nil {
+		f.Spawn(v.nameLiars)
+	}
+	return v.result, err
+}
+
+// collect takes in the points that have come, and returns how many it has.
+func (v *revealing) collect() int {
+	for i, point := range v.Shares(v.table.Payload.PointStep()) {
+		if v.points[i] == nil && len(point) == v.table.Size() {
+			v.points[i] = point
+		}
+	}
+	return len(v.points.Senders(v.table.Size()))
+}
+
+// accept returns the table, or nil if the evidence does not fix it.
+func (e evidence) accept(t *tally.Table) []byte {
+	if table, ok := reveal.Unanimous(&e.points, t.Size()); ok {
+		return table
+	}
+	for _, j := range e.checks {
+		var judged share.Points
+		for _, c := range j.judged {
+			if point := e.points[c.Server-1]; t.Hash(c.Server, point) == c.Hash {
+				judged[c.Server-1] = point
+			}
+		}
+		if table, ok := j.check.Accept(&judged, j.fingerprint); ok {
+			return table
+		}
+	}
+	return nil
+}
+
+// check takes each step of check k, if and when that is called for.
+func (v *revealing) check(ctx context.Context, k int) {
+	open := func(step int, work func() []byte) ([]byte, error) {
+		var mine []byte
+		err := v.Await(ctx, func() bool {
+			if mine == nil && v.calledFor(k, step) {
+				v.Aside(func() { mine = work() })
+			}
+			return mine != nil && v.calledFor(k, step) // the last points may have come meanwhile
+		})
+		if err != nil {
+			return nil, err
+		}
+		return v.open(ctx, step, func() []byte { return mine })
+	}
+	coinStep, blindedStep, truthStep := v.table.Payload.CheckSteps(k)
+	coin, err := open(coinStep, func() []byte { return v.table.Coin(k) })
+	if err != nil {
+		return
+	}
+	var check *tally.Check
+	blinded, err := open(blindedStep, func() []byte { check = v.table.Check(k, claim.Coin(coin)); return check.Blinded() })
+	if err != nil {
+		return
+	}
+	if truth, err := open(truthStep, func() []byte { return check.Truth(blinded) }); err == nil {
+		v.checks = append(v.checks, judgement{check, v.committed()[:k], gf.At(truth, 0)})
+		v.Changed.Ring()
+	}
+}
+
+// calledFor reports whether this server is to give its share of a step of check k.
+func (v *revealing) calledFor(k, step int) bool {
+	// A liar who learned the coin before its hash was in the log could commit to an error
+	// that the check cannot see. So no peer's word will do for this.
+	hashes := len(v.committed())
+	if hashes < k {
+		return false
+	}
+	asked := v.Shares(step)
+	return v.result == nil && hashes == k || slices.ContainsFunc(asked[:], func(share []byte) bool { return share != nil })
+}
+
+// nameLiars tells the operator whose points were false, once that can be known.
+func (v *revealing) nameLiars() {
+	if v.Await(v.Alive, func() bool { return v.collect() == len(v.points) }) != nil {
+		return
+	}
+	var liars []int
+	v.Aside(func() { liars = reveal.Liars(&v.points, v.result) })
+	for _, server := range liars {
+		v.Caught(server, round.LieShare, v.Number)
+	}
+}
