@@ -18,10 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
-	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 type attacker struct {
@@ -53,23 +50,18 @@ func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.A
 		if time.Now().After(terms.Deadline) {
 			continue
 		}
-		f := a.forgery(round, terms)
+		f := &forgery{attacker: a, round: round, terms: terms, plot: r.Workload.Conspire(who, round)}
 		window, cancel := context.WithDeadline(ctx, terms.Deadline)
 		if start, _, started := timeline.Start(); started && terms.Deadline.After(start.Add(r.Workload.Periods(a.Period-1))) {
 			event := history.Event{Event: history.Attack, T: history.Now(), Client: a.number, Round: round, Kind: a.Kind}
 			event.Admitted, event.Texts = a.attack(window, f), f.texts
 			recorder.Event(event)
 		} else {
-			a.previous = f.honest(table.Entry{})
+			a.previous = f.empty()
 			a.deliver(window, a.entry(round), a.previous)
 		}
 		cancel()
 	}
-}
-
-func (a *attacker) forgery(round uint64, terms record.Terms) *forgery {
-	scheme := upload.Scheme{Federation: a.run.Federation.ID(), Round: round, Shape: table.ShapeFor(terms.Capacity)}
-	return &forgery{attacker: a, scheme: scheme, terms: terms, plot: a.run.Workload.Conspire(a.Attacker, round)}
 }
 
 // entry returns the server to try first. A gang uses one, to land in one bucket.
@@ -80,9 +72,9 @@ func after(server, places int) int { return (server-1+places)%federation.Size + 
 
 // attack reports whether any of the attack's submissions was admitted.
 func (a *attacker) attack(ctx context.Context, f *forgery) bool {
-	entry := a.entry(f.scheme.Round)
+	entry := a.entry(f.round)
 	if a.Kind == "flood" {
-		a.flood(ctx, entry, f.honest(table.Entry{}))
+		a.flood(ctx, entry, f.empty())
 		return false
 	}
 	submissions := f.make()
@@ -90,7 +82,7 @@ func (a *attacker) attack(ctx context.Context, f *forgery) bool {
 	var sending sync.WaitGroup
 	for i, s := range submissions {
 		sending.Go(func() {
-			if a.deliver(ctx, after(entry, i), s) && s.Header.Client == a.number && s.Header.Round == f.scheme.Round {
+			if a.deliver(ctx, after(entry, i), s) && s.Header.Client == a.number && s.Header.Round == f.round {
 				admitted <- true
 			}
 		})
@@ -171,8 +163,10 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 	return err
 }
 
-func sendBody(conn wire.Conn, s *submission.Submission) error {
-	err := conn.Send(&wire.Body{Bytes: s.Body})
+func sendBody(conn wire.Conn, s *submission.Submission) (err error) {
+	if len(s.Body) > 0 {
+		err = conn.Send(&wire.Body{Bytes: s.Body})
+	}
 	for _, packet := range s.Packets {
 		if err == nil {
 			err = conn.Send(&wire.Packet{Sealed: packet})

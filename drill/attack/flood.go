@@ -25,8 +25,8 @@ func (a *attacker) flood(ctx context.Context, target int, s *submission.Submissi
 	defer abuse.Wait()
 	huge := *s
 	huge.Body = make([]byte, oversize)
-	const handshake = 6 << 10 // more than TLS and the offer take
-	midway := handshake + len(s.Body)/2
+	const handshake = 4 << 10 // more than TLS and the rest of the header take
+	midway := handshake + len(s.Header.Claim) + (len(s.Body)+submission.Servers*submission.PacketSize)/2
 	for server := 1; server <= federation.Size; server++ {
 		abuse.Go(func() { a.submit(ctx, nil, server, &huge) })
 		abuse.Go(func() { a.submit(ctx, stopAfter(midway, true), server, s) })

@@ -1,95 +1,69 @@
 package attack
 
 import (
-	crand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/kinds/form"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
-	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/record"
 )
+
+// A forger makes the attacks that depend on the kind of table. Its drafts have the
+// right hashes, so that nothing but the audit can find fault with them.
+type forger interface {
+	// malformed returns a draft for a convictable attack, or for cancel.
+	malformed() *submission.Draft
+	// jam returns a draft of a well-formed post in cells that choose picks, lane by lane.
+	jam(choose func(cells int) int) *submission.Draft
+	// split returns submissions that give the victims another table than the rest.
+	split(victims []int) []*submission.Submission
+	// adopt makes another's claim fit a header that now names this client and round.
+	adopt(*submission.Draft)
+}
+
+var forgers = map[federation.Tables]func(*forgery) forger{federation.Factored: forgeFactored, federation.Whole: forgeWhole}
 
 // A forgery makes what one attacker sends in one round.
 type forgery struct {
 	*attacker
-	scheme upload.Scheme
-	terms  record.Terms
-	plot   *rand.Rand // the same for all of a gang
-	texts  []string   // of the well-formed posts made so far
+	round uint64
+	terms record.Terms
+	plot  *rand.Rand // the same for all of a gang
+	texts []string   // of the well-formed posts made so far
 }
 
 // make returns the attack's submissions, each for another entry.
 func (f *forgery) make() []*submission.Submission {
+	tables := forgers[f.run.Federation.Tables](f)
+	var d *submission.Draft
 	switch f.Kind {
 	case "split":
-		return f.split()
+		if f.round%2 == 0 { // two submissions, through two entries at once
+			return []*submission.Submission{f.finish(f.honest(f.post())), f.finish(f.honest(f.post()))}
+		}
+		return tables.split(f.victims())
 	case "replay":
-		return []*submission.Submission{f.replay()}
+		return []*submission.Submission{f.replay(tables)}
 	case "bad-shares":
 		return []*submission.Submission{f.badShares()}
 	case "collide":
-		e := f.post()
-		for lane := range e.Cells {
-			e.Cells[lane] = field.Word(1 + f.plot.IntN(f.scheme.Shape.Width))
-		}
-		return []*submission.Submission{f.honest(e)}
+		d = tables.jam(f.plot.IntN)
 	case "blanket":
-		e := f.post()
-		for lane := range e.Cells {
-			e.Cells[lane] = field.Word(1 + f.Gang/3%f.scheme.Shape.Width) // no two gangs waste a cell on each other
-		}
-		return []*submission.Submission{f.honest(e)}
+		d = tables.jam(func(cells int) int { return f.Gang / 3 % cells }) // no two gangs waste a cell on each other
 	case "spam":
-		return []*submission.Submission{f.honest(f.post())}
+		d = f.honest(f.post())
+	default:
+		d = tables.malformed()
 	}
-	return []*submission.Submission{f.finish(f.malformed())}
-}
-
-// malformed returns a draft whose table is not the one that it claims. Its
-// hashes and signature will be right, so that only the audit can find it.
-func (f *forgery) malformed() *upload.Draft {
-	shape := f.scheme.Shape
-	var claimed table.Entry
-	if f.Kind == "one-word" || f.Kind == "two-posts" || f.Kind == "stuff" {
-		claimed = f.post()
-	}
-	d := f.draft(claimed)
-	switch f.Kind {
-	case "garbage":
-		d.Ciphertext = f.noise()
-	case "one-word":
-		word := &d.Ciphertext[f.plot.IntN(len(d.Ciphertext))]
-		*word = field.Add(*word, 1)
-	case "two-posts":
-		shape.Add(d.Ciphertext, f.post())
-	case "stuff":
-		for len(f.texts) < 5*f.run.Workload.Capacity {
-			shape.Add(d.Ciphertext, f.post())
-		}
-	case "negative":
-		post := make(field.Vector, shape.Words())
-		shape.Add(post, f.post())
-		d.Ciphertext.Sub(post)
-	case "wrong-key":
-		d.Ciphertext = f.draft(claimed).Ciphertext
-	case "cancel":
-		if f.Member == 0 {
-			d.Ciphertext.Add(f.noise())
-		} else {
-			d.Ciphertext.Sub(f.noise())
-		}
-	}
-	return d
+	return []*submission.Submission{f.finish(d)}
 }
 
 // badShares gives one to seven servers a seed that the others do not get. With
 // up to two it is admitted, and they must repair it.
 func (f *forgery) badShares() *submission.Submission {
-	d := f.draft(f.post())
+	d := f.honest(f.post())
 	s := f.finish(d)
 	for _, server := range f.victims() {
 		held := d.Held(server)
@@ -99,81 +73,59 @@ func (f *forgery) badShares() *submission.Submission {
 	return s
 }
 
-// split either sends two submissions through two entries at once, or signs a
-// header that gives some servers fragments of another ciphertext.
-func (f *forgery) split() []*submission.Submission {
-	if f.scheme.Round%2 == 0 {
-		return []*submission.Submission{f.honest(f.post()), f.honest(f.post())}
-	}
-	d, other := f.draft(f.post()), f.noise()
-	d.Commit()
-	fragment := make(field.Vector, f.scheme.FragmentLen())
-	for _, server := range f.victims() {
-		share.Fragment(fragment, other, server)
-		d.Statement.FragmentHashes[server-1] = upload.HashFragment(d.Header, server, fragment)
-	}
-	d.Sign(f.key)
-	return []*submission.Submission{d.Seal(f.terms.SealingKeys)}
-}
-
 // replay sends its own old submission or an honest client's latest, either as
 // it was or signed anew as its own for this round.
-func (f *forgery) replay() *submission.Submission {
+func (f *forgery) replay(tables forger) *submission.Submission {
 	old := f.overheard()
-	if old == nil || f.scheme.Round%2 == 0 {
+	if old == nil || f.round%2 == 0 {
 		old = f.previous
 	}
 	if old == nil {
-		return f.honest(table.Entry{})
+		return f.empty()
 	}
-	if f.scheme.Round%4 < 2 {
+	if f.round%4 < 2 {
 		return old
 	}
 	header := *old.Header
-	header.Round, header.Client = f.scheme.Round, f.number
-	d := upload.Draft{Draft: &submission.Draft{Header: &header}, Scheme: f.scheme, Ciphertext: field.Words(old.Body)}
-	d.Statement, _ = upload.ParseStatement(header.Claim) // it was an honest one
-	d.Sign(f.key)
+	header.Round, header.Client = f.round, f.number
+	tables.adopt(&submission.Draft{Header: &header, Body: old.Body})
+	header.Sign(f.key)
 	return &submission.Submission{Header: &header, Body: old.Body, Packets: old.Packets}
 }
 
 // victims picks servers to cheat: mostly one or two, which leaves enough to be admitted.
 func (f *forgery) victims() []int {
-	counts := []int{1, 2, 2, 2, 3, share.Servers}
-	servers := f.plot.Perm(share.Servers)[:counts[f.plot.IntN(len(counts))]]
+	counts := []int{1, 2, 2, 2, 3, federation.Size}
+	servers := f.plot.Perm(federation.Size)[:counts[f.plot.IntN(len(counts))]]
 	for i := range servers {
 		servers[i]++
 	}
 	return servers
 }
 
-// post returns a new well-formed entry, with a text that no other has.
-func (f *forgery) post() table.Entry {
-	text := fmt.Sprintf("%s by attacker %d, round %d, no. %d", f.Kind, f.Index, f.scheme.Round, len(f.texts)+1)
+// post returns a new post, with a text that no other has.
+func (f *forgery) post() record.Post {
+	text := fmt.Sprintf("%s by attacker %d, round %d, no. %d", f.Kind, f.Index, f.round, len(f.texts)+1)
 	f.texts = append(f.texts, text)
-	return f.scheme.Shape.NewEntry(record.Post{Text: text, Nonce: uint64(rand.Uint32())}, true, crand.Reader)
+	return record.Post{Text: text, Nonce: uint64(rand.Uint32())}
 }
 
-// noise returns a table of random words, the same for all of a gang.
-func (f *forgery) noise() field.Vector {
-	words := make(field.Vector, f.scheme.Shape.Words())
-	for i := range words {
-		words[i] = field.Word(f.plot.Uint64N(field.Q))
-	}
-	return words
+// draw returns a draft with nothing in it but fresh seeds.
+func (f *forgery) draw() *submission.Draft {
+	return submission.Draw(f.run.Federation.ID(), f.round, f.number)
 }
 
-func (f *forgery) draft(e table.Entry) *upload.Draft {
-	d := f.scheme.Draw(f.number)
-	d.Claim(e)
-	d.Encrypt(e)
+// honest returns the draft that the real client would make of a post.
+func (f *forgery) honest(post record.Post) *submission.Draft {
+	d, padded := f.draw(), record.Pad(post)
+	form.For(f.run.Federation, f.round, f.terms).Fill(d, &padded)
 	return d
 }
 
-func (f *forgery) finish(d *upload.Draft) *submission.Submission {
-	d.Commit()
-	d.Sign(f.key)
+// empty returns an honest submission with no post.
+func (f *forgery) empty() *submission.Submission { return f.finish(f.honest(record.Post{})) }
+
+func (f *forgery) finish(d *submission.Draft) *submission.Submission {
+	d.Header.Sign(f.key)
 	return d.Seal(f.terms.SealingKeys)
 }
-
-func (f *forgery) honest(e table.Entry) *submission.Submission { return f.finish(f.draft(e)) }

@@ -4,15 +4,11 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
-	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // An impersonation is a malformed table in the name of an honest client. Its
-// hashes, fingerprints and packets are all right, so nothing but its signature
+// hashes and packets are all right, so nothing but its signature
 // keeps the five honest servers from admitting it, and excluding that client.
 type impersonation struct {
 	mu      sync.Mutex
@@ -32,20 +28,14 @@ func (c *peerConn) impersonate(h *submission.Header) []wire.Message {
 	if f == nil || f.Header.Round != h.Round || f.Header.Client != h.Client {
 		return nil
 	}
-	fragment := make(field.Vector, share.FragmentLen(len(field.Words(f.Body))))
-	share.Fragment(fragment, field.Words(f.Body), c.peer)
-	return just(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Piece: fragment.Bytes()})
+	return just(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Piece: c.t.tables.piece(f.Body, c.peer)})
 }
 
 // forgeSubmission returns nil if the server inside has not published the round's terms.
 func (t *traitor) forgeSubmission(h *submission.Header) *submission.Submission {
-	before := t.published(h.Round - 2)
-	if before == nil {
+	terms, ok := t.terms(h.Round)
+	if !ok {
 		return nil
 	}
-	d := upload.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(before.Next.Capacity)}.Draw(h.Client)
-	d.Ciphertext = make(field.Vector, d.Scheme.Shape.Words()) // without its pad, so it decrypts to noise
-	d.Commit()
-	d.Sign(t.config.Key.Identity)
-	return d.Seal(before.Next.SealingKeys)
+	return t.tables.forge(h, terms).Seal(terms.SealingKeys)
 }

@@ -10,14 +10,13 @@ import (
 	"github.com/lanternwall/lanternwall/drill/traitor/obstruct"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // obstructor returns what bends the links of the log itself.
 func (t *traitor) obstructor() *obstruct.Obstructor {
-	c := obstruct.Config{Chain: t.fed.ID(), Self: must.Get(t.fed.Number(t.config.Key)), Keys: map[int]ed25519.PrivateKey{},
+	c := obstruct.Config{Chain: t.fed.ID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
 		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.On(Obstruct) }}
 	for i, card := range t.fed.Servers {
 		c.Public[i] = card.Order
@@ -46,6 +45,9 @@ func (l logger) postAsAll(e ledger.Entry) {
 // bend takes an entry from the server inside.
 func (l logger) bend(raw []byte) {
 	signed, _ := ledger.Parse(l.fed, raw)
+	if l.tables.bendEntry(signed.Entry) {
+		return
+	}
 	switch e := signed.Entry.(type) {
 	case ledger.Holdings:
 		for _, m := range e.Members {

@@ -8,9 +8,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/tally"
-	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -21,8 +18,10 @@ type peerConn struct {
 	t    *traitor
 	peer int
 
-	round   atomic.Uint64 // that the peer last asked about
-	replies atomic.Int32  // parts of submissions sent since
+	round     atomic.Uint64 // that the peer last asked about
+	replies   atomic.Int32  // parts of submissions sent since
+	prompted  atomic.Bool   // it has been asked for what this feed's round does not yet allow
+	following atomic.Uint64 // the round whose feed the server inside last asked for
 }
 
 func (c *peerConn) Receive(limit int) (wire.Message, error) {
@@ -30,6 +29,9 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 	switch m := m.(type) {
 	case *wire.Subscribe:
 		c.round.Store(m.Round)
+		c.prompted.Store(false)
+	case *wire.Share:
+		c.t.tables.overhear(c.following.Load(), c.peer, m)
 	case *wire.WantBucket:
 		c.round.Store(m.Round)
 	case *wire.WantHeld:
@@ -54,11 +56,17 @@ var benders = []struct {
 }{
 	{Censor, (*peerConn).censor}, {Withhold, (*peerConn).withhold}, {Frame, (*peerConn).frame},
 	{Equivocate, (*peerConn).equivocate}, {Lie, (*peerConn).lie},
+	{Pry, func(_ *peerConn, m wire.Message) []wire.Message { return just(m) }},
 }
 
 func (c *peerConn) Send(m wire.Message) error {
-	if m, ok := m.(*wire.Subscribe); ok && m.Round > c.t.newest.Load() {
-		c.t.newest.Store(m.Round)
+	switch m := m.(type) {
+	case *wire.Subscribe:
+		if c.following.Store(m.Round); m.Round > c.t.newest.Load() {
+			c.t.newest.Store(m.Round)
+		}
+	case *wire.Share:
+		c.t.tables.overhear(c.round.Load(), c.t.self, m)
 	}
 	if c.t.Keys[c.peer] != nil {
 		return c.Conn.Send(m)
@@ -69,7 +77,11 @@ func (c *peerConn) Send(m wire.Message) error {
 		if c.t.On(b.kind) {
 			var bent []wire.Message
 			for _, m := range messages {
-				bent = append(bent, b.bend(c, m)...)
+				instead, ok := c.t.tables.bend(c, b.kind, m)
+				if !ok {
+					instead = b.bend(c, m)
+				}
+				bent = append(bent, instead...)
 			}
 			messages = bent
 		}
@@ -100,58 +112,22 @@ func header(b []byte) *submission.Header {
 	return h
 }
 
-// tilt moves a share onto a wrong quadratic that still passes through the points
-// of honest servers a and b. Both colluders use the same one, so four servers
-// agree on it. In odd rounds only the last word is wrong.
-func (c *peerConn) tilt(share []byte, a, b int) []byte {
-	self, _ := c.t.fed.Number(c.t.config.Key)
-	j := field.Word(self)
-	by := field.Mul(field.Sub(j, field.Word(a)), field.Sub(j, field.Word(b)))
-	words := slices.Clone(field.Words(share))
-	for i := range words {
-		if c.round.Load()%2 == 0 || i == len(words)-1 {
-			words[i] = field.Add(words[i], by)
-		}
-	}
-	return words.Bytes()
-}
-
-// tiltFor tilts a share so that the peer's own point confirms it.
-func (c *peerConn) tiltFor(m *wire.Share) wire.Message {
-	return &wire.Share{Step: m.Step, Bytes: c.tilt(m.Bytes, c.peer, c.t.honest[c.t.rank(c.peer, 1)])}
-}
-
-// isSum reports whether a Held is a bucket's sum, and not one client's part.
-func isSum(m *wire.Held) bool { return len(m.Header) == 0 }
-
-// tiltSum tilts a bucket's sum through the points of two servers other than the
-// peer, which has none.
-func (c *peerConn) tiltSum(m *wire.Held) wire.Message {
-	return &wire.Held{Piece: c.tilt(m.Piece, c.t.honest[c.t.rank(c.peer, 1)], c.t.honest[c.t.rank(c.peer, 2)])}
-}
-
-func offByOne(piece []byte) []byte {
-	v := slices.Clone(field.Words(piece))
-	if len(v) > 0 {
-		v[len(v)-1] = field.Add(v[len(v)-1], 1)
-	}
-	return v.Bytes()
+// tilt returns a false share that the point of an honest server confirms.
+func (c *peerConn) tilt(m *wire.Share, server int) wire.Message {
+	return &wire.Share{Step: m.Step, Bytes: c.t.tables.tilt(c.round.Load(), m, c.t.honestFrom(server))}
 }
 
 func (c *peerConn) lie(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Share:
-		return just(&wire.Share{Step: m.Step, Bytes: c.tilt(m.Bytes, c.t.honest[0], c.t.honest[1])})
+		return just(c.tilt(m, c.t.honest[0]))
 	case *wire.Endorsement:
 		return just(&wire.Endorsement{Bucket: m.Bucket, Signature: spoilt(m.Signature)})
 	case *wire.Cosignature:
 		return just(c.cosignFork())
 	case *wire.Held:
-		if isSum(m) {
-			return just(c.tiltSum(m))
-		}
 		return just(&wire.Held{Header: m.Header, Seeds: spoilt(m.Seeds), Piece: m.Piece})
-	case *wire.Data: // a ciphertext sum, or the log's blocks and snapshots
+	case *wire.Data: // the sum that a verdict names, or the log's blocks and snapshots
 		return just(&wire.Data{Bytes: spoilt(m.Bytes)})
 	}
 	return just(m)
@@ -170,7 +146,8 @@ func (c *peerConn) equivocate(m wire.Message) []wire.Message {
 	var lie, misplaced wire.Message
 	switch m := m.(type) {
 	case *wire.Share:
-		lie, misplaced = c.tiltFor(m), &wire.Share{Step: (m.Step + 1) % uint8(tally.Steps), Bytes: m.Bytes}
+		steps, _ := c.t.tables.steps()
+		lie, misplaced = c.tilt(m, c.peer), &wire.Share{Step: (m.Step + 1) % uint8(steps), Bytes: m.Bytes}
 	case *wire.Endorsement:
 		lie, misplaced = c.lie(m)[0], &wire.Endorsement{Bucket: m.Bucket ^ 1, Signature: m.Signature}
 	case *wire.Cosignature:
@@ -186,6 +163,11 @@ func (c *peerConn) equivocate(m wire.Message) []wire.Message {
 // trickle is the pace at which a withholder helps: just often enough to seem alive.
 const trickle = 400 * time.Millisecond
 
+// delay returns how long a withholder keeps a peer waiting for each part.
+func (c *peerConn) delay() time.Duration {
+	return []time.Duration{trickle, c.t.fed.Period}[c.round.Load()%2]
+}
+
 func (c *peerConn) withhold(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Forward:
@@ -193,14 +175,10 @@ func (c *peerConn) withhold(m wire.Message) []wire.Message {
 			return nil
 		}
 	case *wire.Held:
-		if !isSum(m) && c.replies.Add(1) == 1 {
+		if c.replies.Add(1) == 1 {
 			break // the first comes at once
 		}
-		if c.round.Load()%2 == 0 {
-			wait.For(c.t.ctx, trickle)
-		} else {
-			wait.For(c.t.ctx, c.t.fed.Period)
-		}
+		wait.For(c.t.ctx, c.delay())
 	case *wire.Data:
 		wait.For(c.t.ctx, c.t.fed.Period)
 	case *wire.Endorsement:
@@ -221,7 +199,7 @@ func (c *peerConn) favoured(h *submission.Header) bool {
 }
 
 func (c *peerConn) censor(m wire.Message) []wire.Message {
-	if m, ok := m.(*wire.Held); ok && !isSum(m) && c.t.censored(header(m.Header).Client) {
+	if m, ok := m.(*wire.Held); ok && c.t.censored(header(m.Header).Client) {
 		return nil
 	}
 	return just(m)
@@ -234,13 +212,12 @@ func (c *peerConn) frame(m wire.Message) []wire.Message {
 	case *wire.Forward:
 		return append(c.impersonate(header(m.Header)), c.frameForward(m)...)
 	case *wire.Held:
-		if isSum(m) {
-			return just(c.tiltSum(m))
-		}
-		return just(&wire.Held{Header: m.Header, Seeds: m.Seeds, Piece: offByOne(m.Piece)})
+		part := &wire.Forward{Header: m.Header, Piece: m.Piece}
+		c.t.tables.falsify(part, c.t.self, false)
+		return just(&wire.Held{Header: part.Header, Seeds: m.Seeds, Piece: part.Piece})
 	case *wire.Share:
-		if step := tally.Step(m.Step); tally.Claims <= step && step <= tally.Singles {
-			return just(c.tiltFor(m))
+		if c.t.tables.convicts(m.Step) {
+			return just(c.tilt(m, c.peer))
 		}
 	}
 	return just(m)
@@ -255,14 +232,8 @@ func (c *peerConn) frameForward(m *wire.Forward) []wire.Message {
 	switch old := c.t.forward.Load(); h.Client % 5 {
 	case 0:
 		bad.Packet = spoilt(m.Packet)
-	case 1:
-		bad.Piece = offByOne(m.Piece)
-	case 2: // a header that names the wrong fragment, under the old signature
-		bad.Piece = offByOne(m.Piece)
-		s, _ := upload.ParseStatement(h.Claim)
-		s.FragmentHashes[c.peer-1] = upload.HashFragment(h, c.peer, field.Words(bad.Piece))
-		h.Claim = s.Bytes()
-		bad.Header = h.Bytes()
+	case 1, 2:
+		c.t.tables.falsify(&bad, c.peer, h.Client%5 == 2)
 	case 3: // another client's parts
 		bad.Packet, bad.Piece = old.Packet, old.Piece
 	case 4: // a replay into the next round

@@ -7,7 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -56,6 +57,11 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 				for bucket := uint32(0); ok && bucket < 4; bucket++ {
 					ok = call(conn, &wire.WantBucket{Round: round, Bucket: bucket})
 				}
+				contributions := &wire.WantHeld{Round: round}
+				for server := range federation.Size {
+					contributions.Clients = append(contributions.Clients, receipt.Contributor(server+1))
+				}
+				ok = ok && call(conn, contributions)
 				const batch = 32 // the most that a server answers
 				for first := uint32(0); ok && first <= t.clients.Load(); first += batch {
 					request := &wire.WantHeld{Round: round, Pieces: true}
@@ -68,7 +74,8 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 		})
 	}
 	t.talk(ctx, peer, nil, func(conn wire.Conn) {
-		call(conn, &wire.Share{Step: uint8(tally.Texts), Bytes: make([]byte, 168)})
+		_, texts := t.tables.steps()
+		call(conn, &wire.Share{Step: uint8(texts), Bytes: make([]byte, 168)})
 	})
 	calls.Wait()
 	<-ctx.Done()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -47,7 +48,10 @@ type traitor struct {
 	ctx    context.Context
 	config server.Config // as it was before it was bent
 	fed    *federation.Federation
+	self   int
 	honest []int
+	tables tables
+	log    logger
 
 	// What it has picked up from the server inside.
 	newest   atomic.Uint64 // round
@@ -62,7 +66,8 @@ type traitor struct {
 // says so, until ctx ends. The original wrappers stay next to the network, so
 // they see all that the traitor sends and receives.
 func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
-	t := &traitor{Plot: plot, ctx: ctx, config: config, fed: config.Federation}
+	t := &traitor{Plot: plot, ctx: ctx, config: config, fed: config.Federation, self: must.Get(config.Federation.Number(config.Key))}
+	t.tables = kindsOfTable[t.fed.Tables](t)
 	for n := 1; n <= federation.Size; n++ {
 		if plot.Keys[n] == nil {
 			t.honest = append(t.honest, n)
@@ -83,10 +88,10 @@ func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
 		return t.config.WrapWeb(http.HandlerFunc(t.serveReader))
 	}
 	config.WrapSubmit = func(submit func([]byte)) func([]byte) {
-		log := logger{t, t.config.WrapSubmit(submit)}
-		go t.repeat(log.meddle, Lie, Equivocate, Frame)
-		go t.repeat(log.spam, Flood)
-		return log.bend
+		t.log = logger{t, t.config.WrapSubmit(submit)}
+		go t.repeat(t.log.meddle, Lie, Equivocate, Frame)
+		go t.repeat(t.log.spam, Flood)
+		return t.log.bend
 	}
 	for _, victim := range t.honest {
 		go t.repeat(func(ctx context.Context) { t.pry(ctx, victim) }, Pry)
@@ -130,6 +135,12 @@ func (t *traitor) live() []uint64 {
 // moves with turn.
 func (t *traitor) rank(server int, turn uint64) int {
 	return int((uint64(slices.Index(t.honest, server)) + turn) % uint64(len(t.honest)))
+}
+
+// honestFrom returns the honest servers, starting with one of them.
+func (t *traitor) honestFrom(server int) []int {
+	i := slices.Index(t.honest, server)
+	return slices.Concat(t.honest[i:], t.honest[:i])
 }
 
 // censored reports whether a client is being censored now.

@@ -18,7 +18,7 @@ func link(self, peer int) *peerConn {
 	fed := federationtest.New(federationtest.Options{Seed: "traitors"})
 	return &peerConn{peer: peer, t: &traitor{
 		Plot:   Plot{Keys: map[int]*federation.ServerKey{3: fed.Key(3), 4: fed.Key(4)}},
-		config: server.Config{Key: fed.Key(self)}, fed: fed.Federation, honest: []int{1, 2, 5, 6, 7},
+		config: server.Config{Key: fed.Key(self)}, fed: fed.Federation, self: self, honest: []int{1, 2, 5, 6, 7},
 	}}
 }
 
@@ -26,7 +26,7 @@ func link(self, peer int) *peerConn {
 func TestFourServersAgreeOnTheLie(t *testing.T) {
 	truth := func(n int) field.Vector { return field.Vector{field.Word(9 + 5*n + 2*n*n)} }
 	lie := func(n int) field.Vector {
-		return field.Words(link(n, 5).tiltFor(&wire.Share{Bytes: truth(n).Bytes()}).(*wire.Share).Bytes)
+		return field.Words(betrayWhole(link(n, 5).t).tilt(0, &wire.Share{Bytes: truth(n).Bytes()}, []int{5, 6}))
 	}
 	wrong := map[int]field.Vector{3: lie(3), 4: lie(4), 5: truth(5)}
 	if !slices.Equal(share.Rebuild(wrong, 6), truth(6)) || share.Rebuild(wrong, 0)[0] == 9 {

@@ -1,0 +1,98 @@
+package attack
+
+import (
+	crand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/submission"
+)
+
+// factored forges factors. They are masked by XOR, so a bit that is flipped in a
+// claim is flipped in the secret.
+type factored struct {
+	*forgery
+	width table.Width
+}
+
+func forgeFactored(f *forgery) forger { return factored{f, table.Width(f.terms.Capacity)} }
+
+// The words that a client states after its text: its tag, the tag's cube, the
+// products of its triples, and K.
+const (
+	cubeWord    = 1
+	statedWords = 2 + claim.Triples + 1
+)
+
+func (f factored) malformed() *submission.Draft {
+	if f.Kind == "cancel" { // two well-formed posts under one tag, which would vanish from the table of tags
+		return f.tagged(f.draw(), gf.Word(f.plot.Uint64()))
+	}
+	d := f.honest(f.post())
+	picks, stated := claim.Split(d.Header.Claim)
+	spoil := func(word int) { stated[table.TextSize+word*gf.WordSize+f.plot.IntN(gf.WordSize)] ^= 1 }
+	more := func(posts int) {
+		for range posts {
+			f.width.Pick(picks, gf.Word(rand.Uint64()), 1)
+		}
+	}
+	switch f.Kind {
+	case "garbage":
+		crand.Read(d.Header.Claim)
+	case "one-word":
+		if f.plot.IntN(2) == 0 {
+			picks[f.plot.IntN(len(picks))] ^= 1 << f.plot.IntN(8)
+		} else {
+			spoil(f.plot.IntN(statedWords))
+		}
+	case "two-posts":
+		more(1)
+	case "stuff":
+		more(5*f.run.Workload.Capacity - 1)
+	case "negative": // a false cube jams its cells, and a false product makes a check reject the true table
+		spoil(cubeWord + f.plot.IntN(2)*(1+f.plot.IntN(claim.Triples)))
+	case "wrong-key":
+		d.Redraw()
+	}
+	return d
+}
+
+// jam gives the members of a gang different tags that name the same cells.
+func (f factored) jam(choose func(cells int) int) *submission.Draft {
+	var tag gf.Word
+	for lane := range table.Lanes {
+		spare := f.Member >> lane & 1 * int(table.MaxWidth) // no cell's number has this bit
+		tag |= gf.Word(choose(int(f.width))|spare) << (16 * lane)
+	}
+	return f.tagged(f.draw(), tag)
+}
+
+// split signs two headers over the same seeds. The victims can open only their packets
+// of the second, and the others only those of the first.
+func (f factored) split(victims []int) (both []*submission.Submission) {
+	seeds := f.draw()
+	for _, forVictims := range []bool{false, true} {
+		d, header := *seeds, *seeds.Header
+		d.Header = &header
+		s := f.finish(f.tagged(&d, gf.Word(rand.Uint64())))
+		for i, packet := range s.Packets {
+			if slices.Contains(victims, i+1) != forVictims {
+				packet[len(packet)-1] ^= 1
+			}
+		}
+		both = append(both, s)
+	}
+	return both
+}
+
+func (factored) adopt(*submission.Draft) {}
+
+// tagged fills a draft with a new, well-formed post under a chosen tag.
+func (f factored) tagged(d *submission.Draft, tag gf.Word) *submission.Draft {
+	text := table.TextOf(f.post())
+	d.Header.Claim = claim.New(claim.OfDraft(d), f.width, tag, &text)
+	return d
+}
