@@ -1,6 +1,7 @@
 package drill_test
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,16 +15,18 @@ import (
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/report"
 	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // A drill is run if LANTERNWALL_DRILLS lists its name, with commas between, or
-// is "all". By default only smoke is. LANTERNWALL_DRILLS_OUT keeps the results.
+// is "all". By default only smoke and smoke-whole are. LANTERNWALL_DRILLS_OUT keeps the results.
 func wanted(t *testing.T, name string) (out string) {
 	names := os.Getenv("LANTERNWALL_DRILLS")
 	if names == "" && !testing.Short() {
-		names = "smoke"
+		names = "smoke,smoke-whole"
 	}
 	if names != "all" && !slices.Contains(strings.Split(names, ","), name) {
 		t.Skipf("set LANTERNWALL_DRILLS=%s, or =all, to run this", name)
@@ -40,15 +43,29 @@ type played struct {
 	out      string // the folder with its results
 	report   *report.Report
 	history  *history.Index
+	measures []history.Measure
 }
 
-// play runs a drill if it is wanted, and fails the test if a promise is broken.
-func play(t *testing.T, folder, name string) played {
+// A demand is what a drill must show, beyond that every promise held.
+type demand func(*testing.T, played)
+
+// play runs those of a workload's drills that are wanted. The one with the workload's own
+// name has factored tables. Unless the workload insists on those, NAME-whole has whole ones.
+func play(t *testing.T, folder, name string, ofFactored, ofWhole demand) {
+	path := filepath.Join("workloads", folder, name+".json")
+	t.Run(name, func(t *testing.T) { playOne(t, name, path, federation.Factored, ofFactored) })
+	if !bytes.Contains(must.Get(os.ReadFile(path)), []byte(`"tables": "factored"`)) {
+		t.Run(name+"-whole", func(t *testing.T) { playOne(t, name+"-whole", path, federation.Whole, ofWhole) })
+	}
+}
+
+func playOne(t *testing.T, name, path string, tables federation.Tables, more demand) {
 	out := wanted(t, name)
-	w, err := workload.Load(filepath.Join("workloads", folder, name+".json"))
+	w, err := workload.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
+	w.Tables = tables
 	result, err := drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), out, t.Output())
 	if err != nil {
 		t.Fatal(err)
@@ -60,37 +77,42 @@ func play(t *testing.T, folder, name string) played {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return played{w, out, result, history.NewIndex(events)}
+	_, measures, err := history.Gather(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if more != nil {
+		more(t, played{w, out, result, history.NewIndex(events), measures})
+	}
 }
 
 // TestWorkloads requires that every promise holds, and of some workloads more.
 func TestWorkloads(t *testing.T) {
 	for _, test := range []struct {
-		folder, name string
-		more         func(*testing.T, *report.Report, *history.Index)
+		folder, name        string
+		ofFactored, ofWhole demand
 	}{
-		{"standard", "smoke", smoke},
-		{"standard", "overfull", overfull},
-		{"standard", "bench", uploadAtCapacity},
-		{"standard", "attacks", attacks},
-		{"standard", "crashes", nil},
-		{"standard", "traitors", nil},
-		{"standard", "deadlock", nil},
-		{"standard", "outage", nil},
-		{"standard", "quiet", quiet},
-		{"tests", "steady", steady},
-		{"tests", "jam", jam},
-		{"tests", "overlap", nil},
-		{"tests", "stalls", stalls},
-		{"tests", "censors", nil},
-		{"tests", "treason", nil},
-		{"tests", "medley", nil},
+		{"standard", "smoke", smoke, smoke},
+		{"standard", "overfull", bursts, overfull},
+		{"standard", "bench", fewKilobytes, uploadAtCapacity},
+		{"standard", "surge", surge, nil},
+		{"standard", "everyone", everyone, nil},
+		{"standard", "attacks", harmless, attacks},
+		{"standard", "crashes", nil, nil},
+		{"standard", "traitors", nil, nil},
+		{"standard", "deadlock", nil, nil},
+		{"standard", "outage", nil, nil},
+		{"standard", "quiet", noAbort, quiet},
+		{"tests", "steady", steady, steady},
+		{"tests", "jam", noJam, jam},
+		{"tests", "restart", restart, nil},
+		{"tests", "overlap", nil, nil},
+		{"tests", "stalls", stalls, stalls},
+		{"tests", "censors", nil, nil},
+		{"tests", "treason", nil, nil},
+		{"tests", "medley", nil, nil},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			if d := play(t, test.folder, test.name); test.more != nil {
-				test.more(t, d.report, d.history)
-			}
-		})
+		play(t, test.folder, test.name, test.ofFactored, test.ofWhole)
 	}
 }
 
@@ -101,7 +123,8 @@ func sum(r *report.Report, of func(report.Round) int) (total int) {
 	return total
 }
 
-func smoke(t *testing.T, r *report.Report, _ *history.Index) {
+func smoke(t *testing.T, d played) {
+	r := d.report
 	convicted := sum(r, func(round report.Round) int { return round.Convicted })
 	dropped := sum(r, func(round report.Round) int { return round.Dropped })
 	if convicted == 0 || dropped == 0 || len(r.Aborted) > 0 {
@@ -109,79 +132,32 @@ func smoke(t *testing.T, r *report.Report, _ *history.Index) {
 	}
 }
 
-func overfull(t *testing.T, r *report.Report, x *history.Index) {
-	// Posts are numbered in order of time: the burst follows the first 900.
-	rounds := map[uint64]int{}
-	for post := 901; post <= 2300; post++ {
-		for _, published := range x.Posts[post].Published {
-			rounds[published.Round]++
-		}
-	}
-	for number, posts := range rounds {
-		if round, _ := x.Round(number); posts != 1400 || round.Capacity != 1000 {
-			t.Errorf("round %d, of capacity %d, has %d of the burst of 1,400", number, round.Capacity, posts)
-		}
-	}
-	if r.Aborted[history.Overfull] > 1 {
-		t.Errorf("the burst of 4,000 cost %d rounds", r.Aborted[history.Overfull])
-	}
-	uploadAtCapacity(t, r, x)
-}
-
-func uploadAtCapacity(t *testing.T, r *report.Report, _ *history.Index) {
-	if r.AtCapacity == nil || r.AtCapacity.ClientUp > 300_000 || r.Rounds[0].UploadBytes > 300_000 {
-		t.Errorf("a client uploads more than 300 KB: %+v, %+v", r.AtCapacity, r.Rounds[0])
-	}
-}
-
 // stalls makes sure that the stalls were long enough to have thinned a round.
-func stalls(t *testing.T, r *report.Report, _ *history.Index) {
+func stalls(t *testing.T, d played) {
+	r := d.report
 	if r.Aborted[history.Stalled] < 3 {
 		t.Errorf("the aborted rounds are %v", r.Aborted)
 	}
 }
 
-func steady(t *testing.T, r *report.Report, _ *history.Index) {
+func steady(t *testing.T, d played) {
+	r := d.report
 	for _, round := range r.Rounds {
-		if round.Capacity != 1000 || round.Chance != 1 {
+		if round.Capacity != d.workload.FirstCapacity() || round.Chance != 1 {
 			t.Errorf("round %d has capacity %d and chance %v", round.Round, round.Capacity, round.Chance)
 		}
 	}
 }
 
-func quiet(t *testing.T, r *report.Report, _ *history.Index) {
-	if upload := r.Rounds[19].UploadBytes; upload > 50_000 {
-		t.Errorf("in the twentieth round a client uploads %v bytes", upload)
-	}
-	if r.Aborted[history.Overfull] > 3 {
-		t.Errorf("the burst cost %d rounds", r.Aborted[history.Overfull])
-	}
-}
-
 // attacks makes sure that the attackers' tables reached the audit: a drill in
 // which all were turned away at the door would show nothing about it.
-func attacks(t *testing.T, _ *report.Report, x *history.Index) {
+func attacks(t *testing.T, d played) {
+	x := d.history
 	for _, kind := range slices.Concat(workload.Convictable, []string{"bad-shares", "split", "cancel", "collide", "spam"}) {
 		if !slices.ContainsFunc(x.Attacks, func(a history.Event) bool { return a.Kind == kind && a.Admitted }) {
 			t.Errorf("no %s attack was ever admitted", kind)
 		}
 	}
-}
-
-// jam makes sure that the drill reached what it is for. Honest cells are drawn by
-// the real client, so no seed decides this. The gangs cover 60 of a lane's 89 cells
-// for the first 50 posts, and of its 118 for the rest, and a post is caught if all five
-// of its cells are covered. All 300 escape less than once in 10⁷ runs.
-func jam(t *testing.T, _ *report.Report, x *history.Index) {
-	for _, post := range x.Posts {
-		for _, retry := range post.Retried {
-			saved := slices.ContainsFunc(post.Saved, func(s history.Event) bool { return s.Round == retry.Round })
-			if round, _ := x.Round(retry.Round); saved && round.Status == history.Published {
-				return
-			}
-		}
-	}
-	t.Error("the jam caught no honest post")
 }
 
 // TestParts follows the recipe for many machines: every part has its own copy

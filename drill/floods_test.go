@@ -8,15 +8,12 @@ import (
 
 // TestFloods measures the five honest servers from outside, before and during
 // every flood that clients and two peers can make.
-func TestFloods(t *testing.T) {
-	d := play(t, "tests", "floods")
-	events, measures, err := history.Gather(d.out)
-	if err != nil {
-		t.Fatal(err)
-	}
-	start := history.NewIndex(events).Start.T
+func TestFloods(t *testing.T) { play(t, "tests", "floods", floods, floods) }
+
+func floods(t *testing.T, d played) {
+	start := d.history.Start.T
 	peak := func(first, last int) (most history.Server) {
-		for _, m := range measures {
+		for _, m := range d.measures {
 			period := 1 + (m.T-start)/d.workload.PeriodS
 			if s := m.Server; s != nil && s.Number <= 5 && float64(first) <= period && period < float64(last+1) {
 				most.RSS, most.Files, most.DiskBytes = max(most.RSS, s.RSS), max(most.Files, s.Files), max(most.DiskBytes, s.DiskBytes)

@@ -12,8 +12,9 @@ import (
 // and only four others are left. The drill's rules already demand that rounds
 // resume and that its reader gets every one. The rest makes sure that the run
 // really was that case.
-func TestSleeper(t *testing.T) {
-	d := play(t, "tests", "sleeper")
+func TestSleeper(t *testing.T) { play(t, "tests", "sleeper", sleeper, sleeper) }
+
+func sleeper(t *testing.T, d played) {
 	if log, _ := os.ReadFile(filepath.Join(d.out, "parts", "server6.log")); !bytes.Contains(log, []byte("restored a snapshot")) {
 		t.Error("server 6 needed no snapshot, so it did not sleep for long enough")
 	}

@@ -42,7 +42,7 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	if err != nil {
 		return err
 	}
-	recorder.Event(history.Event{Event: history.Start, T: history.Seconds(start), Round: first})
+	recorder.Event(history.Event{Event: history.Start, T: history.Seconds(start), Round: first, Tables: string(r.Workload.Tables)})
 	select {
 	case <-w.timeline.Ended:
 	case <-ctx.Done():

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // The promises, as violations name them.
@@ -53,6 +54,9 @@ func History(w *workload.Workload, events []history.Event, measures []history.Me
 	c.completeness()
 	c.sequence()
 	c.delivery()
+	if w.Tables == federation.Factored {
+		c.noJam()
+	}
 	c.progress()
 	c.exits(measures)
 	c.access(measures)

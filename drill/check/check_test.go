@@ -196,6 +196,11 @@ func TestBrokenHistories(t *testing.T) {
 		}},
 		{Progress, "aborted (stalled)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.Stalled, 0)) }},
 		{Progress, "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
+		{Delivery, "left posts unrecovered", func(s *story) {
+			s.w.Tables = federation.Factored
+			s.round(5, func(e *history.Event) { e.Unrecovered = 1 })
+		}},
+		{Delivery, "did not publish it", func(s *story) { s.w.Tables = federation.Factored; s.add(spam(attacker + 1)) }},
 		{Progress, "aborted (overfull)", func(s *story) { s.overfill(2) }},
 		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Client-- })},
 		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Admitted = false })},

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
-	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
 )
 
@@ -97,25 +96,12 @@ func (c *checker) progress() {
 	c.stall(last, c.End.T)
 }
 
-// overfull reports whether a round had more posts than its table must carry. A
-// factored table that fails gives no count, so the clients' own word is taken.
+// overfull reports whether a round had more posts than its table must carry.
 func (c *checker) overfull(r history.Event) bool {
-	if c.w.Tables != federation.Factored {
-		return 10*r.Count > 14*r.Capacity
+	if c.w.Tables == federation.Factored {
+		return c.overLimit(r)
 	}
-	posts := 0
-	for _, j := range c.Posts {
-		if inRound(j.Saved, r.Round) {
-			posts++
-		}
-	}
-	attackers := map[uint32]bool{} // whatever one tries, a round takes one post of it
-	for _, a := range c.Attacks {
-		if a.Round == r.Round && a.Admitted && len(a.Texts) > 0 && !slices.Contains(workload.Convictable, a.Kind) {
-			attackers[a.Client] = true
-		}
-	}
-	return posts+len(attackers) > 3*r.Capacity
+	return 10*r.Count > 14*r.Capacity
 }
 
 // stall complains if, between two times with no round, three periods passed

@@ -43,6 +43,7 @@ type Event struct {
 	Round   uint64 `json:"round"`
 	Servers []int  `json:"servers"`
 	Why     string `json:"why"`
+	Tables  string `json:"tables"`
 
 	Server       int      `json:"server"`
 	Status       string   `json:"status"`
@@ -68,7 +69,9 @@ type Event struct {
 func (e Event) MarshalJSON() ([]byte, error) {
 	fields := []any{"event", e.Event, "t", e.T}
 	switch e.Event {
-	case Start, End:
+	case Start:
+		fields = append(fields, "round", e.Round, "tables", e.Tables)
+	case End:
 		fields = append(fields, "round", e.Round)
 	case Post:
 		fields = append(fields, "client", e.Client, "post", e.Post, "text", e.Text)
@@ -140,6 +143,7 @@ type Server struct {
 	PeakRSS   float64 `json:"peak_rss_bytes"`
 	Files     int     `json:"open_files"`
 	DiskBytes float64 `json:"disk_bytes"`
+	Repaired  float64 `json:"repaired"` // submissions that it had to fetch from its peers
 
 	Named []Lie `json:"named,omitempty"` // in its metrics, since the last sample
 }

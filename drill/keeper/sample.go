@@ -68,6 +68,7 @@ func (k *keeper) sample(ctx context.Context) {
 		s.AuditCPU = totals.advance("audit", metrics["lanternwall_audit_cpu_seconds_total"])
 		s.In = totals.advance("in", metrics["lanternwall_received_bytes_total"])
 		s.Out = totals.advance("out", metrics["lanternwall_sent_bytes_total"])
+		s.Repaired = totals.advance("repaired", metrics["lanternwall_repaired_total"])
 		for _, series := range slices.Sorted(maps.Keys(metrics)) {
 			var lie history.Lie
 			_, err := fmt.Sscanf(series, `lanternwall_lies_total{about=%q,server="%d"}`, &lie.About, &lie.Server)

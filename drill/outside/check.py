@@ -17,6 +17,7 @@ QUORUM = 5
 LEVEL_S = 8  # a server counts as faulty for this long after its fault ends (docs/drill.md)
 SLACK_S = 0.5  # clocks may differ by this much, and a fault is not noted at the instant that it bites
 MALFORMED = {"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
+WELL_FORMED = {"bad-shares", "cancel", "collide", "blanket", "spam"}  # if tables are factored
 SILENCING = {"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "power"}
 SIGNED = ("status", "why", "closed", "participants", "count", "unrecovered", "posts", "excluded", "digest")
 
@@ -32,6 +33,7 @@ class History:
         for e in sorted(events, key=lambda e: e["t"]):
             self.events[e["event"]].append(e)
         self.start, self.end = self.events["start"][0], self.events["end"][0]
+        self.factored = self.start["tables"] == "factored"
         self.posts = {e["post"]: e for e in self.events["post"]}
 
         self.rounds = {}  # the first sighting of each
@@ -83,6 +85,17 @@ class History:
     def timed(self, r):
         """Whether the budget held from the opening of r's window until it was due."""
         return self.in_budget(r["deadline"] - self.period, min(r["t"], r["deadline"] + 2 * self.period))
+
+    def overfull(self, r):
+        """Whether r had more posts than its table must carry. A factored one that fails gives no count."""
+        if not self.factored:
+            return r["count"] > 1.4 * r["capacity"]
+        honest = {e["post"] for e in self.events["saved"] if e["round"] == r["round"]}
+        hostile = [e for e in self.admitted(r["round"]) if e["kind"] not in MALFORMED and e.get("texts")]
+        return len(honest) + len(hostile) > 3 * r["capacity"]
+
+    def admitted(self, n):
+        return [e for e in self.events["attack"] if e["round"] == n and e.get("admitted")]
 
     def well(self, server, a, b):
         return not any(s == server and a < off + LEVEL_S and on < b for s, _, on, off in self.faults)
@@ -175,6 +188,19 @@ def saved_is_kept(h):
 
 
 @rule
+def no_jam(h):
+    """A round of factored tables publishes every post that it admits, or none."""
+    for n, r in h.rounds.items():
+        if h.factored and r["status"] == "published":
+            if r["unrecovered"]:
+                yield f"round {n} left posts unrecovered"
+            texts = set(r["posts"])
+            for e in h.admitted(n):
+                if e["kind"] in WELL_FORMED and not texts.issuperset(e["texts"]):
+                    yield f"round {n} admitted the {e['kind']} post of client {e['client']} and left it out"
+
+
+@rule
 def exactly_once(h):
     times = Counter(e["post"] for e in h.events["published"])
     for post in h.posts:
@@ -251,7 +277,7 @@ def no_needless_abort(h):
     for r in h.judged:
         if r["status"] != "aborted" or not h.timed(r):
             continue
-        overfull = r["why"] == "overfull" and r["count"] > 1.4 * r["capacity"]
+        overfull = r["why"] == "overfull" and h.overfull(r)
         thin = r["why"] == "too_few" and least <= r["participants"] < h.min_crowd
         if not overfull and not thin:
             yield f"round {r['round']} aborted as {r['why']}: {r['participants']} took part, {r['count']} posted"

@@ -12,7 +12,7 @@ FIVE = [1, 2, 3, 4, 5]
 def sound():
     """Round n is due at 30n s. Client 11 is convicted in round 2, where post 2 is jammed; it is out in round 4."""
     events = [
-        dict(event="start", t=30, round=2),
+        dict(event="start", t=30, round=2, tables="whole"),
         dict(event="post", t=31, client=1, post=1, text="same"),
         dict(event="post", t=31, client=2, post=2, text="same"),
         dict(event="attack", t=40, client=11, round=2, kind="garbage", admitted=True),
@@ -57,7 +57,29 @@ def down(t, servers):
     return add(event="fault", t=t, servers=servers, kind="kill", state="on")
 
 
+def factored(*doctors):
+    """The same run with factored tables: post 2 misses round 2, and so nothing is unrecovered."""
+
+    def doctor(events):
+        for d in [change(dict(event="start"), tables="factored"), drop(event="saved", post=2),
+                  change(in_round(2), unrecovered=0, count=1), *doctors]:
+            events = d(events)
+        return events
+
+    return doctor
+
+
+def spam(n, clients):
+    attacks = [dict(event="attack", t=70, client=20 + i, round=n, kind="spam", admitted=True, texts=["y"]) for i in range(clients)]
+    return lambda events: events + attacks
+
+
+OVERFULL = change(in_round(3), status="aborted", why="overfull", count=0)
+
 DOCTORED = [
+    ("no_jam", factored(change(in_round(2), unrecovered=1))),
+    ("no_jam", factored(spam(3, 1))),
+    ("no_needless_abort", factored(OVERFULL, spam(3, 30))),
     ("in_order", drop(**in_round(3, server=6))),
     ("in_order", change(in_round(3), closed=59)),
     ("true_date", change(in_round(2), closed=30)),
@@ -101,6 +123,8 @@ def broken(events):
 class Rules(unittest.TestCase):
     def test_a_sound_history_passes(self):
         self.assertEqual(broken(sound()), set())
+        self.assertEqual(broken(factored()(sound())), set())
+        self.assertEqual(broken(factored(OVERFULL, spam(3, 31))(sound())), set())
 
     def test_each_doctoring_is_caught(self):
         for i, (name, doctor) in enumerate(DOCTORED):

@@ -3,6 +3,8 @@
 # drill's checker and check.py. It builds the committed HEAD, so that the result belongs to a commit.
 #
 #   drill/outside/run.sh [OUT [NAME...]]      NAME is blackbox or a workload; JOBS sets how many run at once
+#
+# TABLES=whole plays the workloads with whole tables.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 out=${1:-$(mktemp -d)}
@@ -24,7 +26,7 @@ play() {
 	if [ "$1" = blackbox ]; then
 		python3 -B "$here/blackbox.py" "$out/lanternwall" "$out/$1" || status=1
 	else
-		if ! "$out/lanternwall-drill" "$here/../workloads/outside/$1.json" --out "$out/$1" >"$out/$1.log" 2>&1; then
+		if ! "$out/lanternwall-drill" "$here/../workloads/outside/$1.json" --tables "${TABLES:-factored}" --out "$out/$1" >"$out/$1.log" 2>&1; then
 			echo "FAIL $1: the drill itself says so, in $out/$1.log"
 			status=1
 		fi

@@ -110,7 +110,7 @@ func (r *Report) plots() []plot {
 		r.draw("Participants", rounds("", func(row Round) float64 { return float64(row.Participants) })),
 		r.draw("Posts",
 			rounds("published", func(row Round) float64 { return float64(row.Posts) }),
-			rounds("the table's capacity", func(row Round) float64 { return float64(row.Capacity) })),
+			rounds("the table's capacity", func(row Round) float64 { return float64(r.workload.Holds(row.Capacity)) })),
 		r.draw("Servers' CPU (cores)", r.servers(func(s *history.Server) float64 { return s.CPU / s.Seconds })...),
 		r.draw("Servers' intake (MB/s)", r.servers(func(s *history.Server) float64 { return s.In / s.Seconds / 1e6 })...),
 		r.draw("Servers' memory (MB)", r.servers(func(s *history.Server) float64 { return s.RSS / 1e6 })...),

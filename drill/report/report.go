@@ -19,6 +19,7 @@ import (
 // A Report is the outcome of a drill.
 type Report struct {
 	Name       string   `json:"name"`
+	Tables     string   `json:"tables"`
 	Violations []string `json:"violations"`
 
 	Posts          int    `json:"posts"`
@@ -55,7 +56,7 @@ type Round struct {
 	Closed       float64 `json:"closed_s"` // from the start
 	Status       string  `json:"status"`
 	Why          string  `json:"why,omitempty"`
-	Capacity     int     `json:"capacity"`
+	Capacity     int     `json:"capacity"` // of a factored table, its width
 	Chance       float64 `json:"chance"`
 	Participants int     `json:"participants"`
 	Dropped      int     `json:"dropped"`
@@ -97,7 +98,7 @@ func round(x float64) float64 { return math.Round(1000*x) / 1000 }
 // New checks a history, given in order of time, and works out its figures.
 func New(w *workload.Workload, events []history.Event, measures []history.Measure) *Report {
 	r := &Report{
-		Name: w.Name, Violations: check.History(w, events, measures), Aborted: map[string]int{}, Exits: []history.Exit{},
+		Name: w.Name, Tables: string(w.Tables), Violations: check.History(w, events, measures), Aborted: map[string]int{}, Exits: []history.Exit{},
 		workload: w, index: history.NewIndex(events), measures: measures,
 	}
 	r.addMachines()
@@ -211,6 +212,7 @@ func (r *Report) Summary() [][2]string {
 		aborted += n
 	}
 	return [][2]string{
+		{"tables", r.Tables},
 		{"rounds", fmt.Sprintf("%d, %d aborted; %d posts, %d retries; %d submissions missed their round", len(r.Rounds), aborted, r.Posts, r.Retries, missed)},
 		{"post to published", r.Wait.String()},
 		{"close to co-signed", r.Finalize.String()},

@@ -175,6 +175,15 @@ func (w *Workload) FirstCapacity() int {
 	return w.Capacity
 }
 
+// Holds returns the posts that a table is sized for, given the capacity in its terms. For a
+// factored table that is the width.
+func (w *Workload) Holds(capacity int) int {
+	if w.Tables == federation.Factored {
+		return federation.PostsPerWidth * capacity
+	}
+	return capacity
+}
+
 // RTT is the round trip between servers.
 func (w *Workload) RTT() time.Duration { return seconds(w.RTTMillis / 1000) }
 
