@@ -4,7 +4,8 @@
 //
 // A submission passes through the files in this order:
 //
-//	entry.go    its entry takes it, and forwards a part to each server
+//	client.go   its entry takes it
+//	entry.go    and forwards a part to each server
 //	hold.go     each server checks its part, saves it, and tells the log
 //	bucket.go   the log admits it, and servers sign its receipt
 //	repair.go   a server that missed it fetches it first
@@ -14,6 +15,7 @@
 //
 // A [Series] starts and erases the rounds, and is all that a server calls. What a
 // round needs of a kind of table is in table.go. Shares leave only through feed.go.
+// The rules for sealing keys are in keys.go.
 //
 // The code reacts to state, never to events. Each task waits until the ledger or
 // the round is in the state it needs, and then does its work. So starting afresh,

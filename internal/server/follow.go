@@ -12,29 +12,11 @@ import (
 // This file sends clients the rounds that they follow (docs/protocol.md, "What a
 // client is sent").
 
-// A follower is where one connection has got to in the bulletin.
-type follower struct {
-	wire.Follow               // for the next round to send
-	previous    *record.Brief // of the round just sent, if any since the client's Follow
-}
-
 // sendNext sends a follower its next round, which must be published.
-func (s *server) sendNext(ctx context.Context, conn wire.Conn, f *follower) error {
-	if f.Chained && f.previous == nil && f.From > 0 {
-		before, err := s.source(ctx, f.From-1)
-		if err != nil {
-			return err
-		}
-		f.previous = before.Brief
-	}
-	source, err := s.source(ctx, f.From)
+func (s *server) sendNext(ctx context.Context, conn wire.Conn, f *update.Follower) error {
+	m, err := f.Next(func(n uint64) (*update.Source, error) { return s.source(ctx, n) })
 	if err != nil {
 		return err
-	}
-	m := source.Message(f.previous, f.Detail)
-	f.From, f.previous = f.From+1, source.Brief
-	if f.Detail == wire.Digests {
-		f.Detail = wire.NoDetail
 	}
 	return conn.Send(m)
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptest"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,24 +68,6 @@ func (c *script) Receive(int) (m wire.Message, err error) {
 	}
 	m, c.says = c.says[0], c.says[1:]
 	return m, nil
-}
-
-func TestAnUploadIsABodyAndSevenPackets(t *testing.T) {
-	s, _ := idle(t)
-	packet := wire.Message(&wire.Packet{Sealed: make([]byte, submission.PacketSize)})
-	for name, change := range map[string]func(upload []wire.Message){
-		"":                   func([]wire.Message) {},
-		"no body":            func(m []wire.Message) { m[0] = packet },
-		"a body as a packet": func(m []wire.Message) { m[7] = m[0] },
-		"an empty packet":    func(m []wire.Message) { m[7] = &wire.Packet{} },
-	} {
-		upload := append([]wire.Message{&wire.Body{Bytes: []byte{1}}}, slices.Repeat([]wire.Message{packet}, 7)...)
-		change(upload)
-		c := &session{s: s, conn: &script{says: upload}}
-		if _, err := c.readUpload(new(submission.Header), 1); (err == nil) != (name == "") {
-			t.Errorf("%q: %v", name, err)
-		}
-	}
 }
 
 func TestAClientIsNotHeardAfterAMalformedOffer(t *testing.T) {

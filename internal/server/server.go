@@ -2,12 +2,11 @@
 // clocks around the pure packages ledger and round.
 //
 //	session.go  a client connects and follows the bulletin (enrol.go, seats.go)
-//	entry.go    it uploads
 //	peers.go    what other servers send, and how fast they may
 //	chain.go    the ledger, as the log's application
 //	disk.go     the rounds' files (damage.go, health.go)
 //	publish.go  the archive
-//	keys.go     sealing keys
+//	keys.go     the files of sealing keys
 //	monitor.go  what the operator is told (metrics.go, status.go)
 package server
 
@@ -121,7 +120,7 @@ func (s *server) connect() (err error) {
 		Key:        s.Key.Identity,
 		MaxRequest: 2*wire.Small + submission.MaxClaim + kind.MaxPiece(),
 		Locate:     func(n int) string { return s.route(n).Peer },
-		Renew:      keyRounds / 2 * s.fed.Period,
+		Renew:      round.KeyRounds / 2 * s.fed.Period,
 		Meter:      s.metrics.meter,
 		Wrap:       s.WrapPeer,
 	}
@@ -193,7 +192,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { s.servePrivate(ctx, private) })
 	tasks.Go(func() { s.rounds.Run(ctx) })
 	tasks.Go(func() { s.watchHealth(ctx) })
-	tasks.Go(func() { s.rotateKeys(ctx) })
+	tasks.Go(func() { s.rounds.RotateKeys(ctx, keyFiles{s}) })
 	tasks.Go(func() { s.postEnrolments(ctx) })
 	tasks.Go(func() { s.announceMove(ctx) })
 	tasks.Go(func() { s.followMoves(ctx) })

@@ -12,9 +12,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -52,8 +53,6 @@ type session struct {
 	hangUp context.CancelFunc
 	follow chan wire.Follow // from listen to speak
 
-	repeats submission.Repeats // belongs to listen
-
 	mu      sync.Mutex
 	told    *wire.Status            // the last one sent
 	moves   [federation.Size]uint64 // the versions of the last ones sent
@@ -85,6 +84,7 @@ func (c *session) pace(ctx context.Context) error {
 
 // listen handles the client's messages until one is wrong or the connection ends.
 func (c *session) listen(ctx context.Context) {
+	uploader := &round.Client{Key: c.key, Conn: c.conn}
 	for err := error(nil); err == nil; err = errors.Join(err, c.pace(ctx)) {
 		var m wire.Message
 		m, err = c.conn.Receive(wire.Small + submission.MaxClaim)
@@ -92,7 +92,7 @@ func (c *session) listen(ctx context.Context) {
 		case *wire.Enrol:
 			err = c.enrol(ctx, m)
 		case *wire.Offer:
-			err = c.offer(m)
+			err = c.s.rounds.Take(uploader, m, c.s.stalled.Load())
 		case *wire.Follow:
 			select {
 			case c.follow <- *m:
@@ -106,7 +106,7 @@ func (c *session) listen(ctx context.Context) {
 
 // speak sends the client each change of status, and the rounds that it follows.
 func (c *session) speak(ctx context.Context) {
-	var f *follower // nil until the client follows
+	var f *update.Follower // nil until the client follows
 	wasStalled := c.s.stalled.Load()
 	for {
 		news := c.s.news.Next() // before looking, or a change in between is missed
@@ -124,7 +124,7 @@ func (c *session) speak(ctx context.Context) {
 		}
 		select {
 		case m := <-c.follow:
-			f = &follower{Follow: m}
+			f = &update.Follower{Follow: m}
 		case <-news:
 		case <-ctx.Done():
 			return
@@ -144,22 +144,6 @@ func (c *session) holdBackBadNews(ctx context.Context) {
 // rung is a bell that has already rung.
 var rung = func() <-chan struct{} { ch := make(chan struct{}); close(ch); return ch }()
 
-// standing returns what the ledger says of a key.
-func (s *server) standing(key ed25519.PublicKey) (id uint32, standing wire.Standing) {
-	s.chain.view(func(l *ledger.Ledger) {
-		var ok bool
-		if id, ok = l.Lookup(key); ok {
-			client, _ := l.Client(id)
-			standing = standings[client.Standing]
-		}
-	})
-	return id, standing
-}
-
-var standings = map[ledger.Standing]wire.Standing{
-	ledger.Enrolled: wire.Enrolled, ledger.Suspended: wire.Suspended, ledger.Excluded: wire.Excluded,
-}
-
 var errUnseated = errors.New("the client has lost its standing")
 
 // sendStatus tells the client where it and the server stand, if that is news.
@@ -169,8 +153,7 @@ func (c *session) sendStatus() error {
 	s := c.s
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	status := &wire.Status{Next: s.archive.Next(), Stalled: s.stalled.Load(), Now: uint64(s.Now().UnixMilli())}
-	status.Client, status.Standing = s.standing(c.key)
+	status := s.rounds.Status(c.key, s.stalled.Load())
 	// After reading the standing, so that a client that hears of its enrolment has
 	// heard of every move before it.
 	if err := c.sendMoves(); err != nil {

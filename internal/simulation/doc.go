@@ -1,18 +1,27 @@
-// Package simulation holds no code but its tests, which run the real ledger and
-// the real steps after the close for seven servers, under schedules drawn from
-// a seed, and check each against docs/protocol.md, "Invariants".
+// Package simulation holds no code but its tests. They run seven real servers' rounds and
+// some real clients in virtual time, under schedules drawn from a seed. Each schedule is
+// checked against the promises, and against docs/protocol.md, "Invariants".
 //
-// A schedule is a storm and then a calm. In the storm messages are lost,
-// delayed and reordered, the log stalls, and any server may restart. Throughout,
-// two servers lie, propose hostile blocks or lose their disks, and some clients
-// attack. Nothing may ever go wrong, and in the calm everything must finish.
+// A schedule is a storm and then a calm. In the storm messages are lost, delayed and
+// reordered, the network splits, the log stalls, disks fill, and any server or client may
+// restart. Throughout, two servers lie or lose their disks, and some clients attack.
+// Nothing may ever go wrong, and in the calm a round must publish with every honest client.
 //
-//	go test ./internal/simulation                                a few schedules
-//	go test ./internal/simulation -timeout 0 -schedules 10000    as in CI
-//	go test ./internal/simulation -run Schedules -v -seed 1234   replay one, with its story
+//	go test ./internal/simulation                                         a few schedules
+//	go test ./internal/simulation -timeout 0 -run Schedules -schedules 10000   as in CI
+//	go test ./internal/simulation -run Schedules -v -seed 1234            replay one, with its story
+//	go test ./internal/simulation -run Planted -planted -v                plant faults in the product
 //
-// Packages ledger, tally, audit, submission, share, pad and table are the real
-// ones. What joins them is a model of package server, and the log is a list of
-// blocks: sockets, files, consensus, sealing and receipts are for the drill to
-// test. So is the third invariant, which is about a client's traffic.
+// Packages round, ledger, submission, update, session and outbox are the real ones, and
+// so are the tables. These files stand for the rest:
+//
+//	scheduler_test.go  goroutines and the clock
+//	network_test.go    sockets
+//	disk_test.go       files
+//	log_test.go        the consensus
+//	server_test.go     package server, which plugs those in
+//	client_test.go     package client, likewise; and the attackers
+//
+// The liars are in liar_test.go and the checks in check_*_test.go. What both need to know
+// of a kind of table is in the file of that name.
 package simulation

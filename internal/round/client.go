@@ -1,0 +1,98 @@
+package round
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A Client is one connection from a client. One goroutine may use it at a time.
+type Client struct {
+	Key  ed25519.PublicKey
+	Conn wire.Conn
+
+	repeats submission.Repeats
+}
+
+var standings = map[ledger.Standing]wire.Standing{
+	ledger.Enrolled: wire.Enrolled, ledger.Suspended: wire.Suspended, ledger.Excluded: wire.Excluded,
+}
+
+// Status returns what a client is told of itself and of this server.
+func (s *Series) Status(key ed25519.PublicKey, stalled bool) *wire.Status {
+	status := &wire.Status{Next: s.h.Archive.Next(), Stalled: stalled, Now: uint64(s.h.Clock().UnixMilli())}
+	s.h.Log.View(func(l *ledger.Ledger) {
+		if id, ok := l.Lookup(key); ok {
+			client, _ := l.Client(id)
+			status.Client, status.Standing = id, standings[client.Standing]
+		}
+	})
+	return status
+}
+
+// Take answers a client's header, and takes the rest if the round needs it. After an
+// error the connection must be closed.
+func (s *Series) Take(c *Client, m *wire.Offer, stalled bool) error {
+	header, err := submission.ParseHeader(m.Header)
+	if err != nil {
+		return err
+	}
+	reply, body := wire.Stalled, 0
+	if !stalled {
+		reply, body = s.Offer(c.Key, header, m.Again)
+	}
+	if err := c.Conn.Send(&wire.Answer{Round: header.Round, Reply: reply}); err != nil {
+		return err
+	}
+	if reply == wire.Send {
+		sub, err := c.readUpload(header, body, s.h.Now().Add(s.h.Federation.Period))
+		if err == nil {
+			err = s.Upload(sub)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if reply == wire.Send || reply == wire.Admitted {
+		s.SendReceipt(header, c.Conn)
+	}
+	return nil
+}
+
+// readUpload reads a body of that size, if any, and seven packets. Nothing is forwarded
+// before all of it is here, so a client that drops out costs the other servers nothing.
+func (c *Client) readUpload(header *submission.Header, size int, deadline time.Time) (*submission.Submission, error) {
+	c.Conn.SetReadDeadline(deadline)
+	defer c.Conn.SetReadDeadline(time.Time{})
+	sub := &submission.Submission{Header: header}
+	if size > 0 {
+		body, err := expect[*wire.Body](c.Conn, wire.Small+size)
+		if err != nil {
+			return nil, err
+		}
+		sub.Body = body.Bytes
+	}
+	for i := range sub.Packets {
+		packet, err := expect[*wire.Packet](c.Conn, wire.Small)
+		if err != nil {
+			return nil, err
+		}
+		if sub.Packets[i] = c.repeats.Restore(i+1, packet.Sealed); sub.Packets[i] == nil {
+			return nil, errUnexpected
+		}
+	}
+	return sub, nil
+}
+
+// expect reads a message that must be of type M.
+func expect[M wire.Message](conn wire.Conn, limit int) (M, error) {
+	m, err := conn.Receive(limit)
+	wanted, ok := m.(M)
+	if err == nil && !ok {
+		err = errUnexpected
+	}
+	return wanted, err
+}

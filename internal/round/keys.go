@@ -1,0 +1,78 @@
+package round
+
+import (
+	"context"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+)
+
+// KeyRounds is how many rounds a sealing key is the newest for.
+const KeyRounds = 10
+
+// A Keyring has a server's sealing keys on disk. Its methods are called without the
+// turn. One that fails tries again until ctx ends.
+type Keyring interface {
+	// Public returns the key with that serial number, which it first makes if there is none.
+	Public(ctx context.Context, serial uint64) ([]byte, error)
+	// Erase destroys the keys with a serial number below newest, except those named.
+	Erase(ctx context.Context, newest uint64, named [][]byte) error
+}
+
+// keyTurn counts a server's turns to replace its key. A new key costs its server
+// a decapsulation for every client, so no two servers' turns come in one round.
+func keyTurn(server int, round uint64) uint64 { return (round + uint64(server)) / KeyRounds }
+
+// RotateKeys keeps a usable, young sealing key in the log, and erases each old one as soon
+// as no unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.
+func (s *Series) RotateKeys(ctx context.Context, keys Keyring) {
+	s.h.Do(func() { s.h.rotateKeys(ctx, keys) })
+}
+
+func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
+	// A key is posted at most once a round, which is when the ledger's quota renews.
+	type attempt struct{ serial, round uint64 }
+	var posted attempt
+	h.Until(ctx, &h.news, func() bool {
+		if !h.Log.Level() {
+			return false
+		}
+		k := h.ownKeys()
+		next := attempt{k.serial + 1, k.round}
+		if lost := h.Secret(k.newest) == nil; (k.old || lost) && posted != next {
+			var key []byte
+			if h.Aside(func() { key, _ = keys.Public(ctx, next.serial) }); key != nil {
+				h.Post(ledger.SealingKey{Serial: next.serial, Key: key})
+				posted = next
+			}
+		}
+		h.Aside(func() { keys.Erase(ctx, k.serial, k.named) })
+		return false
+	})
+}
+
+// ownKeys is what the ledger says of this server's sealing keys.
+type ownKeys struct {
+	newest []byte
+	serial uint64   // the newest's
+	old    bool     // its turn to be replaced has come
+	named  [][]byte // in the terms of rounds that are not yet published here
+	round  uint64   // the newest that has terms
+}
+
+func (h *Host) ownKeys() (k ownKeys) {
+	var since uint64
+	var views []ledger.Round
+	h.Log.View(func(l *ledger.Ledger) {
+		k.newest, k.serial, since = l.SealingKey(h.Self)
+		views = l.Rounds()
+	})
+	for _, view := range views {
+		if view.Number >= h.Archive.Next() {
+			k.named = append(k.named, view.Terms.SealingKeys[h.Self-1])
+		}
+		k.round = view.Number
+	}
+	// The round before the newest is the oldest without a verdict.
+	k.old = k.round > 0 && keyTurn(h.Self, k.round-1) > keyTurn(h.Self, since)
+	return k
+}

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// checkRecord checks a record that a server is about to sign or publish.
+func (w *world) checkRecord(server int, r *record.Record) {
+	t, decided := w.round(r.Number), w.rounds[r.Number]
+	w.require(decided.Verdict != nil, "invariant 5: server %d has a record of round %d before its verdict", server, r.Number)
+	if t.record == nil {
+		t.record = new(decided.Record())
+		if t.record.Outcome == record.Published {
+			t.record.Posts = t.posts
+		}
+	}
+	w.require(slices.Equal(r.Leaf(w.fed.Federation), t.record.Leaf(w.fed.Federation)), "invariant 5: server %d has the record %+v, not %+v", server, r, t.record)
+}
+
+// checkPublished checks a round that a server has put in its archive.
+func (w *world) checkPublished(s *server, r *record.Record) {
+	w.checkRecord(s.number, r)
+	if w.last != 0 && r.Number == w.last && s.fault == honest {
+		w.require(w.now.Sub(w.rounds[r.Number].Terms.Deadline) < period, "promise 3: server %d has taken over two periods for round %d", s.number, r.Number)
+	}
+	if int(r.Number) < len(w.bulletin) {
+		return
+	}
+	w.bulletin = append(w.bulletin, r)
+	w.attack(r.Number+2, r.Next)
+	if r.Next.Chance < record.Certain {
+		w.tell("chance below one: round %d", r.Number+2)
+	}
+	t := w.round(r.Number)
+	if r.Outcome == record.GaveUp && t.shares[slices.Index(w.kind.steps(), "tags")] != nil {
+		w.tell("gave up after tags: round %d", r.Number)
+	}
+	if r.Outcome != record.Published {
+		return
+	}
+	missing := 0
+	for _, u := range t.participants {
+		switch {
+		case u.post == record.Post{}:
+		case !r.Has(u.post):
+			missing++
+		case !u.client.hostile:
+			w.require(!w.published[u.post.Text], "invariant 4: %q is published twice", u.post.Text)
+			w.published[u.post.Text] = true
+		}
+	}
+	w.require(missing <= r.Unrecovered, "invariant 4: round %d has lost %d posts, and admits to %d", r.Number, missing, r.Unrecovered)
+}
+
+func (w *world) note(u *upload) {
+	u.member = receipt.Member{Client: u.client.number, Header: u.Header.Hash()}
+	t := w.round(u.Header.Round)
+	w.uploads[u.member.Header], t.uploads = u, append(t.uploads, u)
+}
+
+// sent returns what an honest client made for a round, or nil.
+func (w *world) sent(c *client, round uint64) *upload {
+	for _, u := range w.round(round).uploads {
+		if u.client == c {
+			return u
+		}
+	}
+	return nil
+}
+
+// checkBuilt checks an honest client's submission.
+func (w *world) checkBuilt(u *upload, form submission.Form) {
+	claim, body := form.Sizes()
+	w.require(len(u.Header.Claim) == claim && len(u.Body) == body &&
+		!slices.ContainsFunc(u.Packets[:], func(p []byte) bool { return len(p) != submission.PacketSize }),
+		"invariant 3: the submission of client %d has a size of its own", u.client.number)
+	w.require(w.sent(u.client, u.Header.Round) == nil, "invariant 3: client %d makes two headers for round %d", u.client.number, u.Header.Round)
+	w.note(u)
+}
+
+func (w *world) checkReceipt(c *client, round uint64, servers []int) {
+	w.require(len(servers) >= federation.Quorum && admits(w.rounds[round], w.sent(c, round).member),
+		"promise 2: client %d has a receipt for round %d, which has not admitted it", c.number, round)
+	w.tell("receipt: client %d, round %d", c.number, round)
+}
+
+// checkSettled checks what an honest client makes of a round.
+func (w *world) checkSettled(c *client, r *record.Record, hadPost, published bool) {
+	truth := w.round(r.Number).record
+	w.require(truth != nil && r.Outcome == truth.Outcome && r.Participants == truth.Participants && (!c.reads || slices.Equal(r.Posts, truth.Posts)),
+		"promise 1: client %d reads another round %d than the servers'", c.number, r.Number)
+	if !hadPost {
+		return
+	}
+	w.require(published == truth.Has(w.sent(c, r.Number).post), "promise 2: client %d is wrong about its post in round %d", c.number, r.Number)
+	if !published {
+		w.tell("retried: client %d, after round %d", c.number, r.Number)
+	}
+}
+
+// checkEnd checks that the liars alone could not spoil the calm round, and that no post
+// has been lost. Every round before it is published by now, so no texts were opened in vain.
+func (w *world) checkEnd() {
+	last := w.rounds[w.last]
+	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled, "progress: round %d was abandoned in the calm", w.last)
+	for _, c := range w.clients {
+		if c.hostile {
+			continue
+		}
+		u := w.sent(c, w.last)
+		w.require(u != nil && admits(last, u.member), "progress: client %d was kept out of round %d in the calm", c.number, w.last)
+		waiting := map[string]bool{}
+		for _, p := range c.run.outbox.Posts() {
+			waiting[p.Post().Text] = true
+		}
+		for _, text := range c.queued {
+			w.require(w.published[text] || waiting[text], "promise 2: %q is neither published nor waiting", text)
+		}
+	}
+	for _, s := range w.servers {
+		if s.fault == honest {
+			w.checkErased(s)
+		}
+	}
+}

@@ -1,0 +1,277 @@
+package simulation
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// The checker sees every block, write and message, and every client's plaintext. It
+// looks inside no server. It counts votes and works out verdicts for itself.
+type checker struct {
+	ledger    *ledger.Ledger // applies every block at once, and never restarts
+	rounds    []ledger.Round // the latest that it has said of each
+	dropped   uint64         // the rounds that it has forgotten
+	truths    map[uint64]*truth
+	uploads   map[[32]byte]*upload // by the hash of the header
+	excluded  map[uint32]bool
+	bulletin  []*record.Record
+	published map[string]bool // honest clients' texts
+	applied   time.Time       // when any server last applied a block
+}
+
+// truth is what the checker knows of a round.
+type truth struct {
+	uploads  []*upload
+	voters   map[any]map[int]bool // by what they said: a member, a verdict or a kind of entry
+	holdings map[holder][32]byte  // that honest servers have announced
+	closed   time.Time
+	stalled  bool           // the log stood still for much of its time
+	vote     record.Verdict // the first honest one
+	record   *record.Record // the first honest one
+	shares   map[int]*shares
+	*expectation
+}
+
+type holder struct {
+	server int
+	client uint32
+}
+
+// shares are the true ones of a step, as far as they have been sent.
+type shares = [federation.Size][]byte
+
+// An expectation is what must come of a closed round, worked out in plaintext.
+type expectation struct {
+	sizes        map[int]int    // of each step's shares; zero if it must not be taken
+	verdict      record.Verdict // but for its Sum
+	participants []*upload
+	posts        []record.Post
+}
+
+// A kind is what the simulation knows of a kind of table.
+type kind interface {
+	steps() []string
+	// learn looks inside an honest upload.
+	learn(*upload, record.Terms)
+	// forge returns an attacker's signed draft, which may be malformed if it is malicious.
+	forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft
+
+	expect(r ledger.Round, buckets [][]*upload) *expectation
+	// opensTexts reports whether a step's shares say anything about texts.
+	opensTexts(step int) bool
+	// checkShare is called for each server's share of a step, when it is first sent.
+	checkShare(r *run, round uint64, step int, share []byte)
+	// checkEndorsement checks that what a server signs a bucket for is on its disk.
+	checkEndorsement(r *run, round uint64, bucket uint32)
+
+	// addQuadratic adds to a server's share a quadratic that is zero at two others.
+	addQuadratic(share []byte, server, a, b int) []byte
+	// plot and letsThrough are the lies that a liar must tell alike to the log and to its peers.
+	plot(r *run, round uint64, share *wire.Share) *wire.Share
+	letsThrough(r *run, e ledger.Entry) bool
+}
+
+func newChecker(l *ledger.Ledger) checker {
+	return checker{ledger: l, truths: map[uint64]*truth{}, uploads: map[[32]byte]*upload{}, excluded: map[uint32]bool{}, published: map[string]bool{}, applied: dawn}
+}
+
+func (c *checker) round(n uint64) *truth {
+	if c.truths[n] == nil {
+		c.truths[n] = &truth{voters: map[any]map[int]bool{}, holdings: map[holder][32]byte{}, shares: map[int]*shares{}}
+	}
+	return c.truths[n]
+}
+
+func (t *truth) count(what any, from int) {
+	if t.voters[what] == nil {
+		t.voters[what] = map[int]bool{}
+	}
+	t.voters[what][from] = true
+}
+
+func (t *truth) five(what any) bool { return len(t.voters[what]) >= federation.Quorum }
+
+// checkBlock applies a block, and checks each change that it makes to a round.
+func (w *world) checkBlock(b block) {
+	for _, s := range b.entries {
+		switch e := s.Entry.(type) {
+		case ledger.Holdings:
+			for _, m := range e.Members {
+				w.round(e.Round).count(m, s.From)
+			}
+		case ledger.Close:
+			w.round(e.Round).count("close", s.From)
+			w.round(e.Round).count("vouch", s.From)
+		case ledger.Stall:
+			w.round(e.Round).count("close", s.From)
+			w.round(e.Round).count("stall", s.From)
+		case ledger.GiveUp:
+			w.round(e.Round).count("give up", s.From)
+		case ledger.Vote:
+			w.round(e.Round).count(fmt.Sprint(e.Verdict), s.From)
+		}
+	}
+	w.ledger.Apply(b.time, b.entries)
+	rounds := w.ledger.Rounds()
+	for _, r := range rounds {
+		if int(r.Number) == len(w.rounds) {
+			w.rounds = append(w.rounds, ledger.Round{Terms: r.Terms})
+		}
+		w.checkAdmission(w.rounds[r.Number], r)
+	}
+	for _, r := range rounds {
+		w.checkDecision(w.rounds[r.Number], r)
+		w.rounds[r.Number] = r
+	}
+	for ; len(rounds) > 0 && w.dropped < rounds[0].Number; w.dropped++ {
+		have := w.honestDisks(func(d *disk) bool { return len(d.archive) > int(w.dropped) })
+		w.require(have > federation.Faulty, "invariant 4: the ledger has dropped round %d, which %d honest servers have", w.dropped, have)
+	}
+}
+
+func (w *world) honestDisks(have func(*disk) bool) (n int) {
+	for _, s := range w.servers {
+		if s.fault == honest && have(s.disk) {
+			n++
+		}
+	}
+	return n
+}
+
+// checkAdmission checks that a bucket, which is what a receipt vouches for, is
+// rightly formed and final, and that the close leaves nobody out.
+func (w *world) checkAdmission(was, r ledger.Round) {
+	kept := len(was.Buckets)
+	w.require(len(r.Buckets) >= kept && slices.EqualFunc(r.Buckets[:kept], was.Buckets, slices.Equal),
+		"invariant 4: a bucket of round %d has changed", r.Number)
+	w.require(was.Closed.IsZero() || len(r.Buckets) == kept, "invariant 1: round %d has admitted clients after its close", r.Number)
+	for b, members := range r.Buckets[kept:] {
+		for i, m := range members {
+			u := w.uploads[m.Header]
+			_, contribution := receipt.ContributorOf(m.Client)
+			w.require((contribution || u != nil && u.member == m && u.Header.Round == r.Number) && w.round(r.Number).five(m),
+				"invariant 4: round %d has admitted client %d without five holdings of its header", r.Number, m.Client)
+			w.require(w.honestDisks(func(d *disk) bool { return d.holds(r.Number, m) }) > federation.Faulty,
+				"invariant 4: round %d has admitted client %d, which is not on three honest disks", r.Number, m.Client)
+			w.require(!w.excluded[m.Client], "promise 5: round %d has admitted client %d, which is excluded", r.Number, m.Client)
+			before := slices.Concat(append(r.Buckets[:kept+b:kept+b], members[:i])...)
+			w.require(!slices.ContainsFunc(before, func(o receipt.Member) bool { return o.Client == m.Client }),
+				"invariant 4: round %d has admitted client %d twice", r.Number, m.Client)
+		}
+	}
+	if !was.Closed.IsZero() || r.Closed.IsZero() {
+		return
+	}
+	// A liar's holding may rightly not count, if it named another header first.
+	for _, u := range w.round(r.Number).uploads {
+		holders := 0
+		for server := range w.round(r.Number).voters[u.member] {
+			if w.servers[server-1].fault == honest {
+				holders++
+			}
+		}
+		w.require(holders < federation.Quorum || w.excluded[u.member.Client] || admits(r, u.member),
+			"invariant 4: round %d has closed without client %d, which five servers hold", r.Number, u.member.Client)
+	}
+}
+
+func admits(r ledger.Round, m receipt.Member) bool {
+	return slices.ContainsFunc(r.Buckets, func(members []receipt.Member) bool { return slices.Contains(members, m) })
+}
+
+// checkDecision checks that closes and verdicts have five votes, come in order,
+// and are final.
+func (w *world) checkDecision(was, r ledger.Round) {
+	t := w.round(r.Number)
+	if was.Verdict != nil {
+		w.require(len(r.Texts) >= len(was.Texts) && slices.Equal(r.Texts[:len(was.Texts)], was.Texts), "invariant 5: a hash of round %d has moved", r.Number)
+		was.Texts = r.Texts
+		w.require(reflect.DeepEqual(was, r), "invariant 5: round %d has changed after its verdict", r.Number)
+		return
+	}
+	w.require(reflect.DeepEqual(was.Terms, r.Terms) && (was.Closed.IsZero() || was.Closed.Equal(r.Closed)) && slices.Equal(r.Tags[:len(was.Tags)], was.Tags),
+		"invariant 5: the terms, the close or a hash of round %d have changed", r.Number)
+	if r.Number < 2 || r.Closed.IsZero() {
+		return
+	}
+	if was.Closed.IsZero() {
+		w.require(t.five("close") && !w.rounds[r.Number-1].Closed.IsZero(), "invariant 5: round %d has closed too soon", r.Number)
+		t.closed, t.expectation = w.now, w.expect(r)
+		w.tell("closed: round %d, with %d in %d buckets", r.Number, len(slices.Concat(r.Buckets...)), len(r.Buckets))
+	}
+	if r.Verdict == nil {
+		return
+	}
+	w.require(w.rounds[r.Number-1].Verdict != nil, "invariant 5: round %d is decided out of order", r.Number)
+	if r.Verdict.Outcome == record.GaveUp {
+		w.require(t.five("give up"), "invariant 5: round %d is given up without five votes", r.Number)
+	} else if t.verdict.Outcome == record.Stalled {
+		w.checkVerdict(0, r.Number, *r.Verdict)
+	} else {
+		w.require(t.five(fmt.Sprint(*r.Verdict)), "invariant 5: the verdict of round %d lacks five votes", r.Number)
+		w.checkVerdict(0, r.Number, *r.Verdict)
+	}
+	for _, client := range r.Verdict.Convicted {
+		w.excluded[client] = true
+	}
+	w.tell("outcome %v: round %d, %d participants, %d posts", r.Verdict.Outcome, r.Number, r.Verdict.Participants, r.Verdict.Count)
+}
+
+func (w *world) expect(r ledger.Round) *expectation {
+	t := w.round(r.Number)
+	if r.Agreed {
+		w.require(len(t.voters["stall"]) > federation.Faulty, "progress: two servers have aborted round %d as stalled", r.Number)
+		return &expectation{verdict: record.Verdict{Outcome: record.Stalled}}
+	}
+	w.require(len(t.voters["vouch"]) > federation.Faulty && !t.stalled, "stall: round %d goes on, though servers could not take uploads", r.Number)
+	buckets := make([][]*upload, len(r.Buckets))
+	for b, members := range r.Buckets {
+		for _, m := range members {
+			if u := w.uploads[m.Header]; u != nil { // or it is a server's contribution
+				buckets[b] = append(buckets[b], u)
+			}
+		}
+	}
+	e := w.kind.expect(r, buckets)
+	if slices.Sort(e.verdict.Convicted); len(e.verdict.Convicted) > 0 {
+		w.tell("convicted: %v in round %d, if it gets that far", e.verdict.Convicted, r.Number)
+	}
+	return e
+}
+
+// noteApplied is called when any server applies a block. If none has for over a quarter of a
+// period, then no round in whose middle half that fell may be opened. The slack is for clocks.
+func (w *world) noteApplied() {
+	const slack = period / 8
+	from, to := w.applied, w.now
+	w.applied = w.now
+	for n, r := range w.rounds {
+		if deadline := r.Terms.Deadline; to.Sub(from) > period/4+time.Second && deadline.Sub(to) < period*3/4-slack && deadline.Sub(from) > period/4+slack {
+			w.round(uint64(n)).stalled = true
+			w.tell("stood still: in round %d", n)
+		}
+	}
+}
+
+// checkVerdict checks an honest server's vote or, for server 0, the ledger's verdict.
+func (w *world) checkVerdict(server int, round uint64, v record.Verdict) {
+	for _, client := range v.Convicted {
+		w.require(w.clients[client-1].hostile, "invariant 2: server %d convicts honest client %d in round %d", server, client, round)
+	}
+	t := w.round(round)
+	w.require(t.expectation != nil, "invariant 5: server %d votes in round %d before its close", server, round)
+	if t.vote.Outcome == 0 {
+		t.vote = t.verdict
+		t.vote.Sum = v.Sum
+	}
+	w.require(fmt.Sprint(v) == fmt.Sprint(t.vote), "invariant 5: server %d finds %+v in round %d, not %+v", server, v, round, t.vote)
+}

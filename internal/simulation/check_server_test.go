@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// holds reports whether a submission's header and seeds are on a disk.
+func (d *disk) holds(round uint64, m receipt.Member) bool {
+	return slices.ContainsFunc(d.files[fileName{round, "held"}], func(b []byte) bool {
+		header, err := submission.ParseHeader(b[submission.SeedsSize:])
+		return err == nil && header.Client == m.Client && header.Hash() == m.Header
+	})
+}
+
+// checkEntry checks what a server's own code tells the log. Above all, nothing may be
+// announced before it is on disk.
+func (w *world) checkEntry(s *server, entry ledger.Entry) {
+	switch e := entry.(type) {
+	case ledger.Holdings:
+		for _, m := range e.Members {
+			w.require(s.disk.holds(e.Round, m), "holding: server %d announces client %d in round %d before it is on disk", s.number, m.Client, e.Round)
+			t, key := w.round(e.Round), holder{s.number, m.Client}
+			before, again := t.holdings[key]
+			w.require(!again || before == m.Header || s.fault == forgets || admits(w.rounds[e.Round], m),
+				"holding: server %d announces two headers of client %d in round %d", s.number, m.Client, e.Round)
+			t.holdings[key] = m.Header
+		}
+	case ledger.Close:
+		w.checkClose(s, e.Round)
+	case ledger.Stall:
+		w.checkClose(s, e.Round)
+	case ledger.Vote:
+		w.checkVerdict(s.number, e.Round, e.Verdict)
+		w.require(e.Verdict.Outcome != record.Published || s.disk.files[fileName{e.Round, "sum"}] != nil,
+			"voting: server %d votes to publish round %d before its sum is on disk", s.number, e.Round)
+	case ledger.GiveUp:
+		t := w.round(e.Round)
+		w.require(t.expectation != nil && w.now.Sub(t.closed) >= period, "voting: server %d gives round %d up within a period of its close", s.number, e.Round)
+	case ledger.Published:
+		w.require(int(e.Round) < len(s.disk.archive), "voting: server %d says that it has round %d before that is on disk", s.number, e.Round)
+	case ledger.SealingKey:
+		w.require(bytes.Equal(s.disk.keys[e.Serial].public, e.Key), "holding: server %d posts a sealing key before it is on disk", s.number)
+	}
+}
+
+// checkClose allows for the clock having been set back at the start of the calm.
+func (w *world) checkClose(s *server, round uint64) {
+	w.require(!latest(s.clock(), w.now.Add(10*s.skew)).Before(w.rounds[round].Terms.Deadline), "voting: server %d votes to close round %d before its deadline", s.number, round)
+}
+
+// checkSent checks what a server's own code sends a peer. It returns the name of the
+// step, if the message is a share that is sent for the first time.
+func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step string) {
+	switch m := m.(type) {
+	case *wire.Share:
+		if w.checkShare(r, request.(*wire.Subscribe).Round, int(m.Step), m.Bytes) {
+			return w.kind.steps()[m.Step]
+		}
+	case *wire.Endorsement:
+		round := request.(*wire.Subscribe).Round
+		w.require(int(m.Bucket) < len(w.rounds[round].Buckets), "invariant 4: server %d signs a bucket that the log does not have", r.number)
+		if round >= r.erased {
+			w.kind.checkEndorsement(r, round, m.Bucket)
+		}
+	case *wire.Held:
+		if _, repair := request.(*wire.WantHeld); repair {
+			w.checkLent(r.number, to.number, m)
+		} else {
+			w.require(len(m.Seeds) == 0, "promise 4: server %d lends seeds that were not asked for", r.number)
+		}
+	case *wire.Data:
+		round := request.(*wire.WantSum).Round
+		w.require(r.decided(round), "invariant 1: server %d gives away the sum of round %d without a verdict to publish", r.number, round)
+		if to.fault != lies {
+			w.tell("took a sum: server %d, round %d", to.number, round)
+		}
+	}
+	return ""
+}
+
+// view returns a round as this server's own ledger has it. For one that it has dropped, the
+// checker's will do.
+func (r *run) view(round uint64) ledger.Round {
+	rounds := r.ledger.Rounds()
+	switch {
+	case len(rounds) == 0 || round > rounds[len(rounds)-1].Number:
+		return ledger.Round{}
+	case round < rounds[0].Number:
+		return r.w.rounds[round]
+	}
+	return rounds[round-rounds[0].Number]
+}
+
+// decided reports whether this server's own ledger has a verdict to publish a round.
+func (r *run) decided(round uint64) bool {
+	v := r.view(round).Verdict
+	return v != nil && v.Outcome == record.Published
+}
+
+// checkShare checks a share, and reports whether it is new. Two liars and any one honest
+// share make three, so what is sent counts as opened.
+func (w *world) checkShare(r *run, round uint64, step int, mine []byte) bool {
+	t := w.round(round)
+	fail := func(ok bool, why string) {
+		if !ok {
+			w.require(false, "invariant 1: server %d's share of the %s of round %d %s", r.number, w.kind.steps()[step], round, why)
+		}
+	}
+	fail(!r.view(round).Closed.IsZero(), "comes before the close")
+	fail(!w.kind.opensTexts(step) || r.decided(round), "comes before its log has a verdict to publish")
+	fail(len(mine) == t.sizes[step] && len(mine) > 0, "is not of the length that the rules give")
+	if t.shares[step] == nil {
+		t.shares[step] = new(shares)
+		w.tell("opened %s: round %d", w.kind.steps()[step], round)
+	}
+	if before := t.shares[step][r.number-1]; before != nil {
+		fail(bytes.Equal(before, mine), "differs from the one that it gave before")
+		return false
+	}
+	t.shares[step][r.number-1] = slices.Clone(mine)
+	w.kind.checkShare(r, round, step, mine)
+	return true
+}
+
+// checkLent checks that a peer is lent only seeds that the client dealt to it too, and
+// only those of an admitted submission.
+func (w *world) checkLent(from, to int, m *wire.Held) {
+	header, err := submission.ParseHeader(m.Header)
+	w.require(err == nil && admits(w.rounds[header.Round], receipt.Member{Client: header.Client, Header: header.Hash()}),
+		"repair: server %d lends a submission that is not admitted", from)
+	seeds := m.Seeds
+	for pair := range submission.Pair(submission.Pairs) {
+		if !pair.Has(from) && !pair.Has(to) && len(seeds) >= 32 && header.CheckSeed(pair, submission.Seed(seeds)) {
+			seeds = seeds[32:]
+		}
+	}
+	w.require(len(seeds) == 0, "repair: server %d lends server %d a seed that is not its own", from, to)
+}
+
+// known returns how many rounds a server can know to be published.
+func (w *world) known(s *server) uint64 { return max(uint64(len(s.disk.archive)), w.dropped) }
+
+func (w *world) checkErase(s *server, floor uint64) {
+	w.require(floor <= w.known(s), "erasure: server %d erases round %d before it is published", s.number, floor-1)
+}
+
+// needsKey reports whether a sealing key is a server's newest, or that of an unpublished round.
+func (w *world) needsKey(s *server, key []byte) bool {
+	newest, _, _ := w.ledger.SealingKey(s.number)
+	return bytes.Equal(key, newest) ||
+		slices.ContainsFunc(w.rounds[w.known(s):], func(r ledger.Round) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key) })
+}
+
+func (w *world) checkKeyErase(s *server, key []byte) {
+	w.require(!w.needsKey(s, key), "erasure: server %d erases a sealing key that is still needed", s.number)
+	w.tell("erased a key: server %d", s.number)
+}
+
+// checkErased checks that an honest server has nothing left of the calm round, or of any before.
+func (w *world) checkErased(s *server) {
+	for name := range s.disk.files {
+		w.require(name.round > w.last, "erasure: server %d keeps files of published rounds", s.number)
+	}
+	_, newest, _ := w.ledger.SealingKey(s.number)
+	for serial, key := range s.disk.keys {
+		named := slices.ContainsFunc(w.rounds[w.last+1:], func(r ledger.Round) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key.public) })
+		w.require(serial >= newest || named, "erasure: server %d keeps a sealing key of published rounds", s.number)
+	}
+}

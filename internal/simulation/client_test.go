@@ -1,0 +1,238 @@
+package simulation
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
+	"github.com/lanternwall/lanternwall/internal/client/session"
+	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A client is a source, which follows the real rules, or else an attacker.
+type client struct {
+	w      *world
+	number uint32
+	key    ed25519.PrivateKey
+	node
+	hostile bool
+	malice  float64 // the chance that an attacker's submission is an attack
+	keen    float64 // the chance that it writes a post in a round
+
+	reads  bool
+	skew   time.Duration
+	image  []byte   // of its outbox, on disk
+	queued []string // every text that has been in one
+	run    *source  // or nil
+}
+
+// An upload is a real submission, and the truth about it.
+type upload struct {
+	*submission.Submission
+	member receipt.Member
+	client *client
+	seeds  [submission.Pairs]submission.Seed
+	post   record.Post // zero unless it has a valid one
+	counts bool        // it takes cells, whatever its text
+	broken bool        // it is malformed in a way that nobody can cancel
+	inside any         // what else its kind knows of it
+}
+
+func (c *client) public() ed25519.PublicKey { return c.key.Public().(ed25519.PublicKey) }
+
+func (c *client) dial(server *server) *end {
+	return c.w.connect(&c.node, server, func(r *run, far *end) { r.serveClient(c, far) })
+}
+
+// A source is an honest client, from one start to the next crash. It is the session's
+// [session.Network] and [session.Queue].
+type source struct {
+	*client
+	session *session.Session
+	outbox  *outbox.Outbox
+	sender  submission.Sender
+	conns   []*end
+	wake    time.Time
+}
+
+func (c *client) join() {
+	c.reads, c.skew, c.image = c.w.chance(0.3), oneOf(c.w, 0, 0, 0, -time.Minute, 7*time.Second), new(outbox.Outbox).Image()
+	c.start()
+}
+
+func (c *client) start() {
+	w := c.w
+	s := &source{client: c, outbox: must.Get(outbox.Parse(c.image)), sender: submission.Sender{Federation: w.fed.ID(), Key: c.key}}
+	s.session = session.New(session.Config{
+		Federation: w.fed.Federation, Number: c.number, Confirmed: true, Reads: c.reads, Resume: s.outbox.Resume(),
+		Seed: [32]byte(w.bytes(32)), Network: s, Queue: s,
+	}, s.time())
+	c.run = s
+	s.step(session.Arrival{})
+}
+
+func (c *client) restart(down time.Duration) {
+	if c.run != nil {
+		for _, conn := range c.run.conns {
+			conn.Close()
+		}
+		c.run = nil
+		c.w.after(down, c.start)
+	}
+}
+
+func (c *client) time() session.Time {
+	now := c.w.now.Add(c.skew)
+	return session.Time{Steady: now, Wall: now}
+}
+
+func (s *source) step(a session.Arrival) {
+	_, wake := s.session.Step(s.time(), a)
+	if wake = wake.Add(-s.skew); !wake.Equal(s.wake) {
+		s.wake = wake
+		s.w.at(wake, func() {
+			if s.run == s && s.wake.Equal(wake) {
+				s.wake = time.Time{}
+				s.step(session.Arrival{})
+			}
+		})
+	}
+}
+
+func (s *source) Dial(l *session.Link, server int) session.Socket {
+	conn := s.dial(s.w.servers[server-1])
+	conn.arrived = func() {
+		m, err := conn.take(update.Limit(s.reads))
+		s.step(session.Arrival{Link: l, Message: m, Err: err})
+	}
+	s.conns = append(s.conns, conn)
+	return &socket{conn, s.client, s.time().Steady}
+}
+
+type socket struct {
+	conn   *end
+	client *client
+	moved  time.Time
+}
+
+func (s *socket) Close()                      { s.conn.Close() }
+func (s *socket) Progress() (time.Time, bool) { return s.moved, false }
+
+func (s *socket) Send(messages ...wire.Message) {
+	for _, m := range messages {
+		s.conn.Send(m)
+	}
+	s.moved = s.client.time().Steady
+}
+
+func (s *source) Unused() uint64 { return s.outbox.Unused() }
+
+// A spy is a form that notes the seeds, which a client overwrites.
+type spy struct {
+	submission.Form
+	*upload
+}
+
+func (s spy) Fill(d *submission.Draft, post *record.Padded) {
+	s.Form.Fill(d, post)
+	s.seeds = d.Seeds
+}
+
+func (s *source) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
+	w, table := s.w, form.For(s.w.fed.Federation, round, terms)
+	if w.chance(s.keen) {
+		text := fmt.Sprintf("from client %d, before round %d", number, round)
+		must.Get(0, s.outbox.Add(w.Uint64()|1, text, cutOff.Add(-time.Second)))
+		s.queued = append(s.queued, text)
+	}
+	post := s.outbox.Take(outbox.Turn{
+		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Draw: uint16(w.Uint32()), Nonce: w.Uint64() & table.MaxNonce(),
+	})
+	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}
+	u.Submission = must.Get(s.sender.Build(round, number, spy{table, u}, terms.SealingKeys, &post.Padded))
+	s.image = s.outbox.Image()
+	w.kind.learn(u, terms)
+	w.checkBuilt(u, table)
+	return u.Submission, nil
+}
+
+func (s *source) Saved(round uint64, _ uint32, servers []int) {
+	s.w.checkReceipt(s.client, round, servers)
+}
+
+func (s *source) Settle(res session.Result) {
+	id, published := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests, InTime: res.InTime})
+	s.w.checkSettled(s.client, res.Record, id != 0, published)
+}
+
+// attack has the attackers enter a round whose terms have just been published. They go
+// together, so that some buckets are large.
+func (w *world) attack(round uint64, terms record.Terms) {
+	w.at(terms.Deadline.Add(-w.upTo(period*2/3)), func() {
+		for _, c := range w.clients {
+			if c.hostile && !w.excluded[c.number] && !(w.calm && round > w.last && w.last != 0) {
+				c.attack(round, terms)
+			}
+		}
+	})
+}
+
+func (c *client) attack(round uint64, terms record.Terms) {
+	w := c.w
+	malicious := w.chance(c.malice)
+	build := func() *upload {
+		u := &upload{client: c}
+		if w.chance(max(c.keen, 0.5) * c.malice) {
+			u.post, u.counts = record.Post{Text: fmt.Sprint("spam ", w.Uint64()), Nonce: uint64(w.Uint32())}, true
+		}
+		draft := w.kind.forge(u, round, terms, malicious)
+		u.Submission, u.seeds = draft.Seal(terms.SealingKeys), draft.Seeds
+		w.note(u)
+		return u
+	}
+	u, order := build(), w.Perm(federation.Size)
+	switch oneOf(w, "two headers", "few servers", "few servers", "half an upload", "", "") {
+	case "two headers":
+		if malicious {
+			other, cut := build(), 2+w.IntN(3)
+			c.upload(other, order[cut:], federation.Size)
+			c.upload(u, order[:cut*w.IntN(2)], federation.Size)
+			return
+		}
+	case "few servers":
+		if malicious {
+			c.upload(u, order[:1+w.IntN(3)], federation.Size)
+			return
+		}
+	case "half an upload":
+		c.upload(u, nil, w.IntN(federation.Size))
+	}
+	c.upload(u, nil, federation.Size)
+}
+
+// upload sends some entry a submission with only so many packets, without waiting to be
+// asked. The packets of the servers at some indices are spoiled.
+func (c *client) upload(u *upload, spoiled []int, packets int) {
+	w := c.w
+	conn := c.dial(oneOf(w, w.servers[:]...))
+	conn.Send(&wire.Offer{Header: u.Header.Bytes()})
+	if len(u.Body) > 0 {
+		conn.Send(&wire.Body{Bytes: u.Body})
+	}
+	for i, packet := range u.Packets[:packets] {
+		if slices.Contains(spoiled, i) {
+			packet = w.spoil(packet)
+		}
+		conn.Send(&wire.Packet{Sealed: packet})
+	}
+	w.after(period/3, func() { conn.Close() })
+}

@@ -1,0 +1,182 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A disk is what of a server outlasts a power cut. Its slices are only appended to.
+type disk struct {
+	height  int // of the log
+	files   map[fileName][][]byte
+	keys    map[uint64]sealingKey // by serial number
+	archive []archived
+}
+
+type fileName struct {
+	round uint64
+	name  string
+}
+
+type sealingKey struct {
+	public []byte
+	secret *submission.SealingSecret
+}
+
+type archived struct {
+	*record.Round
+	source func() *update.Source
+}
+
+func newDisk() *disk { return &disk{files: map[fileName][][]byte{}, keys: map[uint64]sealingKey{}} }
+
+func (d *disk) backup() *disk {
+	return &disk{d.height, maps.Clone(d.files), maps.Clone(d.keys), slices.Clip(d.archive)}
+}
+
+func (s *server) failing() bool { return s.w.now.Before(s.fullUntil) }
+
+// sync makes some changes to the disk, which takes time. A crash meanwhile leaves the
+// first few of them, or none, or all without the server having learned so.
+func (r *run) sync(ctx context.Context, changes int, change func(i int)) error {
+	for r.failing() {
+		if r.block(ctx, nil, time.Second); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	torn := r.IntN(changes + 1)
+	for i := range changes + 1 {
+		if i == torn {
+			r.mayCrash("a write")
+			r.sleep(r.upTo(max(r.w.slowDisk, 10*time.Millisecond)))
+		}
+		if i < changes {
+			change(i)
+		}
+	}
+	return nil
+}
+
+// files is one run's [round.Disk].
+type files struct{ *run }
+
+func (f files) Failing() bool { return f.failing() }
+
+func (f files) Load(ctx context.Context, round uint64, file string, size int) (records [][]byte, err error) {
+	f.dawdle()
+	for _, record := range f.disk.files[fileName{round, file}] {
+		f.w.require(len(record) == size, "server %d wrote a record of %d bytes, and wants %d", f.number, len(record), size)
+		records = append(records, slices.Clone(record))
+	}
+	return records, nil
+}
+
+func (f files) put(name fileName, records [][]byte) {
+	f.w.require(name.round >= f.erased, "erasure: server %d writes to round %d after erasing it", f.number, name.round)
+	f.disk.files[name] = records
+}
+
+func (f files) Append(ctx context.Context, round uint64, file string, records ...[]byte) error {
+	name := fileName{round, file}
+	return f.sync(ctx, len(records), func(i int) { f.put(name, append(slices.Clip(f.disk.files[name]), slices.Clone(records[i]))) })
+}
+
+func (f files) Write(ctx context.Context, round uint64, file string, data []byte) error {
+	return f.sync(ctx, 1, func(int) { f.put(fileName{round, file}, [][]byte{slices.Clone(data)}) })
+}
+
+func (f files) Read(round uint64, file string) []byte {
+	return slices.Concat(f.disk.files[fileName{round, file}]...)
+}
+
+func (f files) Erase(ctx context.Context, floor uint64) error {
+	f.w.checkErase(f.server, floor)
+	return f.sync(ctx, 1, func(int) {
+		f.erased = max(f.erased, floor)
+		maps.DeleteFunc(f.disk.files, func(name fileName, _ [][]byte) bool { return name.round < floor })
+	})
+}
+
+// keyring is one run's [round.Keyring].
+type keyring struct{ *run }
+
+func (k keyring) secret(public []byte) *submission.SealingSecret {
+	for _, key := range k.disk.keys {
+		if bytes.Equal(key.public, public) {
+			return key.secret
+		}
+	}
+	return nil
+}
+
+func (k keyring) Public(ctx context.Context, serial uint64) (public []byte, err error) {
+	if _, ok := k.disk.keys[serial]; !ok {
+		secret, public := submission.GenerateSealingKey()
+		err = k.sync(ctx, 1, func(int) { k.disk.keys[serial] = sealingKey{public, must.Get(submission.ParseSealingSecret(secret))} })
+	}
+	return k.disk.keys[serial].public, err
+}
+
+func (k keyring) Erase(ctx context.Context, newest uint64, named [][]byte) error {
+	for _, serial := range slices.Sorted(maps.Keys(k.disk.keys)) {
+		if key := k.disk.keys[serial]; serial < newest && !contains(named, key.public) {
+			k.w.checkKeyErase(k.server, key.public)
+			k.sync(ctx, 1, func(int) { delete(k.disk.keys, serial) })
+		}
+	}
+	return nil
+}
+
+// shelf is one run's [round.Archive].
+type shelf struct{ *run }
+
+func (s shelf) Next() uint64 { return uint64(len(s.disk.archive)) }
+
+func (s shelf) Bytes(n uint64) ([]byte, error) {
+	if n >= s.Next() {
+		return nil, errors.New("no such round")
+	}
+	return s.disk.archive[n].Bytes(), nil
+}
+
+func (s shelf) newest() *record.Round {
+	if s.Next() == 0 {
+		return nil
+	}
+	return s.disk.archive[s.Next()-1].Round
+}
+
+func (s shelf) Draft(r *record.Record) ([]byte, record.Proof, error) {
+	s.w.checkRecord(s.number, r)
+	s.drafted = r.Number
+	return record.Draft(s.w.fed.Federation, s.newest(), r)
+}
+
+func (s shelf) Publish(ctx context.Context, round *record.Round) error {
+	w, fed := s.w, s.w.fed.Federation
+	round = must.Get(record.ParseRound(round.Bytes()))
+	signers, err := round.Verify(fed)
+	w.require(err == nil, "promise 1: server %d publishes round %d, signed by %v: %v", s.number, round.Number, signers, err)
+	w.require(round.Number == s.Next() && (round.Number == 0 || round.Follows(fed, s.newest())),
+		"promise 1: server %d publishes round %d out of sequence", s.number, round.Number)
+	if round.Number > s.drafted {
+		w.tell("took a record: server %d, round %d", s.number, round.Number)
+	}
+	err = s.sync(ctx, 1, func(int) {
+		source := sync.OnceValue(func() *update.Source { return update.NewSource(fed, round, false) })
+		s.disk.archive = append(s.disk.archive, archived{round, source})
+		w.checkPublished(s.server, &round.Record)
+	})
+	s.news.Ring()
+	return err
+}

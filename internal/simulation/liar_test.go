@@ -1,0 +1,239 @@
+package simulation
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A liar runs the real code, and changes what that sends. It also speaks up unasked.
+
+// bend returns what a liar sends one peer in place of a message.
+func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
+	w := r.w
+	if share, ok := m.(*wire.Share); ok {
+		m = w.kind.plot(r, request.(*wire.Subscribe).Round, share)
+	}
+	switch {
+	case w.chance(w.helpful):
+		return []wire.Message{m}
+	case w.chance(0.3):
+		return nil
+	case w.chance(0.02):
+		return []wire.Message{m, m}
+	}
+	switch truth := m.(type) {
+	case *wire.Share:
+		b := truth.Bytes
+		switch oneOf(w, "short", "long", "one bit", "conspiracy", "conspiracy", "conspiracy") {
+		case "short":
+			b = b[:len(b)-8]
+		case "long":
+			b = append(slices.Clip(b), make([]byte, 8)...)
+		case "one bit":
+			b = w.spoil(b)
+		case "conspiracy":
+			// All liars add the same quadratic, which is zero at the victim and at one
+			// other honest server. So four shares agree on a false result.
+			other := slices.IndexFunc(w.servers[:], func(o *server) bool { return o.fault != lies && o != to }) + 1
+			b = w.kind.addQuadratic(b, r.number, to.number, other)
+		}
+		m = &wire.Share{Step: truth.Step, Bytes: b}
+	case *wire.Endorsement:
+		m = &wire.Endorsement{Bucket: truth.Bucket + oneOf[uint32](w, 0, 0, 0, 1), Signature: w.spoil(truth.Signature)}
+	case *wire.Cosignature:
+		m = &wire.Cosignature{Lines: w.spoil(truth.Lines)}
+	case *wire.Forward:
+		f := *truth
+		part := oneOf(w, &f.Header, &f.Packet, &f.Piece, new([]byte))
+		*part, f.Delay = w.spoil(*part), oneOf[uint32](w, 0, 5000)
+		m = &f
+	case *wire.Held:
+		h := *truth
+		part := oneOf(w, &h.Header, &h.Seeds, &h.Piece)
+		*part = w.spoil(*part)
+		m = &h
+	case *wire.Data:
+		m = &wire.Data{Bytes: w.spoil(truth.Bytes)}
+	case *wire.Round:
+		round := must.Get(record.ParseRound(truth.Bytes))
+		round.Participants++
+		m = &wire.Round{Bytes: oneOf(w, round.Bytes(), w.spoil(truth.Bytes))}
+	}
+	return []wire.Message{m}
+}
+
+// blurt opens a feed with shares of steps that may be far off, to draw the peer's.
+func (r *run) blurt(conn *end, round uint64) {
+	w := r.w
+	for step := range w.kind.steps() {
+		if !w.chance(w.helpful) && (round+uint64(r.number))%3 == 0 && w.chance(0.5) {
+			conn.transmit(encode(&wire.Share{Step: uint8(step), Bytes: w.bytes(8)}))
+		}
+	}
+}
+
+// mislead returns what a liar does to all that it sends on one connection to a client.
+func (r *run) mislead() func(wire.Message) []wire.Message {
+	w := r.w
+	return func(m wire.Message) []wire.Message {
+		if w.chance(w.helpful) {
+			return []wire.Message{m}
+		}
+		switch truth := m.(type) {
+		case *wire.Status:
+			m = &wire.Status{Standing: wire.Enrolled, Client: truth.Client, Next: truth.Next + oneOf[uint64](w, 0, 0, 9), Now: truth.Now + oneOf[uint64](w, 0, 20_000)}
+		case *wire.Answer:
+			m = &wire.Answer{Round: truth.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
+		case *wire.Receipt:
+			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: truth.Round, Bytes: w.spoil(truth.Bytes)})
+		case *wire.Update:
+			u := *truth
+			part := oneOf(w, &u.Brief, &u.Details)
+			*part = oneOf(w, nil, w.spoil(*part))
+			m = oneOf[wire.Message](w, nil, nil, &u)
+		}
+		if m == nil {
+			return nil
+		}
+		return []wire.Message{m}
+	}
+}
+
+// pry asks peers for whatever they may give. The checker sees what they do.
+func (r *run) pry() {
+	w := r.w
+	for {
+		r.sleep(w.upTo(period / 4))
+		to, rounds := oneOf(w, w.servers[:]...), r.ledger.Rounds()
+		if len(rounds) == 0 || to == r.server {
+			continue
+		}
+		n := oneOf(w, rounds...).Number
+		everyone := &wire.WantHeld{Round: n, Pieces: w.chance(0.5)}
+		for _, c := range w.clients {
+			everyone.Clients = append(everyone.Clients, c.number)
+		}
+		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
+			&wire.Subscribe{Round: n + 2}, &wire.WantRounds{From: n}, &wire.Share{})
+		r.spawn(func() {
+			links{r}.Call(context.Background(), to.number, request, record.MaxRound, func(wire.Message) error { return nil })
+		})
+	}
+}
+
+// post sends an entry past the check that an honest server would make.
+func (r *run) post(e ledger.Entry) {
+	r.queue(ledger.Sign(r.w.fed.Federation, r.w.fed.Key(r.number), e))
+}
+
+// bendEntry reports whether a liar lets an entry through.
+func (r *run) bendEntry(e ledger.Entry) bool {
+	w := r.w
+	if !w.kind.letsThrough(r, e) {
+		return false
+	}
+	if vote, ok := e.(ledger.Vote); ok && !w.chance(w.helpful) {
+		r.post(w.falseVote(vote))
+		return false
+	}
+	_, key := e.(ledger.SealingKey)
+	return key || w.chance(max(w.helpful, 0.3))
+}
+
+// falseVote changes one thing. Liars tell the same lies, so as to add up.
+func (w *world) falseVote(vote ledger.Vote) ledger.Vote {
+	switch v := &vote.Verdict; vote.Round % 3 {
+	case 0:
+		v.Convicted = []uint32{w.clients[vote.Round%uint64(len(w.clients))].number}
+	case 1:
+		v.Sum[0]++
+	case 2:
+		v.Unrecovered++
+	}
+	vote.Verdict.Outcome = max(vote.Verdict.Outcome, record.Published)
+	return vote
+}
+
+// meddle signs false entries.
+func (r *run) meddle() {
+	w := r.w
+	for {
+		r.sleep(w.upTo(period / 4))
+		rounds := r.ledger.Rounds()
+		if len(rounds) == 0 {
+			continue
+		}
+		real := oneOf(w, rounds...).Number
+		n := oneOf(w, real, real, real, real+2, real-2, 1<<64-1)
+		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion") {
+		case "holdings":
+			r.post(ledger.Holdings{Round: n, Members: w.falseHoldings(real)})
+		case "close":
+			r.post([]ledger.Entry{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
+		case "vote":
+			r.post(w.falseVote(ledger.Vote{Round: n, Verdict: w.round(real).vote}))
+		case "give up":
+			r.post(ledger.GiveUp{Round: n})
+		case "published":
+			r.post(ledger.Published{Round: n})
+		case "key":
+			_, serial, _ := r.ledger.SealingKey(r.number)
+			r.post(ledger.SealingKey{Serial: serial + 1, Key: w.bytes(3)})
+		case "motion":
+			r.post(ledger.Motion{Newsroom: w.fed.NewsroomKey.Public().(ed25519.PublicKey), Name: "Silenced", Quota: 1,
+				Suspended: true, Version: 1, Expires: w.now.Add(period).Truncate(time.Second)})
+		}
+	}
+}
+
+// falseHoldings names headers that a liar may not hold, that are another round's
+// or another client's, or that do not exist.
+func (w *world) falseHoldings(round uint64) (members []receipt.Member) {
+	for _, u := range slices.Concat(w.round(round).uploads, w.round(max(round, 1)-1).uploads) {
+		m := u.member
+		members = append(members, oneOf(w, m, m, m, receipt.Member{Client: m.Client}, receipt.Member{Client: m.Client + 1, Header: m.Header}))
+	}
+	members = append(members, receipt.Member{Client: oneOf(w, 0, 1, receipt.Contributor(1), 1<<32-1)})
+	members = slices.Repeat(members, 1+w.IntN(5))
+	shuffle(w, members)
+	return members
+}
+
+// hostileBlock is what a liar proposes. It leaves entries out, repeats them, replays
+// any that were ever sent, forges some, and puts the liars' own first or last.
+func (w *world) hostileBlock(pool [][]byte) (raws [][]byte) {
+	for _, raw := range pool {
+		for range oneOf(w, 0, 0, 1, 1, 5) {
+			raws = append(raws, raw)
+		}
+	}
+	for range min(len(w.history), w.IntN(10)) {
+		raws = append(raws, oneOf(w, w.history...))
+	}
+	if len(w.history) > 0 && w.chance(0.1) {
+		raw := oneOf(w, w.history...)
+		impersonated := slices.Clone(raw)
+		impersonated[1] = impersonated[1]%7 + 1 // the sender
+		for _, forged := range [][]byte{w.spoil(raw), impersonated, raw[:w.IntN(len(raw))]} {
+			w.require(w.parse(forged).From == 0, "invariant 5: a forged entry was accepted")
+		}
+	}
+	shuffle(w, raws)
+	place := oneOf(w, -1, 0, 1)
+	rank := func(raw []byte) int {
+		if w.servers[raw[1]-1].fault == lies {
+			return place
+		}
+		return 0
+	}
+	slices.SortStableFunc(raws, func(a, b []byte) int { return rank(a) - rank(b) })
+	return raws
+}

@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// snapshotEvery is how many blocks lie between two snapshots of the ledger.
+const snapshotEvery = 10
+
+// An orderer stands for the consensus. It commits a block whenever five servers are up
+// and reach each other. They take turns to propose.
+type orderer struct {
+	blocks    []block
+	snapshots [][]byte                 // after 0, snapshotEvery, … blocks
+	history   [][]byte                 // entries that any server has ever sent
+	parsed    map[string]ledger.Signed // From is zero for bytes that do not parse
+	turn      int
+	stallEnds time.Time
+}
+
+type block struct {
+	time    time.Time
+	entries []ledger.Signed
+}
+
+// order commits a block if one is due and possible, and comes back later.
+func (w *world) order() {
+	w.after(100*time.Millisecond+w.upTo(200*time.Millisecond), w.order)
+	w.turn++
+	proposer := w.servers[w.turn%federation.Size]
+	var present []*server
+	var pool [][]byte
+	for _, s := range w.servers {
+		if !s.run.dead && !s.failing() && w.reach(&s.node, &proposer.node) {
+			present, pool = append(present, s), append(pool, s.run.pool...)
+		}
+	}
+	idle := len(pool) == 0 && len(w.blocks) > 0 && w.now.Sub(w.blocks[len(w.blocks)-1].time) < 1500*time.Millisecond
+	if idle || !slices.Contains(present, proposer) || len(present) < federation.Quorum || w.now.Before(w.stallEnds) {
+		return
+	}
+	b := block{time: w.now}
+	if shuffle(w, pool); proposer.fault == lies {
+		pool, b.time = w.hostileBlock(pool), w.now.Add(-w.upTo(2*time.Second))
+	} else {
+		pool = slices.DeleteFunc(pool, func([]byte) bool { return w.chance(5 * w.loss) })
+	}
+	for _, raw := range pool {
+		if signed := w.parse(raw); signed.From != 0 {
+			b.entries = append(b.entries, signed)
+		}
+	}
+	w.checkBlock(b)
+	if w.blocks = append(w.blocks, b); len(w.blocks)%snapshotEvery == 0 {
+		w.snapshots = append(w.snapshots, w.ledger.Snapshot())
+	}
+	for _, s := range present {
+		s.run.pool = slices.DeleteFunc(s.run.pool, func(raw []byte) bool { return contains(pool, raw) })
+	}
+	for _, s := range w.servers {
+		r, tip := s.run, len(w.blocks)
+		w.at(w.healed(&s.node, &proposer.node).Add(w.latency()), func() {
+			r.tip = max(r.tip, tip)
+			r.committed.Ring()
+			r.stir()
+		})
+	}
+}
+
+func contains(list [][]byte, b []byte) bool {
+	return slices.ContainsFunc(list, func(other []byte) bool { return bytes.Equal(other, b) })
+}
+
+// parse checks each signature once for all seven servers.
+func (w *world) parse(raw []byte) ledger.Signed {
+	signed, ok := w.parsed[string(raw)]
+	if !ok {
+		signed, _ = ledger.Parse(w.fed.Federation, raw)
+		w.parsed[string(raw)] = signed
+	}
+	return signed
+}
+
+// A replica is one run's copy of the log: its [round.Log].
+type replica struct {
+	ledger      *ledger.Ledger
+	height, tip int // the blocks that it has applied, and that it knows of
+	committed   task.Bell
+	pool        [][]byte // its entries that wait for a block
+	replayed    bool     // it has read the blocks on its disk
+}
+
+func (r *replica) View(f func(*ledger.Ledger)) { f(r.ledger) }
+func (r *replica) Queued() int                 { return 0 }
+
+// Level is true on an old disk too, until the server hears of a newer block.
+func (r *replica) Level() bool { return r.replayed && r.tip <= r.height+2 }
+
+func (r *run) Submit(raw []byte) {
+	r.alive()
+	signed := r.w.parse(raw)
+	r.w.checkEntry(r.server, signed.Entry)
+	if _, err := r.ledger.Check(signed); err == nil && (r.fault != lies || r.bendEntry(signed.Entry)) {
+		r.queue(raw)
+	}
+	r.mayCrash("an entry")
+}
+
+func (r *run) queue(raw []byte) {
+	r.w.record(raw)
+	r.pool, r.w.history = append(r.pool, raw), append(r.w.history, raw)
+}
+
+func (r *run) restore(snapshot int) {
+	r.ledger, r.height = must.Get(ledger.Restore(r.w.fed.Federation, r.w.snapshots[snapshot])), snapshot*snapshotEvery
+	r.series.Restored()
+}
+
+// followLog applies the blocks on disk, and then each that the server hears of.
+func (r *run) followLog() {
+	w := r.w
+	r.restore(r.disk.height / snapshotEvery)
+	for r.tip = max(r.tip, r.disk.height); ; {
+		if r.replayed = r.height >= r.disk.height; r.height >= r.tip {
+			r.block(context.Background(), r.committed.Next(), task.Forever)
+			continue
+		}
+		if r.tip-r.height > snapshotEvery && w.chance(0.3) {
+			w.tell("took a snapshot: server %d", r.number)
+			r.restore(r.tip / snapshotEvery)
+			r.disk.height = max(r.disk.height, r.height)
+			continue
+		}
+		b := w.blocks[r.height]
+		r.ledger.Apply(b.time, b.entries)
+		r.height++
+		r.disk.height = max(r.disk.height, r.height)
+		r.replayed = r.height >= r.disk.height
+		if r.height%snapshotEvery == 0 {
+			w.require(bytes.Equal(r.ledger.Snapshot(), w.snapshots[r.height/snapshotEvery]), "invariant 5: server %d has a ledger of its own", r.number)
+		}
+		r.dawdle()
+		w.noteApplied()
+		r.series.Block(b.entries)
+	}
+}

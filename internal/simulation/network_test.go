@@ -1,0 +1,223 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+var errBroken = errors.New("the connection is broken")
+
+// A node is a server's or a client's place in the network.
+type node struct {
+	side int // of the partition
+	// offline is until when it reaches nobody.
+	offline time.Time
+}
+
+// healed returns when two nodes can next reach each other.
+func (w *world) healed(a, b *node) time.Time {
+	at := latest(w.now, a.offline, b.offline)
+	if a.side != b.side {
+		return latest(at, w.partitionEnds)
+	}
+	return at
+}
+
+func (w *world) reach(a, b *node) bool { return !w.healed(a, b).After(w.now) }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+func (w *world) latency() time.Duration {
+	if w.chance(0.2) {
+		return w.upTo(max(w.delay, 80*time.Millisecond))
+	}
+	return w.upTo(40 * time.Millisecond)
+}
+
+// An end is one end of a connection: a [wire.Conn]. As with TCP, messages come in order,
+// and the loss of one is the loss of the connection. They cross as bytes.
+type end struct {
+	w     *world
+	node  *node
+	other *end
+	// out sees each message, and returns what is sent in its place.
+	out     func(wire.Message) []wire.Message
+	process *process // that reads it; or else
+	arrived func()   // is called for each message, and for the end
+
+	inbox    [][]byte
+	bell     task.Bell
+	deadline time.Time
+	last     time.Time // when all that it has sent will have arrived
+	cut      bool      // nothing more that it sends will arrive
+	ended    bool      // nothing more will come
+	closed   bool
+}
+
+// connect returns the near end of a connection to a server, which serves the far end.
+func (w *world) connect(from *node, to *server, serve func(r *run, far *end)) *end {
+	near, far := &end{w: w, node: from}, &end{w: w, node: &to.node}
+	near.other, far.other = far, near
+	r := to.run
+	if r.dead || !w.reach(from, &to.node) {
+		near.cut = true
+		far.hangUp(w.upTo(time.Second))
+		return near
+	}
+	r.adopt(far)
+	r.spawn(func() {
+		serve(r, far)
+		far.Close()
+	})
+	return near
+}
+
+// carry has something happen at the other end, after all that was sent before.
+func (e *end) carry(at time.Time, f func(other *end)) {
+	e.last = latest(e.last, at)
+	e.w.at(e.last, func() {
+		if o := e.other; !o.closed && !o.ended {
+			f(o)
+			if o.bell.Ring(); o.process != nil {
+				o.process.stir()
+			} else if o.arrived != nil {
+				o.arrived()
+			}
+		}
+	})
+}
+
+// hangUp sends no more. The other end learns of it after d.
+func (e *end) hangUp(d time.Duration) {
+	e.cut = true
+	e.carry(e.w.now.Add(d), func(other *end) { other.ended = true })
+}
+
+func (e *end) Close() error {
+	if !e.closed {
+		e.closed = true
+		e.bell.Ring()
+		e.hangUp(e.w.latency())
+	}
+	return nil
+}
+
+func (e *end) Send(m wire.Message) error {
+	if e.process != nil {
+		e.process.alive()
+	}
+	if e.closed || e.ended {
+		return errBroken
+	}
+	messages := []wire.Message{m}
+	if e.out != nil {
+		messages = e.out(m)
+	}
+	for _, m := range messages {
+		e.transmit(encode(m))
+	}
+	return nil
+}
+
+func (e *end) transmit(raw []byte) {
+	w := e.w
+	w.record(raw)
+	at := w.healed(e.node, e.other.node)
+	switch {
+	case e.cut:
+	case w.chance(w.loss) || at.After(w.now) && w.chance(0.3):
+		e.hangUp(w.upTo(w.delay))
+		e.other.hangUp(w.upTo(w.delay))
+	default:
+		e.carry(at.Add(w.latency()), func(other *end) { other.inbox = append(other.inbox, raw) })
+	}
+}
+
+func encode(m wire.Message) []byte {
+	var b bytes.Buffer
+	must.Get(0, wire.Write(&b, m))
+	return b.Bytes()
+}
+
+// take returns the next message, or neither that nor an error if none has come yet.
+func (e *end) take(limit int) (wire.Message, error) {
+	switch {
+	case e.closed || e.ended && len(e.inbox) == 0:
+		return nil, errBroken
+	case len(e.inbox) == 0:
+		return nil, nil
+	}
+	raw := e.inbox[0]
+	e.inbox = e.inbox[1:]
+	return wire.Read(bytes.NewReader(raw), limit)
+}
+
+func (e *end) Receive(limit int) (wire.Message, error) { return e.receive(context.Background(), limit) }
+
+func (e *end) receive(ctx context.Context, limit int) (wire.Message, error) {
+	for ctx.Err() == nil {
+		if m, err := e.take(limit); m != nil || err != nil {
+			return m, err
+		}
+		left := task.Forever
+		if !e.deadline.IsZero() {
+			if left = e.deadline.Sub(e.w.now); left <= 0 {
+				return nil, errBroken
+			}
+		}
+		e.process.block(ctx, e.bell.Next(), left)
+	}
+	return nil, ctx.Err()
+}
+
+func (e *end) SetReadDeadline(t time.Time) error { e.deadline = t; return nil }
+
+// links are one run's [round.Peers].
+type links struct{ *run }
+
+// dial connects to a peer, which answers one request.
+func (l links) dial(to int) *end {
+	from := l.server
+	near := l.w.connect(&from.node, l.w.servers[to-1], func(r *run, far *end) { r.servePeer(from, far) })
+	l.adopt(near)
+	return near
+}
+
+func (l links) Call(ctx context.Context, to int, request wire.Message, limit int, reply func(wire.Message) error) error {
+	conn := l.dial(to)
+	defer conn.Close()
+	for err := conn.Send(request); ; {
+		var m wire.Message
+		if err == nil {
+			m, err = conn.receive(ctx, limit)
+		}
+		if _, done := m.(*wire.Done); done || err != nil {
+			return err
+		}
+		err = reply(m)
+	}
+}
+
+// Push gives each parcel a connection of its own, so that they overtake each other.
+func (l links) Push(to int, send func(wire.Sender) error) bool {
+	if l.chance(l.w.loss) {
+		return false
+	}
+	l.spawn(func() {
+		conn := l.dial(to)
+		conn.out = l.speak(l.w.servers[to-1], nil)
+		send(conn)
+		conn.Close()
+	})
+	return true
+}
+
+func (l links) Backlog() time.Duration      { return l.w.backlog }
+func (l links) RoundTrip(int) time.Duration { return l.w.backlog }

@@ -1,0 +1,234 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/kinds"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A fault makes a server one of the two. Honest servers crash too, but keep their disks.
+type fault string
+
+const (
+	honest  fault = ""
+	lies    fault = "lies"
+	forgets fault = "forgets" // it may come back with an empty disk, or an old one
+)
+
+// A server is one machine.
+type server struct {
+	w      *world
+	number int
+	fault  fault
+	node
+	skew      time.Duration
+	disk      *disk
+	backups   []*disk
+	fullUntil time.Time
+	run       *run // the latest, which may be dead
+}
+
+// A run is a server from one start to the next crash. It does for a real [round.Series]
+// what package server does: it plugs it in.
+type run struct {
+	*server
+	*process
+	replica
+	series *round.Series
+
+	conns   []*end
+	stalled bool
+	news    task.Bell // rings when a round is published, and when stalled changes
+	erased  uint64    // the rounds before this
+	drafted uint64    // the last round that it has offered to sign
+}
+
+func (s *server) clock() time.Time { return s.w.now.Add(s.skew) }
+
+func (s *server) start() {
+	w, fed := s.w, s.w.fed.Federation
+	r := &run{server: s, process: &process{loop: &w.loop}, replica: replica{ledger: ledger.New(fed)}, stalled: true}
+	r.series = must.Get(round.New(round.Config{
+		Federation: fed, Key: w.fed.Key(s.number), Kind: kinds.For(fed, 0), Scheduler: r.process, Clock: s.clock,
+		Secret: keyring{r}.secret, Log: r, Peers: links{r}, Disk: files{r}, Archive: shelf{r}, Monitor: monitor{r},
+	}))
+	s.run = r
+	r.spawn(r.followLog)
+	r.spawn(r.watchHealth)
+	r.spawn(func() { r.series.Run(context.Background()) })
+	r.spawn(func() { r.series.RotateKeys(context.Background(), keyring{r}) })
+	if s.fault == lies {
+		r.spawn(r.meddle)
+		r.spawn(r.pry)
+	}
+}
+
+// crash cuts a server's power, for up to that long.
+func (s *server) crash(down time.Duration) {
+	w, r := s.w, s.run
+	if r.dead {
+		return
+	}
+	r.kill()
+	if down = w.upTo(down); s.fault == honest {
+		w.troubleEnds = latest(w.troubleEnds, w.now.Add(down))
+	}
+	for _, conn := range r.conns {
+		if !conn.closed {
+			conn.closed = true
+			conn.hangUp(w.upTo(w.delay))
+		}
+	}
+	w.after(down, func() {
+		if s.fault == forgets {
+			s.forget()
+		}
+		s.start()
+	})
+}
+
+func (s *server) forget() {
+	w := s.w
+	if s.backups = append(s.backups, s.disk.backup()); w.chance(0.5) {
+		s.disk = newDisk()
+		w.tell("wiped: server %d", s.number)
+	} else if i := w.IntN(len(s.backups)); i < len(s.backups)-1 {
+		s.disk = s.backups[i].backup()
+		w.tell("old disk: server %d", s.number)
+	}
+}
+
+// mayCrash is called by a server's thread where a crash would be awkward. Sometimes all
+// seven go at once.
+func (r *run) mayCrash(where string) {
+	w := r.w
+	if !w.chance(w.crashes) && (where != w.tripwire || !w.chance(0.2)) {
+		return
+	}
+	w.tell("restarted at %s: server %d", where, r.number)
+	if r.crash(oneOf(w, period/30, period/3)); w.chance(0.1) {
+		w.blackout()
+	}
+	r.alive()
+}
+
+func (r *run) adopt(conn *end) {
+	if len(r.conns) == cap(r.conns) {
+		r.conns = slices.Grow(slices.DeleteFunc(r.conns, func(e *end) bool { return e.closed }), 16)
+	}
+	conn.process, r.conns = r.process, append(r.conns, conn)
+}
+
+// speak returns what looks at all that the server sends a peer, as a reply to a request
+// or unasked. The checker sees the truth, before a liar bends it.
+func (r *run) speak(to *server, request wire.Message) func(wire.Message) []wire.Message {
+	return func(m wire.Message) []wire.Message {
+		if where := r.w.checkSent(r, to, request, m); where != "" {
+			r.mayCrash(where)
+		}
+		if r.fault == lies {
+			return r.bend(to, request, m)
+		}
+		return []wire.Message{m}
+	}
+}
+
+func (r *run) servePeer(from *server, conn *end) {
+	request, err := conn.Receive(record.MaxRound)
+	if m, ok := request.(*wire.Forward); ok {
+		r.series.Receive(from.number, m)
+		return
+	}
+	if _, repair := request.(*wire.WantHeld); err != nil || repair && r.chance(r.w.unhelpful) {
+		return
+	}
+	conn.out = r.speak(from, request)
+	if m, ok := request.(*wire.Subscribe); ok && r.fault == lies {
+		r.blurt(conn, m.Round)
+	}
+	if r.series.Answer(context.Background(), from.number, request, conn) == nil {
+		conn.Send(&wire.Done{})
+	}
+}
+
+func (r *run) watchHealth() {
+	for ; ; r.sleep(round.Tick + r.upTo(r.late)) {
+		behind, silent := r.series.Health()
+		if stalled := r.failing() || !r.Level() || behind || silent; stalled != r.stalled {
+			r.stalled = stalled
+			r.news.Ring()
+		}
+	}
+}
+
+func (r *run) serveClient(c *client, conn *end) {
+	if r.fault == lies {
+		conn.out = r.mislead()
+	}
+	told := r.series.Status(c.public(), r.stalled)
+	conn.Send(told)
+	var follower *update.Follower
+	ctx, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	r.spawn(func() {
+		for ; ctx.Err() == nil; r.block(ctx, r.news.Next(), task.Forever) {
+			if now := r.series.Status(c.public(), r.stalled); now.Stalled != told.Stalled || now.Standing != told.Standing {
+				told = now
+				conn.Send(now)
+			}
+			for follower != nil && follower.From < uint64(len(r.disk.archive)) {
+				conn.Send(must.Get(follower.Next(func(n uint64) (*update.Source, error) { return r.disk.archive[n].source(), nil })))
+			}
+		}
+	})
+	for uploader := (&round.Client{Key: c.public(), Conn: conn}); ; {
+		switch m, _ := conn.Receive(wire.Small + submission.MaxClaim); m := m.(type) {
+		case *wire.Follow:
+			follower = &update.Follower{Follow: *m}
+			r.news.Ring()
+		case *wire.Offer:
+			if r.series.Take(uploader, m, r.stalled) != nil {
+				return
+			}
+		case *wire.Enrol: // a server that has yet to read its log has called it unknown
+		default:
+			return
+		}
+	}
+}
+
+// monitor is one run's [round.Monitor].
+type monitor struct{ *run }
+
+func (m monitor) Lied(server int, about round.Lie, n uint64) {
+	m.w.require(m.w.servers[server-1].fault == lies, "invariant 2: server %d names honest server %d a liar, for a %s in round %d", m.number, server, about, n)
+	m.w.tell("caught a false %s: server %d, of server %d", about, m.number, server)
+}
+
+func (m monitor) Failed(n uint64, what string, err error) {
+	m.w.require(false, "server %d cannot %s in round %d: %v", m.number, what, n, err)
+}
+
+func (m monitor) Damaged(n uint64, found string) {
+	m.w.require(false, "server %d finds damage in round %d: %s", m.number, n, found)
+}
+
+func (m monitor) Count(e round.Event) {
+	if e == round.Repaired {
+		m.w.tell("repaired: server %d", m.number)
+	}
+}
+
+func (monitor) GivingUp(uint64)                       {}
+func (monitor) Auditing() func()                      { return func() {} }
+func (monitor) Finished(*record.Round, []round.Stage) {}

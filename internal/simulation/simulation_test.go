@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"bufio"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+
+	"github.com/lanternwall/lanternwall/federation"
+)
+
+var (
+	schedules = flag.Int("schedules", 40, "how many schedules to run; a quarter as many with -short")
+	first     = flag.Int("first", 1, "the seed of the first schedule")
+	replay    = flag.Int("seed", 0, "run only this schedule, and print its story")
+	stride    = flag.Int("stride", 0, "for TestSchedules itself: be a worker, which plays one schedule in so many")
+)
+
+// tables take turns, seed by seed.
+var (
+	tables       = []federation.Tables{federation.Whole}
+	kindsOfTable = map[federation.Tables]func(*world) kind{federation.Whole: newWholeTables}
+)
+
+// landmarks must each be reached in any long run, or the simulation has gone
+// blind to something. They are the starts of lines in a schedule's story.
+var landmarks = []string{
+	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
+	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
+	"gave up after tags", "chance below one", "wiped", "old disk", "all seven restarted", "erased a key",
+	"restarted at a write", "restarted at an entry", "restarted at claims", "restarted at tags:", "restarted at texts:",
+	"took a snapshot", "took a sum", "took a record", "repaired",
+	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
+	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",
+}
+
+// A result is one schedule, as a worker reports it.
+type result struct {
+	Seed    int
+	Failure string
+	Reached []string
+}
+
+// TestSchedules has a process for each core, because there is one crypto/rand to a process.
+func TestSchedules(t *testing.T) {
+	n := *schedules
+	if testing.Short() {
+		n /= 4
+	}
+	switch {
+	case *replay != 0:
+		story, err := play(t, *replay, federation.Faulty)
+		if t.Log("\n" + strings.Join(story, "\n")); err != nil {
+			t.Fatal(err)
+		}
+		return
+	case *stride != 0:
+		work(t, n)
+		return
+	}
+	var (
+		mu      sync.Mutex
+		reached = map[string]int{}
+		played  int
+		workers sync.WaitGroup
+	)
+	cores := min(runtime.GOMAXPROCS(0), n)
+	for i := range cores {
+		workers.Go(func() {
+			hire(t, *first+i, n-i, cores, func(r result) {
+				mu.Lock()
+				defer mu.Unlock()
+				if played++; r.Failure != "" {
+					t.Errorf("seed %d: %v\nreplay it: go test ./internal/simulation -run Schedules -v -seed %[1]d", r.Seed, r.Failure)
+				}
+				for _, mark := range r.Reached {
+					reached[mark]++
+				}
+			})
+		})
+	}
+	workers.Wait()
+	for _, mark := range slices.Sorted(maps.Keys(reached)) {
+		t.Logf("%6d of %d schedules: %s", reached[mark], played, mark)
+	}
+	if !t.Failed() && played != n {
+		t.Errorf("played %d schedules of %d", played, n)
+	}
+	for _, mark := range landmarks {
+		if n >= 5000 && !t.Failed() && reached[mark] == 0 {
+			t.Errorf("no schedule reached %q", mark)
+		}
+	}
+}
+
+// hire runs a worker, and passes on its results.
+func hire(t *testing.T, first, n, stride int, report func(result)) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSchedules$", fmt.Sprint("-first=", first), fmt.Sprint("-schedules=", n), fmt.Sprint("-stride=", stride))
+	cmd.Stderr = os.Stderr
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		if r := new(result); json.Unmarshal(lines.Bytes(), r) == nil {
+			report(*r)
+		}
+	}
+	if err := cmd.Wait(); err != nil {
+		t.Errorf("the worker that began at seed %d: %v", first, err)
+	}
+}
+
+// work plays a worker's schedules, and stops at its second failure.
+func work(t *testing.T, n int) {
+	for seed, failures := *first, 0; seed < *first+n && failures < 2; seed += *stride {
+		story, err := play(t, seed, federation.Faulty)
+		r := result{Seed: seed}
+		if err != nil {
+			r.Failure = err.Error()
+			failures++
+		}
+		for _, mark := range landmarks {
+			if slices.ContainsFunc(story, func(line string) bool { return strings.HasPrefix(line[stampLen:], mark) }) {
+				r.Reached = append(r.Reached, mark)
+			}
+		}
+		json.NewEncoder(os.Stdout).Encode(r)
+	}
+}
+
+// A story ends with a hash of every byte that was sent, and when. A schedule that is played
+// second must not differ from one that is played first, or in a process of its own.
+func TestOneSeedGivesOneTrace(t *testing.T) {
+	var stories [][]string
+	for _, seed := range []int{1, 2, 3, 4, 4, 3, 2, 1} {
+		story, _ := play(t, seed, federation.Faulty)
+		stories = append(stories, story)
+	}
+	for i := range len(stories) / 2 {
+		if !slices.Equal(stories[i], stories[len(stories)-1-i]) {
+			t.Errorf("seed %d told two stories", i+1)
+		}
+	}
+}
+
+// Three liars can put a false quadratic through two honest shares. The checks must notice
+// that as a wrong result, not only as a lack of progress.
+func TestThreeLiarsBreakAnInvariant(t *testing.T) {
+	for seed := 1; seed <= 100; seed++ {
+		if _, err := play(t, seed, 3); err != nil && strings.HasPrefix(err.Error(), "invariant") && !strings.Contains(err.Error(), "honest disks") && !strings.Contains(err.Error(), "honest servers have") {
+			return
+		}
+	}
+	t.Error("three liars broke no invariant")
+}
+
+// play plays one schedule, and returns what happened and the first violation.
+func play(t *testing.T, seed, faulty int) (story []string, err error) {
+	// On one core, a table does its arithmetic in the task that asks for it.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	cryptotest.SetGlobalRandom(t, uint64(seed))
+	w := newWorld(seed, faulty)
+	defer w.end()
+	w.guard(w.play)
+	w.tell("the trace's hash is %x", w.trace.Sum32())
+	return w.story, w.failure
+}

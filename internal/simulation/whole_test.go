@@ -1,0 +1,251 @@
+package simulation
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/whole/audit"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/whole/table"
+	"github.com/lanternwall/lanternwall/internal/whole/tally"
+	whole "github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// wholeTables is the [kind] of whole tables.
+type wholeTables struct {
+	*world
+	sums map[uint64]*wholeSum
+}
+
+// A wholeUpload is what is inside one.
+type wholeUpload struct {
+	entry  table.Entry
+	excess field.Vector // its table less that of its entry, or nil
+}
+
+// A wholeSum is a closed round's participants, added up.
+type wholeSum struct {
+	scheme            whole.Scheme
+	plain, ciphertext field.Vector
+	opened            [tally.Steps]*share.Opened
+}
+
+func newWholeTables(w *world) kind { return wholeTables{w, map[uint64]*wholeSum{}} }
+
+func inside(u *upload) *wholeUpload { return u.inside.(*wholeUpload) }
+
+func words(b []byte) field.Vector {
+	return must.Get(field.Parse(slices.Clone(b), len(b)/field.WordSize))
+}
+
+func (k wholeTables) word() field.Word { return field.Word(1 + k.Uint64N(field.Q-1)) }
+
+func (wholeTables) steps() (names []string) {
+	for step := range tally.Steps {
+		names = append(names, step.String())
+	}
+	return names
+}
+
+func (wholeTables) opensTexts(step int) bool { return tally.Step(step) == tally.Texts }
+
+// learn decrypts the table, to find the cells that the client drew.
+func (k wholeTables) learn(u *upload, terms record.Terms) {
+	in := new(wholeUpload)
+	if u.inside = in; !u.counts {
+		return
+	}
+	s := whole.For(k.fed.ID(), u.Header.Round, terms)
+	empty := &whole.Draft{Draft: &submission.Draft{Header: u.Header, Seeds: u.seeds}, Scheme: s}
+	empty.Encrypt(table.Entry{})
+	plain := words(u.Body)
+	plain.Sub(empty.Ciphertext)
+	in.entry = s.Shape.NewEntry(u.post, true, rand.Reader)
+	for lane := range table.Lanes {
+		for p := 1; p <= s.Shape.Width; p++ {
+			if plain[s.Shape.Cell(lane, p)] == 1 {
+				in.entry.Cells[lane] = field.Word(p)
+			}
+		}
+	}
+}
+
+// forge sees every secret of the round, which no real attacker does, so that it can aim
+// at honest posts.
+func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
+	s := whole.For(k.fed.ID(), round, terms)
+	d, in := s.Draw(u.client.number), &wholeUpload{entry: s.Shape.NewEntry(u.post, u.counts, rand.Reader)}
+	if u.inside = in; malicious {
+		k.deform(u, s, k.round(round).uploads)
+	}
+	d.Claim(in.entry)
+	if d.Encrypt(in.entry); in.excess != nil {
+		d.Ciphertext.Add(in.excess)
+	}
+	if i := k.IntN(2 * len(d.Statement.Claim)); u.broken && i < len(d.Statement.Claim) {
+		d.Statement.Claim[i] = field.Add(d.Statement.Claim[i], k.word())
+	} else if u.broken {
+		d.Seeds[k.IntN(len(d.Seeds))][0]++ // no longer the key of the ciphertext
+		d.HashSeeds()
+	}
+	d.Commit()
+	d.Sign(u.client.key)
+	return d.Draft
+}
+
+func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
+	in, excess := inside(u), make(field.Vector, s.Shape.Words())
+	// It cancels a colluder's excess if there is one, more often than not.
+	if i := slices.IndexFunc(earlier, func(e *upload) bool { return inside(e).excess != nil }); i >= 0 && k.chance(0.6) {
+		excess.Sub(inside(earlier[i]).excess)
+		in.excess = excess
+		return
+	}
+	switch oneOf(k.world, "word", "stuffing", "broken", "twin", "twin", "rubbish", "", "", "") {
+	case "word":
+		excess[oneOf(k.world, k.IntN(len(excess)), s.Shape.Idle(k.IntN(table.Lanes)), s.Shape.Cell(0, 1))] = k.word()
+		in.excess = excess
+	case "stuffing":
+		s.Shape.Add(excess, s.Shape.NewEntry(record.Post{Text: "stuffed"}, true, rand.Reader))
+		in.excess = excess
+	case "broken":
+		u.broken = true
+	case "twin":
+		if i := slices.IndexFunc(earlier, func(e *upload) bool { return e.counts }); i >= 0 && u.counts {
+			in.entry.Cells = inside(earlier[i]).entry.Cells
+		}
+	case "rubbish":
+		if u.counts {
+			in.entry.Text[k.IntN(table.TextWords)], u.post = 1<<63, record.Post{}
+		}
+	}
+}
+
+func (k wholeTables) expect(r ledger.Round, buckets [][]*upload) *expectation {
+	e, sum := &expectation{sizes: map[int]int{}}, &wholeSum{scheme: whole.For(k.fed.ID(), r.Number, r.Terms)}
+	k.sums[r.Number] = sum
+	shape, v := sum.scheme.Shape, &e.verdict
+	for _, bucket := range buckets {
+		e.sizes[int(tally.Coin)] = field.WordSize * whole.CoinWords
+		e.sizes[int(tally.Claims)] += field.WordSize * len(bucket) * audit.BlindedWords
+		search(e, shape, tally.Buckets, bucket)
+	}
+	if v.Outcome, v.Participants = record.TooFew, len(e.participants); v.Participants < k.fed.MinCrowd {
+		return e
+	}
+
+	e.sizes[int(tally.Tags)] = field.WordSize * (sum.scheme.FragmentLen() + shape.TagLen())
+	sum.plain, sum.ciphertext = make(field.Vector, shape.Words()), make(field.Vector, shape.Words())
+	for _, u := range e.participants {
+		shape.Add(sum.plain, inside(u).entry)
+		if sum.ciphertext.Add(words(u.Body)); u.counts {
+			v.Count++
+		}
+		if inside(u).excess != nil {
+			k.tell("cancelled: the excess of client %d in round %d", u.client.number, r.Number)
+		}
+	}
+	plan := shape.Peel(shape.TagWords(sum.plain), v.Participants)
+	if v.Outcome, v.Unrecovered = record.Overfull, plan.Unrecovered; v.Unrecovered > 0 && v.Count > shape.Limit {
+		return e
+	}
+	if v.Unrecovered > 0 {
+		k.tell("unrecovered: %d in round %d", v.Unrecovered, r.Number)
+	}
+	v.Outcome, e.sizes[int(tally.Texts)] = record.Published, field.WordSize*(v.Count-v.Unrecovered)*table.TextWords
+	e.posts = table.Posts(plan.Solve(sum.plain))
+	return e
+}
+
+// search sorts a group into participants and convicted.
+func search(e *expectation, shape table.Shape, step tally.Step, group []*upload) {
+	e.sizes[int(step)] += field.WordSize * audit.TestWords
+	excess, broken := make(field.Vector, shape.Words()), false
+	for _, u := range group {
+		if broken = broken || u.broken; inside(u).excess != nil {
+			excess.Add(inside(u).excess)
+		}
+	}
+	switch {
+	case !broken && slices.Max(excess) == 0:
+		e.participants = append(e.participants, group...)
+	case len(group) == 1:
+		e.verdict.Convicted = append(e.verdict.Convicted, group[0].client.number)
+	default:
+		for part := range slices.Chunk(group, (len(group)+15)/16) {
+			search(e, shape, step+1, part)
+		}
+	}
+}
+
+func (k wholeTables) checkShare(r *run, round uint64, at int, mine []byte) {
+	t, sum, step := k.round(round), k.sums[round], tally.Step(at)
+	if opened := sum.opened[step]; opened != nil {
+		k.require(opened.Agrees(r.number, words(mine)), "invariant 1: server %d's share of the %v of round %d is not of the same values as the others'", r.number, step, round)
+		return
+	}
+	opened := interpolate(t.shares[at])
+	switch sum.opened[step] = opened; {
+	case opened == nil:
+	case step == tally.Tags:
+		n, c, shape := sum.scheme.FragmentLen(), opened.Coefficients, sum.scheme.Shape
+		ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Words()]
+		tags := shape.TagWords(ciphertext)
+		tags.Sub(c[0][n:])
+		k.require(slices.Equal(ciphertext, sum.ciphertext) && slices.Equal(tags, shape.TagWords(sum.plain)),
+			"invariant 1: the tags of round %d are not those of the sum over the participants", round)
+	case step == tally.Texts:
+		// All that is opened is whole texts of single participants, and every honest one is published.
+		for text := range slices.Chunk(opened.Secret(), table.TextWords) {
+			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).entry.Text[:], text) })
+			k.require(i >= 0, "invariant 1: round %d has opened words that are not one client's text", round)
+			u := t.participants[i]
+			k.require(u.client.hostile || slices.Contains(t.posts, u.post), "invariant 1: round %d has opened %q and will not publish it", round, u.post.Text)
+		}
+	}
+}
+
+// interpolate returns the quadratics through three shares, or nil before there are three.
+func interpolate(sent *shares) *share.Opened {
+	three := map[int]field.Vector{}
+	for i, b := range sent {
+		if b != nil {
+			three[i+1] = words(b)
+		}
+	}
+	if len(three) < 3 {
+		return nil
+	}
+	var all [share.Servers]field.Vector
+	for i := range all {
+		if all[i] = three[i+1]; all[i] == nil {
+			all[i] = share.Rebuild(three, i+1)
+		}
+	}
+	opened, _ := share.Open(all, len(all[0]))
+	return opened
+}
+
+func (k wholeTables) checkEndorsement(r *run, round uint64, bucket uint32) {
+	saved := slices.ContainsFunc(r.disk.files[fileName{round, "sums"}], func(b []byte) bool { return binary.BigEndian.Uint32(b[len(b)-4:]) == bucket })
+	k.require(saved, "holding: server %d signs a bucket of round %d before its sum is on disk", r.number, round)
+}
+
+func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
+	x, v := field.Word(server), words(b)
+	shift := field.Mul(field.Sub(x, field.Word(zero)), field.Sub(x, field.Word(other)))
+	for i := range v {
+		v[i] = field.Add(v[i], shift)
+	}
+	return v.Bytes()
+}
+
+func (wholeTables) plot(_ *run, _ uint64, share *wire.Share) *wire.Share { return share }
+func (wholeTables) letsThrough(*run, ledger.Entry) bool                  { return true }

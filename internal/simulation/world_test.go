@@ -1,0 +1,229 @@
+package simulation
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+)
+
+const period = 30 * time.Second
+
+// dawn is when every schedule starts: a little before a deadline could fall.
+var dawn = time.Unix(1_800_000_000, 0).Add(-3 * time.Second)
+
+// weather is how often things go wrong. The zero weather is calm.
+type weather struct {
+	loss      float64       // of each message, with its connection
+	delay     time.Duration // the most that a message takes
+	backlog   time.Duration // that the links report
+	slowDisk  time.Duration // the most that a write takes
+	unhelpful float64       // the chance that a request for repair gets nowhere
+	crashes   float64       // at each write, entry and share
+	tripwire  string        // where crashes are far likelier
+}
+
+// A world is one schedule. Every choice in it comes from its seed.
+type world struct {
+	loop
+	weather
+	orderer
+	checker
+	story []string
+	trace hash.Hash32 // of every message and entry
+
+	fed           *federationtest.Federation
+	kind          kind
+	servers       [federation.Size]*server
+	clients       []*client
+	helpful       float64 // the chance that a liar does as it should
+	partitionEnds time.Time
+	troubleEnds   time.Time // the last of the faults so far
+	calm          bool
+	last          uint64 // the first round wholly in the calm
+}
+
+func newWorld(seed, faulty int) *world {
+	w := &world{loop: loop{Rand: rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))), now: dawn}, trace: crc32.NewIEEE()}
+	// Whole tables for 1 to 3 posts are 11 to 21 cells wide: cheap, and easy to overfill.
+	// A bucket of over 16 takes their search to its last step.
+	sources, attackers := oneOf(w, 2, 3, 3, 4, 6), oneOf(w, 0, 0, 0, 1, 2, 2, 2, 3, 3, 4, 4, 20)
+	options := federationtest.Options{Seed: "simulation", Period: period, Tables: tables[seed%len(tables)],
+		Capacity: oneOf(w, 1, 2), QuietCapacity: 1, Ceiling: 3, MinCrowd: oneOf(w, 1, 2, (sources+attackers)*2/3)}
+	w.fed, w.kind = federationtest.New(options), kindsOfTable[options.Tables](w)
+	w.late, w.slow, w.helpful = oneOf[time.Duration](w, 100, 300, 500)*time.Millisecond, oneOf(w, 0, 0, 0.01), oneOf(w, 0, 0.5, 0.9)
+	w.weather = weather{
+		loss: oneOf(w, 0, 0, 0.01, 0.1), delay: oneOf[time.Duration](w, 0, 1, 1, 5) * time.Second, backlog: oneOf(w, 0, 0, 0, 2*time.Second),
+		slowDisk: oneOf(w, 0, 0, time.Second), unhelpful: oneOf(w, 0, 0.9, 1), crashes: oneOf(w, 0, 0, 0.001, 0.004),
+	}
+	if w.chance(0.5) {
+		w.tripwire = oneOf(w, w.kind.steps()...)
+	}
+	w.parsed = map[string]ledger.Signed{}
+	w.checker = newChecker(w.enrol(sources, attackers))
+	w.snapshots = [][]byte{w.ledger.Snapshot()}
+	skew := oneOf(w, 0, 0, period/10)
+	for i := range w.servers {
+		w.servers[i] = &server{w: w, number: i + 1, disk: newDisk(), skew: w.upTo(2*skew) - skew}
+	}
+	for _, i := range w.Perm(federation.Size)[:oneOf(w, faulty, faulty, faulty, faulty, faulty, 0)] {
+		s := w.servers[i]
+		s.fault, s.skew = oneOf(w, lies, lies, lies, lies, forgets), oneOf(w, 0, 0, -period, period)
+		w.tell("server %d %s", s.number, s.fault)
+	}
+	w.tell("%s tables, %d sources and %d attackers, at least %d a round, %+v", options.Tables, sources, attackers, options.MinCrowd, w.weather)
+	return w
+}
+
+// enrol makes the clients, and returns a ledger in which they are enrolled.
+func (w *world) enrol(sources, attackers int) *ledger.Ledger {
+	var batch ledger.Enrol
+	keen, malice := oneOf(w, 0.1, 0.4, 1), min(1, 4/float64(attackers))
+	for i, place := range w.Perm(sources + attackers) {
+		seed := sha256.Sum256(fmt.Append(nil, "client ", i))
+		c := &client{w: w, number: uint32(i + 1), key: ed25519.NewKeyFromSeed(seed[:]), hostile: place >= sources, keen: keen, malice: malice}
+		w.clients = append(w.clients, c)
+		batch.Enrolments = append(batch.Enrolments, w.fed.Invite(c.number).Enrol(c.key))
+	}
+	l := ledger.New(w.fed.Federation)
+	l.Apply(w.now, []ledger.Signed{{From: 1, Entry: batch}})
+	return l
+}
+
+// play runs the storm, and then the calm until a round wholly in it is published.
+func (w *world) play() {
+	for _, s := range w.servers {
+		s.start()
+	}
+	for _, c := range w.clients {
+		if !c.hostile {
+			c.join()
+		}
+	}
+	w.order()
+	storm := period + w.upTo(2*period)
+	for range oneOf(w, 0, 1, 3, 6) {
+		w.after(w.upTo(storm), w.strike)
+	}
+	for _, s := range w.servers {
+		for i := 0; i < 3 && s.fault == forgets; i++ {
+			w.after(w.upTo(storm+period), func() { s.crash(period / 5) })
+		}
+	}
+	w.runUntil(dawn.Add(storm))
+
+	w.weather, w.slow, w.calm = weather{}, 0, true
+	for _, s := range w.servers {
+		if s.fault == honest {
+			s.skew /= 10
+		}
+	}
+	// What has struck must have passed before the calm round's terms are fixed.
+	w.runUntil(latest(w.now, w.troubleEnds))
+	w.last = uint64(max(len(w.rounds), 2))
+	w.tell("calm, until round %d", w.last)
+	behind := func(s *server) bool { return s.fault != lies && len(s.disk.archive) <= int(w.last) }
+	for end := w.now.Add(6 * period); w.failure == nil && slices.ContainsFunc(w.servers[:], behind); w.runUntil(w.now.Add(time.Second)) {
+		w.guard(func() {
+			w.require(w.now.Before(end), "progress: round %d is not published after six calm periods", w.last)
+		})
+	}
+	w.runUntil(w.now.Add(3 * time.Second)) // to erase
+	if w.failure == nil {
+		w.guard(w.checkEnd)
+	}
+}
+
+// strike starts one fault, which ends by itself.
+func (w *world) strike() {
+	length := w.upTo(oneOf(w, period/5, period))
+	end, s, c := w.now.Add(length), oneOf(w, w.servers[:]...), oneOf(w, w.clients...)
+	what := oneOf(w, "stall", "stall", "partition", "partition", "outage", "blackout", "full disk", "dropout", "client restart")
+	w.tell("%s: for %v", what, length)
+	switch w.troubleEnds = latest(w.troubleEnds, end); what {
+	case "stall":
+		w.stallEnds = latest(w.stallEnds, end)
+	case "partition":
+		w.partitionEnds = end
+		for _, s := range w.servers {
+			s.side = oneOf(w, 0, 0, 1)
+		}
+	case "outage":
+		for range 1 + w.IntN(3) {
+			oneOf(w, w.servers[:]...).crash(length)
+		}
+	case "blackout":
+		w.blackout()
+	case "full disk":
+		s.fullUntil = end
+	case "dropout":
+		c.offline = end
+	case "client restart":
+		c.restart(length)
+	}
+}
+
+func (w *world) blackout() {
+	w.tell("all seven restarted")
+	for _, s := range w.servers {
+		s.crash(period / 10)
+	}
+}
+
+func (w *world) end() {
+	for _, s := range w.servers {
+		if s.run != nil {
+			s.run.kill()
+		}
+	}
+	w.close()
+}
+
+const stampLen = len("000.000 s: ")
+
+func (w *world) tell(format string, args ...any) {
+	w.story = append(w.story, fmt.Sprintf("%7.3f s: ", w.now.Sub(dawn).Seconds())+fmt.Sprintf(format, args...))
+}
+
+func (w *world) require(ok bool, format string, args ...any) {
+	if !ok {
+		panic(violation(fmt.Sprintf(format+" (at %.3f s)", append(args, w.now.Sub(dawn).Seconds())...)))
+	}
+}
+
+func (w *world) bytes(n int) []byte {
+	b := make([]byte, n)
+	for i := range b {
+		b[i] = byte(w.Uint32())
+	}
+	return b
+}
+
+// spoil returns b with one bit changed.
+func (w *world) spoil(b []byte) []byte {
+	if b = slices.Clone(b); len(b) > 0 {
+		b[w.IntN(len(b))] ^= 1 << w.IntN(8)
+	}
+	return b
+}
+
+func oneOf[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices))] }
+
+func shuffle[T any](w *world, list []T) {
+	w.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+}
+
+// record adds bytes that are sent, and the time, to the trace.
+func (w *world) record(b []byte) {
+	binary.Write(w.trace, binary.BigEndian, w.now.UnixNano())
+	w.trace.Write(b)
+}
