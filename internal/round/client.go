@@ -9,10 +9,17 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
+// A Conn is what an upload needs of a connection. Its methods are called without the turn.
+type Conn interface {
+	wire.Sender
+	Receive(limit int) (wire.Message, error)
+	SetReadDeadline(time.Time) error
+}
+
 // A Client is one connection from a client. One goroutine may use it at a time.
 type Client struct {
 	Key  ed25519.PublicKey
-	Conn wire.Conn
+	Conn Conn
 
 	repeats submission.Repeats
 }
@@ -21,16 +28,14 @@ var standings = map[ledger.Standing]wire.Standing{
 	ledger.Enrolled: wire.Enrolled, ledger.Suspended: wire.Suspended, ledger.Excluded: wire.Excluded,
 }
 
-// Status returns what a client is told of itself and of this server.
-func (s *Series) Status(key ed25519.PublicKey, stalled bool) *wire.Status {
-	status := &wire.Status{Next: s.h.Archive.Next(), Stalled: stalled, Now: uint64(s.h.Clock().UnixMilli())}
-	s.h.Log.View(func(l *ledger.Ledger) {
-		if id, ok := l.Lookup(key); ok {
-			client, _ := l.Client(id)
-			status.Client, status.Standing = id, standings[client.Standing]
-		}
-	})
-	return status
+// Standing returns what a client is told of its key.
+func Standing(l *ledger.Ledger, key ed25519.PublicKey) (id uint32, standing wire.Standing) {
+	id, ok := l.Lookup(key)
+	if !ok {
+		return 0, wire.Unknown
+	}
+	client, _ := l.Client(id)
+	return id, standings[client.Standing]
 }
 
 // Take answers a client's header, and takes the rest if the round needs it. After an
@@ -88,7 +93,7 @@ func (c *Client) readUpload(header *submission.Header, size int, deadline time.T
 }
 
 // expect reads a message that must be of type M.
-func expect[M wire.Message](conn wire.Conn, limit int) (M, error) {
+func expect[M wire.Message](conn Conn, limit int) (M, error) {
 	m, err := conn.Receive(limit)
 	wanted, ok := m.(M)
 	if err == nil && !ok {

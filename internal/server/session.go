@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/lobby"
@@ -153,7 +154,8 @@ func (c *session) sendStatus() error {
 	s := c.s
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	status := s.rounds.Status(c.key, s.stalled.Load())
+	status := &wire.Status{Next: s.archive.Next(), Stalled: s.stalled.Load(), Now: uint64(s.Now().UnixMilli())}
+	s.chain.view(func(l *ledger.Ledger) { status.Client, status.Standing = round.Standing(l, c.key) })
 	// After reading the standing, so that a client that hears of its enrolment has
 	// heard of every move before it.
 	if err := c.sendMoves(); err != nil {

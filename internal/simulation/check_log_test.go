@@ -76,7 +76,7 @@ type kind interface {
 	// addQuadratic adds to a server's share a quadratic that is zero at two others.
 	addQuadratic(share []byte, server, a, b int) []byte
 	// plot and letsThrough are the lies that a liar must tell alike to the log and to its peers.
-	plot(r *run, round uint64, share *wire.Share) *wire.Share
+	plot(r *run, to *server, round uint64, share *wire.Share) *wire.Share
 	letsThrough(r *run, e ledger.Entry) bool
 }
 

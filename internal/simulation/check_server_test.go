@@ -61,7 +61,7 @@ func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step str
 	switch m := m.(type) {
 	case *wire.Share:
 		if w.checkShare(r, request.(*wire.Subscribe).Round, int(m.Step), m.Bytes) {
-			return w.kind.steps()[m.Step]
+			return w.stepName(int(m.Step))
 		}
 	case *wire.Endorsement:
 		round := request.(*wire.Subscribe).Round
@@ -84,6 +84,8 @@ func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step str
 	}
 	return ""
 }
+
+func (w *world) stepName(step int) string { return string(w.fed.Tables) + " " + w.kind.steps()[step] }
 
 // view returns a round as this server's own ledger has it. For one that it has dropped, the
 // checker's will do.

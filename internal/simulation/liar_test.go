@@ -19,7 +19,12 @@ import (
 func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
 	w := r.w
 	if share, ok := m.(*wire.Share); ok {
-		m = w.kind.plot(r, request.(*wire.Subscribe).Round, share)
+		switch plotted := w.kind.plot(r, to, request.(*wire.Subscribe).Round, share); {
+		case plotted == nil:
+			return nil
+		case plotted != share:
+			return []wire.Message{plotted}
+		}
 	}
 	switch {
 	case w.chance(w.helpful):

@@ -171,18 +171,24 @@ func (r *run) watchHealth() {
 	}
 }
 
+func (r *run) status(c *client) *wire.Status {
+	status := &wire.Status{Next: uint64(len(r.disk.archive)), Stalled: r.stalled, Now: uint64(r.clock().UnixMilli())}
+	status.Client, status.Standing = round.Standing(r.ledger, c.public())
+	return status
+}
+
 func (r *run) serveClient(c *client, conn *end) {
 	if r.fault == lies {
 		conn.out = r.mislead()
 	}
-	told := r.series.Status(c.public(), r.stalled)
+	told := r.status(c)
 	conn.Send(told)
 	var follower *update.Follower
 	ctx, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
 	r.spawn(func() {
 		for ; ctx.Err() == nil; r.block(ctx, r.news.Next(), task.Forever) {
-			if now := r.series.Status(c.public(), r.stalled); now.Stalled != told.Stalled || now.Standing != told.Standing {
+			if now := r.status(c); now.Stalled != told.Stalled || now.Standing != told.Standing {
 				told = now
 				conn.Send(now)
 			}

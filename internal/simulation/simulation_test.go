@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"testing/cryptotest"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/factored/tally"
 )
 
 var (
@@ -27,8 +29,8 @@ var (
 
 // tables take turns, seed by seed.
 var (
-	tables       = []federation.Tables{federation.Whole}
-	kindsOfTable = map[federation.Tables]func(*world) kind{federation.Whole: newWholeTables}
+	tables       = []federation.Tables{federation.Whole, federation.Factored}
+	kindsOfTable = map[federation.Tables]func(*world) kind{federation.Whole: newWholeTables, federation.Factored: newFactoredTables}
 )
 
 // landmarks must each be reached in any long run, or the simulation has gone
@@ -37,10 +39,18 @@ var landmarks = []string{
 	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
 	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
 	"gave up after tags", "chance below one", "wiped", "old disk", "all seven restarted", "erased a key",
-	"restarted at a write", "restarted at an entry", "restarted at claims", "restarted at tags:", "restarted at texts:",
+	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
+	"too few contributions", "committed to a false point", "committed last", "withheld a point",
 	"took a snapshot", "took a sum", "took a record", "repaired",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
 	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",
+}
+
+func init() {
+	// Servers must be restarted at every step of a reveal.
+	for _, step := range new(factoredTables).steps()[tally.Tags.PointStep():] {
+		landmarks = append(landmarks, "restarted at factored "+step+":")
+	}
 }
 
 // A result is one schedule, as a worker reports it.
@@ -126,6 +136,7 @@ func hire(t *testing.T, first, n, stride int, report func(result)) {
 
 // work plays a worker's schedules, and stops at its second failure.
 func work(t *testing.T, n int) {
+	debug.SetGCPercent(400) // the heap is small, and the stacks are many
 	for seed, failures := *first, 0; seed < *first+n && failures < 2; seed += *stride {
 		story, err := play(t, seed, federation.Faulty)
 		r := result{Seed: seed}

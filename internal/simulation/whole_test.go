@@ -247,5 +247,5 @@ func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
 	return v.Bytes()
 }
 
-func (wholeTables) plot(_ *run, _ uint64, share *wire.Share) *wire.Share { return share }
-func (wholeTables) letsThrough(*run, ledger.Entry) bool                  { return true }
+func (wholeTables) plot(_ *run, _ *server, _ uint64, share *wire.Share) *wire.Share { return share }
+func (wholeTables) letsThrough(*run, ledger.Entry) bool                             { return true }

@@ -66,7 +66,7 @@ func newWorld(seed, faulty int) *world {
 		slowDisk: oneOf(w, 0, 0, time.Second), unhelpful: oneOf(w, 0, 0.9, 1), crashes: oneOf(w, 0, 0, 0.001, 0.004),
 	}
 	if w.chance(0.5) {
-		w.tripwire = oneOf(w, w.kind.steps()...)
+		w.tripwire = w.stepName(w.IntN(len(w.kind.steps())))
 	}
 	w.parsed = map[string]ledger.Signed{}
 	w.checker = newChecker(w.enrol(sources, attackers))
