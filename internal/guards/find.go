@@ -181,7 +181,7 @@ func (f *finder) callee(fn *function, call *ast.CallExpr) *function {
 
 var (
 	judging  = regexp.MustCompile(`(?i)^(parse|verify|valid|check|decode|unmarshal|unseal|inflate|split|atoi|sscan|new.*key$|.*fromproto$)`)
-	counting = regexp.MustCompile(`(?i)\b(quorum|faulty|believed)\b`)
+	counting = regexp.MustCompile(`(?i)\b(quorum|faulty|believed|enough\w*|mincrowd)\b`)
 	checking = regexp.MustCompile(`(?i)^(verify|valid|check)`)
 )
 
@@ -201,6 +201,8 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 			f.split(fn, cond, refuses)
 		case exposed && f.isGate(fn, cond):
 			f.split(fn, cond, requires)
+		case yes == withValue && counting.MatchString(fn.source(cond)):
+			f.split(fn, cond, refuses)
 		}
 	}
 	next := map[ast.Stmt][]ast.Stmt{}
@@ -323,13 +325,13 @@ func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 		case token.LAND:
 			return f.isGate(fn, e.X) || f.isGate(fn, e.Y)
 		case token.LSS, token.LEQ:
-			return f.fromOutside(fn, e.X)
+			return f.fromOutside(fn, e.X) && !counting.MatchString(fn.source(e.Y))
 		case token.EQL:
 			if fn.isNil(e.Y) {
 				return isError(fn.info.TypeOf(e.X)) && f.judgement(fn, e.X) != nil
 			}
 			_, hash := fn.info.TypeOf(e.X).Underlying().(*types.Array)
-			return hash && f.fromOutside(fn, e)
+			return (hash || fn.source(e.Y) == "fingerprint") && f.fromOutside(fn, fn.FuncDecl)
 		}
 	}
 	return false
@@ -341,7 +343,7 @@ func (fn *function) verifies(cond ast.Expr) bool {
 		return fn.verifies(e.X) || fn.verifies(e.Y)
 	}
 	call, ok := cond.(*ast.CallExpr)
-	return ok && (checking.MatchString(fn.calleeName(call)) || fn.calleeName(call) == "Adopt")
+	return ok && (checking.MatchString(fn.calleeName(call)) || slices.Contains([]string{"Adopt", "Fits"}, fn.calleeName(call)))
 }
 
 // isCount reports whether a condition says that there are enough servers.

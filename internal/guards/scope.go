@@ -22,6 +22,8 @@ var scopes = []scope{
 	{dir: "record"},
 	{dir: "internal/archive"},
 	{dir: "internal/client/session", testedIn: []string{"client"}},
+	{dir: "internal/factored", testedIn: []string{"internal/server"}},
+	{dir: "internal/factored/..."},
 	{dir: "internal/ledger"},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "wal.go"}},
 	{dir: "internal/receipt"},
@@ -34,7 +36,6 @@ var scopes = []scope{
 	{dir: "internal/ui/page"},
 	{dir: "internal/ui/web"},
 	{dir: "internal/update"},
-	{dir: "internal/whole", testedIn: []string{"internal/server"}},
 	{dir: "internal/whole/..."},
 	{dir: "internal/wire"},
 }
@@ -48,7 +49,6 @@ var leftOut = map[string]string{
 	"record/recordtest":         "for tests",
 	"internal":                  "for tests",
 	"internal/client/...":       "they read the client's own folder",
-	"internal/factored/...":     "not yet listed",
 	"internal/guards/...":       "for tests",
 	"internal/kinds/...":        "it only names the kinds of table",
 	"internal/round/task":       "it takes no input from outside",
@@ -64,6 +64,7 @@ var leftOut = map[string]string{
 // outsideTypes are what arrives from others, besides the messages of package
 // wire and the entries of the ledger.
 var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender)|internal/ledger\.Signed|` +
+	`internal/round\.Shares|internal/factored/share\.Points|internal/ledger\.Commitment|` +
 	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 

@@ -309,6 +309,23 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 			})
 		}
 	}
+	for _, claim := range [][]byte{{0}, {'a', 'b'}} {
+		onStand(t, "an unsound claim", func(s *stand) {
+			p := drawFor(fed.ID(), number, 1, claim...)
+			s.admit(p)
+			s.do(func() {
+				s.answer = func(from int, _ wire.Message) []wire.Message {
+					m := p.lent(from)
+					m.Piece = nil
+					return []wire.Message{m}
+				}
+			})
+			s.round.Do(func() { s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true }) })
+			if s.repaired > 0 {
+				s.t.Errorf("the claim %q was taken", claim)
+			}
+		})
+	}
 	onStand(t, "a fourth lender", func(s *stand) {
 		p, lost := draw(1, 'a'), draw(2, 'a')
 		s.admit(p, lost)

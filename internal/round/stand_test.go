@@ -213,7 +213,7 @@ func (p part) lent(from int) *wire.Held {
 	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Piece: p.piece(from)}
 }
 
-// A letter is the smallest table: a claim of one byte, to which each server's piece
+// A letter is the smallest table: a claim of one byte, not zero, to which each server's piece
 // adds that server's number.
 type letter struct {
 	round.NoBodies
@@ -235,7 +235,7 @@ func (letter) Layout() round.Layout {
 }
 
 func (letter) Check(h *submission.Header, server int, piece []byte) error {
-	if piece != nil && piece[0] != h.Claim[0]+byte(server) {
+	if h.Claim[0] == 0 || piece != nil && piece[0] != h.Claim[0]+byte(server) {
 		return errors.New("not the claim's piece")
 	}
 	return nil

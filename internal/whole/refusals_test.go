@@ -112,3 +112,13 @@ func TestAPromptForwardPutsOffNoRepair(t *testing.T) {
 		t.Error("more are expected")
 	}
 }
+
+func TestNothingIsMadeOfTooLittle(t *testing.T) {
+	zero := field.Vector{0}.Bytes()
+	if opened, judge := open(round.Shares{zero, zero, zero, zero}, 1); opened != nil || judge != nil {
+		t.Error("four shares were opened")
+	}
+	if new(sums).Lend(2, 0, nil) != nil {
+		t.Error("a request for an unknown bucket is a fault")
+	}
+}

@@ -1,0 +1,52 @@
+package factored
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// alone returns the table of a round that does not run.
+func alone() *factors {
+	fed := federationtest.New(federationtest.Options{Tables: federation.Factored})
+	host := &round.Host{Config: round.Config{Federation: fed.Federation}, Tasks: task.Tasks{Scheduler: new(wait.Turns)}, Self: 1}
+	return Kind{}.Open(&round.Round{Host: host, Terms: record.Terms{Capacity: federation.MinWidth}}).(*factors)
+}
+
+func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
+	f := alone()
+	r, empty := f.blank(), make([]byte, table.Width(federation.MinWidth).Cells()*2*gf.WordSize)
+	named, _ := r.NewSum(claim.Coin{1}, empty)
+	other, _ := r.NewSum(claim.Coin{2}, empty)
+	f.Do(func() {
+		if v := (record.Verdict{Sum: r.HashSum(named.Bytes())}); f.Adopt(v, other.Bytes()) || !f.Adopt(v, named.Bytes()) {
+			t.Error("want the named sum, and no other")
+		}
+	})
+}
+
+func TestTheAuditWaitsForEveryBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := alone()
+		f.Buckets = make([][]receipt.Member, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		f.Do(func() {
+			if _, err := f.gather(ctx); err == nil {
+				t.Error("it went on without a bucket's shares")
+			}
+		})
+	})
+}
