@@ -10,7 +10,7 @@ const module = "github.com/lanternwall/lanternwall/"
 type scope struct {
 	dir      string
 	testedIn []string // other packages whose tests may answer for its checks
-	ownFiles []string // files that handle only what this machine wrote, or its owner
+	ownFiles []string // files that handle only what this machine or its owner wrote, or that depend on its processor
 }
 
 // The first scope that fits a package applies. Every package must be in a scope
@@ -23,7 +23,7 @@ var scopes = []scope{
 	{dir: "internal/archive"},
 	{dir: "internal/client/session", testedIn: []string{"client"}},
 	{dir: "internal/factored", testedIn: []string{"internal/server"}},
-	{dir: "internal/factored/..."},
+	{dir: "internal/factored/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "stream_amd64.go", "stream_other.go"}},
 	{dir: "internal/ledger"},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "wal.go"}},
 	{dir: "internal/receipt"},
@@ -36,7 +36,7 @@ var scopes = []scope{
 	{dir: "internal/ui/page"},
 	{dir: "internal/ui/web"},
 	{dir: "internal/update"},
-	{dir: "internal/whole/..."},
+	{dir: "internal/whole/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "expand_amd64.go", "expand_other.go"}},
 	{dir: "internal/wire"},
 }
 

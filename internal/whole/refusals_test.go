@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/task"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
@@ -18,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 var smallest = upload.Scheme{Shape: table.ShapeFor(1)}
@@ -121,4 +123,20 @@ func TestNothingIsMadeOfTooLittle(t *testing.T) {
 	if new(sums).Lend(2, 0, nil) != nil {
 		t.Error("a request for an unknown bucket is a fault")
 	}
+}
+
+func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
+	s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Turns)}}}, scheme: smallest}
+	sumOf := func(first byte) *tally.Sum {
+		b := make([]byte, 1+field.WordSize*(smallest.Shape.Words()+smallest.Shape.TagLen()))
+		b[0], b[1] = 1, first
+		return must.Get(tally.ParseSum(smallest, b))
+	}
+	named, other := sumOf(1), sumOf(2)
+	s.sum = other // as if from its own audit
+	s.Do(func() {
+		if v := (record.Verdict{Sum: named.Hash()}); s.Adopt(v, other.Bytes()) || !s.Adopt(v, named.Bytes()) || s.sum.Hash() != v.Sum {
+			t.Error("want the named sum, and no other")
+		}
+	})
 }
