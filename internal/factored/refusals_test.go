@@ -50,3 +50,18 @@ func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 		})
 	})
 }
+
+func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
+	one, two, three := receipt.Contributor(1), receipt.Contributor(2), receipt.Contributor(3)
+	for _, admitted := range [][]receipt.Member{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
+		f := alone()
+		f.Buckets = [][]receipt.Member{admitted}
+		ended, cancel := context.WithCancel(t.Context())
+		cancel() // so that any wait fails
+		f.Do(func() {
+			if v, _, err := f.Audit(ended); err != nil || v.Outcome != record.TooFew {
+				t.Errorf("with %d clients: %v, %v", len(f.clients()), v.Outcome, err)
+			}
+		})
+	}
+}
