@@ -4,6 +4,8 @@ A *trap* is a place where the obvious way to build Lanternwall breaks a promise,
 nothing until it has been seen to fail. So for each row the author of the code took the defence out, once, ran the test, and wrote
 down what happened. That was done as each part was written, and has not been repeated on the finished tree.
 
+Every check on input from outside is now removed in this way at each run of CI: see [checks.md](checks.md).
+
 The tests run with all the others; `go test -run Trap ./...` runs those that are named for it. The simulation was checked in the same
 way, and has [its own list](simulation.md#can-the-checks-fail).
 

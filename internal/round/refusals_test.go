@@ -3,6 +3,7 @@ package round_test
 import (
 	"context"
 	"crypto/ed25519"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -50,6 +51,23 @@ func TestOffers(t *testing.T) {
 			test.change(s, &p)
 			if got := s.offer(p); got != test.want {
 				s.t.Errorf("the reply is %d, want %d", got, test.want)
+			}
+		})
+	}
+}
+
+// A quitter is a client that hangs up when it is asked for more.
+type quitter struct{ inbox }
+
+func (*quitter) Receive(int) (wire.Message, error) { return nil, io.EOF }
+func (*quitter) SetReadDeadline(time.Time) error   { return nil }
+
+func TestHalfAnOfferEndsTheConnection(t *testing.T) {
+	for name, header := range map[string][]byte{"no header": nil, "no upload": draw(1, 'a').Header.Bytes()} {
+		onStand(t, name, func(s *stand) {
+			c := &round.Client{Key: keyOf(1).Public().(ed25519.PublicKey), Conn: new(quitter)}
+			if s.Take(c, &wire.Offer{Header: header}, false) == nil {
+				s.t.Error("it was taken")
 			}
 		})
 	}
@@ -320,7 +338,9 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 					return []wire.Message{m}
 				}
 			})
-			s.round.Do(func() { s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true }) })
+			s.round.Do(func() {
+				s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
+			})
 			if s.repaired > 0 {
 				s.t.Errorf("the claim %q was taken", claim)
 			}
