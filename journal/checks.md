@@ -7,7 +7,7 @@ says how to use it.
 | --- | --- | --- | --- |
 | the first run, over all but the server | 593 | 366 | |
 | the first run over the server and whole tables' part in it | 48 | 33 | |
-| at the end, over everything | @N@ | 0 | @E@ |
+| at the end, over everything | 855 | 0 | 91 |
 
 The rows do not add up. The code grew meanwhile, and the search changed as described below.
 
@@ -54,5 +54,5 @@ convicted in two rounds, and the drill failed.
 
 ## What is exempt
 
-Each exemption has its reason in the list. About half are short cuts, whose input a later check also refuses. The rest are not
+Each exemption has its reason in the list. Over a third are short cuts, whose input a later check also refuses. Most of the rest are not
 refusals of anything from outside: the search errs on the side of listing too much. Nothing tests that an exemption's reason is true.
