@@ -86,6 +86,7 @@ func newMetrics(s *server) *metrics {
 	live("height", "The height of this server's log.", nil, func() float64 { return float64(s.log.Status().Height) })
 	live("next_round", "The first round not yet published here.", nil, func() float64 { return float64(s.archive.Next()) })
 	live("connections", "Connections from enrolled clients.", nil, func() float64 { return float64(s.clients.count()) })
+	gauge("seats", "The most connections that this server takes from clients.").Set(float64(s.seats))
 	gauge("period_seconds", "The federation's period.").Set(s.fed.Period.Seconds())
 	gauge("min_crowd", "The fewest participants for which a round is opened.").Set(float64(s.fed.MinCrowd))
 	return m

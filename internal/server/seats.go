@@ -5,12 +5,23 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
 )
 
 const (
 	maxPerClient = 4   // connections
 	maxSpare     = 512 // of all the clients' connections beyond their first
+
+	usualFiles = 20_000 // is assumed where the system sets no limit on open files
+	otherFiles = 5_000  // are enough for peers, readers and the disk
 )
+
+// seatsFor returns how many clients may be connected to a process that may have so many
+// files open. No more are of use than can be enrolled.
+func seatsFor(files uint64) int {
+	return int(min(files-min(files/2, otherFiles), ledger.MaxClients))
+}
 
 // An honest client sends a few messages a round, and fetches one round; more
 // after a sleep.

@@ -30,3 +30,11 @@ func TestFewClientsCannotTakeManySeats(t *testing.T) {
 		t.Errorf("all have left, yet %d sessions and %d spare ones are counted", cs.sessions, cs.spare)
 	}
 }
+
+func TestSeatsFollowTheLimitOnOpenFiles(t *testing.T) {
+	for files, want := range map[uint64]int{1024: 512, 20_000: 15_000, 65_536: 60_536, 1<<64 - 1: 500_000} {
+		if got := seatsFor(files); got != want {
+			t.Errorf("%d files give %d seats, want %d", files, got, want)
+		}
+	}
+}

@@ -55,6 +55,7 @@ type server struct {
 	peers   [federation.Size]peerState
 	rounds  *round.Series
 
+	seats      int
 	clients    clients
 	enrolments chan federation.Enrolment
 
@@ -81,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 		self:       self,
 		data:       filepath.Join(config.Home, DataDir),
 		logger:     config.Logger.With("server", self),
+		seats:      seatsFor(openFiles()),
 		clients:    clients{byNumber: map[uint32]*clientState{}},
 		enrolments: make(chan federation.Enrolment, maxStrangers),
 	}
@@ -183,7 +185,7 @@ func (s *server) run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(40)
 	}
-	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(), "next_round", s.archive.Next())
+	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(), "next_round", s.archive.Next(), "seats", s.seats)
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.links.Run(ctx, peers, s.answerPeer) })

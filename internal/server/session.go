@@ -21,10 +21,8 @@ import (
 )
 
 const (
-	// maxConnections leaves a quarter of 20,000 open files for everything else.
-	maxConnections = 15_000
-	maxStrangers   = 4096             // of those, how many may be from keys not known to be enrolled
-	patience       = 30 * time.Second // for a stranger to shake hands and enrol
+	maxStrangers = 4096             // how many connections may be from keys not known to be enrolled
+	patience     = 30 * time.Second // for a stranger to shake hands and enrol
 )
 
 func anyKey(ed25519.PublicKey) bool { return true }
@@ -32,7 +30,7 @@ func anyKey(ed25519.PublicKey) bool { return true }
 // serveClients never learns more of a connection's failure than that it failed:
 // network errors name addresses.
 func (s *server) serveClients(ctx context.Context, l net.Listener, door *wire.Acceptor) {
-	limits := lobby.Limits{Strangers: maxStrangers, Total: maxConnections, Patience: patience}
+	limits := lobby.Limits{Strangers: min(maxStrangers, s.seats/2), Total: s.seats, Patience: patience}
 	lobby.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, known func()) {
 		conn, key, err := door.Accept(ctx, s.metrics.meter(raw))
 		if err != nil {

@@ -22,6 +22,7 @@ type Status struct {
 	Tip         int64     `json:"tip"`        // of its peers' logs
 	NextRound   uint64    `json:"next_round"` // the first not yet published here
 	Connections int       `json:"connections"`
+	Seats       int       `json:"seats"` // the most connections that it takes
 
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
 	TooFew         bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
@@ -65,7 +66,7 @@ func (s *server) status() Status {
 	state, problem := s.state()
 	status := Status{
 		Version: 1, Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
-		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(),
+		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(), Seats: s.seats,
 		ArchiveDamaged: s.archive.Damaged(),
 	}
 	if problem != nil {

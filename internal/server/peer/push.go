@@ -13,8 +13,8 @@ const (
 	// streams is the number of connections that push to one peer. At full size
 	// a pair of servers needs 65 MB/s, and a stream carries 1.5 MB a round trip.
 	streams = 16
-	// maxQueue is the most parcels that wait for one peer: one for each client
-	// that a server can have connected.
+	// maxQueue is the most parcels that wait for one peer: twice an entry's
+	// part of a full round.
 	maxQueue = 15_000
 	// maxLag is how many more may wait for one peer than for the quorum: an
 	// entry's whole part of a full round. The quick peers may be liars, and then a
