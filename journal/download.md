@@ -1,14 +1,18 @@
 # What a client receives
 
 **Result.** A client that does not read is sent about 2.7 KB a round, where it was sent 48.7 KB. Every round now has one cut-off for all
-clients. With whole tables the new rules cost time: the slowest 1% of waits rose from 81 s to 101 s.
+clients. With factored tables that costs no time. With whole ones the slowest 1% of waits rose from 81 s to 101 s.
 
-| `bench` cut to 2,000 clients, whole tables, one run each on a busy machine | before | after |
-| --- | --- | --- |
-| a client, a round: down | 48,712 bytes | 2,697 bytes |
-| up | 282,702 | 282,169 |
-| CPU | 6.9 ms | 5.3 ms |
-| wait, median and slowest 1% | 22.6 s, 81.2 s | 26.1 s, 100.8 s |
+| `bench` cut to 2,000 clients, one run each on a busy machine | before, whole | after, whole | after, factored, with no attacker |
+| --- | --- | --- | --- |
+| a client, a round: down | 48,712 bytes | 2,697 bytes | 2,787 bytes |
+| up | 282,702 | 282,169 | 6,848 |
+| CPU | 6.9 ms | 5.3 ms | 3.2 ms |
+| wait, median and slowest 1% | 22.6 s, 81.2 s | 26.1 s, 100.8 s | 21.0 s, 81.4 s |
+
+No round of these had more than 809 posts. A run with all 10,000 clients and factored tables **failed**. Other work had the machine's load at 100 to 200
+on 32 cores, and the clients ran up to 8 s late. The log stalled, two rounds aborted, and clients paid 12.6 KB up and 4.3 KB down. So the figures
+above hold only while receipts come in time.
 
 ## The problem
 
