@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -68,7 +70,8 @@ type rig struct {
 	dialWith wire.DialFunc // for sources; nil is the default
 
 	invited uint32
-	round   uint64 // the one now filling
+	saved   []*submission.Header // with factored tables
+	round   uint64               // the one now filling
 }
 
 type forward struct {
@@ -105,7 +108,11 @@ func (l *lockedBuffer) String() string {
 
 // layOut makes a federation's folders, and starts nothing.
 func layOut(t *testing.T) *rig {
-	return layOutWith(t, federation.Federation{Period: 2 * time.Second, Capacity: 10, MinCrowd: 1})
+	rules := federation.Federation{Period: 2 * time.Second, Tables: federation.Whole, Capacity: 10, MinCrowd: 1}
+	if strings.HasPrefix(t.Name(), "TestWithFactoredTables/") {
+		rules.Tables = federation.Factored
+	}
+	return layOutWith(t, rules)
 }
 
 func layOutWith(t *testing.T, rules federation.Federation) *rig {

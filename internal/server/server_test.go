@@ -41,6 +41,10 @@ func (g *rig) onDisk(n int, secret []byte) (found bool) {
 }
 
 func spoil(d *upload.Draft) {
+	if d.Ciphertext == nil { // the tables are factored
+		d.Header.Claim[9] ^= 1
+		return
+	}
 	d.Ciphertext[9] = field.Add(d.Ciphertext[9], 1)
 	d.Commit()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -82,6 +83,13 @@ func (g *rig) enrol() *source {
 // build makes a submission to the filling round. If there is a tamper, it runs
 // just before the header is signed.
 func (s *source) build(text string, tamper func(*upload.Draft)) *submission.Submission {
+	if s.g.fed.Tables == federation.Factored {
+		return s.buildFactored(text, func(d *submission.Draft) {
+			if tamper != nil {
+				tamper(&upload.Draft{Draft: d})
+			}
+		})
+	}
 	terms := s.g.terms()
 	scheme := upload.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
 	entry := scheme.Shape.NewEntry(record.Post{Text: text}, text != "", rand.Reader)
@@ -207,6 +215,9 @@ func (s *source) deliver(n int, sub *submission.Submission) wire.Conn {
 // save uploads through server n, and returns those who signed the receipt.
 func (s *source) save(n int, sub *submission.Submission) []int {
 	s.g.t.Helper()
+	if s.g.fed.Tables == federation.Factored {
+		defer s.g.awaitContributions(n, sub.Header)
+	}
 	return s.signers(s.deliver(n, sub), sub)
 }
 

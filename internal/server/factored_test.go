@@ -1,0 +1,486 @@
+package server_test
+
+import (
+	"context"
+	"crypto/subtle"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/factored/claim"
+	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/factored/tally"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/whole/upload"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A factoredRig is a rig with factored tables. It notes every share that a server gives.
+type factoredRig struct {
+	*rig
+	given      map[given][]byte
+	submitters [8]func(entry []byte) // each server's way into the log, past the rig's delays
+	// lie may change or drop a share, on its way to one server.
+	lie func(from, to, step int, share []byte) []byte
+}
+
+type given struct{ from, step int }
+
+var payloads = []tally.Payload{tally.Tags, tally.Texts}
+
+func newFactoredRig(t *testing.T) *factoredRig {
+	t.Parallel()
+	rules := federation.Federation{Period: 2 * time.Second, Tables: federation.Factored, Capacity: 10, MinCrowd: 1}
+	g := &factoredRig{rig: layOutWith(t, rules), given: map[given][]byte{}}
+	g.bend = func(from, to int, m wire.Message) wire.Message {
+		s, ok := m.(*wire.Share)
+		if !ok {
+			return m
+		}
+		if g.given[given{from, int(s.Step)}] = s.Bytes; g.lie == nil {
+			return m
+		}
+		if share := g.lie(from, to, int(s.Step), slices.Clone(s.Bytes)); share != nil {
+			return &wire.Share{Step: s.Step, Bytes: share}
+		}
+		return nil
+	}
+	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
+		wrap := config.WrapSubmit
+		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
+			g.set(func() { g.submitters[n] = submit })
+			return wrap(submit)
+		}
+		return config
+	}
+	g.start(everyone...)
+	g.untilAllKeys()
+	return g
+}
+
+// submit has a new client send a post, or nothing.
+func (g *factoredRig) submit(text string, tamper func(*upload.Draft)) *source {
+	s := g.enrol()
+	s.save(1, s.build(text, tamper))
+	return s
+}
+
+func (s *source) buildFactored(text string, tamper func(*submission.Draft)) *submission.Submission {
+	terms, post := s.g.terms(), record.Pad(record.Post{Text: text})
+	d := submission.Draw(s.g.fed.ID(), s.g.round, s.id)
+	claim.Form{Width: table.Width(terms.Capacity)}.Fill(d, &post)
+	tamper(d)
+	d.Header.Sign(s.key)
+	return d.Seal(terms.SealingKeys)
+}
+
+// awaitContributions waits until the round of a saved header will not abort for want of them.
+func (g *rig) awaitContributions(n int, saved *submission.Header) {
+	g.saved = append(slices.DeleteFunc(g.saved, func(h *submission.Header) bool { return h.Round != saved.Round || h.Client == saved.Client }), saved)
+	g.until("three contributions are admitted", func() bool {
+		return slices.ContainsFunc(g.status(n).Rounds, func(r server.RoundStatus) bool { return r.Number == saved.Round && r.Admitted >= len(g.saved)+3 })
+	})
+}
+
+// commitFalsely has a liar put in the log the hash of a point that it has changed.
+func (g *factoredRig) commitFalsely(liar int, number uint64, p tally.Payload, change func(point []byte)) {
+	var point []byte
+	var ballot [32]byte
+	g.until("the liar has its point", func() bool {
+		g.set(func() { point = slices.Clone(g.given[given{liar, p.PointStep()}]) })
+		return point != nil && (p == tally.Tags || len(submitted(g.rig, func(e ledger.CommitTexts) bool { ballot = e.Ballot; return true })) > 0)
+	})
+	change(point)
+	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: table.MinWidth}
+	hash := r.Audit(claim.Coin{}).Table(p, table.Width(len(point)/p.Size()/table.Lanes), nil).Hash(liar, point)
+	entries := []ledger.Entry{tally.Tags: ledger.CommitTags{Round: number, Hash: hash}, tally.Texts: ledger.CommitTexts{Round: number, Ballot: ballot, Hash: hash}}
+	var submit func([]byte)
+	g.set(func() { submit = g.submitters[liar] })
+	submit(ledger.Sign(g.fed, g.Secrets.Key(liar), entries[p]))
+}
+
+// inject adds a share to what a liar tells each of its peers.
+func (g *factoredRig) inject(liar int, number uint64, step int, share []byte) {
+	for _, peer := range g.following(liar, number) {
+		var conn wire.Conn
+		g.set(func() { conn = g.subscriptions[subscription{peer, liar, number}] })
+		if conn != nil {
+			conn.Send(&wire.Share{Step: uint8(step), Bytes: share})
+		}
+	}
+}
+
+// givers returns the servers that have given a share of any of some steps.
+func (g *factoredRig) givers(steps ...int) (servers []int) {
+	g.set(func() {
+		servers = slices.DeleteFunc(slices.Clone(everyone), func(n int) bool {
+			return !slices.ContainsFunc(steps, func(step int) bool { return g.given[given{n, step}] != nil })
+		})
+	})
+	return servers
+}
+
+// accused returns the servers that server n has named.
+func (g *factoredRig) accused(n int) (servers []int) {
+	for _, peer := range g.status(n).Peers {
+		if len(peer.Lies) > 0 {
+			servers = append(servers, peer.Server)
+		}
+	}
+	return servers
+}
+
+// commitment reports whether an entry is the hash of a point of that table.
+func commitment(e ledger.Signed, p tally.Payload) bool {
+	_, tags := e.Entry.(ledger.CommitTags)
+	_, texts := e.Entry.(ledger.CommitTexts)
+	return p == tally.Tags && tags || p == tally.Texts && texts
+}
+
+func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("first", nil)
+	bad := g.submit("malformed", spoil)
+	g.submit("", nil)
+	g.submit("second", nil)
+	round := g.published(g.close())
+	if wantPosts(t, round, "first", "second"); !slices.Equal(round.Convicted, []uint32{bad.id}) || round.Participants != 3 || round.Count != 2 {
+		t.Errorf("the verdict is %+v", round.Verdict)
+	}
+
+	g.submit("", nil)
+	wantPosts(t, g.published(g.close()))
+
+	g.stop(6, 7) // five points always need a check
+	g.submit("with five", nil)
+	wantPosts(t, g.published(g.close()), "with five")
+	for n := 1; n <= 5; n++ {
+		if accused := g.accused(n); accused != nil {
+			t.Errorf("server %d names %v", n, accused)
+		}
+	}
+}
+
+// These tests of whole tables must pass as they are. [layOut] knows this test by its name.
+func TestWithFactoredTables(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T){
+		"seeds are erased":   TestSeedsAreOnDiskUntilPublishedAndNoLonger,
+		"two down and three": TestTwoDownGoOnAndThreeStall,
+		"repair":             TestRepairDespiteTwoLiars,
+		"wiped server":       TestWipedFifthServerGetsLevelAndKeepsExclusions,
+		"liar is named":      TestLiarIsNamed,
+		"damaged sum":        TestDamagedSumIsFetchedAgain,
+		"no address is kept": TestNothingKeptHasAClientsAddress,
+	} {
+		t.Run(name, test)
+	}
+}
+
+func TestFactoredRoundLosesNothingInARestartOfAllSeven(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("before", nil)
+	g.stop(everyone...)
+	g.start(everyone...)
+	g.serving(everyone...)
+	g.submit("later", nil)
+	wantPosts(t, g.published(g.close()), "before", "later")
+}
+
+// Each time, the round is held up at one step until all seven have stopped. Two of them are
+// silent in the reveals, so that the checks are needed.
+func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("resumed", nil)
+	g.submit("malformed", spoil)
+	steps := []int{tally.StepCoin, tally.StepClaims, tally.StepTests}
+	for _, p := range payloads {
+		coin, blinded, truth := p.CheckSteps(5)
+		steps = append(steps, p.PointStep(), coin, blinded, truth)
+	}
+	var number uint64
+	for i, stuck := range steps {
+		g.set(func() {
+			clear(g.given)
+			g.delay = func(e ledger.Signed) bool {
+				return e.From >= 6 && (commitment(e, tally.Tags) || commitment(e, tally.Texts))
+			}
+			g.lie = func(from, _, step int, share []byte) []byte {
+				if step == stuck || from >= 6 && step > tally.StepTests {
+					return nil
+				}
+				return share
+			}
+		})
+		if i == 0 {
+			number = g.close()
+		} else {
+			g.start(everyone...)
+		}
+		g.until(fmt.Sprint("five have reached step ", stuck), func() bool { return len(g.givers(stuck)) >= 5 })
+		g.stop(everyone...)
+	}
+	g.set(func() { g.lie = nil })
+	g.start(1, 2, 3, 4, 5)
+	wantPosts(t, g.published(number), "resumed")
+}
+
+func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
+	g := newFactoredRig(t)
+	next, noting := g.round+2, g.bend // no server has begun on that round
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			if f, ok := m.(*wire.Forward); ok {
+				h := must.Get(submission.ParseHeader(f.Header))
+				if server, ok := receipt.ContributorOf(h.Client); ok && server <= 5 && h.Round == next {
+					return nil
+				}
+			}
+			return noting(from, to, m)
+		}
+	})
+	g.finish()
+	g.finish()
+	s := g.enrol()
+	sub := s.build("among liars", nil)
+	s.signers(s.deliver(1, sub), sub)
+	if round := g.finish(); round.Outcome != record.TooFew || len(g.givers(tally.StepCoin)) > 0 {
+		t.Errorf("the round is %v, and %v gave shares of its coin", round.Outcome, g.givers(tally.StepCoin))
+	}
+}
+
+// Two liars ask for every check, by sending shares of its coin, while their own hashes are not
+// yet in the log.
+func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
+	for p, name := range []string{tally.Tags: "tags", tally.Texts: "texts"} {
+		t.Run(name, func(t *testing.T) {
+			g, p := newFactoredRig(t), tally.Payload(p)
+			g.submit("checked", nil)
+			allow := func(hashes int) {
+				g.set(func() { g.delay = func(e ledger.Signed) bool { return commitment(e, p) && e.From > hashes } })
+			}
+			allow(4)
+			g.set(func() {
+				g.lie = func(from, _, step int, share []byte) []byte {
+					if step == p.PointStep() {
+						return nil // nobody ever gets the table
+					}
+					return share
+				}
+			})
+			number := g.close()
+			g.until("all have their points", func() bool { return len(g.givers(p.PointStep())) == 7 })
+			for _, liar := range hostile {
+				for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
+					coin, _, _ := p.CheckSteps(k)
+					g.inject(liar, number, coin, make([]byte, 32))
+				}
+			}
+			for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
+				coin, _, truth := p.CheckSteps(k)
+				if g.blocks(1, 4); len(g.givers(coin)) > 0 {
+					t.Fatalf("with %d hashes in the log, %v gave away the coin of check %d", k-1, g.givers(coin), k)
+				}
+				allow(k)
+				g.until("the check is run", func() bool { return len(g.givers(truth)) >= 5 })
+			}
+		})
+	}
+}
+
+// The liars commit to their true points, first of all. Once check 5 is open they send other
+// points, with an error that it cannot see.
+func TestTrapACheckJudgesOnlyCommittedPoints(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("true", nil)
+	coinStep, _, truthStep := tally.Tags.CheckSteps(5)
+	g.set(func() {
+		g.delay = func(e ledger.Signed) bool { return commitment(e, tally.Tags) && (e.From == 4 || e.From == 5) }
+		g.lie = func(from, _, step int, share []byte) []byte {
+			if step == tally.Tags.PointStep() && from >= 6 && g.given[given{1, truthStep}] == nil {
+				return nil
+			}
+			return share
+		}
+	})
+	width, number := table.Width(g.terms().Capacity), g.close()
+	g.until("check 5 is run", func() bool { return len(g.givers(truthStep)) == 7 })
+
+	var coin claim.Coin
+	var points [8][]byte
+	g.set(func() {
+		for _, n := range []int{1, 2, 3} { // at zero, each of these three has the factor 1
+			subtle.XORBytes(coin[:], coin[:], g.given[given{n, coinStep}])
+		}
+		for _, liar := range hostile {
+			points[liar] = slices.Clone(g.given[given{liar, tally.Tags.PointStep()}])
+		}
+	})
+	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: width}
+	check := r.Audit(claim.Coin{}).Table(tally.Tags, width, nil).Check(5, coin)
+	for _, liar := range hostile {
+		subtle.XORBytes(points[liar], points[liar], blindTo(check.R[liar*16:], liar*16))
+		g.inject(liar, number, tally.Tags.PointStep(), points[liar])
+	}
+	g.blocks(1, 4)
+	g.set(func() { g.delay = nil })
+	wantPosts(t, g.published(number), "true")
+	g.until("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
+}
+
+// blindTo returns some zeros, and then bytes, not all zero, whose inner product with r is zero.
+func blindTo(r []gf.Word, zeros int) []byte {
+	type row struct {
+		value gf.Word
+		bytes [9]byte
+	}
+	var basis []row
+	for bit := 0; ; bit++ {
+		next := row{value: r[bit/8].Scale(1 << (bit % 8))}
+		next.bytes[bit/8] = 1 << (bit % 8)
+		for _, b := range basis {
+			if next.value^b.value < next.value {
+				next.value ^= b.value
+				subtle.XORBytes(next.bytes[:], next.bytes[:], b.bytes[:])
+			}
+		}
+		if next.value == 0 {
+			return append(make([]byte, zeros), next.bytes[:]...)
+		}
+		basis = append(basis, next)
+	}
+}
+
+// The liars give server 1 all that it needs, and then help nobody. It has both tables at once,
+// and the other four can get them only if it goes on taking part in their checks.
+func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("helped", nil)
+	noting := g.bend
+	g.set(func() {
+		// The hashes come late, so that server 1 has no need of any check.
+		g.delay = func(e ledger.Signed) bool { return commitment(e, tally.Texts) }
+		g.lie = func(from, to, step int, share []byte) []byte {
+			if from >= 6 && step >= tally.Texts.PointStep() && (to != 1 || step != tally.Texts.PointStep()) {
+				return nil
+			}
+			return share
+		}
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Cosignature); ok && from >= 6 {
+				return nil
+			} else if _, ok := m.(*wire.Round); ok && from >= 6 {
+				return nil
+			}
+			return noting(from, to, m)
+		}
+	})
+	number := g.close()
+	g.until("all have sent their points", func() bool { return len(g.givers(tally.Texts.PointStep())) == 7 })
+	g.blocks(1, 3)
+	g.set(func() { g.delay = nil })
+	wantPosts(t, g.published(number, 2), "helped")
+}
+
+// The liars' points are false, and so are the hashes that they commit, before or after the
+// honest servers'. Server 5 never gets them at all.
+func TestFalsePointsAreOutvoted(t *testing.T) {
+	for _, order := range []string{"first", "last"} {
+		t.Run(order, func(t *testing.T) {
+			g := newFactoredRig(t)
+			g.submit("true", nil)
+			var released [2]bool
+			g.set(func() {
+				g.delay = func(e ledger.Signed) bool {
+					return slices.ContainsFunc(payloads, func(p tally.Payload) bool { return commitment(e, p) && (e.From >= 6 || !released[p]) })
+				}
+				g.lie = func(from, to, step int, share []byte) []byte {
+					if from < 6 || step != tally.Tags.PointStep() && step != tally.Texts.PointStep() {
+						return share
+					} else if to == 5 {
+						return nil
+					}
+					share[from] ^= 1
+					return share
+				}
+			})
+			number := g.close()
+			for _, p := range payloads {
+				// The five honest hashes alone are enough, so the round may be over before the liars commit.
+				g.set(func() { released[p] = order == "last" })
+				for _, liar := range hostile {
+					if order == "first" || p == tally.Tags {
+						g.commitFalsely(liar, number, p, func(point []byte) { point[liar] ^= 1 })
+					}
+				}
+				g.blocks(1, 3)
+				g.set(func() { released[p] = true })
+			}
+			wantPosts(t, g.published(number, 5), "true")
+			g.until("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
+			if accused := g.accused(5); accused != nil {
+				t.Errorf("server 5 saw no false point, and names %v", accused)
+			}
+		})
+	}
+}
+
+func TestTrapNoPointOfTheTextsBeforeTheVerdict(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("must stay secret", nil)
+	g.set(func() { g.delay = isVote })
+	number := g.close()
+	g.until("all have their points of the texts", func() bool {
+		return len(submitted(g.rig, func(e ledger.CommitTexts) bool { return e.Round == number })) == 7
+	})
+	g.blocks(1, 5)
+	g.set(func() { g.giveUp = true })
+	if round := g.published(number); round.Outcome != record.GaveUp {
+		t.Errorf("the round is %v", round.Outcome)
+	}
+	for step, s := range tally.Steps(table.MinWidth) {
+		if givers := g.givers(step); strings.HasPrefix(s.Name, "texts") && len(givers) > 0 {
+			t.Errorf("%v gave their shares of %s, in a round that could still abort", givers, s.Name)
+		}
+	}
+}
+
+// Servers 4 and 5 have no part in the audit, and the liars who voted in their place are then gone.
+// So five shares of the coin never exist again, and two honest hashes come with no vote.
+func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("malformed", spoil)
+	g.submit("decided", nil)
+	g.until("servers 4 and 5 have the contributions", func() bool {
+		return len(submitted(g.rig, func(e ledger.Holdings) bool { return e.Round == g.round })) == 7
+	})
+	g.stop(4, 5)
+	g.set(func() {
+		g.lie = func(_, _, step int, share []byte) []byte {
+			if step >= tally.Texts.PointStep() {
+				return nil
+			}
+			return share
+		}
+	})
+	number := g.close()
+	g.until("the verdict is in", func() bool { return len(g.givers(tally.Texts.PointStep())) == 5 })
+	g.stop(everyone...)
+	if err := os.Remove(filepath.Join(g.data(1), "rounds", fmt.Sprint(number), "sum")); err != nil {
+		t.Fatal(err)
+	}
+	g.set(func() { g.lie = nil; clear(g.given) })
+	g.start(1, 2, 3, 4, 5)
+	wantPosts(t, g.published(number), "decided")
+}
