@@ -21,6 +21,8 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [submissions.md](submissions.md) | What a header binds, and what a submission costs |
 | [sealing.md](sealing.md) | How to seal once for ten rounds, and what a seized client's memory really held |
 | [arithmetic.md](arithmetic.md) | Where assembly was worth it |
+| [factored-arithmetic.md](factored-arithmetic.md) | What a server keeps and computes when tables are factored, and a patent |
+| [factored-reveal.md](factored-reveal.md) | How seven servers open a product although two lie, and when each takes part in a check |
 
 ## The servers
 

@@ -4,7 +4,7 @@
 eight cores. It keeps about 1.3 KB of shares for each client, whatever the table's width. A client builds its factors in 16 µs.
 
 Sending a table's two factors, and letting the servers multiply, is the idea of Blinder (Abraham, Pinkas and Yanai, 2020). Blinder needs nine
-servers to survive two; the check of a table is what makes seven enough. **US patent 11,102,179 has a claim that reads
+servers to survive two; [the check of a table](factored-reveal.md) is what makes seven enough. **US patent 11,102,179 has a claim that reads
 much like Blinder. Nobody has had legal advice on it.**
 
 ## Keep the picks, or expand them again?

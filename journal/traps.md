@@ -166,3 +166,27 @@ See [download.md](download.md). The tests are in `client` unless it says otherwi
 | A record that comes after the cut-off still allows a retry | `TestTrapARetryNeedsTheRecordByTheCutOff` | the comparison with the cut-off | a record 30 ms late let the post into round 4 |
 | The largest round is too large | `TestTrapTheLargestRoundIsTooLarge` | the old limit of 4 MiB, in `record`; separately, in `bulletin` | the client never took the round; the reader called it cut short |
 | It is too large for a slow reader, or for the web server's memory limit | `TestALargeRoundMayTakeMinutes` in bulletin, `TestAReplyOverTheLimitOnMemoryIsStillSent` in internal/ui/web | more time for each megabyte; the exception for a lone reply | the request was cancelled; "busy" with nobody else there |
+
+## Factored tables
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| A copied submission passes, and the victim's text appears twice | `TestTrapACopiedSubmissionIsNoise` in internal/factored/tally | the federation, round and client, from the streams' keys | nobody was convicted, and the post came out twice |
+| A kept tag names its post | `TestTrapSeizedMemoryHasNoTag` in internal/factored/claim | the tag was kept in a variable | it was found in the client's memory |
+| The picks steer a branch | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Pick` returned early when there was no post | the counts of executed blocks differed |
+| Only hostile clients are in the round, and the liars know every coin | `TestTrapCoinsAndVeilsDependOnContributions` in internal/factored/tally | the contributions, from the sums | the coins were the clients' alone |
+| The same, at a server | `TestTrapNothingIsOpenedWithoutThreeContributions` in internal/server | the count of contributions | the round was opened with the two liars' alone |
+| Equal tags cancel without a trace | `TestTrapColludersCannotChooseTagsOrCells` in internal/factored/tally | the shift; separately, all of it but the bits that name cells | six posts vanished; a tag was not moved by its whole shift |
+| Four shares that agree can be wrong | `TestTrapFourSharesThatAgreeAreNotEnough` in internal/factored/share | the fifth | 42 was opened as 43 |
+| Points with no veil, or the same veil twice, link posts to senders | `TestTrapEveryPointIsVeiledByTwoFreshStreams` in internal/factored/tally | the veil; separately, the table's name and width from its key | a stream was missing; a stream was used twice |
+| So do points with one stream | `TestTrapTwoServersCannotTellWhoPosted` in internal/factored/tally | the second stream | no veil could hide a change of senders |
+| Six points that agree can be wrong | `TestTrapSixThatAgreeCanBeWrong` in internal/factored/reveal | the wait for the seventh | liars 1 and 2 were believed |
+| One triple under two challenges shows who had no post | `TestTrapNoMaskOrCoinIsOpenedTwice` in internal/factored/tally | a table's checks shared a triple; separately, a coin | the first factor of a client with no post repeated; the coin repeated |
+| A liar learns a check's coin before it commits | `TestTrapNoCheckBeforeItsHashes` in internal/server | the count of hashes, when a peer asks | with four hashes in the log, all seven gave away the coin of check 5 |
+| A liar sends another point than it committed | `TestTrapACheckJudgesOnlyCommittedPoints` in internal/server | the comparison with the hash | an error that the check could not see made a round with one post overfull |
+| The first five hashes include the liars' | `TestFalsePointsAreOutvoted` in internal/server | checks 6 and 7 | the round was not published in 50 s |
+| A server that has the table leaves four that cannot get it | `TestTrapAServerWithTheTableStillHelps` in internal/server | taking part in a peer's check | the round was not published in 50 s |
+| Two liars frame an honest server | `TestTrapLiarsCannotFrame` in internal/factored/reveal | five on a quartic were enough to name the rest; separately, six points at hand | server 4 was named, both times |
+| A point of the texts leaves before the verdict | `TestTrapNoPointOfTheTextsBeforeTheVerdict` in internal/server | the point went with its hash | all seven gave it in a round that then aborted |
+| After the verdict the coin cannot be opened again | `TestTrapTextsNeedOnlyTheSumAndTheSeeds` in internal/server | a returning server opened the coin | the round was not published in 50 s |
+| The ledger drops late votes, and honest hashes with them | the same | a server that had not voted did not commit | the round was not published in 50 s |

@@ -123,7 +123,7 @@ func TestDamagedSumIsFetchedAgain(t *testing.T) {
 	s.save(1, s.build("decided", nil))
 	g.set(func() {
 		g.bend = func(_, _ int, m wire.Message) wire.Message {
-			if isTexts(m) {
+			if g.isTexts(m) {
 				return nil
 			}
 			return m

@@ -457,7 +457,7 @@ func TestTrapNoPointOfTheTextsBeforeTheVerdict(t *testing.T) {
 }
 
 // Servers 4 and 5 have no part in the audit, and the liars who voted in their place are then gone.
-// So five shares of the coin never exist again, and two honest hashes come with no vote.
+// No share of the audit is heard again, and two honest hashes come with no vote.
 func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
 	g := newFactoredRig(t)
 	g.submit("malformed", spoil)
@@ -480,7 +480,14 @@ func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
 	if err := os.Remove(filepath.Join(g.data(1), "rounds", fmt.Sprint(number), "sum")); err != nil {
 		t.Fatal(err)
 	}
-	g.set(func() { g.lie = nil; clear(g.given) })
+	g.set(func() {
+		g.lie = func(_, _, step int, share []byte) []byte {
+			if step < tally.Texts.PointStep() {
+				return nil
+			}
+			return share
+		}
+	})
 	g.start(1, 2, 3, 4, 5)
 	wantPosts(t, g.published(number), "decided")
 }

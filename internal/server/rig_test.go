@@ -115,7 +115,13 @@ func layOut(t *testing.T) *rig {
 	return layOutWith(t, rules)
 }
 
+// rigs has a place for each rig that may run at once. One has up to 1,900 files open, and
+// a process may be allowed only 20,000.
+var rigs = make(chan struct{}, 9)
+
 func layOutWith(t *testing.T, rules federation.Federation) *rig {
+	rigs <- struct{}{}
+	t.Cleanup(func() { <-rigs })
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)

@@ -14,7 +14,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	factored "github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
@@ -51,8 +53,11 @@ func spoil(d *upload.Draft) {
 
 func isVote(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Vote); return ok }
 
-func isTexts(m wire.Message) bool {
+func (g *rig) isTexts(m wire.Message) bool {
 	s, ok := m.(*wire.Share)
+	if g.fed.Tables == federation.Factored {
+		return ok && int(s.Step) == factored.Texts.PointStep()
+	}
 	return ok && s.Step == uint8(tally.Texts)
 }
 
@@ -168,7 +173,7 @@ func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
 	g.set(func() {
 		g.delay = isVote
 		g.bend = func(from, _ int, m wire.Message) wire.Message {
-			if isTexts(m) {
+			if g.isTexts(m) {
 				t.Errorf("server %d gave its share of the texts of a round that could still abort", from)
 			}
 			return m
@@ -194,7 +199,7 @@ func TestTrapDecidedRoundNeverAborts(t *testing.T) {
 	sharing := map[int]bool{}
 	g.set(func() {
 		g.bend = func(from, _ int, m wire.Message) wire.Message {
-			if isTexts(m) {
+			if g.isTexts(m) {
 				sharing[from] = true
 				return nil
 			}

@@ -52,7 +52,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 	var first []string
 	for name := range queues {
 		profile := filepath.Join(t.TempDir(), "counts")
-		play := exec.CommandContext(t.Context(), "go", "test", "-run=^"+t.Name()+"$", "-covermode=count", "-coverpkg=.,../../../record,../../whole/table,../../whole/upload", "-coverprofile="+profile, "-count=1")
+		play := exec.CommandContext(t.Context(), "go", "test", "-run=^"+t.Name()+"$", "-covermode=count", "-coverpkg=.,../../../record,../../factored/claim,../../factored/gf,../../factored/table,../../whole/table,../../whole/upload", "-coverprofile="+profile, "-count=1")
 		play.Env = append(os.Environ(), "LANTERNWALL_QUEUE="+name)
 		if out, err := play.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)

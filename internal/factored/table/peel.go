@@ -9,7 +9,7 @@ import (
 )
 
 // Peel returns the tags in a table of tags, in ascending order. It reports false if
-// something is left in the table, or if a tag repeats. It ends on any input.
+// something is left in the table. It ends on any input.
 func Peel(w Width, table []byte) (tags []gf.Word, ok bool) {
 	type cell struct{ tag, cube gf.Word }
 	cells, queue := make([]cell, w.Cells()), make([]int, w.Cells())
@@ -33,7 +33,7 @@ func Peel(w Width, table []byte) (tags []gf.Word, ok bool) {
 		}
 	}
 	slices.Sort(tags)
-	if slices.ContainsFunc(cells, func(c cell) bool { return c != cell{} }) || !ascending(tags) {
+	if slices.ContainsFunc(cells, func(c cell) bool { return c != cell{} }) {
 		return nil, false
 	}
 	return tags, true
@@ -72,7 +72,7 @@ type step struct {
 }
 
 // Fold returns the plan for the least width, up to most, at which all the tags peel.
-// It reports false if there is none, or if the tags are not as [Peel] returns them.
+// It reports false if there is none, or if a tag is zero, repeats or is out of order.
 func Fold(tags []gf.Word, most Width) (*Plan, bool) {
 	for w := MinWidth; w <= most && ascending(tags); w *= 2 {
 		if steps := order(w, tags); len(steps) == len(tags) {

@@ -200,6 +200,8 @@ func FuzzParseSum(f *testing.F) {
 	}
 	f.Add(sum)
 	f.Add(sum[:sumHeader])
+	f.Add(sum[:sumHeader-8])
+	f.Add(append(slices.Clone(sum), 0))
 	f.Add(append(slices.Clone(sum), sum[len(sum)-8:]...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := r.ParseSum(b); err == nil && (!bytes.Equal(s.Bytes(), b) || s.Plan.Width > r.Width) {
