@@ -43,6 +43,9 @@ func (w *world) checkPublished(s *server, r *record.Record) {
 	if r.Outcome != record.Published {
 		return
 	}
+	for _, c := range w.clients {
+		w.require(!w.onlyStalls || c.hostile || slices.Contains(t.participants, w.sent(c, r.Number)), "stall: round %d is published without client %d", r.Number, c.number)
+	}
 	missing := 0
 	for _, u := range t.participants {
 		switch {

@@ -25,8 +25,9 @@ type client struct {
 	key    ed25519.PrivateKey
 	node
 	hostile bool
-	malice  float64 // the chance that an attacker's submission is an attack
-	keen    float64 // the chance that it writes a post in a round
+	malice  float64           // the chance that an attacker's submission is an attack
+	sealer  submission.Sealer // an attacker's
+	keen    float64           // the chance that it writes a post in a round
 
 	reads  bool
 	skew   time.Duration
@@ -195,6 +196,7 @@ func (c *client) attack(round uint64, terms record.Terms) {
 			u.post, u.counts = record.Post{Text: fmt.Sprint("spam ", w.Uint64()), Nonce: uint64(w.Uint32())}, true
 		}
 		draft := w.kind.forge(u, round, terms, malicious)
+		draft.Sealer = &c.sealer
 		u.Submission, u.seeds = draft.Seal(terms.SealingKeys), draft.Seeds
 		w.note(u)
 		return u

@@ -95,14 +95,24 @@ type replica struct {
 	height, tip int // the blocks that it has applied, and that it knows of
 	committed   task.Bell
 	pool        [][]byte // its entries that wait for a block
+	untold      *block   // applied, without the rounds having heard of it
 	replayed    bool     // it has read the blocks on its disk
 }
 
-func (r *replica) View(f func(*ledger.Ledger)) { f(r.ledger) }
-func (r *replica) Queued() int                 { return 0 }
+func (r *replica) Queued() int { return 0 }
 
 // Level is true on an old disk too, until the server hears of a newer block.
 func (r *replica) Level() bool { return r.replayed && r.tip <= r.height+2 }
+
+// View may find the ledger a block further on, as when the log's goroutine runs meanwhile.
+func (r *run) View(f func(*ledger.Ledger)) {
+	w := r.w
+	if r.replayed && r.untold == nil && r.height == len(w.blocks)-1 && w.now.After(w.partitionEnds) && w.chance(0.05) {
+		r.apply()
+		r.committed.Ring()
+	}
+	f(r.ledger)
+}
 
 func (r *run) Submit(raw []byte) {
 	r.alive()
@@ -120,35 +130,42 @@ func (r *run) queue(raw []byte) {
 }
 
 func (r *run) restore(snapshot int) {
-	r.ledger, r.height = must.Get(ledger.Restore(r.w.fed.Federation, r.w.snapshots[snapshot])), snapshot*snapshotEvery
+	r.ledger = must.Get(ledger.Restore(r.w.fed.Federation, r.w.snapshots[snapshot]))
+	r.reached(snapshot * snapshotEvery)
 	r.series.Restored()
+}
+
+func (r *run) apply() {
+	w := r.w
+	r.untold = &w.blocks[r.height]
+	r.ledger.Apply(r.untold.time, r.untold.entries)
+	if r.reached(r.height + 1); r.height%snapshotEvery == 0 {
+		w.require(bytes.Equal(r.ledger.Snapshot(), w.snapshots[r.height/snapshotEvery]), "invariant 5: server %d has a ledger of its own", r.number)
+	}
+}
+
+func (r *run) reached(height int) {
+	r.height, r.disk.height = height, max(r.disk.height, height)
+	r.tip, r.replayed = max(r.tip, r.disk.height), height == r.disk.height
 }
 
 // followLog applies the blocks on disk, and then each that the server hears of.
 func (r *run) followLog() {
 	w := r.w
-	r.restore(r.disk.height / snapshotEvery)
-	for r.tip = max(r.tip, r.disk.height); ; {
-		if r.replayed = r.height >= r.disk.height; r.height >= r.tip {
+	for r.restore(r.disk.height / snapshotEvery); ; {
+		switch {
+		case r.untold != nil:
+			r.dawdle()
+			w.noteApplied()
+			r.series.Block(r.untold.entries)
+			r.untold = nil
+		case r.height == r.tip:
 			r.block(context.Background(), r.committed.Next(), task.Forever)
-			continue
-		}
-		if r.tip-r.height > snapshotEvery && w.chance(0.3) {
+		case r.tip-r.height > snapshotEvery && w.chance(0.3):
 			w.tell("took a snapshot: server %d", r.number)
 			r.restore(r.tip / snapshotEvery)
-			r.disk.height = max(r.disk.height, r.height)
-			continue
+		default:
+			r.apply()
 		}
-		b := w.blocks[r.height]
-		r.ledger.Apply(b.time, b.entries)
-		r.height++
-		r.disk.height = max(r.disk.height, r.height)
-		r.replayed = r.height >= r.disk.height
-		if r.height%snapshotEvery == 0 {
-			w.require(bytes.Equal(r.ledger.Snapshot(), w.snapshots[r.height/snapshotEvery]), "invariant 5: server %d has a ledger of its own", r.number)
-		}
-		r.dawdle()
-		w.noteApplied()
-		r.series.Block(b.entries)
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"fmt"
@@ -105,18 +106,16 @@ func (v violation) Error() string { return string(v) }
 
 func (l *loop) guard(f func()) {
 	defer func() {
-		switch p := recover(); {
-		case p == nil || p == killed{} || l.failure != nil:
+		switch p := recover().(type) {
+		case nil, killed:
+		case violation:
+			l.failure = cmp.Or(l.failure, error(p))
 		default:
-			if l.failure, _ = p.(error); !isViolation(p) {
-				l.failure = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
-			}
+			l.failure = cmp.Or(l.failure, fmt.Errorf("panic: %v\n%s", p, debug.Stack()))
 		}
 	}()
 	f()
 }
-
-func isViolation(p any) bool { _, ok := p.(violation); return ok }
 
 // A thread runs one job after another, because a new stack is dear.
 type thread struct {
@@ -180,7 +179,7 @@ func (p *process) stir() {
 func (p *process) poll() {
 	still := p.waiting[:0]
 	for _, w := range p.waiting {
-		if p.dead || closed(w.done) || closed(w.wake) {
+		if p.dead || w.wake != nil && closed(w.wake) || w.done != nil && closed(w.done) {
 			p.rouse(w)
 		} else if w.wait == w.waits {
 			still = append(still, w)

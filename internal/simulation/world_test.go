@@ -48,6 +48,7 @@ type world struct {
 	helpful       float64 // the chance that a liar does as it should
 	partitionEnds time.Time
 	troubleEnds   time.Time // the last of the faults so far
+	onlyStalls    bool      // nothing goes wrong but that all the servers stand still together
 	calm          bool
 	last          uint64 // the first round wholly in the calm
 }
@@ -56,7 +57,10 @@ func newWorld(seed, faulty int) *world {
 	w := &world{loop: loop{Rand: rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))), now: dawn}, trace: crc32.NewIEEE()}
 	// Whole tables for 1 to 3 posts are 11 to 21 cells wide: cheap, and easy to overfill.
 	// A bucket of over 16 takes their search to its last step.
-	sources, attackers := oneOf(w, 2, 3, 3, 4, 6), oneOf(w, 0, 0, 0, 1, 2, 2, 2, 3, 3, 4, 4, 20)
+	sources, attackers := oneOf(w, 2, 2, 3, 3, 5), oneOf(w, 0, 0, 1, 2, 2, 3, 4)
+	if w.chance(0.04) {
+		attackers = 20
+	}
 	options := federationtest.Options{Seed: "simulation", Period: period, Tables: tables[seed%len(tables)],
 		Capacity: oneOf(w, 1, 2), QuietCapacity: 1, Ceiling: 3, MinCrowd: oneOf(w, 1, 2, (sources+attackers)*2/3)}
 	w.fed, w.kind = federationtest.New(options), kindsOfTable[options.Tables](w)
@@ -67,6 +71,9 @@ func newWorld(seed, faulty int) *world {
 	}
 	if w.chance(0.5) {
 		w.tripwire = w.stepName(w.IntN(len(w.kind.steps())))
+	}
+	if w.onlyStalls = w.chance(0.125); w.onlyStalls {
+		w.weather, w.slow, faulty = weather{}, 0, 0
 	}
 	w.parsed = map[string]ledger.Signed{}
 	w.checker = newChecker(w.enrol(sources, attackers))
@@ -111,7 +118,7 @@ func (w *world) play() {
 	}
 	w.order()
 	storm := period + w.upTo(2*period)
-	for range oneOf(w, 0, 1, 3, 6) {
+	for range oneOf(w, 0, 1, 2, 3, 6) {
 		w.after(w.upTo(storm), w.strike)
 	}
 	for _, s := range w.servers {
@@ -148,6 +155,9 @@ func (w *world) strike() {
 	length := w.upTo(oneOf(w, period/5, period))
 	end, s, c := w.now.Add(length), oneOf(w, w.servers[:]...), oneOf(w, w.clients...)
 	what := oneOf(w, "stall", "stall", "partition", "partition", "outage", "blackout", "full disk", "dropout", "client restart")
+	if w.onlyStalls {
+		what = oneOf(w, "stall", "stall", "blackout")
+	}
 	w.tell("%s: for %v", what, length)
 	switch w.troubleEnds = latest(w.troubleEnds, end); what {
 	case "stall":
