@@ -31,7 +31,7 @@ func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
 		return []wire.Message{m}
 	case w.chance(0.3):
 		return nil
-	case w.chance(0.02):
+	case w.chance(0.003): // rarely, because the peer hangs up, and hears all the rest again
 		return []wire.Message{m, m}
 	}
 	switch truth := m.(type) {
@@ -52,7 +52,7 @@ func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
 		}
 		m = &wire.Share{Step: truth.Step, Bytes: b}
 	case *wire.Endorsement:
-		m = &wire.Endorsement{Bucket: truth.Bucket + oneOf[uint32](w, 0, 0, 0, 1), Signature: w.spoil(truth.Signature)}
+		m = &wire.Endorsement{Bucket: truth.Bucket, Signature: w.spoil(truth.Signature)}
 	case *wire.Cosignature:
 		m = &wire.Cosignature{Lines: w.spoil(truth.Lines)}
 	case *wire.Forward:

@@ -77,7 +77,7 @@ func (l *loop) runUntil(end time.Time) {
 // settle runs threads until all are waiting.
 func (l *loop) settle() {
 	for steps := 0; steps < 1e6; steps++ {
-		if len(l.ready) == 0 || l.chance(0.2) {
+		if len(l.ready) == 0 || l.chance(0.05) {
 			for _, p := range l.stirred {
 				p.poll()
 			}

@@ -22,6 +22,7 @@ type fault string
 const (
 	honest  fault = ""
 	lies    fault = "lies"
+	dies    fault = "dies"    // for good
 	forgets fault = "forgets" // it may come back with an empty disk, or an old one
 )
 
@@ -35,6 +36,7 @@ type server struct {
 	disk      *disk
 	backups   []*disk
 	fullUntil time.Time
+	gone      bool
 	run       *run // the latest, which may be dead
 }
 
@@ -93,7 +95,9 @@ func (s *server) crash(down time.Duration) {
 		if s.fault == forgets {
 			s.forget()
 		}
-		s.start()
+		if !s.gone {
+			s.start()
+		}
 	})
 }
 
@@ -162,7 +166,7 @@ func (r *run) servePeer(from *server, conn *end) {
 }
 
 func (r *run) watchHealth() {
-	for ; ; r.sleep(round.Tick + r.upTo(r.late)) {
+	for ; ; r.sleep(time.Second / 2) {
 		behind, silent := r.series.Health()
 		if stalled := r.failing() || !r.Level() || behind || silent; stalled != r.stalled {
 			r.stalled = stalled

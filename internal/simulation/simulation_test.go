@@ -38,7 +38,7 @@ var (
 var landmarks = []string{
 	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
 	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
-	"gave up after tags", "chance below one", "wiped", "old disk", "all seven restarted", "erased a key",
+	"gave up after tags", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
 	"too few contributions", "committed to a false point", "committed last", "withheld a point",
 	"took a snapshot", "took a sum", "took a record", "repaired",

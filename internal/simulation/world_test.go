@@ -64,7 +64,7 @@ func newWorld(seed, faulty int) *world {
 	options := federationtest.Options{Seed: "simulation", Period: period, Tables: tables[seed%len(tables)],
 		Capacity: oneOf(w, 1, 2), QuietCapacity: 1, Ceiling: 3, MinCrowd: oneOf(w, 1, 2, (sources+attackers)*2/3)}
 	w.fed, w.kind = federationtest.New(options), kindsOfTable[options.Tables](w)
-	w.late, w.slow, w.helpful = oneOf[time.Duration](w, 100, 300, 500)*time.Millisecond, oneOf(w, 0, 0, 0.01), oneOf(w, 0, 0.5, 0.9)
+	w.late, w.slow, w.helpful = oneOf[time.Duration](w, 100, 500, 500)*time.Millisecond, oneOf(w, 0, 0, 0.01), oneOf(w, 0, 0.5, 0.9)
 	w.weather = weather{
 		loss: oneOf(w, 0, 0, 0.01, 0.1), delay: oneOf[time.Duration](w, 0, 1, 1, 5) * time.Second, backlog: oneOf(w, 0, 0, 0, 2*time.Second),
 		slowDisk: oneOf(w, 0, 0, time.Second), unhelpful: oneOf(w, 0, 0.9, 1), crashes: oneOf(w, 0, 0, 0.001, 0.004),
@@ -84,7 +84,7 @@ func newWorld(seed, faulty int) *world {
 	}
 	for _, i := range w.Perm(federation.Size)[:oneOf(w, faulty, faulty, faulty, faulty, faulty, 0)] {
 		s := w.servers[i]
-		s.fault, s.skew = oneOf(w, lies, lies, lies, lies, forgets), oneOf(w, 0, 0, -period, period)
+		s.fault, s.skew = oneOf(w, lies, lies, lies, lies, lies, forgets, dies), oneOf(w, 0, 0, -period, period)
 		w.tell("server %d %s", s.number, s.fault)
 	}
 	w.tell("%s tables, %d sources and %d attackers, at least %d a round, %+v", options.Tables, sources, attackers, options.MinCrowd, w.weather)
@@ -125,6 +125,13 @@ func (w *world) play() {
 		for i := 0; i < 3 && s.fault == forgets; i++ {
 			w.after(w.upTo(storm+period), func() { s.crash(period / 5) })
 		}
+		if s.fault == dies {
+			w.after(w.upTo(storm+period), func() {
+				w.tell("gone: server %d", s.number)
+				s.gone = true
+				s.crash(0)
+			})
+		}
 	}
 	w.runUntil(dawn.Add(storm))
 
@@ -138,7 +145,7 @@ func (w *world) play() {
 	w.runUntil(latest(w.now, w.troubleEnds))
 	w.last = uint64(max(len(w.rounds), 2))
 	w.tell("calm, until round %d", w.last)
-	behind := func(s *server) bool { return s.fault != lies && len(s.disk.archive) <= int(w.last) }
+	behind := func(s *server) bool { return s.fault != lies && !s.gone && len(s.disk.archive) <= int(w.last) }
 	for end := w.now.Add(6 * period); w.failure == nil && slices.ContainsFunc(w.servers[:], behind); w.runUntil(w.now.Add(time.Second)) {
 		w.guard(func() {
 			w.require(w.now.Before(end), "progress: round %d is not published after six calm periods", w.last)
