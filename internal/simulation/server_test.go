@@ -116,7 +116,7 @@ func (s *server) forget() {
 // seven go at once.
 func (r *run) mayCrash(where string) {
 	w := r.w
-	if !w.chance(w.crashes) && (where != w.tripwire || !w.chance(0.2)) {
+	if !w.chance(w.crashes) && !(slices.Contains(w.tripwires, where) && w.chance(0.15)) {
 		return
 	}
 	w.tell("restarted at %s: server %d", where, r.number)

@@ -29,7 +29,7 @@ type weather struct {
 	slowDisk  time.Duration // the most that a write takes
 	unhelpful float64       // the chance that a request for repair gets nowhere
 	crashes   float64       // at each write, entry and share
-	tripwire  string        // where crashes are far likelier
+	tripwires []string      // the steps at which crashes are far likelier
 }
 
 // A world is one schedule. Every choice in it comes from its seed.
@@ -69,8 +69,10 @@ func newWorld(seed, faulty int) *world {
 		loss: oneOf(w, 0, 0, 0.01, 0.1), delay: oneOf[time.Duration](w, 0, 1, 1, 5) * time.Second, backlog: oneOf(w, 0, 0, 0, 2*time.Second),
 		slowDisk: oneOf(w, 0, 0, time.Second), unhelpful: oneOf(w, 0, 0.9, 1), crashes: oneOf(w, 0, 0, 0.001, 0.004),
 	}
-	if w.chance(0.5) {
-		w.tripwire = w.stepName(w.IntN(len(w.kind.steps())))
+	for step, trips := 0, oneOf(w, 0, 0.25); step < len(w.kind.steps()); step++ {
+		if w.chance(trips) {
+			w.tripwires = append(w.tripwires, w.stepName(step))
+		}
 	}
 	if w.onlyStalls = w.chance(0.125); w.onlyStalls {
 		w.weather, w.slow, faulty = weather{}, 0, 0
