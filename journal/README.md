@@ -70,7 +70,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [new-user.md](new-user.md) | The guides followed from a fresh clone, and a damaged archive that nobody was told of |
 | [gaps.md](gaps.md) | Claims that no test backed, and the tests and drills that now do |
 | [checks.md](checks.md) | Remove any one check: does a test fail? At first, more often not |
-| [simulation.md](simulation.md) | 10,000 seeded schedules, and whether their checks can fail |
+| [simulation.md](simulation.md) | the real round and client rules under seeded schedules, and whether the checks can fail |
 | [traps.md](traps.md) | Each attack on the obvious build, its test, and how that failed without the defence |
 
 ## Measuring

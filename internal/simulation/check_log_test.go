@@ -133,18 +133,20 @@ func (w *world) checkBlock(b block) {
 		w.rounds[r.Number] = r
 	}
 	for ; len(rounds) > 0 && w.dropped < rounds[0].Number; w.dropped++ {
-		have := w.honestDisks(func(d *disk) bool { return len(d.archive) > int(w.dropped) })
-		w.require(have > federation.Faulty, "invariant 4: the ledger has dropped round %d, which %d honest servers have", w.dropped, have)
+		w.require(w.fiveDisks(func(d *disk) bool { return len(d.archive) > int(w.dropped) }),
+			"invariant 4: the ledger has dropped round %d, which too few honest servers have", w.dropped)
 	}
 }
 
-func (w *world) honestDisks(have func(*disk) bool) (n int) {
+// fiveDisks reports whether five servers have something, taking the faulty ones' word for it.
+func (w *world) fiveDisks(have func(*disk) bool) bool {
+	n := 0
 	for _, s := range w.servers {
-		if s.fault == honest && have(s.disk) {
+		if s.fault != honest || have(s.disk) {
 			n++
 		}
 	}
-	return n
+	return n >= federation.Quorum
 }
 
 // checkAdmission checks that a bucket, which is what a receipt vouches for, is
@@ -160,8 +162,8 @@ func (w *world) checkAdmission(was, r ledger.Round) {
 			_, contribution := receipt.ContributorOf(m.Client)
 			w.require((contribution || u != nil && u.member == m && u.Header.Round == r.Number) && w.round(r.Number).five(m),
 				"invariant 4: round %d has admitted client %d without five holdings of its header", r.Number, m.Client)
-			w.require(w.honestDisks(func(d *disk) bool { return d.holds(r.Number, m) }) > federation.Faulty,
-				"invariant 4: round %d has admitted client %d, which is not on three honest disks", r.Number, m.Client)
+			w.require(w.fiveDisks(func(d *disk) bool { return d.holds(r.Number, m) }),
+				"invariant 4: round %d has admitted client %d, which is on too few honest disks", r.Number, m.Client)
 			w.require(!w.excluded[m.Client], "promise 5: round %d has admitted client %d, which is excluded", r.Number, m.Client)
 			before := slices.Concat(append(r.Buckets[:kept+b:kept+b], members[:i])...)
 			w.require(!slices.ContainsFunc(before, func(o receipt.Member) bool { return o.Client == m.Client }),

@@ -50,6 +50,15 @@ var plants = []struct{ name, file, right, wrong, complaint string }{
 	{"early check", "factored/reveal.go",
 		"if hashes < k {", "if hashes < tally.FirstCheck {",
 		"with [56] hashes in its log"},
+	{"six points", "factored/reveal/reveal.go",
+		"len(servers) < submission.Servers ||", "len(servers) < submission.Servers-1 ||",
+		"invariant [25]: server"},
+	{"four votes", "ledger/ledger.go",
+		"s.size() >= federation.Quorum", "s.size() >= federation.Quorum-1",
+		"invariant [45]: "},
+	{"small crowd", "whole/tally/tally.go",
+		"v.Participants < max(r.MinCrowd, 1)", "v.Participants < 1",
+		"share of the tags .* is not of the length"},
 }
 
 // Without -planted, this only makes sure that each fault still has its place.
