@@ -2,8 +2,10 @@ package localnet
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -73,7 +75,7 @@ func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 // called or the process ends. The claim is a listener on the block's first
 // port, so the kernel itself keeps two runs from choosing the same block.
 func Reserve() (a Addresses, release func(), err error) {
-	for _, block := range rand.Perm(blocks) {
+	for _, block := range rand.Perm(usableBlocks()) {
 		base := firstPort + block*blockSize
 		claim, err := net.Listen("tcp", loopback(base))
 		if err != nil {
@@ -101,4 +103,14 @@ func free(from, to int) bool {
 		l.Close()
 	}
 	return true
+}
+
+// usableBlocks leaves out the blocks that a Linux with an unusual setting draws from.
+func usableBlocks() int {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	var lowest int
+	if fmt.Sscan(string(setting), &lowest); lowest < firstPort+16*blockSize {
+		return blocks // there is no such setting, or no room below it
+	}
+	return min(blocks, (lowest-firstPort)/blockSize)
 }
