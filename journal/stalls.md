@@ -33,7 +33,9 @@ Only the last was built.
 
 ## What we measured
 
-The checker now fails any published round with under three quarters of the clients that the workload leaves, whatever the faults.
+The checker now fails any published round with under three quarters of the clients that the workload leaves. At first it did so whatever the
+faults, which was wrong. In `amnesia` a liar is needed for the quorum while two others are down, and keeps a third of the clients out. That is
+censorship beyond the budget, with the log running, and the threat model lists it. It is the one excuse.
 `drill/workloads/tests/stalls.json` stops three servers, or all seven, at five different moments.
 
 | whole tables, 400 clients, one run each | before | after |

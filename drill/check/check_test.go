@@ -194,6 +194,10 @@ func TestBrokenHistories(t *testing.T) {
 			s.fault("kill", 45, 55, 1, 2, 3)
 			s.round(5, func(e *history.Event) { e.Participants = 1 })
 		}},
+		{Progress, "published with only 1 participants", func(s *story) {
+			s.fault("lie", 0, 100, 1, 2)
+			s.round(5, func(e *history.Event) { e.Participants = 1 })
+		}},
 		{Progress, "aborted (stalled)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.Stalled, 0)) }},
 		{Progress, "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
 		{Delivery, "left posts unrecovered", func(s *story) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
 )
 
@@ -75,8 +76,9 @@ func (c *checker) progress() {
 	for _, r := range c.Judged() {
 		c.stall(last, r.T)
 		last = r.T
-		// No number of faults excuses this: such a round must be aborted.
-		if r.Status == history.Published && float64(r.Participants) < 0.75*c.present() {
+		// No outage excuses this: such a round must be aborted. Only a hostile server among
+		// more than two faulty ones does, for it can then keep out whom it likes.
+		if r.Status == history.Published && float64(r.Participants) < 0.75*c.present() && !c.atTheMercyOfLiars(r) {
 			c.fail(Progress, "round %d was published with only %d participants", r.Round, r.Participants)
 		}
 		if c.excused(c.opened(r), r.T) {
@@ -94,6 +96,13 @@ func (c *checker) progress() {
 		}
 	}
 	c.stall(last, c.End.T)
+}
+
+// atTheMercyOfLiars reports whether, while a round filled, a server was hostile and five were not well.
+func (c *checker) atTheMercyOfLiars(r history.Event) bool {
+	return len(c.Faulty(c.opened(r)-Rejoin, r.Closed)) > 2 && slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
+		return slices.Contains(workload.Hostile, s.Kind) && s.From < r.Closed && c.opened(r) < s.To
+	})
 }
 
 // overfull reports whether a round had more posts than its table must carry.
