@@ -20,7 +20,12 @@ import (
 	"github.com/lanternwall/lanternwall/drill/run"
 )
 
-func main() { cli.Main(drillCommand()) }
+func main() {
+	if dir := os.Getenv("LANTERNWALL_PROFILE"); dir != "" && len(os.Args) > 1 {
+		go profile(dir, os.Args[1])
+	}
+	cli.Main(drillCommand())
+}
 
 func drillCommand() *cobra.Command {
 	var out string
