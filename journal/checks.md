@@ -45,7 +45,7 @@ convicted in two rounds, and the drill failed.
 ## What we guessed wrong
 
 - **That each read of a parser is a check.** When one read is removed the next fails in its place, so most of them could never be caught.
-  A parser's reads are now one check, and are removed together. Many of the first 366 were of this kind.
+  A parser's reads are now one check, and are removed together. 65 of the first 366 were of this kind.
 - **That a check is an `if` that returns an error.** One of the five was a wait, and others are counts of servers, or conditions on doing the
   work at all. Each form was added when we read the list beside the code and saw one missing. There will be more: the search knows only
   the forms that it has been taught.
