@@ -188,6 +188,15 @@ func TestWithFactoredTables(t *testing.T) {
 	}
 }
 
+// The crowd is counted after the convictions, or bad clients could make up its number.
+func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
+	g := newFactoredRig(t)
+	g.submit("malformed", spoil)
+	if round := g.finish(); round.Outcome != record.TooFew || len(g.givers(tally.Tags.PointStep())) > 0 {
+		t.Errorf("the round is %v, and %v gave their points", round.Outcome, g.givers(tally.Tags.PointStep()))
+	}
+}
+
 func TestFactoredRoundLosesNothingInARestartOfAllSeven(t *testing.T) {
 	g := newFactoredRig(t)
 	g.submit("before", nil)
