@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/task"
@@ -64,4 +65,18 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheTextsWaitForThisServersPoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, result := alone(), &record.Record{Verdict: record.Verdict{Outcome: record.Published, Count: 1}}
+		f.texts = &pending{ballot: ledger.Vote{Verdict: result.Verdict}.Ballot(f.Federation)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		f.Do(func() {
+			if f.Texts(ctx, result) == nil {
+				t.Error("it went on without it")
+			}
+		})
+	})
 }
