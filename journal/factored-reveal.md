@@ -24,7 +24,8 @@ starts check 7 at the moment that it sends its point, one exchange before the ot
 
 A server now decides at each of the three steps, and again after working out its share: it gives the share only if it still lacks the table, or a peer has given
 that same share. This opens no more than the first plan would. A server that needs a check asks for each step by giving its own share, so it still gets all three.
-When the points are slow, the work for the second step is still done and thrown away.
+It saves less than we hoped. On a busy machine one server is often an exchange behind the rest, and in the three rounds with posts whose logs we read, check 7 of the
+texts still ran to its end. We have not counted how often it does on idle machines.
 
 Checks of the tags end at the verdict. After it, a server that lacks the tags fetches them by hash.
 
