@@ -74,6 +74,9 @@ func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step str
 			w.checkLent(r.number, to.number, m)
 		} else {
 			w.require(len(m.Seeds) == 0, "promise 4: server %d lends seeds that were not asked for", r.number)
+			if to.fault != lies {
+				w.tell("borrowed a bucket: server %d, from server %d", to.number, r.number)
+			}
 		}
 	case *wire.Data:
 		round := request.(*wire.WantSum).Round

@@ -179,15 +179,17 @@ func (s *source) Settle(res session.Result) {
 // together, so that some buckets are large.
 func (w *world) attack(round uint64, terms record.Terms) {
 	w.at(terms.Deadline.Add(-w.upTo(period*2/3)), func() {
+		// They may all keep their parts from one server, which then lacks most of a bucket.
+		victims := oneOf(w, nil, nil, []int{w.IntN(federation.Size)})
 		for _, c := range w.clients {
-			if c.hostile && !w.excluded[c.number] && !(w.calm && round > w.last && w.last != 0) {
-				c.attack(round, terms)
+			if c.hostile && (w.last == 0 || round <= w.last) {
+				c.attack(round, terms, victims)
 			}
 		}
 	})
 }
 
-func (c *client) attack(round uint64, terms record.Terms) {
+func (c *client) attack(round uint64, terms record.Terms, victims []int) {
 	w := c.w
 	malicious := w.chance(c.malice)
 	build := func() *upload {
@@ -202,6 +204,10 @@ func (c *client) attack(round uint64, terms record.Terms) {
 		return u
 	}
 	u, order := build(), w.Perm(federation.Size)
+	if victims != nil {
+		c.upload(u, victims, federation.Size)
+		return
+	}
 	switch oneOf(w, "two headers", "few servers", "few servers", "half an upload", "", "") {
 	case "two headers":
 		if malicious {

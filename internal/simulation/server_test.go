@@ -170,6 +170,7 @@ func (r *run) watchHealth() {
 		behind, silent := r.series.Health()
 		if stalled := r.failing() || !r.Level() || behind || silent; stalled != r.stalled {
 			r.stalled = stalled
+			r.series.Recheck()
 			r.news.Ring()
 		}
 	}

@@ -41,7 +41,7 @@ var landmarks = []string{
 	"gave up after tags", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
 	"too few contributions", "committed to a false point", "committed last", "withheld a point",
-	"took a snapshot", "took a sum", "took a record", "repaired",
+	"took a snapshot", "took a sum", "took a record", "repaired", "borrowed a bucket",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
 	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",
 }
@@ -171,6 +171,9 @@ func TestOneSeedGivesOneTrace(t *testing.T) {
 // Three liars can put a false quadratic through two honest shares. The checks must notice
 // that as a wrong result, not only as a lack of progress.
 func TestThreeLiarsBreakAnInvariant(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays schedules until one fails")
+	}
 	for seed := 1; seed <= 100; seed++ {
 		if _, err := play(t, seed, 3); err != nil && strings.HasPrefix(err.Error(), "invariant") {
 			t.Logf("seed %d: %v", seed, err)
