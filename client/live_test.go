@@ -53,7 +53,7 @@ func (s *source) WriteFile(name string, data []byte) error {
 type tap struct {
 	wire.Conn
 	s        *source
-	uploaded uint64 // the last round whose body went this way
+	uploaded uint64 // the last round whose packets went this way
 }
 
 func (c *tap) Send(m wire.Message) error {
@@ -66,7 +66,7 @@ func (c *tap) Send(m wire.Message) error {
 	}
 	// Packets leave out what they share with the last on their connection. So their
 	// sizes compare only where that carried the round before.
-	if _, ok := m.(*wire.Body); ok {
+	if _, ok := m.(*wire.Packet); ok && c.uploaded != c.s.round {
 		if c.uploaded+1 != c.s.round {
 			c.s.did[c.s.round] = append(c.s.did[c.s.round], "after a gap")
 		}
@@ -135,8 +135,16 @@ func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *s
 }
 
 func TestWithRealServers(t *testing.T) {
-	n := startServers(t)
+	for tables, plain := range map[federation.Tables]int{
+		federation.Factored: 9,  // a sync, an offer, seven packets
+		federation.Whole:    10, // and a ciphertext
+	} {
+		t.Run(string(tables), func(t *testing.T) { testWithRealServers(t, startServers(t, tables), plain) })
+	}
+}
 
+// Plain is how many things a client does in a round without trouble.
+func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 	t.Run("an invitation works once", func(t *testing.T) {
 		first := join(t, client.Config{}, n.Invite(1))
 		if err := client.Join(t.Context(), client.Config{Folder: &first.Memory}, n.Invite(2).String()); err == nil {
@@ -164,9 +172,9 @@ func TestWithRealServers(t *testing.T) {
 			with, without := slices.Clone(writer.did[round]), slices.Clone(reader.did[round])
 			reader.mu.Unlock()
 			writer.mu.Unlock()
-			if len(with) == 10 && slices.Equal(with, without) { // a sync, an offer, a ciphertext, seven packets
+			if len(with) == plain && slices.Equal(with, without) {
 				break
-			} else if len(with) == len(without) && len(with) <= 10 && !failedOver(with) && !failedOver(without) || tries == 10 {
+			} else if len(with) == len(without) && len(with) <= plain && !failedOver(with) && !failedOver(without) || tries == 10 {
 				t.Fatalf("with a post: %q\nwithout: %q", with, without)
 			}
 		}

@@ -63,11 +63,11 @@ func serving(t *testing.T, file []byte) (url string) {
 	return web.URL
 }
 
-func startServers(t *testing.T) *localnet.Net {
+func startServers(t *testing.T, tables federation.Tables) *localnet.Net {
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
 	}
-	n := localnettest.Start(t, federation.Federation{Period: 2 * time.Second, Capacity: 10})
+	n := localnettest.Start(t, federation.Federation{Period: 2 * time.Second, Tables: tables, Capacity: 10})
 	eventually(t, "the servers listening", func() bool {
 		return !slices.ContainsFunc(everyone, func(server int) bool { return !listening(n.Addresses.Local(server, localnet.Web)) })
 	})
@@ -77,7 +77,7 @@ func startServers(t *testing.T) *localnet.Net {
 // The attacker serves the true federation, with its own relays for addresses. A
 // client that took them could be watched, and switched off, by it alone.
 func TestTrapNobodyBecomesAClientsOnlyWayIn(t *testing.T) {
-	n, m := startServers(t), newMiddleman(t)
+	n, m := startServers(t, federation.DefaultTables), newMiddleman(t)
 	forged := *n.Federation
 	for i, s := range forged.Servers {
 		forged.Servers[i].ClientAddress = m.relay("127.0.0.1:0", s.ClientAddress)
@@ -118,7 +118,7 @@ func moveServer(t *testing.T, n *localnet.Net, number int) federation.Server {
 }
 
 func TestEveryServerMovesUnderARunningClient(t *testing.T) {
-	n := startServers(t)
+	n := startServers(t, federation.DefaultTables)
 	s := join(t, client.Config{}, n.Invite(1))
 	s.run(client.Config{})
 	s.publish("before")

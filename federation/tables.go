@@ -15,7 +15,7 @@ const (
 	Whole Tables = "whole"
 
 	// DefaultTables is the kind that a new federation gets unless it asks for one.
-	DefaultTables = Whole
+	DefaultTables = Factored
 )
 
 const (

@@ -17,6 +17,7 @@ import (
 	"github.com/transparency-dev/formats/witness"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -24,7 +25,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
-var secrets = federationtest.New(federationtest.Options{Seed: "record"})
+var secrets = federationtest.New(federationtest.Options{Seed: "record", Tables: federation.Whole})
 var fed = secrets.Federation
 
 // sample is a log whose last round uses every field.

@@ -140,6 +140,7 @@ func (f *factored) falsePoint(ctx context.Context, round uint64, p tally.Payload
 	roots = roots[:min(4, len(roots))]
 	var checks []*reveal.Check
 	switch ruse {
+	case sixAgree: // any error will do
 	case rightTable:
 		roots[0] = 0
 	case blind:

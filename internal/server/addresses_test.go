@@ -14,7 +14,7 @@ import (
 )
 
 func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	elsewhere := federationtest.Addresses{URL: "http://elsewhere.example"}
 	own, others := g.Secrets.Moved(7, elsewhere).Server(7).Addresses, g.Secrets.Moved(6, elsewhere).Server(6).Addresses
 	for _, c := range []struct {
@@ -37,7 +37,7 @@ func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
 }
 
 func TestAnOldBackupDoesNotMoveAServerBack(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	file := func(n int) string { return filepath.Join(g.Home(n), server.FederationFile) }
 	moved := g.Secrets.Moved(7, federationtest.Addresses{URL: "http://elsewhere.example"})
 	knows := func(n int) bool {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -14,7 +15,7 @@ import (
 // A start reads only the newest round, so it is a reader who meets damage to
 // an older one. The operator must hear of it, and the advice must work.
 func TestDamagedArchiveIsReported(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	g.published(1, 1)
 	reported := func() bool {
 		status := g.status(1)

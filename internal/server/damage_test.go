@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -46,7 +47,7 @@ func flipFirst(b []byte) []byte { b[0] ^= 1; return b }
 func flipLast(b []byte) []byte  { b[len(b)-1] ^= 1; return b }
 
 func TestEachDamageGetsOneWarning(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	g.finish()
 	g.until("the log knows that server 1 has every round", func() bool { return g.status(2).Peers[0].Published == g.round })
 	remove := func(part string) func() { return func() { os.RemoveAll(filepath.Join(g.data(1), part)) } }
@@ -73,8 +74,9 @@ func TestEachDamageGetsOneWarning(t *testing.T) {
 	wantPosts(t, g.published(g.close(), 1), "mended")
 }
 
-func TestPowerCutGetsNoWarning(t *testing.T) {
-	g := newRig(t)
+func TestPowerCutGetsNoWarning(t *testing.T) { eachKind(t, testPowerCutGetsNoWarning) }
+
+func testPowerCutGetsNoWarning(t *testing.T, g *rig) {
 	s := g.enrol()
 	signers := s.save(1, s.build("saved", nil))
 	g.stop(everyone...)
@@ -97,7 +99,7 @@ func TestPowerCutGetsNoWarning(t *testing.T) {
 // Every server loses the first record of each spool. The post is in the second,
 // and must not be lost with it.
 func TestDamagedRecordDoesNotTakeLaterOnesWithIt(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.Whole)
 	s := g.enrol()
 	s.save(1, s.build("saved", nil))
 	g.until("all have saved their sums", func() bool {
@@ -117,8 +119,9 @@ func TestDamagedRecordDoesNotTakeLaterOnesWithIt(t *testing.T) {
 	wantPosts(t, g.finish(), "saved")
 }
 
-func TestDamagedSumIsFetchedAgain(t *testing.T) {
-	g := newRig(t)
+func TestDamagedSumIsFetchedAgain(t *testing.T) { eachKind(t, testDamagedSumIsFetchedAgain) }
+
+func testDamagedSumIsFetchedAgain(t *testing.T, g *rig) {
 	s := g.enrol()
 	s.save(1, s.build("decided", nil))
 	g.set(func() {

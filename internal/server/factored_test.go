@@ -21,7 +21,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
-	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -70,19 +69,15 @@ func newFactoredRig(t *testing.T) *factoredRig {
 }
 
 // submit has a new client send a post, or nothing.
-func (g *factoredRig) submit(text string, tamper func(*upload.Draft)) *source {
+func (g *factoredRig) submit(text string) {
 	s := g.enrol()
-	s.save(1, s.build(text, tamper))
-	return s
+	s.save(1, s.build(text, nil))
 }
 
-func (s *source) buildFactored(text string, tamper func(*submission.Draft)) *submission.Submission {
-	terms, post := s.g.terms(), record.Pad(record.Post{Text: text})
-	d := submission.Draw(s.g.fed.ID(), s.g.round, s.id)
-	claim.Form{Width: table.Width(terms.Capacity)}.Fill(d, &post)
-	tamper(d)
-	d.Header.Sign(s.key)
-	return d.Seal(terms.SealingKeys)
+func (g *factoredRig) submitMalformed() *source {
+	s := g.enrol()
+	s.save(1, s.malformed())
+	return s
 }
 
 // awaitContributions waits until the round of a saved header will not abort for want of them.
@@ -150,20 +145,20 @@ func commitment(e ledger.Signed, p tally.Payload) bool {
 
 func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("first", nil)
-	bad := g.submit("malformed", spoil)
-	g.submit("", nil)
-	g.submit("second", nil)
+	g.submit("first")
+	bad := g.submitMalformed()
+	g.submit("")
+	g.submit("second")
 	round := g.published(g.close())
 	if wantPosts(t, round, "first", "second"); !slices.Equal(round.Convicted, []uint32{bad.id}) || round.Participants != 3 || round.Count != 2 {
 		t.Errorf("the verdict is %+v", round.Verdict)
 	}
 
-	g.submit("", nil)
+	g.submit("")
 	wantPosts(t, g.published(g.close()))
 
 	g.stop(6, 7) // five points always need a check
-	g.submit("with five", nil)
+	g.submit("with five")
 	wantPosts(t, g.published(g.close()), "with five")
 	for n := 1; n <= 5; n++ {
 		if accused := g.accused(n); accused != nil {
@@ -172,26 +167,10 @@ func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
 	}
 }
 
-// These tests of whole tables must pass as they are. [layOut] knows this test by its name.
-func TestWithFactoredTables(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]func(*testing.T){
-		"seeds are erased":   TestSeedsAreOnDiskUntilPublishedAndNoLonger,
-		"two down and three": TestTwoDownGoOnAndThreeStall,
-		"repair":             TestRepairDespiteTwoLiars,
-		"wiped server":       TestWipedFifthServerGetsLevelAndKeepsExclusions,
-		"liar is named":      TestLiarIsNamed,
-		"damaged sum":        TestDamagedSumIsFetchedAgain,
-		"no address is kept": TestNothingKeptHasAClientsAddress,
-	} {
-		t.Run(name, test)
-	}
-}
-
 // The crowd is counted after the convictions, or bad clients could make up its number.
 func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("malformed", spoil)
+	g.submitMalformed()
 	if round := g.finish(); round.Outcome != record.TooFew || len(g.givers(tally.Tags.PointStep())) > 0 {
 		t.Errorf("the round is %v, and %v gave their points", round.Outcome, g.givers(tally.Tags.PointStep()))
 	}
@@ -199,11 +178,11 @@ func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
 
 func TestFactoredRoundLosesNothingInARestartOfAllSeven(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("before", nil)
+	g.submit("before")
 	g.stop(everyone...)
 	g.start(everyone...)
 	g.serving(everyone...)
-	g.submit("later", nil)
+	g.submit("later")
 	wantPosts(t, g.published(g.close()), "before", "later")
 }
 
@@ -211,8 +190,8 @@ func TestFactoredRoundLosesNothingInARestartOfAllSeven(t *testing.T) {
 // silent in the reveals, so that the checks are needed.
 func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("resumed", nil)
-	g.submit("malformed", spoil)
+	g.submit("resumed")
+	g.submitMalformed()
 	steps := []int{tally.StepCoin, tally.StepClaims, tally.StepTests}
 	for _, p := range payloads {
 		coin, blinded, truth := p.CheckSteps(5)
@@ -275,7 +254,7 @@ func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
 	for p, name := range []string{tally.Tags: "tags", tally.Texts: "texts"} {
 		t.Run(name, func(t *testing.T) {
 			g, p := newFactoredRig(t), tally.Payload(p)
-			g.submit("checked", nil)
+			g.submit("checked")
 			allow := func(hashes int) {
 				g.set(func() { g.delay = func(e ledger.Signed) bool { return commitment(e, p) && e.From > hashes } })
 			}
@@ -312,7 +291,7 @@ func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
 // points, with an error that it cannot see.
 func TestTrapACheckJudgesOnlyCommittedPoints(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("true", nil)
+	g.submit("true")
 	coinStep, _, truthStep := tally.Tags.CheckSteps(5)
 	g.set(func() {
 		g.delay = func(e ledger.Signed) bool { return commitment(e, tally.Tags) && (e.From == 4 || e.From == 5) }
@@ -375,7 +354,7 @@ func blindTo(r []gf.Word, zeros int) []byte {
 // and the other four can get them only if it goes on taking part in their checks.
 func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("helped", nil)
+	g.submit("helped")
 	noting := g.bend
 	g.set(func() {
 		// The hashes come late, so that server 1 has no need of any check.
@@ -408,7 +387,7 @@ func TestFalsePointsAreOutvoted(t *testing.T) {
 	for _, order := range []string{"first", "last"} {
 		t.Run(order, func(t *testing.T) {
 			g := newFactoredRig(t)
-			g.submit("true", nil)
+			g.submit("true")
 			var released [2]bool
 			g.set(func() {
 				g.delay = func(e ledger.Signed) bool {
@@ -447,7 +426,7 @@ func TestFalsePointsAreOutvoted(t *testing.T) {
 
 func TestTrapNoPointOfTheTextsBeforeTheVerdict(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("must stay secret", nil)
+	g.submit("must stay secret")
 	g.set(func() { g.delay = isVote })
 	number := g.close()
 	g.until("all have their points of the texts", func() bool {
@@ -469,8 +448,8 @@ func TestTrapNoPointOfTheTextsBeforeTheVerdict(t *testing.T) {
 // No share of the audit is heard again, and two honest hashes come with no vote.
 func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
 	g := newFactoredRig(t)
-	g.submit("malformed", spoil)
-	g.submit("decided", nil)
+	g.submitMalformed()
+	g.submit("decided")
 	g.until("servers 4 and 5 have the contributions", func() bool {
 		return len(submitted(g.rig, func(e ledger.Holdings) bool { return e.Round == g.round })) == 7
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -12,7 +13,7 @@ import (
 // Each Follow gets what it asks for, of old rounds and of new. A round that follows
 // one that the client has does not bring the sealing keys again.
 func TestFollowersGetWhatTheyAskFor(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	conn := g.dial(1, g.enrol().key)
 	var newest uint64
 	for newest < 6 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -15,7 +16,7 @@ import (
 // Five good cosignatures satisfy a client, but the archive also wants the log
 // signatures. A server must not take its refusal for a failing disk.
 func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	g.stop(7)
 	missed := g.finish()
 	g.set(func() {
@@ -48,8 +49,9 @@ func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
 }
 
 // A feed that could repeat itself would keep a core of each subscriber busy.
-func TestFeedThatRepeatsItselfIsCutOff(t *testing.T) {
-	g := newRig(t)
+func TestFeedThatRepeatsItselfIsCutOff(t *testing.T) { eachKind(t, testFeedThatRepeatsItselfIsCutOff) }
+
+func testFeedThatRepeatsItselfIsCutOff(t *testing.T, g *rig) {
 	s := g.enrol()
 	g.set(func() {
 		g.bend = func(from, _ int, m wire.Message) wire.Message {
@@ -69,7 +71,7 @@ func TestFeedThatRepeatsItselfIsCutOff(t *testing.T) {
 
 // A slower machine only makes the bound easier to keep.
 func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("past the flood", nil)
 	card, began := g.fed.Server(1), time.Now()

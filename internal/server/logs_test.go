@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -25,7 +26,7 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 	}
 	t.Parallel()
 	const address = "127.201.202.203"
-	g := layOut(t)
+	g := layOut(t, federation.DefaultTables)
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
 		config.Logger = slog.New(slog.NewJSONHandler(&g.logs[n], &slog.HandlerOptions{Level: slog.LevelDebug}))
 		return config
@@ -37,7 +38,7 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 
 	good, bad := g.enrol(), g.enrol()
 	good.save(1, good.build("a post", nil))
-	bad.save(1, bad.build("malformed", spoil))
+	bad.save(1, bad.malformed())
 	g.dial(1, good.key).Send(&wire.Packet{Sealed: []byte("out of turn")})
 	g.dial(1, good.key).Send(&wire.Offer{Header: []byte("no header")})
 	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Order, localnet.Web, localnet.Private} {

@@ -3,7 +3,6 @@ package server_test
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -23,9 +22,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
-	"github.com/lanternwall/lanternwall/internal/whole/tally"
-	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -43,21 +39,48 @@ func TestPrivacy(t *testing.T) {
 		t.Skip("takes a minute")
 	}
 	t.Parallel()
-	s := newStage(t)
-	var gang []*source
-	for range table.ShapeFor(s.fed.Capacity).Limit {
-		gang = append(gang, s.recruit())
+	for tables, kind := range map[federation.Tables]func(*stage) play{
+		federation.Factored: func(s *stage) play { return factoredPlay{s} },
+		federation.Whole:    func(s *stage) play { return newWholePlay(s) },
+	} {
+		t.Run(string(tables), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, tables)
+			s.kind = kind(s)
+			s.playAll(t)
+		})
 	}
+}
+
+// A play is what is special to one kind of table.
+type play interface {
+	// attack has an accomplice submit a post through a traitor.
+	attack(by *source, malformed bool)
+	// scenes plays those that only this kind has.
+	scenes()
+	// steps returns how many steps have shares.
+	steps() int
+	// read returns the post in an upload, if there is one and the seeds are right.
+	read(terms record.Terms, u *sent, seeds map[submission.Pair]submission.Seed) []record.Post
+	truth(*played) truth
+}
+
+// A truth is what the rules let honest servers give away in one round.
+type truth interface {
+	names(heardShare) bool
+	// reconstruct returns the posts that the traitors can work out from honest shares and their own.
+	reconstruct([]heardShare) []record.Post
+}
+
+func (s *stage) playAll(t *testing.T) {
 	s.gather(24)
-	malform := func() { s.attack(s.recruit(), s.spam(), true) }
+	s.kind.scenes()
 
-	s.play(scene{name: "a search down to single clients", kinds: []string{traitor.Frame}, oneBucket: true, attack: malform,
-		done: func(r *played) bool { return r.searched(tally.Singles) && r.published > 0 }})
+	helper := s.recruit()
+	s.play(scene{name: "repairs", kinds: []string{traitor.Withhold}, attack: func() { s.kind.attack(helper, false) },
+		done: func(r *played) bool { return r.has(helper.id) && r.published > 0 }})
 
-	s.play(scene{name: "repairs", kinds: []string{traitor.Withhold}, attack: func() { s.attack(gang[0], table.Entry{}, false) },
-		done: func(r *played) bool { return r.has(gang[0].id) && r.published > 0 }})
-
-	s.play(scene{name: "restarts between the audit and the verdict", attack: malform,
+	s.play(scene{name: "restarts between the audit and the verdict", attack: s.malform,
 		audited: func(number uint64) {
 			s.stop(1, 7)
 			s.set(func() { s.entries = slices.DeleteFunc(s.entries, isVote) })
@@ -76,12 +99,6 @@ func TestPrivacy(t *testing.T) {
 
 	s.play(scene{name: "a crowd thinned to two", thin: true,
 		done: func(r *played) bool { return r.record.Outcome == record.TooFew && r.withheld > 0 }})
-
-	s.play(scene{name: "a jam", attack: func() { s.jam(gang[:3]) },
-		done: func(r *played) bool { return r.record.Outcome == record.Published && r.withheld > 0 && r.published > 0 }})
-
-	s.play(scene{name: "a burst", posters: len(s.crowd), attack: func() { s.jam(gang) },
-		done: func(r *played) bool { return r.record.Outcome == record.Overfull && r.withheld > 1 }})
 
 	s.leave()
 	s.stop(everyone...)
@@ -103,17 +120,18 @@ type stage struct {
 type scene struct {
 	name      string
 	kinds     []string
-	posters   int  // how many clients have a post waiting; the capacity if zero
-	oneBucket bool // the log hears of all holdings at once
-	thin      bool // the network lets only two clients in
+	posters   int                      // how many clients have a post waiting; the capacity if zero
+	oneBucket bool                     // the log hears of all holdings at once
+	thin      bool                     // the network lets only two clients in
+	keep      func(ledger.Signed) bool // further entries to keep from the log
 	attack    func()
 	audited   func(round uint64) // runs while the votes are kept from the log
 	done      func(*played) bool
 }
 
-func newStage(t *testing.T) *stage {
-	g := layOutWith(t, federation.Federation{Period: 2 * time.Second, Capacity: 4, Ceiling: 4, MinCrowd: 3})
-	s := &stage{rig: g, recording: newRecording(g.fed)}
+func newStage(t *testing.T, tables federation.Tables) *stage {
+	g := layOutWith(t, federation.Federation{Period: 2 * time.Second, Tables: tables, Capacity: 4, Ceiling: 4, MinCrowd: 3})
+	s := &stage{rig: g, recording: newRecording(g)}
 	s.kinds.Store(new([]string))
 	plot := traitor.Plot{
 		Keys: map[int]*federation.ServerKey{6: g.Secrets.Key(6), 7: g.Secrets.Key(7)},
@@ -155,42 +173,15 @@ func (s *stage) recruit() *source {
 	return recruit
 }
 
-func (s *stage) scheme() upload.Scheme {
-	return upload.Scheme{Federation: s.fed.ID(), Round: s.round, Shape: table.ShapeFor(s.terms().Capacity)}
-}
-
-func (s *stage) spam() table.Entry {
-	return s.scheme().Shape.NewEntry(record.Post{Text: rand.Text()}, true, rand.Reader)
-}
-
-// attack has an accomplice submit an entry through a traitor.
-func (s *stage) attack(by *source, e table.Entry, malformed bool) {
-	d := s.scheme().Draw(by.id)
-	d.Claim(e)
-	d.Encrypt(e)
-	if d.Commit(); malformed {
-		spoil(d)
-	}
-	d.Sign(by.key)
-	sub := d.Seal(s.terms().SealingKeys)
-	s.add(&sent{Submission: sub, key: by.key, own: &e, malformed: malformed})
+// send has an accomplice upload through a traitor.
+func (s *stage) send(by *source, sub *submission.Submission, malformed bool) *sent {
+	u := &sent{Submission: sub, key: by.key, accomplice: true, malformed: malformed}
+	s.add(u)
 	by.upload(hostile[0], sub)
+	return u
 }
 
-// jam has a gang post in the very cells of one honest post, which is more than
-// a real gang could know.
-func (s *stage) jam(gang []*source) {
-	for _, u := range s.uploadsTo(s.round) {
-		if cells, posted := s.cells(s.scheme(), u); posted && u.own == nil {
-			for _, member := range gang {
-				e := s.spam()
-				e.Cells = cells
-				s.attack(member, e, false)
-			}
-			return
-		}
-	}
-}
+func (s *stage) malform() { s.kind.attack(s.recruit(), true) }
 
 func (s *stage) play(sc scene) {
 	s.kinds.Store(&sc.kinds)
@@ -198,7 +189,7 @@ func (s *stage) play(sc scene) {
 		if s.bend = nil; sc.thin {
 			s.bend = func(_, _ int, m wire.Message) wire.Message {
 				if f, ok := m.(*wire.Forward); ok {
-					if h := must.Get(submission.ParseHeader(f.Header)); h.Client != s.crowd[0].Status().Number && h.Client != s.crowd[1].Status().Number {
+					if h := must.Get(submission.ParseHeader(f.Header)); !isContribution(h) && h.Client != s.crowd[0].Status().Number && h.Client != s.crowd[1].Status().Number {
 						return nil
 					}
 				}
@@ -221,11 +212,11 @@ func (s *stage) play(sc scene) {
 }
 
 func (s *stage) playRound(sc scene) *played {
-	scheme, number := s.scheme(), s.round
+	terms, number := s.terms(), s.round
 	keepBack := func(from uint64) func(ledger.Signed) bool {
 		return func(e ledger.Signed) bool {
 			h, holdings := e.Entry.(ledger.Holdings)
-			return isVote(e) || holdings && sc.oneBucket && h.Round >= from
+			return isVote(e) || holdings && sc.oneBucket && h.Round >= from || sc.keep != nil && sc.keep(e)
 		}
 	}
 	s.set(func() { s.delay = keepBack(number) })
@@ -244,9 +235,50 @@ func (s *stage) playRound(sc scene) *played {
 		sc.audited(number)
 	}
 	s.set(func() { s.delay = func(e ledger.Signed) bool { return !isVote(e) && keepBack(number+1)(e) } })
-	r := s.conclude(scheme, buckets, s.published(number))
+	r := s.conclude(terms, buckets, s.published(number))
 	s.copyDisks()
 	return r
+}
+
+// A played round is the truth about a round.
+type played struct {
+	truth
+	terms        record.Terms
+	record       *record.Round
+	buckets      [][]*sent // with nil for each contribution
+	participants []*sent
+
+	posts               []record.Post // that honest clients sent to it
+	published, withheld int           // of those that were admitted
+}
+
+// admitted returns the clients' submissions, in order.
+func (p *played) admitted() []*sent {
+	return slices.DeleteFunc(slices.Concat(p.buckets...), func(u *sent) bool { return u == nil })
+}
+
+func (p *played) has(client uint32) bool {
+	return slices.ContainsFunc(p.participants, func(u *sent) bool { return u.Header.Client == client })
+}
+
+func isMalformed(u *sent) bool { return u.malformed }
+
+func (s *stage) conclude(terms record.Terms, buckets [][]*sent, result *record.Round) *played {
+	p := &played{terms: terms, record: result, buckets: buckets}
+	p.participants = slices.DeleteFunc(p.admitted(), isMalformed)
+	for _, u := range s.uploadsTo(result.Number) {
+		posts := s.kind.read(terms, u, s.unseal(u))
+		if u.accomplice || len(posts) == 0 {
+			continue
+		}
+		if p.posts = append(p.posts, posts[0]); result.Has(posts[0]) {
+			p.published++
+		} else if p.has(u.Header.Client) {
+			p.withheld++
+		}
+	}
+	p.truth, s.rounds[result.Number] = s.kind.truth(p), p
+	return p
 }
 
 func (s *stage) awaitVotes(round uint64, servers ...int) {

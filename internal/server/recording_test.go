@@ -8,16 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
-	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
-	"github.com/lanternwall/lanternwall/internal/whole/table"
-	"github.com/lanternwall/lanternwall/internal/whole/tally"
-	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -26,38 +21,43 @@ import (
 // truth to hold it against.
 type recording struct {
 	id          [32]byte
+	kind        play
+	logged      func() []ledger.Signed                  // all that the log has been given so far
 	accomplices sync.Map                                // their public keys
 	secrets     [8]map[string]*submission.SealingSecret // of each server
 	rounds      map[uint64]*played
 
-	lock    sync.Mutex
-	uploads []*sent
-	bytes   map[string]bool // every message and file
-	packets map[[2]string]bool
-	shares  []heardShare
+	lock          sync.Mutex
+	uploads       []*sent
+	contributions map[string]submission.Submission // by header, with the packets seen so far
+	bytes         map[string]bool                  // every message and file
+	packets       map[[2]string]bool
+	shares        []heardShare
 }
 
 type heardShare struct {
 	round uint64
 	from  int
 	*wire.Share
+	logged []ledger.Signed // by then
 }
 
 // A sent is a submission that some client uploaded.
 type sent struct {
 	*submission.Submission
-	key       ed25519.PrivateKey
-	own       *table.Entry // if the client is an accomplice
-	malformed bool
-	seeds     map[submission.Pair]submission.Seed // filled by unseal
+	key        ed25519.PrivateKey
+	accomplice bool
+	malformed  bool
+	seeds      map[submission.Pair]submission.Seed // filled by unseal
 }
 
 func (u *sent) member() receipt.Member {
 	return receipt.Member{Client: u.Header.Client, Header: u.Header.Hash()}
 }
 
-func newRecording(fed *federation.Federation) *recording {
-	r := &recording{id: fed.ID(), rounds: map[uint64]*played{}, bytes: map[string]bool{}, packets: map[[2]string]bool{}}
+func newRecording(g *rig) *recording {
+	r := &recording{id: g.fed.ID(), logged: g.logged, contributions: map[string]submission.Submission{},
+		rounds: map[uint64]*played{}, bytes: map[string]bool{}, packets: map[[2]string]bool{}}
 	for n := range r.secrets {
 		r.secrets[n] = map[string]*submission.SealingSecret{}
 	}
@@ -85,7 +85,9 @@ func (c tapped) Receive(limit int) (wire.Message, error) {
 
 // tap records what server n receives if it is hostile, and what it tells accomplices.
 func (r *recording) tap(n int, config server.Config) server.Config {
-	spy, inner := slices.Contains(hostile, n), config.WrapPeer
+	spy, network := slices.Contains(hostile, n), config.WrapPeer
+	inner := func(peer int, conn wire.Conn) wire.Conn { return contributing{network(peer, conn), r, peer} }
+	config.WrapPeer = inner
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
 		var header []byte
 		var repeats submission.Repeats
@@ -120,10 +122,60 @@ func (r *recording) tap(n int, config server.Config) server.Config {
 	return config
 }
 
+// A contributing connection notes the packets of servers' contributions, for the truth.
+type contributing struct {
+	wire.Conn
+	r    *recording
+	peer int
+}
+
+func (c contributing) Send(m wire.Message) error {
+	if f, ok := m.(*wire.Forward); ok {
+		if h, err := submission.ParseHeader(f.Header); err == nil && isContribution(h) {
+			c.r.lock.Lock()
+			sub := c.r.contributions[string(f.Header)]
+			sub.Header, sub.Packets[c.peer-1] = h, slices.Clone(f.Packet)
+			c.r.contributions[string(f.Header)] = sub
+			c.r.lock.Unlock()
+		}
+	}
+	return c.Conn.Send(m)
+}
+
+func isContribution(h *submission.Header) bool { _, ok := receipt.ContributorOf(h.Client); return ok }
+
+func (r *recording) contributionsTo(round uint64) (all []*sent) {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	for _, sub := range r.contributions {
+		if sub.Header.Round == round {
+			all = append(all, &sent{Submission: &sub})
+		}
+	}
+	return all
+}
+
+func (r *recording) heardIn(round uint64) []heardShare {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.shares), func(s heardShare) bool { return s.round != round })
+}
+
+func (r *recording) heardEveryStep() bool {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	steps := map[uint8]bool{}
+	for _, s := range r.shares {
+		steps[s.Step] = true
+	}
+	return len(steps) == r.kind.steps()
+}
+
 func (r *recording) hear(round uint64, from int, header []byte, m wire.Message) {
 	var encoded bytes.Buffer
 	wire.Write(&encoded, m)
 	r.keep(encoded.Bytes())
+	logged := r.logged()
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	switch m := m.(type) {
@@ -133,7 +185,7 @@ func (r *recording) hear(round uint64, from int, header []byte, m wire.Message) 
 		r.packets[[2]string{string(m.Header), string(m.Packet)}] = true
 	case *wire.Share:
 		if slices.Contains(honest, from) {
-			r.shares = append(r.shares, heardShare{round, from, &wire.Share{Step: m.Step, Bytes: slices.Clone(m.Bytes)}})
+			r.shares = append(r.shares, heardShare{round, from, &wire.Share{Step: m.Step, Bytes: slices.Clone(m.Bytes)}, logged})
 		}
 	}
 }
@@ -157,7 +209,7 @@ func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Co
 			sub.Body = slices.Clone(m.Bytes)
 		case *wire.Packet:
 			sub.Packets[packets] = repeats.Restore(packets+1, slices.Clone(m.Sealed))
-			if packets++; packets == share.Servers {
+			if packets++; packets == submission.Servers {
 				r.add(&sent{Submission: sub, key: key})
 			}
 		}
@@ -203,37 +255,22 @@ func (r *recording) unseal(u *sent) map[submission.Pair]submission.Seed {
 	return u.seeds
 }
 
-// decrypt returns an upload's table, if the seeds are right.
-func decrypt(scheme upload.Scheme, u *sent, seeds map[submission.Pair]submission.Seed) field.Vector {
-	d := upload.Draft{Scheme: scheme, Draft: &submission.Draft{Header: u.Header}}
-	for pair, seed := range seeds {
-		d.Seeds[pair] = seed
-	}
-	d.Encrypt(table.Entry{})
-	plain := slices.Clone(field.Words(u.Body))
-	plain.Sub(d.Ciphertext)
-	scheme.Shape.Add(plain, table.Entry{})
-	return plain
-}
-
-func decode(shape table.Shape, plain field.Vector, participants int) []record.Post {
-	return table.Posts(shape.Peel(shape.TagWords(plain), participants).Solve(plain))
-}
-
-// cells returns where an upload's post lies, if it has one.
-func (r *recording) cells(scheme upload.Scheme, u *sent) (cells [table.Lanes]field.Word, posted bool) {
-	plain := decrypt(scheme, u, r.unseal(u))
-	for lane := range cells {
-		for p := 1; p <= scheme.Shape.Width; p++ {
-			cells[lane] += field.Word(p) * plain[scheme.Shape.Cell(lane, p)]
+// guarded returns the submissions of honest clients, and the contributions of honest servers.
+func (s *stage) guarded() []*sent {
+	all := slices.DeleteFunc(slices.Clone(s.uploads), func(u *sent) bool { return u.accomplice })
+	for number := range s.rounds {
+		for _, u := range s.contributionsTo(number) {
+			if n, _ := receipt.ContributorOf(u.Header.Client); slices.Contains(honest, n) && u.Header.Verify(s.fed.Server(n).Identity) {
+				all = append(all, u)
+			}
 		}
 	}
-	return cells, cells[0] != 0
+	return all
 }
 
-// loot returns those of the honest clients' seeds that occur anywhere in the
+// loot returns those of some submissions' seeds that occur anywhere in the
 // recording, or in a packet of it that a traitor's secret opens.
-func (r *recording) loot() map[submission.Seed]bool {
+func (r *recording) loot(of []*sent) map[submission.Seed]bool {
 	for packet := range r.packets {
 		h := must.Get(submission.ParseHeader([]byte(packet[0])))
 		for _, owner := range hostile {
@@ -247,7 +284,7 @@ func (r *recording) loot() map[submission.Seed]bool {
 	r.packets = nil
 	wanted, starts := map[string]bool{}, make([]bool, 1<<24)
 	start := func(s string) int { return int(s[0])<<16 | int(s[1])<<8 | int(s[2]) }
-	for _, u := range r.uploads {
+	for _, u := range of {
 		for _, seed := range r.unseal(u) {
 			wanted[string(seed[:])], starts[start(string(seed[:]))] = true, true
 		}
@@ -264,13 +301,10 @@ func (r *recording) loot() map[submission.Seed]bool {
 }
 
 // checkSeeds: the traitors have every seed of an admitted client but their own pair's.
-func (r *recording) checkSeeds(t *testing.T) {
-	loot, clients, leaked, complete := r.loot(), 0, 0, 0
-	for _, u := range r.uploads {
-		if u.own != nil {
-			continue
-		}
-		clients++
+func (s *stage) checkSeeds(t *testing.T) {
+	r, guarded := s.recording, s.guarded()
+	loot, leaked, complete := r.loot(guarded), 0, 0
+	for _, u := range guarded {
 		have := 0
 		for pair, seed := range r.unseal(u) {
 			if loot[seed] && pair.Has(hostile[0]) && pair.Has(hostile[1]) {
@@ -283,7 +317,7 @@ func (r *recording) checkSeeds(t *testing.T) {
 			complete++
 		}
 	}
-	t.Logf("%d messages and files; the traitors have 20 seeds of %d of %d honest submissions", len(r.bytes), complete, clients)
+	t.Logf("%d messages and files; the traitors have 20 seeds of %d of %d honest submissions", len(r.bytes), complete, len(guarded))
 	if leaked > 0 {
 		t.Errorf("the traitors have their own pair's seed of %d honest submissions", leaked)
 	}
@@ -294,25 +328,25 @@ func (r *recording) checkSeeds(t *testing.T) {
 
 // checkShares: every share that an honest server gave is, word for word, one that the rules name.
 func (r *recording) checkShares(t *testing.T) {
-	var steps [tally.Steps]int
+	steps := make([]int, r.kind.steps())
 	wrong := map[[2]uint64]bool{}
 	for _, s := range r.shares {
-		round, step := r.rounds[s.round], tally.Step(s.Step)
-		if round != nil && round.searched(step) && slices.Equal(field.Words(s.Bytes), round.named[step][s.from-1]) {
+		round, step := r.rounds[s.round], s.Step
+		if round != nil && round.names(s) {
 			steps[step]++
 		} else if key := [2]uint64{s.round, uint64(step)}; !wrong[key] {
 			wrong[key] = true
-			t.Errorf("round %d: server %d gave a share of %v that the rules do not name", s.round, s.from, step)
+			t.Errorf("round %d: server %d gave a share of step %d that the rules do not name", s.round, s.from, step)
 		}
 	}
-	if t.Logf("shares by step: %v", steps); slices.Contains(steps[:], 0) {
+	if t.Logf("shares by step: %v", steps); slices.Contains(steps, 0) {
 		t.Error("some step was never recorded")
 	}
 }
 
 // checkTexts: whatever text the traitors can work out in a round, that round published.
 func (r *recording) checkTexts(t *testing.T) {
-	loot, read, withheld := r.loot(), 0, 0
+	loot, read, withheld := r.loot(r.uploads), 0, 0
 	for number, round := range r.rounds {
 		posts := map[record.Post]bool{}
 		for _, u := range r.uploadsTo(number) {
@@ -322,16 +356,12 @@ func (r *recording) checkTexts(t *testing.T) {
 					seeds[pair] = seed
 				}
 			}
-			for _, post := range decode(round.scheme.Shape, decrypt(round.scheme, u, seeds), 1) {
+			for _, post := range r.kind.read(round.terms, u, seeds) {
 				posts[post] = true
 			}
 		}
-		for _, s := range r.shares {
-			if s.round == number {
-				for _, post := range round.reconstruct(s) {
-					posts[post] = true
-				}
-			}
+		for _, post := range round.reconstruct(r.heardIn(number)) {
+			posts[post] = true
 		}
 		for _, post := range round.posts {
 			if posts[post] && !round.record.Has(post) {

@@ -33,9 +33,13 @@ func (g *rig) dialAs(peer, n int) wire.Conn {
 
 // partFor returns what an entry forwards to server n.
 func partFor(n int, sub *submission.Submission) *wire.Forward {
-	fragment := make(field.Vector, share.FragmentLen(len(field.Words(sub.Body))))
-	share.Fragment(fragment, field.Words(sub.Body), n)
-	return &wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[n-1], Piece: fragment.Bytes()}
+	part := &wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[n-1]}
+	if len(sub.Body) > 0 {
+		fragment := make(field.Vector, share.FragmentLen(len(field.Words(sub.Body))))
+		share.Fragment(fragment, field.Words(sub.Body), n)
+		part.Piece = fragment.Bytes()
+	}
+	return part
 }
 
 func (g *rig) rejectedParts(n int) (count float64) {
@@ -46,7 +50,10 @@ func (g *rig) rejectedParts(n int) (count float64) {
 
 // Otherwise one server could get any honest client excluded.
 func TestForwardThatItsClientDidNotSignIsNotHeld(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testForwardThatItsClientDidNotSignIsNotHeld)
+}
+
+func testForwardThatItsClientDidNotSignIsNotHeld(t *testing.T, g *rig) {
 	victim := g.enrol()
 	forger := &source{g: g, key: g.Secrets.Key(7).Identity, id: victim.id}
 	forgery := forger.build("not my words", nil)
@@ -65,7 +72,7 @@ func TestForwardThatItsClientDidNotSignIsNotHeld(t *testing.T) {
 // A server that passes on a false enrolment is barred from enrolling anyone for
 // the rest of the round.
 func TestFalseEnrolmentIsRefusedAtTheDoor(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	key, other := federation.NewNewsroomKey(), federation.NewNewsroomKey()
 	unsigned := g.Invite(1).Enrol(key).Bytes()
 	unsigned[len(unsigned)-1] ^= 1
@@ -99,7 +106,7 @@ func TestFalseEnrolmentIsRefusedAtTheDoor(t *testing.T) {
 func is[M wire.Message](m wire.Message) bool { _, ok := m.(M); return ok }
 
 func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	motion := ledger.Motion{Newsroom: federation.NewNewsroomKey().Public().(ed25519.PublicKey), Name: "The Courier",
 		Quota: 1, Version: 1, Expires: time.Now().Add(time.Hour)}
 	lapsed := motion
@@ -124,8 +131,9 @@ func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
 }
 
 // Seeds are lent only for the header that the log has admitted.
-func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
-	g := newRig(t)
+func TestOnlyWhatIsAdmittedIsLent(t *testing.T) { eachKind(t, testOnlyWhatIsAdmittedIsLent) }
+
+func testOnlyWhatIsAdmittedIsLent(t *testing.T, g *rig) {
 	s := g.enrol()
 	stray, admitted := s.build("held by one", nil), s.build("held by six", nil)
 	lends := func(n int) bool {
@@ -160,7 +168,7 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 }
 
 func TestAClientThatSendsNoBodyIsHungUpOn(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	s := g.enrol()
 	sub := s.build("at the second try", nil)
 	g.following(1, g.round)

@@ -44,7 +44,7 @@ func (g *rig) saveTogether(n int) (texts []string) {
 // slowRig is newRig with a function that may hold up each message to server 7.
 func slowRig(t *testing.T, holdUp func(ctx context.Context, from int, m wire.Message)) *rig {
 	t.Parallel()
-	g := layOut(t)
+	g := layOut(t, federation.Whole)
 	g.adjust = func(ctx context.Context, from int, config server.Config) server.Config {
 		bent := config.WrapPeer
 		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn {
@@ -233,7 +233,10 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 
 // On a full link, second copies of what has come would crowd out what has not.
 func TestASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testASecondCopyGoesOnlyToThoseWhoLackIt)
+}
+
+func testASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T, g *rig) {
 	twice, later := g.enrol(), g.enrol()
 	sub := twice.build("sent twice", nil)
 	g.serving(everyone...)
@@ -270,7 +273,7 @@ func TestForwardsWaitForASilentLog(t *testing.T) {
 }
 
 func forwardsOutlastASilence(t *testing.T) (arrived bool) {
-	g := layOutWith(t, federation.Federation{Period: 2 * time.Minute, Capacity: 10, MinCrowd: 1}) // time for the body
+	g := layOutWith(t, federation.Federation{Period: 2 * time.Minute, Tables: federation.Whole, Capacity: 10, MinCrowd: 1}) // time for the body
 	g.start(everyone...)
 	defer g.stop(everyone...)
 	g.serving(everyone...)
@@ -301,7 +304,7 @@ func forwardsOutlastASilence(t *testing.T) (arrived bool) {
 // A wiped server cannot open its packets until the terms name its new key. It must
 // not throw away the fragments too, and fetch three for each.
 func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.Whole)
 	g.stop(7)
 	if err := os.RemoveAll(filepath.Join(g.Home(7), server.DataDir)); err != nil {
 		t.Fatal(err)
@@ -331,7 +334,7 @@ func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
 // reading at the first of them.
 func TestEntryTakesNoRoundBeforeItsTurn(t *testing.T) {
 	t.Parallel()
-	g := layOutWith(t, federation.Federation{Period: time.Hour, Capacity: 10, MinCrowd: 1})
+	g := layOutWith(t, federation.Federation{Period: time.Hour, Tables: federation.Whole, Capacity: 10, MinCrowd: 1})
 	g.start(everyone...)
 	g.serving(everyone...)
 	source := g.enrol()

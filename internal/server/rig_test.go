@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,6 +53,7 @@ type rig struct {
 	giveUp   bool                     // whether votes to give up get through
 	delayed  []delayedEntry
 	entries  []ledger.Signed // all that servers have submitted
+	released []ledger.Signed // those that have gone on to the log
 	// bend sees each message from one server to another, and may change or drop it.
 	bend func(from, to int, m wire.Message) wire.Message
 	// forwards has those that have arrived, and those that bend has dropped.
@@ -107,12 +107,8 @@ func (l *lockedBuffer) String() string {
 }
 
 // layOut makes a federation's folders, and starts nothing.
-func layOut(t *testing.T) *rig {
-	rules := federation.Federation{Period: 2 * time.Second, Tables: federation.Whole, Capacity: 10, MinCrowd: 1}
-	if strings.HasPrefix(t.Name(), "TestWithFactoredTables/") {
-		rules.Tables = federation.Factored
-	}
-	return layOutWith(t, rules)
+func layOut(t *testing.T, tables federation.Tables) *rig {
+	return layOutWith(t, federation.Federation{Period: 2 * time.Second, Tables: tables, Capacity: 10, MinCrowd: 1})
 }
 
 // rigs has a place for each rig that may run at once. One has up to 1,900 files open, and
@@ -153,12 +149,20 @@ func (g *rig) countLostTime() {
 
 // newRig starts a federation, and moves it on to a round that names every
 // server's sealing key.
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T, tables federation.Tables) *rig {
 	t.Parallel()
-	g := layOut(t)
+	g := layOut(t, tables)
 	g.start(everyone...)
 	g.untilAllKeys()
 	return g
+}
+
+// eachKind runs a test on a new rig for each kind of table.
+func eachKind(t *testing.T, test func(*testing.T, *rig)) {
+	t.Parallel()
+	for _, tables := range []federation.Tables{federation.Factored, federation.Whole} {
+		t.Run(string(tables), func(t *testing.T) { test(t, newRig(t, tables)) })
+	}
 }
 
 func (g *rig) untilAllKeys() {
@@ -223,9 +227,17 @@ func (g *rig) set(change func()) {
 		if closing && vote.Round >= g.closable || givingUp && !g.giveUp || g.delay != nil && g.delay(e.Signed) {
 			return false
 		}
+		g.released = append(g.released, e.Signed)
 		e.submit()
 		return true
 	})
+}
+
+// logged returns all that the log has been given so far.
+func (g *rig) logged() []ledger.Signed {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.released
 }
 
 // submitted returns the servers that have submitted an entry that matches.

@@ -23,7 +23,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -43,16 +42,13 @@ func (g *rig) onDisk(n int, secret []byte) (found bool) {
 }
 
 func spoil(d *upload.Draft) {
-	if d.Ciphertext == nil { // the tables are factored
-		d.Header.Claim[9] ^= 1
-		return
-	}
 	d.Ciphertext[9] = field.Add(d.Ciphertext[9], 1)
 	d.Commit()
 }
 
 func isVote(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Vote); return ok }
 
+// isTexts reports whether a message is a share that would show the texts.
 func (g *rig) isTexts(m wire.Message) bool {
 	s, ok := m.(*wire.Share)
 	if g.fed.Tables == federation.Factored {
@@ -62,10 +58,13 @@ func (g *rig) isTexts(m wire.Message) bool {
 }
 
 func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testSeedsAreOnDiskUntilPublishedAndNoLonger)
+}
+
+func testSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T, g *rig) {
 	s := g.enrol()
-	var seeds [submission.Pairs]submission.Seed
-	signers := s.save(3, s.build("hello", func(d *upload.Draft) { seeds = d.Seeds }))
+	d := s.draft("hello")
+	seeds, signers := d.Seeds, s.save(3, s.seal(d))
 	for _, n := range signers {
 		for pair, seed := range seeds {
 			entitled := !submission.Pair(pair).Has(n)
@@ -83,7 +82,7 @@ func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
 }
 
 func TestSealingKeysAreReplacedAndErased(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.DefaultTables)
 	files := must.Get(filepath.Glob(filepath.Join(g.data(1), "keys", "*")))
 	secret, public := must.Get(os.ReadFile(files[0])), g.terms().SealingKeys[0]
 	for bytes.Equal(g.terms().SealingKeys[0], public) {
@@ -95,8 +94,9 @@ func TestSealingKeysAreReplacedAndErased(t *testing.T) {
 	g.until("the old key is gone", func() bool { return !g.onDisk(1, secret) })
 }
 
-func TestTwoDownGoOnAndThreeStall(t *testing.T) {
-	g := newRig(t)
+func TestTwoDownGoOnAndThreeStall(t *testing.T) { eachKind(t, testTwoDownGoOnAndThreeStall) }
+
+func testTwoDownGoOnAndThreeStall(t *testing.T, g *rig) {
 	s := g.enrol()
 	g.stop(6, 7)
 	s.save(1, s.build("with five", nil))
@@ -126,7 +126,7 @@ func TestTwoDownGoOnAndThreeStall(t *testing.T) {
 // The client names false fragments for servers 6 and 7, and the other five hold
 // it. When two of those fail, the round needs what 6 and 7 rebuilt.
 func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("lied about", func(d *upload.Draft) { d.Statement.FragmentHashes[5][0]++; d.Statement.FragmentHashes[6][0]++ })
 	s.save(1, sub)
@@ -136,8 +136,9 @@ func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
 
 // The entry forwards only to five, and the two hostile ones then spoil every
 // repair. The two left out must get by on the three honest holders.
-func TestRepairDespiteTwoLiars(t *testing.T) {
-	g := newRig(t)
+func TestRepairDespiteTwoLiars(t *testing.T) { eachKind(t, testRepairDespiteTwoLiars) }
+
+func testRepairDespiteTwoLiars(t *testing.T, g *rig) {
 	good, bad := g.enrol(), g.enrol()
 	g.set(func() {
 		g.bend = func(from, to int, m wire.Message) wire.Message {
@@ -159,7 +160,7 @@ func TestRepairDespiteTwoLiars(t *testing.T) {
 		}
 	})
 	good.save(1, good.build("repaired", nil))
-	bad.save(2, bad.build("malformed", spoil))
+	bad.save(2, bad.malformed())
 	round := g.published(g.close(), 7)
 	if wantPosts(t, round, "repaired"); !slices.Equal(round.Convicted, []uint32{bad.id}) {
 		t.Errorf("convicted %v", round.Convicted)
@@ -167,7 +168,7 @@ func TestRepairDespiteTwoLiars(t *testing.T) {
 }
 
 func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.Whole)
 	s := g.enrol()
 	s.save(1, s.build("must stay secret", nil))
 	g.set(func() {
@@ -192,8 +193,9 @@ func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
 
 // Once a text's share is out, the round may only publish: however long that
 // takes, through a restart of all seven, and though two have lost the sum.
-func TestTrapDecidedRoundNeverAborts(t *testing.T) {
-	g := newRig(t)
+func TestTrapDecidedRoundNeverAborts(t *testing.T) { eachKind(t, testTrapDecidedRoundNeverAborts) }
+
+func testTrapDecidedRoundNeverAborts(t *testing.T, g *rig) {
 	s := g.enrol()
 	s.save(1, s.build("decided", nil))
 	sharing := map[int]bool{}
@@ -222,7 +224,10 @@ func TestTrapDecidedRoundNeverAborts(t *testing.T) {
 }
 
 func TestSavedPostOutlivesARestartOfAllSeven(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testSavedPostOutlivesARestartOfAllSeven)
+}
+
+func testSavedPostOutlivesARestartOfAllSeven(t *testing.T, g *rig) {
 	s := g.enrol()
 	s.save(4, s.build("saved", nil))
 	g.stop(everyone...)
@@ -232,7 +237,7 @@ func TestSavedPostOutlivesARestartOfAllSeven(t *testing.T) {
 
 // A holding promises a fragment, and a restart loses those.
 func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
-	g := newRig(t)
+	g := newRig(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("sent twice", nil)
 	holders := func() []int { return submitted(g, func(ledger.Holdings) bool { return true }) }
@@ -253,10 +258,13 @@ func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
 
 // The wiped server is needed for every quorum from its first moment.
 func TestWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testWipedFifthServerGetsLevelAndKeepsExclusions)
+}
+
+func testWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T, g *rig) {
 	good, bad := g.enrol(), g.enrol()
 	good.save(1, good.build("before", nil))
-	bad.save(1, bad.build("malformed", spoil))
+	bad.save(1, bad.malformed())
 	before := g.finish()
 	g.finish()
 	g.stop(5, 6, 7)
@@ -287,8 +295,9 @@ func TestWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T) {
 	}
 }
 
-func TestLiarIsNamed(t *testing.T) {
-	g := newRig(t)
+func TestLiarIsNamed(t *testing.T) { eachKind(t, testLiarIsNamed) }
+
+func testLiarIsNamed(t *testing.T, g *rig) {
 	s := g.enrol()
 	g.stop(6, 7) // so that nothing is finished without hearing the liar out
 	g.set(func() {
@@ -324,13 +333,16 @@ func TestLiarIsNamed(t *testing.T) {
 }
 
 func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testFailingDiskAcknowledgesNothingAndRecovers)
+}
+
+func testFailingDiskAcknowledgesNothingAndRecovers(t *testing.T, g *rig) {
 	s := g.enrol()
 	g.stop(6, 7)
 	g.serving(1, 2, 3, 4, 5)
 	// A link to nowhere reads as an empty folder, and fails every write.
 	rounds := filepath.Join(g.data(5), "rounds")
-	os.RemoveAll(rounds)
+	os.Rename(rounds, rounds+".aside") // it may have contributions already, and a full disk loses nothing
 	if err := os.Symlink(filepath.Join(t.TempDir(), "no", "such"), rounds); err != nil {
 		t.Skip(err)
 	}
@@ -338,19 +350,23 @@ func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	s.deliver(1, sub)
 	g.until("the server says so", func() bool { return strings.Contains(g.logs[5].String(), "cannot write to disk") })
 	g.blocks(1, 5)
-	if holders := submitted(g, func(ledger.Holdings) bool { return true }); slices.Contains(holders, 5) {
+	if slices.Contains(g.holders(sub), 5) {
 		t.Error("a server announced what it could not save")
 	}
 	if _, reply := s.offer(5, sub); reply != wire.Stalled {
 		t.Errorf("a server that cannot write answered %d", reply)
 	}
 	os.Remove(rounds)
+	os.Rename(rounds+".aside", rounds)
 	s.save(5, sub)
 	wantPosts(t, g.finish(), "waited for room")
 }
 
 func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testEntryTakesNothingFromTheUnruly)
+}
+
+func testEntryTakesNothingFromTheUnruly(t *testing.T, g *rig) {
 	s, other := g.enrol(), g.enrol()
 	sub := s.build("", nil)
 	hangsUp := func(what string, conn wire.Conn, messages ...wire.Message) {
@@ -384,10 +400,14 @@ func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
 		}
 	}
 	short := *sub
-	short.Body = sub.Body[field.WordSize:]
+	if len(sub.Body) > 0 {
+		short.Body = sub.Body[field.WordSize:]
+	} else {
+		short.Packets[6] = sub.Packets[6][1:]
+	}
 	for range 3 {
 		conn, _ := s.upload(1, &short)
-		hangsUp("a short ciphertext", conn)
+		hangsUp("a short upload", conn)
 	}
 	if _, reply := s.upload(1, sub); reply != wire.Refused {
 		t.Errorf("a fourth upload was answered %d", reply)
@@ -417,7 +437,7 @@ func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
 
 func TestBadStartSaysWhatToDo(t *testing.T) {
 	t.Parallel()
-	g := layOut(t)
+	g := layOut(t, federation.DefaultTables)
 	refuses := func(n int, advice string) {
 		t.Helper()
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -463,10 +483,13 @@ func FuzzParseSettings(f *testing.F) {
 }
 
 func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
-	g := newRig(t)
+	eachKind(t, testAnExcludedClientGetsNoSeatAndNoRoom)
+}
+
+func testAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T, g *rig) {
 	good, bad := g.enrol(), g.enrol()
 	good.save(1, good.build("", nil))
-	bad.save(2, bad.build("malformed", spoil))
+	bad.save(2, bad.malformed())
 	g.published(g.close(), 2)
 	// It may have had the round from a peer, a block before its own ledger has the verdict.
 	var height int64
@@ -485,9 +508,7 @@ func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
 	defer conn.Close()
 	forward := func(s *source) []byte {
 		sub := s.build("", nil)
-		fragment := make(field.Vector, share.FragmentLen(len(field.Words(sub.Body))))
-		share.Fragment(fragment, field.Words(sub.Body), 2)
-		conn.Send(&wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[1], Piece: fragment.Bytes()})
+		conn.Send(partFor(2, sub))
 		return sub.Header.Bytes()
 	}
 	g.serving(2)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/kinds/form"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -80,15 +81,33 @@ func (g *rig) enrol() *source {
 	return s
 }
 
-// build makes a submission to the filling round. If there is a tamper, it runs
+// draft begins an honest submission to the filling round.
+func (s *source) draft(text string) *submission.Draft {
+	d, post := submission.Draw(s.g.fed.ID(), s.g.round, s.id), record.Pad(record.Post{Text: text})
+	form.For(s.g.fed, s.g.round, s.g.terms()).Fill(d, &post)
+	return d
+}
+
+func (s *source) seal(d *submission.Draft) *submission.Submission {
+	d.Header.Sign(s.key)
+	return d.Seal(s.g.terms().SealingKeys)
+}
+
+// malformed makes a submission that only the audit can find fault with.
+func (s *source) malformed() *submission.Submission {
+	if s.g.fed.Tables == federation.Whole {
+		return s.build("malformed", spoil)
+	}
+	d := s.draft("malformed")
+	d.Header.Claim[9] ^= 1
+	return s.seal(d)
+}
+
+// build makes a submission to the filling round. A tamper is for whole tables, and runs
 // just before the header is signed.
 func (s *source) build(text string, tamper func(*upload.Draft)) *submission.Submission {
-	if s.g.fed.Tables == federation.Factored {
-		return s.buildFactored(text, func(d *submission.Draft) {
-			if tamper != nil {
-				tamper(&upload.Draft{Draft: d})
-			}
-		})
+	if tamper == nil {
+		return s.seal(s.draft(text))
 	}
 	terms := s.g.terms()
 	scheme := upload.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
@@ -97,9 +116,7 @@ func (s *source) build(text string, tamper func(*upload.Draft)) *submission.Subm
 	d.Claim(entry)
 	d.Encrypt(entry)
 	d.Commit()
-	if tamper != nil {
-		tamper(d)
-	}
+	tamper(d)
 	d.Sign(s.key)
 	return d.Seal(terms.SealingKeys)
 }
@@ -215,10 +232,11 @@ func (s *source) deliver(n int, sub *submission.Submission) wire.Conn {
 // save uploads through server n, and returns those who signed the receipt.
 func (s *source) save(n int, sub *submission.Submission) []int {
 	s.g.t.Helper()
+	signers := s.signers(s.deliver(n, sub), sub)
 	if s.g.fed.Tables == federation.Factored {
-		defer s.g.awaitContributions(n, sub.Header)
+		s.g.awaitContributions(n, sub.Header)
 	}
-	return s.signers(s.deliver(n, sub), sub)
+	return signers
 }
 
 // signers waits for a submission's receipt.

@@ -1,8 +1,10 @@
 package server_test
 
 import (
+	"crypto/rand"
 	"slices"
 
+	"github.com/lanternwall/lanternwall/drill/traitor"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
@@ -16,29 +18,120 @@ import (
 
 type points = [share.Servers]field.Vector
 
-// A played round is the truth about a round, with the shares that the rules of
-// docs/protocol.md, "After the close", name for it. Those are worked out here
-// from who was admitted and who cheated, without package tally.
-type played struct {
-	scheme  upload.Scheme
-	record  *record.Round
-	buckets [][]*sent
-	named   [tally.Steps]points
-
-	posts               []record.Post // that honest clients sent to it
-	published, withheld int           // of those that were admitted
-
-	// What the traitors know: their own points, and what is public or theirs.
-	participants []*sent
-	ciphertext   field.Vector
-	pads         points
-	plan         *table.Plan
+// wholePlay is the part of [TestPrivacy] that is special to whole tables.
+type wholePlay struct {
+	*stage
+	entries map[*sent]table.Entry // of accomplices
 }
 
-func (p *played) searched(step tally.Step) bool { return step < tally.Steps && p.named[step][0] != nil }
+func newWholePlay(s *stage) play { return wholePlay{s, map[*sent]table.Entry{}} }
 
-func (p *played) has(client uint32) bool {
-	return slices.ContainsFunc(p.participants, func(u *sent) bool { return u.Header.Client == client })
+func (w wholePlay) steps() int { return int(tally.Steps) }
+
+func (w wholePlay) scenes() {
+	var gang []*source
+	for range table.ShapeFor(w.fed.Capacity).Limit {
+		gang = append(gang, w.recruit())
+	}
+	w.play(scene{name: "a search down to single clients", kinds: []string{traitor.Frame}, oneBucket: true, attack: w.malform,
+		done: func(r *played) bool { return r.truth.(*wholeTruth).searched(tally.Singles) && r.published > 0 }})
+
+	w.play(scene{name: "a jam", attack: func() { w.jam(gang[:3]) },
+		done: func(r *played) bool { return r.record.Outcome == record.Published && r.withheld > 0 && r.published > 0 }})
+
+	w.play(scene{name: "a burst", posters: len(w.crowd), attack: func() { w.jam(gang) },
+		done: func(r *played) bool { return r.record.Outcome == record.Overfull && r.withheld > 1 }})
+}
+
+func (w wholePlay) scheme(round uint64, terms record.Terms) upload.Scheme {
+	return upload.Scheme{Federation: w.id, Round: round, Shape: table.ShapeFor(terms.Capacity)}
+}
+
+func (w wholePlay) spam() table.Entry {
+	return table.ShapeFor(w.terms().Capacity).NewEntry(record.Post{Text: rand.Text()}, true, rand.Reader)
+}
+
+func (w wholePlay) attack(by *source, malformed bool) { w.submit(by, w.spam(), malformed) }
+
+func (w wholePlay) submit(by *source, e table.Entry, malformed bool) {
+	d := w.scheme(w.round, w.terms()).Draw(by.id)
+	d.Claim(e)
+	d.Encrypt(e)
+	if d.Commit(); malformed {
+		spoil(d)
+	}
+	d.Sign(by.key)
+	w.entries[w.send(by, d.Seal(w.terms().SealingKeys), malformed)] = e
+}
+
+// jam has a gang post in the very cells of one honest post, which is more than
+// a real gang could know.
+func (w wholePlay) jam(gang []*source) {
+	for _, u := range w.uploadsTo(w.round) {
+		if cells, posted := w.cells(w.scheme(w.round, w.terms()), u); posted && !u.accomplice {
+			for _, member := range gang {
+				e := w.spam()
+				e.Cells = cells
+				w.submit(member, e, false)
+			}
+			return
+		}
+	}
+}
+
+func (w wholePlay) read(terms record.Terms, u *sent, seeds map[submission.Pair]submission.Seed) []record.Post {
+	scheme := w.scheme(u.Header.Round, terms)
+	return decode(scheme.Shape, decrypt(scheme, u, seeds), 1)
+}
+
+// decrypt returns an upload's table, if the seeds are right.
+func decrypt(scheme upload.Scheme, u *sent, seeds map[submission.Pair]submission.Seed) field.Vector {
+	d := upload.Draft{Scheme: scheme, Draft: &submission.Draft{Header: u.Header}}
+	for pair, seed := range seeds {
+		d.Seeds[pair] = seed
+	}
+	d.Encrypt(table.Entry{})
+	plain := slices.Clone(field.Words(u.Body))
+	plain.Sub(d.Ciphertext)
+	scheme.Shape.Add(plain, table.Entry{})
+	return plain
+}
+
+func decode(shape table.Shape, plain field.Vector, participants int) []record.Post {
+	return table.Posts(shape.Peel(shape.TagWords(plain), participants).Solve(plain))
+}
+
+// cells returns where an upload's post lies, if it has one.
+func (r *recording) cells(scheme upload.Scheme, u *sent) (cells [table.Lanes]field.Word, posted bool) {
+	plain := decrypt(scheme, u, r.unseal(u))
+	for lane := range cells {
+		for p := 1; p <= scheme.Shape.Width; p++ {
+			cells[lane] += field.Word(p) * plain[scheme.Shape.Cell(lane, p)]
+		}
+	}
+	return cells, cells[0] != 0
+}
+
+// wholeTruth has the shares that the rules of docs/protocol.md, "After the close", name for
+// a round. Those are worked out here from who was admitted and who cheated, without package tally.
+type wholeTruth struct {
+	*played
+	scheme upload.Scheme
+	named  [tally.Steps]points
+
+	// What the traitors know: their own points, and what is public or theirs.
+	entries    map[*sent]table.Entry
+	ciphertext field.Vector
+	pads       points
+	plan       *table.Plan
+}
+
+func (p *wholeTruth) searched(step tally.Step) bool {
+	return step < tally.Steps && p.named[step][0] != nil
+}
+
+func (p *wholeTruth) names(s heardShare) bool {
+	return p.searched(tally.Step(s.Step)) && slices.Equal(field.Words(s.Bytes), p.named[s.Step][s.from-1])
 }
 
 func eachServer(point func(n int) field.Vector) (p points) {
@@ -64,7 +157,7 @@ func heldBy(n int, uploads []*sent) (held []submission.Held) {
 	return held
 }
 
-func (p *played) sum(uploads []*sent) field.Vector {
+func (p *wholeTruth) sum(uploads []*sent) field.Vector {
 	sum := make(field.Vector, p.scheme.Shape.Words())
 	for _, u := range uploads {
 		sum.Add(field.Words(u.Body))
@@ -72,56 +165,42 @@ func (p *played) sum(uploads []*sent) field.Vector {
 	return sum
 }
 
-func (p *played) fragment(n int, uploads []*sent) field.Vector {
+func (p *wholeTruth) fragment(n int, uploads []*sent) field.Vector {
 	fragment := make(field.Vector, p.scheme.FragmentLen())
 	share.Fragment(fragment, p.sum(uploads), n)
 	return fragment
 }
 
-func isMalformed(u *sent) bool { return u.malformed }
-
-func (s *stage) conclude(scheme upload.Scheme, buckets [][]*sent, result *record.Round) *played {
-	p, shape := &played{scheme: scheme, record: result, buckets: buckets}, scheme.Shape
-	s.rounds[result.Number] = p
-	p.participants = slices.DeleteFunc(slices.Concat(buckets...), isMalformed)
-	for _, u := range s.uploadsTo(result.Number) {
-		posts := decode(shape, decrypt(scheme, u, s.unseal(u)), 1)
-		if u.own != nil || len(posts) == 0 {
-			continue
-		}
-		if p.posts = append(p.posts, posts[0]); result.Has(posts[0]) {
-			p.published++
-		} else if p.has(u.Header.Client) {
-			p.withheld++
-		}
-	}
-	if len(buckets) > 0 {
+func (w wholePlay) truth(round *played) truth {
+	scheme := w.scheme(round.record.Number, round.terms)
+	p, shape := &wholeTruth{played: round, scheme: scheme, entries: w.entries}, scheme.Shape
+	if len(p.buckets) > 0 {
 		p.nameAudit()
 	}
 
 	p.ciphertext = p.sum(p.participants)
 	p.pads = eachServer(func(n int) field.Vector { return scheme.Pads().Pad(scheme.KeyShare(n, heldBy(n, p.participants))) })
 	p.plan = shape.Peel(shape.TagWords(p.less(secretOf(p.pads))), len(p.participants))
-	if len(p.participants) >= s.fed.MinCrowd {
+	if len(p.participants) >= w.fed.MinCrowd {
 		p.named[tally.Tags] = eachServer(func(n int) field.Vector {
 			return append(p.fragment(n, p.participants), shape.TagWords(p.pads[n-1])...)
 		})
 	}
-	if result.Outcome == record.Published {
+	if p.record.Outcome == record.Published {
 		p.named[tally.Texts] = eachServer(func(n int) field.Vector { return p.plan.Solve(p.less(p.pads[n-1])) })
 	}
 	return p
 }
 
 // less returns the sum of the ciphertexts less a pad.
-func (p *played) less(pad field.Vector) field.Vector {
+func (p *wholeTruth) less(pad field.Vector) field.Vector {
 	plain := slices.Clone(p.ciphertext)
 	plain.Sub(pad)
 	return plain
 }
 
 // nameAudit names the shares up to the end of the search.
-func (p *played) nameAudit() {
+func (p *wholeTruth) nameAudit() {
 	claims := func(n int, uploads []*sent) (claims []audit.ClaimShare) {
 		for _, held := range heldBy(n, uploads) {
 			claims = append(claims, upload.ClaimShare(n, held))
@@ -183,10 +262,17 @@ func (p *played) nameAudit() {
 	}
 }
 
-// reconstruct returns the posts that the traitors can work out from one honest
+func (p *wholeTruth) reconstruct(heard []heardShare) (posts []record.Post) {
+	for _, s := range heard {
+		posts = append(posts, p.fromOne(s)...)
+	}
+	return posts
+}
+
+// fromOne returns the posts that the traitors can work out from one honest
 // share and their own two. It ignores which step the share claims to be of, and
 // tries its last words as each thing that would give texts away.
-func (p *played) reconstruct(s heardShare) (posts []record.Post) {
+func (p *wholeTruth) fromOne(s heardShare) (posts []record.Post) {
 	shape, words := p.scheme.Shape, field.Words(s.Bytes)
 	open := func(point func(pad field.Vector) field.Vector) field.Vector {
 		a, b := point(p.pads[hostile[0]-1]), point(p.pads[hostile[1]-1])
@@ -203,8 +289,8 @@ func (p *played) reconstruct(s heardShare) (posts []record.Post) {
 	// With the whole table, they can take out the entries that they jammed it with.
 	own, others := make(field.Vector, shape.Words()), 0
 	for _, u := range p.participants {
-		if u.own != nil {
-			shape.Add(own, *u.own)
+		if u.accomplice {
+			shape.Add(own, p.entries[u])
 		} else {
 			others++
 		}
