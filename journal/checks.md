@@ -7,7 +7,7 @@ says how to use it.
 | --- | --- | --- | --- |
 | the first run, over all but the server | 593 | 366 | |
 | the first run over the server and whole tables' part in it | 48 | 33 | |
-| at the end, over everything | 855 | 0 | 91 |
+| at the end, over everything | 853 | 0 | 91 |
 
 The rows do not add up. The code grew meanwhile, and the search changed as described below.
 
@@ -30,8 +30,8 @@ had the same fault: each of its forgeries also failed a check that comes before 
 | **Find checks in the syntax tree, and build once** | Chosen. An overlay gives every check a switch, which the shipped code never has. |
 
 Two things make it cheap. A check notes in which tests it refuses anything, so only those are tried. And the list names the test that
-caught it, so CI runs just that one. The whole step took 44 to 52 s in four runs, with 10 or 12 tests at once on a very busy machine.
-It used about six minutes of CPU.
+caught it, so CI runs just that one. The whole step took 44 to 59 s in five runs, with 10 or 12 tests at once on a very busy machine.
+It used five or six minutes of CPU.
 
 A removal counts as caught only if the test passes with the check, reaches it, and fails without it. A test goes in the list only after
 three such failures in a row. Property tests get a fixed seed. A test that hangs does not count.
@@ -40,7 +40,7 @@ three such failures in a row. Property tests get a fixed seed. A test that hangs
 
 Once a round, `frame` now makes a whole malformed submission in an honest client's name, with right hashes and packets, and signs it with
 its own key. We played `traitors` with whole tables both ways. With the check, every promise held. Without it, four honest clients were
-convicted in two rounds, and the drill failed.
+convicted in two rounds, and the drill failed. A run of 60 clients with factored tables and only `frame` gave the same two results.
 
 ## What we guessed wrong
 
@@ -50,7 +50,7 @@ convicted in two rounds, and the drill failed.
   work at all. Each form was added when we read the list beside the code and saw one missing. There will be more: the search knows only
   the forms that it has been taught.
 - **That the run would find missing checks.** It found only missing tests. Among them were the signatures on fetched blocks and snapshots of the log,
-  the rule that a new client believes three servers and not two, and nearly every rule about a snapshot of the ledger.
+  the rule that a new client believes three servers and not two, nearly every rule about a snapshot of the ledger, and the least crowd of a factored round.
 
 ## What is exempt
 
