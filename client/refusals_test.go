@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -100,4 +101,15 @@ func TestJoinBelievesThreeServersAndNotTwo(t *testing.T) {
 		}}
 		wantError(t, "Join", client.Join(t.Context(), cfg, fed.Invite(1).String()), want)
 	}
+}
+
+func TestAFolderThatHasJoinedSpendsNoSecondInvitation(t *testing.T) {
+	fed := federationtest.New(federationtest.Options{})
+	cfg := client.Config{Folder: new(client.Memory), Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}
+	if err := client.Create(cfg, fed.Federation, fed.Invite(1)); err != nil {
+		t.Fatal(err)
+	}
+	id := must.Get(folder.OpenIdentity(must.Get(cfg.Folder.ReadFile(folder.IdentityFile)), ""))
+	cfg.Folder.WriteFile(folder.OutboxFile, id.SealState(&folder.State{Number: 1, Confirmed: true}))
+	wantError(t, "Join", client.Join(t.Context(), cfg, fed.Invite(2).String()), "already holds")
 }
