@@ -104,7 +104,7 @@ var sub *submission.Submission
          ("internal/client/session/entry.go", "func (s *Session) shun(p *peer) {", "func (s *Session) shun(p *peer) {\n	if p != nil {\n		return\n	}")],
         "four rounds in a row"),
     "frame": Case(
-        traitors("frame"), [("internal/round/hold.go", "authentic = r.signed(header, client.Key)", "authentic = true")],
+        traitors("frame"), [("internal/round/hold.go", "!known && !r.signed(header, key)", "!known && key == nil")],
         "convicted client .* which was honest"),
     "pry": Case(
         "go test -count=1 -run TestPrivacy/factored ./internal/server",

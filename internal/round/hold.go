@@ -60,8 +60,8 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	if !r.wants(receipt.Member{Client: header.Client, Header: hash}) {
 		return nil
 	}
-	client, authentic := r.sender(header.Client), false
-	if r.Aside(func() { authentic = r.signed(header, client.Key) }); !authentic {
+	client := r.sender(header.Client)
+	if client.Key == nil {
 		return errNotHeld
 	}
 	// Holding for those whom the ledger will not admit would let a hostile entry spend
@@ -85,15 +85,22 @@ func (r *Round) soundClaim(header *submission.Header) bool {
 	return len(header.Claim) == r.layout.Claim && r.table.Check(header, r.Self, nil) == nil
 }
 
-// hold checks this server's part of a submission whose header is authentic, and
-// keeps it. See "Holding" in docs/protocol.md.
+// hold checks this server's part of a submission, and keeps it.
+// See "Holding" in docs/protocol.md.
 func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []byte) error {
 	h := &Holding{Held: submission.Held{Header: header}, Piece: piece, hash: hash}
+	key := r.sender(header.Client).Key
 	if err := r.try(func() error {
+		// On a known chain the packet shows who sent it, at a tenth of a signature's cost.
+		secret := r.Secret(r.Terms.SealingKeys[r.Self-1])
+		known := secret != nil && secret.Knows(header, r.Self, packet)
+		if !known && !r.signed(header, key) {
+			return errNotHeld
+		}
 		err := r.check(header, r.Self, piece)
 		// A server that has lost its key can hold nothing. But with the piece it
 		// has only seeds to repair, which are a hundredth of the bytes.
-		if secret := r.Secret(r.Terms.SealingKeys[r.Self-1]); err == nil && secret != nil {
+		if err == nil && secret != nil {
 			h.Seeds, err = secret.Unseal(header, r.Self, packet)
 		}
 		return err

@@ -117,6 +117,14 @@ func Run(ctx context.Context, config Config) error {
 // connect prepares the links to the other servers, the log and the rounds.
 func (s *server) connect() (err error) {
 	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
+	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap
+	// double would waste memory. Without them it is small, and collecting is what costs.
+	if growth := 200; os.Getenv("GOGC") == "" {
+		if kind.MaxPiece() > 0 {
+			growth = 40
+		}
+		debug.SetGCPercent(growth)
+	}
 	links := peer.Config{
 		Self:       s.self,
 		Key:        s.Key.Identity,
@@ -180,11 +188,6 @@ func (s *server) run(ctx context.Context) error {
 		return err
 	}
 
-	// Most of the heap is fragments, which cost the collector nothing to scan.
-	// Letting it double, as Go would, wastes five gigabytes.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(40)
-	}
 	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(), "next_round", s.archive.Next(), "seats", s.seats)
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup

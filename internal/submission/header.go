@@ -41,10 +41,10 @@ type Header struct {
 }
 
 // Bytes returns the header's encoding.
-func (h *Header) Bytes() []byte { return h.encode("", true) }
+func (h *Header) Bytes() []byte { return h.encode(nil, "", true) }
 
-func (h *Header) encode(label string, signed bool) []byte {
-	b := append(make([]byte, 0, len(label)+BareHeader+len(h.Claim)), label...)
+func (h *Header) encode(b []byte, label string, signed bool) []byte {
+	b = append(slices.Grow(b, len(label)+BareHeader+len(h.Claim)), label...)
 	b = append(append(b, version), h.Federation[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, h.Round), h.Client)
 	for i := range h.SeedHashes {
@@ -74,14 +74,17 @@ func ParseHeader(b []byte) (*Header, error) {
 
 // Hash identifies the submission, in the log and in receipts. It covers the
 // signature, so a header fetched by its hash is right in every byte.
-func (h *Header) Hash() [32]byte { return sha256.Sum256(h.encode(labelHeader, true)) }
+func (h *Header) Hash() [32]byte {
+	var usual [2200]byte // spares the heap, unless the table has grown
+	return sha256.Sum256(h.encode(usual[:0], labelHeader, true))
+}
 
 // Verify reports whether key signed the header.
 func (h *Header) Verify(key ed25519.PublicKey) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, h.encode(labelSignature, false), h.Signature[:])
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, h.encode(nil, labelSignature, false), h.Signature[:])
 }
 
 // Sign finishes the header.
 func (h *Header) Sign(key ed25519.PrivateKey) {
-	copy(h.Signature[:], ed25519.Sign(key, h.encode(labelSignature, false)))
+	copy(h.Signature[:], ed25519.Sign(key, h.encode(nil, labelSignature, false)))
 }

@@ -211,3 +211,38 @@ func TestEveryBitOfTheSealedSeedsVaries(t *testing.T) {
 		}
 	}
 }
+
+// A server skips the signature for a packet on a known chain. So nobody but the client
+// may be able to start such a chain, or to make a packet that opens on it.
+func TestTrapOnlyTheClientCanUseAKnownChain(t *testing.T) {
+	f := newFixture(t)
+	secret, first := f.secrets[0], f.next(t)
+	if secret.Knows(first.Header, 1, first.Packets[0]) || !f.opens(secret, first, first.Packets[0]) {
+		t.Fatal("a chain is known before its first packet has opened")
+	}
+	next := f.next(t)
+	for name, change := range map[string]func(*Header){
+		"claim":      func(h *Header) { h.Claim = []byte("another") },
+		"signature":  func(h *Header) { h.Signature[0]++ },
+		"round":      func(h *Header) { h.Round++ },
+		"client":     func(h *Header) { h.Client++ },
+		"federation": func(h *Header) { h.Federation[0]++ },
+	} {
+		h := *next.Header
+		change(&h)
+		if _, err := secret.Unseal(&h, 1, next.Packets[0]); err == nil {
+			t.Errorf("the client's packet opens under another %s", name)
+		}
+	}
+	forged := f.draft(1)
+	own := forged.Held(1).Seal(1, f.keys[0])
+	if secret.Knows(forged.Header, 1, own) || secret.Knows(forged.Header, 1, nil) {
+		t.Error("a forger's chain is known")
+	}
+	if _, err := secret.Unseal(forged.Header, 1, slices.Concat(next.Packets[0][:encapsulationSize], own[encapsulationSize:])); err == nil {
+		t.Error("a forger's packet opens on the client's chain")
+	}
+	if !secret.Knows(next.Header, 1, next.Packets[0]) || !f.opens(secret, next, next.Packets[0]) {
+		t.Error("the client's next packet is not known")
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 )
 
@@ -60,8 +59,8 @@ func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
 func (s *SealingSecret) Public() []byte { return s.key.PublicKey().Bytes() }
 
 // Unseal opens a server's packet, and checks that the header names every one of
-// the seeds. The caller has checked the header's federation and round, and its
-// signature, or else anyone could make its client cost more.
+// the seeds. The caller has checked the header's federation and round, and either its
+// signature or [SealingSecret.Knows].
 func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, error) {
 	if len(packet) != PacketSize || packet[encapsulationSize] >= maxSteps {
 		return nil, fmt.Errorf("a packet must be %d bytes long, with a step below %d", PacketSize, maxSteps)
@@ -94,22 +93,39 @@ func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, er
 	return seeds, nil
 }
 
+// Knows reports whether a packet goes on with the chain that this secret remembers for the
+// header's client. Only that client and this server have the chain, and a packet's key is bound
+// to its header. So if such a packet opens, the client made the header, as surely as if its
+// signature had been checked.
+func (s *SealingSecret) Knows(h *Header, server int, packet []byte) bool {
+	_, known := s.recall(h, server, packet[:min(len(packet), encapsulationSize)])
+	return known
+}
+
+// recall returns the chain that an encapsulation starts, or only its name.
+func (s *SealingSecret) recall(h *Header, server int, encapsulation []byte) (c knownChain, known bool) {
+	var room [128 + encapsulationSize]byte
+	name := sha256.Sum256(append(append(room[:0], h.chainInfo(server)...), encapsulation...))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c = s.known[h.Client]; c.name == name {
+		return c, true
+	}
+	return knownChain{name: name}, false
+}
+
 // chain returns the chain that an encapsulation starts.
 func (s *SealingSecret) chain(h *Header, server int, encapsulation []byte) (knownChain, error) {
-	info := h.chainInfo(server)
-	name := sha256.Sum256(slices.Concat(info, encapsulation))
-	s.mu.Lock()
-	c := s.known[h.Client]
-	s.mu.Unlock()
-	if c.name == name {
+	c, known := s.recall(h, server, encapsulation)
+	if known {
 		return c, nil
 	}
-	recipient, err := hpke.NewRecipient(encapsulation, s.key, kdf, aead, info)
+	recipient, err := hpke.NewRecipient(encapsulation, s.key, kdf, aead, h.chainInfo(server))
 	if err != nil {
 		return knownChain{}, err
 	}
 	first, err := startRatchet(recipient.Export)
-	return knownChain{name, first}, err
+	return knownChain{c.name, first}, err
 }
 
 func (s *SealingSecret) remember(client uint32, c knownChain) {

@@ -64,6 +64,7 @@ type link struct {
 	acks     *rate.Limiter // of the batches that it pushes
 	idle     chan callConn // connections to it between calls
 	queue    chan queued   // waiting to be pushed
+	batch    int           // the most parcels to push at once
 	turn     chan struct{} // held by the stream that is taking from the queue
 
 	oldest      atomic.Pointer[time.Time] // nothing in the queue has waited since before then
@@ -83,6 +84,7 @@ func New(config Config) (*Links, error) {
 	for i := range l.peers {
 		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].acks = rate.NewLimiter(1000, 1000)
+		l.peers[i].batch = max(minBatch, batchBytes/max(config.MaxRequest, wire.Small))
 		l.peers[i].turn = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan queued, maxQueue)
 	}
@@ -163,7 +165,8 @@ func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Hand
 	}
 }
 
-func (l *Links) dial(ctx context.Context, to int) (wire.Conn, error) {
+// dial connects to a peer. Under is put between the socket and TLS.
+func (l *Links) dial(ctx context.Context, to int, under func(net.Conn) net.Conn) (wire.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -171,7 +174,7 @@ func (l *Links) dial(ctx context.Context, to int) (wire.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		return l.config.Meter(raw), nil
+		return under(l.config.Meter(raw)), nil
 	}
 	conn, err := wire.Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
 	if err != nil {
@@ -192,7 +195,7 @@ func (l *Links) Call(ctx context.Context, to int, request wire.Message, limit in
 		l.dropIdle(to) // the peer has restarted since, so the others are dead too
 	default:
 	}
-	conn, err := l.dial(ctx, to)
+	conn, err := l.dial(ctx, to, func(raw net.Conn) net.Conn { return raw })
 	if err == nil {
 		_, err = l.call(ctx, to, callConn{conn, time.Now()}, request, limit, handle)
 	}

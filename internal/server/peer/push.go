@@ -2,7 +2,9 @@ package peer
 
 import (
 	"context"
+	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -20,9 +22,11 @@ const (
 	// entry's whole part of a full round. The quick peers may be liars, and then a
 	// dropped forward keeps its client out, or comes back as a repair of thrice the size.
 	maxLag = 8192
-	// A stream collects parcels for gatherFor, and sends at most maxGathered at once.
-	gatherFor   = 20 * time.Millisecond
-	maxGathered = 16
+	// A stream collects parcels for gatherFor. It sends at most batchBytes of the largest at
+	// once, or minBatch if that is more.
+	gatherFor  = 20 * time.Millisecond
+	batchBytes = 3 << 20
+	minBatch   = 16
 	// redial is how long a stream drops its parcels after failing to connect.
 	redial = 200 * time.Millisecond
 )
@@ -108,10 +112,10 @@ func (p *link) gather(ctx context.Context) (parcels []Parcel) {
 	case <-ctx.Done():
 		return nil
 	}
-	if len(p.queue) < maxGathered {
+	if len(p.queue) < p.batch {
 		time.Sleep(gatherFor)
 	}
-	for len(parcels) < maxGathered && len(p.queue) > 0 {
+	for len(parcels) < p.batch && len(p.queue) > 0 {
 		take(<-p.queue)
 	}
 	return parcels
@@ -126,11 +130,12 @@ func (l *Links) stream(ctx context.Context, to int) {
 		if time.Since(failed) < redial {
 			continue
 		}
-		conn, err := l.dial(ctx, to)
+		var socket corked
+		conn, err := l.dial(ctx, to, func(raw net.Conn) net.Conn { socket.Conn = raw; return &socket })
 		if p.unreachable.Store(err != nil); err != nil {
 			failed = time.Now()
 		} else {
-			p.drain(ctx, conn, parcels)
+			p.drain(ctx, conn, &socket, parcels)
 		}
 	}
 }
@@ -138,7 +143,7 @@ func (l *Links) stream(ctx context.Context, to int) {
 // drain sends some parcels and then the queue's, until conn fails or ctx ends.
 // It waits for the peer to confirm each batch. Otherwise seconds of traffic would
 // hide in the sockets' buffers, and Backlog would not see a full link.
-func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
+func (p *link) drain(ctx context.Context, conn wire.Conn, socket *corked, parcels []Parcel) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -156,12 +161,13 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 	}()
 	for ; parcels != nil; parcels = p.gather(ctx) {
 		began := time.Now()
+		socket.cork()
 		for _, send := range parcels {
 			if send(conn) != nil {
 				return
 			}
 		}
-		if conn.Send(&wire.Done{}) != nil {
+		if conn.Send(&wire.Done{}) != nil || socket.uncork() != nil {
 			return
 		}
 		select {
@@ -173,4 +179,52 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, parcels []Parcel) {
 			return
 		}
 	}
+}
+
+// A corked socket holds short writes back, so that a batch of small parcels takes a few
+// system calls and not one each.
+type corked struct {
+	net.Conn
+
+	mu     sync.Mutex // TLS also writes from Read, to send alerts
+	corked bool
+	held   []byte
+}
+
+const corkSize = 32 << 10
+
+func (c *corked) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.held)+len(p) > corkSize {
+		if err := c.flush(); err != nil {
+			return 0, err
+		}
+	}
+	if !c.corked || len(p) > corkSize {
+		return c.Conn.Write(p)
+	}
+	c.held = append(c.held, p...)
+	return len(p), nil
+}
+
+func (c *corked) flush() (err error) {
+	if len(c.held) > 0 {
+		_, err = c.Conn.Write(c.held)
+		c.held = c.held[:0]
+	}
+	return err
+}
+
+func (c *corked) cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = true
+}
+
+func (c *corked) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = false
+	return c.flush()
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sync"
 	"time"
 )
 
@@ -45,11 +46,17 @@ func Append(b []byte, walk func(*Coder)) []byte {
 	return c.pending
 }
 
+// buffers are the room for short fields. A server writes 100,000 messages a round.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Write sends to w what walk writes.
 func Write(w io.Writer, walk func(*Coder)) error {
-	c := &Coder{w: w}
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	c := &Coder{w: w, pending: *buffer}
 	walk(c)
 	c.flush()
+	*buffer = c.pending[:0]
 	return c.err
 }
 
@@ -103,6 +110,7 @@ func (c *Coder) Fixed(b []byte) {
 func (c *Coder) flush() {
 	if c.err == nil && len(c.pending) > 0 {
 		_, c.err = c.w.Write(c.pending)
+		clear(c.pending) // it may have held seeds
 		c.pending = c.pending[:0]
 	}
 }
