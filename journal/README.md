@@ -64,6 +64,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [review-ordering.md](review-ordering.md) | A hostile reading of the log and the ledger: twin blocks, forgotten votes, and enrolling another's key |
 | [split-lock.md](split-lock.md) | Two servers could stop the log by hiding locks. Why, and why longer timeouts were not enough |
 | [cometbft-report.md](cometbft-report.md) | A draft, not yet sent, of what we found in CometBFT, for its maintainers |
+| [review-factored.md](review-factored.md) | A hostile reading of factored tables, the short download and the rule for stalls: the algebra held, and old rounds could fill a server's memory |
 | [review-cryptography.md](review-cryptography.md) | A hostile reading of the cryptography: the algebra held, and erasure did not |
 | [traitors.md](traitors.md) | Two colluding servers against the real system, the three things that they broke, and the test of privacy |
 | [outside.md](outside.md) | A second checker, harder workloads and a black-box test, written from the documents alone |

@@ -24,7 +24,8 @@ Only the last was built.
 
 - **Three vouchers, not five.** Five would be stronger. But with one server down and two restarted in turn, fewer than five were up all
   along, though every client got in. Three is the least that includes an honest server.
-- **Who cannot vouch votes a sixth of a period late.** Otherwise two liars and one restarted server could be among the first five.
+- **Who cannot vouch votes a third of a period late.** Otherwise two liars and one restarted server could be among the first five. It was
+  a sixth, until [a review](review-factored.md) found that a server with a backlog waits as long before it vouches.
 - **A break is more than 5 s and more than a quarter of a period.** Our first draft added up all silences over 2.5 s. Two obstructing
   servers can make 4 s, so at a period of 10 s they could have aborted rounds at will. For the same reason a server now refuses uploads
   after 5 s of silence, where it was 2.5 s. At the usual period it was 5 s already.

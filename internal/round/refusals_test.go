@@ -231,6 +231,19 @@ func TestASubscriberIsSentOnlyWhatHasBeenSaid(t *testing.T) {
 	})
 }
 
+// An old round is read afresh for each request, and only WantRounds is limited to a few at once.
+func TestASubscriberIsNotSentARoundThatTheLedgerHasDropped(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		if replies := s.ask(&wire.Subscribe{Round: 1}); len(replies) != 1 {
+			s.t.Errorf("%d replies about a round that not all have", len(replies))
+		}
+		s.log(ledger.Published{Round: 1}, five...)
+		if replies := s.ask(&wire.Subscribe{Round: 1}); len(replies) != 0 {
+			s.t.Errorf("%d replies about a round that is dropped", len(replies))
+		}
+	})
+}
+
 func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		right, wrong := &wire.Share{Bytes: []byte("right")}, &wire.Share{Bytes: []byte("wrong")}

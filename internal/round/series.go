@@ -210,6 +210,8 @@ func (s *Series) answer(ctx context.Context, from int, request wire.Message, con
 			if err := r.serveFeed(ctx, from, conn); err != nil {
 				return err
 			}
+		} else if views := s.h.views(); len(views) > 0 && m.Round < views[0].Number {
+			return nil // that is for WantRounds, of which a peer gets only a few at once
 		}
 		return s.h.serveRounds(conn, m.Round, 1)
 	case *wire.WantRounds:

@@ -61,6 +61,7 @@ type stand struct {
 	rejected int
 	repaired int
 	damaged  bool
+	backlog  bool // uploads are on their way
 	texts    bool // whether they were opened
 }
 
@@ -254,6 +255,11 @@ func (letter) Rebuild(three map[int][]byte, server int) []byte {
 		sum += int(piece[0]) - from
 	}
 	return []byte{byte(sum/3 + server)}
+}
+
+func (l letter) OnItsWay() (backlog bool) {
+	l.s.do(func() { backlog = l.s.backlog })
+	return backlog
 }
 
 func (letter) Prepare(*round.Bucket) bool { return true }

@@ -25,18 +25,19 @@ func (r *Round) voteToClose() {
 	if r.Until(r.Undecided, &r.news, func() bool { return !r.wellUntil.Before(now) }) != nil {
 		return
 	}
-	vouch := termsInTime && r.timeLeft()+r.Since(r.wellSince) >= period*3/4
-	r.sleepUntilLeft(0)
-	// What came in time and is still on its way gets a little longer. So do the other
-	// servers' votes, if this one cannot vouch: the trouble may have been its alone.
-	for start := r.Now(); (!vouch || r.table.OnItsWay()) && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick); {
+	var vote ledger.Entry = ledger.Close{Round: r.Number}
+	if termsInTime && r.timeLeft()+r.Since(r.wellSince) >= period*3/4 {
+		// What came in time and is still on its way gets a little longer.
+		r.sleepUntilLeft(0)
+		for start := r.Now(); r.table.OnItsWay() && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick); {
+		}
+	} else {
+		// The trouble may have been this server's alone, so the others' votes go first.
+		r.sleepUntilLeft(-period / 3)
+		vote = ledger.Stall{Round: r.Number}
 	}
-	switch {
-	case r.Undecided.Err() != nil:
-	case vouch:
-		r.Post(ledger.Close{Round: r.Number})
-	default:
-		r.Post(ledger.Stall{Round: r.Number})
+	if r.Undecided.Err() == nil {
+		r.Post(vote)
 	}
 }
 

@@ -2,27 +2,85 @@ package server
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/update"
-	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // This file sends clients the rounds that they follow (docs/protocol.md, "What a
 // client is sent").
 
+var errNoSeat = errors.New("old rounds are only for clients in good standing")
+
 // sendNext sends a follower its next round, which must be published.
-func (s *server) sendNext(ctx context.Context, conn wire.Conn, f *update.Follower) error {
-	m, err := f.Next(func(n uint64) (*update.Source, error) { return s.source(ctx, n) })
+func (c *session) sendNext(ctx context.Context, f *update.Follower) error {
+	c.mu.Lock()
+	seated := c.client != nil
+	c.mu.Unlock()
+	old := false
+	m, err := f.Next(func(n uint64) (*update.Source, error) {
+		if old = !c.s.recent(n); old && !seated {
+			return nil, errNoSeat // or anyone could keep returning clients waiting
+		}
+		return c.s.source(ctx, n)
+	})
 	if err != nil {
 		return err
 	}
-	return conn.Send(m)
+	if old {
+		defer c.s.unread.add(len(m.Brief)+len(m.Details), c.hangUp)()
+	}
+	return c.conn.Send(m)
+}
+
+// maxUnread is how many bytes of old rounds may be waiting for clients to read them.
+const maxUnread = 256 << 20
+
+// unread are the old rounds that are being sent. Unlike a recent round, each is a
+// copy for one client, who can keep it in memory by not reading.
+type unread struct {
+	mu     sync.Mutex
+	copies []*unreadCopy // oldest first
+	bytes  int
+}
+
+type unreadCopy struct {
+	size   int
+	hangUp func()
+}
+
+// add counts a copy until done is called. To stay within the limit it hangs up on whoever
+// has the largest. So readers go before a source, which needs only digests to take part.
+func (u *unread) add(size int, hangUp func()) (done func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	own := &unreadCopy{size, hangUp}
+	u.copies, u.bytes = append(u.copies, own), u.bytes+size
+	for u.bytes > maxUnread {
+		largest := slices.MaxFunc(u.copies, func(a, b *unreadCopy) int { return a.size - b.size })
+		largest.hangUp()
+		u.remove(largest)
+	}
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.remove(own)
+	}
+}
+
+func (u *unread) remove(c *unreadCopy) {
+	if i := slices.Index(u.copies, c); i >= 0 {
+		u.copies, u.bytes = slices.Delete(u.copies, i, i+1), u.bytes-c.size
+	}
 }
 
 // recentRounds is how many of the newest rounds are kept ready to send.
 const recentRounds = 4
+
+func (s *server) recent(n uint64) bool { return n+recentRounds >= s.archive.Next() }
 
 // sources are the rounds that are ready to send. The zero value has none.
 type sources struct {
@@ -43,7 +101,7 @@ type preparation struct {
 func (s *server) source(ctx context.Context, n uint64) (*update.Source, error) {
 	all := &s.sources
 	all.mu.Lock()
-	p, recent := all.recent[n%recentRounds], n+recentRounds >= s.archive.Next()
+	p, recent := all.recent[n%recentRounds], s.recent(n)
 	if recent && (p == nil || p.number != n) {
 		p = &preparation{n, sync.OnceValues(func() (*update.Source, error) { return s.prepare(n, true) })}
 		all.recent[n%recentRounds] = p

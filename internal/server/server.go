@@ -66,6 +66,7 @@ type server struct {
 	disk    diskHealth
 	damage  damage
 	sources sources
+	unread  unread
 }
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error

@@ -116,10 +116,14 @@ func (c *session) speak(ctx context.Context) {
 			return
 		}
 		if f != nil && f.From < c.s.archive.Next() {
-			if c.pace(ctx) != nil || c.s.sendNext(ctx, c.conn, f) != nil {
+			if c.pace(ctx) != nil {
 				return
 			}
-			news = rung
+			if err := c.sendNext(ctx, f); err == nil {
+				news = rung
+			} else if err != errNoSeat { // its standing may change
+				return
+			}
 		}
 		select {
 		case m := <-c.follow:

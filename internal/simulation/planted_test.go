@@ -45,7 +45,7 @@ var plants = []struct{ name, file, right, wrong, complaint string }{
 		"r.wellUntil.Sub(since) >= period && ", "r.wellUntil.After(since) && ",
 		"voting: .* within a period"},
 	{"stall", "round/vote.go",
-		"case vouch:", "case true:",
+		"if termsInTime && ", "if true || termsInTime && ",
 		"stall: "},
 	{"early check", "factored/reveal.go",
 		"if hashes < k {", "if hashes < tally.FirstCheck {",
