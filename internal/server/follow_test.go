@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -19,6 +20,19 @@ func TestFollowersGetWhatTheyAskFor(t *testing.T) {
 	for newest < 6 {
 		newest = g.published(g.close(), 1).Number
 	}
+	// A stranger's request for an old round waits for the first round after it has enrolled.
+	_, key, _ := ed25519.GenerateKey(nil)
+	late := g.dial(1, key)
+	g.invited++
+	late.Send(&wire.Follow{})
+	late.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
+	for expect[*wire.Status](t, late).Standing != wire.Enrolled {
+	}
+	newest = g.published(g.close(), 1).Number
+	if m := expect[*wire.Update](t, late); m.Round != 0 {
+		t.Errorf("once enrolled, it is first sent round %d", m.Round)
+	}
+
 	for _, follow := range []wire.Follow{
 		{From: newest}, {From: 0, Chained: true}, {From: 1, Chained: true, Detail: wire.Digests}, {From: 1, Detail: wire.Posts},
 	} {
