@@ -10,9 +10,13 @@ import (
 // askWhereEvery is the least time between two searches for a server that fails.
 const askWhereEvery = 10 * time.Minute
 
-// Federation returns the federation, with the newest addresses that the Reader
-// has heard of.
+// Federation returns the federation, with the latest era and the newest addresses that the
+// Reader has heard of. Use it, and no older copy, to take a round's digest.
 func (r *Reader) Federation() *federation.Federation { return r.directory.Federation() }
+
+// Learn takes what is new in another copy of the federation's file. A program that saves
+// [Reader.Federation] and starts from it is safe from keys that had retired by then.
+func (r *Reader) Learn(other *federation.Federation) error { return r.directory.Merge(other) }
 
 // url returns the base URL of a source.
 func (r *Reader) url(source int) string {
@@ -33,11 +37,16 @@ func (r *Reader) askWhere(ctx context.Context) {
 	}
 	r.askedWhere = time.Now()
 	for source := range r.sources {
-		go func() {
-			file, _ := r.get(ctx, r.url(source)+"/federation.toml", federation.MaxFile)
-			if other, err := federation.Parse(file); err == nil {
-				r.directory.Merge(other)
-			}
-		}()
+		go r.learnFrom(ctx, r.url(source))
+	}
+}
+
+// learnFrom takes what is new in one server's or mirror's copy of the federation's file.
+func (r *Reader) learnFrom(ctx context.Context, base string) {
+	file, _ := r.get(ctx, base+"/federation.toml", federation.MaxFile)
+	if other, err := federation.Parse(file); err == nil {
+		if err := r.Learn(other); err != nil && r.OnError != nil {
+			r.OnError(base, err)
+		}
 	}
 }

@@ -46,7 +46,6 @@ type Reader struct {
 	// round. The Reader carries on. It may be called concurrently.
 	OnError func(url string, err error)
 
-	fed       *federation.Federation
 	directory *federation.Directory
 	urls      []string     // nil for the federation's own
 	sources   int          // how many servers or mirrors it reads from
@@ -59,9 +58,10 @@ type Reader struct {
 
 // NewReader returns a Reader of all the federation's servers or, if any are
 // given, of only the servers or mirrors at these base URLs. The first kind
-// follows servers that move, while it waits for rounds.
+// follows servers that move, while it waits for rounds. Both follow the federation
+// from era to era: see [Reader.Federation].
 func NewReader(fed *federation.Federation, urls ...string) *Reader {
-	r := &Reader{fed: fed, directory: federation.NewDirectory(fed), sources: len(urls)}
+	r := &Reader{directory: federation.NewDirectory(fed), sources: len(urls)}
 	for _, url := range urls {
 		r.urls = append(r.urls, strings.TrimSuffix(url, "/"))
 	}
@@ -131,7 +131,7 @@ func (r *Reader) Follow(ctx context.Context, from uint64) iter.Seq2[*record.Roun
 		var previous *record.Round
 		for n := from; ; n++ {
 			round, err := r.Wait(ctx, n)
-			if err == nil && previous != nil && !round.Follows(r.fed, previous) {
+			if err == nil && previous != nil && !round.Follows(r.Federation(), previous) {
 				round, err = nil, fmt.Errorf("rounds %d and %d are both co-signed, yet contradict each other: the log has forked", n-1, n)
 			}
 			if !yield(round, err) || err != nil {

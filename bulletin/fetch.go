@@ -36,9 +36,19 @@ type answer struct {
 	err    error
 }
 
+// outdated wraps a failure that a later era of the federation would explain.
+type outdated struct{ error }
+
+func (e outdated) Unwrap() error { return e.error }
+
 func (r *Reader) ask(ctx context.Context, source int, req request) answer {
-	base := r.url(source)
+	base, era := r.url(source), r.Federation().Era()
 	round, err := r.fetch(ctx, base, req)
+	if _, ok := errors.AsType[outdated](err); ok {
+		if r.learnFrom(ctx, base); r.Federation().Era() > era {
+			return r.ask(ctx, source, req)
+		}
+	}
 	if err != nil && err != ErrNotPublished {
 		if r.OnError != nil && ctx.Err() == nil {
 			r.OnError(base, err)
@@ -61,8 +71,8 @@ func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.R
 		return nil, fmt.Errorf("sent round %d in place of round %d", round.Number, req.number)
 	}
 	// A mirror passes these rounds on, so every signature in them must be good.
-	if _, err := round.VerifyForLog(r.fed); err != nil {
-		return nil, err
+	if _, err := round.VerifyForLog(r.Federation()); err != nil {
+		return nil, outdated{err}
 	}
 	return round, nil
 }
@@ -95,6 +105,8 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 		return b, err
 	case http.StatusNotFound:
 		return nil, ErrNotPublished
+	case http.StatusGone:
+		return nil, outdated{errors.New("it has no seat in the federation")}
 	}
 	return nil, fmt.Errorf("answered with HTTP status %d", response.StatusCode)
 }

@@ -62,18 +62,23 @@ func (c *Client) learn(m *wire.Moved) error {
 func (c *Client) reach(ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int) (wire.Conn, error) {
 	address := c.whereabouts(server).Address
 	conn, err := wire.Dial(ctx, dial, address, key, c.fed.Server(server).Identity)
+	askEra := func() { c.askEra(ctx, dial, address) }
+	if errors.Is(err, wire.ErrWrongKey) {
+		askEra() // the seat may have changed hands
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &learningConn{conn, c, server, address, rate.NewLimiter(rate.Every(c.fed.Period), maxMoves)}, nil
+	return &learningConn{conn, c, server, address, askEra, rate.NewLimiter(rate.Every(c.fed.Period), maxMoves)}, nil
 }
 
-// A learningConn takes each Moved out of what a server sends.
+// A learningConn takes each Moved and Era out of what a server sends.
 type learningConn struct {
 	wire.Conn
 	client  *Client
 	server  int
 	address string // that was dialled
+	askEra  func()
 	moves   *rate.Limiter
 }
 
@@ -84,6 +89,14 @@ var errMoved = errors.New("the server has left this address")
 func (c *learningConn) Receive(limit int) (wire.Message, error) {
 	for {
 		m, err := c.Conn.Receive(limit)
+		if era, ok := m.(*wire.Era); ok {
+			if known := uint32(c.client.fed.Era()); era.Number == known && c.moves.Allow() {
+				continue
+			} else if era.Number > known {
+				c.askEra()
+			}
+			return nil, errOtherEra
+		}
 		moved, isMove := m.(*wire.Moved)
 		switch {
 		case err != nil:

@@ -18,7 +18,7 @@
 // The rules for when and to whom the client speaks are in internal/client/session,
 // and this package is the I/O around them: the loop in client.go, the sockets in
 // socket.go, and in queue.go the only code that sees a post. Joining is in join.go,
-// and following servers that move in addresses.go.
+// following servers that move in addresses.go, and those that are replaced in era.go.
 package client
 
 import (
@@ -75,7 +75,8 @@ type Client struct {
 	// in state but to add to its outbox, and to note moves.
 	mu      sync.Mutex
 	state   *folder.State
-	unsaved []PostID // accepted, and in no image on disk yet
+	next    *federation.Federation // a later era than fed's, once one is proved
+	unsaved []PostID               // accepted, and in no image on disk yet
 	stopped bool
 	status  Status
 }
@@ -107,8 +108,13 @@ func Open(cfg Config) (*Client, error) {
 	return c, nil
 }
 
-// Federation returns the federation that the client belongs to.
-func (c *Client) Federation() *federation.Federation { return c.fed }
+// Federation returns the federation that the client belongs to, in the newest
+// era that it has entered.
+func (c *Client) Federation() *federation.Federation {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.fed
+}
 
 // Run takes part in every round until ctx ends. Nothing that servers say or do
 // makes it return: see [Client.Status] for what is wrong. Before returning it
@@ -118,7 +124,9 @@ func (c *Client) Run(ctx context.Context) error {
 	if c.started.Swap(true) {
 		return errors.New("client: Run called twice")
 	}
-	c.run(ctx)
+	for next := c.run(ctx, c.state.Outbox.Resume()); c.enterEra(); {
+		next = c.run(ctx, next)
+	}
 	c.mu.Lock()
 	c.stopped, c.status.Entry = true, 0
 	c.mu.Unlock()
@@ -127,16 +135,19 @@ func (c *Client) Run(ctx context.Context) error {
 	return err
 }
 
-// run steps a session, at each arrival and at each time that it waits for.
-func (c *Client) run(ctx context.Context) {
+// run steps a session, at each arrival and at each time that it waits for, until
+// ctx or the era ends. It takes and returns the first round whose record is still needed.
+func (c *Client) run(ctx context.Context, resume uint64) uint64 {
+	ctx, hangUp := context.WithCancel(ctx)
 	hooks := trace.From(ctx)
-	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Arrival)}, &queue{Client: c}
+	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Arrival)}, &queue{Client: c, needs: resume}
 	defer n.goroutines.Wait()
+	defer hangUp()
 	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
 	defer q.sender.Sealer.Erase()
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Network: n, Queue: q,
-		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: c.state.Outbox.Resume(), Reads: c.id.Reads,
+		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, Reads: c.id.Reads,
 	}
 	rand.Read(cfg.Seed[:])
 	if hooks.Seed != nil {
@@ -145,13 +156,13 @@ func (c *Client) run(ctx context.Context) {
 	s, timer := session.New(cfg, now(hooks)), time.NewTimer(0)
 	defer timer.Stop()
 	lookout := newLookout(cfg.Seed)
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !c.eraIsOver() {
 		var a session.Arrival
 		select {
 		case a = <-n.arrivals:
 		case <-timer.C:
 		case <-ctx.Done():
-			return
+			return q.needs
 		}
 		status, wake := s.Step(now(hooks), a)
 		c.report(status)
@@ -160,6 +171,7 @@ func (c *Client) run(ctx context.Context) {
 		}
 		timer.Reset(time.Until(wake))
 	}
+	return q.needs
 }
 
 func now(hooks trace.Hooks) session.Time {

@@ -55,6 +55,9 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if err == errTooFew && c.state.Moves != known {
 		number, err = c.enrol(ctx) // the file was old, and a server has said where the others are
 	}
+	for c.enterEra() && err == errTooFew {
+		number, err = c.enrol(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -65,8 +68,8 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 // Create is [Join] for those who have the federation file. It connects to
 // nothing: the client enrols when it first runs.
 func Create(cfg Config, fed *federation.Federation, inv *federation.Invitation) error {
-	if fed.ID() != inv.Federation {
-		return errors.New("the invitation is for another federation: check the federation file with your newsroom")
+	if !inv.Pins(fed) {
+		return errors.New("the invitation is for another federation, or a later era of it: check the federation file with your newsroom")
 	}
 	if _, err := dialer(nil, cfg.Proxy); err != nil {
 		return err
@@ -115,7 +118,7 @@ func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 }
 
 // fetchFederation returns the federation that has the invitation's ID, with the
-// newest addresses in any copy of its file. It waits for all the copies, because
+// latest era and the newest addresses in any copy of its file. It waits for all the copies, because
 // the quick ones may be old.
 func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.Invitation) (*federation.Federation, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
@@ -136,19 +139,23 @@ func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.In
 		}()
 	}
 	var newest *federation.Directory
+	var forked error
 	failure := ErrUnreachable
 	for range inv.URLs {
 		switch a := <-answers; {
 		case errors.Is(a.err, federation.ErrUnsigned):
 			failure = fmt.Errorf("the invitation leads to a false federation file (%w): do not go on, and ask for another invitation", a.err)
 		case a.err != nil:
-		case a.fed.ID() != inv.Federation:
+		case !inv.Pins(a.fed):
 			failure = errors.New("the servers show another federation than the invitation names: do not go on, and tell your newsroom")
 		case newest == nil:
 			newest = federation.NewDirectory(a.fed)
 		default:
-			newest.Merge(a.fed)
+			forked = cmp.Or(forked, newest.Merge(a.fed))
 		}
+	}
+	if forked != nil {
+		return nil, forked
 	}
 	if newest == nil {
 		return nil, failure

@@ -92,6 +92,7 @@ func random() uint64 {
 type queue struct {
 	*Client
 	sender submission.Sender
+	needs  uint64    // the first round that is not settled
 	posts  [2]PostID // for events only: those of the last rounds built, at their number modulo 2
 }
 
@@ -125,6 +126,7 @@ func (q *queue) Saved(round uint64, client uint32, servers []int) {
 // Settle is the only way in which a post is ever sent again.
 func (q *queue) Settle(res session.Result) {
 	r := res.Record
+	q.needs = r.Number + 1
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})

@@ -107,6 +107,7 @@ func TestWorkloads(t *testing.T) {
 		{"tests", "jam", noJam, jam},
 		{"tests", "restart", restart, nil},
 		{"tests", "overlap", nil, nil},
+		{"tests", "succession", nil, nil},
 		{"tests", "stalls", stalls, stalls},
 		{"tests", "censors", nil, nil},
 		{"tests", "treason", nil, nil},

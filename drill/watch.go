@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -82,7 +84,14 @@ func (w *watcher) level(last uint64, start time.Time) bool {
 
 func (w *watcher) read(ctx context.Context, server int) {
 	var terms [2]record.Terms // of the next even and the next odd round
-	for round, err := range bulletin.NewReader(w.Federation, w.Federation.Server(server).URL).Follow(ctx, 0) {
+	reader := bulletin.NewReader(w.Federation, w.Federation.Server(server).URL)
+	// The reader stays with the seat, wherever its holder is.
+	reader.Transport = detour(func(req *http.Request) {
+		if at, err := url.Parse(reader.Federation().Server(server).URL); err == nil {
+			req.URL.Host = at.Host
+		}
+	})
+	for round, err := range reader.Follow(ctx, 0) {
 		if err != nil {
 			if ctx.Err() == nil {
 				fmt.Fprintf(w.progress, "the reader of server %d stops: %v\n", server, err)
@@ -92,7 +101,7 @@ func (w *watcher) read(ctx context.Context, server int) {
 		if last, known := w.timeline.Last(); known && round.Number > last {
 			return
 		}
-		e := w.event(round, terms[round.Number%2])
+		e := event(reader.Federation(), round, terms[round.Number%2])
 		e.Server, terms[round.Number%2] = server, round.Next
 		w.recorder.Event(e)
 		w.mu.Lock()
@@ -104,11 +113,20 @@ func (w *watcher) read(ctx context.Context, server int) {
 	}
 }
 
-func (w *watcher) event(r *record.Round, terms record.Terms) history.Event {
+// A detour changes each request before it is sent.
+type detour func(*http.Request)
+
+func (d detour) RoundTrip(req *http.Request) (*http.Response, error) {
+	req = req.Clone(req.Context())
+	d(req)
+	return http.DefaultTransport.RoundTrip(req)
+}
+
+func event(fed *federation.Federation, r *record.Round, terms record.Terms) history.Event {
 	e := history.Event{
 		Event: history.Round, T: history.Now(), Round: r.Number, Status: r.Outcome.Status(), Closed: history.Seconds(r.Closed),
 		Participants: r.Participants, Count: r.Count, Unrecovered: r.Unrecovered, Excluded: r.Convicted,
-		Signers: r.Signers(), Digest: r.Digest(w.Federation),
+		Signers: r.Signers(), Digest: r.Digest(fed),
 		Capacity: terms.Capacity, Chance: float64(terms.Chance) / record.Certain,
 	}
 	if r.Outcome != record.Opening {
@@ -125,7 +143,9 @@ func (w *watcher) event(r *record.Round, terms record.Terms) history.Event {
 
 func (w *watcher) tell(e history.Event) {
 	stage := "warming up"
-	if start, first, known := w.timeline.Start(); known && e.Round >= first {
+	if start, first, known := w.timeline.Start(); known && e.Round >= first && e.Why == history.Opening {
+		stage = "a new era"
+	} else if known && e.Round >= first {
 		period := int((e.Deadline-history.Seconds(start))/w.Workload.PeriodS + 0.5)
 		if stage = fmt.Sprintf("period %d/%d", period, len(w.Workload.Posts)); period > len(w.Workload.Posts) {
 			stage = "draining"

@@ -126,7 +126,7 @@ func (a Addresses) check() error {
 	return checkURL(a.URL)
 }
 
-// A Directory is a federation with the newest addresses that have been heard of.
+// A Directory is a federation with the newest addresses, and in the newest era, that have been heard of.
 // Its methods may be called concurrently.
 type Directory struct{ current atomic.Pointer[Federation] }
 
@@ -159,9 +159,29 @@ func (d *Directory) Learn(n int, a Addresses) (learnt bool, err error) {
 	}
 }
 
-// Merge learns all that it can from another copy of the federation's file.
-func (d *Directory) Merge(other *Federation) {
-	for i, s := range other.Servers {
-		d.Learn(i+1, s.Addresses) // those of another federation do not verify
+// ErrForked means that two files of one federation have different successions.
+var ErrForked = errors.New("two copies of the federation's file contradict each other, so five keys of one era are in the wrong hands: use neither, and tell the operators")
+
+// Merge learns all that it can from another copy of the federation's file: later
+// eras, and newer addresses. The file of another federation teaches it nothing.
+func (d *Directory) Merge(other *Federation) error {
+	for {
+		known := d.current.Load()
+		longer, shorter := known, other
+		if other.Era() > known.Era() {
+			longer, shorter = other, known
+		}
+		if other.ID() != known.ID() {
+			return nil
+		} else if !longer.Extends(shorter) {
+			return ErrForked
+		}
+		merged := NewDirectory(longer)
+		for i, s := range shorter.Servers {
+			merged.Learn(i+1, s.Addresses) // those of a seat's earlier holder do not verify
+		}
+		if d.current.CompareAndSwap(known, merged.Federation()) {
+			return nil
+		}
 	}
 }

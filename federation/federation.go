@@ -57,6 +57,8 @@ type Federation struct {
 
 	Servers   [Size]Server // server n is at n-1
 	Newsrooms []Newsroom   // those that have a quota from the start
+
+	era *era // nil until the federation has changed; see [Federation.Succeed]
 }
 
 // A Server is one organisation's public card.
@@ -81,8 +83,12 @@ type Newsroom struct {
 func (f *Federation) Server(n int) Server { return f.Servers[n-1] }
 
 // ID identifies a valid federation. It covers everything but the servers'
-// [Addresses], which each server signs for itself.
+// [Addresses], which each server signs for itself. It stays that of the founding
+// cards and rules, however they change later.
 func (f *Federation) ID() [32]byte {
+	if f.era != nil {
+		return f.era.first
+	}
 	b := cryptobyte.NewBuilder(make([]byte, 0, 2048))
 	b.AddBytes([]byte("lanternwall/v1 federation"))
 	addString(b, f.Name)
@@ -92,10 +98,7 @@ func (f *Federation) ID() [32]byte {
 		b.AddUint32(uint32(n))
 	}
 	for _, s := range f.Servers {
-		addString(b, s.Name)
-		for _, key := range s.keys() {
-			b.AddBytes(key)
-		}
+		s.addTo(b)
 	}
 	b.AddUint16(uint16(len(f.Newsrooms)))
 	for _, n := range f.Newsrooms {
@@ -106,14 +109,22 @@ func (f *Federation) ID() [32]byte {
 	return sha256.Sum256(b.BytesOrPanic())
 }
 
+func (s Server) addTo(b *cryptobyte.Builder) {
+	addString(b, s.Name)
+	for _, key := range s.keys() {
+		b.AddBytes(key)
+	}
+}
+
 func addString(b *cryptobyte.Builder, s string) {
 	b.AddUint8(uint8(len(s)))
 	b.AddBytes([]byte(s))
 }
 
 // Fingerprint is the ID in groups of four digits, for people to compare.
-func (f *Federation) Fingerprint() string {
-	id := f.ID()
+func (f *Federation) Fingerprint() string { return fingerprint(f.ID()) }
+
+func fingerprint(id [32]byte) string {
 	var groups []string
 	for i := 0; i < len(id); i += 2 {
 		groups = append(groups, hex.EncodeToString(id[i:i+2]))
@@ -132,15 +143,20 @@ func (f *Federation) Validate() error {
 	if err := CheckName(f.Name); err != nil {
 		return fmt.Errorf("the federation's %w", err)
 	}
-	switch {
-	case f.Period < 100*time.Millisecond || f.Period > time.Hour || f.Period%time.Millisecond != 0:
-		return errors.New("the period must be whole milliseconds, from 100ms to 1h")
-	case f.MinCrowd < 1 || f.MinCrowd > MaxQuota:
-		return fmt.Errorf("the minimum crowd must be from 1 to %d", MaxQuota)
-	case len(f.Newsrooms) > MaxNewsrooms:
+	if len(f.Newsrooms) > MaxNewsrooms {
 		return fmt.Errorf("there can be at most %d newsrooms", MaxNewsrooms)
 	}
-	return cmp.Or(f.Tables.Validate(), f.validateTables(), f.validateMembers())
+	return cmp.Or(validateRules(f.Period, f.MinCrowd), f.Tables.Validate(), f.validateTables(), f.validateMembers())
+}
+
+func validateRules(period time.Duration, minCrowd int) error {
+	switch {
+	case period < 100*time.Millisecond || period > time.Hour || period%time.Millisecond != 0:
+		return errors.New("the period must be whole milliseconds, from 100ms to 1h")
+	case minCrowd < 1 || minCrowd > MaxQuota:
+		return fmt.Errorf("the minimum crowd must be from 1 to %d", MaxQuota)
+	}
+	return nil
 }
 
 // validateMembers refuses a key that appears twice, which would let one

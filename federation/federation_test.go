@@ -70,7 +70,9 @@ func TestIDCoversAllButAddresses(t *testing.T) {
 		switch v.Kind() {
 		case reflect.Struct:
 			for field, value := range v.Fields() {
-				visit(field.Name, value)
+				if field.IsExported() { // the rest is the era, which has an ID of its own
+					visit(field.Name, value)
+				}
 			}
 			return
 		case reflect.Array, reflect.Slice:
@@ -209,7 +211,7 @@ func stable[T any](t *testing.T, data []byte, parse func([]byte) (T, error), mar
 
 func FuzzFiles(f *testing.F) {
 	e := example()
-	for _, seed := range [][]byte{e.Marshal(), e.Server(1).Marshal(), e.Key(1).Marshal(), e.Newsrooms[0].Marshal(), federation.MarshalNewsroomKey(e.NewsroomKey)} {
+	for _, seed := range [][]byte{e.Marshal(), e.Replaced(1, 9).Marshal(), e.Server(1).Marshal(), e.Key(1).Marshal(), e.Newsrooms[0].Marshal(), federation.MarshalNewsroomKey(e.NewsroomKey)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -223,6 +225,7 @@ func FuzzFiles(f *testing.F) {
 
 func FuzzParseInvitation(f *testing.F) {
 	f.Add(example().Invite(1).String())
+	f.Add(example().Replaced(1, 9).Invite(1).String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if i, err := federation.ParseInvitation(text); err == nil && i.String() != strings.Join(strings.Fields(text), "") {
 			t.Fatal("a second encoding")

@@ -25,6 +25,8 @@ const (
 	newsroomKeyFormat = "lanternwall/v1 newsroom key"
 )
 
+var strictBase64 = base64.StdEncoding.Strict()
+
 type federationFile struct {
 	Name          string         `toml:"name"`
 	Period        string         `toml:"period"`
@@ -35,6 +37,8 @@ type federationFile struct {
 	MinCrowd      int            `toml:"min_crowd"`
 	Servers       []serverFile   `toml:"server"`
 	Newsrooms     []newsroomFile `toml:"newsroom,omitempty"`
+
+	Successions []successionFile `toml:"succession,omitempty"`
 }
 
 type serverFile struct {
@@ -91,7 +95,7 @@ func (s Server) file() serverFile {
 func (s serverFile) server() Server {
 	// A version or signature that is left out, or cut short, fails as a wrong one does.
 	a := Addresses{Version: max(s.Version, FirstVersion), ClientAddress: s.ClientAddress, PeerAddress: s.PeerAddress, OrderAddress: s.OrderAddress, URL: s.URL}
-	if signature, err := base64.StdEncoding.Strict().DecodeString(s.Signature); err == nil && len(signature) == len(a.Signature) && s.Version != 0 {
+	if signature, err := strictBase64.DecodeString(s.Signature); err == nil && len(signature) == len(a.Signature) && s.Version != 0 {
 		a.Signature = [ed25519.SignatureSize]byte(signature)
 	}
 	return Server{s.Name, a, s.Identity.bytes(), s.Order.bytes(), s.Log.bytes(), s.Witness.bytes()}
@@ -139,15 +143,22 @@ func Parse(data []byte) (*Federation, error) {
 	if err := f.Validate(); err != nil {
 		return nil, err
 	}
+	for i, s := range file.Successions {
+		if f, err = s.follow(f); err != nil {
+			return nil, fmt.Errorf("succession %d: %w", i+1, err)
+		}
+	}
 	return f, nil
 }
 
-// Marshal returns the contents of federation.toml.
+// Marshal returns the contents of federation.toml: the founding cards and rules,
+// and every succession since.
 func (f *Federation) Marshal() []byte {
-	file := federationFile{Name: f.Name, Period: f.Period.String(), Tables: f.Tables, Capacity: f.Capacity,
-		QuietCapacity: f.QuietCapacity, Ceiling: f.Ceiling, MinCrowd: f.MinCrowd}
-	for _, s := range f.Servers {
-		file.Servers = append(file.Servers, s.file())
+	founded := f.At(0)
+	file := federationFile{Name: f.Name, Period: founded.Period.String(), Tables: f.Tables, Capacity: f.Capacity,
+		QuietCapacity: f.QuietCapacity, Ceiling: f.Ceiling, MinCrowd: founded.MinCrowd, Successions: f.successionFiles()}
+	for i, s := range founded.Servers {
+		file.Servers = append(file.Servers, f.newest(i+1, s).file())
 	}
 	for _, n := range f.Newsrooms {
 		file.Newsrooms = append(file.Newsrooms, newsroomFile{n.Name, encodeKey(n.Key), n.Quota})

@@ -16,6 +16,7 @@ import (
 // It pins the federation, so it is all that a source needs to be given.
 type Invitation struct {
 	Federation [32]byte // the ID that the federation file must have
+	Era        [32]byte // the ID of an era that it must have too, or zero before the first change
 	URLs       []string // servers to fetch URL/federation.toml from
 	Newsroom   ed25519.PublicKey
 	Serial     uint32
@@ -37,11 +38,21 @@ var invitationEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").
 // to its quota. Of two invitations with one serial, only one can be used.
 func Invite(f *Federation, newsroom ed25519.PrivateKey, serial uint32) *Invitation {
 	i := &Invitation{Federation: f.ID(), Newsroom: public(newsroom), Serial: serial, key: newKey()}
+	if f.Era() > 0 {
+		i.Era = f.EraID()
+	}
 	for k := range uint32(invitationURLs) {
 		i.URLs = append(i.URLs, f.Servers[(serial+k)%Size].URL)
 	}
 	copy(i.certificate[:], ed25519.Sign(newsroom, i.enrolment().certified(i.Federation)))
 	return i
+}
+
+// Pins reports whether f is the invitation's federation, in the invitation's era or a later
+// one. Keys that had retired by then cannot lead its holder astray.
+func (i *Invitation) Pins(f *Federation) bool {
+	return f.ID() == i.Federation &&
+		(i.Era == [32]byte{} || slices.ContainsFunc(f.Eras(), func(f *Federation) bool { return f.EraID() == i.Era }))
 }
 
 // String returns the invitation as one word to paste.
@@ -54,6 +65,10 @@ func (i *Invitation) String() string {
 	b.AddBytes(i.certificate[:])
 	for _, u := range i.URLs {
 		addString(&b, u)
+	}
+	if i.Era != [32]byte{} {
+		b.AddUint8(0) // which is no URL's length
+		b.AddBytes(i.Era[:])
 	}
 	body := b.BytesOrPanic()
 	sum := sha256.Sum256(slices.Concat([]byte("lanternwall/v1 invitation checksum"), body))
@@ -81,12 +96,15 @@ func ParseInvitation(text string) (*Invitation, error) {
 		return nil, damaged
 	}
 	i.key = ed25519.NewKeyFromSeed(seed)
-	for !s.Empty() {
+	for !s.Empty() && s[0] != 0 {
 		var u cryptobyte.String
 		if !s.ReadUint8LengthPrefixed(&u) || checkURL(string(u)) != nil {
 			return nil, damaged
 		}
 		i.URLs = append(i.URLs, string(u))
+	}
+	if s.Skip(1) {
+		s.CopyBytes(i.Era[:])
 	}
 	// Encoding it again checks the checksum, and that there is one spelling.
 	if len(i.URLs) == 0 || len(i.URLs) > Size || i.String() != text {

@@ -46,5 +46,4 @@ before the first idea was ready.
 ## After those
 
 - Admitting uploads no faster than a server's link can carry them ([full-links.md](full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all)).
-- Replacing a member without founding a new federation.
 - An outside review, the lattice estimator on the pad, and a report to CometBFT of the [twin blocks](review-ordering.md).

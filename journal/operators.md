@@ -11,7 +11,7 @@
 - **Serials are marked as used before they are printed.** A crash wastes some; it never gives two sources the same one.
 - **`data/` is not backed up.** It holds sealing keys whose erasure is the point of them.
 
-The large limit that remains: the seven keys are fixed. Replacing an organisation means a new federation.
+At first the seven keys were fixed, and replacing an organisation meant a new federation. [That came later](succession.md).
 
 ## Walking the guide
 

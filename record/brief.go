@@ -32,7 +32,7 @@ func (r *Round) Brief(fed *federation.Federation) *Brief {
 	_, lines, _ := split(r.Checkpoint) // if it is malformed, the brief does not verify either
 	signers := present(lines)
 	for _, server := range signers[:min(len(signers), federation.Quorum)] {
-		b.cosignatures[server-1] = witnessSignature(fed, server, lines[server-1])
+		b.cosignatures[server-1] = witnessSignature(fed.At(r.Number), server, lines[server-1])
 	}
 	return b
 }
@@ -41,7 +41,7 @@ func (r *Round) Brief(fed *federation.Federation) *Brief {
 func (r *Record) unsigned(fed *federation.Federation) *Brief {
 	hashes := r.postHashes(fed)
 	b := &Brief{Record: *r, Listed: len(r.Posts),
-		posts: hashBytes(postsLabel, fed, hashes), digests: hashBytes(digestsLabel, fed, digestsOf(hashes))}
+		posts: hashBytes(postsLabel, fed.ID(), hashes), digests: hashBytes(digestsLabel, fed.ID(), digestsOf(hashes))}
 	b.Record.Posts = nil
 	return b
 }
@@ -54,7 +54,7 @@ func (b *Brief) Verify(fed *federation.Federation) error {
 	}
 	body := checkpointBody(fed, b.Record.Number, b.leafHash(fed), b.proof)
 	for _, server := range signers {
-		if err := verifyWitness(fed, server, body, b.cosignatures[server-1]); err != nil {
+		if err := verifyWitness(fed.At(b.Record.Number), server, body, b.cosignatures[server-1]); err != nil {
 			return err
 		}
 	}
@@ -65,7 +65,7 @@ func (b *Brief) leafHash(fed *federation.Federation) tlog.Hash { return tlog.Rec
 
 // CheckDigests returns an error unless digests are exactly the round's.
 func (b *Brief) CheckDigests(fed *federation.Federation, digests Digests) error {
-	if len(digests) != DigestSize*b.Listed || hashBytes(digestsLabel, fed, digests) != b.digests {
+	if len(digests) != DigestSize*b.Listed || hashBytes(digestsLabel, fed.ID(), digests) != b.digests {
 		return fmt.Errorf("these are not the digests of round %d", b.Record.Number)
 	}
 	return nil
@@ -92,7 +92,7 @@ func (b *Brief) WithPosts(fed *federation.Federation, encoded []byte) (*Record, 
 		return nil, nil, err
 	}
 	hashes := r.postHashes(fed)
-	if hashBytes(postsLabel, fed, hashes) != b.posts {
+	if hashBytes(postsLabel, fed.ID(), hashes) != b.posts {
 		return nil, nil, fmt.Errorf("these are not the posts of round %d", r.Number)
 	}
 	return &r, digestsOf(hashes), nil

@@ -36,8 +36,10 @@ func (brief *Brief) leaf(fed *federation.Federation) []byte {
 	b.AddUint32(uint32(len(r.Convicted)))
 	b.AddUint32(uint32(brief.Listed))
 	for _, hash := range [][32]byte{
-		hashList("lanternwall/v1 record convicted\x00", fed, r.addConvicted),
-		hashList("lanternwall/v1 record sealing keys\x00", fed, r.addSealingKeys),
+		hashList("lanternwall/v1 record convicted\x00", id, r.addConvicted),
+		// Five keys may be the same in two eras. This keeps a round from verifying for
+		// someone who would take its terms by the rules of an earlier one.
+		hashList("lanternwall/v1 record sealing keys\x00", fed.At(r.Number).EraID(), r.addSealingKeys),
 		brief.posts, brief.digests,
 	} {
 		b.AddBytes(hash[:])
@@ -46,14 +48,14 @@ func (brief *Brief) leaf(fed *federation.Federation) []byte {
 }
 
 // hashList hashes what add writes.
-func hashList(label string, fed *federation.Federation, add func(*cryptobyte.Builder)) [32]byte {
+func hashList(label string, id [32]byte, add func(*cryptobyte.Builder)) [32]byte {
 	var b cryptobyte.Builder
 	add(&b)
-	return hashBytes(label, fed, b.BytesOrPanic())
+	return hashBytes(label, id, b.BytesOrPanic())
 }
 
-func hashBytes(label string, fed *federation.Federation, list []byte) [32]byte {
-	id, h := fed.ID(), sha256.New()
+func hashBytes(label string, id [32]byte, list []byte) [32]byte {
+	h := sha256.New()
 	h.Write([]byte(label))
 	h.Write(id[:])
 	h.Write(list)

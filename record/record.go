@@ -77,6 +77,10 @@ type Terms struct {
 	SealingKeys [servers][]byte // indexed by server-1; nil if the server has none
 }
 
+// None reports whether the round takes no submissions. It is then one of the two that
+// open an era.
+func (t Terms) None() bool { return t.Deadline.IsZero() }
+
 // An Outcome says whether a round published, and if not, why.
 type Outcome uint8
 
@@ -84,7 +88,7 @@ type Outcome uint8
 // who sent one send it again.
 const (
 	Published Outcome = iota + 1
-	Opening           // rounds 0 and 1, which only carry the first terms
+	Opening           // an era's first two rounds, which only carry the first terms
 	TooFew            // the crowd was too small to hide in
 	Overfull          // more posts than the table can decode
 	GaveUp            // the servers reached no verdict in time
@@ -118,7 +122,7 @@ func (o Outcome) Status() string {
 func (o Outcome) Reason() string {
 	switch o {
 	case Opening:
-		return "the first two rounds only announce the terms of the next"
+		return "the first two rounds, and the first two after a change of servers or rules, only announce the terms of the next"
 	case TooFew:
 		return "too few took part to hide a source, so nothing was opened"
 	case Overfull:

@@ -67,14 +67,14 @@ func (r *Round) verify(fed *federation.Federation, check func(*federation.Federa
 		return nil, ErrOtherFederation
 	}
 	if !slices.Equal(body, r.body(fed, r.Proof)) {
-		return nil, fmt.Errorf("round %d is not the one that its checkpoint covers", r.Number)
+		return nil, fmt.Errorf("round %d is not the one that its checkpoint covers; if the federation has changed, use a newer copy of its file", r.Number)
 	}
 	signers := present(lines)
 	if len(signers) < federation.Quorum {
 		return nil, fmt.Errorf("round %d has %d co-signers, and needs %d", r.Number, len(signers), federation.Quorum)
 	}
 	for _, server := range signers {
-		if err := check(fed, server, body, lines[server-1]); err != nil {
+		if err := check(fed.At(r.Number), server, body, lines[server-1]); err != nil {
 			return nil, err
 		}
 	}

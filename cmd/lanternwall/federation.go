@@ -12,7 +12,7 @@ import (
 
 func federationCommand() *cobra.Command {
 	return parent("federation", "Assemble, check and accept a federation's file, or move a server",
-		assembleCommand(), showCommand(), acceptCommand(), moveCommand())
+		assembleCommand(), showCommand(), acceptCommand(), applyCommand(), moveCommand())
 }
 
 func assembleCommand() *cobra.Command {
@@ -23,7 +23,8 @@ func assembleCommand() *cobra.Command {
 		Use:   "assemble --name NAME --min-crowd N CARD...",
 		Short: "Put seven servers' cards together into federation.toml",
 		Long: `Assemble needs no secret, so anyone can run it. The same cards and rules give the
-same fingerprint, in any order. Only addresses can be changed afterwards.`,
+same fingerprint, in any order. Later, five operators can vote to replace a server,
+or to change the period or the minimum crowd.`,
 		Example: `  lanternwall federation assemble --name "The Wall" --min-crowd 1000 cards/*.toml`,
 		RunE: func(cmd *cobra.Command, cards []string) error {
 			fed, err := operator.Assemble(rules, cards, newsrooms)

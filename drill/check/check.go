@@ -118,6 +118,10 @@ func (c *checker) completeness() {
 			}
 		}
 	}
+	opening := slices.DeleteFunc(c.Judged(), func(r history.Event) bool { return r.Why != history.Opening })
+	if want := len(c.w.Replacements); len(opening) != 2*want {
+		c.fail(Drill, "%d servers were to be replaced, which takes two opening rounds each, and the run has %d", want, len(opening))
+	}
 	sent := map[string]bool{}
 	for _, a := range c.Attacks {
 		sent[a.Kind] = true

@@ -90,6 +90,7 @@ func (c *checker) progress() {
 		switch {
 		case r.Status == history.Published:
 		case r.Why == history.Overfull && c.overfull(r):
+		case r.Why == history.Opening: // completeness counts them
 		case r.Why == history.TooFew && c.thinCrowd():
 		default:
 			c.fail(Progress, "round %d aborted (%s) with %d participants and %d posts", r.Round, r.Why, r.Participants, r.Count)
@@ -159,6 +160,9 @@ func (c *checker) access(measures []history.Measure) {
 	}
 	var streaks map[int]int
 	for _, r := range c.Judged() {
+		if r.Why == history.Opening {
+			continue // a streak runs on across a change of era
+		}
 		before := streaks
 		if streaks = map[int]int{}; c.excused(c.opened(r), r.T) {
 			continue

@@ -30,6 +30,7 @@ const (
 	Overfull = "overfull"
 	GaveUp   = "gave_up"
 	Stalled  = "stalled"
+	Opening  = "opening"
 )
 
 // An Event is one line of a history. Which fields it has depends on its kind.

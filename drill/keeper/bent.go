@@ -27,11 +27,31 @@ func activeFile(r *run.Run, n int) string { return filepath.Join(r.Home(n), "fau
 
 // Bent runs the real server n in this process, with its clock and its messages
 // bent for as long as its keeper says so.
-func Bent(ctx context.Context, r *run.Run, n int) error {
+func Bent(ctx context.Context, r *run.Run, n int) (err error) {
+	for err == nil && ctx.Err() == nil {
+		err = bentForAnEra(ctx, r, n)
+	}
+	return err
+}
+
+// bentForAnEra ends with the era, because a traitor signs its lies for one.
+func bentForAnEra(ctx context.Context, r *run.Run, n int) error {
 	config, err := server.Load(r.Home(n))
 	if err != nil {
 		return err
 	}
+	if _, err := config.Federation.Number(config.Key); err != nil {
+		return server.Run(ctx, config) // it has retired
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func(era int) {
+		for len(r.Workload.Replacements) > 0 && wait.For(ctx, 100*time.Millisecond) {
+			if fed, err := federation.Load(filepath.Join(r.Home(n), server.FederationFile)); err == nil && fed.Era() > era {
+				stop()
+			}
+		}
+	}(config.Federation.Era())
 	active := watchFaults(ctx, activeFile(r, n))
 	config.Now = func() time.Time {
 		if active("skew") {
@@ -45,7 +65,9 @@ func Bent(ctx context.Context, r *run.Run, n int) error {
 		if err != nil {
 			return err
 		}
-		colluders[colluder] = theirs.Key
+		if _, err := config.Federation.Number(theirs.Key); err == nil {
+			colluders[colluder] = theirs.Key
+		}
 	}
 	if len(colluders) > 0 {
 		// A workload has no kind for a server's floods: whoever pries, floods too.

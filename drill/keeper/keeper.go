@@ -27,13 +27,14 @@ import (
 // restartAfter is how long a server that ended by itself stays down.
 const restartAfter = time.Second
 
-// A keeper's fields belong to the goroutine of Run, but for process, which the
+// A keeper's fields belong to the goroutine of Run, but for the processes, which the
 // sampler also reads.
 type keeper struct {
 	*run.Run
 	number   int
 	recorder *history.Recorder
 	process  localnet.Process
+	newcomer localnet.Process // that replaces it, if the workload has one
 
 	clients, peers relay.Gate
 	active         []string  // the kinds of fault that are on, once for each
@@ -60,11 +61,21 @@ func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *
 	defer sampling.Wait()
 	defer cancel()
 	defer k.process.Kill() // it may be paused, and has nothing to save
+	defer k.newcomer.Kill()
 	sampling.Go(func() { k.sample(ctx) })
-	if err := k.startRelays(ctx); err != nil {
+	if err := cmp.Or(k.startRelays(ctx), k.startNewcomer()); err != nil {
 		return err
 	}
-	return k.keep(ctx, r.Timeline(ctx))
+	timeline := r.Timeline(ctx)
+	for _, replacement := range r.Workload.Replacements {
+		go k.vote(ctx, timeline, replacement)
+	}
+	return k.keep(ctx, timeline)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func (k *keeper) startRelays(ctx context.Context) error {

@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/lanternwall/lanternwall/drill/history"
-	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -49,11 +49,12 @@ func (c counters) advance(name string, total float64) float64 {
 func (k *keeper) sample(ctx context.Context) {
 	last, lastPID, totals := time.Now(), 0, counters{}
 	for wait.Until(ctx, last.Add(k.SampleEvery())) {
-		now, pid := time.Now(), k.process.PID()
+		holder := k.holder()
+		now, pid := time.Now(), holder.process.PID()
 		if pid != lastPID {
 			clear(totals)
 		}
-		s := &history.Server{Number: k.number, Seconds: now.Sub(last).Seconds(), DiskBytes: folderSize(k.data())}
+		s := &history.Server{Number: k.number, Seconds: now.Sub(last).Seconds(), DiskBytes: folderSize(filepath.Join(holder.home, server.DataDir))}
 		last, lastPID = now, pid
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ := p.Stat()
@@ -64,7 +65,7 @@ func (k *keeper) sample(ctx context.Context) {
 			s.RSS, s.PeakRSS = float64(status.VmRSS), float64(status.VmHWM)
 			s.Files, _ = p.FileDescriptorsLen()
 		}
-		metrics := k.scrape(ctx)
+		metrics := k.scrape(ctx, holder.private)
 		s.AuditCPU = totals.advance("audit", metrics["lanternwall_audit_cpu_seconds_total"])
 		s.In = totals.advance("in", metrics["lanternwall_received_bytes_total"])
 		s.Out = totals.advance("out", metrics["lanternwall_sent_bytes_total"])
@@ -82,10 +83,10 @@ func (k *keeper) sample(ctx context.Context) {
 
 // scrape returns the server's metrics, by name and labels, or none if the server
 // does not answer soon.
-func (k *keeper) scrape(ctx context.Context) map[string]float64 {
+func (k *keeper) scrape(ctx context.Context, private string) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, k.SampleEvery()/2)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, "GET", "http://"+k.Addresses.Local(k.number, localnet.Private)+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, "GET", "http://"+private+"/metrics", nil)
 	if err != nil {
 		return nil
 	}

@@ -53,7 +53,7 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 		return fmt.Errorf("%s already holds a run: remove it, or name another folder", dir)
 	}
 	setup.Ready = cmp.Or(setup.Ready, w.Crowd())
-	r := &Run{Setup: setup, Workload: w}
+	r := &Run{Setup: setup, Dir: dir, Workload: w}
 	net, err := localnet.Create(dir, localnet.Plan{
 		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Tables: w.Tables, Capacity: w.Capacity,
 			QuietCapacity: w.QuietCapacity, MinCrowd: w.MinCrowd},
@@ -64,6 +64,7 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 		return err
 	}
 	return errors.Join(
+		r.prepareNewcomers(net.Federation),
 		durable.WriteFile(filepath.Join(dir, newsroomFile), federation.MarshalNewsroomKey(net.Secrets.NewsroomKey)),
 		writeJSON(filepath.Join(dir, workloadFile), w),
 		writeJSON(filepath.Join(dir, setupFile), setup),

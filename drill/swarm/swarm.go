@@ -160,6 +160,9 @@ func (s *swarm) tallyMissed() {
 	last, ended := s.timeline.Last()
 	for round := first; ended && round <= last; round++ {
 		terms, _ := s.timeline.Terms(context.Background(), round) // known, since the round is out
+		if terms.None() {
+			continue // it opens an era, and nobody takes part
+		}
 		closes := terms.Deadline.Sub(start)
 		for index, m := range s.members {
 			_, drops := s.Workload.Drops(index, int(round-first))

@@ -16,7 +16,7 @@ import (
 
 // obstructor returns what bends the links of the log itself.
 func (t *traitor) obstructor() *obstruct.Obstructor {
-	c := obstruct.Config{Chain: t.fed.ID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
+	c := obstruct.Config{Chain: t.fed.EraID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
 		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.On(Obstruct) }}
 	for i, card := range t.fed.Servers {
 		c.Public[i] = card.Order
@@ -59,6 +59,12 @@ func (l logger) bend(raw []byte) {
 		l.post(e)
 	case ledger.Vote:
 		l.vote(e)
+	case ledger.Endorse:
+		if e.Signature[0]++; l.any(Lie, Withhold) {
+			l.post(e)
+		} else {
+			l.submit(raw)
+		}
 	case ledger.Close, ledger.Stall, ledger.GiveUp, ledger.Published:
 		if !l.On(Withhold) {
 			l.submit(raw)

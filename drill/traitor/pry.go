@@ -22,7 +22,7 @@ func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func
 			address = cmp.Or(route.Peer, address)
 		}
 	}
-	if conn, err := wire.Dial(ctx, dial, address, t.config.Key.Identity, card.Identity); err == nil {
+	if conn, err := wire.Between(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, card.Identity); err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		f(t.config.WrapPeer(peer, conn))

@@ -39,6 +39,7 @@ type Workload struct {
 	RTTMillis     float64           `json:"rtt_ms"`
 	Attacks       []Attack          `json:"attacks"`
 	Faults        []Fault           `json:"faults"`
+	Replacements  []Replacement     `json:"replacements,omitempty"`
 	Drain         int               `json:"drain"`
 }
 
@@ -69,6 +70,12 @@ type Fault struct {
 	Servers []int    `json:"servers"`
 	Kind    string   `json:"kind"`
 	ForS    *float64 `json:"for_s,omitempty"` // nil: to the end
+}
+
+// A Replacement has the operators vote, from a period on, to give a server's seat to a newcomer.
+type Replacement struct {
+	Period int `json:"period"`
+	Server int `json:"server"`
 }
 
 // The kinds of attack and of fault.
@@ -152,6 +159,14 @@ func (w *Workload) validate() error {
 		need(f.Period >= 1 && share(f.At), `fault %q needs a "period" of at least 1 and an "at" between 0 and 1`, f.Kind)
 		need(len(f.Servers) > 0 && slices.Min(f.Servers) >= 1 && slices.Max(f.Servers) <= 7, `fault %q needs "servers" from 1 to 7`, f.Kind)
 		need(f.ForS == nil || *f.ForS >= 0, `fault %q cannot have a negative "for_s"`, f.Kind)
+	}
+	replaced := map[int]bool{}
+	for _, r := range w.Replacements {
+		need(r.Period >= 1 && 1 <= r.Server && r.Server <= 7 && !replaced[r.Server], `a replacement needs a "period" of at least 1, and a "server" from 1 to 7 that no other has`)
+		replaced[r.Server] = true
+		// Relays and attackers know only the founders' addresses.
+		cut := slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == "cut" || f.Kind == "cut-peers" })
+		need(!cut && w.RTTMillis == 0 && w.Thin == Thin{} && len(w.Attacks) == 0, `"replacements" cannot go with "rtt_ms", "thin", "attacks" or cuts`)
 	}
 	return first
 }

@@ -113,3 +113,42 @@ func (f *Federation) Moved(n int, to Addresses) *Federation {
 	public.Servers[n-1].Addresses = a
 	return &Federation{&public, f.Keys, f.NewsroomKey}
 }
+
+// Newcomer returns fresh keys, and a change that seats them at these addresses.
+// Those that are left empty are the seat's present ones.
+func (f *Federation) Newcomer(seat int, at Addresses) (*federation.ServerKey, federation.Change) {
+	key, old := federation.NewServerKey(), f.Server(seat)
+	card := key.Card()
+	card.Name = fmt.Sprintf("Server %d of era %d", seat, f.Era()+1)
+	var err error
+	if card.Addresses, err = key.Sign(federation.Addresses{
+		Version: federation.FirstVersion, ClientAddress: cmp.Or(at.Client, old.ClientAddress), PeerAddress: cmp.Or(at.Peer, old.PeerAddress),
+		OrderAddress: cmp.Or(at.Order, old.OrderAddress), URL: cmp.Or(at.URL, old.URL),
+	}); err != nil {
+		panic(err)
+	}
+	return key, federation.Change{Seat: seat, Card: card, Period: f.Period, MinCrowd: f.MinCrowd}
+}
+
+// Succeeded returns f in its next era, signed by servers 1 to 5. The key is that of
+// the change's card, if it has one.
+func (f *Federation) Succeeded(s federation.Succession, key *federation.ServerKey) *Federation {
+	for n := 1; n <= federation.Quorum; n++ {
+		s.Signatures[n-1] = f.Endorse(f.Key(n), s)
+	}
+	public, err := f.Succeed(s)
+	if err != nil {
+		panic(err)
+	}
+	next := &Federation{public, f.Keys, f.NewsroomKey}
+	if s.Seat != 0 {
+		next.Keys[s.Seat-1] = key
+	}
+	return next
+}
+
+// Replaced returns f in a next era that begins at round first, with fresh keys in one seat.
+func (f *Federation) Replaced(seat int, first uint64) *Federation {
+	key, change := f.Newcomer(seat, Addresses{})
+	return f.Succeeded(federation.Succession{Change: change, First: first}, key)
+}

@@ -42,7 +42,7 @@ type file interface {
 
 // An Archive is safe for concurrent use. Its folder must have one user at a time.
 type Archive struct {
-	fed           *federation.Federation
+	directory     *federation.Directory
 	rounds, index file
 	damaged       atomic.Bool
 	dropped       uint64 // set by Open
@@ -72,7 +72,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		rounds.Close()
 		return nil, err
 	}
-	a := &Archive{fed: fed, rounds: rounds, index: index}
+	a := &Archive{directory: federation.NewDirectory(fed), rounds: rounds, index: index}
 	size, err := index.Seek(0, io.SeekEnd)
 	if err == nil {
 		err = a.recover(uint64(size / entrySize))
@@ -110,11 +110,18 @@ func (a *Archive) recover(n uint64) error {
 			return err
 		}
 		a.next, a.end = n, e.Offset+int64(e.Length)
-		_, err = a.newest.Verify(a.fed)
+		_, err = a.newest.Verify(a.Federation())
 		return err
 	}
 	return nil
 }
+
+// Federation returns the federation by which the archive verifies rounds.
+func (a *Archive) Federation() *federation.Federation { return a.directory.Federation() }
+
+// Learn lets the archive take the rounds of later eras. From then on it must be opened
+// with that federation.
+func (a *Archive) Learn(later *federation.Federation) error { return a.directory.Merge(later) }
 
 // Close releases the files.
 func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.Close()) }
@@ -161,14 +168,14 @@ func (a *Archive) Draft(r *record.Record) (body []byte, proof record.Proof, err 
 	a.mu.Lock()
 	newest := a.newest
 	a.mu.Unlock()
-	return record.Draft(a.fed, newest, r)
+	return record.Draft(a.Federation(), newest, r)
 }
 
 // Append verifies a round and, if it is the next, stores it durably. A round
 // that the archive has already is ignored. After an error the archive is as it
 // was, and the call may be repeated.
 func (a *Archive) Append(r *record.Round) error {
-	if _, err := r.VerifyForLog(a.fed); err != nil {
+	if _, err := r.VerifyForLog(a.Federation()); err != nil {
 		return err
 	}
 	b := r.Bytes()
@@ -183,7 +190,7 @@ func (a *Archive) Append(r *record.Round) error {
 		return nil
 	case r.Number > a.next:
 		return fmt.Errorf("round %d is not the next, which is %d", r.Number, a.next)
-	case r.Number > 0 && !r.Follows(a.fed, a.newest):
+	case r.Number > 0 && !r.Follows(a.Federation(), a.newest):
 		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
 	}
 	// Writing at known offsets replaces whatever a failed attempt left behind.

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -212,7 +213,7 @@ func TestARoundIsNotServedForAnother(t *testing.T) {
 func TestUpperTileLevels(t *testing.T) {
 	a := open(t, t.TempDir())
 	r := &record.Round{Record: record.Record{Number: 3<<16 - 1}, Proof: make(record.Proof, 17)}
-	want := tlog.RecordHash(r.Leaf(a.fed))
+	want := tlog.RecordHash(r.Leaf(a.Federation()))
 	for i := range 16 {
 		r.Proof[i][0] = byte(i)
 		want = tlog.NodeHash(r.Proof[i], want)
@@ -231,7 +232,7 @@ func TestUpperTileLevels(t *testing.T) {
 
 func FuzzParseEntry(f *testing.F) {
 	r := logOf(1).Rounds[0]
-	f.Add((&Archive{fed: secrets.Federation}).entryFor(r, r.Bytes()).bytes())
+	f.Add((&Archive{directory: federation.NewDirectory(secrets.Federation)}).entryFor(r, r.Bytes()).bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		b = append(b, make([]byte, entrySize)...)[:entrySize]
 		if e, err := parseEntry(b); err == nil && !bytes.Equal(e.bytes(), b) {

@@ -34,10 +34,10 @@ type entry struct {
 }
 
 func (a *Archive) entryFor(r *record.Round, b []byte) *entry {
-	e := &entry{Offset: a.end, Length: uint32(len(b)), Leaf: r.Leaf(a.fed)}
+	e := &entry{Offset: a.end, Length: uint32(len(b)), Leaf: r.Leaf(a.Federation())}
 	for i := range e.Subtrees {
 		if height := tileHeight * (i + 1); (r.Number+1)%(1<<height) == 0 {
-			e.Subtrees[i] = r.Subtree(a.fed, height)
+			e.Subtrees[i] = r.Subtree(a.Federation(), height)
 		}
 	}
 	return e

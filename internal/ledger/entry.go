@@ -82,7 +82,7 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}}
+var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, 20: Amend{}, Endorse{}}
 
 func (Holdings) kind() uint8    { return 1 }
 func (Close) kind() uint8       { return 2 }
@@ -179,9 +179,10 @@ func Sign(fed *federation.Federation, key *federation.ServerKey, e Entry) []byte
 }
 
 // signedBytes hashes the body first: SHA-256 is in hardware where Ed25519's
-// SHA-512 is not, and a round has 13 MB of holdings.
+// SHA-512 is not, and a round has 13 MB of holdings. It names the era, or an
+// old sealing key could be replayed into a new ledger.
 func signedBytes(fed *federation.Federation, body []byte) []byte {
-	id := fed.ID()
+	id := fed.EraID()
 	h := sha256.New()
 	h.Write([]byte("lanternwall/v1 ledger entry body"))
 	h.Write(id[:])
@@ -198,7 +199,7 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 		return Signed{}, errMalformed
 	}
 	from, kind := int(raw[1]), int(raw[2])
-	if from < 1 || from > federation.Size || kind < 1 || kind >= len(kinds) {
+	if from < 1 || from > federation.Size || kind >= len(kinds) || kinds[kind] == nil {
 		return Signed{}, errMalformed
 	}
 	body, signature := raw[:len(raw)-ed25519.SignatureSize], raw[len(raw)-ed25519.SignatureSize:]

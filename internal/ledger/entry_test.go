@@ -257,6 +257,11 @@ func FuzzParse(f *testing.F) {
 			f.Add(raw[:len(raw)-ed25519.SignatureSize])
 		}
 	}
+	amend, _ := w.amendment(1)
+	for _, e := range []Entry{amend, Endorse{}} {
+		raw := Sign(fed, key, e)
+		f.Add(raw[:len(raw)-ed25519.SignatureSize])
+	}
 	snapshot := w.Snapshot()
 	f.Fuzz(func(t *testing.T, body []byte) {
 		raw := slices.Concat(body, ed25519.Sign(key.Identity, signedBytes(fed, body)))

@@ -54,6 +54,7 @@ type Ledger struct {
 
 	servers [federation.Size]server
 	register
+	handover
 }
 
 type server struct {
@@ -81,7 +82,7 @@ func (s set) has(server int) bool { return s&only(server) != 0 }
 func (s set) size() int           { return bits.OnesCount8(uint8(s)) }
 func (s set) quorum() bool        { return s.size() >= federation.Quorum }
 
-// New returns the ledger before the first block.
+// New returns the founding ledger, before the first block. Later eras [Inherit] theirs.
 func New(fed *federation.Federation) *Ledger {
 	l := &Ledger{fed: fed, sizer: newSizer(fed), now: time.UnixMilli(0).UTC(), register: newRegister()}
 	for _, n := range fed.Newsrooms {
@@ -96,21 +97,22 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // entry must not wait behind others; quotas keep the urgent ones few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Entry.(type) {
-	case Holdings, Enrol, Motion:
+	case Holdings, Enrol, Amend, Motion:
 	default:
 		urgent = true
 	}
-	return urgent, s.Entry.check(l, s.From)
+	return urgent, l.allows(s)
 }
 
 // Apply runs one block. Entries without effect are skipped.
 func (l *Ledger) Apply(blockTime time.Time, entries []Signed) {
-	if t := time.UnixMilli(blockTime.UnixMilli()).UTC(); t.After(l.now) {
+	if t := time.UnixMilli(blockTime.UnixMilli()).UTC(); t.After(l.now) && !l.Frozen() {
 		l.now = t
 	}
 	l.dropMotions(func(m Motion) bool { return !m.Expires.After(l.now) })
+	l.dropLapsedAmendments()
 	for _, s := range entries {
-		if s.Entry.check(l, s.From) == nil {
+		if l.allows(s) == nil {
 			s.Entry.apply(l, s.From)
 		}
 	}
@@ -121,6 +123,7 @@ func (l *Ledger) Apply(blockTime time.Time, entries []Signed) {
 	l.dropPublished()
 	l.closeRounds()
 	l.decideRounds()
+	l.bequeath()
 }
 
 // open begins the bulletin once five servers can be sealed to, with two empty
@@ -132,7 +135,7 @@ func (l *Ledger) open() {
 			keyed |= only(i + 1)
 		}
 	}
-	if len(l.rounds) > 0 || !keyed.quorum() {
+	if len(l.rounds) > 0 || !keyed.quorum() || !l.mustered(keyed) {
 		return
 	}
 	l.rounds, l.closed = []*round{{closedAt: l.now}, {closedAt: l.now}}, 2

@@ -19,7 +19,7 @@ const maxUnpublished = 16
 // its verdict are shared with the ledger, which never changes them.
 type Round struct {
 	Number  uint64
-	Terms   record.Terms       // zero for rounds 0 and 1
+	Terms   record.Terms       // none for the two that open an era, this one or the next
 	Buckets [][]receipt.Member // who is admitted; only ever appended to, until the close
 	Closed  time.Time          // zero until it closes
 	Agreed  bool               // its verdict is known, though it may wait for that of the round before
@@ -46,6 +46,9 @@ func (r Round) EnoughContributions() bool {
 	}
 	return n > federation.Faulty
 }
+
+// Beyond reports whether the round is left to the next era, which will open with it.
+func (r Round) Beyond() bool { return r.Terms.None() && r.Verdict == nil }
 
 // Record returns the record of a decided round, without its posts.
 //
@@ -98,7 +101,7 @@ func (l *Ledger) decided() int { return max(len(l.rounds)-2, 0) }
 
 // find returns round n if it is in l.rounds[from:to].
 func (l *Ledger) find(n uint64, from, to int) *round {
-	if n < l.first+uint64(from) || n >= l.first+uint64(to) {
+	if n < l.first+uint64(from) || n >= l.first+uint64(to) || l.beyond(n) {
 		return nil
 	}
 	return l.rounds[n-l.first]

@@ -32,10 +32,16 @@ func newSizer(fed *federation.Federation) sizer {
 // nextTerms returns the terms of the round two after r, which has just been
 // decided (docs/protocol.md, "Terms").
 func (l *Ledger) nextTerms(r *round) record.Terms {
+	round := l.first + uint64(len(l.rounds))
+	if l.beyond(round) {
+		return record.Terms{}
+	}
 	newest := l.rounds[len(l.rounds)-1].terms // of the round after r
 	t := record.Terms{Deadline: l.deadline(newest.Deadline)}
 	t.Capacity, t.Chance = l.sizer.next(r.verdict, r.terms, newest)
-	round := l.first + uint64(len(l.rounds))
+	if r.verdict.Outcome == record.Opening {
+		t.Capacity = max(t.Capacity, l.capacity)
+	}
 	for i, s := range l.servers {
 		if round <= s.keyRound+maxKeyAge {
 			t.SealingKeys[i] = s.key

@@ -62,7 +62,7 @@ func (s *Series) run(ctx context.Context) {
 		h.noteBlock(level)
 		for _, view := range views {
 			r := s.round(view.Number)
-			if r == nil && level && view.Number >= floor && ctx.Err() == nil {
+			if r == nil && level && view.Number >= floor && !view.Beyond() && ctx.Err() == nil {
 				r = newRound(ctx, h, view, s.round(view.Number-1))
 				s.rounds[r.Number] = r
 				r.Spawn(r.run)

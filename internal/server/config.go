@@ -151,8 +151,8 @@ func Load(dir string) (Config, error) {
 	if c.Federation, err = ReadFile(filepath.Join(dir, FederationFile), federation.Parse, "run `lanternwall federation accept` on the file that all seven operators agreed on"); err != nil {
 		return c, err
 	}
-	if _, err := c.Federation.Number(c.Key); err != nil {
-		return c, fmt.Errorf("%s has no card for this server's key: copy the right federation's file there", filepath.Join(dir, FederationFile))
+	if !c.mayRun() {
+		return c, fmt.Errorf("%s has no card for this server's key: copy the right federation's file there, or run `lanternwall federation apply` to wait for a seat", filepath.Join(dir, FederationFile))
 	}
 	return c, nil
 }
@@ -173,12 +173,14 @@ func ReadFile[T any](path string, parse func([]byte) (T, error), advice string) 
 }
 
 // SaveFederation writes a federation's file, which is public. Where the file that
-// it replaces has newer addresses, it keeps those.
+// it replaces has newer addresses, or a later era, it keeps those.
 func SaveFederation(path string, f *federation.Federation) error {
 	newest := federation.NewDirectory(f)
 	if old, err := federation.Load(path); err == nil && old.ID() == f.ID() {
 		newest = federation.NewDirectory(old)
-		newest.Merge(f)
+		if err := newest.Merge(f); err != nil {
+			return err
+		}
 	}
 	err := durable.WriteFile(path, newest.Federation().Marshal())
 	if err == nil {

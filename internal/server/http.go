@@ -34,12 +34,13 @@ func (s *server) servePrivate(ctx context.Context, l net.Listener) {
 	web.Serve(ctx, l, mux)
 }
 
-// takeMotion posts a vote on a newsroom. The port gives no authority: the entry
+// takeMotion posts a vote on a newsroom or a change. The port gives no authority: the entry
 // must come signed with this server's key.
 func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 	raw, _ := io.ReadAll(io.LimitReader(req.Body, order.MaxEntry))
 	entry, err := ledger.Parse(s.fed, raw)
-	if _, motion := entry.Entry.(ledger.Motion); err != nil || !motion || entry.From != s.self {
+	_, change := entry.Entry.(ledger.Amend)
+	if _, motion := entry.Entry.(ledger.Motion); err != nil || !motion && !change || entry.From != s.self {
 		http.Error(w, "that is not a motion signed with this server's key", http.StatusForbidden)
 	} else if _, err := s.chain.Check(raw); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)

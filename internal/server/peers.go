@@ -47,7 +47,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		return err
 	}
 	switch request.(type) {
-	case *wire.WantSum, *wire.WantRounds, *wire.Ask:
+	case *wire.WantSum, *wire.WantRounds, *wire.WantBequest, *wire.Ask:
 		p.replying <- struct{}{}
 		defer func() { <-p.replying }()
 	}
@@ -62,6 +62,8 @@ func (s *server) reply(ctx context.Context, from int, request wire.Message, conn
 	switch m := request.(type) {
 	case *wire.Moved:
 		err = s.hearMove(from, m)
+	case *wire.WantBequest:
+		err = s.sendBequest(conn)
 	case *wire.Ask:
 		if answer, none := s.log.Answer(from, m.Question); none == nil {
 			err = conn.Send(&wire.Data{Bytes: answer})

@@ -7,12 +7,12 @@
 //	disk.go     the rounds' files (damage.go, health.go)
 //	publish.go  the archive
 //	keys.go     the files of sealing keys
+//	era.go      changes of servers or rules (standby.go)
 //	monitor.go  what the operator is told (metrics.go, status.go)
 package server
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -38,12 +38,12 @@ const tick = round.Tick
 type server struct {
 	Config
 	fed    *federation.Federation
-	id     [32]byte // the federation's
 	self   int
 	data   string // the data folder
 	logger *slog.Logger
 
 	directory *federation.Directory // fed, with the newest addresses
+	file      func() []byte         // fed's
 
 	chain   *chain
 	log     *order.Log
@@ -69,17 +69,15 @@ type server struct {
 	unread  unread
 }
 
-// Run runs a server until ctx ends, and then returns nil. It returns an error
-// only if it cannot start.
-func Run(ctx context.Context, config Config) error {
+// runSeated runs a server for one era. It returns the next, or nil if ctx ends first.
+func runSeated(ctx context.Context, config Config) (*federation.Federation, error) {
 	self, err := config.Federation.Number(config.Key)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s := &server{
 		Config:     config,
 		fed:        config.Federation,
-		id:         config.Federation.ID(),
 		self:       self,
 		data:       filepath.Join(config.Home, DataDir),
 		logger:     config.Logger.With("server", self),
@@ -87,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 		clients:    clients{byNumber: map[uint32]*clientState{}},
 		enrolments: make(chan federation.Enrolment, maxStrangers),
 	}
-	s.directory = federation.NewDirectory(s.fed)
+	s.directory, s.file = federation.NewDirectory(s.fed), sync.OnceValue(s.fed.Marshal)
 	s.stalled.Store(true)
 	s.metrics = newMetrics(s)
 	s.chain = newChain(s.fed)
@@ -98,21 +96,30 @@ func Run(ctx context.Context, config Config) error {
 	s.damage.empty = missing(filepath.Join(s.data, ownerFile))
 	unlock, err := claimData(s.data, s.fed, self)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer unlock()
+	if err := s.enterEra(); err != nil {
+		return nil, err
+	}
 	if s.keys, err = keyring.Open(filepath.Join(s.data, "keys")); err != nil {
-		return damaged(s.data, err)
+		return nil, damaged(s.data, err)
 	}
 	if s.archive, err = archive.Open(filepath.Join(s.data, "archive"), s.fed); err != nil {
-		return damaged(s.data, err)
+		return nil, damaged(s.data, err)
 	}
 	defer s.archive.Close()
 	s.checkFolder()
 	if err := s.connect(); err != nil {
-		return err
+		return nil, err
 	}
-	return s.run(ctx)
+	if next, err := s.inherit(ctx); next != nil || err != nil || ctx.Err() != nil {
+		return next, err
+	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	err = s.run(ctx, end)
+	return successor(ctx), err
 }
 
 // connect prepares the links to the other servers, the log and the rounds.
@@ -128,6 +135,7 @@ func (s *server) connect() (err error) {
 	}
 	links := peer.Config{
 		Self:       s.self,
+		Era:        s.fed.Era(),
 		Key:        s.Key.Identity,
 		MaxRequest: 2*wire.Small + submission.MaxClaim + kind.MaxPiece(),
 		Locate:     func(n int) string { return s.route(n).Peer },
@@ -138,7 +146,7 @@ func (s *server) connect() (err error) {
 	log := order.Config{
 		Dir:     filepath.Join(s.data, "log"),
 		Listen:  s.Settings.Listen.Order,
-		Chain:   s.id,
+		Chain:   s.fed.EraID(),
 		Self:    s.self,
 		Key:     s.Key.Order,
 		Logger:  s.logger,
@@ -170,20 +178,14 @@ func (s *server) connect() (err error) {
 	return err
 }
 
-func (s *server) run(ctx context.Context) error {
+func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
 	var clients, peers, web, private net.Listener
 	at := s.Settings.Listen
-	for _, l := range []struct {
-		name, address string
-		listener      *net.Listener
-	}{{"clients", at.Clients, &clients}, {"peers", at.Peers, &peers}, {"web", at.Web, &web}, {"private", at.Private, &private}} {
-		listener, err := net.Listen("tcp", l.address)
-		if err != nil {
-			return fmt.Errorf("cannot open the %s port (%w): stop what is using it, or choose another in %s", l.name, err, SettingsFile)
-		}
-		defer listener.Close()
-		*l.listener = listener
+	unlisten, err := listen(port{"clients", at.Clients, &clients}, port{"peers", at.Peers, &peers}, port{"web", at.Web, &web}, port{"private", at.Private, &private})
+	if err != nil {
+		return err
 	}
+	defer unlisten()
 	door, err := wire.NewAcceptor(s.Key.Identity, anyKey)
 	if err != nil {
 		return err
@@ -202,6 +204,8 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { s.postEnrolments(ctx) })
 	tasks.Go(func() { s.announceMove(ctx) })
 	tasks.Go(func() { s.followMoves(ctx) })
+	tasks.Go(func() { s.handOver(ctx, end) })
+	tasks.Go(func() { s.lookForSuccessor(ctx, end) })
 	for _, n := range s.links.Others() {
 		tasks.Go(func() { s.introduce(ctx, n) })
 	}

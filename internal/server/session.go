@@ -62,7 +62,7 @@ type session struct {
 func (c *session) run(ctx context.Context) {
 	c.limiter = newClientLimiter()
 	defer func() { c.s.clients.leave(c) }()
-	if c.sendStatus() != nil {
+	if era := c.s.fed.Era(); era > 0 && c.conn.Send(&wire.Era{Number: uint32(era)}) != nil || c.sendStatus() != nil {
 		c.hangUp()
 		return
 	}
@@ -92,6 +92,9 @@ func (c *session) listen(ctx context.Context) {
 			err = c.enrol(ctx, m)
 		case *wire.Offer:
 			err = c.s.rounds.Take(uploader, m, c.s.stalled.Load())
+		case *wire.WantFederation:
+			sendFederation(c.conn, m, c.s.fed.Era(), c.s.file)
+			return // one file for one handshake
 		case *wire.Follow:
 			select {
 			case c.follow <- *m:

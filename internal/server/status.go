@@ -1,10 +1,12 @@
 package server
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -27,6 +29,10 @@ type Status struct {
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
 	TooFew         bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
+	Era            int            `json:"era"` // how many times the federation has changed
+	EraFingerprint string         `json:"era_fingerprint"`
+	Changes        []ChangeStatus `json:"changes,omitempty"`
+
 	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
 	Peers  []PeerStatus  `json:"peers"`
 
@@ -42,6 +48,41 @@ type RoundStatus struct {
 	Deadline time.Time `json:"deadline"`
 	Capacity int       `json:"capacity"`
 	Admitted int       `json:"admitted"`
+}
+
+// ChangeStatus is a change of servers or rules that has votes, or has carried.
+type ChangeStatus struct {
+	ID       string `json:"id"`
+	Seat     int    `json:"seat,omitempty"`
+	Name     string `json:"name,omitempty"` // of the seat's new holder
+	Card     string `json:"card,omitempty"` // its fingerprint
+	Host     string `json:"host,omitempty"` // its address for clients
+	Period   string `json:"period"`
+	MinCrowd int    `json:"min_crowd"`
+
+	Servers []int  `json:"servers,omitempty"`     // that have voted for it, until it carries
+	First   uint64 `json:"first_round,omitempty"` // of the next era, once it has carried
+}
+
+// StatusOf describes a change, without its votes.
+func StatusOf(c federation.Change) ChangeStatus {
+	s := ChangeStatus{ID: fmt.Sprintf("%x", c.ID()), Seat: c.Seat, Period: c.Period.String(), MinCrowd: c.MinCrowd}
+	if c.Seat != 0 {
+		s.Name, s.Card, s.Host = c.Card.Name, c.Card.Fingerprint(), c.Card.ClientAddress
+	}
+	return s
+}
+
+func changes(l *ledger.Ledger) (all []ChangeStatus) {
+	for _, p := range l.Proposals() {
+		all = append(all, StatusOf(p.Change))
+		all[len(all)-1].Servers = p.Servers
+	}
+	if s, carried := l.Succession(); carried {
+		all = append(all, StatusOf(s.Change))
+		all[len(all)-1].First = s.First
+	}
+	return all
 }
 
 // PeerStatus is another server, as this one sees it.
@@ -67,7 +108,7 @@ func (s *server) status() Status {
 	status := Status{
 		Version: 1, Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
 		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(), Seats: s.seats,
-		ArchiveDamaged: s.archive.Damaged(),
+		ArchiveDamaged: s.archive.Damaged(), Era: s.fed.Era(), EraFingerprint: s.fed.EraFingerprint(),
 	}
 	if problem != nil {
 		status.Problem = problem.Error()
@@ -78,9 +119,10 @@ func (s *server) status() Status {
 	}
 	s.chain.view(func(l *ledger.Ledger) {
 		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.Motions()
+		status.Changes = changes(l)
 	})
 	for _, view := range s.chain.rounds() {
-		if view.Number < status.NextRound {
+		if view.Number < status.NextRound || view.Beyond() {
 			continue
 		}
 		r := RoundStatus{Number: view.Number, Stage: "open", Deadline: view.Terms.Deadline, Capacity: view.Terms.Capacity}

@@ -18,7 +18,7 @@ import (
 )
 
 // protocol is the name and version agreed in the TLS handshake.
-const protocol = "lanternwall/1"
+const protocol Protocol = "lanternwall/1"
 
 // Small is a limit for [Conn.Receive] that fits any message but those that
 // carry a header, a body, a share, a round, an update or Data.
@@ -45,12 +45,21 @@ type Conn interface {
 // A DialFunc opens a TCP connection, perhaps through a proxy.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// errWrongKey is returned by [Dial] if another server than expected answers.
-var errWrongKey = errors.New("the server does not have the key in the federation file")
+// ErrWrongKey is returned by [Dial] if another server than expected answers.
+var ErrWrongKey = errors.New("the server does not have the key in the federation file")
 
 // Dial connects to the server that holds the given key. A nil dial connects
 // directly. The context governs the connecting only.
 func Dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey) (Conn, error) {
+	return protocol.Dial(ctx, dial, address, own, server)
+}
+
+// Dial is [Dial], under this protocol's name.
+func (p Protocol) Dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey) (Conn, error) {
+	return p.dial(ctx, dial, address, own, server.Equal)
+}
+
+func (p Protocol) dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (Conn, error) {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
@@ -58,7 +67,7 @@ func Dial(ctx context.Context, dial DialFunc, address string, own ed25519.Privat
 	if err != nil {
 		return nil, err
 	}
-	config, err := tlsConfig(own, server.Equal)
+	config, err := p.tlsConfig(own, allowed)
 	if err != nil {
 		raw.Close()
 		return nil, err
@@ -72,7 +81,12 @@ type Acceptor struct{ config *tls.Config }
 
 // NewAcceptor returns an Acceptor that lets in the keys that allowed accepts.
 func NewAcceptor(own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool) (*Acceptor, error) {
-	config, err := tlsConfig(own, func(k crypto.PublicKey) bool { return allowed(k.(ed25519.PublicKey)) })
+	return protocol.NewAcceptor(own, allowed)
+}
+
+// NewAcceptor is [NewAcceptor], under this protocol's name.
+func (p Protocol) NewAcceptor(own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool) (*Acceptor, error) {
+	config, err := p.tlsConfig(own, func(k crypto.PublicKey) bool { return allowed(k.(ed25519.PublicKey)) })
 	return &Acceptor{config}, err
 }
 
@@ -82,8 +96,8 @@ func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, ed25519.Publ
 	return handshake(ctx, raw, a.config, tls.Server)
 }
 
-func tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tls.Config, error) {
-	config, err := PinnedTLS(own, protocol, func(s tls.ConnectionState) bool {
+func (p Protocol) tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tls.Config, error) {
+	config, err := PinnedTLS(own, string(p), func(s tls.ConnectionState) bool {
 		key := peerKey(s)
 		return key != nil && allowed(key)
 	})
@@ -119,7 +133,7 @@ func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.Connecti
 				return errors.New("the other side does not speak " + protocol)
 			}
 			if !pinned(s) {
-				return errWrongKey
+				return ErrWrongKey
 			}
 			return nil
 		},

@@ -26,7 +26,7 @@ func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 	_, serverKey := newKey()
 	_, clientKey := newKey()
 	door := must.Get(NewAcceptor(serverKey, func(ed25519.PublicKey) bool { return true }))
-	one := must.Get(PinnedTLS(clientKey, protocol, nil)).Certificates[0]
+	one := must.Get(PinnedTLS(clientKey, string(protocol), nil)).Certificates[0]
 	two := tls.Certificate{Certificate: [][]byte{one.Certificate[0], one.Certificate[0]}, PrivateKey: clientKey}
 	other, template := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &x509.Certificate{SerialNumber: big.NewInt(1)}
 	ecdsa := tls.Certificate{Certificate: [][]byte{must.Get(x509.CreateCertificate(rand.Reader, template, template, other.Public(), other))}, PrivateKey: other}
@@ -34,7 +34,7 @@ func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	for name, certificate := range map[string]tls.Certificate{"one": one, "two": two, "ECDSA": ecdsa} {
-		config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{protocol}, InsecureSkipVerify: true}
+		config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{string(protocol)}, InsecureSkipVerify: true}
 		client := tls.Client(must.Get(net.Dial("tcp", listener.Addr().String())), config)
 		go client.Handshake()
 		conn, _, err := door.Accept(t.Context(), must.Get(listener.Accept()))

@@ -45,6 +45,9 @@ var vectors = []struct {
 	{&Data{[]byte{1}}, "2a" + "0000000101"},
 	{&Done{}, "2b"},
 	{&WantBucket{3, 4}, "2c" + "0000000000000003" + "00000004"},
+	{&Era{2}, "14" + "00000002"},
+	{&WantFederation{2}, "15" + "00000002"},
+	{&WantBequest{}, "32"},
 }
 
 func encode(t testing.TB, m Message) []byte {
@@ -141,7 +144,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 	if m, err := roundTrip(clientKey, serverPublic); err != nil || !reflect.DeepEqual(m, sent) {
 		t.Errorf("with the right keys: %v", err)
 	}
-	if _, err := roundTrip(clientKey, otherPublic); !errors.Is(err, errWrongKey) {
+	if _, err := roundTrip(clientKey, otherPublic); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("with an impostor as server: %v", err)
 	}
 	if _, err := roundTrip(otherKey, serverPublic); err == nil {
@@ -154,7 +157,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	_, serverKey := newKey()
 	clientPublic, clientKey := newKey()
 	for _, offered := range [][]string{{"lanternwall/1"}, {"lanternwall/2"}, nil} {
-		config, _ := PinnedTLS(clientKey, protocol, nil)
+		config, _ := PinnedTLS(clientKey, string(protocol), nil)
 		config.NextProtos, config.VerifyConnection = offered, nil // so only the server can refuse
 		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
 		if err == nil {

@@ -134,6 +134,10 @@ func (s *Session) excuseCopy(briefSize int, brief *record.Brief) {
 // learnTerms starts a round. Its moment is drawn before anything is known of its
 // post. If the terms come after the moment, the client sends as soon as it has built.
 func (s *Session) learnTerms(number uint64, terms record.Terms) {
+	if terms.None() || number < s.fed.Began().First {
+		s.rounds[number%2] = nil // its era is yet to open, or over
+		return
+	}
 	r := &round{
 		number: number, terms: terms, learned: s.now,
 		moment: terms.Deadline.Add(s.between(0, s.spread) - s.cutOff),

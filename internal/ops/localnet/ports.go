@@ -47,7 +47,7 @@ type Addresses struct {
 // Of returns the host and port of one of a server's ports. Server 0 stands
 // for the block's first ports, which from Spare on are free for other programs.
 func (a Addresses) Of(server int, p Port) string {
-	return net.JoinHostPort(a.Hosts[max(server, 1)-1], strconv.Itoa(a.port(server, p)))
+	return net.JoinHostPort(a.Hosts[max(server, 1)-1], strconv.Itoa(a.Number(server, p)))
 }
 
 // Listen returns the address on which to listen to be reached at a.Of(server, p).
@@ -57,15 +57,16 @@ func (a Addresses) Listen(server int, p Port) string {
 	if net.ParseIP(a.Hosts[max(server, 1)-1]).IsLoopback() {
 		return a.Of(server, p)
 	}
-	return ":" + strconv.Itoa(a.port(server, p))
+	return ":" + strconv.Itoa(a.Number(server, p))
 }
 
 // Local returns the address of a port that is served on loopback only.
 func (a Addresses) Local(server int, p Port) string {
-	return loopback(a.port(server, p))
+	return loopback(a.Number(server, p))
 }
 
-func (a Addresses) port(server int, p Port) int {
+// Number returns the number of one of a server's ports.
+func (a Addresses) Number(server int, p Port) int {
 	return a.BasePort + server*portsPerServer + int(p)
 }
 

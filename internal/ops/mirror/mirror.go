@@ -19,11 +19,13 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // A Mirror is an open copy.
 type Mirror struct {
 	archive *archive.Archive
+	file    string // where it keeps the federation's file, once that has changed
 	unlock  func()
 }
 
@@ -38,12 +40,19 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	a, err := archive.Open(filepath.Join(dir, "archive"), fed)
+	file, known := filepath.Join(dir, "federation.toml"), federation.NewDirectory(fed)
+	if saved, unreadable := federation.Load(file); unreadable == nil {
+		if err := known.Merge(saved); err != nil {
+			unlock()
+			return nil, err
+		}
+	}
+	a, err := archive.Open(filepath.Join(dir, "archive"), known.Federation())
 	if err != nil {
 		unlock()
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
-	return &Mirror{a, unlock}, nil
+	return &Mirror{a, file, unlock}, nil
 }
 
 // Close releases the folder.
@@ -55,6 +64,9 @@ func (m *Mirror) Close() error {
 // Run copies rounds from reader and serves them on listener until ctx ends.
 // While no server can be reached, it serves what it has.
 func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.Listener, log *slog.Logger) error {
+	if err := reader.Learn(m.archive.Federation()); err != nil {
+		return err
+	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return web.Serve(running, listener, web.Handler(reader.Federation, m.archive)) })
 	group.Go(func() error { return m.copy(running, reader, log) })
@@ -71,9 +83,22 @@ func (m *Mirror) copy(ctx context.Context, reader *bulletin.Reader, log *slog.Lo
 			return err
 		}
 		// Neither a full disk nor a fork is a reason to stop serving the past.
-		if err := m.archive.Append(round); err != nil {
+		if err := m.store(reader.Federation(), round); err != nil {
 			log.Error("cannot store a round; will try again", "round", round.Number, "error", err)
 			wait.For(ctx, 10*time.Second)
 		}
 	}
+}
+
+// store writes the file of a new era before any of its rounds, which could not be read back without it.
+func (m *Mirror) store(fed *federation.Federation, round *record.Round) error {
+	if fed.Era() > m.archive.Federation().Era() {
+		if err := durable.WriteFile(m.file, fed.Marshal()); err != nil {
+			return err
+		}
+		if err := m.archive.Learn(fed); err != nil {
+			return err
+		}
+	}
+	return m.archive.Append(round)
 }

@@ -150,8 +150,7 @@ func Save(path string, f *federation.Federation) error {
 // that the operators compared and the server's card as it was made. It writes
 // every address to out, and what has changed, and returns the server's number.
 func Accept(out io.Writer, home string, f *federation.Federation, fingerprint string) (int, error) {
-	digits := func(s string) string { return strings.ToLower(strings.Join(strings.Fields(s), "")) }
-	if digits(fingerprint) != digits(f.Fingerprint()) {
+	if !sameDigits(fingerprint, f.Fingerprint()) {
 		return 0, errors.New("this file does not have that fingerprint: check for a typing slip, and if there is none, tell the other operators and do not use it")
 	}
 	const advice = "give the --home that `lanternwall init` made"
@@ -200,6 +199,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	if earlier != nil {
 		describeMoves(w, earlier, f)
 	}
+	describeEras(w, f)
 	if len(f.Newsrooms) > 0 {
 		fmt.Fprint(w, "\nFOUNDING NEWSROOM\tQUOTA\tKEY\n")
 	}

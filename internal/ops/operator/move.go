@@ -70,6 +70,8 @@ func describeMoves(w io.Writer, before, after *federation.Federation) {
 		switch {
 		case s.Addresses == old.Addresses:
 			continue
+		case !s.Identity.Equal(old.Identity):
+			fmt.Fprintf(w, "\nSeat %d has another holder, %s:\n", i+1, s.Name)
 		case s.Version > old.Version:
 			fmt.Fprintf(w, "\nServer %d (%s) has moved, from version %d to %d:\n", i+1, s.Name, old.Version, s.Version)
 		default:

@@ -39,6 +39,7 @@ func Assess(s *server.Status) Report {
 		r.advise("Some published rounds are damaged on this disk. Stop the server, delete data/archive and start it: it fetches them again.")
 	}
 	r.assessPeers()
+	r.assessChanges()
 	for _, p := range s.Motions {
 		if !slices.Contains(p.Servers, s.Server) {
 			r.advise("A motion on %s is open. If you agree, and have checked its key with the newsroom, cast the same `lanternwall vote`.", p.Name)
@@ -130,6 +131,9 @@ func (r *Report) condition(p server.PeerStatus) string {
 func (r *Report) Print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\n", r.Server, r.Federation, r.State, r.Fingerprint)
+	if r.Era > 0 {
+		fmt.Fprintf(w, "Fingerprint of era %d: %s\n", r.Era, r.EraFingerprint)
+	}
 	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled.\n",
 		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled)
 	table(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
@@ -147,6 +151,13 @@ func (r *Report) Print(out io.Writer) error {
 	})
 	table(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.Pending) string {
 		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, effect(p.Motion), p.Servers, KeyText(p.Newsroom))
+	})
+	table(w, "CHANGE\tVOTES OF\tCARD", r.Changes, func(c server.ChangeStatus) string {
+		votes := fmt.Sprint(c.Servers)
+		if c.First != 0 {
+			votes = "carried"
+		}
+		return fmt.Sprintf("%s\t%s\t%s", describeChange(c), votes, cmp.Or(c.Card, "none"))
 	})
 	table(w, "WHAT TO DO", r.Advice, func(advice string) string { return "- " + advice })
 	if len(r.Advice) == 0 {

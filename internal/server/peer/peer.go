@@ -33,6 +33,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interva
 // Config describes one server's side of the links.
 type Config struct {
 	Self int
+	Era  int
 	Key  ed25519.PrivateKey
 	Keys [federation.Size]ed25519.PublicKey
 	// Locate returns where to dial a peer now.
@@ -89,7 +90,7 @@ func New(config Config) (*Links, error) {
 		l.peers[i].queue = make(chan queued, maxQueue)
 	}
 	var err error
-	l.acceptor, err = wire.NewAcceptor(config.Key, func(k ed25519.PublicKey) bool { return l.number(k) != 0 })
+	l.acceptor, err = wire.Between(config.Era).NewAcceptor(config.Key, func(k ed25519.PublicKey) bool { return l.number(k) != 0 })
 	return l, err
 }
 
@@ -176,7 +177,7 @@ func (l *Links) dial(ctx context.Context, to int, under func(net.Conn) net.Conn)
 		}
 		return under(l.config.Meter(raw)), nil
 	}
-	conn, err := wire.Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
+	conn, err := wire.Between(l.config.Era).Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
 	if err != nil {
 		return nil, err
 	}

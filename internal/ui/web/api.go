@@ -124,9 +124,9 @@ func jsonReply(cache string, value any) (reply, error) {
 }
 
 func (s *site) federationFile(*http.Request) (reply, error) {
-	return reply{textType, hourly, s.fed().Marshal()}, nil
+	return reply{textType, briefly, s.fed().Marshal()}, nil
 }
 
 func (s *site) policy(*http.Request) (reply, error) {
-	return reply{textType, hourly, record.Policy(s.fed())}, nil
+	return reply{textType, briefly, record.Policy(s.fed())}, nil
 }

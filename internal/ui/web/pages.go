@@ -170,7 +170,7 @@ func (s *site) pageFor(r *http.Request) (page, error) {
 		Oldest: max(n, 1) - 1, Next: n + 1, HasNext: n+1 < s.source.Next(),
 	}
 	signers := round.Signers()
-	for i, server := range s.fed().Servers {
+	for i, server := range s.fed().At(n).Servers {
 		p.Servers = append(p.Servers, signer{server, slices.Contains(signers, i+1)})
 	}
 	return p, nil

@@ -99,8 +99,8 @@ func TestStatusAndCaching(t *testing.T) {
 	f.publish("two")
 	for want, paths := range map[string][]string{
 		"200 " + forever: {"/api/v1/rounds/1", "/api/v1/rounds/1.json", "/api/v1/rounds/0.bin?wait=5", "/api/v1/rounds/0.tlog-proof", "/tile/0/000.p/1", "/tile/entries/000.p/2"},
-		"200 " + hourly:  {"/round/0", "/round/1/post/1", "/policy", "/federation.toml", "/style.css", "/live.js", "/icon.svg"},
-		"200 " + briefly: {"/", "/?before=1", "/?before=99", "/round/1", "/checkpoint", "/api/v1/info", "/api/v1/rounds/latest", "/api/v1/rounds/latest.bin"},
+		"200 " + hourly:  {"/round/0", "/round/1/post/1", "/style.css", "/live.js", "/icon.svg"},
+		"200 " + briefly: {"/", "/?before=1", "/?before=99", "/round/1", "/checkpoint", "/policy", "/federation.toml", "/api/v1/info", "/api/v1/rounds/latest", "/api/v1/rounds/latest.bin"},
 		"200 " + never:   {"/search?q=one"},
 		"400 " + never:   {"/search", "/search?q=%ff", "/search?q=a+b+c+d+e+f+g+h+i", "/api/v1/rounds/2?wait=soon", "/api/v1/rounds/0?wait=x", "/api/v1/rounds/latest?wait=-1"},
 		"404 " + never: {"/nothing", "/?before=x", "/round/2", "/round/01", "/round/-1", "/round/1/post/0", "/round/1/post/2",

@@ -1,0 +1,117 @@
+//go:build unix
+
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	home "github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// replace does what docs/operators.md says, with the votes of servers 3 to 7.
+func replace(t *testing.T, n *localnet.Net, a operator.Amendment, port localnet.Port) federation.Server {
+	dir, file := filepath.Join(n.Dir, "newcomer"+strconv.Itoa(a.Seat)), filepath.Join(n.Home(3), home.FederationFile)
+	if err := operator.Init(dir, operator.Site{Name: "Newcomer", Host: "127.0.0.1", Port: n.Addresses.Number(a.Seat, port)}); err != nil {
+		t.Fatal(err)
+	}
+	fed := must.Get(federation.Load(file))
+	card := must.Get(operator.Apply(io.Discard, dir, fed, fed.EraFingerprint()))
+	p := &localnet.Process{Path: n.Server(3).Path, Args: []string{"server", "--home", dir}, Log: dir + ".log"}
+	if err := p.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Stop)
+	a.Card, a.Fingerprint = filepath.Join(dir, operator.CardFile), card.Fingerprint()
+	for voter := 3; voter <= 7; voter++ {
+		eventually(t, "a vote", func() bool { _, err := operator.Amend(t.Context(), n.Home(voter), a); return err == nil })
+	}
+	eventually(t, "the next era", func() bool { return must.Get(federation.Load(file)).Era() > fed.Era() })
+	return card
+}
+
+// only returns a configuration that can reach those addresses and no others.
+func only(addresses ...string) client.Config {
+	return client.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !slices.Contains(addresses, address) {
+			return nil, errors.New("refused")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+}
+
+func TestClientsFollowReplacedServers(t *testing.T) {
+	n := startServers(t, federation.DefaultTables)
+	moved := moveServer(t, n, 2) // its version must not outrank the newcomer's
+	var sources [4]*source
+	for i := range sources {
+		sources[i] = join(t, client.Config{}, n.Invite(uint32(i+1)))
+	}
+	present, away, atOldKeys, atOldHost := sources[0], sources[1], sources[2], sources[3]
+	present.run(client.Config{})
+	present.publish("before")
+	away.run(client.Config{})
+	away.publish("before leaving")
+	away.stop()
+
+	// Server 1's keys have leaked. It stops, and comes back in the same place with new ones.
+	n.Server(1).Kill()
+	replace(t, n, operator.Amendment{Seat: 1, Period: 3 * time.Second}, localnet.Clients)
+	present.publish("after one change")
+	second := replace(t, n, operator.Amendment{Seat: 2}, 2*localnet.Spare)
+	present.publish("after two")
+	if fed := present.Federation(); fed.Era() != 2 || fed.Period != 3*time.Second || fed.ID() != n.Federation.ID() {
+		t.Errorf("the client is in era %d, with a period of %v", fed.Era(), fed.Period)
+	}
+	present.stop()
+	if fed := must.Get(client.Open(client.Config{Folder: present})).Federation(); fed.Era() != 2 {
+		t.Errorf("its folder is in era %d", fed.Era())
+	}
+
+	away.run(only(n.Federation.Server(7).ClientAddress))
+	away.publish("told by a server that stayed")
+	away.stop()
+	atOldKeys.run(only(n.Federation.Server(1).ClientAddress))
+	atOldKeys.publish("told by a stranger at an old address")
+	atOldKeys.stop()
+	atOldHost.run(only(moved.ClientAddress, second.ClientAddress))
+	atOldHost.publish("told by a retired server")
+	atOldHost.stop()
+
+	invitation := n.Invite(5) // printed before the changes
+	invitation.URLs = []string{serving(t, n.Federation.Marshal())}
+	late := join(t, client.Config{}, invitation)
+	late.run(client.Config{})
+	late.publish("with an old invitation and an old file")
+}
+
+func TestRetiredKeysCannotMisleadSomeoneWhoIsJoining(t *testing.T) {
+	founded := federationtest.New(federationtest.Options{})
+	genuine, forged := founded.Replaced(1, 10), founded.Replaced(1, 10).Replaced(2, 20)
+	cfg := client.Config{Folder: new(client.Memory)}
+	old := founded.Invite(1)
+	old.URLs = []string{serving(t, genuine.Marshal()), serving(t, forged.Marshal())}
+	if err := client.Join(t.Context(), cfg, old.String()); !errors.Is(err, federation.ErrForked) {
+		t.Errorf("with both files: %v", err)
+	}
+	young := genuine.Invite(1)
+	young.URLs = old.URLs[1:]
+	client.Join(t.Context(), cfg, young.String())
+	client.Create(cfg, forged.Federation, young)
+	if _, err := client.Open(cfg); !errors.Is(err, client.ErrNotJoined) {
+		t.Errorf("with the forgery alone: %v", err)
+	}
+}

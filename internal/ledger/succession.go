@@ -1,0 +1,232 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+)
+
+// This file ends a ledger, and begins the next (docs/protocol.md, "Eras"). Five votes
+// carry a change. The rounds that have terms run out, the ledger freezes, and five
+// signatures on the succession close the era.
+
+const (
+	// maxAmendments is how many votes for changes one server can have pending.
+	maxAmendments = 8
+	// muster is how long a later era waits for the last two sealing keys. A server
+	// whose key is not in the first terms holds nothing for two rounds.
+	muster = 5 * time.Second
+)
+
+// Amend is a vote for a change to the federation. Five that are alike, Expires aside, carry.
+type Amend struct {
+	federation.Change
+	Expires time.Time // when this vote lapses
+}
+
+// Endorse is a server's signature on the succession. It says that the server has the
+// bequest, and every round of the era, on disk.
+type Endorse struct {
+	Signature [ed25519.SignatureSize]byte
+}
+
+func (Amend) kind() uint8   { return 20 }
+func (Endorse) kind() uint8 { return 21 }
+
+func (e Amend) walk(c *coder.Coder) Entry {
+	walkChange(c, &e.Change)
+	c.Time(&e.Expires)
+	return e
+}
+
+func (e Endorse) walk(c *coder.Coder) Entry { c.Fixed(e.Signature[:]); return e }
+
+func walkChange(c *coder.Coder, change *federation.Change) {
+	ms := change.Period.Milliseconds()
+	if coder.Number(c, &ms, 4); c.Reading() {
+		change.Period = time.Duration(ms) * time.Millisecond
+	}
+	coder.Number(c, &change.MinCrowd, 4)
+	if coder.Number(c, &change.Seat, 1); change.Seat == 0 {
+		return
+	}
+	card := &change.Card
+	c.String(&card.Name, federation.MaxName)
+	for _, key := range []*ed25519.PublicKey{&card.Identity, &card.Order, &card.Log, &card.Witness} {
+		c.Bytes((*[]byte)(key), ed25519.PublicKeySize)
+	}
+	walkAddresses(c, &card.Addresses)
+}
+
+// handover is the ledger's part in changes of era.
+type handover struct {
+	quorate    time.Time // when five servers first had sealing keys
+	capacity   int       // of the last table before a change, which the first after it keeps
+	amendments [federation.Size][]Amend
+	// succession is nil until a change carries. It has its bequest once the ledger is frozen.
+	succession *federation.Succession
+}
+
+func (h *handover) walk(c *coder.Coder, fed *federation.Federation) {
+	c.Time(&h.quorate)
+	coder.Number(c, &h.capacity, 2)
+	for i := range h.amendments {
+		coder.List(c, &h.amendments[i], maxAmendments, 1, func(p *Amend) {
+			if a := p.walk(c).(Amend); c.Reading() {
+				*p = a
+			}
+		})
+	}
+	carried := h.succession != nil
+	if c.Bool(&carried); !carried {
+		return
+	}
+	if c.Reading() {
+		h.succession = new(federation.Succession)
+	}
+	s := h.succession
+	walkChange(c, &s.Change)
+	c.Require(!c.Reading() || fed.Allows(s.Change) == nil)
+	c.Uint64(&s.First)
+	c.Fixed(s.Bequest[:])
+	for i := range s.Signatures {
+		c.Bytes(&s.Signatures[i], ed25519.SignatureSize)
+	}
+}
+
+// A server may back several changes. If a later vote replaced an earlier one, a
+// proposer could undo it by replaying the earlier.
+func (e Amend) check(l *Ledger, from int) error {
+	switch own := l.amendments[from-1]; {
+	case l.succession != nil:
+		return errors.New("another change has carried: vote again once `lanternwall status` shows the next era")
+	case len(l.rounds) == 0:
+		return errors.New("the rounds have not begun: vote again once `lanternwall status` shows one")
+	case !e.Expires.After(l.now):
+		return errors.New("the vote has already lapsed; check this machine's clock")
+	case slices.ContainsFunc(own, e.alike):
+		return errNoEffect
+	case len(own) >= maxAmendments:
+		return errors.New("this server has too many votes for changes pending; wait until one carries or lapses")
+	}
+	return l.fed.Allows(e.Change)
+}
+
+func (e Amend) alike(o Amend) bool { return e.Alike(o.Change) }
+
+func (e Amend) apply(l *Ledger, from int) {
+	l.amendments[from-1] = append(l.amendments[from-1], e)
+	if len(l.amenders(e)) >= federation.Quorum {
+		l.amendments = [federation.Size][]Amend{}
+		l.capacity = l.rounds[len(l.rounds)-1].terms.Capacity
+		l.succession = &federation.Succession{Change: e.Change, First: l.first + uint64(len(l.rounds))}
+	}
+}
+
+func (l *Ledger) amenders(e Amend) (servers []int) {
+	for i, own := range l.amendments {
+		if slices.ContainsFunc(own, e.alike) {
+			servers = append(servers, i+1)
+		}
+	}
+	return servers
+}
+
+func (l *Ledger) dropLapsedAmendments() {
+	for i, own := range l.amendments {
+		l.amendments[i] = slices.DeleteFunc(own, func(e Amend) bool { return !e.Expires.After(l.now) })
+	}
+}
+
+// A Proposal is a change that has fewer than five votes so far.
+type Proposal struct {
+	federation.Change
+	Servers []int // ascending
+}
+
+// Proposals returns the changes that are pending.
+func (l *Ledger) Proposals() (pending []Proposal) {
+	for i, own := range l.amendments {
+		for _, e := range own {
+			if servers := l.amenders(e); servers[0] == i+1 {
+				pending = append(pending, Proposal{e.Change, servers})
+			}
+		}
+	}
+	return pending
+}
+
+// beyond reports whether a round belongs to the next era. It gets no terms, and takes no entry.
+func (l *Ledger) beyond(round uint64) bool { return l.succession != nil && round >= l.succession.First }
+
+// Frozen reports whether the era's last round is decided. From then on the bequest is
+// fixed, and only the entries that publish a decided round, or end the era, have any effect.
+func (l *Ledger) Frozen() bool { return l.beyond(l.first + uint64(l.decided())) }
+
+// allows is the check of an entry, with the rule for a frozen ledger before it.
+func (l *Ledger) allows(s Signed) error {
+	switch s.Entry.(type) {
+	case CommitTexts, Published, Endorse, Amend: // the last says why it is refused
+	default:
+		if l.Frozen() {
+			return errors.New("the federation is changing: try again in a minute")
+		}
+	}
+	return s.Entry.check(l, s.From)
+}
+
+// bequeath completes the succession, at the end of the block that froze the ledger.
+func (l *Ledger) bequeath() {
+	if l.Frozen() && l.succession.Bequest == [32]byte{} {
+		l.succession.Bequest = sha256.Sum256(l.Bequest())
+	}
+}
+
+// Bequest returns the first snapshot of the next era's ledger. This one must be frozen.
+// It has the newsrooms, the members, the table's size, and the moves of the servers that
+// stay. It has no sealing key, so every seed is dealt afresh.
+func (l *Ledger) Bequest() []byte {
+	next := &Ledger{fed: l.fed, now: l.now, first: l.succession.First, sizer: l.sizer, register: l.register}
+	next.capacity = l.capacity
+	for i, s := range l.servers {
+		if i+1 != l.succession.Seat {
+			next.servers[i].whereabouts = s.whereabouts
+		}
+	}
+	return next.Snapshot()
+}
+
+// Inherit returns the ledger before the first block of a later era than the founding one.
+func Inherit(fed *federation.Federation, bequest []byte) (*Ledger, error) {
+	if sha256.Sum256(bequest) != fed.Began().Bequest {
+		return nil, errors.New("that is not the bequest that the succession names")
+	}
+	return Restore(fed, bequest)
+}
+
+// mustered reports whether the era should open, given that five servers have sealing keys.
+func (l *Ledger) mustered(keyed set) bool {
+	if l.quorate.IsZero() {
+		l.quorate = l.now
+	}
+	return l.fed.Era() == 0 || keyed.size() == federation.Size || l.now.Sub(l.quorate) >= muster
+}
+
+func (e Endorse) check(l *Ledger, from int) error {
+	return effectIf(l.Frozen() && l.succession.Signatures[from-1] == nil && l.fed.Endorsed(from, *l.succession, e.Signature[:]))
+}
+
+func (e Endorse) apply(l *Ledger, from int) { l.succession.Signatures[from-1] = e.Signature[:] }
+
+// Succession returns the change that has carried, if any, with the signatures that it has so far.
+func (l *Ledger) Succession() (s federation.Succession, carried bool) {
+	if l.succession == nil {
+		return s, false
+	}
+	return *l.succession, true
+}

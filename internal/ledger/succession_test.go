@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+func (w *world) amendment(seat int) (Amend, *federation.ServerKey) {
+	key, change := w.fed.Newcomer(seat, federationtest.Addresses{})
+	return Amend{change, w.clock.Add(time.Hour)}, key
+}
+
+func (w *world) endorsement(server int) Endorse {
+	s, _ := w.Succession()
+	return Endorse{[64]byte(w.fed.Endorse(w.fed.Key(server), s))}
+}
+
+// reload has the world go on from its own snapshot.
+func (w *world) reload() {
+	w.t.Helper()
+	before := w.Snapshot()
+	if w.Ledger = must.Get(Restore(w.fed.Federation, before)); !bytes.Equal(w.Snapshot(), before) {
+		w.t.Fatal("the snapshot changed")
+	}
+}
+
+// heir returns the world of the next era, before its first block.
+func (w *world) heir(key *federation.ServerKey) *world {
+	s, _ := w.Succession()
+	s.Signatures = [federation.Size][]byte{}
+	fed := w.fed.Succeeded(s, key)
+	return &world{must.Get(Inherit(fed.Federation, w.Bequest())), w.t, fed, w.clock}
+}
+
+func TestOnlyOneOfTwoChangesCarries(t *testing.T) {
+	newWorld(t, factored).refuses(nil, Amend{federation.Change{Period: time.Second, MinCrowd: 1}, epoch.Add(time.Hour)}, 1) // no rounds yet
+	w := opened(t, factored, 3)
+	a, _ := w.amendment(1)
+	b, _ := w.amendment(2)
+	if signed := must.Get(Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), a))); !reflect.DeepEqual(signed.Entry, a) {
+		t.Errorf("it was read back as %+v", signed.Entry)
+	}
+	w.say(a, 1, 2, 3, 4, 4)
+	w.say(b, 3, 4, 5, 6)
+	w.reload()
+	w.refuses(errNoEffect, Amend{a.Change, a.Expires.Add(time.Second)}, 1)
+	if p := w.Proposals(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 2, 3, 4}) || !slices.Equal(p[1].Servers, []int{3, 4, 5, 6}) {
+		t.Fatalf("pending: %+v", p)
+	}
+	w.Apply(w.clock, slices.Concat(from(b, 7), from(a, seven...)))
+	if s, _ := w.Succession(); !s.Alike(b.Change) || s.First != 4 || len(w.Proposals()) > 0 {
+		t.Errorf("carried: %+v", s)
+	}
+}
+
+func TestVotesForChangesLapseAndAreFew(t *testing.T) {
+	w := opened(t, factored, 0)
+	a, _ := w.amendment(1)
+	w.say(a, 1, 2, 3)
+	w.clock = a.Expires
+	w.refuses(nil, a, 1)
+	a.Expires = w.clock.Add(time.Hour)
+	if w.say(a, 6, 7); len(w.Proposals()) != 1 || len(w.Proposals()[0].Servers) != 2 {
+		t.Errorf("two liars revived old votes: %+v", w.Proposals())
+	}
+	for range maxAmendments - 1 {
+		a.MinCrowd++
+		w.say(a, 7)
+	}
+	a.MinCrowd++
+	w.refuses(nil, a, 7)
+	a.Card = w.fed.Server(2)
+	w.refuses(nil, a, 1) // the federation would not take it
+}
+
+func TestAnEraEndsAndTheNextInherits(t *testing.T) {
+	for _, o := range []federationtest.Options{factored, whole} {
+		w := opened(t, o, 3)
+		for n := 1; n <= 2; n++ {
+			w.say(Move{w.fed.Moved(n, federationtest.Addresses{Client: "new.example:1"}).Server(n).Addresses}, n)
+		}
+		w.rounds[3].terms.Capacity *= 2 // as demand would have left it
+		size := w.round(3).Terms.Capacity
+		a, key := w.amendment(1)
+		a.Period = time.Minute
+		w.say(a, five...)
+		w.reload()
+		w.refuses(errNoEffect, w.endorsement(1), 1) // the rounds are not over
+
+		if r := w.finish(2, published); !r.Next.None() || !w.round(4).Beyond() || w.Frozen() {
+			t.Fatalf("round 2 is %+v", r)
+		}
+		w.refuses(errNoEffect, Close{4}, 1)
+		w.refuses(errNoEffect, Holdings{4, members(1, 1, 'a')}, 1)
+		verdict := record.Verdict{Outcome: record.Published, Participants: 2, Convicted: []uint32{3}}
+		w.say(Close{3}, five...)
+		w.say(Vote{3, verdict}, five...)
+		w.reload()
+
+		// Nothing that would be lost is taken now, but the last round can still be published.
+		w.clock = w.clock.Add(time.Hour)
+		w.refuses(nil, Enrol{[]federation.Enrolment{w.fed.Invite(9).Enrol(secretKey(9))}}, 1)
+		w.refuses(nil, SealingKey{2, []byte("key")}, 1)
+		if w.say(CommitTexts{Round: 3, Ballot: Vote{3, verdict}.Ballot(w.fed.Federation)}, 6); w.factored() && len(w.round(3).Texts) != 1 {
+			t.Error("the last round's texts cannot be checked")
+		}
+		w.say(Published{3}, five...)
+		w.refuses(errNoEffect, w.endorsement(2), 1)
+		for _, n := range five {
+			w.say(w.endorsement(n), n)
+			w.reload()
+		}
+		w.refuses(errNoEffect, w.endorsement(1), 1)
+		s, _ := w.Succession()
+		if _, err := w.fed.Succeed(s); err != nil || s.Bequest != sha256.Sum256(w.Bequest()) {
+			t.Fatalf("%v, or the bequest has changed", err)
+		}
+
+		next := w.heir(key)
+		if _, err := Inherit(next.fed.Federation, w.Snapshot()); err == nil {
+			t.Error("inherited another ledger than the succession names")
+		}
+		if _, err := Parse(next.fed.Federation, Sign(w.fed.Federation, w.fed.Key(2), SealingKey{1, []byte{2}})); err == nil {
+			t.Error("an old sealing key can be replayed")
+		}
+		if c, _ := next.Client(3); next.Clients() != 3 || c.Standing != Excluded || next.CanEnrol(w.fed.Invite(1).Enrol(secretKey(9))) != ErrUsed {
+			t.Error("the members did not carry on")
+		}
+		if moves := next.Moves(); moves[0].Version != 0 || moves[1].Version != 2 {
+			t.Errorf("moves: %+v", moves)
+		}
+		next.say(SealingKey{1, []byte("fresh")}, 1, 2, 3, 4, 5, 6)
+		next.reload()
+		if len(next.Rounds()) > 0 {
+			t.Fatal("it did not wait for the seventh key")
+		}
+		next.clock = next.clock.Add(muster)
+		next.Apply(next.clock, nil)
+		four, five := next.round(4), next.round(5)
+		if four.Verdict.Outcome != record.Opening || five.Next.Deadline.Sub(four.Next.Deadline) != time.Minute || four.Next.Capacity != size ||
+			string(four.Next.SealingKeys[1]) != "fresh" || four.Next.SealingKeys[6] != nil {
+			t.Errorf("it opened with %+v and %+v", four, five)
+		}
+		all := w.heir(key)
+		if all.say(SealingKey{1, []byte("fresh")}, seven...); len(all.Rounds()) == 0 {
+			t.Error("it waits although it has seven keys")
+		}
+	}
+}
+
+func TestASnapshotWithAnImpossibleChange(t *testing.T) {
+	w := opened(t, factored, 0)
+	w.succession = &federation.Succession{First: 4}
+	if _, err := Restore(w.fed.Federation, w.Snapshot()); err == nil {
+		t.Error("restored")
+	}
+}

@@ -1,0 +1,75 @@
+package mirror_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ops/mirror"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
+	"github.com/lanternwall/lanternwall/record/recordtest"
+)
+
+// All seven have been replaced, and the founders only pass on the file. A mirror that knows
+// the founding file copies every era, and a reader of that mirror needs no more.
+func TestAMirrorAndItsReaderFollowEveryEra(t *testing.T) {
+	founders, newcomers := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
+	var o federationtest.Options
+	for i := range o.Addresses {
+		o.Addresses[i].URL = "http://" + founders.Listener.Addr().String()
+	}
+	founded := federationtest.New(o)
+	log := recordtest.New(founded)
+	log.Publish("by the founders")
+	for seat := 1; seat <= 7; seat++ {
+		key, change := log.Federation.Newcomer(seat, federationtest.Addresses{URL: "http://" + newcomers.Listener.Addr().String()})
+		s := log.Federation.Began()
+		s.Change, s.First = change, uint64(len(log.Rounds))
+		log.Federation = log.Federation.Succeeded(s, key)
+		log.Publish("by their successors")
+	}
+	rounds := must.Get(archive.Open(t.TempDir(), log.Federation.Federation))
+	defer rounds.Close()
+	for _, r := range log.Rounds {
+		if err := rounds.Append(r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	founders.Config.Handler, newcomers.Config.Handler = web.Signpost(log.Federation.Marshal), web.Handler(rounds.Federation, rounds)
+	founders.Start()
+	newcomers.Start()
+	if r, err := bulletin.NewReader(founded.Federation).Latest(t.Context()); err != nil || r.Number != 7 {
+		t.Errorf("the newest round: %v", err)
+	}
+
+	dir := t.TempDir()
+	for range 2 { // the second time it has only its own folder to go by
+		m, l := must.Get(mirror.Open(dir, founded.Federation)), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		done := make(chan error)
+		go func() { done <- m.Run(ctx, bulletin.NewReader(founded.Federation), l, slog.New(slog.DiscardHandler)) }()
+		for r, err := range bulletin.NewReader(founded.Federation, "http://"+l.Addr().String()).Follow(ctx, 0) {
+			if err != nil {
+				t.Fatal(err)
+			} else if r.Number == 7 {
+				break
+			}
+		}
+		cancel()
+		if err := <-done; err != nil || m.Close() != nil {
+			t.Fatal(err)
+		}
+		founders.Close()
+		newcomers.Close()
+	}
+	if _, err := mirror.Open(dir, founded.Replaced(1, 1).Federation); err == nil {
+		t.Error("it opened with a file that contradicts its own")
+	}
+}

@@ -1,0 +1,173 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// This file replaces a server, or changes the rules: a newcomer applies, and five operators vote.
+
+func sameDigits(a, b string) bool {
+	digits := func(s string) string { return strings.ToLower(strings.Join(strings.Fields(s), "")) }
+	return digits(a) == digits(b)
+}
+
+// Apply installs a running federation in a newcomer's home, whose server will then
+// wait for a seat. It returns the newcomer's card.
+func Apply(out io.Writer, home string, f *federation.Federation, fingerprint string) (card federation.Server, err error) {
+	// The founding fingerprint would not do: retired keys could have signed what follows it.
+	if !sameDigits(fingerprint, f.EraFingerprint()) {
+		return card, errors.New("this file's newest era does not have that fingerprint: ask an operator for the era's fingerprint in `lanternwall status`, and for a fresh federation.toml")
+	}
+	const advice = "give the --home that `lanternwall init` made"
+	key, err := server.ReadFile(filepath.Join(home, server.KeyFile), federation.ParseServerKey, advice)
+	if err != nil {
+		return card, err
+	}
+	if card, err = server.ReadFile(filepath.Join(home, CardFile), federation.ParseServer, advice); err != nil {
+		return card, err
+	}
+	if !card.Identity.Equal(key.Card().Identity) || f.HasSeated(key) {
+		return card, errors.New("this folder's keys have been used already: make fresh ones with `lanternwall init`, in a new folder")
+	}
+	if err := durable.WriteFile(filepath.Join(home, server.WaitingFile), nil); err != nil {
+		return card, fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
+	}
+	if err := Save(filepath.Join(home, server.FederationFile), f); err != nil {
+		return card, err
+	}
+	return card, Describe(out, f, nil)
+}
+
+// An Amendment is a change as an operator asks for it. What is left zero stays as it is.
+type Amendment struct {
+	Seat        int
+	Card        string // the path of the newcomer's card
+	Fingerprint string // of that card, as the newcomer has read it out
+	Period      time.Duration
+	MinCrowd    int
+}
+
+func (a Amendment) change(fed *federation.Federation) (c federation.Change, err error) {
+	c = federation.Change{Seat: a.Seat, Period: cmp.Or(a.Period, fed.Period), MinCrowd: cmp.Or(a.MinCrowd, fed.MinCrowd)}
+	if a.Seat == 0 {
+		return c, nil
+	}
+	if c.Card, err = server.ReadFile(a.Card, federation.ParseServer, "give the card.toml that the newcomer's `lanternwall init` made"); err != nil {
+		return c, err
+	}
+	if !sameDigits(a.Fingerprint, c.Card.Fingerprint()) {
+		return c, errors.New("this card does not have that fingerprint: check for a typing slip, and if there is none, tell the newcomer and do not vote")
+	}
+	return c, nil
+}
+
+// Amend casts the vote of the server that runs from home for a change of servers or rules.
+// It waits until the log has the vote, and returns a sentence on where the change stands.
+func Amend(ctx context.Context, home string, a Amendment) (string, error) {
+	config, err := server.Load(home)
+	if err != nil {
+		return "", err
+	}
+	private, err := PrivateOf(home)
+	if err != nil {
+		return "", err
+	}
+	status, err := private.Status(ctx)
+	if err != nil {
+		return "", err
+	}
+	fed := config.Federation
+	if status.EraFingerprint != fed.EraFingerprint() {
+		return "", errors.New("the server is in another era than its federation.toml: vote again in a minute, and if this lasts, replace that file with the one that the server publishes")
+	}
+	change, err := a.change(fed)
+	if err != nil {
+		return "", err
+	}
+	if fed.Began().Alike(change) {
+		return fmt.Sprintf("Nothing to vote on: that change took effect at round %d.", fed.Began().First), nil
+	}
+	if err := fed.Allows(change); err != nil {
+		return "", err
+	}
+	if status.State != server.Serving {
+		return "", fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
+	}
+	wanted := server.StatusOf(change)
+	if _, in := changeStanding(status, wanted); !in {
+		vote := ledger.Amend{Change: change, Expires: status.Time.Add(voteLasts)}
+		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(fed, config.Key, vote)); err != nil {
+			return "", err
+		}
+	}
+	for end := time.Now().Add(voteWait); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		now, err := private.Status(ctx)
+		if err != nil || now.Era != status.Era {
+			break
+		}
+		if sentence, in := changeStanding(now, wanted); in {
+			return sentence, nil
+		}
+	}
+	return "", errors.New("the vote was sent, but was not seen in the log: see `lanternwall status`; voting again does no harm")
+}
+
+// changeStanding reports whether this server's vote is in the log or no longer needed.
+func changeStanding(s *server.Status, wanted server.ChangeStatus) (sentence string, in bool) {
+	for _, c := range s.Changes {
+		switch alike := c.ID == wanted.ID; {
+		case c.First != 0 && alike:
+			return fmt.Sprintf("Carried: from round %d, %s.", c.First, describeChange(c)), true
+		case c.First != 0:
+			return fmt.Sprintf("Not counted: another change has carried (%s). Vote again once round %d is out.", describeChange(c), c.First), true
+		case alike && slices.Contains(c.Servers, s.Server):
+			return fmt.Sprintf("Voted that %s: %d of the %d votes it needs. Each lasts a week, and cannot be taken back.",
+				describeChange(c), len(c.Servers), federation.Quorum), true
+		}
+	}
+	return "", false
+}
+
+func describeChange(c server.ChangeStatus) string {
+	rules := fmt.Sprintf("the period is %s and the minimum crowd %d", c.Period, c.MinCrowd)
+	if c.Seat == 0 {
+		return rules
+	}
+	return fmt.Sprintf("server %d is %s at %s, %s", c.Seat, c.Name, c.Host, rules)
+}
+
+// describeEras writes each change that a federation has made.
+func describeEras(w io.Writer, f *federation.Federation) {
+	if f.Era() == 0 {
+		return
+	}
+	fmt.Fprint(w, "\nERA\tFROM ROUND\tCHANGE\n")
+	for _, then := range f.Eras()[1:] {
+		fmt.Fprintf(w, "%d\t%d\t%s\n", then.Era(), then.Began().First, describeChange(server.StatusOf(then.Began().Change)))
+	}
+	fmt.Fprintf(w, "Fingerprint of era %d: %s\n", f.Era(), f.EraFingerprint())
+}
+
+func (r *Report) assessChanges() {
+	for _, c := range r.Changes {
+		if c.First != 0 {
+			r.advise("A change has carried. Keep this server running: it goes on by itself at round %d.", c.First)
+		} else if !slices.Contains(c.Servers, r.Server) {
+			r.advise("A vote is open that %s. If you agree, and have checked any card with its owner, cast the same `lanternwall vote`.", describeChange(c))
+		}
+	}
+}

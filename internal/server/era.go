@@ -1,0 +1,243 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/keyring"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// This file ends one era and begins the next. A server does that as it would restart, so
+// that nothing in its memory outlives an era. See "Eras" in docs/protocol.md.
+
+const (
+	// eraFile, in the data folder, is the federation's file for the era that the log and
+	// the secrets there belong to. The founding era has none.
+	eraFile = "era.toml"
+
+	askEvery    = 500 * time.Millisecond // for news of a later era, while there may be some
+	askWait     = 10 * time.Second
+	doubtAfter  = 3 * time.Second // of not serving, a server wonders whether the others have gone on
+	bequestWait = 2 * time.Minute
+	maxBequest  = 64 << 20
+)
+
+// Run runs a server until ctx ends, and then returns nil. It returns an error
+// only if it cannot start.
+func Run(ctx context.Context, config Config) error {
+	known := federation.NewDirectory(config.Federation)
+	if saved, err := federation.Load(filepath.Join(config.Home, DataDir, eraFile)); err == nil {
+		if err := known.Merge(saved); err != nil { // the home's file may be from a backup
+			return err
+		}
+	}
+	for {
+		config.Federation = known.Federation()
+		run := runSeated
+		if _, err := config.Federation.Number(config.Key); err != nil {
+			run = runUnseated
+		}
+		next, err := run(ctx, config)
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if err := known.Merge(next); err != nil {
+			return err
+		}
+		config.Logger.Info("the federation has changed", "era", next.Era(), "first_round", next.Began().First, "era_fingerprint", next.EraFingerprint())
+		if seat := next.Began().Seat; slices.ContainsFunc(config.Settings.Routes, func(r Route) bool { return r.Server == seat }) {
+			config.Logger.Warn("a route in "+SettingsFile+" may still lead to the departed server: correct it, and restart this one", "route", seat)
+		}
+		// The data folder will have it too, so a home folder that is read-only loses little.
+		if err := SaveFederation(filepath.Join(config.Home, FederationFile), known.Federation()); err != nil {
+			config.Logger.Warn("cannot keep the change in the federation file", "err", err)
+		}
+	}
+}
+
+// A succeeded is the cause with which an era's context ends when the next is known.
+type succeeded struct{ next *federation.Federation }
+
+func (succeeded) Error() string { return "the era is over" }
+
+// successor returns the era for which ctx has ended, or nil.
+func successor(ctx context.Context) *federation.Federation {
+	s, _ := errors.AsType[succeeded](context.Cause(ctx))
+	return s.next
+}
+
+// askAround asks each server of an era, whenever due, for news of a later one, until ctx ends.
+func askAround(ctx context.Context, end context.CancelCauseFunc, known func() *federation.Federation, every time.Duration, due func() bool) {
+	var asking sync.WaitGroup
+	for n := 1; n <= federation.Size; n++ {
+		asking.Go(func() {
+			for ; ctx.Err() == nil; wait.For(ctx, every) {
+				if fed := known(); due() {
+					ctx, cancel := context.WithTimeout(ctx, askWait)
+					if next, err := wire.AskEra(ctx, nil, fed.Server(n).ClientAddress, fed); err == nil {
+						end(succeeded{next})
+					}
+					cancel()
+				}
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// lookForSuccessor ends the era if others have left it. They take the old log with them,
+// so a server that missed its last block can learn of it in no other way.
+func (s *server) lookForSuccessor(ctx context.Context, end context.CancelCauseFunc) {
+	var mu sync.Mutex
+	served := time.Now()
+	askAround(ctx, end, s.directory.Federation, askEvery, func() (due bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !s.stalled.Load() {
+			served = time.Now()
+		}
+		s.chain.view(func(l *ledger.Ledger) { due = l.Frozen() })
+		return due || time.Since(served) > doubtAfter
+	})
+}
+
+// handOver signs the succession once the next era could begin from this disk alone, and
+// ends this era once five have. Three of those are honest, and two of them stay.
+func (s *server) handOver(ctx context.Context, end context.CancelCauseFunc) {
+	var bequest []byte
+	if s.chain.changed.Await(ctx, func() bool {
+		s.chain.view(func(l *ledger.Ledger) {
+			if l.Frozen() {
+				bequest = l.Bequest()
+			}
+		})
+		return bequest != nil
+	}) != nil || s.persist(ctx, func() error { return durable.WriteFile(s.bequestFile(s.fed.Era()+1), bequest) }) != nil {
+		return
+	}
+	signed := false
+	s.chain.changed.Await(ctx, func() bool {
+		var succession federation.Succession
+		s.chain.view(func(l *ledger.Ledger) { succession, _ = l.Succession() })
+		if next, err := s.directory.Federation().Succeed(succession); err == nil {
+			end(succeeded{next})
+		} else if !signed && s.archive.Next() >= succession.First {
+			signed = true
+			s.post(ledger.Endorse{Signature: [64]byte(s.fed.Endorse(s.Key, succession))})
+		}
+		return false
+	})
+}
+
+func (s *server) bequestFile(era int) string {
+	return filepath.Join(s.data, fmt.Sprint("bequest-", era))
+}
+
+// enterEra clears the data folder of earlier eras, if it has not been. A crash at any
+// point leaves it to be done again.
+func (s *server) enterEra() error {
+	path := filepath.Join(s.data, eraFile)
+	if saved, err := federation.Load(path); s.fed.Era() == 0 || err == nil && saved.EraID() == s.fed.EraID() {
+		return nil
+	}
+	err := eraseEras(s.data, s.fed.Era())
+	if err == nil {
+		err = durable.MkdirAll(filepath.Join(s.data, "log")) // or it would seem to have been lost
+	}
+	if err == nil {
+		err = durable.WriteFile(path, s.fed.Marshal())
+	}
+	if err != nil {
+		return fmt.Errorf("cannot prepare %s for the federation's new era (%w): check the disk and its permissions", s.data, err)
+	}
+	return nil
+}
+
+// eraseEras destroys the sealing keys, seeds, log and bequests of the eras before that one.
+func eraseEras(data string, era int) error {
+	keys, err := keyring.Open(filepath.Join(data, "keys"))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(keys.Erase(1<<64-1, nil), durable.Remove(filepath.Join(data, "rounds")), durable.Remove(filepath.Join(data, "log")))
+	for earlier := range era {
+		err = errors.Join(err, durable.Remove(filepath.Join(data, fmt.Sprint("bequest-", earlier))))
+	}
+	return err
+}
+
+// inherit gives the chain its first ledger, from disk or from a peer. It returns
+// sooner, with the federation, if a still later era turns up.
+func (s *server) inherit(ctx context.Context) (next *federation.Federation, err error) {
+	if s.fed.Era() == 0 {
+		return nil, nil
+	}
+	path := s.bequestFile(s.fed.Era())
+	saved, _ := os.ReadFile(path) // unreadable is as good as absent
+	if first, err := ledger.Inherit(s.fed, saved); err == nil {
+		s.chain.ledger = first
+		return nil, nil
+	}
+	ctx, found := context.WithCancel(ctx)
+	var fetching sync.WaitGroup
+	var once sync.Once
+	for i, from := range s.links.Others() {
+		fetching.Go(func() {
+			for pause := time.Duration(i) * askEvery / 2; wait.For(ctx, pause); pause = askEvery {
+				if first, bequest := s.fetchBequest(ctx, from); first != nil {
+					once.Do(func() {
+						s.persist(ctx, func() error { return durable.WriteFile(path, bequest) })
+						s.chain.ledger = first
+						found()
+					})
+				}
+			}
+		})
+	}
+	defer fetching.Wait()
+	defer found()
+	// Those who have the bequest may have yet to hear, from this server, that the era has begun.
+	return standBy(ctx, s.Config, fetchingBequest, askEvery)
+}
+
+func (s *server) fetchBequest(ctx context.Context, from int) (first *ledger.Ledger, bequest []byte) {
+	ctx, cancel := context.WithTimeout(ctx, bequestWait)
+	defer cancel()
+	s.links.Call(ctx, from, &wire.WantBequest{}, maxBequest, func(m wire.Message) (err error) {
+		data, ok := m.(*wire.Data)
+		if !ok || first != nil {
+			return errUnexpected
+		}
+		bequest = data.Bytes
+		first, err = ledger.Inherit(s.fed, bequest)
+		return err
+	})
+	return first, bequest
+}
+
+func (s *server) sendBequest(conn wire.Conn) error {
+	bequest, err := os.ReadFile(s.bequestFile(s.fed.Era()))
+	if err != nil {
+		return nil // the founding era has none
+	}
+	return conn.Send(&wire.Data{Bytes: bequest})
+}
+
+// sendFederation answers a question about eras.
+func sendFederation(conn wire.Conn, m *wire.WantFederation, era int, file func() []byte) error {
+	if m.Era >= uint32(era) {
+		return conn.Send(&wire.Done{})
+	}
+	return conn.Send(&wire.Data{Bytes: file()})
+}

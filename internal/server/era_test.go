@@ -1,0 +1,158 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// sealingSecrets returns the contents of a server's sealing keys.
+func (g *rig) sealingSecrets(n int) (keys []string) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(g.Home(n), server.DataDir, "keys", "*.key"))) {
+		if key, err := os.ReadFile(path); err == nil {
+			keys = append(keys, string(key))
+		}
+	}
+	return keys
+}
+
+// Server 1 departs. Server 2 sleeps through the change, and all crash in the middle of it.
+func TestASeatChangesHands(t *testing.T) {
+	t.Parallel()
+	g := layOut(t, federation.DefaultTables)
+	var endorsed atomic.Int32
+	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
+		config.WrapSubmit = func(submit func([]byte)) func([]byte) { // rounds run by the clock
+			return func(raw []byte) {
+				signed, _ := ledger.Parse(g.fed, raw)
+				if _, ok := signed.Entry.(ledger.Endorse); ok {
+					endorsed.Add(1)
+				}
+				submit(raw)
+			}
+		}
+		return config
+	}
+	g.start(everyone...)
+	g.published(2, 2)
+	g.stop(2)
+	sleepersKeys := g.sealingSecrets(2)
+	leftover := filepath.Join(g.Home(2), server.DataDir, "rounds", "1000000", "held")
+	if os.MkdirAll(filepath.Dir(leftover), 0o700) != nil || os.WriteFile(leftover, nil, 0o600) != nil || len(sleepersKeys) == 0 {
+		t.Fatal("the sleeper has no secrets")
+	}
+
+	home := filepath.Join(g.Dir, "newcomer")
+	if err := operator.Init(home, operator.Site{Name: "Newcomer", Host: "127.0.0.1", Port: g.Addresses.Number(1, localnet.Spare)}); err != nil {
+		t.Fatal(err)
+	}
+	card := must.Get(operator.Apply(io.Discard, home, g.fed, g.fed.Fingerprint()))
+	newcomer := must.Get(server.Load(home))
+	newcomer.Logger = slog.New(slog.NewTextHandler(&g.logs[0], nil))
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- server.Run(ctx, newcomer) }()
+	defer func() { stop(); <-done }()
+
+	// Nobody signs the succession while the last round is not out.
+	var first atomic.Uint64
+	first.Store(1 << 62)
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			if s, ok := m.(*wire.Subscribe); ok && s.Round+1 >= first.Load() {
+				return nil
+			}
+			return m
+		}
+	})
+	first.Store(g.status(3).NextRound + 3) // rounds from here on wait, so the change cannot be over too soon
+	amendment := operator.Amendment{Seat: 1, Card: filepath.Join(home, operator.CardFile), Fingerprint: card.Fingerprint()}
+	for n := 3; n <= 7; n++ {
+		g.until("a vote is cast", func() bool { _, err := operator.Amend(t.Context(), g.Home(n), amendment); return err == nil })
+	}
+	g.until("the change has carried", func() bool { c := g.status(3).Changes; return len(c) == 1 && c[0].First != 0 })
+	began := g.status(3).Changes[0].First
+	if began >= first.Load() { // the usual case: the last round is among those that wait
+		g.until("the rounds are decided", func() bool {
+			return !slices.ContainsFunc(g.status(3).Rounds, func(r server.RoundStatus) bool { return r.Number < first.Load() && r.Stage != "decided" })
+		})
+		if g.blocks(3, 10); endorsed.Load() > 0 {
+			t.Error("the succession was signed before the last round was published")
+		}
+	}
+	awake := []int{1, 3, 4, 5, 6, 7}
+	g.stop(awake...)
+	first.Store(1 << 62)
+	g.start(awake...)
+
+	g.until("the departed server has retired", func() bool { return bytes.Contains(g.private(1, "/status"), []byte("has retired")) })
+	g.start(2)
+	g.until("the sleeper serves in the new era", func() bool { s := g.status(2); return s.Era == 1 && s.State == server.Serving })
+	fed := must.Get(federation.Load(filepath.Join(g.Home(2), server.FederationFile)))
+	g.fed = fed
+	g.published(began+3, 1)
+
+	if _, err := os.Stat(leftover); err == nil || slices.ContainsFunc(g.sealingSecrets(2), func(key string) bool { return slices.Contains(sleepersKeys, key) }) {
+		t.Error("the sleeper has kept secrets of the old era")
+	}
+	if key := must.Get(server.Load(g.Home(1))).Key; fed.HasSeated(key) || len(g.sealingSecrets(1)) > 0 {
+		t.Error("the departed server has kept its keys")
+	}
+	// What each key can get from server 3, if it is let in at all.
+	replies := func(era int, key *federation.ServerKey, request wire.Message) (n int, admitted bool) {
+		conn, err := wire.Between(era).Dial(t.Context(), nil, fed.Server(3).PeerAddress, key.Identity, fed.Server(3).Identity)
+		if err != nil {
+			return 0, false
+		}
+		defer conn.Close()
+		conn.SetReadDeadline(time.Now().Add(patience))
+		for conn.Send(request); ; n++ {
+			m, err := conn.Receive(1 << 20)
+			if _, done := m.(*wire.Done); done || err != nil {
+				return n, done
+			}
+		}
+	}
+	old := &wire.WantHeld{Round: began - 1, Clients: []uint32{0xffffff03}}
+	if n, admitted := replies(1, newcomer.Key, old); n > 0 || !admitted {
+		t.Errorf("the newcomer: admitted %v, and lent %d", admitted, n)
+	}
+	if _, admitted := replies(1, g.Secrets.Key(1), old); admitted {
+		t.Error("the retired key is let in")
+	}
+	if _, admitted := replies(0, g.Secrets.Key(4), old); admitted {
+		t.Error("a server of the old era is let in")
+	}
+	for n := range g.logs {
+		if log := g.logs[n].String(); strings.Contains(log, "lied") || strings.Contains(log, "damaged") {
+			t.Errorf("server %d raised a false alarm:\n%s", n, log)
+		}
+	}
+
+	// A backup of the home folder from before the change does not take the server back.
+	g.stop(4)
+	if err := os.WriteFile(filepath.Join(g.Home(4), server.FederationFile), fed.At(0).Marshal(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	g.start(4)
+	g.until("it serves again", func() bool { s := g.status(4); return s.Era == 1 && s.State == server.Serving })
+	if strings.Count(g.logs[4].String(), "the federation has changed") != 1 {
+		t.Error("it went back to the old era")
+	}
+}

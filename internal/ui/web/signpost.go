@@ -1,0 +1,19 @@
+package web
+
+import "net/http"
+
+// Signpost is the site of a server that has no seat. It serves the federation's file,
+// and sends readers to that for everything else.
+func Signpost(file func() []byte) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /federation.toml", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", textType)
+		w.Header().Set("Cache-Control", never)
+		w.Write(file())
+	})
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cache-Control", never)
+		http.Error(w, "This server is not serving the bulletin. Those that are have their addresses in /federation.toml.", http.StatusGone)
+	})
+	return mux
+}

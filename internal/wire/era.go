@@ -1,0 +1,92 @@
+package wire
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+)
+
+// This file is how news of a changed federation travels. See "Eras" in docs/protocol.md.
+
+// A Protocol is the name that both sides must give in the TLS handshake.
+type Protocol string
+
+// Between returns the protocol of the servers of one era. Those of two eras never speak.
+func Between(era int) Protocol {
+	if era == 0 {
+		return protocol
+	}
+	return Protocol(fmt.Sprintf("%s era %d", protocol, era))
+}
+
+// Era is a server's first message to a client, once the federation has changed.
+type Era struct{ Number uint32 }
+
+func (*Era) kind() kind            { return 20 }
+func (m *Era) walk(c *coder.Coder) { c.Uint32(&m.Number) }
+
+// WantFederation asks, on the client port, for the federation's file. The reply is
+// Data if the server knows a later era than this one, and otherwise Done.
+type WantFederation struct{ Era uint32 }
+
+func (*WantFederation) kind() kind            { return 21 }
+func (m *WantFederation) walk(c *coder.Coder) { c.Uint32(&m.Era) }
+
+// WantBequest asks a peer for the first ledger of this era. The reply is Data.
+type WantBequest struct{}
+
+func (*WantBequest) kind() kind        { return 50 }
+func (*WantBequest) walk(*coder.Coder) {}
+
+// greeting is more messages than an honest server sends before it reads any.
+const greeting = 2 * federation.Size
+
+var errNoNews = errors.New("no later era is known there")
+
+// AskEra returns the federation in a later era than known's, if whoever answers at that
+// client address can prove one. The file proves itself, so neither side shows a key
+// that means anything.
+func AskEra(ctx context.Context, dial DialFunc, address string, known *federation.Federation) (*federation.Federation, error) {
+	_, key, _ := ed25519.GenerateKey(nil) // it never fails
+	conn, err := protocol.dial(ctx, dial, address, key, func(crypto.PublicKey) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if err := conn.Send(&WantFederation{Era: uint32(known.Era())}); err != nil {
+		return nil, err
+	}
+	for range greeting {
+		switch m, err := conn.Receive(federation.MaxFile + Small); m := m.(type) {
+		case nil:
+			return nil, err
+		case *Era, *Moved, *Status:
+		case *Data:
+			return later(m.Bytes, known)
+		default:
+			return nil, errNoNews
+		}
+	}
+	return nil, errNoNews
+}
+
+func later(file []byte, known *federation.Federation) (*federation.Federation, error) {
+	other, err := federation.Parse(file)
+	if err != nil {
+		return nil, err
+	}
+	newest := federation.NewDirectory(known)
+	if err := newest.Merge(other); err != nil {
+		return nil, err
+	}
+	if newest.Federation().Era() == known.Era() {
+		return nil, errNoNews
+	}
+	return newest.Federation(), nil
+}

@@ -1,0 +1,70 @@
+# Replacing a server without starting a new bulletin
+
+A federation's ID covered its seven cards, and every hash was bound to that ID. So one operator who left, or one leaked key,
+meant a new bulletin: a new archive, and a new invitation for every source.
+
+## The options
+
+| Option | Why not, or why |
+| --- | --- |
+| Change the validators of the running log, and the cards from some round on | No idle time. But rounds N and N+1 overlap, so for a while a seat has two holders. Links, repair, holdings and the log's catching up would each have to ask "for which round?", and one slip lends a newcomer old seeds |
+| Sign the new file by hand, outside the log | Two changes started at once can each get five signatures. Nor can anyone name the round, or the members, in advance |
+| **A clean break: finish every round, sign, start afresh** | Chosen. Within one *era* nothing changes, so the rounds and the log run as they always have. It costs a pause |
+
+## The design
+
+An *era* is a run of rounds with one set of cards and rules.
+
+1. **Vote.** A server posts a vote for a *change*: a new card in one seat, a period and a minimum crowd. Five alike carry. The log
+   orders them, so of two changes only the first carries.
+2. **Wind down.** The two rounds that have terms run as usual. Their records carry no terms. When the last is decided, the ledger freezes.
+3. **Sign.** The frozen ledger fixes the *succession*: the change, the new era's first round, and the hash of the *bequest*, which is
+   the new era's first ledger (newsrooms, members, moves). A server signs it only once the bequest and every round are on its disk.
+   The signatures go in the log. Five make the succession, which is appended to the federation file.
+4. **Start afresh.** A server that has the longer file erases its seeds, sealing keys and log. It starts a new log from the
+   bequest, which it may fetch from a peer by its hash. The new era opens like the first: new sealing keys, then two empty rounds.
+
+The founding ID stays the origin, and stays in every hash. Each era also has an ID, a hash of the one before and the succession.
+It names the ordering log and the peers' links, and is in every log entry's signature and every leaf. So nothing signed in one
+era counts in another, and a round does not verify for someone who has not learnt its era.
+
+The file proves itself, from the founding fingerprint. So anyone may pass it on. A server names its era to each client that connects,
+and hands out the file on its client port and its web port. A client also asks when it meets an unknown key at a server's
+address. A reader asks when a round does not verify. A server asks while it is stalled or waiting for a seat.
+
+A server that has lost its seat overwrites its keys, and from then on only hands out the file.
+
+A dead or hostile departing server is one of the two faulty. The other five do every step without it.
+
+Five keys of one era, however long retired, can forge a future for someone who knows no later era. No design without a
+trusted third party avoids that. Keys are overwritten on retiring, a retired key can never return, and a client that is joining
+refuses two files that disagree.
+
+## The review
+
+The design above was attacked on paper, in a separate review, while it was being built. The clean break stood. These were the findings.
+
+| Finding | Answer |
+| --- | --- |
+| A frozen ledger must still take the hashes that check the last round's texts | Right, and the first build had this fault. Beside a liar the last factored round might never have come out. Fixed |
+| The succession should pin the archive's root | Not added. The new era's first checkpoint covers every earlier leaf, and archives, mirrors and following readers check that it does. One old round alone still rests on its era's keys, and the threat model says so |
+| Keys must count only for their own rounds, and old rounds must still be settled | The era is found from the round's number. A client now also ignores the terms of an era that is over |
+| Three retired keys are enough to forge a future, since the two liars have theirs | Right: "five keys" above hid that. An invitation now pins the era in which it was printed |
+| One retired key is enough while two honest servers are kept in the old era | No fix keeps the bulletin going. It is an assumption in the threat model, and the guide says to destroy backups |
+| Votes must lapse, and should be replaceable | They lapse after a week, and die with the era. They cannot be replaced, because a proposer could replay the earlier one |
+| The ledger must refuse whatever the file would | Both call one function. A test writes the longest possible file and reads it back |
+| A new era could open with five sealing keys, and with a small table just as a burst arrives | It waits 5 s for all seven, and keeps the table's size |
+| Only two servers that stay are sure to have the bequest | It is kept for the whole era. A server that is fetching it still hands out the file, so that those two hear of the era |
+| Erasing must survive a crash, and never hit the new era | The data folder records its era after the erasing, and before the new log starts |
+| A newcomer is faulty until it has the archive, and might not be there at all | It can mirror the archive first. The vote does not check that it answers: one that reuses its predecessor's ports cannot |
+| Asking for the file must be bounded, and a lower minimum crowd should be shown to sources | One request for each connection, within the usual back-off and waste. The client's page does not show the rule yet |
+| After all seven have gone, a client knows no address | Retired servers go on handing out the file. Otherwise its owner must |
+
+## What it costs
+
+The drill `succession` replaces all seven in 40 periods of 4 s, with 150 clients and 2,000 posts. Server 7 lies throughout and goes last.
+Two changes are proposed at once, and two servers are killed during changes. With either kind of table, every post came out once.
+
+Of those 14 changes, 12 cost one idle period. One cost two. The other cost three, while a server was down.
+
+While nothing changes, a client sends and receives no byte more. After the first change it gets five bytes more on each connection.
