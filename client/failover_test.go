@@ -345,6 +345,24 @@ func TestAWrongClockIsCorrected(t *testing.T) {
 	}
 }
 
+// The client stays with its first choice, so nothing else would make it greet the others.
+func TestAWrongClockIsCorrectedThoughFewServersAnsweredAtFirst(t *testing.T) {
+	t.Parallel()
+	entry := favourites(t, 1)[0]
+	others := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return n == entry })
+	simulate(t, period, 1, func(w *world) {
+		w.hooks.Wall = func() time.Time { return time.Now().Add(-time.Hour) }
+		w.set(manner{dead: true}, others...)
+		w.run()
+		time.Sleep(period / 3)
+		w.set(manner{}, others...)
+		w.until(4, 0.05)
+		if got := w.client.Status().ClockError; (got - time.Hour).Abs() > time.Second {
+			t.Errorf("the clock is corrected by %v", got)
+		}
+	})
+}
+
 func TestTwoServersCannotMoveTheClock(t *testing.T) {
 	t.Parallel()
 	bad := favourites(t, 1)

@@ -71,7 +71,13 @@ crowd is 2 to 25. So factored tables are never overfull here, and never change t
 
 ## Results
 
-**No fault has been found in the product.** The first 900 schedules with both kinds of table passed, as did 1,000 of whole tables before them.
+**It found one fault in the product,** in the client, after some 4,000 schedules had passed. A client with a slow clock started
+while six servers were restarting. Its entry disputed its clock, so it asked the others for the time, and none answered. It then stayed with its entry,
+and never greeted anyone again. So it kept the wrong time, and missed every round. A client now asks again each period until enough have answered
+(`TestAWrongClockIsCorrectedThoughFewServersAnsweredAtFirst`). Nothing was found in a server's round, the ledger or a table.
+
+Coverage showed two blind spots in the first 40 schedules: no server ever borrowed a bucket's sum, and excluded clients stopped trying.
+Both are now played. The rules for full links are still hardly reached, because the crowds are too small.
 
 A schedule costs about 0.8 core-seconds on a busy machine, where the first simulation's cost 0.17. We had hoped for 0.3. Nearly a quarter is checking
 signatures, a tenth is sealing, and the rest is spread thin. We guessed that liars who made their peers hang up, and so check everything
@@ -91,10 +97,10 @@ A simulation that passes the first time proves little. So `TestPlantedFaultsAreC
 | `round` | Texts are opened right after the server's own vote | 1 | a share before its log has a verdict |
 | `round` | One round too few is erased | 1 | keeps files of published rounds |
 | `round` | A key is erased while a round names it | 1 | erases a key that is still needed |
-| `round` | Giving up does not wait | 1 | gives up within a period |
+| `round` | Giving up does not wait | 2 | gives up within a period |
 | `round` | A server always vouches that it took uploads | 1 | the round goes on after a stall |
 | `factored` | Five hashes allow any check | 3 | a share of check 7, with 5 hashes |
-| `factored` | Six points that agree are accepted | 11 | a wrong record |
+| `factored` | Six points that agree are accepted | 11 | a wrong verdict |
 | `ledger` | Four votes are enough | 1 | admitted without five holdings |
 | `whole` | No minimum crowd | 12 | a share of the tags that must not be sent |
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -21,6 +22,7 @@ type clock struct {
 	doubted  time.Time     // when the machine's clock last jumped, or a server disputed it
 	offset   time.Duration // the federation's time less the machine's
 	surveyAt time.Time     // not before then are all the servers asked the time
+	unheard  bool          // too few answered when they last were
 }
 
 // A sample bounds a server's time less the machine's. The server read its clock
@@ -72,6 +74,9 @@ func (s *Session) compareClocks(l *Link, m *wire.Status) {
 	case len(ahead)+len(behind) > 0 && s.due(s.surveyAt):
 		s.survey()
 	}
+	if answered, agreeing := s.witnesses(); answered >= federation.Quorum || agreeing >= Believed {
+		s.unheard = false
+	}
 }
 
 func (s *Session) hasFreshSample(p *peer) bool {
@@ -97,19 +102,32 @@ func (s *Session) disagreements() (ahead, behind []time.Duration) {
 // trustsClock is false while the offset is in doubt: until three servers agree
 // with it, and for a prompt at most. A wrong one would move the round's cut-off.
 func (s *Session) trustsClock() bool {
-	ahead, behind := s.disagreements()
-	agreeing := -len(ahead) - len(behind)
+	_, agreeing := s.witnesses()
+	return agreeing >= Believed || s.due(s.doubted.Add(s.prompt))
+}
+
+// witnesses counts the fresh samples, and those that agree with the present offset.
+func (s *Session) witnesses() (answered, agreeing int) {
 	for _, p := range s.peers {
 		if s.hasFreshSample(p) {
-			agreeing++
+			answered++
 		}
 	}
-	return agreeing >= Believed || s.due(s.doubted.Add(s.prompt))
+	ahead, behind := s.disagreements()
+	return answered, answered - len(ahead) - len(behind)
+}
+
+// surveyAgain repeats, once a period, a survey that too few answered. A client that has
+// an entry greets nobody else, so it would keep a wrong clock, and miss every round.
+func (s *Session) surveyAgain() {
+	if s.unheard && s.entry != nil && s.due(s.doubted.Add(s.period)) {
+		s.survey()
+	}
 }
 
 // survey greets the servers whose time is not known.
 func (s *Session) survey() {
-	s.doubted, s.surveyAt = s.now, s.now.Add(4*s.period)
+	s.doubted, s.surveyAt, s.unheard = s.now, s.now.Add(4*s.period), true
 	for _, p := range s.peers {
 		if p.link == nil && !s.hasFreshSample(p) {
 			s.connect(p)

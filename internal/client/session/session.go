@@ -140,6 +140,7 @@ func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
 	s.wake = s.now.Add(s.period)
 	s.dropDead()
 	s.chooseEntry()
+	s.surveyAgain()
 	s.askForLateRecord()
 	for _, r := range s.rounds {
 		if r != nil {
