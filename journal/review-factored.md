@@ -24,6 +24,7 @@ Each test failed before its fix.
 | --- | --- |
 | Pass with other picks than the tag's | (α + p)·A + s is zero as a function of α only for the named pick or none. One s serves all four lanes |
 | Convict an honest client | Every opening needs five whole lists on the same quadratics. Seeds are checked by hash, and the header's hash covers its signature |
+| Forge a header where a server skips the signature | The packet's key is bound to the header's hash, and only the client has the chain. Without that binding an entry could flip bits of the claim. Nor may a client's number pass to another key while a sealing key lives |
 | Copy a submission, or cancel a contribution | Every stream is bound to the federation, round, client and pair |
 | Use a triple, coin or veil twice, after a restart or a wipe | Triple and coin follow from the payload and k. The participants follow from the ledger and the opened tests. So a server that starts again sends the same bytes |
 | Learn a check's coin before committing | A server gives no share until its own ledger has k hashes. The list only grows, and is empty for texts until the verdict |
@@ -49,3 +50,12 @@ Each test failed before its fix.
 - **Enrolled clients can still queue for old rounds.** Keeping every round's brief and digests on disk would end that.
 - **Short periods.** A round's terms must be out half a period before its deadline, and the verdict that fixes them may leave only one period.
   Two servers can pause the log for 4 s, both before that verdict's block and after it. At 30 s there is room for that. At 5 s there is not.
+  This is on paper. The drill's liars do not time their pauses, and did not manage it.
+
+## Drills
+
+We played three small workloads twice. Two have a pair of servers that lie and obstruct, at periods of 4 s and 10 s. The third has the widest table,
+with liars, bad clients and a wiped server.
+
+The first time, all three failed with slow and stalled rounds, and in one of them eight posts were still waiting at the end. The machine's load was over 900.
+Two of them, separate federations, lost about 18 s at the same moment, one with no fault active. The second time every promise held in all three, and no round aborted.
