@@ -111,7 +111,7 @@ func TestBadFiles(t *testing.T) {
 		{"'30s'", "'2h'", "period"},
 		{"\ncapacity = 1000", "\ncapacity = 0", "the capacity must"},
 		{"quiet_capacity = 1000", "quiet_capacity = 1001", "quiet capacity"},
-		{"ceiling = 2000", "ceiling = 999", "ceiling"},
+		{"ceiling = 1000", "ceiling = 999", "ceiling"},
 		{"tables = 'whole'", "tables = 'half'", "the tables must"},
 		{"tables = 'whole'", "", "the tables must"},
 		{"tables = 'whole'", "tables = 'factored'", "only whole tables"},

@@ -51,7 +51,9 @@ func (f *Federation) SetDefaults() {
 		f.QuietCapacity = f.Capacity
 	}
 	if f.Ceiling == 0 {
-		f.Ceiling = min(2*f.Capacity, MaxCapacity)
+		// The links that the guide asks for carry a full crowd's tables at a capacity of 1,000.
+		// Past that, a table that grew would push clients out, so posts take turns instead.
+		f.Ceiling = max(f.Capacity, min(2*f.Capacity, 1000))
 	}
 }
 

@@ -45,7 +45,7 @@ or to change the period or the minimum crowd.`,
 	flags.StringVar((*string)(&rules.Tables), "tables", string(federation.DefaultTables), "the `KIND` of table that clients send: factored or whole")
 	flags.IntVar(&rules.Capacity, "capacity", 1000, "the posts that a round is sized for")
 	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0, "the least that a whole table shrinks to (default: the capacity)")
-	flags.IntVar(&rules.Ceiling, "ceiling", 0, "the most that a whole table grows to (default: twice the capacity)")
+	flags.IntVar(&rules.Ceiling, "ceiling", 0, "the most that a whole table grows to (default: twice the capacity, but not beyond 1000)")
 	flags.StringArrayVar(&newsrooms, "newsroom", nil, "a founding newsroom, as `CARD=QUOTA`; may be repeated")
 	flags.StringVar(&out, "out", "federation.toml", "the `FILE` to write")
 	cmd.MarkFlagRequired("name")

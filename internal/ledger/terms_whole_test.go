@@ -23,8 +23,11 @@ type load struct {
 	Arrival           string
 	Dropout           float64
 	Drain             int
+	ceiling           int
 	spammers          int // post in every round, whatever its chance
 }
+
+var growing = federationtest.Options{Tables: federation.Whole, Ceiling: 2000}
 
 func workload(t *testing.T, name string) load {
 	l := load{Capacity: 1000, Drain: 10}
@@ -46,7 +49,7 @@ type played struct {
 // play runs the ledger against a model of the clients. The model's table is
 // the worst there can be: one post over its limit, and nothing decodes.
 func (l load) play(t *testing.T, seed uint64) (p played) {
-	w := opened(t, federationtest.Options{Tables: federation.Whole, Capacity: l.Capacity, QuietCapacity: l.QuietCapacity}, 0)
+	w := opened(t, federationtest.Options{Tables: federation.Whole, Capacity: l.Capacity, QuietCapacity: l.QuietCapacity, Ceiling: l.ceiling}, 0)
 	random := rand.New(rand.NewPCG(seed, 0))
 	some := func(n int, chance float64) (k int) {
 		for range n {
@@ -118,7 +121,7 @@ func TestTableGrowsOnlyForALastingBurstAndReturns(t *testing.T) {
 		2: {1000, 1000, 1000, 1000, 1400, 1400, 1050, 1000, 1000, 1000},
 	} {
 		posts := append(repeat(1400, length), repeat(1000, 10-length)...)
-		p := load{Clients: 50_000, Capacity: 1000, Arrival: "together", Posts: posts}.play(t, 1)
+		p := load{Clients: 50_000, Capacity: 1000, ceiling: 2000, Arrival: "together", Posts: posts}.play(t, 1)
 		if !slices.Equal(p.capacities(), want) {
 			t.Errorf("a burst of %d rounds: capacities %v, want %v", length, p.capacities(), want)
 		}
@@ -148,14 +151,14 @@ func TestQuietWorkload(t *testing.T) {
 }
 
 func TestTrapSpammersCannotDriveTheChanceToNothing(t *testing.T) {
-	p := load{Clients: 5000, Capacity: 1000, Posts: repeat(10, 100), spammers: 2500}.play(t, 1)
+	p := load{Clients: 5000, Capacity: 1000, ceiling: 2000, Posts: repeat(10, 100), spammers: 2500}.play(t, 1)
 	if chance := p.rounds[99].Terms.Chance; chance < record.Certain*2000/7500 {
 		t.Errorf("the chance fell to %d in %d", chance, record.Certain)
 	}
 }
 
 func TestRoundWithoutACountRepeatsTheDemand(t *testing.T) {
-	w := opened(t, whole, 0)
+	w := opened(t, growing, 0)
 	w.finish(2, record.Verdict{Outcome: record.Overfull, Participants: 9000, Count: 8000, Unrecovered: 8000})
 	for n := uint64(3); n < 8; n++ {
 		if next := w.finish(n, record.Verdict{Outcome: record.TooFew}).Next; next.Capacity != 2000 || next.Chance != record.Certain/4 {
@@ -165,7 +168,7 @@ func TestRoundWithoutACountRepeatsTheDemand(t *testing.T) {
 }
 
 func TestJamGrowsTheTable(t *testing.T) {
-	w := opened(t, whole, 0)
+	w := opened(t, growing, 0)
 	if next := w.finish(2, record.Verdict{Outcome: record.Published, Participants: 9000, Count: 1000, Unrecovered: 600}).Next; next.Capacity != 1600 {
 		t.Errorf("capacity %d", next.Capacity)
 	}
@@ -173,7 +176,7 @@ func TestJamGrowsTheTable(t *testing.T) {
 
 func TestOnlyACleanlyCarriedBurstIsIgnored(t *testing.T) {
 	for _, c := range []struct{ count, unrecovered, want int }{{1400, 0, 1000}, {1401, 0, 1401}, {1300, 50, 1350}} {
-		w := opened(t, whole, 0)
+		w := opened(t, growing, 0)
 		v := record.Verdict{Outcome: record.Published, Participants: 9000, Count: c.count, Unrecovered: c.unrecovered}
 		if got := w.finish(2, v).Next.Capacity; got != c.want {
 			t.Errorf("%d posts, %d unrecovered: capacity %d, want %d", c.count, c.unrecovered, got, c.want)
@@ -188,13 +191,26 @@ func TestTermsReport(t *testing.T) {
 		load load
 	}{
 		{"full", workload(t, "full")}, {"overfull", workload(t, "overfull")}, {"quiet", workload(t, "quiet")},
-		{"one burst, then 900", load{Clients: 50_000, Capacity: 1000, Arrival: "together", Posts: append([]int{1400}, repeat(900, 99)...)}},
-		{"1,900 every tenth", load{Clients: 50_000, Capacity: 1000, Arrival: "together", Posts: slices.Repeat(append([]int{1300, 1900}, repeat(900, 8)...), 10)}},
+		{"one burst, then 900", load{Clients: 50_000, Capacity: 1000, ceiling: 2000, Arrival: "together", Posts: append([]int{1400}, repeat(900, 99)...)}},
+		{"1,900 every tenth", load{Clients: 50_000, Capacity: 1000, ceiling: 2000, Arrival: "together", Posts: slices.Repeat(append([]int{1300, 1900}, repeat(900, 8)...), 10)}},
 	} {
 		p, words := c.load.play(t, 1), 0
 		for _, r := range p.rounds[:len(c.load.Posts)] {
 			words += table.ShapeFor(r.Terms.Capacity).Words()
 		}
 		t.Logf("%s: mean table %d KB, %d aborted, capacities %v", c.name, 8*words/len(c.load.Posts)/1000, p.aborted, p.capacities()[:min(len(p.rounds), 40)])
+	}
+}
+
+// At full size the links carry no larger table.
+func TestByDefaultPostsTakeTurnsInATide(t *testing.T) {
+	p := workload(t, "tide").play(t, 1)
+	for _, r := range p.rounds {
+		if r.Terms.Capacity > 1000 {
+			t.Errorf("round %d has capacity %d", r.Number, r.Terms.Capacity)
+		}
+	}
+	if p.left > 0 {
+		t.Errorf("%d posts never came out", p.left)
 	}
 }
