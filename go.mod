@@ -6,6 +6,7 @@ require (
 	filippo.io/torchwood v0.6.1
 	github.com/chromedp/cdproto v0.160.1
 	github.com/chromedp/chromedp v0.24.0
+	github.com/coder/websocket v1.8.15
 	github.com/cometbft/cometbft v0.40.1
 	github.com/gofrs/flock v0.13.2
 	github.com/klauspost/reedsolomon v1.14.2

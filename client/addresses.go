@@ -37,7 +37,16 @@ func (c *Client) whereabouts(server int) folder.Move {
 	if learnt := c.state.Moves[server-1]; learnt.Version > card.Version {
 		return learnt
 	}
-	return folder.Move{Version: card.Version, Address: card.ClientAddress}
+	return folder.Move{Version: card.Version, Address: card.ClientAddress, URL: card.URL}
+}
+
+// address returns what to dial for a server.
+func (c *Client) address(server int) string {
+	where := c.whereabouts(server)
+	if c.webSocket {
+		return where.URL
+	}
+	return where.Address
 }
 
 // learn takes in news of a move, from whichever server.
@@ -53,14 +62,14 @@ func (c *Client) learn(m *wire.Moved) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known := &c.state.Moves[server-1]; a.Version > known.Version {
-		*known = folder.Move{Version: a.Version, Address: a.ClientAddress}
+		*known = folder.Move{Version: a.Version, Address: a.ClientAddress, URL: a.URL}
 	}
 	return nil
 }
 
 // reach connects to a server at its newest address.
 func (c *Client) reach(ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int) (wire.Conn, error) {
-	address := c.whereabouts(server).Address
+	address := c.address(server)
 	conn, err := wire.Dial(ctx, dial, address, key, c.fed.Server(server).Identity)
 	askEra := func() { c.askEra(ctx, dial, address) }
 	if errors.Is(err, wire.ErrWrongKey) {
@@ -101,7 +110,7 @@ func (c *learningConn) Receive(limit int) (wire.Message, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case !isMove && c.client.whereabouts(c.server).Address != c.address:
+		case !isMove && c.client.address(c.server) != c.address:
 			return nil, errMoved
 		case !isMove:
 			return m, nil

@@ -38,6 +38,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
+const noProxy = "none"
+
 // Config is what a client needs. Only Folder is required.
 type Config struct {
 	Folder     Folder
@@ -52,6 +54,9 @@ type Config struct {
 	// look-up then goes through it, or fails. The folder remembers it, so that
 	// leaving it out later cannot expose the client; "none" makes it forget.
 	Proxy string
+	// WebSocket reaches the servers through their web ports, for networks on which
+	// only port 443 is open. It is as safe: the client's own TLS goes inside.
+	WebSocket bool
 	// Dial opens TCP connections, to the proxy if there is one.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -67,6 +72,8 @@ type Client struct {
 	folder Folder
 	dial   wire.DialFunc
 	events events
+
+	webSocket bool
 
 	started        atomic.Bool
 	sent, received atomic.Int64
@@ -87,7 +94,7 @@ func Open(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{id: id, folder: cfg.Folder, events: events{deliver: cfg.OnEvent}}
+	c := &Client{id: id, folder: cfg.Folder, webSocket: cfg.WebSocket, events: events{deliver: cfg.OnEvent}}
 	if c.fed, err = readFederation(cfg.Folder, id); err != nil {
 		return nil, err
 	}

@@ -1,26 +1,40 @@
+//go:build !js
+
 package client
 
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"net/url"
+	"strings"
 
 	"golang.org/x/net/proxy"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
-const (
-	noProxy = "none"
+// sendBuffer keeps the kernel from swallowing a whole upload, which on a thin
+// uplink would look finished seconds before it is.
+const sendBuffer = 64 << 10
 
-	// sendBuffer keeps the kernel from swallowing a whole upload, which on a thin
-	// uplink would look finished seconds before it is.
-	sendBuffer = 64 << 10
-)
-
-// dialer returns the only way in which a client reaches the network.
+// dialer returns the only way in which a client reaches the network. Given a
+// server's URL in place of a host and port, it opens a tunnel.
 func dialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
+	tcp, err := tcpDialer(base, proxyURL)
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.Contains(address, "://") {
+			return tunnel.Dial(ctx, tcp, address)
+		}
+		return tcp(ctx, network, address)
+	}, err
+}
+
+func tcpDialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 	if base == nil {
 		base = new(net.Dialer).DialContext
 	}
@@ -51,4 +65,23 @@ func (d direct) DialContext(ctx context.Context, network, address string) (net.C
 
 func (d direct) Dial(network, address string) (net.Conn, error) {
 	return d.DialContext(context.Background(), network, address)
+}
+
+// fetch returns as much as can be had of the file at url.
+func fetch(ctx context.Context, dial wire.DialFunc, url string) []byte {
+	web := &http.Client{
+		Transport:     &http.Transport{DialContext: dial, DisableKeepAlives: true},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil
+	}
+	response, err := web.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	file, _ := io.ReadAll(io.LimitReader(response.Body, federation.MaxFile))
+	return file
 }

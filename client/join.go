@@ -6,8 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -46,7 +44,7 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if err := create(cfg, fed, id); err != nil {
 		return err
 	}
-	c := &Client{fed: fed, id: id, folder: cfg.Folder, dial: dial}
+	c := &Client{fed: fed, id: id, folder: cfg.Folder, dial: dial, webSocket: cfg.WebSocket}
 	if c.state, err = readState(cfg.Folder, id); err != nil {
 		return err
 	}
@@ -123,10 +121,6 @@ func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.Invitation) (*federation.Federation, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	web := &http.Client{
-		Transport:     &http.Transport{DialContext: dial, DisableKeepAlives: true},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
 	type answer struct {
 		fed *federation.Federation
 		err error
@@ -134,7 +128,7 @@ func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.In
 	answers := make(chan answer)
 	for _, url := range inv.URLs {
 		go func() {
-			fed, err := federation.Parse(fetch(ctx, web, url+"/federation.toml"))
+			fed, err := federation.Parse(fetch(ctx, dial, url+"/federation.toml"))
 			answers <- answer{fed, err}
 		}()
 	}
@@ -161,21 +155,6 @@ func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.In
 		return nil, failure
 	}
 	return newest.Federation(), nil
-}
-
-// fetch returns as much as can be had of the file at url.
-func fetch(ctx context.Context, web *http.Client, url string) []byte {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil
-	}
-	response, err := web.Do(request)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
-	file, _ := io.ReadAll(io.LimitReader(response.Body, federation.MaxFile))
-	return file
 }
 
 // A claim is what one server says of an enrolment.

@@ -182,6 +182,18 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 
 	t.Run("through a proxy", func(t *testing.T) { testProxy(t, n) })
 
+	t.Run("with only the web ports open", func(t *testing.T) {
+		cfg := client.Config{WebSocket: true, Dial: func(ctx context.Context, network, to string) (net.Conn, error) {
+			if !slices.ContainsFunc(n.Federation.Servers[:], func(s federation.Server) bool { return s.URL == "http://"+to }) {
+				t.Errorf("dialled %s, which is no web port", to)
+			}
+			return new(net.Dialer).DialContext(ctx, network, to)
+		}}
+		s := join(t, cfg, n.Invite(7))
+		s.run(cfg)
+		s.publish("by WebSocket")
+	})
+
 	t.Run("two entries fail", func(t *testing.T) {
 		s := join(t, client.Config{}, n.Invite(6))
 		s.run(client.Config{})

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
 const (
@@ -78,6 +79,14 @@ func visit(t *testing.T, config string) (kept string) {
 		if r.URL.Path == "/crash" {
 			panic(http.ErrAbortHandler)
 		}
+		if r.URL.Path == tunnel.Path {
+			if conn, err := tunnel.Accept(w, r); err == nil {
+				defer conn.Close()
+				fmt.Fprintln(conn, r.RemoteAddr, r.Header)
+				io.Copy(conn, conn)
+			}
+			return
+		}
 		w.Write(make([]byte, 4<<20)) // more than nginx holds in memory
 	})}
 	go bulletin.Serve(must.Get(net.Listen("tcp", back)))
@@ -118,6 +127,20 @@ func visit(t *testing.T, config string) (kept string) {
 	ask(secure, "GET /../search", host, http.StatusBadRequest)
 	ask(nil, "GET /search", host, http.StatusBadRequest)
 	ask(&tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS10}, "GET /search", host, 0)
+	// A client's tunnel goes through, with more than a request's body may have, and without its address.
+	through, err := tunnel.Dial(t.Context(), (&tls.Dialer{NetDialer: reader, Config: secure}).DialContext, "http://"+front)
+	if err != nil {
+		t.Fatalf("no tunnel: %v", err)
+	}
+	sent, echo := strings.Repeat(search, 1000)+"\n", bufio.NewReader(through)
+	io.WriteString(through, sent)
+	if told, _ := echo.ReadString('\n'); strings.Contains(told, readerAddress) {
+		t.Errorf("the server was told %s", told)
+	}
+	if got, err := echo.ReadString('\n'); got != sent {
+		t.Errorf("the tunnel brought back %d bytes of %d: %v", len(got), len(sent), err)
+	}
+	through.Close()
 	bulletin.Close()
 	ask(secure, "GET /search", host, http.StatusBadGateway)
 

@@ -38,6 +38,7 @@ var scopes = []scope{
 	{dir: "internal/update"},
 	{dir: "internal/whole/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "expand_amd64.go", "expand_other.go"}},
 	{dir: "internal/wire"},
+	{dir: "internal/wire/tunnel"},
 }
 
 // leftOut are the packages that are not searched, and why.

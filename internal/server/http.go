@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
@@ -50,6 +51,6 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 	}
 }
 
-func (s *server) serveWeb(ctx context.Context, l net.Listener) {
-	web.Serve(ctx, meteredListener{l, s.metrics}, s.WrapWeb(web.Handler(s.directory.Federation, s.archive)))
+func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *lobby.Door) {
+	web.Serve(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(web.Handler(s.directory.Federation, s.archive)), tunnels))
 }

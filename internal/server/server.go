@@ -29,6 +29,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -195,8 +196,9 @@ func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.links.Run(ctx, peers, s.answerPeer) })
-	tasks.Go(func() { s.serveClients(ctx, clients, door) })
-	tasks.Go(func() { s.serveWeb(ctx, web) })
+	tunnels := lobby.NewDoor() // clients that come by the web port
+	tasks.Go(func() { s.serveClients(ctx, clients, tunnels, door) })
+	tasks.Go(func() { s.serveWeb(ctx, web, tunnels) })
 	tasks.Go(func() { s.servePrivate(ctx, private) })
 	tasks.Go(func() { s.rounds.Run(ctx) })
 	tasks.Go(func() { s.watchHealth(ctx) })

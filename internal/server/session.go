@@ -29,10 +29,10 @@ func anyKey(ed25519.PublicKey) bool { return true }
 
 // serveClients never learns more of a connection's failure than that it failed:
 // network errors name addresses.
-func (s *server) serveClients(ctx context.Context, l net.Listener, door *wire.Acceptor) {
+func (s *server) serveClients(ctx context.Context, l, tunnels net.Listener, door *wire.Acceptor) {
 	limits := lobby.Limits{Strangers: min(maxStrangers, s.seats/2), Total: s.seats, Patience: patience}
-	lobby.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, known func()) {
-		conn, key, err := door.Accept(ctx, s.metrics.meter(raw))
+	lobby.Serve(ctx, meteredListener{l, s.metrics}, limits, func(ctx context.Context, raw net.Conn, known func()) {
+		conn, key, err := door.Accept(ctx, raw)
 		if err != nil {
 			return
 		}
@@ -40,7 +40,7 @@ func (s *server) serveClients(ctx context.Context, l net.Listener, door *wire.Ac
 		ctx, c.hangUp = context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { c.conn.Close() })
 		c.run(ctx)
-	})
+	}, tunnels)
 }
 
 // A session is one client's connection.

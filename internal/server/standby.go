@@ -89,6 +89,7 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 	file := sync.OnceValue(fed.Marshal)
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	tunnels := lobby.NewDoor()
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		room := min(maxStrangers, seatsFor(openFiles()))
@@ -99,9 +100,9 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 					sendFederation(conn, m, fed.Era(), file)
 				}
 			}
-		})
+		}, tunnels)
 	})
-	tasks.Go(func() { web.Serve(ctx, public, web.Signpost(file)) })
+	tasks.Go(func() { web.Serve(ctx, public, web.WithTunnels(web.Signpost(file), tunnels)) })
 	tasks.Go(func() {
 		web.Serve(ctx, private, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, why, http.StatusConflict) }))
 	})

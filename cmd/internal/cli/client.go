@@ -34,7 +34,7 @@ func clientCommand() *cobra.Command {
 			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
 			news := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
 			return flags.unlock(cmd, func(passphrase string) error {
-				cfg := client.Config{Passphrase: passphrase, Proxy: flags.proxy}
+				cfg := client.Config{Passphrase: passphrase, Proxy: flags.proxy, WebSocket: flags.webSocket}
 				return page.RunWatched(cmd.Context(), flags.home, listen, cfg, ready, news)
 			})
 		},
@@ -95,7 +95,10 @@ func lockCommand() *cobra.Command {
 }
 
 // clientFlags are the flags that the source's commands share.
-type clientFlags struct{ home, proxy, passphraseFile string }
+type clientFlags struct {
+	home, proxy, passphraseFile string
+	webSocket                   bool
+}
 
 func (f *clientFlags) addHome(cmd *cobra.Command) {
 	config, _ := os.UserConfigDir() // failing that, the working folder
@@ -105,6 +108,7 @@ func (f *clientFlags) addHome(cmd *cobra.Command) {
 func (f *clientFlags) add(cmd *cobra.Command) {
 	f.addHome(cmd)
 	cmd.Flags().StringVar(&f.proxy, "proxy", "", "send everything through this `URL`, such as socks5://127.0.0.1:9050 for Tor; remembered until it is set to none")
+	cmd.Flags().BoolVar(&f.webSocket, "websocket", false, "reach the servers through their web ports, where only port 443 is open")
 	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "read the folder's passphrase from this `file`")
 }
 

@@ -26,7 +26,7 @@ func joinCommand() *cobra.Command {
 			if _, err := federation.ParseInvitation(invitation); err != nil {
 				return err // before any folder is made
 			}
-			cfg := client.Config{Proxy: flags.proxy, Read: read}
+			cfg := client.Config{Proxy: flags.proxy, WebSocket: flags.webSocket, Read: read}
 			if flags.passphraseFile != "" || lock {
 				if cfg.Passphrase, err = newPassphrase(cmd, flags.passphraseFile); err != nil {
 					return err

@@ -140,14 +140,16 @@ type State struct {
 	Outbox    outbox.Outbox
 }
 
-// A Move is a server's address for clients, whose signature has been checked.
+// A Move is a server's addresses for clients, whose signature has been checked.
 type Move struct {
 	Version uint64
 	Address string
+	URL     string
 }
 
 const (
-	moveSize = 8 + 1 + federation.MaxAddress // padded
+	urlAt    = 8 + 1 + federation.MaxAddress // in a move: each address is padded
+	moveSize = urlAt + 1 + federation.MaxAddress
 	movesAt  = 5
 	outboxAt = movesAt + federation.Size*moveSize
 )
@@ -164,6 +166,7 @@ func (id *Identity) SealState(s *State) []byte {
 		slot := plain[movesAt+i*moveSize:][:moveSize]
 		binary.BigEndian.PutUint64(slot, m.Version)
 		slot[8] = uint8(copy(slot[9:], m.Address))
+		slot[urlAt] = uint8(copy(slot[urlAt+1:], m.URL))
 	}
 	plain = append(plain, s.Outbox.Image()...)
 	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
@@ -185,7 +188,7 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 	s := &State{Confirmed: plain[0] == 1, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
 	for i := range s.Moves {
 		slot := plain[movesAt+i*moveSize:][:moveSize]
-		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(slot[9:][:slot[8]])}
+		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(slot[9:][:slot[8]]), string(slot[urlAt+1:][:slot[urlAt]])}
 	}
 	return s, nil
 }

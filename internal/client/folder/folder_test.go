@@ -38,7 +38,7 @@ func FuzzIdentity(f *testing.F) {
 func FuzzState(f *testing.F) {
 	id := example()
 	s := &State{Number: 7, Confirmed: true}
-	s.Moves[6] = Move{2, strings.Repeat("a", federation.MaxAddress)}
+	s.Moves[6] = Move{2, strings.Repeat("a", federation.MaxAddress), "https://wall.example.org"}
 	s.Outbox.Add(1, "text", time.Unix(1, 0))
 	f.Add(id.SealState(s))
 	size := len(id.SealState(new(State)))

@@ -68,7 +68,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 		return err
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return web.Serve(running, listener, web.Handler(reader.Federation, m.archive)) })
+	group.Go(func() error { web.Serve(running, listener, web.Handler(reader.Federation, m.archive)); return nil })
 	group.Go(func() error { return m.copy(running, reader, log) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

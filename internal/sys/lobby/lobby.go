@@ -27,13 +27,20 @@ type Limits struct {
 // lobby. The connection is closed when the handler returns or ctx ends.
 type Handler func(ctx context.Context, conn net.Conn, known func())
 
-// Serve handles l's connections until ctx ends. It then closes l, and returns
-// once all handlers have.
-func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler) {
-	defer context.AfterFunc(ctx, func() { l.Close() })()
+// Serve handles the connections of l and of any others, under one set of limits,
+// until ctx ends. It then closes them, and returns once all handlers have.
+func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, others ...net.Listener) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	room := room{limits: limits, waiting: map[netip.Prefix][]*stranger{}}
+	room := &room{limits: limits, waiting: map[netip.Prefix][]*stranger{}}
+	for _, l := range append(others, l) {
+		handlers.Go(func() { room.serve(ctx, l, handle, &handlers) })
+	}
+}
+
+func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handlers *sync.WaitGroup) {
+	defer l.Close()
+	defer context.AfterFunc(ctx, func() { l.Close() })()
 	for ctx.Err() == nil {
 		conn, err := l.Accept()
 		if err != nil {
@@ -44,17 +51,17 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler) {
 		ctx, drop := context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { conn.Close() })
 		place := &stranger{network(conn), drop}
-		if !room.enter(place) {
+		if !r.enter(place) {
 			drop()
 			continue
 		}
 		handlers.Go(func() {
-			timer := time.AfterFunc(limits.Patience, drop)
-			known := func() { timer.Stop(); room.pass(place) }
+			timer := time.AfterFunc(r.limits.Patience, drop)
+			known := func() { timer.Stop(); r.pass(place) }
 			handle(ctx, conn, known)
 			known()
 			drop()
-			room.leave()
+			r.leave()
 		})
 	}
 }

@@ -11,15 +11,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"log"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/net/netutil"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
@@ -223,24 +219,4 @@ func (s *site) round(n uint64) (*record.Round, error) {
 		return nil, err
 	}
 	return record.ParseRound(b)
-}
-
-// Serve answers on listener until ctx ends, with limits fit for the open
-// internet, and then returns nil.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       maxWait + 2*maxQueueing,
-		WriteTimeout:      maxWait + time.Minute,
-		IdleTimeout:       30 * time.Second,
-		MaxHeaderBytes:    8 << 10,
-		ErrorLog:          log.New(io.Discard, "", 0), // its messages name readers' addresses
-	}
-	defer server.Close()
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {
-		return err
-	}
-	return nil
 }

@@ -1,0 +1,81 @@
+package web
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
+)
+
+// ports serves a web port, and a client port with so many seats that echoes.
+func ports(t *testing.T, seats int) (web, clients string) {
+	w, c := must.Get(net.Listen("tcp", "127.0.0.1:0")), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	door := lobby.NewDoor()
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() { Serve(t.Context(), w, WithTunnels(http.NotFoundHandler(), door)) })
+	serving.Go(func() {
+		lobby.Serve(t.Context(), c, lobby.Limits{Strangers: seats, Total: seats, Patience: time.Hour}, func(_ context.Context, conn net.Conn, known func()) {
+			known()
+			io.Copy(conn, conn)
+		}, door)
+	})
+	return w.Addr().String(), c.Addr().String()
+}
+
+func dialTunnel(t *testing.T, web string) net.Conn {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	conn := must.Get(tunnel.Dial(ctx, new(net.Dialer).DialContext, "http://"+web))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func seated(conn net.Conn) bool {
+	conn.Write([]byte{1})
+	_, err := conn.Read([]byte{0})
+	return err == nil
+}
+
+func TestTunnelsShareTheClientPortsSeats(t *testing.T) {
+	web, clients := ports(t, 2)
+	plain := must.Get(net.Dial("tcp", clients))
+	defer plain.Close()
+	if !seated(plain) || !seated(dialTunnel(t, web)) {
+		t.Fatal("a free seat was not given")
+	}
+	if seated(dialTunnel(t, web)) {
+		t.Error("a tunnel was given a third seat")
+	}
+}
+
+func TestReadersKeepNoTunnelOut(t *testing.T) {
+	web, _ := ports(t, 2)
+	early := dialTunnel(t, web)
+	seated(early)
+	var readers []net.Conn
+	for range maxConnections + 1 {
+		reader := must.Get(net.Dial("tcp", web))
+		defer reader.Close()
+		readers = append(readers, reader)
+	}
+	if !seated(dialTunnel(t, web)) {
+		t.Error("readers kept a tunnel out")
+	}
+	if !seated(early) {
+		t.Error("readers pushed a tunnel out")
+	}
+	// By now the oldest reader has been dropped. Its own patience would last ten seconds.
+	readers[0].SetReadDeadline(time.Now().Add(5 * time.Second))
+	if _, err := readers[0].Read([]byte{0}); os.IsTimeout(err) {
+		t.Error("there is no limit on readers")
+	}
+}

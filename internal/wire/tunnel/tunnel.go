@@ -1,0 +1,100 @@
+//go:build !js
+
+package tunnel
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/coder/websocket"
+)
+
+// Dial opens a tunnel to the server at url, over a connection that dial makes.
+// The context governs the connecting only.
+func Dial(ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error), url string) (net.Conn, error) {
+	c := new(conn)
+	web := &http.Client{
+		Transport: &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+			raw, err := dial(ctx, network, address) // the transport's own context would outlast ctx
+			if err != nil {
+				return nil, err
+			}
+			return &frugal{raw, c}, nil
+		}, DisableKeepAlives: true},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	socket, _, err := websocket.Dial(ctx, url+Path, &websocket.DialOptions{HTTPClient: web})
+	if err != nil {
+		return nil, err
+	}
+	return c.over(socket), nil
+}
+
+// Accept turns a request into a tunnel, or answers it with an error.
+func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
+	c := new(conn)
+	// Any site's page may connect. There are no cookies to ride on, and the TLS inside says who is there.
+	socket, err := websocket.Accept(hijacker{w, c}, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	if err != nil {
+		return nil, err
+	}
+	return c.over(socket), nil
+}
+
+type hijacker struct {
+	http.ResponseWriter
+	tunnel *conn
+}
+
+func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	raw, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	return &frugal{raw, h.tunnel}, buffers, err
+}
+
+type conn struct {
+	net.Conn
+	socket *websocket.Conn
+	waste  atomic.Int64 // bytes read from the network, less twice those that they carried
+}
+
+func (c *conn) over(socket *websocket.Conn) net.Conn {
+	c.socket, c.Conn = socket, websocket.NetConn(context.Background(), socket, websocket.MessageBinary)
+	return c
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.waste.Add(-2 * int64(n))
+	return n, err
+}
+
+// Close drops the connection without WebSocket's farewell, which could block.
+func (c *conn) Close() error {
+	err := c.socket.CloseNow()
+	c.Conn.Close() // for its timers
+	return err
+}
+
+// maxWaste allows for a proxy's handshake, and for what is read ahead.
+const maxWaste = 256 << 10
+
+var errWaste = errors.New("the WebSocket carries more framing than data")
+
+// A frugal connection lies under a WebSocket. Pings and empty frames never reach
+// the limits on messages, so without it they could keep a core busy.
+type frugal struct {
+	net.Conn
+	tunnel *conn
+}
+
+func (f *frugal) Read(p []byte) (int, error) {
+	n, err := f.Conn.Read(p)
+	if f.tunnel.waste.Add(int64(n)) > maxWaste {
+		return 0, errWaste
+	}
+	return n, err
+}

@@ -1,0 +1,150 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"syscall/js"
+	"time"
+)
+
+const (
+	// maxUnread bounds what a server can make the browser hold, which reads a
+	// WebSocket whether or not we do. It is more than the largest round.
+	maxUnread = 32 << 20
+	// maxUnsent keeps the browser from swallowing a whole upload, which on a thin
+	// uplink would look finished seconds before it is.
+	maxUnsent = 64 << 10
+)
+
+// Dial opens a tunnel to the server at url, with the browser's WebSocket. The
+// context governs the connecting only.
+//
+// The library that the servers use can do this too, but brings net/http with it.
+func Dial(ctx context.Context, url string) (_ net.Conn, err error) {
+	defer func() {
+		if thrown := recover(); thrown != nil { // as for ws: from a page that came by https:
+			err = errors.New("the browser will not connect to " + url)
+		}
+	}()
+	c := &conn{socket: js.Global().Get("WebSocket").New("ws" + strings.TrimPrefix(url, "http") + Path),
+		arrived: make(chan struct{}, 1), closed: make(chan struct{})}
+	opened := make(chan struct{})
+	c.listener = js.FuncOf(func(_ js.Value, args []js.Value) any {
+		switch event := args[0]; event.Get("type").String() {
+		case "open":
+			close(opened)
+		case "message":
+			c.take(event.Get("data"))
+		default:
+			c.Close()
+		}
+		return nil
+	})
+	c.socket.Set("binaryType", "arraybuffer")
+	c.listen(c.listener)
+	select {
+	case <-opened:
+		return c, nil
+	case <-c.closed:
+	case <-ctx.Done():
+		c.Close()
+	}
+	return nil, errors.New("cannot connect to " + url)
+}
+
+// A conn needs no lock: a browser runs one goroutine at a time, until it blocks.
+type conn struct {
+	socket   js.Value
+	listener js.Func
+	unread   bytes.Buffer
+	arrived  chan struct{}
+	closed   chan struct{}
+	closing  sync.Once
+
+	readBy  *time.Timer
+	writeBy time.Time
+}
+
+func (c *conn) listen(listener any) {
+	for _, event := range []string{"onopen", "onmessage", "onerror", "onclose"} {
+		c.socket.Set(event, listener)
+	}
+}
+
+func (c *conn) take(data js.Value) {
+	if !data.InstanceOf(js.Global().Get("ArrayBuffer")) || c.unread.Len()+data.Get("byteLength").Int() > maxUnread {
+		c.Close()
+		return
+	}
+	b := make([]byte, data.Get("byteLength").Int())
+	js.CopyBytesToGo(b, js.Global().Get("Uint8Array").New(data))
+	c.unread.Write(b)
+	select {
+	case c.arrived <- struct{}{}:
+	default:
+	}
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	for c.unread.Len() == 0 {
+		select {
+		case <-c.arrived:
+		case <-c.closed:
+			if c.unread.Len() == 0 {
+				return 0, net.ErrClosed
+			}
+		}
+	}
+	return c.unread.Read(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	const open = 1
+	for c.socket.Get("readyState").Int() == open {
+		if c.socket.Get("bufferedAmount").Int() <= maxUnsent {
+			message := js.Global().Get("Uint8Array").New(len(p))
+			js.CopyBytesToJS(message, p)
+			c.socket.Call("send", message)
+			return len(p), nil
+		}
+		if !c.writeBy.IsZero() && time.Now().After(c.writeBy) {
+			return 0, os.ErrDeadlineExceeded
+		}
+		time.Sleep(10 * time.Millisecond) // browsers do not say when there is room
+	}
+	return 0, net.ErrClosed
+}
+
+func (c *conn) Close() error {
+	c.closing.Do(func() {
+		c.listen(nil)
+		c.listener.Release()
+		c.socket.Call("close")
+		c.SetReadDeadline(time.Time{})
+		close(c.closed)
+	})
+	return nil
+}
+
+// SetReadDeadline closes the connection at t, as a failed read's caller must anyway.
+func (c *conn) SetReadDeadline(t time.Time) error {
+	if c.readBy != nil {
+		c.readBy.Stop()
+	}
+	if !t.IsZero() {
+		c.readBy = time.AfterFunc(time.Until(t), func() { c.Close() })
+	}
+	return nil
+}
+
+func (c *conn) SetWriteDeadline(t time.Time) error { c.writeBy = t; return nil }
+
+func (c *conn) SetDeadline(t time.Time) error { c.writeBy = t; return c.SetReadDeadline(t) }
+
+func (c *conn) LocalAddr() net.Addr  { return nil }
+func (c *conn) RemoteAddr() net.Addr { return nil }

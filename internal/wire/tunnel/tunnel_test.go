@@ -1,0 +1,75 @@
+//go:build !js
+
+package tunnel
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+var direct = new(net.Dialer).DialContext
+
+// echo serves one tunnel, and says what ended it.
+func echo(t *testing.T) (server *httptest.Server, ended <-chan error) {
+	end := make(chan error, 1)
+	server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, err := Accept(w, r)
+		if err == nil {
+			defer conn.Close()
+			_, err = io.Copy(conn, conn)
+		}
+		end <- err
+	}))
+	t.Cleanup(server.Close)
+	return server, end
+}
+
+func TestBytesGoThrough(t *testing.T) {
+	server, _ := echo(t)
+	conn := must.Get(Dial(t.Context(), direct, server.URL))
+	defer conn.Close()
+	sent, got := make([]byte, 10*maxWaste), make([]byte, 10*maxWaste)
+	rand.Read(sent)
+	go conn.Write(sent)
+	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
+		t.Errorf("other bytes came back: %v", err)
+	}
+}
+
+func TestFramesThatCarryNothingEndATunnel(t *testing.T) {
+	for name, frame := range map[string]string{"pongs": "\x8a\x80mask", "empty messages": "\x82\x80mask"} {
+		server, ended := echo(t)
+		conn := must.Get(net.Dial("tcp", server.Listener.Addr().String()))
+		defer conn.Close()
+		io.WriteString(conn, "GET /socket HTTP/1.1\r\nHost: x\r\nOrigin: https://elsewhere.example\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"+
+			"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+		conn.Read(make([]byte, 1))
+		conn.Write(bytes.Repeat([]byte(frame), maxWaste))
+		conn.(*net.TCPConn).CloseWrite()
+		if err := <-ended; !errors.Is(err, errWaste) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestOnlyAWebSocketIsATunnel(t *testing.T) {
+	server, ended := echo(t)
+	must.Get(http.Get(server.URL + Path)).Body.Close()
+	if <-ended == nil {
+		t.Error("a plain request was accepted")
+	}
+	elsewhere := httptest.NewServer(http.RedirectHandler(server.URL+Path, http.StatusTemporaryRedirect))
+	defer elsewhere.Close()
+	if conn, err := Dial(t.Context(), direct, elsewhere.URL); err == nil {
+		conn.Close()
+		t.Error("a redirection was followed")
+	}
+}
