@@ -543,6 +543,9 @@ func (s *server) hear(conn wire.Conn) error {
 		time.Sleep(time.Microsecond) // or it would tie with the choice of the next record
 		s.note("follow %+v at %d", *m, s.n)
 		s.do(func() { s.follow = m })
+	case *wire.WantFederation:
+		s.note("asked for the file at %d", s.n)
+		s.do(func() { s.out = append(s.out, &wire.Data{Bytes: s.fed.Marshal()}) })
 	case *wire.Enrol:
 		s.do(func() { s.out = append(s.out, &wire.Refusal{Reason: wire.Used}) })
 	case *wire.Offer:

@@ -3,6 +3,8 @@ package server_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -32,17 +34,23 @@ func (g *rig) sealingSecrets(n int) (keys []string) {
 	return keys
 }
 
-// Server 1 departs. Server 2 sleeps through the change, and all crash in the middle of it.
+// Server 1 departs. Server 2 sleeps through the change, and all restart twice in the middle of it.
 func TestASeatChangesHands(t *testing.T) {
 	t.Parallel()
 	g := layOut(t, federation.DefaultTables)
 	var endorsed atomic.Int32
+	var paused atomic.Bool // no round closes
 	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { // rounds run by the clock
 			return func(raw []byte) {
 				signed, _ := ledger.Parse(g.fed, raw)
-				if _, ok := signed.Entry.(ledger.Endorse); ok {
+				switch signed.Entry.(type) {
+				case ledger.Endorse:
 					endorsed.Add(1)
+				case ledger.Close, ledger.Stall:
+					if paused.Load() {
+						return
+					}
 				}
 				submit(raw)
 			}
@@ -70,37 +78,47 @@ func TestASeatChangesHands(t *testing.T) {
 	go func() { done <- server.Run(ctx, newcomer) }()
 	defer func() { stop(); <-done }()
 
-	// Nobody signs the succession while the last round is not out.
-	var first atomic.Uint64
-	first.Store(1 << 62)
-	g.set(func() {
-		g.bend = func(from, to int, m wire.Message) wire.Message {
-			if s, ok := m.(*wire.Subscribe); ok && s.Round+1 >= first.Load() {
-				return nil
-			}
-			return m
-		}
-	})
-	first.Store(g.status(3).NextRound + 3) // rounds from here on wait, so the change cannot be over too soon
+	paused.Store(true)
 	amendment := operator.Amendment{Seat: 1, Card: filepath.Join(home, operator.CardFile), Fingerprint: card.Fingerprint()}
 	for n := 3; n <= 7; n++ {
 		g.until("a vote is cast", func() bool { _, err := operator.Amend(t.Context(), g.Home(n), amendment); return err == nil })
 	}
 	g.until("the change has carried", func() bool { c := g.status(3).Changes; return len(c) == 1 && c[0].First != 0 })
 	began := g.status(3).Changes[0].First
-	if began >= first.Load() { // the usual case: the last round is among those that wait
-		g.until("the rounds are decided", func() bool {
-			return !slices.ContainsFunc(g.status(3).Rounds, func(r server.RoundStatus) bool { return r.Number < first.Load() && r.Stage != "decided" })
-		})
-		if g.blocks(3, 10); endorsed.Load() > 0 {
-			t.Error("the succession was signed before the last round was published")
-		}
+	restartWith := func(bend func(from, to int, m wire.Message) wire.Message) {
+		g.stop(everyone...)
+		paused.Store(false)
+		g.set(func() { g.bend = bend })
+		g.start(1, 3, 4, 5, 6, 7)
 	}
-	awake := []int{1, 3, 4, 5, 6, 7}
-	g.stop(awake...)
-	first.Store(1 << 62)
-	g.start(awake...)
 
+	// Nobody signs the succession while the last round is not out.
+	restartWith(func(_, _ int, m wire.Message) wire.Message {
+		if s, ok := m.(*wire.Subscribe); ok && s.Round == began-1 {
+			return nil
+		}
+		return m
+	})
+	g.until("the last round is decided", func() bool {
+		r := g.status(3).Rounds
+		return len(r) == 1 && r[0].Number == began-1 && r[0].Stage == "decided"
+	})
+	if g.blocks(3, 10); endorsed.Load() > 0 {
+		t.Error("the succession was signed before the last round was published")
+	}
+
+	// Servers 3 and 4 are the first that the newcomer reaches for the bequest. Neither gives the true one.
+	restartWith(func(from, _ int, m wire.Message) wire.Message {
+		data, ok := m.(*wire.Data)
+		if id := g.Federation.ID(); !ok || len(data.Bytes) < 1+len(id) || !bytes.Equal(data.Bytes[1:1+len(id)], id[:]) {
+			return m
+		} else if from == 3 {
+			return &wire.Status{}
+		} else if from == 4 {
+			data.Bytes[1+len(id)+7]++ // its time
+		}
+		return m
+	})
 	g.until("the departed server has retired", func() bool { return bytes.Contains(g.private(1, "/status"), []byte("has retired")) })
 	g.start(2)
 	g.until("the sleeper serves in the new era", func() bool { s := g.status(2); return s.Era == 1 && s.State == server.Serving })
@@ -108,12 +126,22 @@ func TestASeatChangesHands(t *testing.T) {
 	g.fed = fed
 	g.published(began+3, 1)
 
+	if bequest := must.Get(os.ReadFile(filepath.Join(home, server.DataDir, "bequest-1"))); sha256.Sum256(bequest) != fed.Began().Bequest {
+		t.Error("the newcomer took a false bequest")
+	}
 	if _, err := os.Stat(leftover); err == nil || slices.ContainsFunc(g.sealingSecrets(2), func(key string) bool { return slices.Contains(sleepersKeys, key) }) {
 		t.Error("the sleeper has kept secrets of the old era")
 	}
 	if key := must.Get(server.Load(g.Home(1))).Key; fed.HasSeated(key) || len(g.sealingSecrets(1)) > 0 {
 		t.Error("the departed server has kept its keys")
 	}
+	// It can be restarted, although its keys are gone.
+	g.stop(1)
+	g.start(1)
+	g.until("it hands out the file again", func() bool {
+		next, err := wire.AskEra(t.Context(), nil, g.Federation.Server(1).ClientAddress, g.Federation)
+		return err == nil && next.EraID() == fed.EraID()
+	})
 	// What each key can get from server 3, if it is let in at all.
 	replies := func(era int, key *federation.ServerKey, request wire.Message) (n int, admitted bool) {
 		conn, err := wire.Between(era).Dial(t.Context(), nil, fed.Server(3).PeerAddress, key.Identity, fed.Server(3).Identity)
@@ -154,5 +182,27 @@ func TestASeatChangesHands(t *testing.T) {
 	g.until("it serves again", func() bool { s := g.status(4); return s.Era == 1 && s.State == server.Serving })
 	if strings.Count(g.logs[4].String(), "the federation has changed") != 1 {
 		t.Error("it went back to the old era")
+	}
+}
+
+func TestAServerDoesNotStartWithoutASeatOrWithTwoHistories(t *testing.T) {
+	t.Parallel()
+	g := layOut(t, federation.DefaultTables)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // for a server that does start
+	defer cancel()
+	config := must.Get(server.Load(g.Home(2)))
+	config.Logger = slog.New(slog.DiscardHandler)
+	stranger := config
+	stranger.Key = federation.NewServerKey()
+	if server.Run(ctx, stranger) == nil {
+		t.Error("it ran with a key that has no seat, and has not applied for one")
+	}
+	data := filepath.Join(g.Home(2), server.DataDir)
+	if os.MkdirAll(data, 0o700) != nil || os.WriteFile(filepath.Join(data, "era.toml"), g.Secrets.Replaced(1, 10).Marshal(), 0o600) != nil {
+		t.Fatal("cannot write")
+	}
+	config.Federation = g.Secrets.Replaced(1, 10).Federation
+	if err := server.Run(ctx, config); !errors.Is(err, federation.ErrForked) {
+		t.Errorf("with two histories: %v", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // Each message here is right in everything but one thing.
@@ -94,5 +95,20 @@ func TestABriefAloneIsNotAwaitedWhenDigestsAre(t *testing.T) {
 	s.entry.follow = &wire.Follow{From: s.want, Detail: wire.Digests}
 	if s.awaited(s.entry, &wire.Update{Round: s.want}) || !s.awaited(s.entry, &wire.Update{Round: s.want, Detail: wire.Digests}) {
 		t.Error("want only the update with digests")
+	}
+}
+
+func TestNoPartIsTakenInARoundBetweenErasOrOfAnOldOne(t *testing.T) {
+	s := start()
+	terms := s.round(s.want).terms
+	if s.learnTerms(9, record.Terms{}); s.round(9) != nil {
+		t.Error("a round was started without terms")
+	}
+	s.fed = s.log.Federation.Replaced(1, 13).Federation
+	if s.learnTerms(11, terms); s.round(11) != nil {
+		t.Error("a round of the old era was started")
+	}
+	if s.learnTerms(13, terms); s.round(13) == nil {
+		t.Error("a round of the new era was not")
 	}
 }

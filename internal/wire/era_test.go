@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// answering returns a way to dial a stranger who reads one message, and says these.
+func answering(t *testing.T, replies ...Message) DialFunc {
+	return func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		_, key := newKey()
+		go func() {
+			defer far.Close()
+			conn, _, err := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true })).Accept(t.Context(), far)
+			if err == nil {
+				_, err = conn.Receive(Small)
+			}
+			for i := 0; err == nil && i < len(replies); i++ {
+				err = conn.Send(replies[i])
+			}
+		}()
+		return near, nil
+	}
+}
+
+func TestOnlyALaterEraIsNews(t *testing.T) {
+	founded := federationtest.New(federationtest.Options{})
+	known := founded.Replaced(1, 10)
+	later := &Data{known.Replaced(2, 20).Marshal()}
+	if next, err := AskEra(t.Context(), answering(t, &Era{2}, &Moved{Server: 1}, &Status{}, later), "", known.Federation); err != nil || next.Era() != 2 {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		replies []Message
+		want    error
+	}{
+		"the same era":        {[]Message{&Data{known.Marshal()}}, errNoNews},
+		"an earlier one":      {[]Message{&Data{founded.Marshal()}}, errNoNews},
+		"another federation":  {[]Message{&Data{federationtest.New(federationtest.Options{}).Replaced(1, 1).Replaced(2, 2).Marshal()}}, errNoNews},
+		"a fork":              {[]Message{&Data{founded.Replaced(1, 10).Replaced(2, 20).Marshal()}}, federation.ErrForked},
+		"nonsense":            {[]Message{&Data{[]byte("nonsense")}}, nil},
+		"nothing":             {nil, nil},
+		"no news":             {[]Message{&Done{}, later}, errNoNews},
+		"an endless greeting": {append(slices.Repeat([]Message{&Status{}}, greeting), later), errNoNews},
+	} {
+		if _, err := AskEra(t.Context(), answering(t, test.replies...), "", known.Federation); err == nil || test.want != nil && !errors.Is(err, test.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
