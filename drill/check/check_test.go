@@ -165,6 +165,8 @@ func TestBrokenHistories(t *testing.T) {
 		{Sequence, "saw round 6 when round 5 was next", func(s *story) { s.round(5, atServer(3, remove)) }},
 		{Sequence, "differ on round 5", func(s *story) { s.round(5, atServer(3, func(e *history.Event) { e.Digest = "other" })) }},
 		{Sequence, "differ on round 2", func(s *story) { s.round(2, atServer(3, func(e *history.Event) { e.Posts = nil })) }},
+		{Drill, "two opening rounds each, and the run has 1", func(s *story) { s.round(5, abort(history.Opening, 0)) }},
+		{Drill, "1 servers were to be replaced", func(s *story) { s.w.Replacements = []workload.Replacement{{Period: 1, Server: 1}} }},
 		{Sequence, "signed only by", func(s *story) { s.round(5, func(e *history.Event) { e.Signers = []int{1, 2, 3, 4, 4} }) }},
 		{Sequence, "aborted, yet has posts", func(s *story) { s.round(2, abort(history.Overfull, 99)) }},
 		{Sequence, "server 3 is well, but never served", func(s *story) { s.round(lastRound, atServer(3, remove)) }},

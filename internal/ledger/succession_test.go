@@ -46,8 +46,10 @@ func TestOnlyOneOfTwoChangesCarries(t *testing.T) {
 	w := opened(t, factored, 3)
 	a, _ := w.amendment(1)
 	b, _ := w.amendment(2)
-	if signed := must.Get(Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), a))); !reflect.DeepEqual(signed.Entry, a) {
-		t.Errorf("it was read back as %+v", signed.Entry)
+	for _, e := range []Amend{a, {federation.Change{Period: time.Hour, MinCrowd: 9}, a.Expires}} {
+		if signed, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), e)); !reflect.DeepEqual(signed.Entry, e) {
+			t.Errorf("it was read back as %+v: %v", signed.Entry, err)
+		}
 	}
 	w.say(a, 1, 2, 3, 4, 4)
 	w.say(b, 3, 4, 5, 6)
@@ -126,7 +128,7 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 		}
 
 		next := w.heir(key)
-		if _, err := Inherit(next.fed.Federation, w.Snapshot()); err == nil {
+		if _, err := Inherit(next.fed.Federation, New(w.fed.Federation).Snapshot()); err == nil {
 			t.Error("inherited another ledger than the succession names")
 		}
 		if _, err := Parse(next.fed.Federation, Sign(w.fed.Federation, w.fed.Key(2), SealingKey{1, []byte{2}})); err == nil {

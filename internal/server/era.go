@@ -214,14 +214,12 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 func (s *server) fetchBequest(ctx context.Context, from int) (first *ledger.Ledger, bequest []byte) {
 	ctx, cancel := context.WithTimeout(ctx, bequestWait)
 	defer cancel()
-	s.links.Call(ctx, from, &wire.WantBequest{}, maxBequest, func(m wire.Message) (err error) {
-		data, ok := m.(*wire.Data)
-		if !ok || first != nil {
-			return errUnexpected
+	s.links.Call(ctx, from, &wire.WantBequest{}, maxBequest, func(m wire.Message) error {
+		if data, ok := m.(*wire.Data); ok {
+			bequest = data.Bytes
+			first, _ = ledger.Inherit(s.fed, bequest) // nil if it is false
 		}
-		bequest = data.Bytes
-		first, err = ledger.Inherit(s.fed, bequest)
-		return err
+		return errUnexpected // a peer has one try
 	})
 	return first, bequest
 }

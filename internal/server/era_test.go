@@ -206,3 +206,22 @@ func TestAServerDoesNotStartWithoutASeatOrWithTwoHistories(t *testing.T) {
 		t.Errorf("with two histories: %v", err)
 	}
 }
+
+// By the time that a server hears of an era, that may be over, and its bequest gone.
+func TestAServerPassesOverAnEraThatItMissed(t *testing.T) {
+	t.Parallel()
+	g := layOut(t, federation.DefaultTables)
+	second := g.Secrets.Replaced(1, 10)
+	third := second.Replaced(3, 20)
+	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
+		config.Federation = map[int]*federation.Federation{2: second.Federation, 3: third.Federation}[n]
+		return config
+	}
+	g.start(2, 3)
+	g.until("it has heard", func() bool {
+		return must.Get(federation.Load(filepath.Join(g.Home(2), server.FederationFile))).Era() == 2
+	})
+	if strings.Contains(g.logs[2].String(), "msg=starting") {
+		t.Error("it started a log without the bequest")
+	}
+}
