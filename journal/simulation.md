@@ -76,17 +76,20 @@ while six servers were restarting. Its entry disputed its clock, so it asked the
 and never greeted anyone again. So it kept the wrong time, and missed every round. A client now asks again each period until enough have answered
 (`TestAWrongClockIsCorrectedThoughFewServersAnsweredAtFirst`). Nothing was found in a server's round, the ledger or a table.
 
+Seeds 1 to 2,000 were played at commit `8705582`, and only seed 798, that one, failed. Seeds 2,001 to 4,000 passed at `e295ad0`, which has the fix. Between them they
+reached all 63 landmarks. The rarest, a restart at the last step of the last check of the texts, came up 5 times.
+
 Coverage showed two blind spots in the first 40 schedules: no server ever borrowed a bucket's sum, and excluded clients stopped trying.
 Both are now played. The rules for full links are still hardly reached, because the crowds are too small.
 
-A schedule costs about 0.8 core-seconds on a busy machine, where the first simulation's cost 0.17. We had hoped for 0.3. Nearly a quarter is checking
+A schedule costs 0.6 to 0.8 core-seconds on a busy machine, where the first simulation's cost 0.17. We had hoped for 0.3. Nearly a quarter is checking
 signatures, a tenth is sealing, and the rest is spread thin. We guessed that liars who made their peers hang up, and so check everything
 again, were much of it. Making those lies rare changed nothing.
 
 ## Can the checks fail?
 
 A simulation that passes the first time proves little. So `TestPlantedFaultsAreCaught` builds it once for each of these faults, with
-`go test -overlay`, and requires the right complaint. CI runs that.
+`go test -overlay`, and requires the right complaint. CI runs that. The seeds are those of commit `8705582`.
 
 | Planted in | The fault | First seed | The complaint |
 | --- | --- | ---: | --- |
