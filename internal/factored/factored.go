@@ -68,6 +68,13 @@ func (f *factors) OnItsWay() bool {
 }
 
 func (f *factors) Prepare(b *round.Bucket) bool {
+	// A server that is a little slow sees clients admitted before their forwards come.
+	// Repairing those would cost it three times the bytes, and make it slower.
+	for began := f.Now(); f.Closed.IsZero() && f.Since(began) < f.Federation.Period/30; {
+		if _, missing := f.Lookup(b.Members, false); len(missing) == 0 || !f.Sleep(f.Alive, round.Tick) {
+			break
+		}
+	}
 	held, err := f.Obtain(f.Alive, b.Members, false)
 	if err != nil {
 		return false

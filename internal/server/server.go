@@ -128,7 +128,7 @@ func (s *server) connect() (err error) {
 	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
 	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap
 	// double would waste memory. Without them it is small, and collecting is what costs.
-	if growth := 200; os.Getenv("GOGC") == "" {
+	if growth := 150; os.Getenv("GOGC") == "" {
 		if kind.MaxPiece() > 0 {
 			growth = 40
 		}
