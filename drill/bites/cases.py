@@ -67,9 +67,9 @@ var sub *submission.Submission
          ("internal/ledger/admission.go", "only(from); holders.quorum() {", "only(from); holders.size() > 0 {")],
         HALTED),
     "kill": Case(
-        {"faults": [{"period": 2, "at": 0.85, "servers": [1, 2, 3, 4, 5, 6, 7], "kind": "kill", "for_s": 0.1}], "period_s": 12, "posts": [20] * 3, "drain": 3},
+        "LANTERNWALL_DRILLS=restart go test -count=1 -run TestWorkloads ./drill",
         [("internal/round/hold.go", "return r.Save(ctx, heldFile, records...)", "return nil")],
-        HALTED + "|never heard|not published"),
+        "submissions again"),
     "lie-shares": Case(
         traitors("lie"), [("internal/factored/share/open.go", "Choose(p.Senders(n), Quorum)", "Choose(p.Senders(n), 4)")],
         HALTED + "|" + SLANDER),
