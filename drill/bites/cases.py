@@ -62,7 +62,7 @@ var sub *submission.Submission
 		s.h.Do(func() { sub, err = c.readUpload(header, body, s.h.Now().Add(s.h.Federation.Period)) })""")],
         "progress:"),
     "dropout": Case(
-        {"dropout": 0.3},
+        {"dropout": 0.3, "drain": 25},
         [("internal/round/client.go", "wire.Small)\n		if err != nil {\n			return nil, err", "wire.Small)\n		if err != nil {\n			return sub, nil"),
          ("internal/ledger/admission.go", "only(from); holders.quorum() {", "only(from); holders.size() > 0 {")],
         HALTED),

@@ -207,6 +207,12 @@ func (s *stage) play(sc scene) {
 		r := s.playRound(sc)
 		s.t.Logf("%s: round %d is %v, with %d buckets, %d participants and %d convicted; %d honest posts published, %d not",
 			sc.name, r.record.Number, r.record.Outcome, len(r.buckets), r.record.Participants, len(r.record.Convicted), r.published, r.withheld)
+		// A share that is out of turn may wreck a later round, so the test does not wait for its end.
+		for _, h := range s.heardIn(r.record.Number) {
+			if !r.names(h) {
+				s.t.Fatalf("server %d gave a share of step %d that the rules do not name", h.from, h.Step)
+			}
+		}
 		return sc.done(r)
 	})
 }
