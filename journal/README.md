@@ -68,6 +68,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [review-factored.md](review-factored.md) | A hostile reading of factored tables, the short download and the rule for stalls: the algebra held, and old rounds could fill a server's memory |
 | [review-cryptography.md](review-cryptography.md) | A hostile reading of the cryptography: the algebra held, and erasure did not |
 | [traitors.md](traitors.md) | Two colluding servers against the real system, the three things that they broke, and the test of privacy |
+| [bites.md](bites.md) | Each attack on factored tables, played with its defence taken out |
 | [outside.md](outside.md) | A second checker, harder workloads and a black-box test, written from the documents alone |
 | [new-user.md](new-user.md) | The guides followed from a fresh clone, and a damaged archive that nobody was told of |
 | [gaps.md](gaps.md) | Claims that no test backed, and the tests and drills that now do |
