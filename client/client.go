@@ -60,6 +60,9 @@ type Config struct {
 	// Dial opens TCP connections, to the proxy if there is one.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
+	// Guards are what [Client.Post] makes a post wait for. They are on unless set to [Unguarded].
+	Guards Guards
+
 	// OnEvent is called for each event in turn. It runs apart from the client's
 	// own work, which it cannot delay, and may call the client's methods.
 	OnEvent func(Event)
@@ -72,6 +75,7 @@ type Client struct {
 	folder Folder
 	dial   wire.DialFunc
 	events events
+	guards Guards
 
 	webSocket bool
 
@@ -79,11 +83,11 @@ type Client struct {
 	sent, received atomic.Int64
 
 	// mu is never held across I/O. Other goroutines than Run's change nothing
-	// in state but to add to its outbox, and to note moves.
+	// in state but to add to its outbox or cancel there, and to note moves.
 	mu      sync.Mutex
 	state   *folder.State
 	next    *federation.Federation // a later era than fed's, once one is proved
-	unsaved []PostID               // accepted, and in no image on disk yet
+	unsaved []Event                // to be reported once the next image is on disk
 	stopped bool
 	status  Status
 }
@@ -94,13 +98,14 @@ func Open(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{id: id, folder: cfg.Folder, webSocket: cfg.WebSocket, events: events{deliver: cfg.OnEvent}}
+	c := &Client{id: id, folder: cfg.Folder, webSocket: cfg.WebSocket, events: events{deliver: cfg.OnEvent}, guards: cfg.Guards}
 	if c.fed, err = readFederation(cfg.Folder, id); err != nil {
 		return nil, err
 	}
 	if c.state, err = readState(cfg.Folder, id); err != nil {
 		return nil, err
 	}
+	c.state.Outbox.Start(random())
 	proxy := cmp.Or(cfg.Proxy, id.Proxy)
 	if c.dial, err = dialer(cfg.Dial, proxy); err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ import (
 )
 
 // A Folder is where a client keeps its key and its queue. Only one client may
-// use it at a time, and it must never go back to an earlier state: a client
+// use it at a time, though it may write two files at once, and it must never go back to an earlier state: a client
 // restored from an old copy would publish the posts in that copy again.
 type Folder interface {
 	// ReadFile returns an error that matches fs.ErrNotExist for a missing file.

@@ -90,6 +90,7 @@ func (s *source) run(cfg client.Config) {
 			}
 		}
 	}
+	cfg.Guards = client.Unguarded
 	s.Client = must.Get(client.Open(cfg))
 	ctx, cancel := context.WithCancel(trace.With(context.Background(), &trace.Hooks{
 		Conn: func(_ int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn { return &tap{Conn: c, s: s} },

@@ -24,7 +24,36 @@ var (
 	ErrFull = outbox.ErrFull
 	// ErrStopped is returned by [Client.Post] once [Client.Run] has ended.
 	ErrStopped = errors.New("the client has stopped: start it again to post")
+	// ErrTooLate is returned by [Client.Cancel] for a post that is in a round.
+	ErrTooLate = outbox.ErrTooLate
+	// ErrNoSuchPost is returned by [Client.Cancel] for a post that is not in the queue.
+	ErrNoSuchPost = outbox.ErrNoSuchPost
 )
+
+// Guards say what a post waits for. The zero value is the safe one:
+//
+//   - The post waits while fewer than a hundred members took part two rounds
+//     before. That is only a forecast, and false members can inflate it.
+//   - It waits until the client has run for a random number of rounds, from 10 to
+//     120. A post that appears just after a client connects points to that client.
+type Guards = outbox.Guards
+
+// A Level is the smallest crowd in which a post may go.
+type Level = outbox.Level
+
+// The levels. There are only these, because a number of one's own would mark its owner's posts.
+const (
+	Hundred     = outbox.Hundred
+	Thousand    = outbox.Thousand
+	TenThousand = outbox.TenThousand
+	AnyCrowd    = outbox.AnyCrowd
+)
+
+// LevelOf returns the level that asks for that many members: 0, 100, 1,000 or 10,000.
+func LevelOf(members int) (Level, error) { return outbox.LevelOf(members) }
+
+// Unguarded lets a post go in the next round, whatever the crowd.
+var Unguarded = Guards{Crowd: AnyCrowd, NoWait: true}
 
 // A PostID names a post in events, across restarts too. It never leaves the
 // client, and is never zero.
@@ -34,25 +63,48 @@ type PostID uint64
 // write and no message: the text is safe from a crash only after its [Queued]
 // event, which comes with the next round's write. Posts go out one a round,
 // oldest first, until each is published, which happens exactly once.
-func (c *Client) Post(text string) (PostID, error) {
+// Each waits for [Config.Guards] first.
+func (c *Client) Post(text string) (PostID, error) { return c.PostWith(text, c.guards) }
+
+// PostWith is [Client.Post] with guards of the post's own.
+func (c *Client) PostWith(text string, g Guards) (PostID, error) {
 	id := PostID(max(random(), 1))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.stopped {
 		return 0, ErrStopped
 	}
-	if err := c.state.Outbox.Add(uint64(id), text, time.Now()); err != nil {
+	if err := c.state.Outbox.Add(uint64(id), text, g, time.Now()); err != nil {
 		return 0, err
 	}
-	c.unsaved = append(c.unsaved, id)
+	c.unsaved = append(c.unsaved, Event{Kind: Queued, Post: id})
 	c.events.add(Event{Kind: Accepted, Post: id})
 	return id, nil
 }
 
+// Cancel calls a post back, and returns at once. It causes no write and no message.
+// The post is gone only after its [Cancelled] event, which comes with the next
+// round's write: until then a crash would undo this call.
+//
+// A post is past calling back once the cut-off of a round that takes it has gone by.
+// Cancel then returns [ErrTooLate], or a [Sent] event follows. The post is published
+// if that round carries it, and cancelled if not.
+func (c *Client) Cancel(id PostID) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopped {
+		return ErrStopped
+	}
+	return c.state.Outbox.Cancel(uint64(id), time.Now())
+}
+
 // A Waiting post is one that has not been seen published.
 type Waiting struct {
-	ID   PostID
-	Text string
+	ID         PostID
+	Text       string
+	Guards     Guards
+	Sent       bool // it is in a round that is not settled
+	Cancelling bool // Cancel has been called
 }
 
 // Waiting returns the queue, oldest first.
@@ -60,14 +112,19 @@ func (c *Client) Waiting() (queue []Waiting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.state.Outbox.Posts() {
-		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text})
+		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling()})
 	}
 	return queue
 }
 
-// save writes an image of the whole queue.
+// save writes an image of the whole queue, less the posts that are cancelled.
 func (c *Client) save() error {
 	c.mu.Lock()
+	for _, id := range c.state.Outbox.Sweep() {
+		if id != 0 {
+			c.unsaved = append(c.unsaved, Event{Kind: Cancelled, Post: PostID(id)})
+		}
+	}
 	file, included := c.id.SealState(c.state), len(c.unsaved)
 	c.mu.Unlock()
 	if err := c.folder.WriteFile(folder.OutboxFile, file); err != nil {
@@ -75,8 +132,8 @@ func (c *Client) save() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, id := range c.unsaved[:included] {
-		c.events.add(Event{Kind: Queued, Post: id})
+	for _, e := range c.unsaved[:included] {
+		c.events.add(e)
 	}
 	c.unsaved = c.unsaved[included:]
 	return nil

@@ -39,6 +39,11 @@ type Status struct {
 	// accepted before its cut-off, which is the same for every client.
 	CutOff time.Time
 
+	// Guards are those of [Client.Post]. Newcomer is how many more rounds a post with
+	// the newcomer's wait is held for.
+	Guards   Guards
+	Newcomer int
+
 	Crowd          int           // participants in the last round verified
 	ClockError     time.Duration // add it to this machine's time to get the servers'
 	Sent, Received int64         // bytes, since Open
@@ -50,6 +55,7 @@ func (c *Client) Status() Status {
 	defer c.mu.Unlock()
 	s := c.status
 	s.Sent, s.Received = c.sent.Load(), c.received.Load()
+	s.Guards, s.Newcomer = c.guards, c.state.Outbox.Wait()
 	return s
 }
 

@@ -352,7 +352,7 @@ func (f *spyFolder) WriteFile(name string, data []byte) (err error) {
 
 // run starts the client from its folder.
 func (w *world) run() {
-	w.client = must.Get(client.Open(client.Config{Folder: w.folder, Dial: w.dial, OnEvent: func(e client.Event) {
+	w.client = must.Get(client.Open(client.Config{Folder: w.folder, Dial: w.dial, Guards: client.Unguarded, OnEvent: func(e client.Event) {
 		if e.Kind == client.Verified {
 			for _, post := range e.Record.Posts {
 				w.read = append(w.read, post.Text)

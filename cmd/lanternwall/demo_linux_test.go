@@ -252,7 +252,7 @@ func TestDemoInABrowser(t *testing.T) {
 	ctx := browsertest.Open(t)
 	_, urls := terminal{t, t.TempDir()}.demo("lanternwall")
 	browsertest.Do(t, ctx, chromedp.Navigate(urls.Client), chromedp.SendKeys(chromedp.CSS("textarea"), "typed <b>here</b>"),
-		chromedp.Click(chromedp.CSS("form button")), chromedp.WaitVisible(chromedp.CSS(".post")),
+		chromedp.Click(chromedp.CSS("#send")), chromedp.Click(chromedp.CSS("#yes")), chromedp.WaitVisible(chromedp.CSS("#rounds .post")),
 		chromedp.Navigate(urls.Bulletin), chromedp.WaitVisible(chromedp.CSS(".post")))
 	if got := browsertest.Eval[string](t, ctx, `document.querySelector(".post").innerText`); got != "typed <b>here</b>" {
 		t.Errorf("the bulletin shows %q", got)

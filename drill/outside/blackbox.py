@@ -130,7 +130,7 @@ def write(w, stop):
     n = 0
     while not stop.wait(1.8 * PERIOD / CLIENTS):
         home, text = f"client{1 + n % CLIENTS}", f"post {n} из источника 消息"
-        w.listen("post", ["post", "--home", home, text], home=home, text=text)
+        w.listen("post", ["post", "--home", home, "--crowd", "0", "--no-wait", text], home=home, text=text)
         n += 1
 
 

@@ -34,7 +34,7 @@ type member struct {
 }
 
 func (m *member) config() client.Config {
-	return client.Config{Folder: &m.folder, Read: m.swarm.Workload.Reads(m.index), Dial: m.dial, OnEvent: m.onEvent}
+	return client.Config{Folder: &m.folder, Read: m.swarm.Workload.Reads(m.index), Dial: m.dial, Guards: client.Unguarded, OnEvent: m.onEvent}
 }
 
 func (m *member) join(ctx context.Context) error {

@@ -34,6 +34,7 @@ var scopes = []scope{
 	{dir: "internal/sys/coder", testedIn: []string{"internal/wire", "internal/ledger"}},
 	{dir: "internal/sys/lobby"},
 	{dir: "internal/ui/page"},
+	{dir: "internal/ui/page/view", testedIn: []string{"internal/ui/page"}},
 	{dir: "internal/ui/web"},
 	{dir: "internal/update"},
 	{dir: "internal/whole/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "expand_amd64.go", "expand_other.go"}},
@@ -60,6 +61,7 @@ var leftOut = map[string]string{
 	"internal/ui/browsertest":   "for tests",
 	"internal/ui/plain":         "it escapes text, and refuses none",
 	"internal/ui/style":         "it takes no input",
+	"internal/ui/words":         "it takes no input",
 }
 
 // outsideTypes are what arrives from others, besides the messages of package

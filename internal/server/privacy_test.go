@@ -156,7 +156,7 @@ func (s *stage) gather(n int) {
 	s.t.Cleanup(s.leave)
 	for range n {
 		s.invited++
-		config := client.Config{Folder: new(client.Memory)}
+		config := client.Config{Guards: client.Unguarded, Folder: new(client.Memory)}
 		if err := client.Create(config, s.fed, s.Invite(s.invited)); err != nil {
 			s.t.Fatal(err)
 		}

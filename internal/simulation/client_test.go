@@ -152,7 +152,7 @@ func (s *source) Build(round uint64, terms record.Terms, cutOff time.Time, numbe
 	w, table := s.w, form.For(s.w.fed.Federation, round, terms)
 	if w.chance(s.keen) {
 		text := fmt.Sprintf("from client %d, before round %d", number, round)
-		must.Get(0, s.outbox.Add(w.Uint64()|1, text, cutOff.Add(-time.Second)))
+		must.Get(0, s.outbox.Add(w.Uint64()|1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, cutOff.Add(-time.Second)))
 		s.queued = append(s.queued, text)
 	}
 	post := s.outbox.Take(outbox.Turn{

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -11,12 +12,16 @@ import (
 
 func postCommand() *cobra.Command {
 	var flags clientFlags
+	var crowd int
+	var noWait, cancel bool
 	cmd := &cobra.Command{
 		Use:   "post [TEXT]",
 		Short: "Hand a text to your running client, and wait until it is published",
 		Long: "Hand a text of up to 160 bytes to your running client, and wait until it is published.\n" +
 			"Without an argument the text is read from the input, which keeps it out of your shell's\n" +
-			"history, and from other users of this machine.",
+			"history, and from other users of this machine.\n\n" +
+			"The post waits while the crowd is small, and for a while after the client has started.\n" +
+			"Ctrl-C cancels it, until the cut-off of its round. So does --cancel, from another terminal.",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) > 1 {
 				return errors.New("that is more than one text: put quotes around the whole post")
@@ -24,13 +29,24 @@ func postCommand() *cobra.Command {
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
+			say := func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) }
+			if cancel {
+				return page.Cancel(cmd.Context(), flags.home, say)
+			}
 			text, err := argumentOrInput(cmd, args, "Your post: ")
 			if err != nil {
 				return err
 			}
-			return page.Post(cmd.Context(), flags.home, text, func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) })
+			r := page.Request{Dir: flags.home, Text: text, NoWait: noWait, Cancel: cmd.Context().Done(), Progress: say}
+			if cmd.Flags().Changed("crowd") {
+				r.Crowd = &crowd
+			}
+			return page.Post(context.WithoutCancel(cmd.Context()), r)
 		},
 	}
 	flags.addHome(cmd)
+	cmd.Flags().IntVar(&crowd, "crowd", 100, "wait for a crowd of this many `members`: 0, 100, 1000 or 10000")
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "do not wait although the client has only just started")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "post nothing, and cancel every post that is waiting")
 	return cmd
 }

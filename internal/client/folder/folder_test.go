@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
 )
 
 func example() *Identity {
@@ -39,7 +40,7 @@ func FuzzState(f *testing.F) {
 	id := example()
 	s := &State{Number: 7, Confirmed: true}
 	s.Moves[6] = Move{2, strings.Repeat("a", federation.MaxAddress), "https://wall.example.org"}
-	s.Outbox.Add(1, "text", time.Unix(1, 0))
+	s.Outbox.Add(1, "text", outbox.Guards{}, time.Unix(1, 0))
 	f.Add(id.SealState(s))
 	size := len(id.SealState(new(State)))
 	f.Fuzz(func(t *testing.T, file []byte) {

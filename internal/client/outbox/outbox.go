@@ -2,13 +2,13 @@
 // be sent (docs/protocol.md, "The outbox"). It has no clock, so no timeout can
 // make it send a post twice: only a round's record moves a post on.
 //
-// What the client does every round (Take, Settle and Image) has no branch or
+// What the client does every round (Take, Sweep, Image and Settle) has no branch or
 // address that depends on the queue. A server can time a client's next message
 // after handing it a record.
 package outbox
 
 import (
-	"crypto/subtle"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/bits"
@@ -33,6 +33,10 @@ type Post struct {
 	sent    uint8  // 1 if it may be in round, with this nonce
 	round   uint64 // if not sent, the first round that it may go in
 	written uint64 // in Unix milliseconds, by this machine's clock
+
+	cancelled uint64 // likewise, or zero
+	least     uint16 // the smallest crowd that it may go in
+	waits     uint8  // 1 if it waits out the newcomer's wait
 }
 
 // setIf makes p a copy of q if when is 1, and leaves it if when is 0.
@@ -44,7 +48,13 @@ func (p *Post) setIf(when int, q *Post) {
 	p.sent ^= (p.sent ^ q.sent) & uint8(mask)
 	p.Nonce ^= (p.Nonce ^ q.Nonce) & mask
 	p.Length ^= (p.Length ^ q.Length) & uint8(mask)
-	subtle.ConstantTimeCopy(when, p.Text[:], q.Text[:])
+	p.cancelled ^= (p.cancelled ^ q.cancelled) & mask
+	p.least ^= (p.least ^ q.least) & uint16(mask)
+	p.waits ^= (p.waits ^ q.waits) & uint8(mask)
+	for i := 0; i < record.MaxText; i += 8 {
+		a, b := binary.LittleEndian.Uint64(p.Text[i:]), binary.LittleEndian.Uint64(q.Text[i:])
+		binary.LittleEndian.PutUint64(p.Text[i:], a^(a^b)&mask)
+	}
 }
 
 // atMost returns 1 if a ≤ b, and 0 if not.
@@ -59,6 +69,10 @@ func equal(a, b uint64) int { return atMost(a^b, 0) }
 type Outbox struct {
 	unused uint64      // no header has been made for this round or a later one
 	slots  [Slots]Post // oldest first, and unused ones last
+
+	// These are in no image.
+	wait, first uint64      // the newcomer's wait, and the round of the first turn, or zero
+	forecasts   [2]forecast // at their round modulo 2
 }
 
 // Unused returns the first round for which a header may still be made.
@@ -81,15 +95,21 @@ func (o *Outbox) length() (n int) {
 func (o *Outbox) Posts() []Post { return slices.Clone(o.slots[:o.length()]) }
 
 // Add puts a text, written now, at the end of the queue.
-func (o *Outbox) Add(id uint64, text string, now time.Time) error {
+func (o *Outbox) Add(id uint64, text string, g Guards, now time.Time) error {
 	if err := record.CheckText(text); err != nil {
 		return err
+	}
+	if g.Crowd > AnyCrowd {
+		return errLevel
 	}
 	n := o.length()
 	if n == Slots {
 		return ErrFull
 	}
-	o.slots[n] = Post{ID: id, Padded: record.Pad(record.Post{Text: text}), written: milliseconds(now)}
+	o.slots[n] = Post{ID: id, Padded: record.Pad(record.Post{Text: text}), written: milliseconds(now), least: least[g.Crowd]}
+	if !g.NoWait {
+		o.slots[n].waits = 1
+	}
 	return nil
 }
 
@@ -114,12 +134,13 @@ func (o *Outbox) Take(t Turn) (taken Post) {
 	if t.Round < o.unused {
 		panic("outbox: a second header for one round")
 	}
-	o.unused = t.Round + 1
+	o.unused, o.first = t.Round+1, cmp.Or(o.first, t.Round)
 	cutOff, now := milliseconds(t.CutOff), milliseconds(t.Now)
 	looking := atMost(uint64(t.Draw)+1, uint64(t.Chance))
 	for i := range o.slots {
 		p := &o.slots[i]
 		this := looking & atMost(1, p.ID) & atMost(p.round, t.Round) &^ int(p.sent) &^ atMost(cutOff, p.written)
+		this &^= o.held(p, t.Round) | p.withdrawn(cutOff, now)
 		looking &^= this
 		// If the clock has been set back, a post must not wait for it to catch up.
 		p.written ^= (p.written ^ now) & -uint64(atMost(now, p.written))
@@ -143,6 +164,7 @@ type Evidence struct {
 // in that round, or zero. If published, the post is overwritten; if not, it waits
 // to be sent again.
 func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool) {
+	o.forecasts[r.Number%2] = forecast{r.Number + 2, uint64(r.Participants)}
 	var sent Post
 	for i := range o.slots {
 		p := &o.slots[i]
@@ -184,7 +206,7 @@ func among(hash [32]byte, digests record.Digests) (listed int) {
 }
 
 const (
-	slotSize = 8 + 1 + 8 + 8 + 8 + 1 + record.MaxText
+	slotSize = 8 + 1 + 8 + 8 + 8 + 2 + 1 + 8 + 1 + record.MaxText
 
 	// ImageSize is the length of every image.
 	ImageSize = 8 + Slots*slotSize
@@ -200,6 +222,9 @@ func (o *Outbox) Image() []byte {
 		b.AddUint8(p.sent)
 		b.AddUint64(p.round)
 		b.AddUint64(p.written)
+		b.AddUint64(p.cancelled)
+		b.AddUint16(p.least)
+		b.AddUint8(p.waits)
 		b.AddUint64(p.Nonce)
 		b.AddUint8(p.Length)
 		b.AddBytes(p.Text[:])
@@ -217,11 +242,15 @@ func Parse(image []byte) (*Outbox, error) {
 	for i := range o.slots {
 		var p Post
 		if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.written) ||
+			!s.ReadUint64(&p.cancelled) || !s.ReadUint16(&p.least) || !s.ReadUint8(&p.waits) ||
 			!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
 			return nil, malformed
 		}
 		if p.ID == 0 {
 			break
+		}
+		if !slices.Contains(least, p.least) || p.waits > 1 {
+			return nil, malformed
 		}
 		// A post sent outside these rounds would never be settled.
 		if record.CheckText(p.Post().Text) != nil || p.sent > 1 || p.sent == 1 && (p.round < o.Resume() || p.round >= o.unused) {

@@ -14,6 +14,7 @@ import (
 
 var (
 	fed            = federationtest.New(federationtest.Options{Seed: "outbox"}).Federation
+	unguarded      = Guards{AnyCrowd, true}
 	written, later = time.Unix(1e9, 0), time.Unix(2e9, 0)
 )
 
@@ -55,7 +56,7 @@ func TestExactlyOnce(t *testing.T) {
 		}
 		var id uint64
 		t.Repeat(map[string]func(*rapid.T){
-			"post": func(*rapid.T) { id++; box.Add(id, fmt.Sprint("post ", id), written) },
+			"post": func(*rapid.T) { id++; box.Add(id, fmt.Sprint("post ", id), unguarded, written) },
 			"round": func(t *rapid.T) {
 				play(rapid.Uint32Range(0, record.Certain).Draw(t, "chance"),
 					rapid.SampledFrom([]record.Outcome{record.Published, record.Overfull, record.GaveUp}).Draw(t, "outcome"),
@@ -88,7 +89,7 @@ func TestChanceIsExact(t *testing.T) {
 			var sent uint32
 			for draw := range record.Certain {
 				var box Outbox
-				box.Add(1, "x", written)
+				box.Add(1, "x", unguarded, written)
 				if box.Take(Turn{Round: 2, Chance: chance, CutOff: later, Now: later, Draw: uint16(draw)}).ID != 0 {
 					sent++
 				}
@@ -103,8 +104,8 @@ func TestChanceIsExact(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	var box Outbox
 	f.Add(box.Image())
-	box.Add(1, "first", written)
-	box.Add(2, "второй", written)
+	box.Add(1, "first", unguarded, written)
+	box.Add(2, "второй", unguarded, written)
 	box.Take(turn(9, 5))
 	f.Add(box.Image())
 	f.Fuzz(func(t *testing.T, image []byte) {
@@ -126,7 +127,7 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 	} {
 		for _, prompt := range []bool{true, false} {
 			var box Outbox
-			box.Add(1, "watched for", written)
+			box.Add(1, "watched for", unguarded, written)
 			box.Take(turn(5, 0))
 			lost := &record.Record{Number: 5, Verdict: verdict}
 			if prompt {
@@ -144,7 +145,7 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 // A clock that was a year fast when the post was written must not hold it for a year.
 func TestAPostFromTheFutureWaitsOneRound(t *testing.T) {
 	var box Outbox
-	box.Add(1, "early", later.AddDate(1, 0, 0))
+	box.Add(1, "early", unguarded, later.AddDate(1, 0, 0))
 	next := turn(6, 0)
 	next.CutOff = later.Add(time.Minute)
 	if first, second := box.Take(turn(5, 0)), box.Take(next); first.ID != 0 || second.ID == 0 {

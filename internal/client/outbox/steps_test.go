@@ -74,7 +74,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 
 func TestPublishedTextIsOverwritten(t *testing.T) {
 	var box Outbox
-	box.Add(1, "mine", written)
+	box.Add(1, "mine", unguarded, written)
 	p := box.Take(turn(5, 9))
 	r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: []record.Post{p.Post()}}
 	box.Settle(r, byDigests(r))

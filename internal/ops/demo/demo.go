@@ -207,7 +207,7 @@ func (d *demo) startOwn(ctx context.Context) (string, error) {
 	}
 	ready := make(chan string, 1)
 	d.clients.Go(func() {
-		d.fail(page.Run(ctx, home, "127.0.0.1:0", client.Config{}, func(url string) { ready <- url }))
+		d.fail(page.Run(ctx, home, "127.0.0.1:0", client.Config{Guards: client.Unguarded}, func(url string) { ready <- url }))
 	})
 	select {
 	case url := <-ready:

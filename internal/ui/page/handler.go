@@ -6,45 +6,55 @@ import (
 	"crypto/subtle"
 	_ "embed"
 	"encoding/hex"
-	"encoding/json"
 	"io"
+	"io/fs"
 	"net/http"
-	"strconv"
+	"path"
 	"strings"
+	"testing/fstest"
 
-	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 	"github.com/lanternwall/lanternwall/internal/ui/style"
+	"github.com/lanternwall/lanternwall/internal/ui/words"
 )
 
 var (
 	//go:embed page.html
-	html string
+	html []byte
 	//go:embed page.js
-	script string
+	script []byte
 	//go:embed page.css
 	css string
 )
+
+// Assets are the page's files. It starts at page.html.
+var Assets fs.FS = assets
+
+var assets = fstest.MapFS{
+	"page.html": {Data: html},
+	"page.js":   {Data: script},
+	"words.js":  {Data: words.Script()},
+	"page.css":  {Data: []byte(style.CSS + css)},
+	"icon.svg":  {Data: []byte(style.Icon)},
+}
+
+// The machine's own table of types is not to be relied on.
+var types = map[string]string{".html": "text/html", ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml"}
 
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // handler serves the page to those who know its secret. That is in the path, not
 // in a cookie, because browsers give cookies to every port of a host.
-func handler(v *view, host, secret string) http.Handler {
+func handler(v *view.View, host, secret string) http.Handler {
 	private := http.NewServeMux()
-	file := func(pattern, kind, content string) {
-		private.HandleFunc("GET "+pattern, func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Type", kind+"; charset=utf-8")
-			io.WriteString(w, content)
+	for name, file := range assets {
+		private.HandleFunc("GET /"+strings.Replace(name, "page.html", "{$}", 1), func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", types[path.Ext(name)]+"; charset=utf-8")
+			w.Write(file.Data)
 		})
 	}
-	file("/{$}", "text/html", html)
-	file("/page.js", "text/javascript", script)
-	file("/page.css", "text/css", style.CSS+css)
-	file("/icon.svg", "image/svg+xml", style.Icon)
-	private.HandleFunc("GET /state", v.serveState)
-	private.HandleFunc("GET /rounds", v.serveRounds)
-	private.HandleFunc("POST /posts", v.servePost)
+	private.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { answer(v, w, r) })
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
@@ -77,43 +87,14 @@ func proof(secret, host, challenge string) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-// serveState streams the state, as a line of JSON at each change.
-func (v *view) serveState(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Content-Type", "application/x-ndjson")
-	for {
-		state, changed := v.state()
-		if json.NewEncoder(w).Encode(state) != nil || http.NewResponseController(w).Flush() != nil {
-			return
-		}
-		select {
-		case <-changed:
-		case <-r.Context().Done():
-			return
-		}
+func answer(v *view.View, w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(io.LimitReader(r.Body, 4<<10))
+	if err != nil {
+		http.Error(w, "the request was cut short: send it again", http.StatusBadRequest)
+		return
 	}
-}
-
-func (v *view) serveRounds(w http.ResponseWriter, r *http.Request) {
-	from, _ := strconv.ParseUint(r.FormValue("from"), 10, 64) // or all of them
+	status, reply := v.Answer(r.Context(), r.Method, strings.TrimPrefix(r.URL.RequestURI(), "/"), body)
 	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(v.since(from))
-}
-
-// servePost takes a text as the request's body, and replies with its ID.
-func (v *view) servePost(w http.ResponseWriter, r *http.Request) {
-	text, err := io.ReadAll(io.LimitReader(r.Body, 4<<10))
-	if err != nil {
-		http.Error(w, "the post was cut short: send it again", http.StatusBadRequest)
-		return
-	}
-	var id client.PostID
-	if err = checkText(string(text)); err == nil {
-		id, err = v.client.Post(string(text))
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
-		return
-	}
-	w.Header().Set("Content-Type", "text/plain")
-	io.WriteString(w, formatID(id))
+	w.WriteHeader(status)
+	w.Write(reply)
 }

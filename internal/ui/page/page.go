@@ -5,6 +5,9 @@
 // open in the browser can reach too. So its address holds a secret, new at each
 // start, that only the owner of the client's folder can read. Nothing here causes
 // traffic to a server: the page shows what the client has fetched anyway.
+//
+// What the page shows and does is in package view, which the client in a browser
+// shares, together with [Assets]. This package is the web server around them.
 package page
 
 import (
@@ -23,6 +26,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
 
 // addressFile holds the page's address while the client runs.
@@ -46,9 +50,9 @@ func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, read
 	}
 	defer folder.Close()
 
-	v, onEvent := &view{news: news}, cfg.OnEvent
+	v, onEvent := view.New(view.Options{News: news}), cfg.OnEvent
 	cfg.Folder, cfg.OnEvent = folder, func(e client.Event) {
-		if v.apply(e); onEvent != nil {
+		if v.Apply(e); onEvent != nil {
 			onEvent(e)
 		}
 	}
@@ -56,7 +60,7 @@ func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, read
 	if err != nil {
 		return err
 	}
-	v.attach(c)
+	v.Attach(c)
 
 	listener, err := listenOnLoopback(listen)
 	if err != nil {

@@ -1,122 +1,228 @@
 "use strict";
 // Everything shown is set as textContent, never as markup, and nothing is stored
-// in the browser.
+// in the browser. The rules for when a post may go are the client's, not this script's.
 
 const $ = (selector, within = document) => within.querySelector(selector);
-const sentence = (s) => s.charAt(0).toUpperCase() + s.slice(1);
-const maxBytes = 160, keptRounds = 20;
-const stepsDone = { accepted: 0, queued: 1, sent: 1, retry: 1, saved: 2, published: 3 };
+const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000;
 
-// The client forgets a text once it is published; this tab keeps it until closed.
-const texts = new Map();
-let leaves = 0, newest = 0, unseen = 0, stopped = false, sending = false;
+let state = null, cutOff = 0, stopped = false, sending = false, error = "";
+let rounds = [], unseen = 0, postsShown = postsAtOnce;
 
-function element(tag, className, text) {
-  return Object.assign(document.createElement(tag), { className, textContent: text });
+// A client in the tab answers by itself. The program is asked over loopback.
+async function ask(target, body) {
+  const reply = await (globalThis.lanternwall?.fetch ?? fetch)(target, body === undefined ? { method: "GET" } : { method: "POST", body });
+  const answer = await reply.json();
+  if (!reply.ok) throw answer;
+  return answer;
 }
 
-function count() {
-  const bytes = new TextEncoder().encode($("#text").value).length;
-  $("#count").textContent = `${bytes} of ${maxBytes} bytes`;
+// Words.
+
+const languages = globalThis.lanternwallLanguages;
+let language = [new URLSearchParams(location.search).get("lang"), ...navigator.languages, "en"]
+  .map((tag) => languages.find((l) => l.code === tag?.split("-")[0])).find(Boolean);
+
+const number = (n, options) => n.toLocaleString(language.code, options);
+const say = (name, ...values) => language.words[name].replace(/\{(\d)\}/g, (_, i) => values[i]);
+
+// A screen reader speaks a status again whenever it is set.
+function set(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+function element(tag, className, textContent) {
+  return Object.assign(document.createElement(tag), { className, textContent });
+}
+
+function translate() {
+  Object.assign(document.documentElement, { lang: language.code, dir: language.dir });
+  for (const e of document.querySelectorAll("[data-say]")) set(e, say(e.dataset.say));
+  $("#language").ariaLabel = say("language");
+  $("#unchecked").hidden = language.checked;
+  levels.forEach((n, i) => set($("#least").options[i], n ? number(n) : say("ask.any")));
+  show();
+  showRounds();
+}
+
+function chooseLanguage() {
+  language = languages[$("#language").selectedIndex];
+  history.replaceState(null, "", `?lang=${language.code}`);
+  translate();
+}
+
+// Writing, and asking before a post goes.
+
+function showDraft() {
+  const text = $("#text").value, bytes = new TextEncoder().encode(text).length;
+  set($("#count"), say(bytes > maxBytes ? "write.long" : "write.room", number(bytes), number(maxBytes)));
   $("#count").className = bytes > maxBytes ? "bad small" : "muted small";
-  $("#send").disabled = stopped || sending || bytes === 0 || bytes > maxBytes;
-}
-
-async function send(event) {
-  event.preventDefault();
-  sending = true;
-  count();
-  let error = "";
-  try {
-    const reply = await fetch("posts", { method: "POST", body: $("#text").value });
-    if (reply.ok) $("#text").value = "";
-    else error = await reply.text();
-  } catch {
-    error = "the client does not answer: check that it is still running";
-  }
-  $("#error").textContent = sentence(error);
+  $("#send").disabled = $("#yes").disabled = !state || stopped || sending || !text.trim() || bytes > maxBytes;
+  set($("#error"), error && say(error));
   $("#error").hidden = !error;
+}
+
+function showQuestion(asking) {
+  $("#compose").hidden = asking;
+  $("#ask").hidden = !asking;
+  set($("#draft"), asking ? $("#text").value : "");
+}
+
+function check(event) {
+  event.preventDefault();
+  $("#least").value = state.least;
+  $("#wait").checked = state.wait;
+  showQuestion(true);
+  $("#question").focus();
+}
+
+function goBack() {
+  showQuestion(false);
+  $("#text").focus();
+}
+
+async function publish() {
+  sending = true;
+  showDraft();
+  try {
+    await ask(`posts?crowd=${$("#least").value}&wait=${$("#wait").checked}`, $("#text").value);
+    $("#text").value = error = "";
+    showQuestion(false);
+    $("#mine").hidden = false;
+    $("#mine h2").focus();
+  } catch (refusal) {
+    error = refusal?.full ? "write.full" : "write.failed";
+    goBack();
+  }
   sending = false;
-  count();
+  showDraft();
 }
 
-function showPost(post) {
-  const item = $("#post").content.cloneNode(true);
-  if (post.text) texts.set(post.id, post.text);
-  $(".post", item).textContent = texts.get(post.id) ?? "The text is no longer kept.";
-  $(".post", item).classList.toggle("muted", !texts.has(post.id));
-  item.querySelectorAll(".way li").forEach((step, i) => step.classList.toggle("done", i < stepsDone[post.stage]));
-  $(".step", item).textContent = sentence(post.steps.at(-1));
-  return item;
+// The owner's posts. Each keeps its element, so that a button never moves from under a finger.
+
+function showPosts() {
+  const list = $("#mine ul");
+  for (const item of [...list.children]) {
+    if (!state.posts.some((post) => post.id === item.dataset.id)) item.remove();
+  }
+  for (const post of state.posts) {
+    let item = [...list.children].find((item) => item.dataset.id === post.id);
+    if (!item) {
+      list.prepend(item = $("#post").content.firstElementChild.cloneNode(true));
+      item.dataset.id = post.id;
+      $("button", item).addEventListener("click", () => ask("cancel", post.id).catch(() => {}));
+    }
+    const step = post.steps.at(-1) ?? "accepted", ended = step === "published" || step === "cancelled";
+    const figure = post.hold === "crowd" ? post.least : Math.ceil(state.newcomer / 60000);
+    item.dataset.step = post.hold || step;
+    set($(".post", item), post.text);
+    $(".post", item).hidden = !post.text;
+    // A post leaves the queue a moment before its last step is known.
+    if (post.text || ended) set($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(`step.${step}`));
+    set($("button", item), say("mine.cancel"));
+    $("button", item).hidden = stopped || !post.text || post.hold === "cancelling" || post.hold === "late";
+  }
+  $("#mine").hidden = state.posts.length === 0;
 }
 
-function showRound(round) {
+// The bulletin. It is searched here, so the client never hears what for.
+
+const folded = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+
+function showRounds() {
+  const words = folded($("#search").value).split(/\s+/).filter(Boolean), sections = [];
+  let found = 0;
+  for (const round of rounds.toReversed()) {
+    const posts = round.posts.filter((_, i) => words.every((word) => round.folded[i].includes(word)));
+    if (posts.length > 0 && found < postsShown) sections.push(showRound(round, posts.slice(0, postsShown - found)));
+    found += posts.length;
+  }
+  $("#rounds").replaceChildren(...sections);
+  $("#more").hidden = found <= postsShown;
+  set($("#found"), words.length > 0 ? say("read.found", number(found)) : found === 0 ? say("read.none") : "");
+}
+
+function showRound(round, posts) {
   const section = element("section", "", "");
-  section.append(element("h3", "", `Round ${round.number} · ${new Date(round.closed).toLocaleTimeString()}`));
-  if (round.why) section.append(element("p", "muted small", `Aborted: ${round.why}.`));
+  const time = new Date(round.closed).toLocaleString(language.code, { dateStyle: "medium", timeStyle: "short" });
+  section.append(element("h3", "", `${say("round", round.number)} · ${time}`));
   const list = section.appendChild(element("ul", "posts", ""));
-  for (const text of round.posts) {
+  for (const text of posts) {
     list.appendChild(element("li", "", "")).append(Object.assign(element("p", "post", text), { dir: "auto" }));
   }
   return section;
 }
 
-// New rounds are added above the old, so that a reader keeps their place.
-async function showRounds() {
-  for (const round of await (await fetch(`rounds?from=${unseen}`)).json()) {
-    $("#rounds").prepend(showRound(round));
-    $("#rounds").children[keptRounds]?.remove();
-    $("#none").hidden = true;
-    unseen = round.number + 1;
+async function fetchRounds() {
+  const before = unseen;
+  for (let more; (more = await ask(`rounds?from=${unseen}`)).length > 0; unseen = more.at(-1).number + 1) {
+    rounds.push(...more.map((round) => ({ ...round, folded: round.posts.map(folded) })));
   }
+  for (let all = rounds.reduce((sum, round) => sum + round.posts.length, 0); all > keptPosts && rounds.length > 1;) {
+    all -= rounds.shift().posts.length;
+  }
+  if (unseen !== before) showRounds();
 }
 
-function showCondition(text, well) {
-  $("#condition").textContent = sentence(text);
-  $("#condition").className = well ? "good small" : "bad small";
-}
+// How the client is doing. Nothing here ever says that its owner is safe.
 
 function showCountdown() {
-  const seconds = Math.ceil((leaves - performance.now()) / 1000);
-  $("#countdown").textContent = !leaves ? "–" : seconds > 0 ? `${seconds} s` : "now";
+  const seconds = Math.max(Math.ceil((cutOff - performance.now()) / 1000), 0);
+  set($("#countdown"), cutOff ? number(seconds, { style: "unit", unit: "second" }) : "–");
 }
 
-async function show(state) {
-  $("#name").textContent = state.name;
-  showCondition(state.condition + (state.well && state.proxied ? ", by proxy" : ""), state.well);
-  $("#crowd").textContent = state.newest ? state.crowd.toLocaleString() : "–";
+function show() {
+  showDraft();
+  let condition = state?.condition ?? "connecting";
+  if (condition === "connected" && state.proxied) condition = "proxied";
+  if (stopped) condition = state?.browser ? "closed" : "stopped";
+  set($("#condition"), say(`is.${condition}`));
+  $("#condition").className = stopped || state?.well === false ? "bad small" : "muted small";
+  if (!state) return;
+
+  const warnings = [];
+  if (state.next && state.crowd < levels[0]) warnings.push(say("warn.crowd", number(state.crowd)));
+  if (state.newcomer) warnings.push(say("warn.new"));
+  $("#warnings").replaceChildren(...warnings.map((text) => element("p", "", text)));
+  $("#warnings").hidden = warnings.length === 0;
+  $("#waiting").hidden = !state.newcomer;
+  set($("#name"), state.name);
+  set($("#crowd"), state.next ? number(state.crowd) : "–");
+  set($("#data"), state.perDay ? number(Math.ceil(state.perDay / 1e6), { style: "unit", unit: "megabyte" }) : "–");
+  $("#browser").hidden = !state.browser;
   $("#bulletin").hidden = !state.reads;
   $("#unread").hidden = state.reads;
-  const megabytes = state.perDay / 1e6;
-  $("#data").textContent = !megabytes ? "–" : megabytes < 1000 ? `${Math.round(megabytes)} MB` : `${(megabytes / 1000).toFixed(1)} GB`;
-  leaves = state.leavesIn && performance.now() + state.leavesIn;
   showCountdown();
-  $("#mine").hidden = state.posts.length === 0;
-  $("#mine ul").replaceChildren(...state.posts.toReversed().map(showPost));
-  if (state.reads && state.newest !== newest) {
-    newest = state.newest;
-    await showRounds();
-  }
+  showPosts();
 }
 
 async function follow() {
-  const reader = (await fetch("state")).body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let rest = "", chunk; !(chunk = await reader.read()).done;) {
-    const lines = (rest + chunk.value).split("\n");
-    rest = lines.pop();
-    for (const line of lines) await show(JSON.parse(line));
+  for (let fetched = -1; ;) {
+    state = await ask(`state?since=${state?.version ?? 0}`);
+    cutOff = state.cutOffIn && performance.now() + state.cutOffIn;
+    show();
+    if (state.reads && state.next !== fetched) {
+      fetched = state.next;
+      await fetchRounds();
+    }
   }
 }
 
-// Once the client has gone, anyone may take its port, so this tab never speaks again.
+// Once the program has gone, anyone may take its port, so this tab never speaks again.
 function stop() {
   stopped = true;
-  leaves = 0;
-  showCondition("the client has stopped: start it again, and open the new address that it prints", false);
-  count();
+  cutOff = 0;
+  show();
 }
 
-$("#text").addEventListener("input", count);
-$("#compose").addEventListener("submit", send);
+$("#language").append(...languages.map((l) => Object.assign(new Option(l.name, l.code, false, l === language), { lang: l.code })));
+$("#least").append(...levels.map((n) => new Option("", n)));
+$("#language").addEventListener("change", chooseLanguage);
+$("#text").addEventListener("input", showDraft);
+$("#compose").addEventListener("submit", check);
+$("#yes").addEventListener("click", publish);
+$("#no").addEventListener("click", goBack);
+$("#search").addEventListener("input", () => { postsShown = postsAtOnce; showRounds(); });
+$("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
+translate();
 setInterval(showCountdown, 250);
-follow().then(stop, stop);
+follow().catch(stop);

@@ -25,6 +25,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
+func post(ctx context.Context, dir, text string, progress func(string)) error {
+	return Post(ctx, Request{Dir: dir, Text: text, Progress: progress})
+}
+
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -103,7 +107,7 @@ func TestOnlyTheOwnerGetsIn(t *testing.T) {
 func TestAPostOfOnlySpacesIsRefused(t *testing.T) {
 	_, address, _ := offline(t, client.Config{})
 	for text, refused := range map[string]bool{" ": true, "\t\r\n": true, "\u00a0\u3000": true, " a ": false} {
-		_, err := caller{t.Context(), &http.Transport{DisableKeepAlives: true}}.read(http.MethodPost, address+"posts", text)
+		err := (&caller{t.Context(), &http.Transport{DisableKeepAlives: true}, address}).call(http.MethodPost, "posts", text, new(any))
 		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "only spaces") {
 			t.Errorf("%q: %v", text, err)
 		}
@@ -142,7 +146,7 @@ func TestPostTellsAnImpostorNothing(t *testing.T) {
 	defer impostor.Close()
 	dir := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(dir, addressFile), []byte(impostor.URL+"/SECRET/\n"), 0o600))
-	if err := Post(t.Context(), dir, "text", func(string) {}); err == nil || !strings.Contains(err.Error(), "no client is running") {
+	if err := post(t.Context(), dir, "text", func(string) {}); err == nil || !strings.Contains(err.Error(), "no client is running") {
 		t.Errorf("Post: %v", err)
 	}
 }
@@ -152,14 +156,14 @@ func TestWithRealServers(t *testing.T) {
 		t.Skip("skipped: starts seven servers")
 	}
 	n := localnettest.Start(t, federation.Federation{Name: "The Harbour Bulletin", Period: 2 * time.Second, Capacity: 10})
-	dir, address, stop := start(t, n.Secrets, 1, client.Config{Read: true})
-	other, otherAddress, _ := start(t, n.Secrets, 2, client.Config{})
+	dir, address, stop := start(t, n.Secrets, 1, client.Config{Read: true, Guards: client.Unguarded})
+	other, otherAddress, _ := start(t, n.Secrets, 2, client.Config{Guards: client.Unguarded})
 
 	t.Run("three servers down", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 		defer cancel()
 		var said []string
-		check(t, Post(ctx, other, "The dredging contract went to the only firm that was told about it.", func(s string) { said = append(said, s) }))
+		check(t, post(ctx, other, "The dredging contract went to the only firm that was told about it.", func(s string) { said = append(said, s) }))
 		if all := strings.Join(said, "\n"); !strings.Contains(all, "\nqueued\n") || !strings.Contains(all, "\npublished in round ") {
 			t.Errorf("post said:\n%s", all)
 		}
@@ -168,7 +172,7 @@ func TestWithRealServers(t *testing.T) {
 		}
 		// One server comes back only once post has said what is wrong.
 		restart := sync.OnceFunc(func() { check(t, n.Server(4).Start()) })
-		check(t, Post(ctx, other, "Ward 3 has had two nurses at night since October. The rota says five.", func(s string) {
+		check(t, post(ctx, other, "Ward 3 has had two nurses at night since October. The rota says five.", func(s string) {
 			if strings.Contains(s, "the federation is stalled") {
 				restart()
 			}
@@ -190,16 +194,16 @@ func TestWithRealServers(t *testing.T) {
 
 		const text = "The inspection report was ready in March. It is dated September."
 		write(text)
-		browsertest.Do(t, tab, chromedp.Click("#send"))
-		until(`document.querySelectorAll("#mine .done").length == 3 && $("#rounds").textContent.includes("` + text + `")`)
+		browsertest.Do(t, tab, chromedp.Click("#send"), chromedp.Click("#yes"))
+		until(`!!$("[data-step=published]") && $("#rounds").textContent.includes("` + text + `")`)
 		write("Ask who signed for the café’s lease")
-		until(`$("#count").textContent == "38 of 160 bytes" && $("#crowd").textContent == "2" && / s$/.test($("#countdown").textContent)`)
+		until(`$("#count").textContent == "Room used: 38 of 160" && $("#crowd").textContent == "2" && / sec$/.test($("#countdown").textContent)`)
 		browsertest.Screenshots(t, tab, "client")
 
 		write(strings.Repeat("x", 123))
-		until(`$("#count").textContent == "161 of 160 bytes" && $("#send").disabled`)
+		until(`$("#count").textContent == "Too long: 161 of 160" && $("#send").disabled`)
 
-		check(t, Post(tab, other, "<img src=x onerror=alert(1)>\u202eevil", func(string) {}))
+		check(t, post(tab, other, "<img src=x onerror=alert(1)>\u202eevil", func(string) {}))
 		until(`$("#rounds").textContent.includes("<img src=x onerror=alert(1)><U+202E>evil") && !$("#rounds img")`)
 		if !browsertest.Eval[bool](t, tab, `performance.getEntriesByType("resource").every(r => r.name.startsWith(location.href))`) {
 			t.Error("the page loaded something from elsewhere")
@@ -212,7 +216,7 @@ func TestWithRealServers(t *testing.T) {
 
 		// A new tab learns that a post was published, but not which.
 		browsertest.Do(t, tab, chromedp.Navigate(address))
-		until(`$("#mine").textContent.includes("no longer kept")`)
+		until(`$("#mine").textContent.includes("does not keep")`)
 		stop()
 		until(`$("#condition").textContent.includes("stopped")`)
 		if _, err := os.Stat(filepath.Join(dir, addressFile)); err == nil {

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -15,128 +16,188 @@ import (
 	"strings"
 
 	"github.com/lanternwall/lanternwall/client"
-	"github.com/lanternwall/lanternwall/record"
+	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
 
-// Post hands a text to the client that is running in dir, calls progress with a
-// sentence at each step, and returns nil once the text is published. It talks
-// to nothing but that client.
-func Post(ctx context.Context, dir, text string, progress func(string)) error {
-	if err := checkText(text); err != nil {
-		return err
-	}
-	transport := new(http.Transport) // which, unlike the default, uses no proxy
-	defer transport.CloseIdleConnections()
-	web := caller{ctx, transport}
-	base, err := web.find(dir)
-	if err != nil {
-		return fmt.Errorf("no client is running in %s: start one with lanternwall client, and leave it running", dir)
-	}
-	// Watching starts first, so that no step can be missed.
-	states, err := web.open(http.MethodGet, base+"state", "")
-	if err != nil {
-		return err
-	}
-	defer states.Close()
-	id, err := web.read(http.MethodPost, base+"posts", text)
-	if err != nil {
-		return err
-	}
-	if watch(states, id, progress) {
-		return nil
-	}
-	if ctx.Err() != nil {
-		return errors.New("stopped watching, but the client still has the post and will publish it: do not send it again")
-	}
-	return errors.New("the client stopped before the post was published: start it again, and see on its page whether the post is still queued")
+// A Request is a text for the client that is running in a folder.
+type Request struct {
+	Dir, Text string
+	Crowd     *int // the smallest to go in; nil leaves that to the client
+	NoWait    bool // skip the newcomer's wait
+
+	Cancel   <-chan struct{} // closing it calls the post back, if there is still time
+	Progress func(string)    // is told each step, in a sentence
 }
 
-// checkText also refuses a text of only spaces. The protocol allows one, but from
-// a person it is a slip, and a post cannot be called back.
-func checkText(text string) error {
-	if text != "" && strings.TrimSpace(text) == "" {
-		return errors.New("the post has only spaces: write something first")
+// ErrCancelled is returned by [Post] for a post that was called back in time.
+var ErrCancelled = errors.New("the post was cancelled, and will never be published")
+
+// Post hands over a text, and returns nil once it is published. It talks to nothing but that client.
+func Post(ctx context.Context, r Request) error {
+	if err := view.CheckText(r.Text); err != nil {
+		return err
 	}
-	return record.CheckText(text)
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	c, err := connect(ctx, r.Dir)
+	if err != nil {
+		return err
+	}
+	defer c.transport.CloseIdleConnections()
+	guards := url.Values{"tell": {""}}
+	if r.Crowd != nil {
+		guards.Set("crowd", fmt.Sprint(*r.Crowd))
+	}
+	if r.NoWait {
+		guards.Set("wait", "false")
+	}
+	var posted view.Reply
+	if err := c.call(http.MethodPost, "posts?"+guards.Encode(), r.Text, &posted); err != nil {
+		return err
+	}
+	go func() {
+		select {
+		case <-r.Cancel:
+			c.call(http.MethodPost, "cancel", posted.IDs[0], new(view.Reply)) // the state says how that went
+		case <-ctx.Done():
+		}
+	}()
+	if end, err := c.watch(posted.IDs[0], r.Progress); err != nil || end == client.Published {
+		return err
+	}
+	return ErrCancelled
 }
 
-// watch reports a post's steps, and whether the stream lasted until the last.
-func watch(states io.Reader, id string, progress func(string)) (published bool) {
-	decoder := json.NewDecoder(states)
-	told, trouble := 0, ""
-	for s := (state{}); decoder.Decode(&s) == nil; s = (state{}) {
+// Cancel calls back every post that waits at the client in dir. It returns nil
+// once all are gone for good, and none of them was published.
+func Cancel(ctx context.Context, dir string, progress func(string)) error {
+	c, err := connect(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer c.transport.CloseIdleConnections()
+	var cancelled view.Reply
+	if err := c.call(http.MethodPost, "cancel", "", &cancelled); err != nil {
+		return err
+	}
+	var late error
+	for _, id := range cancelled.IDs {
+		if end, err := c.watch(id, progress); err != nil {
+			return err
+		} else if end == client.Published {
+			late = errors.New("too late: a post had already left, and has been published")
+		}
+	}
+	return late
+}
+
+var steps = map[client.Kind]string{
+	client.Accepted: "waiting for the next round",
+	client.Sent:     "sending",
+	client.Saved:    "saved by five servers or more",
+	client.Retry:    "retrying: that round did not carry it",
+}
+
+var holds = map[view.Hold]string{
+	view.SmallCrowd: "held until the crowd is large enough",
+	view.Newcomer:   "held for a random time, because the client has only just started",
+	view.Cancelling: "cancelling: leave the client running until it says cancelled",
+	view.TooLate:    "too late to cancel: it will be published unless its round fails",
+}
+
+func (c *caller) describe(id string, step client.Kind) string {
+	var told view.Reply
+	if step == client.Published && c.call(http.MethodPost, "round", id, &told) == nil && told.Round != 0 {
+		return fmt.Sprint("published in round ", told.Round)
+	}
+	return cmp.Or(steps[step], string(step))
+}
+
+// watch reports a post's steps until the last, which it returns.
+func (c *caller) watch(id string, progress func(string)) (client.Kind, error) {
+	told, trouble, hold := 0, "", view.Hold("")
+	for version := uint64(0); ; {
+		var s view.State
+		if c.call(http.MethodGet, fmt.Sprint("state?since=", version), "", &s) != nil {
+			return "", errors.New("lost sight of the client: see on its page whether the post is still waiting, and do not send it again")
+		}
+		version = s.Version
 		for _, p := range s.Posts {
 			if p.ID != id {
 				continue
 			}
 			for ; told < len(p.Steps); told++ {
-				progress(p.Steps[told])
+				step := p.Steps[told]
+				if progress(c.describe(id, step)); step == client.Published || step == client.Cancelled {
+					return step, nil
+				}
 			}
-			if p.Stage == client.Published {
-				return true
+			if p.Hold != hold && p.Hold != "" {
+				progress(holds[p.Hold])
 			}
+			hold = p.Hold
 		}
-		if !s.Well && s.Condition != trouble {
-			trouble = s.Condition
+		if !s.Well && s.Sentence != trouble {
+			trouble = s.Sentence
 			progress(trouble)
-		} else if s.Well && s.LeavesIn != 0 {
+		} else if s.Well && s.CutOffIn != 0 {
 			trouble = "" // rounds are running again
 		}
 	}
-	return false
 }
 
+// A caller speaks to a running client.
 type caller struct {
 	ctx       context.Context
 	transport *http.Transport
+	base      string
 }
 
-// find returns the address of the folder's page. A client that crashed leaves its
-// address behind, and another user may have taken the port, so whoever listens
-// must prove that they know the secret before they are sent anything.
-func (c caller) find(dir string) (string, error) {
-	file, err := os.ReadFile(filepath.Join(dir, addressFile))
-	if err != nil {
-		return "", err
-	}
+// connect finds the folder's page. A client that crashed leaves its address behind,
+// and another user may have taken the port, so whoever listens must prove that they
+// know the secret before they are sent anything.
+func connect(ctx context.Context, dir string) (*caller, error) {
+	none := fmt.Errorf("no client is running in %s: start one with lanternwall client, and leave it running", dir)
+	file, _ := os.ReadFile(filepath.Join(dir, addressFile))
 	u, err := url.Parse(strings.TrimSpace(string(file)))
 	if err != nil {
-		return "", err
+		return nil, none
 	}
+	c := &caller{ctx, new(http.Transport), u.String()} // which, unlike the default, uses no proxy
 	challenge := rand.Text()
-	answer, err := c.read(http.MethodGet, "http://"+u.Host+"/proof?"+challenge, "")
-	if err != nil || !hmac.Equal([]byte(answer), []byte(proof(strings.Trim(u.Path, "/"), u.Host, challenge))) {
-		return "", errors.New("not the client")
+	_, answer := c.fetch(http.MethodGet, "http://"+u.Host+"/proof?"+challenge, "")
+	if !hmac.Equal(answer, []byte(proof(strings.Trim(u.Path, "/"), u.Host, challenge))) {
+		c.transport.CloseIdleConnections()
+		return nil, none
 	}
-	return u.String(), nil
+	return c, nil
 }
 
-func (c caller) open(method, url, body string) (io.ReadCloser, error) {
+func (c *caller) call(method, target, body string, into any) error {
+	status, reply := c.fetch(method, c.base+target, body)
+	if status != http.StatusOK {
+		refusal := view.Reply{Error: "the client does not answer: check that it is still running"}
+		json.Unmarshal(reply, &refusal)
+		return errors.New(refusal.Error)
+	}
+	return json.Unmarshal(reply, into)
+}
+
+// fetch returns as much as can be had of a reply.
+func (c *caller) fetch(method, url, body string) (status int, reply []byte) {
 	request, err := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(body))
 	if err != nil {
-		return nil, err
+		return 0, nil
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
-		return nil, errors.New("the client does not answer: check that it is still running")
+		return 0, nil
 	}
-	if response.StatusCode != http.StatusOK {
-		why, _ := readShort(response.Body)
-		return nil, errors.New(why)
-	}
-	return response.Body, nil
+	return response.StatusCode, readShort(response.Body)
 }
 
-func (c caller) read(method, url, body string) (string, error) {
-	reply, err := c.open(method, url, body)
-	if err != nil {
-		return "", err
-	}
-	return readShort(reply)
-}
-
-func readShort(body io.ReadCloser) (string, error) {
+func readShort(body io.ReadCloser) []byte {
 	defer body.Close()
-	b, err := io.ReadAll(io.LimitReader(body, 1<<10))
-	return strings.TrimSpace(string(b)), err
+	b, _ := io.ReadAll(io.LimitReader(body, 512<<10))
+	return b
 }

@@ -15,7 +15,7 @@ import (
 // Any user of the machine can be at either end of a connection on loopback.
 func TestBodiesAreNotReadWithoutEnd(t *testing.T) {
 	body := strings.NewReader(strings.Repeat("a", 1<<20))
-	new(view).servePost(httptest.NewRecorder(), httptest.NewRequest("POST", "/posts", body))
+	answer(nil, httptest.NewRecorder(), httptest.NewRequest("POST", "/posts", body))
 	if body.Len() == 0 {
 		t.Error("a request was read to its end")
 	}
@@ -28,7 +28,7 @@ func TestBodiesAreNotReadWithoutEnd(t *testing.T) {
 // Without its slash, the page would look for its files outside the secret.
 func TestTheSecretNeedsItsSlash(t *testing.T) {
 	w := httptest.NewRecorder()
-	handler(new(view), "example.com", "SECRET").ServeHTTP(w, httptest.NewRequest("GET", "/SECRET", nil))
+	handler(nil, "example.com", "SECRET").ServeHTTP(w, httptest.NewRequest("GET", "/SECRET", nil))
 	if w.Code != http.StatusForbidden {
 		t.Errorf("status %d", w.Code)
 	}
@@ -40,19 +40,21 @@ func TestPostSaysWhatWentWrong(t *testing.T) {
 		if r.URL.Path == "/proof" {
 			io.WriteString(w, proof("SECRET", r.Host, r.URL.RawQuery))
 		} else if r.URL.Path == "/SECRET/"+refused {
-			http.Error(w, "no "+refused, http.StatusConflict)
+			http.Error(w, `{"error":"no `+refused+`"}`, http.StatusConflict)
+		} else {
+			io.WriteString(w, `{"ids":["a"],"well":true,"posts":[{"id":"a","steps":["published"]}]}`)
 		}
 	}))
 	defer server.Close()
 	for _, test := range []struct{ address, text, refused, want string }{
 		{server.URL + "/SECRET/", "", "", "is empty"},
-		{server.URL + "/SECRET/", "text", "state", "no state"},
+		{server.URL + "/SECRET/", "text", "state", "lost sight"},
 		{server.URL + "/SECRET/", "text", "posts", "no posts"},
 		{"://", "text", "", "no client is running"},
 	} {
 		refused = test.refused
 		check(t, os.WriteFile(filepath.Join(dir, addressFile), []byte(test.address), 0o600))
-		if err := Post(t.Context(), dir, test.text, func(string) {}); err == nil || !strings.Contains(err.Error(), test.want) {
+		if err := Post(t.Context(), Request{Dir: dir, Text: test.text, Progress: func(string) {}}); err == nil || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%+v: %v", test, err)
 		}
 	}

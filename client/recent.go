@@ -1,0 +1,59 @@
+package client
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/recent"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A KeptRound is the posts of a round, as [Recent] keeps them.
+type KeptRound = recent.Round
+
+// Recent keeps the newest 4 MB of posts in the folder of a client that reads, so
+// that its owner never needs to visit the bulletin. It holds what any other reader
+// would hold, and nothing says which posts were this client's.
+type Recent struct {
+	client *Client
+	mu     sync.Mutex
+	ring   recent.Ring
+}
+
+// Recent opens the posts kept in the folder. Call it once. A file that is missing
+// or damaged is made anew, so the folder has its full size from the start.
+func (c *Client) Recent() (*Recent, error) {
+	r := &Recent{client: c}
+	var lost []int
+	for i := range recent.Pages {
+		file, _ := c.folder.ReadFile(folder.RecentFile(i))
+		if image, err := c.id.OpenRecent(file); err == nil {
+			r.ring.Load(i, image)
+		} else {
+			lost = append(lost, i)
+		}
+	}
+	return r, r.write(lost)
+}
+
+// Add keeps the record of a [Verified] event.
+func (r *Recent) Add(round *record.Record) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.write(r.ring.Add(round))
+}
+
+func (r *Recent) write(pages []int) (err error) {
+	for _, i := range pages {
+		err = errors.Join(err, r.client.folder.WriteFile(folder.RecentFile(i), r.client.id.SealRecent(r.ring.Image(i))))
+	}
+	return err
+}
+
+// Since returns the rounds with posts from that one on, oldest first.
+func (r *Recent) Since(from uint64) []KeptRound {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.ring.Since(from)
+}

@@ -1,0 +1,23 @@
+package folder
+
+import (
+	"crypto/cipher"
+	"strconv"
+)
+
+// RecentFile returns the name of one page of the posts that a reader keeps.
+func RecentFile(page int) string { return "recent" + strconv.Itoa(page) }
+
+func (id *Identity) recentCipher() cipher.AEAD {
+	return newCipher([]byte("lanternwall/v1 recent file\x00"), id.Federation[:], id.Key.Seed())
+}
+
+// SealRecent encrypts such a page. The posts are public, but they show when the client ran.
+func (id *Identity) SealRecent(image []byte) []byte {
+	return id.recentCipher().Seal(nil, nil, image, nil)
+}
+
+// OpenRecent undoes [Identity.SealRecent].
+func (id *Identity) OpenRecent(file []byte) ([]byte, error) {
+	return id.recentCipher().Open(nil, nil, file, nil)
+}

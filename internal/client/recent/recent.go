@@ -1,0 +1,113 @@
+// Package recent is the newest posts of the bulletin, as a client that reads keeps
+// them (docs/protocol.md, "The client's folder"). It is given published rounds and
+// nothing else, so it cannot know which posts were the client's own.
+//
+// The posts fill a ring of pages of one size. A round rewrites only the pages that
+// it adds to.
+package recent
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// The ring holds about 23,000 posts of full length.
+const Pages, PageSize = 16, 256 << 10
+
+// A Round is the posts of one round, in the record's order.
+type Round struct {
+	Number uint64
+	Closed time.Time // to the second
+	Texts  []string
+}
+
+// A page is its serial number, and then each post's round, time, length and text.
+const serialSize, postHead = 8, 8 + 8 + 1
+
+type page struct {
+	serial uint64 // its place in the ring is this modulo Pages
+	size   int    // of its posts, encoded
+	rounds []Round
+}
+
+func (p *page) add(number uint64, closed int64, text string) {
+	if n := len(p.rounds); n == 0 || p.rounds[n-1].Number != number {
+		p.rounds = append(p.rounds, Round{Number: number, Closed: time.Unix(closed, 0)})
+	}
+	last := &p.rounds[len(p.rounds)-1]
+	last.Texts, p.size = append(last.Texts, text), p.size+postHead+len(text)
+}
+
+// The zero Ring is empty.
+type Ring struct {
+	pages  [Pages]page
+	serial uint64 // of the page that is filling
+	next   uint64 // the round after the newest with a post
+}
+
+// Add takes in a round, unless it has that or a later one. It returns the pages that have changed.
+func (g *Ring) Add(r *record.Record) (changed []int) {
+	if r.Number < g.next {
+		return nil
+	}
+	for _, post := range r.Posts {
+		if serialSize+g.pages[g.serial%Pages].size+postHead+len(post.Text) > PageSize {
+			g.serial++
+			g.pages[g.serial%Pages] = page{serial: g.serial}
+		}
+		i := int(g.serial % Pages)
+		g.pages[i].add(r.Number, r.Closed.Unix(), post.Text)
+		if g.next = r.Number + 1; !slices.Contains(changed, i) {
+			changed = append(changed, i)
+		}
+	}
+	return changed
+}
+
+// Since returns the rounds from that one on, oldest first.
+func (g *Ring) Since(from uint64) (rounds []Round) {
+	for age := range uint64(Pages) {
+		for _, r := range g.pages[(g.serial+1+age)%Pages].rounds {
+			if last := len(rounds) - 1; last >= 0 && rounds[last].Number == r.Number {
+				rounds[last].Texts = append(rounds[last].Texts, r.Texts...)
+			} else if r.Number >= from {
+				rounds = append(rounds, Round{r.Number, r.Closed, slices.Clone(r.Texts)})
+			}
+		}
+	}
+	return rounds
+}
+
+// Image encodes a page, in PageSize bytes.
+func (g *Ring) Image(i int) []byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, PageSize), g.pages[i].serial)
+	for _, r := range g.pages[i].rounds {
+		for _, text := range r.Texts {
+			b = binary.BigEndian.AppendUint64(b, r.Number)
+			b = binary.BigEndian.AppendUint64(b, uint64(r.Closed.Unix()))
+			b = append(append(b, byte(len(text))), text...)
+		}
+	}
+	return b[:PageSize]
+}
+
+// Load puts a page back, as far as it can be read.
+func (g *Ring) Load(i int, image []byte) {
+	var p page
+	var number, closed uint64
+	var text cryptobyte.String
+	s := cryptobyte.String(image[:min(len(image), PageSize)])
+	if !s.ReadUint64(&p.serial) || p.serial%Pages != uint64(i) {
+		return
+	}
+	for s.ReadUint64(&number) && s.ReadUint64(&closed) && s.ReadUint8LengthPrefixed(&text) && len(text) > 0 {
+		p.add(number, int64(closed), string(text))
+		g.next = max(g.next, number+1)
+	}
+	g.pages[i], g.serial = p, max(g.serial, p.serial)
+}

@@ -1,0 +1,161 @@
+package view
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+const (
+	longestPoll = 20 * time.Second
+	// batch is about how many posts one reply has. In a browser, making it holds up the client.
+	batch = 500
+)
+
+// A Reply answers a request to post or to cancel.
+type Reply struct {
+	IDs   []string `json:"ids,omitempty"` // of the posts concerned
+	Round uint64   `json:"round,omitempty"`
+	Error string   `json:"error,omitempty"`
+	Full  bool     `json:"full,omitempty"` // the error is that the queue is full
+}
+
+// Answer serves one request, with a status as in HTTP and a reply in JSON.
+//
+//	GET  state?since=VERSION       the [State], once it is another than that, or after a while
+//	GET  rounds?from=N             the next few kept rounds; none when there are no more
+//	POST posts?crowd=N&wait=false  posts the body; both guards are optional
+//	POST cancel                    cancels the post whose ID is the body, or all if that is empty
+//	POST round                     tells and forgets the round of that post, if it was made with ?tell
+func (v *View) Answer(ctx context.Context, method, target string, body []byte) (status int, reply []byte) {
+	path, rawQuery, _ := strings.Cut(target, "?")
+	query, _ := url.ParseQuery(rawQuery)
+	number := func(name string) uint64 { n, _ := strconv.ParseUint(query.Get(name), 10, 64); return n }
+	var result any
+	var err error
+	switch method + " " + path {
+	case "GET state":
+		result = v.poll(ctx, number("since"))
+	case "GET rounds":
+		result = v.rounds(number("from"))
+	case "POST posts":
+		result, err = v.post(string(body), query)
+	case "POST cancel":
+		result, err = v.cancel(string(body))
+	case "POST round":
+		result = v.tell(string(body))
+	default:
+		return 404, []byte(`{"error":"there is nothing at this address"}`)
+	}
+	if status = 200; err != nil {
+		status, result = 422, Reply{Error: err.Error(), Full: err == client.ErrFull}
+	}
+	reply, _ = json.Marshal(result) // which cannot fail for these types
+	return status, reply
+}
+
+func (v *View) poll(ctx context.Context, since uint64) State {
+	s, changed := v.state()
+	if s.Version == since {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-time.After(longestPoll):
+		}
+		s, _ = v.state()
+	}
+	return s
+}
+
+// CheckText also refuses a text of only spaces. The protocol allows one, but from
+// a person it is a slip.
+func CheckText(text string) error {
+	if text != "" && strings.TrimSpace(text) == "" {
+		return errors.New("the post has only spaces: write something first")
+	}
+	return record.CheckText(text)
+}
+
+func (v *View) post(text string, query url.Values) (Reply, error) {
+	if err := CheckText(text); err != nil {
+		return Reply{}, err
+	}
+	guards := v.client.Status().Guards
+	if query.Has("wait") {
+		guards.NoWait = query.Get("wait") == "false"
+	}
+	if query.Has("crowd") {
+		members, err := strconv.Atoi(query.Get("crowd"))
+		if err != nil {
+			members = -1 // a slip must not turn the guard off
+		}
+		if guards.Crowd, err = client.LevelOf(members); err != nil {
+			return Reply{}, err
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	id, err := v.client.PostWith(text, guards)
+	if err != nil {
+		return Reply{}, err
+	}
+	v.posts = append(v.posts, &Post{ID: formatID(id), Steps: []client.Kind{}, tell: query.Has("tell")})
+	return Reply{IDs: []string{formatID(id)}}, nil
+}
+
+func (v *View) tell(id string) (r Reply) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, p := range v.posts {
+		if p.ID == id {
+			r.Round, p.round = p.round, 0
+		}
+	}
+	return r
+}
+
+func (v *View) cancel(id string) (r Reply, err error) {
+	v.change(func() {
+		for _, w := range v.client.Waiting() {
+			if id == "" || id == formatID(w.ID) {
+				v.client.Cancel(w.ID) // the state says whether it was in time
+				r.IDs = append(r.IDs, formatID(w.ID))
+			}
+		}
+	})
+	if r.IDs == nil {
+		return r, errors.New("no post is waiting, so there is nothing to cancel")
+	}
+	return r, nil
+}
+
+type round struct {
+	Number uint64   `json:"number"`
+	Closed int64    `json:"closed"` // Unix milliseconds
+	Posts  []string `json:"posts"`
+}
+
+func (v *View) rounds(from uint64) []round {
+	rounds, posts := []round{}, 0
+	if v.recent == nil {
+		return rounds
+	}
+	for _, r := range v.recent.Since(from) {
+		for i, text := range r.Texts {
+			r.Texts[i] = plain.Text(text)
+		}
+		rounds = append(rounds, round{r.Number, r.Closed.UnixMilli(), r.Texts})
+		if posts += len(r.Texts); posts >= batch {
+			break
+		}
+	}
+	return rounds
+}

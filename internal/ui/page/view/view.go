@@ -1,0 +1,220 @@
+// Package view is what a client's page shows, and what it lets its owner do. The
+// program and the client in a browser share it, so it has no web server in it.
+//
+// Nothing here causes traffic to a server. A post's text is held only by the
+// client's queue: once a post is published, the view knows only that some post was.
+// The post command is told the round, once, and the page never is.
+package view
+
+import (
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
+)
+
+const (
+	measuredRounds = 20               // over which the use of data is averaged
+	keptEnded      = 10 * time.Minute // for which the page says that a post was published or cancelled
+)
+
+// Options describe a view.
+type Options struct {
+	Browser bool // the client runs in the tab, so whoever served it could read a post
+	// News, if set, is told whenever the client's condition changes. Its sentences
+	// say nothing about posts, and may be logged.
+	News func(string)
+}
+
+// A View follows one client. Give [View.Apply] to the client as its OnEvent, and
+// call [View.Attach] before running it.
+type View struct {
+	options Options
+	client  *client.Client
+	recent  *client.Recent // nil unless the client reads
+
+	mu      sync.Mutex
+	version uint64
+	changed wait.Bell
+	posts   []*Post
+	next    uint64  // the round after the newest
+	spent   []int64 // the client's bytes so far, as each of the last rounds came
+	said    string  // the last news
+}
+
+// New returns a view that has no client yet.
+func New(o Options) *View { return &View{options: o, version: 1} }
+
+// Attach shows what a client has in its folder.
+func (v *View) Attach(c *client.Client) {
+	v.client = c
+	for _, w := range c.Waiting() {
+		v.posts = append(v.posts, &Post{ID: formatID(w.ID), Steps: []client.Kind{client.Queued}})
+	}
+	if c.Status().Reads {
+		v.recent, _ = c.Recent() // the client reports a full disk, and the posts stay in memory
+	}
+}
+
+func formatID(id client.PostID) string { return strconv.FormatUint(uint64(id), 16) }
+
+// Apply takes in one of the client's events.
+func (v *View) Apply(e client.Event) {
+	if e.Kind == client.Verified && v.recent != nil {
+		v.recent.Add(e.Record)
+	}
+	v.change(func() {
+		switch status := v.client.Status(); e.Kind {
+		case client.Changed:
+			if _, now := condition(status); now != v.said && v.options.News != nil {
+				v.said = now
+				v.options.News(now)
+			}
+		case client.Verified:
+			v.next, v.spent = e.Round+1, append(v.spent[max(len(v.spent)-measuredRounds, 0):], status.Sent+status.Received)
+		default:
+			v.advance(e)
+		}
+	})
+}
+
+func (v *View) change(f func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	f()
+	v.version++
+	v.changed.Ring()
+}
+
+func (v *View) advance(e client.Event) {
+	i := slices.IndexFunc(v.posts, func(p *Post) bool { return p.ID == formatID(e.Post) })
+	if i < 0 { // it was not made through this view
+		i, v.posts = len(v.posts), append(v.posts, &Post{ID: formatID(e.Post)})
+	}
+	p := v.posts[i]
+	if e.Kind == client.Published && p.tell {
+		p.round = e.Round
+	}
+	if p.Steps = append(p.Steps, e.Kind); e.Kind == client.Published || e.Kind == client.Cancelled {
+		time.AfterFunc(keptEnded, func() {
+			v.change(func() { v.posts = slices.DeleteFunc(v.posts, func(q *Post) bool { return q == p }) })
+		})
+	}
+}
+
+// State is what the page's script and the post command are sent.
+type State struct {
+	Version   uint64 `json:"version"`
+	Name      string `json:"name"`
+	Condition string `json:"condition"` // the name of a sentence in package words
+	Sentence  string `json:"sentence"`  // the same for a terminal
+	Well      bool   `json:"well"`
+	Browser   bool   `json:"browser"`
+	Proxied   bool   `json:"proxied"`
+	Reads     bool   `json:"reads"`
+	Next      uint64 `json:"next"`     // the round after the newest; 0 if none has come
+	Crowd     int    `json:"crowd"`    // in the newest
+	CutOffIn  int64  `json:"cutOffIn"` // milliseconds; 0 if unknown
+	Newcomer  int64  `json:"newcomer"` // milliseconds left of the newcomer's wait, roughly
+	PerDay    int64  `json:"perDay"`   // bytes, estimated; 0 if unknown
+	Least     int    `json:"least"`    // the crowd that a new post waits for, unless told otherwise
+	Wait      bool   `json:"wait"`     // likewise, whether it has the newcomer's wait
+	Posts     []Post `json:"posts"`
+}
+
+// A Post is one of the owner's, on its way.
+type Post struct {
+	ID    string        `json:"id"`
+	Steps []client.Kind `json:"steps"`
+
+	// These are empty once it has left the queue.
+	Text  string `json:"text"`
+	Least int    `json:"least"`
+	Hold  Hold   `json:"hold"`
+
+	tell  bool   // the post command waits to hear its round,
+	round uint64 // which is kept until it has
+}
+
+// A Hold is what there is to say of a waiting post besides its last step, if anything.
+type Hold string
+
+// The holds.
+const (
+	SmallCrowd Hold = "crowd"
+	Newcomer   Hold = "newcomer"
+	Cancelling Hold = "cancelling"
+	TooLate    Hold = "late"
+)
+
+func holdOf(w client.Waiting, s client.Status) Hold {
+	switch {
+	case w.Cancelling && w.Sent:
+		return TooLate
+	case w.Cancelling:
+		return Cancelling
+	case w.Sent:
+		return ""
+	case s.Crowd < w.Guards.Crowd.Least():
+		return SmallCrowd
+	case s.Newcomer > 0 && !w.Guards.NoWait:
+		return Newcomer
+	}
+	return ""
+}
+
+var problems = map[error]string{
+	client.ErrUnreachable: "unreachable", client.ErrExcluded: "excluded", client.ErrSuspended: "suspended",
+	client.ErrUsed: "refused", client.ErrCancelled: "refused", client.ErrInvalid: "refused",
+}
+
+func condition(s client.Status) (name, sentence string) {
+	switch {
+	case problems[s.Problem] != "":
+		return problems[s.Problem], s.Problem.Error()
+	case s.Problem != nil:
+		return "disk", s.Problem.Error()
+	case s.Stalled:
+		return "stalled", "the federation is stalled: fewer than five servers are working, and posts wait until five are"
+	case s.Entry == 0:
+		return "connecting", "connecting"
+	case !s.Enrolled:
+		return "connecting", "enrolling"
+	}
+	return "connected", "connected through server " + strconv.Itoa(s.Entry)
+}
+
+// state returns the state, and a channel that is closed when it is out of date.
+func (v *View) state() (State, <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	fed, status, queue := v.client.Federation(), v.client.Status(), v.client.Waiting()
+	s := State{
+		Version: v.version, Name: fed.Name, Well: status.Problem == nil && !status.Stalled,
+		Browser: v.options.Browser, Proxied: status.Proxied, Reads: status.Reads, Next: v.next, Crowd: status.Crowd,
+		Newcomer: int64(status.Newcomer) * fed.Period.Milliseconds(),
+		Least:    status.Guards.Crowd.Least(), Wait: !status.Guards.NoWait, Posts: []Post{},
+	}
+	s.Condition, s.Sentence = condition(status)
+	for _, p := range v.posts {
+		shown := *p
+		for _, w := range queue {
+			if formatID(w.ID) == p.ID {
+				shown.Text, shown.Least, shown.Hold = plain.Text(w.Text), w.Guards.Crowd.Least(), holdOf(w, status)
+			}
+		}
+		s.Posts = append(s.Posts, shown)
+	}
+	if !status.CutOff.IsZero() {
+		s.CutOffIn = time.Until(status.CutOff.Add(-status.ClockError)).Milliseconds()
+	}
+	// The first two rounds come together, as the client starts.
+	if n := len(v.spent); n > 2 {
+		s.PerDay = (v.spent[n-1] - v.spent[1]) / int64(n-2) * int64(24*time.Hour/fed.Period)
+	}
+	return s, v.changed.Next()
+}
