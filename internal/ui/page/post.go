@@ -1,7 +1,6 @@
 package page
 
 import (
-	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -62,7 +61,7 @@ func Post(ctx context.Context, r Request) error {
 		case <-ctx.Done():
 		}
 	}()
-	if end, err := c.watch(posted.IDs[0], r.Progress); err != nil || end == client.Published {
+	if end, err := c.watch(posted.IDs[0], r.Progress, c.describe); err != nil || end == client.Published {
 		return err
 	}
 	return ErrCancelled
@@ -82,7 +81,7 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 	}
 	var late error
 	for _, id := range cancelled.IDs {
-		if end, err := c.watch(id, progress); err != nil {
+		if end, err := c.watch(id, progress, func(_ string, step client.Kind) string { return steps[step] }); err != nil {
 			return err
 		} else if end == client.Published {
 			late = errors.New("too late: a post had already left, and has been published")
@@ -92,10 +91,13 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 }
 
 var steps = map[client.Kind]string{
-	client.Accepted: "waiting for the next round",
-	client.Sent:     "sending",
-	client.Saved:    "saved by five servers or more",
-	client.Retry:    "retrying: that round did not carry it",
+	client.Accepted:  "waiting for the next round",
+	client.Sent:      "sending",
+	client.Saved:     "saved by five servers or more",
+	client.Retry:     "retrying: it did not appear",
+	client.Queued:    "queued",
+	client.Published: "published",
+	client.Cancelled: "cancelled",
 }
 
 var holds = map[view.Hold]string{
@@ -105,16 +107,17 @@ var holds = map[view.Hold]string{
 	view.TooLate:    "too late to cancel: it will be published unless its round fails",
 }
 
+// describe adds a step's round, which the client tells only once.
 func (c *caller) describe(id string, step client.Kind) string {
 	var told view.Reply
-	if step == client.Published && c.call(http.MethodPost, "round", id, &told) == nil && told.Round != 0 {
-		return fmt.Sprint("published in round ", told.Round)
+	if c.call(http.MethodPost, "round", id, &told); told.Round != 0 && step != client.Saved {
+		return fmt.Sprint(steps[step], " in round ", told.Round)
 	}
-	return cmp.Or(steps[step], string(step))
+	return steps[step]
 }
 
 // watch reports a post's steps until the last, which it returns.
-func (c *caller) watch(id string, progress func(string)) (client.Kind, error) {
+func (c *caller) watch(id string, progress func(string), describe func(id string, step client.Kind) string) (client.Kind, error) {
 	told, trouble, hold := 0, "", view.Hold("")
 	for version := uint64(0); ; {
 		var s view.State
@@ -128,7 +131,7 @@ func (c *caller) watch(id string, progress func(string)) (client.Kind, error) {
 			}
 			for ; told < len(p.Steps); told++ {
 				step := p.Steps[told]
-				if progress(c.describe(id, step)); step == client.Published || step == client.Cancelled {
+				if progress(describe(id, step)); step == client.Published || step == client.Cancelled {
 					return step, nil
 				}
 			}

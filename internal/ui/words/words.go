@@ -10,8 +10,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 //go:embed *.txt
@@ -33,7 +31,8 @@ var Languages = []*Language{
 
 func load(code, name, dir string, checked bool) *Language {
 	l := &Language{code, name, dir, checked, map[string]string{}}
-	for line := range strings.Lines(string(must.Get(files.ReadFile(code + ".txt")))) {
+	file, _ := files.ReadFile(code + ".txt") // the tests miss every sentence if it is not there
+	for line := range strings.Lines(string(file)) {
 		if name, sentence, ok := strings.Cut(strings.TrimSpace(line), " = "); ok {
 			l.Words[name] = sentence
 		}
@@ -66,5 +65,6 @@ func Script() []byte {
 		}
 		all = append(all, page)
 	}
-	return fmt.Appendf(nil, "globalThis.lanternwallLanguages = %s;\n", must.Get(json.Marshal(all)))
+	encoded, _ := json.Marshal(all) // which cannot fail for strings
+	return fmt.Appendf(nil, "globalThis.lanternwallLanguages = %s;\n", encoded)
 }

@@ -34,7 +34,7 @@ type Reply struct {
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
 //	POST posts?crowd=N&wait=false  posts the body; both guards are optional
 //	POST cancel                    cancels the post whose ID is the body, or all if that is empty
-//	POST round                     tells and forgets the round of that post, if it was made with ?tell
+//	POST round                     tells and forgets the round of that post's next step, if it was made with ?tell
 func (v *View) Answer(ctx context.Context, method, target string, body []byte) (status int, reply []byte) {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	query, _ := url.ParseQuery(rawQuery)
@@ -115,8 +115,8 @@ func (v *View) tell(id string) (r Reply) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, p := range v.posts {
-		if p.ID == id {
-			r.Round, p.round = p.round, 0
+		if p.ID == id && len(p.rounds) > 0 {
+			r.Round, p.rounds[0], p.rounds = p.rounds[0], 0, p.rounds[1:]
 		}
 	}
 	return r

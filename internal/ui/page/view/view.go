@@ -3,7 +3,7 @@
 //
 // Nothing here causes traffic to a server. A post's text is held only by the
 // client's queue: once a post is published, the view knows only that some post was.
-// The post command is told the round, once, and the page never is.
+// The post command is told each step's round, once, and the page never is.
 package view
 
 import (
@@ -96,8 +96,8 @@ func (v *View) advance(e client.Event) {
 		i, v.posts = len(v.posts), append(v.posts, &Post{ID: formatID(e.Post)})
 	}
 	p := v.posts[i]
-	if e.Kind == client.Published && p.tell {
-		p.round = e.Round
+	if p.tell {
+		p.rounds = append(p.rounds, e.Round)
 	}
 	if p.Steps = append(p.Steps, e.Kind); e.Kind == client.Published || e.Kind == client.Cancelled {
 		time.AfterFunc(keptEnded, func() {
@@ -136,8 +136,8 @@ type Post struct {
 	Least int    `json:"least"`
 	Hold  Hold   `json:"hold"`
 
-	tell  bool   // the post command waits to hear its round,
-	round uint64 // which is kept until it has
+	tell   bool     // the post command is watching,
+	rounds []uint64 // and has yet to be told these, one for each step
 }
 
 // A Hold is what there is to say of a waiting post besides its last step, if anything.
