@@ -74,14 +74,14 @@ func (f whole) split(victims []int) []*submission.Submission {
 	fragment := make(field.Vector, f.scheme.FragmentLen())
 	for _, server := range victims {
 		share.Fragment(fragment, other, server)
-		d.Statement.FragmentHashes[server-1] = upload.HashFragment(d.Header, server, fragment)
+		d.Declaration.FragmentHashes[server-1] = upload.HashFragment(d.Header, server, fragment)
 	}
 	return []*submission.Submission{f.finish(f.state(d))}
 }
 
 func (f whole) adopt(stolen *submission.Draft) {
 	d := &upload.Draft{Draft: stolen, Scheme: f.scheme, Ciphertext: field.Words(stolen.Body)}
-	d.Statement, _ = upload.ParseStatement(stolen.Header.Claim) // it was an honest one
+	d.Declaration, _ = upload.ParseDeclaration(stolen.Header.Claim) // it was an honest one
 	f.state(d)
 }
 

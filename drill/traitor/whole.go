@@ -60,7 +60,7 @@ func (whole) falsify(part *wire.Forward, server int, thorough bool) {
 	}
 	if part.Piece = words.Bytes(); thorough {
 		h := header(part.Header)
-		s, _ := upload.ParseStatement(h.Claim)
+		s, _ := upload.ParseDeclaration(h.Claim)
 		s.FragmentHashes[server-1] = upload.HashFragment(h, server, words)
 		h.Claim = s.Bytes()
 		part.Header = h.Bytes()

@@ -128,7 +128,7 @@ func testTwoDownGoOnAndThreeStall(t *testing.T, g *rig) {
 func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
 	g := newRig(t, federation.Whole)
 	s := g.enrol()
-	sub := s.build("lied about", func(d *upload.Draft) { d.Statement.FragmentHashes[5][0]++; d.Statement.FragmentHashes[6][0]++ })
+	sub := s.build("lied about", func(d *upload.Draft) { d.Declaration.FragmentHashes[5][0]++; d.Declaration.FragmentHashes[6][0]++ })
 	s.save(1, sub)
 	g.stop(1, 2)
 	wantPosts(t, g.finish(), "lied about")

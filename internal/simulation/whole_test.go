@@ -89,8 +89,8 @@ func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, maliciou
 	if d.Encrypt(in.entry); in.excess != nil {
 		d.Ciphertext.Add(in.excess)
 	}
-	if i := k.IntN(2 * len(d.Statement.Claim)); u.broken && i < len(d.Statement.Claim) {
-		d.Statement.Claim[i] = field.Add(d.Statement.Claim[i], k.word())
+	if i := k.IntN(2 * len(d.Declaration.Claim)); u.broken && i < len(d.Declaration.Claim) {
+		d.Declaration.Claim[i] = field.Add(d.Declaration.Claim[i], k.word())
 	} else if u.broken {
 		d.Seeds[k.IntN(len(d.Seeds))][0]++ // no longer the key of the ciphertext
 		d.HashSeeds()

@@ -228,7 +228,7 @@ func FuzzRoundFiles(f *testing.F) {
 				})
 			}
 			for _, h := range held {
-				if _, err := upload.ParseStatement(h.Header.Claim); err != nil || !bytes.Equal(append(h.Seeds.Bytes(), h.Header.Bytes()...), record) {
+				if _, err := upload.ParseDeclaration(h.Header.Claim); err != nil || !bytes.Equal(append(h.Seeds.Bytes(), h.Header.Bytes()...), record) {
 					t.Error("a holding has two encodings")
 				}
 			}

@@ -37,7 +37,7 @@ func TestAPieceMustBeTheNamedFragmentInWordsBelowQ(t *testing.T) {
 	} {
 		d := smallest.Draw(1)
 		d.Ciphertext = make(field.Vector, smallest.Shape.Words())
-		d.Statement.FragmentHashes[0] = upload.HashFragment(d.Header, 1, test.named)
+		d.Declaration.FragmentHashes[0] = upload.HashFragment(d.Header, 1, test.named)
 		d.Sign(federation.NewNewsroomKey())
 		if err := s.Check(d.Header, 1, test.sent.Bytes()); (err == nil) != (name == "") {
 			t.Errorf("%q: %v", name, err)

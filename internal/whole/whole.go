@@ -78,7 +78,7 @@ func (s *sums) Layout() round.Layout {
 
 func (s *sums) Check(header *submission.Header, server int, piece []byte) error {
 	if piece == nil {
-		_, err := upload.ParseStatement(header.Claim)
+		_, err := upload.ParseDeclaration(header.Claim)
 		return err
 	}
 	fragment, err := field.Parse(piece, s.scheme.FragmentLen())

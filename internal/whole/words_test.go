@@ -31,7 +31,7 @@ func withQ(b []byte) []byte {
 func namingQ(t *testing.T, server int) (part, []byte) {
 	p := deal(testScheme, 1)
 	piece := withQ(p.piece(server))
-	p.Statement.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Words(piece))
+	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Words(piece))
 	if p.Sign(keyOf(1)); upload.Check(p.Header, server, field.Words(piece)) != nil {
 		t.Fatal("something else is wrong with the fragment")
 	}
@@ -41,7 +41,7 @@ func namingQ(t *testing.T, server int) (part, []byte) {
 // claimingQ returns a submission with a word of q in its header.
 func claimingQ() part {
 	p := deal(testScheme, 1)
-	p.Statement.Claim[0] = field.Q
+	p.Declaration.Claim[0] = field.Q
 	p.Sign(keyOf(1))
 	return p
 }

@@ -92,7 +92,7 @@ func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
 				views[i] = open(t, d, n, func(_ int, c []ClaimShare, dst field.Vector) {
 					ch.Blind(dst, c)
 					AddCoins(dst[BlindedWords:][:upload.CoinWords], c)
-					copy(dst[n-upload.ClaimWords:], d.Statement.Claim[:])
+					copy(dst[n-upload.ClaimWords:], d.Declaration.Claim[:])
 				}).Secret()
 				if i > 0 {
 					views[i].Sub(views[0])

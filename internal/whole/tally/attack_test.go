@@ -39,7 +39,7 @@ func (c *client) changeCells(m int, by field.Word) {
 
 // misstate adds to a word of the client's claim.
 func (c *client) misstate(word int, by field.Word) {
-	c.Statement.Claim[word] = field.Add(c.Statement.Claim[word], by)
+	c.Declaration.Claim[word] = field.Add(c.Declaration.Claim[word], by)
 }
 
 func (c *client) cell(lane int) int { return c.Scheme.Shape.Cell(lane, int(c.entry.Cells[lane])) }

@@ -74,7 +74,7 @@ func TestSubmissionLooksRandom(t *testing.T) {
 		var vectors []field.Vector
 		for range samples {
 			c.redraw(pair)
-			vectors = append(vectors, slices.Concat(c.Statement.Claim[:], c.Ciphertext))
+			vectors = append(vectors, slices.Concat(c.Declaration.Claim[:], c.Ciphertext))
 		}
 		if err := looksRandom(vectors); err != nil {
 			t.Errorf("claim and ciphertext of %q: %v", text, err)

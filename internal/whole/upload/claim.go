@@ -20,7 +20,7 @@ const (
 	seedWords = freeWords + ClaimWords
 )
 
-// A Claim is a client's statement of what its table holds, with the random
+// A Claim is a client's declaration of what its table holds, with the random
 // words that let it be tested in secret; or it is a server's share of all that.
 // The names are those of docs/protocol.md, "The claim".
 type Claim struct {
@@ -71,7 +71,7 @@ func (d *Draft) Claim(e table.Entry) {
 	for l := range table.Lanes {
 		c.RhoC[l] = field.Mul(c.Rho[l], c.C)
 	}
-	stated := field.Vector(d.Statement.Claim[:0])
+	stated := field.Vector(d.Declaration.Claim[:0])
 	for _, part := range [][]field.Word{c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
 		stated = append(stated, part...)
 	}

@@ -61,7 +61,7 @@ func (s Scheme) KeyShare(server int, held []submission.Held) pad.Key {
 }
 
 // Sizes implements [submission.Form].
-func (s Scheme) Sizes() (claim, body int) { return StatementSize, field.WordSize * s.Shape.Words() }
+func (s Scheme) Sizes() (claim, body int) { return DeclarationSize, field.WordSize * s.Shape.Words() }
 
 // MaxNonce implements [submission.Form].
 func (s Scheme) MaxNonce() uint64 { return 1<<32 - 1 }
@@ -79,9 +79,9 @@ func (s Scheme) Fill(draft *submission.Draft, post *record.Padded) {
 // methods. Each stage reads the fields as it finds them.
 type Draft struct {
 	*submission.Draft
-	Scheme     Scheme
-	Statement  Statement
-	Ciphertext field.Vector
+	Scheme      Scheme
+	Declaration Declaration
+	Ciphertext  field.Vector
 }
 
 // Draw starts a draft with fresh seeds.
@@ -120,19 +120,19 @@ func (d *Draft) Commit() {
 	fragment := make(field.Vector, d.Scheme.FragmentLen())
 	for server := 1; server <= share.Servers; server++ {
 		share.Fragment(fragment, d.Ciphertext, server)
-		d.Statement.FragmentHashes[server-1] = HashFragment(d.Header, server, fragment)
+		d.Declaration.FragmentHashes[server-1] = HashFragment(d.Header, server, fragment)
 	}
 }
 
 // finish states the fingerprints, whose points depend on all else in the header.
 func (d *Draft) finish() {
-	d.Header.Claim = d.Statement.Bytes()
+	d.Header.Claim = d.Declaration.Bytes()
 	for i, point := range Points(d.Header) {
 		for t, third := range share.Thirds(d.Ciphertext) {
-			d.Statement.Fingerprints[i][t] = field.Evaluate(third, point)
+			d.Declaration.Fingerprints[i][t] = field.Evaluate(third, point)
 		}
 	}
-	d.Header.Claim, d.Body = d.Statement.Bytes(), d.Ciphertext.Bytes()
+	d.Header.Claim, d.Body = d.Declaration.Bytes(), d.Ciphertext.Bytes()
 }
 
 // Sign finishes the header and the body.
@@ -143,6 +143,6 @@ func (d *Draft) Sign(key ed25519.PrivateKey) {
 
 // Held returns what a server is to hold of the draft, as it stands.
 func (d *Draft) Held(server int) submission.Held {
-	d.Header.Claim = d.Statement.Bytes()
+	d.Header.Claim = d.Declaration.Bytes()
 	return d.Draft.Held(server)
 }

@@ -105,23 +105,23 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 
 func TestTrapHeaderWordOutOfRange(t *testing.T) {
 	for i := range ClaimWords + points*3 {
-		var h Statement
+		var h Declaration
 		if i < ClaimWords {
 			h.Claim[i] = field.Q
 		} else {
 			h.Fingerprints[i%2][i%3] = field.Q
 		}
-		if _, err := ParseStatement(h.Bytes()); err == nil {
+		if _, err := ParseDeclaration(h.Bytes()); err == nil {
 			t.Errorf("word %d may be Q", i)
 		}
 	}
 }
 
 // The fragment of an all-zero ciphertext fits fingerprints that were never read.
-func TestCheckRefusesAStatementThatDoesNotParse(t *testing.T) {
+func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
 	for word, sound := range map[field.Word]bool{field.Q - 1: true, field.Q: false} {
 		d := Scheme{Shape: table.ShapeFor(1)}.Draw(1)
-		d.Ciphertext, d.Statement.Claim[0] = make(field.Vector, d.Scheme.Shape.Words()), word
+		d.Ciphertext, d.Declaration.Claim[0] = make(field.Vector, d.Scheme.Shape.Words()), word
 		d.Commit()
 		d.finish()
 		if err := Check(d.Header, 1, make(field.Vector, d.Scheme.FragmentLen())); (err == nil) != sound {
@@ -153,7 +153,7 @@ func TestTrapClientSplitsItsCiphertext(t *testing.T) {
 		d := f.draft(1)
 		d.Sign(clientKey)
 		odd := unnoticed(fragment(d.Ciphertext, server), Points(d.Header))
-		d.Statement.FragmentHashes[server-1] = HashFragment(d.Header, server, odd)
+		d.Declaration.FragmentHashes[server-1] = HashFragment(d.Header, server, odd)
 		d.Sign(clientKey)
 		if Check(d.Header, server, odd) == nil {
 			t.Errorf("server %d took a fragment off the quadratic", server)
@@ -172,11 +172,11 @@ func TestTrapClientSplitsItsCiphertext(t *testing.T) {
 	}
 }
 
-func FuzzParseStatement(f *testing.F) {
+func FuzzParseDeclaration(f *testing.F) {
 	f.Add(vectorDraft().Header.Claim)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if s, err := ParseStatement(b); err == nil && (!bytes.Equal(s.Bytes(), b) || slices.Max(s.Claim[:]) >= field.Q) {
-			t.Error("a statement has a second encoding")
+		if s, err := ParseDeclaration(b); err == nil && (!bytes.Equal(s.Bytes(), b) || slices.Max(s.Claim[:]) >= field.Q) {
+			t.Error("a declaration has a second encoding")
 		}
 	})
 }

@@ -17,20 +17,20 @@ const (
 
 	hashesSize    = share.Servers * sha256.Size
 	committedSize = hashesSize + ClaimWords*field.WordSize
-	// StatementSize is the length of a statement's encoding.
-	StatementSize = committedSize + points*3*field.WordSize
+	// DeclarationSize is the length of a declaration's encoding.
+	DeclarationSize = committedSize + points*3*field.WordSize
 )
 
-// A Statement is what a header says of a whole table, as its Claim.
-type Statement struct {
+// A Declaration is what a header says of a whole table, as its Claim.
+type Declaration struct {
 	FragmentHashes [share.Servers][32]byte
 	Claim          [ClaimWords]field.Word // masked
 	Fingerprints   [points][3]field.Word  // each third of the ciphertext, at each point
 }
 
-// Bytes returns the statement's encoding.
-func (s *Statement) Bytes() []byte {
-	b := make([]byte, 0, StatementSize)
+// Bytes returns the declaration's encoding.
+func (s *Declaration) Bytes() []byte {
+	b := make([]byte, 0, DeclarationSize)
 	for i := range s.FragmentHashes {
 		b = append(b, s.FragmentHashes[i][:]...)
 	}
@@ -41,8 +41,8 @@ func (s *Statement) Bytes() []byte {
 	return b
 }
 
-// ParseStatement decodes a header's Claim.
-func ParseStatement(b []byte) (s Statement, err error) {
+// ParseDeclaration decodes a header's Claim.
+func ParseDeclaration(b []byte) (s Declaration, err error) {
 	for i := range s.FragmentHashes {
 		b = b[copy(s.FragmentHashes[i][:], b):]
 	}
@@ -66,14 +66,14 @@ func HashFragment(h *submission.Header, server int, fragment field.Vector) [32]b
 	return [32]byte(d.Sum(nil))
 }
 
-// Check checks that a header has a statement, that fragment is the one that it
+// Check checks that a header has a declaration, that fragment is the one that it
 // names for server, and that it lies on the same quadratic as every other that
 // passes. The caller has checked the fragment's length and words, with field.Parse.
 //
 // It must not be used on a fragment rebuilt from three that passed: that one is
 // right, whatever hash a hostile client gave for it.
 func Check(h *submission.Header, server int, fragment field.Vector) error {
-	s, err := ParseStatement(h.Claim)
+	s, err := ParseDeclaration(h.Claim)
 	if err != nil {
 		return err
 	}
