@@ -66,7 +66,7 @@ type Server struct {
 	Name string
 	Addresses
 
-	Identity ed25519.PublicKey // TLS, ledger entries and receipts
+	Identity ed25519.PublicKey // TLS, ledger statements and receipts
 	Order    ed25519.PublicKey // votes of the ordering log
 	Log      ed25519.PublicKey // checkpoints, as the transparency log
 	Witness  ed25519.PublicKey // cosignatures

@@ -57,3 +57,9 @@ The loops outside the server look alike, but each stops by another rule, and tha
 | `client`, to enrol | all | three that agree |
 
 A search for runs of six like lines found 57 pairs. Nearly all were lists of imports, command definitions, tests or unrolled assembly, and none was worth a function.
+
+## One meaning for each word
+
+"Entry" had three meanings, "chain" four, and nine types were called round. Now an *entry* is the server that a client uploads to. What a
+server says in the log is a *statement*, and one client's part of a whole table is a *slip*. A *chain* is the one that seals. A *round* is the
+bulletin's, and what CometBFT calls a round is an *attempt*. Older pages of this journal, and two labels inside hashes, keep the old words.

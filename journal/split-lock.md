@@ -4,7 +4,7 @@
 they liked. We played that attack at a round trip of 40 ms, and got one block in 75 s. No drill had found it, because our traitors lied
 in the log's entries and never in its votes. The timeouts had been tuned against servers that crash.
 
-**Result.** With [five added rules](../docs/protocol.md#when-a-round-of-voting-fails), the longest time without a block was 3.7 s, over
+**Result.** With [five added rules](../docs/protocol.md#when-an-attempt-fails), the longest time without a block was 3.7 s, over
 all 21 pairs and seven strategies. When all is well they cost nothing that we could measure.
 
 ## The cause

@@ -81,7 +81,7 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | 4. Lost or old signing state | `TestTrapLostVotes`, `TestTrapSignsOnceAcrossRestarts` in internal/order | awaitTurn; the signer's check of its last step | a wiped server voted after 12 ms on the block being decided; a restarted one signed a prevote twice |
 | 5. A wiped fifth server gets its old prevote back | `TestTrapOwnOldPrevote` in internal/order | dropping prevotes with our own index | the log hung |
 | 6. Lies about heights and blocks | `TestTrapLiesAboutHeightsAndBlocks` in internal/order | verifying a report's commit; separately, a fetched block's | never became level; applied a forged block and disagreed at height 1 |
-| 7. Pending entries live in memory | `TestTrapEntriesAreResent` in internal/order | sending again on a new link | a restarted peer never got the entry |
+| 7. Pending entries live in memory | `TestTrapStatementsAreResent` in internal/order | sending again on a new link | a restarted peer never got the entry |
 | 8. Redialling gives up | `TestTrapRedial` in internal/order | dialling again after a link ends | nothing committed after the cut healed |
 | 9. Anyone may connect | `TestTrapStrangersCannotConnect` in internal/order | the check that the key is one of the seven | a stranger got a link |
 | 10. Two clocks set the block time | `TestTrapTwoClocksCannotSetTheTime` in internal/order | voting power 1 in place of 10 | the older median rule gave a time a year off |
@@ -121,7 +121,7 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | Quotas hold against padded holdings | `TestTrapPaddedHoldingsRunOut` in internal/ledger | the cost limit | 5000 padded entries were valid, and 5000 clients admitted |
 | A proposer's replays spend no quota | `TestTrapPaddedHoldingsRunOut` in internal/ledger | Apply charged entries without effect | 27 padded entries were valid, and 3147 clients admitted |
 | A proposer replays entries | `TestTrapReplaysAndRestoresChangeNothing` in internal/ledger | the duplicate check on motions | seed 0: the ledgers differ |
-| A proposer includes garbage | `TestTrapProposerCannotForgeEntries` in internal/ledger | the signature check | accepted with bit 9 flipped |
+| A proposer includes garbage | `TestTrapProposerCannotForgeStatements` in internal/ledger | the signature check | accepted with bit 9 flipped |
 | No two servers can mint clients | `TestTrapTwoServersCannotMintClients` in internal/ledger | verifying enrolments in Apply | two servers enrolled a client of their own |
 | Spammers ignore the chance | `TestTrapSpammersCannotDriveTheChanceToNothing` in internal/ledger | the cap of demand at the participants | the chance fell to 262 in 65536 |
 | A liar changes the hash of its point, or gets in front of others | `TestTrapFirstHashesStayInLogOrder` in internal/ledger | one hash for each server, in each of the three lists; separately, late hashes were put in front | a second hash was taken; the list 6, 2, 1 became 1, 6, 2 |

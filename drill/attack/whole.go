@@ -23,9 +23,9 @@ func forgeWhole(f *forgery) forger {
 // malformed returns a draft whose table is not the one that it claims.
 func (f whole) malformed() *submission.Draft {
 	shape := f.scheme.Shape
-	var claimed table.Entry
+	var claimed table.Slip
 	if f.Kind == "one-word" || f.Kind == "two-posts" || f.Kind == "stuff" {
-		claimed = f.entry()
+		claimed = f.slip()
 	}
 	d := f.draft(claimed)
 	switch f.Kind {
@@ -35,14 +35,14 @@ func (f whole) malformed() *submission.Draft {
 		word := &d.Ciphertext[f.plot.IntN(len(d.Ciphertext))]
 		*word = field.Add(*word, 1)
 	case "two-posts":
-		shape.Add(d.Ciphertext, f.entry())
+		shape.Add(d.Ciphertext, f.slip())
 	case "stuff":
 		for len(f.texts) < 5*f.run.Workload.Capacity {
-			shape.Add(d.Ciphertext, f.entry())
+			shape.Add(d.Ciphertext, f.slip())
 		}
 	case "negative":
 		post := make(field.Vector, shape.Words())
-		shape.Add(post, f.entry())
+		shape.Add(post, f.slip())
 		d.Ciphertext.Sub(post)
 	case "wrong-key":
 		d.Ciphertext = f.draft(claimed).Ciphertext
@@ -58,7 +58,7 @@ func (f whole) malformed() *submission.Draft {
 }
 
 func (f whole) jam(choose func(cells int) int) *submission.Draft {
-	e := f.entry()
+	e := f.slip()
 	for lane := range e.Cells {
 		e.Cells[lane] = field.Word(1 + choose(f.scheme.Shape.Width))
 	}
@@ -69,7 +69,7 @@ func (f whole) jam(choose func(cells int) int) *submission.Draft {
 
 // split signs a header that gives the victims fragments of another ciphertext.
 func (f whole) split(victims []int) []*submission.Submission {
-	d, other := f.draft(f.entry()), f.noise()
+	d, other := f.draft(f.slip()), f.noise()
 	d.Commit()
 	fragment := make(field.Vector, f.scheme.FragmentLen())
 	for _, server := range victims {
@@ -91,8 +91,8 @@ func (f whole) state(d *upload.Draft) *submission.Draft {
 	return d.Draft
 }
 
-// entry returns the well-formed entry of a new post.
-func (f whole) entry() table.Entry { return f.scheme.Shape.NewEntry(f.post(), true, rand.Reader) }
+// slip returns the well-formed slip of a new post.
+func (f whole) slip() table.Slip { return f.scheme.Shape.NewSlip(f.post(), true, rand.Reader) }
 
 // noise returns a table of random words, the same for all of a gang.
 func (f whole) noise() field.Vector {
@@ -103,7 +103,7 @@ func (f whole) noise() field.Vector {
 	return words
 }
 
-func (f whole) draft(e table.Entry) *upload.Draft {
+func (f whole) draft(e table.Slip) *upload.Draft {
 	d := f.scheme.Draw(f.number)
 	d.Claim(e)
 	d.Encrypt(e)

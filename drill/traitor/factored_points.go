@@ -78,8 +78,8 @@ func (f *factored) await(ctx context.Context, round uint64, step int, enough fun
 	}
 }
 
-// bendEntry keeps the hash of a true point from the log, if the traitor lies about it.
-func (f *factored) bendEntry(e ledger.Entry) bool {
+// bendStatement keeps the hash of a true point from the log, if the traitor lies about it.
+func (f *factored) bendStatement(e ledger.Statement) bool {
 	switch e := e.(type) {
 	case ledger.CommitTags:
 		return f.On(Lie) && f.lieAbout(e.Round, tally.Tags, [32]byte{})
@@ -106,7 +106,7 @@ func (f *factored) lieAbout(round uint64, p tally.Payload, ballot [32]byte) bool
 			return
 		}
 		hash := f.table(round, p, len(lie.point)).Hash(f.self, lie.point)
-		f.log.post([]ledger.Entry{
+		f.log.post([]ledger.Statement{
 			tally.Tags:  ledger.CommitTags{Round: round, Hash: hash},
 			tally.Texts: ledger.CommitTexts{Round: round, Ballot: ballot, Hash: hash},
 		}[p])

@@ -16,7 +16,7 @@ import (
 
 // obstructor returns what bends the links of the log itself.
 func (t *traitor) obstructor() *obstruct.Obstructor {
-	c := obstruct.Config{Chain: t.fed.EraID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
+	c := obstruct.Config{ID: t.fed.EraID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
 		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.On(Obstruct) }}
 	for i, card := range t.fed.Servers {
 		c.Public[i] = card.Order
@@ -33,22 +33,22 @@ type logger struct {
 	submit func([]byte)
 }
 
-func (l logger) post(e ledger.Entry) { l.submit(ledger.Sign(l.fed, l.config.Key, e)) }
+func (l logger) post(e ledger.Statement) { l.submit(ledger.Sign(l.fed, l.config.Key, e)) }
 
-// postAsAll posts an entry in the name of every colluder.
-func (l logger) postAsAll(e ledger.Entry) {
+// postAsAll posts a statement in the name of every colluder.
+func (l logger) postAsAll(e ledger.Statement) {
 	for _, key := range l.Keys {
 		l.submit(ledger.Sign(l.fed, key, e))
 	}
 }
 
-// bend takes an entry from the server inside.
+// bend takes a statement from the server inside.
 func (l logger) bend(raw []byte) {
 	signed, _ := ledger.Parse(l.fed, raw)
-	if l.tables.bendEntry(signed.Entry) {
+	if l.tables.bendStatement(signed.Statement) {
 		return
 	}
-	switch e := signed.Entry.(type) {
+	switch e := signed.Statement.(type) {
 	case ledger.Holdings:
 		for _, m := range e.Members {
 			if _, contributor := receipt.ContributorOf(m.Client); !contributor {
@@ -100,7 +100,7 @@ func (l logger) vote(truth ledger.Vote) {
 // published and may be forgotten, and that clients sent other headers than they did.
 func (l logger) meddle(ctx context.Context) {
 	for _, round := range l.live() {
-		l.postAsAll([]ledger.Entry{ledger.Close{Round: round}, ledger.Stall{Round: round}}[round%2])
+		l.postAsAll([]ledger.Statement{ledger.Close{Round: round}, ledger.Stall{Round: round}}[round%2])
 		l.postAsAll(ledger.GiveUp{Round: round})
 		l.postAsAll(ledger.Published{Round: round})
 		if l.any(Lie, Frame) {
@@ -116,7 +116,7 @@ func (l logger) meddle(ctx context.Context) {
 	wait.For(ctx, 3*glance)
 }
 
-// spam posts the largest and the most entries that pass the ledger's checks.
+// spam posts the largest and the most statements that pass the ledger's checks.
 func (l logger) spam(ctx context.Context) {
 	members := make([]receipt.Member, ledger.MaxHoldings)
 	for client := uint32(1); ctx.Err() == nil; client = client%max(l.clients.Load(), 1) + 1 {

@@ -32,7 +32,7 @@ type tables interface {
 	// bend and bendEntry have the first go at a message under one kind of treachery,
 	// and at an entry. They report whether they have dealt with it.
 	bend(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool)
-	bendEntry(e ledger.Entry) bool
+	bendStatement(e ledger.Statement) bool
 }
 
 var kindsOfTable = map[federation.Tables]func(*traitor) tables{federation.Factored: betrayFactored, federation.Whole: betrayWhole}

@@ -31,7 +31,7 @@ const (
 	Censor     = "censor"     // a tenth of the clients are strung along
 	Frame      = "frame"      // honest clients are made to look malformed
 	Pry        = "pry"        // every request, about every round and client
-	Flood      = "flood"      // as many connections, bytes and log entries as peers will take
+	Flood      = "flood"      // as many connections, bytes and log statements as peers will take
 	Obstruct   = "obstruct"   // votes and proposals that are meant to stop the log
 )
 

@@ -67,8 +67,8 @@ func (whole) falsify(part *wire.Forward, server int, thorough bool) {
 	}
 }
 
-func (whole) overhear(uint64, int, *wire.Share) {}
-func (whole) bendEntry(ledger.Entry) bool       { return false }
+func (whole) overhear(uint64, int, *wire.Share)   {}
+func (whole) bendStatement(ledger.Statement) bool { return false }
 
 // bend deals with the sums of buckets, which are sent as parts with no header.
 func (w whole) bend(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {

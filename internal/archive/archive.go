@@ -2,8 +2,8 @@
 //
 // It is two append-only files of [spool] records. "rounds" has the encoded rounds,
 // each salted with its number so that it cannot be taken for another.
-// "index" has one fixed-size entry a round: where it lies, its leaf, and the
-// hashes that tiles need. A round is in the archive once its entry is synced,
+// "index" has one fixed-size locator a round: where it lies, its leaf, and the
+// hashes that tiles need. A round is in the archive once its locator is synced,
 // which happens after its bytes are. Memory and open files do not grow with
 // the number of rounds, and opening reads only the newest.
 package archive
@@ -75,7 +75,7 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	a := &Archive{directory: federation.NewDirectory(fed), rounds: rounds, index: index}
 	size, err := index.Seek(0, io.SeekEnd)
 	if err == nil {
-		err = a.recover(uint64(size / entrySize))
+		err = a.recover(uint64(size / locatorSize))
 	}
 	if err == nil {
 		// What a killed process wrote may still be only in the page cache.
@@ -89,12 +89,12 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	return a, nil
 }
 
-// recover finds the newest whole round among the first n entries.
+// recover finds the newest whole round among the first n locators.
 func (a *Archive) recover(n uint64) error {
-	// A crash can tear the last entry and nothing else, since all that comes
+	// A crash can tear the last locator and nothing else, since all that comes
 	// before it has been synced, its own round's bytes included.
 	if n > 0 {
-		if _, err := a.entries(n-1, 1); errors.Is(err, errDamaged) {
+		if _, err := a.locators(n-1, 1); errors.Is(err, errDamaged) {
 			n--
 		}
 	}
@@ -198,7 +198,7 @@ func (a *Archive) Append(r *record.Round) error {
 	if err := writeSynced(a.rounds, framed, a.end); err != nil {
 		return err
 	}
-	if err := writeSynced(a.index, a.entryFor(r, framed).bytes(), int64(r.Number)*entrySize); err != nil {
+	if err := writeSynced(a.index, a.locatorFor(r, framed).bytes(), int64(r.Number)*locatorSize); err != nil {
 		return err
 	}
 	a.end += int64(len(framed))

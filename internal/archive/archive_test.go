@@ -201,7 +201,7 @@ func TestARoundIsNotServedForAnother(t *testing.T) {
 	dir := t.TempDir()
 	fill(t, open(t, dir), logOf(3).Rounds)
 	b, _ := os.ReadFile(filepath.Join(dir, "index"))
-	copy(b, b[entrySize:2*entrySize])
+	copy(b, b[locatorSize:2*locatorSize])
 	os.WriteFile(filepath.Join(dir, "index"), b, 0o600)
 	if _, err := open(t, dir).Bytes(0); !errors.Is(err, errDamaged) {
 		t.Errorf("round 0, with round 1's place in the index: %v", err)
@@ -209,7 +209,7 @@ func TestARoundIsNotServedForAnother(t *testing.T) {
 }
 
 // Level 2 begins at 65,536 rounds, too many to sign here, so this checks the
-// entries of made-up rounds at those positions.
+// locators of made-up rounds at those positions.
 func TestUpperTileLevels(t *testing.T) {
 	a := open(t, t.TempDir())
 	r := &record.Round{Record: record.Record{Number: 3<<16 - 1}, Proof: make(record.Proof, 17)}
@@ -218,7 +218,7 @@ func TestUpperTileLevels(t *testing.T) {
 		r.Proof[i][0] = byte(i)
 		want = tlog.NodeHash(r.Proof[i], want)
 	}
-	a.index.WriteAt(a.entryFor(r, nil).bytes(), int64(r.Number)*entrySize) // a sparse file
+	a.index.WriteAt(a.locatorFor(r, nil).bytes(), int64(r.Number)*locatorSize) // a sparse file
 	a.next = r.Number + 1
 	if got, err := a.Hashes(2, 2, 1); err != nil || got[0] != want {
 		t.Errorf("Hashes = %v, %v", got, err)
@@ -230,13 +230,13 @@ func TestUpperTileLevels(t *testing.T) {
 	}
 }
 
-func FuzzParseEntry(f *testing.F) {
+func FuzzParseLocator(f *testing.F) {
 	r := logOf(1).Rounds[0]
-	f.Add((&Archive{directory: federation.NewDirectory(secrets.Federation)}).entryFor(r, r.Bytes()).bytes())
+	f.Add((&Archive{directory: federation.NewDirectory(secrets.Federation)}).locatorFor(r, r.Bytes()).bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		b = append(b, make([]byte, entrySize)...)[:entrySize]
-		if e, err := parseEntry(b); err == nil && !bytes.Equal(e.bytes(), b) {
-			t.Fatal("two encodings of one entry")
+		b = append(b, make([]byte, locatorSize)...)[:locatorSize]
+		if e, err := parseLocator(b); err == nil && !bytes.Equal(e.bytes(), b) {
+			t.Fatal("two encodings of one locator")
 		}
 	})
 }
@@ -252,11 +252,11 @@ func TestOpenTellsDamageFromATornAppend(t *testing.T) {
 		next, dropped uint64
 	}{
 		{"a torn round", "rounds", func(b []byte) []byte { return append(b, b[:100]...) }, 3, 0},
-		{"a torn entry", "index", func(b []byte) []byte { return b[:len(b)-1] }, 2, 0},
-		{"an entry of zeros", "index", func(b []byte) []byte { return append(b, make([]byte, entrySize)...) }, 3, 0},
+		{"a torn locator", "index", func(b []byte) []byte { return b[:len(b)-1] }, 2, 0},
+		{"a locator of zeros", "index", func(b []byte) []byte { return append(b, make([]byte, locatorSize)...) }, 3, 0},
 		{"a corrupt round", "rounds", flip(1), 2, 1},
 		{"no rounds", "rounds", func([]byte) []byte { return nil }, 0, 3},
-		{"two corrupt entries", "index", func(b []byte) []byte { return flip(1)(flip(1 + int(entrySize))(b)) }, 1, 1},
+		{"two corrupt locators", "index", func(b []byte) []byte { return flip(1)(flip(1 + int(locatorSize))(b)) }, 1, 1},
 	} {
 		dir := t.TempDir()
 		fill(t, open(t, dir), log.Rounds)

@@ -17,14 +17,14 @@ const (
 	// tileLevels above the leaves serve a log of 2^32 rounds: 4,000 years at 30 s.
 	tileLevels = 3
 
-	entryVersion = 1
-	entrySize    = int64(spool.HeaderSize + 1 + 8 + 4 + record.LeafSize + tileLevels*tlog.HashSize)
+	locatorVersion = 1
+	locatorSize    = int64(spool.HeaderSize + 1 + 8 + 4 + record.LeafSize + tileLevels*tlog.HashSize)
 )
 
 var errDamaged = errors.New("damaged on disk; remove the archive's folder, and it will be fetched again")
 
-// An entry is one round's line in the index.
-type entry struct {
+// A locator is one round's line in the index.
+type locator struct {
 	Offset int64
 	Length uint32 // with its header
 	Leaf   []byte
@@ -33,8 +33,8 @@ type entry struct {
 	Subtrees [tileLevels]tlog.Hash
 }
 
-func (a *Archive) entryFor(r *record.Round, b []byte) *entry {
-	e := &entry{Offset: a.end, Length: uint32(len(b)), Leaf: r.Leaf(a.Federation())}
+func (a *Archive) locatorFor(r *record.Round, b []byte) *locator {
+	e := &locator{Offset: a.end, Length: uint32(len(b)), Leaf: r.Leaf(a.Federation())}
 	for i := range e.Subtrees {
 		if height := tileHeight * (i + 1); (r.Number+1)%(1<<height) == 0 {
 			e.Subtrees[i] = r.Subtree(a.Federation(), height)
@@ -43,7 +43,7 @@ func (a *Archive) entryFor(r *record.Round, b []byte) *entry {
 	return e
 }
 
-func (e *entry) walk(c *coder.Coder) {
+func (e *locator) walk(c *coder.Coder) {
 	coder.Number(c, &e.Offset, 8)
 	c.Uint32(&e.Length)
 	c.Require(0 <= e.Offset && e.Offset < 1<<62 && e.Length <= spool.HeaderSize+record.MaxRound)
@@ -53,47 +53,47 @@ func (e *entry) walk(c *coder.Coder) {
 	}
 }
 
-func (e *entry) bytes() []byte {
-	return spool.Plain.Frame(nil, coder.Append([]byte{entryVersion}, e.walk))
+func (e *locator) bytes() []byte {
+	return spool.Plain.Frame(nil, coder.Append([]byte{locatorVersion}, e.walk))
 }
 
-// parseEntry reads the entrySize bytes of b.
-func parseEntry(b []byte) (*entry, error) {
+// parseLocator reads the locatorSize bytes of b.
+func parseLocator(b []byte) (*locator, error) {
 	b, _ = spool.Plain.Cut(b)
-	if len(b) > 0 && b[0] != entryVersion {
+	if len(b) > 0 && b[0] != locatorVersion {
 		return nil, fmt.Errorf("of version %d; upgrade lanternwall", b[0])
 	}
-	e := &entry{Leaf: make([]byte, record.LeafSize)}
+	e := &locator{Leaf: make([]byte, record.LeafSize)}
 	if len(b) == 0 || !coder.Parse(b[1:], e.walk) {
 		return nil, errDamaged
 	}
 	return e, nil
 }
 
-// entries reads the entries of count rounds.
-func (a *Archive) entries(from uint64, count int) ([]*entry, error) {
-	b := make([]byte, int64(count)*entrySize)
-	if _, err := a.index.ReadAt(b, int64(from)*entrySize); err != nil {
+// locators reads the locators of count rounds.
+func (a *Archive) locators(from uint64, count int) ([]*locator, error) {
+	b := make([]byte, int64(count)*locatorSize)
+	if _, err := a.index.ReadAt(b, int64(from)*locatorSize); err != nil {
 		return nil, err
 	}
-	entries := make([]*entry, count)
-	for i := range entries {
+	locators := make([]*locator, count)
+	for i := range locators {
 		var err error
-		if entries[i], err = parseEntry(b[int64(i)*entrySize:][:entrySize]); err != nil {
+		if locators[i], err = parseLocator(b[int64(i)*locatorSize:][:locatorSize]); err != nil {
 			a.damaged.Store(true)
 			return nil, fmt.Errorf("round %d is %w", from+uint64(i), err)
 		}
 	}
-	return entries, nil
+	return locators, nil
 }
 
 // read returns round n from the disk.
-func (a *Archive) read(n uint64) (*entry, []byte, error) {
-	entries, err := a.entries(n, 1)
+func (a *Archive) read(n uint64) (*locator, []byte, error) {
+	locators, err := a.locators(n, 1)
 	if err != nil {
 		return nil, nil, err
 	}
-	e := entries[0]
+	e := locators[0]
 	b := make([]byte, e.Length)
 	_, err = a.rounds.ReadAt(b, e.Offset)
 	b, sound := spool.Salt(n).Cut(b)
@@ -112,12 +112,12 @@ func (a *Archive) Leaves(from uint64, count int) ([][]byte, error) {
 	if !within(from, count, a.Next()) {
 		return nil, ErrNotFound
 	}
-	entries, err := a.entries(from, count)
+	locators, err := a.locators(from, count)
 	if err != nil {
 		return nil, err
 	}
 	leaves := make([][]byte, count)
-	for i, e := range entries {
+	for i, e := range locators {
 		leaves[i] = e.Leaf
 	}
 	return leaves, nil
@@ -131,14 +131,14 @@ func (a *Archive) Hashes(level int, from uint64, count int) ([]tlog.Hash, error)
 	}
 	hashes := make([]tlog.Hash, count)
 	for i := range hashes {
-		entries, err := a.entries((from+uint64(i)+1)<<(tileHeight*level)-1, 1)
+		locators, err := a.locators((from+uint64(i)+1)<<(tileHeight*level)-1, 1)
 		if err != nil {
 			return nil, err
 		}
 		if level == 0 {
-			hashes[i] = tlog.RecordHash(entries[0].Leaf)
+			hashes[i] = tlog.RecordHash(locators[0].Leaf)
 		} else {
-			hashes[i] = entries[0].Subtrees[level-1]
+			hashes[i] = locators[0].Subtrees[level-1]
 		}
 	}
 	return hashes, nil

@@ -47,7 +47,7 @@ func TestTilesAreNotMadeFromADamagedIndex(t *testing.T) {
 	dir := t.TempDir()
 	a := open(t, dir)
 	fill(t, a, logOf(2).Rounds)
-	if err := os.WriteFile(filepath.Join(dir, "index"), make([]byte, 2*entrySize), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, "index"), make([]byte, 2*locatorSize), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := a.Leaves(0, 2); !errors.Is(err, errDamaged) {
@@ -58,17 +58,17 @@ func TestTilesAreNotMadeFromADamagedIndex(t *testing.T) {
 	}
 }
 
-func TestEntriesWithAGoodChecksumAndBadContents(t *testing.T) {
+func TestLocatorsWithAGoodChecksumAndBadContents(t *testing.T) {
 	leaf := make([]byte, record.LeafSize)
-	later := (&entry{Leaf: leaf}).bytes()[spool.HeaderSize:]
+	later := (&locator{Leaf: leaf}).bytes()[spool.HeaderSize:]
 	later[0]++
 	for name, b := range map[string][]byte{
 		"a later version":   spool.Plain.Frame(nil, later),
-		"a negative offset": (&entry{Leaf: leaf, Offset: -1}).bytes(),
-		"a far offset":      (&entry{Leaf: leaf, Offset: 1 << 62}).bytes(),
-		"a long round":      (&entry{Leaf: leaf, Length: 2 * record.MaxRound}).bytes(),
+		"a negative offset": (&locator{Leaf: leaf, Offset: -1}).bytes(),
+		"a far offset":      (&locator{Leaf: leaf, Offset: 1 << 62}).bytes(),
+		"a long round":      (&locator{Leaf: leaf, Length: 2 * record.MaxRound}).bytes(),
 	} {
-		if _, err := parseEntry(b); err == nil {
+		if _, err := parseLocator(b); err == nil {
 			t.Errorf("%s: it parses", name)
 		}
 	}

@@ -161,7 +161,7 @@ func (f *factors) Audit(ctx context.Context) (v record.Verdict, encoded []byte, 
 	}
 
 	tags, number := audit.Table(tally.Tags, f.width, convicted), f.Number
-	point := f.commit(tags, func(hash [32]byte) ledger.Entry { return ledger.CommitTags{Round: number, Hash: hash} })
+	point := f.commit(tags, func(hash [32]byte) ledger.Statement { return ledger.CommitTags{Round: number, Hash: hash} })
 	revealed, err := f.reveal(ctx, tags, point, func() []ledger.Commitment { return f.Tags })
 	if err != nil {
 		return v, nil, err
@@ -227,7 +227,7 @@ func (f *factors) commitTexts(v record.Verdict, texts *tally.Table) {
 	p := &pending{ballot: ledger.Vote{Round: number, Verdict: v}.Ballot(f.Federation), table: texts}
 	f.texts = p
 	f.Spawn(func() {
-		p.point = f.commit(texts, func(hash [32]byte) ledger.Entry {
+		p.point = f.commit(texts, func(hash [32]byte) ledger.Statement {
 			return ledger.CommitTexts{Round: number, Ballot: p.ballot, Hash: hash}
 		})
 		f.Changed.Ring()
@@ -256,7 +256,7 @@ func (f *factors) Texts(ctx context.Context, result *record.Record) error {
 	if err := f.Await(ctx, func() bool { return f.texts.point != nil }); err != nil {
 		return err
 	}
-	revealed, err := f.reveal(ctx, f.texts.table, f.texts.point, func() []ledger.Commitment { return f.Round.Texts })
+	revealed, err := f.reveal(ctx, f.texts.table, f.texts.point, func() []ledger.Commitment { return f.View.Texts })
 	if err != nil {
 		return err
 	}

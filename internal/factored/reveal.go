@@ -14,10 +14,10 @@ import (
 )
 
 // commit works out this server's point of a table, and posts its hash.
-func (f *factors) commit(t *tally.Table, entry func(hash [32]byte) ledger.Entry) (point []byte) {
+func (f *factors) commit(t *tally.Table, statement func(hash [32]byte) ledger.Statement) (point []byte) {
 	var hash [32]byte
 	f.Aside(func() { point = t.Point(); hash = t.Hash(f.Self, point) })
-	f.Post(entry(hash))
+	f.Post(statement(hash))
 	return point
 }
 

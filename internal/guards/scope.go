@@ -65,7 +65,7 @@ var leftOut = map[string]string{
 }
 
 // outsideTypes are what arrives from others, besides the messages of package
-// wire and the entries of the ledger.
+// wire and the statements of the ledger.
 var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender)|internal/ledger\.Signed|` +
 	`internal/round\.Shares|internal/factored/share\.Points|internal/ledger\.Commitment|` +
 	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +

@@ -17,7 +17,7 @@ type admission struct {
 	heard         []set
 	contributions [federation.Size]set    // the same, for each server's contribution
 	holders       map[receipt.Member]set  // headers that have fewer than five
-	cost          [federation.Size]uint32 // of each server's entries so far
+	cost          [federation.Size]uint32 // of each server's statements so far
 	fresh         []receipt.Member        // admitted in this block; empty between blocks
 }
 
@@ -26,11 +26,11 @@ const maxMembers = MaxClients + federation.Size
 
 const everyone set = 1<<federation.Size - 1
 
-// An entry costs its length and entryCost more. An honest server that sent
-// each holding in an entry of its own would spend 5 a client, so it never runs
-// out; a liar that pads one new holding to a full entry soon does.
+// A statement costs its length and statementCost more. An honest server that sent
+// each holding in a statement of its own would spend 5 a client, so it never runs
+// out; a liar that pads one new holding to a full statement soon does.
 const (
-	entryCost     = 4
+	statementCost = 4
 	costPerClient = 8
 	costSlack     = 4 * MaxHoldings
 )
@@ -68,7 +68,7 @@ func (e Holdings) check(l *Ledger, from int) error {
 
 func (e Holdings) apply(l *Ledger, from int) {
 	r := l.filling(e.Round)
-	r.cost[from-1] += uint32(len(e.Members) + entryCost)
+	r.cost[from-1] += uint32(len(e.Members) + statementCost)
 	if missing := len(l.clients) + 1 - len(r.heard); missing > 0 {
 		r.heard = append(r.heard, make([]set, missing)...)
 	}

@@ -16,7 +16,7 @@ type CommitTags struct {
 }
 
 // CommitTexts gives the hash of the server's point of a round's table of texts.
-// That table depends on the verdict, so the entry names a [Vote.Ballot], and
+// That table depends on the verdict, so the statement names a [Vote.Ballot], and
 // counts only if that ballot wins. It may be posted before the verdict or
 // after, whether or not the server's own vote was taken.
 type CommitTexts struct {

@@ -97,7 +97,7 @@ func TestHashesOfTextsWaitForTheRoundBefore(t *testing.T) {
 
 func TestAbortedRoundHasNoHashesOfTexts(t *testing.T) {
 	overfull := record.Verdict{Outcome: record.Overfull}
-	for _, end := range []Entry{Vote{2, overfull}, GiveUp{2}} {
+	for _, end := range []Statement{Vote{2, overfull}, GiveUp{2}} {
 		w := closed(t)
 		w.say(w.texts(overfull, 1), 1)
 		w.say(w.texts(published, 1), 2)
@@ -111,7 +111,7 @@ func TestAbortedRoundHasNoHashesOfTexts(t *testing.T) {
 
 func TestHashesAreTakenOnlyInTheirTime(t *testing.T) {
 	w := opened(t, factored, 0)
-	both := []Entry{CommitTags{Round: 2}, w.texts(published, 1)}
+	both := []Statement{CommitTags{Round: 2}, w.texts(published, 1)}
 	refuseBoth := func(w *world) {
 		t.Helper()
 		for _, e := range both {

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// The layouts that entries and snapshots have in common.
+// The layouts that statements and snapshots have in common.
 
 func walkMembers(c *coder.Coder, p *[]receipt.Member, limit int) {
 	coder.List(c, p, limit, 1, func(m *receipt.Member) { walkMember(c, m) })
@@ -31,8 +31,8 @@ func walkVerdict(c *coder.Coder, v *record.Verdict) {
 }
 
 // walkClients moves an ascending set of clients as a bitmap with no zero byte at
-// its end. A list would be shorter for one culprit, but a vote must fit in an
-// entry even if every client is convicted.
+// its end. A list would be shorter for one culprit, but a vote must fit in a
+// statement even if every client is convicted.
 func walkClients(c *coder.Coder, p *[]uint32) {
 	var bitmap []byte
 	if !c.Reading() && len(*p) > 0 {

@@ -4,11 +4,11 @@
 // ciphertext and no secret.
 //
 // It is pure: the same blocks give the same [Ledger.Snapshot], byte for byte.
-// It trusts neither a block's proposer nor any two servers. Every entry is
+// It trusts neither a block's proposer nor any two servers. Every statement is
 // idempotent, so there are no sequence numbers for a wiped server to forget,
-// and an entry that is replayed changes nothing and spends nobody's quota.
+// and a statement that is replayed changes nothing and spends nobody's quota.
 //
-// Entries only record what a server has said. What follows from that (buckets,
+// Statements only record what a server has said. What follows from that (buckets,
 // closes, verdicts, terms) happens at the end of the block, in one place:
 // [Ledger.Apply].
 //
@@ -26,9 +26,9 @@ import (
 
 // Errors of [Ledger.Check].
 var (
-	// errNoEffect means that the entry has been applied already, or is for a
+	// errNoEffect means that the statement has been applied already, or is for a
 	// round that is not at that stage.
-	errNoEffect = errors.New("the entry would change nothing")
+	errNoEffect = errors.New("the statement would change nothing")
 	// errQuota means that the server may say this only after the next close.
 	errQuota = errors.New("this server has said as much as it may for now; try again next round")
 )
@@ -93,10 +93,10 @@ func New(fed *federation.Federation) *Ledger {
 
 func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 
-// Check returns an error unless the entry would have an effect now. An urgent
-// entry must not wait behind others; quotas keep the urgent ones few.
+// Check returns an error unless the statement would have an effect now. An urgent
+// statement must not wait behind others; quotas keep the urgent ones few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
-	switch s.Entry.(type) {
+	switch s.Statement.(type) {
 	case Holdings, Enrol, Amend, Motion:
 	default:
 		urgent = true
@@ -104,16 +104,16 @@ func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	return urgent, l.allows(s)
 }
 
-// Apply runs one block. Entries without effect are skipped.
-func (l *Ledger) Apply(blockTime time.Time, entries []Signed) {
+// Apply runs one block. Statements without effect are skipped.
+func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	if t := time.UnixMilli(blockTime.UnixMilli()).UTC(); t.After(l.now) && !l.Frozen() {
 		l.now = t
 	}
 	l.dropMotions(func(m Motion) bool { return !m.Expires.After(l.now) })
 	l.dropLapsedAmendments()
-	for _, s := range entries {
+	for _, s := range statements {
 		if l.allows(s) == nil {
-			s.Entry.apply(l, s.From)
+			s.Statement.apply(l, s.From)
 		}
 	}
 	l.open()

@@ -58,7 +58,7 @@ func clientKey(n uint32) ed25519.PublicKey {
 // secretKey is for clients that really enrol. Its public half is not clientKey(n).
 func secretKey(n uint32) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(clientKey(n)) }
 
-func from(e Entry, servers ...int) (block []Signed) {
+func from(e Statement, servers ...int) (block []Signed) {
 	for _, n := range servers {
 		block = append(block, Signed{n, e})
 	}
@@ -66,9 +66,9 @@ func from(e Entry, servers ...int) (block []Signed) {
 }
 
 // say applies a block in which each of the servers says e.
-func (w *world) say(e Entry, servers ...int) { w.Apply(w.clock, from(e, servers...)) }
+func (w *world) say(e Statement, servers ...int) { w.Apply(w.clock, from(e, servers...)) }
 
-func (w *world) round(n uint64) Round {
+func (w *world) round(n uint64) View {
 	w.t.Helper()
 	for _, r := range w.Rounds() {
 		if r.Number == n {
@@ -76,13 +76,13 @@ func (w *world) round(n uint64) Round {
 		}
 	}
 	w.t.Fatalf("the ledger has no round %d", n)
-	return Round{}
+	return View{}
 }
 
 func (w *world) admitted(n uint64) []receipt.Member { return slices.Concat(w.round(n).Buckets...) }
 
 // finish closes round n on time, and decides it a second later.
-func (w *world) finish(n uint64, v record.Verdict) Round {
+func (w *world) finish(n uint64, v record.Verdict) View {
 	w.clock = w.round(n).Terms.Deadline
 	w.say(Close{n}, five...)
 	w.clock = w.clock.Add(time.Second)
@@ -93,8 +93,8 @@ func (w *world) finish(n uint64, v record.Verdict) Round {
 }
 
 // refuses checks that Check gives that error, and that a proposer who includes
-// the entry all the same changes nothing.
-func (w *world) refuses(want error, e Entry, server int) {
+// the statement all the same changes nothing.
+func (w *world) refuses(want error, e Statement, server int) {
 	w.t.Helper()
 	w.Apply(w.clock, nil)
 	before := w.Snapshot()
@@ -273,7 +273,7 @@ func TestPublishedRoundsAreDropped(t *testing.T) {
 	for n := range uint64(maxUnpublished) {
 		w.finish(n+2, published)
 	}
-	w.refuses(errNoEffect, Published{0}, 7) // a liar cannot save up urgent entries
+	w.refuses(errNoEffect, Published{0}, 7) // a liar cannot save up urgent statements
 }
 
 func TestClosesWaitForPublishing(t *testing.T) {
@@ -319,11 +319,11 @@ func TestTrapPaddedHoldingsRunOut(t *testing.T) {
 		if _, err := w.Check(Signed{7, lie}); err == nil {
 			padded++
 		}
-		// Honest servers use the dearest way there is, and each entry is replayed.
+		// Honest servers use the dearest way there is, and each statement is replayed.
 		w.Apply(w.clock, slices.Concat(from(lie, 7), from(Holdings{2, m}, 1, 1, 1, 2, 3, 4, 5)))
 	}
 	if padded > 30 || len(w.admitted(2)) != clients {
-		t.Errorf("%d padded entries were valid, and %d clients admitted", padded, len(w.admitted(2)))
+		t.Errorf("%d padded statements were valid, and %d clients admitted", padded, len(w.admitted(2)))
 	}
 }
 

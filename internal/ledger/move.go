@@ -25,7 +25,7 @@ type whereabouts struct {
 
 func (Move) kind() uint8 { return 11 }
 
-func (e Move) walk(c *coder.Coder) Entry { walkAddresses(c, &e.To); return e }
+func (e Move) walk(c *coder.Coder) Statement { walkAddresses(c, &e.To); return e }
 
 func walkAddresses(c *coder.Coder, a *federation.Addresses) {
 	b := a.Bytes()

@@ -18,9 +18,9 @@ import (
 // Each input here is right in everything but one thing.
 
 // A hostile server signs whatever bytes it likes.
-func TestSignedButMalformedEntries(t *testing.T) {
+func TestSignedButMalformedStatements(t *testing.T) {
 	fed := newWorld(t, federationtest.Options{}).fed
-	body := func(e Entry) []byte {
+	body := func(e Statement) []byte {
 		raw := Sign(fed.Federation, fed.Key(1), e)
 		return raw[:len(raw)-ed25519.SignatureSize]
 	}
@@ -46,7 +46,7 @@ func TestSignedButMalformedEntries(t *testing.T) {
 		}
 	}
 	if _, err := Parse(fed.Federation, body(Close{2})); err == nil {
-		t.Error("an entry without a signature is accepted")
+		t.Error("a statement without a signature is accepted")
 	}
 }
 

@@ -15,9 +15,9 @@ import (
 // closes wait too, so the state stays bounded if publishing stalls.
 const maxUnpublished = 16
 
-// A Round is what the log has fixed about one round so far. Its slices and
+// A View is what the log has fixed about one round so far. Its slices and
 // its verdict are shared with the ledger, which never changes them.
-type Round struct {
+type View struct {
 	Number  uint64
 	Terms   record.Terms       // none for the two that open an era, this one or the next
 	Buckets [][]receipt.Member // who is admitted; only ever appended to, until the close
@@ -35,7 +35,7 @@ type Round struct {
 // EnoughContributions reports whether an honest server is sure to be among
 // those whose contributions are admitted. If none is, the liars may know every
 // coin of a round of factored tables, so it must abort before any is opened.
-func (r Round) EnoughContributions() bool {
+func (r View) EnoughContributions() bool {
 	n := 0
 	for _, bucket := range r.Buckets {
 		for _, m := range bucket {
@@ -48,14 +48,14 @@ func (r Round) EnoughContributions() bool {
 }
 
 // Beyond reports whether the round is left to the next era, which will open with it.
-func (r Round) Beyond() bool { return r.Terms.None() && r.Verdict == nil }
+func (r View) Beyond() bool { return r.Terms.None() && r.Verdict == nil }
 
 // Record returns the record of a decided round, without its posts.
 //
 // A block has the time at which the one before it was voted, so after a stall
 // the log's time of a close can be earlier than posts in the round were written.
 // The record never says less than the deadline, which three honest clocks had passed.
-func (r Round) Record() record.Record {
+func (r View) Record() record.Record {
 	closed := r.Closed
 	if closed.Before(r.Terms.Deadline) {
 		closed = r.Terms.Deadline
@@ -84,10 +84,10 @@ type round struct {
 
 // Rounds returns the rounds whose terms are known and that five servers have
 // not yet published, oldest first. It is empty until the opening.
-func (l *Ledger) Rounds() []Round {
-	rounds := make([]Round, len(l.rounds))
+func (l *Ledger) Rounds() []View {
+	rounds := make([]View, len(l.rounds))
 	for i, r := range l.rounds {
-		rounds[i] = Round{Number: l.first + uint64(i), Terms: r.terms, Buckets: slices.Clip(r.buckets),
+		rounds[i] = View{Number: l.first + uint64(i), Terms: r.terms, Buckets: slices.Clip(r.buckets),
 			Closed: r.closedAt, Agreed: r.agreed != nil || r.verdict != nil, Verdict: r.verdict, Decided: r.decidedAt, Tags: slices.Clip(r.tags), Texts: slices.Clip(r.texts)}
 		if r.verdict != nil {
 			rounds[i].Next = l.rounds[i+2].terms

@@ -38,13 +38,13 @@ type Endorse struct {
 func (Amend) kind() uint8   { return 20 }
 func (Endorse) kind() uint8 { return 21 }
 
-func (e Amend) walk(c *coder.Coder) Entry {
+func (e Amend) walk(c *coder.Coder) Statement {
 	walkChange(c, &e.Change)
 	c.Time(&e.Expires)
 	return e
 }
 
-func (e Endorse) walk(c *coder.Coder) Entry { c.Fixed(e.Signature[:]); return e }
+func (e Endorse) walk(c *coder.Coder) Statement { c.Fixed(e.Signature[:]); return e }
 
 func walkChange(c *coder.Coder, change *federation.Change) {
 	ms := change.Period.Milliseconds()
@@ -161,23 +161,23 @@ func (l *Ledger) Proposals() (pending []Proposal) {
 	return pending
 }
 
-// beyond reports whether a round belongs to the next era. It gets no terms, and takes no entry.
+// beyond reports whether a round belongs to the next era. It gets no terms, and takes no statement.
 func (l *Ledger) beyond(round uint64) bool { return l.succession != nil && round >= l.succession.First }
 
 // Frozen reports whether the era's last round is decided. From then on the bequest is
-// fixed, and only the entries that publish a decided round, or end the era, have any effect.
+// fixed, and only the statements that publish a decided round, or end the era, have any effect.
 func (l *Ledger) Frozen() bool { return l.beyond(l.first + uint64(l.decided())) }
 
-// allows is the check of an entry, with the rule for a frozen ledger before it.
+// allows is the check of a statement, with the rule for a frozen ledger before it.
 func (l *Ledger) allows(s Signed) error {
-	switch s.Entry.(type) {
+	switch s.Statement.(type) {
 	case CommitTexts, Published, Endorse, Amend: // the last says why it is refused
 	default:
 		if l.Frozen() {
 			return errors.New("the federation is changing: try again in a minute")
 		}
 	}
-	return s.Entry.check(l, s.From)
+	return s.Statement.check(l, s.From)
 }
 
 // bequeath completes the succession, at the end of the block that froze the ledger.

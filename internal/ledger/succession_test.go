@@ -47,8 +47,8 @@ func TestOnlyOneOfTwoChangesCarries(t *testing.T) {
 	a, _ := w.amendment(1)
 	b, _ := w.amendment(2)
 	for _, e := range []Amend{a, {federation.Change{Period: time.Hour, MinCrowd: 9}, a.Expires}} {
-		if signed, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), e)); !reflect.DeepEqual(signed.Entry, e) {
-			t.Errorf("it was read back as %+v: %v", signed.Entry, err)
+		if signed, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), e)); !reflect.DeepEqual(signed.Statement, e) {
+			t.Errorf("it was read back as %+v: %v", signed.Statement, err)
 		}
 	}
 	w.say(a, 1, 2, 3, 4, 4)

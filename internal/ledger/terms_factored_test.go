@@ -20,7 +20,7 @@ func posted(count, participants int) record.Verdict {
 func (w *world) step(v record.Verdict) int {
 	w.t.Helper()
 	n := w.first + uint64(w.decided())
-	var end Entry = Vote{n, v}
+	var end Statement = Vote{n, v}
 	if v.Outcome == record.GaveUp {
 		end = GiveUp{n}
 	}
@@ -128,7 +128,7 @@ func TestTrapLargestRoundSurvivesLogAndSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.say(Close{2}, five...)
-	w.say(vote.Entry, five...)
+	w.say(vote.Statement, five...)
 	w.restore()
 	if r := w.round(2); r.Verdict.Count != 98_304 || !slices.Equal(r.Verdict.Convicted, v.Convicted) || r.Next.Capacity != federation.MaxWidth {
 		t.Errorf("%d posts, %d convicted, width %d", r.Verdict.Count, len(r.Verdict.Convicted), r.Next.Capacity)

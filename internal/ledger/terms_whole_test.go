@@ -42,7 +42,7 @@ func workload(t *testing.T, name string) load {
 }
 
 type played struct {
-	rounds        []Round
+	rounds        []View
 	aborted, left int
 }
 

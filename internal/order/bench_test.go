@@ -13,7 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// BenchmarkCommit measures the wait from Submit to Apply of an urgent entry.
+// BenchmarkCommit measures the wait from Submit to Apply of an urgent statement.
 // Under load, each server also submits 14 KB ten times a second, which is the
 // holdings of 50,000 clients. Use -benchtime 60x.
 func BenchmarkCommit(b *testing.B) {
@@ -42,7 +42,7 @@ func benchmarkCommit(b *testing.B, roundTrip time.Duration, dead int, load bool)
 			n := c.node(s)
 			wg.Go(func() {
 				for wait.For(b.Context(), time.Duration(50+rand.N(100))*time.Millisecond) {
-					n.Submit(c.newEntry("", 14<<10))
+					n.Submit(c.newStatement("", 14<<10))
 				}
 			})
 		}
@@ -52,9 +52,9 @@ func benchmarkCommit(b *testing.B, roundTrip time.Duration, dead int, load bool)
 	began, height, relayed := time.Now(), c.node(live[0]).Status().Height, c.relayed.Load()
 	for b.Loop() {
 		time.Sleep(rand.N(idleInterval))
-		n, entry, submitted := c.node(live[rand.N(len(live))]), c.newEntry("!", 200), time.Now()
-		n.Submit(entry)
-		c.await("the entry", func() bool { return n.app.has(entry) })
+		n, statement, submitted := c.node(live[rand.N(len(live))]), c.newStatement("!", 200), time.Now()
+		n.Submit(statement)
+		c.await("the entry", func() bool { return n.app.has(statement) })
 		waits = append(waits, time.Since(submitted))
 	}
 	slices.Sort(waits)
@@ -68,7 +68,7 @@ func benchmarkCommit(b *testing.B, roundTrip time.Duration, dead int, load bool)
 
 // proposers returns the servers in the order in which they take turns.
 func proposers(c *cluster) (order []int) {
-	for _, v := range must.Get(newChain(c.configs[0], nil)).validators.Validators {
+	for _, v := range must.Get(newPrefix(c.configs[0], nil)).validators.Validators {
 		order = append(order, c.configs[0].server(v.PubKey.Bytes()))
 	}
 	return order

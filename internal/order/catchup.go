@@ -32,18 +32,18 @@ const (
 // time, though it has no report to give until Run has read the disk.
 func (l *Log) Answer(from int, raw []byte) ([]byte, error) {
 	r, err := parseRequest(raw)
-	head := l.chain.head()
+	head := l.prefix.head()
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("request from server %d: %w", from, err)
 	case !head.loaded:
 		return nil, errors.New("this server is still reading its log")
 	case r.kind == askBlocks:
-		return l.chain.disk.blocksAfter(r.height)
+		return l.prefix.disk.blocksAfter(r.height)
 	case r.kind == askSnapshot:
-		return l.chain.disk.snapshotFrom(r.height, r.offset)
+		return l.prefix.disk.snapshotFrom(r.height, r.offset)
 	}
-	own := report{voting: l.currentEngine() != nil, commit: head.commit, offers: l.chain.disk.held()}
+	own := report{voting: l.currentEngine() != nil, commit: head.commit, offers: l.prefix.disk.held()}
 	return own.bytes(), nil
 }
 
@@ -73,8 +73,8 @@ func (l *Log) poll(ctx context.Context, peer int) {
 			continue
 		}
 		r, err := parseReport(raw)
-		if err == nil && r.height() > l.chain.head().height {
-			err = l.chain.verify(r.commit)
+		if err == nil && r.height() > l.prefix.head().height {
+			err = l.prefix.verify(r.commit)
 		}
 		if err != nil {
 			l.cfg.Lied(peer)
@@ -117,7 +117,7 @@ func (l *Log) awaitTurn(ctx context.Context) {
 	tip := highest(l.freshReports())
 	for since := time.Now(); ctx.Err() == nil; wait.For(ctx, tick) {
 		err := l.catchUp(ctx)
-		height, reports := l.chain.head().height, l.freshReports()
+		height, reports := l.prefix.head().height, l.freshReports()
 		// Honest servers hold the parent of any proved block, even if a liar
 		// keeps the block itself from us.
 		near := height+1 >= max(tip, highest(reports))
@@ -135,10 +135,10 @@ func (l *Log) awaitTurn(ctx context.Context) {
 // catchUp saves what is unsaved, and fetches up to the tip as it is now, or as
 // far as anyone will serve.
 func (l *Log) catchUp(ctx context.Context) error {
-	if err := l.chain.disk.flush(); err != nil {
+	if err := l.prefix.disk.flush(); err != nil {
 		return err
 	}
-	for tip := highest(l.freshReports()); l.chain.head().height < tip; {
+	for tip := highest(l.freshReports()); l.prefix.head().height < tip; {
 		m := l.fetch(ctx)
 		if m == nil {
 			break
@@ -156,18 +156,18 @@ func (l *Log) watch(e *engine) *missed {
 	ctx, started, probed := e.ctx, time.Now(), time.Now()
 	for wait.For(ctx, retryInterval) {
 		rescueRolledWALs(l.cfg.Dir) // a disk that cannot rename soon stops the engine
-		head, tip := l.chain.head(), highest(l.freshReports())
+		head, tip := l.prefix.head(), highest(l.freshReports())
 		stalled := min(time.Since(head.at), time.Since(started)) > 2*stallAfter
 		// A stalled engine writes nothing, and would not notice a full disk.
 		if stalled && time.Since(probed) > 2*stallAfter {
 			probed = time.Now()
-			if err := l.chain.disk.probe(); err != nil {
+			if err := l.prefix.disk.probe(); err != nil {
 				e.fail(diskError(err))
 			}
 		}
 		if tip > head.height+maxLag || tip > head.height && stalled {
 			m := l.fetch(ctx)
-			if now := l.chain.head().height; m != nil && (m.last() > now+maxLag/2 || now == head.height) {
+			if now := l.prefix.head().height; m != nil && (m.last() > now+maxLag/2 || now == head.height) {
 				return m
 			}
 		}
@@ -191,7 +191,7 @@ func (m *missed) last() int64 {
 
 // adopt applies and saves whatever part of m is still new.
 func (l *Log) adopt(m *missed) error {
-	c := l.chain
+	c := l.prefix
 	if m.snapshot != nil && m.last() > c.head().height {
 		if err := c.restore(m.snapshot); err != nil {
 			return err
@@ -217,7 +217,7 @@ func (l *Log) adopt(m *missed) error {
 // fetch returns the next piece of the log, or nil if nobody serves one. It takes
 // a snapshot if that saves a whole segment of blocks, or the blocks are gone.
 func (l *Log) fetch(ctx context.Context) *missed {
-	height, reports := l.chain.head().height, l.freshReports()
+	height, reports := l.prefix.head().height, l.freshReports()
 	best, vouchers := vouched(reports)
 	if best.height <= height+l.cfg.SnapshotEvery {
 		// Ask everyone, since a liar's report may be the freshest. Only a single
@@ -288,14 +288,14 @@ func (l *Log) fetchBlocks(ctx context.Context, peer int, after int64, timeout ti
 	if err != nil || len(raw) == 0 {
 		return nil, cmp.Or(err, errNotHeld)
 	}
-	m, err := l.chain.verifyBlocks(raw, after)
+	m, err := l.prefix.verifyBlocks(raw, after)
 	if err != nil {
 		l.cfg.Lied(peer)
 	}
 	return m, err
 }
 
-func (c *chain) verifyBlocks(raw []byte, after int64) (*missed, error) {
+func (c *prefix) verifyBlocks(raw []byte, after int64) (*missed, error) {
 	m := new(missed)
 	for s := cryptobyte.String(raw); !s.Empty(); {
 		var record []byte
@@ -338,7 +338,7 @@ func (l *Log) fetchSnapshot(ctx context.Context, peer int, o offer) (*missed, er
 	if err != nil {
 		return nil, err
 	}
-	if err := l.chain.verify(s.commit); err != nil {
+	if err := l.prefix.verify(s.commit); err != nil {
 		return nil, err
 	}
 	return &missed{snapshot: s, body: body}, nil

@@ -26,8 +26,8 @@ import (
 // patience bounds every wait. It is for a hang, not a measure of speed.
 const patience = 90 * time.Second
 
-// A testApp's state is the entries it has applied, hashed in order with every
-// block's height and time. Entries that begin with '!' are urgent, and those
+// A testApp's state is the statements it has applied, hashed in order with every
+// block's height and time. Statements that begin with '!' are urgent, and those
 // that begin with '?' invalid.
 type testApp struct {
 	cluster *cluster
@@ -40,15 +40,15 @@ type testApp struct {
 	restored int64
 }
 
-func (a *testApp) Check(entry []byte) (bool, error) {
-	if bytes.HasPrefix(entry, []byte("?")) || a.has(entry) {
+func (a *testApp) Check(statement []byte) (bool, error) {
+	if bytes.HasPrefix(statement, []byte("?")) || a.has(statement) {
 		return false, errors.New("no effect")
 	}
-	return bytes.HasPrefix(entry, []byte("!")), nil
+	return bytes.HasPrefix(statement, []byte("!")), nil
 }
 
-func (a *testApp) has(entry []byte) bool {
-	id := sha256.Sum256(entry)
+func (a *testApp) has(statement []byte) bool {
+	id := sha256.Sum256(statement)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.applied[id]
@@ -62,8 +62,8 @@ func (a *testApp) Apply(b Block) {
 	}
 	a.height, a.time = b.Height, b.Time
 	a.digest = sha256.Sum256(fmt.Append(a.digest[:], b.Height, b.Time.UnixNano()))
-	for _, entry := range b.Entries {
-		id := sha256.Sum256(entry)
+	for _, statement := range b.Statements {
+		id := sha256.Sum256(statement)
 		a.applied[id], a.digest = true, sha256.Sum256(append(a.digest[:], id[:]...))
 	}
 	a.agree()
@@ -112,18 +112,18 @@ type node struct {
 
 // A cluster is seven real engines on loopback, with a relay on every link.
 type cluster struct {
-	t         testing.TB
-	configs   [servers]Config
-	nodes     [servers]atomic.Pointer[node]
-	cut       [servers]atomic.Bool // its relays and its Ask drop everything
-	unlinked  atomic.Bool          // all relays drop everything, and Ask works
-	roundTrip time.Duration
-	padding   int                                                             // of each snapshot
-	lie       atomic.Pointer[func(peer int, r request, honest []byte) []byte] // bends answers; nil is silence
-	digests   sync.Map
-	relayed   atomic.Int64 // bytes
-	lies      atomic.Int64 // that were caught
-	entries   atomic.Int64
+	t          testing.TB
+	configs    [servers]Config
+	nodes      [servers]atomic.Pointer[node]
+	cut        [servers]atomic.Bool // its relays and its Ask drop everything
+	unlinked   atomic.Bool          // all relays drop everything, and Ask works
+	roundTrip  time.Duration
+	padding    int                                                             // of each snapshot
+	lie        atomic.Pointer[func(peer int, r request, honest []byte) []byte] // bends answers; nil is silence
+	digests    sync.Map
+	relayed    atomic.Int64 // bytes
+	lies       atomic.Int64 // that were caught
+	statements atomic.Int64
 }
 
 var all = []int{1, 2, 3, 4, 5, 6, 7}
@@ -318,19 +318,19 @@ func (c *cluster) await(what string, done func() bool) {
 	}
 }
 
-func (c *cluster) newEntry(prefix string, size int) []byte {
-	entry := fmt.Append(nil, prefix, c.entries.Add(1), " ")
-	return append(entry, make([]byte, max(0, size-len(entry)))...)
+func (c *cluster) newStatement(prefix string, size int) []byte {
+	statement := fmt.Append(nil, prefix, c.statements.Add(1), " ")
+	return append(statement, make([]byte, max(0, size-len(statement)))...)
 }
 
-// commit has the first server submit an entry, and waits until all of them have
+// commit has the first server submit a statement, and waits until all of them have
 // applied it and are level.
 func (c *cluster) commit(servers ...int) {
 	c.t.Helper()
-	entry := c.newEntry("!", 0)
-	c.node(servers[0]).Submit(entry)
+	statement := c.newStatement("!", 0)
+	c.node(servers[0]).Submit(statement)
 	for _, s := range servers {
-		c.await(fmt.Sprintf("entry %q at server %d", entry, s), func() bool { return c.node(s).app.has(entry) && c.node(s).Status().Level })
+		c.await(fmt.Sprintf("statement %q at server %d", statement, s), func() bool { return c.node(s).app.has(statement) && c.node(s).Status().Level })
 	}
 }
 
@@ -338,13 +338,13 @@ func (c *cluster) commit(servers ...int) {
 func (c *cluster) outlive(height int64, servers ...int) {
 	c.t.Helper()
 	for _, s := range servers {
-		for c.node(s).chain.disk.held()[0].height <= height {
+		for c.node(s).prefix.disk.held()[0].height <= height {
 			c.commit(servers...)
 		}
 	}
 }
 
-// started returns a cluster in which the given servers have committed an entry.
+// started returns a cluster in which the given servers have committed a statement.
 func started(t testing.TB, servers ...int) *cluster {
 	t.Helper()
 	c := newCluster(t, 0)
@@ -363,7 +363,7 @@ func (c *cluster) freeze(servers ...int) (height int64) {
 		return !slices.ContainsFunc(servers, func(s int) bool {
 			n := c.node(s)
 			e := n.currentEngine()
-			return e == nil || len(e.network.live()) > 0 || n.Status().Height != height || time.Since(n.chain.head().at) < idleInterval
+			return e == nil || len(e.network.live()) > 0 || n.Status().Height != height || time.Since(n.prefix.head().at) < idleInterval
 		})
 	})
 	return height

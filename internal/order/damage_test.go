@@ -41,7 +41,7 @@ func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
 		harm()
 		cfg, reports := c.configs[0], ""
 		cfg.Damaged = func(what string) { reports += what + "; " }
-		err := must.Get(New(cfg, &testApp{cluster: c, applied: map[[32]byte]bool{}})).chain.load()
+		err := must.Get(New(cfg, &testApp{cluster: c, applied: map[[32]byte]bool{}})).prefix.load()
 		if err != nil || !strings.Contains(reports, want) || want == "" && reports != "" {
 			t.Errorf("%s: reported %q, want %q (%v)", name, reports, want, err)
 		}

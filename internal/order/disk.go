@@ -24,7 +24,7 @@ const (
 	snapshotChunk = MaxAnswer - 4096
 )
 
-// A disk holds the chain as segment files. A segment is a sequence of [spool] records:
+// A disk holds the prefix as segment files. A segment is a sequence of [spool] records:
 // a snapshot's body, its commit, and then the blocks that follow. It appears
 // whole with its snapshot, is only appended to, and is pruned by deleting it.
 //
@@ -33,7 +33,7 @@ const (
 type disk struct {
 	dir string
 
-	// These belong to the chain's writer.
+	// These belong to the prefix's writer.
 	queue []write
 	end   int64 // of the last whole record in the newest segment
 

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// idleInterval is the pause before an empty block. An entry ends it at once.
+	// idleInterval is the pause before an empty block. A statement ends it at once.
 	idleInterval = 300 * time.Millisecond
-	// tripAllowance is what the first round allows for a message and its answer.
+	// tripAllowance is what the first attempt allows for a message and its answer.
 	// Each later one allows tripGrowth more, until the network is slow no longer.
 	tripAllowance  = 200 * time.Millisecond
 	tripGrowth     = 50 * time.Millisecond
@@ -38,7 +38,7 @@ func engineConfig(dir string) *config.ConsensusConfig {
 	return c
 }
 
-// An engine is one run of CometBFT's consensus, from the chain's head until it
+// An engine is one run of CometBFT's consensus, from the prefix's head until it
 // is stopped. It is cheap to replace, and every failure is handled that way.
 type engine struct {
 	ctx     context.Context // ends, with a cause, when the engine should stop
@@ -53,19 +53,19 @@ type engine struct {
 }
 
 func (l *Log) startEngine(ctx context.Context) (*engine, error) {
-	signed, err := prepareWAL(l.cfg.Dir, l.chain.head().height)
+	signed, err := prepareWAL(l.cfg.Dir, l.prefix.head().height)
 	if err != nil {
 		return nil, diskError(err)
 	}
 	e := &engine{events: types.NewEventBus()}
 	e.ctx, e.fail = context.WithCancelCause(ctx)
 	logger := engineLogger{l.cfg.Logger, e.fail, e.refuseTwin}
-	host := &host{chain: l.chain, pool: l.pool, fail: e.fail}
+	host := &host{prefix: l.prefix, pool: l.pool, fail: e.fail}
 
-	e.state = consensus.NewState(engineConfig(l.cfg.Dir), l.chain.state.Copy(),
-		newExecutor(l.chain.state, host, host.commit), blockStore{host: host}, host, e)
+	e.state = consensus.NewState(engineConfig(l.cfg.Dir), l.prefix.state.Copy(),
+		newExecutor(l.prefix.state, host, host.commit), blockStore{host: host}, host, e)
 	e.reactor = consensus.NewReactor(e.state, false)
-	e.network = newNetwork(e.ctx, l.cfg, l.chain, l.pool, e.reactor, e.compare)
+	e.network = newNetwork(e.ctx, l.cfg, l.prefix, l.pool, e.reactor, e.compare)
 	ticker := newTicker(consensus.TimeoutTicker.ScheduleTimeout, e.proposerAbsent, e.settle)
 	e.hasten = ticker.hasten
 	e.state.SetTimeoutTicker(ticker)
@@ -100,7 +100,7 @@ func (e *engine) stop() error {
 	return nil
 }
 
-// proposerAbsent reports whether waiting for this round's proposal is pointless.
+// proposerAbsent reports whether waiting for this attempt's proposal is pointless.
 // It runs on the engine's goroutine. The answer is a guess that costs only time,
 // and after one turn of all seven proposers we stop guessing.
 func (e *engine) proposerAbsent() bool {
@@ -115,12 +115,12 @@ func (e *engine) proposerAbsent() bool {
 //
 // The engine takes blocks with one hash for the same, and panics when it holds a
 // twin of the one that others vote for. But the hash covers neither the encoding
-// nor the height, round and block that the commit inside is for.
+// nor the height, attempt and block that the commit inside is for.
 func (e *engine) refuseTwin() {
-	block, chain := e.state.ProposalBlock, e.network.chain
+	block, prefix := e.state.ProposalBlock, e.network.prefix
 	last := block.LastCommit
 	bound := last.Height == block.Height-1 && last.BlockID.Equals(block.LastBlockID) &&
-		(last.Height == 0 && last.Round == 0 || last.Height > 0 && chain.verify(last) == nil)
+		(last.Height == 0 && last.Round == 0 || last.Height > 0 && prefix.verify(last) == nil)
 	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
 	if !bound || err != nil || !e.state.ProposalBlockParts.HasHeader(parts.Header()) {
 		e.state.ProposalBlock = nil

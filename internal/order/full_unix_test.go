@@ -36,8 +36,8 @@ func TestFullDisk(t *testing.T) {
 	}
 	c := started(t, all...)
 	for i := range 3 {
-		entry := c.newEntry("", MaxEntry)
-		c.node(1).Submit(entry)
+		statement := c.newStatement("", MaxStatement)
+		c.node(1).Submit(statement)
 		time.Sleep(time.Duration(i) * 15 * time.Millisecond)
 		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: room.Max})
 		c.await("all to say so", func() bool {
@@ -45,7 +45,7 @@ func TestFullDisk(t *testing.T) {
 		})
 		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &room)
 		c.commit(all...)
-		c.await("the entry", func() bool { return c.node(7).app.has(entry) })
+		c.await("the entry", func() bool { return c.node(7).app.has(statement) })
 	}
 	c.stop(all...)
 	c.start(all...)

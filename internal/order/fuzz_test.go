@@ -42,7 +42,7 @@ func sampleLog(t testing.TB, dir string) *Log {
 
 func newSample(t testing.TB) sample {
 	s := sample{log: sampleLog(t, t.TempDir())}
-	c := s.log.chain
+	c := s.log.prefix
 	block := must.Get(c.state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.GetProposer().Address))
 	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
@@ -71,13 +71,13 @@ var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 func TestVectors(t *testing.T) {
 	s := newSample(t)
-	vectors := map[string]string{"chain_id": s.log.chain.id}
+	vectors := map[string]string{"chain_id": s.log.prefix.id}
 	for name, b := range map[string][]byte{
 		"request":     request{askSnapshot, 200, 7}.bytes(),
 		"report":      must.Get(s.log.Answer(1, request{}.bytes())),
 		"blocks":      must.Get(s.log.Answer(1, request{kind: askBlocks}.bytes())),
 		"snapshot":    s.snapshot.body(),
-		"entry_frame": entryFrame(1, []byte("entry")),
+		"entry_frame": statementFrame(1, []byte("entry")),
 		"vote_frame":  s.voteFrame(),
 	} {
 		vectors[name] = hex.EncodeToString(b)
@@ -117,7 +117,7 @@ func FuzzReport(f *testing.F) {
 		if best, _ := vouched([]heard{{report: r, peer: 1}, {report: r, peer: 2}}); best.height > 0 {
 			t.Error("two servers vouched for a snapshot")
 		}
-		if r.commit != nil && s.log.chain.verify(r.commit) == nil && r.height() != 1 {
+		if r.commit != nil && s.log.prefix.verify(r.commit) == nil && r.height() != 1 {
 			t.Error("proved a false height")
 		}
 	})
@@ -128,13 +128,13 @@ func FuzzDecided(f *testing.F) {
 	f.Add(s.block.bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		d, err := parseDecided(b)
-		if err != nil || s.log.chain.verify(d.commit) != nil {
+		if err != nil || s.log.prefix.verify(d.commit) != nil {
 			return
 		}
 		if !bytes.Equal(d.bytes(), b) || !d.block.HashesTo(s.block.block.Hash()) {
 			t.Error("accepted another block")
 		}
-		d.commit.ToVoteSet(s.log.chain.id, s.log.chain.validators.Copy()) // panics if the engine would
+		d.commit.ToVoteSet(s.log.prefix.id, s.log.prefix.validators.Copy()) // panics if the engine would
 	})
 }
 
@@ -175,11 +175,11 @@ func FuzzCatchUp(f *testing.F) {
 // Whatever a segment holds, loading it gives a prefix of the log or an error.
 func FuzzSegment(f *testing.F) {
 	s := newSample(f)
-	path := s.log.chain.disk.path(0)
+	path := s.log.prefix.disk.path(0)
 	f.Add(must.Get(os.ReadFile(path)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		os.WriteFile(path, b, 0o600)
-		c := sampleLog(t, s.log.cfg.Dir).chain
+		c := sampleLog(t, s.log.cfg.Dir).prefix
 		if c.load() == nil && c.head().height > 0 && !c.state.Equals(s.snapshot.state) {
 			t.Error("loaded another log")
 		}
@@ -209,7 +209,7 @@ func FuzzFrames(f *testing.F) {
 	valid := consensusFrame(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &cmtcons.NewValidBlock{Height: 1,
 		BlockPartSetHeader: s.block.commit.BlockID.ToProto().PartSetHeader, BlockParts: s.block.parts.BitArray().ToProto()}})
 	part := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 2, Part: *must.Get(s.block.parts.GetPart(0).ToProto())}})
-	f.Add(slices.Concat(step, valid, part, s.voteFrame(), newFrame(pingChannel), entryFrame(1, []byte("entry"))))
+	f.Add(slices.Concat(step, valid, part, s.voteFrame(), newFrame(pingChannel), statementFrame(1, []byte("entry"))))
 	e := must.Get(s.log.startEngine(f.Context()))
 	f.Cleanup(func() { e.stop() })
 	f.Fuzz(func(t *testing.T, b []byte) {

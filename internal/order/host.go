@@ -18,11 +18,11 @@ import (
 // each type embeds the interface, left nil, and defines the methods that
 // the engine calls. TestEngineCallsOnlyWhatWeDefine holds that against its source.
 
-// A host connects one engine to the chain and the pool.
+// A host connects one engine to the prefix and the pool.
 type host struct {
-	chain *chain
-	pool  *pool
-	fail  context.CancelCauseFunc
+	prefix *prefix
+	pool   *pool
+	fail   context.CancelCauseFunc
 
 	decided *decided // between SaveBlock and commit
 }
@@ -30,18 +30,18 @@ type host struct {
 // commit is the engine's last step for each block, and our only one.
 func (h *host) commit(next sm.State) {
 	d := h.decided
-	h.chain.extend(d, next.Copy())
+	h.prefix.extend(d, next.Copy())
 	h.pool.committed(d.block.Height, d.block.Txs.ToSliceOfBytes())
-	if err := h.chain.disk.flush(); err != nil {
+	if err := h.prefix.disk.flush(); err != nil {
 		h.fail(err)
-	} else if err := trimWAL(h.chain.cfg.Dir, d.block.Height); err != nil {
+	} else if err := trimWAL(h.prefix.cfg.Dir, d.block.Height); err != nil {
 		h.fail(diskError(err))
 	}
 }
 
 func (h *host) TxsAvailable() <-chan struct{} { return h.pool.available }
 
-// blockStore serves the chain's recent blocks to the engine's gossip.
+// blockStore serves the prefix's recent blocks to the engine's gossip.
 type blockStore struct {
 	sm.BlockStore
 	host *host
@@ -51,18 +51,18 @@ func (s blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *
 	s.host.decided = &decided{block, commit, parts}
 }
 
-func (s blockStore) Height() int64 { return s.host.chain.head().height }
+func (s blockStore) Height() int64 { return s.host.prefix.head().height }
 func (s blockStore) Base() int64   { return max(1, s.Height()-recentBlocks+1) }
 
 func (s blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
-	if d := s.host.chain.block(height); d != nil {
+	if d := s.host.prefix.block(height); d != nil {
 		return &types.BlockMeta{BlockID: d.commit.BlockID, Header: d.block.Header}
 	}
 	return nil
 }
 
 func (s blockStore) LoadBlockPart(height int64, index int) *types.Part {
-	if d := s.host.chain.block(height); d != nil && index < int(d.parts.Total()) {
+	if d := s.host.prefix.block(height); d != nil && index < int(d.parts.Total()) {
 		return d.parts.GetPart(index)
 	}
 	return nil
@@ -71,9 +71,9 @@ func (s blockStore) LoadBlockPart(height int64, index int) *types.Part {
 func (s blockStore) LoadBlockCommit(height int64) *types.Commit { return s.LoadSeenCommit(height) }
 
 func (s blockStore) LoadSeenCommit(height int64) *types.Commit {
-	if d := s.host.chain.block(height); d != nil {
+	if d := s.host.prefix.block(height); d != nil {
 		return d.commit.Clone()
-	} else if head := s.host.chain.head(); head.height == height && height > 0 {
+	} else if head := s.host.prefix.head(); head.height == height && height > 0 {
 		return head.commit.Clone()
 	}
 	return nil
@@ -105,8 +105,8 @@ func (s stateStore) Save(next sm.State) error                                   
 func (s stateStore) LoadValidators(int64) (*types.ValidatorSet, error)                { return s.validators, nil }
 func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
 
-// application chooses and bounds the entries of a block. To the engine every
-// entry succeeds and the state has no hash; the App sees them in host.commit.
+// application chooses and bounds the statements of a block. To the engine every
+// statement succeeds and the state has no hash; the App sees them in host.commit.
 type application struct {
 	proxy.AppConnConsensus
 	host *host
@@ -121,8 +121,8 @@ func (a application) PrepareProposal(_ context.Context, r *abci.RequestPreparePr
 
 func (application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	status := abci.ResponseProcessProposal_ACCEPT
-	if len(r.Txs) > MaxEntries || r.Height == 1 && len(r.Txs) > 0 ||
-		slices.ContainsFunc(r.Txs, func(entry []byte) bool { return len(entry) > MaxEntry }) {
+	if len(r.Txs) > MaxStatements || r.Height == 1 && len(r.Txs) > 0 ||
+		slices.ContainsFunc(r.Txs, func(statement []byte) bool { return len(statement) > MaxStatement }) {
 		status = abci.ResponseProcessProposal_REJECT
 	}
 	return &abci.ResponseProcessProposal{Status: status}, nil

@@ -29,11 +29,11 @@ func alone(t *testing.T) (*cluster, *node) {
 
 // hear gives a node the votes of servers 1 to 5 on the block that it is deciding.
 func (n *node) hear(e *engine, kind cmtproto.SignedMsgType, height int64, round int32, id types.BlockID) {
-	for i, v := range n.chain.validators.Validators {
+	for i, v := range n.prefix.validators.Validators {
 		if server := n.cfg.server(v.PubKey.Bytes()); server <= quorum {
 			vote := &types.Vote{Type: kind, Height: height, Round: round, BlockID: id, Timestamp: time.Now().UTC(),
 				ValidatorAddress: v.Address, ValidatorIndex: int32(i)}
-			vote.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(n.chain.id, vote.ToProto()))
+			vote.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(n.prefix.id, vote.ToProto()))
 			e.state.AddVote(vote, p2p.ID(rune('a'+round)))
 		}
 	}
@@ -61,13 +61,13 @@ func TestTwinBlocks(t *testing.T) {
 				c.await("a fresh round", func() bool { return e.state.GetRoundState().Round == round })
 				proposer = n.cfg.server(e.state.GetRoundState().Validators.GetProposer().PubKey.Bytes())
 			}
-			block := must.Get(e.state.GetState().MakeBlock(height, nil, n.chain.head().commit, nil, n.chain.validators.Validators[0].Address))
+			block := must.Get(e.state.GetState().MakeBlock(height, nil, n.prefix.head().commit, nil, n.prefix.validators.Validators[0].Address))
 			parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 			id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 
 			other := types.NewPartSetFromData(twin(must.Get(block.ToProto())), types.BlockPartSizeBytes)
 			proposal := types.NewProposal(height, round, -1, types.BlockID{Hash: id.Hash, PartSetHeader: other.Header()})
-			proposal.Signature = ed25519.Sign(testKey(proposer), types.ProposalSignBytes(n.chain.id, proposal.ToProto()))
+			proposal.Signature = ed25519.Sign(testKey(proposer), types.ProposalSignBytes(n.prefix.id, proposal.ToProto()))
 			e.state.SetProposalAndBlock(proposal, nil, other, "liar")
 			if name == "invalid" { // five prevotes are enough for this one
 				n.hear(e, cmtproto.PrevoteType, height, round, id)
@@ -98,7 +98,7 @@ func TestJunkCannotFillTheDisk(t *testing.T) {
 	part := must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
 	junk := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 1, Part: *part}})
 	for range 8 {
-		conn := c.dialAs(testKey(1), n.chain.id, 7)
+		conn := c.dialAs(testKey(1), n.prefix.id, 7)
 		for range 48 {
 			conn.Write(junk)
 		}
@@ -152,7 +152,7 @@ func TestAFloodSparesAPeersHandshake(t *testing.T) {
 	flooder := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 251, 0, 1)}}
 	c.await("a handshake that outlives a flood", func() bool {
 		began := time.Now()
-		peer := c.dialAs(testKey(1), n.chain.id, 7)
+		peer := c.dialAs(testKey(1), n.prefix.id, 7)
 		var flood []net.Conn
 		for range 2 * maxHandshakes {
 			conn, err := flooder.Dial("tcp", c.configs[7-1].Listen)

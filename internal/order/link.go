@@ -22,9 +22,9 @@ import (
 // A frame is a channel byte, a length in three bytes, and a payload. Channels
 // 0x20 to 0x23 are the engine's.
 const (
-	pingChannel  = 0x00
-	entryChannel = 0x01
-	maxPayload   = MaxEntry + 4096 // also fits a block part with its proof
+	pingChannel      = 0x00
+	statementChannel = 0x01
+	maxPayload       = MaxStatement + 4096 // also fits a block part with its proof
 
 	linkQueue    = 512 // frames waiting to be sent, of each kind
 	pingInterval = time.Second
@@ -38,10 +38,10 @@ const (
 	minFrameCost = 4 << 10
 
 	// The engine writes every vote and block part to disk, valid or not, and keeps
-	// them until the height is decided. A peer may send roundBytes of them in each
-	// round, and after that a trickle: dropping an honest one could hang the log.
-	roundBytes  = 4 * maxBlock
-	trickleRate = 32 << 10 // bytes a second
+	// them until the height is decided. A peer may send attemptBytes of them in each
+	// attempt, and after that a trickle: dropping an honest one could hang the log.
+	attemptBytes = 4 * maxBlock
+	trickleRate  = 32 << 10 // bytes a second
 
 	// relayDelay is how long a peer has to get a large block from its proposer
 	// and commit it, before we send it our copy too.
@@ -58,8 +58,8 @@ func newFrame(channel byte, payload ...[]byte) []byte {
 	return frame
 }
 
-func entryFrame(height int64, entry []byte) []byte {
-	return newFrame(entryChannel, binary.BigEndian.AppendUint64(nil, uint64(height)), entry)
+func statementFrame(height int64, statement []byte) []byte {
+	return newFrame(statementChannel, binary.BigEndian.AppendUint64(nil, uint64(height)), statement)
 }
 
 func consensusFrame(e p2p.Envelope) []byte {
@@ -89,7 +89,7 @@ type link struct {
 	conn       net.Conn
 	ctx        context.Context
 	close      context.CancelFunc
-	fast, slow chan []byte          // frames to send; slow is for bulk entries
+	fast, slow chan []byte          // frames to send; slow is for bulk statements
 	state      *consensus.PeerState // set before the link is shared
 	told       told                 // belongs to remind
 }
@@ -168,13 +168,13 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 	switch channel {
 	case pingChannel:
 		return nil
-	case entryChannel:
+	case statementChannel:
 		var height int64
-		entry := cryptobyte.String(payload)
-		if !readHeight(&entry, &height) || len(entry) > MaxEntry {
+		statement := cryptobyte.String(payload)
+		if !readHeight(&statement, &height) || len(statement) > MaxStatement {
 			return errMalformed
 		}
-		n.pool.receive(l.server, height, entry)
+		n.pool.receive(l.server, height, statement)
 		return nil
 	}
 	// The engine expects its transport to catch what a bad message causes.

@@ -60,7 +60,7 @@ func (e *engine) remind() {
 				l.showPrevotes(now, peer.Round)
 			}
 			if !l.told.commit {
-				l.showCommit(cmp.Or(e.network.chain.overdue(peer.Height), unapplied(now, peer.Height)))
+				l.showCommit(cmp.Or(e.network.prefix.overdue(peer.Height), unapplied(now, peer.Height)))
 			}
 		}
 		// After five prevotes for nothing there is no lock to wait for. This is how
@@ -92,7 +92,7 @@ func (l *link) showPrevotes(now *cstypes.RoundState, peerRound int32) {
 			l.sendVotes(votes)
 		}
 		// At most two servers did not prevote for the block, and so may lack it.
-		if withBlock && !prevotes.BitArrayByBlockID(id).GetIndex(int(l.network.chain.index(l.server))) {
+		if withBlock && !prevotes.BitArrayByBlockID(id).GetIndex(int(l.network.prefix.index(l.server))) {
 			for i := range int(now.LockedBlockParts.Total()) {
 				part := must.Get(now.LockedBlockParts.GetPart(i).ToProto())
 				l.send(consensus.DataChannel, &cmtcons.BlockPart{Height: now.Height, Round: round, Part: *part})
@@ -130,7 +130,7 @@ func (l *link) send(channel byte, message p2p.Wrapper) {
 }
 
 // overdue returns the commit of a block that a peer should have had by now.
-func (c *chain) overdue(height int64) *types.Commit {
+func (c *prefix) overdue(height int64) *types.Commit {
 	head := c.head()
 	if height == head.height && time.Since(head.at) > tripAllowance {
 		return head.commit
@@ -160,7 +160,7 @@ func unapplied(now *cstypes.RoundState, height int64) *types.Commit {
 // on one would be lost in a restart. So the links drop claims about prevotes,
 // and we make our own, by a rule that gives the same result in a replay.
 func (e *engine) ReportConflictingVotes(_, second *types.Vote) {
-	e.signedTwice(e.network.chain.serverAt(second.ValidatorIndex), second.Height)
+	e.signedTwice(e.network.prefix.serverAt(second.ValidatorIndex), second.Height)
 	if second.Type != cmtproto.PrevoteType {
 		return
 	}
@@ -201,7 +201,7 @@ func (e *engine) compare(p *cmtproto.Proposal) {
 		first.POLRound == other.POLRound && first.BlockID.Equals(other.BlockID) {
 		return
 	}
-	if key := now.Validators.GetProposer().PubKey; key.VerifySignature(types.ProposalSignBytes(e.network.chain.id, p), p.Signature) {
+	if key := now.Validators.GetProposer().PubKey; key.VerifySignature(types.ProposalSignBytes(e.network.prefix.id, p), p.Signature) {
 		e.signedTwice(e.network.cfg.server(key.Bytes()), p.Height)
 	}
 }

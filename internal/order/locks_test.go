@@ -39,12 +39,12 @@ func newScene(t *testing.T, self int) *scene {
 	cfg := s.configs[self-1]
 	cfg.SignedTwice = func(server int) { s.named <- server }
 	s.log = must.Get(New(cfg, &testApp{cluster: s.cluster, applied: map[[32]byte]bool{}}))
-	if err := s.log.chain.load(); err != nil {
+	if err := s.log.prefix.load(); err != nil {
 		t.Fatal(err)
 	}
 	s.startEngine()
 	t.Cleanup(func() { s.e.stop() })
-	s.round = 300*servers + s.log.chain.index(1)
+	s.round = 300*servers + s.log.prefix.index(1)
 	s.vote(prevote, s.round-1, types.BlockID{}, 1, 2, 3, 4, 5)
 	s.vote(precommit, s.round-1, types.BlockID{}, 1, 2, 3, 4, 5)
 	s.until("five prevotes for nothing to cut their round short", func(now *cstypes.RoundState) bool { return now.Round == s.round })
@@ -72,10 +72,10 @@ func (s *scene) tell(from int, channel byte, message p2p.Wrapper) {
 
 func (s *scene) vote(kind cmtproto.SignedMsgType, round int32, id types.BlockID, from ...int) {
 	for _, server := range from {
-		i := s.log.chain.index(server)
+		i := s.log.prefix.index(server)
 		v := (&types.Vote{Type: kind, Height: 1, Round: round, BlockID: id, Timestamp: time.Unix(2, 0).UTC(),
-			ValidatorAddress: s.log.chain.validators.Validators[i].Address, ValidatorIndex: i}).ToProto()
-		v.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(s.log.chain.id, v))
+			ValidatorAddress: s.log.prefix.validators.Validators[i].Address, ValidatorIndex: i}).ToProto()
+		v.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(s.log.prefix.id, v))
 		s.tell(server, consensus.VoteChannel, &cmtcons.Vote{Vote: v})
 	}
 }
@@ -90,15 +90,15 @@ func (s *scene) revote(kind cmtproto.SignedMsgType, id types.BlockID, times int)
 
 // block returns one of seven valid blocks.
 func (s *scene) block(n int) (types.BlockID, *types.PartSet) {
-	c := s.log.chain
-	block := must.Get(must.Get(newChain(c.cfg, nil)).state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.Validators[n].Address))
+	c := s.log.prefix
+	block := must.Get(must.Get(newPrefix(c.cfg, nil)).state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.Validators[n].Address))
 	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 	return types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, parts
 }
 
 func (s *scene) announce(id types.BlockID, signer int) {
 	p := types.NewProposal(1, s.round, -1, id).ToProto()
-	p.Signature = ed25519.Sign(testKey(signer), types.ProposalSignBytes(s.log.chain.id, p))
+	p.Signature = ed25519.Sign(testKey(signer), types.ProposalSignBytes(s.log.prefix.id, p))
 	s.tell(signer, consensus.DataChannel, &cmtcons.Proposal{Proposal: *p})
 }
 
@@ -225,9 +225,9 @@ func TestSecondVotesCountOnlyNearAMajority(t *testing.T) {
 	s.revote(prevote, id, showings)
 	s.vote(prevote, s.round, types.BlockID{}, 4)
 	s.until("the last vote", func(now *cstypes.RoundState) bool {
-		return now.Votes.Prevotes(s.round).GetByIndex(s.log.chain.index(4)) != nil
+		return now.Votes.Prevotes(s.round).GetByIndex(s.log.prefix.index(4)) != nil
 	})
-	if s.e.state.GetRoundState().Votes.Prevotes(s.round).BitArrayByBlockID(id).GetIndex(int(s.log.chain.index(1))) {
+	if s.e.state.GetRoundState().Votes.Prevotes(s.round).BitArrayByBlockID(id).GetIndex(int(s.log.prefix.index(1))) {
 		t.Error("counted a second prevote for a block that only two had prevoted for")
 	}
 	if len(s.named) != 2 || <-s.named != 1 || <-s.named != 2 {

@@ -35,7 +35,7 @@ type network struct {
 	ctx     context.Context
 	cfg     Config
 	tls     *tls.Config
-	chain   *chain
+	prefix  *prefix
 	pool    *pool
 	reactor *consensus.Reactor
 	compare func(*cmtproto.Proposal) // is shown each proposal that arrives
@@ -51,25 +51,25 @@ type network struct {
 	links [servers]*link
 }
 
-func newNetwork(ctx context.Context, cfg Config, c *chain, p *pool, r *consensus.Reactor, compare func(*cmtproto.Proposal)) *network {
-	n := &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), chain: c, pool: p, reactor: r, compare: compare, index: c.index(cfg.Self)}
+func newNetwork(ctx context.Context, cfg Config, c *prefix, p *pool, r *consensus.Reactor, compare func(*cmtproto.Proposal)) *network {
+	n := &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), prefix: c, pool: p, reactor: r, compare: compare, index: c.index(cfg.Self)}
 	for i := range servers {
 		n.sending[i], n.receiving[i] = rate.NewLimiter(linkRate, linkBurst), rate.NewLimiter(linkRate, linkBurst)
 	}
-	n.newRound()
+	n.newAttempt()
 	return n
 }
 
-// newRound gives each peer roundBytes again.
-func (n *network) newRound() {
+// newAttempt gives each peer attemptBytes again.
+func (n *network) newAttempt() {
 	for i := range n.logging {
-		n.logging[i].Store(rate.NewLimiter(trickleRate, roundBytes))
+		n.logging[i].Store(rate.NewLimiter(trickleRate, attemptBytes))
 	}
 }
 
 // tlsConfig is for both ends, and lets in the other six servers.
-func tlsConfig(cfg Config, chain string) *tls.Config {
-	return must.Get(wire.PinnedTLS(cfg.Key, "lanternwall/v1 order "+chain, func(s tls.ConnectionState) bool {
+func tlsConfig(cfg Config, chainID string) *tls.Config {
+	return must.Get(wire.PinnedTLS(cfg.Key, "lanternwall/v1 order "+chainID, func(s tls.ConnectionState) bool {
 		server := serverOf(cfg, s)
 		return server != 0 && server != cfg.Self
 	}))
@@ -156,7 +156,7 @@ func (n *network) serve(conn *tls.Conn) {
 
 // relaying reports whether the block at a height is undecided, and another's.
 func (n *network) relaying(height int64) bool {
-	return height > n.chain.head().height && height != n.proposed.Load()
+	return height > n.prefix.head().height && height != n.proposed.Load()
 }
 
 func (n *network) live() (links []*link) {

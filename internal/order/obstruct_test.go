@@ -108,9 +108,9 @@ func (o *obstruction) measure(b *testing.B) {
 	end, from := time.Now().Add(*obstructFor), o.node(o.honest[0]).Status().Height
 	for _, s := range o.honest {
 		wg.Go(func() {
-			chain := o.node(s).chain
-			for last := chain.head(); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
-				head, silence := chain.head(), time.Since(last.at)
+			prefix := o.node(s).prefix
+			for last := prefix.head(); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+				head, silence := prefix.head(), time.Since(last.at)
 				if head.height > last.height && silence > 4*time.Second {
 					b.Logf("server %d waited %v for block %d, of round %d", s, silence, head.height, head.commit.Round)
 				}
@@ -120,10 +120,10 @@ func (o *obstruction) measure(b *testing.B) {
 			}
 		})
 	}
-	// Some blocks are begun by an entry, and others after the idle pause.
+	// Some blocks are begun by a statement, and others after the idle pause.
 	for time.Now().Before(end) {
 		time.Sleep(rand.N(2 * time.Second))
-		o.node(o.honest[rand.N(len(o.honest))]).Submit(o.newEntry("!", 200))
+		o.node(o.honest[rand.N(len(o.honest))]).Submit(o.newStatement("!", 200))
 	}
 	wg.Wait()
 	b.ReportMetric(0, "ns/op")

@@ -1,10 +1,10 @@
 // Package order keeps the log that seven servers agree on, two of which may
-// crash or lie. It knows nothing of what the entries mean.
+// crash or lie. It knows nothing of what the statements mean.
 //
 // Agreement is CometBFT's: its consensus state machine, gossip and write-ahead
 // log run unchanged (engine.go), with a few more rules that keep two liars from
 // stalling it (locks.go). What surrounds them is ours, because the stock
-// node cannot come back unaided: the pool of pending entries (pool.go), the
+// node cannot come back unaided: the pool of pending statements (pool.go), the
 // links between servers (network.go), the files (disk.go, wal.go) and catching up
 // (catchup.go). Start reading at [Log.Run]. The rules are in docs/protocol.md,
 // "Ordering". All that we rely on in CometBFT is listed in upgrade_test.go.
@@ -29,10 +29,10 @@ const (
 	faulty  = federation.Faulty
 	quorum  = federation.Quorum
 
-	// MaxEntry is the size of the largest entry.
-	MaxEntry = 64 << 10
-	// MaxEntries is the most entries in a block, whoever proposes it.
-	MaxEntries = 512
+	// MaxStatement is the size of the largest statement.
+	MaxStatement = 64 << 10
+	// MaxStatements is the most statements in a block, whoever proposes it.
+	MaxStatements = 512
 	// MaxAnswer is the size of the largest result of [Log.Answer].
 	MaxAnswer = 4 << 20
 	// MaxRequest is the size of the largest request passed to Config.Ask.
@@ -41,26 +41,26 @@ const (
 	maxBlock = 1 << 20
 )
 
-// A Block is a batch of entries that five servers have committed. It may be
-// empty, and a hostile proposer may fill it with garbage or old entries.
+// A Block is a batch of statements that five servers have committed. It may be
+// empty, and a hostile proposer may fill it with garbage or old statements.
 type Block struct {
 	Height int64
 	// Time is the median of the servers' clocks when they voted for the previous
 	// block, so the first block after a stall has a time from before it. It
-	// always grows. Block 1 has no entries, and its time means nothing.
-	Time    time.Time
-	Entries [][]byte
+	// always grows. Block 1 has no statements, and its time means nothing.
+	Time       time.Time
+	Statements [][]byte
 }
 
 // An App is the state machine that the log drives. It lives in memory and
 // starts empty. Apply, Snapshot and Restore are called one at a time, from Run
 // on, with heights that only grow; Check at any time. All may call the Log.
 type App interface {
-	// Check returns an error if the entry is invalid or would have no effect
-	// now. Urgent entries overtake the others. Room in the pool is charged to
-	// the server that sent an entry, not to the one that signed it, so that
-	// replaying another's entries spends only one's own.
-	Check(entry []byte) (urgent bool, err error)
+	// Check returns an error if the statement is invalid or would have no effect
+	// now. Urgent statements overtake the others. Room in the pool is charged to
+	// the server that sent a statement, not to the one that signed it, so that
+	// replaying another's statements spends only one's own.
+	Check(statement []byte) (urgent bool, err error)
 	Apply(Block)
 	// Snapshot must return the same bytes on every server at the same height.
 	Snapshot() []byte
@@ -77,7 +77,7 @@ type Peer struct {
 type Config struct {
 	Dir    string // a folder for this Log alone
 	Listen string
-	Chain  [32]byte // names the log; every signature is bound to it
+	ID     [32]byte // names the log; every signature is bound to it
 	Self   int      // 1 to 7
 	Key    ed25519.PrivateKey
 	Peers  [servers]Peer
@@ -114,7 +114,7 @@ type Config struct {
 type Status struct {
 	Height int64 // the last block applied
 	Tip    int64 // the highest block known to be committed
-	Queued int   // bytes of this server's own entries that wait for a block, urgent ones aside
+	Queued int   // bytes of this server's own statements that wait for a block, urgent ones aside
 	Level  bool  // taking part, and within a few blocks of the tip
 	Peers  [servers]PeerStatus
 	Err    error // why this server cannot take part; it keeps trying
@@ -128,9 +128,9 @@ type PeerStatus struct {
 
 // A Log is one server's replica of the log.
 type Log struct {
-	cfg   Config
-	chain *chain
-	pool  *pool
+	cfg    Config
+	prefix *prefix
+	pool   *pool
 
 	mu      sync.Mutex
 	engine  *engine // nil while not taking part
@@ -176,11 +176,11 @@ func New(cfg Config, app App) (*Log, error) {
 	if cfg.SnapshotEvery <= 0 {
 		cfg.SnapshotEvery = 200
 	}
-	c, err := newChain(cfg, app)
+	c, err := newPrefix(cfg, app)
 	if err != nil {
 		return nil, err
 	}
-	return &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app)}, nil
+	return &Log{cfg: cfg, prefix: c, pool: newPool(cfg.Self, app)}, nil
 }
 
 // Run takes part in the log until ctx ends, and then returns nil. It fails only
@@ -192,11 +192,11 @@ func (l *Log) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot listen for ordering on %s; stop what is using that address, or choose another: %w", l.cfg.Listen, err)
 	}
-	if err := l.chain.load(); err != nil {
+	if err := l.prefix.load(); err != nil {
 		listener.Close()
 		return err
 	}
-	l.pool.committed(l.chain.head().height, nil)
+	l.pool.committed(l.prefix.head().height, nil)
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -234,24 +234,24 @@ func (l *Log) takePart(ctx context.Context) error {
 	if err := e.stop(); err != nil || missed == nil {
 		return err
 	}
-	l.cfg.Logger.Info("fell behind the log; catching up", "height", l.chain.head().height)
+	l.cfg.Logger.Info("fell behind the log; catching up", "height", l.prefix.head().height)
 	return l.adopt(missed)
 }
 
-// Submit queues an entry, which the caller must not change afterwards. It never
-// blocks or calls the app. The entry is kept in memory and resent until it is
-// committed or Check refuses it. Entries may commit in any order, or twice.
-func (l *Log) Submit(entry []byte) {
-	if len(entry) > MaxEntry {
-		l.cfg.Logger.Error("dropped an entry too large for the log", "bytes", len(entry))
+// Submit queues a statement, which the caller must not change afterwards. It never
+// blocks or calls the app. The statement is kept in memory and resent until it is
+// committed or Check refuses it. Statements may commit in any order, or twice.
+func (l *Log) Submit(statement []byte) {
+	if len(statement) > MaxStatement {
+		l.cfg.Logger.Error("dropped a statement too large for the log", "bytes", len(statement))
 		return
 	}
-	l.pool.receive(l.cfg.Self, 0, entry)
+	l.pool.receive(l.cfg.Self, 0, statement)
 }
 
 // Status never blocks for long, or calls the app.
 func (l *Log) Status() Status {
-	head := l.chain.head()
+	head := l.prefix.head()
 	tip := max(head.height, highest(l.freshReports()))
 	queued := l.pool.queued()
 	l.mu.Lock()

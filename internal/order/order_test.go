@@ -18,7 +18,7 @@ func TestFiveCommitAndFourDoNot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)
 	c.start(7)
-	early := c.newEntry("", MaxEntry)
+	early := c.newStatement("", MaxStatement)
 	c.node(7).Submit(early)
 	for _, s := range []int{2, 5, 1} {
 		time.Sleep(idleInterval)
@@ -30,7 +30,7 @@ func TestFiveCommitAndFourDoNot(t *testing.T) {
 	}
 	c.start(4)
 	c.commit(4, 7, 2, 5, 1)
-	c.await("the early entry", func() bool { return c.node(4).app.has(early) })
+	c.await("the early statement", func() bool { return c.node(4).app.has(early) })
 	height := c.node(4).Status().Height
 	c.await("idle blocks", func() bool { return c.node(4).Status().Height > height+2 })
 
@@ -52,13 +52,13 @@ func TestBulk(t *testing.T) {
 	}
 	c.start(1, 2, 3, 4, 5)
 	c.commit(1, 2, 3, 4, 5)
-	var entries [][]byte
+	var statements [][]byte
 	for range 160 {
-		entries = append(entries, c.newEntry("", MaxEntry))
-		c.node(1).Submit(entries[len(entries)-1])
+		statements = append(statements, c.newStatement("", MaxStatement))
+		c.node(1).Submit(statements[len(statements)-1])
 	}
-	for _, entry := range entries {
-		c.await("the entries", func() bool { return c.node(2).app.has(entry) })
+	for _, statement := range statements {
+		c.await("the entries", func() bool { return c.node(2).app.has(statement) })
 	}
 	c.commit(1, 2, 3, 4, 5)
 	for c.node(1).Status().Height < 16 {
@@ -66,8 +66,8 @@ func TestBulk(t *testing.T) {
 	}
 	c.start(6)
 	c.commit(6)
-	if app := c.node(6).app; !app.has(entries[0]) {
-		t.Error("the late server lacks the first entry")
+	if app := c.node(6).app; !app.has(statements[0]) {
+		t.Error("the late server lacks the first statement")
 	}
 }
 
@@ -120,7 +120,7 @@ func TestBlockLostFromEveryDisk(t *testing.T) {
 	c.unlinked.Store(false)
 	c.start(live...)
 	c.commit(live...)
-	if !c.node(2).chain.block(height).commit.BlockID.Equals(witness.chain.head().commit.BlockID) {
+	if !c.node(2).prefix.block(height).commit.BlockID.Equals(witness.prefix.head().commit.BlockID) {
 		t.Error("another block was decided")
 	}
 }
@@ -141,7 +141,7 @@ func TestChaos(t *testing.T) {
 	go func() {
 		for wait.For(t.Context(), 30*time.Millisecond) {
 			if n := c.node(1 + rand.N(servers)); n != nil {
-				n.Submit(c.newEntry("", rand.N(20000)))
+				n.Submit(c.newStatement("", rand.N(20000)))
 			}
 		}
 	}()
@@ -190,7 +190,7 @@ func TestRunRefusesWhatIsNotItsOwn(t *testing.T) {
 	run := func(cfg Config) error { return must.Get(New(cfg, &testApp{cluster: c})).Run(t.Context()) }
 
 	other := c.configs[0]
-	other.Chain[0] ^= 1
+	other.ID[0] ^= 1
 	if err := run(other); err == nil || !strings.Contains(err.Error(), "another federation") {
 		t.Errorf("with another federation's folder: %v", err)
 	}

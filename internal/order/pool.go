@@ -13,33 +13,33 @@ const (
 	// window is how much of each of its two queues a server sends ahead of the
 	// commits. A peer keeps twice as much for it, and drops the rest.
 	window = 2 * maxBlock
-	// resendAfter is how many blocks an entry waits before it is checked and
+	// resendAfter is how many blocks a statement waits before it is checked and
 	// sent again. It is more than one turn of the proposers.
 	resendAfter = servers + 1
 	// bulkInterval is the least time between blocks begun for a trickle of bulk
-	// entries. It binds only where round trips are shorter than on any real network.
+	// statements. It binds only where round trips are shorter than on any real network.
 	bulkInterval = 100 * time.Millisecond
 )
 
-// A pending is an entry that waits for a block.
+// A pending is a statement that waits for a block.
 type pending struct {
 	raw    []byte
 	id     [sha256.Size]byte
 	height int64 // at which its sender checked it
 	tried  bool  // refused once, at a lower height than that
 
-	sentOn [servers]*link // for our own entries; belongs to spread
+	sentOn [servers]*link // for our own statements; belongs to spread
 }
 
-// cost is the room that an entry takes in a queue or a block, with its framing.
-// The floor bounds the number of entries as well as their bytes.
-func (e *pending) cost() int { return max(len(e.raw)+8, maxBlock/MaxEntries) }
+// cost is the room that a statement takes in a queue or a block, with its framing.
+// The floor bounds the number of statements as well as their bytes.
+func (e *pending) cost() int { return max(len(e.raw)+8, maxBlock/MaxStatements) }
 
-// A queue holds entries in order of arrival, each once.
+// A queue holds statements in order of arrival, each once.
 type queue struct {
-	entries []*pending
-	ids     map[[sha256.Size]byte]bool
-	cost    int
+	statements []*pending
+	ids        map[[sha256.Size]byte]bool
+	cost       int
 }
 
 func (q *queue) add(e *pending, bounded bool) bool {
@@ -49,37 +49,37 @@ func (q *queue) add(e *pending, bounded bool) bool {
 	if q.ids == nil {
 		q.ids = map[[sha256.Size]byte]bool{}
 	}
-	q.entries, q.ids[e.id], q.cost = append(q.entries, e), true, q.cost+e.cost()
+	q.statements, q.ids[e.id], q.cost = append(q.statements, e), true, q.cost+e.cost()
 	return true
 }
 
 func (q *queue) remove(id [sha256.Size]byte) {
 	if q.ids[id] {
-		i := slices.IndexFunc(q.entries, func(e *pending) bool { return e.id == id })
-		q.cost -= q.entries[i].cost()
-		q.entries = slices.Delete(q.entries, i, i+1)
+		i := slices.IndexFunc(q.statements, func(e *pending) bool { return e.id == id })
+		q.cost -= q.statements[i].cost()
+		q.statements = slices.Delete(q.statements, i, i+1)
 		delete(q.ids, id)
 	}
 }
 
-// front returns a copy of the entries at the front that fit in room.
+// front returns a copy of the statements at the front that fit in room.
 func (q *queue) front(room int) []*pending {
-	for i, e := range q.entries {
+	for i, e := range q.statements {
 		if room -= e.cost(); room < 0 {
-			return slices.Clone(q.entries[:i])
+			return slices.Clone(q.statements[:i])
 		}
 	}
-	return slices.Clone(q.entries)
+	return slices.Clone(q.statements)
 }
 
 // A source is what one server has sent us.
 type source struct {
 	unchecked, urgent, bulk queue
-	wake                    chan struct{} // at a new entry, or a new block
+	wake                    chan struct{} // at a new statement, or a new block
 }
 
-// A pool holds the entries that wait for a block. Each server sends its own
-// straight to the six others and relays nothing, so every entry is charged to
+// A pool holds the statements that wait for a block. Each server sends its own
+// straight to the six others and relays nothing, so every statement is charged to
 // the link that it came on, and no server can use another's room.
 type pool struct {
 	self      int
@@ -125,7 +125,7 @@ func (p *pool) run(ctx context.Context) {
 	}
 }
 
-// receive takes an entry that a server found valid at the given height.
+// receive takes a statement that a server found valid at the given height.
 func (p *pool) receive(server int, height int64, raw []byte) {
 	e := &pending{raw: raw, id: sha256.Sum256(raw), height: height}
 	p.mu.Lock()
@@ -136,7 +136,7 @@ func (p *pool) receive(server int, height int64, raw []byte) {
 	}
 }
 
-// check passes one server's entries through App.Check.
+// check passes one server's statements through App.Check.
 func (p *pool) check(ctx context.Context, server int) {
 	s := &p.sources[server-1]
 	for ctx.Err() == nil {
@@ -150,7 +150,7 @@ func (p *pool) check(ctx context.Context, server int) {
 		}
 		urgent, err := p.app.Check(e.raw)
 		p.mu.Lock()
-		// An entry that was committed meanwhile has left the queue. One that is
+		// A statement that was committed meanwhile has left the queue. One that is
 		// refused while we are behind its sender may be good once we are not.
 		if s.unchecked.ids[e.id] && (err == nil || height >= e.height) {
 			s.unchecked.remove(e.id)
@@ -170,12 +170,12 @@ func (p *pool) check(ctx context.Context, server int) {
 	}
 }
 
-// nextUnchecked picks the smallest entry. Only Check can tell which are urgent,
+// nextUnchecked picks the smallest statement. Only Check can tell which are urgent,
 // but those are small, and so do not wait for megabytes of signatures.
 func (p *pool) nextUnchecked(s *source) (next *pending, height int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, e := range s.unchecked.entries {
+	for _, e := range s.unchecked.statements {
 		if (!e.tried || e.height <= p.height) && (next == nil || len(e.raw) < len(next.raw)) {
 			next = e
 		}
@@ -221,7 +221,7 @@ func (p *pool) spread() {
 				continue
 			}
 			if frame == nil {
-				frame = entryFrame(e.height, e.raw)
+				frame = statementFrame(e.height, e.raw)
 			}
 			if l.offer(frame, n < min(len(urgent), linkQueue/8)) { // the engine needs the rest
 				e.sentOn[i] = l
@@ -236,10 +236,10 @@ func (s *source) remove(id [sha256.Size]byte) {
 	s.bulk.remove(id)
 }
 
-// committed forgets the entries of a block that the app has applied.
-func (p *pool) committed(height int64, entries [][]byte) {
-	ids := make([][sha256.Size]byte, len(entries))
-	for i, raw := range entries {
+// committed forgets the statements of a block that the app has applied.
+func (p *pool) committed(height int64, statements [][]byte) {
+	ids := make([][sha256.Size]byte, len(statements))
+	for i, raw := range statements {
 		ids[i] = sha256.Sum256(raw)
 	}
 	p.mu.Lock()
@@ -281,8 +281,8 @@ func (p *pool) wakeEngine() {
 }
 
 // propose fills a block. The server that has had the least room so far goes
-// next, with its urgent entries first; so each is sure of about a seventh of the
-// block, and may use whatever the others leave. In the block the urgent entries
+// next, with its urgent statements first; so each is sure of about a seventh of the
+// block, and may use whatever the others leave. In the block the urgent statements
 // come last, so that a vote to close does not shut out what came with it.
 func (p *pool) propose(room int) [][]byte {
 	p.mu.Lock()

@@ -19,9 +19,9 @@ type checkFunc struct {
 	check func([]byte) (bool, error)
 }
 
-func (f checkFunc) Check(entry []byte) (bool, error) { return f.check(entry) }
+func (f checkFunc) Check(statement []byte) (bool, error) { return f.check(statement) }
 
-func acceptAll(entry []byte) (bool, error) { return entry[0] == '!', nil }
+func acceptAll(statement []byte) (bool, error) { return statement[0] == '!', nil }
 
 // withPool runs server 1's pool. In it, synctest.Wait lets the checks finish.
 func withPool(t *testing.T, check func([]byte) (bool, error), test func(*testing.T, *pool)) {
@@ -34,8 +34,8 @@ func withPool(t *testing.T, check func([]byte) (bool, error), test func(*testing
 
 func fill(p *pool, server int, prefix string, count, size int) {
 	for n := range count {
-		entry := fmt.Append(nil, prefix, server, "/", n)
-		p.receive(server, 0, append(entry, make([]byte, max(0, size-len(entry)))...))
+		statement := fmt.Append(nil, prefix, server, "/", n)
+		p.receive(server, 0, append(statement, make([]byte, max(0, size-len(statement)))...))
 	}
 	synctest.Wait()
 }
@@ -44,9 +44,9 @@ func TestSpamCrowdsOutNobody(t *testing.T) {
 	withPool(t, acceptAll, func(t *testing.T, p *pool) {
 		for range 3 {
 			fill(p, 2, "!", 3000, 0)
-			fill(p, 3, "!", 100, MaxEntry)
+			fill(p, 3, "!", 100, MaxStatement)
 		}
-		fill(p, 1, "bulk", 160, MaxEntry)
+		fill(p, 1, "bulk", 160, MaxStatement)
 		fill(p, 1, "!", 1, 200)
 		fill(p, 4, "bulk", 20, 10000)
 		for _, s := range p.sources[1:] {
@@ -58,18 +58,18 @@ func TestSpamCrowdsOutNobody(t *testing.T) {
 		count := func(prefix string) int {
 			return len(slices.DeleteFunc(slices.Clone(block), func(e []byte) bool { return !bytes.HasPrefix(e, []byte(prefix)) }))
 		}
-		if count("!1/") != 1 || count("bulk1/") < 3 || count("bulk4/") != 20 || len(block) > MaxEntries || len(slices.Concat(block...)) > maxBlock {
-			t.Errorf("of %d entries, %d are the vote, and %d and %d the honest bulk", len(block), count("!1/"), count("bulk1/"), count("bulk4/"))
+		if count("!1/") != 1 || count("bulk1/") < 3 || count("bulk4/") != 20 || len(block) > MaxStatements || len(slices.Concat(block...)) > maxBlock {
+			t.Errorf("of %d statements, %d are the vote, and %d and %d the honest bulk", len(block), count("!1/"), count("bulk1/"), count("bulk4/"))
 		}
 		if block[0][0] == '!' || block[len(block)-1][0] != '!' {
-			t.Error("urgent entries are not last in the block")
+			t.Error("urgent statements are not last in the block")
 		}
 	})
 }
 
-// A hostile server that sends our entry first, at the back of its own long
+// A hostile server that sends our statement first, at the back of its own long
 // queue, does not hold it there.
-func TestReplayedEntryIsNeitherDelayedNorDoubled(t *testing.T) {
+func TestReplayedStatementIsNeitherDelayedNorDoubled(t *testing.T) {
 	withPool(t, acceptAll, func(t *testing.T, p *pool) {
 		fill(p, 2, "!", 1000, 0)
 		vote := []byte("!vote")
@@ -93,14 +93,14 @@ func TestReplayedEntryIsNeitherDelayedNorDoubled(t *testing.T) {
 
 func TestVoteIsCheckedBeforeBulk(t *testing.T) {
 	checking := make(chan []byte)
-	slow := func(entry []byte) (bool, error) { checking <- entry; return acceptAll(entry) }
+	slow := func(statement []byte) (bool, error) { checking <- statement; return acceptAll(statement) }
 	withPool(t, slow, func(t *testing.T, p *pool) {
 		checking = make(chan []byte) // in the bubble
-		fill(p, 1, "bulk", 10, MaxEntry)
+		fill(p, 1, "bulk", 10, MaxStatement)
 		fill(p, 1, "!", 1, 200)
 		for n := range 11 {
-			if entry := <-checking; (entry[0] == '!') != (n == 1) {
-				t.Errorf("check %d was of %.7s", n, entry)
+			if statement := <-checking; (statement[0] == '!') != (n == 1) {
+				t.Errorf("check %d was of %.7s", n, statement)
 			}
 		}
 	})
@@ -141,10 +141,10 @@ func TestHostileProposalsAreRejected(t *testing.T) {
 		txs    [][]byte
 		accept bool
 	}{
-		"full":             {2, make([][]byte, MaxEntries), true},
-		"too many entries": {2, make([][]byte, MaxEntries+1), false},
-		"too large":        {2, [][]byte{make([]byte, MaxEntry+1)}, false},
-		"before any clock": {1, make([][]byte, 1), false},
+		"full":                {2, make([][]byte, MaxStatements), true},
+		"too many statements": {2, make([][]byte, MaxStatements+1), false},
+		"too large":           {2, [][]byte{make([]byte, MaxStatement+1)}, false},
+		"before any clock":    {1, make([][]byte, 1), false},
 	} {
 		r := must.Get(application{}.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.height, Txs: c.txs}))
 		if r.IsAccepted() != c.accept {

@@ -75,7 +75,7 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 		parts := types.NewPartSetFromData(block, types.BlockPartSizeBytes).Header()
 		return fieldThen(s.commitWith(func(c *cmtproto.Commit) { c.BlockID.Hash, c.BlockID.PartSetHeader = hash, parts.ToProto() }), block)
 	}
-	c := s.log.chain
+	c := s.log.prefix
 	huge := types.MakeBlock(1, []types.Tx{make([]byte, maxBlock)}, &types.Commit{}, nil)
 	huge.Header = s.block.block.Header
 	huge.DataHash = huge.Data.Hash()
@@ -120,12 +120,12 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 // Five servers have signed these, so the log has forked, or this server's folder is another's.
 func TestABlockMustFollowOurs(t *testing.T) {
 	s := newSample(t)
-	for name, change := range map[string]func(*chain){
-		"a gap":          func(c *chain) { c.state.LastBlockHeight = -1 },
-		"another parent": func(c *chain) { c.state.LastBlockID = s.block.commit.BlockID },
+	for name, change := range map[string]func(*prefix){
+		"a gap":          func(c *prefix) { c.state.LastBlockHeight = -1 },
+		"another parent": func(c *prefix) { c.state.LastBlockID = s.block.commit.BlockID },
 	} {
 		l := sampleLog(t, t.TempDir())
-		change(l.chain)
+		change(l.prefix)
 		if err := l.adopt(&missed{blocks: []*decided{s.block}}); err == nil || !strings.Contains(err.Error(), "does not follow") {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -167,7 +167,7 @@ func TestFalseSnapshotsAreNotTaken(t *testing.T) {
 		"no version's rules":  {withState(func(s *cmtstate.State) { s.ConsensusParams.Version = nil }), commit},
 		"no commit":           {body, nil},
 		"another's commit":    {body, s.commitWith(elsewhere)},
-		"junk at height zero": {(&snapshot{state: sampleLog(t, t.TempDir()).chain.state}).body(), []byte("junk")},
+		"junk at height zero": {(&snapshot{state: sampleLog(t, t.TempDir()).prefix.state}).body(), []byte("junk")},
 	} {
 		if _, err := parseSnapshot(test.body, test.commit); err == nil {
 			t.Errorf("%s: it parses", name)
@@ -221,10 +221,10 @@ func TestMalformedFrames(t *testing.T) {
 		frame []byte
 		want  string
 	}{
-		"an entry without a height": {newFrame(entryChannel, []byte("short")), errMalformed.Error()},
-		"an entry too large":        {entryFrame(1, make([]byte, MaxEntry+1)), errMalformed.Error()},
-		"a vote and then junk":      {append(s.voteFrame(), 0xff), "EOF"},
-		"a panic":                   {s.voteFrame(), "bad consensus message"},
+		"a statement without a height": {newFrame(statementChannel, []byte("short")), errMalformed.Error()},
+		"a statement too large":        {statementFrame(1, make([]byte, MaxStatement+1)), errMalformed.Error()},
+		"a vote and then junk":         {append(s.voteFrame(), 0xff), "EOF"},
+		"a panic":                      {s.voteFrame(), "bad consensus message"},
 	} {
 		if err := l.receive(test.frame[0], test.frame[4:]); err == nil || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: %v", name, err)
@@ -250,7 +250,7 @@ func TestMalformedFrames(t *testing.T) {
 	l.conn = tls.Server(ours, config)
 	go func() {
 		defer theirs.Close()
-		tls.Client(theirs, config).Write(newFrame(entryChannel))
+		tls.Client(theirs, config).Write(newFrame(statementChannel))
 	}()
 	if err := l.read(); err != errMalformed {
 		t.Errorf("a link with a malformed frame ended with %v", err)
@@ -269,9 +269,9 @@ func TestTheNewestSnapshotThatThreeOfferIsTaken(t *testing.T) {
 
 func TestProposalsBeyondTheLimitsAreRejected(t *testing.T) {
 	for name, r := range map[string]*abci.RequestProcessProposal{
-		"too many entries":       {Height: 2, Txs: make([][]byte, MaxEntries+1)},
-		"an entry too large":     {Height: 2, Txs: [][]byte{make([]byte, MaxEntry+1)}},
-		"an entry with no clock": {Height: 1, Txs: [][]byte{{1}}},
+		"too many statements":       {Height: 2, Txs: make([][]byte, MaxStatements+1)},
+		"a statement too large":     {Height: 2, Txs: [][]byte{make([]byte, MaxStatement+1)}},
+		"a statement with no clock": {Height: 1, Txs: [][]byte{{1}}},
 	} {
 		if must.Get(application{}.ProcessProposal(t.Context(), r)).IsAccepted() {
 			t.Errorf("%s: accepted", name)
@@ -312,21 +312,21 @@ func TestAReportedHeightMustBeProved(t *testing.T) {
 	}
 }
 
-func TestAnEntryIsQueuedOnceAndOnlyIfItFits(t *testing.T) {
+func TestAStatementIsQueuedOnceAndOnlyIfItFits(t *testing.T) {
 	l := sampleLog(t, t.TempDir())
-	for _, size := range []int{1, 1, MaxEntry + 1} {
+	for _, size := range []int{1, 1, MaxStatement + 1} {
 		l.Submit(make([]byte, size))
 	}
-	if queued := l.pool.sources[l.cfg.Self-1].unchecked.entries; len(queued) != 1 {
-		t.Errorf("%d entries were queued", len(queued))
+	if queued := l.pool.sources[l.cfg.Self-1].unchecked.statements; len(queued) != 1 {
+		t.Errorf("%d statements were queued", len(queued))
 	}
 }
 
 // idle returns an engine that is in the sample's first round, and does not run.
 func (s sample) idle(signedTwice func(int)) *engine {
-	c, cfg := s.log.chain, s.log.cfg
+	c, cfg := s.log.prefix, s.log.cfg
 	cfg.SignedTwice = signedTwice
-	e := &engine{state: new(consensus.State), network: &network{chain: c, cfg: cfg}}
+	e := &engine{state: new(consensus.State), network: &network{prefix: c, cfg: cfg}}
 	e.state.Validators = c.validators.Copy()
 	e.state.Votes = cstypes.NewHeightVoteSet(c.id, 1, e.state.Validators)
 	return e
@@ -335,7 +335,7 @@ func (s sample) idle(signedTwice func(int)) *engine {
 // Anyone can pass on a proposal, so nothing but two of its own may get a proposer named.
 func TestAProposerIsNamedOnlyForTwoProposals(t *testing.T) {
 	s := newSample(t)
-	c := s.log.chain
+	c := s.log.prefix
 	proposer := c.cfg.server(c.validators.GetProposer().PubKey.Bytes())
 	s.log.cfg.Self = proposer%servers + 1
 	first := types.NewProposal(1, 0, -1, s.block.commit.BlockID)
@@ -368,7 +368,7 @@ func TestAProposerIsNamedOnlyForTwoProposals(t *testing.T) {
 // The engine keeps every vote for a block that is claimed, so a claim must rest on an honest vote.
 func TestASecondVoteCountsOnlyBesideThreeOthers(t *testing.T) {
 	s := newSample(t)
-	c, block := s.log.chain, s.block.commit.BlockID
+	c, block := s.log.prefix, s.block.commit.BlockID
 	prevote := func(index int32, id types.BlockID) *types.Vote {
 		v := &types.Vote{Type: cmtproto.PrevoteType, Height: 1, BlockID: id, ValidatorIndex: index, ValidatorAddress: c.validators.Validators[index].Address}
 		v.Signature = ed25519.Sign(testKey(c.serverAt(index)), types.VoteSignBytes(c.id, v.ToProto()))
@@ -399,7 +399,7 @@ func TestTheDialledServerMustNameTheLog(t *testing.T) {
 	defer listener.Close()
 	l := sampleLog(t, t.TempDir())
 	l.cfg.Locate = func(int) string { return listener.Addr().String() }
-	go newNetwork(t.Context(), l.cfg, l.chain, l.pool, nil, nil).dial(1)
+	go newNetwork(t.Context(), l.cfg, l.prefix, l.pool, nil, nil).dial(1)
 	config := must.Get(wire.PinnedTLS(testKey(1), "", nil))
 	config.NextProtos, config.VerifyConnection = nil, nil
 	conn := tls.Server(must.Get(listener.Accept()), config)

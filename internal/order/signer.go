@@ -14,15 +14,15 @@ import (
 
 // A step is an occasion to sign. An honest server signs once at each, in order.
 type step struct {
-	height int64
-	round  int32
-	kind   cmtproto.SignedMsgType // 0 proposal, 1 prevote, 2 precommit
+	height  int64
+	attempt int32
+	kind    cmtproto.SignedMsgType // 0 proposal, 1 prevote, 2 precommit
 }
 
 func voteStep(v *cmtproto.Vote) step { return step{v.Height, v.Round, v.Type} }
 
 func (s step) before(t step) bool {
-	return cmp.Or(cmp.Compare(s.height, t.height), cmp.Compare(s.round, t.round), cmp.Compare(s.kind, t.kind)) < 0
+	return cmp.Or(cmp.Compare(s.height, t.height), cmp.Compare(s.attempt, t.attempt), cmp.Compare(s.kind, t.kind)) < 0
 }
 
 // A signer signs for one engine, on its goroutine. It needs no file of its own:
@@ -42,8 +42,8 @@ func (s *signer) sign(at step, message []byte) ([]byte, error) {
 	if !s.last.before(at) || s.engine.ctx.Err() != nil {
 		return nil, errRefused
 	}
-	if at.height != s.last.height || at.round != s.last.round {
-		s.engine.network.newRound()
+	if at.height != s.last.height || at.attempt != s.last.attempt {
+		s.engine.network.newAttempt()
 	}
 	s.last = at
 	return ed25519.Sign(s.key, message), nil
@@ -53,20 +53,20 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 	return cmted25519.PubKey(s.key.Public().(ed25519.PublicKey)), nil
 }
 
-func (s *signer) SignProposal(chain string, p *cmtproto.Proposal) (err error) {
+func (s *signer) SignProposal(chainID string, p *cmtproto.Proposal) (err error) {
 	s.engine.network.proposed.Store(p.Height)
-	p.Signature, err = s.sign(step{p.Height, p.Round, 0}, types.ProposalSignBytes(chain, p))
+	p.Signature, err = s.sign(step{p.Height, p.Round, 0}, types.ProposalSignBytes(chainID, p))
 	return err
 }
 
 // SignVote stamps the vote by our own clock, but after the block it is for,
 // because the next block's time is the median of these stamps and must be later.
-func (s *signer) SignVote(chain string, v *cmtproto.Vote) (err error) {
+func (s *signer) SignVote(chainID string, v *cmtproto.Vote) (err error) {
 	v.Timestamp = s.now().Round(0).UTC()
 	block := cmp.Or(s.engine.state.LockedBlock, s.engine.state.ProposalBlock)
 	if block != nil && block.HashesTo(v.BlockID.Hash) && v.Timestamp.Before(block.Time.Add(time.Millisecond)) {
 		v.Timestamp = block.Time.Add(time.Millisecond)
 	}
-	v.Signature, err = s.sign(voteStep(v), types.VoteSignBytes(chain, v))
+	v.Signature, err = s.sign(voteStep(v), types.VoteSignBytes(chainID, v))
 	return err
 }

@@ -26,11 +26,11 @@ type timeout = struct {
 //
 // And it splits the wait after five precommits in two. At half time it makes the
 // engine precommit, if it has not, which the engine would put off until the end.
-// The first half lets a slow server join in a good round. The second lets the
-// others learn of its lock before the next round begins (see locks.go).
+// The first half lets a slow server join in a good attempt. The second lets the
+// others learn of its lock before the next attempt begins (see locks.go).
 type ticker[T ~timeout] struct {
 	absent func() bool
-	begin  func() // is called before each round's proposal is made or awaited
+	begin  func() // is called before each attempt's proposal is made or awaited
 	fired  chan T
 
 	mu     sync.Mutex
@@ -66,7 +66,7 @@ func (t *ticker[T]) ScheduleTimeout(asked T) {
 	}
 }
 
-// hasten replaces what is pending with a sooner timeout, if both are of one round.
+// hasten replaces what is pending with a sooner timeout, if both are of one attempt.
 func (t *ticker[T]) hasten(due timeout) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

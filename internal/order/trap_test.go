@@ -49,7 +49,7 @@ func TestTrapForgedSnapshot(t *testing.T) {
 
 	forged := snapshot{state: liar.currentEngine().state.GetState(), app: liar.app.Snapshot()}
 	forged.app[len(forged.app)-1] ^= 1
-	body, commit := forged.body(), liar.chain.head().commit
+	body, commit := forged.body(), liar.prefix.head().commit
 	c.bend(func(peer int, r request, honest []byte) []byte {
 		if peer > 2 {
 			return honest
@@ -193,7 +193,7 @@ func TestTrapOwnOldPrevote(t *testing.T) {
 	old := &types.Vote{Type: cmtproto.PrevoteType, Height: height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: validators.GetProposer().Address}
 	old.BlockID = types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
 	old.ValidatorIndex, _ = validators.GetByAddress(old.ValidatorAddress)
-	old.Signature = ed25519.Sign(testKey(wiped), types.VoteSignBytes(c.node(others[0]).chain.id, old.ToProto()))
+	old.Signature = ed25519.Sign(testKey(wiped), types.VoteSignBytes(c.node(others[0]).prefix.id, old.ToProto()))
 	for _, s := range others {
 		c.node(s).currentEngine().state.AddVote(old.Copy(), "old")
 	}
@@ -264,14 +264,14 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 	}
 }
 
-func (n *node) holds(from int, entry []byte) bool {
+func (n *node) holds(from int, statement []byte) bool {
 	n.pool.mu.Lock()
 	defer n.pool.mu.Unlock()
-	return n.pool.sources[from-1].urgent.ids[sha256.Sum256(entry)]
+	return n.pool.sources[from-1].urgent.ids[sha256.Sum256(statement)]
 }
 
-// A peer that restarts has forgotten our entries, and gets them again.
-func TestTrapEntriesAreResent(t *testing.T) {
+// A peer that restarts has forgotten our statements, and gets them again.
+func TestTrapStatementsAreResent(t *testing.T) {
 	t.Parallel()
 	c := started(t, all...)
 	c.freeze(all...)
@@ -279,16 +279,16 @@ func TestTrapEntriesAreResent(t *testing.T) {
 		c.node(s).currentEngine().state.SetPrivValidator(nil) // they answer, but nothing commits
 	}
 	c.unlinked.Store(false)
-	entry := c.newEntry("!", 0)
-	c.node(1).Submit(entry)
+	statement := c.newStatement("!", 0)
+	c.node(1).Submit(statement)
 	for range 2 {
-		c.await("server 2 to hold the entry", func() bool { return c.node(2).holds(1, entry) })
+		c.await("server 2 to hold the statement", func() bool { return c.node(2).holds(1, statement) })
 		c.stop(2)
 		c.start(2)
 	}
 	c.stop(5)
 	c.start(5)
-	c.await("the entry", func() bool { return c.node(5).app.has(entry) })
+	c.await("the entry", func() bool { return c.node(5).app.has(statement) })
 }
 
 func TestTrapRedial(t *testing.T) {
@@ -302,10 +302,10 @@ func TestTrapRedial(t *testing.T) {
 }
 
 // dialAs opens a link to a server with the given key and log.
-func (c *cluster) dialAs(key ed25519.PrivateKey, chain string, server int) *tls.Conn {
+func (c *cluster) dialAs(key ed25519.PrivateKey, chainID string, server int) *tls.Conn {
 	cfg := c.configs[0]
 	cfg.Key = key
-	client := tlsConfig(cfg, chain)
+	client := tlsConfig(cfg, chainID)
 	client.VerifyConnection = nil
 	conn := tls.Client(must.Get(net.Dial("tcp", c.configs[server-1].Listen)), client)
 	conn.SetDeadline(time.Now().Add(patience))
@@ -316,13 +316,13 @@ func (c *cluster) dialAs(key ed25519.PrivateKey, chain string, server int) *tls.
 func TestTrapStrangersCannotConnect(t *testing.T) {
 	t.Parallel()
 	c := started(t, 3, 4, 5, 6, 7)
-	chain := c.node(7).chain.id
+	chainID := c.node(7).prefix.id
 	for range maxHandshakes + 10 {
-		c.dialAs(testKey(8), chain, 7) // and never speaks
+		c.dialAs(testKey(8), chainID, 7) // and never speaks
 	}
 	for name, conn := range map[string]*tls.Conn{
-		"a stranger":      c.dialAs(testKey(8), chain, 7),
-		"its own key":     c.dialAs(testKey(7), chain, 7),
+		"a stranger":      c.dialAs(testKey(8), chainID, 7),
+		"its own key":     c.dialAs(testKey(7), chainID, 7),
 		"for another log": c.dialAs(testKey(1), "other", 7),
 	} {
 		if _, _, err := readFrame(conn); err == nil {
@@ -348,13 +348,13 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 		n := c.node(3)
 		c.stop(all...)
 		// A hostile proposer may choose the older rule for the median.
-		commit := n.chain.head().commit.Clone()
+		commit := n.prefix.head().commit.Clone()
 		commit.Signatures = slices.Clone(commit.Signatures)
 		for _, s := range []int{1, 2} {
-			i, _ := n.chain.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Peers[s-1].Key).Address())
+			i, _ := n.prefix.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Peers[s-1].Key).Address())
 			commit.Signatures[i].Timestamp = time.Now().Add(skew)
 		}
-		for _, at := range []time.Time{n.app.time, must.Get(sm.MedianTimeLegacy(commit, n.chain.validators))} {
+		for _, at := range []time.Time{n.app.time, must.Get(sm.MedianTimeLegacy(commit, n.prefix.validators))} {
 			if off := time.Since(at).Abs(); off > time.Hour {
 				t.Errorf("the log's time is off by %v", off)
 			}
@@ -365,11 +365,11 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 func TestTrapDiskStaysLevel(t *testing.T) {
 	t.Parallel()
 	c := started(t, 1, 2, 3, 4, 5)
-	const blocks, size = 10 * keptSegments * 2, MaxEntry
+	const blocks, size = 10 * keptSegments * 2, MaxStatement
 	for range blocks {
-		entry := c.newEntry("!", size)
-		c.node(1).Submit(entry)
-		c.await("the entry", func() bool { return c.node(1).app.has(entry) })
+		statement := c.newStatement("!", size)
+		c.node(1).Submit(statement)
+		c.await("the entry", func() bool { return c.node(1).app.has(statement) })
 	}
 	c.stop(all...)
 	total := c.diskUse(2)
@@ -378,18 +378,18 @@ func TestTrapDiskStaysLevel(t *testing.T) {
 	}
 }
 
-// A hostile server floods a link with entries, and then with garbage.
+// A hostile server floods a link with statements, and then with garbage.
 func TestHostileLink(t *testing.T) {
 	t.Parallel()
 	c := started(t, 3, 4, 5, 6, 7)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for _, s := range []int{3, 4, 5, 6, 7} {
-		conn := c.dialAs(testKey(1), c.node(s).chain.id, s)
+		conn := c.dialAs(testKey(1), c.node(s).prefix.id, s)
 		go io.Copy(io.Discard, conn)
 		go func() {
 			for n := 0; n < 2000 && ctx.Err() == nil; n++ {
-				conn.Write(entryFrame(int64(n%2)<<40, c.newEntry([]string{"!", "?", ""}[n%3], 3000)))
+				conn.Write(statementFrame(int64(n%2)<<40, c.newStatement([]string{"!", "?", ""}[n%3], 3000)))
 			}
 		}()
 	}
@@ -398,9 +398,9 @@ func TestHostileLink(t *testing.T) {
 	}
 	for _, frame := range [][]byte{
 		newFrame(consensus.VoteChannel, []byte{0x32, 0}), newFrame(consensus.DataChannel, []byte("garbage")),
-		newFrame(entryChannel), newFrame(entryChannel, make([]byte, maxPayload+1)),
+		newFrame(statementChannel), newFrame(statementChannel, make([]byte, maxPayload+1)),
 	} {
-		conn := c.dialAs(testKey(2), c.node(7).chain.id, 7)
+		conn := c.dialAs(testKey(2), c.node(7).prefix.id, 7)
 		conn.Write(frame)
 		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("the link outlived frame %.10x", frame)

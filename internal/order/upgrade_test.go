@@ -53,7 +53,7 @@ var reliances = []struct{ that, guard string }{
 	// wal.go, signer.go
 	{"its own votes are in its write-ahead log, with no peer's name, before they leave", "TestTrapSignsOnceAcrossRestarts"},
 	{"it rolls that log into files named wal.NNN, and deletes them only for its folder's size", "TestLongHeightKeepsItsVotes"},
-	// chain.go, encoding.go
+	// prefix.go, encoding.go
 	{"at power 10, no rule for the median that it accepts lets two servers set the time", "TestTrapTwoClocksCannotSetTheTime"},
 	{"it encodes blocks, commits, votes and its state as before, so that old and new servers agree", "TestVectors"},
 }

@@ -54,7 +54,7 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 		r, next := s.rounds[5], s.rounds[6]
 		// Nobody is enrolled here, so 0 is the only number in range.
 		held, stranger := receipt.Member{Client: 0, Header: [32]byte{1}}, receipt.Member{Client: 1, Header: [32]byte{1}}
-		s.Block([]ledger.Signed{{From: 1, Entry: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, stranger}}}})
+		s.Block([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, stranger}}}})
 		if r.stillNeeds(1, held) {
 			t.Error("the peer is sent what it holds")
 		}

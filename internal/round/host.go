@@ -46,12 +46,12 @@ type Config struct {
 type Log interface {
 	// View calls f with the ledger, which f must neither change nor keep.
 	View(f func(*ledger.Ledger))
-	// Submit repeats a signed entry until it is committed or has lost its point.
+	// Submit repeats a signed statement until it is committed or has lost its point.
 	// It is called without the turn.
-	Submit(entry []byte)
+	Submit(statement []byte)
 	// Level reports whether this server has caught up with its peers' logs.
 	Level() bool
-	// Queued returns how many bytes of entries are waiting for a block.
+	// Queued returns how many bytes of statements are waiting for a block.
 	Queued() int
 }
 
@@ -177,13 +177,13 @@ func newHost(config Config, self int) *Host {
 	return h
 }
 
-// Post signs an entry and sends it to the log.
-func (h *Host) Post(entry ledger.Entry) {
-	h.Aside(func() { h.Log.Submit(ledger.Sign(h.Federation, h.Key, entry)) })
+// Post signs a statement and sends it to the log.
+func (h *Host) Post(statement ledger.Statement) {
+	h.Aside(func() { h.Log.Submit(ledger.Sign(h.Federation, h.Key, statement)) })
 }
 
 // views returns the rounds that the ledger has not dropped, oldest first.
-func (h *Host) views() (views []ledger.Round) {
+func (h *Host) views() (views []ledger.View) {
 	h.Log.View(func(l *ledger.Ledger) { views = l.Rounds() })
 	return views
 }

@@ -61,7 +61,7 @@ type ownKeys struct {
 
 func (h *Host) ownKeys() (k ownKeys) {
 	var since uint64
-	var views []ledger.Round
+	var views []ledger.View
 	h.Log.View(func(l *ledger.Ledger) {
 		k.newest, k.serial, since = l.SealingKey(h.Self)
 		views = l.Rounds()

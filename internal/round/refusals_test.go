@@ -527,7 +527,9 @@ func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
 			s.log(nil)
 		}
 		voted := func(round uint64) bool {
-			return slices.ContainsFunc(s.posted, func(e ledger.Entry) bool { return e == ledger.Close{Round: round} || e == ledger.Stall{Round: round} })
+			return slices.ContainsFunc(s.posted, func(e ledger.Statement) bool {
+				return e == ledger.Close{Round: round} || e == ledger.Stall{Round: round}
+			})
 		}
 		if !voted(number+1) || voted(number+2) {
 			s.t.Errorf("it has posted %+v", s.posted)
@@ -542,7 +544,9 @@ func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
 func TestNoVoteToCloseWhileTheLogIsSilent(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		time.Sleep(3 * fed.Period)
-		if s.settle(); slices.ContainsFunc(s.posted, func(e ledger.Entry) bool { return e == ledger.Close{Round: number} || e == ledger.Stall{Round: number} }) {
+		if s.settle(); slices.ContainsFunc(s.posted, func(e ledger.Statement) bool {
+			return e == ledger.Close{Round: number} || e == ledger.Stall{Round: number}
+		}) {
 			s.t.Errorf("it has posted %+v", s.posted)
 		}
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)

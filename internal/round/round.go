@@ -15,9 +15,9 @@ import (
 // it is published. What it exports is for its [Table], which changes none of it.
 type Round struct {
 	*Host
-	Number       uint64
-	Terms        record.Terms
-	ledger.Round // the log's newest word on it; unlike the two above, it needs the turn
+	Number      uint64
+	Terms       record.Terms
+	ledger.View // the log's newest word on it; unlike the two above, it needs the turn
 
 	Alive     context.Context // ends when the round is published, or the server stops
 	Undecided context.Context // ends at the verdict too
@@ -50,9 +50,9 @@ type Round struct {
 	stages []Stage
 }
 
-func newRound(ctx context.Context, h *Host, view ledger.Round, before *Round) *Round {
+func newRound(ctx context.Context, h *Host, view ledger.View, before *Round) *Round {
 	r := &Round{
-		Host: h, Number: view.Number, Terms: view.Terms, Round: view, before: before,
+		Host: h, Number: view.Number, Terms: view.Terms, View: view, before: before,
 		held: map[uint32]*Holding{}, admitted: map[uint32]place{}, uploads: map[uint32]int{}, waiting: map[uint32]wire.Sender{},
 	}
 	r.Alive, r.stop = context.WithCancel(ctx)
@@ -88,8 +88,8 @@ func (r *Round) end() {
 }
 
 // update takes in the ledger's newest view of the round.
-func (r *Round) update(view ledger.Round) {
-	if r.Round = view; r.closed() && r.Seen.Close.IsZero() {
+func (r *Round) update(view ledger.View) {
+	if r.View = view; r.closed() && r.Seen.Close.IsZero() {
 		r.Seen.Close = r.Now()
 	}
 	if view.Verdict != nil {

@@ -102,20 +102,20 @@ func (s *Series) endBelow(floor uint64) {
 	}
 }
 
-// Block says that the ledger has applied a block with these entries, whatever their
+// Block says that the ledger has applied a block with these statements, whatever their
 // effect. The rounds remember who said what, which the ledger does not keep.
-func (s *Series) Block(entries []ledger.Signed) {
+func (s *Series) Block(statements []ledger.Signed) {
 	s.h.Do(func() {
 		s.h.lastBlock = s.h.Now()
-		for _, entry := range entries {
-			switch e := entry.Entry.(type) {
+		for _, statement := range statements {
+			switch e := statement.Statement.(type) {
 			case ledger.Vote:
 				if r := s.round(e.Round); r != nil {
-					r.heard[entry.From-1].vote = &e.Verdict
+					r.heard[statement.From-1].vote = &e.Verdict
 				}
 			case ledger.Holdings:
 				if r := s.round(e.Round); r != nil {
-					r.noteHoldings(entry.From, e)
+					r.noteHoldings(statement.From, e)
 				}
 			}
 		}

@@ -54,7 +54,7 @@ type stand struct {
 	round    *round.Round
 	files    map[string][]byte
 	answer   func(from int, request wire.Message) []wire.Message
-	posted   []ledger.Entry
+	posted   []ledger.Statement
 	hungUp   []int // the peers whose feeds it has left
 	pushedTo []int
 	lies     []string
@@ -110,10 +110,10 @@ func (s *stand) settle() {
 }
 
 // log commits a block in which each of the servers says the same.
-func (s *stand) log(e ledger.Entry, servers ...int) {
+func (s *stand) log(e ledger.Statement, servers ...int) {
 	var block []ledger.Signed
 	for _, n := range servers {
-		block = append(block, ledger.Signed{From: n, Entry: e})
+		block = append(block, ledger.Signed{From: n, Statement: e})
 	}
 	s.do(func() { s.ledger.Apply(time.Now(), block) })
 	s.Block(block)
@@ -301,7 +301,7 @@ func (s *stand) Level() bool                 { return true }
 func (s *stand) Queued() int                 { return 0 }
 
 func (s *stand) Submit(entry []byte) {
-	s.do(func() { s.posted = append(s.posted, must.Get(ledger.Parse(fed.Federation, entry)).Entry) })
+	s.do(func() { s.posted = append(s.posted, must.Get(ledger.Parse(fed.Federation, entry)).Statement) })
 }
 
 // The peers.

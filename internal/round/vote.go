@@ -25,7 +25,7 @@ func (r *Round) voteToClose() {
 	if r.Until(r.Undecided, &r.news, func() bool { return !r.wellUntil.Before(now) }) != nil {
 		return
 	}
-	var vote ledger.Entry = ledger.Close{Round: r.Number}
+	var vote ledger.Statement = ledger.Close{Round: r.Number}
 	if termsInTime && r.timeLeft()+r.Since(r.wellSince) >= period*3/4 {
 		// What came in time and is still on its way gets a little longer.
 		r.sleepUntilLeft(0)

@@ -9,7 +9,7 @@ import (
 
 // vote runs the log, but for the times at which it is silent, and returns the server's
 // vote to close and how long after the deadline that came.
-func (s *stand) vote(silent func(left time.Duration) bool) (vote ledger.Entry, late time.Duration) {
+func (s *stand) vote(silent func(left time.Duration) bool) (vote ledger.Statement, late time.Duration) {
 	deadline := s.round.Terms.Deadline
 	for vote == nil && time.Since(deadline) < fed.Period {
 		if s.settle(); !silent(time.Until(deadline)) {
@@ -35,7 +35,7 @@ func TestAServerVouchesOnlyIfTheLogRanWhileClientsSent(t *testing.T) {
 	tenth := fed.Period / 10
 	for name, c := range map[string]struct {
 		from, to time.Duration
-		want     ledger.Entry
+		want     ledger.Statement
 	}{
 		"no silence":               {0, 0, ledger.Close{Round: number}},
 		"what two liars can cause": {6 * tenth, 6*tenth - 4*time.Second, ledger.Close{Round: number}},

@@ -20,7 +20,7 @@ const (
 	introduceWait  = 10 * time.Second
 )
 
-func (c *chain) moves() (moves [federation.Size]federation.Addresses) {
+func (c *replica) moves() (moves [federation.Size]federation.Addresses) {
 	c.view(func(l *ledger.Ledger) { moves = l.Moves() })
 	return moves
 }
@@ -28,15 +28,15 @@ func (c *chain) moves() (moves [federation.Size]federation.Addresses) {
 // unannounced returns this server's addresses, and whether the log lacks them.
 func (s *server) unannounced() (federation.Addresses, bool) {
 	own := s.directory.Federation().Server(s.self).Addresses
-	return own, own.Version > max(federation.FirstVersion, s.chain.moves()[s.self-1].Version)
+	return own, own.Version > max(federation.FirstVersion, s.replica.moves()[s.self-1].Version)
 }
 
 // announceMove keeps this server's newest addresses in the log.
 func (s *server) announceMove(ctx context.Context) {
 	var again uint64 // the round in which to try, should the ledger's quota have refused it
-	s.chain.changed.Await(ctx, func() bool {
+	s.replica.changed.Await(ctx, func() bool {
 		var round uint64
-		s.chain.view(func(l *ledger.Ledger) { round = l.NextToClose() })
+		s.replica.view(func(l *ledger.Ledger) { round = l.NextToClose() })
 		if own, due := s.unannounced(); due && round >= again && s.log.Status().Level {
 			s.logger.Info("announcing this server's new addresses", "clients", own.ClientAddress, "version", own.Version)
 			s.post(ledger.Move{To: own})
@@ -74,8 +74,8 @@ func (s *server) hearMove(from int, m *wire.Moved) error {
 // followMoves learns each move that is in the log, and keeps it in the federation file.
 func (s *server) followMoves(ctx context.Context) {
 	saved := federation.NewDirectory(s.fed)
-	s.chain.changed.Await(ctx, func() bool {
-		for i, a := range s.chain.moves() {
+	s.replica.changed.Await(ctx, func() bool {
+		for i, a := range s.replica.moves() {
 			if learnt, _ := saved.Learn(i+1, a); !learnt {
 				continue
 			}
@@ -96,7 +96,7 @@ func (s *server) followMoves(ctx context.Context) {
 
 // sendMoves tells a client of each move in the log, once. The caller holds c.mu.
 func (c *session) sendMoves() error {
-	for i, a := range c.s.chain.moves() {
+	for i, a := range c.s.replica.moves() {
 		if a.Version > c.moves[i] {
 			c.moves[i] = a.Version
 			if err := c.conn.Send(wire.NewMoved(i+1, a)); err != nil {

@@ -46,7 +46,7 @@ type Config struct {
 	WrapOrder  func(peer int, conn net.Conn) net.Conn
 	WrapClient func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
 	WrapWeb    func(http.Handler) http.Handler
-	WrapSubmit func(submit func(entry []byte)) func(entry []byte)
+	WrapSubmit func(submit func(statement []byte)) func(statement []byte)
 }
 
 // Settings are an operator's own choices, kept in server.toml.

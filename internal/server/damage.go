@@ -63,7 +63,7 @@ func (s *server) checkFolder() {
 func (s *server) checkAgainstLedger() {
 	var published uint64
 	var keys [][]byte
-	s.chain.view(func(l *ledger.Ledger) {
+	s.replica.view(func(l *ledger.Ledger) {
 		published = l.PublishedBy(s.self)
 		newest, _, _ := l.SealingKey(s.self)
 		keys = append(keys, newest)

@@ -36,9 +36,9 @@ func (c *session) enrol(ctx context.Context, m *wire.Enrol) error {
 // client, or has a reason to refuse it.
 func (s *server) awaitEnrolment(ctx context.Context, e federation.Enrolment) (refusal, err error) {
 	queued := false
-	err = s.chain.changed.Await(ctx, func() bool {
+	err = s.replica.changed.Await(ctx, func() bool {
 		var enrolled bool
-		s.chain.view(func(l *ledger.Ledger) {
+		s.replica.view(func(l *ledger.Ledger) {
 			_, enrolled = l.Lookup(e.Client)
 			refusal = l.CanEnrol(e)
 		})

@@ -107,7 +107,7 @@ func (s *server) lookForSuccessor(ctx context.Context, end context.CancelCauseFu
 		if !s.stalled.Load() {
 			served = time.Now()
 		}
-		s.chain.view(func(l *ledger.Ledger) { due = l.Frozen() })
+		s.replica.view(func(l *ledger.Ledger) { due = l.Frozen() })
 		return due || time.Since(served) > doubtAfter
 	})
 }
@@ -116,8 +116,8 @@ func (s *server) lookForSuccessor(ctx context.Context, end context.CancelCauseFu
 // ends this era once five have. Three of those are honest, and two of them stay.
 func (s *server) handOver(ctx context.Context, end context.CancelCauseFunc) {
 	var bequest []byte
-	if s.chain.changed.Await(ctx, func() bool {
-		s.chain.view(func(l *ledger.Ledger) {
+	if s.replica.changed.Await(ctx, func() bool {
+		s.replica.view(func(l *ledger.Ledger) {
 			if l.Frozen() {
 				bequest = l.Bequest()
 			}
@@ -127,9 +127,9 @@ func (s *server) handOver(ctx context.Context, end context.CancelCauseFunc) {
 		return
 	}
 	signed := false
-	s.chain.changed.Await(ctx, func() bool {
+	s.replica.changed.Await(ctx, func() bool {
 		var succession federation.Succession
-		s.chain.view(func(l *ledger.Ledger) { succession, _ = l.Succession() })
+		s.replica.view(func(l *ledger.Ledger) { succession, _ = l.Succession() })
 		if next, err := s.directory.Federation().Succeed(succession); err == nil {
 			end(succeeded{next})
 		} else if !signed && s.archive.Next() >= succession.First {
@@ -177,7 +177,7 @@ func eraseEras(data string, era int) error {
 	return err
 }
 
-// inherit gives the chain its first ledger, from disk or from a peer. It returns
+// inherit gives the replica its first ledger, from disk or from a peer. It returns
 // sooner, with the federation, if a still later era turns up.
 func (s *server) inherit(ctx context.Context) (next *federation.Federation, err error) {
 	if s.fed.Era() == 0 {
@@ -186,7 +186,7 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 	path := s.bequestFile(s.fed.Era())
 	saved, _ := os.ReadFile(path) // unreadable is as good as absent
 	if first, err := ledger.Inherit(s.fed, saved); err == nil {
-		s.chain.ledger = first
+		s.replica.ledger = first
 		return nil, nil
 	}
 	ctx, found := context.WithCancel(ctx)
@@ -198,7 +198,7 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 				if first, bequest := s.fetchBequest(ctx, from); first != nil {
 					once.Do(func() {
 						s.persist(ctx, func() error { return durable.WriteFile(path, bequest) })
-						s.chain.ledger = first
+						s.replica.ledger = first
 						found()
 					})
 				}

@@ -44,7 +44,7 @@ func TestASeatChangesHands(t *testing.T) {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { // rounds run by the clock
 			return func(raw []byte) {
 				signed, _ := ledger.Parse(g.fed, raw)
-				switch signed.Entry.(type) {
+				switch signed.Statement.(type) {
 				case ledger.Endorse:
 					endorsed.Add(1)
 				case ledger.Close, ledger.Stall:

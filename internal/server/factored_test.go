@@ -29,7 +29,7 @@ import (
 type factoredRig struct {
 	*rig
 	given      map[given][]byte
-	submitters [8]func(entry []byte) // each server's way into the log, past the rig's delays
+	submitters [8]func(statement []byte) // each server's way into the log, past the rig's delays
 	// lie may change or drop a share, on its way to one server.
 	lie func(from, to, step int, share []byte) []byte
 }
@@ -99,10 +99,10 @@ func (g *factoredRig) commitFalsely(liar int, number uint64, p tally.Payload, ch
 	change(point)
 	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: table.MinWidth}
 	hash := r.Audit(claim.Coin{}).Table(p, table.Width(len(point)/p.Size()/table.Lanes), nil).Hash(liar, point)
-	entries := []ledger.Entry{tally.Tags: ledger.CommitTags{Round: number, Hash: hash}, tally.Texts: ledger.CommitTexts{Round: number, Ballot: ballot, Hash: hash}}
+	statements := []ledger.Statement{tally.Tags: ledger.CommitTags{Round: number, Hash: hash}, tally.Texts: ledger.CommitTexts{Round: number, Ballot: ballot, Hash: hash}}
 	var submit func([]byte)
 	g.set(func() { submit = g.submitters[liar] })
-	submit(ledger.Sign(g.fed, g.Secrets.Key(liar), entries[p]))
+	submit(ledger.Sign(g.fed, g.Secrets.Key(liar), statements[p]))
 }
 
 // inject adds a share to what a liar tells each of its peers.
@@ -138,8 +138,8 @@ func (g *factoredRig) accused(n int) (servers []int) {
 
 // commitment reports whether an entry is the hash of a point of that table.
 func commitment(e ledger.Signed, p tally.Payload) bool {
-	_, tags := e.Entry.(ledger.CommitTags)
-	_, texts := e.Entry.(ledger.CommitTexts)
+	_, tags := e.Statement.(ledger.CommitTags)
+	_, texts := e.Statement.(ledger.CommitTexts)
 	return p == tally.Tags && tags || p == tally.Texts && texts
 }
 

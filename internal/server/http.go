@@ -35,15 +35,15 @@ func (s *server) servePrivate(ctx context.Context, l net.Listener) {
 	web.Serve(ctx, l, mux)
 }
 
-// takeMotion posts a vote on a newsroom or a change. The port gives no authority: the entry
+// takeMotion posts a vote on a newsroom or a change. The port gives no authority: the statement
 // must come signed with this server's key.
 func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
-	raw, _ := io.ReadAll(io.LimitReader(req.Body, order.MaxEntry))
-	entry, err := ledger.Parse(s.fed, raw)
-	_, change := entry.Entry.(ledger.Amend)
-	if _, motion := entry.Entry.(ledger.Motion); err != nil || !motion && !change || entry.From != s.self {
+	raw, _ := io.ReadAll(io.LimitReader(req.Body, order.MaxStatement))
+	statement, err := ledger.Parse(s.fed, raw)
+	_, change := statement.Statement.(ledger.Amend)
+	if _, motion := statement.Statement.(ledger.Motion); err != nil || !motion && !change || statement.From != s.self {
 		http.Error(w, "that is not a motion signed with this server's key", http.StatusForbidden)
-	} else if _, err := s.chain.Check(raw); err != nil {
+	} else if _, err := s.replica.Check(raw); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 	} else {
 		s.submit(raw)

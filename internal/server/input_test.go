@@ -27,7 +27,7 @@ import (
 
 func idle(t *testing.T) (*server, *federationtest.Federation) {
 	fed := federationtest.New(federationtest.Options{})
-	s := &server{fed: fed.Federation, self: 1, data: t.TempDir(), chain: newChain(fed.Federation), logger: slog.New(slog.DiscardHandler)}
+	s := &server{fed: fed.Federation, self: 1, data: t.TempDir(), replica: newReplica(fed.Federation), logger: slog.New(slog.DiscardHandler)}
 	s.Key, s.Now, s.WrapSubmit = fed.Key(1), time.Now, func(submit func([]byte)) func([]byte) { return submit }
 	s.metrics, s.archive = newMetrics(s), must.Get(archive.Open(s.data, s.fed))
 	t.Cleanup(func() { s.archive.Close() })
@@ -41,14 +41,14 @@ func idle(t *testing.T) (*server, *federationtest.Federation) {
 func TestTheLedgerTakesNoJunkFromTheLog(t *testing.T) {
 	s, fed := idle(t)
 	key := ledger.Sign(s.fed, fed.Key(2), ledger.SealingKey{Serial: 1, Key: []byte("key")})
-	if _, err := s.chain.Check(key[1:]); err == nil {
-		t.Error("a malformed entry passes")
+	if _, err := s.replica.Check(key[1:]); err == nil {
+		t.Error("a malformed slip passes")
 	}
-	s.chain.Apply(order.Block{Time: time.Now(), Entries: [][]byte{key[1:], key}})
-	if s.chain.Restore([]byte("junk")) == nil {
+	s.replica.Apply(order.Block{Time: time.Now(), Statements: [][]byte{key[1:], key}})
+	if s.replica.Restore([]byte("junk")) == nil {
 		t.Error("a malformed snapshot was restored")
 	}
-	if _, serial, _ := s.chain.ledger.SealingKey(2); serial != 1 {
+	if _, serial, _ := s.replica.ledger.SealingKey(2); serial != 1 {
 		t.Error("the sound entry was lost")
 	}
 }
@@ -104,7 +104,7 @@ func TestAServerThatIsBehindRefusesNoEnrolment(t *testing.T) {
 
 func TestAMotionIsNotReadWithoutEnd(t *testing.T) {
 	s, _ := idle(t)
-	body := bytes.NewReader(make([]byte, 2*order.MaxEntry))
+	body := bytes.NewReader(make([]byte, 2*order.MaxStatement))
 	if s.takeMotion(httptest.NewRecorder(), httptest.NewRequest("POST", "/motion", body)); body.Len() == 0 {
 		t.Error("it was read to its end")
 	}

@@ -26,7 +26,7 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 	const crowd = 400
 	synctest.Test(t, func(t *testing.T) {
 		fed := federationtest.New(federationtest.Options{Period: 30 * time.Second}).Federation
-		s := &server{Config: Config{Now: time.Now}, fed: fed, chain: newChain(fed), archive: must.Get(archive.Open(t.TempDir(), fed))}
+		s := &server{Config: Config{Now: time.Now}, fed: fed, replica: newReplica(fed), archive: must.Get(archive.Open(t.TempDir(), fed))}
 		defer s.archive.Close()
 		clients := new(sink)
 		for range crowd {

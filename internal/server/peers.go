@@ -82,7 +82,7 @@ const spareForwards = 64
 // nothing else keeps a peer from sending them as fast as they can be checked.
 func (s *server) paceForwards(ctx context.Context, p *peerState) error {
 	most := spareForwards
-	s.chain.view(func(l *ledger.Ledger) { most += wire.MaxUploads * l.Clients() })
+	s.replica.view(func(l *ledger.Ledger) { most += wire.MaxUploads * l.Clients() })
 	if p.forwards.Burst() != most {
 		p.forwards.SetBurst(most)
 		p.forwards.SetLimit(rate.Limit(float64(most) / s.fed.Period.Seconds()))

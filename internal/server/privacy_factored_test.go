@@ -172,8 +172,8 @@ func (f *factoredTruth) names(h heardShare) bool {
 	for _, payload := range []tally.Payload{tally.Tags, tally.Texts} {
 		committed := map[int]bool{}
 		for _, e := range h.logged {
-			tags, _ := e.Entry.(ledger.CommitTags)
-			texts, _ := e.Entry.(ledger.CommitTexts)
+			tags, _ := e.Statement.(ledger.CommitTags)
+			texts, _ := e.Statement.(ledger.CommitTexts)
 			if commitment(e, payload) && max(tags.Round, texts.Round) == f.number {
 				committed[e.From] = true
 			}

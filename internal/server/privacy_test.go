@@ -83,7 +83,7 @@ func (s *stage) playAll(t *testing.T) {
 	s.play(scene{name: "restarts between the audit and the verdict", attack: s.malform,
 		audited: func(number uint64) {
 			s.stop(1, 7)
-			s.set(func() { s.entries = slices.DeleteFunc(s.entries, isVote) })
+			s.set(func() { s.statements = slices.DeleteFunc(s.statements, isVote) })
 			s.start(1, 7)
 			s.awaitVotes(number, 1)
 		},
@@ -221,7 +221,7 @@ func (s *stage) playRound(sc scene) *played {
 	terms, number := s.terms(), s.round
 	keepBack := func(from uint64) func(ledger.Signed) bool {
 		return func(e ledger.Signed) bool {
-			h, holdings := e.Entry.(ledger.Holdings)
+			h, holdings := e.Statement.(ledger.Holdings)
 			return isVote(e) || holdings && sc.oneBucket && h.Round >= from || sc.keep != nil && sc.keep(e)
 		}
 	}

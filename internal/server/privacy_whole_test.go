@@ -21,10 +21,10 @@ type points = [share.Servers]field.Vector
 // wholePlay is the part of [TestPrivacy] that is special to whole tables.
 type wholePlay struct {
 	*stage
-	entries map[*sent]table.Entry // of accomplices
+	slips map[*sent]table.Slip // of accomplices
 }
 
-func newWholePlay(s *stage) play { return wholePlay{s, map[*sent]table.Entry{}} }
+func newWholePlay(s *stage) play { return wholePlay{s, map[*sent]table.Slip{}} }
 
 func (w wholePlay) steps() int { return int(tally.Steps) }
 
@@ -47,13 +47,13 @@ func (w wholePlay) scheme(round uint64, terms record.Terms) upload.Scheme {
 	return upload.Scheme{Federation: w.id, Round: round, Shape: table.ShapeFor(terms.Capacity)}
 }
 
-func (w wholePlay) spam() table.Entry {
-	return table.ShapeFor(w.terms().Capacity).NewEntry(record.Post{Text: rand.Text()}, true, rand.Reader)
+func (w wholePlay) spam() table.Slip {
+	return table.ShapeFor(w.terms().Capacity).NewSlip(record.Post{Text: rand.Text()}, true, rand.Reader)
 }
 
 func (w wholePlay) attack(by *source, malformed bool) { w.submit(by, w.spam(), malformed) }
 
-func (w wholePlay) submit(by *source, e table.Entry, malformed bool) {
+func (w wholePlay) submit(by *source, e table.Slip, malformed bool) {
 	d := w.scheme(w.round, w.terms()).Draw(by.id)
 	d.Claim(e)
 	d.Encrypt(e)
@@ -61,7 +61,7 @@ func (w wholePlay) submit(by *source, e table.Entry, malformed bool) {
 		spoil(d)
 	}
 	d.Sign(by.key)
-	w.entries[w.send(by, d.Seal(w.terms().SealingKeys), malformed)] = e
+	w.slips[w.send(by, d.Seal(w.terms().SealingKeys), malformed)] = e
 }
 
 // jam has a gang post in the very cells of one honest post, which is more than
@@ -90,10 +90,10 @@ func decrypt(scheme upload.Scheme, u *sent, seeds map[submission.Pair]submission
 	for pair, seed := range seeds {
 		d.Seeds[pair] = seed
 	}
-	d.Encrypt(table.Entry{})
+	d.Encrypt(table.Slip{})
 	plain := slices.Clone(field.Words(u.Body))
 	plain.Sub(d.Ciphertext)
-	scheme.Shape.Add(plain, table.Entry{})
+	scheme.Shape.Add(plain, table.Slip{})
 	return plain
 }
 
@@ -120,7 +120,7 @@ type wholeTruth struct {
 	named  [tally.Steps]points
 
 	// What the traitors know: their own points, and what is public or theirs.
-	entries    map[*sent]table.Entry
+	slips      map[*sent]table.Slip
 	ciphertext field.Vector
 	pads       points
 	plan       *table.Plan
@@ -173,7 +173,7 @@ func (p *wholeTruth) fragment(n int, uploads []*sent) field.Vector {
 
 func (w wholePlay) truth(round *played) truth {
 	scheme := w.scheme(round.record.Number, round.terms)
-	p, shape := &wholeTruth{played: round, scheme: scheme, entries: w.entries}, scheme.Shape
+	p, shape := &wholeTruth{played: round, scheme: scheme, slips: w.slips}, scheme.Shape
 	if len(p.buckets) > 0 {
 		p.nameAudit()
 	}
@@ -290,7 +290,7 @@ func (p *wholeTruth) fromOne(s heardShare) (posts []record.Post) {
 	own, others := make(field.Vector, shape.Words()), 0
 	for _, u := range p.participants {
 		if u.accomplice {
-			shape.Add(own, p.entries[u])
+			shape.Add(own, p.slips[u])
 		} else {
 			others++
 		}

@@ -111,11 +111,11 @@ func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
 		Quota: 1, Version: 1, Expires: time.Now().Add(time.Hour)}
 	lapsed := motion
 	lapsed.Expires = time.Now().Add(-time.Hour)
-	sign := func(n int, e ledger.Entry) []byte { return ledger.Sign(g.fed, g.Secrets.Key(n), e) }
+	sign := func(n int, e ledger.Statement) []byte { return ledger.Sign(g.fed, g.Secrets.Key(n), e) }
 	for _, test := range []struct {
-		name  string
-		entry []byte
-		want  int
+		name      string
+		statement []byte
+		want      int
 	}{
 		{"another server's", sign(2, motion), http.StatusForbidden},
 		{"not a motion", sign(1, ledger.Close{Round: g.round + 1}), http.StatusForbidden},
@@ -123,7 +123,7 @@ func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
 		{"lapsed", sign(1, lapsed), http.StatusConflict},
 		{"its own", sign(1, motion), http.StatusAccepted},
 	} {
-		response := must.Get(http.Post("http://"+g.Addresses.Local(1, localnet.Private)+"/motion", "", bytes.NewReader(test.entry)))
+		response := must.Get(http.Post("http://"+g.Addresses.Local(1, localnet.Private)+"/motion", "", bytes.NewReader(test.statement)))
 		if response.Body.Close(); response.StatusCode != test.want {
 			t.Errorf("%s: got %s, want %d", test.name, response.Status, test.want)
 		}

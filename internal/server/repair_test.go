@@ -25,7 +25,7 @@ func (g *rig) saveTogether(n int) (texts []string) {
 		sources = append(sources, g.enrol())
 	}
 	g.serving(1, 2, 3, 4, 5, 6)
-	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Holdings); return ok } })
+	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Holdings); return ok } })
 	var subs []*submission.Submission
 	var conns []wire.Conn
 	for i, s := range sources {

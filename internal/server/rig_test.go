@@ -47,13 +47,13 @@ type rig struct {
 	// adjust, if set, has the last word on a server's configuration.
 	adjust func(ctx context.Context, n int, config server.Config) server.Config
 
-	mu       sync.Mutex
-	closable uint64                   // rounds below this may close
-	delay    func(ledger.Signed) bool // further entries to keep from the log
-	giveUp   bool                     // whether votes to give up get through
-	delayed  []delayedEntry
-	entries  []ledger.Signed // all that servers have submitted
-	released []ledger.Signed // those that have gone on to the log
+	mu         sync.Mutex
+	closable   uint64                   // rounds below this may close
+	delay      func(ledger.Signed) bool // further entries to keep from the log
+	giveUp     bool                     // whether votes to give up get through
+	delayed    []delayedEntry
+	statements []ledger.Signed // all that servers have submitted
+	released   []ledger.Signed // those that have gone on to the log
 	// bend sees each message from one server to another, and may change or drop it.
 	bend func(from, to int, m wire.Message) wire.Message
 	// forwards has those that have arrived, and those that bend has dropped.
@@ -181,14 +181,14 @@ func (g *rig) start(servers ...int) {
 		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn { return bentConn{conn, g, n, to} }
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
 			return func(raw []byte) {
-				entry := must.Get(ledger.Parse(g.fed, raw))
-				if stall, ok := entry.Entry.(ledger.Stall); ok && !g.stalls.Load() {
-					entry.Entry = ledger.Close(stall)
-					raw = ledger.Sign(g.fed, config.Key, entry.Entry)
+				statement := must.Get(ledger.Parse(g.fed, raw))
+				if stall, ok := statement.Statement.(ledger.Stall); ok && !g.stalls.Load() {
+					statement.Statement = ledger.Close(stall)
+					raw = ledger.Sign(g.fed, config.Key, statement.Statement)
 				}
 				g.set(func() {
-					g.entries = append(g.entries, entry)
-					g.delayed = append(g.delayed, delayedEntry{entry, func() { submit(raw) }})
+					g.statements = append(g.statements, statement)
+					g.delayed = append(g.delayed, delayedEntry{statement, func() { submit(raw) }})
 				})
 			}
 		}
@@ -222,8 +222,8 @@ func (g *rig) set(change func()) {
 	defer g.mu.Unlock()
 	change()
 	g.delayed = slices.DeleteFunc(g.delayed, func(e delayedEntry) bool {
-		vote, closing := e.Entry.(ledger.Close)
-		_, givingUp := e.Entry.(ledger.GiveUp)
+		vote, closing := e.Statement.(ledger.Close)
+		_, givingUp := e.Statement.(ledger.GiveUp)
 		if closing && vote.Round >= g.closable || givingUp && !g.giveUp || g.delay != nil && g.delay(e.Signed) {
 			return false
 		}
@@ -241,12 +241,12 @@ func (g *rig) logged() []ledger.Signed {
 }
 
 // submitted returns the servers that have submitted an entry that matches.
-func submitted[E ledger.Entry](g *rig, match func(E) bool) (servers []int) {
+func submitted[E ledger.Statement](g *rig, match func(E) bool) (servers []int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, entry := range g.entries {
-		if e, ok := entry.Entry.(E); ok && match(e) && !slices.Contains(servers, entry.From) {
-			servers = append(servers, entry.From)
+	for _, statement := range g.statements {
+		if e, ok := statement.Statement.(E); ok && match(e) && !slices.Contains(servers, statement.From) {
+			servers = append(servers, statement.From)
 		}
 	}
 	return servers

@@ -3,7 +3,7 @@
 //
 //	session.go  a client connects and follows the bulletin (enrol.go, seats.go)
 //	peers.go    what other servers send, and how fast they may
-//	chain.go    the ledger, as the log's application
+//	replica.go  the ledger, as the log's application
 //	disk.go     the rounds' files (damage.go, health.go)
 //	publish.go  the archive
 //	keys.go     the files of sealing keys
@@ -46,9 +46,9 @@ type server struct {
 	directory *federation.Directory // fed, with the newest addresses
 	file      func() []byte         // fed's
 
-	chain   *chain
+	replica *replica
 	log     *order.Log
-	submit  func(entry []byte)
+	submit  func(statement []byte)
 	links   *peer.Links
 	archive *archive.Archive
 	keys    *keyring.Keyring
@@ -89,7 +89,7 @@ func runSeated(ctx context.Context, config Config) (*federation.Federation, erro
 	s.directory, s.file = federation.NewDirectory(s.fed), sync.OnceValue(s.fed.Marshal)
 	s.stalled.Store(true)
 	s.metrics = newMetrics(s)
-	s.chain = newChain(s.fed)
+	s.replica = newReplica(s.fed)
 	for i := range s.peers {
 		s.peers[i].init()
 	}
@@ -147,7 +147,7 @@ func (s *server) connect() (err error) {
 	log := order.Config{
 		Dir:     filepath.Join(s.data, "log"),
 		Listen:  s.Settings.Listen.Order,
-		Chain:   s.fed.EraID(),
+		ID:      s.fed.EraID(),
 		Self:    s.self,
 		Key:     s.Key.Order,
 		Logger:  s.logger,
@@ -167,7 +167,7 @@ func (s *server) connect() (err error) {
 	if s.links, err = peer.New(links); err != nil {
 		return err
 	}
-	if s.log, err = order.New(log, s.chain); err != nil {
+	if s.log, err = order.New(log, s.replica); err != nil {
 		return err
 	}
 	s.submit = s.WrapSubmit(s.log.Submit)
@@ -175,7 +175,7 @@ func (s *server) connect() (err error) {
 		Federation: s.fed, Key: s.Key, Kind: kind, Scheduler: new(wait.Turns), Clock: s.Now, Secret: s.keys.Secret,
 		Log: commonLog{s}, Peers: s.links, Disk: &roundFiles{s: s}, Archive: shelf{s}, Monitor: monitor{s},
 	})
-	s.chain.series = s.rounds
+	s.replica.series = s.rounds
 	return err
 }
 

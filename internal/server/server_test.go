@@ -46,7 +46,7 @@ func spoil(d *upload.Draft) {
 	d.Commit()
 }
 
-func isVote(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Vote); return ok }
+func isVote(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Vote); return ok }
 
 // isTexts reports whether a message is a share that would show the texts.
 func (g *rig) isTexts(m wire.Message) bool {
@@ -241,12 +241,12 @@ func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
 	s := g.enrol()
 	sub := s.build("sent twice", nil)
 	holders := func() []int { return submitted(g, func(ledger.Holdings) bool { return true }) }
-	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Entry.(ledger.Holdings); return ok } })
+	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Holdings); return ok } })
 	g.serving(everyone...)
 	s.deliver(1, sub)
 	g.until("all hold it", func() bool { return len(holders()) == 7 })
 	g.stop(everyone...)
-	g.set(func() { g.delay, g.delayed, g.entries = nil, nil, nil })
+	g.set(func() { g.delay, g.delayed, g.statements = nil, nil, nil })
 	g.start(everyone...)
 	g.serving(everyone...)
 	if g.blocks(1, 5); len(holders()) > 0 {

@@ -160,7 +160,7 @@ func (c *session) sendStatus() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status := &wire.Status{Next: s.archive.Next(), Stalled: s.stalled.Load(), Now: uint64(s.Now().UnixMilli())}
-	s.chain.view(func(l *ledger.Ledger) { status.Client, status.Standing = round.Standing(l, c.key) })
+	s.replica.view(func(l *ledger.Ledger) { status.Client, status.Standing = round.Standing(l, c.key) })
 	// After reading the standing, so that a client that hears of its enrolment has
 	// heard of every move before it.
 	if err := c.sendMoves(); err != nil {

@@ -111,10 +111,10 @@ func (s *source) build(text string, tamper func(*upload.Draft)) *submission.Subm
 	}
 	terms := s.g.terms()
 	scheme := upload.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
-	entry := scheme.Shape.NewEntry(record.Post{Text: text}, text != "", rand.Reader)
+	slip := scheme.Shape.NewSlip(record.Post{Text: text}, text != "", rand.Reader)
 	d := scheme.Draw(s.id)
-	d.Claim(entry)
-	d.Encrypt(entry)
+	d.Claim(slip)
+	d.Encrypt(slip)
 	d.Commit()
 	tamper(d)
 	d.Sign(s.key)

@@ -117,11 +117,11 @@ func (s *server) status() Status {
 		newest, _ := record.Summarize(leaves[0])
 		status.TooFew = newest.Outcome == record.TooFew
 	}
-	s.chain.view(func(l *ledger.Ledger) {
+	s.replica.view(func(l *ledger.Ledger) {
 		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.Motions()
 		status.Changes = changes(l)
 	})
-	for _, view := range s.chain.rounds() {
+	for _, view := range s.replica.rounds() {
 		if view.Number < status.NextRound || view.Beyond() {
 			continue
 		}
@@ -138,7 +138,7 @@ func (s *server) status() Status {
 	}
 	for _, n := range s.links.Others() {
 		peer := PeerStatus{Server: n, Name: s.fed.Server(n).Name, Connected: log.Peers[n-1].Connected, Height: log.Peers[n-1].Height}
-		s.chain.view(func(l *ledger.Ledger) { peer.Published = l.PublishedBy(n) })
+		s.replica.view(func(l *ledger.Ledger) { peer.Published = l.PublishedBy(n) })
 		p := &s.peers[n-1]
 		p.mu.Lock()
 		for _, l := range p.lies {

@@ -18,7 +18,7 @@ import (
 // looks inside no server. It counts votes and works out verdicts for itself.
 type checker struct {
 	ledger    *ledger.Ledger // applies every block at once, and never restarts
-	rounds    []ledger.Round // the latest that it has said of each
+	rounds    []ledger.View  // the latest that it has said of each
 	dropped   uint64         // the rounds that it has forgotten
 	truths    map[uint64]*truth
 	uploads   map[[32]byte]*upload // by the hash of the header
@@ -31,7 +31,7 @@ type checker struct {
 // truth is what the checker knows of a round.
 type truth struct {
 	uploads  []*upload
-	voters   map[any]map[int]bool // by what they said: a member, a verdict or a kind of entry
+	voters   map[any]map[int]bool // by what they said: a member, a verdict or a kind of statement
 	holdings map[holder][32]byte  // that honest servers have announced
 	closed   time.Time
 	stalled  bool           // the log stood still for much of its time
@@ -65,7 +65,7 @@ type kind interface {
 	// forge returns an attacker's signed draft, which may be malformed if it is malicious.
 	forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft
 
-	expect(r ledger.Round, buckets [][]*upload) *expectation
+	expect(r ledger.View, buckets [][]*upload) *expectation
 	// opensTexts reports whether a step's shares say anything about texts.
 	opensTexts(step int) bool
 	// checkShare is called for each server's share of a step, when it is first sent.
@@ -77,7 +77,7 @@ type kind interface {
 	addQuadratic(share []byte, server, a, b int) []byte
 	// plot and letsThrough are the lies that a liar must tell alike to the log and to its peers.
 	plot(r *run, to *server, round uint64, share *wire.Share) *wire.Share
-	letsThrough(r *run, e ledger.Entry) bool
+	letsThrough(r *run, e ledger.Statement) bool
 }
 
 func newChecker(l *ledger.Ledger) checker {
@@ -102,8 +102,8 @@ func (t *truth) five(what any) bool { return len(t.voters[what]) >= federation.Q
 
 // checkBlock applies a block, and checks each change that it makes to a round.
 func (w *world) checkBlock(b block) {
-	for _, s := range b.entries {
-		switch e := s.Entry.(type) {
+	for _, s := range b.statements {
+		switch e := s.Statement.(type) {
 		case ledger.Holdings:
 			for _, m := range e.Members {
 				w.round(e.Round).count(m, s.From)
@@ -120,11 +120,11 @@ func (w *world) checkBlock(b block) {
 			w.round(e.Round).count(fmt.Sprint(e.Verdict), s.From)
 		}
 	}
-	w.ledger.Apply(b.time, b.entries)
+	w.ledger.Apply(b.time, b.statements)
 	rounds := w.ledger.Rounds()
 	for _, r := range rounds {
 		if int(r.Number) == len(w.rounds) {
-			w.rounds = append(w.rounds, ledger.Round{Terms: r.Terms})
+			w.rounds = append(w.rounds, ledger.View{Terms: r.Terms})
 		}
 		w.checkAdmission(w.rounds[r.Number], r)
 	}
@@ -151,7 +151,7 @@ func (w *world) fiveDisks(have func(*disk) bool) bool {
 
 // checkAdmission checks that a bucket, which is what a receipt vouches for, is
 // rightly formed and final, and that the close leaves nobody out.
-func (w *world) checkAdmission(was, r ledger.Round) {
+func (w *world) checkAdmission(was, r ledger.View) {
 	kept := len(was.Buckets)
 	w.require(len(r.Buckets) >= kept && slices.EqualFunc(r.Buckets[:kept], was.Buckets, slices.Equal),
 		"invariant 4: a bucket of round %d has changed", r.Number)
@@ -186,13 +186,13 @@ func (w *world) checkAdmission(was, r ledger.Round) {
 	}
 }
 
-func admits(r ledger.Round, m receipt.Member) bool {
+func admits(r ledger.View, m receipt.Member) bool {
 	return slices.ContainsFunc(r.Buckets, func(members []receipt.Member) bool { return slices.Contains(members, m) })
 }
 
 // checkDecision checks that closes and verdicts have five votes, come in order,
 // and are final.
-func (w *world) checkDecision(was, r ledger.Round) {
+func (w *world) checkDecision(was, r ledger.View) {
 	t := w.round(r.Number)
 	if was.Verdict != nil {
 		w.require(len(r.Texts) >= len(was.Texts) && slices.Equal(r.Texts[:len(was.Texts)], was.Texts), "invariant 5: a hash of round %d has moved", r.Number)
@@ -228,7 +228,7 @@ func (w *world) checkDecision(was, r ledger.Round) {
 	w.tell("outcome %v: round %d, %d participants, %d posts", r.Verdict.Outcome, r.Number, r.Verdict.Participants, r.Verdict.Count)
 }
 
-func (w *world) expect(r ledger.Round) *expectation {
+func (w *world) expect(r ledger.View) *expectation {
 	t := w.round(r.Number)
 	if r.Agreed {
 		w.require(len(t.voters["stall"]) > federation.Faulty, "progress: two servers have aborted round %d as stalled", r.Number)

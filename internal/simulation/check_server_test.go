@@ -19,10 +19,10 @@ func (d *disk) holds(round uint64, m receipt.Member) bool {
 	})
 }
 
-// checkEntry checks what a server's own code tells the log. Above all, nothing may be
+// checkStatement checks what a server's own code tells the log. Above all, nothing may be
 // announced before it is on disk.
-func (w *world) checkEntry(s *server, entry ledger.Entry) {
-	switch e := entry.(type) {
+func (w *world) checkStatement(s *server, statement ledger.Statement) {
+	switch e := statement.(type) {
 	case ledger.Holdings:
 		for _, m := range e.Members {
 			w.require(s.disk.holds(e.Round, m), "holding: server %d announces client %d in round %d before it is on disk", s.number, m.Client, e.Round)
@@ -92,11 +92,11 @@ func (w *world) stepName(step int) string { return string(w.fed.Tables) + " " + 
 
 // view returns a round as this server's own ledger has it. For one that it has dropped, the
 // checker's will do.
-func (r *run) view(round uint64) ledger.Round {
+func (r *run) view(round uint64) ledger.View {
 	rounds := r.ledger.Rounds()
 	switch {
 	case len(rounds) == 0 || round > rounds[len(rounds)-1].Number:
-		return ledger.Round{}
+		return ledger.View{}
 	case round < rounds[0].Number:
 		return r.w.rounds[round]
 	}
@@ -160,7 +160,7 @@ func (w *world) checkErase(s *server, floor uint64) {
 func (w *world) needsKey(s *server, key []byte) bool {
 	newest, _, _ := w.ledger.SealingKey(s.number)
 	return bytes.Equal(key, newest) ||
-		slices.ContainsFunc(w.rounds[w.known(s):], func(r ledger.Round) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key) })
+		slices.ContainsFunc(w.rounds[w.known(s):], func(r ledger.View) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key) })
 }
 
 func (w *world) checkKeyErase(s *server, key []byte) {
@@ -175,7 +175,7 @@ func (w *world) checkErased(s *server) {
 	}
 	_, newest, _ := w.ledger.SealingKey(s.number)
 	for serial, key := range s.disk.keys {
-		named := slices.ContainsFunc(w.rounds[w.last+1:], func(r ledger.Round) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key.public) })
+		named := slices.ContainsFunc(w.rounds[w.last+1:], func(r ledger.View) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key.public) })
 		w.require(serial >= newest || named, "erasure: server %d keeps a sealing key of published rounds", s.number)
 	}
 }

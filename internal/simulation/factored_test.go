@@ -38,7 +38,7 @@ type ruse struct {
 	hash     string // what it commits to, and when
 	withheld bool   // from some peers
 	point    []byte // the false one, once it has seen the true
-	commit   func(hash [32]byte) ledger.Entry
+	commit   func(hash [32]byte) ledger.Statement
 }
 
 var factoredSteps = func() (names []string) {
@@ -96,7 +96,7 @@ func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, mali
 	return d
 }
 
-func (k *factoredTables) expect(r ledger.Round, buckets [][]*upload) *expectation {
+func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 	e, clients := &expectation{sizes: map[int]int{}}, slices.Concat(buckets...)
 	v, steps := &e.verdict, tally.Steps(table.Width(r.Terms.Capacity))
 	allow := func(from, to, clients int) {
@@ -193,16 +193,16 @@ func (k *factoredTables) ruse(at reveal) *ruse {
 
 // letsThrough holds back a liar's hash. A false point can be made only once the true one
 // has been seen, and so can its hash.
-func (k *factoredTables) letsThrough(r *run, e ledger.Entry) bool {
+func (k *factoredTables) letsThrough(r *run, e ledger.Statement) bool {
 	var u *ruse
 	var hash [32]byte
 	switch e := e.(type) {
 	case ledger.CommitTags:
 		u, hash = k.ruse(reveal{r.number, e.Round, tally.Tags}), e.Hash
-		u.commit = func(hash [32]byte) ledger.Entry { e.Hash = hash; return e }
+		u.commit = func(hash [32]byte) ledger.Statement { e.Hash = hash; return e }
 	case ledger.CommitTexts:
 		u, hash = k.ruse(reveal{r.number, e.Round, tally.Texts}), e.Hash
-		u.commit = func(hash [32]byte) ledger.Entry { e.Hash = hash; return e }
+		u.commit = func(hash [32]byte) ledger.Statement { e.Hash = hash; return e }
 	case ledger.Close:
 		// It commits before anyone has a point, so as to be among the first five.
 		if u := k.ruse(reveal{r.number, e.Round, tally.Tags}); u.hash == "rubbish" {
@@ -227,14 +227,14 @@ func (k *factoredTables) letsThrough(r *run, e ledger.Entry) bool {
 }
 
 func (k *factoredTables) commit(r *run, u *ruse, hash [32]byte) {
-	entry := u.commit(hash)
+	statement := u.commit(hash)
 	if u.hash == "true" || u.hash == "false" {
-		r.post(entry)
+		r.post(statement)
 		return
 	}
 	k.after(k.upTo(2*time.Second), func() {
 		k.tell("committed last: server %d", r.number)
-		r.post(entry)
+		r.post(statement)
 	})
 }
 

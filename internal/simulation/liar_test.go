@@ -135,12 +135,12 @@ func (r *run) pry() {
 }
 
 // post sends an entry past the check that an honest server would make.
-func (r *run) post(e ledger.Entry) {
+func (r *run) post(e ledger.Statement) {
 	r.queue(ledger.Sign(r.w.fed.Federation, r.w.fed.Key(r.number), e))
 }
 
-// bendEntry reports whether a liar lets an entry through.
-func (r *run) bendEntry(e ledger.Entry) bool {
+// bendStatement reports whether a liar lets an entry through.
+func (r *run) bendStatement(e ledger.Statement) bool {
 	w := r.w
 	if !w.kind.letsThrough(r, e) {
 		return false
@@ -182,7 +182,7 @@ func (r *run) meddle() {
 		case "holdings":
 			r.post(ledger.Holdings{Round: n, Members: w.falseHoldings(real)})
 		case "close":
-			r.post([]ledger.Entry{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
+			r.post([]ledger.Statement{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
 		case "vote":
 			r.post(w.falseVote(ledger.Vote{Round: n, Verdict: w.round(real).vote}))
 		case "give up":

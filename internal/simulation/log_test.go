@@ -27,8 +27,8 @@ type orderer struct {
 }
 
 type block struct {
-	time    time.Time
-	entries []ledger.Signed
+	time       time.Time
+	statements []ledger.Signed
 }
 
 // order commits a block if one is due and possible, and comes back later.
@@ -55,7 +55,7 @@ func (w *world) order() {
 	}
 	for _, raw := range pool {
 		if signed := w.parse(raw); signed.From != 0 {
-			b.entries = append(b.entries, signed)
+			b.statements = append(b.statements, signed)
 		}
 	}
 	w.checkBlock(b)
@@ -117,8 +117,8 @@ func (r *run) View(f func(*ledger.Ledger)) {
 func (r *run) Submit(raw []byte) {
 	r.alive()
 	signed := r.w.parse(raw)
-	r.w.checkEntry(r.server, signed.Entry)
-	if _, err := r.ledger.Check(signed); err == nil && (r.fault != lies || r.bendEntry(signed.Entry)) {
+	r.w.checkStatement(r.server, signed.Statement)
+	if _, err := r.ledger.Check(signed); err == nil && (r.fault != lies || r.bendStatement(signed.Statement)) {
 		r.queue(raw)
 	}
 	r.mayCrash("an entry")
@@ -138,7 +138,7 @@ func (r *run) restore(snapshot int) {
 func (r *run) apply() {
 	w := r.w
 	r.untold = &w.blocks[r.height]
-	r.ledger.Apply(r.untold.time, r.untold.entries)
+	r.ledger.Apply(r.untold.time, r.untold.statements)
 	if r.reached(r.height + 1); r.height%snapshotEvery == 0 {
 		w.require(bytes.Equal(r.ledger.Snapshot(), w.snapshots[r.height/snapshotEvery]), "invariant 5: server %d has a ledger of its own", r.number)
 	}
@@ -157,7 +157,7 @@ func (r *run) followLog() {
 		case r.untold != nil:
 			r.dawdle()
 			w.noteApplied()
-			r.series.Block(r.untold.entries)
+			r.series.Block(r.untold.statements)
 			r.untold = nil
 		case r.height == r.tip:
 			r.block(context.Background(), r.committed.Next(), task.Forever)

@@ -26,7 +26,7 @@ type wholeTables struct {
 
 // A wholeUpload is what is inside one.
 type wholeUpload struct {
-	entry  table.Entry
+	slip   table.Slip
 	excess field.Vector // its table less that of its entry, or nil
 }
 
@@ -64,14 +64,14 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 	}
 	s := whole.For(k.fed.ID(), u.Header.Round, terms)
 	empty := &whole.Draft{Draft: &submission.Draft{Header: u.Header, Seeds: u.seeds}, Scheme: s}
-	empty.Encrypt(table.Entry{})
+	empty.Encrypt(table.Slip{})
 	plain := words(u.Body)
 	plain.Sub(empty.Ciphertext)
-	in.entry = s.Shape.NewEntry(u.post, true, rand.Reader)
+	in.slip = s.Shape.NewSlip(u.post, true, rand.Reader)
 	for lane := range table.Lanes {
 		for p := 1; p <= s.Shape.Width; p++ {
 			if plain[s.Shape.Cell(lane, p)] == 1 {
-				in.entry.Cells[lane] = field.Word(p)
+				in.slip.Cells[lane] = field.Word(p)
 			}
 		}
 	}
@@ -81,12 +81,12 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 // at honest posts.
 func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
 	s := whole.For(k.fed.ID(), round, terms)
-	d, in := s.Draw(u.client.number), &wholeUpload{entry: s.Shape.NewEntry(u.post, u.counts, rand.Reader)}
+	d, in := s.Draw(u.client.number), &wholeUpload{slip: s.Shape.NewSlip(u.post, u.counts, rand.Reader)}
 	if u.inside = in; malicious {
 		k.deform(u, s, k.round(round).uploads)
 	}
-	d.Claim(in.entry)
-	if d.Encrypt(in.entry); in.excess != nil {
+	d.Claim(in.slip)
+	if d.Encrypt(in.slip); in.excess != nil {
 		d.Ciphertext.Add(in.excess)
 	}
 	if i := k.IntN(2 * len(d.Declaration.Claim)); u.broken && i < len(d.Declaration.Claim) {
@@ -113,22 +113,22 @@ func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
 		excess[oneOf(k.world, k.IntN(len(excess)), s.Shape.Idle(k.IntN(table.Lanes)), s.Shape.Cell(0, 1))] = k.word()
 		in.excess = excess
 	case "stuffing":
-		s.Shape.Add(excess, s.Shape.NewEntry(record.Post{Text: "stuffed"}, true, rand.Reader))
+		s.Shape.Add(excess, s.Shape.NewSlip(record.Post{Text: "stuffed"}, true, rand.Reader))
 		in.excess = excess
 	case "broken":
 		u.broken = true
 	case "twin":
 		if i := slices.IndexFunc(earlier, func(e *upload) bool { return e.counts }); i >= 0 && u.counts {
-			in.entry.Cells = inside(earlier[i]).entry.Cells
+			in.slip.Cells = inside(earlier[i]).slip.Cells
 		}
 	case "rubbish":
 		if u.counts {
-			in.entry.Text[k.IntN(table.TextWords)], u.post = 1<<63, record.Post{}
+			in.slip.Text[k.IntN(table.TextWords)], u.post = 1<<63, record.Post{}
 		}
 	}
 }
 
-func (k wholeTables) expect(r ledger.Round, buckets [][]*upload) *expectation {
+func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 	e, sum := &expectation{sizes: map[int]int{}}, &wholeSum{scheme: whole.For(k.fed.ID(), r.Number, r.Terms)}
 	k.sums[r.Number] = sum
 	shape, v := sum.scheme.Shape, &e.verdict
@@ -144,7 +144,7 @@ func (k wholeTables) expect(r ledger.Round, buckets [][]*upload) *expectation {
 	e.sizes[int(tally.Tags)] = field.WordSize * (sum.scheme.FragmentLen() + shape.TagLen())
 	sum.plain, sum.ciphertext = make(field.Vector, shape.Words()), make(field.Vector, shape.Words())
 	for _, u := range e.participants {
-		shape.Add(sum.plain, inside(u).entry)
+		shape.Add(sum.plain, inside(u).slip)
 		if sum.ciphertext.Add(words(u.Body)); u.counts {
 			v.Count++
 		}
@@ -204,7 +204,7 @@ func (k wholeTables) checkShare(r *run, round uint64, at int, mine []byte) {
 	case step == tally.Texts:
 		// All that is opened is whole texts of single participants, and every honest one is published.
 		for text := range slices.Chunk(opened.Secret(), table.TextWords) {
-			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).entry.Text[:], text) })
+			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).slip.Text[:], text) })
 			k.require(i >= 0, "invariant 1: round %d has opened words that are not one client's text", round)
 			u := t.participants[i]
 			k.require(u.client.hostile || slices.Contains(t.posts, u.post), "invariant 1: round %d has opened %q and will not publish it", round, u.post.Text)
@@ -248,4 +248,4 @@ func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
 }
 
 func (wholeTables) plot(_ *run, _ *server, _ uint64, share *wire.Share) *wire.Share { return share }
-func (wholeTables) letsThrough(*run, ledger.Entry) bool                             { return true }
+func (wholeTables) letsThrough(*run, ledger.Statement) bool                         { return true }

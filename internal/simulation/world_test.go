@@ -28,7 +28,7 @@ type weather struct {
 	backlog   time.Duration // that the links report
 	slowDisk  time.Duration // the most that a write takes
 	unhelpful float64       // the chance that a request for repair gets nowhere
-	crashes   float64       // at each write, entry and share
+	crashes   float64       // at each write, statement and share
 	tripwires []string      // the steps at which crashes are far likelier
 }
 
@@ -39,7 +39,7 @@ type world struct {
 	orderer
 	checker
 	story []string
-	trace hash.Hash32 // of every message and entry
+	trace hash.Hash32 // of every message and statement
 
 	fed           *federationtest.Federation
 	kind          kind
@@ -104,7 +104,7 @@ func (w *world) enrol(sources, attackers int) *ledger.Ledger {
 		batch.Enrolments = append(batch.Enrolments, w.fed.Invite(c.number).Enrol(c.key))
 	}
 	l := ledger.New(w.fed.Federation)
-	l.Apply(w.now, []ledger.Signed{{From: 1, Entry: batch}})
+	l.Apply(w.now, []ledger.Signed{{From: 1, Statement: batch}})
 	return l
 }
 

@@ -34,7 +34,7 @@ func forEachKind(t *testing.T, capacity int, test func(*testing.T, *client)) {
 			for i := range keys {
 				secret, public := submission.GenerateSealingKey()
 				c.secrets[i], keys[i] = must.Get(submission.ParseSealingSecret(secret)), public
-				block = append(block, ledger.Signed{From: i + 1, Entry: ledger.SealingKey{Serial: 1, Key: public}})
+				block = append(block, ledger.Signed{From: i + 1, Statement: ledger.SealingKey{Serial: 1, Key: public}})
 			}
 			l := ledger.New(c.fed)
 			l.Apply(time.Now(), block)

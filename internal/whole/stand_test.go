@@ -131,16 +131,16 @@ func inTurn[T any](r *sums, f func() T) (result T) {
 	return result
 }
 
-func (s *stand) apply(e ledger.Entry, servers []int) {
+func (s *stand) apply(e ledger.Statement, servers []int) {
 	var block []ledger.Signed
 	for _, n := range servers {
-		block = append(block, ledger.Signed{From: n, Entry: e})
+		block = append(block, ledger.Signed{From: n, Statement: e})
 	}
 	s.do(func() { s.ledger.Apply(time.Now(), block) })
 }
 
 // log has five servers say the same. It takes no time, and does not end a silence.
-func (s *stand) log(e ledger.Entry) {
+func (s *stand) log(e ledger.Statement) {
 	s.apply(e, five)
 	s.Restored()
 	synctest.Wait()
@@ -197,7 +197,7 @@ func deal(scheme upload.Scheme, client uint32) part {
 		d.Seeds[pair] = submission.Seed{byte(pair)}
 	}
 	d.HashSeeds()
-	d.Encrypt(table.Entry{})
+	d.Encrypt(table.Slip{})
 	for _, third := range share.Thirds(d.Ciphertext) {
 		third[0] = 0
 	}

@@ -32,7 +32,7 @@ import (
 
 // Config is what an obstructor knows. Colluders need the same, but for Self.
 type Config struct {
-	Chain  [32]byte
+	ID     [32]byte
 	Self   int
 	Public [federation.Size]ed25519.PublicKey
 	Keys   map[int]ed25519.PrivateKey // of the colluders, this server among them
@@ -47,7 +47,7 @@ type Config struct {
 // An Obstructor bends the links of one server.
 type Obstructor struct {
 	Config
-	chain      string
+	chainID    string
 	validators []int // the servers, in the order in which they propose
 
 	mu        sync.Mutex
@@ -79,8 +79,8 @@ func New(c Config) *Obstructor {
 	if c.Strategies == nil {
 		c.Strategies = All
 	}
-	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), c.Chain[:]...))
-	o := &Obstructor{Config: c, chain: base64.RawURLEncoding.EncodeToString(id[:]),
+	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), c.ID[:]...))
+	o := &Obstructor{Config: c, chainID: base64.RawURLEncoding.EncodeToString(id[:]),
 		links: map[int]chan<- []byte{}, at: map[int]position{}, proposals: map[position]*proposal{}}
 	for server := 1; server <= federation.Size; server++ {
 		o.validators = append(o.validators, server)

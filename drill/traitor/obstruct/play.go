@@ -101,7 +101,7 @@ func (p *play) proposed() (id types.BlockID) {
 	return id
 }
 
-// block returns a valid block of our own, whose one entry is junk of about that size.
+// block returns a valid block of our own, whose one statement is junk of about that size.
 func (p *play) block(name string, size int) proposal {
 	var pb cmtproto.Block
 	if err := pb.Unmarshal(p.model); err != nil {
@@ -141,7 +141,7 @@ func (p *play) send(channel byte, message p2p.Wrapper, to []int) {
 // majority of prevotes, or with -1 none.
 func (p *play) announce(id types.BlockID, cites int32, to ...int) {
 	signed := types.NewProposal(p.height, p.round, cites, id).ToProto()
-	signed.Signature = ed25519.Sign(p.Keys[p.Self], types.ProposalSignBytes(p.chain, signed))
+	signed.Signature = ed25519.Sign(p.Keys[p.Self], types.ProposalSignBytes(p.chainID, signed))
 	p.send(consensus.DataChannel, &cmtcons.Proposal{Proposal: *signed}, to)
 }
 
@@ -162,7 +162,7 @@ func (p *play) vote(kind cmtproto.SignedMsgType, round int32, id types.BlockID, 
 		if key := p.Keys[server]; key != nil {
 			v := (&types.Vote{Type: kind, Height: p.height, Round: round, BlockID: id, Timestamp: p.began.UTC(),
 				ValidatorAddress: p.address(server), ValidatorIndex: int32(i)}).ToProto()
-			v.Signature = ed25519.Sign(key, types.VoteSignBytes(p.chain, v))
+			v.Signature = ed25519.Sign(key, types.VoteSignBytes(p.chainID, v))
 			p.send(consensus.VoteChannel, &cmtcons.Vote{Vote: v}, to)
 		}
 	}

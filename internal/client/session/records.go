@@ -11,19 +11,19 @@ import (
 
 // This file fetches and verifies rounds (docs/protocol.md, "Following the bulletin").
 
-// A round is one whose terms are known, and whose record is not.
-type round struct {
+// An awaited is one whose terms are known, and whose record is not.
+type awaited struct {
 	number  uint64
 	terms   record.Terms
 	learned time.Time     // when the terms arrived
 	moment  time.Time     // when to send, by the federation's clock
 	grace   time.Duration // how long after the deadline the record is late
 	hurry   time.Duration // how long before the cut-off the record before is late, if a retry may hang on it
-	attempt
+	delivery
 }
 
 // round returns the round with that number, or nil.
-func (s *Session) round(number uint64) *round {
+func (s *Session) round(number uint64) *awaited {
 	if r := s.rounds[number%2]; r != nil && r.number == number {
 		return r
 	}
@@ -31,7 +31,7 @@ func (s *Session) round(number uint64) *round {
 }
 
 // deadline returns a round's deadline by this machine's clock.
-func (s *Session) deadline(r *round) time.Time { return s.local(r.terms.Deadline) }
+func (s *Session) deadline(r *awaited) time.Time { return s.local(r.terms.Deadline) }
 
 // maySkip reports whether the client may pass over records. It may not pass over
 // one for a round in which it made a header, with a post or without.
@@ -138,7 +138,7 @@ func (s *Session) learnTerms(number uint64, terms record.Terms) {
 		s.rounds[number%2] = nil // its era is yet to open, or over
 		return
 	}
-	r := &round{
+	r := &awaited{
 		number: number, terms: terms, learned: s.now,
 		moment: terms.Deadline.Add(s.between(0, s.spread) - s.cutOff),
 		grace:  s.between(s.period/2, s.period*3/4),

@@ -28,7 +28,7 @@ func TestRecordNeedsFiveCosignatures(t *testing.T) {
 
 // offered returns a script whose session has sent its entry a header, and the
 // receipts that any servers could sign for it.
-func offered() (*script, *round, func(signers ...int) *wire.Receipt) {
+func offered() (*script, *awaited, func(signers ...int) *wire.Receipt) {
 	s := start()
 	r := s.round(s.want)
 	r.member = receipt.Member{Client: 9, Header: [32]byte{1}}

@@ -112,7 +112,7 @@ type Session struct {
 	askAt     time.Time     // not before then are others asked for it
 	asked     int           // where in peers to go on asking
 	helped    bool          // a current record has come since others were last asked
-	rounds    [2]*round     // those whose terms are known, at their number modulo 2
+	rounds    [2]*awaited   // those whose terms are known, at their number modulo 2
 	crowd     int
 	diskErr   error
 }

@@ -53,7 +53,7 @@ func (s *Session) expectsToNeedDigests(number uint64) bool {
 }
 
 // cutOffOf returns a round's cut-off by this machine's clock.
-func (s *Session) cutOffOf(r *round) time.Time { return s.deadline(r).Add(-s.cutOff) }
+func (s *Session) cutOffOf(r *awaited) time.Time { return s.deadline(r).Add(-s.cutOff) }
 
 // mustHurry reports, once a round, that the client may have missed the round that
 // it wants, and has just enough time left to settle it for the next.

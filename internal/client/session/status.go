@@ -59,7 +59,7 @@ func (s *Session) status() Status {
 		next.Entry = s.entry.peer.server
 	}
 	// If both rounds are still open, the earlier one is shown.
-	for _, r := range []*round{s.round(s.want + 1), s.round(s.want)} {
+	for _, r := range []*awaited{s.round(s.want + 1), s.round(s.want)} {
 		if r != nil && !s.due(s.cutOffOf(r)) {
 			next.CutOff = r.terms.Deadline.Add(-s.cutOff)
 		}

@@ -14,8 +14,8 @@ import (
 // to one server after another. It uploads the body to those that ask, and stops
 // for nothing but a receipt or the deadline.
 
-// An attempt is the client's part in one round.
-type attempt struct {
+// A delivery is the client's part in one round.
+type delivery struct {
 	body   *submission.Submission // nil before it is built, and once it is of no use
 	member receipt.Member
 	saved  bool // a receipt has come
@@ -40,10 +40,10 @@ func (set *serverSet) add(p *peer)      { set[p.server-1] = true }
 func (set *serverSet) has(p *peer) bool { return set[p.server-1] }
 
 // awaitsReceipt reports whether the header is out, and no receipt has come.
-func (a *attempt) awaitsReceipt() bool { return a.first != nil && !a.saved }
+func (a *delivery) awaitsReceipt() bool { return a.first != nil && !a.saved }
 
 // contribute takes a round as far as the time allows.
-func (s *Session) contribute(r *round) {
+func (s *Session) contribute(r *awaited) {
 	if s.over(r) {
 		s.finish(r)
 		return
@@ -65,13 +65,13 @@ func (s *Session) contribute(r *round) {
 }
 
 // over reports whether there is nothing more to send in a round.
-func (s *Session) over(r *round) bool {
+func (s *Session) over(r *awaited) bool {
 	overtaken := r.number+1 < s.queue.Unused() // a later round has been built
 	return r.saved || overtaken || s.due(s.deadline(r))
 }
 
 // finish frees a submission, and hangs up on servers that still expect it.
-func (s *Session) finish(r *round) {
+func (s *Session) finish(r *awaited) {
 	if r.body != nil {
 		s.declineInvitations()
 	}
@@ -80,17 +80,17 @@ func (s *Session) finish(r *round) {
 
 // Building.
 
-func (s *Session) unbuilt(r *round) bool { return r.number >= s.queue.Unused() }
+func (s *Session) unbuilt(r *awaited) bool { return r.number >= s.queue.Unused() }
 
 // timeToBuild reports whether the cut-off has passed, the moment is at most a lead
 // away, and the client has a number to put in its header.
-func (s *Session) timeToBuild(r *round) bool {
+func (s *Session) timeToBuild(r *awaited) bool {
 	return s.due(s.cutOffOf(r)) && s.due(s.local(r.moment).Add(-s.lead)) && s.trustsClock() && (s.confirmed || s.fit(s.entry))
 }
 
 // timeToSend returns the moment, or later if that leaves under half a lead. It is
 // fixed before the queue is looked at, so how long building takes does not show.
-func (s *Session) timeToSend(r *round) time.Time {
+func (s *Session) timeToSend(r *awaited) time.Time {
 	moment, soonest := s.local(r.moment), s.now.Add(s.lead/2)
 	if soonest.After(moment) {
 		return soonest
@@ -100,7 +100,7 @@ func (s *Session) timeToSend(r *round) time.Time {
 
 // build makes the round's only submission. If the queue cannot make that durable
 // nothing is sent, because a restart would not know of it.
-func (s *Session) build(r *round) {
+func (s *Session) build(r *awaited) {
 	r.next = s.timeToSend(r)
 	if r.body, s.diskErr = s.queue.Build(r.number, r.terms, s.cutOffOf(r), s.number); s.diskErr == nil {
 		r.member = receipt.Member{Client: s.number, Header: r.body.Header.Hash()}
@@ -111,7 +111,7 @@ func (s *Session) build(r *round) {
 
 // waitsForUpload reports whether an upload to a working server moves, or may yet
 // bring receipts. One slow block must not make the whole crowd upload again.
-func (s *Session) waitsForUpload(r *round) bool {
+func (s *Session) waitsForUpload(r *awaited) bool {
 	if !r.upload.working() {
 		return false
 	}
@@ -121,7 +121,7 @@ func (s *Session) waitsForUpload(r *round) bool {
 
 // waitsForTurn reports whether it is too soon to go on. A server's turn ends
 // early when it hangs up, asks for the body, or has had its time with the body.
-func (s *Session) waitsForTurn(r *round) bool {
+func (s *Session) waitsForTurn(r *awaited) bool {
 	if l := r.turn; l != nil && (!l.open() || l.invitesBody() || l == r.upload) {
 		return false
 	}
@@ -133,7 +133,7 @@ func (s *Session) waitsForTurn(r *round) bool {
 // nextToOffer returns the first server that is yet to have an offer in this pass,
 // taking last those with recent trouble and those that have had the body. It returns
 // nil at the end of the pass.
-func (s *Session) nextToOffer(r *round) (troubled *peer) {
+func (s *Session) nextToOffer(r *awaited) (troubled *peer) {
 	for _, p := range s.peers {
 		switch {
 		case r.offered.has(p) || !s.mayOffer(r, p):
@@ -148,7 +148,7 @@ func (s *Session) nextToOffer(r *round) (troubled *peer) {
 
 // mayOffer reports whether an offer to p could be of use. The first pass of a
 // round overrides the back-off from troubles that pass by themselves.
-func (s *Session) mayOffer(r *round, p *peer) bool {
+func (s *Session) mayOffer(r *awaited, p *peer) bool {
 	if l := p.link; l != nil {
 		return l.exchange == idle && (!l.greeted() || l.working()) // or it will say when it recovers
 	}
@@ -165,7 +165,7 @@ func (s *Session) promising(p *peer) bool {
 }
 
 // offer sends p the header, and gives it a prompt to answer.
-func (s *Session) offer(r *round, p *peer) {
+func (s *Session) offer(r *awaited, p *peer) {
 	if p.link == nil {
 		s.connect(p)
 	}
@@ -183,7 +183,7 @@ func (s *Session) offer(r *round, p *peer) {
 }
 
 // startPass goes round the servers again, after a while.
-func (s *Session) startPass(r *round) {
+func (s *Session) startPass(r *awaited) {
 	r.offered, r.laterPass = serverSet{}, true
 	wait := s.between(s.prompt, s.patience)
 	if r.uploads > 0 {
@@ -222,7 +222,7 @@ func (s *Session) onAnswer(l *Link, m *wire.Answer) {
 // restFor returns how long to leave alone a server that has declined an offer. A
 // second copy is declined for a moment's backlog, and liars can choose that moment
 // to drop the first. So then there must be time to ask again.
-func (s *Session) restFor(r *round) time.Duration {
+func (s *Session) restFor(r *awaited) time.Duration {
 	if r != nil && r.uploads > 0 {
 		return s.halfOfRest(r, s.now)
 	}
@@ -230,13 +230,13 @@ func (s *Session) restFor(r *round) time.Duration {
 }
 
 // halfOfRest returns half of the time from t to the deadline, or a pause if that is more.
-func (s *Session) halfOfRest(r *round, t time.Time) time.Duration {
+func (s *Session) halfOfRest(r *awaited, t time.Time) time.Duration {
 	return max(s.pause, s.deadline(r).Sub(t)/2)
 }
 
 // endTurn makes the next offer due at once, unless receipts may be on their way.
 // Then it is due a resend after the last, or sooner if time is short.
-func (s *Session) endTurn(r *round, reply wire.Reply) {
+func (s *Session) endTurn(r *awaited, reply wire.Reply) {
 	passedOn := r.uploads > 0 && reply == wire.Admitted
 	r.next = s.now
 	if r.upload.working() || passedOn {
@@ -249,13 +249,13 @@ func (s *Session) endTurn(r *round, reply wire.Reply) {
 // Uploading the body.
 
 // mayUpload reports whether p may have the body: no server twice, and three at most.
-func (a *attempt) mayUpload(p *peer) bool {
+func (a *delivery) mayUpload(p *peer) bool {
 	return a.body != nil && a.uploads < wire.MaxUploads && !a.uploaded.has(p)
 }
 
 // invitation returns the first link that has asked for the body, or nil. Once
 // the round's uploads are used up, it declines them all instead.
-func (s *Session) invitation(r *round) *Link {
+func (s *Session) invitation(r *awaited) *Link {
 	if r.uploads >= wire.MaxUploads {
 		s.declineInvitations()
 	}
@@ -275,7 +275,7 @@ func (s *Session) declineInvitations() {
 	}
 }
 
-func (s *Session) upload(r *round, l *Link) {
+func (s *Session) upload(r *awaited, l *Link) {
 	var messages []wire.Message
 	if len(r.body.Body) > 0 {
 		messages = append(messages, &wire.Body{Bytes: r.body.Body})

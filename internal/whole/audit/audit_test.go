@@ -19,10 +19,10 @@ import (
 
 var scheme = upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(10)}
 
-func entries() map[string]table.Entry {
-	return map[string]table.Entry{
+func slips() map[string]table.Slip {
+	return map[string]table.Slip{
 		"empty": {},
-		"real":  scheme.Shape.NewEntry(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader),
+		"real":  scheme.Shape.NewSlip(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader),
 	}
 }
 
@@ -56,7 +56,7 @@ func (ch *Challenge) weigh(v field.Vector) (sum field.Word) {
 // For an honest client Y is the weight of its ciphertext, which is public.
 func TestYIsPublic(t *testing.T) {
 	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
-	for name, e := range entries() {
+	for name, e := range slips() {
 		d := scheme.Draw(1)
 		d.Claim(e)
 		d.Encrypt(e)
@@ -77,12 +77,12 @@ func TestYIsPublic(t *testing.T) {
 // Two servers see 59 words that depend on the seed they lack: the masked claim,
 // the blinded words and, at worst, the client's part of the coin. Those are an
 // affine function of that seed's 59 uniform words. If it has full rank they are
-// jointly uniform, whatever the entry. A mask used twice lowers the rank, though
+// jointly uniform, whatever the slip. A mask used twice lowers the rank, though
 // each word alone would still look random.
 func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
 	const n = upload.ClaimWords + BlindedWords + upload.CoinWords
 	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
-	for name, e := range entries() {
+	for name, e := range slips() {
 		for _, pair := range []submission.Pair{0, 10, submission.Pairs - 1} {
 			d := scheme.Draw(1)
 			views := make([]field.Vector, n+1)

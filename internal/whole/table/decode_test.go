@@ -10,9 +10,9 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// anywhere returns an entry among the first width cells of each lane, with a
+// anywhere returns a slip among the first width cells of each lane, with a
 // text that is unlike any other but not a valid post.
-func anywhere(width int, r random) (e Entry) {
+func anywhere(width int, r random) (e Slip) {
 	for lane := range e.Cells {
 		e.Cells[lane] = field.Word(1 + r.IntN(width))
 	}
@@ -24,8 +24,8 @@ func TestLimitIsCarried(t *testing.T) {
 	for _, capacity := range []int{1, 10, 100, 1000, 2000} {
 		s := ShapeFor(capacity)
 		for _, n := range []int{0, 1, capacity, s.Limit} {
-			entries, want := honest(s, n, newRandom(uint64(n)))
-			plan, got := decode(s, append(entries, make([]Entry, 99)...))
+			slips, want := honest(s, n, newRandom(uint64(n)))
+			plan, got := decode(s, append(slips, make([]Slip, 99)...))
 			if plan.Count != n || plan.Unrecovered != 0 || !slices.Equal(got, want) {
 				t.Errorf("%+v: of %d posts, counted %d, lost %d, returned %d", s, n, plan.Count, plan.Unrecovered, len(got))
 			}
@@ -36,43 +36,43 @@ func TestLimitIsCarried(t *testing.T) {
 func TestMoreThanTheCellsOpensNothing(t *testing.T) {
 	s := ShapeFor(1000)
 	for _, n := range []int{Lanes*s.Width + 1, 4000, 50_000} {
-		entries, _ := honest(s, n, newRandom(1))
-		if plan, got := decode(s, entries); plan.Count != n || plan.Unrecovered != n || len(got) != 0 {
+		slips, _ := honest(s, n, newRandom(1))
+		if plan, got := decode(s, slips); plan.Count != n || plan.Unrecovered != n || len(got) != 0 {
 			t.Errorf("of %d posts, counted %d, lost %d, returned %d", n, plan.Count, plan.Unrecovered, len(got))
 		}
 	}
 }
 
 // Whatever is opened beyond the determined texts, colluders can subtract their
-// own entries from, and so read a post that is not published and will be retried.
+// own slips from, and so read a post that is not published and will be retried.
 func TestTrapJammedTextsStayClosed(t *testing.T) {
 	victim, bystander := at("victim", 1, 1, 1, 1, 1), at("bystander", 1, 2, 9, 9, 9)
-	for name, colluders := range map[string][]Entry{
+	for name, colluders := range map[string][]Slip{
 		"a twin":      {at("a", 1, 1, 1, 1, 1)},
 		"triplets":    {at("a", 1, 1, 1, 1, 1), at("b", 1, 1, 1, 1, 1)},
 		"a rectangle": {at("a", 1, 1, 2, 2, 2), at("b", 2, 2, 1, 1, 1), at("c", 2, 2, 2, 2, 2)},
 	} {
-		s, entries := ShapeFor(10), append(colluders, victim, bystander)
-		table := sum(s, entries)
-		plan := s.Peel(s.TagWords(table), len(entries))
-		if got := plan.Solve(table); !slices.Equal(got, bystander.Text[:]) || plan.Unrecovered != len(entries)-1 {
+		s, slips := ShapeFor(10), append(colluders, victim, bystander)
+		table := sum(s, slips)
+		plan := s.Peel(s.TagWords(table), len(slips))
+		if got := plan.Solve(table); !slices.Equal(got, bystander.Text[:]) || plan.Unrecovered != len(slips)-1 {
 			t.Errorf("%s: opened %d texts, with %d unrecovered", name, len(got)/TextWords, plan.Unrecovered)
 		}
 	}
 }
 
-// crowded returns entries for a tiny table, where twins, jams and dependent
+// crowded returns slips for a tiny table, where twins, jams and dependent
 // equations are the rule.
-func crowded(r random) (Shape, []Entry) {
+func crowded(r random) (Shape, []Slip) {
 	s := Shape{Width: 2 + r.IntN(9)}
-	entries := make([]Entry, r.IntN(Lanes*s.Width+1))
-	for i := range entries {
-		entries[i] = anywhere(s.Width, r)
+	slips := make([]Slip, r.IntN(Lanes*s.Width+1))
+	for i := range slips {
+		slips[i] = anywhere(s.Width, r)
 		if i > 0 && r.IntN(8) == 0 {
-			copy(entries[i].Cells[:Lanes-r.IntN(2)], entries[r.IntN(i)].Cells[:])
+			copy(slips[i].Cells[:Lanes-r.IntN(2)], slips[r.IntN(i)].Cells[:])
 		}
 	}
-	return s, entries
+	return s, slips
 }
 
 func TestDecoderAgainstTwin(t *testing.T) {
@@ -93,36 +93,36 @@ func FuzzDecoderAgainstTwin(f *testing.F) {
 }
 
 func checkAgainstTwin(t *testing.T, r random) *Plan {
-	s, entries := crowded(r)
-	table, want := sum(s, entries), slowDecode(s, entries)
-	plan := s.Peel(s.TagWords(table), len(entries))
-	if got := plan.Solve(table); !slices.Equal(got, want) || plan.Unrecovered != len(entries)-len(want)/TextWords {
-		t.Fatalf("width %d: got %d texts, want %d, from %v", s.Width, len(got)/TextWords, len(want)/TextWords, entries)
+	s, slips := crowded(r)
+	table, want := sum(s, slips), slowDecode(s, slips)
+	plan := s.Peel(s.TagWords(table), len(slips))
+	if got := plan.Solve(table); !slices.Equal(got, want) || plan.Unrecovered != len(slips)-len(want)/TextWords {
+		t.Fatalf("width %d: got %d texts, want %d, from %v", s.Width, len(got)/TextWords, len(want)/TextWords, slips)
 	}
 	return plan
 }
 
-// slowDecode returns the texts that the rules determine. It is told the entries.
-func slowDecode(s Shape, entries []Entry) (texts field.Vector) {
-	holds := func(c int) func(Entry) bool {
-		return func(e Entry) bool { return e.Cells[c/s.Width] == field.Word(c%s.Width+1) }
+// slowDecode returns the texts that the rules determine. It is told the slips.
+func slowDecode(s Shape, slips []Slip) (texts field.Vector) {
+	holds := func(c int) func(Slip) bool {
+		return func(e Slip) bool { return e.Cells[c/s.Width] == field.Word(c%s.Width+1) }
 	}
-	stuck := slices.Clone(entries)
-	for range entries {
+	stuck := slices.Clone(slips)
+	for range slips {
 		for c := range Lanes * s.Width {
 			if rest := slices.DeleteFunc(slices.Clone(stuck), holds(c)); len(stuck)-len(rest) <= 2 {
 				stuck = rest
 			}
 		}
 	}
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(s.Tag(a), s.Tag(b)) })
+	slices.SortFunc(slips, func(a, b Slip) int { return cmp.Compare(s.Tag(a), s.Tag(b)) })
 	var rows []field.Vector
 	for c := range Lanes * s.Width {
 		if slices.ContainsFunc(stuck, holds(c)) {
 			continue
 		}
-		row := make(field.Vector, len(entries))
-		for i, e := range entries {
+		row := make(field.Vector, len(slips))
+		for i, e := range slips {
 			if holds(c)(e) {
 				row[i] = 1
 			}
@@ -130,8 +130,8 @@ func slowDecode(s Shape, entries []Entry) (texts field.Vector) {
 		rows = append(rows, row)
 	}
 	gaussJordan(rows)
-	for i, e := range entries {
-		alone := make(field.Vector, len(entries))
+	for i, e := range slips {
+		alone := make(field.Vector, len(slips))
 		alone[i] = 1
 		if slices.ContainsFunc(rows, func(row field.Vector) bool { return slices.Equal(row, alone) }) {
 			texts = append(texts, e.Text[:]...)
@@ -155,8 +155,8 @@ func gaussJordan(rows []field.Vector) {
 
 func TestSolveIsLinear(t *testing.T) {
 	s, r := ShapeFor(200), newRandom(1)
-	entries, _ := honest(s, s.Limit, r)
-	plan, _ := decode(s, entries)
+	slips, _ := honest(s, s.Limit, r)
+	plan, _ := decode(s, slips)
 	a, b, c := r.vector(s.Words()), r.vector(s.Words()), r.word()
 	want := plan.Solve(a)
 	want.AddScaled(plan.Solve(b), c)
@@ -186,8 +186,8 @@ func FuzzPeel(f *testing.F) {
 	f.Add(uint64(2), 0, []byte{1, 4, 0, 0, 0, 0, 0, 0, 1, 2, 5, 255, 255, 255, 0, 0, 0, 0})
 	f.Add(uint64(3), -1000, []byte{0, 0, 0, 0, 0, 0, 0, 0, 1})
 	f.Fuzz(func(t *testing.T, seed uint64, extra int, edits []byte) {
-		s, entries := crowded(newRandom(seed))
-		table := sum(s, entries)
+		s, slips := crowded(newRandom(seed))
+		table := sum(s, slips)
 		tags := s.TagWords(table)
 		for ; len(edits) >= 9; edits = edits[9:] {
 			var amount field.Word
@@ -198,7 +198,7 @@ func FuzzPeel(f *testing.F) {
 			*from = field.Sub(*from, amount)
 			*to = field.Add(*to, amount)
 		}
-		participants := len(entries) + extra
+		participants := len(slips) + extra
 		plan := s.Peel(tags[len(edits)/8:], participants)
 		solved := plan.Solve(table)
 		if len(solved) != (plan.Count-plan.Unrecovered)*TextWords ||
@@ -211,7 +211,7 @@ func FuzzPeel(f *testing.F) {
 // pairs is the costliest table that we know how to make with as many posts
 // as cells. Half the cells hold a pair each, and the others are so full that
 // nearly every pair leaves an inactive unknown.
-func pairs(s Shape, r random) (entries []Entry) {
+func pairs(s Shape, r random) (slips []Slip) {
 	for i := range Lanes * s.Width {
 		// Each lane in turn gives every cell of its first half two new posts. Its
 		// second half takes the posts of the other lanes' turns.
@@ -221,19 +221,19 @@ func pairs(s Shape, r random) (entries []Entry) {
 			e.Cells[lane] += field.Word(s.Width - half)
 		}
 		e.Cells[turn] = field.Word(1 + i%s.Width/2)
-		entries = append(entries, e)
+		slips = append(slips, e)
 	}
-	return entries
+	return slips
 }
 
 func BenchmarkDecode(b *testing.B) {
-	run := func(name string, s Shape, entries []Entry) {
-		table := sum(s, entries)
-		b.Run(fmt.Sprintf("%s/capacity=%d/posts=%d", name, s.Capacity, len(entries)), func(b *testing.B) {
+	run := func(name string, s Shape, slips []Slip) {
+		table := sum(s, slips)
+		b.Run(fmt.Sprintf("%s/capacity=%d/posts=%d", name, s.Capacity, len(slips)), func(b *testing.B) {
 			var plan *Plan
 			var posts []record.Post
 			for b.Loop() {
-				plan = s.Peel(s.TagWords(table), len(entries))
+				plan = s.Peel(s.TagWords(table), len(slips))
 				posts = Posts(plan.Solve(table))
 			}
 			b.ReportMetric(float64(len(posts)), "posts")
@@ -245,8 +245,8 @@ func BenchmarkDecode(b *testing.B) {
 	for _, capacity := range []int{1000, 2000, MaxCapacity} {
 		s, r := ShapeFor(capacity), newRandom(1)
 		for _, n := range []int{capacity, capacity * 14 / 10, Lanes * s.Width, 50_000} {
-			entries, _ := honest(s, n, r)
-			run("honest", s, entries)
+			slips, _ := honest(s, n, r)
+			run("honest", s, slips)
 		}
 		run("hostile", s, pairs(s, r))
 	}

@@ -10,7 +10,7 @@ import (
 // A Plan says which texts a table's tags determine, and how to compute them.
 // It does not change once made, so goroutines may share it.
 type Plan struct {
-	// Count is the number of entries that were not empty.
+	// Count is the number of slips that were not empty.
 	Count int
 	// Unrecovered is how many of those [Plan.Solve] leaves out.
 	Unrecovered int
@@ -20,7 +20,7 @@ type Plan struct {
 	determined []int // unknowns of the system, in order of tag
 }
 
-// Peel decodes the tag words of a sum of entries, one for each participant
+// Peel decodes the tag words of a sum of slips, one for each participant
 // (docs/protocol.md, "Tags"). It accepts any input. Counts that no such sum has
 // are taken for a post from every participant, all of them unrecovered.
 func (s Shape) Peel(tagWords field.Vector, participants int) *Plan {

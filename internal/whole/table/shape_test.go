@@ -52,11 +52,11 @@ func TestFailureRates(t *testing.T) {
 		s, r := Shape{Width: p.width}, newRandom(uint64(p.posts))
 		failures := 0.0
 		for range *trials {
-			entries := make([]Entry, p.posts)
-			for i := range entries {
-				entries[i] = anywhere(s.Width, r)
+			slips := make([]Slip, p.posts)
+			for i := range slips {
+				slips[i] = anywhere(s.Width, r)
 			}
-			if s.Peel(s.TagWords(sum(s, entries)), p.posts).Unrecovered > 0 {
+			if s.Peel(s.TagWords(sum(s, slips)), p.posts).Unrecovered > 0 {
 				failures++
 			}
 		}

@@ -19,13 +19,13 @@ import (
 type system struct {
 	equations [][]int // the unknowns in each, ascending
 	unknowns  int
-	chain     []link     // substitutions, in order
+	cascade   []link     // substitutions, in order
 	inactive  []int      // the unknown of each column of rows
 	rows      []denseRow // independent equations among the inactive unknowns
 }
 
 // A link is an equation in which every unknown but one is inactive or comes
-// earlier in the chain.
+// earlier in the cascade.
 type link struct{ equation, unknown int }
 
 // A denseRow is an equation among the inactive unknowns, after elimination:
@@ -41,14 +41,14 @@ type denseRow struct {
 // newSystem prepares equations in which each unknown appears at least once.
 func newSystem(equations [][]int, unknowns int) *system {
 	s := &system{equations: equations, unknowns: unknowns}
-	s.buildChain()
+	s.buildCascade()
 	s.eliminate()
 	return s
 }
 
-// buildChain keeps taking the first of the equations with the fewest unknowns
-// left. Its first such unknown joins the chain, and any others become inactive.
-func (s *system) buildChain() {
+// buildCascade keeps taking the first of the equations with the fewest unknowns
+// left. Its first such unknown joins the cascade, and any others become inactive.
+func (s *system) buildCascade() {
 	left := make([]int, len(s.equations))
 	appearsIn := make([][]int, s.unknowns) // nil once the unknown is dealt with
 	for e, unknowns := range s.equations {
@@ -66,7 +66,7 @@ func (s *system) buildChain() {
 			if linked {
 				s.inactive = append(s.inactive, u)
 			} else {
-				s.chain, linked = append(s.chain, link{e, u}), true
+				s.cascade, linked = append(s.cascade, link{e, u}), true
 			}
 			for _, other := range appearsIn[u] {
 				left[other]--
@@ -91,7 +91,7 @@ func sparsest(counts []int) int {
 }
 
 // eliminate rewrites each equation in terms of the inactive unknowns, and keeps
-// those that are independent of the ones before. The chain's own come to zero.
+// those that are independent of the ones before. The cascade's own come to zero.
 func (s *system) eliminate() {
 	values := matrix(s.unknowns, len(s.inactive))
 	for column, u := range s.inactive {
@@ -148,7 +148,7 @@ type rightSide func(equation int) field.Vector
 func zero(int) field.Vector { return nil }
 
 // solve completes values, one vector for each unknown, to a solution of the
-// chain and the rows. Inactive unknowns without a row keep their values.
+// cascade and the rows. Inactive unknowns without a row keep their values.
 func (s *system) solve(values []field.Vector, right rightSide) {
 	s.substitute(values, right)
 	corrections := make([]field.Vector, len(s.rows))
@@ -169,10 +169,10 @@ func (s *system) solve(values []field.Vector, right rightSide) {
 	s.substitute(values, right)
 }
 
-// substitute computes the chain's unknowns from the inactive ones.
+// substitute computes the cascade's unknowns from the inactive ones.
 func (s *system) substitute(values []field.Vector, right rightSide) {
 	var correction field.Vector
-	for _, l := range s.chain {
+	for _, l := range s.cascade {
 		correction = append(correction[:0], values[l.unknown]...)
 		s.shortfall(correction, values, l.equation, right)
 		values[l.unknown].Add(correction)

@@ -1,7 +1,7 @@
 // Package table is the invertible Bloom lookup table that carries a round's
 // posts (docs/protocol.md, "The table").
 //
-// A client turns its post, or the lack of one, into an [Entry] and adds that to
+// A client turns its post, or the lack of one, into a [Slip] and adds that to
 // a table of zeros. Tables add up word by word. The sum is decoded in two
 // steps, so that servers can decide what to publish before any text is
 // readable: [Shape.Peel] finds where the posts lie from the tag words alone,
@@ -30,14 +30,14 @@ const (
 func (s Shape) Words() int { return Lanes * (1 + s.Width*CellWords) }
 
 // Idle returns the offset of the idle cell of a lane, 0 to 4: one word, which
-// counts the empty entries.
+// counts the empty slips.
 func (s Shape) Idle(lane int) int { return lane * (1 + s.Width*CellWords) }
 
 // Cell returns the offset of the first word of cell p, 1 to Width, of a lane.
 func (s Shape) Cell(lane, p int) int { return s.Idle(lane) + 1 + (p-1)*CellWords }
 
-// Tag returns the entry's cells read as a number in base Width+1, lane 0 lowest.
-func (s Shape) Tag(e Entry) field.Word {
+// Tag returns the slip's cells read as a number in base Width+1, lane 0 lowest.
+func (s Shape) Tag(e Slip) field.Word {
 	var x field.Word
 	for lane := Lanes - 1; lane >= 0; lane-- {
 		x = field.Add(field.Mul(x, field.Word(s.Width+1)), e.Cells[lane])
@@ -45,9 +45,9 @@ func (s Shape) Tag(e Entry) field.Word {
 	return x
 }
 
-// Add adds an entry to a table. It reads and writes every word of the table,
-// so neither its time nor its memory accesses depend on the entry.
-func (s Shape) Add(table field.Vector, e Entry) {
+// Add adds a slip to a table. It reads and writes every word of the table,
+// so neither its time nor its memory accesses depend on the slip.
+func (s Shape) Add(table field.Vector, e Slip) {
 	x := s.Tag(e)
 	content := [CellWords]field.Word{1, x, field.Mul(x, x)}
 	copy(content[tagWords:], e.Text[:])

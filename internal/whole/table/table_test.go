@@ -35,25 +35,25 @@ func (r random) vector(n int) field.Vector {
 	return v
 }
 
-// honest returns n entries and their posts, the posts sorted.
-func honest(s Shape, n int, r random) (entries []Entry, posts []record.Post) {
+// honest returns n slips and their posts, the posts sorted.
+func honest(s Shape, n int, r random) (slips []Slip, posts []record.Post) {
 	for i := range n {
 		post := record.Post{Text: fmt.Sprint(i, strings.Repeat("é", r.IntN(78))), Nonce: uint64(r.Uint32())}
-		entries, posts = append(entries, s.NewEntry(post, true, r)), append(posts, post)
+		slips, posts = append(slips, s.NewSlip(post, true, r)), append(posts, post)
 	}
 	record.Sort(posts)
-	return entries, posts
+	return slips, posts
 }
 
-// at returns an entry in chosen cells.
-func at(text string, cells ...field.Word) Entry {
-	return Entry{Cells: [Lanes]field.Word(cells), Text: pack(record.Post{Text: text})}
+// at returns a slip in chosen cells.
+func at(text string, cells ...field.Word) Slip {
+	return Slip{Cells: [Lanes]field.Word(cells), Text: pack(record.Post{Text: text})}
 }
 
 // sum is the obvious twin of Add.
-func sum(s Shape, entries []Entry) field.Vector {
+func sum(s Shape, slips []Slip) field.Vector {
 	table := make(field.Vector, s.Words())
-	for _, e := range entries {
+	for _, e := range slips {
 		x := s.Tag(e)
 		content := append(field.Vector{1, x, field.Mul(x, x)}, e.Text[:]...)
 		for lane, p := range e.Cells {
@@ -67,35 +67,35 @@ func sum(s Shape, entries []Entry) field.Vector {
 	return table
 }
 
-func decode(s Shape, entries []Entry) (*Plan, []record.Post) {
-	table := sum(s, entries)
-	plan := s.Peel(s.TagWords(table), len(entries))
+func decode(s Shape, slips []Slip) (*Plan, []record.Post) {
+	table := sum(s, slips)
+	plan := s.Peel(s.TagWords(table), len(slips))
 	return plan, Posts(plan.Solve(table))
 }
 
 func TestAddAgainstTwin(t *testing.T) {
 	s := ShapeFor(10)
-	entries, _ := honest(s, 50, newRandom(1))
+	slips, _ := honest(s, 50, newRandom(1))
 	w := field.Word(s.Width)
-	entries = append(entries, Entry{}, Entry{}, at("first", 1, 1, 1, 1, 1), at("last", w, w, w, w, w))
+	slips = append(slips, Slip{}, Slip{}, at("first", 1, 1, 1, 1, 1), at("last", w, w, w, w, w))
 	table := make(field.Vector, s.Words())
-	for _, e := range entries {
+	for _, e := range slips {
 		s.Add(table, e)
 	}
-	if !slices.Equal(table, sum(s, entries)) {
+	if !slices.Equal(table, sum(s, slips)) {
 		t.Error("Add and its twin disagree")
 	}
 }
 
-func TestEmptyEntryUsesTheSameRandomness(t *testing.T) {
+func TestEmptySlipUsesTheSameRandomness(t *testing.T) {
 	s, post := ShapeFor(10), record.Post{Text: "secret", Nonce: 7}
 	forReal, forEmpty := newRandom(1), newRandom(1)
-	s.NewEntry(post, true, forReal)
-	if e := s.NewEntry(post, false, forEmpty); e != (Entry{}) {
-		t.Errorf("the empty entry is %v", e)
+	s.NewSlip(post, true, forReal)
+	if e := s.NewSlip(post, false, forEmpty); e != (Slip{}) {
+		t.Errorf("the empty slip is %v", e)
 	}
 	if forReal.word() != forEmpty.word() {
-		t.Error("a real entry and an empty one drew different amounts")
+		t.Error("a real slip and an empty one drew different amounts")
 	}
 }
 
@@ -104,7 +104,7 @@ func TestCellsAreUniform(t *testing.T) {
 	const each = 200
 	seen := make([]float64, Lanes*s.Width)
 	for range each * s.Width {
-		places, ok := s.places(s.Tag(s.NewEntry(record.Post{Text: "x"}, true, r)))
+		places, ok := s.places(s.Tag(s.NewSlip(record.Post{Text: "x"}, true, r)))
 		if !ok {
 			t.Fatal("drew a cell outside the table")
 		}
@@ -176,7 +176,7 @@ func BenchmarkAdd(b *testing.B) {
 	for _, real := range []bool{true, false} {
 		b.Run(fmt.Sprint("real=", real), func(b *testing.B) {
 			for b.Loop() {
-				s.Add(table, s.NewEntry(record.Post{Text: "hello"}, real, r))
+				s.Add(table, s.NewSlip(record.Post{Text: "hello"}, real, r))
 			}
 		})
 	}

@@ -23,16 +23,16 @@ type decodeVector struct {
 
 func newDecodeVector(width, posts, empty int) decodeVector {
 	s, stream := Shape{Width: width}, field.NewStream([32]byte{})
-	entries := make([]Entry, posts+empty)
+	slips := make([]Slip, posts+empty)
 	for i := range posts {
-		entries[i].Text = pack(record.Post{Text: fmt.Sprint("post ", i), Nonce: uint64(i)})
+		slips[i].Text = pack(record.Post{Text: fmt.Sprint("post ", i), Nonce: uint64(i)})
 		for lane := range Lanes {
-			entries[i].Cells[lane] = 1 + stream.Word()%field.Word(width)
+			slips[i].Cells[lane] = 1 + stream.Word()%field.Word(width)
 		}
 	}
-	table, share := sum(s, entries), make(field.Vector, s.Words())
+	table, share := sum(s, slips), make(field.Vector, s.Words())
 	stream.Fill(share)
-	plan := s.Peel(s.TagWords(table), len(entries))
+	plan := s.Peel(s.TagWords(table), len(slips))
 	hash := func(v field.Vector) string { return fmt.Sprintf("%x", sha256.Sum256(v.Bytes())) }
 	return decodeVector{width, posts, empty, plan.Unrecovered,
 		hash(table), hash(s.TagWords(table)), hash(plan.Solve(table)), hash(plan.Solve(share))}

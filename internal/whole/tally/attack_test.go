@@ -42,17 +42,17 @@ func (c *client) misstate(word int, by field.Word) {
 	c.Declaration.Claim[word] = field.Add(c.Declaration.Claim[word], by)
 }
 
-func (c *client) cell(lane int) int { return c.Scheme.Shape.Cell(lane, int(c.entry.Cells[lane])) }
+func (c *client) cell(lane int) int { return c.Scheme.Shape.Cell(lane, int(c.slip.Cells[lane])) }
 
-// table returns the plain table of an entry.
-func (c *client) table(e table.Entry) field.Vector {
+// table returns the plain table of a slip.
+func (c *client) table(e table.Slip) field.Vector {
 	v := make(field.Vector, c.Scheme.Shape.Words())
 	c.Scheme.Shape.Add(v, e)
 	return v
 }
 
-func (c *client) another() table.Entry {
-	return c.Scheme.Shape.NewEntry(record.Post{Text: "smuggled"}, true, rand.Reader)
+func (c *client) another() table.Slip {
+	return c.Scheme.Shape.NewSlip(record.Post{Text: "smuggled"}, true, rand.Reader)
 }
 
 // rho returns a ρ, which a client knows.
@@ -78,10 +78,10 @@ var malformations = map[string]func(*client){
 	"garbage":   func(c *client) { c.Ciphertext = noise(len(c.Ciphertext)) },
 	"one word":  func(c *client) { c.change(len(c.Ciphertext)-1, 1) },
 	"two posts": func(c *client) { c.Ciphertext.Add(c.table(c.another())) },
-	"twice":     func(c *client) { c.Ciphertext.Add(c.table(c.entry)) },
-	"also idle": func(c *client) { c.Ciphertext.Add(c.table(table.Entry{})) },
-	"nothing":   func(c *client) { c.Ciphertext.Sub(c.table(c.entry)) },
-	"negative":  func(c *client) { c.Ciphertext.AddScaled(c.table(c.entry), field.Q-2) },
+	"twice":     func(c *client) { c.Ciphertext.Add(c.table(c.slip)) },
+	"also idle": func(c *client) { c.Ciphertext.Add(c.table(table.Slip{})) },
+	"nothing":   func(c *client) { c.Ciphertext.Sub(c.table(c.slip)) },
+	"negative":  func(c *client) { c.Ciphertext.AddScaled(c.table(c.slip), field.Q-2) },
 	"stuffing": func(c *client) {
 		for range 5 * c.Scheme.Shape.Capacity {
 			c.Scheme.Shape.Add(c.Ciphertext, c.another())
@@ -93,17 +93,17 @@ var malformations = map[string]func(*client){
 	},
 	"wrong key": func(c *client) {
 		other := c.Scheme.Draw(c.Header.Client)
-		other.Encrypt(c.entry)
+		other.Encrypt(c.slip)
 		c.Ciphertext = other.Ciphertext
 	},
 	"another post than claimed": func(c *client) { c.Encrypt(c.another()) },
-	"claims to be empty":        func(c *client) { c.Claim(table.Entry{}) },
-	"empty but claims a post":   func(c *client) { c.Encrypt(table.Entry{}) },
-	"idle with a text":          func(c *client) { c.entry.Cells = [table.Lanes]field.Word{}; c.build() },
-	"idle in one lane":          func(c *client) { c.entry.Cells[2] = 0; c.build() },
-	"a cell past the end":       func(c *client) { c.entry.Cells[4] = field.Word(c.Scheme.Shape.Width + 1); c.build() },
+	"claims to be empty":        func(c *client) { c.Claim(table.Slip{}) },
+	"empty but claims a post":   func(c *client) { c.Encrypt(table.Slip{}) },
+	"idle with a text":          func(c *client) { c.slip.Cells = [table.Lanes]field.Word{}; c.build() },
+	"idle in one lane":          func(c *client) { c.slip.Cells[2] = 0; c.build() },
+	"a cell past the end":       func(c *client) { c.slip.Cells[4] = field.Word(c.Scheme.Shape.Width + 1); c.build() },
 	"a tag that wraps to zero": func(c *client) {
-		c.entry = table.Entry{Cells: [table.Lanes]field.Word{field.Neg(field.Word(c.Scheme.Shape.Width + 1)), 1}}
+		c.slip = table.Slip{Cells: [table.Lanes]field.Word{field.Neg(field.Word(c.Scheme.Shape.Width + 1)), 1}}
 		c.build()
 	},
 }
@@ -208,9 +208,9 @@ func TestTrapTwoClientsProductsDoNotCancel(t *testing.T) {
 // The cell that belongs in lane 1 is put in lane 0.
 func TestTrapLanesHaveRandomWeights(t *testing.T) {
 	convicts(t, func(c *client) {
-		cell := c.table(c.entry)[c.cell(1):][:table.CellWords]
+		cell := c.table(c.slip)[c.cell(1):][:table.CellWords]
 		c.Ciphertext[c.cell(1):][:table.CellWords].Sub(cell)
-		c.Ciphertext[c.Scheme.Shape.Cell(0, int(c.entry.Cells[1])):][:table.CellWords].Add(cell)
+		c.Ciphertext[c.Scheme.Shape.Cell(0, int(c.slip.Cells[1])):][:table.CellWords].Add(cell)
 	})
 }
 
@@ -219,7 +219,7 @@ func TestTrapLanesHaveRandomWeights(t *testing.T) {
 func TestTrapZeroDenominatorFails(t *testing.T) {
 	convicts(t, func(c *client) {
 		c.bend = func(s *audit.ClaimShare) { s.Rho[0], s.W[0], s.UA[0], s.RhoC[0] = 0, 0, 0, 0 }
-		c.Ciphertext[c.cell(0):][:table.CellWords].Sub(c.table(c.entry)[c.cell(0):][:table.CellWords])
+		c.Ciphertext[c.cell(0):][:table.CellWords].Sub(c.table(c.slip)[c.cell(0):][:table.CellWords])
 	})
 }
 

@@ -27,9 +27,9 @@ var clientKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // A client is a submission in the making. Tests change it before they run a round.
 type client struct {
 	*upload.Draft
-	entry table.Entry
-	post  *record.Post            // nil if it has none
-	bend  func(*audit.ClaimShare) // applied to every server's share, if not nil
+	slip table.Slip
+	post *record.Post            // nil if it has none
+	bend func(*audit.ClaimShare) // applied to every server's share, if not nil
 }
 
 // A world is a round's clients, and seven servers in memory.
@@ -57,15 +57,15 @@ func (w *world) honest(text string) *client {
 	c := &client{Draft: w.scheme.Draw(1_000_000 - w.clients)}
 	if text != "" {
 		c.post = &record.Post{Text: text, Nonce: uint64(w.clients)}
-		c.entry = w.scheme.Shape.NewEntry(*c.post, true, rand.Reader)
+		c.slip = w.scheme.Shape.NewSlip(*c.post, true, rand.Reader)
 	}
 	c.build()
 	return c
 }
 
 func (c *client) build() {
-	c.Claim(c.entry)
-	c.Encrypt(c.entry)
+	c.Claim(c.slip)
+	c.Encrypt(c.slip)
 }
 
 // crowd admits a bucket of n honest clients, of which the first few post.

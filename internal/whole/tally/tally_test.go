@@ -103,7 +103,7 @@ func TestOverLimitButDecodable(t *testing.T) {
 
 // place moves a client's post to cell p of every lane.
 func (c *client) place(p field.Word) {
-	c.entry.Cells = [table.Lanes]field.Word{p, p, p, p, p}
+	c.slip.Cells = [table.Lanes]field.Word{p, p, p, p, p}
 	c.build()
 }
 
@@ -124,8 +124,8 @@ func jam(t *testing.T) (w *world, victim, bystander *client) {
 // readable reports whether c's text can be read from what was opened: as it is,
 // or by taking opened words for the pad of c's first cell.
 func (res *result) readable(c *client) bool {
-	text := field.Vector(c.entry.Text[:])
-	pad := slices.Clone(res.sum.ciphertext[res.scheme.Shape.Cell(0, int(c.entry.Cells[0]))+3:][:len(text)])
+	text := field.Vector(c.slip.Text[:])
+	pad := slices.Clone(res.sum.ciphertext[res.scheme.Shape.Cell(0, int(c.slip.Cells[0]))+3:][:len(text)])
 	pad.Sub(text)
 	return slices.ContainsFunc(res.opened[:], func(o *share.Opened) bool {
 		return o != nil && (slices.Contains(o.Secret(), text[0]) || slices.Contains(o.Secret(), pad[0]))
@@ -190,12 +190,12 @@ func (f openFunc) Open(_ context.Context, step Step, mine field.Vector) (*share.
 	return f(step, mine)
 }
 
-// A well-formed entry whose words are no text is counted, but neither published
+// A well-formed slip whose words are no text is counted, but neither published
 // nor blamed.
-func TestEntryThatIsNoText(t *testing.T) {
+func TestSlipThatIsNoText(t *testing.T) {
 	w := newWorld(t, small)
 	bucket := w.crowd(3, 2)
-	field.NewStream([32]byte{}).Fill(bucket[1].entry.Text[:])
+	field.NewStream([32]byte{}).Fill(bucket[1].slip.Text[:])
 	bucket[1].build()
 	res := w.run()
 	if v := res.verdict; v.Count != 2 || v.Convicted != nil || !slices.Equal(res.posts, []record.Post{*bucket[0].post}) {

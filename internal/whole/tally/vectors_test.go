@@ -45,8 +45,8 @@ func TestVectors(t *testing.T) {
 		c.HashSeeds()
 		c.build()
 		if i < 3 {
-			for m := range c.entry.Text {
-				c.entry.Text[m] = field.Word(i + 101)
+			for m := range c.slip.Text {
+				c.slip.Text[m] = field.Word(i + 101)
 			}
 			c.place(field.Word(i + 1))
 		}

@@ -59,7 +59,7 @@ func (c *Claim) set(v field.Vector) {
 }
 
 // Claim states the masked claim that the table holds e.
-func (d *Draft) Claim(e table.Entry) {
+func (d *Draft) Claim(e table.Slip) {
 	var c Claim
 	words := d.words()
 	c.set(words)

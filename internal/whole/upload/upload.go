@@ -102,7 +102,7 @@ func (s Scheme) start(draft *submission.Draft) *Draft {
 }
 
 // Encrypt sets the ciphertext to the pad of the seeds' key plus the table of e.
-func (d *Draft) Encrypt(e table.Entry) {
+func (d *Draft) Encrypt(e table.Slip) {
 	words := d.Scheme.Shape.Words()
 	sum, key := pad.NewSum(words), pad.NewKey(words)
 	for pair := range d.Seeds {

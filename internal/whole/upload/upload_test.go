@@ -24,13 +24,13 @@ type fixture struct {
 	Scheme
 	secrets [share.Servers]*submission.SealingSecret
 	keys    [share.Servers][]byte
-	entry   table.Entry
+	slip    table.Slip
 	sealer  submission.Sealer
 }
 
 func newFixture(tb testing.TB, capacity int) *fixture {
 	f := &fixture{Scheme: Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
-	f.entry = f.Shape.NewEntry(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader)
+	f.slip = f.Shape.NewSlip(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader)
 	for i := range f.keys {
 		secret, public := submission.GenerateSealingKey()
 		parsed, err := submission.ParseSealingSecret(secret)
@@ -42,7 +42,7 @@ func newFixture(tb testing.TB, capacity int) *fixture {
 	return f
 }
 
-func (f *fixture) build(tb testing.TB, client uint32, e table.Entry) *submission.Submission {
+func (f *fixture) build(tb testing.TB, client uint32, e table.Slip) *submission.Submission {
 	d := f.Draw(client)
 	d.Sealer = &f.sealer
 	d.Claim(e)
@@ -55,8 +55,8 @@ func (f *fixture) build(tb testing.TB, client uint32, e table.Entry) *submission
 // draft returns a draft that is ready to be signed.
 func (f *fixture) draft(client uint32) *Draft {
 	d := f.Draw(client)
-	d.Claim(f.entry)
-	d.Encrypt(f.entry)
+	d.Claim(f.slip)
+	d.Encrypt(f.slip)
 	d.Commit()
 	return d
 }
@@ -71,7 +71,7 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 	f := newFixture(t, 10)
 	want, sum := make(field.Vector, f.Shape.Words()), make(field.Vector, f.Shape.Words())
 	var held [share.Servers][]submission.Held
-	for client, e := range []table.Entry{f.entry, {}, f.entry} {
+	for client, e := range []table.Slip{f.slip, {}, f.slip} {
 		sub := f.build(t, uint32(client), e)
 		f.Shape.Add(want, e)
 		sum.Add(field.Words(sub.Body))
@@ -133,7 +133,7 @@ func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
 // An entry that could change a fragment unnoticed could get a client convicted.
 // The fingerprint is no defence here: by now its points are public.
 func TestTrapEntryChangesAFragment(t *testing.T) {
-	sub := newFixture(t, 2).build(t, 1, table.Entry{})
+	sub := newFixture(t, 2).build(t, 1, table.Slip{})
 	if Check(sub.Header, 3, unnoticed(fragment(field.Words(sub.Body), 3), Points(sub.Header))) == nil {
 		t.Error("a changed fragment passed")
 	}

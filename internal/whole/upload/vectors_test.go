@@ -41,7 +41,7 @@ func vectorDraft() *Draft {
 		d.Seeds[pair] = submission.Seed(bytes.Repeat([]byte{byte(pair)}, 32))
 	}
 	d.HashSeeds()
-	e := table.Entry{Cells: [table.Lanes]field.Word{1, 2, 3, 4, 40}}
+	e := table.Slip{Cells: [table.Lanes]field.Word{1, 2, 3, 4, 40}}
 	for i := range e.Text {
 		e.Text[i] = field.Word(101 + i)
 	}

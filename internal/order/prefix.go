@@ -20,11 +20,11 @@ import (
 // slow link never closes the gap.
 const recentBlocks = 64
 
-// A chain is the committed part of the log. Memory is the truth while the
+// A prefix is the committed part of the log. Memory is the truth while the
 // process lives; the disk follows it at each flush.
 //
 // It has one writer at a time: the engine while there is one, and Run otherwise.
-type chain struct {
+type prefix struct {
 	cfg        Config
 	app        App
 	id         string
@@ -37,7 +37,7 @@ type chain struct {
 	recent []*decided // consecutive, ending at last.height
 }
 
-// A head is the newest block of a chain.
+// A head is the newest block of a prefix.
 type head struct {
 	loaded bool // false until the disk has been read
 	height int64
@@ -45,8 +45,8 @@ type head struct {
 	at     time.Time     // when it was applied, by the real clock
 }
 
-func newChain(cfg Config, app App) (*chain, error) {
-	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), cfg.Chain[:]...))
+func newPrefix(cfg Config, app App) (*prefix, error) {
+	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), cfg.ID[:]...))
 	genesis := &types.GenesisDoc{
 		ChainID:         base64.RawURLEncoding.EncodeToString(id[:]),
 		GenesisTime:     time.Unix(1, 0).UTC(),
@@ -68,30 +68,30 @@ func newChain(cfg Config, app App) (*chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &chain{cfg: cfg, app: app, id: state.ChainID, validators: state.Validators.Copy(),
+	return &prefix{cfg: cfg, app: app, id: state.ChainID, validators: state.Validators.Copy(),
 		disk: &disk{dir: cfg.Dir}, state: state}, nil
 }
 
-func (c *chain) head() head {
+func (c *prefix) head() head {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.last
 }
 
 // index returns a server's place among the engine's validators.
-func (c *chain) index(server int) int32 {
+func (c *prefix) index(server int) int32 {
 	index, _ := c.validators.GetByAddress(cmted25519.PubKey(c.cfg.Peers[server-1].Key).Address())
 	return index
 }
 
 // serverAt is the inverse of index.
-func (c *chain) serverAt(index int32) int {
+func (c *prefix) serverAt(index int32) int {
 	return c.cfg.server(c.validators.Validators[index].PubKey.Bytes())
 }
 
 // verify checks that five servers signed a commit. It checks every signature
 // and address, because the engine panics on a stored commit with a bad one.
-func (c *chain) verify(commit *types.Commit) error {
+func (c *prefix) verify(commit *types.Commit) error {
 	validators := c.validators.Copy()
 	if err := validators.VerifyCommit(c.id, commit.BlockID, commit.Height, commit); err != nil {
 		return err
@@ -106,7 +106,7 @@ func (c *chain) verify(commit *types.Commit) error {
 
 // load restores the newest whole snapshot on disk and replays the whole blocks
 // after it. What is torn or damaged is left for catching up to replace.
-func (c *chain) load() error {
+func (c *prefix) load() error {
 	var from *snapshot
 	err := c.disk.load(func(body, commit []byte) (err error) {
 		if from, err = parseSnapshot(body, commit); err != nil {
@@ -141,7 +141,7 @@ func (c *chain) load() error {
 }
 
 // restore jumps to a snapshot.
-func (c *chain) restore(s *snapshot) error {
+func (c *prefix) restore(s *snapshot) error {
 	if s.state.LastBlockHeight == 0 {
 		return nil
 	}
@@ -157,7 +157,7 @@ func (c *chain) restore(s *snapshot) error {
 }
 
 // extend applies the next block, and queues it for the disk.
-func (c *chain) extend(d *decided, next sm.State) {
+func (c *prefix) extend(d *decided, next sm.State) {
 	c.advance(d, next)
 	c.disk.queueBlock(d.bytes())
 	if d.block.Height%c.cfg.SnapshotEvery == 0 {
@@ -165,12 +165,12 @@ func (c *chain) extend(d *decided, next sm.State) {
 	}
 }
 
-func (c *chain) advance(d *decided, next sm.State) {
-	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Entries: d.block.Txs.ToSliceOfBytes()})
+func (c *prefix) advance(d *decided, next sm.State) {
+	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Statements: d.block.Txs.ToSliceOfBytes()})
 	c.state = next
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// The parts hold the entries already.
+	// The parts hold the statements already.
 	c.recent = append(c.recent, &decided{&types.Block{Header: d.block.Header}, d.commit, d.parts})
 	if len(c.recent) > recentBlocks {
 		c.recent[0] = nil
@@ -179,11 +179,11 @@ func (c *chain) advance(d *decided, next sm.State) {
 	c.setHead(d.commit)
 }
 
-func (c *chain) setHead(commit *types.Commit) {
+func (c *prefix) setHead(commit *types.Commit) {
 	c.last = head{loaded: c.last.loaded, height: commit.Height, commit: commit, at: time.Now()}
 }
 
-func (c *chain) takeSnapshot(commit *types.Commit) {
+func (c *prefix) takeSnapshot(commit *types.Commit) {
 	s := snapshot{state: c.state}
 	if commit != nil {
 		s.app = c.app.Snapshot()
@@ -192,7 +192,7 @@ func (c *chain) takeSnapshot(commit *types.Commit) {
 }
 
 // block returns a recent block, or nil.
-func (c *chain) block(height int64) *decided {
+func (c *prefix) block(height int64) *decided {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if back := c.last.height - height; 0 <= back && back < int64(len(c.recent)) {

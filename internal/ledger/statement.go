@@ -13,22 +13,22 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// These limits keep every entry within MaxEntry.
+// These limits keep every statement within MaxStatement.
 const (
-	MaxEntry      = 64 << 10
+	MaxStatement  = 64 << 10
 	MaxHoldings   = 1800    // members in one [Holdings]
 	MaxEnrolments = 224     // enrolments in one [Enrol]
 	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
 	MaxClients    = 500_000 // ever enrolled: one bit each in a [Vote]
 )
 
-// An Entry is something that one server says to all, through the log. It is a
+// A Statement is something that one server says to all, through the log. It is a
 // value of one of the types in kinds, not a pointer to one.
-type Entry interface {
+type Statement interface {
 	kind() uint8
-	// walk writes the entry, or reads one of its type, and returns it.
-	walk(*coder.Coder) Entry
-	// check returns an error unless the entry would change the ledger. It
+	// walk writes the statement, or reads one of its type, and returns it.
+	walk(*coder.Coder) Statement
+	// check returns an error unless the statement would change the ledger. It
 	// changes nothing itself.
 	check(l *Ledger, from int) error
 	// apply makes the change, right after check has passed.
@@ -82,7 +82,7 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Entry{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, 20: Amend{}, Endorse{}}
+var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, 20: Amend{}, Endorse{}}
 
 func (Holdings) kind() uint8    { return 1 }
 func (Close) kind() uint8       { return 2 }
@@ -96,45 +96,45 @@ func (CommitTags) kind() uint8  { return 9 }
 func (CommitTexts) kind() uint8 { return 10 }
 func (Stall) kind() uint8       { return 12 }
 
-func (e Close) walk(c *coder.Coder) Entry     { coder.Number(c, &e.Round, 8); return e }
-func (e Stall) walk(c *coder.Coder) Entry     { coder.Number(c, &e.Round, 8); return e }
-func (e GiveUp) walk(c *coder.Coder) Entry    { coder.Number(c, &e.Round, 8); return e }
-func (e Published) walk(c *coder.Coder) Entry { coder.Number(c, &e.Round, 8); return e }
+func (e Close) walk(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
+func (e Stall) walk(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
+func (e GiveUp) walk(c *coder.Coder) Statement    { coder.Number(c, &e.Round, 8); return e }
+func (e Published) walk(c *coder.Coder) Statement { coder.Number(c, &e.Round, 8); return e }
 
-func (e Holdings) walk(c *coder.Coder) Entry {
+func (e Holdings) walk(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	walkMembers(c, &e.Members, MaxHoldings)
 	return e
 }
 
-func (e Vote) walk(c *coder.Coder) Entry {
+func (e Vote) walk(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	walkVerdict(c, &e.Verdict)
 	c.Require(!byDefault(e.Verdict.Outcome))
 	return e
 }
 
-func (e CommitTags) walk(c *coder.Coder) Entry {
+func (e CommitTags) walk(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	c.Fixed(e.Hash[:])
 	return e
 }
 
-func (e CommitTexts) walk(c *coder.Coder) Entry {
+func (e CommitTexts) walk(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	c.Fixed(e.Ballot[:])
 	c.Fixed(e.Hash[:])
 	return e
 }
 
-func (e SealingKey) walk(c *coder.Coder) Entry {
+func (e SealingKey) walk(c *coder.Coder) Statement {
 	coder.Number(c, &e.Serial, 8)
 	c.Bytes(&e.Key, MaxSealingKey)
 	c.Require(len(e.Key) > 0)
 	return e
 }
 
-func (e Enrol) walk(c *coder.Coder) Entry {
+func (e Enrol) walk(c *coder.Coder) Statement {
 	coder.List(c, &e.Enrolments, MaxEnrolments, 1, func(p *federation.Enrolment) {
 		if !c.Reading() {
 			c.Fixed(p.Bytes())
@@ -149,7 +149,7 @@ func (e Enrol) walk(c *coder.Coder) Entry {
 	return e
 }
 
-func (e Motion) walk(c *coder.Coder) Entry {
+func (e Motion) walk(c *coder.Coder) Statement {
 	c.Bytes((*[]byte)(&e.Newsroom), ed25519.PublicKeySize)
 	c.String(&e.Name, federation.MaxName)
 	coder.Number(c, &e.Quota, 4)
@@ -160,16 +160,16 @@ func (e Motion) walk(c *coder.Coder) Entry {
 	return e
 }
 
-// Signed is an entry whose signature has been checked.
+// Signed is a statement whose signature has been checked.
 type Signed struct {
-	From  int
-	Entry Entry
+	From      int
+	Statement Statement
 }
 
-const version = 1 // of entries and snapshots
+const version = 1 // of statements and snapshots
 
-// Sign encodes and signs an entry. The key must be one of the federation's.
-func Sign(fed *federation.Federation, key *federation.ServerKey, e Entry) []byte {
+// Sign encodes and signs a statement. The key must be one of the federation's.
+func Sign(fed *federation.Federation, key *federation.ServerKey, e Statement) []byte {
 	from, err := fed.Number(key)
 	if err != nil {
 		panic(err)
@@ -190,12 +190,12 @@ func signedBytes(fed *federation.Federation, body []byte) []byte {
 	return h.Sum(slices.Concat([]byte("lanternwall/v1 ledger entry signature"), id[:]))
 }
 
-var errMalformed = errors.New("malformed ledger entry")
+var errMalformed = errors.New("malformed ledger statement")
 
-// Parse checks an entry's signature and decodes it. It needs no ledger, is
+// Parse checks a statement's signature and decodes it. It needs no ledger, is
 // safe for concurrent use, and keeps no reference to raw.
 func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
-	if len(raw) < 3+ed25519.SignatureSize || len(raw) > MaxEntry || raw[0] != version {
+	if len(raw) < 3+ed25519.SignatureSize || len(raw) > MaxStatement || raw[0] != version {
 		return Signed{}, errMalformed
 	}
 	from, kind := int(raw[1]), int(raw[2])
@@ -204,9 +204,9 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 	}
 	body, signature := raw[:len(raw)-ed25519.SignatureSize], raw[len(raw)-ed25519.SignatureSize:]
 	if !ed25519.Verify(fed.Server(from).Identity, signedBytes(fed, body), signature) {
-		return Signed{}, errors.New("the entry is not signed by a server of this federation")
+		return Signed{}, errors.New("the statement is not signed by a server of this federation")
 	}
-	var e Entry
+	var e Statement
 	if !coder.Parse(body[3:], func(c *coder.Coder) { e = kinds[kind].walk(c) }) {
 		return Signed{}, errMalformed
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// A chain is the ledger as the log's application: the log writes to it, and the
+// A replica is the ledger as the log's application: the log writes to it, and the
 // rest of the server reads.
-type chain struct {
+type replica struct {
 	fed     *federation.Federation
 	series  *round.Series // is told of each change
 	changed wait.Bell     // rings after every block
@@ -21,53 +21,55 @@ type chain struct {
 	ledger *ledger.Ledger
 }
 
-func newChain(fed *federation.Federation) *chain { return &chain{fed: fed, ledger: ledger.New(fed)} }
+func newReplica(fed *federation.Federation) *replica {
+	return &replica{fed: fed, ledger: ledger.New(fed)}
+}
 
 // view calls f with the ledger, which f must neither change nor keep.
-func (c *chain) view(f func(*ledger.Ledger)) {
+func (c *replica) view(f func(*ledger.Ledger)) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	f(c.ledger)
 }
 
 // rounds returns the rounds that the ledger has not dropped, oldest first.
-func (c *chain) rounds() (rounds []ledger.Round) {
+func (c *replica) rounds() (rounds []ledger.View) {
 	c.view(func(l *ledger.Ledger) { rounds = l.Rounds() })
 	return rounds
 }
 
 // Check implements [order.App].
-func (c *chain) Check(raw []byte) (urgent bool, err error) {
-	entry, err := ledger.Parse(c.fed, raw)
+func (c *replica) Check(raw []byte) (urgent bool, err error) {
+	statement, err := ledger.Parse(c.fed, raw)
 	if err == nil {
-		c.view(func(l *ledger.Ledger) { urgent, err = l.Check(entry) })
+		c.view(func(l *ledger.Ledger) { urgent, err = l.Check(statement) })
 	}
 	return urgent, err
 }
 
 // Apply implements [order.App].
-func (c *chain) Apply(block order.Block) {
-	var entries []ledger.Signed
-	for _, raw := range block.Entries {
-		if entry, err := ledger.Parse(c.fed, raw); err == nil { // a proposer can include anything
-			entries = append(entries, entry)
+func (c *replica) Apply(block order.Block) {
+	var statements []ledger.Signed
+	for _, raw := range block.Statements {
+		if statement, err := ledger.Parse(c.fed, raw); err == nil { // a proposer can include anything
+			statements = append(statements, statement)
 		}
 	}
 	c.mu.Lock()
-	c.ledger.Apply(block.Time, entries)
+	c.ledger.Apply(block.Time, statements)
 	c.mu.Unlock()
-	c.series.Block(entries)
+	c.series.Block(statements)
 	c.changed.Ring()
 }
 
 // Snapshot implements [order.App].
-func (c *chain) Snapshot() (snapshot []byte) {
+func (c *replica) Snapshot() (snapshot []byte) {
 	c.view(func(l *ledger.Ledger) { snapshot = l.Snapshot() })
 	return snapshot
 }
 
 // Restore implements [order.App].
-func (c *chain) Restore(snapshot []byte) error {
+func (c *replica) Restore(snapshot []byte) error {
 	restored, err := ledger.Restore(c.fed, snapshot)
 	if err != nil {
 		return err
@@ -83,8 +85,8 @@ func (c *chain) Restore(snapshot []byte) error {
 // commonLog is the [round.Log].
 type commonLog struct{ *server }
 
-func (l commonLog) View(f func(*ledger.Ledger)) { l.chain.view(f) }
-func (l commonLog) Submit(entry []byte)         { l.submit(entry) }
+func (l commonLog) View(f func(*ledger.Ledger)) { l.replica.view(f) }
+func (l commonLog) Submit(statement []byte)     { l.submit(statement) }
 func (l commonLog) Queued() int                 { return l.log.Status().Queued }
 
 func (l commonLog) Level() bool {
@@ -95,6 +97,6 @@ func (l commonLog) Level() bool {
 	return level
 }
 
-// post signs an entry and sends it to the log, which repeats it until it has
+// post signs a statement and sends it to the log, which repeats it until it has
 // been committed or has lost its point.
-func (s *server) post(entry ledger.Entry) { s.submit(ledger.Sign(s.fed, s.Key, entry)) }
+func (s *server) post(statement ledger.Statement) { s.submit(ledger.Sign(s.fed, s.Key, statement)) }

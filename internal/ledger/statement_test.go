@@ -22,7 +22,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
-// story is a list of blocks that uses every kind of entry, and leaves a round
+// story is a list of blocks that uses every kind of statement, and leaves a round
 // at every stage. With whole tables, the contributions and hashes have no effect.
 func story(fed *federationtest.Federation) [][]Signed {
 	n := fed.Newsrooms[0]
@@ -50,9 +50,9 @@ type vectors struct {
 }
 
 type block struct {
-	Time     int64    `json:"time_ms"`
-	Entries  []string `json:"entries"`
-	Snapshot string   `json:"snapshot_sha256"`
+	Time       int64    `json:"time_ms"`
+	Statements []string `json:"entries"`
+	Snapshot   string   `json:"snapshot_sha256"`
 }
 
 func snapshotHash(l *Ledger) string {
@@ -69,11 +69,11 @@ func checkVectors(t *testing.T, path string, o federationtest.Options) {
 	if *update {
 		w := newWorld(t, o)
 		v := vectors{Federation: string(w.fed.Marshal())}
-		for i, entries := range story(w.fed) {
-			w.Apply(epoch.Add(time.Duration(i)*20*time.Second), entries)
+		for i, statements := range story(w.fed) {
+			w.Apply(epoch.Add(time.Duration(i)*20*time.Second), statements)
 			b := block{Time: w.now.UnixMilli(), Snapshot: snapshotHash(w.Ledger)}
-			for _, s := range entries {
-				b.Entries = append(b.Entries, hex.EncodeToString(Sign(w.fed.Federation, w.fed.Key(s.From), s.Entry)))
+			for _, s := range statements {
+				b.Statements = append(b.Statements, hex.EncodeToString(Sign(w.fed.Federation, w.fed.Key(s.From), s.Statement)))
 			}
 			v.Blocks, v.Snapshot = append(v.Blocks, b), hex.EncodeToString(w.Snapshot())
 		}
@@ -88,11 +88,11 @@ func checkVectors(t *testing.T, path string, o federationtest.Options) {
 	fed := must.Get(federation.Parse([]byte(v.Federation)))
 	l := New(fed)
 	for i, b := range v.Blocks {
-		var entries []Signed
-		for _, raw := range b.Entries {
-			entries = append(entries, must.Get(Parse(fed, must.Get(hex.DecodeString(raw)))))
+		var statements []Signed
+		for _, raw := range b.Statements {
+			statements = append(statements, must.Get(Parse(fed, must.Get(hex.DecodeString(raw)))))
 		}
-		if l.Apply(time.UnixMilli(b.Time), entries); snapshotHash(l) != b.Snapshot {
+		if l.Apply(time.UnixMilli(b.Time), statements); snapshotHash(l) != b.Snapshot {
 			t.Fatalf("%s: the state differs after block %d", path, i)
 		}
 	}
@@ -101,7 +101,7 @@ func checkVectors(t *testing.T, path string, o federationtest.Options) {
 	}
 }
 
-func TestEntriesSurviveTheLog(t *testing.T) {
+func TestStatementsSurviveTheLog(t *testing.T) {
 	fed := newWorld(t, federationtest.Options{}).fed
 	all := record.Verdict{Outcome: record.TooFew}
 	for id := range uint32(MaxClients) {
@@ -114,14 +114,14 @@ func TestEntriesSurviveTheLog(t *testing.T) {
 		{4, Enrol{slices.Repeat([]federation.Enrolment{fed.Invite(1).Enrol(secretKey(1))}, MaxEnrolments)}},
 	}
 	for _, s := range append(slices.Concat(story(fed)...), largest...) {
-		got, err := Parse(fed.Federation, Sign(fed.Federation, fed.Key(s.From), s.Entry))
+		got, err := Parse(fed.Federation, Sign(fed.Federation, fed.Key(s.From), s.Statement))
 		if err != nil || !reflect.DeepEqual(got, s) {
-			t.Errorf("%T came back changed: %v", s.Entry, err)
+			t.Errorf("%T came back changed: %v", s.Statement, err)
 		}
 	}
 }
 
-func TestTrapProposerCannotForgeEntries(t *testing.T) {
+func TestTrapProposerCannotForgeStatements(t *testing.T) {
 	fed := newWorld(t, federationtest.Options{}).fed
 	raw := Sign(fed.Federation, fed.Key(1), Close{2})
 	for bit := range 8 * len(raw) {
@@ -137,9 +137,9 @@ func TestTrapProposerCannotForgeEntries(t *testing.T) {
 	}
 }
 
-func TestInvalidEntries(t *testing.T) {
+func TestInvalidStatements(t *testing.T) {
 	fed := newWorld(t, federationtest.Options{}).fed
-	for _, e := range []Entry{
+	for _, e := range []Statement{
 		Holdings{2, members(1, MaxHoldings+1, 0)},
 		Vote{2, record.Verdict{}}, Vote{2, record.Verdict{Outcome: record.Opening}}, Vote{2, record.Verdict{Outcome: record.GaveUp}},
 		SealingKey{1, nil}, SealingKey{1, make([]byte, MaxSealingKey+1)},
@@ -153,14 +153,14 @@ func TestInvalidEntries(t *testing.T) {
 	}
 }
 
-// randomEntry is near enough to the ledger's state to have an effect, often.
-func randomEntry(w *world, r *rand.Rand) Entry {
+// randomStatement is near enough to the ledger's state to have an effect, often.
+func randomStatement(w *world, r *rand.Rand) Statement {
 	round := w.first + r.Uint64N(uint64(len(w.rounds))+1)
 	id := r.Uint32N(uint32(w.Clients()) + 2)
 	verdict := record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 4000, Convicted: []uint32{uint32(round)}}
 	switch r.IntN(16) {
 	case 0:
-		return []Entry{Close{round}, Close{round}, Stall{round}}[r.IntN(3)]
+		return []Statement{Close{round}, Close{round}, Stall{round}}[r.IntN(3)]
 	case 1:
 		return GiveUp{round}
 	case 2:
@@ -183,7 +183,7 @@ func randomEntry(w *world, r *rand.Rand) Entry {
 }
 
 // Servers say anything. One ledger is restored from its snapshot before every
-// block, and is fed every entry of the block twice. It must stay the same as
+// block, and is fed every statement of the block twice. It must stay the same as
 // one that is not, and what was fixed about a round must stay fixed.
 func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 	seeds := uint64(20)
@@ -197,7 +197,7 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 			w.clock = w.clock.Add(time.Duration(r.IntN(4000)-1000) * time.Millisecond)
 			var block, doubled []Signed
 			for range r.IntN(5) {
-				for _, s := range from(randomEntry(w, r), seven[r.IntN(4):7-r.IntN(3)]...) {
+				for _, s := range from(randomStatement(w, r), seven[r.IntN(4):7-r.IntN(3)]...) {
 					block, doubled = append(block, s), append(doubled, s, s)
 				}
 			}
@@ -218,7 +218,7 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 	}
 }
 
-func extends(now, old Round) bool {
+func extends(now, old View) bool {
 	clients := map[uint32]bool{}
 	for _, m := range slices.Concat(now.Buckets...) {
 		if clients[m.Client] {
@@ -253,12 +253,12 @@ func FuzzParse(f *testing.F) {
 	for _, block := range story(w.fed) {
 		w.Apply(epoch, block)
 		for _, s := range block {
-			raw := Sign(fed, key, s.Entry)
+			raw := Sign(fed, key, s.Statement)
 			f.Add(raw[:len(raw)-ed25519.SignatureSize])
 		}
 	}
 	amend, _ := w.amendment(1)
-	for _, e := range []Entry{amend, Endorse{}} {
+	for _, e := range []Statement{amend, Endorse{}} {
 		raw := Sign(fed, key, e)
 		f.Add(raw[:len(raw)-ed25519.SignatureSize])
 	}
@@ -269,11 +269,11 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(Sign(fed, key, s.Entry), raw) {
+		if !bytes.Equal(Sign(fed, key, s.Statement), raw) {
 			t.Fatal("a second encoding")
 		}
 		l := must.Get(Restore(fed, snapshot))
-		l.Apply(epoch, from(s.Entry, seven...))
+		l.Apply(epoch, from(s.Statement, seven...))
 		must.Get(Restore(fed, l.Snapshot()))
 	})
 }
@@ -327,12 +327,12 @@ func BenchmarkRound(b *testing.B) {
 			w := opened(b, federationtest.Options{}, crowd)
 			var raw [][]byte
 			for _, s := range slices.Concat(holdings(liars)...) {
-				raw = append(raw, Sign(w.fed.Federation, w.fed.Key(s.From), s.Entry))
+				raw = append(raw, Sign(w.fed.Federation, w.fed.Key(s.From), s.Statement))
 			}
 			for b.Loop() {
 				*w.rounds[2] = round{}
-				for _, entry := range raw {
-					w.Apply(epoch, []Signed{must.Get(Parse(w.fed.Federation, entry))})
+				for _, statement := range raw {
+					w.Apply(epoch, []Signed{must.Get(Parse(w.fed.Federation, statement))})
 				}
 			}
 		})

@@ -9,16 +9,16 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// An Entry is one client's contribution to a table. The zero Entry is the
+// A Slip is one client's contribution to a table. The zero Slip is the
 // empty contribution.
-type Entry struct {
+type Slip struct {
 	Cells [Lanes]field.Word // in each lane, 1 to Width
 	Text  [TextWords]field.Word
 }
 
-// NewEntry is [Shape.Place] for a post or, if real is false, for none. It is for
+// NewSlip is [Shape.Place] for a post or, if real is false, for none. It is for
 // those who need not hide which.
-func (s Shape) NewEntry(post record.Post, real bool, rand io.Reader) Entry {
+func (s Shape) NewSlip(post record.Post, real bool, rand io.Reader) Slip {
 	if !real {
 		post = record.Post{}
 	}
@@ -26,17 +26,17 @@ func (s Shape) NewEntry(post record.Post, real bool, rand io.Reader) Entry {
 	return s.Place(&padded, rand)
 }
 
-// Place returns an entry that carries post in cells drawn from rand or, for no
-// post, the empty entry. It does the same work in both cases, and erases the
+// Place returns a slip that carries post in cells drawn from rand or, for no
+// post, the empty slip. It does the same work in both cases, and erases the
 // result with a mask. It panics if rand fails, which crypto/rand never does.
-func (s Shape) Place(post *record.Padded, rand io.Reader) Entry {
+func (s Shape) Place(post *record.Padded, rand io.Reader) Slip {
 	var random [8 * Lanes]byte
 	defer clear(random[:])
 	if _, err := io.ReadFull(rand, random[:]); err != nil {
 		panic("table: no randomness: " + err.Error())
 	}
 	mask := ^maskIfEqual(field.Word(post.Length), 0)
-	e := Entry{Text: packPadded(post)}
+	e := Slip{Text: packPadded(post)}
 	for i := range e.Text {
 		e.Text[i] &= mask
 	}
@@ -62,7 +62,7 @@ func Posts(solved field.Vector) []record.Post {
 }
 
 // A post is laid out as its length, its text padded with zeros, and its nonce,
-// and that is cut into words of 63 bits (docs/protocol.md, "Entries").
+// and that is cut into words of 63 bits (docs/protocol.md, "Slips").
 const (
 	wordBits    = 63
 	nonceOffset = 1 + record.MaxText
