@@ -48,7 +48,7 @@ type factors struct {
 func (f *factors) Layout() round.Layout {
 	steps := tally.Steps(f.width)
 	l := round.Layout{
-		Sum: tally.MaxSum(f.width), Contributions: true, Batches: true,
+		Sum: tally.MaxSum(f.width), Contributions: true,
 		Share: func(step, clients int) int { return steps[step].Fixed + clients*steps[step].PerClient },
 	}
 	l.Claim, l.Body = claim.Form{Width: f.width}.Sizes()

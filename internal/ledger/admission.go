@@ -19,7 +19,6 @@ type admission struct {
 	holders       map[receipt.Member]set  // headers that have fewer than five
 	cost          [federation.Size]uint32 // of each server's statements so far
 	fresh         []receipt.Member        // admitted in this block; empty between blocks
-	batches
 }
 
 // maxMembers is the most that one round can admit.
@@ -35,8 +34,6 @@ const (
 	costPerClient = 8
 	costSlack     = 4 * MaxHoldings
 )
-
-func (l *Ledger) costLimit() uint32 { return uint32(costPerClient*len(l.clients) + costSlack) }
 
 // heardFor returns the set that is kept for a client or a contributor.
 func (a *admission) heardFor(id uint32) *set {
@@ -63,7 +60,7 @@ func (e Holdings) check(l *Ledger, from int) error {
 	if r == nil {
 		return errNoEffect
 	}
-	if r.cost[from-1] >= l.costLimit() {
+	if r.cost[from-1] >= uint32(costPerClient*len(l.clients)+costSlack) {
 		return errQuota
 	}
 	return effectIf(slices.ContainsFunc(e.Members, func(m receipt.Member) bool { return l.counts(r, from, m.Client) }))
@@ -72,18 +69,13 @@ func (e Holdings) check(l *Ledger, from int) error {
 func (e Holdings) apply(l *Ledger, from int) {
 	r := l.filling(e.Round)
 	r.cost[from-1] += uint32(len(e.Members) + statementCost)
-	l.count(r, from, e.Members)
-}
-
-// count records that a server holds these members.
-func (l *Ledger) count(r *round, from int, members []receipt.Member) {
 	if missing := len(l.clients) + 1 - len(r.heard); missing > 0 {
 		r.heard = append(r.heard, make([]set, missing)...)
 	}
 	if r.holders == nil {
 		r.holders = make(map[receipt.Member]set)
 	}
-	for _, m := range members {
+	for _, m := range e.Members {
 		if !l.counts(r, from, m.Client) {
 			continue
 		}

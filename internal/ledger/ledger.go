@@ -97,7 +97,7 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // statement must not wait behind others; quotas keep the urgent ones few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Statement.(type) {
-	case Holdings, Batch, Marks, Enrol, Amend, Motion:
+	case Holdings, Enrol, Amend, Motion:
 	default:
 		urgent = true
 	}

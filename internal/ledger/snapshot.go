@@ -109,7 +109,6 @@ func (l *Ledger) walkRounds(c *coder.Coder) {
 			coder.Number(c, &r.closes, 1)
 			coder.Number(c, &r.vouched, 1)
 			r.admission.walk(c)
-			r.batches.walk(c)
 		}
 	}
 }

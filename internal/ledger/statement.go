@@ -82,7 +82,7 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, Batch{}, Marks{}, 20: Amend{}, Endorse{}}
+var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, 20: Amend{}, Endorse{}}
 
 func (Holdings) kind() uint8    { return 1 }
 func (Close) kind() uint8       { return 2 }

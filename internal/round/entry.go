@@ -41,7 +41,6 @@ func (r *Round) forward(sub *submission.Submission) error {
 	}); err != nil {
 		return err
 	}
-	r.willList(m)
 	for _, to := range r.Others {
 		queued := r.Peers.Push(to, func(conn wire.Sender) error {
 			var send bool

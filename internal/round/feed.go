@@ -143,8 +143,6 @@ func topicOf(m wire.Message) topic {
 	switch m := m.(type) {
 	case *wire.Endorsement:
 		return topic{"bucket", m.Bucket}
-	case *wire.Batch:
-		return topic{"batch", m.Index}
 	case *wire.Share:
 		return topic{"step", uint32(m.Step)}
 	case *wire.Cosignature:
@@ -161,8 +159,6 @@ func (r *Round) hear(from int, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Endorsement:
 		r.hearEndorsement(from, m)
-	case *wire.Batch:
-		return r.hearBatch(from, m)
 	case *wire.Share:
 		if int(m.Step) >= len(r.steps) || len(m.Bytes) > r.layout.Share(int(m.Step), r.enrolled()) {
 			return errUnexpected

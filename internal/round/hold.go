@@ -162,10 +162,6 @@ func (r *Round) announce() {
 				members = append(members, h.member())
 			}
 		}
-		if r.layout.Batches {
-			r.mark(members)
-			continue
-		}
 		for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
 			r.Post(ledger.Holdings{Round: r.Number, Members: chunk})
 		}

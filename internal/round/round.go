@@ -36,7 +36,6 @@ type Round struct {
 
 	held        map[uint32]*Holding // by client
 	unannounced []*Holding
-	batching    batching
 	buckets     []*Bucket
 	admitted    map[uint32]place       // by client
 	uploads     map[uint32]int         // by client
@@ -71,7 +70,7 @@ func (r *Round) run() {
 	}
 	r.loaded = true
 	r.Changed.Ring()
-	for _, f := range []func(){r.announce, r.list, r.admit, r.contribute, r.voteToClose, r.voteToGiveUp, r.finish} {
+	for _, f := range []func(){r.announce, r.admit, r.contribute, r.voteToClose, r.voteToGiveUp, r.finish} {
 		r.Spawn(f)
 	}
 	// These write none of the round's files, so erasing them need not wait.

@@ -113,10 +113,6 @@ func (s *Series) Block(statements []ledger.Signed) {
 				if r := s.round(e.Round); r != nil {
 					r.heard[statement.From-1].vote = &e.Verdict
 				}
-			case ledger.Marks:
-				if r := s.round(e.Round); r != nil {
-					r.noteMarks(statement.From, e)
-				}
 			case ledger.Holdings:
 				if r := s.round(e.Round); r != nil {
 					r.noteHoldings(statement.From, e)

@@ -52,8 +52,6 @@ type Layout struct {
 
 	// Contributions says that each server adds seeds of its own to the round.
 	Contributions bool
-	// Batches says that holdings are announced as marks on their entries' batches.
-	Batches bool
 }
 
 // Bodies are the rules for what does not fit in a header. Such bytes can fill the

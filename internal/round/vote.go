@@ -19,8 +19,8 @@ func (r *Round) voteToClose() {
 		return
 	}
 	termsInTime := r.timeLeft() >= period/2
-	// The last client to send does so with a quarter of the round left, and is admitted soon after.
-	r.sleepUntilLeft(period / 5)
+	// Clients send in the middle half of the round's time.
+	r.sleepUntilLeft(period / 4)
 	now := r.Now()
 	if r.Until(r.Undecided, &r.news, func() bool { return !r.wellUntil.Before(now) }) != nil {
 		return

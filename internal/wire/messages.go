@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
@@ -43,7 +42,6 @@ func init() {
 	register[Forward]()
 	register[Subscribe]()
 	register[Endorsement]()
-	register[Batch]()
 	register[Share]()
 	register[Cosignature]()
 	register[WantHeld]()
@@ -289,21 +287,6 @@ func (*Endorsement) kind() kind { return 34 }
 func (m *Endorsement) walk(c *coder.Coder) {
 	c.Uint32(&m.Bucket)
 	walkBytes(c, &m.Signature)
-}
-
-// Batch lists submissions that the server has forwarded, as it has to the log.
-type Batch struct {
-	Index   uint32
-	Members []receipt.Member
-}
-
-func (*Batch) kind() kind { return 47 }
-func (m *Batch) walk(c *coder.Coder) {
-	c.Uint32(&m.Index)
-	coder.List(c, &m.Members, 256, 36, func(m *receipt.Member) {
-		c.Uint32(&m.Client)
-		c.Fixed(m.Header[:])
-	})
 }
 
 // Share is a server's share of one of the steps after the close.

@@ -34,13 +34,8 @@ func timingFor(period time.Duration, tables federation.Tables) timing {
 		// Large uploads are spread widely and repeated reluctantly, or they flood the links.
 		t.cutOff, t.spread, t.resend, t.longestTurn = period*9/10, period/2, patience, period
 	} else {
-		// Every post waits out the cut-off, so it leaves only the time that is needed: for
-		// the servers to take in the crowd, for two to fail a client, and for a third to
-		// get it admitted. A shorter period makes none of these quicker.
-		usual := max(period, 30*time.Second)
-		t.cutOff, t.spread = min(usual*4/10, period*6/10), min(usual*3/20, period*3/10)
-		t.resend = max((t.cutOff-t.spread-least)/2, least)
-		t.longestTurn = t.resend
+		resend := max(period*7/60, least)
+		t.cutOff, t.spread, t.resend, t.longestTurn = period*6/10, period*3/10, resend, resend
 	}
 	return t
 }
