@@ -56,6 +56,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | | the question |
 | --- | --- |
 | [structure.md](structure.md) | How much a source must trust, and how to rewrite a client without changing what it does |
+| [round.md](round.md) | How to let a simulation choose the order of everything, and keep the code in straight lines |
 | [merging.md](merging.md) | One coder and one file format in place of five, which saved no lines, and the loops that only look alike |
 
 ## Trying to break it

@@ -62,7 +62,7 @@ func (f *factors) Layout() round.Layout {
 func (f *factors) Check(*submission.Header, int, []byte) error { return nil }
 
 // OnItsWay reports whether forwards or holdings are piling up. The limit on the log's queue
-// is two seconds of holdings at full size.
+// is about a second of holdings at full size.
 func (f *factors) OnItsWay() bool {
 	return f.Peers.Backlog() > 500*time.Millisecond || f.Log.Queued() > 200<<10
 }
