@@ -136,8 +136,8 @@ func (c *Client) Run(ctx context.Context) error {
 	if c.started.Swap(true) {
 		return errors.New("client: Run called twice")
 	}
-	for next := c.run(ctx, c.state.Outbox.Resume()); c.enterEra(); {
-		next = c.run(ctx, next)
+	for next := c.run(ctx, c.state.Outbox.Resume(), false); c.enterEra(); {
+		next = c.run(ctx, next, true)
 	}
 	c.mu.Lock()
 	c.stopped, c.status.Entry = true, 0
@@ -149,7 +149,7 @@ func (c *Client) Run(ctx context.Context) error {
 
 // run steps a session, at each arrival and at each time that it waits for, until
 // ctx or the era ends. It takes and returns the first round whose record is still needed.
-func (c *Client) run(ctx context.Context, resume uint64) uint64 {
+func (c *Client) run(ctx context.Context, resume uint64, newEra bool) uint64 {
 	ctx, hangUp := context.WithCancel(ctx)
 	hooks := trace.From(ctx)
 	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Arrival)}, &queue{Client: c, needs: resume}
@@ -159,7 +159,7 @@ func (c *Client) run(ctx context.Context, resume uint64) uint64 {
 	defer q.sender.Sealer.Erase()
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Network: n, Queue: q,
-		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, Reads: c.id.Reads,
+		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
 	}
 	rand.Read(cfg.Seed[:])
 	if hooks.Seed != nil {

@@ -55,12 +55,15 @@ func only(addresses ...string) client.Config {
 
 func TestClientsFollowReplacedServers(t *testing.T) {
 	n := startServers(t, federation.DefaultTables)
-	moved := moveServer(t, n, 2) // its version must not outrank the newcomer's
 	var sources [4]*source
 	for i := range sources {
 		sources[i] = join(t, client.Config{}, n.Invite(uint32(i+1)))
 	}
 	present, away, atOldKeys, atOldHost := sources[0], sources[1], sources[2], sources[3]
+	moved := moveServer(t, n, 2) // its version must not outrank the newcomer's
+	atOldHost.run(client.Config{})
+	atOldHost.publish("while it hears of the move")
+	atOldHost.stop()
 	present.run(client.Config{})
 	present.publish("before")
 	away.run(client.Config{})

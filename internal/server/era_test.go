@@ -43,7 +43,7 @@ func TestASeatChangesHands(t *testing.T) {
 	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { // rounds run by the clock
 			return func(raw []byte) {
-				signed, _ := ledger.Parse(g.fed, raw)
+				signed, _ := ledger.Parse(g.Federation, raw)
 				switch signed.Statement.(type) {
 				case ledger.Endorse:
 					endorsed.Add(1)

@@ -79,6 +79,7 @@ type Config struct {
 	Confirmed  bool
 	Reads      bool     // it is sent every round's posts
 	Resume     uint64   // the first record that it needs
+	NewEra     bool     // the session before it has just ended with its era
 	Seed       [32]byte // for schedules only
 	Network    Network
 	Queue      Queue
@@ -128,7 +129,16 @@ func New(cfg Config, now Time) *Session {
 	for _, i := range s.rand.Perm(federation.Size) {
 		s.peers = append(s.peers, &peer{server: i + 1})
 	}
-	s.askAt = s.now.Add(2 * s.patience)
+	begin := s.now
+	if cfg.NewEra {
+		// The servers are starting too. A crowd that came at once would find each one
+		// stalled, and shake hands with all seven.
+		begin = begin.Add(s.between(s.period/10, s.period/4))
+		for _, p := range s.peers {
+			p.retry = begin
+		}
+	}
+	s.askAt = begin.Add(2 * s.patience)
 	return s
 }
 

@@ -211,3 +211,21 @@ func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCrowdComesToANewEraOneByOne(t *testing.T) {
+	s, starts := start(), map[time.Time]bool{}
+	for seed := range byte(20) {
+		s.Session = New(Config{Federation: s.fed, Confirmed: true, NewEra: true, Seed: [32]byte{seed}, Network: s, Queue: s}, s.time)
+		_, wake := s.Step(s.time, Arrival{})
+		if wait := wake.Sub(s.time.Steady); s.peers[0].link != nil || wait < period/10 || wait > period/4 {
+			t.Fatalf("it dialled at once, or waits %v", wait)
+		}
+		if s.Step(Time{wake, wake}, Arrival{}); s.peers[0].link == nil {
+			t.Fatal("it did not dial after its wait")
+		}
+		starts[wake] = true
+	}
+	if len(starts) < 20 {
+		t.Errorf("%d different times", len(starts))
+	}
+}
