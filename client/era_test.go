@@ -5,11 +5,13 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,15 +57,17 @@ func only(addresses ...string) client.Config {
 
 func TestClientsFollowReplacedServers(t *testing.T) {
 	n := startServers(t, federation.DefaultTables)
-	var sources [4]*source
+	var sources [5]*source
 	for i := range sources {
 		sources[i] = join(t, client.Config{}, n.Invite(uint32(i+1)))
 	}
-	present, away, atOldKeys, atOldHost := sources[0], sources[1], sources[2], sources[3]
+	present, away, atOldKeys, atOldHost, inABrowser := sources[0], sources[1], sources[2], sources[3], sources[4]
 	moved := moveServer(t, n, 2) // its version must not outrank the newcomer's
-	atOldHost.run(client.Config{})
-	atOldHost.publish("while it hears of the move")
-	atOldHost.stop()
+	for i, s := range []*source{atOldHost, inABrowser} {
+		s.run(client.Config{})
+		s.publish(fmt.Sprint("while it hears of the move ", i))
+		s.stop()
+	}
 	present.run(client.Config{})
 	present.publish("before")
 	away.run(client.Config{})
@@ -93,8 +97,13 @@ func TestClientsFollowReplacedServers(t *testing.T) {
 	atOldHost.run(only(moved.ClientAddress, second.ClientAddress))
 	atOldHost.publish("told by a retired server")
 	atOldHost.stop()
+	tunnelled := only(strings.TrimPrefix(moved.URL, "http://"), strings.TrimPrefix(second.URL, "http://"))
+	tunnelled.WebSocket = true
+	inABrowser.run(tunnelled)
+	inABrowser.publish("told through a tunnel")
+	inABrowser.stop()
 
-	invitation := n.Invite(5) // printed before the changes
+	invitation := n.Invite(6) // printed before the changes
 	invitation.URLs = []string{serving(t, n.Federation.Marshal())}
 	late := join(t, client.Config{}, invitation)
 	late.run(client.Config{})

@@ -67,4 +67,11 @@ Two changes are proposed at once, and two servers are killed during changes. Wit
 
 Of those 14 changes, 12 cost one idle period. One cost two. The other cost three, while a server was down.
 
+A larger run had 3,000 clients, a period of 10 s, two changes, and a server that equivocated and withheld. No post was lost. But in its first run, on an overloaded
+machine, 405 clients missed the first round after one change. Each change also cost a client about 11 KB up, nearly all in handshakes.
+
+We guessed that clients were going round servers that had not started yet, and made them wait P/10 to P/4. That spreads the handshakes, but saved no bytes.
+Then we stopped them from asking two more servers the moment that an era's last record came. A change now costs a client about 11 KB up and 32 KB down.
+Nobody missed a round in either later run. The machine was quieter then, so that does not show that these two steps were the cure. A change has not been tried with 50,000 clients.
+
 While nothing changes, a client sends and receives no byte more. After the first change it gets five bytes more on each connection.
