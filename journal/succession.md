@@ -71,7 +71,8 @@ A larger run had 3,000 clients, a period of 10 s, two changes, and a server that
 machine, 405 clients missed the first round after one change. Each change also cost a client about 11 KB up, nearly all in handshakes.
 
 We guessed that clients were going round servers that had not started yet, and made them wait P/10 to P/4. That spreads the handshakes, but saved no bytes.
-Then we stopped them from asking two more servers the moment that an era's last record came. A change now costs a client about 11 KB up and 32 KB down.
-Nobody missed a round in either later run. The machine was quieter then, so that does not show that these two steps were the cure. A change has not been tried with 50,000 clients.
+Then we stopped them from asking two more servers the moment that an era's last record came. That saved nothing either, so we took it back.
+A change costs a client about 11 KB up and 32 KB down, once.
+Nobody missed a round in either later run. The machine was quieter then, so that does not show that the wait was the cure. A change has not been tried with 50,000 clients.
 
 While nothing changes, a client sends and receives no byte more. After the first change it gets five bytes more on each connection.

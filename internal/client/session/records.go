@@ -106,8 +106,7 @@ func (s *Session) onUpdate(l *Link, m *wire.Update) error {
 
 	// An old record is no reason to trust its sender: a liar could drip the whole
 	// archive, and so keep the client from ever asking anyone else.
-	// An era's last two records have no deadline, and the next is not due at once.
-	if current := r.Next.None() || !s.local(r.Next.Deadline).Before(s.now); current {
+	if current := !s.local(r.Next.Deadline).Before(s.now); current {
 		s.askAt = s.now.Add(s.patience)
 		// A helper may have one more, since two records can be current. If its word
 		// kept it any longer, a liar could stay, and outrun each honest entry in turn.
