@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -70,6 +71,9 @@ func (s *server) postEnrolments(ctx context.Context) {
 		}
 		if len(batch) > 0 {
 			s.post(ledger.Enrol{Enrolments: batch})
+			// Each costs the log three signature checks, one after another. A whole crowd
+			// that joined at once would stall it, so seven servers leave it half of its time.
+			wait.For(ctx, time.Duration(len(batch))*2*time.Millisecond)
 		}
 	}
 }
