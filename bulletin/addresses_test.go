@@ -32,7 +32,7 @@ func TestAReaderFollowsServersThatMove(t *testing.T) {
 		}
 		forged := *now.Federation
 		forged.Servers[0].Version, forged.Servers[0].URL = 9, "http://hostile.example"
-		w.honest = web.Handler(federation.NewDirectory(now.Federation).Federation, w.archive)
+		w.honest = web.Handler(federation.NewDirectory(now.Federation).Federation, w.archive, web.Options{})
 		r := bulletin.NewReader(old.Federation)
 		r.Transport = transport(func(r *http.Request) (*http.Response, error) {
 			switch url := "http://" + r.URL.Host; {

@@ -3,7 +3,9 @@
 // A [Reader] trusts no server. It returns a round only once it has checked, on
 // this machine, that five of the federation's seven servers co-signed it. A
 // server can therefore only withhold or delay, and a Reader over the whole
-// federation gets round two servers that do.
+// federation gets round two servers that do. If a copy of a round lacks a post's
+// text, the Reader asks the others for it. Only a post that none of them supplies
+// is returned as a [record.Notice].
 //
 // Start with [NewReader] and [Reader.Follow].
 package bulletin
@@ -84,15 +86,15 @@ func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 	for i := range r.sources {
 		go func() { answers <- r.ask(ctx, i, request{latest: true}) }()
 	}
-	var newest *record.Round
+	var newest answer
 	var failure error
 	answered := 0
 	for heard := 0; heard < r.sources && answered < r.sources-r.spare; heard++ {
 		switch a := <-answers; {
 		case a.err != nil && a.err != ErrNotPublished:
 			failure = telling(failure, a.err)
-		case a.err == nil && (newest == nil || a.round.Number > newest.Number):
-			newest = a.round
+		case a.err == nil && (newest.round == nil || a.round.Number > newest.round.Number):
+			newest = a
 			r.preferred.Store(int32(a.source))
 			fallthrough
 		default:
@@ -106,10 +108,10 @@ func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 		return nil, failure
 	case answered <= r.spare:
 		return nil, fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w", answered, failure)
-	case newest == nil:
+	case newest.round == nil:
 		return nil, ErrNotPublished
 	}
-	return newest, nil
+	return r.complete(ctx, newest, false)
 }
 
 // Round returns round n, or [ErrNotPublished] if it does not exist yet.
@@ -179,7 +181,8 @@ func (r *Reader) race(caller context.Context, req request) (*record.Round, error
 			switch asking--; {
 			case a.err == nil:
 				r.preferred.Store(int32(a.source))
-				return a.round, nil
+				cancel()
+				return r.complete(caller, a, req.wait)
 			case req.wait:
 				queue = append(queue, a.source)
 				if a.err != ErrNotPublished {

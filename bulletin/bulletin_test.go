@@ -44,7 +44,7 @@ func newWorld(t *testing.T, rounds int) *world {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { w.archive.Close() })
-	w.honest = web.Handler(federation.NewDirectory(w.log.Federation.Federation).Federation, w.archive)
+	w.honest = web.Handler(federation.NewDirectory(w.log.Federation.Federation).Federation, w.archive, web.Options{})
 	for range 10 {
 		w.log.Publish("a post")
 	}

@@ -56,7 +56,7 @@ func exampleFederation() (fed *federation.Federation, stop func()) {
 			log.Fatal(err)
 		}
 	}
-	server := httptest.NewServer(web.Handler(federation.NewDirectory(fed).Federation, a))
+	server := httptest.NewServer(web.Handler(federation.NewDirectory(fed).Federation, a, web.Options{}))
 	for i := range fed.Servers {
 		fed.Servers[i].URL = server.URL
 	}

@@ -25,6 +25,7 @@ const (
 // Events that are not about a post.
 const (
 	Verified Kind = "verified" // Record is the next co-signed round; it has its posts only if the client reads
+	Filled   Kind = "filled"   // Record is a Verified round again, with texts that another server withheld
 	Changed  Kind = "changed"  // Client.Status has news
 )
 
@@ -70,7 +71,7 @@ func (q *events) drain() {
 	for len(q.pending) > 0 {
 		e := q.pending[0]
 		q.mu.Unlock()
-		if e.Post != 0 || e.Kind == Verified || e.Kind == Changed {
+		if e.Post != 0 || e.Kind == Verified || e.Kind == Filled || e.Kind == Changed {
 			q.deliver(e)
 		}
 		q.mu.Lock()

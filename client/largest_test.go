@@ -49,7 +49,7 @@ func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
 	a.Close()
 	a = must.Get(archive.Open(dir, fed))
 	defer a.Close()
-	site := web.Handler(func() *federation.Federation { return fed }, a)
+	site := web.Handler(func() *federation.Federation { return fed }, a, web.Options{})
 	server := httptest.NewServer(site)
 	defer server.Close()
 	if got, err := bulletin.NewReader(fed, server.URL).Round(t.Context(), 2); err != nil || !reflect.DeepEqual(got.Posts, largest.Posts) {

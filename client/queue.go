@@ -196,3 +196,7 @@ func (q *queue) Settle(res session.Result) {
 	}
 	q.events.add(e)
 }
+
+func (q *queue) filled(r *record.Record) {
+	q.events.add(Event{Kind: Filled, Round: r.Number, Record: r})
+}

@@ -44,6 +44,13 @@ func (r *Recent) Add(round *record.Record) error {
 	return r.write(r.ring.Add(round))
 }
 
+// Fill keeps the new texts of a [Filled] event.
+func (r *Recent) Fill(round *record.Record) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.write(r.ring.Fill(round))
+}
+
 func (r *Recent) write(pages []int) (err error) {
 	for _, i := range pages {
 		err = errors.Join(err, r.client.folder.WriteFile(folder.RecentFile(i), r.client.id.SealRecent(r.ring.Image(i))))

@@ -86,6 +86,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [full-links.md](full-links.md) | The first run at full size collapsed. Why, two fixes that were not enough, and one that went too far |
 | [straggler.md](straggler.md) | One server's link was a little slower, and a round took 30 s |
 | [late-or-missing.md](late-or-missing.md) | Three slow links spent all their time repairing what was on its way |
+| [withholding.md](withholding.md) | Erasing one post from one server, without giving two a way to censor |
 | [server-cost.md](server-cost.md) | Where a server's CPU and memory go, and the target that we missed |
 | [ci.md](ci.md) | Which checks and drills can share a machine |
 | [baseline.md](baseline.md) | The commit against which later versions are measured, and its figures |

@@ -94,11 +94,13 @@ func (r *Record) check() error {
 		return errors.New("a number in the round is out of range")
 	case r.Outcome != Published && len(r.Posts) > 0:
 		return errors.New("the round aborted, yet lists posts")
-	case !slices.IsSortedFunc(r.Posts, comparePosts):
+	case !inOrder(r.Posts):
 		// Equal posts are allowed: colluders can send the same text and nonce.
 		return errors.New("the round's posts are out of order")
 	case slices.ContainsFunc(r.Posts, func(p Post) bool { return len(p.Text) > MaxText }):
 		return errText
+	case slices.ContainsFunc(r.Posts, badNotice):
+		return errors.New("one of the round's notices has a text beside it, or a malformed reason")
 	}
 	for i := 1; i < len(r.Convicted); i++ {
 		if r.Convicted[i-1] >= r.Convicted[i] {
@@ -108,12 +110,16 @@ func (r *Record) check() error {
 	return nil
 }
 
+func badNotice(p Post) bool {
+	return isNotice(p) && (p != Post{Withheld: p.Withheld} || p.Withheld.Reason != "" && CheckReason(p.Withheld.Reason) != nil)
+}
+
 var errText = fmt.Errorf("one of the round's posts is not 1 to %d bytes of UTF-8", MaxText)
 
 // checkTexts is for records that come from outside, or are about to be signed.
 // It costs as much as three signatures, so Verify does not repeat it.
 func (r *Record) checkTexts() error {
-	if slices.ContainsFunc(r.Posts, func(p Post) bool { return CheckText(p.Text) != nil }) {
+	if slices.ContainsFunc(r.Posts, func(p Post) bool { return !isNotice(p) && CheckText(p.Text) != nil }) {
 		return errText
 	}
 	return nil
@@ -181,6 +187,12 @@ func (r *Record) addPosts(b *cryptobyte.Builder) {
 	b.AddUint32(uint32(len(r.Posts)))
 	for _, post := range r.Posts {
 		b.AddUint8(uint8(len(post.Text)))
+		if notice := post.Withheld; notice != nil {
+			b.AddBytes(notice.Hash[:])
+			b.AddUint8(uint8(len(notice.Reason)))
+			b.AddBytes([]byte(notice.Reason))
+			continue
+		}
 		b.AddBytes([]byte(post.Text))
 		b.AddBytes(binary.BigEndian.AppendUint64(nil, post.Nonce)[1:])
 	}
@@ -196,13 +208,23 @@ func (r *Record) readPosts(s *cryptobyte.String) bool {
 	// The texts are cut from one copy: every reader parses every round.
 	all := string(*s)
 	for range n {
+		if bytes.HasPrefix(*s, []byte{0}) {
+			var notice Notice
+			var reason cryptobyte.String
+			if s.Skip(1); !s.CopyBytes(notice.Hash[:]) || !s.ReadUint8LengthPrefixed(&reason) {
+				return false
+			}
+			notice.Reason = string(reason)
+			r.Posts = append(r.Posts, Post{Withheld: &notice})
+			continue
+		}
 		var length uint8
 		var nonce [8]byte
 		start := len(all) - len(*s) + 1
 		if !s.ReadUint8(&length) || !s.Skip(int(length)) || !s.CopyBytes(nonce[1:]) {
 			return false
 		}
-		r.Posts = append(r.Posts, Post{all[start : start+int(length)], binary.BigEndian.Uint64(nonce[:])})
+		r.Posts = append(r.Posts, Post{Text: all[start : start+int(length)], Nonce: binary.BigEndian.Uint64(nonce[:])})
 	}
 	return true
 }

@@ -14,19 +14,20 @@ import (
 
 // jsonRound is documented in docs/api.md.
 type jsonRound struct {
-	Version      int       `json:"version"`
-	Round        uint64    `json:"round"`
-	Status       string    `json:"status"`
-	Outcome      string    `json:"outcome"`
-	Closed       time.Time `json:"closed"`
-	Posts        []string  `json:"posts"`
-	Signers      []int     `json:"signers"`
-	Participants int       `json:"participants"`
-	Count        int       `json:"count"`
-	Unrecovered  int       `json:"unrecovered"`
-	Convicted    []uint32  `json:"convicted"`
-	Nonces       []string  `json:"nonces"`
-	Sum          []byte    `json:"sum"`
+	Version      int          `json:"version"`
+	Round        uint64       `json:"round"`
+	Status       string       `json:"status"`
+	Outcome      string       `json:"outcome"`
+	Closed       time.Time    `json:"closed"`
+	Posts        []string     `json:"posts"`
+	Withheld     []jsonNotice `json:"withheld,omitempty"`
+	Signers      []int        `json:"signers"`
+	Participants int          `json:"participants"`
+	Count        int          `json:"count"`
+	Unrecovered  int          `json:"unrecovered"`
+	Convicted    []uint32     `json:"convicted"`
+	Nonces       []string     `json:"nonces"`
+	Sum          []byte       `json:"sum"`
 	Next         struct {
 		Deadline    time.Time       `json:"deadline"`
 		Capacity    int             `json:"capacity"`
@@ -37,8 +38,14 @@ type jsonRound struct {
 	Checkpoint string `json:"checkpoint"`
 }
 
+type jsonNotice struct {
+	Post   int    `json:"post"` // from 1
+	Hash   []byte `json:"hash"`
+	Reason string `json:"unsigned_reason"`
+}
+
 // MarshalJSON returns the round with all its evidence, so that a saved copy
-// can be verified offline. Empty lists are [], never null.
+// can be verified offline. Empty lists are [], never null, and "withheld" is left out.
 func (r *Round) MarshalJSON() ([]byte, error) {
 	j := jsonRound{
 		Version: version, Round: r.Number, Status: r.Outcome.Status(), Outcome: r.Outcome.String(),
@@ -48,7 +55,10 @@ func (r *Round) MarshalJSON() ([]byte, error) {
 		Convicted: append([]uint32{}, r.Convicted...),
 		Proof:     append(Proof{}, r.Proof...),
 	}
-	for _, post := range r.Posts {
+	for i, post := range r.Posts {
+		if notice := post.Withheld; notice != nil {
+			j.Withheld = append(j.Withheld, jsonNotice{i + 1, notice.Hash[:], notice.Reason})
+		}
 		j.Posts, j.Nonces = append(j.Posts, post.Text), append(j.Nonces, fmt.Sprintf("%014x", post.Nonce))
 	}
 	j.Next.Deadline, j.Next.Capacity, j.Next.Chance = milliseconds(r.Next.Deadline), r.Next.Capacity, r.Next.Chance
@@ -86,7 +96,15 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	copy(round.Sum[:], j.Sum)
 	for i, text := range j.Posts {
 		nonce, _ := strconv.ParseUint(j.Nonces[i], 16, 56) // a bad one does not encode back
-		round.Posts = append(round.Posts, Post{text, nonce})
+		round.Posts = append(round.Posts, Post{Text: text, Nonce: nonce})
+	}
+	for _, n := range j.Withheld {
+		if n.Post < 1 || n.Post > len(round.Posts) {
+			return errors.New("the round has a notice for a post that it does not list")
+		}
+		notice := &Notice{Reason: n.Reason}
+		copy(notice.Hash[:], n.Hash)
+		round.Posts[n.Post-1].Withheld = notice
 	}
 	if err := cmp.Or(round.check(), round.checkTexts()); err != nil {
 		return err

@@ -54,8 +54,7 @@ func (r *Record) Digests(fed *federation.Federation) Digests {
 func (r *Record) postHashes(fed *federation.Federation) []byte {
 	id, hashes := fed.ID(), make([]byte, 0, sha256.Size*len(r.Posts))
 	for _, post := range r.Posts {
-		padded := Pad(post)
-		hash := padded.Hash(id, r.Number)
+		hash := post.hash(id, r.Number)
 		hashes = append(hashes, hash[:]...)
 	}
 	return hashes

@@ -45,6 +45,9 @@ const (
 type Post struct {
 	Text  string
 	Nonce uint64 // at most MaxNonce
+
+	// Withheld is set if this copy of the round lacks the post. Text and Nonce are then zero.
+	Withheld *Notice
 }
 
 // CheckText returns an error unless text is 1 to [MaxText] bytes of UTF-8.
@@ -156,7 +159,4 @@ type Record struct {
 }
 
 // Has reports whether the record lists post, with that very nonce.
-func (r *Record) Has(post Post) bool {
-	_, found := slices.BinarySearchFunc(r.Posts, post, comparePosts)
-	return found
-}
+func (r *Record) Has(post Post) bool { return slices.Contains(r.Posts, post) }

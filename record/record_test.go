@@ -285,6 +285,7 @@ func FuzzParseRound(f *testing.F) {
 	for _, r := range log.Rounds {
 		f.Add(r.Bytes())
 	}
+	f.Add(log.Without(log.Rounds[3], "why", 2).Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r, err := record.ParseRound(b)
 		if err != nil {
@@ -304,7 +305,7 @@ func FuzzParseRound(f *testing.F) {
 
 func FuzzRoundJSON(f *testing.F) {
 	log, _ := sample()
-	for _, r := range log.Rounds {
+	for _, r := range append(log.Rounds, log.Without(log.Rounds[3], "why", 2)) {
 		b, _ := json.Marshal(r)
 		f.Add(b)
 	}

@@ -28,6 +28,7 @@ log, for the bulletin, and a private one on loopback for status and metrics.`,
 	cmd.Flags().StringVar(&site.Host, "host", "", "the `HOST` name or address at which others reach this server")
 	cmd.Flags().IntVar(&site.Port, "port", 7401, "the first of its five ports")
 	cmd.Flags().StringVar(&site.URL, "url", "", "the bulletin's public `URL`, if a proxy serves it (default http://HOST:PORT+3)")
+	cmd.Flags().StringVar(&site.Contact, "contact", "", "the `ADDRESS` at which readers can report an unlawful post (default: your name alone)")
 	cmd.MarkFlagRequired("name")
 	cmd.MarkFlagRequired("host")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/cmd/internal/cli"
 	"github.com/lanternwall/lanternwall/internal/ops/mirror"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
 func mirrorCommand() *cobra.Command {
@@ -24,6 +26,9 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 	source.Add(cmd)
 	dir := cmd.Flags().String("dir", "", "keep the copy in `DIR`")
 	address := cmd.Flags().String("listen", "127.0.0.1:8080", "serve HTTP at `HOST:PORT`")
+	var site web.Options
+	cmd.Flags().StringVar(&site.Contact, "contact", "", "the `ADDRESS` at which readers can report an unlawful post")
+	cmd.Flags().BoolVar(&site.Index, "index", false, "let search engines index the pages")
 	cmd.MarkFlagRequired("dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		fed, reader, err := source.Open()
@@ -38,6 +43,10 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 		listener, err := net.Listen("tcp", *address)
 		if err != nil {
 			return fmt.Errorf("cannot serve the mirror (%w): choose another address with --listen", err)
+		}
+		defer listener.Close()
+		if m.Site = site; site.Contact == "" && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+			return errors.New("a public mirror must say where to report an unlawful post: give an address with --contact")
 		}
 		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		reader.OnError = cli.Seldom(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })

@@ -6,6 +6,8 @@
 // hashes that tiles need. A round is in the archive once its locator is synced,
 // which happens after its bytes are. Memory and open files do not grow with
 // the number of rounds, and opening reads only the newest.
+//
+// The exception is a round from which a post is withheld: see withheld.go.
 package archive
 
 import (
@@ -15,6 +17,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -38,10 +41,12 @@ type file interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+	Truncate(size int64) error
 }
 
 // An Archive is safe for concurrent use. Its folder must have one user at a time.
 type Archive struct {
+	dir           string
 	directory     *federation.Directory
 	rounds, index file
 	damaged       atomic.Bool
@@ -49,12 +54,17 @@ type Archive struct {
 
 	appending sync.Mutex // held across Append's writes, so that readers need not wait for the disk
 	end       int64      // of the newest round in rounds; guarded by appending
+	withheld  Withheld   // guarded by appending
+
+	revising sync.RWMutex // keeps readers from the disk while a round's file is replaced
+	revision atomic.Uint64
 
 	mu     sync.Mutex
 	next   uint64
 	newest *record.Round
 	recent [cached][]byte // round n is at n%cached, if appended since Open
-	grown  wait.Bell      // rings at each Append
+	gaps   map[uint64]roundGaps
+	grown  wait.Bell // rings at each Append
 }
 
 // Open opens or creates the archive in dir. Rounds at the end that are torn or
@@ -72,20 +82,19 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		rounds.Close()
 		return nil, err
 	}
-	a := &Archive{directory: federation.NewDirectory(fed), rounds: rounds, index: index}
+	a := &Archive{dir: dir, directory: federation.NewDirectory(fed), rounds: rounds, index: index}
 	size, err := index.Seek(0, io.SeekEnd)
 	if err == nil {
 		err = a.recover(uint64(size / locatorSize))
 	}
-	if err == nil {
+	if a.damaged.Store(false); err == nil { // what recover met, it has dropped
 		// What a killed process wrote may still be only in the page cache.
-		err = errors.Join(rounds.Sync(), index.Sync(), durable.SyncDir(dir))
+		err = errors.Join(a.findGaps(), rounds.Sync(), index.Sync(), durable.SyncDir(dir))
 	}
 	if err != nil {
 		a.Close()
 		return nil, fmt.Errorf("the archive in %s cannot be used: %w", dir, err)
 	}
-	a.damaged.Store(false) // what recover met, it has dropped
 	return a, nil
 }
 
@@ -171,20 +180,24 @@ func (a *Archive) Draft(r *record.Record) (body []byte, proof record.Proof, err 
 	return record.Draft(a.Federation(), newest, r)
 }
 
-// Append verifies a round and, if it is the next, stores it durably. A round
+// Append verifies a round and, if it is the next, stores it durably, less
+// the posts that are withheld here. A round
 // that the archive has already is ignored. After an error the archive is as it
 // was, and the call may be repeated.
 func (a *Archive) Append(r *record.Round) error {
 	if _, err := r.VerifyForLog(a.Federation()); err != nil {
 		return err
 	}
-	b := r.Bytes()
+	a.appending.Lock()
+	defer a.appending.Unlock()
+	own := *r
+	own.Posts = slices.Clone(r.Posts)
+	a.conform(&own)
+	b := own.Bytes()
 	r, err := record.ParseRound(b) // a copy to keep, and proof that it can be read back
 	if err != nil {
 		return err
 	}
-	a.appending.Lock()
-	defer a.appending.Unlock()
 	switch { // next and newest change only under appending
 	case r.Number < a.next:
 		return nil
@@ -194,8 +207,14 @@ func (a *Archive) Append(r *record.Round) error {
 		return fmt.Errorf("round %d is co-signed, yet does not extend the archive: the log has forked", r.Number)
 	}
 	// Writing at known offsets replaces whatever a failed attempt left behind.
-	framed := spool.Salt(r.Number).Frame(nil, b)
-	if err := writeSynced(a.rounds, framed, a.end); err != nil {
+	var framed []byte
+	if r.Complete() {
+		framed = spool.Salt(r.Number).Frame(nil, b)
+		err = errors.Join(durable.Remove(apartPath(a.dir, r.Number)), writeSynced(a.rounds, framed, a.end))
+	} else {
+		err = errors.Join(a.setApart(r.Number, b), a.rounds.Truncate(a.end))
+	}
+	if err != nil {
 		return err
 	}
 	if err := writeSynced(a.index, a.locatorFor(r, framed).bytes(), int64(r.Number)*locatorSize); err != nil {
@@ -206,6 +225,7 @@ func (a *Archive) Append(r *record.Round) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.next, a.newest, a.recent[r.Number%cached] = r.Number+1, r, b
+	a.noteGaps(r)
 	a.grown.Ring()
 	return nil
 }

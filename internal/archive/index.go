@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -87,15 +89,25 @@ func (a *Archive) locators(from uint64, count int) ([]*locator, error) {
 	return locators, nil
 }
 
-// read returns round n from the disk.
-func (a *Archive) read(n uint64) (*locator, []byte, error) {
+// slot returns round n's locator, and what is in its place in "rounds".
+func (a *Archive) slot(n uint64) (*locator, []byte, error) {
 	locators, err := a.locators(n, 1)
 	if err != nil {
 		return nil, nil, err
 	}
-	e := locators[0]
-	b := make([]byte, e.Length)
-	_, err = a.rounds.ReadAt(b, e.Offset)
+	b := make([]byte, locators[0].Length)
+	_, err = a.rounds.ReadAt(b, locators[0].Offset)
+	return locators[0], b, err
+}
+
+// read returns round n from the disk.
+func (a *Archive) read(n uint64) (*locator, []byte, error) {
+	a.revising.RLock()
+	defer a.revising.RUnlock()
+	e, b, err := a.slot(n)
+	if apart, failure := os.ReadFile(apartPath(a.dir, n)); err == nil && !errors.Is(failure, fs.ErrNotExist) {
+		b, err = apart, failure
+	}
 	b, sound := spool.Salt(n).Cut(b)
 	if err == io.EOF || err == nil && !sound {
 		a.damaged.Store(true)

@@ -60,6 +60,7 @@ var leftOut = map[string]string{
 	"internal/sys/...":          "the rest take no input from outside",
 	"internal/ui/browsertest":   "for tests",
 	"internal/ui/plain":         "it escapes text, and refuses none",
+	"internal/withhold":         "it reads its owner's list, and leaves the rest to the archive",
 	"internal/ui/style":         "it takes no input",
 	"internal/ui/words":         "it takes no input",
 }

@@ -195,12 +195,14 @@ func (h *Host) enrolled() (clients int) {
 
 // floor returns the first round not known to be published: by this server, or
 // by the five whose word made the ledger drop it.
-func (h *Host) floor() uint64 {
-	floor := h.Archive.Next()
+func (h *Host) floor() uint64 { return max(h.Archive.Next(), h.shared()) }
+
+// shared returns the first round that the ledger has not dropped.
+func (h *Host) shared() uint64 {
 	if views := h.views(); len(views) > 0 {
-		floor = max(floor, views[0].Number)
+		return views[0].Number
 	}
-	return floor
+	return 0
 }
 
 // behind reports whether the archive lacks rounds that clients need.

@@ -13,6 +13,8 @@ const (
 	// roundsPerCall bounds the reply to one WantRounds.
 	roundsPerCall = 64
 	callTimeout   = 20 * time.Second
+	// handicap is how long a copy with notices waits for a complete one to overtake it.
+	handicap = time.Second
 )
 
 var errNotNext = errors.New("not the round that the archive needs next")
@@ -52,6 +54,14 @@ func (h *Host) adopt(ctx context.Context, from int, m *wire.Round) error {
 	}
 	if round.Number != next {
 		return errNotNext
+	}
+	if !round.Complete() {
+		// Until five servers have the round, its texts may be nowhere but in this work, which
+		// publishing ends. Two liars who came first to everyone could destroy them for good.
+		if round.Number >= h.shared() {
+			return nil
+		}
+		h.Sleep(ctx, handicap)
 	}
 	return h.publish(ctx, round)
 }

@@ -22,8 +22,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// The contents of a server's home folder. Only the first three need a backup:
-// a server rebuilds its data from its peers.
+// The contents of a server's home folder. Only the first three need a backup, and the
+// list of withheld posts: a server rebuilds its data from its peers.
 const (
 	KeyFile        = "server.key"
 	SettingsFile   = "server.toml"
@@ -55,6 +55,11 @@ type Settings struct {
 	// peers. Kept a little under what the link carries, it stops a full round
 	// from costing the log its packets.
 	UplinkMbit int `toml:"uplink_mbit,omitempty"`
+
+	// Contact is where readers can report an unlawful post. Every page shows it.
+	Contact string `toml:"contact,omitempty"`
+	// Index lets search engines index the bulletin.
+	Index bool `toml:"index,omitempty"`
 
 	Listen Listen  `toml:"listen"`
 	Routes []Route `toml:"route,omitempty"`

@@ -22,9 +22,9 @@ import (
 // that nothing in its memory outlives an era. See "Eras" in docs/protocol.md.
 
 const (
-	// eraFile, in the data folder, is the federation's file for the era that the log and
+	// EraFile, in the data folder, is the federation's file for the era that the log and
 	// the secrets there belong to. The founding era has none.
-	eraFile = "era.toml"
+	EraFile = "era.toml"
 
 	askEvery    = 500 * time.Millisecond // for news of a later era, while there may be some
 	askWait     = 10 * time.Second
@@ -37,7 +37,7 @@ const (
 // only if it cannot start.
 func Run(ctx context.Context, config Config) error {
 	known := federation.NewDirectory(config.Federation)
-	if saved, err := federation.Load(filepath.Join(config.Home, DataDir, eraFile)); err == nil {
+	if saved, err := federation.Load(filepath.Join(config.Home, DataDir, EraFile)); err == nil {
 		if err := known.Merge(saved); err != nil { // the home's file may be from a backup
 			return err
 		}
@@ -147,7 +147,7 @@ func (s *server) bequestFile(era int) string {
 // enterEra clears the data folder of earlier eras, if it has not been. A crash at any
 // point leaves it to be done again.
 func (s *server) enterEra() error {
-	path := filepath.Join(s.data, eraFile)
+	path := filepath.Join(s.data, EraFile)
 	if saved, err := federation.Load(path); s.fed.Era() == 0 || err == nil && saved.EraID() == s.fed.EraID() {
 		return nil
 	}

@@ -93,8 +93,8 @@ type sources struct {
 }
 
 type preparation struct {
-	number uint64
-	source func() (*update.Source, error) // does the work once
+	number, revision uint64                         // of the round, and of the archive
+	source           func() (*update.Source, error) // does the work once
 }
 
 // source returns a published round, ready to send.
@@ -102,8 +102,12 @@ func (s *server) source(ctx context.Context, n uint64) (*update.Source, error) {
 	all := &s.sources
 	all.mu.Lock()
 	p, recent := all.recent[n%recentRounds], s.recent(n)
+	revision := s.archive.Revision()
+	if p != nil && p.revision != revision {
+		p = nil // a post may have been withheld since
+	}
 	if recent && (p == nil || p.number != n) {
-		p = &preparation{n, sync.OnceValues(func() (*update.Source, error) { return s.prepare(n, true) })}
+		p = &preparation{n, revision, sync.OnceValues(func() (*update.Source, error) { return s.prepare(n, true) })}
 		all.recent[n%recentRounds] = p
 	}
 	all.mu.Unlock()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -52,5 +53,9 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 }
 
 func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *lobby.Door) {
-	web.Serve(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(web.Handler(s.directory.Federation, s.archive)), tunnels))
+	web.Serve(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(web.Handler(s.directory.Federation, s.archive, s.siteOptions())), tunnels))
+}
+
+func (s *server) siteOptions() web.Options {
+	return web.Options{Contact: cmp.Or(s.Settings.Contact, s.fed.Server(s.self).Name), Index: s.Settings.Index}
 }

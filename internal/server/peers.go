@@ -13,7 +13,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-var errUnexpected = errors.New("unexpected message")
+var (
+	errUnexpected = errors.New("unexpected message")
+	errNoAnswer   = errors.New("the peer has no answer")
+)
 
 // peerState is what a server keeps about one peer, across rounds. The limits
 // are far above what an honest peer needs, and far below what would do harm.
@@ -24,6 +27,7 @@ type peerState struct {
 
 	mu   sync.Mutex
 	lies map[round.Lie]*Lie
+	gaps Gaps
 }
 
 func (p *peerState) init() {
@@ -47,7 +51,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		return err
 	}
 	switch request.(type) {
-	case *wire.WantSum, *wire.WantRounds, *wire.WantBequest, *wire.Ask:
+	case *wire.WantSum, *wire.WantRounds, *wire.WantTexts, *wire.WantBequest, *wire.Ask:
 		p.replying <- struct{}{}
 		defer func() { <-p.replying }()
 	}
@@ -64,6 +68,10 @@ func (s *server) reply(ctx context.Context, from int, request wire.Message, conn
 		err = s.hearMove(from, m)
 	case *wire.WantBequest:
 		err = s.sendBequest(conn)
+	case *wire.WantTexts:
+		err = s.sendTexts(conn, m)
+	case *wire.WantGaps:
+		err = s.sendGaps(conn)
 	case *wire.Ask:
 		if answer, none := s.log.Answer(from, m.Question); none == nil {
 			err = conn.Send(&wire.Data{Bytes: answer})
@@ -101,7 +109,7 @@ func (s *server) ask(ctx context.Context, to int, question []byte) (answer []byt
 		return nil
 	})
 	if err == nil && answer == nil {
-		err = errors.New("the peer has no answer")
+		err = errNoAnswer
 	}
 	return answer, err
 }

@@ -5,7 +5,7 @@
 //	peers.go    what other servers send, and how fast they may
 //	replica.go  the ledger, as the log's application
 //	disk.go     the rounds' files (damage.go, health.go)
-//	publish.go  the archive
+//	publish.go  the archive (withheld.go)
 //	keys.go     the files of sealing keys
 //	era.go      changes of servers or rules (standby.go)
 //	monitor.go  what the operator is told (metrics.go, status.go)
@@ -110,6 +110,11 @@ func runSeated(ctx context.Context, config Config) (*federation.Federation, erro
 		return nil, damaged(s.data, err)
 	}
 	defer s.archive.Close()
+	stop, err := s.obeyList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
 	s.checkFolder()
 	if err := s.connect(); err != nil {
 		return nil, err
@@ -210,6 +215,8 @@ func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
 	tasks.Go(func() { s.lookForSuccessor(ctx, end) })
 	for _, n := range s.links.Others() {
 		tasks.Go(func() { s.introduce(ctx, n) })
+		tasks.Go(func() { s.seekTexts(ctx, n) })
+		tasks.Go(func() { s.watchGaps(ctx, n) })
 	}
 	err = s.log.Run(ctx)
 	stop()

@@ -95,6 +95,8 @@ func (c *session) listen(ctx context.Context) {
 		case *wire.WantFederation:
 			sendFederation(c.conn, m, c.s.fed.Era(), c.s.file)
 			return // one file for one handshake
+		case *wire.WantTexts:
+			c.sendTexts(ctx, m)
 		case *wire.Follow:
 			select {
 			case c.follow <- *m:

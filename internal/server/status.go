@@ -23,6 +23,7 @@ type Status struct {
 	Height      int64     `json:"height"`     // of this server's log
 	Tip         int64     `json:"tip"`        // of its peers' logs
 	NextRound   uint64    `json:"next_round"` // the first not yet published here
+	Shared      uint64    `json:"shared"`     // the first that the log does not know five servers to have
 	Connections int       `json:"connections"`
 	Seats       int       `json:"seats"` // the most connections that it takes
 
@@ -35,6 +36,8 @@ type Status struct {
 
 	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
 	Peers  []PeerStatus  `json:"peers"`
+
+	Gaps Gaps `json:"gaps,omitzero"`
 
 	Enrolled  int               `json:"enrolled"`
 	Newsrooms []ledger.Newsroom `json:"newsrooms"`
@@ -93,6 +96,7 @@ type PeerStatus struct {
 	Height    int64  `json:"height"`
 	Published uint64 `json:"published"`      // how many rounds it has told the log that it has
 	Lies      []Lie  `json:"lies,omitempty"` // since this server started
+	Gaps      Gaps   `json:"gaps,omitzero"`
 }
 
 // A Lie counts the times that a peer was caught at one thing.
@@ -108,7 +112,7 @@ func (s *server) status() Status {
 	status := Status{
 		Version: 1, Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
 		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(), Seats: s.seats,
-		ArchiveDamaged: s.archive.Damaged(), Era: s.fed.Era(), EraFingerprint: s.fed.EraFingerprint(),
+		ArchiveDamaged: s.archive.Damaged(), Gaps: s.gaps(), Era: s.fed.Era(), EraFingerprint: s.fed.EraFingerprint(),
 	}
 	if problem != nil {
 		status.Problem = problem.Error()
@@ -120,6 +124,9 @@ func (s *server) status() Status {
 	s.replica.view(func(l *ledger.Ledger) {
 		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.Motions()
 		status.Changes = changes(l)
+		if rounds := l.Rounds(); len(rounds) > 0 {
+			status.Shared = rounds[0].Number
+		}
 	})
 	for _, view := range s.replica.rounds() {
 		if view.Number < status.NextRound || view.Beyond() {
@@ -141,6 +148,7 @@ func (s *server) status() Status {
 		s.replica.view(func(l *ledger.Ledger) { peer.Published = l.PublishedBy(n) })
 		p := &s.peers[n-1]
 		p.mu.Lock()
+		peer.Gaps = p.gaps
 		for _, l := range p.lies {
 			peer.Lies = append(peer.Lies, *l)
 		}

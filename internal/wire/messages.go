@@ -52,6 +52,9 @@ func init() {
 	register[Data]()
 	register[Done]()
 	register[WantBucket]()
+	register[WantTexts]()
+	register[WantGaps]()
+	register[Gaps]()
 }
 
 func register[T any, M interface {

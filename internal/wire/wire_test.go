@@ -48,6 +48,9 @@ var vectors = []struct {
 	{&Era{2}, "14" + "00000002"},
 	{&WantFederation{2}, "15" + "00000002"},
 	{&WantBequest{}, "32"},
+	{&WantTexts{3}, "3c" + "0000000000000003"},
+	{&WantGaps{}, "3d"},
+	{&Gaps{9, []Gap{{3, 1, []byte("a")}}}, "3e" + "00000009" + "00000001" + "0000000000000003" + "00000001" + "0000000161"},
 }
 
 func encode(t testing.TB, m Message) []byte {

@@ -2,6 +2,7 @@
 package recordtest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -71,4 +72,15 @@ func (l *Log) Sign(r record.Record, signers ...int) *record.Round {
 		}
 	}
 	return &record.Round{Record: r, Proof: proof, Checkpoint: record.Assemble(body, lines)}
+}
+
+// Without returns a copy of a round that has notices, with that reason, in the place of
+// those posts. They count from 1.
+func (l *Log) Without(r *record.Round, reason string, posts ...int) *record.Round {
+	less := *r
+	less.Posts = slices.Clone(r.Posts)
+	for _, i := range posts {
+		less.Posts[i-1] = r.Notice(l.Federation.Federation, i-1, reason)
+	}
+	return &less
 }

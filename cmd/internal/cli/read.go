@@ -159,8 +159,15 @@ func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 		fmt.Fprintf(&b, ", %d excluded", len(r.Convicted))
 	}
 	fmt.Fprintf(&b, "; co-signed by %v\n", r.Signers())
-	for _, post := range r.Posts {
-		fmt.Fprintf(&b, "  | %s\n", plain.Text(post.Text))
+	for i, post := range r.Posts {
+		switch notice := post.Withheld; {
+		case notice == nil:
+			fmt.Fprintf(&b, "  | %s\n", plain.Text(post.Text))
+		case notice.Reason == "":
+			fmt.Fprintf(&b, "  ! Post %d is missing from this copy. Another server or mirror may have it.\n", i+1)
+		default:
+			fmt.Fprintf(&b, "  ! Post %d is withheld. Another server or mirror may have it. The reason given, which nobody has signed: %s\n", i+1, plain.Text(notice.Reason))
+		}
 	}
 	_, err := w.Write(b.Bytes())
 	return err

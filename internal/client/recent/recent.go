@@ -7,8 +7,10 @@
 package recent
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -23,11 +25,15 @@ const Pages, PageSize = 16, 256 << 10
 type Round struct {
 	Number uint64
 	Closed time.Time // to the second
-	Texts  []string
+	Texts  []string  // empty for a post that is withheld
 }
 
 // A page is its serial number, and then each post's round, time, length and text.
 const serialSize, postHead = 8, 8 + 8 + 1
+
+// No post begins with either of these bytes. The first stands for a withheld post. The
+// second begins a text that was found later, and that takes the place of one in its round.
+const withheld, found = "\xff", "\xfe"
 
 type page struct {
 	serial uint64 // its place in the ring is this modulo Pages
@@ -56,27 +62,64 @@ func (g *Ring) Add(r *record.Record) (changed []int) {
 		return nil
 	}
 	for _, post := range r.Posts {
-		if serialSize+g.pages[g.serial%Pages].size+postHead+len(post.Text) > PageSize {
-			g.serial++
-			g.pages[g.serial%Pages] = page{serial: g.serial}
+		changed, g.next = g.add(r, cmp.Or(post.Text, withheld), changed), r.Number+1
+	}
+	return changed
+}
+
+// Fill takes in the texts that a kept round lacked. It returns the pages that have changed.
+func (g *Ring) Fill(r *record.Record) (changed []int) {
+	kept := g.Since(r.Number)
+	if len(kept) == 0 || kept[0].Number != r.Number || len(kept[0].Texts) != len(r.Posts) {
+		return nil // it has been overwritten
+	}
+	have := map[string]int{}
+	for _, text := range kept[0].Texts {
+		have[text]++
+	}
+	for _, post := range r.Posts {
+		if have[post.Text]--; have[post.Text] < 0 && post.Withheld == nil {
+			changed = g.add(r, found+post.Text, changed)
 		}
-		i := int(g.serial % Pages)
-		g.pages[i].add(r.Number, r.Closed.Unix(), post.Text)
-		if g.next = r.Number + 1; !slices.Contains(changed, i) {
-			changed = append(changed, i)
-		}
+	}
+	return changed
+}
+
+func (g *Ring) add(r *record.Record, text string, changed []int) []int {
+	if serialSize+g.pages[g.serial%Pages].size+postHead+len(text) > PageSize {
+		g.serial++
+		g.pages[g.serial%Pages] = page{serial: g.serial}
+	}
+	i := int(g.serial % Pages)
+	if g.pages[i].add(r.Number, r.Closed.Unix(), text); !slices.Contains(changed, i) {
+		changed = append(changed, i)
 	}
 	return changed
 }
 
 // Since returns the rounds from that one on, oldest first.
 func (g *Ring) Since(from uint64) (rounds []Round) {
+	gaps := map[uint64][][2]int{} // by round: where in rounds its withheld posts are
 	for age := range uint64(Pages) {
 		for _, r := range g.pages[(g.serial+1+age)%Pages].rounds {
-			if last := len(rounds) - 1; last >= 0 && rounds[last].Number == r.Number {
-				rounds[last].Texts = append(rounds[last].Texts, r.Texts...)
-			} else if r.Number >= from {
-				rounds = append(rounds, Round{r.Number, r.Closed, slices.Clone(r.Texts)})
+			if r.Number < from {
+				continue
+			}
+			for _, text := range r.Texts {
+				if text, late := strings.CutPrefix(text, found); late {
+					if at := gaps[r.Number]; len(at) > 0 {
+						rounds[at[0][0]].Texts[at[0][1]], gaps[r.Number] = text, at[1:]
+					}
+					continue
+				}
+				if len(rounds) == 0 || rounds[len(rounds)-1].Number != r.Number {
+					rounds = append(rounds, Round{Number: r.Number, Closed: r.Closed})
+				}
+				last := len(rounds) - 1
+				if text == withheld {
+					text, gaps[r.Number] = "", append(gaps[r.Number], [2]int{last, len(rounds[last].Texts)})
+				}
+				rounds[last].Texts = append(rounds[last].Texts, text)
 			}
 		}
 	}

@@ -44,6 +44,10 @@ type Link struct {
 	helper bool         // it has been asked for a late record
 	follow *wire.Follow // the last one sent, or nil
 	outrun int          // records that others delivered since it last delivered one
+
+	// For texts.go.
+	textsToAsk, textsAsked []uint64 // rounds
+	textsUntil             time.Time
 }
 
 // An exchange says how far an offer has got on a link. Its only moves are:

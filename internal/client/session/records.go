@@ -99,6 +99,7 @@ func (s *Session) onUpdate(l *Link, m *wire.Update) error {
 	s.excuseCopy(len(m.Brief), v.Brief)
 	s.judgeEntry(l, r)
 	s.queue.Settle(result)
+	s.startSearch(l, r)
 	if own := s.round(r.Number); own != nil {
 		s.finish(own)
 	}

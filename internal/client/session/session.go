@@ -10,6 +10,7 @@
 //
 //	records.go  Following the bulletin
 //	settle.go   Settling a round
+//	texts.go    Withholding
 //	entry.go    Choosing an entry
 //	submit.go   Getting into a round
 //	clock.go    The client's clock
@@ -83,6 +84,10 @@ type Config struct {
 	Seed       [32]byte // for schedules only
 	Network    Network
 	Queue      Queue
+
+	// Filled is given a settled record again, whenever more of its texts have been
+	// found. Only a client that reads needs it.
+	Filled func(*record.Record)
 }
 
 // A Session is one run of a client. It is not for concurrent use.
@@ -92,6 +97,7 @@ type Session struct {
 	reads     bool
 	network   Network
 	queue     Queue
+	filled    func(*record.Record)
 	rand      *rand.Rand
 
 	number    uint32 // its entry's word for it, until confirmed
@@ -114,6 +120,7 @@ type Session struct {
 	asked     int           // where in peers to go on asking
 	helped    bool          // a current record has come since others were last asked
 	rounds    [2]*awaited   // those whose terms are known, at their number modulo 2
+	searches  []*search     // for texts, oldest first
 	crowd     int
 	diskErr   error
 }
@@ -121,7 +128,7 @@ type Session struct {
 // New returns a session that is due its first step.
 func New(cfg Config, now Time) *Session {
 	s := &Session{
-		fed: cfg.Federation, enrolment: cfg.Enrolment, network: cfg.Network, queue: cfg.Queue,
+		fed: cfg.Federation, enrolment: cfg.Enrolment, network: cfg.Network, queue: cfg.Queue, filled: cfg.Filled,
 		number: cfg.Number, confirmed: cfg.Confirmed, enrolled: cfg.Confirmed, want: cfg.Resume, reads: cfg.Reads,
 		rand: rand.New(rand.NewChaCha8(cfg.Seed)), timing: timingFor(cfg.Federation.Period, cfg.Federation.Tables),
 		now: now.Steady, wake: now.Steady, clock: clock{wall: now.Wall},
@@ -152,6 +159,7 @@ func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
 	s.chooseEntry()
 	s.surveyAgain()
 	s.askForLateRecord()
+	s.seekTexts()
 	for _, r := range s.rounds {
 		if r != nil {
 			s.contribute(r)
@@ -164,6 +172,9 @@ func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
 			s.hangUp(l)
 		case l == s.entry || l.helper:
 			s.follow(l)
+			fallthrough
+		default:
+			s.askForTexts(l)
 		}
 	}
 	status = s.status()
@@ -172,7 +183,7 @@ func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
 
 // needed reports whether there is a reason to keep a link open.
 func (s *Session) needed(l *Link) bool {
-	return l == s.entry || l.helper || s.pending(l) || s.mayBringReceipt(l)
+	return l == s.entry || l.helper || s.pending(l) || s.mayBringReceipt(l) || s.mayBringTexts(l)
 }
 
 // due reports whether t has come. If not, there will be a step when it has.
@@ -239,7 +250,7 @@ func (s *Session) handle(l *Link, m wire.Message) error {
 		l.refusal = Refusals[m.Reason]
 		s.blame(l.peer, l.refusal)
 	case *wire.Update:
-		return s.onUpdate(l, m)
+		return errors.Join(s.onTexts(l, m), s.onUpdate(l, m)) // no update is for both
 	case *wire.Answer:
 		s.onAnswer(l, m)
 	case *wire.Receipt:

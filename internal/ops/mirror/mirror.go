@@ -19,14 +19,20 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
+	"github.com/lanternwall/lanternwall/internal/withhold"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // A Mirror is an open copy.
 type Mirror struct {
-	archive *archive.Archive
-	file    string // where it keeps the federation's file, once that has changed
-	unlock  func()
+	// Site may be set before Run.
+	Site web.Options
+
+	archive  *archive.Archive
+	file     string           // where it keeps the federation's file
+	list     string           // and the list of the posts that it withholds
+	withheld archive.Withheld // as that was at Open
+	unlock   func()
 }
 
 // Open opens the copy in dir, or starts one.
@@ -41,7 +47,8 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		return nil, err
 	}
 	file, known := filepath.Join(dir, "federation.toml"), federation.NewDirectory(fed)
-	if saved, unreadable := federation.Load(file); unreadable == nil {
+	saved, unreadable := federation.Load(file)
+	if unreadable == nil {
 		if err := known.Merge(saved); err != nil {
 			unlock()
 			return nil, err
@@ -52,7 +59,15 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		unlock()
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
-	return &Mirror{a, file, unlock}, nil
+	m := &Mirror{archive: a, file: file, list: filepath.Join(dir, withhold.File), unlock: unlock}
+	if m.withheld, err = withhold.Apply(a, m.list); err == nil && (unreadable != nil || saved.Era() < known.Federation().Era()) {
+		err = durable.WriteFile(file, known.Federation().Marshal()) // `withhold` needs it while the mirror is stopped
+	}
+	if err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
 }
 
 // Close releases the folder.
@@ -68,8 +83,13 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 		return err
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { web.Serve(running, listener, web.Handler(reader.Federation, m.archive)); return nil })
+	group.Go(func() error {
+		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, m.Site))
+		return nil
+	})
 	group.Go(func() error { return m.copy(running, reader, log) })
+	group.Go(func() error { withhold.Watch(running, m.archive, m.list, m.withheld, log); return nil })
+	group.Go(func() error { withhold.Seek(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

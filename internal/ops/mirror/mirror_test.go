@@ -42,7 +42,7 @@ func TestAMirrorAndItsReaderFollowEveryEra(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	founders.Config.Handler, newcomers.Config.Handler = web.Signpost(log.Federation.Marshal), web.Handler(rounds.Federation, rounds)
+	founders.Config.Handler, newcomers.Config.Handler = web.Signpost(log.Federation.Marshal), web.Handler(rounds.Federation, rounds, web.Options{})
 	founders.Start()
 	newcomers.Start()
 	if r, err := bulletin.NewReader(founded.Federation).Latest(t.Context()); err != nil || r.Number != 7 {

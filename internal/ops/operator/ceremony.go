@@ -32,6 +32,8 @@ type Site struct {
 	Host string
 	Port int    // the first of five: clients, peers, order, web, private
 	URL  string // of the bulletin, if a proxy serves it
+
+	Contact string // for reports of unlawful posts
 }
 
 // at returns the address of one of the site's five ports.
@@ -65,7 +67,7 @@ func Init(home string, site Site) error {
 	if ip, _ := netip.ParseAddr(site.Host); ip.IsLoopback() {
 		bind = site.Host
 	}
-	settings := server.Settings{Listen: server.Listen{
+	settings := server.Settings{Contact: site.Contact, Listen: server.Listen{
 		Clients: site.at(bind, 0), Peers: site.at(bind, 1), Order: site.at(bind, 2), Web: site.at(bind, 3), Private: site.at("127.0.0.1", 4),
 	}}
 	return create(home, card.Marshal(), func() error { return server.WriteHome(home, key, settings) })

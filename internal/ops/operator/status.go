@@ -159,6 +159,7 @@ func (r *Report) Print(out io.Writer) error {
 		}
 		return fmt.Sprintf("%s\t%s\t%s", describeChange(c), votes, cmp.Or(c.Card, "none"))
 	})
+	table(w, "SERVER\tLACKS, OF ROUND\tPOST\tBY ITS OWN WORD", r.gapRows(), func(row string) string { return row })
 	table(w, "WHAT TO DO", r.Advice, func(advice string) string { return "- " + advice })
 	if len(r.Advice) == 0 {
 		fmt.Fprint(w, "\nAll is well.\n")

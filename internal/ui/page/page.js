@@ -147,7 +147,7 @@ function showRound(round, posts) {
   section.append(element("h3", "", `${say("round", round.number)} · ${time}`));
   const list = section.appendChild(element("ul", "posts", ""));
   for (const text of posts) {
-    list.appendChild(element("li", "", "")).append(Object.assign(element("p", "post", text), { dir: "auto" }));
+    list.appendChild(element("li", "", "")).append(Object.assign(text ? element("p", "post", text) : element("p", "muted", say("read.withheld")), { dir: "auto" }));
   }
   return section;
 }
@@ -196,10 +196,11 @@ function show() {
 }
 
 async function follow() {
-  for (let fetched = -1; ;) {
+  for (let fetched = -1, filled = 0; ;) {
     state = await ask(`state?since=${state?.version ?? 0}`);
     cutOff = state.cutOffIn && performance.now() + state.cutOffIn;
     show();
+    if (state.filled !== filled) [filled, fetched, unseen, rounds.length] = [state.filled, -1, 0, 0];
     if (state.reads && state.next !== fetched) {
       fetched = state.next;
       await fetchRounds();

@@ -65,7 +65,7 @@ func (s *site) latest() (uint64, error) {
 func (s *site) apiRound(r *http.Request) (reply, error) {
 	name, format, _ := strings.Cut(r.PathValue("round"), ".")
 	n, ok := parseNumber(name)
-	cache := forever
+	cache := awhile
 	if name == "latest" {
 		var err error
 		if n, err = s.latest(); err != nil {

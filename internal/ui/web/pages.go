@@ -51,7 +51,8 @@ func count(n int, noun string) string {
 // A page is what the templates are given. Each uses the fields it needs.
 type page struct {
 	Federation *federation.Federation
-	Title      string
+	Options
+	Title string
 
 	// A stretch of the timeline, from Newest back to Oldest.
 	Cards          []card
@@ -77,7 +78,7 @@ type signer struct {
 }
 
 func (s *site) render(name, cache string, p page) (reply, error) {
-	p.Federation = s.fed()
+	p.Federation, p.Options = s.fed(), s.Options
 	var b bytes.Buffer
 	err := templates.ExecuteTemplate(&b, name, p)
 	return reply{"text/html; charset=utf-8", cache, b.Bytes()}, err
@@ -184,7 +185,7 @@ func (s *site) roundPage(r *http.Request) (reply, error) {
 	if !p.HasNext {
 		return s.render("round", briefly, p)
 	}
-	return s.render("round", hourly, p)
+	return s.render("round", awhile, p)
 }
 
 func (s *site) postPage(r *http.Request) (reply, error) {
@@ -197,5 +198,5 @@ func (s *site) postPage(r *http.Request) (reply, error) {
 		return reply{}, errNoSuchThing
 	}
 	p.Title, p.Card.Shown = fmt.Sprintf("Post %d of round %d", i, p.Card.Number), p.Card.Shown[i-1:i]
-	return s.render("post", hourly, p)
+	return s.render("post", awhile, p)
 }

@@ -68,7 +68,7 @@ func TestNoPageIsMadeFromADamagedArchive(t *testing.T) {
 		reads     int
 		malformed bool
 	}{{"/", 0, false}, {"/", 1, false}, {"/", 0, true}, {"/feed.atom", 0, false}, {"/search?q=one", 0, false}} {
-		f.handler = Handler(f.current, failing{f.archive, &test.reads, test.malformed})
+		f.handler = Handler(f.current, failing{f.archive, &test.reads, test.malformed}, Options{})
 		if w := f.get(test.path); w.Code != http.StatusInternalServerError {
 			t.Errorf("%+v: status %d", test, w.Code)
 		}

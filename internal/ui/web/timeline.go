@@ -34,7 +34,7 @@ type card struct {
 type numbered struct {
 	Round uint64
 	Index int // from 1, in the record's order
-	Text  string
+	record.Post
 }
 
 func everything(string) bool { return true }
@@ -48,7 +48,7 @@ func newCard(r *record.Round, match func(string) bool, limit int) card {
 		switch {
 		case !match(post.Text):
 		case len(c.Shown) < limit:
-			c.Shown = append(c.Shown, numbered{r.Number, i + 1, post.Text})
+			c.Shown = append(c.Shown, numbered{r.Number, i + 1, post})
 		default:
 			c.More++
 		}

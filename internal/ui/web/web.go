@@ -46,7 +46,8 @@ const (
 
 // Values of Cache-Control.
 const (
-	forever = "public, max-age=31536000, immutable"
+	forever = "public, max-age=31536000, immutable" // never for what has a post's text in it
+	awhile  = "public, max-age=300"                 // for what has, since the post may be withheld
 	hourly  = "public, max-age=3600"
 	briefly = "public, max-age=1"
 	never   = "no-store"
@@ -55,7 +56,14 @@ const (
 const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 
+// Options are the choices of whoever serves a site.
+type Options struct {
+	Contact string // where readers can report an unlawful post
+	Index   bool   // search engines may index the site
+}
+
 type site struct {
+	Options
 	fed     func() *federation.Federation
 	source  Source
 	waiting chan struct{}
@@ -63,8 +71,8 @@ type site struct {
 
 // Handler serves the rounds of source. It expects to be at the root of its host.
 // It asks fed for the federation each time, because servers move.
-func Handler(fed func() *federation.Federation, source Source) http.Handler {
-	s := &site{fed: fed, source: source, waiting: make(chan struct{}, maxWaiting)}
+func Handler(fed func() *federation.Federation, source Source, o Options) http.Handler {
+	s := &site{Options: o, fed: fed, source: source, waiting: make(chan struct{}, maxWaiting)}
 	mux := http.NewServeMux()
 	// Three lanes, so that a flood of searches starves neither the pages nor
 	// the programs that follow the log.
@@ -145,6 +153,9 @@ func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(patter
 	return func(pattern string, e endpoint) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			secure(w.Header())
+			if !s.Index {
+				w.Header().Set("X-Robots-Tag", "noindex, noarchive")
+			}
 			rep, err := work(r, e)
 			if err == nil {
 				err = send(w, r, rep, &sending)

@@ -46,7 +46,7 @@ func newFixture(t testing.TB) *fixture {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { a.Close() })
-	return &fixture{recordtest.New(secrets), t, a, Handler(federation.NewDirectory(secrets.Federation).Federation, a)}
+	return &fixture{recordtest.New(secrets), t, a, Handler(federation.NewDirectory(secrets.Federation).Federation, a, Options{})}
 }
 
 func (f *fixture) add(r record.Record, signers ...int) {
@@ -98,8 +98,9 @@ func TestStatusAndCaching(t *testing.T) {
 	f.publish("one")
 	f.publish("two")
 	for want, paths := range map[string][]string{
-		"200 " + forever: {"/api/v1/rounds/1", "/api/v1/rounds/1.json", "/api/v1/rounds/0.bin?wait=5", "/api/v1/rounds/0.tlog-proof", "/tile/0/000.p/1", "/tile/entries/000.p/2"},
-		"200 " + hourly:  {"/round/0", "/round/1/post/1", "/style.css", "/live.js", "/icon.svg"},
+		"200 " + forever: {"/tile/0/000.p/1", "/tile/entries/000.p/2"},
+		"200 " + awhile:  {"/api/v1/rounds/1", "/api/v1/rounds/1.json", "/api/v1/rounds/0.bin?wait=5", "/api/v1/rounds/0.tlog-proof", "/round/0", "/round/1/post/1"},
+		"200 " + hourly:  {"/style.css", "/live.js", "/icon.svg"},
 		"200 " + briefly: {"/", "/?before=1", "/?before=99", "/round/1", "/checkpoint", "/policy", "/federation.toml", "/api/v1/info", "/api/v1/rounds/latest", "/api/v1/rounds/latest.bin"},
 		"200 " + never:   {"/search?q=one"},
 		"400 " + never:   {"/search", "/search?q=%ff", "/search?q=a+b+c+d+e+f+g+h+i", "/api/v1/rounds/2?wait=soon", "/api/v1/rounds/0?wait=x", "/api/v1/rounds/latest?wait=-1"},
@@ -183,7 +184,7 @@ func TestWorkIsBoundedAndNothingIsSkipped(t *testing.T) {
 		f.publish(fmt.Sprintf("needle %d", n))
 	}
 	source := &counted{Source: f.archive}
-	f.handler = Handler(federation.NewDirectory(f.Federation.Federation).Federation, source)
+	f.handler = Handler(federation.NewDirectory(f.Federation.Federation).Federation, source, Options{})
 	onward := regexp.MustCompile(`class="onward" href="([^"]+)"`)
 	for start, want := range map[string]int{"/": rounds, "/search?q=needle": rounds, "/search?q=absent": 0} {
 		found, limit := 0, searchReach.opened

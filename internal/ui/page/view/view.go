@@ -42,6 +42,7 @@ type View struct {
 	changed wait.Bell
 	posts   []*Post
 	next    uint64  // the round after the newest
+	filled  int     // how many times a withheld text has been found
 	spent   []int64 // the client's bytes so far, as each of the last rounds came
 	said    string  // the last news
 }
@@ -66,6 +67,8 @@ func formatID(id client.PostID) string { return strconv.FormatUint(uint64(id), 1
 func (v *View) Apply(e client.Event) {
 	if e.Kind == client.Verified && v.recent != nil {
 		v.recent.Add(e.Record)
+	} else if e.Kind == client.Filled && v.recent != nil {
+		v.recent.Fill(e.Record)
 	}
 	v.change(func() {
 		switch status := v.client.Status(); e.Kind {
@@ -76,6 +79,8 @@ func (v *View) Apply(e client.Event) {
 			}
 		case client.Verified:
 			v.next, v.spent = e.Round+1, append(v.spent[max(len(v.spent)-measuredRounds, 0):], status.Sent+status.Received)
+		case client.Filled:
+			v.filled++
 		default:
 			v.advance(e)
 		}
@@ -117,6 +122,7 @@ type State struct {
 	Proxied   bool   `json:"proxied"`
 	Reads     bool   `json:"reads"`
 	Next      uint64 `json:"next"`     // the round after the newest; 0 if none has come
+	Filled    int    `json:"filled"`   // it changes when rounds that have been told do
 	Crowd     int    `json:"crowd"`    // in the newest
 	CutOffIn  int64  `json:"cutOffIn"` // milliseconds; 0 if unknown
 	Newcomer  int64  `json:"newcomer"` // milliseconds left of the newcomer's wait, roughly
@@ -195,7 +201,7 @@ func (v *View) state() (State, <-chan struct{}) {
 	fed, status, queue := v.client.Federation(), v.client.Status(), v.client.Waiting()
 	s := State{
 		Version: v.version, Name: fed.Name, Well: status.Problem == nil && !status.Stalled,
-		Browser: v.options.Browser, Proxied: status.Proxied, Reads: status.Reads, Next: v.next, Crowd: status.Crowd,
+		Browser: v.options.Browser, Proxied: status.Proxied, Reads: status.Reads, Next: v.next, Filled: v.filled, Crowd: status.Crowd,
 		Newcomer: int64(status.Newcomer) * fed.Period.Milliseconds(),
 		Least:    status.Guards.Crowd.Least(), Wait: !status.Guards.NoWait, Posts: []Post{},
 	}

@@ -1,0 +1,115 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A texter is a socket that notes the requests for texts.
+type texter struct {
+	silence
+	link  *Link
+	asked *[]*Link
+}
+
+func (x texter) Send(messages ...wire.Message) {
+	for _, m := range messages {
+		if _, ok := m.(*wire.WantTexts); ok {
+			*x.asked = append(*x.asked, x.link)
+		}
+	}
+}
+
+type texters struct{ asked []*Link }
+
+func (n *texters) Dial(l *Link, _ int) Socket { return texter{link: l, asked: &n.asked} }
+
+// withheld has the entry send the next round less its post, and returns both forms.
+func (s *script) withheld() (n *texters, filled *[]*record.Record, whole, less *wire.Update) {
+	n, filled = new(texters), new([]*record.Record)
+	s.network, s.filled = n, func(r *record.Record) { *filled = append(*filled, r) }
+	whole = s.publish(3 * period)
+	less = update.NewSource(s.fed, s.log.Without(s.log.Rounds[whole.Round], "why", 1), false).Message(nil, wire.Posts)
+	s.say(less)
+	return n, filled, whole, less
+}
+
+func (s *script) greetAll() {
+	for _, p := range slices.Clone(s.peers) {
+		if p.link != nil && !p.link.greeted() {
+			s.step(Arrival{Link: p.link, Message: &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
+		}
+	}
+}
+
+func TestANoticeDelaysNothingAndTheTextIsFound(t *testing.T) {
+	s := start()
+	liar := s.peers[0]
+	n, filled, whole, less := s.withheld()
+	if s.want != 3 || s.round(4) == nil {
+		t.Fatal("the round was not settled at once")
+	}
+	if s.say(whole); len(*filled) > 0 {
+		t.Fatal("a copy that nobody asked for was verified")
+	}
+	s.greetAll()
+	s.pass(s.prompt) // the first that it asks is silent
+	s.greetAll()
+	forged := *whole
+	forged.Detail, forged.Details = wire.Posts, (&record.Record{Posts: []record.Post{{Text: "forged"}}}).PostBytes()
+	if s.step(Arrival{Link: n.asked[1], Message: &forged}); n.asked[1].open() {
+		t.Error("a forgery cost nothing")
+	}
+	s.pass(s.prompt)
+	s.greetAll()
+	s.step(Arrival{Link: n.asked[2], Message: less})
+	s.greetAll()
+	s.step(Arrival{Link: n.asked[3], Message: whole})
+	if len(*filled) != 1 || !(*filled)[0].Complete() || len(n.asked) != 4 || s.peers[6] != liar {
+		t.Fatalf("it asked %d, and found %v", len(n.asked), *filled)
+	}
+	if len(s.searches) > 0 || n.asked[3].open() {
+		t.Error("it goes on searching")
+	}
+}
+
+func TestSearchesEnd(t *testing.T) {
+	s := start()
+	n, _, _, _ := s.withheld()
+	for range 40 * period / time.Second {
+		s.greetAll()
+		s.pass(time.Second)
+	}
+	if len(s.searches) > 0 || len(n.asked) < 2*6 || len(n.asked) > searchLaps*6 {
+		t.Errorf("it has asked %d times, and has %d searches", len(n.asked), len(s.searches))
+	}
+}
+
+func TestNoRequestForTextsComesBetweenAnOfferAndItsBody(t *testing.T) {
+	s := start()
+	n, _, _, _ := s.withheld()
+	l := s.peers[1].link
+	l.exchange = owesAnswer
+	if s.askForTexts(l); len(n.asked) > 0 {
+		t.Error("it asked")
+	}
+}
+
+func TestALateAnswerAboutTextsIsNoFault(t *testing.T) {
+	s := start()
+	n, filled, whole, _ := s.withheld()
+	s.greetAll()
+	l := n.asked[0]
+	chained := update.NewSource(s.fed, s.log.Rounds[2], false).Message(s.log.Rounds[1].Brief(s.fed), wire.Posts)
+	if err := s.onTexts(l, chained); err != nil {
+		t.Errorf("a copy that it was following anyway: %v", err)
+	}
+	if s.searches = nil; s.onTexts(l, whole) != nil || len(*filled) > 0 {
+		t.Error("an answer after the search was over")
+	}
+}

@@ -1,0 +1,47 @@
+package round_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// Two liars have the co-signatures first, and so can offer everyone the round less a post.
+func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
+	for name, honest := range map[string]bool{"a peer has the text": true, "no peer has": false} {
+		onStand(t, name, func(s *stand) {
+			whole := s.bulletin.Publish("the text")
+			less := s.bulletin.Without(whole, "a lie", 1)
+			s.decide(toPublish)
+			s.hear(2, &wire.Round{Bytes: less.Bytes()})
+			if time.Sleep(time.Minute); s.archive.Next() != number {
+				s.t.Fatal("it gave up its own work on the round for a copy without the text")
+			}
+
+			s.do(func() {
+				s.latency = 0
+				s.answer = func(from int, request wire.Message) []wire.Message {
+					if _, ok := request.(*wire.WantRounds); ok && from == 2 {
+						return []wire.Message{&wire.Round{Bytes: less.Bytes()}}
+					} else if ok && from == 7 && honest && s.archive.Next() == number {
+						s.mu.Unlock()
+						defer s.mu.Lock()
+						time.Sleep(500 * time.Millisecond)
+						return []wire.Message{&wire.Round{Bytes: whole.Bytes()}}
+					}
+					return nil
+				}
+			})
+			s.log(ledger.Published{Round: number}, five...)
+			time.Sleep(time.Minute)
+			if got := must.Get(record.ParseRound(must.Get(s.archive.Bytes(number)))); got.Complete() != honest {
+				s.t.Errorf("it has stored %v", got.Posts)
+			}
+			s.wantLies()
+		})
+	}
+}

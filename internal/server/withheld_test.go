@@ -1,0 +1,87 @@
+package server_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+func TestWithholding(t *testing.T) {
+	g := newRig(t, federation.DefaultTables)
+	const text = "an unlawful text"
+	s := g.enrol()
+	s.save(1, s.build(text, nil))
+	g.set(func() { g.delay = func(e ledger.Signed) bool { _, is := e.Statement.(ledger.Published); return is } })
+	n := g.finish().Number
+	place := archive.Place{Round: n, Post: 1}
+	g.published(n, 1)
+	if _, err := operator.Withhold(t.Context(), g.Home(1), place, "why"); err == nil || !strings.Contains(err.Error(), "fewer than five") {
+		t.Fatalf("before five had the round: %v", err)
+	}
+	g.set(func() { g.delay = nil })
+
+	// Clients get the notice, though the round was ready to send, and can still get its digests.
+	sent := func(server int, request wire.Message) *update.Verified {
+		conn := g.dial(server, s.key)
+		defer conn.Close()
+		conn.Send(&wire.WantTexts{Round: 1 << 40}) // which gets no answer
+		conn.Send(request)
+		return must.Get(update.Verify(g.fed, expect[*wire.Update](t, conn), nil))
+	}
+	whole := sent(1, &wire.WantTexts{Round: n})
+	must.Get(operator.Withhold(t.Context(), g.Home(1), place, "why"))
+	if less := sent(1, &wire.Follow{From: n, Detail: wire.Posts}); !whole.Record.Complete() || less.Record.Complete() || g.onDisk(1, []byte(text)) || !g.onDisk(2, []byte(text)) {
+		t.Fatalf("clients were sent %v, and then %v", whole.Record.Posts, less.Record.Posts)
+	}
+	if digests := sent(1, &wire.Follow{From: n, Detail: wire.Digests}).Digests; !bytes.Equal(digests, whole.Digests) {
+		t.Errorf("the digests are %x", digests)
+	}
+
+	// Server 2 catches up from server 1 alone, and the others' first answers about texts are wrong.
+	g.stop(2)
+	os.RemoveAll(filepath.Join(g.data(2), "archive"))
+	wrong := map[int]int{}
+	g.set(func() {
+		g.bend = func(from, to int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.WantRounds); ok && from == 2 && to != 1 {
+				return &wire.WantRounds{From: 1 << 40}
+			}
+			if _, ok := m.(*wire.WantTexts); ok && from == 2 {
+				wrong[to]++
+				return []wire.Message{&wire.WantTexts{Round: 1 << 40}, &wire.WantGaps{}, &wire.WantRounds{}, &wire.WantTexts{}}[to%4]
+			}
+			return m
+		}
+	})
+	g.start(2)
+	g.published(g.finish().Number, 2)
+	if notice := g.published(n, 2).Posts[0].Withheld; notice == nil || notice.Reason != "" {
+		t.Fatalf("server 2 has the notice %v", notice)
+	}
+	g.until("server 3 knows who lacks what, and server 2 has asked twice", func() (done bool) {
+		peers := g.status(3).Peers
+		g.set(func() { done = wrong[3] > 1 })
+		return done && peers[0].Gaps.Total == 1 && peers[0].Gaps.Newest[0].Reason == "why" && peers[1].Gaps.Total == 1
+	})
+	g.set(func() { g.bend = nil })
+	g.until("server 2 has the text", func() bool { return g.published(n, 2).Complete() })
+
+	// The list outlives the data.
+	g.stop(1)
+	os.RemoveAll(g.data(1))
+	g.start(1)
+	if r := g.published(n, 1); *r.Posts[0].Withheld != (record.Notice{Hash: r.Posts[0].Withheld.Hash, Reason: "why"}) || g.onDisk(1, []byte(text)) {
+		t.Error("catching up brought the text back")
+	}
+}

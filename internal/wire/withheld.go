@@ -1,0 +1,46 @@
+package wire
+
+import (
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// WantTexts asks for one published round, for the sake of texts that another copy
+// lacked. A peer is sent a Round, and a client an Update with the posts. A server
+// that has not published the round sends neither.
+type WantTexts struct{ Round uint64 }
+
+func (*WantTexts) kind() kind            { return 60 }
+func (m *WantTexts) walk(c *coder.Coder) { c.Uint64(&m.Round) }
+
+// WantGaps asks a peer which texts it lacks. The reply is a Gaps.
+type WantGaps struct{}
+
+func (*WantGaps) kind() kind        { return 61 }
+func (*WantGaps) walk(*coder.Coder) {}
+
+// MaxGaps is the most that a Gaps lists.
+const MaxGaps = 100
+
+// Gaps is a server's word on the posts whose texts it lacks. Only its peers' operators use it.
+type Gaps struct {
+	Total  uint32
+	Newest []Gap
+}
+
+// A Gap is one such post.
+type Gap struct {
+	Round  uint64
+	Post   uint32 // from 1
+	Reason []byte // empty unless the server withholds it
+}
+
+func (*Gaps) kind() kind { return 62 }
+func (m *Gaps) walk(c *coder.Coder) {
+	c.Uint32(&m.Total)
+	coder.List(c, &m.Newest, MaxGaps, 8+4+1, func(g *Gap) {
+		c.Uint64(&g.Round)
+		c.Uint32(&g.Post)
+		c.Bytes(&g.Reason, record.MaxReason)
+	})
+}
