@@ -49,6 +49,9 @@ func TestAMoveIsRememberedAndShowsNothingOfAPost(t *testing.T) {
 			if _, _, admitted := w.traffic(6); !admitted {
 				t.Error("after a crash, the client did not find the servers that had moved")
 			}
+			if url := w.saved()[0].URL; url != w.fed.Server(1).URL {
+				t.Errorf("a client that uses WebSockets would look for server 1 at %q", url)
+			}
 			w.do(func() { seen[posts] = slices.Sorted(slices.Values(w.seen)) })
 			if now := len(must.Get(w.folder.ReadFile(folder.OutboxFile))); now != size {
 				t.Errorf("the outbox went from %d bytes to %d", size, now)

@@ -26,12 +26,15 @@ const sendBuffer = 64 << 10
 // server's URL in place of a host and port, it opens a tunnel.
 func dialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 	tcp, err := tcpDialer(base, proxyURL)
+	if err != nil {
+		return nil, err
+	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		if strings.Contains(address, "://") {
 			return tunnel.Dial(ctx, tcp, address)
 		}
 		return tcp(ctx, network, address)
-	}, err
+	}, nil
 }
 
 func tcpDialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {

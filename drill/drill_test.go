@@ -105,6 +105,7 @@ func TestWorkloads(t *testing.T) {
 		{"standard", "quiet", noAbort, quiet},
 		{"tests", "steady", steady, steady},
 		{"tests", "jam", noJam, jam},
+		{"tests", "browsers", browsers, nil},
 		{"tests", "restart", restart, nil},
 		{"tests", "overlap", nil, nil},
 		{"tests", "succession", nil, nil},
@@ -130,6 +131,14 @@ func smoke(t *testing.T, d played) {
 	dropped := sum(r, func(round report.Round) int { return round.Dropped })
 	if convicted == 0 || dropped == 0 || len(r.Aborted) > 0 {
 		t.Errorf("%d convicted, %d dropped out, aborted %v", convicted, dropped, r.Aborted)
+	}
+}
+
+// browsers makes sure that the tabs had posts. The drill's rules demand the rest: it
+// starts only once every tab has been in a round, and each post must come out once.
+func browsers(t *testing.T, d played) {
+	if !slices.ContainsFunc(d.workload.Plan().Posts, func(p workload.Post) bool { return p.Client < d.workload.Browsers }) {
+		t.Error("no browser posted")
 	}
 }
 

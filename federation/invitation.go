@@ -75,10 +75,15 @@ func (i *Invitation) String() string {
 	return invitationPrefix + invitationEncoding.EncodeToString(append(body, sum[:checksumSize]...))
 }
 
-// ParseInvitation reads what [Invitation.String] wrote. It ignores white
-// space, which mail programs add.
+// Link returns the invitation as a link to page, where a newsroom hosts the client
+// for browsers. It is in the fragment, which a browser sends to no server.
+func (i *Invitation) Link(page string) string { return page + "#" + i.String() }
+
+// ParseInvitation reads what [Invitation.String] or [Invitation.Link] wrote. It
+// ignores white space, which mail programs add.
 func ParseInvitation(text string) (*Invitation, error) {
 	text = strings.Join(strings.Fields(text), "")
+	text = text[strings.LastIndexByte(text, '#')+1:]
 	encoded, ok := strings.CutPrefix(text, invitationPrefix)
 	if !ok {
 		return nil, errors.New("that is not an invitation; paste the long word from your newsroom that begins with " + invitationPrefix)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
@@ -99,7 +101,7 @@ func (term terminal) stop(j job, signal os.Signal) {
 	}
 }
 
-type demoURLs struct{ Bulletin, Client, Metrics string }
+type demoURLs struct{ Bulletin, Client, Metrics, Invitation string }
 
 func (term terminal) demo(program ...string) (j job, urls demoURLs) {
 	term.t.Helper()
@@ -131,6 +133,29 @@ func download(url string) string {
 	defer response.Body.Close()
 	b, _ := io.ReadAll(response.Body)
 	return string(b)
+}
+
+func TestDemoFromALink(t *testing.T) {
+	tab, stop, err := chromium.Start(t.Context())
+	if errors.Is(err, chromium.ErrMissing) {
+		browsertest.Missing(t, "Chromium")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	defer stop()
+	term := terminal{t, t.TempDir()}
+	demo, urls := term.demo("lanternwall")
+	if !strings.Contains(urls.Invitation, "/#lanternwall1") || !strings.Contains(demo.printed(), urls.Invitation) {
+		t.Fatalf("the invitation is %q:\n%s", urls.Invitation, demo.printed())
+	}
+	browsertest.Do(t, tab, chromedp.Navigate(urls.Invitation))
+	if err := chromium.Await(tab, chromium.Connected); err != nil {
+		t.Fatal(err)
+	}
+	browsertest.Do(t, tab, chromedp.SendKeys("#text", "by the link"), chromedp.Click("#send"), chromedp.Click("#yes"))
+	term.until("the post", func() bool { return strings.Contains(download(urls.Bulletin), "by the link") })
+	term.run(false, "already been used", "join", "--home", "other", urls.Invitation)
+	term.stop(demo, os.Interrupt)
 }
 
 func TestDemoFromPostToMirror(t *testing.T) {

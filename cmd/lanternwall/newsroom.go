@@ -11,7 +11,7 @@ import (
 )
 
 func newsroomCommand() *cobra.Command {
-	return parent("newsroom", "Make a newsroom's key, and print invitations", newsroomInitCommand(), inviteCommand())
+	return parent("newsroom", "Make a newsroom's key, its invitations, and the client for browsers", newsroomInitCommand(), inviteCommand(), pageCommand())
 }
 
 func newsroomInitCommand() *cobra.Command {
@@ -41,14 +41,24 @@ func inviteCommand() *cobra.Command {
 		Short: "Print invitations, one a line",
 		Long: `Invite prints invitations for "lanternwall join". Each works once, and only if its
 serial number is within the newsroom's quota and has not been cancelled. The folder
-remembers the last serial, so none is printed twice. It needs no network.`,
+remembers the last serial, so none is printed twice. It needs no network.
+
+With --page each is a link, which a source can open on a phone with nothing to install.
+"lanternwall join" takes a link too.`,
 		Args: cobra.NoArgs,
 	}
 	home := folderFlag(cmd, "the newsroom's")
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	count := cmd.Flags().Int("count", 1, "how many to print")
 	from := cmd.Flags().Int("from", 0, "skip ahead to this `SERIAL`, after restoring the folder from a backup, or past cancelled ones")
+	page := cmd.Flags().String("page", "", "print links to this `URL`, where you host the client for browsers")
+	codes := cmd.Flags().String("qr", "", "also write each link as a QR code, into `DIR`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *page != "" || *codes != "" {
+			if err := operator.CheckPage(*page); err != nil {
+				return err
+			}
+		}
 		fed, err := federation.Load(*file)
 		if err != nil {
 			return err
@@ -58,8 +68,17 @@ remembers the last serial, so none is printed twice. It needs no network.`,
 			return err
 		}
 		for _, invitation := range invitations {
-			if _, err := fmt.Fprintln(cmd.OutOrStdout(), invitation); err != nil {
+			text := invitation.String()
+			if *page != "" {
+				text = invitation.Link(*page)
+			}
+			if _, err := fmt.Fprintln(cmd.OutOrStdout(), text); err != nil {
 				return err
+			}
+			if *codes != "" {
+				if err := operator.WriteQR(filepath.Join(*codes, fmt.Sprintf("%d.png", invitation.Serial)), text); err != nil {
+					return err
+				}
 			}
 		}
 		last := invitations[len(invitations)-1].Serial

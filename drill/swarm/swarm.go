@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/drill/attack"
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/cputime"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -34,6 +35,7 @@ type swarm struct {
 	timeline *run.Timeline
 	recorder *history.Recorder
 	members  map[int]*member // by index; fixed before any starts
+	tabs     map[int]*tab    // likewise, for those in browsers
 	victim   *member         // the one whose submissions attackers overhear
 	fail     context.CancelCauseFunc
 
@@ -57,13 +59,18 @@ func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recor
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	s := &swarm{Run: r, timeline: r.Timeline(ctx), recorder: recorder, fail: cancel,
-		members: map[int]*member{}, uploads: map[uint64]*history.Uploads{}}
+		members: map[int]*member{}, tabs: map[int]*tab{}, uploads: map[uint64]*history.Uploads{}}
 	for index := slice; index < r.Workload.Clients; index += of {
+		if index < r.Workload.Browsers {
+			s.tabs[index] = &tab{swarm: s, index: index, posts: make(chan workload.Post, len(r.Plan.Posts))}
+			continue
+		}
 		s.members[index] = &member{swarm: s, index: index, slow: r.Workload.IsSlow(index)}
+		s.victim = cmp.Or(s.victim, s.members[index])
 	}
-	s.victim = s.members[slice]
 	var background sync.WaitGroup
 	background.Go(func() { s.sample(ctx) })
+	background.Go(func() { s.playTabs(ctx) })
 	for _, a := range r.Workload.Attackers() {
 		if a.Index%of == slice {
 			background.Go(func() { attack.Run(ctx, r, s.timeline, a, s.overheard.Load, recorder) })
@@ -137,6 +144,8 @@ func (s *swarm) agenda(ctx context.Context) []action {
 	for _, post := range s.Plan.Posts {
 		if m := s.members[post.Client]; m != nil {
 			agenda = append(agenda, action{post.At, func() { m.hand(post) }})
+		} else if t := s.tabs[post.Client]; t != nil {
+			agenda = append(agenda, action{post.At, func() { t.hand(post) }})
 		}
 	}
 	slices.SortStableFunc(agenda, func(a, b action) int { return cmp.Compare(a.at, b.at) })

@@ -33,6 +33,7 @@ type Workload struct {
 	Texts         string            `json:"texts"`
 	Dropout       float64           `json:"dropout"`
 	Readers       float64           `json:"readers"`
+	Browsers      int               `json:"browsers"` // the first so many clients are tabs of Chromium
 	Churn         float64           `json:"churn"`
 	Slow          Slow              `json:"slow"`
 	Thin          Thin              `json:"thin"`
@@ -137,6 +138,7 @@ func (w *Workload) validate() error {
 	share := func(x float64) bool { return 0 <= x && x <= 1 }
 	need(w.Clients > 0, `"clients" must be at least 1`)
 	need(w.Tables.Validate() == nil, `"tables" must be "factored" or "whole"`)
+	need(0 <= w.Browsers && w.Browsers <= w.Clients, `"browsers" must be between 0 and "clients"`)
 	need(w.Capacity > 0, `"capacity" must be at least 1`)
 	need(w.PeriodS > 0, `"period_s" must be positive`)
 	need(0 < w.QuietCapacity && w.QuietCapacity <= w.Capacity, `"quiet_capacity" must be between 1 and "capacity"`)

@@ -58,6 +58,7 @@ var leftOut = map[string]string{
 	"internal/server/keyring":   "it reads the server's own disk",
 	"internal/simulation":       "for tests",
 	"internal/sys/...":          "the rest take no input from outside",
+	"internal/ui/browser/...":   "it writes static files, which only the demo and the drill serve",
 	"internal/ui/browsertest":   "for tests",
 	"internal/ui/plain":         "it escapes text, and refuses none",
 	"internal/withhold":         "it reads its owner's list, and leaves the rest to the archive",

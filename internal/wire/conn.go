@@ -13,6 +13,7 @@ import (
 	"errors"
 	"math/big"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -60,7 +61,7 @@ func (p Protocol) Dial(ctx context.Context, dial DialFunc, address string, own e
 }
 
 func (p Protocol) dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (Conn, error) {
-	if dial == nil {
+	if dial == nil && runtime.GOOS != "js" { // a browser has no sockets, and no room for their code
 		dial = new(net.Dialer).DialContext
 	}
 	raw, err := dial(ctx, "tcp", address)

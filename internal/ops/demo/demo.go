@@ -49,6 +49,9 @@ type addresses struct {
 	Bulletin string `json:"bulletin"`
 	Client   string `json:"client"`
 	Metrics  string `json:"metrics"`
+
+	// Invitation is a link that runs a client in the browser that opens it.
+	Invitation string `json:"invitation,omitempty"`
 }
 
 type demo struct {
@@ -136,6 +139,10 @@ func claim(dir string) (unlock func(), err error) {
 // start returns once everything works. Only then do federation.toml and
 // demo.json appear, so a script can wait for either.
 func (d *demo) start(ctx context.Context) error {
+	hosted, err := d.hostPage(ctx)
+	if err != nil {
+		return err
+	}
 	if err := d.awaitServers(ctx); err != nil {
 		return err
 	}
@@ -148,7 +155,10 @@ func (d *demo) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a := addresses{d.net.Federation.Server(1).URL + "/", pageURL, "http://" + d.net.Addresses.Local(1, localnet.Private) + "/metrics"}
+	a := addresses{Bulletin: d.net.Federation.Server(1).URL + "/", Client: pageURL, Metrics: "http://" + d.net.Addresses.Local(1, localnet.Private) + "/metrics"}
+	if hosted != "" {
+		a.Invitation = d.net.Invite(uint32(d.Crowd + 2)).Link(hosted)
+	}
 	b, err := json.MarshalIndent(a, "", "  ")
 	if err == nil {
 		err = durable.WriteFile(filepath.Join(d.Dir, federationFile), d.net.Federation.Marshal())

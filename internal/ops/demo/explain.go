@@ -7,11 +7,17 @@ import (
 )
 
 func (d *demo) explain(a addresses) {
+	inBrowser := "Or join from a link, as a source with only a phone would. It works once, and may take a\nminute to load the first time, while the demo builds the client for browsers:\n\n  " + a.Invitation
+	if a.Invitation == "" {
+		inBrowser = "To try the client in a browser too, run the demo in a copy of the repository, with Go installed."
+	}
 	fmt.Fprintf(d.Out, `
 Lanternwall is running, with a round every %v.
 
   Post from your client's page   %s
   Read the bulletin              %s
+
+%[12]s
 
 Or, in another terminal:
 
@@ -31,7 +37,7 @@ Then try to break it:
 All the keys are on this machine, so nothing here is anonymous. Press Ctrl-C to stop.
 `, d.Period, a.Client, a.Bulletin, d.Command,
 		quote(filepath.Join(d.Dir, clientDir)), quote(filepath.Join(d.Dir, federationFile)), quote(d.net.Home(1)),
-		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), quote(d.net.Home(5)))
+		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), quote(d.net.Home(5)), inBrowser)
 }
 
 // quote makes a path one word for a shell.

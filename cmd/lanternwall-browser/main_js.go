@@ -1,0 +1,127 @@
+// Lanternwall-browser is the client as a WebAssembly program, for a dedicated
+// worker. "lanternwall newsroom page" builds it, and internal/ui/browser has the
+// scripts around it.
+//
+// The tab sends it requests as messages, and each gets one reply. Its own are "start",
+// "lock" and "moment". The rest are those of the page that both clients share.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strconv"
+	"syscall/js"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/client/twin"
+	"github.com/lanternwall/lanternwall/internal/ui/page/view"
+)
+
+func main() {
+	p := new(program)
+	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, args []js.Value) any {
+		m := args[0].Get("data")
+		go func() {
+			status, reply := p.answer(m.Get("method").String(), m.Get("target").String(), []byte(m.Get("body").String()))
+			js.Global().Call("postMessage", map[string]any{"id": m.Get("id"), "status": status, "reply": string(reply)})
+		}()
+		return nil
+	}))
+	js.Global().Call("postMessage", map[string]any{"news": "ready"})
+	select {}
+}
+
+// A program needs no lock: the tab sends nothing else while a start or a lock is unanswered.
+type program struct {
+	folder     twin.Folder
+	passphrase string
+	client     *client.Client
+	view       *view.View
+	stop       func() error
+}
+
+type request struct {
+	Invitation string
+	Passphrase string
+	Read       bool
+	Unguarded  bool
+}
+
+// An outcome's problem, if it has one, names a sentence in loader-words.js.
+type outcome struct {
+	Problem string `json:"problem"`
+	Detail  string `json:"detail"`
+	Unspent bool   `json:"unspent"` // the browser was a member already
+}
+
+func (p *program) answer(method, target string, body []byte) (status int, reply []byte) {
+	switch target {
+	case "start", "lock":
+	case "moment": // when the next table is to leave, for measuring how late it does
+		s := p.client.Status()
+		return 200, strconv.AppendInt(nil, s.Moment.Add(-s.ClockError).UnixMicro(), 10)
+	default:
+		return p.view.Answer(context.Background(), method, target, body)
+	}
+	var r request
+	var o outcome
+	err := json.Unmarshal(body, &r)
+	if err == nil && target == "start" {
+		o.Unspent, err = p.start(r)
+	} else if err == nil {
+		err = errors.Join(p.stop(), client.SetPassphrase(&p.folder, p.passphrase, r.Passphrase))
+	}
+	if err != nil {
+		o.Problem, o.Detail = name(err), err.Error()
+	}
+	reply, _ = json.Marshal(o)
+	return 200, reply
+}
+
+var errLink = errors.New("the link is damaged")
+
+// start joins if need be, and runs the client.
+func (p *program) start(r request) (unspent bool, err error) {
+	v := view.New(view.Options{Browser: true})
+	cfg := client.Config{Folder: &p.folder, Passphrase: r.Passphrase, Read: r.Read, WebSocket: true, OnEvent: v.Apply}
+	if r.Unguarded {
+		cfg.Guards = client.Unguarded
+	}
+	c, err := client.Open(cfg)
+	switch member := err == nil && c.Status().Enrolled; {
+	case r.Invitation == "" || err != nil && !errors.Is(err, client.ErrNotJoined):
+	case member:
+		unspent = true
+	default:
+		if _, err := federation.ParseInvitation(r.Invitation); err != nil {
+			return false, errLink
+		}
+		if err = client.Join(context.Background(), cfg, r.Invitation); err == nil {
+			c, err = client.Open(cfg)
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	v.Attach(c)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error, 1)
+	go func() { stopped <- c.Run(ctx) }()
+	p.client, p.view, p.passphrase, p.stop = c, v, r.Passphrase, func() error { cancel(); return <-stopped }
+	return unspent, nil
+}
+
+func name(err error) string {
+	for known, name := range map[error]string{
+		errLink: "damaged", client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
+		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused", client.ErrSuspended: "refused",
+		client.ErrUnreachable: "unreachable", twin.ErrStorage: "storage",
+	} {
+		if errors.Is(err, known) {
+			return name
+		}
+	}
+	return "failed"
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ui/browser"
+)
+
+func pageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "page --federation FILE --out DIR",
+		Short: "Write the client for browsers, as static files to host",
+		Long: `Page builds the client as WebAssembly, and writes it with the page around it. It needs
+Go and a copy of the repository, and takes about a minute. The same commit, version of
+Go and federation file give the same bytes, so anyone can check what a newsroom serves.
+
+Whoever serves these files can change them, and read what is posted through them.
+See docs/browser.md.`,
+		Args: cobra.NoArgs,
+	}
+	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
+	out := cmd.Flags().String("out", "page", "write the files into `DIR`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		fed, err := federation.Load(*file)
+		if err != nil {
+			return err
+		}
+		program, err := browser.Build(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if err := browser.NewSite(program, fed, browser.Options{}).Write(*out); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Serve %s over HTTPS, under a host name of its own, with the headers in %s.\n"+
+			"The files' hashes are in %s.\nWrite it again whenever a server moves or is replaced.\n",
+			*out, filepath.Join(*out, browser.NginxFile), filepath.Join(*out, browser.ManifestFile))
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,98 @@
+package twin
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall/js"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/promise"
+)
+
+// ErrStorage means that the browser does not let the page keep files.
+var ErrStorage = errors.New("the browser's storage cannot be used")
+
+// A Folder is a client's folder in the private file system of a page's origin. It
+// works only in a dedicated worker. The browser lets one worker at a time have a
+// file open, and a Folder never closes one.
+type Folder struct {
+	mu    sync.Mutex
+	files map[string]File
+}
+
+// ReadFile implements client.Folder.
+func (f *Folder) ReadFile(name string) (data []byte, err error) {
+	err = f.with(name, func(file File) error { data, err = file.Read(); return err })
+	return data, err
+}
+
+// WriteFile implements client.Folder.
+func (f *Folder) WriteFile(name string, data []byte) error {
+	return f.with(name, func(file File) error { return file.Write(data) })
+}
+
+func (f *Folder) with(name string, use func(File) error) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer func() {
+		if thrown := recover(); thrown != nil { // which is how syscall/js reports an exception
+			err = fmt.Errorf("%w: %v", ErrStorage, thrown)
+		}
+	}()
+	if f.files == nil {
+		f.files = map[string]File{}
+	}
+	file := f.files[name]
+	for i := range file {
+		if file[i] == nil {
+			if file[i], err = open(fmt.Sprint(name, ".", i)); err != nil {
+				return fmt.Errorf("%w: %w", ErrStorage, err)
+			}
+			f.files[name] = file
+		}
+	}
+	return use(file)
+}
+
+func open(name string) (Half, error) {
+	root, err := promise.Await(js.Global().Get("navigator").Get("storage").Call("getDirectory"))
+	if err != nil {
+		return nil, err
+	}
+	file, err := promise.Await(root.Call("getFileHandle", name, map[string]any{"create": true}))
+	if err != nil {
+		return nil, err
+	}
+	// After a reload, the old worker's files can stay open for a moment.
+	for range 100 {
+		var access js.Value
+		if access, err = promise.Await(file.Call("createSyncAccessHandle")); err == nil {
+			return handle{access}, nil
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil, err
+}
+
+type handle struct{ js.Value }
+
+func (h handle) Read() ([]byte, error) {
+	content := make([]byte, h.Call("getSize").Int())
+	buffer := js.Global().Get("Uint8Array").New(len(content))
+	if h.Call("read", buffer, map[string]any{"at": 0}).Int() != len(content) {
+		return nil, ErrStorage
+	}
+	js.CopyBytesToGo(content, buffer)
+	return content, nil
+}
+
+func (h handle) Overwrite(content []byte) error {
+	buffer := js.Global().Get("Uint8Array").New(len(content))
+	js.CopyBytesToJS(buffer, content)
+	if h.Call("write", buffer, map[string]any{"at": 0}).Int() != len(content) {
+		return ErrStorage
+	}
+	h.Call("flush")
+	return nil
+}

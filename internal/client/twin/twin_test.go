@@ -1,0 +1,64 @@
+package twin
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+var errCrash = errors.New("the power is off")
+
+// A half writes until its budget of bytes, which two share, has run out.
+type half struct {
+	content []byte
+	budget  *int
+}
+
+func (h *half) Read() ([]byte, error) { return slices.Clone(h.content), nil }
+
+func (h *half) Overwrite(b []byte) error {
+	n := min(len(b), *h.budget)
+	*h.budget -= n
+	h.content = append(slices.Clone(b[:n]), h.content[min(n, len(h.content)):]...)
+	if n < len(b) {
+		return errCrash
+	}
+	return nil
+}
+
+func TestACrashLeavesTheOldVersionOrTheNew(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var budget int
+		a, b := &half{budget: &budget}, &half{budget: &budget}
+		file := File{a, b}
+		var kept []byte
+		for i := range byte(8) {
+			next := bytes.Repeat([]byte{'a' + i}, rapid.SampledFrom([]int{100, 100, block}).Draw(t, "size"))
+			budget = rapid.IntRange(0, 5*block).Draw(t, "budget")
+			failure := file.Write(next)
+			got, err := file.Read()
+			switch {
+			case bytes.Equal(got, next):
+			case failure == nil || !bytes.Equal(got, kept) || errors.Is(err, fs.ErrNotExist) != (kept == nil):
+				t.Fatalf("write %d (%v) left %.10q (%v)", i, failure, got, err)
+			}
+			if failure == nil && (len(a.content) != len(b.content) || kept != nil && bytes.Contains(slices.Concat(a.content, b.content), kept[:100])) {
+				t.Fatalf("write %d left the old version, or halves of two sizes", i)
+			}
+			kept = got
+		}
+	})
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(version{1, []byte("text"), 100}.bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if v := parse(b); v.number != 0 && parse(v.bytes()).number != v.number {
+			t.Error("it does not encode back")
+		}
+	})
+}

@@ -1,0 +1,48 @@
+package demo
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ui/browser"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
+)
+
+// packedFile outlasts a run, because making it is slow.
+const packedFile = "client.wasm.br"
+
+// hostPage plays the newsroom that hosts the client for browsers, and returns its
+// address. Building the client can take a minute the first time, so the rest of the
+// demo does not wait for it: a browser does.
+func (d *demo) hostPage(ctx context.Context) (url string, err error) {
+	if _, err := browser.FindSource(ctx); err != nil {
+		return "", nil // which explain mentions
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	site := sync.OnceValue(func() http.Handler {
+		program, err := browser.Build(ctx)
+		if err != nil {
+			return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+			})
+		}
+		packed := sync.OnceValue(func() []byte { return browser.Pack(program, filepath.Join(d.Dir, packedFile)) })
+		go packed()
+		return browser.NewSite(program, d.net.Federation, browser.Options{Unguarded: true}).Handler(packed)
+	})
+	d.clients.Go(func() { site() })
+	d.clients.Go(func() {
+		web.Serve(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			http.NewResponseController(w).SetWriteDeadline(time.Time{}) // failing that, a reload will do
+			site().ServeHTTP(w, r)
+		}))
+	})
+	return "http://" + listener.Addr().String() + "/", nil
+}

@@ -1,0 +1,37 @@
+package operator
+
+import (
+	"errors"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/skip2/go-qrcode"
+
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// CheckPage says what is wrong with the address of a newsroom's client for browsers.
+// Without HTTPS, anyone on the network could change the page and read a post.
+func CheckPage(page string) error {
+	u, err := url.Parse(page)
+	if err != nil || u.Host == "" || strings.ContainsAny(page, "# ") ||
+		u.Scheme != "https" && (u.Scheme != "http" || !slices.Contains([]string{"localhost", "127.0.0.1"}, u.Hostname())) {
+		return errors.New("give --page as the address where you host the client for browsers, like https://join.example.org/")
+	}
+	return nil
+}
+
+// WriteQR writes a link as a QR code in a PNG file, which is as secret as the link.
+func WriteQR(path, link string) error {
+	const pixelsPerSquare = 8
+	picture, err := qrcode.Encode(link, qrcode.Medium, -pixelsPerSquare)
+	if err == nil {
+		err = durable.MkdirAll(filepath.Dir(path))
+	}
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, picture)
+}

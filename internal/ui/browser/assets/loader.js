@@ -1,0 +1,124 @@
+// Starts the client in a worker, and then shows the page that both clients share.
+"use strict";
+(() => {
+  const loader = document.getElementById("loader");
+  const extras = document.getElementById("extras").content.firstElementChild.cloneNode(true);
+  const $ = (id) => loader.querySelector("#" + id) ?? extras.querySelector("#" + id);
+  const root = document.documentElement;
+  const query = new URLSearchParams(location.search);
+  const invitation = location.hash.startsWith("#lanternwall") ? location.hash.slice(1) : ""; // which browsers send to no server
+
+  const words = globalThis.loaderWords;
+  const wanted = [query.get("lang") ?? "", ...navigator.languages].map((tag) => tag.split("-")[0]);
+  root.lang = wanted.find((language) => Object.hasOwn(words, language)) ?? "en";
+  root.dir = root.lang === "ar" ? "rtl" : "ltr";
+  function translate() {
+    for (const part of [loader, extras]) {
+      for (const e of part.querySelectorAll("[data-word]")) e.textContent = words[root.lang][e.dataset.word];
+    }
+  }
+  new MutationObserver(translate).observe(root, { attributeFilter: ["lang"] }); // the page may change it
+
+  // show says one sentence, with the progress bar, the passphrase's form or a button to try again.
+  function show(word, control, detail) {
+    if (!loader.isConnected) document.body.replaceChildren(loader);
+    $("sentence").dataset.word = word;
+    $("detail").textContent = detail ?? "";
+    $("detail").hidden = !detail;
+    for (const id of ["progress", "unlock", "again"]) $(id).hidden = id !== control;
+    $("step").hidden = false;
+    translate();
+  }
+  function showWait(word) {
+    show(word, "progress");
+    $("progress").removeAttribute("value");
+  }
+  $("again").onclick = () => location.reload();
+  // Opening a link in this tab changes only the fragment.
+  addEventListener("hashchange", () => location.hash.startsWith("#lanternwall") && location.reload());
+
+  if (typeof WebAssembly !== "object") return show("noWasm");
+  if (!navigator.locks || !navigator.storage?.getDirectory) return show("storage");
+  show("loading", "progress");
+
+  const worker = new Worker("worker.js");
+  // A browser may keep a page that was left, frozen, for the back button. Its worker would keep the lock.
+  addEventListener("pagehide", () => worker.terminate());
+  addEventListener("pageshow", (event) => event.persisted && location.reload());
+  const unanswered = new Map();
+  let requests = 0;
+  function ask(method, target, body) {
+    return new Promise((answered) => {
+      unanswered.set(++requests, answered);
+      worker.postMessage({ id: requests, method, target, body: String(body ?? "") });
+    });
+  }
+  const command = async (target, request) => JSON.parse((await ask("POST", target, JSON.stringify(request))).reply);
+
+  worker.onerror = (error) => show("failed", "again", error.message);
+  worker.onmessage = ({ data }) => {
+    if (data.id) {
+      unanswered.get(data.id)(data);
+      unanswered.delete(data.id);
+    } else if (data.news === "loading") {
+      if ($("progress").hidden) show("loading", "progress");
+      $("progress").value = data.bytes;
+    } else if (data.news === "ready") {
+      start("");
+    } else {
+      show(data.news, data.news === "failed" && "again", data.detail);
+    }
+  };
+
+  async function start(passphrase) {
+    showWait(invitation ? "joining" : "starting");
+    const request = { invitation, passphrase, read: !query.has("light"), unguarded: loader.dataset.unguarded === "true" };
+    const { problem, detail, unspent } = await command("start", request);
+    if (problem === "locked" || problem === "wrong") {
+      show(problem, "unlock");
+      $("passphrase").focus();
+    } else if (problem) {
+      show(problem, ["failed", "unreachable"].includes(problem) && "again", problem === "failed" && detail);
+    } else {
+      history.replaceState(null, "", location.pathname + location.search);
+      navigator.storage.persist?.(); // or the browser may drop the folder when its disk is full
+      $("unspent").hidden = !unspent;
+      showPage().catch((error) => show("failed", "again", String(error)));
+    }
+  }
+  $("unlock").onsubmit = (event) => {
+    event.preventDefault();
+    start($("passphrase").value);
+    $("unlock").reset();
+  };
+
+  async function showPage() {
+    globalThis.lanternwall = {
+      async fetch(target, { method = "GET", body } = {}) {
+        const { status, reply } = await ask(method, String(target), body);
+        return new Response(reply || null, { status });
+      },
+    };
+    const page = new DOMParser().parseFromString(await (await fetch("page.html")).text(), "text/html");
+    for (const e of page.querySelectorAll("noscript")) e.remove();
+    document.body.replaceChildren(...page.body.childNodes);
+    document.getElementById("side").append(extras);
+    for (const { attributes } of page.scripts) {
+      await new Promise((onload, onerror) => {
+        document.head.append(Object.assign(document.createElement("script"), { src: attributes.src.value, onload, onerror }));
+      });
+    }
+  }
+
+  $("lock").onsubmit = async (event) => {
+    event.preventDefault();
+    const passphrase = $("new-passphrase").value;
+    $("differ").hidden = passphrase === $("same-passphrase").value;
+    if (!$("differ").hidden) return;
+    $("lock").reset();
+    $("lock").inert = true;
+    const { problem, detail } = await command("lock", { passphrase });
+    if (problem) show("failed", "again", detail);
+    else location.reload();
+  };
+})();

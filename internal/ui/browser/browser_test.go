@@ -1,0 +1,214 @@
+package browser_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/storage"
+	"github.com/chromedp/chromedp"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
+	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
+)
+
+// folder lists the name and size of each file that the page keeps.
+const folder = `(async () => {
+	const sizes = {};
+	for await (const [name, file] of await navigator.storage.getDirectory()) sizes[name] = (await file.getFile()).size;
+	return sizes;
+})()`
+
+func TestInBrowsers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3*time.Second)
+	for name, test := range map[string]func(*testing.T, *rig){
+		"from the link to the bulletin": fromLinkToBulletin,
+		"two tabs":                      twoTabs,
+		"a passphrase":                  passphrase,
+		"links that do not work":        badLinks,
+		"browsers that will not do":     unfitBrowsers,
+		"firefox":                       inFirefox,
+	} {
+		t.Run(name, func(t *testing.T) { t.Parallel(); test(t, r) })
+	}
+}
+
+func fromLinkToBulletin(t *testing.T, r *rig) {
+	p, link := newPhone(t), r.link()
+	p.slow.Lock()
+	arrive := sync.OnceFunc(p.slow.Unlock)
+	defer arrive()
+	p.open(link)
+	p.sees("Loading Lanternwall")
+	p.sees("Whoever serves this page")
+	eval[bool](p, `globalThis.shares = [], bar = document.querySelector("progress");
+		!new MutationObserver(() => shares.push(bar.position)).observe(bar, {attributeFilter: ["value"]})`)
+	browsertest.Screenshots(t, p.tab, "browser-loading")
+	p.do(chromedp.EmulateViewport(360, 740))
+	arrive()
+	p.await(chromium.Connected)
+	if shares := eval[[]float64](p, "shares"); shares[0] >= 1 || slices.Max(shares) != 1 {
+		t.Errorf("the progress bar showed %v", shares)
+	}
+	p.sees("Whoever serves this page")
+	sizes := eval[map[string]int](p, folder)
+	p.post("from a phone")
+	p.reads("from a phone")
+	if eval[string](p, "location.href") != r.page {
+		t.Error("the invitation is still in the address bar")
+	}
+	browsertest.Screenshots(t, p.tab, "browser-page")
+	p.do(chromedp.EmulateViewport(360, 740))
+
+	// A post outlasts a reload once it has been written down.
+	p.post("before a reload")
+	p.await(`lanternwall.fetch("state").then((r) => r.json()).then((s) => s.posts.at(-1).steps.includes("queued"))`)
+	p.do(chromedp.Reload())
+	p.reads("before a reload")
+
+	var entry string
+	p.with(func() {
+		for _, c := range p.chunks {
+			if c.up && c.size > 2000 { // a table
+				entry = c.to
+			}
+		}
+	})
+	for n, server := range r.Federation.Servers {
+		if server.URL == "http://"+entry {
+			r.Server(n + 1).Kill()
+			entry = ""
+		}
+	}
+	if entry != "" {
+		t.Fatalf("no server is at %s", entry)
+	}
+	p.post("with its server dead")
+	p.reads("with its server dead")
+
+	p.lose(true)
+	p.await(`lanternwall.fetch("state").then((r) => r.json()).then((s) => s.condition === "unreachable")`)
+	p.post("with no network")
+	p.lose(false)
+	p.reads("with no network")
+
+	counts := r.published(t, "with no network")
+	for _, text := range []string{"from a phone", "before a reload", "with its server dead", "with no network"} {
+		if counts[text] != 1 {
+			t.Errorf("%q was published %d times", text, counts[text])
+		}
+	}
+	if now := eval[map[string]int](p, folder); !maps.Equal(now, sizes) || now["outbox.0"] == 0 {
+		t.Errorf("the folder was %v, and is %v", sizes, now)
+	}
+	if other := eval[int](p, "indexedDB.databases().then((all) => all.length + localStorage.length + sessionStorage.length + document.cookie.length)"); other != 0 {
+		t.Error("something is kept outside the folder")
+	}
+	p.with(func() {
+		if all := strings.Join(p.requests, "\n"); strings.Contains(all, link[len(link)-40:]) {
+			t.Errorf("the invitation was sent:\n%s", all)
+		}
+	})
+
+	// The policy keeps even the page's own script from reaching anything else.
+	for _, url := range []string{"http://127.0.0.1:9/", r.Federation.Server(1).URL + "/search"} {
+		p.await(`new Promise((blocked) => {
+			document.addEventListener("securitypolicyviolation", () => blocked(true));
+			fetch("` + url + `").finally(() => setTimeout(blocked, 1000, false));
+		})`)
+	}
+
+	// After its storage is cleared, neither the page nor the old link pretends.
+	p.do(chromedp.Navigate("about:blank"))
+	must.Get(chromedp.Call(p.tab, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: r.page, StorageTypes: "all"}))
+	p.open(r.page)
+	p.sees("data has been cleared")
+	p.open(link)
+	p.sees("This link has been used")
+	browsertest.Screenshots(t, p.tab, "browser-used")
+	p.do(chromedp.Evaluate[chromedp.Void]("location.href = `" + r.link() + "`"))
+	p.await(chromium.Connected)
+}
+
+func twoTabs(t *testing.T, r *rig) {
+	first, link := newPhone(t), r.link()
+	first.open(link)
+	first.await(chromium.Connected)
+	second, closeSecond := first.newTab()
+	defer closeSecond()
+	second.open(link)
+	second.sees("already open in another tab")
+	if eval[bool](second, "'lanternwall' in globalThis") {
+		t.Error("two tabs run the client")
+	}
+	first.do(chromedp.Navigate("about:blank"))
+	second.await(chromium.Connected)
+	second.sees("had already joined")
+	second.post("from the second tab")
+	second.reads("from the second tab")
+
+	first.do(chromedp.Evaluate[chromedp.Void]("history.back()"))
+	first.sees("already open in another tab")
+}
+
+func passphrase(t *testing.T, r *rig) {
+	p := newPhone(t)
+	p.open(r.link())
+	p.await(chromium.Connected)
+	p.press("#keeping summary")
+	p.write("#new-passphrase", "open sesame")
+	p.write("#same-passphrase", "open sesam")
+	p.press("#lock button")
+	p.sees("differ")
+	p.write("#same-passphrase", "e")
+	p.press("#lock button")
+	p.sees("Lanternwall is locked")
+	p.open(r.page + "?lang=ar")
+	p.sees("مقفل")
+	browsertest.Screenshots(t, p.tab, "browser-locked-ar")
+	p.write("#passphrase", "open barley\r")
+	p.sees("غير صحيحة")
+	p.write("#passphrase", "open sesame\r")
+	p.await(chromium.Connected)
+	p.press("#keeping summary")
+	browsertest.Screenshots(t, p.tab, "browser-page-ar")
+}
+
+func badLinks(t *testing.T, r *rig) {
+	p, link := newPhone(t), r.link()
+	p.open(link[:len(link)-5])
+	p.sees("cut short")
+
+	// The same link is good again once the servers can be reached.
+	p.with(func() { p.only = r.page })
+	p.open(link)
+	p.sees("cannot be reached")
+	p.with(func() { p.only = "" })
+	p.press("#again")
+	p.await(chromium.Connected)
+
+	missing := eval[[]string](p, `Object.values(loaderWords).flatMap((words) => Object.keys(loaderWords.en).filter((name) => !(name in words)))`)
+	if len(missing) > 0 {
+		t.Errorf("a language lacks %q", missing)
+	}
+}
+
+func unfitBrowsers(t *testing.T, r *rig) {
+	p, link := newPhone(t), r.link()
+	// As Tor Browser's "Safer" level does, and then as a private window of Firefox does.
+	for script, words := range map[string]string{"delete globalThis.WebAssembly": "WebAssembly turned off", "delete StorageManager.prototype.getDirectory": "private window"} {
+		tab, closeTab := p.newTab()
+		must.Get(chromedp.Call(tab.tab, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
+		tab.open(link)
+		tab.sees(words)
+		closeTab()
+	}
+	p.open(link)
+	p.await(chromium.Connected) // the link was not used up
+}

@@ -1,0 +1,230 @@
+package browser_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/browser"
+	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
+	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
+)
+
+var program = sync.OnceValue(func() *browser.Program { return must.Get(browser.Build(context.Background())) })
+
+// A rig is seven real servers, two members who lend cover, and a newsroom's site.
+type rig struct {
+	*localnet.Net
+	page    string
+	serials atomic.Uint32
+}
+
+func newRig(t *testing.T, period time.Duration) *rig {
+	if testing.Short() {
+		t.Skip("it runs seven servers and a browser")
+	}
+	go program()
+	r := &rig{Net: localnettest.Start(t, federation.Federation{Period: period, Capacity: 20, MinCrowd: 2})}
+	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{Unguarded: true}).Handler(nil))
+	t.Cleanup(site.Close)
+	r.page = site.URL + "/"
+	var cover sync.WaitGroup
+	t.Cleanup(cover.Wait)
+	for range 2 {
+		cfg := client.Config{Folder: new(client.Memory)}
+		must.Get(0, client.Create(cfg, r.Federation, r.Invite(r.serials.Add(1))))
+		cover.Go(func() { must.Get(client.Open(cfg)).Run(t.Context()) })
+	}
+	must.Get(bulletin.NewReader(r.Federation).Wait(t.Context(), 1))
+	return r
+}
+
+func (r *rig) link() string { return r.Invite(r.serials.Add(1)).Link(r.page) }
+
+// published counts each text in the bulletin, up to the round of the last one.
+func (r *rig) published(t *testing.T, last string) map[string]int {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	counts := map[string]int{}
+	for round, err := range bulletin.NewReader(r.Federation).Follow(ctx, 0) {
+		if err != nil {
+			t.Fatalf("the bulletin has %v, and then: %v", counts, err)
+		}
+		for _, post := range round.Posts {
+			counts[post.Text]++
+		}
+		if counts[last] > 0 {
+			break
+		}
+	}
+	return counts
+}
+
+// A network is the proxy through which all of a browser's traffic goes.
+type network struct {
+	slow sync.RWMutex // while it is locked, the program does not arrive
+
+	mu       sync.Mutex
+	lost     bool
+	only     string // if set, the one site that can be reached
+	requests []string
+	chunks   []chunk
+}
+
+// A chunk is bytes that went through a WebSocket.
+type chunk struct {
+	at   time.Time
+	size int
+	up   bool
+	to   string
+}
+
+func (n *network) with(f func()) { n.mu.Lock(); defer n.mu.Unlock(); f() }
+
+// lose makes the network swallow everything, without a word to either side.
+func (n *network) lose(lost bool) { n.with(func() { n.lost = lost }) }
+
+func (n *network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var lost bool
+	n.with(func() {
+		lost, n.requests = n.lost || !strings.HasPrefix(r.RequestURI, n.only), append(n.requests, r.Method+" "+r.RequestURI)
+	})
+	if host, _, _ := net.SplitHostPort(r.Host); lost || host != "127.0.0.1" { // Chromium also calls home
+		panic(http.ErrAbortHandler)
+	}
+	if r.URL.Path == "/client.wasm" {
+		n.slow.RLock()
+		defer n.slow.RUnlock()
+	}
+	if r.Method != http.MethodConnect {
+		(&httputil.ReverseProxy{Rewrite: func(*httputil.ProxyRequest) {}, ErrorHandler: func(http.ResponseWriter, *http.Request, error) {
+			panic(http.ErrAbortHandler)
+		}}).ServeHTTP(w, r)
+		return
+	}
+	far, err := net.Dial("tcp", r.Host)
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	near, _, _ := http.NewResponseController(w).Hijack()
+	io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
+	go n.carry(near, far, chunk{to: r.Host})
+	n.carry(far, near, chunk{to: r.Host, up: true})
+}
+
+func (n *network) carry(to, from net.Conn, c chunk) {
+	defer to.Close()
+	for b, lost := make([]byte, 64<<10), false; ; {
+		size, err := from.Read(b)
+		if err != nil {
+			return
+		}
+		c.at, c.size = time.Now(), size
+		if n.with(func() { lost, n.chunks = lost || n.lost, append(n.chunks, c) }); !lost {
+			to.Write(b[:size])
+		}
+	}
+}
+
+// A phone is a browser of that size, on a network of its own.
+type phone struct {
+	t   *testing.T
+	tab context.Context
+	*network
+}
+
+func newPhone(t *testing.T, more ...chromedp.ExecAllocatorOption) phone {
+	n := new(network)
+	proxy := httptest.NewServer(n)
+	t.Cleanup(proxy.Close)
+	ctx, cancel := context.WithTimeout(context.Background(), 9*time.Minute+time.Duration(*wireRounds)**wirePeriod*2)
+	t.Cleanup(cancel)
+	tab, stop, err := chromium.Start(ctx, append(more, chromedp.ProxyServer(proxy.URL), chromedp.Flag("proxy-bypass-list", "<-loopback>"))...)
+	if errors.Is(err, chromium.ErrMissing) {
+		browsertest.Missing(t, "Chromium")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(stop)
+	return phone{t, tab, n}
+}
+
+// newTab opens another tab, in front.
+func (p phone) newTab() (other phone, closeTab func()) {
+	other = p
+	other.tab, closeTab = chromedp.NewContext(p.tab, chromedp.WithNewWindow(false))
+	other.do(chromedp.EmulateViewport(360, 740))
+	return other, closeTab
+}
+
+func (p phone) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	browsertest.Do(p.t, p.tab, steps...)
+}
+
+// open loads a page anew, even if only its fragment differs.
+func (p phone) open(url string) {
+	p.t.Helper()
+	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+}
+
+func (p phone) await(expression string) {
+	p.t.Helper()
+	if err := chromium.Await(p.tab, expression); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func eval[T any](p phone, expression string) T {
+	p.t.Helper()
+	value, err := chromium.Eval[T](p.tab, expression)
+	if err != nil {
+		p.t.Fatalf("%s: %v", expression, err)
+	}
+	return value
+}
+
+// sees waits until the page shows some words.
+func (p phone) sees(words string) {
+	p.t.Helper()
+	p.await("document.body.innerText.includes(`" + words + "`)")
+}
+
+func (p phone) write(selector, text string) {
+	p.t.Helper()
+	p.do(chromedp.SendKeys(chromedp.CSS(selector), text))
+}
+
+func (p phone) press(selector string) { p.t.Helper(); p.do(chromedp.Click(chromedp.CSS(selector))) }
+
+// post writes a post and confirms it, as a person would.
+func (p phone) post(text string) {
+	p.t.Helper()
+	p.write("#text", text)
+	p.press("#send")
+	p.press("#yes")
+	p.await(`document.querySelector("#ask").hidden`)
+}
+
+// reads waits until the page's own copy of the bulletin has a text.
+func (p phone) reads(text string) {
+	p.t.Helper()
+	p.await("document.querySelector('#rounds').textContent.includes(`" + text + "`)")
+}

@@ -1,0 +1,158 @@
+// Package browser makes the static files of the client in a browser, which a
+// newsroom hosts (docs/browser.md). The client itself is cmd/lanternwall-browser,
+// and the page that it shows is package page.
+//
+// Whoever serves these files can change them, and so read a post. That is why the
+// seven servers do not.
+package browser
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"embed"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/andybalholm/brotli"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/page"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
+)
+
+//go:embed assets
+var assets embed.FS
+
+const (
+	indexFile = "index.html"
+	wasmFile  = "client.wasm"
+
+	// ManifestFile lists the hash of each file, for WEBCAT.
+	ManifestFile = ".well-known/webcat/manifest.json"
+	// NginxFile is for a server block of nginx to include.
+	NginxFile = ".nginx.conf"
+)
+
+// A Site is all that a browser is sent.
+type Site struct {
+	Files   map[string][]byte // by path, with no slash in front
+	Headers map[string]string // for every file
+}
+
+// Options change a site.
+type Options struct {
+	// Unguarded lets a post go at once, however small the crowd, as in the demo and the drill.
+	Unguarded bool
+}
+
+// NewSite returns the site for one federation. Only its policy depends on which.
+func NewSite(p *Program, fed *federation.Federation, o Options) *Site {
+	inPage := policy(fed)
+	s := &Site{
+		Files: map[string][]byte{wasmFile: p.Wasm, "wasm_exec.js": p.Glue},
+		Headers: map[string]string{
+			"Content-Security-Policy":      inPage + "; frame-ancestors 'none'", // which only a header can say
+			"Cache-Control":                "no-cache",
+			"Cross-Origin-Opener-Policy":   "same-origin",
+			"Cross-Origin-Resource-Policy": "same-origin",
+			"Referrer-Policy":              "no-referrer",
+			"X-Content-Type-Options":       "nosniff",
+		},
+	}
+	blanks := strings.NewReplacer("{{policy}}", inPage, "{{size}}", strconv.Itoa(len(p.Wasm)), "{{erasing}}", submission.Erasing,
+		"{{unguarded}}", strconv.FormatBool(o.Unguarded))
+	for _, files := range []fs.FS{page.Assets, must.Get(fs.Sub(assets, "assets"))} {
+		for _, name := range must.Get(fs.Glob(files, "*")) {
+			s.Files[name] = []byte(blanks.Replace(string(must.Get(fs.ReadFile(files, name)))))
+		}
+	}
+	s.Files[ManifestFile] = s.manifest()
+	return s
+}
+
+// policy lets the page load only its own files, and reach only two paths of the federation's servers.
+func policy(fed *federation.Federation) string {
+	reach := "'self'"
+	for _, server := range fed.Servers {
+		reach += " " + server.URL + "/federation.toml ws" + strings.TrimPrefix(server.URL, "http") + tunnel.Path
+	}
+	return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; style-src 'self'; img-src 'self'; " +
+		"connect-src " + reach + "; base-uri 'none'; form-action 'none'"
+}
+
+// manifest has the form of WEBCAT's schema 1, unsigned: signing is the newsroom's part.
+func (s *Site) manifest() []byte {
+	hashes := map[string]string{}
+	for name, content := range s.Files {
+		sum := sha256.Sum256(content)
+		hashes["/"+name] = base64.RawURLEncoding.EncodeToString(sum[:])
+	}
+	hashes["/"] = hashes["/"+indexFile]
+	all := sha256.Sum256(must.Get(json.Marshal(hashes)))
+	return append(must.Get(json.MarshalIndent(map[string]any{"manifest": map[string]any{
+		"manifest_schema": 1,
+		"source":          "https://" + module,
+		"version":         fmt.Sprintf("0.0.0+%x", all[:8]),
+		"default_csp":     s.Headers["Content-Security-Policy"],
+		"extra_csp":       map[string]string{},
+		"files":           hashes,
+		"wasm":            []string{hashes["/"+wasmFile]},
+	}}, "", "  ")), '\n')
+}
+
+// Write puts the site in dir, with the program compressed beside it and settings for nginx.
+func (s *Site) Write(dir string) error {
+	files := maps.Clone(s.Files)
+	files[wasmFile+".br"], files[NginxFile] = compress(s.Files[wasmFile]), s.nginx()
+	for name, content := range files {
+		path := filepath.Join(dir, filepath.FromSlash(name))
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return err
+		}
+		if err := os.WriteFile(path, content, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Site) nginx() []byte {
+	var headers strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(s.Headers)) {
+		fmt.Fprintf(&headers, "add_header %s %q always;\n", name, s.Headers[name])
+	}
+	return fmt.Appendf(nil, `# Include this in the server block whose root is this folder.
+%s
+types { text/html html; text/javascript js; text/css css; image/svg+xml svg; application/json json; application/wasm wasm br; }
+gzip on;
+gzip_types text/javascript text/css;
+
+location = /client.wasm {
+    if ($http_accept_encoding ~ "\bbr\b") { rewrite ^ /client.wasm.br last; }
+}
+location = /client.wasm.br {
+    internal;
+    add_header Content-Encoding br;
+    add_header Vary Accept-Encoding;
+    %s
+}
+`, &headers, strings.ReplaceAll(strings.TrimSpace(headers.String()), "\n", "\n    "))
+}
+
+func compress(content []byte) []byte {
+	var b bytes.Buffer
+	w := brotli.NewWriterOptions(&b, brotli.WriterOptions{Quality: 10, LGWin: 24}) // 11 saves 2%, in half as long again
+	w.Write(content)                                                               // a buffer takes all
+	w.Close()
+	return b.Bytes()
+}
