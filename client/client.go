@@ -63,6 +63,9 @@ type Config struct {
 	// Guards are what [Client.Post] makes a post wait for. They are on unless set to [Unguarded].
 	Guards Guards
 
+	// OnJoin is told, in a sentence, of each step that [Join] begins.
+	OnJoin func(step string)
+
 	// OnEvent is called for each event in turn. It runs apart from the client's
 	// own work, which it cannot delay, and may call the client's methods.
 	OnEvent func(Event)

@@ -49,7 +49,13 @@ func tcpDialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 		return nil, errors.New("the proxy must look like socks5://127.0.0.1:9050")
 	}
 	// This dialer hands names to the proxy unresolved, under either scheme.
-	socks, err := proxy.FromURL(u, direct(base))
+	socks, err := proxy.FromURL(u, direct(func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := base(ctx, network, address)
+		if err != nil {
+			return nil, errors.Join(ErrProxy, err)
+		}
+		return conn, nil
+	}))
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -19,6 +21,9 @@ const (
 	fetchTimeout = 45 * time.Second // allows for Tor
 	enrolTimeout = 90 * time.Second
 )
+
+// ErrProxy is returned by [Join] when not even the proxy can be reached.
+var ErrProxy = errors.New("the proxy cannot be reached, so nothing was sent: start it, or check its address and port (Tor uses 9050, and Tor Browser 9150)")
 
 // Join sets up a new client in cfg.Folder. It fetches the federation that the
 // invitation pins, makes a key, and returns once three servers say that the key
@@ -37,7 +42,23 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if err != nil {
 		return err
 	}
-	fed, err := fetchFederation(ctx, dial, inv)
+	progress := func(step string) {
+		if cfg.OnJoin != nil {
+			cfg.OnJoin(step)
+		}
+	}
+	progress("looking for the servers")
+	var pastProxy atomic.Bool
+	fed, err := fetchFederation(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if !errors.Is(err, ErrProxy) {
+			pastProxy.Store(true)
+		}
+		return conn, err
+	}, inv)
+	if err == ErrUnreachable && cmp.Or(id.Proxy, noProxy) != noProxy && !pastProxy.Load() {
+		err = ErrProxy
+	}
 	if err != nil {
 		return err
 	}
@@ -48,6 +69,7 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if c.state, err = readState(cfg.Folder, id); err != nil {
 		return err
 	}
+	progress("the servers are the ones that the invitation names; asking them to let you in")
 	known := c.state.Moves
 	number, err := c.enrol(ctx)
 	if err == errTooFew && c.state.Moves != known {

@@ -64,6 +64,8 @@ type world struct {
 	events            []client.Event
 	dials, handshakes int
 
+	keeps  bool // the client keeps recent posts
+	recent *client.Recent
 	folder *spyFolder
 	client *client.Client
 	stop   func()
@@ -354,6 +356,9 @@ func (f *spyFolder) WriteFile(name string, data []byte) (err error) {
 func (w *world) run() {
 	w.client = must.Get(client.Open(client.Config{Folder: w.folder, Dial: w.dial, Guards: client.Unguarded, OnEvent: func(e client.Event) {
 		if e.Kind == client.Verified {
+			if w.keeps {
+				w.recent.Add(e.Record)
+			}
 			for _, post := range e.Record.Posts {
 				w.read = append(w.read, post.Text)
 			}
@@ -362,6 +367,9 @@ func (w *world) run() {
 			w.do(func() { w.events = append(w.events, e) })
 		}
 	}}))
+	if w.keeps {
+		w.recent = must.Get(w.client.Recent())
+	}
 	ctx, cancel := context.WithCancel(trace.With(w.ctx, &w.hooks))
 	done := make(chan error)
 	go func() { done <- w.client.Run(ctx) }()

@@ -34,7 +34,7 @@ var scopes = []scope{
 	{dir: "internal/sys/coder", testedIn: []string{"internal/wire", "internal/ledger"}},
 	{dir: "internal/sys/lobby"},
 	{dir: "internal/ui/page"},
-	{dir: "internal/ui/page/view", testedIn: []string{"internal/ui/page"}},
+	{dir: "internal/ui/page/view"},
 	{dir: "internal/ui/web"},
 	{dir: "internal/update"},
 	{dir: "internal/whole/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "expand_amd64.go", "expand_other.go"}},

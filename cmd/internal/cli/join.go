@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,7 @@ func joinCommand() *cobra.Command {
 			}
 			defer dir.Close()
 			cfg.Folder = dir
-			if err := client.Join(cmd.Context(), cfg, invitation); err != nil {
+			if err := join(cmd, cfg, invitation); err != nil {
 				return err
 			}
 			c, err := client.Open(cfg)
@@ -55,4 +56,22 @@ func joinCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&lock, "passphrase", false, "ask for a passphrase to lock the folder with")
 	cmd.Flags().BoolVar(&read, "read", false, "also fetch every round's posts, which takes more data; this cannot be changed later")
 	return cmd
+}
+
+// join says what it is doing, and every few seconds that it has not given up.
+func join(cmd *cobra.Command, cfg client.Config, invitation string) error {
+	steps, done := make(chan string), make(chan error)
+	cfg.OnJoin = func(step string) { steps <- step }
+	go func() { done <- client.Join(cmd.Context(), cfg, invitation) }()
+	for n := 1; ; {
+		select {
+		case step := <-steps:
+			fmt.Fprintf(cmd.ErrOrStderr(), "Step %d of 2: %s ...\n", n, step)
+			n++
+		case <-time.After(5 * time.Second):
+			fmt.Fprintln(cmd.ErrOrStderr(), "  still trying; a slow network can take a minute or two")
+		case err := <-done:
+			return err
+		}
+	}
 }

@@ -26,23 +26,32 @@ func queued(id uint64, text string) Post {
 func TestTrapQueueSteersNoBranch(t *testing.T) {
 	long := strings.Repeat("z", record.MaxText)
 	queues := map[string][Slots]Post{
-		"empty":     {},
-		"published": {queued(1, long), queued(2, "b")},
-		"too late":  {{ID: 1, Padded: queued(1, "b").Padded, written: 1 << 60}},
-		"lost":      {queued(1, "b")},
+		"empty":          {},
+		"published":      {queued(1, long), queued(2, "b")},
+		"too late":       {{ID: 1, Padded: queued(1, "b").Padded, written: 1 << 60}},
+		"small crowd":    {{ID: 1, Padded: queued(1, "b").Padded, least: 10000}},
+		"large crowd":    {{ID: 1, Padded: queued(1, "b").Padded, least: 100}},
+		"newcomer":       {{ID: 1, Padded: queued(1, "b").Padded, waits: 1}},
+		"cancelled":      {{ID: 1, Padded: queued(1, "b").Padded, cancelled: 1}, queued(2, "c"), {ID: 3, Padded: queued(3, "d").Padded, cancelled: 1}, queued(4, "e")},
+		"cancelled late": {{ID: 1, Padded: queued(1, "b").Padded, cancelled: uint64(later.UnixMilli())}},
+		"lost":           {queued(1, "b")},
 	}
 	if name := os.Getenv("LANTERNWALL_QUEUE"); name != "" {
 		box := Outbox{slots: queues[name]}
+		box.Start(uint64(len(name)))
+		settle(&box, 3, 500)
 		p := box.Take(turn(5, 9))
 		for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
 			fed := &federation.Federation{Tables: tables}
 			form.For(fed, 5, record.Terms{Capacity: federation.MinWidth}).Fill(submission.Draw(fed.ID(), 5, 1), &p.Padded)
 		}
+		box.Sweep()
 		box.Image()
 		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: long, Nonce: 9}}
 		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
 		box.Settle(r, byDigests(r))
 		box.Take(turn(6, 9))
+		box.Sweep()
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
 		return
 	}
@@ -89,6 +98,7 @@ func BenchmarkRound(b *testing.B) {
 	evidence := byDigests(r)
 	for ; b.Loop(); r.Number++ {
 		box.Take(turn(r.Number, 0))
+		box.Sweep()
 		box.Settle(r, evidence)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -77,7 +78,7 @@ func Eval[T any](t testing.TB, ctx context.Context, expression string) T {
 }
 
 // Screenshots shows the tab's page on a desk and on a phone, light and dark,
-// and fails if it ever scrolls sideways. If $LANTERNWALL_SCREENSHOTS names a
+// and fails if it ever scrolls sideways, or if axe-core finds a fault. If $LANTERNWALL_SCREENSHOTS names a
 // folder, the four pictures are saved there, for a person to look at.
 func Screenshots(t testing.TB, ctx context.Context, name string) {
 	t.Helper()
@@ -94,10 +95,36 @@ func Screenshots(t testing.TB, ctx context.Context, name string) {
 			if width := Eval[int64](t, ctx, "document.documentElement.scrollWidth"); width > screen.width {
 				t.Errorf("%s is %d pixels wide on a screen of %d", name, width, screen.width)
 			}
+			audit(t, ctx, name+", "+screen.name+" and "+scheme)
 			if dir := os.Getenv("LANTERNWALL_SCREENSHOTS"); dir != "" {
 				save(t, ctx, filepath.Join(dir, name+"-"+screen.name+"-"+scheme+".png"))
 			}
 		}
+	}
+}
+
+// audit runs every rule that axe-core has on by default, and its rule on the size of targets.
+// The library is not in the repository: "npm ci" in this folder fetches it.
+func audit(t testing.TB, ctx context.Context, name string) {
+	t.Helper()
+	_, here, _, _ := runtime.Caller(0)
+	axe, err := os.ReadFile(filepath.Join(filepath.Dir(here), "node_modules", "axe-core", "axe.min.js"))
+	if err != nil {
+		t.(*testing.T).Run("axe", func(t *testing.T) { Missing(t, "axe-core (run npm ci in internal/ui/browsertest)") })
+		return
+	}
+	if !Eval[bool](t, ctx, `"axe" in window`) {
+		Eval[bool](t, ctx, string(axe)+";true")
+	}
+	Eval[bool](t, ctx, `window.faults = null;
+		axe.run({ preload: false, rules: { "target-size": { enabled: true } } }).then(
+			(result) => faults = result.violations.flatMap((v) => v.nodes.map((n) => v.id + ": " + n.html + " " + n.failureSummary)),
+			(error) => faults = [String(error)]), true`)
+	for Eval[bool](t, ctx, "faults === null") { // the tab has a time limit
+		time.Sleep(20 * time.Millisecond)
+	}
+	for _, fault := range Eval[[]string](t, ctx, "faults") {
+		t.Errorf("%s: %s", name, fault)
 	}
 }
 

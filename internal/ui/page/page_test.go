@@ -16,13 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
-	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
 func post(ctx context.Context, dir, text string, progress func(string)) error {
@@ -43,7 +40,12 @@ func start(t *testing.T, fed *federationtest.Federation, serial uint32, cfg clie
 	check(t, err)
 	check(t, client.Create(client.Config{Folder: folder, Read: cfg.Read}, fed.Federation, fed.Invite(serial)))
 	folder.Close()
+	address, stop = resume(t, dir, cfg)
+	return dir, address, stop
+}
 
+// resume is start for a folder that has joined.
+func resume(t *testing.T, dir string, cfg client.Config) (address string, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, done := make(chan string, 1), make(chan error, 1)
 	go func() { done <- Run(ctx, dir, "127.0.0.1:0", cfg, func(url string) { ready <- url }) }()
@@ -54,7 +56,7 @@ func start(t *testing.T, fed *federationtest.Federation, serial uint32, cfg clie
 	}
 	stop = sync.OnceFunc(func() { cancel(); <-done })
 	t.Cleanup(stop)
-	return dir, address, stop
+	return address, stop
 }
 
 func offline(t *testing.T, cfg client.Config) (dir, address string, stop func()) {
@@ -155,9 +157,10 @@ func TestWithRealServers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
 	}
+	t.Parallel()
 	n := localnettest.Start(t, federation.Federation{Name: "The Harbour Bulletin", Period: 2 * time.Second, Capacity: 10})
-	dir, address, stop := start(t, n.Secrets, 1, client.Config{Read: true, Guards: client.Unguarded})
-	other, otherAddress, _ := start(t, n.Secrets, 2, client.Config{Guards: client.Unguarded})
+	start(t, n.Secrets, 1, client.Config{Read: true, Guards: client.Unguarded})
+	other, _, _ := start(t, n.Secrets, 2, client.Config{Guards: client.Unguarded})
 
 	t.Run("three servers down", func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
@@ -179,48 +182,5 @@ func TestWithRealServers(t *testing.T) {
 		}))
 		check(t, n.Server(2).Start())
 		check(t, n.Server(6).Start())
-	})
-
-	t.Run("in a browser", func(t *testing.T) {
-		tab := browsertest.Open(t)
-		until := func(expression string) {
-			t.Helper()
-			for !browsertest.Eval[bool](t, tab, expression) { // the tab has a time limit
-				time.Sleep(50 * time.Millisecond)
-			}
-		}
-		write := func(text string) { browsertest.Do(t, tab, chromedp.SendKeys("#text", text)) }
-		browsertest.Do(t, tab, chromedp.Navigate(address))
-
-		const text = "The inspection report was ready in March. It is dated September."
-		write(text)
-		browsertest.Do(t, tab, chromedp.Click("#send"), chromedp.Click("#yes"))
-		until(`!!$("[data-step=published]") && $("#rounds").textContent.includes("` + text + `")`)
-		write("Ask who signed for the café’s lease")
-		until(`$("#count").textContent == "Room used: 38 of 160" && $("#crowd").textContent == "2" && / sec$/.test($("#countdown").textContent)`)
-		browsertest.Screenshots(t, tab, "client")
-
-		write(strings.Repeat("x", 123))
-		until(`$("#count").textContent == "Too long: 161 of 160" && $("#send").disabled`)
-
-		check(t, post(tab, other, "<img src=x onerror=alert(1)>\u202eevil", func(string) {}))
-		until(`$("#rounds").textContent.includes("<img src=x onerror=alert(1)><U+202E>evil") && !$("#rounds img")`)
-		if !browsertest.Eval[bool](t, tab, `performance.getEntriesByType("resource").every(r => r.name.startsWith(location.href))`) {
-			t.Error("the page loaded something from elsewhere")
-		}
-
-		// A client that does not read says so, and what not to do about it.
-		browsertest.Do(t, tab, chromedp.Navigate(otherAddress))
-		until(`$("#unread").checkVisibility() && !$("#bulletin").checkVisibility() && / MB| GB/.test($("#data").textContent)`)
-		browsertest.Screenshots(t, tab, "client-unread")
-
-		// A new tab learns that a post was published, but not which.
-		browsertest.Do(t, tab, chromedp.Navigate(address))
-		until(`$("#mine").textContent.includes("does not keep")`)
-		stop()
-		until(`$("#condition").textContent.includes("stopped")`)
-		if _, err := os.Stat(filepath.Join(dir, addressFile)); err == nil {
-			t.Error("the address outlived the client")
-		}
 	})
 }

@@ -35,7 +35,7 @@ func (s *site) await(r *http.Request) error {
 	wait := r.URL.Query().Get("wait")
 	seconds, ok := parseNumber(wait)
 	if !ok && wait != "" {
-		return problem{http.StatusBadRequest, "wait must be a whole number of seconds."}
+		return problem{http.StatusBadRequest, "site.error.wait"}
 	}
 	if !ok || !numbered || n < s.source.Next() {
 		return nil

@@ -60,12 +60,12 @@ func (s *site) feed(*http.Request) (reply, error) {
 	}
 	for _, c := range withPosts(cards) {
 		var html strings.Builder
-		if err := templates.ExecuteTemplate(&html, "entry", c); err != nil {
+		if err := original.templates.ExecuteTemplate(&html, "entry", c); err != nil {
 			return reply{}, err
 		}
 		feed.Entries = append(feed.Entries, atomEntry{
 			ID:      named(tlog.RecordHash(c.Round.Leaf(s.fed()))),
-			Title:   fmt.Sprintf("Round %d: %s", c.Number, count(c.Posts, "post")),
+			Title:   original.Say("round", c.Number) + ": " + original.Say("site.count", original.grouped(c.Posts)),
 			Updated: c.Closed,
 			Link:    atomLink{"alternate", fmt.Sprintf("/round/%d", c.Number)},
 			Content: atomContent{"html", html.String()},

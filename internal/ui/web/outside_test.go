@@ -201,9 +201,12 @@ func TestBrowser(t *testing.T) {
 	browsertest.Do(t, ctx, chromedp.WaitVisible(chromedp.CSS("#r48p1")))
 
 	// Without scripts: search, follow a permanent link, and on to its round.
-	if _, err := chromedp.Call(ctx, emulation.SetScriptExecutionDisabled, emulation.SetScriptExecutionDisabledParams{Value: true}); err != nil {
-		t.Fatal(err)
+	scripts := func(on bool) {
+		if _, err := chromedp.Call(ctx, emulation.SetScriptExecutionDisabled, emulation.SetScriptExecutionDisabledParams{Value: !on}); err != nil {
+			t.Fatal(err)
+		}
 	}
+	scripts(false)
 	visit("/")
 	follow := func(selector, screenshot string) {
 		t.Helper()
@@ -211,10 +214,28 @@ func TestBrowser(t *testing.T) {
 			t.Fatal(err)
 		}
 		shown("one nurse on nights")
+		scripts(true) // for axe-core: the page has none of its own
 		browsertest.Screenshots(t, ctx, screenshot)
+		scripts(false)
 	}
 	browsertest.Do(t, ctx, chromedp.SendKeys(chromedp.CSS("input[name=q]"), "Nurse"))
 	follow("form button", "search")
 	follow("a.permalink", "post")
 	follow(".pager a", "round")
+
+	// A language, once chosen, lasts from page to page.
+	follow("a[lang=ar]", "round-ar")
+	browsertest.Do(t, ctx, chromedp.SendKeys(chromedp.CSS("input[name=q]"), "Nurse"))
+	follow("form button", "search-ar")
+	follow("a.permalink", "post-ar")
+	if !browsertest.Eval[bool](t, ctx, `document.dir == "rtl" && document.cookie == ""`) {
+		t.Error("the language was lost, or kept in a cookie")
+	}
+	scripts(true)
+	for _, code := range []string{"ar", "es", "fr", "ru"} {
+		visit("/?before=45&lang=" + code)
+		browsertest.Screenshots(t, ctx, "bulletin-"+code)
+	}
+	visit("/nothing")
+	browsertest.Screenshots(t, ctx, "error")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/words"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -25,34 +27,91 @@ var (
 	liveJS string
 )
 
-var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"plain":  plain.Text,
-	"number": grouped,
-	"count":  count,
-	"iso":    func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
-	"when":   func(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04:05 UTC") },
-}).Parse(pagesHTML))
+const htmlType = "text/html; charset=utf-8"
 
-// grouped writes n with commas between the thousands.
-func grouped(n int) string {
+// An edition is the site in one language. Nothing about a reader is kept, so a
+// language that they chose is carried along in each link.
+type edition struct {
+	*words.Language
+	templates *template.Template
+}
+
+type choice struct {
+	code     string
+	explicit bool // it is in the address, and not only the browser's preference
+}
+
+var editions = func() map[choice]*edition {
+	all := make(map[choice]*edition)
+	for _, l := range words.Languages {
+		all[choice{l.Code, false}], all[choice{l.Code, true}] = newEdition(l, ""), newEdition(l, l.Code)
+	}
+	return all
+}()
+
+// original is the English edition, which also words the feed and the API's errors.
+var original = editions[choice{words.Languages[0].Code, false}]
+
+func newEdition(l *words.Language, carried string) *edition {
+	e := &edition{Language: l}
+	e.templates = template.Must(template.New("").Funcs(template.FuncMap{
+		"plain":   plain.Text,
+		"say":     l.Say,
+		"number":  e.grouped,
+		"why":     func(o record.Outcome) string { return l.Say(reasons[o]) },
+		"iso":     func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
+		"when":    func(t time.Time) string { return t.UTC().Format(l.Say("site.time")) },
+		"carried": func() string { return carried },
+		// link makes an address from a path, and pairs of names and values.
+		"link": func(path string, pairs ...any) string {
+			query := url.Values{}
+			for pair := range slices.Chunk(pairs, 2) {
+				query.Set(fmt.Sprint(pair[0]), fmt.Sprint(pair[1]))
+			}
+			if carried != "" {
+				query.Set("lang", carried)
+			}
+			return (&url.URL{Path: path, RawQuery: query.Encode()}).String()
+		},
+	}).Parse(pagesHTML))
+	return e
+}
+
+var reasons = map[record.Outcome]string{
+	record.Opening: "site.why.opening", record.TooFew: "site.why.few", record.Overfull: "site.why.full",
+	record.GaveUp: "site.why.slow", record.Stalled: "site.why.stalled",
+}
+
+// editionFor goes by the address, or else by the browser's list, which is in order of preference.
+func editionFor(r *http.Request) *edition {
+	if e := editions[choice{r.URL.Query().Get("lang"), true}]; e != nil {
+		return e
+	}
+	for tag := range strings.SplitSeq(strings.ToLower(r.Header.Get("Accept-Language")), ",") {
+		tag, _, _ = strings.Cut(strings.TrimSpace(tag), ";")
+		code, _, _ := strings.Cut(tag, "-")
+		if e := editions[choice{code, false}]; e != nil {
+			return e
+		}
+	}
+	return original
+}
+
+// grouped writes n with its thousands set apart.
+func (e *edition) grouped(n int) string {
 	if n < 1000 {
 		return strconv.Itoa(n)
 	}
-	return fmt.Sprintf("%s,%03d", grouped(n/1000), n%1000)
-}
-
-func count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return grouped(n) + " " + noun
+	return e.Say("site.thousands", e.grouped(n/1000), fmt.Sprintf("%03d", n%1000))
 }
 
 // A page is what the templates are given. Each uses the fields it needs.
 type page struct {
 	Federation *federation.Federation
 	Options
-	Title string
+	Title        string
+	Language     *words.Language
+	Translations []translation
 
 	// A stretch of the timeline, from Newest back to Oldest.
 	Cards          []card
@@ -72,22 +131,33 @@ type page struct {
 	Message string
 }
 
+// A translation is the same page in one of the languages.
+type translation struct {
+	*words.Language
+	Link string
+}
+
 type signer struct {
 	federation.Server
 	Signed bool
 }
 
-func (s *site) render(name, cache string, p page) (reply, error) {
-	p.Federation, p.Options = s.fed(), s.Options
+func (s *site) render(r *http.Request, name, cache string, p page) (reply, error) {
+	e, query := editionFor(r), r.URL.Query()
+	p.Federation, p.Options, p.Language = s.fed(), s.Options, e.Language
+	for _, l := range words.Languages {
+		query.Set("lang", l.Code)
+		p.Translations = append(p.Translations, translation{l, "?" + query.Encode()})
+	}
 	var b bytes.Buffer
-	err := templates.ExecuteTemplate(&b, name, p)
-	return reply{"text/html; charset=utf-8", cache, b.Bytes()}, err
+	err := e.templates.ExecuteTemplate(&b, name, p)
+	return reply{htmlType, cache, b.Bytes()}, err
 }
 
-func (s *site) errorPage(p problem) reply {
-	rep, err := s.render("error", never, page{Title: http.StatusText(p.Status), Message: p.Message})
+func (s *site) errorPage(r *http.Request, p problem) reply {
+	rep, err := s.render(r, "error", never, page{Title: editionFor(r).Say("site.error", p.Status), Message: p.Message})
 	if err != nil {
-		return plainError(p)
+		return plainError(r, p)
 	}
 	return rep
 }
@@ -127,20 +197,20 @@ func (s *site) front(r *http.Request) (reply, error) {
 		p.Summary, p.Newest = recent[0], recent[0].Number
 		p.Overdue = p.Live && time.Since(p.Summary.Closed) > max(4*s.fed().Period, 30*time.Second)
 		p.Charts = []chart{
-			newChart("Crowd", recent, func(s record.Summary) int { return s.Participants }),
-			newChart("Posts", recent, func(s record.Summary) int { return s.Posts }),
+			newChart("crowd", recent, func(s record.Summary) int { return s.Participants }),
+			newChart("site.posts", recent, func(s record.Summary) int { return s.Posts }),
 		}
 	}
-	return s.render("front", briefly, p)
+	return s.render(r, "front", briefly, p)
 }
 
 // search finds the posts that hold every word of the query, in any case.
 func (s *site) search(r *http.Request) (reply, error) {
-	const maxWords = 8
+	const maxWords = 8 // as the sentence below says
 	query := strings.TrimSpace(r.URL.Query().Get("q"))
-	words := strings.Fields(strings.ToLower(query))
-	if record.CheckText(query) != nil || len(words) > maxWords {
-		return reply{}, problem{http.StatusBadRequest, fmt.Sprintf("Search for 1 to %d words, no longer together than a post.", maxWords)}
+	terms := strings.Fields(strings.ToLower(query))
+	if record.CheckText(query) != nil || len(terms) > maxWords {
+		return reply{}, problem{http.StatusBadRequest, "site.error.search"}
 	}
 	before, err := s.before(r)
 	if err != nil {
@@ -148,13 +218,13 @@ func (s *site) search(r *http.Request) (reply, error) {
 	}
 	cards, oldest, err := s.timeline(before, searchReach, func(text string) bool {
 		text = strings.ToLower(text)
-		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+		return !slices.ContainsFunc(terms, func(word string) bool { return !strings.Contains(text, word) })
 	})
 	if err != nil {
 		return reply{}, err
 	}
 	// What someone looks for is not for shared caches.
-	return s.render("search", never, page{Title: "Search", Query: query, Cards: withPosts(cards), Newest: max(before, 1) - 1, Oldest: oldest})
+	return s.render(r, "search", never, page{Title: editionFor(r).Say("site.search"), Query: query, Cards: withPosts(cards), Newest: max(before, 1) - 1, Oldest: oldest})
 }
 
 func (s *site) pageFor(r *http.Request) (page, error) {
@@ -167,7 +237,7 @@ func (s *site) pageFor(r *http.Request) (page, error) {
 		return page{}, err
 	}
 	p := page{
-		Title: fmt.Sprintf("Round %d", n), Card: newCard(round, everything, len(round.Posts)), Digest: round.Digest(s.fed()),
+		Title: editionFor(r).Say("round", n), Card: newCard(round, everything, len(round.Posts)), Digest: round.Digest(s.fed()),
 		Oldest: max(n, 1) - 1, Next: n + 1, HasNext: n+1 < s.source.Next(),
 	}
 	signers := round.Signers()
@@ -183,9 +253,9 @@ func (s *site) roundPage(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	if !p.HasNext {
-		return s.render("round", briefly, p)
+		return s.render(r, "round", briefly, p)
 	}
-	return s.render("round", awhile, p)
+	return s.render(r, "round", awhile, p)
 }
 
 func (s *site) postPage(r *http.Request) (reply, error) {
@@ -197,6 +267,6 @@ func (s *site) postPage(r *http.Request) (reply, error) {
 	if !ok || i < 1 || i > uint64(len(p.Card.Shown)) {
 		return reply{}, errNoSuchThing
 	}
-	p.Title, p.Card.Shown = fmt.Sprintf("Post %d of round %d", i, p.Card.Number), p.Card.Shown[i-1:i]
-	return s.render("post", awhile, p)
+	p.Title, p.Card.Shown = editionFor(r).Say("site.post", i, p.Card.Number), p.Card.Shown[i-1:i]
+	return s.render(r, "post", awhile, p)
 }

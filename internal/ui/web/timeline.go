@@ -112,7 +112,7 @@ func withPosts(cards []card) []card {
 // A chart has a bar for each of the newest rounds, the newest on the right, in
 // a box of chartRounds by chartHeight units.
 type chart struct {
-	Title string
+	Title string // the name of a sentence
 	Peak  int
 	Bars  []bar
 }

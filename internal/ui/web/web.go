@@ -87,13 +87,13 @@ func Handler(fed func() *federation.Federation, source Source, o Options) http.H
 	data("GET /live.js", asset("text/javascript; charset=utf-8", liveJS))
 	data("GET /icon.svg", asset("image/svg+xml", style.Icon))
 	pages := s.lane(mux, s.errorPage)
-	pages("GET /{$}", s.remembered(s.front))
+	pages("GET /{$}", s.remembered(s.front, editionFor))
 	pages("GET /round/{number}", s.roundPage)
 	pages("GET /round/{number}/post/{post}", s.postPage)
 	pages("GET /", func(*http.Request) (reply, error) { return reply{}, errNoSuchThing })
 	scans := s.lane(mux, s.errorPage)
 	scans("GET /search", s.search)
-	scans("GET /feed.atom", s.remembered(s.feed))
+	scans("GET /feed.atom", s.remembered(s.feed, func(*http.Request) *edition { return original }))
 	return mux
 }
 
@@ -106,14 +106,14 @@ type reply struct {
 // A problem is an error that the reader is told about.
 type problem struct {
 	Status  int
-	Message string
+	Message string // the name of a sentence in package words
 }
 
-func (p problem) Error() string { return p.Message }
+func (p problem) Error() string { return original.Say(p.Message) }
 
 var (
-	errNoSuchThing = problem{http.StatusNotFound, "There is nothing at this address."}
-	errBusy        = problem{http.StatusServiceUnavailable, "This server is busy. Try again shortly, or try another."}
+	errNoSuchThing = problem{http.StatusNotFound, "site.error.none"}
+	errBusy        = problem{http.StatusServiceUnavailable, "site.error.busy"}
 )
 
 func asProblem(err error) problem {
@@ -121,20 +121,20 @@ func asProblem(err error) problem {
 		return p
 	}
 	if errors.Is(err, archive.ErrNotFound) {
-		return problem{http.StatusNotFound, "This round has not been published yet."}
+		return problem{http.StatusNotFound, "site.error.early"}
 	}
-	return problem{http.StatusInternalServerError, "This server cannot read its archive. Try another."}
+	return problem{http.StatusInternalServerError, "site.error.archive"}
 }
 
-func plainError(p problem) reply {
-	return reply{textType, never, []byte(p.Message + "\n")}
+func plainError(_ *http.Request, p problem) reply {
+	return reply{textType, never, []byte(p.Error() + "\n")}
 }
 
 type endpoint func(*http.Request) (reply, error)
 
 // lane returns a function that adds routes to mux. Their replies are made
 // one at a time, so a lane takes at most one core; they are sent in parallel.
-func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(pattern string, e endpoint) {
+func (s *site) lane(mux *http.ServeMux, explain func(*http.Request, problem) reply) func(pattern string, e endpoint) {
 	turns := make(chan struct{}, 1)
 	var sending atomic.Int64
 	work := func(r *http.Request, e endpoint) (reply, error) {
@@ -162,7 +162,7 @@ func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(patter
 			}
 			if err != nil {
 				p := asProblem(err)
-				rep = explain(p)
+				rep = explain(r, p)
 				w.Header().Set("Content-Type", rep.contentType)
 				w.Header().Set("Cache-Control", never)
 				w.WriteHeader(p.Status)
@@ -172,25 +172,30 @@ func (s *site) lane(mux *http.ServeMux, explain func(problem) reply) func(patter
 	}
 }
 
-// remembered repeats e's answer to a request with no query for a second, or
-// until the next round: every open page asks for the same thing at once. The
-// lane's turn guards what it keeps.
-func (s *site) remembered(e endpoint) endpoint {
-	var kept reply
+// remembered repeats e's answer to a request that asks for no more than a language,
+// for a second or until the next round: every open page asks for the same thing at
+// once. The lane's turn guards what it keeps.
+func (s *site) remembered(e endpoint, choose func(*http.Request) *edition) endpoint {
+	kept := make(map[*edition]reply)
 	var next uint64
 	var made time.Time
 	return func(r *http.Request) (reply, error) {
-		if r.URL.RawQuery != "" {
+		wanted := choose(r)
+		if query := r.URL.RawQuery; query != "" && query != "lang="+wanted.Code {
 			return e(r)
 		}
 		if now := s.source.Next(); now != next || time.Since(made) > time.Second {
-			rep, err := e(r)
-			if err != nil {
-				return reply{}, err
-			}
-			kept, next, made = rep, now, time.Now()
+			clear(kept)
+			next, made = now, time.Now()
 		}
-		return kept, nil
+		if rep, ok := kept[wanted]; ok {
+			return rep, nil
+		}
+		rep, err := e(r)
+		if err == nil {
+			kept[wanted] = rep
+		}
+		return rep, err
 	}
 }
 
@@ -215,6 +220,9 @@ func send(w http.ResponseWriter, r *http.Request, rep reply, sending *atomic.Int
 	}
 	w.Header().Set("Content-Type", rep.contentType)
 	w.Header().Set("Cache-Control", rep.cache)
+	if rep.contentType == htmlType {
+		w.Header().Set("Vary", "Accept-Language")
+	}
 	if rep.cache != forever {
 		sum := sha256.Sum256(rep.body)
 		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sum[:12]))

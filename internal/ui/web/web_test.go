@@ -135,8 +135,8 @@ func TestPages(t *testing.T) {
 	r := f.Record("The Harbour deal", "harbour fees", "other")
 	r.Unrecovered, r.Convicted, r.Participants = 2, []uint32{7}, 48210
 	f.add(r, 1, 2, 4, 5, 6, 7)
-	f.wants("/", "Press &amp; Public", `>0</a> to <a href="/round/1">`, record.Overfull.Reason(), "had no posts",
-		"3 posts from a crowd of 48,210 · <span>co-signed by 6 of 7", `href="/round/4/post/3"`, "2 further posts", `data-next="5"`)
+	f.wants("/", "Press &amp; Public", `>0</a> to <a href="/round/1">`, record.Overfull.Reason(), "No posts.",
+		"3 posts from a crowd of 48,210 · <span>Signed by 6 of 7", `href="/round/4/post/3"`, "2 further posts", `data-next="5"`)
 	f.wants("/?before=4", "!Harbour", "!live.js")
 	f.wants("/round/3", record.Overfull.Reason(), `rel="next"`)
 	f.wants("/round/4", "Server 3</bdi><span>not in", "Server 4</bdi><span>signed", "Excluded", `!rel="next"`)

@@ -27,6 +27,10 @@ type Language struct {
 // Languages are all of them. The first is the original.
 var Languages = []*Language{
 	load("en", "English", "ltr", true),
+	load("es", "Español", "ltr", false),
+	load("fr", "Français", "ltr", false),
+	load("ru", "Русский", "ltr", false),
+	load("ar", "العربية", "rtl", false),
 }
 
 func load(code, name, dir string, checked bool) *Language {

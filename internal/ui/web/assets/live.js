@@ -25,7 +25,7 @@ async function follow() {
       const next = (waiting ?? live()).dataset.next;
       const poll = await fetch(`/api/v1/rounds/${next}.bin?wait=25`, { method: "HEAD", cache: "no-store" });
       if (!poll.ok) await pause(2000 + 3000 * Math.random());
-      const page = await fetch("/", { cache: "no-cache" });
+      const page = await fetch(location.pathname + location.search, { cache: "no-cache" });
       if (page.ok) {
         waiting = new DOMParser().parseFromString(await page.text(), "text/html").getElementById("live");
         show();

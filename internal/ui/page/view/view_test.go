@@ -1,0 +1,126 @@
+package view
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/words"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// idle returns the view of a client that is not running.
+func idle(reads bool) *View {
+	fed, v := federationtest.New(federationtest.Options{}), New(Options{})
+	cfg := client.Config{Folder: new(client.Memory), Read: reads}
+	must.Get(0, client.Create(cfg, fed.Federation, fed.Invite(1)))
+	v.Attach(must.Get(client.Open(cfg)))
+	return v
+}
+
+func ask[T any](t *testing.T, v *View, request, body string) (status int, reply T) {
+	method, target, _ := strings.Cut(request, " ")
+	status, encoded := v.Answer(t.Context(), method, target, []byte(body))
+	must.Get(0, json.Unmarshal(encoded, &reply))
+	return status, reply
+}
+
+func TestRefusals(t *testing.T) {
+	v := idle(false)
+	for _, c := range []struct{ request, body, want string }{
+		{"POST posts", "", "is empty"},
+		{"POST posts", " \u3000", "only spaces"},
+		{"POST posts?crowd=137", "x", "must be 0, 100"},
+		{"POST posts?crowd=many", "x", "must be 0, 100"},
+		{"POST cancel", "", "nothing to cancel"},
+		{"GET posts", "x", "nothing at this address"},
+	} {
+		if status, reply := ask[Reply](t, v, c.request, c.body); status == 200 || !strings.Contains(reply.Error, c.want) {
+			t.Errorf("%+v: %d %+v", c, status, reply)
+		}
+	}
+	for range 64 {
+		ask[Reply](t, v, "POST posts", "x")
+	}
+	if _, reply := ask[Reply](t, v, "POST posts", "x"); !reply.Full {
+		t.Errorf("one too many: %+v", reply)
+	}
+	if CheckText(strings.Repeat("x", 161)) == nil {
+		t.Error("a long text passes")
+	}
+}
+
+func TestEachPostIsHeldOrCancelledByItself(t *testing.T) {
+	v := idle(false)
+	for _, guards := range []string{"", "crowd=0", "crowd=0&wait=false", "crowd=0&wait=typo"} {
+		ask[Reply](t, v, "POST posts?"+guards, "x")
+	}
+	_, last := ask[Reply](t, v, "POST posts", "x")
+	ask[Reply](t, v, "POST cancel", last.IDs[0])
+	_, s := ask[State](t, v, "GET state", "")
+	for i, want := range []Hold{SmallCrowd, Newcomer, "", Newcomer, Cancelling} {
+		if s.Posts[i].Hold != want {
+			t.Errorf("post %d: %q, want %q", i, s.Posts[i].Hold, want)
+		}
+	}
+}
+
+func TestARoundIsToldOnceAndOnlyToThePostCommand(t *testing.T) {
+	for target, want := range map[string]uint64{"posts?tell": 77, "posts": 0} {
+		v := idle(false)
+		_, posted := ask[Reply](t, v, "POST "+target, "x")
+		v.Apply(client.Event{Kind: client.Published, Post: v.client.Waiting()[0].ID, Round: 77})
+		_, first := ask[Reply](t, v, "POST round", posted.IDs[0])
+		if _, second := ask[Reply](t, v, "POST round", posted.IDs[0]); first.Round != want || second.Round != 0 {
+			t.Errorf("%s: told %d and then %d", target, first.Round, second.Round)
+		}
+	}
+}
+
+func TestRoundsComeAFewAtATime(t *testing.T) {
+	v := idle(true)
+	for n := range uint64(5) {
+		r := &record.Record{Number: n, Posts: make([]record.Post, batch/2)}
+		v.Apply(client.Event{Kind: client.Verified, Round: n, Record: r})
+	}
+	if _, rounds := ask[[]round](t, v, "GET rounds?from=1", ""); len(rounds) != 2 || rounds[0].Number != 1 {
+		t.Errorf("%d rounds", len(rounds))
+	}
+}
+
+// The script puts these names together, so no search of it would find them.
+func TestEveryStateHasItsSentence(t *testing.T) {
+	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.stopped is.closed")
+	for _, name := range problems {
+		names = append(names, "is."+name)
+	}
+	for _, hold := range []Hold{SmallCrowd, Newcomer, Cancelling, TooLate} {
+		names = append(names, "hold."+string(hold))
+	}
+	for _, step := range []client.Kind{client.Accepted, client.Queued, client.Sent, client.Saved, client.Retry, client.Published, client.Cancelled} {
+		names = append(names, "step."+string(step))
+	}
+	for _, name := range names {
+		if words.Languages[0].Say(name) == "" {
+			t.Errorf("there is no sentence %s", name)
+		}
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	f.Add("POST", "posts?crowd=1000&wait=false&tell", []byte("text"))
+	f.Add("POST", "cancel", []byte(nil))
+	f.Add("GET", "rounds?from=1", []byte(nil))
+	v := idle(true)
+	f.Fuzz(func(t *testing.T, method, target string, body []byte) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // so that no poll waits
+		if _, reply := v.Answer(ctx, method, target, body); !json.Valid(reply) {
+			t.Errorf("%q", reply)
+		}
+	})
+}
