@@ -5,12 +5,14 @@
 
 This is a second opinion. It was written from the documents alone, shares nothing with the drill's own
 checker, and uses only what clients and readers saw. docs/promises.md says which rule backs which promise.
+From the report.json beside the history it takes one figure: how many clients were made to drop out of each round.
 """
 
 import json
 import math
 import sys
 from collections import Counter, defaultdict
+from pathlib import Path
 
 SERVERS = set(range(1, 8))
 QUORUM = 5
@@ -19,14 +21,15 @@ SLACK_S = 0.5  # clocks may differ by this much, and a fault is not noted at the
 MALFORMED = {"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
 WELL_FORMED = {"bad-shares", "cancel", "collide", "blanket", "spam"}  # if tables are factored
 SILENCING = {"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "power"}
-SIGNED = ("status", "why", "closed", "participants", "count", "unrecovered", "posts", "excluded", "digest")
+HOSTILE = {"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct"}
+SIGNED = ("status", "why", "closed", "deadline", "capacity", "chance", "participants", "count", "unrecovered", "posts", "excluded", "digest")
 
 
 class History:
     """A workload and its events, indexed."""
 
-    def __init__(self, workload, events):
-        self.workload = workload
+    def __init__(self, workload, events, dropped=None):
+        self.workload, self.dropped = workload, dropped or {}
         self.period = workload.get("period_s", 30)
         self.min_crowd = workload.get("min_crowd", workload["clients"] // 2)
         self.events = defaultdict(list)
@@ -92,13 +95,37 @@ class History:
             return r["count"] > 1.4 * r["capacity"]
         honest = {e["post"] for e in self.events["saved"] if e["round"] == r["round"]}
         hostile = [e for e in self.admitted(r["round"]) if e["kind"] not in MALFORMED and e.get("texts")]
-        return len(honest) + len(hostile) > 3 * r["capacity"]
+        return len(honest) + len({e["client"] for e in hostile}) > 3 * r["capacity"]
 
     def admitted(self, n):
         return [e for e in self.events["attack"] if e["round"] == n and e.get("admitted")]
 
+    def lacking(self, r):
+        """How many clients, at least, kept trying and are not in r. Exact unless some stop and start."""
+        w, n = self.workload, r["round"]
+        biding = sum(a["clients"] for a in w.get("attacks", []) if a["period"] > n - self.start["round"] + 1)
+        let_in = {e["client"] for e in self.admitted(n)} - set(r["excluded"])
+        dropped = self.dropped.get(n, at_most(w["clients"], w.get("dropout", 0)))
+        stopped = at_most(w["clients"], min(1, 3 * w.get("churn", 0)))
+        return max(0, w["clients"] + biding + len(let_in) - dropped - stopped - r["participants"])
+
+    def needed_a_liar(self, r):
+        """Whether, at some moment while r filled, fewer than five servers were both well and honest, and one was hostile."""
+        a, b = r["deadline"] - self.period, r["closed"]
+        return any(
+            max(a, x, on) < min(b, y, off)
+            for x, y in self.outages(lambda kind: True, LEVEL_S)
+            for _, kind, on, off in self.faults
+            if kind in HOSTILE
+        )
+
     def well(self, server, a, b):
         return not any(s == server and a < off + LEVEL_S and on < b for s, _, on, off in self.faults)
+
+
+def at_most(n, p):
+    """A bound, of five standard deviations, on how many of n things befall that each have the chance p."""
+    return math.ceil(n * p + 5 * math.sqrt(n * p * (1 - p)))
 
 
 RULES = []
@@ -185,6 +212,15 @@ def saved_is_kept(h):
         r = h.rounds.get(n)
         if r and r["status"] == "published" and count > r["unrecovered"]:
             yield f"round {n} leaves out {count} saved posts and admits to {r['unrecovered']}"
+
+
+@rule
+def no_early_word(h):
+    """A client that does not read never sees its post. It must not call it published before the round has closed."""
+    for e in h.events["published"]:
+        r = h.rounds.get(e["round"])
+        if not r or r["status"] != "published" or e["t"] < r["closed"] - SLACK_S:
+            yield f"post {e['post']} was called published in round {e['round']}, which was not out"
 
 
 @rule
@@ -275,7 +311,7 @@ def no_needless_abort(h):
     present = (1 - w.get("dropout", 0)) * (1 - min(1, 3 * w.get("churn", 0)))
     least = w["clients"] * present - 4 * math.sqrt(w["clients"] * present * (1 - present))
     for r in h.judged:
-        if r["status"] != "aborted" or not h.timed(r):
+        if r["status"] != "aborted" or r["why"] == "opening" or not h.timed(r):  # eras judges the opening rounds
             continue
         overfull = r["why"] == "overfull" and h.overfull(r)
         thin = r["why"] == "too_few" and least <= r["participants"] < h.min_crowd
@@ -285,14 +321,26 @@ def no_needless_abort(h):
 
 @rule
 def nobody_shut_out(h):
-    """At the real period, a client that does not drop out is in every round, whatever two servers do."""
-    w = h.workload
-    if h.period < 30 or w.get("dropout") or w.get("churn") or w.get("slow"):
-        return
+    """A published round has every client that kept trying, also after an outage: it could have aborted instead.
+
+    A period under 30 s is too short for a client to try three servers, so there a quarter may be missing.
+    """
+    allowed = 0 if h.period >= 30 else h.workload["clients"] // 4
     for r in h.judged:
-        harmless = sum(a["clients"] for a in w.get("attacks", []) if a["period"] > r["round"] - h.start["round"] + 1)
-        if h.timed(r) and r["participants"] < w["clients"] + harmless:
-            yield f"round {r['round']} has {r['participants']} of {w['clients'] + harmless} honest clients"
+        if r["status"] == "published" and h.lacking(r) > allowed and not h.needed_a_liar(r):
+            yield f"round {r['round']} was published without {h.lacking(r)} clients that kept trying"
+
+
+@rule
+def eras(h):
+    """Each change of operator costs two rounds in a row, and nothing is ever saved in those."""
+    opening = [r["round"] for r in h.judged if r["why"] == "opening"]
+    changes = len(h.workload.get("replacements", []))
+    if len(opening) != 2 * changes or any(b != a + 1 for a, b in zip(opening[::2], opening[1::2])):
+        yield f"{changes} changes of operator cost the rounds {opening}"
+    for e in h.events["saved"]:
+        if e["round"] in opening:
+            yield f"post {e['post']} was saved in round {e['round']}, which only opens an era"
 
 
 @rule
@@ -405,10 +453,11 @@ def summary(h):
     timed = [r["t"] - r["deadline"] for r in h.judged if h.timed(r)]
     waits = sorted(e["t"] - h.posts[e["post"]]["t"] for e in h.events["published"]) or [0]
     aborted = dict(Counter(r["why"] for r in h.judged if r["status"] == "aborted"))
+    lacking = [h.lacking(r) for r in h.judged if r["status"] == "published"]
     return (
         f"{len(h.judged)} rounds ({len(timed)} timed, slowest {max(timed, default=0):.1f} s), aborted {aborted or 0}, "
         f"{len(h.posts)} posts, {len(h.events['retry'])} retries, {sum(r['unrecovered'] for r in h.judged)} unrecovered, "
-        f"{len(h.convicted)} convicted, p99 wait {waits[len(waits) * 99 // 100]:.0f} s"
+        f"{len(h.convicted)} convicted, {sum(lacking)} left out (at most {max(lacking, default=0)} of a round), p99 wait {waits[len(waits) * 99 // 100]:.0f} s"
     )
 
 
@@ -417,7 +466,9 @@ def main(workload_path, history_path):
         workload, events = json.load(w), [json.loads(line) for line in lines]
     if not {"start", "end"} <= {e["event"] for e in events}:
         sys.exit(f"FAIL {history_path}: the run has no start or no end")
-    h = History(workload, events)
+    report = Path(history_path).with_name("report.json")
+    rows = json.loads(report.read_text())["rounds"] if report.exists() else []
+    h = History(workload, events, {row["round"]: row["dropped"] for row in rows})
     breaches = check(h)
     shown = Counter()
     for name, breach in breaches:

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Show that each rule of check.py can fail, by doctoring a small history that keeps them all."""
 
+import functools
 import unittest
 
 import check
@@ -53,20 +54,18 @@ def in_round(n, **where):
     return dict(event="round", round=n, **where)
 
 
-def down(t, servers):
-    return add(event="fault", t=t, servers=servers, kind="kill", state="on")
+def down(t, servers, kind="kill", state="on"):
+    return add(event="fault", t=t, servers=servers, kind=kind, state=state)
+
+
+def both(*doctors):
+    return lambda events: functools.reduce(lambda events, doctor: doctor(events), doctors, events)
 
 
 def factored(*doctors):
     """The same run with factored tables: post 2 misses round 2, and so nothing is unrecovered."""
-
-    def doctor(events):
-        for d in [change(dict(event="start"), tables="factored"), drop(event="saved", post=2),
-                  change(in_round(2), unrecovered=0, count=1), *doctors]:
-            events = d(events)
-        return events
-
-    return doctor
+    return both(change(dict(event="start"), tables="factored"), drop(event="saved", post=2),
+                change(in_round(2), unrecovered=0, count=1), *doctors)
 
 
 def spam(n, clients):
@@ -75,6 +74,7 @@ def spam(n, clients):
 
 
 OVERFULL = change(in_round(3), status="aborted", why="overfull", count=0)
+THIN = change(in_round(3), participants=9)
 
 DOCTORED = [
     ("no_jam", factored(change(in_round(2), unrecovered=1))),
@@ -102,7 +102,14 @@ DOCTORED = [
     ("no_needless_abort", change(in_round(3), status="aborted", why="gave_up")),
     ("no_needless_abort", change(in_round(3), status="aborted", why="overfull", count=14)),
     ("no_needless_abort", change(in_round(3), status="aborted", why="too_few", participants=4)),
-    ("nobody_shut_out", change(in_round(3), participants=9)),
+    ("no_needless_abort", factored(OVERFULL, spam(3, 30), spam(3, 1))),
+    ("nobody_shut_out", THIN),
+    ("nobody_shut_out", both(THIN, down(70, [1, 2, 3]), down(80, [1, 2, 3], state="off"))),
+    ("nobody_shut_out", both(THIN, down(35, [7], "lie"), down(61, [1]), down(62, [1], state="off"), down(80, [2]))),
+    ("nobody_shut_out", spam(3, 1)),
+    ("eras", change(in_round(3), status="aborted", why="opening")),
+    ("no_early_word", change(dict(event="published", post=1), t=50)),
+    ("same_for_all", change(in_round(4, server=7), capacity=20)),
     ("stalls", down(100, [1, 2, 3])),
     ("crowd", change(in_round(3), participants=4)),
     ("sorted_posts", change(in_round(3), posts=["b", "a"])),
@@ -125,6 +132,14 @@ class Rules(unittest.TestCase):
         self.assertEqual(broken(sound()), set())
         self.assertEqual(broken(factored()(sound())), set())
         self.assertEqual(broken(factored(OVERFULL, spam(3, 31))(sound())), set())
+
+    def test_only_a_liar_that_is_needed_excuses_a_thin_round(self):
+        self.assertNotIn("nobody_shut_out", broken(both(THIN, down(35, [7], "censor"), down(70, [1, 2]))(sound())))
+
+    def test_dropouts_excuse_no_more_than_their_number(self):
+        for dropped, lacking in (0, 1), (1, 0):
+            h = check.History(WORKLOAD | {"dropout": 0.1}, THIN(sound()), {3: dropped})
+            self.assertEqual(h.lacking(h.rounds[3]), lacking)
 
     def test_each_doctoring_is_caught(self):
         for i, (name, doctor) in enumerate(DOCTORED):
