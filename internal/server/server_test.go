@@ -333,10 +333,15 @@ func testLiarIsNamed(t *testing.T, g *rig) {
 }
 
 func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
-	eachKind(t, testFailingDiskAcknowledgesNothingAndRecovers)
+	eachKind(t, func(t *testing.T, g *rig) { testFailingDisk(t, g, false) })
 }
 
-func testFailingDiskAcknowledgesNothingAndRecovers(t *testing.T, g *rig) {
+// Whoever makes room may delete the very folder that the server is trying to write to.
+func TestFailingDiskRecoversThoughItsRoundsWereDeleted(t *testing.T) {
+	eachKind(t, func(t *testing.T, g *rig) { testFailingDisk(t, g, true) })
+}
+
+func testFailingDisk(t *testing.T, g *rig, deleted bool) {
 	s := g.enrol()
 	g.stop(6, 7)
 	g.serving(1, 2, 3, 4, 5)
@@ -357,7 +362,9 @@ func testFailingDiskAcknowledgesNothingAndRecovers(t *testing.T, g *rig) {
 		t.Errorf("a server that cannot write answered %d", reply)
 	}
 	os.Remove(rounds)
-	os.Rename(rounds+".aside", rounds)
+	if !deleted {
+		os.Rename(rounds+".aside", rounds)
+	}
 	s.save(5, sub)
 	wantPosts(t, g.finish(), "waited for room")
 }

@@ -39,6 +39,7 @@ func WriteFile(path string, data []byte) error {
 // WriteTail replaces all that follows offset in the file at path, which it creates
 // if need be. A crash may leave any part of data there.
 func WriteTail(path string, offset int64, data []byte) error {
+	_, absent := os.Lstat(path)
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -49,7 +50,7 @@ func WriteTail(path string, offset int64, data []byte) error {
 	if err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err != nil || offset > 0 {
+	if err = errors.Join(err, f.Close()); err != nil || offset > 0 && absent == nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))

@@ -95,10 +95,9 @@ func (s *Spool) Append(records ...[]byte) error {
 	data := s.salt.Frame(make([]byte, 0, size(records)), records...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.end == 0 {
-		if err := durable.MkdirAll(filepath.Dir(s.path)); err != nil {
-			return err
-		}
+	// Every time, because whoever makes room on a full disk may delete the folder.
+	if err := durable.MkdirAll(filepath.Dir(s.path)); err != nil {
+		return err
 	}
 	err := durable.WriteTail(s.path, s.end, data)
 	if err == nil {

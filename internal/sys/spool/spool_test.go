@@ -63,6 +63,20 @@ func TestAppendAfterFailure(t *testing.T) {
 	}
 }
 
+// The records that went with the folder are reported as damage when the spool is next opened.
+func TestAppendAfterTheFolderWasDeleted(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "round")
+	s, _ := reopen(t, filepath.Join(dir, "spool"))
+	s.Append([]byte("one"))
+	os.RemoveAll(dir)
+	if err := s.Append([]byte("two")); err != nil {
+		t.Fatal(err)
+	}
+	if _, records, lost, err := Open(s.path, secret); len(records) != 1 || string(records[0]) != "two" || lost != 1 {
+		t.Errorf("got %q, with %d lost: %v", records, lost, err)
+	}
+}
+
 // What a failed append left must not show behind a shorter one, and look like damage.
 func TestAppendLeavesNothingOfAFailedOne(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "spool")
