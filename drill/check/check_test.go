@@ -200,6 +200,12 @@ func TestBrokenHistories(t *testing.T) {
 			s.fault("lie", 0, 100, 1, 2)
 			s.round(5, func(e *history.Event) { e.Participants = 1 })
 		}},
+		{Progress, "published with only 1 participants", func(s *story) { // never three at once
+			s.fault("lie", 0, 100, 1)
+			s.fault("kill", 25, 33, 2)
+			s.fault("kill", 45, 55, 3)
+			s.round(5, func(e *history.Event) { e.Participants = 1 })
+		}},
 		{Progress, "aborted (stalled)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.Stalled, 0)) }},
 		{Progress, "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
 		{Delivery, "left posts unrecovered", func(s *story) {
@@ -270,6 +276,11 @@ func TestSoundHistories(t *testing.T) {
 			s.fault("kill", 45, 100, 1, 2, 3)
 			s.pauseAfter(5, 55)
 			s.round(5, abort(history.TooFew, 0))
+		},
+		"thinned by a liar who is needed": func(s *story) {
+			s.fault("equivocate", 0, 100, 1)
+			s.fault("kill", 45, 55, 2, 3)
+			s.round(5, func(e *history.Event) { e.Participants = s.w.MinCrowd })
 		},
 		"third fault on rejoin": func(s *story) {
 			s.fault("wipe", 35, 44, 1, 2)

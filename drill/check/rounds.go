@@ -99,10 +99,14 @@ func (c *checker) progress() {
 	c.stall(last, c.End.T)
 }
 
-// atTheMercyOfLiars reports whether, while a round filled, a server was hostile and five were not well.
+// atTheMercyOfLiars reports whether, at one moment while a round filled, a server was hostile
+// and five were not well. The faulty are most when the round opens or a fault begins.
 func (c *checker) atTheMercyOfLiars(r history.Event) bool {
-	return len(c.Faulty(c.opened(r)-Rejoin, r.Closed)) > 2 && slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
-		return slices.Contains(workload.Hostile, s.Kind) && s.From < r.Closed && c.opened(r) < s.To
+	return slices.ContainsFunc(c.Faults, func(begun history.Spell) bool {
+		at := max(begun.From, c.opened(r))
+		return at < r.Closed && len(c.Faulty(at-Rejoin, at)) > 2 && slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
+			return slices.Contains(workload.Hostile, s.Kind) && s.From <= at && at < s.To
+		})
 	})
 }
 
