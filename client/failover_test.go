@@ -191,7 +191,7 @@ func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
 		"far behind":      func(s *wire.Status) { s.Next = 0 },
 		"end of time":     func(s *wire.Status) { s.Now = 1<<63 - 1 },
 	} {
-		simulate(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *world) {
 			w.set(manner{status: lie}, bad...)
 			w.until(12, 0.05)
 			w.run()
@@ -206,7 +206,7 @@ func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
 
 func TestThreeServersAreBelievedButNotForGood(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.set(manner{status: func(s *wire.Status) { s.Standing = wire.Suspended }}, everyone...)
 		w.run()
 		w.post("later")
@@ -277,7 +277,7 @@ func TestTrapAStallDoesNotHerdClientsToLiars(t *testing.T) {
 
 func TestAnEntryIsShunnedOnlyForAMissedRound(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.run()
 		w.until(3, 0.05)
 		home := w.client.Status().Entry
@@ -297,7 +297,7 @@ func TestAnEntryIsShunnedOnlyForAMissedRound(t *testing.T) {
 func TestAnOutageIsReportedAndCheapAndEnds(t *testing.T) {
 	t.Parallel()
 	for name, dead := range map[string][]int{"three down": {2, 4, 6}, "all down": everyone} {
-		simulate(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *world) {
 			w.run()
 			w.until(3, 0.05)
 			w.do(func() { w.halted = true })
@@ -328,7 +328,7 @@ func TestAnOutageIsReportedAndCheapAndEnds(t *testing.T) {
 func TestAWrongClockIsCorrected(t *testing.T) {
 	t.Parallel()
 	for _, wrong := range []time.Duration{-50 * 365 * 24 * time.Hour, -time.Hour, -20 * time.Second, 20 * time.Second, 9 * time.Hour} {
-		simulate(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *world) {
 			var by atomic.Int64
 			by.Store(int64(wrong))
 			w.hooks.Wall = func() time.Time { return time.Now().Add(time.Duration(by.Load())) }
@@ -350,7 +350,7 @@ func TestAWrongClockIsCorrectedThoughFewServersAnsweredAtFirst(t *testing.T) {
 	t.Parallel()
 	entry := favourites(t, 1)[0]
 	others := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return n == entry })
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.hooks.Wall = func() time.Time { return time.Now().Add(-time.Hour) }
 		w.set(manner{dead: true}, others...)
 		w.run()
@@ -367,7 +367,7 @@ func TestTwoServersCannotMoveTheClock(t *testing.T) {
 	t.Parallel()
 	bad := favourites(t, 1)
 	for _, by := range []int64{-20_000, 20_000} {
-		simulate(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *world) {
 			w.set(manner{status: func(s *wire.Status) { s.Now += uint64(by) }}, bad...)
 			w.run()
 			w.until(5, 0.05)
@@ -376,7 +376,7 @@ func TestTwoServersCannotMoveTheClock(t *testing.T) {
 			}
 		})
 	}
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.set(manner{slowRead: 2 * time.Second}, everyone...)
 		w.run()
 		w.until(3, 0.05)
@@ -393,7 +393,7 @@ func TestAClientThatNobodyWillServeAsksSeldom(t *testing.T) {
 		"stalled":   {stalled: true},
 		"suspended": {status: func(s *wire.Status) { s.Standing = wire.Suspended }, reply: new(wire.Refused)},
 	} {
-		simulate(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *world) {
 			w.run()
 			w.until(3, 0.05)
 			w.stop()
@@ -410,7 +410,7 @@ func TestAClientThatNobodyWillServeAsksSeldom(t *testing.T) {
 
 func TestAChattyEntryIsLeft(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.run()
 		w.until(3, 0.05)
 		home := w.client.Status().Entry
@@ -450,7 +450,7 @@ func TestOverloadedServersAreNotBuriedInHandshakes(t *testing.T) {
 		"slow to decline": {reply: new(wire.Stalled), dawdle: period / 10},
 	} {
 		for seed := range seeds() {
-			simulate(t, period, seed, func(w *world) {
+			simulateBoth(t, period, seed, func(w *world) {
 				w.run()
 				w.until(3, 0.05)
 				w.set(overloaded, everyone...)

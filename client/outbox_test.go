@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -40,7 +41,7 @@ func TestPostsGoOneARoundInOrder(t *testing.T) {
 func TestRetries(t *testing.T) {
 	t.Parallel()
 	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Published: 4, record.Overfull: 4} {
-		factored.simulate(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *world) {
 			w.abort(2, outcome)
 			w.run()
 			w.post("again")
@@ -56,9 +57,17 @@ func TestRetries(t *testing.T) {
 	}
 }
 
+// retryOf returns the round in which a post goes that merely missed this one.
+func (w *world) retryOf(round uint64) uint64 {
+	if w.fed.Tables == federation.Whole {
+		return round + 2
+	}
+	return round + 1
+}
+
 func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 	t.Parallel()
-	factored.simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.set(manner{noReceipt: true}, everyone...)
 		w.do(func() {
 			w.edit = func(r *record.Record) {
@@ -70,7 +79,7 @@ func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 		w.run()
 		w.post("popular")
 		w.until(6, 0.05)
-		w.wantPublished("popular", 2, 3)
+		w.wantPublished("popular", 2, w.retryOf(2))
 	})
 }
 
@@ -78,7 +87,7 @@ func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 // conclude that the post was lost.
 func TestTrapNoTimeoutCausesAResend(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.run()
 		w.post("once")
 		w.until(2, 0.05)
@@ -100,7 +109,7 @@ func TestTrapNoTimeoutCausesAResend(t *testing.T) {
 // client has are those of round 5, and while 5 fills, those of 6.
 func TestTrapChanceIsThatRoundsOwn(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.do(func() {
 			w.edit = func(r *record.Record) {
 				if r.Number+2 != 5 {
@@ -118,7 +127,7 @@ func TestTrapChanceIsThatRoundsOwn(t *testing.T) {
 // simulate checks that no round has two headers.
 func TestOneHeaderARoundAcrossCrashes(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		for share := 0.0; share < 3; share += 0.13 {
 			w.run()
 			w.until(2, share+0.13)
@@ -134,7 +143,7 @@ func TestACrashNeitherLosesNorRepeatsAQueuedPost(t *testing.T) {
 	t.Parallel()
 	for _, crash := range []float64{0.65, 1.02, 1.08, 1.65, 2.65} {
 		for _, away := range []uint64{0, 1, 40} {
-			simulate(t, period, 1, func(w *world) {
+			simulateBoth(t, period, 1, func(w *world) {
 				w.run()
 				ids := []client.PostID{w.post("a"), w.post("b"), w.post("c")}
 				w.until(2, crash)
@@ -155,7 +164,7 @@ func TestACrashNeitherLosesNorRepeatsAQueuedPost(t *testing.T) {
 
 func TestStoppingKeepsAnAcceptedPost(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *world) {
 		w.run()
 		w.until(2, 0.9)
 		w.post("kept")
@@ -173,7 +182,7 @@ func TestAFailedWriteSendsNothing(t *testing.T) {
 	t.Parallel()
 	for _, lose := range []bool{true, false} {
 		for _, crash := range []bool{true, false} {
-			factored.simulate(t, period, 1, func(w *world) {
+			simulateBoth(t, period, 1, func(w *world) {
 				w.run()
 				w.post("first")
 				w.post("second")
@@ -191,7 +200,11 @@ func TestAFailedWriteSendsNothing(t *testing.T) {
 				}
 				w.until(7, 0.05)
 				w.wantPublished("first", 2)
-				w.wantPublished("second", 4)
+				if crash && lose { // nothing says that it ever had a turn
+					w.wantPublished("second", 4)
+				} else {
+					w.wantPublished("second", w.retryOf(3))
+				}
 			})
 		}
 	}
