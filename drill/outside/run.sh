@@ -11,7 +11,7 @@ out=${1:-$(mktemp -d)}
 mkdir -p "$out" && out=$(cd "$out" && pwd)
 names=("${@:2}")
 if [ ${#names[@]} = 0 ]; then # the longest first
-	names=(long-pause censored blackbox stutter narrows hoarders stampede theseus blackouts amnesia away fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
+	names=(brownout handover long-pause censored hearsay unveiling blackbox stutter narrows hoarders stampede theseus blackouts amnesia away fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
 fi
 
 commit=$(git -C "$here" rev-parse --short HEAD)
