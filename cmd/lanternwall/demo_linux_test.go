@@ -42,7 +42,9 @@ func (j job) printed() string { b, _ := os.ReadFile(j.output); return string(b) 
 
 func (term terminal) path(name string) string { return filepath.Join(term.dir, name) }
 
-func (term terminal) start(command ...string) job {
+func (term terminal) start(command ...string) job { return term.startWith(nil, command...) }
+
+func (term terminal) startWith(input io.Reader, command ...string) job {
 	output, err := os.CreateTemp(term.dir, "output")
 	if err != nil {
 		term.t.Fatal(err)
@@ -50,7 +52,7 @@ func (term terminal) start(command ...string) job {
 	defer output.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	j := job{exec.CommandContext(ctx, command[0], command[1:]...), output.Name()}
-	j.Stdout, j.Stderr = output, output
+	j.Stdin, j.Stdout, j.Stderr = input, output, output
 	if command[0] != "go" {
 		j.Dir = term.dir
 	}

@@ -16,8 +16,7 @@ func federationCommand() *cobra.Command {
 }
 
 func assembleCommand() *cobra.Command {
-	var rules federation.Federation
-	var newsrooms []string
+	var rules func() (federation.Federation, error)
 	var out string
 	cmd := &cobra.Command{
 		Use:   "assemble --name NAME --min-crowd N CARD...",
@@ -27,7 +26,11 @@ same fingerprint, in any order. Later, five operators can vote to replace a serv
 or to change the period or the minimum crowd.`,
 		Example: `  lanternwall federation assemble --name "The Wall" --min-crowd 1000 cards/*.toml`,
 		RunE: func(cmd *cobra.Command, cards []string) error {
-			fed, err := operator.Assemble(rules, cards, newsrooms)
+			rules, err := rules()
+			if err != nil {
+				return err
+			}
+			fed, err := operator.Assemble(rules, cards)
 			if err != nil {
 				return err
 			}
@@ -38,6 +41,15 @@ or to change the period or the minimum crowd.`,
 			return operator.Describe(cmd.OutOrStdout(), fed, nil)
 		},
 	}
+	rules = rulesFlags(cmd)
+	cmd.Flags().StringVar(&out, "out", "federation.toml", "the `FILE` to write")
+	return cmd
+}
+
+// rulesFlags adds the flags for a new federation's rules, and returns a function that reads them.
+func rulesFlags(cmd *cobra.Command) func() (federation.Federation, error) {
+	var rules federation.Federation
+	var newsrooms []string
 	flags := cmd.Flags()
 	flags.StringVar(&rules.Name, "name", "", "the bulletin's `NAME`")
 	flags.IntVar(&rules.MinCrowd, "min-crowd", 0, "the fewest participants for which a round may be opened")
@@ -47,10 +59,12 @@ or to change the period or the minimum crowd.`,
 	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0, "the least that a whole table shrinks to (default: the capacity)")
 	flags.IntVar(&rules.Ceiling, "ceiling", 0, "the most that a whole table grows to (default: twice the capacity, but not beyond 1000)")
 	flags.StringArrayVar(&newsrooms, "newsroom", nil, "a founding newsroom, as `CARD=QUOTA`; may be repeated")
-	flags.StringVar(&out, "out", "federation.toml", "the `FILE` to write")
 	cmd.MarkFlagRequired("name")
 	cmd.MarkFlagRequired("min-crowd")
-	return cmd
+	return func() (_ federation.Federation, err error) {
+		rules.Newsrooms, err = operator.Newsrooms(newsrooms)
+		return rules, err
+	}
 }
 
 func showCommand() *cobra.Command {

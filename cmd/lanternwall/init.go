@@ -35,7 +35,7 @@ log, for the bulletin, and a private one on loopback for status and metrics.`,
 		if err := operator.Init(*home, site); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), "Back up %s, and show it to nobody.\nSend %s to whoever assembles the federation.\n",
+		_, err := fmt.Fprintf(cmd.OutOrStdout(), "Back up %s, and show it to nobody.\nNext, one operator runs `lanternwall ceremony open`, and six `lanternwall ceremony join`.\nSend %s to the others only if you use files, or join a running federation.\n",
 			filepath.Join(*home, server.KeyFile), filepath.Join(*home, operator.CardFile))
 		return err
 	}

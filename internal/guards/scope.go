@@ -25,6 +25,7 @@ var scopes = []scope{
 	{dir: "internal/factored", testedIn: []string{"internal/server"}},
 	{dir: "internal/factored/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "stream_amd64.go", "stream_other.go"}},
 	{dir: "internal/ledger"},
+	{dir: "internal/ops/ceremony", ownFiles: []string{"ceremony.go"}},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "wal.go"}},
 	{dir: "internal/receipt"},
 	{dir: "internal/round"},

@@ -153,7 +153,7 @@ func Load(dir string) (Config, error) {
 	if c.Settings, err = ReadFile(filepath.Join(dir, SettingsFile), ParseSettings, "correct it, or restore it from your backup"); err != nil {
 		return c, err
 	}
-	if c.Federation, err = ReadFile(filepath.Join(dir, FederationFile), federation.Parse, "run `lanternwall federation accept` on the file that all seven operators agreed on"); err != nil {
+	if c.Federation, err = ReadFile(filepath.Join(dir, FederationFile), federation.Parse, "found the federation with `lanternwall ceremony`, or run `lanternwall federation accept` on the file that all seven operators agreed on"); err != nil {
 		return c, err
 	}
 	if !c.mayRun() {

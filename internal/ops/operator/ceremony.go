@@ -11,8 +11,10 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +23,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
 // CardFile is the public card in a server's or a newsroom's folder.
@@ -41,7 +44,26 @@ func (s Site) at(host string, offset int) string {
 	return net.JoinHostPort(host, strconv.Itoa(s.Port+offset))
 }
 
+var hostName = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
+
+// checkHost tells someone who gave a URL, or a host and port, what to write instead.
+func checkHost(host string) error {
+	if _, err := netip.ParseAddr(host); err == nil || hostName.MatchString(host) {
+		return nil
+	}
+	meant := "wall.example.org"
+	for _, guess := range []string{"//" + host, host} {
+		if u, err := url.Parse(guess); err == nil && hostName.MatchString(u.Hostname()) {
+			meant = u.Hostname()
+		}
+	}
+	return fmt.Errorf("--host takes only a name or an IP address, not %q: write --host %s, and give any port with --port", host, meant)
+}
+
 func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addresses, error) {
+	if err := checkHost(s.Host); err != nil {
+		return federation.Addresses{}, err
+	}
 	if s.Port < 1 || s.Port > 65535-4 {
 		return federation.Addresses{}, errors.New("the port must be from 1 to 65531: the server uses it and the next four")
 	}
@@ -51,16 +73,21 @@ func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addres
 	})
 }
 
+// Card returns the first public card of a server at this site.
+func (s Site) Card(key *federation.ServerKey) (card federation.Server, err error) {
+	card = key.Card()
+	card.Name = s.Name
+	if card.Addresses, err = s.sign(key, federation.FirstVersion); err != nil {
+		return card, err
+	}
+	return card, card.Validate()
+}
+
 // Init makes a server's keys, settings and public card in home.
 func Init(home string, site Site) error {
 	key := federation.NewServerKey()
-	card := key.Card()
-	card.Name = site.Name
-	var err error
-	if card.Addresses, err = site.sign(key, federation.FirstVersion); err != nil {
-		return err
-	}
-	if err := card.Validate(); err != nil {
+	card, err := site.Card(key)
+	if err != nil {
 		return err
 	}
 	bind := "" // every interface: behind NAT, the host is not an address of ours
@@ -94,29 +121,43 @@ func create(home string, card []byte, rest func() error) error {
 	return nil
 }
 
-// Assemble makes a federation of rules, seven servers' cards, and founding
-// newsrooms given as CARD=QUOTA. Both are sorted by name, so whoever has the
-// same cards and rules gets the same fingerprint.
-func Assemble(rules federation.Federation, cards, newsrooms []string) (*federation.Federation, error) {
-	f := &rules
-	if len(cards) != federation.Size {
-		return nil, fmt.Errorf("a federation needs the cards of %d servers, and you gave %d", federation.Size, len(cards))
+// Assemble makes a federation of rules, and of the files of seven servers' cards.
+func Assemble(rules federation.Federation, paths []string) (*federation.Federation, error) {
+	var cards [federation.Size]federation.Server
+	if len(paths) != len(cards) {
+		return nil, fmt.Errorf("a federation needs the cards of %d servers, and you gave %d: name one card from each organisation", len(cards), len(paths))
 	}
-	seen := make(map[string]string)
-	for i, path := range cards {
-		s, err := server.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
-		if err != nil {
+	for i, path := range paths {
+		var err error
+		if cards[i], err = server.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made"); err != nil {
 			return nil, err
 		}
+	}
+	return Found(rules, cards)
+}
+
+// Found seats seven servers under rules. They are sorted by name, so whoever has
+// the same cards and rules gets the same fingerprint.
+func Found(rules federation.Federation, cards [federation.Size]federation.Server) (*federation.Federation, error) {
+	seen := make(map[string]string)
+	for _, s := range cards {
 		for _, value := range []string{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL} {
 			if other, ok := seen[value]; ok {
-				return nil, fmt.Errorf("%s and %s both have %q: give one card from each organisation", other, path, value)
+				return nil, fmt.Errorf("the cards of %q and %q both have %q: give one card from each organisation", other, s.Name, value)
 			}
-			seen[value] = path
+			seen[value] = s.Name
 		}
-		f.Servers[i] = s
 	}
-	for _, arg := range newsrooms {
+	f := &rules
+	f.Servers = cards
+	slices.SortFunc(f.Servers[:], func(a, b federation.Server) int { return cmp.Compare(a.Name, b.Name) })
+	f.SetDefaults()
+	return f, f.Validate()
+}
+
+// Newsrooms reads founding newsrooms given as CARD=QUOTA, and sorts them by name.
+func Newsrooms(args []string) (newsrooms []federation.Newsroom, err error) {
+	for _, arg := range args {
 		cut := strings.LastIndex(arg, "=")
 		quota, err := strconv.Atoi(arg[cut+1:])
 		if cut < 0 || err != nil {
@@ -127,25 +168,35 @@ func Assemble(rules federation.Federation, cards, newsrooms []string) (*federati
 			return nil, err
 		}
 		n.Quota = quota
-		f.Newsrooms = append(f.Newsrooms, n)
+		newsrooms = append(newsrooms, n)
 	}
-	slices.SortFunc(f.Servers[:], func(a, b federation.Server) int { return cmp.Compare(a.Name, b.Name) })
-	slices.SortFunc(f.Newsrooms, func(a, b federation.Newsroom) int {
+	slices.SortFunc(newsrooms, func(a, b federation.Newsroom) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key, b.Key))
 	})
-	f.SetDefaults()
-	return f, f.Validate()
+	return newsrooms, nil
 }
 
 // Save writes a federation's file, which is public. It replaces only a file of
 // the same federation, and keeps whichever addresses are newer.
 func Save(path string, f *federation.Federation) error {
+	if err := replaceable(path, f); err != nil {
+		return err
+	}
+	return server.SaveFederation(path, f)
+}
+
+// Replaceable returns an error if a server's home already has another federation than f.
+func Replaceable(home string, f *federation.Federation) error {
+	return replaceable(filepath.Join(home, server.FederationFile), f)
+}
+
+func replaceable(path string, f *federation.Federation) error {
 	if _, err := os.Lstat(path); err == nil {
 		if old, err := federation.Load(path); err != nil || old.ID() != f.ID() {
 			return fmt.Errorf("%s exists and is not this federation's: move it aside if you mean to replace it", path)
 		}
 	}
-	return server.SaveFederation(path, f)
+	return nil
 }
 
 // Accept installs a federation in a server's home, if it has the fingerprint
@@ -187,7 +238,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		return errors.New("the two files are of different federations: compare their fingerprints")
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n", f.Name, f.Period, f.MinCrowd)
+	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n", plain.Text(f.Name), f.Period, f.MinCrowd)
 	if f.Tables == federation.Whole {
 		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n", f.Capacity, f.QuietCapacity, f.Ceiling)
 	} else {
@@ -195,7 +246,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	}
 	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tORDER\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\n", i+1, s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL, s.Version)
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\n", i+1, plain.Text(s.Name), s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL, s.Version)
 	}
 	fmt.Fprintln(w, "Each server has signed its addresses.")
 	if earlier != nil {
@@ -206,7 +257,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		fmt.Fprint(w, "\nFOUNDING NEWSROOM\tQUOTA\tKEY\n")
 	}
 	for _, n := range f.Newsrooms {
-		fmt.Fprintf(w, "%s\t%d\t%s\n", n.Name, n.Quota, KeyText(n.Key))
+		fmt.Fprintf(w, "%s\t%d\t%s\n", plain.Text(n.Name), n.Quota, KeyText(n.Key))
 	}
 	fmt.Fprintf(w, "\nFingerprint: %s\n", f.Fingerprint())
 	return w.Flush()

@@ -1,0 +1,157 @@
+// Package ceremony founds a federation over the network, so that nobody has to
+// pass files around. One operator calls [Open], and six call [Join].
+//
+// The opener only collects cards and hands out the result, and is not trusted.
+// What protects the seven is that each finds their own card in the federation, and
+// that all compare its fingerprint aloud. Nothing is written until all have confirmed
+// it, so a ceremony that is cut short can simply be held again.
+//
+//	table.go    the opener's record of a ceremony, and its legal moves
+//	part.go     what each of the seven does, the opener too
+//	network.go  how the six reach the opener
+//
+// See docs/protocol.md, "The ceremony".
+package ceremony
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+)
+
+const (
+	askEvery = 500 * time.Millisecond
+	farewell = 10 * time.Second // how long an opener stays, to tell the others why it is over
+)
+
+// An Operator is a person at a terminal, with a folder that [operator.Init] made.
+type Operator struct {
+	Home string
+	In   io.Reader
+	Out  io.Writer
+}
+
+// Open holds a ceremony on the server's port for clients, and takes part in it. The
+// rules are a federation without servers. It returns nil once that is installed.
+func Open(ctx context.Context, o Operator, rules federation.Federation, timeout time.Duration) error {
+	p, release, err := o.enter()
+	if err != nil {
+		return err
+	}
+	defer release()
+	if _, err := draft(rules, nil); err != nil {
+		return err
+	}
+	l, err := net.Listen("tcp", p.listen)
+	if err != nil {
+		return fmt.Errorf("cannot open the port for clients (%w): stop what is using it, or let another operator open the ceremony", err)
+	}
+	address := Address{p.card.ClientAddress, strings.ToLower(rand.Text())}
+	t := &table{code: address.code, rules: rules, deadline: time.Now().Add(timeout)}
+	call := func(_ context.Context, r request) (view, error) {
+		r.Code = address.code
+		return t.handle(p.card.Identity, r, time.Now()), nil
+	}
+	call(ctx, request{Card: string(p.card.Marshal())}) // before anyone else can
+	defer serve(l, address, t)()
+
+	fmt.Fprintf(o.Out, "The ceremony is open for %v. Send this line to the other six operators, and to nobody else:\n\n    lanternwall ceremony join %s\n\n", timeout, address)
+	if err = p.play(ctx, call); err != nil {
+		v, _ := call(ctx, request{Abort: true})
+		if ctx.Err() != nil && v.Stage == aborted {
+			err = v.ending()
+		}
+		var cancel func()
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), farewell)
+		defer cancel()
+	}
+	if err == nil {
+		fmt.Fprintln(o.Out, "Installed. Waiting until the others have it too: Ctrl-C stops waiting.")
+	}
+	for len(t.unaware()) > 0 && time.Now().Before(t.deadline.Add(farewell)) && wait.For(ctx, askEvery/5) {
+	}
+	if names := t.unaware(); err == nil && len(names) > 0 {
+		fmt.Fprintf(o.Out, "No word from %s. If they lack it, send them %s, for `lanternwall federation accept`.\n", strings.Join(names, ", "), filepath.Join(o.Home, server.FederationFile))
+	}
+	if err == nil {
+		p.sayNext()
+	}
+	return err
+}
+
+// Join takes part in another operator's ceremony. It returns nil once the federation is
+// installed. After an interruption it can be called again, and finds its seat kept.
+func Join(ctx context.Context, o Operator, address Address) error {
+	p, release, err := o.enter()
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := p.play(ctx, address.caller(p.key.Identity)); err != nil {
+		return err
+	}
+	p.sayNext()
+	return nil
+}
+
+// Status writes who has joined a ceremony, and how far each has got.
+func Status(ctx context.Context, out io.Writer, address Address) error {
+	v, err := address.caller(anyone())(ctx, request{})
+	if err != nil {
+		return err
+	}
+	v.describe(out)
+	return v.ending()
+}
+
+// Abort ends a ceremony for everyone.
+func Abort(ctx context.Context, address Address) error {
+	v, err := address.caller(anyone())(ctx, request{Abort: true})
+	if err == nil && v.Stage == founded {
+		err = errors.New("it is too late, because all seven have confirmed: to give that federation up, each removes its federation.toml")
+	}
+	return err
+}
+
+func anyone() ed25519.PrivateKey { return federation.NewServerKey().Identity }
+
+// enter reads the operator's folder, and keeps it out of any other ceremony until released.
+func (o Operator) enter() (p *part, release func(), err error) {
+	const advice = "run `lanternwall init` first, or give its folder with --home"
+	p = &part{Operator: o, lines: bufio.NewScanner(o.In)}
+	if p.key, err = server.ReadFile(filepath.Join(o.Home, server.KeyFile), federation.ParseServerKey, advice); err != nil {
+		return nil, nil, err
+	}
+	if p.card, err = server.ReadFile(filepath.Join(o.Home, operator.CardFile), federation.ParseServer, advice); err != nil {
+		return nil, nil, err
+	}
+	path := filepath.Join(o.Home, server.SettingsFile)
+	settings, err := server.ReadFile(path, server.ParseSettings, "correct it")
+	if err != nil {
+		return nil, nil, err
+	}
+	p.listen = settings.Listen.Clients
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY)) // a file of its own would change the folder
+	if ok, err := lock.TryLock(); err != nil {
+		return nil, nil, fmt.Errorf("cannot lock %s (%w): keep the folder on a local disk", path, err)
+	} else if !ok {
+		return nil, nil, errors.New("this folder is already in a ceremony: agree with the others on one, and stop the other command with Ctrl-C")
+	}
+	return p, func() { lock.Unlock() }, nil
+}

@@ -1,0 +1,308 @@
+package ceremony
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+	"unicode"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const code = "aaaaaaaaaaaaaaaaaaaaaaaaaa"
+
+var rules = federation.Federation{Name: "Wall", Period: time.Second, Capacity: 10, MinCrowd: 100}
+
+func newCard(name string) federation.Server {
+	return must.Get(operator.Site{Name: name, Host: name + ".example", Port: 7401}.Card(federation.NewServerKey()))
+}
+
+func (t *table) join(card federation.Server) view {
+	return t.handle(card.Identity, request{Code: code, Card: string(card.Marshal())}, time.Now())
+}
+
+func newTable(seated int) *table {
+	t := &table{code: code, rules: rules, deadline: time.Now().Add(time.Hour)}
+	for i := range seated {
+		t.join(newCard(fmt.Sprint("s", i)))
+	}
+	return t
+}
+
+func (t *table) confirm(seat int, fingerprint string) view {
+	return t.handle(t.seats[seat].card.Identity, request{Code: code, Confirmed: fingerprint}, time.Now())
+}
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Errorf("got %v, want %q", err, text)
+	}
+}
+
+func TestWhoGetsASeat(t *testing.T) {
+	table, card := newTable(6), newCard("last")
+	refused := func(want refusal, from federation.Server, r request) {
+		t.Helper()
+		seats := len(table.seats)
+		if v := table.handle(from.Identity, r, time.Now()); v.Refusal != want || len(table.seats) != seats || table.over != "" {
+			t.Errorf("refusal %q, want %q; %d seats, stage %s", v.Refusal, want, len(table.seats), table.stage())
+		}
+	}
+	refused(wrongCode, card, request{Code: "guess", Card: string(card.Marshal()), Abort: true})
+	refused(badCard, newCard("thief"), request{Code: code, Card: string(card.Marshal())})
+	escapes, twin, borrower := card, newCard("s0"), card
+	escapes.Name, borrower.Log = "\x1b[2J", table.seats[0].card.Log
+	refused(badCard, card, request{Code: code, Card: string(escapes.Marshal())})
+	refused(clash, twin, request{Code: code, Card: string(twin.Marshal())})
+	refused(clash, card, request{Code: code, Card: string(borrower.Marshal())})
+	for range 2 { // coming back finds the seat kept
+		if v := table.join(card); v.Refusal != "" || v.Stage != comparing || len(v.Seats) != federation.Size {
+			t.Fatalf("the seventh got %+v", v)
+		}
+	}
+	eighth := newCard("eighth")
+	refused(full, eighth, request{Code: code, Card: string(eighth.Marshal())})
+}
+
+func TestItTakesAllSevenAndEndsOnlyOnce(t *testing.T) {
+	sixAgree := func() (*table, string) {
+		table := newTable(7)
+		for i := range 6 {
+			table.confirm(i, table.fed.Fingerprint())
+		}
+		return table, table.fed.Fingerprint()
+	}
+	want := func(v view, s stage) {
+		t.Helper()
+		if v.Stage != s {
+			t.Errorf("the stage is %s, want %s", v.Stage, s)
+		}
+	}
+	onlooker, late := newCard("onlooker").Identity, time.Now().Add(2*time.Hour)
+	table, fingerprint := sixAgree()
+	want(table.handle(onlooker, request{Code: code, Confirmed: fingerprint}, time.Now()), comparing)
+	want(table.confirm(6, "another"), comparing)
+	want(table.confirm(6, fingerprint), founded)
+	want(table.handle(onlooker, request{Code: code, Abort: true}, late), founded)
+
+	table, fingerprint = sixAgree()
+	want(table.handle(onlooker, request{Code: code, Abort: true}, time.Now()), aborted)
+	want(table.confirm(6, fingerprint), aborted)
+
+	table, fingerprint = sixAgree()
+	want(table.handle(table.seats[6].card.Identity, request{Code: code, Confirmed: fingerprint}, late), expired)
+}
+
+// An operator, who types the given text, faces an opener that answers as it likes.
+func TestADishonestOpenerInstallsNothing(t *testing.T) {
+	file := func(rules federation.Federation, cards ...federation.Server) string {
+		return string(must.Get(draft(rules, cards)).Marshal())
+	}
+	always := func(v view) func(federation.Server) view { return func(federation.Server) view { return v } }
+	honest := func(own federation.Server) view { return view{Stage: founded, Federation: file(rules, own)} }
+	hostile := "\x1b[2J\r\u202e\u200b\nFingerprint: 0000"
+	for name, c := range map[string]struct {
+		view        func(own federation.Server) view
+		typed, want string
+	}{
+		"left out":    {always(view{Stage: founded, Federation: file(rules)}), "yes\n", "does not have your card"},
+		"not a file":  {always(view{Stage: founded, Federation: hostile}), "yes\n", "not valid"},
+		"refused":     {honest, "y\nno\n", "you did not confirm"},
+		"no keyboard": {honest, "", "in a terminal"},
+		"aborted":     {always(view{Stage: aborted}), "", "was aborted. Nothing"},
+		"aborted by":  {always(view{Stage: aborted, AbortedBy: hostile, Seats: []seat{{Name: hostile, Address: hostile}}}), "", "aborted by <U+001B>"},
+		"expired":     {always(view{Stage: expired}), "", "ran out of time"},
+		"full":        {always(view{Refusal: full}), "", "someone has yours"},
+		"clash":       {always(view{Refusal: clash}), "", "has your name"},
+		"own words":   {always(view{Refusal: refusal(hostile)}), "", "refuses your card"},
+		"renamed": {func(own federation.Server) view {
+			own.Name += " (spies)"
+			return honest(own)
+		}, "yes\n", "does not have your card"},
+		"invisible name": {func(own federation.Server) view {
+			other := newCard("other")
+			other.Name = own.Name + "\u200b"
+			return view{Stage: comparing, Federation: file(rules, own, other)}
+		}, "no\n", "you did not confirm"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, out := newPart(t, c.typed)
+			v := c.view(p.card)
+			err := playFor(t, p, func(context.Context, request) (view, error) { return v, nil })
+			wantError(t, err, c.want)
+			if _, err := os.Stat(filepath.Join(p.Home, server.FederationFile)); err == nil {
+				t.Error("it was installed")
+			}
+			v.describe(out)
+			if shown := fmt.Sprint(out, err); strings.Contains(shown, "\nFingerprint: 0000") ||
+				strings.ContainsFunc(shown, func(r rune) bool { return r != '\n' && !unicode.IsPrint(r) }) {
+				t.Errorf("the terminal got %q", shown)
+			}
+		})
+	}
+	t.Run("swapped after it was shown", func(t *testing.T) {
+		p, out := newPart(t, "yes\n")
+		if err := playFor(t, p, func(context.Context, request) (view, error) { return honest(p.card), nil }); err != nil {
+			t.Fatal(err)
+		}
+		installed := must.Get(federation.Load(filepath.Join(p.Home, server.FederationFile)))
+		if !strings.Contains(out.String(), installed.Fingerprint()) || strings.Count(out.String(), "Fingerprint") != 1 {
+			t.Errorf("it installed %s after showing:\n%s", installed.Fingerprint(), out)
+		}
+		// Nor is that folder then asked to confirm another.
+		p.fed = nil
+		wantError(t, playFor(t, p, func(context.Context, request) (view, error) { return honest(p.card), nil }), "move it aside")
+	})
+}
+
+func newPart(t *testing.T, typed string) (*part, *bytes.Buffer) {
+	o, out := Operator{Home: t.TempDir(), In: strings.NewReader(typed)}, new(bytes.Buffer)
+	o.Out = out
+	must.Get(0, operator.Init(o.Home, operator.Site{Name: "own", Host: "127.0.0.1", Port: 7401}))
+	p, release, err := o.enter()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	return p, out
+}
+
+// playFor plays for a minute at most, on a virtual clock.
+func playFor(t *testing.T, p *part, call caller) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err = p.play(ctx, call)
+	})
+	return err
+}
+
+// opener answers every call at a new address with what reply returns.
+func opener(t *testing.T, reply func() wire.Message) Address {
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { l.Close() })
+	a := Address{l.Addr().String(), code}
+	door := must.Get(protocol.NewAcceptor(a.key(), func(ed25519.PublicKey) bool { return true }))
+	go func() {
+		for raw, err := l.Accept(); err == nil; raw, err = l.Accept() {
+			if conn, _, err := door.Accept(t.Context(), raw); err == nil {
+				conn.Receive(maxRequest)
+				conn.Send(reply())
+				conn.Close()
+			}
+		}
+	}()
+	return a
+}
+
+func TestAnOpenerCannotFillTheScreen(t *testing.T) {
+	data := func(v view) wire.Message { return &wire.Data{Bytes: must.Get(json.Marshal(v))} }
+	long := strings.Repeat("a", 300)
+	for i, m := range []wire.Message{
+		data(view{Seats: make([]seat, 7)}), // the one that is right
+		data(view{Seats: make([]seat, 8)}), data(view{AbortedBy: long}), data(view{Seats: []seat{{Name: long}}}), data(view{Seats: []seat{{Address: long}}}),
+		&wire.Data{Bytes: []byte("{")}, &wire.Done{},
+	} {
+		if err := Status(t.Context(), io.Discard, opener(t, func() wire.Message { return m })); (err == nil) != (i == 0) {
+			t.Errorf("answer %d: %v", i, err)
+		}
+	}
+}
+
+func TestStrangersNeitherLearnNorBlock(t *testing.T) {
+	l, table := must.Get(net.Listen("tcp", "127.0.0.1:0")), newTable(3)
+	a := Address{l.Addr().String(), code}
+	defer serve(l, a, table)()
+	for range 300 { // more than there is room for
+		defer must.Get(net.Dial("tcp", a.at)).Close()
+	}
+	wantError(t, Abort(t.Context(), Address{a.at, "guess"}), "another code")
+
+	// The opener's public key is no secret, and one who has it can finish the handshake.
+	ask := func(body string) (v view, err error) {
+		conn := must.Get(protocol.Dial(t.Context(), nil, a.at, anyone(), a.key().Public().(ed25519.PublicKey)))
+		defer conn.Close()
+		conn.Send(&wire.Data{Bytes: []byte(body)})
+		return v, receive(conn, maxView, &v)
+	}
+	if v, _ := ask(`{"abort":true}`); v.Refusal != wrongCode || v.Seats != nil {
+		t.Errorf("without the code: %+v", v)
+	}
+	if v, err := ask("{"); err == nil {
+		t.Errorf("nonsense was answered with %+v", v)
+	}
+	var out bytes.Buffer
+	if err := Status(t.Context(), &out, a); err != nil || !strings.Contains(out.String(), "Waiting for 4 more") {
+		t.Errorf("%v\n%s", err, &out)
+	}
+}
+
+func TestAnOpenerThatFallsSilent(t *testing.T) {
+	// The opener fails that many times, after answering first if it is to.
+	try := func(answers bool, failures int, r request) (err error) {
+		synctest.Test(t, func(t *testing.T) {
+			call := patient("there", func(context.Context, request) (view, error) {
+				if answers {
+					answers = false
+				} else if failures--; failures >= 0 {
+					return view{}, errors.New("down")
+				}
+				return view{}, nil
+			})
+			if _, err = call(t.Context(), request{}); err == nil {
+				_, err = call(t.Context(), r)
+			}
+		})
+		return err
+	}
+	if err := try(true, retries, request{}); err != nil {
+		t.Errorf("after a short outage: %v", err)
+	}
+	wantError(t, try(false, 1, request{}), "no ceremony answers")
+	wantError(t, try(true, retries+1, request{}), "stopped answering")
+	wantError(t, try(true, 1, request{Installed: true}), "stopped answering")
+}
+
+func TestAddresses(t *testing.T) {
+	for _, at := range []string{"wall.example.org:7401", "[::1]:7401"} {
+		if a, err := ParseAddress(at + "/" + strings.ToUpper(code)); err != nil || a != (Address{at, code}) {
+			t.Errorf("%s: %v, %v", at, a, err)
+		}
+		_, err := ParseAddress(at)
+		wantError(t, err, "the code after the slash")
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	card := newCard("fuzz")
+	f.Add(must.Get(json.Marshal(request{Code: code, Card: string(card.Marshal())})))
+	f.Add(must.Get(json.Marshal(newTable(6).join(card))))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if r := (request{}); json.Unmarshal(b, &r) == nil && newTable(1).handle(card.Identity, r, time.Now()).check() != nil {
+			t.Error("the opener's own answer is malformed")
+		}
+		if v := (view{}); json.Unmarshal(b, &v) == nil && v.check() == nil {
+			var out bytes.Buffer
+			v.describe(&out)
+			if shown := fmt.Sprint(&out, v.ending()); strings.ContainsFunc(shown, func(r rune) bool { return r != '\n' && unicode.IsControl(r) }) {
+				t.Errorf("the terminal got %q", shown)
+			}
+		}
+	})
+}

@@ -1,0 +1,150 @@
+package ceremony
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	protocol wire.Protocol = "lanternwall/1 ceremony"
+
+	maxRequest = 8 << 10
+	maxView    = 2 * federation.MaxFile
+	callWait   = 10 * time.Second
+	retries    = 30 // a second apart, before an opener that has answered is taken for gone
+)
+
+// An Address is where a ceremony is held, and the secret code that lets an operator in.
+type Address struct{ at, code string }
+
+var addressPattern = regexp.MustCompile(`^([][A-Za-z0-9._:-]+:[0-9]+)/([A-Za-z2-7]{26,64})$`)
+
+// ParseAddress reads the result of [Address.String].
+func ParseAddress(s string) (Address, error) {
+	match := addressPattern.FindStringSubmatch(s)
+	if match == nil {
+		return Address{}, errors.New("that is not a ceremony's address: copy all of it from the opener, with the code after the slash, like wall.example.org:7401/4fq7…")
+	}
+	return Address{match[1], strings.ToLower(match[2])}, nil
+}
+
+func (a Address) String() string { return a.at + "/" + a.code }
+
+// key is the opener's in the handshake. It comes from the code, so that the code is
+// sent only to someone who has it already.
+func (a Address) key() ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte("lanternwall/v1 ceremony" + a.code))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// serve answers one request on each connection, until stop is called.
+func serve(l net.Listener, a Address, t *table) (stop func()) {
+	door, err := protocol.NewAcceptor(a.key(), func(ed25519.PublicKey) bool { return true })
+	if err != nil {
+		panic(err) // an Ed25519 key can always sign its certificate
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		lobby.Serve(ctx, l, lobby.Limits{Strangers: 256, Total: 256, Patience: callWait}, func(ctx context.Context, raw net.Conn, _ func()) {
+			var r request
+			if conn, from, err := door.Accept(ctx, raw); err == nil && receive(conn, maxRequest, &r) == nil {
+				send(conn, t.handle(from, r, time.Now()))
+			}
+		})
+	}()
+	return func() {
+		time.Sleep(askEvery) // for the last answer to leave
+		cancel()
+		<-stopped
+	}
+}
+
+// caller speaks to the opener as the holder of own.
+func (a Address) caller(own ed25519.PrivateKey) caller {
+	return patient(a.at, func(ctx context.Context, r request) (view, error) {
+		r.Code = a.code
+		return a.call(ctx, own, r)
+	})
+}
+
+// patient bears with a short outage of an opener that has answered before, and explains any other failure.
+func patient(at string, call caller) caller {
+	answered := false
+	return func(ctx context.Context, r request) (view, error) {
+		for try := 0; ; try++ {
+			v, err := call(ctx, r)
+			switch {
+			case err == nil:
+				answered = true
+				return v, nil
+			case errors.Is(err, wire.ErrWrongKey):
+				return view{}, fmt.Errorf("the ceremony at %s has another code. %s: check for a typing slip, or ask the opener for the new address", at, unchanged)
+			case !answered:
+				return view{}, fmt.Errorf("no ceremony answers at %s: ask the opener whether it is still open, and whether their firewall lets you in", at)
+			case r.Installed || try == retries || !wait.For(ctx, time.Second):
+				return view{}, fmt.Errorf("the opener at %s has stopped answering. %s: run this again if the ceremony is still open, or else hold a new one with the same rules", at, unchanged)
+			}
+		}
+	}
+}
+
+func (a Address) call(ctx context.Context, own ed25519.PrivateKey, r request) (v view, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callWait)
+	defer cancel()
+	conn, err := protocol.Dial(ctx, nil, a.at, own, a.key().Public().(ed25519.PublicKey))
+	if err != nil {
+		return v, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if err = send(conn, r); err == nil {
+		err = receive(conn, maxView, &v)
+	}
+	if err == nil {
+		err = v.check()
+	}
+	return v, err
+}
+
+var errMalformed = errors.New("malformed message")
+
+// check bounds how much a view can put on a screen.
+func (v view) check() error {
+	if len(v.Seats) > federation.Size || len(v.AbortedBy) > federation.MaxName {
+		return errMalformed
+	}
+	for _, s := range v.Seats {
+		if len(s.Name) > federation.MaxName || len(s.Address) > federation.MaxAddress {
+			return errMalformed
+		}
+	}
+	return nil
+}
+
+func send(conn wire.Conn, message any) error {
+	b, _ := json.Marshal(message) // strings, numbers and booleans always encode
+	return conn.Send(&wire.Data{Bytes: b})
+}
+
+func receive(conn wire.Conn, limit int, message any) error {
+	m, _ := conn.Receive(limit)
+	data, ok := m.(*wire.Data)
+	if !ok {
+		return errMalformed
+	}
+	return json.Unmarshal(data.Bytes, message)
+}

@@ -1,0 +1,185 @@
+package ceremony
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
+)
+
+// A caller puts one request to the opener.
+type caller func(context.Context, request) (view, error)
+
+// A part is one operator's share in a ceremony.
+type part struct {
+	Operator
+	key    *federation.ServerKey
+	card   federation.Server
+	listen string
+	lines  *bufio.Scanner
+
+	said   map[string]bool
+	fed    *federation.Federation // what the operator was shown, and all that can be installed
+	number int
+}
+
+const unchanged = "Nothing here has changed"
+
+// play takes a seat, has the operator confirm the federation, and installs it once all have.
+func (p *part) play(ctx context.Context, call caller) error {
+	r := request{Card: string(p.card.Marshal())}
+	answer := make(chan string, 1)
+	for {
+		v, err := call(ctx, r)
+		if err == nil {
+			p.tell(v)
+			err = v.ending()
+		}
+		if err == nil && p.fed == nil && v.Federation != "" {
+			if err = p.propose(v.Federation); err == nil {
+				go func() { answer <- p.readAnswer() }()
+			}
+		}
+		if ctx.Err() != nil {
+			return errors.New("interrupted. " + unchanged + ": to go on, run the same command again")
+		} else if err != nil {
+			return err
+		}
+		if v.Stage == founded && r.Confirmed != "" {
+			break
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(askEvery):
+		case word := <-answer:
+			switch word {
+			case "yes":
+				r.Confirmed = p.fed.Fingerprint()
+			case "no":
+				call(ctx, request{Abort: true})
+				return errors.New("you did not confirm. " + unchanged + ": find out what differed, and then have another operator open a new ceremony")
+			default:
+				return errors.New("there is no keyboard to confirm from. " + unchanged + ": run this in a terminal, or with `docker run -it`")
+			}
+		}
+	}
+	var err error
+	if p.number, err = operator.Accept(io.Discard, p.Home, p.fed, r.Confirmed); err != nil {
+		return err
+	}
+	r.Installed = true
+	call(ctx, r) // it only lets the opener go
+	return nil
+}
+
+// propose shows the operator a federation, if it is fit to be confirmed.
+func (p *part) propose(file string) error {
+	const distrust = unchanged + ": tell the other operators, and have another of them open a new ceremony"
+	fed, err := federation.Parse([]byte(file))
+	if err != nil {
+		return errors.New("the opener sent a federation that is not valid. " + distrust)
+	}
+	n, err := fed.Number(p.key)
+	if err != nil || !bytes.Equal(fed.Server(n).Marshal(), p.card.Marshal()) {
+		return errors.New("the opener's federation does not have your card as you made it. " + distrust)
+	}
+	if err := operator.Replaceable(p.Home, fed); err != nil {
+		return err
+	}
+	p.fed = fed
+	fmt.Fprintln(p.Out)
+	operator.Describe(p.Out, fed, nil)
+	fmt.Fprintf(p.Out, "\nYou are server %d. On a call on which you know all six voices, read out the rules, the names and the whole fingerprint.\n"+
+		"Has each of the six said that their screen shows the same? Type yes or no.\n", n)
+	return nil
+}
+
+// readAnswer returns yes or no, or nothing if the input has ended.
+func (p *part) readAnswer() string {
+	for p.lines.Scan() {
+		if word := strings.ToLower(strings.TrimSpace(p.lines.Text())); word == "yes" || word == "no" {
+			return word
+		}
+		fmt.Fprintln(p.Out, "Type yes or no.")
+	}
+	return ""
+}
+
+// tell writes what is new in v. It says two things of each seat at most, so that an
+// opener cannot push the fingerprint off the screen.
+func (p *part) tell(v view) {
+	if p.said == nil {
+		p.said = make(map[string]bool)
+	}
+	once := func(i int, what string) {
+		if key := fmt.Sprint(i, what); !p.said[key] {
+			p.said[key] = true
+			fmt.Fprintf(p.Out, "%s (%s) has %s.\n", plain.Text(v.Seats[i].Name), plain.Text(v.Seats[i].Address), what)
+		}
+	}
+	for i, s := range v.Seats {
+		once(i, fmt.Sprintf("joined: %d of %d", i+1, federation.Size))
+		if s.Confirmed {
+			once(i, "confirmed")
+		}
+	}
+}
+
+func (p *part) sayNext() {
+	fmt.Fprintf(p.Out, "\nAll seven have confirmed. This is server %d of %s. Start it with: lanternwall server --home %s\n", p.number, plain.Text(p.fed.Name), p.Home)
+}
+
+// ending returns an error if the ceremony cannot go on for whoever was given v.
+func (v view) ending() error {
+	const again = unchanged + ": to try again, one of you opens a new ceremony, or you join one that is open"
+	switch {
+	case v.Stage == aborted && v.AbortedBy == "":
+		return errors.New("the ceremony was aborted. " + again)
+	case v.Stage == aborted:
+		return fmt.Errorf("the ceremony was aborted by %s. %s", plain.Text(v.AbortedBy), again)
+	case v.Stage == expired:
+		return errors.New("the ceremony ran out of time. " + again)
+	case v.Refusal == full:
+		return errors.New("all seven seats are taken, so someone has yours: tell the others not to confirm, and have the opener start again and send the new address privately")
+	case v.Refusal == clash:
+		return errors.New("a card that has joined has your name, an address or a key of yours: run `lanternwall init` in a new folder with others, or if that card should not be there, have the opener start again")
+	case v.Refusal != "":
+		return errors.New("the opener refuses your card: check that you both have the same `lanternwall version`, and that card.toml is as `lanternwall init` made it")
+	}
+	return nil
+}
+
+func (v view) describe(out io.Writer) {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer w.Flush()
+	fmt.Fprint(w, "NAME\tADDRESS\tHAS\n")
+	for _, s := range v.Seats {
+		has := "joined"
+		if s.Installed {
+			has = "installed it"
+		} else if s.Confirmed {
+			has = "confirmed"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", plain.Text(s.Name), plain.Text(s.Address), has)
+	}
+	switch v.Stage {
+	case gathering:
+		fmt.Fprintf(w, "\nWaiting for %d more to join. If they have opened a ceremony of their own, they should stop it, and join this one.\n", federation.Size-len(v.Seats))
+	case comparing:
+		fmt.Fprintln(w, "\nWaiting for all seven to compare the fingerprint that their own `open` or `join` shows.")
+	case founded:
+		fmt.Fprintln(w, "\nAll seven have confirmed. Anyone who has not installed it should run the same `join` again.")
+	}
+	if v.Stage.open() {
+		fmt.Fprintf(w, "The ceremony ends in %v.\n", time.Duration(v.SecondsLeft)*time.Second)
+	}
+}
