@@ -2,6 +2,7 @@ package browser_test
 
 import (
 	"maps"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
@@ -29,6 +31,7 @@ func TestInBrowsers(t *testing.T) {
 	r := newRig(t, 3*time.Second)
 	for name, test := range map[string]func(*testing.T, *rig){
 		"from the link to the bulletin": fromLinkToBulletin,
+		"a newsroom's page has guards":  guards,
 		"two tabs":                      twoTabs,
 		"a passphrase":                  passphrase,
 		"links that do not work":        badLinks,
@@ -134,6 +137,21 @@ func fromLinkToBulletin(t *testing.T, r *rig) {
 	browsertest.Screenshots(t, p.tab, "browser-used")
 	p.do(chromedp.Evaluate[chromedp.Void]("location.href = `" + r.link() + "`"))
 	p.await(chromium.Connected)
+}
+
+func guards(t *testing.T, r *rig) {
+	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{}).Handler(nil))
+	defer site.Close()
+	p := newPhone(t)
+	p.open(r.Invite(r.serials.Add(1)).Link(site.URL + "/?light"))
+	p.await(chromium.Connected)
+	p.post("into too small a crowd")
+	p.await(`document.querySelector("#mine [data-step=crowd]") !== null`)
+	p.press("#mine li button")
+	p.await(`document.querySelector("#mine [data-step=cancelled]") !== null`)
+	if !eval[bool](p, `document.querySelector("#bulletin").hidden`) {
+		t.Error("a light link made a client that reads")
+	}
 }
 
 func twoTabs(t *testing.T, r *rig) {
