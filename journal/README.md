@@ -47,6 +47,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [outbox.md](outbox.md) | How to keep a client's queue out of everything that can be seen |
 | [download.md](download.md) | How a client learns the fate of its post from 3 KB a round, and what one cut-off for all costs |
 | [holdings.md](holdings.md) | Bitmaps for holdings and a later cut-off: 6 s off every wait, but missed rounds, so we kept neither |
+| [browser.md](browser.md) | How the same client fits in 2 MB of WebAssembly, and keeps time in a hidden tab |
 | [failover.md](failover.md) | When to give up on a server, if 50,000 others will do the same |
 | [entry-or-direct.md](entry-or-direct.md) | One upload through an entry, or seven parts sent directly? Both were built |
 | [reading.md](reading.md) | How to read from servers that may lie, and serve readers who may be hostile |

@@ -40,7 +40,7 @@ func (s *Site) Handler(packed func() []byte) http.Handler {
 	})
 }
 
-// Pack returns the program compressed. That takes some twenty seconds, so it keeps
+// Pack returns the program compressed. That takes about half a minute, so it keeps
 // the result in a file, and uses what it finds there if that is the same program.
 func Pack(p *Program, file string) []byte {
 	packed, _ := os.ReadFile(file)

@@ -1,0 +1,61 @@
+# The client in a browser
+
+Most sources have only a phone, and most readers will only keep a tab open. The rules that hide a post had to stay in one
+implementation, and a first load had to fit in 2 MB. The result is the Go client as WebAssembly, in a worker, at 1.9 MB.
+
+## Size
+
+A probe with only the cryptography and a WebSocket had come to 1.1 MB, so we expected room to spare. The real client did not fit.
+
+| the program | bytes | gzip | brotli |
+| --- | --- | --- | --- |
+| the client as it was | 13.0 MB | 3.36 MB | 2.41 MB |
+| without net/http's client, but with its `ServeMux` for the page | 11.8 MB | 3.05 MB | 2.20 MB |
+| without net/http at all | 11.1 MB | 2.90 MB | 2.10 MB |
+| the real program, with the browser's WebSocket and files | 11.4 MB | | 2.14 MB |
+| the same, built without inlining | 11.7 MB | | 1.85 MB |
+| the same, with inlining left on in the arithmetic | 11.7 MB | | 1.86 MB |
+
+Turning inlining off made the file larger and the download 14% smaller. We did not keep the exception for the arithmetic: it is a list of Go's
+internal packages to maintain, and uploads leave on time without it. So the page's logic is behind a plain function and not an `http.Handler`, and the browser's side of the WebSocket is our
+own, because the library's brings net/http. Leaving out Go's dialler paid for the page's logic.
+
+Brotli's level 11 took 58 s on a busy machine, level 10 took 37 s for 2% more bytes, and level 9 took 9 s for 15% more, which does not fit. We use 10. The demo keeps the result between runs.
+Gzip cannot reach 2 MB, so a host must serve the `.br` file. What is left is mostly Go's runtime, TLS, X.509 and the TOML library. A test holds the limit, with about 5% to spare.
+
+We did not build a client in JavaScript. Its primitives are 24 KB, but it would be a second copy of every rule about timing and resending.
+
+## Timers
+
+Browsers slow the timers of hidden tabs, and someone who is writing has the tab in front. A client that ran in the page would therefore show who is writing.
+In Chromium a hidden page's timer was 766 ms late at the median, and 59 s late at worst. The worker's uploads were 5 ms late at the median, hidden or not
+([the figures](../docs/browser.md#what-the-network-sees)). Automated browsers turn this slowing off by default. So the measurement turns it back on, and runs a timer in the page to show that it is on.
+
+## The folder
+
+IndexedDB is in more browsers, and in private windows. We did not use it, because a database keeps old versions in its logs, and an old outbox says which text
+a client sent. The private file system overwrites in place. It has no safe rename, so each file is two halves. A browser without it is turned away before the link is used. That is no
+loss in a private window, which would forget the key. We expect it to shut out Tor Browser, whose users need the program.
+
+A link joins as soon as it is opened, so the passphrase comes afterwards. Setting it stops the client first, since Argon2 would hold up its only thread.
+
+**The first version failed its test of two tabs.** The first tab went to another page, and the second still waited for the lock. The browser can keep a page that was left, frozen, for the back button, and
+with it the worker and its lock. The page now ends its worker when it is left, and the test passes.
+
+## The way in
+
+A WebSocket arrives on the web port, where 2,000 readers could fill the listener and make every newcomer wait. Letting a tunnel give its place back would not have been enough: it still has to get in.
+So the web port is now a lobby, like the client port. The oldest reader from the busiest network is dropped, and a tunnel moves on to the client port's own limits.
+
+WebSocket frames that carry nothing never reach the limits on messages. So a tunnel is closed once its framing outweighs its data.
+
+The guide's nginx passes on no address. That keeps addresses from the server, and has a price: the lobby cannot tell a flood of handshakes from honest ones behind the proxy.
+
+## The policy
+
+The content security policy names the seven servers' URLs. `connect-src wss: https:` would have let a browser follow a server that moves. It would also have let a link
+from any other federation run under a newsroom's name. We chose the list, so a newsroom must write its files again after a move.
+
+## Not checked
+
+No real phone, and no Safari. The manifest follows the source of WEBCAT's command-line tool (schema 1), but we could not install that tool, and have not run it or the extension.
