@@ -113,3 +113,22 @@ func TestAFolderThatHasJoinedSpendsNoSecondInvitation(t *testing.T) {
 	cfg.Folder.WriteFile(folder.OutboxFile, id.SealState(&folder.State{Number: 1, Confirmed: true}))
 	wantError(t, "Join", client.Join(t.Context(), cfg, fed.Invite(2).String()), "already holds")
 }
+
+func TestJoinBlamesTheProxyOnlyIfItCannotBeReached(t *testing.T) {
+	invitation := federationtest.New(federationtest.Options{}).Invite(1).String()
+	for _, c := range []struct {
+		proxy   string
+		answers bool
+		want    error
+	}{{"socks5://proxy:1", false, client.ErrProxy}, {"socks5://proxy:1", true, client.ErrUnreachable}, {"", false, client.ErrUnreachable}} {
+		cfg := client.Config{Folder: new(client.Memory), Proxy: c.proxy, Dial: func(context.Context, string, string) (net.Conn, error) {
+			if ours, theirs := net.Pipe(); c.answers {
+				return ours, theirs.Close()
+			}
+			return nil, net.ErrClosed
+		}}
+		if err := client.Join(t.Context(), cfg, invitation); err != c.want {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

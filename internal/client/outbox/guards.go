@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"errors"
 	"time"
@@ -98,12 +99,11 @@ var (
 func (o *Outbox) Cancel(id uint64, now time.Time) error {
 	for i := range o.length() {
 		if p := &o.slots[i]; p.ID == id {
-			if p.cancelled == 0 {
-				p.cancelled = max(milliseconds(now), 1)
-			}
 			if p.sent == 1 {
+				p.cancelled = 1 // before every cut-off, however late its round is settled
 				return ErrTooLate
 			}
+			p.cancelled = cmp.Or(p.cancelled, max(milliseconds(now), 1))
 			return nil
 		}
 	}

@@ -111,9 +111,8 @@ func TestAPostCancelledTooLateIsNotSentAgain(t *testing.T) {
 		t.Errorf("%v; %v; or it was swept from its round", late, none)
 	}
 	settle(&box, 5, 0)
-	next := turn(7, 0)
-	next.CutOff, next.Now = later.Add(time.Minute), later.Add(time.Minute)
-	if box.Take(next).ID != 0 || box.Sweep()[0] != 1 {
+	// Record 5 was so late that the cut-off of round 7 had already passed.
+	if box.Take(turn(7, 0)).ID != 0 || box.Sweep()[0] != 1 {
 		t.Error("it went again")
 	}
 }

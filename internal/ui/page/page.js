@@ -188,7 +188,7 @@ function show() {
   set($("#name"), state.name);
   set($("#crowd"), state.next ? number(state.crowd) : "–");
   set($("#data"), state.perDay ? number(Math.ceil(state.perDay / 1e6), { style: "unit", unit: "megabyte" }) : "–");
-  $("#browser").hidden = !state.browser;
+  $("#browser").hidden = $("#host").hidden = !state.browser;
   $("#bulletin").hidden = !state.reads;
   $("#unread").hidden = state.reads;
   showCountdown();

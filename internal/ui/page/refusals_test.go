@@ -1,6 +1,7 @@
 package page
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -35,26 +36,42 @@ func TestTheSecretNeedsItsSlash(t *testing.T) {
 }
 
 func TestPostSaysWhatWentWrong(t *testing.T) {
-	dir, refused := t.TempDir(), ""
+	dir, refused, end := t.TempDir(), "", ""
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/proof" {
 			io.WriteString(w, proof("SECRET", r.Host, r.URL.RawQuery))
-		} else if r.URL.Path == "/SECRET/"+refused {
-			http.Error(w, `{"error":"no `+refused+`"}`, http.StatusConflict)
-		} else {
-			io.WriteString(w, `{"ids":["a"],"well":true,"posts":[{"id":"a","steps":["published"]}]}`)
+			return
 		}
+		if r.URL.Path == "/SECRET/"+refused {
+			w.WriteHeader(http.StatusConflict)
+		}
+		io.WriteString(w, `{"error":"no `+refused+`","ids":["a"],"well":true,"posts":[{"id":"a","steps":["`+end+`"]}]}`)
 	}))
 	defer server.Close()
-	for _, test := range []struct{ address, text, refused, want string }{
-		{server.URL + "/SECRET/", "", "", "is empty"},
-		{server.URL + "/SECRET/", "text", "state", "lost sight"},
-		{server.URL + "/SECRET/", "text", "posts", "no posts"},
-		{"://", "text", "", "no client is running"},
+	const cancel = "--cancel" // in place of a text
+	good := server.URL + "/SECRET/"
+	for _, test := range []struct{ address, text, refused, end, want string }{
+		{good, "", "", "published", "is empty"},
+		{good, "text", "state", "published", "lost sight"},
+		{good, "text", "posts", "published", "no posts"},
+		{good, "text", "", "cancelled", "was cancelled"},
+		{good, "text", "", "published", "<nil>"},
+		{"://", "text", "", "published", "no client is running"},
+		{"://", cancel, "", "cancelled", "no client is running"},
+		{good, cancel, "cancel", "cancelled", "no cancel"},
+		{good, cancel, "state", "cancelled", "lost sight"},
+		{good, cancel, "", "published", "too late"},
+		{good, cancel, "", "cancelled", "<nil>"},
 	} {
-		refused = test.refused
+		refused, end = test.refused, test.end
 		check(t, os.WriteFile(filepath.Join(dir, addressFile), []byte(test.address), 0o600))
-		if err := Post(t.Context(), Request{Dir: dir, Text: test.text, Progress: func(string) {}}); err == nil || !strings.Contains(err.Error(), test.want) {
+		var err error
+		if test.text == cancel {
+			err = Cancel(t.Context(), dir, func(string) {})
+		} else {
+			err = post(t.Context(), dir, test.text, func(string) {})
+		}
+		if !strings.Contains(fmt.Sprint(err), test.want) {
 			t.Errorf("%+v: %v", test, err)
 		}
 	}
