@@ -33,6 +33,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	// It waits for a crowd, and for a random time. Config.Guards can turn that off.
 	if _, err := c.Post("The report was ready in March."); err != nil {
 		log.Fatal(err)
 	}

@@ -45,6 +45,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | | the question |
 | --- | --- |
 | [outbox.md](outbox.md) | How to keep a client's queue out of everything that can be seen |
+| [page.md](page.md) | How to cancel or hold a post without that showing, and what a frightened person's page may say |
 | [download.md](download.md) | How a client learns the fate of its post from 3 KB a round, and what one cut-off for all costs |
 | [holdings.md](holdings.md) | Bitmaps for holdings and a later cut-off: 6 s off every wait, but missed rounds, so we kept neither |
 | [browser.md](browser.md) | How the same client fits in 2 MB of WebAssembly, and keeps time in a hidden tab |

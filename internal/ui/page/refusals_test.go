@@ -44,6 +44,7 @@ func TestPostSaysWhatWentWrong(t *testing.T) {
 		}
 		if r.URL.Path == "/SECRET/"+refused {
 			w.WriteHeader(http.StatusConflict)
+			defer func() { refused = "" }() // so that a caller who goes on comes to an end
 		}
 		io.WriteString(w, `{"error":"no `+refused+`","ids":["a"],"well":true,"posts":[{"id":"a","steps":["`+end+`"]}]}`)
 	}))
