@@ -44,6 +44,8 @@ class History:
         for e in self.events["round"]:
             for field in ("posts", "excluded", "signers"):
                 e[field] = e.get(field) or []
+            if e["why"] == "opening":  # it has no terms
+                e["deadline"] = e["closed"]
             self.rounds.setdefault(e["round"], e)
             self.readers[e["server"]].append(e)
         self.judged = [r for n, r in sorted(self.rounds.items()) if self.start["round"] <= n <= self.end["round"]]
