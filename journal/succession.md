@@ -53,7 +53,7 @@ The design above was attacked on paper, in a separate review, while it was being
 | One retired key is enough while two honest servers are kept in the old era | No fix keeps the bulletin going. It is an assumption in the threat model, and the guide says to destroy backups |
 | Votes must lapse, and should be replaceable | They lapse after a week, and die with the era. They cannot be replaced, because a proposer could replay the earlier one |
 | The ledger must refuse whatever the file would | Both call one function. A test writes the longest possible file and reads it back |
-| A new era could open with five sealing keys, and with a small table just as a burst arrives | It waits 5 s for all seven, and keeps the table's size |
+| A new era could open with five sealing keys, and with a small table just as a burst arrives | It waits for all seven ([at first 5 s, now a period](outside.md)), and keeps the table's size |
 | Only two servers that stay are sure to have the bequest | It is kept for the whole era. A server that is fetching it still hands out the file, so that those two hear of the era |
 | Erasing must survive a crash, and never hit the new era | The data folder records its era after the erasing, and before the new log starts |
 | A newcomer is faulty until it has the archive, and might not be there at all | It can mirror the archive first. The vote does not check that it answers: one that reuses its predecessor's ports cannot |

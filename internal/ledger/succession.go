@@ -18,8 +18,9 @@ import (
 const (
 	// maxAmendments is how many votes for changes one server can have pending.
 	maxAmendments = 8
-	// muster is how long a later era waits for the last two sealing keys. A server
-	// whose key is not in the first terms holds nothing for two rounds.
+	// muster is the least that a later era waits for the last two sealing keys. It waits a
+	// period, so that a restart has time: a server whose key is not in the first terms
+	// holds nothing for two rounds.
 	muster = 5 * time.Second
 )
 
@@ -214,7 +215,7 @@ func (l *Ledger) mustered(keyed set) bool {
 	if l.quorate.IsZero() {
 		l.quorate = l.now
 	}
-	return l.fed.Era() == 0 || keyed.size() == federation.Size || l.now.Sub(l.quorate) >= muster
+	return l.fed.Era() == 0 || keyed.size() == federation.Size || l.now.Sub(l.quorate) >= max(muster, l.fed.Period)
 }
 
 func (e Endorse) check(l *Ledger, from int) error {

@@ -142,10 +142,10 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 		}
 		next.say(SealingKey{1, []byte("fresh")}, 1, 2, 3, 4, 5, 6)
 		next.reload()
-		if len(next.Rounds()) > 0 {
-			t.Fatal("it did not wait for the seventh key")
+		if next.Apply(next.clock.Add(time.Minute/2), nil); len(next.Rounds()) > 0 {
+			t.Fatal("it did not wait a period for the seventh key")
 		}
-		next.clock = next.clock.Add(muster)
+		next.clock = next.clock.Add(time.Minute)
 		next.Apply(next.clock, nil)
 		four, five := next.round(4), next.round(5)
 		if four.Verdict.Outcome != record.Opening || five.Next.Deadline.Sub(four.Next.Deadline) != time.Minute || four.Next.Capacity != size ||
