@@ -4,6 +4,7 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -110,16 +111,25 @@ func (p Protocol) tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKe
 	return config, nil
 }
 
+// A certificate is only an envelope for a key, and nobody checks its signature. So one
+// is made, and each key is put in a copy: signing its own took a fifth of a client's handshake.
+var (
+	blankKey         = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	blankCertificate = sync.OnceValues(func() ([]byte, error) {
+		template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+		return x509.CreateCertificate(rand.Reader, template, template, blankKey.Public(), blankKey)
+	})
+)
+
 // PinnedTLS returns the settings for either end of a TLS 1.3 connection on which
 // each side is known by a key and nothing else. The handshake fails unless both
 // name the same protocol, and pinned accepts the other side's key.
 func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.ConnectionState) bool) (*tls.Config, error) {
-	// The certificate is only an envelope for the key.
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	cert, err := x509.CreateCertificate(rand.Reader, template, template, own.Public(), own)
+	blank, err := blankCertificate()
 	if err != nil {
 		return nil, err
 	}
+	cert := bytes.Replace(blank, blankKey.Public().(ed25519.PublicKey), own.Public().(ed25519.PublicKey), 1)
 	return &tls.Config{
 		Certificates:           []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: own}},
 		MinVersion:             tls.VersionTLS13,
