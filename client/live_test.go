@@ -66,7 +66,7 @@ func (c *tap) Send(m wire.Message) error {
 	}
 	// Packets leave out what they share with the last on their connection. So their
 	// sizes compare only where that carried the round before.
-	if _, ok := m.(*wire.Packet); ok && c.uploaded != c.s.round {
+	if _, ok := m.(*wire.Packets); ok && c.uploaded != c.s.round {
 		if c.uploaded+1 != c.s.round {
 			c.s.did[c.s.round] = append(c.s.did[c.s.round], "after a gap")
 		}
@@ -137,8 +137,8 @@ func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *s
 
 func TestWithRealServers(t *testing.T) {
 	for tables, plain := range map[federation.Tables]int{
-		federation.Factored: 9,  // a sync, an offer, seven packets
-		federation.Whole:    10, // and a ciphertext
+		federation.Factored: 3, // a sync, an offer, the packets
+		federation.Whole:    4, // and a ciphertext
 	} {
 		t.Run(string(tables), func(t *testing.T) { testWithRealServers(t, startServers(t, tables), plain) })
 	}

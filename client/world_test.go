@@ -602,17 +602,15 @@ func (s *server) takeBody(conn wire.Conn, header *submission.Header, m manner) e
 	}
 	sub, round := &submission.Submission{Header: header}, header.Round
 	s.do(func() { s.uploads[round] = append(s.uploads[round], s.n) })
+	if body, ok := next.(*wire.Body); ok { // a factored table has none
+		sub.Body = body.Bytes
+		next, err = conn.Receive(1 << 20)
+	}
+	if err != nil || m.cuts {
+		return errors.New("cut")
+	}
 	for i := range sub.Packets {
-		if body, ok := next.(*wire.Body); ok {
-			sub.Body = body.Bytes
-		}
-		if i > 0 || sub.Body != nil { // a factored table has no body
-			next, err = conn.Receive(wire.Small)
-		}
-		if err != nil || m.cuts {
-			return errors.New("cut")
-		}
-		sub.Packets[i] = s.repeats.Restore(i+1, next.(*wire.Packet).Sealed)
+		sub.Packets[i] = s.repeats.Restore(i+1, next.(*wire.Packets).Sealed[i])
 	}
 	var wait time.Duration
 	s.do(func() { s.waiting, wait = []uint64{round}, s.admitIn })

@@ -167,10 +167,8 @@ func sendBody(conn wire.Conn, s *submission.Submission) (err error) {
 	if len(s.Body) > 0 {
 		err = conn.Send(&wire.Body{Bytes: s.Body})
 	}
-	for _, packet := range s.Packets {
-		if err == nil {
-			err = conn.Send(&wire.Packet{Sealed: packet})
-		}
+	if err == nil {
+		err = conn.Send(&wire.Packets{Sealed: s.Packets[:]})
 	}
 	return err
 }

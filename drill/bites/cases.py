@@ -63,7 +63,7 @@ var sub *submission.Submission
         "progress:"),
     "dropout": Case(
         {"dropout": 0.3, "drain": 25},
-        [("internal/round/client.go", "wire.Small)\n		if err != nil {\n			return nil, err", "wire.Small)\n		if err != nil {\n			return sub, nil"),
+        [("internal/round/client.go", "len(packets.Sealed) != submission.Servers", "false"),
          ("internal/ledger/admission.go", "only(from); holders.quorum() {", "only(from); holders.size() > 0 {")],
         HALTED),
     "kill": Case(

@@ -103,7 +103,6 @@ type watchedConn struct {
 
 	mu         sync.Mutex // guards the upload under way
 	upload     submission.Submission
-	packets    int
 	repeats    submission.Repeats
 	sentBefore int64
 }
@@ -118,7 +117,7 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 			c.Close()
 			return errDropped
 		}
-		c.packets, c.sentBefore = 0, m.uplink.sent.Load()
+		c.sentBefore = m.uplink.sent.Load()
 		if c.upload.Header, err = submission.ParseHeader(message.Header); err != nil {
 			return err
 		}
@@ -126,17 +125,20 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 		if m.eavesdropped() {
 			c.upload.Body = slices.Clone(message.Bytes)
 		}
-	case *wire.Packet:
-		if m.dropsOut(c.upload.Header.Round, c.packets) {
+	case *wire.Packets:
+		if after, drops := m.dropsOut(c.upload.Header.Round); drops {
+			if after > 0 {
+				c.Conn.Send(&wire.Packets{Sealed: message.Sealed[:after]})
+			}
 			c.Close()
 			return errDropped
 		}
 		if m.eavesdropped() {
-			c.upload.Packets[c.packets] = c.repeats.Restore(c.packets+1, message.Sealed)
+			for i, sent := range message.Sealed {
+				c.upload.Packets[i] = c.repeats.Restore(i+1, sent)
+			}
 		}
-		if c.packets++; c.packets == submission.Servers {
-			return c.sendLast(message)
-		}
+		return c.sendLast(message)
 	}
 	return c.Conn.Send(message)
 }
@@ -145,15 +147,15 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 // submissions to replay, as they would from a hostile entry.
 func (m *member) eavesdropped() bool { return m == m.swarm.victim }
 
-// dropsOut reports whether the member is to drop out now, having sent so many
-// packets to a round, and if so keeps it away until that round has closed.
-func (m *member) dropsOut(round uint64, packets int) bool {
+// dropsOut reports whether the member is to drop out of a round, and after how many
+// packets. If so it keeps the member away until that round has closed.
+func (m *member) dropsOut(round uint64) (after int, drops bool) {
 	_, first, started := m.swarm.timeline.Start()
 	if !started || round < first {
-		return false
+		return 0, false
 	}
-	if after, drops := m.swarm.Workload.Drops(m.index, int(round-first)); !drops || packets < after {
-		return false
+	if after, drops = m.swarm.Workload.Drops(m.index, int(round-first)); !drops {
+		return 0, false
 	}
 	m.swarm.tally(round, func(u *history.Uploads) { u.Dropped++ })
 	if status := m.client.Load().Status(); status.Round == round {
@@ -161,11 +163,11 @@ func (m *member) dropsOut(round uint64, packets int) bool {
 		defer m.uplink.mu.Unlock()
 		m.uplink.downUntil = status.Terms.Deadline
 	}
-	return true
+	return after, true
 }
 
-func (c *watchedConn) sendLast(packet *wire.Packet) error {
-	if err := c.Conn.Send(packet); err != nil {
+func (c *watchedConn) sendLast(packets *wire.Packets) error {
+	if err := c.Conn.Send(packets); err != nil {
 		return err
 	}
 	m, round := c.member, c.upload.Header.Round

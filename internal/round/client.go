@@ -80,12 +80,15 @@ func (c *Client) readUpload(header *submission.Header, size int, deadline time.T
 		}
 		sub.Body = body.Bytes
 	}
-	for i := range sub.Packets {
-		packet, err := expect[*wire.Packet](c.Conn, wire.Small)
-		if err != nil {
-			return nil, err
-		}
-		if sub.Packets[i] = c.repeats.Restore(i+1, packet.Sealed); sub.Packets[i] == nil {
+	packets, err := expect[*wire.Packets](c.Conn, wire.Small+submission.Servers*submission.PacketSize)
+	if err != nil {
+		return nil, err
+	}
+	if len(packets.Sealed) != submission.Servers {
+		return nil, errUnexpected
+	}
+	for i, sent := range packets.Sealed {
+		if sub.Packets[i] = c.repeats.Restore(i+1, sent); sub.Packets[i] == nil {
 			return nil, errUnexpected
 		}
 	}

@@ -27,14 +27,15 @@ func (c *script) Receive(int) (m wire.Message, err error) {
 }
 
 func TestAnUploadIsABodyAndSevenPackets(t *testing.T) {
-	packet := wire.Message(&wire.Packet{Sealed: make([]byte, submission.PacketSize)})
+	packets := slices.Repeat([][]byte{make([]byte, submission.PacketSize)}, 7)
 	for name, change := range map[string]func(upload []wire.Message){
-		"":                   func([]wire.Message) {},
-		"no body":            func(m []wire.Message) { m[0] = packet },
-		"a body as a packet": func(m []wire.Message) { m[7] = m[0] },
-		"an empty packet":    func(m []wire.Message) { m[7] = &wire.Packet{} },
+		"":                  func([]wire.Message) {},
+		"no body":           func(m []wire.Message) { m[0] = m[1] },
+		"a body as packets": func(m []wire.Message) { m[1] = m[0] },
+		"six packets":       func(m []wire.Message) { m[1] = &wire.Packets{Sealed: packets[:6]} },
+		"an empty packet":   func(m []wire.Message) { m[1] = &wire.Packets{Sealed: append(packets[:6:6], nil)} },
 	} {
-		upload := append([]wire.Message{&wire.Body{Bytes: []byte{1}}}, slices.Repeat([]wire.Message{packet}, 7)...)
+		upload := []wire.Message{&wire.Body{Bytes: []byte{1}}, &wire.Packets{Sealed: packets}}
 		change(upload)
 		c := &Client{Conn: &script{says: upload}}
 		if _, err := c.readUpload(new(submission.Header), 1, time.Time{}); (err == nil) != (name == "") {

@@ -39,7 +39,7 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 	good, bad := g.enrol(), g.enrol()
 	good.save(1, good.build("a post", nil))
 	bad.save(1, bad.malformed())
-	g.dial(1, good.key).Send(&wire.Packet{Sealed: []byte("out of turn")})
+	g.dial(1, good.key).Send(&wire.Packets{Sealed: [][]byte{[]byte("out of turn")}})
 	g.dial(1, good.key).Send(&wire.Offer{Header: []byte("no header")})
 	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Order, localnet.Web, localnet.Private} {
 		to := g.Addresses.Local(1, port)

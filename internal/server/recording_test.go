@@ -91,18 +91,16 @@ func (r *recording) tap(n int, config server.Config) server.Config {
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
 		var header []byte
 		var repeats submission.Repeats
-		var packets int
 		return tapped{conn, func(m wire.Message) {
 			if _, ok := r.accomplices.Load(string(key)); ok {
 				r.hear(0, n, nil, m)
 			}
 		}, func(m wire.Message) {
 			if offer, ok := m.(*wire.Offer); ok {
-				header, packets = offer.Header, 0
+				header = offer.Header
 			}
-			if packet, ok := m.(*wire.Packet); ok {
-				packets++
-				m = &wire.Packet{Sealed: repeats.Restore(packets, packet.Sealed)}
+			if packets, ok := m.(*wire.Packets); ok {
+				m = &wire.Packets{Sealed: restore(&repeats, packets)}
 			}
 			if spy {
 				r.hear(0, 0, header, m)
@@ -179,8 +177,10 @@ func (r *recording) hear(round uint64, from int, header []byte, m wire.Message) 
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	switch m := m.(type) {
-	case *wire.Packet:
-		r.packets[[2]string{string(header), string(m.Sealed)}] = true
+	case *wire.Packets:
+		for _, packet := range m.Sealed {
+			r.packets[[2]string{string(header), string(packet)}] = true
+		}
 	case *wire.Forward:
 		r.packets[[2]string{string(m.Header), string(m.Packet)}] = true
 	case *wire.Share:
@@ -200,20 +200,24 @@ func (r *recording) keep(b []byte) {
 func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Conn {
 	var sub *submission.Submission
 	var repeats submission.Repeats
-	var packets int
 	return tapped{conn, func(m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Offer:
-			sub, packets = &submission.Submission{Header: must.Get(submission.ParseHeader(m.Header))}, 0
+			sub = &submission.Submission{Header: must.Get(submission.ParseHeader(m.Header))}
 		case *wire.Body:
 			sub.Body = slices.Clone(m.Bytes)
-		case *wire.Packet:
-			sub.Packets[packets] = repeats.Restore(packets+1, slices.Clone(m.Sealed))
-			if packets++; packets == submission.Servers {
-				r.add(&sent{Submission: sub, key: key})
-			}
+		case *wire.Packets:
+			copy(sub.Packets[:], restore(&repeats, m))
+			r.add(&sent{Submission: sub, key: key})
 		}
 	}, func(wire.Message) {}}
+}
+
+func restore(repeats *submission.Repeats, m *wire.Packets) (whole [][]byte) {
+	for i, sent := range m.Sealed {
+		whole = append(whole, repeats.Restore(i+1, sent))
+	}
+	return whole
 }
 
 func (r *recording) add(u *sent) {

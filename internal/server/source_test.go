@@ -151,9 +151,7 @@ func sendBody(conn wire.Conn, sub *submission.Submission) {
 	if len(sub.Body) > 0 {
 		conn.Send(&wire.Body{Bytes: sub.Body})
 	}
-	for _, packet := range sub.Packets {
-		conn.Send(&wire.Packet{Sealed: packet})
-	}
+	conn.Send(&wire.Packets{Sealed: sub.Packets[:]})
 }
 
 // upload offers until server n is in a state to decide.

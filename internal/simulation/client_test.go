@@ -236,11 +236,14 @@ func (c *client) upload(u *upload, spoiled []int, packets int) {
 	if len(u.Body) > 0 {
 		conn.Send(&wire.Body{Bytes: u.Body})
 	}
-	for i, packet := range u.Packets[:packets] {
+	sealed := slices.Clone(u.Packets[:packets])
+	for i := range sealed {
 		if slices.Contains(spoiled, i) {
-			packet = w.spoil(packet)
+			sealed[i] = w.spoil(sealed[i])
 		}
-		conn.Send(&wire.Packet{Sealed: packet})
+	}
+	if packets > 0 {
+		conn.Send(&wire.Packets{Sealed: sealed})
 	}
 	w.after(period/3, func() { conn.Close() })
 }

@@ -33,7 +33,7 @@ func init() {
 	register[Offer]()
 	register[Answer]()
 	register[Body]()
-	register[Packet]()
+	register[Packets]()
 	register[Receipt]()
 	register[Moved]()
 	register[Era]()
@@ -188,7 +188,7 @@ const MaxUploads = federation.Faulty + 1
 type Reply uint8
 
 const (
-	Send     Reply = iota // send any Body, and seven Packets now
+	Send     Reply = iota // send any Body, and Packets now
 	Admitted              // already in the round: a Receipt follows
 	Stalled               // this server cannot take submissions now
 	Closed                // the round has closed
@@ -214,12 +214,13 @@ type Body struct{ Bytes []byte }
 func (*Body) kind() kind            { return 8 }
 func (m *Body) walk(c *coder.Coder) { walkBuffer(c, &m.Bytes) }
 
-// Packet is one server's sealed seeds. Seven end an upload, in the
-// servers' order.
-type Packet struct{ Sealed []byte }
+// Packets end an upload. They are the servers' sealed seeds, in the servers' order.
+type Packets struct{ Sealed [][]byte }
 
-func (*Packet) kind() kind            { return 9 }
-func (m *Packet) walk(c *coder.Coder) { walkBytes(c, &m.Sealed) }
+func (*Packets) kind() kind { return 9 }
+func (m *Packets) walk(c *coder.Coder) {
+	coder.List(c, &m.Sealed, federation.Size, 4, func(p *[]byte) { walkBytes(c, p) })
+}
 
 // Receipt carries the proof that a submission was admitted.
 type Receipt struct {

@@ -280,10 +280,11 @@ func (s *Session) upload(r *awaited, l *Link) {
 	if len(r.body.Body) > 0 {
 		messages = append(messages, &wire.Body{Bytes: r.body.Body})
 	}
+	packets := new(wire.Packets)
 	for i, packet := range r.body.Packets {
-		messages = append(messages, &wire.Packet{Sealed: l.repeats.Shorten(i+1, packet)})
+		packets.Sealed = append(packets.Sealed, l.repeats.Shorten(i+1, packet))
 	}
-	l.socket.Send(messages...)
+	l.socket.Send(append(messages, packets)...)
 	l.exchange = idle
 	r.turn, r.upload = l, l
 	r.uploaded.add(l.peer)
