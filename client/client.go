@@ -159,7 +159,7 @@ func (c *Client) run(ctx context.Context, resume uint64, newEra bool) uint64 {
 	defer n.goroutines.Wait()
 	defer hangUp()
 	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
-	defer q.sender.Sealer.Erase()
+	defer q.sender.Dealer.Erase()
 	cfg := session.Config{
 		Federation: c.fed, Enrolment: c.id.Enrolment, Network: n, Queue: q, Filled: q.filled,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,

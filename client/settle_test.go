@@ -246,8 +246,8 @@ func TestTrapARetryNeedsTheRecordByTheCutOff(t *testing.T) {
 	}
 }
 
-// A client that does not read, with 1,000 posts in every round, a new sealing key in
-// seven rounds of ten, and its network gone in the middle of every tenth upload.
+// A client that does not read, with 1,000 posts in every round, new sealing keys in
+// one round of ten, and its network gone in the middle of every tenth upload.
 func TestAClientThatDoesNotReadIsSentLittle(t *testing.T) {
 	t.Parallel()
 	const rounds = 100

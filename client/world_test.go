@@ -228,8 +228,10 @@ func (w *world) publish() {
 			return
 		}
 		w.do(func() {
-			if i := round % 10; w.rotates && i < 7 {
-				_, w.keys[i] = submission.GenerateSealingKey()
+			if w.rotates && round%10 == 0 {
+				for i := range w.keys {
+					_, w.keys[i] = submission.GenerateSealingKey()
+				}
 			}
 			r := w.log.Record()
 			r.Closed, r.Next.Deadline, r.Next.SealingKeys = w.deadline(round), w.deadline(round+2), w.keys

@@ -108,9 +108,13 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | An entry changes a fragment to suit the public fingerprint points | `TestTrapEntryChangesAFragment` in internal/submission | the fragment's hash check | the changed fragment passed |
 | A client puts one fragment off the quadratic | `TestTrapClientSplitsItsCiphertext` in internal/submission | the fragment hashes, from what fixes the points | the servers took it |
 | A client deals different seeds | `TestTrapClientDealsDifferentSeeds` in internal/submission | the seed hash check in Unseal | wrong seeds were accepted |
-| Another's seeds or packet are submitted again | `TestTrapSeedsCannotBeReused` in internal/submission | the client's number in seed hashes; separately, the header hash in a packet's info | a seed's hash held for another client; a packet opened under another claim |
+| Another's seeds or packet are submitted again | `TestTrapSeedsCannotBeReused` in internal/submission | the client's number in seed hashes; separately, the header hash in a packet's stamp | a seed's hash held for another client; a packet opened under another claim |
 | A seized client's chain opens its earlier packets | `TestTrapSeizedClient` in internal/submission | the ratchet's step after sealing | packets 0 to 2 were read |
-| A cloned client uses a key and nonce twice | `TestTrapClonedClient` in internal/submission | the header hash in the packet's key | the two keystreams were equal |
+| A cloned client uses a key and nonce twice | `TestTrapClonedClient` in internal/submission | the packet's random nonce | the two keystreams were equal |
+| A cloned client uses a seed for two headers | `TestTrapClonedClient` in internal/submission | the salt | the seeds were equal |
+| A stolen sealing key opens rounds that do not name it | `TestTrapRootsOutliveAKey` in internal/submission | dealing again when any chain ends | the old roots gave the new seeds |
+| A seed from a server's disk opens later rounds | `TestTrapSeedsLeadToLaterOnes` in internal/submission | the hash between root and seed | it gave the next round's |
+| An entry changes the claim, where no signature is checked | `TestTrapOnlyTheClientCanUseAKnownChain` in internal/submission | the stamp's check; separately, the header hash in it | the packet opened under another claim |
 | An entry displaces a client's remembered chain | `TestTrapEntryDisplacesAChain` in internal/submission | remembering only after the seeds' hashes pass | a forged encapsulation was remembered |
 
 ## The ledger, receipts and invitations

@@ -60,15 +60,15 @@ func (f *forgery) make() []*submission.Submission {
 	return []*submission.Submission{f.finish(d)}
 }
 
-// badShares gives one to seven servers a seed that the others do not get. With
+// badShares gives one to seven servers a root that the others do not get. With
 // up to two it is admitted, and they must repair it.
 func (f *forgery) badShares() *submission.Submission {
 	d := f.honest(f.post())
 	s := f.finish(d)
 	for _, server := range f.victims() {
-		held := d.Held(server)
-		held.Seeds[f.plot.IntN(len(held.Seeds))][0] ^= 1
-		s.Packets[server-1] = held.Seal(server, f.terms.SealingKeys[server-1])
+		other, pairs := *d, submission.PairsOf(server)
+		other.Roots[pairs[f.plot.IntN(len(pairs))]][0] ^= 1
+		s.Packets[server-1] = other.Packet(server, f.terms.SealingKeys[server-1])
 	}
 	return s
 }

@@ -53,7 +53,7 @@ CASES = {
         [("internal/submission/seed.go", "AppendUint64(b, h.Round)", "AppendUint64(b, 0)"),
          ("internal/submission/seed.go", "AppendUint32(b, h.Client)", "AppendUint32(b, 0)"),
          ("internal/submission/packet.go", "AppendUint32(b, h.Client)", "AppendUint32(b, 0)"),
-         ("internal/submission/packet.go", "hash := h.Hash()", "var hash [32]byte")],
+         ("internal/submission/packet.go", "header[:]...)", "header[:0]...)")],
         "doubled or invented"),
     "flood": Case(
         attack("flood"),  # the round waits for each upload

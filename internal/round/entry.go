@@ -109,7 +109,7 @@ func (r *Round) contribute() {
 	if sub == nil {
 		sender := submission.Sender{Federation: r.id, Key: r.Key.Identity}
 		r.Aside(func() { sub, _ = sender.Build(r.Number, me, blank(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
-		sender.Sealer.Erase()
+		sender.Dealer.Erase()
 		if r.write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
 			return
 		}

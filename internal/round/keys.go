@@ -18,9 +18,9 @@ type Keyring interface {
 	Erase(ctx context.Context, newest uint64, named [][]byte) error
 }
 
-// keyTurn counts a server's turns to replace its key. A new key costs its server
-// a decapsulation for every client, so no two servers' turns come in one round.
-func keyTurn(server int, round uint64) uint64 { return (round + uint64(server)) / KeyRounds }
+// keyTurn counts the turns to replace a key. They are the same for every server,
+// because any new key makes each client deal all its roots again.
+func keyTurn(round uint64) uint64 { return round / KeyRounds }
 
 // RotateKeys keeps a usable, young sealing key in the log, and erases each old one as soon
 // as no unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.
@@ -73,6 +73,6 @@ func (h *Host) ownKeys() (k ownKeys) {
 		k.round = view.Number
 	}
 	// The round before the newest is the oldest without a verdict.
-	k.old = k.round > 0 && keyTurn(h.Self, k.round-1) > keyTurn(h.Self, since)
+	k.old = k.round > 0 && keyTurn(k.round-1) > keyTurn(since)
 	return k
 }

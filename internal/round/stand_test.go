@@ -207,7 +207,7 @@ func (p part) member() receipt.Member {
 func (p part) piece(server int) []byte { return []byte{p.Header.Claim[0] + byte(server)} }
 
 func (s *stand) forward(p part) *wire.Forward {
-	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Held(1).Seal(1, s.round.Terms.SealingKeys[0]), Piece: p.piece(1)}
+	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]), Piece: p.piece(1)}
 }
 
 func (p part) lent(from int) *wire.Held {

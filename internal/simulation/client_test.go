@@ -25,9 +25,8 @@ type client struct {
 	key    ed25519.PrivateKey
 	node
 	hostile bool
-	malice  float64           // the chance that an attacker's submission is an attack
-	sealer  submission.Sealer // an attacker's
-	keen    float64           // the chance that it writes a post in a round
+	malice  float64 // the chance that an attacker's submission is an attack
+	keen    float64 // the chance that it writes a post in a round
 
 	reads  bool
 	skew   time.Duration
@@ -41,6 +40,7 @@ type upload struct {
 	*submission.Submission
 	member receipt.Member
 	client *client
+	roots  submission.Roots
 	seeds  [submission.Pairs]submission.Seed
 	post   record.Post // zero unless it has a valid one
 	counts bool        // it takes cells, whatever its text
@@ -137,7 +137,7 @@ func (s *socket) Send(messages ...wire.Message) {
 
 func (s *source) Unused() uint64 { return s.outbox.Unused() }
 
-// A spy is a form that notes the seeds, which a client overwrites.
+// A spy is a form that notes the roots and seeds, which a client overwrites.
 type spy struct {
 	submission.Form
 	*upload
@@ -145,7 +145,7 @@ type spy struct {
 
 func (s spy) Fill(d *submission.Draft, post *record.Padded) {
 	s.Form.Fill(d, post)
-	s.seeds = d.Seeds
+	s.roots, s.seeds = d.Roots, d.Seeds
 }
 
 func (s *source) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
@@ -198,8 +198,7 @@ func (c *client) attack(round uint64, terms record.Terms, victims []int) {
 			u.post, u.counts = record.Post{Text: fmt.Sprint("spam ", w.Uint64()), Nonce: uint64(w.Uint32())}, true
 		}
 		draft := w.kind.forge(u, round, terms, malicious)
-		draft.Sealer = &c.sealer
-		u.Submission, u.seeds = draft.Seal(terms.SealingKeys), draft.Seeds
+		u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
 		w.note(u)
 		return u
 	}

@@ -77,8 +77,8 @@ func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, mali
 		part = stated[table.TextSize:]
 	case "copy":
 		if earlier := k.round(round).uploads; malicious && len(earlier) > 0 {
-			d.Header.Claim, d.Seeds, u.broken = earlier[0].Header.Claim, earlier[0].seeds, true
-			if d.HashSeeds(); earlier[0].client == u.client {
+			d.Header.Claim, d.Header.Salt, d.Roots, u.broken = earlier[0].Header.Claim, earlier[0].Header.Salt, earlier[0].roots, true
+			if d.DeriveSeeds(); earlier[0].client == u.client {
 				u.post, u.counts, u.broken = earlier[0].post, earlier[0].counts, earlier[0].broken
 			}
 		}

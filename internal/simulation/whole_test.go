@@ -92,8 +92,8 @@ func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, maliciou
 	if i := k.IntN(2 * len(d.Declaration.Claim)); u.broken && i < len(d.Declaration.Claim) {
 		d.Declaration.Claim[i] = field.Add(d.Declaration.Claim[i], k.word())
 	} else if u.broken {
-		d.Seeds[k.IntN(len(d.Seeds))][0]++ // no longer the key of the ciphertext
-		d.HashSeeds()
+		d.Roots[k.IntN(len(d.Roots))][0]++ // no longer the key of the ciphertext
+		d.DeriveSeeds()
 	}
 	d.Commit()
 	d.Sign(u.client.key)

@@ -13,6 +13,9 @@ const (
 	labelHeader    = "lanternwall/v1 header\x00"
 	labelSignature = "lanternwall/v1 header signature\x00"
 	labelSeedHash  = "lanternwall/v1 seed hash\x00"
+	labelSeed      = "lanternwall/v1 seed\x00"
+	labelRoot      = "lanternwall/v1 root\x00"
+	labelStamp     = "lanternwall/v1 stamp\x00"
 	labelPacket    = "lanternwall/v1 packet\x00"
 
 	labelChain      = "lanternwall/v1 chain\x00"
@@ -21,10 +24,11 @@ const (
 )
 
 const (
-	version = 1
+	version  = 1
+	saltSize = 16
 
 	// BareHeader is the length of a header's encoding, less its claim.
-	BareHeader = 1 + 32 + 8 + 4 + Pairs*sha256.Size + ed25519.SignatureSize
+	BareHeader = 1 + 32 + 8 + 4 + 1 + saltSize + Pairs*sha256.Size + ed25519.SignatureSize
 	// MaxClaim is more than any table's claim: a bit for each of the most cells, and a post.
 	MaxClaim = 17 << 10
 )
@@ -35,6 +39,8 @@ type Header struct {
 	Federation [32]byte
 	Round      uint64
 	Client     uint32
+	Step       uint8          // how many submissions the client has made since it dealt its roots
+	Salt       [saltSize]byte // fresh, so that a copy of a client makes other seeds of the same roots
 	SeedHashes [Pairs][32]byte
 	Claim      []byte // what the client says of its table, masked; see [Form]
 	Signature  [ed25519.SignatureSize]byte
@@ -47,6 +53,7 @@ func (h *Header) encode(b []byte, label string, signed bool) []byte {
 	b = append(slices.Grow(b, len(label)+BareHeader+len(h.Claim)), label...)
 	b = append(append(b, version), h.Federation[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, h.Round), h.Client)
+	b = append(append(b, h.Step), h.Salt[:]...)
 	for i := range h.SeedHashes {
 		b = append(b, h.SeedHashes[i][:]...)
 	}
@@ -62,7 +69,8 @@ func ParseHeader(b []byte) (*Header, error) {
 		return nil, fmt.Errorf("a header must be of version %d and %d to %d bytes long", version, BareHeader, BareHeader+MaxClaim)
 	}
 	h := &Header{Federation: [32]byte(b[1:]), Round: binary.BigEndian.Uint64(b[33:]), Client: binary.BigEndian.Uint32(b[41:])}
-	b = b[45:]
+	h.Step, h.Salt = b[45], [saltSize]byte(b[46:])
+	b = b[46+saltSize:]
 	for i := range h.SeedHashes {
 		b = b[copy(h.SeedHashes[i][:], b):]
 	}

@@ -26,7 +26,7 @@ type parting struct {
 }
 
 // TestTrapSeizedMemory reads all of a client process's memory after three rounds,
-// and looks for every seed and every used secret of its chains.
+// and looks for every seed, every used root and every used secret of its chains.
 func TestTrapSeizedMemory(t *testing.T) { forEachKind(t, 2, searchSuspect) }
 
 func searchSuspect(t *testing.T, f *client) {
@@ -57,7 +57,7 @@ func searchSuspect(t *testing.T, f *client) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for n, secret := range append(seeds[:], f.secrets[i].SecretAt(1, step)) {
+			for n, secret := range append(seeds[:], f.secrets[i].Used(sub.Header, packet)...) {
 				if bytes.Contains(memory, secret[:]) {
 					t.Errorf("secret %d of server %d's packet %d is still in memory", n, i+1, step)
 				}
@@ -76,7 +76,7 @@ func playSuspect(f *client) {
 			runtime.GC()
 		}
 	})
-	p := parting{Sent: []*submission.Submission{f.next(""), f.next("a post"), f.next("")}, Decoy: f.Sealer.Secret(1)}
+	p := parting{Sent: []*submission.Submission{f.next(""), f.next("a post"), f.next("")}, Decoy: f.Dealer.Secret()}
 	built.Store(true)
 	collector.Wait()
 	runtime.GC()

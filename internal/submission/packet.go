@@ -11,17 +11,21 @@ import (
 	"slices"
 )
 
-// This file seals seeds (docs/protocol.md, "Packets"). One HPKE encapsulation
-// starts a chain of secrets, and each packet uses up one of them. Every packet
+// This file seals roots (docs/protocol.md, "Packets"). One HPKE encapsulation
+// starts a chain of secrets, and each submission uses up one of them. Every packet
 // repeats the encapsulation, so a server needs nothing but its key to open it.
 
 const (
 	encapsulationSize = mlkem.CiphertextSize768 + 32
-	// PacketSize is the length of a packet: an encapsulation, a step, seeds and a tag.
-	PacketSize = encapsulationSize + 1 + SeedsSize + 16
+	// dealtSize is the length of what stays the same until roots are dealt again: an
+	// encapsulation, a step, a nonce, the roots and the cipher's tag.
+	dealtSize = encapsulationSize + 1 + 12 + SeedsSize + 16
+	stampSize = 16
+	// PacketSize is the length of a packet.
+	PacketSize = dealtSize + stampSize
 
-	// maxSteps is how many packets a chain seals. It bounds a server's work on a
-	// packet, and how far ahead a copy of a client's memory can read.
+	// maxSteps is how many submissions a chain lasts for, and so a root. It bounds a server's
+	// work on a packet, and how far ahead a copy of a client's memory can read.
 	maxSteps = 16
 )
 
@@ -32,7 +36,7 @@ var (
 	aead = hpke.ExportOnly()
 )
 
-// A ratchet is one of a chain's secrets. It gives the later ones, not the earlier.
+// A ratchet is one of a chain's secrets, or a pair's root. It gives the later ones, not the earlier.
 type ratchet [32]byte
 
 // startRatchet returns the first secret of an HPKE sender's or recipient's chain.
@@ -46,33 +50,36 @@ func startRatchet(export func(string, int) ([]byte, error)) (ratchet, error) {
 }
 
 // advance overwrites r with the next secret.
-func (r *ratchet) advance() {
+func (r *ratchet) advance(label string) {
 	var buffer [64]byte
 	defer clear(buffer[:])
-	*r = sha256.Sum256(append(append(buffer[:0], labelChainStep...), r[:]...))
+	*r = sha256.Sum256(append(append(buffer[:0], label...), r[:]...))
 }
 
-// zeroNonce is safe because a key seals one plaintext only: it is derived from
-// the header, which names the seeds. That holds even if a client's memory is
-// cloned or rolled back, as with a virtual machine.
-var zeroNonce [12]byte
-
-// cipher returns the cipher of one packet.
-func (r *ratchet) cipher(h *Header, server int) cipher.AEAD {
-	var buffer [160]byte
+// cipher returns the cipher of one packet. Its nonce is random, because a client
+// whose memory is cloned or rolled back, as with a virtual machine, uses r twice.
+func (r *ratchet) cipher() cipher.AEAD {
+	var buffer [64]byte
 	defer clear(buffer[:])
-	hash := h.Hash()
-	key := sha256.Sum256(append(append(h.Bind(buffer[:0], labelPacket, server), hash[:]...), r[:]...))
+	key := sha256.Sum256(append(append(buffer[:0], labelPacket...), r[:]...))
 	defer clear(key[:])
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err) // the key has the right size
 	}
-	gcm, err := cipher.NewGCM(block)
+	gcm, err := cipher.NewGCMWithRandomNonce(block)
 	if err != nil {
 		panic(err) // so has the block
 	}
 	return gcm
+}
+
+// stamp returns what tells a server that the chain's owner made the header with that hash.
+func (r *ratchet) stamp(header [32]byte) []byte {
+	var buffer [96]byte
+	defer clear(buffer[:])
+	sum := sha256.Sum256(append(append(append(buffer[:0], labelStamp...), header[:]...), r[:]...))
+	return sum[:stampSize]
 }
 
 // chainInfo binds a chain to a federation, a client and a server.
@@ -81,62 +88,43 @@ func (h *Header) chainInfo(server int) []byte {
 	return append(binary.BigEndian.AppendUint32(b, h.Client), byte(server))
 }
 
-// A Sealer is a client's chains, one for each server. The zero value is ready.
-// It must stay in memory: a new one costs a millisecond, and needs nobody's leave.
-type Sealer [Servers]chain
-
-// Erase forgets the chains.
-func (s *Sealer) Erase() { clear(s[:]) }
-
+// A chain is what a client seals one server's packets with.
 type chain struct {
 	purpose       [32]byte // the hash of the info and the sealing key
-	encapsulation []byte
+	encapsulation []byte   // nil if that key is missing or unusable
 	step          uint8
-	secret        ratchet // for the next packet
+	secret        ratchet // for the next submission
 }
 
-// seal returns a server's packet. If its key is missing or unusable the packet
+// renew starts the chain afresh unless it can go on, and reports whether it did.
+func (c *chain) renew(info, sealingKey []byte) bool {
+	purpose := sha256.Sum256(slices.Concat(info, sealingKey))
+	if purpose == c.purpose && c.step < maxSteps {
+		return false
+	}
+	*c = chain{purpose: purpose}
+	if key, err := kem.NewPublicKey(sealingKey); err == nil {
+		if encapsulation, sender, err := hpke.NewSender(key, kdf, aead, info); err == nil {
+			if c.secret, err = startRatchet(sender.Export); err == nil {
+				c.encapsulation = encapsulation
+			}
+		}
+	}
+	return true
+}
+
+// seal returns a server's packet, less its stamp. If its key is missing or unusable that
 // is random bytes: one faulty server must not keep a client out of a round.
-func (c *chain) seal(h Held, server int, sealingKey []byte) []byte {
-	if c.prepare(h.Header.chainInfo(server), sealingKey) != nil {
-		packet := make([]byte, PacketSize)
+func (c *chain) seal(roots *Roots, server int) []byte {
+	packet := make([]byte, dealtSize)
+	if c.encapsulation == nil {
 		rand.Read(packet)
 		return packet
 	}
-	seeds := h.Seeds.Bytes()
-	defer clear(seeds)
-	packet := append(append(make([]byte, 0, PacketSize), c.encapsulation...), c.step)
-	packet = c.secret.cipher(h.Header, server).Seal(packet, zeroNonce[:], seeds, nil)
-	c.secret.advance()
-	c.step++
-	return packet
-}
-
-// prepare starts the chain afresh, unless it can go on.
-func (c *chain) prepare(info, sealingKey []byte) error {
-	purpose := sha256.Sum256(slices.Concat(info, sealingKey))
-	if purpose == c.purpose && c.step < maxSteps {
-		return nil
+	plain := make([]byte, 0, SeedsSize)
+	for _, pair := range PairsOf(server) {
+		plain = append(plain, roots[pair][:]...)
 	}
-	*c = chain{}
-	key, err := kem.NewPublicKey(sealingKey)
-	if err != nil {
-		return err
-	}
-	encapsulation, sender, err := hpke.NewSender(key, kdf, aead, info)
-	if err != nil {
-		return err
-	}
-	if c.secret, err = startRatchet(sender.Export); err != nil {
-		return err
-	}
-	c.purpose, c.encapsulation = purpose, encapsulation
-	return nil
-}
-
-// Seal returns a server's packet, as the first of a chain that is then forgotten.
-func (h Held) Seal(server int, sealingKey []byte) []byte {
-	var c chain
-	defer clear(c.secret[:])
-	return c.seal(h, server, sealingKey)
+	defer clear(plain)
+	return c.secret.cipher().Seal(append(append(packet[:0], c.encapsulation...), c.step), nil, plain, nil)
 }

@@ -2,9 +2,12 @@ package submission
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // next builds client 1's submission to the next round.
@@ -70,52 +73,128 @@ func TestAChainEndsWithItsPurpose(t *testing.T) {
 	if renumbered := f.build(t, 2); !f.opens(f.secrets[0], renumbered, renumbered.Packets[0]) {
 		t.Error("a chain outlived its client's number")
 	}
+	last := f.Dealer.chains[0].secret
 	f.keys[0] = nil
-	if f.next(t); f.Sealer[0].secret != (ratchet{}) {
+	if f.build(t, 2); reaches(last, f.Dealer.chains[0].secret, labelChainStep) {
 		t.Error("a secret outlived its key")
 	}
 }
 
-// A hostile entry has recorded every packet, and then gets the client's memory.
-func TestTrapSeizedClient(t *testing.T) {
-	f := newFixture(t)
-	sent := []*Submission{f.next(t), f.next(t), f.next(t)}
-	seized := f.Sealer[0].secret
-	read := func(sub *Submission) bool {
-		r := seized
-		for range 2 * maxSteps {
-			if _, err := r.cipher(sub.Header, 1).Open(nil, zeroNonce[:], sub.Packets[0][encapsulationSize+1:], nil); err == nil {
-				return true
-			}
-			r.advance()
+// reaches reports whether a secret leads to another, in however many steps a thief might try.
+func reaches(from, to ratchet, label string) bool {
+	for i := 0; from != to && i < 4*maxSteps; i++ {
+		from.advance(label)
+	}
+	return from == to
+}
+
+// gives reports whether a pair's root, or a later one, gives a header's seed.
+func gives(root ratchet, pair Pair, h *Header) bool {
+	for range 4 * maxSteps {
+		if h.CheckSeed(pair, h.seed(pair, &root)) {
+			return true
 		}
-		return false
+		root.advance(labelRoot)
 	}
-	// It does read the rest of its own chain, which shows that read works.
-	for len(sent) <= maxSteps {
-		sent = append(sent, f.next(t))
-	}
-	for i, sub := range sent {
-		if got := read(sub); got != (3 <= i && i < maxSteps) {
-			t.Errorf("packet %d read: %v", i, got)
+	return false
+}
+
+// Whoever has a server's key, and recorded its packet, has the roots in it. They must be
+// of no use in any round that does not name that key.
+func TestTrapRootsOutliveAKey(t *testing.T) {
+	for server := 1; server <= Servers; server++ {
+		_, another := GenerateSealingKey()
+		for name, key := range map[string][]byte{"replaced": another, "dropped": nil} {
+			f := newFixture(t)
+			f.next(t)
+			stolen := f.Dealer.roots
+			under := f.next(t)
+			f.keys[server-1] = key
+			after := f.next(t)
+			for _, pair := range PairsOf(server) {
+				if !gives(stolen[pair], pair, under.Header) || gives(stolen[pair], pair, after.Header) {
+					t.Errorf("server %d's key was %s, and the root of pair %d did not end just then", server, name, pair)
+				}
+			}
+			if other := server % Servers; !f.unseals(other+1, after) || !sameChain(under.Packets[other], after.Packets[other]) {
+				t.Errorf("server %d's key was %s, and the next server has no packet on its old chain", server, name)
+			}
 		}
 	}
 }
 
-// A virtual machine resumed twice from one image uses one step twice.
+func (f *fixture) unseals(server int, sub *Submission) bool {
+	_, err := f.secrets[server-1].restarted().Unseal(sub.Header, server, sub.Packets[server-1])
+	return err == nil
+}
+
+// A server's seeds are on its disk, and are lent. They must not lead to another round's.
+func TestTrapSeedsLeadToLaterOnes(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.next(t), f.next(t)
+	seeds := must.Get(f.secrets[0].Unseal(first.Header, 1, first.Packets[0]))
+	for i, pair := range PairsOf(1) {
+		if gives(ratchet(seeds[i]), pair, second.Header) || second.Header.CheckSeed(pair, seeds[i]) {
+			t.Errorf("the seed of pair %d opens the next round", pair)
+		}
+	}
+}
+
+// A hostile entry has recorded every submission, and then gets the client's memory.
+func TestTrapSeizedClient(t *testing.T) {
+	f := newFixture(t)
+	sent := []*Submission{f.next(t), f.next(t), f.next(t)}
+	seized := f.Dealer
+	opens := func(sub *Submission) bool {
+		r := seized.chains[0].secret
+		for range 2 * maxSteps {
+			if _, err := r.cipher().Open(nil, nil, sub.Packets[0][encapsulationSize+1:dealtSize], nil); err == nil {
+				return true
+			}
+			r.advance(labelChainStep)
+		}
+		return false
+	}
+	// It does read what is left of the chain's life, which shows that the search works.
+	const redealt = 8
+	for len(sent) <= maxSteps {
+		if len(sent) == redealt {
+			_, f.keys[1] = GenerateSealingKey()
+		}
+		sent = append(sent, f.next(t))
+	}
+	for i, sub := range sent {
+		if got := gives(seized.roots[0], 0, sub.Header); got != (3 <= i && i < redealt) {
+			t.Errorf("submission %d read by its root: %v", i, got)
+		}
+		if got := opens(sub); got != (redealt <= i && i < maxSteps) {
+			t.Errorf("submission %d read by its packet: %v", i, got)
+		}
+	}
+}
+
+// A virtual machine resumed twice from one image uses its roots twice, or a step of its chains.
 func TestTrapClonedClient(t *testing.T) {
 	f := newFixture(t)
 	f.next(t)
-	keystream := func(sealer Sealer) []byte {
-		d := f.draft(1)
-		d.Sealer = &sealer
-		stream, sealed := d.Held(1).Seeds.Bytes(), d.Seal(f.keys).Packets[0][encapsulationSize+1:]
-		for i := range stream {
-			stream[i] ^= sealed[i]
+	draw := func(clone Dealer) (*Draft, []byte) {
+		d := clone.draw(f.Federation, f.Round+1, 1, f.keys)
+		return d, clone.finish(d).Packets[0]
+	}
+	a, _ := draw(f.Dealer)
+	b, _ := draw(f.Dealer)
+	for pair := range a.Seeds {
+		if a.Roots[pair] != b.Roots[pair] || a.Seeds[pair] == b.Seeds[pair] {
+			t.Errorf("the seed of pair %d serves two headers", pair)
 		}
+	}
+	_, f.keys[1] = GenerateSealingKey()
+	keystream := func(d *Draft, packet []byte) (stream [32]byte) {
+		subtle.XORBytes(stream[:], d.Roots[PairsOf(1)[0]][:], packet[dealtSize-16-SeedsSize:])
 		return stream
 	}
-	if bytes.Equal(keystream(f.Sealer), keystream(f.Sealer)) {
+	first := keystream(draw(f.Dealer))
+	if keystream(draw(f.Dealer)) == first {
 		t.Error("a key and nonce were used twice")
 	}
 }
@@ -127,10 +206,10 @@ func TestTrapEntryDisplacesAChain(t *testing.T) {
 	f.opens(f.secrets[0], sub, sub.Packets[0])
 	want := f.secrets[0].known[1]
 
-	guess := d.Held(1)
-	guess.Seeds[14] = Seed{} // two servers know all but one
-	forged := [][]byte{guess.Seal(1, f.keys[0])}
-	for _, i := range []int{0, encapsulationSize - 1, encapsulationSize, encapsulationSize + 1, PacketSize - 1} {
+	guess := *d
+	guess.Roots[Pairs-1] = ratchet{} // two servers know all but one
+	forged := [][]byte{guess.Packet(1, f.keys[0])}
+	for _, i := range []int{0, encapsulationSize - 1, encapsulationSize, encapsulationSize + 1, dealtSize - 1, PacketSize - 1} {
 		packet := bytes.Clone(sub.Packets[0])
 		packet[i] ^= 1
 		forged = append(forged, packet)
@@ -146,13 +225,21 @@ func TestTrapEntryDisplacesAChain(t *testing.T) {
 func TestStepsAndMemoryAreBounded(t *testing.T) {
 	f := newFixture(t)
 	sub := f.next(t)
-	d, c := f.draft(1), f.Sealer[0]
-	for range maxSteps - 1 {
-		c.secret.advance()
-	}
-	late := c.secret.cipher(d.Header, 1).Seal(append(bytes.Clone(c.encapsulation), maxSteps), zeroNonce[:], d.Held(1).Seeds.Bytes(), nil)
-	if f.opens(f.secrets[0], &Submission{Header: d.Header}, late) {
-		t.Error("took a step too many")
+	for _, steps := range [][2]uint8{{15, 0}, {0, 15}, {7, 8}, {16, 0}, {0, 16}, {8, 8}, {1, 255}} {
+		var k Dealer
+		d := k.draw(f.Federation, f.Round, 1, f.keys)
+		for range steps[0] {
+			k.finish(d)
+		}
+		k.deal()
+		for range steps[1] {
+			k.finish(d)
+		}
+		d.Roots, d.Header.Step = k.roots, k.step
+		d.Redraw()
+		if late := k.finish(d); f.unseals(1, late) != (int(steps[0])+int(steps[1]) < maxSteps) {
+			t.Errorf("step %d of roots that were dealt at step %d", steps[1], steps[0])
+		}
 	}
 	for client := range uint32(maxKnown) {
 		f.secrets[0].remember(client+2, knownChain{})
@@ -165,11 +252,21 @@ func TestStepsAndMemoryAreBounded(t *testing.T) {
 func TestRepeats(t *testing.T) {
 	f := newFixture(t)
 	var client, entry Repeats
-	for i := range maxSteps + 2 {
+	const rekeyed = maxSteps + 2 // server 1's key changes then
+	for i := range rekeyed + 2 {
+		if i == rekeyed {
+			_, f.keys[0] = GenerateSealingKey()
+		}
 		for j, packet := range f.next(t).Packets {
+			want := stampSize
+			if i%maxSteps == 0 || i == rekeyed && j == 0 {
+				want = PacketSize
+			} else if i == rekeyed {
+				want = PacketSize - encapsulationSize
+			}
 			sent := client.Shorten(j+1, packet)
-			if whole := len(sent) == PacketSize; whole != (i%maxSteps == 0) || whole != (new(Repeats).Restore(j+1, sent) != nil) {
-				t.Errorf("round %d: %d bytes", i, len(sent))
+			if len(sent) != want || (want == PacketSize) != (new(Repeats).Restore(j+1, sent) != nil) || entry.Restore(j+1, []byte{1}) != nil {
+				t.Errorf("round %d: %d bytes, want %d", i, len(sent), want)
 			}
 			if !bytes.Equal(entry.Restore(j+1, sent), packet) {
 				t.Errorf("round %d: packet %d changed", i, j+1)
@@ -179,7 +276,8 @@ func TestRepeats(t *testing.T) {
 }
 
 func FuzzRepeats(f *testing.F) {
-	f.Add(make([]byte, PacketSize), make([]byte, ShortPacketSize))
+	f.Add(make([]byte, PacketSize), make([]byte, PacketSize-encapsulationSize))
+	f.Add(make([]byte, PacketSize), make([]byte, stampSize))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		var in, out, again Repeats
 		for _, sent := range [][]byte{a, b} {
@@ -191,17 +289,17 @@ func FuzzRepeats(f *testing.F) {
 	})
 }
 
-// The seeds and the header stay the same, so a part of a packet that was left
+// The roots and the header stay the same, so a part of a packet that was left
 // in the clear, or sealed twice with one key, would show as a bit that never changes.
 func TestEveryBitOfTheSealedSeedsVaries(t *testing.T) {
 	const samples = 128
 	f := newFixture(t)
-	held := f.draft(1).Held(1)
+	d := f.draft(1)
 	for name, key := range map[string][]byte{"sealed": f.keys[0], "filler for a missing key": nil} {
 		var ones [8 * SeedsSize]int
 		for range samples {
-			// The seeds are followed by the cipher's tag of 16 bytes.
-			sealed := held.Seal(1, key)[PacketSize-16-SeedsSize:]
+			// The roots are followed by the cipher's tag of 16 bytes.
+			sealed := d.Packet(1, key)[dealtSize-16-SeedsSize:]
 			for bit := range ones {
 				ones[bit] += int(sealed[bit/8] >> (bit % 8) & 1)
 			}
@@ -235,7 +333,7 @@ func TestTrapOnlyTheClientCanUseAKnownChain(t *testing.T) {
 		}
 	}
 	forged := f.draft(1)
-	own := forged.Held(1).Seal(1, f.keys[0])
+	own := forged.Packet(1, f.keys[0])
 	if secret.Knows(forged.Header, 1, own) || secret.Knows(forged.Header, 1, nil) {
 		t.Error("a forger's chain is known")
 	}

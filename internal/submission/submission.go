@@ -1,9 +1,10 @@
 // Package submission is what a client sends in a round, whatever the kind of
 // table (docs/protocol.md, "Submissions").
 //
-// A client draws one seed for each pair of servers, and all its other secrets
-// come from those. Each server's seeds are sealed to it. A signed Header commits
-// to everything, so whoever carries a submission can lose it, but cannot change it.
+// A submission has one seed for each pair of servers, and all its other secrets
+// come from those. The seeds come from roots, which last for several rounds. Each
+// server's roots are sealed to it. A signed Header commits to everything, so whoever
+// carries a submission can lose it, but cannot change it.
 //
 // A client calls Sender.Build. A server calls Header.Verify and SealingSecret.Unseal.
 package submission
@@ -39,7 +40,7 @@ type Submission struct {
 type Sender struct {
 	Federation [32]byte
 	Key        ed25519.PrivateKey
-	Sealer     Sealer
+	Dealer     Dealer
 }
 
 // Build makes the submission of a post, or of none, and overwrites its seeds.
@@ -55,12 +56,11 @@ func (s *Sender) Build(round uint64, client uint32, form Form, sealingKeys [Serv
 
 //go:noinline
 func (s *Sender) build(round uint64, client uint32, form Form, sealingKeys [Servers][]byte, post *record.Padded) *Submission {
-	d := Draw(s.Federation, round, client)
+	d := s.Dealer.draw(s.Federation, round, client, sealingKeys)
 	defer d.Erase()
-	d.Sealer = &s.Sealer
 	form.Fill(d, post)
 	d.Header.Sign(s.Key)
-	return d.Seal(sealingKeys)
+	return s.Dealer.finish(d)
 }
 
 // Erasing is the GODEBUG under which the runtime leaves no copy of what Build
@@ -84,22 +84,29 @@ func erase(b []byte) { clear(b) }
 // reads the fields as it finds them.
 type Draft struct {
 	Header *Header
+	Roots  Roots // at the header's step
 	Seeds  [Pairs]Seed
 	Body   []byte
-	Sealer *Sealer
 }
 
-// Draw starts a draft with fresh seeds, and a sealer of its own.
+// Draw starts a draft with roots of its own, which [Draft.Seal] deals.
 func Draw(federation [32]byte, round uint64, client uint32) *Draft {
-	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}, Sealer: new(Sealer)}
+	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}}
+	d.Roots.draw()
 	d.Redraw()
 	return d
 }
 
-// Redraw replaces the seeds.
+// Redraw replaces the salt, and so the seeds.
 func (d *Draft) Redraw() {
-	for pair := range d.Seeds {
-		rand.Read(d.Seeds[pair][:])
+	rand.Read(d.Header.Salt[:])
+	d.DeriveSeeds()
+}
+
+// DeriveSeeds sets the seeds, and their hashes, from the roots and the header.
+func (d *Draft) DeriveSeeds() {
+	for pair := range Pair(Pairs) {
+		d.Seeds[pair] = d.Header.seed(pair, &d.Roots[pair])
 	}
 	d.HashSeeds()
 }
@@ -120,18 +127,28 @@ func (d *Draft) Held(server int) Held {
 	return Held{d.Header, seeds}
 }
 
-// Seal makes each server's packet, and returns the finished submission.
+// Packet returns a server's packet of the draft's roots, as the first of a chain that
+// is then forgotten. The draft must be signed, and at step 0.
+func (d *Draft) Packet(server int, sealingKey []byte) []byte {
+	var c chain
+	defer clear(c.secret[:])
+	c.renew(d.Header.chainInfo(server), sealingKey)
+	return append(c.seal(&d.Roots, server), c.secret.stamp(d.Header.Hash())...)
+}
+
+// Seal returns the finished submission, with a [Draft.Packet] for each server.
 func (d *Draft) Seal(sealingKeys [Servers][]byte) *Submission {
 	sub := &Submission{Header: d.Header, Body: d.Body}
 	for i, key := range sealingKeys {
-		held := d.Held(i + 1)
-		sub.Packets[i] = d.Sealer[i].seal(held, i+1, key)
-		clear(held.Seeds[:])
+		sub.Packets[i] = d.Packet(i+1, key)
 	}
 	return sub
 }
 
-// Erase overwrites the seeds. The keys inside crypto/aes and crypto/hpke are out
+// Erase overwrites the roots and seeds. The keys inside crypto/aes and crypto/hpke are out
 // of reach: they last until their memory is reused, or, under [Erasing],
 // until the next collection.
-func (d *Draft) Erase() { clear(d.Seeds[:]) }
+func (d *Draft) Erase() {
+	clear(d.Roots[:])
+	clear(d.Seeds[:])
+}

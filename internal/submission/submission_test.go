@@ -51,10 +51,8 @@ func (f *fixture) draft(client uint32) *Draft {
 // fixedDraft is the same in every process, so that a fuzzer's inputs can be kept.
 func fixedDraft() *Draft {
 	d := Draw([32]byte{}, 0, 1)
-	for pair := range d.Seeds {
-		d.Seeds[pair] = Seed{byte(pair)}
-	}
-	d.HashSeeds()
+	d.Roots, d.Header.Salt = Roots{}, [saltSize]byte{}
+	d.DeriveSeeds()
 	return d
 }
 
@@ -67,7 +65,7 @@ func TestNoPairOfServersHasEverySeed(t *testing.T) {
 			}
 		}
 	}
-	if d.Erase(); d.Seeds != [Pairs]Seed{} {
+	if d.Erase(); d.Seeds != [Pairs]Seed{} || d.Roots != (Roots{}) {
 		t.Error("seeds are left")
 	}
 }
@@ -89,10 +87,10 @@ func TestEveryByteOfAHeaderIsSignedAndHashed(t *testing.T) {
 func TestTrapClientDealsDifferentSeeds(t *testing.T) {
 	f := newFixture(t)
 	d := f.draft(1)
-	for i := range len(Seeds{}) {
-		held := d.Held(2)
-		held.Seeds[i][31]++
-		if _, err := f.secrets[1].Unseal(d.Header, 2, held.Seal(2, f.keys[1])); err == nil {
+	for i, pair := range PairsOf(2) {
+		other := *d
+		other.Roots[pair][31]++
+		if _, err := f.secrets[1].Unseal(d.Header, 2, other.Packet(2, f.keys[1])); err == nil {
 			t.Errorf("seed %d is not checked", i)
 		}
 	}
@@ -106,19 +104,21 @@ func TestTrapClientDealsDifferentSeeds(t *testing.T) {
 func TestTrapSeedsCannotBeReused(t *testing.T) {
 	f := newFixture(t)
 	d := f.draft(1)
-	packet := d.Held(1).Seal(1, f.keys[0])
+	packet := d.Packet(1, f.keys[0])
 	for name, change := range map[string]func(*Header){
 		"client":     func(h *Header) { h.Client++ },
 		"round":      func(h *Header) { h.Round++ },
 		"federation": func(h *Header) { h.Federation[0]++ },
 		"claim":      func(h *Header) { h.Claim = nil },
+		"step":       func(h *Header) { h.Step++ },
+		"salt":       func(h *Header) { h.Salt[0]++ },
 	} {
 		h := *d.Header
 		change(&h)
 		if _, err := f.secrets[0].Unseal(&h, 1, packet); err == nil {
 			t.Errorf("a packet opened under another %s", name)
 		}
-		if name != "claim" && h.CheckSeed(0, d.Seeds[0]) {
+		if name != "claim" && name != "step" && name != "salt" && h.CheckSeed(0, d.Seeds[0]) {
 			t.Errorf("a seed's hash holds for another %s", name)
 		}
 	}
@@ -168,7 +168,7 @@ func FuzzParseHeader(f *testing.F) {
 // Whatever unseals must be the header's own seeds.
 func FuzzUnseal(f *testing.F) {
 	d, secret := fixedDraft(), must.Get(ParseSealingSecret(make([]byte, 32)))
-	f.Add(d.Held(3).Seal(3, secret.Public()))
+	f.Add(d.Packet(3, secret.Public()))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if seeds, err := secret.Unseal(d.Header, 3, b); err == nil && *seeds != *d.Held(3).Seeds {
 			t.Error("other seeds were accepted")
@@ -180,12 +180,12 @@ func FuzzSealingKeys(f *testing.F) {
 	secret, public := GenerateSealingKey()
 	f.Add(secret)
 	f.Add(public)
-	held := fixedDraft().Held(1)
+	d := fixedDraft()
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if s, err := ParseSealingSecret(b); err == nil && len(s.Public()) != SealingKeySize {
 			t.Error("a secret has no proper public key")
 		}
-		if len(held.Seal(1, b)) != PacketSize {
+		if len(d.Packet(1, b)) != PacketSize {
 			t.Error("a server's key changed the size of its packet")
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"crypto/mlkem"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"sync"
@@ -58,14 +59,14 @@ func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
 // Public returns the key to which clients seal.
 func (s *SealingSecret) Public() []byte { return s.key.PublicKey().Bytes() }
 
-// Unseal opens a server's packet, and checks that the header names every one of
-// the seeds. The caller has checked the header's federation and round, and either its
+// Unseal opens a server's packet, and returns the seeds that its roots give if the header
+// names every one. The caller has checked the header's federation and round, and either its
 // signature or [SealingSecret.Knows].
 func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, error) {
-	if len(packet) != PacketSize || packet[encapsulationSize] >= maxSteps {
-		return nil, fmt.Errorf("a packet must be %d bytes long, with a step below %d", PacketSize, maxSteps)
+	if len(packet) != PacketSize || int(packet[encapsulationSize])+int(h.Step) >= maxSteps {
+		return nil, fmt.Errorf("a packet must be %d bytes long, and its step and its header's must add up to less than %d", PacketSize, maxSteps)
 	}
-	encapsulation, step, sealed := packet[:encapsulationSize], packet[encapsulationSize], packet[encapsulationSize+1:]
+	encapsulation, step, sealed := packet[:encapsulationSize], packet[encapsulationSize], packet[encapsulationSize+1:dealtSize]
 	c, err := s.chain(h, server, encapsulation)
 	if err != nil {
 		return nil, fmt.Errorf("opening a packet: %w", err)
@@ -74,27 +75,38 @@ func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, er
 	defer clear(r[:])
 	defer clear(c.first[:])
 	for range step {
-		r.advance()
+		r.advance(labelChainStep)
 	}
-	plain, err := r.cipher(h, server).Open(nil, zeroNonce[:], sealed, nil)
+	plain, err := r.cipher().Open(nil, nil, sealed, nil)
 	if err != nil {
 		return nil, fmt.Errorf("opening a packet: %w", err)
 	}
 	defer clear(plain)
-	seeds := SeedsFrom((*[SeedsSize]byte)(plain))
+	for range h.Step {
+		r.advance(labelChainStep)
+	}
+	if subtle.ConstantTimeCompare(r.stamp(h.Hash()), packet[dealtSize:]) != 1 {
+		return nil, errors.New("the packet is stamped for another header")
+	}
+	seeds := new(Seeds)
 	for i, pair := range PairsOf(server) {
+		root := (*ratchet)(plain[i*len(ratchet{}):])
+		for range h.Step {
+			root.advance(labelRoot)
+		}
+		seeds[i] = h.seed(pair, root)
 		if !h.CheckSeed(pair, seeds[i]) {
 			return nil, errors.New("the packet holds a seed that its header does not name")
 		}
 	}
-	// Anyone can make a packet that opens, but only the client has these seeds:
+	// Anyone can make a packet that opens, but only the client has these roots:
 	// any two other servers lack one. So nobody else can displace its chain.
 	s.remember(h.Client, c)
 	return seeds, nil
 }
 
 // Knows reports whether a packet goes on with the chain that this secret remembers for the
-// header's client. Only that client and this server have the chain, and a packet's key is bound
+// header's client. Only that client and this server have the chain, and a packet's stamp binds it
 // to its header. So if such a packet opens, the client made the header, as surely as if its
 // signature had been checked.
 func (s *SealingSecret) Knows(h *Header, server int, packet []byte) bool {

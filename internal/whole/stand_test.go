@@ -193,10 +193,9 @@ var testScheme = upload.Scheme{Federation: testFed.ID(), Round: 2, Shape: table.
 // with a zero in each third, so every fragment does.
 func deal(scheme upload.Scheme, client uint32) part {
 	d := scheme.Draw(client)
-	for pair := range d.Seeds {
-		d.Seeds[pair] = submission.Seed{byte(pair)}
-	}
-	d.HashSeeds()
+	d.Roots = submission.Roots{}
+	clear(d.Header.Salt[:])
+	d.DeriveSeeds()
 	d.Encrypt(table.Slip{})
 	for _, third := range share.Thirds(d.Ciphertext) {
 		third[0] = 0

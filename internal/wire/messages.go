@@ -214,7 +214,7 @@ type Body struct{ Bytes []byte }
 func (*Body) kind() kind            { return 8 }
 func (m *Body) walk(c *coder.Coder) { walkBuffer(c, &m.Bytes) }
 
-// Packets end an upload. They are the servers' sealed seeds, in the servers' order.
+// Packets end an upload. They are the servers' sealed roots, in the servers' order.
 type Packets struct{ Sealed [][]byte }
 
 func (*Packets) kind() kind { return 9 }

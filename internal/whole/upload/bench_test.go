@@ -20,8 +20,7 @@ func BenchmarkClient(b *testing.B) {
 	bench(b, "Encrypt", func() { d.Encrypt(f.slip) })
 	bench(b, "Commit", d.Commit)
 	bench(b, "Sign", func() { d.Sign(clientKey) })
-	bench(b, "Seal, 15 times in 16 to known keys", func() { d.Seal(f.keys) })
-	bench(b, "Seal to new keys", func() { d.Sealer.Erase(); d.Seal(f.keys) })
+	bench(b, "Seal to new keys", func() { d.Seal(f.keys) })
 }
 
 // BenchmarkServer is what a server does for each client before the close.

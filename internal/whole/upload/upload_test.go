@@ -25,7 +25,6 @@ type fixture struct {
 	secrets [share.Servers]*submission.SealingSecret
 	keys    [share.Servers][]byte
 	slip    table.Slip
-	sealer  submission.Sealer
 }
 
 func newFixture(tb testing.TB, capacity int) *fixture {
@@ -44,7 +43,6 @@ func newFixture(tb testing.TB, capacity int) *fixture {
 
 func (f *fixture) build(tb testing.TB, client uint32, e table.Slip) *submission.Submission {
 	d := f.Draw(client)
-	d.Sealer = &f.sealer
 	d.Claim(e)
 	d.Encrypt(e)
 	d.Commit()

@@ -28,19 +28,32 @@ const (
 #
 # The federation's ID is 32 bytes of 0x01. Round 7, client 9, width 40.
 # The client's Ed25519 seed is 32 bytes of 0x07.
-# The seed of pair T, from 0 to 20, is 32 bytes of value T.
+# The root dealt to pair T, from 0 to 20, is 32 bytes of value T.
+# The header is at step 2, and its salt is 16 bytes of 0x02.
 # The entry has cells 1, 2, 3, 4, 40, and text words 101, 102, ..., 121 (decimal).
 # Shares and packet are those of server 3, whose sealing secret is 32 bytes of 0x05.
-# Sealing is randomised, so the packet is one to open. It is at step 2 of its chain.
+# Sealing is randomised, so the packet is one to open.
 `
 )
 
-func vectorDraft() *Draft {
+// vectorDealing returns a draft with the roots as they were dealt.
+func vectorDealing() *Draft {
 	d := Scheme{[32]byte(bytes.Repeat([]byte{1}, 32)), 7, table.Shape{Width: 40}}.Draw(9)
-	for pair := range d.Seeds {
-		d.Seeds[pair] = submission.Seed(bytes.Repeat([]byte{byte(pair)}, 32))
+	for pair := range d.Roots {
+		d.Roots[pair] = [32]byte(bytes.Repeat([]byte{byte(pair)}, 32))
 	}
-	d.HashSeeds()
+	return d
+}
+
+func vectorDraft() *Draft {
+	d := vectorDealing()
+	d.Header.Step, d.Header.Salt = 2, [16]byte(bytes.Repeat([]byte{2}, 16))
+	for pair := range d.Roots {
+		for range d.Header.Step {
+			d.Roots[pair] = sha256.Sum256(append([]byte("lanternwall/v1 root\x00"), d.Roots[pair][:]...))
+		}
+	}
+	d.DeriveSeeds()
 	e := table.Slip{Cells: [table.Lanes]field.Word{1, 2, 3, 4, 40}}
 	for i := range e.Text {
 		e.Text[i] = field.Word(101 + i)
@@ -70,10 +83,16 @@ func readVectors(tb testing.TB) string {
 
 func vectorPacket(tb testing.TB) []byte {
 	if *update {
-		d, keys := vectorDraft(), [submission.Servers][]byte{vectorServer - 1: vectorSecret(tb).Public()}
-		d.Seal(keys)
-		d.Seal(keys)
-		return d.Seal(keys).Packets[vectorServer-1]
+		d := vectorDealing()
+		packet := d.Packet(vectorServer, vectorSecret(tb).Public())
+		secret, header := [32]byte(firstSecret(d.Header, packet)), vectorDraft().Header
+		for range header.Step {
+			secret = sha256.Sum256(append([]byte("lanternwall/v1 chain step\x00"), secret[:]...))
+		}
+		hash := header.Hash()
+		stamp := sha256.Sum256(slices.Concat([]byte("lanternwall/v1 stamp\x00"), hash[:], secret[:]))
+		copy(packet[len(packet)-16:], stamp[:])
+		return packet
 	}
 	_, text, _ := strings.Cut(readVectors(tb), "\npacket = ")
 	packet, err := hex.DecodeString(strings.TrimSpace(text))
@@ -87,7 +106,7 @@ func vectorPacket(tb testing.TB) []byte {
 func firstSecret(h *submission.Header, packet []byte) []byte {
 	key := must.Get(hpke.MLKEM768X25519().NewPrivateKey(bytes.Repeat([]byte{5}, 32)))
 	info := append(binary.BigEndian.AppendUint32(slices.Concat([]byte("lanternwall/v1 chain\x00"), h.Federation[:]), h.Client), vectorServer)
-	encapsulation := packet[:submission.PacketSize-submission.ShortPacketSize]
+	encapsulation := packet[:1120]
 	recipient := must.Get(hpke.NewRecipient(encapsulation, key, hpke.HKDFSHA256(), hpke.ExportOnly(), info))
 	return must.Get(recipient.Export("lanternwall/v1 chain start\x00", 32))
 }
@@ -103,6 +122,7 @@ func TestVectors(t *testing.T) {
 	claim := field.Vector(slices.Concat(c.Rho[:], c.A[:], []field.Word{c.C}, c.Coin[:], c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]))
 
 	got := vectorAbout + "\n"
+	got += fmt.Sprintf("seed of pair 0 = %x\n", d.Seeds[0])
 	got += fmt.Sprintf("header = %x\n", d.Header.Bytes())
 	got += fmt.Sprintf("header hash = %x\n", d.Header.Hash())
 	got += fmt.Sprintf("fingerprint points = %x\n", Points(d.Header).Bytes())

@@ -1,0 +1,82 @@
+package submission
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+)
+
+// Roots are a client's secrets for several rounds, by pair. Each gives its pair's seed for
+// one submission, and the root for the next.
+type Roots [Pairs]ratchet
+
+// A Dealer gives a client's submissions their seeds and packets (docs/protocol.md,
+// "Seeds"). It deals a root to each pair, and moves it on a step for each submission.
+// Meanwhile the packets differ only in their stamps, so the rest need not be uploaded again.
+//
+// The zero value is ready. It must stay in memory: a new one costs a millisecond,
+// and needs nobody's leave.
+type Dealer struct {
+	chains [Servers]chain
+	dealt  [Servers][]byte // the packets less their stamps, which hold the roots of step 0
+	roots  Roots           // for the next submission
+	step   uint8
+}
+
+// Erase forgets all that was dealt.
+func (k *Dealer) Erase() { *k = Dealer{} }
+
+// draw starts the next submission.
+func (k *Dealer) draw(federation [32]byte, round uint64, client uint32, sealingKeys [Servers][]byte) *Draft {
+	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}}
+	// All roots end with any chain. If one outlived a key to which it was sealed,
+	// that key would open rounds that do not name it.
+	ended := false
+	for i, key := range sealingKeys {
+		ended = k.chains[i].renew(d.Header.chainInfo(i+1), key) || ended
+	}
+	if ended {
+		k.deal()
+	}
+	d.Roots, d.Header.Step = k.roots, k.step
+	d.Redraw()
+	return d
+}
+
+// finish returns the submission that draw started. Afterwards the dealer cannot open it.
+func (k *Dealer) finish(d *Draft) *Submission {
+	sub, hash := &Submission{Header: d.Header, Body: d.Body}, d.Header.Hash()
+	for i := range k.chains {
+		c := &k.chains[i]
+		sub.Packets[i] = slices.Concat(k.dealt[i], c.secret.stamp(hash))
+		c.secret.advance(labelChainStep)
+		c.step++
+	}
+	for pair := range k.roots {
+		k.roots[pair].advance(labelRoot)
+	}
+	k.step++
+	return sub
+}
+
+func (k *Dealer) deal() {
+	k.step = 0
+	k.roots.draw()
+	for i := range k.chains {
+		k.dealt[i] = k.chains[i].seal(&k.roots, i+1)
+	}
+}
+
+func (r *Roots) draw() {
+	for pair := range r {
+		rand.Read(r[pair][:])
+	}
+}
+
+// seed returns a pair's seed for this header, from its root at the header's step.
+// It says nothing of the root, so what servers write down and lend opens one round only.
+func (h *Header) seed(pair Pair, root *ratchet) Seed {
+	var buffer [128]byte
+	defer clear(buffer[:])
+	return sha256.Sum256(append(append(h.Bind(buffer[:0], labelSeed, int(pair)), h.Salt[:]...), root[:]...))
+}
