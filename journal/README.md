@@ -19,6 +19,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [decoder.md](decoder.md) | Tags and then a linear system, or plain peeling in a larger table? Both were built |
 | [pad.md](pad.md) | Which key-homomorphic pad, with which parameters, and how sure we are of them |
 | [submissions.md](submissions.md) | What a header binds, and what a submission costs |
+| [ratchet.md](ratchet.md) | How seeds came to be sent once in ten rounds, and where a client's CPU goes |
 | [sealing.md](sealing.md) | How to seal once for ten rounds, and what a seized client's memory really held |
 | [arithmetic.md](arithmetic.md) | Where assembly was worth it |
 | [factored-arithmetic.md](factored-arithmetic.md) | What a server keeps and computes when tables are factored, and a patent |

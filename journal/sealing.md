@@ -17,6 +17,8 @@ of `go test ./internal/submission -run '^$' -bench . -cpu 1`.
 
 That takes 6.9 core-seconds off nine of a server's rounds in ten, and only 1.4 off the tenth. These are sums of benchmarks, not a run at full size.
 
+Since then, packets carry roots and not seeds, and the servers' keys change together again: see [ratchet.md](ratchet.md).
+
 ## One encapsulation for a key's lifetime
 
 | option | |
