@@ -38,6 +38,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [damage.md](damage.md) | How to tell a damaged disk from a power cut, and the one bit that cost a whole spool |
 | [records.md](records.md) | How rounds become a transparency log |
 | [operators.md](operators.md) | How seven organisations form a federation with no dealer |
+| [setting-up.md](setting-up.md) | A ceremony without files, and HTTPS without a proxy |
 | [addresses.md](addresses.md) | How a server can move, without letting anyone else say where it is |
 | [succession.md](succession.md) | How a server is replaced without a new bulletin, and what its old keys can still do |
 

@@ -4,7 +4,7 @@
 
 - **No protocol for the ceremony.** There is no shared secret, so there is nothing to generate together: seven cards in one file, and one hash.
   `assemble` sorts the cards, so that anyone can repeat it. `accept` makes the operator type the fingerprint, and the file does not carry its
-  own fingerprint in a comment, where people would compare that instead.
+  own fingerprint in a comment, where people would compare that instead. The files proved tiresome, so [a small protocol came later](setting-up.md).
 - **The ID leaves out addresses,** or a change of host would end the federation and void every invitation. That lets an assembler
   alter an address unseen, so `accept` also compares the operator's own card with the file. That was not enough: servers now [sign their addresses](addresses.md).
 - **A vote names a new newsroom by its card, never by a pending motion.** Any one server can open a motion with a trusted name and its own key.

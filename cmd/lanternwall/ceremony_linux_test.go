@@ -19,6 +19,7 @@ import (
 // A call is seven operators, each with a folder that init has made, and a terminal.
 type call struct {
 	terminal
+	addresses localnet.Addresses
 	jobs      [federation.Size + 1]job // by operator, from 1
 	keyboards [federation.Size + 1]io.Writer
 	before    string
@@ -35,7 +36,7 @@ func newCall(t *testing.T) *call {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	c := &call{terminal: terminal{t, t.TempDir()}}
+	c := &call{terminal: terminal{t, t.TempDir()}, addresses: addresses}
 	for _, n := range seven {
 		c.run(true, "ceremony open", "init", "--home", home(n), "--name", fmt.Sprint("Group ", n), "--host", "127.0.0.1", "--port", fmt.Sprint(addresses.Number(n, localnet.Clients)))
 	}

@@ -135,7 +135,7 @@ it next starts. The other servers and running clients then follow by themselves.
 		if err := operator.Move(cmd.OutOrStdout(), *home, to, time.Now()); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintln(cmd.OutOrStdout(), "\nCheck that [listen] in server.toml suits these addresses. Then start the server, or restart it.")
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), "\nCheck that [listen] and any [https] in server.toml suit these addresses. Then start the server, or restart it.")
 		return err
 	}
 	return cmd

@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -29,6 +30,7 @@ const (
 	SettingsFile   = "server.toml"
 	FederationFile = "federation.toml"
 	DataDir        = "data"
+	HTTPSDir       = "https" // outside the data, because an authority will not issue a certificate again and again
 )
 
 // Config is all that [Run] needs.
@@ -38,6 +40,8 @@ type Config struct {
 	Key        *federation.ServerKey
 	Settings   Settings
 	Logger     *slog.Logger
+
+	https *https.Site // set by Run, if the settings ask for it
 
 	// The rest is the server's boundary with the world, where a drill stands to
 	// record or bend what crosses it. Load sets each to change nothing.
@@ -61,8 +65,9 @@ type Settings struct {
 	// Index lets search engines index the bulletin.
 	Index bool `toml:"index,omitempty"`
 
-	Listen Listen  `toml:"listen"`
-	Routes []Route `toml:"route,omitempty"`
+	Listen Listen          `toml:"listen"`
+	HTTPS  *https.Settings `toml:"https,omitempty"` // if set, the web port speaks HTTPS
+	Routes []Route         `toml:"route,omitempty"`
 }
 
 // Listen holds the host:port addresses on which a server listens.
@@ -119,6 +124,11 @@ func ParseSettings(text []byte) (Settings, error) {
 	}
 	if file.UplinkMbit < 0 {
 		return Settings{}, errors.New("uplink_mbit is negative")
+	}
+	if file.HTTPS != nil {
+		if err := file.HTTPS.Validate(); err != nil {
+			return Settings{}, err
+		}
 	}
 	l := file.Listen
 	for _, address := range []string{l.Clients, l.Peers, l.Order, l.Web, l.Private} {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -41,6 +42,9 @@ func Run(ctx context.Context, config Config) error {
 		if err := known.Merge(saved); err != nil { // the home's file may be from a backup
 			return err
 		}
+	}
+	if settings := config.Settings.HTTPS; settings != nil {
+		config.https = https.Open(filepath.Join(config.Home, HTTPSDir), *settings, config.Logger)
 	}
 	for {
 		config.Federation = known.Federation()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -53,9 +54,20 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 }
 
 func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *lobby.Door) {
-	web.Serve(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(web.Handler(s.directory.Federation, s.archive, s.siteOptions())), tunnels))
+	s.servePublic(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(web.Handler(s.directory.Federation, s.archive, s.siteOptions())), tunnels))
 }
 
 func (s *server) siteOptions() web.Options {
 	return web.Options{Contact: cmp.Or(s.Settings.Contact, s.fed.Server(s.self).Name), Index: s.Settings.Index}
+}
+
+// servePublic serves the web port, over HTTPS if the settings ask for it.
+func (c Config) servePublic(ctx context.Context, l net.Listener, handler http.Handler) {
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	if c.https != nil {
+		l = c.https.Listener(l)
+		keeping.Go(func() { c.https.Keep(ctx) })
+	}
+	web.Serve(ctx, l, handler)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -102,7 +103,7 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 			}
 		}, tunnels)
 	})
-	tasks.Go(func() { web.Serve(ctx, public, web.WithTunnels(web.Signpost(file), tunnels)) })
+	tasks.Go(func() { c.servePublic(ctx, public, web.WithTunnels(web.Signpost(file), tunnels)) })
 	tasks.Go(func() {
 		web.Serve(ctx, private, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, why, http.StatusConflict) }))
 	})
@@ -128,7 +129,11 @@ func listen(ports ...port) (unlisten func(), err error) {
 	for _, p := range ports {
 		if *p.listener, err = net.Listen("tcp", p.address); err != nil {
 			unlisten()
-			return nil, fmt.Errorf("cannot open the %s port (%w): stop what is using it, or choose another in %s", p.name, err, SettingsFile)
+			advice := "stop what is using it"
+			if errors.Is(err, os.ErrPermission) {
+				advice = "start the server with its systemd unit, which may use ports below 1024"
+			}
+			return nil, fmt.Errorf("cannot open the %s port (%w): %s, or choose another in %s", p.name, err, advice, SettingsFile)
 		}
 		open = append(open, *p.listener)
 	}

@@ -30,6 +30,8 @@ type Status struct {
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
 	TooFew         bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
+	HTTPSProblem string `json:"https_problem,omitempty"` // why the last attempt to get a certificate failed
+
 	Era            int            `json:"era"` // how many times the federation has changed
 	EraFingerprint string         `json:"era_fingerprint"`
 	Changes        []ChangeStatus `json:"changes,omitempty"`
@@ -113,6 +115,9 @@ func (s *server) status() Status {
 		Version: 1, Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
 		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(), Seats: s.seats,
 		ArchiveDamaged: s.archive.Damaged(), Gaps: s.gaps(), Era: s.fed.Era(), EraFingerprint: s.fed.EraFingerprint(),
+	}
+	if s.https != nil {
+		status.HTTPSProblem = s.https.Problem()
 	}
 	if problem != nil {
 		status.Problem = problem.Error()

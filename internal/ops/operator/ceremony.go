@@ -22,6 +22,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
@@ -34,7 +35,10 @@ type Site struct {
 	Name string
 	Host string
 	Port int    // the first of five: clients, peers, order, web, private
-	URL  string // of the bulletin, if a proxy serves it
+	URL  string // of the bulletin, if it is not on the fourth port
+
+	HTTPS     bool   // the server itself serves that URL, with a certificate
+	Authority string // from which it gets that, if not from Let's Encrypt
 
 	Contact string // for reports of unlawful posts
 }
@@ -85,6 +89,9 @@ func (s Site) Card(key *federation.ServerKey) (card federation.Server, err error
 
 // Init makes a server's keys, settings and public card in home.
 func Init(home string, site Site) error {
+	if site.HTTPS && site.URL == "" {
+		site.URL = "https://" + strings.TrimSuffix(net.JoinHostPort(site.Host, "443"), ":443")
+	}
 	key := federation.NewServerKey()
 	card, err := site.Card(key)
 	if err != nil {
@@ -97,6 +104,19 @@ func Init(home string, site Site) error {
 	settings := server.Settings{Contact: site.Contact, Listen: server.Listen{
 		Clients: site.at(bind, 0), Peers: site.at(bind, 1), Order: site.at(bind, 2), Web: site.at(bind, 3), Private: site.at("127.0.0.1", 4),
 	}}
+	if site.HTTPS {
+		u, err := url.Parse(card.URL)
+		if err != nil || u.Scheme != "https" || u.Path != "" {
+			return errors.New("with --https the server answers at the URL itself: leave --url out, or write it like https://wall.example.org")
+		}
+		settings.Listen.Web = net.JoinHostPort(bind, cmp.Or(u.Port(), "443"))
+		settings.HTTPS = &https.Settings{Host: u.Hostname(), Authority: site.Authority}
+		if err := settings.HTTPS.Validate(); err != nil {
+			return err
+		}
+	} else if site.Authority != "" {
+		return errors.New("an authority is only for HTTPS: add --https")
+	}
 	return create(home, card.Marshal(), func() error { return server.WriteHome(home, key, settings) })
 }
 

@@ -38,6 +38,9 @@ func Assess(s *server.Status) Report {
 	if s.ArchiveDamaged {
 		r.advise("Some published rounds are damaged on this disk. Stop the server, delete data/archive and start it: it fetches them again.")
 	}
+	if s.HTTPSProblem != "" {
+		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.", plain.Text(s.HTTPSProblem))
+	}
 	r.assessPeers()
 	r.assessChanges()
 	for _, p := range s.Motions {

@@ -1,0 +1,275 @@
+// Package https puts TLS on a server's web port, with a certificate that it gets and
+// renews by ACME (RFC 8555). It proves its name on that same port (RFC 8737).
+//
+// Only [Site.Keep] talks to the authority, on a timetable of its own. So no reader can
+// make the server use up the authority's limits, and no error here names a reader.
+package https
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/acme"
+
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
+)
+
+const (
+	accountFile     = "account.key"
+	certificateFile = "certificate.pem" // its key, and then the chain
+
+	// The pause after a failure doubles. Let's Encrypt allows five failures an hour.
+	firstPause, longestPause = 2 * time.Minute, time.Hour
+	orderWait                = 5 * time.Minute
+	closeWait                = 50 * time.Millisecond
+)
+
+// Settings are the [https] table of server.toml.
+type Settings struct {
+	Host      string `toml:"host"`
+	Authority string `toml:"authority,omitempty"` // its ACME directory; Let's Encrypt if empty
+}
+
+// Validate says what to change, if anything.
+func (s Settings) Validate() error {
+	if _, err := netip.ParseAddr(s.Host); err == nil || s.Host == "" || strings.ContainsAny(s.Host, ":/") {
+		return fmt.Errorf("HTTPS needs a host name, like wall.example.org, and not %q: point one at this machine, and use that", s.Host)
+	}
+	if s.Authority != "" && !strings.HasPrefix(s.Authority, "https://") {
+		return fmt.Errorf("the authority must be the URL of an ACME directory: write it like %s", acme.LetsEncryptURL)
+	}
+	return nil
+}
+
+// A Site has one name, and keeps its keys in a folder.
+type Site struct {
+	settings Settings
+	dir      string
+	logger   *slog.Logger
+
+	certificate atomic.Pointer[tls.Certificate]
+	proof       atomic.Pointer[tls.Certificate] // for the authority, while it checks the name
+	problem     atomic.Pointer[string]
+}
+
+// Open starts from the certificate in dir, if there is one for that name.
+func Open(dir string, settings Settings, logger *slog.Logger) *Site {
+	s := &Site{settings: settings, dir: dir, logger: logger}
+	saved, _ := os.ReadFile(filepath.Join(dir, certificateFile)) // unreadable is as good as absent
+	if c, err := s.parse(saved); err == nil {
+		s.certificate.Store(c)
+	}
+	return s
+}
+
+func (s *Site) parse(file []byte) (*tls.Certificate, error) {
+	c, err := tls.X509KeyPair(file, file)
+	if err != nil {
+		return nil, err
+	}
+	return &c, c.Leaf.VerifyHostname(s.settings.Host)
+}
+
+// Problem says why the last attempt to get a certificate failed, and what to do. It is empty if none did.
+func (s *Site) Problem() string {
+	return *cmp.Or(s.problem.Load(), new(string))
+}
+
+// Listener returns l with TLS on it. A handshake happens at the first read, under that read's deadline.
+func (s *Site) Listener(l net.Listener) net.Listener {
+	return listener{l, &tls.Config{
+		NextProtos:             []string{"http/1.1", acme.ALPNProto}, // WebSockets need HTTP/1.1
+		SessionTicketsDisabled: true,                                 // a ticket would link one reader's visits
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] == acme.ALPNProto {
+				return s.proof.Load(), nil
+			}
+			return s.certificate.Load(), nil // nil fails the handshake
+		},
+	}}
+}
+
+type listener struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return conn{tls.Server(raw, l.config)}, nil
+}
+
+type conn struct{ *tls.Conn }
+
+// Close does not wait long to send TLS's farewell to a reader who has stopped reading.
+func (c conn) Close() error {
+	defer time.AfterFunc(closeWait, func() { c.NetConn().Close() }).Stop()
+	return c.Conn.Close()
+}
+
+// Keep gets a certificate whenever one is due, until ctx ends. The listener must be served meanwhile.
+func (s *Site) Keep(ctx context.Context) {
+	for pause := firstPause; s.awaitRenewal(ctx); {
+		err := s.renew(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil {
+			pause = firstPause
+			s.problem.Store(nil)
+			s.logger.Info("there is a new certificate for HTTPS", "host", s.settings.Host, "expires", s.certificate.Load().Leaf.NotAfter)
+		} else {
+			problem := plain.Text(err.Error())
+			s.problem.Store(&problem)
+			s.logger.Warn("cannot get a certificate for HTTPS", "err", problem, "next_try_in", pause)
+		}
+		// A certificate that is due as soon as it comes means a wrong clock, and another would not help.
+		if err != nil || s.untilRenewal() <= 0 {
+			wait.For(ctx, pause)
+			pause = min(2*pause, longestPause)
+		}
+	}
+}
+
+// awaitRenewal looks at the clock every hour, since timers stop while a machine is suspended.
+func (s *Site) awaitRenewal(ctx context.Context) bool {
+	for s.untilRenewal() > 0 && wait.For(ctx, min(s.untilRenewal(), time.Hour)) {
+	}
+	return ctx.Err() == nil
+}
+
+// untilRenewal leaves a third of the certificate's life in which to mend any trouble.
+func (s *Site) untilRenewal() time.Duration {
+	c := s.certificate.Load()
+	if c == nil {
+		return 0
+	}
+	return time.Until(c.Leaf.NotAfter.Add(-c.Leaf.NotAfter.Sub(c.Leaf.NotBefore) / 3))
+}
+
+func (s *Site) renew(ctx context.Context) error {
+	account := s.account()
+	// Written every time, so that no certificate is asked for which could not be kept.
+	if err := s.write(accountFile, encodeKey(account)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, orderWait)
+	defer cancel()
+	client := &acme.Client{Key: account, DirectoryURL: s.settings.Authority}
+	if _, err := client.Register(ctx, new(acme.Account), acme.AcceptTOS); err != nil && !errors.Is(err, acme.ErrAccountAlreadyExists) {
+		return fmt.Errorf("cannot register with the authority (%w): check that this machine can reach it, and [https] in server.toml", err)
+	}
+	key := newKey()
+	chain, err := s.order(ctx, client, key)
+	if err != nil {
+		return fmt.Errorf("the authority gave none (%w): check that %s leads to this machine, and that its port 443 is open to all and leads to the web port", err, s.settings.Host)
+	}
+	file := encodeKey(key)
+	for _, der := range chain {
+		file = append(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	c, err := s.parse(file)
+	if err != nil {
+		return fmt.Errorf("the authority's certificate is of no use (%w): name another authority in server.toml", err)
+	}
+	s.certificate.Store(c)
+	return s.write(certificateFile, file)
+}
+
+func (s *Site) order(ctx context.Context, client *acme.Client, key *ecdsa.PrivateKey) (chain [][]byte, err error) {
+	order, err := client.AuthorizeOrder(ctx, acme.DomainIDs(s.settings.Host))
+	if err != nil {
+		return nil, err
+	}
+	for _, url := range order.AuthzURLs {
+		if err := s.prove(ctx, client, url); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := client.WaitOrder(ctx, order.URI); err != nil {
+		return nil, err
+	}
+	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{s.settings.Host}}, key)
+	if err != nil {
+		return nil, err
+	}
+	chain, _, err = client.CreateCertFromOrder(ctx, order, request, true)
+	return chain, err
+}
+
+// prove has the authority call at the site's name, unless it has done so lately.
+func (s *Site) prove(ctx context.Context, client *acme.Client, url string) error {
+	authorization, err := client.GetAuthorization(ctx, url)
+	if err != nil || authorization.Status == acme.StatusValid {
+		return err
+	}
+	for _, challenge := range authorization.Challenges {
+		if challenge.Type != "tls-alpn-01" {
+			continue
+		}
+		proof, err := client.TLSALPN01ChallengeCert(challenge.Token, s.settings.Host)
+		if err != nil {
+			return err
+		}
+		s.proof.Store(&proof)
+		defer s.proof.Store(nil)
+		if _, err = client.Accept(ctx, challenge); err == nil {
+			_, err = client.WaitAuthorization(ctx, url)
+		}
+		return err
+	}
+	return errors.New("it does not offer the tls-alpn-01 challenge")
+}
+
+// account returns the saved key, or a new one. An account is worth nothing by itself.
+func (s *Site) account() *ecdsa.PrivateKey {
+	saved, _ := os.ReadFile(filepath.Join(s.dir, accountFile))
+	if block, _ := pem.Decode(saved); block != nil {
+		if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
+			return key
+		}
+	}
+	return newKey()
+}
+
+func (s *Site) write(name string, data []byte) error {
+	err := durable.MkdirAll(s.dir)
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(s.dir, name), data)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", s.dir, err)
+	}
+	return nil
+}
+
+func newKey() *ecdsa.PrivateKey {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader) // that reader never fails
+	return key
+}
+
+func encodeKey(key *ecdsa.PrivateKey) []byte {
+	der, _ := x509.MarshalECPrivateKey(key) // it knows the curve
+	return pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: der})
+}
