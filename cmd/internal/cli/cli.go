@@ -39,8 +39,26 @@ func Main(root *cobra.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	root.SilenceUsage, root.SilenceErrors = true, true
-	if err := root.ExecuteContext(ctx); err != nil {
+	understood := false
+	onRun(root, func() { understood = true })
+	if cmd, err := root.ExecuteContextC(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, root.Name()+":", err)
+		if !understood { // cobra's own refusals do not say what to do
+			fmt.Fprintf(os.Stderr, "To see how to write it, run: %s --help\n", cmd.CommandPath())
+		}
 		os.Exit(1)
+	}
+}
+
+// onRun has cmd, and every command under it, call f once its arguments have been accepted.
+func onRun(cmd *cobra.Command, f func()) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			f()
+			return run(cmd, args)
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		onRun(sub, f)
 	}
 }
