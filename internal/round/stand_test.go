@@ -67,6 +67,11 @@ type stand struct {
 
 // onStand runs a test with round 2 filling, and clients 1 and 2 enrolled.
 func onStand(t *testing.T, name string, test func(*stand)) {
+	onStandAfter(t, name, (*stand).publishOpening, test)
+}
+
+// onStandAfter leaves the archive empty, unless before fills it.
+func onStandAfter(t *testing.T, name string, before, test func(*stand)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			secret, public := submission.GenerateSealingKey()
@@ -84,9 +89,7 @@ func onStand(t *testing.T, name string, test func(*stand)) {
 			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5)
 			s.enrol(1)
 			s.enrol(2)
-			for _, opening := range s.ledger.Rounds()[:number] {
-				s.archive.Append(s.bulletin.Add(opening.Record()))
-			}
+			before(s)
 			ctx, stop := context.WithCancel(t.Context())
 			go s.Run(ctx)
 			s.settle()
@@ -95,6 +98,13 @@ func onStand(t *testing.T, name string, test func(*stand)) {
 			test(s)
 		})
 	})
+}
+
+// publishOpening puts the two rounds in the archive that carry the first terms.
+func (s *stand) publishOpening() {
+	for _, opening := range s.ledger.Rounds()[:number] {
+		s.archive.Append(s.bulletin.Add(opening.Record()))
+	}
 }
 
 func (s *stand) do(f func()) {

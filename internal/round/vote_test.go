@@ -51,6 +51,24 @@ func TestAServerVouchesOnlyIfTheLogRanWhileClientsSent(t *testing.T) {
 	}
 }
 
+// The log may run while a record waits for its signatures. Clients then lack the next terms.
+func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
+	for left, want := range map[time.Duration]ledger.Statement{
+		fed.Period * 6 / 10: ledger.Close{Round: number},
+		fed.Period * 4 / 10: ledger.Stall{Round: number},
+	} {
+		onStandAfter(t, left.String(), func(*stand) {}, func(s *stand) {
+			for time.Until(s.round.Terms.Deadline) > left {
+				s.log(nil)
+			}
+			s.publishOpening()
+			if got, _ := s.vote(silence(0, 0)); got != want {
+				s.t.Errorf("it voted %#v", got)
+			}
+		})
+	}
+}
+
 // Two liars, who vote Stall at once, need only one more among the first five. So a server
 // that has merely restarted must come well after those that wait for a backlog.
 func TestTrapAStallComesAfterEveryClose(t *testing.T) {
