@@ -18,7 +18,7 @@ const stragglers = 10 * time.Second
 func (r *Reader) complete(ctx context.Context, first answer, wait bool) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	round, req := first.round, request{number: first.round.Number, wait: wait}
+	round, req := first.round, request{number: first.round.Number, wait: true} // liars can have it first
 	answers := make(chan answer, r.sources)
 	ask := func(source int, pause time.Duration) {
 		select {

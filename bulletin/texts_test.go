@@ -57,6 +57,13 @@ func TestTwoNoticesDoNotEndAWait(t *testing.T) {
 		if r, err := w.reader().Wait(short, 9); err == nil {
 			t.Fatalf("it settled for %v", r.Posts)
 		}
+		go func() {
+			time.Sleep(55 * time.Second)
+			if r, err := w.reader().Latest(t.Context()); err != nil || r.Number != 9 || !r.Complete() {
+				t.Errorf("the newest round: %v, %v", r, err)
+			}
+		}()
+		defer time.Sleep(time.Minute)
 		time.AfterFunc(time.Minute, w.publish)
 		if r, err := w.reader().Wait(t.Context(), 9); err != nil || !r.Complete() {
 			t.Errorf("%v, %v", r, err)

@@ -146,18 +146,19 @@ func (a *Archive) revise(n uint64, offered []record.Post) error {
 	r.Fill(a.Federation(), offered)
 	a.conform(r)
 	b := r.Bytes()
-	if bytes.Equal(b, old) {
-		if r.Complete() {
-			return nil
-		}
-		return a.vacate(n) // in case a crash or a failure came in between
-	}
-	if r, err = record.ParseRound(b); err != nil { // the texts of the first copy share memory with those erased
+	// The texts of the first copy share memory with those erased.
+	if r, err = record.ParseRound(b); err != nil {
 		return err
 	}
-	a.revising.Lock()
-	err = a.setApart(n, b)
-	a.revising.Unlock()
+	if !bytes.Equal(b, old) {
+		a.revising.Lock()
+		err = a.setApart(n, b)
+		a.revising.Unlock()
+	} else if r.Complete() || offered != nil {
+		return nil
+	} else { // a crash or a failure may have left the rest undone
+		err = durable.SyncDir(filepath.Join(a.dir, apartDir))
+	}
 	if err != nil {
 		return err
 	}

@@ -146,3 +146,44 @@ func TestADamagedRoundApartIsNeverServed(t *testing.T) {
 		t.Errorf("%v, with %d rounds", err, a.Next())
 	}
 }
+
+func TestWhatChangesNothingWritesNothing(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(2)
+	a := open(t, dir)
+	fill(t, a, log.Rounds)
+	check(t, a.Withhold(Withheld{{0, 2}: "why", {1, 9}: "no such post"}))
+	revision := a.Revision()
+	check(t, a.Fill(log.Rounds[0]))
+	if wantRound(t, open(t, dir), log.Rounds[1]); a.Revision() != revision {
+		t.Error("a copy with nothing new was stored")
+	}
+}
+
+// Rounds that Open forgets are fetched again, and must not meet their old selves.
+func TestForgottenRoundsLeaveNoFileApart(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(2)
+	a := open(t, dir)
+	fill(t, a, log.Rounds)
+	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
+	os.Truncate(filepath.Join(dir, "index"), locatorSize)
+	if err := a.vacate(1); err == nil {
+		t.Error("it overwrote a place that it could not find")
+	}
+	if open(t, dir); len(must.Get(os.ReadDir(filepath.Join(dir, apartDir)))) > 0 {
+		t.Error("the file is left")
+	}
+}
+
+func TestNothingUnreadableIsStored(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(2)
+	a := open(t, dir)
+	fill(t, a, log.Rounds)
+	if a.Withhold(Withheld{{0, 2}: "\xff"}) == nil {
+		t.Error("a reason that is not UTF-8")
+	}
+	wantRound(t, open(t, dir), log.Rounds[0])
+	check(t, a.setApart(0, []byte("junk")))
+	if open(t, dir).Withhold(Withheld{{0, 2}: "why"}) == nil {
+		t.Error("a round that does not parse")
+	}
+}

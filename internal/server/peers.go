@@ -13,10 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-var (
-	errUnexpected = errors.New("unexpected message")
-	errNoAnswer   = errors.New("the peer has no answer")
-)
+var errUnexpected = errors.New("unexpected message")
 
 // peerState is what a server keeps about one peer, across rounds. The limits
 // are far above what an honest peer needs, and far below what would do harm.
@@ -99,17 +96,27 @@ func (s *server) paceForwards(ctx context.Context, p *peerState) error {
 }
 
 // ask carries a question from this server's log to a peer's.
-func (s *server) ask(ctx context.Context, to int, question []byte) (answer []byte, err error) {
-	err = s.links.Call(ctx, to, &wire.Ask{Question: question}, order.MaxAnswer+wire.Small, func(m wire.Message) error {
-		data, ok := m.(*wire.Data)
-		if !ok || answer != nil {
+func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, error) {
+	data, err := callOnce[*wire.Data](ctx, s, to, &wire.Ask{Question: question}, order.MaxAnswer)
+	if err != nil {
+		return nil, err
+	}
+	return data.Bytes, nil
+}
+
+// callOnce makes a request that must have exactly one reply.
+func callOnce[M wire.Message](ctx context.Context, s *server, to int, request wire.Message, limit int) (reply M, err error) {
+	replied := false
+	err = s.links.Call(ctx, to, request, limit+wire.Small, func(m wire.Message) error {
+		first, ok := m.(M)
+		if !ok || replied {
 			return errUnexpected
 		}
-		answer = data.Bytes
+		reply, replied = first, true
 		return nil
 	})
-	if err == nil && answer == nil {
-		err = errNoAnswer
+	if err == nil && !replied {
+		err = errors.New("the peer has no answer")
 	}
-	return answer, err
+	return reply, err
 }

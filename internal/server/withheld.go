@@ -44,7 +44,9 @@ func (s *server) obeyList(ctx context.Context) (stop func(), err error) {
 // seekTexts keeps asking one peer for the texts that the archive lacks.
 func (s *server) seekTexts(ctx context.Context, from int) {
 	withhold.Seek(ctx, s.archive, func(ctx context.Context, n uint64) (*record.Round, error) {
-		m, err := callOnce[*wire.Round](ctx, s, from, &wire.WantTexts{Round: n}, record.MaxRound, textsWait)
+		ctx, cancel := context.WithTimeout(ctx, textsWait)
+		defer cancel()
+		m, err := callOnce[*wire.Round](ctx, s, from, &wire.WantTexts{Round: n}, record.MaxRound)
 		if err != nil {
 			return nil, err
 		}
@@ -55,7 +57,9 @@ func (s *server) seekTexts(ctx context.Context, from int) {
 // watchGaps asks one peer, each period, which texts it lacks.
 func (s *server) watchGaps(ctx context.Context, from int) {
 	for wait.For(ctx, s.fed.Period) {
-		if m, err := callOnce[*wire.Gaps](ctx, s, from, &wire.WantGaps{}, maxGaps, askWait); err == nil {
+		ctx, cancel := context.WithTimeout(ctx, askWait)
+		m, err := callOnce[*wire.Gaps](ctx, s, from, &wire.WantGaps{}, maxGaps)
+		if cancel(); err == nil {
 			gaps := Gaps{Total: int(min(m.Total, math.MaxInt32))}
 			for _, g := range m.Newest {
 				gaps.Newest = append(gaps.Newest, archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)})
@@ -66,25 +70,6 @@ func (s *server) watchGaps(ctx context.Context, from int) {
 			p.mu.Unlock()
 		}
 	}
-}
-
-// callOnce makes a request that must have exactly one reply.
-func callOnce[M wire.Message](ctx context.Context, s *server, to int, request wire.Message, limit int, patience time.Duration) (reply M, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	replied := false
-	err = s.links.Call(ctx, to, request, limit+wire.Small, func(m wire.Message) error {
-		first, ok := m.(M)
-		if !ok || replied {
-			return errUnexpected
-		}
-		reply, replied = first, true
-		return nil
-	})
-	if err == nil && !replied {
-		err = errNoAnswer
-	}
-	return reply, err
 }
 
 func (s *server) gaps() (gaps Gaps) {
