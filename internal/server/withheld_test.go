@@ -47,6 +47,9 @@ func TestWithholding(t *testing.T) {
 	if digests := sent(1, &wire.Follow{From: n, Detail: wire.Digests}).Digests; !bytes.Equal(digests, whole.Digests) {
 		t.Errorf("the digests are %x", digests)
 	}
+	if strings.Contains(g.logs[1].String(), "cannot read a published round") {
+		t.Fatal("a client made it look for a round to come")
+	}
 
 	// Server 2 catches up from server 1 alone, and the others' first answers about texts are wrong.
 	g.stop(2)
@@ -56,6 +59,9 @@ func TestWithholding(t *testing.T) {
 		g.bend = func(from, to int, m wire.Message) wire.Message {
 			if _, ok := m.(*wire.WantRounds); ok && from == 2 && to != 1 {
 				return &wire.WantRounds{From: 1 << 40}
+			}
+			if r, ok := m.(*wire.Round); ok && len(r.Bytes) == 0 {
+				t.Error("a round to come was sent")
 			}
 			if _, ok := m.(*wire.WantTexts); ok && from == 2 {
 				wrong[to]++
@@ -71,7 +77,7 @@ func TestWithholding(t *testing.T) {
 	}
 	g.until("server 3 knows who lacks what, and server 2 has asked twice", func() (done bool) {
 		peers := g.status(3).Peers
-		g.set(func() { done = wrong[3] > 1 })
+		g.set(func() { done = wrong[4] > 1 })
 		return done && peers[0].Gaps.Total == 1 && peers[0].Gaps.Newest[0].Reason == "why" && peers[1].Gaps.Total == 1
 	})
 	g.set(func() { g.bend = nil })
