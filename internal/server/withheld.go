@@ -101,3 +101,12 @@ func (c *session) sendTexts(ctx context.Context, m *wire.WantTexts) {
 		c.sendNext(ctx, &update.Follower{Follow: wire.Follow{From: m.Round, Detail: wire.Posts}})
 	}
 }
+
+// HomeOf returns the home folder whose data folder is dir, or else dir. A newcomer runs
+// a mirror there, which must obey the same list as its server will.
+func HomeOf(dir string) string {
+	if abs, _ := filepath.Abs(dir); filepath.Base(abs) == DataDir && !missing(filepath.Join(filepath.Dir(abs), SettingsFile)) {
+		return filepath.Dir(abs)
+	}
+	return dir
+}

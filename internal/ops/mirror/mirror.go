@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
@@ -59,7 +60,7 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		unlock()
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
-	m := &Mirror{archive: a, file: file, list: filepath.Join(dir, withhold.File), unlock: unlock}
+	m := &Mirror{archive: a, file: file, list: filepath.Join(server.HomeOf(dir), withhold.File), unlock: unlock}
 	if m.withheld, err = withhold.Apply(a, m.list); err == nil && (unreadable != nil || saved.Era() < known.Federation().Era()) {
 		err = durable.WriteFile(file, known.Federation().Marshal()) // `withhold` needs it while the mirror is stopped
 	}

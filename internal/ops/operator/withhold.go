@@ -30,6 +30,7 @@ func (k keeper) archive() string { return filepath.Join(k.data, "archive") }
 
 // openKeeper finds the folder's kind, and keeps other commands from its list.
 func openKeeper(home string) (k keeper, unlock func(), err error) {
+	home = server.HomeOf(home)
 	k = keeper{home, home}
 	if _, err := os.Stat(filepath.Join(home, server.SettingsFile)); err == nil {
 		k.data = filepath.Join(home, server.DataDir)
