@@ -3,14 +3,13 @@
 // scripts around it.
 //
 // The tab sends it requests as messages, and each gets one reply. Its own are "start",
-// "lock" and "moment". The rest are those of the page that both clients share.
+// "lock" and "status". The rest are those of the page that both clients share.
 package main
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"strconv"
 	"syscall/js"
 
 	"github.com/lanternwall/lanternwall/client"
@@ -59,9 +58,10 @@ type outcome struct {
 func (p *program) answer(method, target string, body []byte) (status int, reply []byte) {
 	switch target {
 	case "start", "lock":
-	case "moment": // when the next table is to leave, for measuring how late it does
+	case "status": // for the drill, and for measuring how late a table leaves
 		s := p.client.Status()
-		return 200, strconv.AppendInt(nil, s.Moment.Add(-s.ClockError).UnixMicro(), 10)
+		reply, _ = json.Marshal(map[string]any{"number": s.Number, "moment": s.Moment.Add(-s.ClockError).UnixMicro()})
+		return 200, reply
 	default:
 		return p.view.Answer(context.Background(), method, target, body)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/chromedp/chromedp"
@@ -27,13 +28,14 @@ import (
 // which servers saved a post.
 type tab struct {
 	*swarm
-	index int
-	posts chan workload.Post // with room for all
+	index  int
+	number atomic.Uint32      // in the ledger; known before the run starts
+	posts  chan workload.Post // with room for all
 }
 
 func (t *tab) hand(post workload.Post) {
 	t.unfinished.Add(1)
-	t.recorder.Event(history.Event{Event: history.Post, Post: post.Number, Text: post.Text})
+	t.recorder.Event(history.Event{Event: history.Post, Client: t.number.Load(), Post: post.Number, Text: post.Text})
 	t.posts <- post
 }
 
@@ -82,6 +84,11 @@ func (t *tab) play(ctx context.Context, page string) error {
 	if err = chromedp.Do(ctx, chromedp.Navigate(t.Invite(t.index).Link(page))); err == nil {
 		err = chromium.Await(ctx, chromium.Connected)
 	}
+	if err != nil {
+		return err
+	}
+	status, err := ask[struct{ Number uint32 }](ctx, "GET", "status", "")
+	t.number.Store(status.Number)
 	watched := map[string]watchedPost{} // by ID
 	for err == nil && wait.For(ctx, 100*time.Millisecond) {
 		err = t.step(ctx, watched)
@@ -114,9 +121,9 @@ func (t *tab) step(ctx context.Context, watched map[string]watchedPost) error {
 			}
 			switch p.Steps[post.told] {
 			case client.Retry:
-				t.recorder.Event(history.Event{Event: history.Retry, Post: post.number, Round: reply.Round})
+				t.recorder.Event(history.Event{Event: history.Retry, Client: t.number.Load(), Post: post.number, Round: reply.Round})
 			case client.Published:
-				t.recorder.Event(history.Event{Event: history.Published, Post: post.number, Round: reply.Round})
+				t.recorder.Event(history.Event{Event: history.Published, Client: t.number.Load(), Post: post.number, Round: reply.Round})
 				t.unfinished.Add(-1)
 			}
 		}

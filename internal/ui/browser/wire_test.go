@@ -69,7 +69,7 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 	// Each moment is asked for well before it comes, so that asking does not wake the client for it.
 	var moments []time.Time
 	for last := time.Now(); len(moments) < *wireRounds; time.Sleep(100 * time.Millisecond) {
-		moment := time.UnixMicro(eval[int64](p, `lanternwall.fetch("moment").then((r) => r.json())`))
+		moment := time.UnixMicro(eval[int64](p, `lanternwall.fetch("status").then((r) => r.json()).then((s) => s.moment)`))
 		if moment.Sub(last) < *wirePeriod/2 || time.Until(moment) < 0 {
 			continue
 		}
