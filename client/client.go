@@ -161,7 +161,7 @@ func (c *Client) run(ctx context.Context, resume uint64, newEra bool) uint64 {
 	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
 	defer q.sender.Dealer.Erase()
 	cfg := session.Config{
-		Federation: c.fed, Enrolment: c.id.Enrolment, Network: n, Queue: q, Filled: q.filled,
+		Federation: c.fed, Enrolment: c.id.Enrolment, Key: c.id.Key, Network: n, Queue: q, Filled: q.filled,
 		Number: c.state.Number, Confirmed: c.state.Confirmed, Resume: resume, NewEra: newEra, Reads: c.id.Reads,
 	}
 	rand.Read(cfg.Seed[:])

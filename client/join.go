@@ -225,6 +225,8 @@ func (c *Client) enrolAt(ctx context.Context, server int) claim {
 		case *wire.Status:
 			if m.Standing == wire.Enrolled {
 				return claim{number: m.Client}
+			} else if m.Standing == wire.Expired { // an earlier try got through, long ago
+				err = conn.Send(&wire.Rejoin{Return: federation.NewReturn(c.fed, c.id.Key, m.Ticket)})
 			} else if m.Standing != wire.Unknown {
 				return claim{err: session.Complaint(m)}
 			} else if !asked {

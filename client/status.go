@@ -11,6 +11,8 @@ import (
 var (
 	ErrUnreachable = session.ErrUnreachable // no server can be reached
 	ErrExcluded    = session.ErrExcluded    // the client sent a malformed table
+	ErrRemoved     = session.ErrRemoved     // five operators have removed it
+	ErrNoRoom      = session.ErrNoRoom      // every number is taken
 	ErrSuspended   = session.ErrSuspended   // its newsroom is suspended
 	ErrUsed        = session.ErrUsed        // the invitation has been used
 	ErrCancelled   = session.ErrCancelled   // the invitation has been cancelled
@@ -20,7 +22,7 @@ var (
 // Status is how the client is doing. None of it depends on the queue.
 type Status struct {
 	Enrolled bool
-	Number   uint32 // the client's number in the ledger, if Enrolled
+	Number   uint32 // the client's number in the ledger, if Enrolled; it changes after a long absence
 	Entry    int    // the server it is connected to, from 1 to 7, or 0
 	Proxied  bool
 	Reads    bool // it is sent every round's posts

@@ -54,6 +54,8 @@ type Federation struct {
 	Capacity, QuietCapacity, Ceiling int
 	// MinCrowd is the fewest participants for which a round may be opened.
 	MinCrowd int
+	// Absence is how long a member may be away before it expires. Zero means [DefaultAbsence].
+	Absence time.Duration
 
 	Servers   [Size]Server // server n is at n-1
 	Newsrooms []Newsroom   // those that have a quota from the start
@@ -106,6 +108,9 @@ func (f *Federation) ID() [32]byte {
 		b.AddBytes(n.Key)
 		b.AddUint32(uint32(n.Quota))
 	}
+	if f.MaxAbsence() != DefaultAbsence {
+		b.AddUint64(uint64(f.Absence.Milliseconds()))
+	}
 	return sha256.Sum256(b.BytesOrPanic())
 }
 
@@ -145,6 +150,9 @@ func (f *Federation) Validate() error {
 	}
 	if len(f.Newsrooms) > MaxNewsrooms {
 		return fmt.Errorf("there can be at most %d newsrooms", MaxNewsrooms)
+	}
+	if f.Absence < 0 || f.Absence > 100*DefaultAbsence || f.Absence%time.Millisecond != 0 {
+		return errors.New("the absence must be whole milliseconds, up to 216000h")
 	}
 	return cmp.Or(validateRules(f.Period, f.MinCrowd), f.Tables.Validate(), f.validateTables(), f.validateMembers())
 }

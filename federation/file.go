@@ -2,6 +2,7 @@ package federation
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
@@ -35,6 +36,7 @@ type federationFile struct {
 	QuietCapacity int            `toml:"quiet_capacity,omitempty"`
 	Ceiling       int            `toml:"ceiling,omitempty"`
 	MinCrowd      int            `toml:"min_crowd"`
+	Absence       string         `toml:"absence,omitempty"`
 	Servers       []serverFile   `toml:"server"`
 	Newsrooms     []newsroomFile `toml:"newsroom,omitempty"`
 
@@ -133,6 +135,9 @@ func Parse(data []byte) (*Federation, error) {
 	}
 	f := &Federation{Name: file.Name, Period: period, Tables: file.Tables, Capacity: file.Capacity,
 		QuietCapacity: file.QuietCapacity, Ceiling: file.Ceiling, MinCrowd: file.MinCrowd}
+	if f.Absence, err = time.ParseDuration(cmp.Or(file.Absence, "0")); err != nil {
+		return nil, errors.New("the absence must be a duration, like 2160h")
+	}
 	for i, s := range file.Servers {
 		f.Servers[i] = s.server()
 	}
@@ -157,6 +162,9 @@ func (f *Federation) Marshal() []byte {
 	founded := f.At(0)
 	file := federationFile{Name: f.Name, Period: founded.Period.String(), Tables: f.Tables, Capacity: f.Capacity,
 		QuietCapacity: f.QuietCapacity, Ceiling: f.Ceiling, MinCrowd: founded.MinCrowd, Successions: f.successionFiles()}
+	if f.Absence != 0 {
+		file.Absence = f.Absence.String()
+	}
 	for i, s := range founded.Servers {
 		file.Servers = append(file.Servers, f.newest(i+1, s).file())
 	}

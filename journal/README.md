@@ -30,6 +30,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | | the question |
 | --- | --- |
 | [ordering.md](ordering.md) | Why CometBFT's consensus, without its node |
+| [members.md](members.md) | How members expire and come back, and when a number is safe to lend again |
 | [ledger.md](ledger.md) | How to keep a hostile proposer from doing harm |
 | [stalls.md](stalls.md) | How to keep an outage from leaving a round with a tenth of its crowd |
 | [terms.md](terms.md) | When a whole table grows and shrinks |

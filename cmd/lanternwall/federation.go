@@ -54,6 +54,7 @@ func rulesFlags(cmd *cobra.Command) func() (federation.Federation, error) {
 	flags.StringVar(&rules.Name, "name", "", "the bulletin's `NAME`")
 	flags.IntVar(&rules.MinCrowd, "min-crowd", 0, "the fewest participants for which a round may be opened")
 	flags.DurationVar(&rules.Period, "period", 30*time.Second, "the time between rounds")
+	flags.DurationVar(&rules.Absence, "absence", 0, "how long a member may be away before it expires and must rejoin (default 2160h, 90 days)")
 	flags.StringVar((*string)(&rules.Tables), "tables", string(federation.DefaultTables), "the `KIND` of table that clients send: factored or whole")
 	flags.IntVar(&rules.Capacity, "capacity", 1000, "the posts that a round is sized for")
 	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0, "the least that a whole table shrinks to (default: the capacity)")

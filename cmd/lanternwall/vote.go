@@ -11,7 +11,7 @@ import (
 )
 
 func voteCommand() *cobra.Command {
-	return parent("vote", "Vote on a newsroom, a server's seat or the rules", replaceCommand(), rulesCommand(),
+	return parent("vote", "Vote on a newsroom, a member, a server's seat or the rules", replaceCommand(), rulesCommand(), removeCommand(),
 		motionCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
 		motionCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),
 		motionCommand("resume NEWSROOM", "End a newsroom's suspension", 1, new(false)))

@@ -19,6 +19,7 @@ type Options struct {
 	Tables                           federation.Tables // as for a new federation
 	Capacity, QuietCapacity, Ceiling int               // 1,000, and the federation's defaults; factored tables use only the first
 	MinCrowd                         int               // 1
+	Absence                          time.Duration     // 90 days
 
 	// Addresses that are left empty get ports on loopback, with no check that
 	// they are free.
@@ -51,7 +52,7 @@ func New(o Options) *Federation {
 func Make(o Options) (*Federation, error) {
 	f := &Federation{NewsroomKey: o.key("newsroom", 1), Federation: &federation.Federation{
 		Name: cmp.Or(o.Name, "Test federation"), Period: cmp.Or(o.Period, 30*time.Second), Capacity: cmp.Or(o.Capacity, 1000),
-		Tables: cmp.Or(o.Tables, federation.DefaultTables), MinCrowd: cmp.Or(o.MinCrowd, 1),
+		Tables: cmp.Or(o.Tables, federation.DefaultTables), MinCrowd: cmp.Or(o.MinCrowd, 1), Absence: o.Absence,
 	}}
 	if f.Tables == federation.Whole {
 		f.QuietCapacity, f.Ceiling = o.QuietCapacity, o.Ceiling

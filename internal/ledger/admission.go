@@ -52,7 +52,7 @@ func (l *Ledger) counts(r *round, from int, id uint32) bool {
 		return false
 	}
 	c := l.client(id)
-	return c != nil && l.standing(c) == Enrolled
+	return c != nil && l.standing(c, id) == Enrolled
 }
 
 func (e Holdings) check(l *Ledger, from int) error {
@@ -60,7 +60,7 @@ func (e Holdings) check(l *Ledger, from int) error {
 	if r == nil {
 		return errNoEffect
 	}
-	if r.cost[from-1] >= uint32(costPerClient*len(l.clients)+costSlack) {
+	if r.cost[from-1] >= uint32(costPerClient*len(l.leases)+costSlack) {
 		return errQuota
 	}
 	return effectIf(slices.ContainsFunc(e.Members, func(m receipt.Member) bool { return l.counts(r, from, m.Client) }))
@@ -69,7 +69,7 @@ func (e Holdings) check(l *Ledger, from int) error {
 func (e Holdings) apply(l *Ledger, from int) {
 	r := l.filling(e.Round)
 	r.cost[from-1] += uint32(len(e.Members) + statementCost)
-	if missing := len(l.clients) + 1 - len(r.heard); missing > 0 {
+	if missing := len(l.leases) + 1 - len(r.heard); missing > 0 {
 		r.heard = append(r.heard, make([]set, missing)...)
 	}
 	if r.holders == nil {
@@ -83,6 +83,9 @@ func (e Holdings) apply(l *Ledger, from int) {
 			*r.heardFor(m.Client) = everyone
 			r.fresh = append(r.fresh, m)
 			delete(r.holders, m)
+			if l.client(m.Client) != nil { // and not a contributor
+				l.leases[m.Client-1].idle = 0
+			}
 		} else {
 			*r.heardFor(m.Client) |= only(from)
 			r.holders[m] = holders

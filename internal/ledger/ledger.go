@@ -63,6 +63,7 @@ type server struct {
 	keyRound  uint64   // the round that was next to close when the key was posted
 	published uint64   // how many rounds it says it has published
 	motions   []Motion // its votes that have not carried or lapsed
+	removals  []Remove // likewise
 	spent     spent
 
 	whereabouts whereabouts
@@ -71,7 +72,7 @@ type server struct {
 // spent is what a server has used up since the last close.
 type spent struct {
 	keys, motions uint8
-	forged        bool // it passed on an enrolment that does not verify
+	forged        bool // it passed on an enrolment or a return that does not verify
 }
 
 // A set has bit n-1 for server n.
@@ -97,7 +98,7 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // statement must not wait behind others; quotas keep the urgent ones few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Statement.(type) {
-	case Holdings, Enrol, Amend, Motion:
+	case Holdings, Enrol, Amend, Motion, Rejoin, Cancel, Remove:
 	default:
 		urgent = true
 	}
@@ -110,6 +111,7 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 		l.now = t
 	}
 	l.dropMotions(func(m Motion) bool { return !m.Expires.After(l.now) })
+	l.dropRemovals(func(e Remove) bool { return !e.Expires.After(l.now) })
 	l.dropLapsedAmendments()
 	for _, s := range statements {
 		if l.allows(s) == nil {

@@ -72,9 +72,13 @@ func TestTheRegisterIsBounded(t *testing.T) {
 		w.setNewsroom(Newsroom{Newsroom: federation.Newsroom{Name: "More", Key: clientKey(i)}})
 	}
 	w.refuses(nil, Motion{Newsroom: clientKey(1 << 20), Name: "One too many", Version: 1, Expires: epoch.Add(time.Hour)}, 1)
-	w.clients = make([]client, MaxClients)
-	if err := w.CanEnrol(w.fed.Invite(1).Enrol(secretKey(1))); err != errFull {
+	w.leases = make([]lease, MaxClients)
+	if err := w.CanEnrol(w.fed.Invite(1).Enrol(secretKey(1))); err != ErrFull {
 		t.Errorf("with every place taken: %v", err)
+	}
+	w.leases, w.clients = nil, make([]client, MaxEnrolled) // never touched, so it takes no memory
+	if err := w.CanEnrol(w.fed.Invite(1).Enrol(secretKey(1))); err != ErrFull {
+		t.Errorf("with every invitation used: %v", err)
 	}
 }
 
@@ -84,22 +88,26 @@ func TestImpossibleSnapshots(t *testing.T) {
 		options federationtest.Options
 		spoil   func(*Ledger)
 	}{
-		"a nameless newsroom":      {whole, func(l *Ledger) { l.newsrooms[0].Name = "" }},
-		"a newsroom twice":         {whole, func(l *Ledger) { l.newsrooms = append(l.newsrooms, l.newsrooms[0]) }},
-		"a client of no newsroom":  {whole, func(l *Ledger) { l.clients[0].newsroom = 1 }},
-		"a key twice":              {whole, func(l *Ledger) { l.clients[0].key = l.clients[1].key }},
-		"an invitation twice":      {whole, func(l *Ledger) { l.clients[0].serial = l.clients[1].serial }},
-		"a round number too high":  {whole, func(l *Ledger) { l.first = 1 << 63 }},
-		"a single round":           {whole, func(l *Ledger) { l.rounds, l.closed = l.rounds[3:], 0 }},
-		"decided, yet not closed":  {whole, func(l *Ledger) { l.closed = 1 }},
-		"more closed than are":     {whole, func(l *Ledger) { l.closed = 5 }},
-		"decided with no verdict":  {whole, func(l *Ledger) { l.rounds[0].verdict = nil }},
-		"an empty bucket":          {whole, func(l *Ledger) { l.rounds[2].buckets = [][]receipt.Member{nil} }},
-		"too much demand":          {whole, func(l *Ledger) { l.sizer.(*wholeSizer).demand = MaxClients + 1 }},
-		"too long a stay":          {factored, func(l *Ledger) { l.sizer.(*factoredSizer).stay = stayRounds + 1 }},
-		"too long a quiet":         {factored, func(l *Ledger) { l.sizer.(*factoredSizer).quiet = quietRounds + 1 }},
-		"a hash of server 8":       {factored, func(l *Ledger) { l.rounds[0].tags = []Commitment{{Server: 8}} }},
-		"another federation's log": {whole, func(l *Ledger) { other := *l.fed; other.MinCrowd++; l.fed = &other }},
+		"a nameless newsroom":       {whole, func(l *Ledger) { l.newsrooms[0].Name = "" }},
+		"a newsroom twice":          {whole, func(l *Ledger) { l.newsrooms = append(l.newsrooms, l.newsrooms[0]) }},
+		"a client of no newsroom":   {whole, func(l *Ledger) { l.clients[0].newsroom = 1 }},
+		"a key twice":               {whole, func(l *Ledger) { l.clients[0].key = l.clients[1].key }},
+		"an invitation twice":       {whole, func(l *Ledger) { l.clients[0].serial = l.clients[1].serial }},
+		"a number of no member":     {whole, func(l *Ledger) { l.leases[0].member = 2 }},
+		"a member with two numbers": {whole, func(l *Ledger) { l.leases[0].member = 1 }},
+		"a lease that ended twice":  {whole, func(l *Ledger) { l.leases[0].idle = sweeps + 2 }},
+		"a removal of no member":    {whole, func(l *Ledger) { l.removed = []removal{{member: 2}} }},
+		"a round number too high":   {whole, func(l *Ledger) { l.first = 1 << 63 }},
+		"a single round":            {whole, func(l *Ledger) { l.rounds, l.closed = l.rounds[3:], 0 }},
+		"decided, yet not closed":   {whole, func(l *Ledger) { l.closed = 1 }},
+		"more closed than are":      {whole, func(l *Ledger) { l.closed = 5 }},
+		"decided with no verdict":   {whole, func(l *Ledger) { l.rounds[0].verdict = nil }},
+		"an empty bucket":           {whole, func(l *Ledger) { l.rounds[2].buckets = [][]receipt.Member{nil} }},
+		"too much demand":           {whole, func(l *Ledger) { l.sizer.(*wholeSizer).demand = MaxClients + 1 }},
+		"too long a stay":           {factored, func(l *Ledger) { l.sizer.(*factoredSizer).stay = stayRounds + 1 }},
+		"too long a quiet":          {factored, func(l *Ledger) { l.sizer.(*factoredSizer).quiet = quietRounds + 1 }},
+		"a hash of server 8":        {factored, func(l *Ledger) { l.rounds[0].tags = []Commitment{{Server: 8}} }},
+		"another federation's log":  {whole, func(l *Ledger) { other := *l.fed; other.MinCrowd++; l.fed = &other }},
 	} {
 		w := opened(t, test.options, 2)
 		w.restore()

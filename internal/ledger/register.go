@@ -13,11 +13,11 @@ import (
 var (
 	errEnrolled        = errors.New("this client is already enrolled")
 	ErrUsed            = errors.New("this invitation has been used; ask your newsroom for another")
-	ErrCancelled       = errors.New("this invitation was cancelled when its newsroom's quota was lowered; ask the newsroom for another")
+	ErrCancelled       = errors.New("this invitation has been cancelled; ask your newsroom for another")
 	errOverQuota       = errors.New("this invitation is beyond its newsroom's quota; ask the newsroom to have it raised")
 	errUnknownNewsroom = errors.New("the federation does not know this invitation's newsroom; ask the newsroom whether it has been voted in")
 	ErrSuspended       = errors.New("this invitation's newsroom is suspended; ask another newsroom for one")
-	errFull            = errors.New("the federation has enrolled as many clients as it can; tell your newsroom")
+	ErrFull            = errors.New("the federation has as many members as it can; tell your newsroom, and try again later")
 )
 
 // maxMotions is how many votes of one server can be pending.
@@ -27,12 +27,15 @@ const maxMotions = 64
 type Standing uint8
 
 const (
-	Enrolled  Standing = iota + 1
-	Suspended          // with its newsroom, until five servers vote otherwise
-	Excluded           // convicted, for good
+	Unknown Standing = iota
+	Enrolled
+	Suspended // with its newsroom, until five servers vote otherwise
+	Excluded  // convicted, for good
+	Removed   // by five votes, for good
+	Expired   // it has been away, and has no number until it rejoins
 )
 
-// A Client is an enrolled key. Clients are numbered from 1, in order of enrolment.
+// A Client is the member that has a number, or was the last to have it.
 type Client struct {
 	Key      ed25519.PublicKey
 	Standing Standing
@@ -50,17 +53,20 @@ type Newsroom struct {
 // register lists newsrooms and clients, in order of arrival, with indexes.
 type register struct {
 	newsrooms []Newsroom
-	clients   []client
+	clients   []client // everyone who has ever enrolled
+	removed   []removal
+	numbers
 
 	newsroomByKey map[[32]byte]uint32
-	clientByKey   map[[32]byte]uint32
-	used          map[invitation]bool
+	clientByKey   map[[32]byte]uint32   // index
+	used          map[invitation]uint32 // index of the client
 }
 
 type client struct {
 	key [32]byte
 	invitation
-	excluded bool
+	barred Standing // Excluded, Removed or zero
+	number uint32   // zero once it has expired
 }
 
 type invitation struct {
@@ -69,7 +75,7 @@ type invitation struct {
 }
 
 func newRegister() register {
-	return register{newsroomByKey: map[[32]byte]uint32{}, clientByKey: map[[32]byte]uint32{}, used: map[invitation]bool{}}
+	return register{newsroomByKey: map[[32]byte]uint32{}, clientByKey: map[[32]byte]uint32{}, used: map[invitation]uint32{}}
 }
 
 func lookup(index map[[32]byte]uint32, key []byte) (uint32, bool) {
@@ -80,28 +86,36 @@ func lookup(index map[[32]byte]uint32, key []byte) (uint32, bool) {
 	return n, ok
 }
 
+// client returns the member that has a number, or had it last.
 func (r *register) client(id uint32) *client {
-	if id == 0 || id > uint32(len(r.clients)) {
+	if id == 0 || id > uint32(len(r.leases)) {
 		return nil
 	}
-	return &r.clients[id-1]
+	return &r.clients[r.leases[id-1].member]
 }
 
-func (r *register) standing(c *client) Standing {
+// standing returns that of a member, as the holder of a number.
+func (r *register) standing(c *client, id uint32) Standing {
 	switch {
-	case c.excluded:
-		return Excluded
+	case c.barred != 0:
+		return c.barred
 	case r.newsrooms[c.newsroom].Suspended:
 		return Suspended
+	case id == 0 || c.number != id:
+		return Expired
 	}
 	return Enrolled
 }
 
-func (r *register) addClient(c client) {
+func (l *Ledger) addClient(c client) { l.lend(l.list(c)) }
+
+// list adds a member without a number, and returns its index.
+func (r *register) list(c client) uint32 {
+	i := uint32(len(r.clients))
 	r.clients = append(r.clients, c)
-	r.clientByKey[c.key] = uint32(len(r.clients))
-	r.used[c.invitation] = true
+	r.clientByKey[c.key], r.used[c.invitation] = i, i
 	r.newsrooms[c.newsroom].Used++
+	return i
 }
 
 func (r *register) setNewsroom(n Newsroom) {
@@ -121,14 +135,24 @@ func (l *Ledger) Client(id uint32) (Client, bool) {
 	if c == nil {
 		return Client{}, false
 	}
-	return Client{bytes.Clone(c.key[:]), l.standing(c)}, true
+	return Client{bytes.Clone(c.key[:]), l.standing(c, id)}, true
 }
 
-// Lookup returns the number of the client with that key.
-func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, bool) { return lookup(l.clientByKey, key) }
+// Lookup returns the standing of a key, and its number if it has one.
+func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, Standing) {
+	i, ok := lookup(l.clientByKey, key)
+	if !ok {
+		return 0, Unknown
+	}
+	c := &l.clients[i]
+	return c.number, l.standing(c, c.number)
+}
 
-// Clients returns how many clients have ever enrolled.
-func (l *Ledger) Clients() int { return len(l.clients) }
+// Clients returns how many members have a number.
+func (l *Ledger) Clients() int { return len(l.leases) - len(l.vacant) }
+
+// Away returns how many members have expired.
+func (l *Ledger) Away() int { return len(l.clients) - l.Clients() }
 
 // Newsrooms returns every newsroom, oldest first.
 func (l *Ledger) Newsrooms() []Newsroom { return slices.Clone(l.newsrooms) }
@@ -136,14 +160,15 @@ func (l *Ledger) Newsrooms() []Newsroom { return slices.Clone(l.newsrooms) }
 // CanEnrol says why e would be refused now, if it would. It does not check
 // e's signatures: see [federation.Enrolment.Verify].
 func (l *Ledger) CanEnrol(e federation.Enrolment) error {
-	_, enrolled := l.Lookup(e.Client)
+	_, enrolled := lookup(l.clientByKey, e.Client)
 	i, known := lookup(l.newsroomByKey, e.Newsroom)
+	_, used := l.used[invitation{i, e.Serial}]
 	switch {
 	case enrolled:
 		return errEnrolled
 	case !known:
 		return errUnknownNewsroom
-	case l.used[invitation{i, e.Serial}]:
+	case used:
 		return ErrUsed
 	case l.newsrooms[i].Cancelled.has(int(e.Serial)):
 		return ErrCancelled
@@ -151,8 +176,8 @@ func (l *Ledger) CanEnrol(e federation.Enrolment) error {
 		return ErrSuspended
 	case e.Serial == 0 || e.Serial > uint32(l.newsrooms[i].Quota):
 		return errOverQuota
-	case len(l.clients) >= MaxClients:
-		return errFull
+	case l.nextNumber() == 0 || len(l.clients) >= MaxEnrolled:
+		return ErrFull
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -201,8 +202,11 @@ func (l *Ledger) decide(r *round, v record.Verdict) {
 		commitments: l.settle(r.commitments, l.first+uint64(l.decided()), v)}
 	for _, id := range v.Convicted {
 		if c := l.client(id); c != nil {
-			c.excluded = true
+			c.barred = cmp.Or(c.barred, Excluded)
 		}
+	}
+	if v.Outcome == record.Published {
+		l.age(r, l.first+uint64(l.decided()))
 	}
 	l.rounds = append(l.rounds, &round{terms: l.nextTerms(r)})
 }

@@ -38,7 +38,8 @@ func (s Serials) With(added Span) (union Serials) {
 }
 
 func (s Serials) has(serial int) bool {
-	return slices.ContainsFunc(s, func(span Span) bool { return span.First <= serial && serial <= span.Last })
+	i, _ := slices.BinarySearchFunc(s, serial, func(span Span, serial int) int { return cmp.Compare(span.Last, serial) })
+	return i < len(s) && s[i].First <= serial
 }
 
 // String is like "101 to 500, 601 to 700".

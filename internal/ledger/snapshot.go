@@ -16,7 +16,7 @@ import (
 
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
-	return coder.Append(make([]byte, 0, 64<<10+128*len(l.clients)), l.walk)
+	return coder.Append(make([]byte, 0, 64<<10+40*len(l.clients)+96*len(l.leases)), l.walk)
 }
 
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
@@ -47,13 +47,22 @@ func (l *Ledger) walk(c *coder.Coder) {
 		n.Cancelled.walk(c)
 		c.Require(n.Validate() == nil)
 	})
-	coder.List(c, &l.clients, MaxClients, 1, func(k *client) {
+	coder.List(c, &l.clients, MaxEnrolled, 1, func(k *client) {
 		c.Fixed(k.key[:])
 		coder.Number(c, &k.newsroom, 2)
 		coder.Number(c, &k.serial, 4)
-		c.Bool(&k.excluded)
+		excluded := k.barred == Excluded
+		if c.Bool(&excluded); excluded && c.Reading() {
+			k.barred = Excluded
+		}
 		c.Require(int(k.newsroom) < len(l.newsrooms))
 	})
+	coder.List(c, &l.removed, len(l.clients), 1, func(r *removal) {
+		c.Uint32(&r.member)
+		c.Uint64(&r.round)
+		c.Require(int64(r.member) < int64(len(l.clients)))
+	})
+	l.numbers.walk(c, len(l.clients))
 	l.sizer.walk(c)
 	l.walkRounds(c)
 	l.handover.walk(c, l.fed)
@@ -67,6 +76,11 @@ func (s *server) walk(c *coder.Coder) {
 	coder.List(c, &s.motions, maxMotions, 1, func(p *Motion) {
 		if m := p.walk(c).(Motion); c.Reading() {
 			*p = m
+		}
+	})
+	coder.List(c, &s.removals, maxMotions, 1, func(p *Remove) {
+		if e := p.walk(c).(Remove); c.Reading() {
+			*p = e
 		}
 	})
 	coder.Number(c, &s.spent.keys, 1)
@@ -166,8 +180,9 @@ func compareMembers(a, b receipt.Member) int {
 // reindex rebuilds what a snapshot leaves out, and reports whether every key
 // and invitation appears once.
 func (l *Ledger) reindex() bool {
-	newsrooms, clients := l.newsrooms, l.clients
+	newsrooms, clients, removed, numbers := l.newsrooms, l.clients, l.removed, l.numbers
 	l.register = newRegister()
+	l.removed, l.numbers = removed, numbers
 	for _, n := range newsrooms {
 		l.setNewsroom(n)
 	}
@@ -175,7 +190,10 @@ func (l *Ledger) reindex() bool {
 		return false
 	}
 	for _, c := range clients {
-		l.addClient(c)
+		l.list(c)
 	}
-	return len(l.clientByKey) == len(clients) && len(l.used) == len(clients)
+	for _, r := range removed {
+		l.clients[r.member].barred = Removed
+	}
+	return len(l.clientByKey) == len(clients) && len(l.used) == len(clients) && l.reindexNumbers()
 }

@@ -19,8 +19,11 @@ const (
 	MaxHoldings   = 1800    // members in one [Holdings]
 	MaxEnrolments = 224     // enrolments in one [Enrol]
 	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
-	MaxClients    = 500_000 // ever enrolled: one bit each in a [Vote]
+	MaxClients    = 500_000 // numbers: one bit each in a [Vote]
 )
+
+// MaxEnrolled is how many invitations can ever be used. A snapshot has 39 bytes for each.
+const MaxEnrolled = 10_000_000
 
 // A Statement is something that one server says to all, through the log. It is a
 // value of one of the types in kinds, not a pointer to one.
@@ -82,7 +85,7 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, 20: Amend{}, Endorse{}}
+var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, 20: Amend{}, Endorse{}, Rejoin{}, Cancel{}, Remove{}}
 
 func (Holdings) kind() uint8    { return 1 }
 func (Close) kind() uint8       { return 2 }

@@ -40,6 +40,10 @@ func story(fed *federationtest.Federation) [][]Signed {
 		{{1, Holdings{5, members(1, 2, 1)}}, {7, Holdings{5, append(members(1, 1, 2), contributions(7, 7, 0)...)}}, {7, Close{5}},
 			{2, Motion{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
 		append(from(Motion{n.Key, n.Name, 40, false, 1, epoch.Add(time.Hour)}, five...), Signed{6, move(fed, 6, 20270105143000)}),
+		slices.Concat(from(Cancel{federation.NewCancellation(fed.Federation, fed.NewsroomKey, 2, 7)}, 3),
+			from(Remove{[32]byte(n.Key), 1, epoch.Add(time.Hour)}, 4), from(enrol(fed.Invite(8).Enrol(secretKey(8))), 6),
+			from(Remove{[32]byte(n.Key), 8, epoch.Add(time.Hour)}, five...),
+			from(Rejoin{[]federation.Return{federation.NewReturn(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
 	}
 }
 
@@ -156,7 +160,7 @@ func TestInvalidStatements(t *testing.T) {
 // randomStatement is near enough to the ledger's state to have an effect, often.
 func randomStatement(w *world, r *rand.Rand) Statement {
 	round := w.first + r.Uint64N(uint64(len(w.rounds))+1)
-	id := r.Uint32N(uint32(w.Clients()) + 2)
+	id := r.Uint32N(uint32(len(w.leases)) + 2)
 	verdict := record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 4000, Convicted: []uint32{uint32(round)}}
 	switch r.IntN(16) {
 	case 0:
@@ -176,6 +180,8 @@ func randomStatement(w *world, r *rand.Rand) Statement {
 		return CommitTags{round, [32]byte{byte(id)}}
 	case 8, 9:
 		return CommitTexts{round, Vote{round, verdict}.Ballot(w.fed.Federation), [32]byte{byte(id)}}
+	case 11:
+		return Remove{[32]byte(w.newsrooms[0].Key), id, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 10:
 		return Holdings{round, contributions(r.IntN(8), 8, byte(r.IntN(2)))}
 	}
@@ -192,7 +198,9 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 	}
 	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 1))
-		w := opened(t, []federationtest.Options{factored, whole}[seed%2], 60)
+		o := []federationtest.Options{factored, whole}[seed%2]
+		o.Absence = time.Duration(seed%3) * time.Minute
+		w := opened(t, o, 60)
 		for range 540 {
 			w.clock = w.clock.Add(time.Duration(r.IntN(4000)-1000) * time.Millisecond)
 			var block, doubled []Signed

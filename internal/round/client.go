@@ -26,16 +26,13 @@ type Client struct {
 
 var standings = map[ledger.Standing]wire.Standing{
 	ledger.Enrolled: wire.Enrolled, ledger.Suspended: wire.Suspended, ledger.Excluded: wire.Excluded,
+	ledger.Removed: wire.Removed, ledger.Expired: wire.Expired, ledger.Unknown: wire.Unknown,
 }
 
 // Standing returns what a client is told of its key.
 func Standing(l *ledger.Ledger, key ed25519.PublicKey) (id uint32, standing wire.Standing) {
-	id, ok := l.Lookup(key)
-	if !ok {
-		return 0, wire.Unknown
-	}
-	client, _ := l.Client(id)
-	return id, standings[client.Standing]
+	id, known := l.Lookup(key)
+	return id, standings[known]
 }
 
 // Take answers a client's header, and takes the rest if the round needs it. After an

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -17,63 +16,90 @@ func (c *session) enrol(ctx context.Context, m *wire.Enrol) error {
 	if err != nil || !c.key.Equal(e.Client) || e.Verify(c.s.fed) != nil {
 		return c.conn.Send(&wire.Refusal{Reason: wire.Invalid})
 	}
-	refusal, err := c.s.awaitEnrolment(ctx, e)
+	refusal, err := c.s.propose(ctx, func(l *ledger.Ledger) (bool, error) {
+		if _, standing := l.Lookup(e.Client); standing != ledger.Unknown {
+			return false, nil
+		}
+		return true, l.CanEnrol(e)
+	}, func() bool { return offer(c.s.enrolments, e) })
 	switch {
 	case err != nil:
 		return err
-	case refusal == nil:
-		return c.sendStatus()
-	case errors.Is(refusal, ledger.ErrUsed):
-		return c.conn.Send(&wire.Refusal{Reason: wire.Used})
-	case errors.Is(refusal, ledger.ErrCancelled):
-		return c.conn.Send(&wire.Refusal{Reason: wire.Cancelled})
-	case errors.Is(refusal, ledger.ErrSuspended):
-		return c.conn.Send(&wire.Refusal{Reason: wire.Withdrawn})
+	case refusal != nil:
+		return c.refuse(refusal)
 	}
-	return c.conn.Send(&wire.Refusal{Reason: wire.NoQuota})
+	return c.sendStatus()
 }
 
-// awaitEnrolment queues a valid enrolment once, and waits until the ledger has its
-// client, or has a reason to refuse it.
-func (s *server) awaitEnrolment(ctx context.Context, e federation.Enrolment) (refusal, err error) {
+var reasons = map[error]wire.Reason{
+	ledger.ErrUsed: wire.Used, ledger.ErrCancelled: wire.Cancelled, ledger.ErrSuspended: wire.Withdrawn,
+	ledger.ErrFull: wire.NoRoom, ledger.ErrScattered: wire.Scattered,
+}
+
+// refuse passes on a refusal of the ledger's.
+func (c *session) refuse(refusal error) error {
+	reason, known := reasons[refusal]
+	if !known {
+		reason = wire.NoQuota
+	}
+	return c.conn.Send(&wire.Refusal{Reason: reason})
+}
+
+// propose queues something for the log, once, and waits until the ledger has no more
+// need of it, or has a reason to refuse it.
+func (s *server) propose(ctx context.Context, ask func(*ledger.Ledger) (needed bool, refusal error), queue func() bool) (refusal, err error) {
 	queued := false
 	err = s.replica.changed.Await(ctx, func() bool {
-		var enrolled bool
-		s.replica.view(func(l *ledger.Ledger) {
-			_, enrolled = l.Lookup(e.Client)
-			refusal = l.CanEnrol(e)
-		})
-		if enrolled {
-			refusal = nil
+		var needed bool
+		s.replica.view(func(l *ledger.Ledger) { needed, refusal = ask(l) })
+		if !needed && refusal == nil {
 			return true
 		}
 		if !s.log.Status().Level {
 			return false // an old ledger may not know the newsroom, or the client
 		}
 		if refusal == nil && !queued {
-			select {
-			case s.enrolments <- e:
-				queued = true
-			default:
-			}
+			queued = queue()
 		}
 		return refusal != nil
 	})
 	return refusal, err
 }
 
-// postEnrolments posts the enrolments that sessions have checked, in batches.
-func (s *server) postEnrolments(ctx context.Context) {
+// offer adds to a queue, unless that is full.
+func offer[T any](queue chan T, item T) bool {
+	select {
+	case queue <- item:
+		return true
+	default:
+		return false
+	}
+}
+
+// drain takes what a queue has, up to a limit.
+func drain[T any](queue chan T, limit int) []T {
+	batch := make([]T, min(len(queue), limit))
+	for i := range batch {
+		batch[i] = <-queue
+	}
+	return batch
+}
+
+// postRequests posts what sessions have checked, at a pace that leaves the log to the rounds.
+func (s *server) postRequests(ctx context.Context) {
 	for wait.For(ctx, tick) {
-		batch := make([]federation.Enrolment, min(len(s.enrolments), ledger.MaxEnrolments))
-		for i := range batch {
-			batch[i] = <-s.enrolments
-		}
-		if len(batch) > 0 {
+		if batch := drain(s.enrolments, ledger.MaxEnrolments); len(batch) > 0 {
 			s.post(ledger.Enrol{Enrolments: batch})
 			// Each costs the log three signature checks, one after another. A whole crowd
 			// that joined at once would stall it, so seven servers leave it half of its time.
 			wait.For(ctx, time.Duration(len(batch))*2*time.Millisecond)
+		}
+		if batch := drain(s.returns, ledger.MaxReturns); len(batch) > 0 {
+			s.post(ledger.Rejoin{Returns: batch})
+			wait.For(ctx, time.Duration(len(batch))*time.Millisecond) // one check each
+		}
+		for _, c := range drain(s.cancellations, 1) {
+			s.post(ledger.Cancel{Cancellation: c})
 		}
 	}
 }

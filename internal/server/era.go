@@ -31,7 +31,7 @@ const (
 	askWait     = 10 * time.Second
 	doubtAfter  = 3 * time.Second // of not serving, a server wonders whether the others have gone on
 	bequestWait = 2 * time.Minute
-	maxBequest  = 64 << 20
+	maxBequest  = 64<<20 + 40*ledger.MaxEnrolled
 )
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error

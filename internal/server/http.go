@@ -37,13 +37,14 @@ func (s *server) servePrivate(ctx context.Context, l net.Listener) {
 	web.Serve(ctx, l, mux)
 }
 
-// takeMotion posts a vote on a newsroom or a change. The port gives no authority: the statement
+// takeMotion posts a vote on a newsroom, a member or a change. The port gives no authority: the statement
 // must come signed with this server's key.
 func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 	raw, _ := io.ReadAll(io.LimitReader(req.Body, order.MaxStatement))
 	statement, err := ledger.Parse(s.fed, raw)
 	_, change := statement.Statement.(ledger.Amend)
-	if _, motion := statement.Statement.(ledger.Motion); err != nil || !motion && !change || statement.From != s.self {
+	_, removal := statement.Statement.(ledger.Remove)
+	if _, motion := statement.Statement.(ledger.Motion); err != nil || !motion && !change && !removal || statement.From != s.self {
 		http.Error(w, "that is not a motion signed with this server's key", http.StatusForbidden)
 	} else if _, err := s.replica.Check(raw); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
@@ -54,7 +55,8 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 }
 
 func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *lobby.Door) {
-	s.servePublic(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(web.Handler(s.directory.Federation, s.archive, s.siteOptions())), tunnels))
+	site := web.WithRemovals(web.Handler(s.directory.Federation, s.archive, s.siteOptions()), s.removals)
+	s.servePublic(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(site), tunnels))
 }
 
 func (s *server) siteOptions() web.Options {

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"log/slog"
@@ -89,17 +90,61 @@ func TestAClientThatLosesItsStandingLosesItsSeat(t *testing.T) {
 	})
 }
 
+// It has expired and come back through another server, and its seat is under its old number.
+func TestAClientWhoseNumberChangesLosesItsSeat(t *testing.T) {
+	s, fed := idle(t)
+	e := fed.Invite(1).Enrol(federation.NewNewsroomKey())
+	s.replica.ledger.Apply(time.Now(), []ledger.Signed{{From: 1, Statement: ledger.Enrol{Enrolments: []federation.Enrolment{e}}}})
+	c := &session{s: s, conn: new(script), key: e.Client, client: new(clientState), told: &wire.Status{Standing: wire.Enrolled, Client: 9}}
+	if err := c.sendStatus(); err != errUnseated {
+		t.Errorf("the session goes on: %v", err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := c.enrol(ctx, &wire.Enrol{Enrolment: e.Bytes()}); err != nil || len(c.conn.(*script).heard) != 1 {
+			t.Errorf("enrolling again is refused, or it is told what it knows: %v", err)
+		}
+	})
+}
+
 // Its ledger may be too old to know the newsroom, and the client would believe a refusal.
 func TestAServerThatIsBehindRefusesNoEnrolment(t *testing.T) {
 	s, fed := idle(t)
 	key := federation.NewNewsroomKey()
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		if refusal, err := s.awaitEnrolment(ctx, federation.Invite(fed.Federation, key, 1).Enrol(key)); err == nil {
-			t.Errorf("it said: %v", refusal)
+		aMinute := func() context.Context {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			t.Cleanup(cancel)
+			return ctx
+		}
+		conn := new(script)
+		c := &session{s: s, conn: conn, key: key.Public().(ed25519.PublicKey)}
+		for _, err := range []error{
+			c.enrol(aMinute(), &wire.Enrol{Enrolment: federation.Invite(fed.Federation, key, 1).Enrol(key).Bytes()}),
+			c.rejoin(aMinute(), &wire.Rejoin{Return: federation.NewReturn(fed.Federation, key, federation.Ticket{})}),
+			c.cancel(aMinute(), &wire.Cancel{Cancellation: federation.NewCancellation(fed.Federation, key, 1, 1)}),
+			c.sendFates(aMinute(), &wire.WantFates{}),
+		} {
+			if err == nil || len(conn.heard) > 0 {
+				t.Errorf("it said %+v, and ended with %v", conn.heard, err)
+			}
 		}
 	})
+}
+
+// One that a server passed on would bar it from enrolling anyone for a round.
+func TestAForgedRequestIsRefusedAtOnce(t *testing.T) {
+	s, _ := idle(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	conn := new(script)
+	c := &session{s: s, conn: conn}
+	c.rejoin(ctx, &wire.Rejoin{Return: federation.Return{Client: [32]byte(s.fed.Newsrooms[0].Key)}})
+	c.cancel(ctx, &wire.Cancel{Cancellation: federation.Cancellation{Newsroom: [32]byte(s.fed.Newsrooms[0].Key), First: 1, Last: 1}})
+	if len(conn.heard) != 2 {
+		t.Errorf("it said %+v", conn.heard)
+	}
 }
 
 func TestAMotionIsNotReadWithoutEnd(t *testing.T) {

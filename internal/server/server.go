@@ -56,9 +56,11 @@ type server struct {
 	peers   [federation.Size]peerState
 	rounds  *round.Series
 
-	seats      int
-	clients    clients
-	enrolments chan federation.Enrolment
+	seats         int
+	clients       clients
+	enrolments    chan federation.Enrolment
+	returns       chan federation.Return
+	cancellations chan federation.Cancellation
 
 	// news rings when a round is published, and when the server
 	// stalls or recovers.
@@ -77,14 +79,16 @@ func runSeated(ctx context.Context, config Config) (*federation.Federation, erro
 		return nil, err
 	}
 	s := &server{
-		Config:     config,
-		fed:        config.Federation,
-		self:       self,
-		data:       filepath.Join(config.Home, DataDir),
-		logger:     config.Logger.With("server", self),
-		seats:      seatsFor(openFiles()),
-		clients:    clients{byNumber: map[uint32]*clientState{}},
-		enrolments: make(chan federation.Enrolment, maxStrangers),
+		Config:        config,
+		fed:           config.Federation,
+		self:          self,
+		data:          filepath.Join(config.Home, DataDir),
+		logger:        config.Logger.With("server", self),
+		seats:         seatsFor(openFiles()),
+		clients:       clients{byNumber: map[uint32]*clientState{}},
+		enrolments:    make(chan federation.Enrolment, maxStrangers),
+		returns:       make(chan federation.Return, maxStrangers),
+		cancellations: make(chan federation.Cancellation, 16),
 	}
 	s.directory, s.file = federation.NewDirectory(s.fed), sync.OnceValue(s.fed.Marshal)
 	s.stalled.Store(true)
@@ -208,7 +212,7 @@ func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
 	tasks.Go(func() { s.rounds.Run(ctx) })
 	tasks.Go(func() { s.watchHealth(ctx) })
 	tasks.Go(func() { s.rounds.RotateKeys(ctx, keyFiles{s}) })
-	tasks.Go(func() { s.postEnrolments(ctx) })
+	tasks.Go(func() { s.postRequests(ctx) })
 	tasks.Go(func() { s.announceMove(ctx) })
 	tasks.Go(func() { s.followMoves(ctx) })
 	tasks.Go(func() { s.handOver(ctx, end) })

@@ -90,6 +90,12 @@ func (c *session) listen(ctx context.Context) {
 		switch m := m.(type) {
 		case *wire.Enrol:
 			err = c.enrol(ctx, m)
+		case *wire.Rejoin:
+			err = c.rejoin(ctx, m)
+		case *wire.Cancel:
+			err = c.cancel(ctx, m)
+		case *wire.WantFates:
+			err = c.sendFates(ctx, m)
 		case *wire.Offer:
 			err = c.s.rounds.Take(uploader, m, c.s.stalled.Load())
 		case *wire.WantFederation:
@@ -162,15 +168,20 @@ func (c *session) sendStatus() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status := &wire.Status{Next: s.archive.Next(), Stalled: s.stalled.Load(), Now: uint64(s.Now().UnixMilli())}
-	s.replica.view(func(l *ledger.Ledger) { status.Client, status.Standing = round.Standing(l, c.key) })
+	s.replica.view(func(l *ledger.Ledger) {
+		if status.Client, status.Standing = round.Standing(l, c.key); status.Standing == wire.Expired {
+			status.Ticket = l.Ticket()
+		}
+	})
 	// After reading the standing, so that a client that hears of its enrolment has
 	// heard of every move before it.
 	if err := c.sendMoves(); err != nil {
 		return err
 	}
-	if c.told != nil && c.told.Standing == status.Standing && c.told.Stalled == status.Stalled {
+	if c.told != nil && c.told.Standing == status.Standing && c.told.Stalled == status.Stalled && c.told.Client == status.Client && c.told.Ticket == status.Ticket {
 		return nil
 	}
+	unseated := c.client != nil && (status.Standing != wire.Enrolled || status.Client != c.told.Client)
 	if status.Standing == wire.Enrolled && c.client == nil {
 		c.client = s.clients.join(status.Client, c)
 		c.limiter = c.client.limiter
@@ -178,7 +189,7 @@ func (c *session) sendStatus() error {
 	}
 	c.told = status
 	err := c.conn.Send(status)
-	if status.Standing != wire.Enrolled && c.client != nil {
+	if unseated {
 		return errUnseated
 	}
 	return err

@@ -41,9 +41,12 @@ type Status struct {
 
 	Gaps Gaps `json:"gaps,omitzero"`
 
-	Enrolled  int               `json:"enrolled"`
+	Enrolled  int               `json:"enrolled"` // members that have a number
+	Away      int               `json:"away"`     // those that have lost theirs
 	Newsrooms []ledger.Newsroom `json:"newsrooms"`
 	Motions   []ledger.Pending  `json:"motions"`
+	Removals  []ledger.Removal  `json:"removals,omitempty"` // that have votes
+	Removed   []ledger.Removal  `json:"removed,omitempty"`
 }
 
 // RoundStatus is an unpublished round.
@@ -132,6 +135,7 @@ func (s *server) status() Status {
 		if rounds := l.Rounds(); len(rounds) > 0 {
 			status.Shared = rounds[0].Number
 		}
+		status.Away, status.Removals, status.Removed = l.Away(), l.PendingRemovals(), l.Removals()
 	})
 	for _, view := range s.replica.rounds() {
 		if view.Number < status.NextRound || view.Beyond() {

@@ -37,6 +37,10 @@ func init() {
 	register[Receipt]()
 	register[Moved]()
 	register[Era]()
+	register[Rejoin]()
+	register[Cancel]()
+	register[WantFates]()
+	register[Fates]()
 	register[WantFederation]()
 	register[WantBequest]()
 	register[Forward]()
@@ -74,25 +78,32 @@ const (
 	Enrolled
 	Suspended
 	Excluded
+	Removed
+	Expired // it must Rejoin
 )
 
 // Status is a server's first message, and is sent again whenever Standing or
 // Stalled changes.
 type Status struct {
 	Standing Standing
-	Client   uint32 // the client's number, unless it is Unknown
+	Client   uint32 // the client's number, if it has one
 	Next     uint64 // the first round that this server has not published
 	Stalled  bool   // the server's log is not advancing, or it cannot write
 	Now      uint64 // the server's clock, in Unix milliseconds
+
+	Ticket federation.Ticket // to Rejoin with, if it is Expired
 }
 
 func (*Status) kind() kind { return 1 }
 func (m *Status) walk(c *coder.Coder) {
-	coder.Enum(c, &m.Standing, Excluded)
+	coder.Enum(c, &m.Standing, Expired)
 	c.Uint32(&m.Client)
 	c.Uint64(&m.Next)
 	c.Bool(&m.Stalled)
 	c.Uint64(&m.Now)
+	if m.Standing == Expired {
+		c.Fixed(m.Ticket[:])
+	}
 }
 
 // Enrol asks a server to put a client's enrolment in the log. The reply is a
@@ -110,14 +121,16 @@ const (
 	Used                    // the invitation has enrolled another client
 	NoQuota                 // the newsroom is unknown, or the serial is beyond its quota
 	Withdrawn               // the newsroom is suspended
-	Cancelled               // a lowered quota has cancelled the invitation
+	Cancelled               // its newsroom, or a lowered quota, has cancelled the invitation
+	NoRoom                  // every number is taken
+	Scattered               // the newsroom has cancelled too many separate ranges
 )
 
-// Refusal is the reply to an Enrol that cannot succeed.
+// Refusal is the reply to an Enrol, or a newsroom's request, that cannot succeed.
 type Refusal struct{ Reason Reason }
 
 func (*Refusal) kind() kind            { return 3 }
-func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, Cancelled) }
+func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, Scattered) }
 
 // Detail says what a client is sent of a round, beside its brief.
 type Detail uint8

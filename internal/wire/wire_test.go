@@ -12,6 +12,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
@@ -20,7 +21,7 @@ var vectors = []struct {
 	message Message
 	hex     string
 }{
-	{&Status{Enrolled, 7, 9, true, 1000}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8"},
+	{&Status{Enrolled, 7, 9, true, 1000, federation.Ticket{}}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8"},
 	{&Enrol{[]byte{1}}, "02" + "0000000101"},
 	{&Refusal{Used}, "0301"},
 	{&Follow{258, true, Posts}, "04" + "0000000000000102" + "01" + "02"},
@@ -51,6 +52,28 @@ var vectors = []struct {
 	{&WantTexts{3}, "3c" + "0000000000000003"},
 	{&WantGaps{}, "3d"},
 	{&Gaps{9, []Gap{{3, 1, []byte("a")}}}, "3e" + "00000009" + "00000001" + "0000000000000003" + "00000001" + "0000000161"},
+	{&Rejoin{federation.Return{Client: [32]byte{1}, Ticket: federation.Ticket{2}, Signature: [64]byte{3}}}, "16" + "01" + zeros(31) + "02" + zeros(15) + "03" + zeros(63)},
+	{&Cancel{federation.Cancellation{Newsroom: [32]byte{1}, First: 2, Last: 3, Signature: [64]byte{4}}}, "17" + "01" + zeros(31) + "00000002" + "00000003" + "04" + zeros(63)},
+	{&WantFates{1, 2}, "18" + "00000001" + "0002"},
+	{&Fates{9, true, []federation.Fate{federation.Used, federation.Cancelled}}, "19" + "00000009" + "01" + "000000020201"},
+}
+
+func zeros(n int) string { return hex.EncodeToString(make([]byte, n)) }
+
+func TestOnlyAnExpiredClientIsSentATicket(t *testing.T) {
+	m := &Status{Standing: Expired, Ticket: federation.Ticket{7}}
+	b := encode(t, m)
+	if got, _ := Read(bytes.NewReader(b), Small); !reflect.DeepEqual(got, m) || len(b) != len(encode(t, new(Status)))+len(m.Ticket) {
+		t.Errorf("%x decodes as %+v", b, got)
+	}
+}
+
+func TestFatesComeInPages(t *testing.T) {
+	for _, m := range []Message{&WantFates{1, MaxFates + 1}, &Fates{Fates: make([]federation.Fate, MaxFates+1)}, &Fates{Fates: []federation.Fate{federation.Removed + 1}}} {
+		if _, err := Read(bytes.NewReader(encode(t, m)), 1<<20); err == nil {
+			t.Errorf("a %T passes", m)
+		}
+	}
 }
 
 func encode(t testing.TB, m Message) []byte {

@@ -41,7 +41,7 @@ func (s *Session) chooseEntry() {
 
 // fit reports whether a link can be the entry.
 func (s *Session) fit(l *Link) bool {
-	if !l.callsUs(wire.Enrolled) || l.status.Stalled {
+	if !l.callsUs(wire.Enrolled) || l.status.Stalled || s.disputes(l) {
 		return false
 	}
 	late := l.exchange == owesAnswer && s.due(l.offeredAt.Add(s.prompt))
@@ -67,7 +67,8 @@ func (s *Session) onStatus(l *Link, m *wire.Status) {
 			l.socket.Send(&wire.Enrol{Enrolment: s.enrolment})
 		}
 	}
-	l.status = m
+	l.status, l.askedBack = m, false
+	s.countNumber(l)
 	if err := Complaint(m); err != nil {
 		s.blame(l.peer, err)
 	} else if m.Standing == wire.Enrolled {

@@ -12,6 +12,7 @@ type peer struct {
 	server int
 	link   *Link // or nil
 	sample sample
+	number uint32 // another than the client's own, if that is the last that it gave it
 
 	waste int // bytes that it has sent, less a copy of each record since
 
@@ -30,9 +31,10 @@ type Link struct {
 	peer   *peer
 	opened time.Time
 
-	status   *wire.Status // the latest; nil until the server has greeted us
-	refusal  error        // its reply to our enrolment
-	messages int          // since it last brought a new record
+	status    *wire.Status // the latest; nil until the server has greeted us
+	refusal   error        // its reply to our enrolment
+	askedBack bool         // a Rejoin has answered that status
+	messages  int          // since it last brought a new record
 
 	// For submit.go.
 	exchange  exchange
@@ -138,7 +140,7 @@ func (s *Session) drop(l *Link) {
 // hangUp ends a link.
 func (s *Session) hangUp(l *Link) {
 	p := l.peer
-	unhelpful := l.exchange == owesAnswer || l.callsUs(wire.Unknown)
+	unhelpful := l.exchange == owesAnswer || l.callsUs(wire.Unknown) || s.disputes(l)
 	if unhelpful && !p.backedOff(s.now) {
 		s.blame(p, p.trouble) // or it would be dialled again at once
 	}

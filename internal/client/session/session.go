@@ -12,12 +12,14 @@
 //	settle.go   Settling a round
 //	texts.go    Withholding
 //	entry.go    Choosing an entry
+//	rejoin.go   Coming back as a member
 //	submit.go   Getting into a round
 //	clock.go    The client's clock
 //	timing.go   Its waits, for each kind of table
 package session
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -76,7 +78,8 @@ type Queue interface {
 type Config struct {
 	Federation *federation.Federation
 	Enrolment  []byte
-	Number     uint32 // the client's, if Confirmed
+	Key        ed25519.PrivateKey // for rejoining
+	Number     uint32             // the client's, if Confirmed
 	Confirmed  bool
 	Reads      bool     // it is sent every round's posts
 	Resume     uint64   // the first record that it needs
@@ -94,6 +97,7 @@ type Config struct {
 type Session struct {
 	fed       *federation.Federation
 	enrolment []byte
+	key       ed25519.PrivateKey
 	reads     bool
 	network   Network
 	queue     Queue
@@ -128,7 +132,7 @@ type Session struct {
 // New returns a session that is due its first step.
 func New(cfg Config, now Time) *Session {
 	s := &Session{
-		fed: cfg.Federation, enrolment: cfg.Enrolment, network: cfg.Network, queue: cfg.Queue, filled: cfg.Filled,
+		fed: cfg.Federation, enrolment: cfg.Enrolment, key: cfg.Key, network: cfg.Network, queue: cfg.Queue, filled: cfg.Filled,
 		number: cfg.Number, confirmed: cfg.Confirmed, enrolled: cfg.Confirmed, want: cfg.Resume, reads: cfg.Reads,
 		rand: rand.New(rand.NewChaCha8(cfg.Seed)), timing: timingFor(cfg.Federation.Period, cfg.Federation.Tables),
 		now: now.Steady, wake: now.Steady, clock: clock{wall: now.Wall},
@@ -157,6 +161,9 @@ func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
 	s.wake = s.now.Add(s.period)
 	s.dropDead()
 	s.chooseEntry()
+	for _, p := range s.peers {
+		s.rejoin(p.link)
+	}
 	s.surveyAgain()
 	s.askForLateRecord()
 	s.seekTexts()
@@ -183,7 +190,7 @@ func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
 
 // needed reports whether there is a reason to keep a link open.
 func (s *Session) needed(l *Link) bool {
-	return l == s.entry || l.helper || s.pending(l) || s.mayBringReceipt(l) || s.mayBringTexts(l)
+	return l == s.entry || l.helper || s.pending(l) || s.rejoining(l) || s.mayBringReceipt(l) || s.mayBringTexts(l)
 }
 
 // due reports whether t has come. If not, there will be a step when it has.

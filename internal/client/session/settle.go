@@ -29,7 +29,7 @@ func (s *Session) result(v *update.Verified) (res Result, settled bool) {
 	r := v.Record
 	res = Result{Record: r, Digests: v.Digests, Why: s.whyMissing(r)}
 	res.Included = s.hasReceipt(r.Number) && r.Outcome == record.Published && r.Unrecovered == 0 &&
-		!slices.Contains(r.Convicted, s.number)
+		!slices.Contains(r.Convicted, s.round(r.Number).member.Client)
 	if next := s.round(r.Number + 1); next != nil {
 		res.InTime = s.retriesAtOnce() && s.now.Before(s.cutOffOf(next))
 	}

@@ -85,7 +85,7 @@ func (s *Session) unbuilt(r *awaited) bool { return r.number >= s.queue.Unused()
 // timeToBuild reports whether the cut-off has passed, the moment is at most a lead
 // away, and the client has a number to put in its header.
 func (s *Session) timeToBuild(r *awaited) bool {
-	return s.due(s.cutOffOf(r)) && s.due(s.local(r.moment).Add(-s.lead)) && s.trustsClock() && (s.confirmed || s.fit(s.entry))
+	return s.due(s.cutOffOf(r)) && s.due(s.local(r.moment).Add(-s.lead)) && s.trustsClock() && (s.confirmed && !s.disputes(s.entry) || s.fit(s.entry))
 }
 
 // timeToSend returns the moment, or later if that leaves under half a lead. It is
@@ -312,7 +312,9 @@ func (s *Session) onReceipt(l *Link, m *wire.Receipt) error {
 		return err
 	}
 	r.saved, l.peer.failures = true, 0
-	s.number, s.confirmed = r.member.Client, true
+	if !s.confirmed { // or else the receipt may be from before the client's absence
+		s.number, s.confirmed = r.member.Client, true
+	}
 	s.queue.Saved(r.number, s.number, servers)
 	return nil
 }

@@ -39,7 +39,7 @@ type Net struct {
 func Create(dir string, p Plan) (*Net, error) {
 	r, a := p.Rules, p.Addresses
 	options := federationtest.Options{Name: r.Name, Period: r.Period, Tables: r.Tables, Capacity: r.Capacity,
-		QuietCapacity: r.QuietCapacity, Ceiling: r.Ceiling, MinCrowd: r.MinCrowd}
+		QuietCapacity: r.QuietCapacity, Ceiling: r.Ceiling, MinCrowd: r.MinCrowd, Absence: r.Absence}
 	for n := 1; n <= federation.Size; n++ {
 		options.Addresses[n-1] = federationtest.Addresses{
 			Client: a.Of(n, Clients), Peer: a.Of(n, Peers), Order: a.Of(n, Order), URL: "http://" + a.Of(n, Web),

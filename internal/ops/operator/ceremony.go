@@ -259,6 +259,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n", plain.Text(f.Name), f.Period, f.MinCrowd)
+	fmt.Fprintf(w, "A member that is away for %v expires, and rejoins by itself.\n", f.MaxAbsence())
 	if f.Tables == federation.Whole {
 		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n", f.Capacity, f.QuietCapacity, f.Ceiling)
 	} else {

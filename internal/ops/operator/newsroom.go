@@ -39,6 +39,10 @@ func InitNewsroom(home, name string) (federation.Newsroom, error) {
 	})
 }
 
+func readNewsroomKey(home string) (ed25519.PrivateKey, error) {
+	return server.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey, "give the --home that `lanternwall newsroom init` made")
+}
+
 func writeSerial(home string, next int) error {
 	return durable.WriteFile(filepath.Join(home, serialFile), fmt.Appendf(nil, "%s%d\n", serialPrefix, next))
 }
@@ -55,8 +59,7 @@ func parseSerial(data []byte) (int, error) {
 // starting at from unless that is zero. They are marked as used on disk before
 // they are made, so a crash can skip serials but not repeat them.
 func Invite(home string, f *federation.Federation, from, count int) ([]*federation.Invitation, error) {
-	key, err := server.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey,
-		"give the --home that `lanternwall newsroom init` made")
+	key, err := readNewsroomKey(home)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,9 @@ const (
 	lagRounds = 2
 )
 
+// latestRemovals is how many that have carried are printed. The JSON has all.
+const latestRemovals = 5
+
 // overdue is how long after its deadline an unpublished round is worth a word.
 const overdue = time.Minute
 
@@ -46,6 +49,11 @@ func Assess(s *server.Status) Report {
 	for _, p := range s.Motions {
 		if !slices.Contains(p.Servers, s.Server) {
 			r.advise("A motion on %s is open. If you agree, and have checked its key with the newsroom, cast the same `lanternwall vote`.", p.Name)
+		}
+	}
+	for _, p := range s.Removals {
+		if !slices.Contains(p.Servers, s.Server) {
+			r.advise("A vote to remove member %d of %s is open. If you agree, and have heard why from the newsroom, cast the same `lanternwall vote remove`.", p.Serial, p.Name)
 		}
 	}
 	if s.State == server.Serving && len(s.Newsrooms) == 0 {
@@ -137,8 +145,8 @@ func (r *Report) Print(out io.Writer) error {
 	if r.Era > 0 {
 		fmt.Fprintf(w, "Fingerprint of era %d: %s\n", r.Era, r.EraFingerprint)
 	}
-	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled.\n",
-		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled)
+	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled, %d expired.\n",
+		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled, r.Away)
 	table(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d", round.Number, round.Stage, relative(round.Deadline, r.Time), round.Capacity, round.Admitted)
 	})
@@ -154,6 +162,13 @@ func (r *Report) Print(out io.Writer) error {
 	})
 	table(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.Pending) string {
 		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, effect(p.Motion), p.Servers, KeyText(p.Newsroom))
+	})
+	table(w, "REMOVAL FROM\tINVITATION\tVOTES OF\tKEY", slices.Concat(r.Removed[max(len(r.Removed)-latestRemovals, 0):], r.Removals), func(p ledger.Removal) string {
+		votes := fmt.Sprint(p.Servers)
+		if p.Servers == nil {
+			votes = fmt.Sprintf("carried in round %d", p.Round)
+		}
+		return fmt.Sprintf("%s\t%d\t%s\t%s", p.Name, p.Serial, votes, KeyText(p.Newsroom))
 	})
 	table(w, "CHANGE\tVOTES OF\tCARD", r.Changes, func(c server.ChangeStatus) string {
 		votes := fmt.Sprint(c.Servers)

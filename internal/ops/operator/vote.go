@@ -23,20 +23,9 @@ const (
 // newsroom that has that name, key or card. It waits until the log has the
 // vote, and returns a sentence on where the motion stands.
 func Vote(ctx context.Context, home, newsroom string, change func(*ledger.Motion)) (string, error) {
-	config, err := server.Load(home)
+	config, private, status, err := voter(ctx, home)
 	if err != nil {
 		return "", err
-	}
-	private, err := PrivateOf(home)
-	if err != nil {
-		return "", err
-	}
-	status, err := private.Status(ctx)
-	if err != nil {
-		return "", err
-	}
-	if status.State != server.Serving {
-		return "", fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
 	}
 	motion, err := draft(status.Newsrooms, newsroom)
 	if err != nil {
@@ -55,16 +44,31 @@ func Vote(ctx context.Context, home, newsroom string, change func(*ledger.Motion
 			return "", err
 		}
 	}
-	return await(ctx, private, motion)
+	return await(ctx, private, func(s *server.Status) (string, bool) { return standing(s, motion) })
 }
 
-func await(ctx context.Context, private Private, motion ledger.Motion) (string, error) {
+// voter finds the server that runs from home, if it is fit to vote.
+func voter(ctx context.Context, home string) (config server.Config, private Private, status *server.Status, err error) {
+	if config, err = server.Load(home); err == nil {
+		private, err = PrivateOf(home)
+	}
+	if err == nil {
+		status, err = private.Status(ctx)
+	}
+	if err == nil && status.State != server.Serving {
+		err = fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
+	}
+	return config, private, status, err
+}
+
+// await returns where a vote stands, once the log has it.
+func await(ctx context.Context, private Private, standing func(*server.Status) (sentence string, in bool)) (string, error) {
 	for end := time.Now().Add(voteWait); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		status, err := private.Status(ctx)
 		if err != nil {
 			break
 		}
-		if sentence, in := standing(status, motion); in {
+		if sentence, in := standing(status); in {
 			return sentence, nil
 		}
 	}

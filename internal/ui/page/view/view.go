@@ -176,6 +176,7 @@ func holdOf(w client.Waiting, s client.Status) Hold {
 var problems = map[error]string{
 	client.ErrUnreachable: "unreachable", client.ErrExcluded: "excluded", client.ErrSuspended: "suspended",
 	client.ErrUsed: "refused", client.ErrCancelled: "refused", client.ErrInvalid: "refused",
+	client.ErrRemoved: "excluded", client.ErrNoRoom: "full",
 }
 
 func condition(s client.Status) (name, sentence string) {

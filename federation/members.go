@@ -1,0 +1,102 @@
+package federation
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+)
+
+// This file has what members and newsrooms sign after an invitation has been made.
+// See "Members" in docs/protocol.md.
+
+// DefaultAbsence is how long a member may be away, unless the federation says otherwise.
+const DefaultAbsence = 90 * 24 * time.Hour
+
+// MaxAbsence returns how long a member may be away before its number is taken back.
+func (f *Federation) MaxAbsence() time.Duration { return cmp.Or(f.Absence, DefaultAbsence) }
+
+// A Ticket is a value that the ledger replaces whenever it expires members, and that
+// nobody can foresee. So a signature on it cannot be saved for a later absence.
+type Ticket [16]byte
+
+// A Return asks the ledger for a new number for a member that has expired.
+type Return struct {
+	Client    [ed25519.PublicKeySize]byte
+	Ticket    Ticket
+	Signature [ed25519.SignatureSize]byte
+}
+
+// NewReturn signs a return with the member's key.
+func NewReturn(f *Federation, client ed25519.PrivateKey, ticket Ticket) Return {
+	r := Return{Client: [32]byte(public(client)), Ticket: ticket}
+	copy(r.Signature[:], ed25519.Sign(client, r.signed(f)))
+	return r
+}
+
+func (r Return) signed(f *Federation) []byte {
+	id := f.ID()
+	return slices.Concat([]byte("lanternwall/v1 return"), id[:], r.Ticket[:])
+}
+
+// Verify reports whether the member signed it.
+func (r Return) Verify(f *Federation) bool {
+	return ed25519.Verify(r.Client[:], r.signed(f), r.Signature[:])
+}
+
+// Walk writes the return, or reads it.
+func (r *Return) Walk(c *coder.Coder) {
+	c.Fixed(r.Client[:])
+	c.Fixed(r.Ticket[:])
+	c.Fixed(r.Signature[:])
+}
+
+// A Cancellation withdraws those of a newsroom's invitations, from First to Last, that are unused.
+type Cancellation struct {
+	Newsroom    [ed25519.PublicKeySize]byte
+	First, Last int
+	Signature   [ed25519.SignatureSize]byte
+}
+
+// NewCancellation signs a cancellation with the newsroom's key.
+func NewCancellation(f *Federation, newsroom ed25519.PrivateKey, first, last int) Cancellation {
+	c := Cancellation{Newsroom: [32]byte(public(newsroom)), First: first, Last: last}
+	copy(c.Signature[:], ed25519.Sign(newsroom, c.signed(f)))
+	return c
+}
+
+func (c Cancellation) signed(f *Federation) []byte {
+	id := f.ID()
+	b := slices.Concat([]byte("lanternwall/v1 cancellation"), id[:])
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(c.First)), uint32(c.Last))
+}
+
+// Verify reports whether the newsroom signed it.
+func (c Cancellation) Verify(f *Federation) bool {
+	return ed25519.Verify(c.Newsroom[:], c.signed(f), c.Signature[:])
+}
+
+// Walk writes the cancellation, or reads it.
+func (c *Cancellation) Walk(w *coder.Coder) {
+	w.Fixed(c.Newsroom[:])
+	coder.Number(w, &c.First, 4)
+	coder.Number(w, &c.Last, 4)
+	w.Fixed(c.Signature[:])
+	w.Require(1 <= c.First && c.First <= c.Last && c.Last <= MaxQuota)
+}
+
+// A Fate is what has become of an invitation. It only ever moves down this list.
+// It does not show whether a member is taking part.
+type Fate uint8
+
+const (
+	Unused    Fate = iota
+	Cancelled      // before it was used
+	Used
+	Removed // by five operators' votes, after it was used
+)
+
+func (f Fate) String() string { return [...]string{"unused", "cancelled", "used", "removed"}[f] }

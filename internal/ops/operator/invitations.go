@@ -1,0 +1,240 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// This file lets a newsroom list and cancel its invitations. It asks all seven
+// servers, and believes what three of them say.
+
+const (
+	believed = federation.Faulty + 1
+	askWait  = 25 * time.Second // a server hangs up on a newsroom soon after
+)
+
+var (
+	errTooFewAnswer = errors.New("too few servers gave the same answer: check the network, and run the same command again; if it lasts, fetch a fresh federation.toml")
+
+	refusals = map[wire.Reason]error{
+		wire.NoQuota:   errors.New("the federation does not know this newsroom: ask its operators whether they have voted it in"),
+		wire.Withdrawn: errors.New("this newsroom is suspended, so none of its invitations can be used or cancelled: ask the operators to resume it"),
+		wire.Scattered: ledger.ErrScattered,
+	}
+)
+
+// A Desk is a newsroom's way to a running federation.
+type Desk struct {
+	fed     *federation.Federation
+	key     ed25519.PrivateKey
+	printed int // the last serial, as far as the folder knows
+}
+
+// OpenDesk reads the newsroom's folder. It connects to nothing.
+func OpenDesk(home string, f *federation.Federation) (*Desk, error) {
+	key, err := readNewsroomKey(home)
+	next, _ := server.ReadFile(filepath.Join(home, serialFile), parseSerial, "") // without it, none counts as printed
+	return &Desk{f, key, max(next-1, 0)}, err
+}
+
+// askAll has a conversation with each server. It returns the results of those that got to
+// the end, or the refusal that three gave.
+func askAll[T any](ctx context.Context, d *Desk, talk func(wire.Conn) (T, error)) (results []T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	failures := map[error]int{}
+	for _, card := range d.fed.Servers {
+		asking.Go(func() {
+			conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, d.key, card.Identity)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			result, err := talk(conn)
+			mu.Lock()
+			defer mu.Unlock()
+			if failures[err]++; err == nil {
+				results = append(results, result)
+			}
+		})
+	}
+	asking.Wait()
+	for _, refusal := range refusals {
+		if failures[refusal] >= believed {
+			return nil, refusal
+		}
+	}
+	if len(results) < believed {
+		return nil, errTooFewAnswer
+	}
+	return results, nil
+}
+
+// ask sends a request, and returns the reply. All its errors are errTooFewAnswer, or among the refusals.
+func ask[M wire.Message](conn wire.Conn, request wire.Message) (reply M, err error) {
+	for err = conn.Send(request); err == nil; {
+		var m wire.Message
+		m, err = conn.Receive(wire.Small + wire.MaxFates)
+		switch m := m.(type) {
+		case M:
+			return m, nil
+		case *wire.Refusal:
+			return reply, cmp.Or(refusals[m.Reason], errTooFewAnswer)
+		}
+	}
+	return reply, errTooFewAnswer
+}
+
+// fates returns what has become of some invitations, and the newsroom's standing.
+func (d *Desk) fates(ctx context.Context, span ledger.Span) (*wire.Fates, error) {
+	answers, err := askAll(ctx, d, func(conn wire.Conn) (*wire.Fates, error) {
+		var all []federation.Fate
+		for first := span.First; ; first += wire.MaxFates {
+			count := min(span.Last+1-first, wire.MaxFates)
+			page, err := ask[*wire.Fates](conn, &wire.WantFates{First: first, Count: count})
+			if err != nil || len(page.Fates) != count {
+				return nil, cmp.Or(err, errTooFewAnswer)
+			}
+			if all = append(all, page.Fates...); first+count > span.Last {
+				page.Fates = all
+				return page, nil
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return agree(answers)
+}
+
+// agree returns the standing that three servers give, and for each invitation the furthest
+// fate that three do. An honest server that differs is a moment behind.
+func agree(answers []*wire.Fates) (*wire.Fates, error) {
+	three := func(says func(*wire.Fates) bool) bool {
+		n := 0
+		for _, a := range answers {
+			if says(a) {
+				n++
+			}
+		}
+		return n >= believed
+	}
+	i := slices.IndexFunc(answers, func(a *wire.Fates) bool {
+		return three(func(b *wire.Fates) bool { return a.Quota == b.Quota && a.Suspended == b.Suspended })
+	})
+	if i < 0 {
+		return nil, errTooFewAnswer
+	}
+	agreed := &wire.Fates{Quota: answers[i].Quota, Suspended: answers[i].Suspended}
+	furthestFirst := []federation.Fate{federation.Removed, federation.Used, federation.Cancelled, federation.Unused}
+	for k := range answers[i].Fates {
+		f := slices.IndexFunc(furthestFirst, func(f federation.Fate) bool {
+			return three(func(a *wire.Fates) bool { return a.Fates[k] == f })
+		})
+		if f < 0 {
+			return nil, errTooFewAnswer
+		}
+		agreed.Fates = append(agreed.Fates, furthestFirst[f])
+	}
+	return agreed, nil
+}
+
+// List prints what has become of every invitation that is printed, or within the quota.
+func (d *Desk) List(ctx context.Context, out io.Writer) error {
+	standing, err := d.fates(ctx, ledger.Span{First: 1})
+	if err != nil {
+		return err
+	}
+	if standing, err = d.fates(ctx, ledger.Span{First: 1, Last: max(standing.Quota, d.printed)}); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "This newsroom has %s.\n", effect(ledger.Motion{Quota: standing.Quota, Suspended: standing.Suspended}))
+	return d.print(out, 1, standing)
+}
+
+// Cancel withdraws the unused invitations in a span for good, and prints what has become of each.
+func (d *Desk) Cancel(ctx context.Context, out io.Writer, span ledger.Span) error {
+	request := &wire.Cancel{Cancellation: federation.NewCancellation(d.fed, d.key, span.First, span.Last)}
+	if _, err := askAll(ctx, d, func(conn wire.Conn) (*wire.Done, error) { return ask[*wire.Done](conn, request) }); err != nil {
+		return err
+	}
+	after, err := d.fates(ctx, span)
+	if err != nil {
+		return err
+	}
+	if err := d.print(out, span.First, after); err != nil || span.First != span.Last || after.Fates[0] != federation.Used {
+		return err
+	}
+	return fmt.Errorf("invitation %d was used before it could be cancelled: to remove its member, ask five operators to run `lanternwall vote remove`", span.First)
+}
+
+// print writes a line for each run of invitations that are alike.
+func (d *Desk) print(out io.Writer, first int, f *wire.Fates) error {
+	type run struct {
+		ledger.Span
+		state string
+	}
+	var runs []run
+	for i, fate := range f.Fates {
+		serial, state := first+i, fate.String()
+		switch {
+		case fate != federation.Unused:
+		case serial > d.printed:
+			state = "not printed"
+		case serial > f.Quota:
+			state = "unused, and beyond the quota"
+		}
+		if n := len(runs); n == 0 || runs[n-1].state != state {
+			runs = append(runs, run{ledger.Span{First: serial}, state})
+		}
+		runs[len(runs)-1].Last = serial
+	}
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	table(w, "INVITATIONS\tSTATE", runs, func(r run) string {
+		if r.First == r.Last {
+			return fmt.Sprintf("%d\t%s", r.First, r.state)
+		}
+		return fmt.Sprintf("%d-%d\t%s", r.First, r.Last, r.state)
+	})
+	return w.Flush()
+}
+
+// ParseSpan reads a serial number, a range like 20-29, or one of this newsroom's invitations.
+func (d *Desk) ParseSpan(text string) (ledger.Span, error) {
+	if invitation, err := federation.ParseInvitation(text); err == nil {
+		if !invitation.Newsroom.Equal(d.key.Public()) || invitation.Federation != d.fed.ID() {
+			return ledger.Span{}, errors.New("that invitation is of another newsroom or federation: check --home and --federation")
+		}
+		text = strconv.Itoa(int(invitation.Serial))
+	}
+	from, to, isRange := strings.Cut(text, "-")
+	if !isRange {
+		to = from
+	}
+	first, _ := strconv.Atoi(from)
+	last, _ := strconv.Atoi(to)
+	if first < 1 || last < first || last > federation.MaxQuota {
+		return ledger.Span{}, errors.New("give an invitation's number, a range like 20-29, or the whole invitation")
+	}
+	return ledger.Span{First: first, Last: last}, nil
+}

@@ -1,0 +1,44 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+// Remove casts the vote of the server that runs from home, to remove the member who joined with
+// one of a newsroom's invitations. It waits until the log has the vote, and says where it stands.
+func Remove(ctx context.Context, home, newsroom string, serial uint32) (string, error) {
+	config, private, status, err := voter(ctx, home)
+	if err != nil {
+		return "", err
+	}
+	n, err := draft(status.Newsrooms, newsroom)
+	if err != nil {
+		return "", err
+	}
+	same := func(r ledger.Removal) bool { return r.Newsroom.Equal(n.Newsroom) && r.Serial == serial }
+	standing := func(s *server.Status) (sentence string, in bool) {
+		if slices.ContainsFunc(s.Removed, same) {
+			return fmt.Sprintf("Carried: the member who joined with invitation %d of %s is removed for good.", serial, n.Name), true
+		}
+		i := slices.IndexFunc(s.Removals, same)
+		if i < 0 || !slices.Contains(s.Removals[i].Servers, s.Server) {
+			return "", false
+		}
+		return fmt.Sprintf("Voted to remove the member who joined with invitation %d of %s: %d of the %d votes it needs. Each lasts a week.",
+			serial, n.Name, len(s.Removals[i].Servers), federation.Quorum), true
+	}
+	if _, in := standing(status); !in {
+		vote := ledger.Remove{Newsroom: [32]byte(n.Newsroom), Serial: serial, Expires: status.Time.Add(voteLasts)}
+		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(config.Federation, config.Key, vote)); err != nil {
+			return "", err
+		}
+	}
+	return await(ctx, private, standing)
+}

@@ -1,0 +1,30 @@
+package server_test
+
+import (
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+func TestARemovedMembersAdmittedPostComesOut(t *testing.T) {
+	g := newRig(t, federation.DefaultTables)
+	s := g.enrol()
+	s.save(1, s.build("admitted before the vote", nil))
+	for n := 1; n <= federation.Quorum; n++ {
+		g.until("a vote is cast", func() bool {
+			_, err := operator.Remove(t.Context(), g.Home(n), g.fed.Newsrooms[0].Name, g.invited)
+			return err == nil
+		})
+	}
+	g.until("it has carried", func() bool { return len(g.status(1).Removed) == 1 })
+	wantPosts(t, g.finish(), "admitted before the vote")
+	if _, reply := s.upload(1, s.build("after it", nil)); reply != wire.Refused {
+		t.Errorf("the next round answers %d", reply)
+	}
+
+	conn := g.dial(1, s.key)
+	conn.Send(&wire.WantFates{First: 1, Count: 1})
+	expect[*wire.Refusal](t, conn) // only the newsroom is told
+}

@@ -1,0 +1,17 @@
+package web
+
+import (
+	"encoding/json"
+	"net/http"
+)
+
+// WithRemovals adds the list of removed members to a server's site. A mirror has none.
+func WithRemovals(handler http.Handler, removals func() any) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", handler)
+	new(site).lane(mux, plainError)("GET /api/v1/removals", func(*http.Request) (reply, error) {
+		body, err := json.Marshal(removals())
+		return reply{"application/json", never, append(body, '\n')}, err
+	})
+	return mux
+}

@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+)
+
+// This file is what expired members and newsrooms say on the client port. See "Members" in docs/protocol.md.
+
+// Rejoin asks a server to put an expired member's return in the log. The reply is a
+// Status once it is there, or a Refusal if there is no number to be had.
+type Rejoin struct{ federation.Return }
+
+func (*Rejoin) kind() kind            { return 22 }
+func (m *Rejoin) walk(c *coder.Coder) { m.Walk(c) }
+
+// Cancel asks a server to put a newsroom's cancellation in the log. The reply is
+// Done once it is there, or a Refusal.
+type Cancel struct{ federation.Cancellation }
+
+func (*Cancel) kind() kind            { return 23 }
+func (m *Cancel) walk(c *coder.Coder) { m.Walk(c) }
+
+// MaxFates is how many invitations one message can tell of.
+const MaxFates = 10_000
+
+// WantFates asks what has become of some invitations of the newsroom whose key made
+// the connection. The reply is Fates, or a Refusal.
+type WantFates struct{ First, Count int }
+
+func (*WantFates) kind() kind { return 24 }
+func (m *WantFates) walk(c *coder.Coder) {
+	coder.Number(c, &m.First, 4)
+	coder.Number(c, &m.Count, 2)
+	c.Require(m.Count <= MaxFates)
+}
+
+// Fates answers WantFates.
+type Fates struct {
+	Quota     int
+	Suspended bool
+	Fates     []federation.Fate
+}
+
+func (*Fates) kind() kind { return 25 }
+func (m *Fates) walk(c *coder.Coder) {
+	coder.Number(c, &m.Quota, 4)
+	c.Bool(&m.Suspended)
+	coder.List(c, &m.Fates, MaxFates, 1, func(f *federation.Fate) { coder.Enum(c, f, federation.Removed) })
+}
