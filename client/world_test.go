@@ -307,9 +307,10 @@ func (w *world) abort(round uint64, outcome record.Outcome) {
 func (w *world) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	n := 1 + slices.IndexFunc(everyone, func(n int) bool { return w.fed.Server(n).ClientAddress == address })
 	w.note("dial %d", n)
-	var dead bool
-	w.do(func() { w.dials++; dead = w.manner[n].dead })
-	if !sleep(ctx, latency(n)) || dead {
+	w.do(func() { w.dials++ })
+	// A server is dead or not when the call arrives, so a test that kills it does not race the dial.
+	dead := !sleep(ctx, latency(n))
+	if w.do(func() { dead = dead || w.manner[n].dead }); dead {
 		return nil, errors.New("connection refused")
 	}
 	w.do(func() { w.handshakes++ })
