@@ -41,8 +41,9 @@ We tried it first on one shared machine: 12,500 clients, a period of 15 s, and e
 **The round aborted as stalled.** Receipts took 7.8 s at the median, against 0.8 s in other rounds, and clients made 30,000 uploads. Other work had raised the machine's load to 130 by then,
 and the two servers that we looked at never got more than one of their two cores. So the run does not say what four free cores would do. It does show how a server that is too small will fail: in every tenth round.
 
-So we ran `full` on separate machines, with 50,000 clients and four cores a server. No round aborted. The round with new keys had 44,301 participants, against
-44,300 without roots, and took 2.56 s. That is one such round, in one run.
+So we ran `full` on separate machines, with 50,000 clients and four cores a server. No round aborted, and nobody missed one. A client sent **4.7 KB** a round, against 7.3 before.
+In the round with new keys, receipts took 1.8 s at the median and 3.1 s for the slowest 1%. In the other rounds they took 0.9 s and at most 1.4 s. The workload has two servers faulty around then. That is one such
+round, in one run. Our target when all is well is 1.5 s, and we expect every tenth round to miss it on four cores: the first round, whose keys are all new too, took 2.7 s.
 
 ## Options that were not built
 
