@@ -34,6 +34,7 @@ type source struct {
 	client.Memory
 	t    *testing.T
 	stop func()
+	bend func(server int, m wire.Message) // if set, it may change what the client hears
 
 	mu        sync.Mutex
 	published map[client.PostID]uint64
@@ -53,7 +54,16 @@ func (s *source) WriteFile(name string, data []byte) error {
 type tap struct {
 	wire.Conn
 	s        *source
+	server   int
 	uploaded uint64 // the last round whose packets went this way
+}
+
+func (c *tap) Receive(limit int) (wire.Message, error) {
+	m, err := c.Conn.Receive(limit)
+	if c.s.bend != nil {
+		c.s.bend(c.server, m)
+	}
+	return m, err
 }
 
 func (c *tap) Send(m wire.Message) error {
@@ -93,7 +103,9 @@ func (s *source) run(cfg client.Config) {
 	cfg.Guards = client.Unguarded
 	s.Client = must.Get(client.Open(cfg))
 	ctx, cancel := context.WithCancel(trace.With(context.Background(), &trace.Hooks{
-		Conn: func(_ int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn { return &tap{Conn: c, s: s} },
+		Conn: func(server int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn {
+			return &tap{Conn: c, s: s, server: server}
+		},
 	}))
 	done := make(chan error)
 	go func() { done <- s.Run(ctx) }()

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,10 +17,11 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// Three members go away. One is removed meanwhile, one comes back with a post in its
-// queue and two servers down, and a newcomer gets one of their old numbers.
+// Three members go away. One is removed meanwhile. One comes back to two liars, and one with
+// a post in its queue and two servers down. Then a newcomer gets one of their old numbers.
 func TestMembersComeAndGo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
@@ -39,12 +41,13 @@ func TestMembersComeAndGo(t *testing.T) {
 	stayer := join(t, client.Config{}, n.Invite(1))
 	stayer.run(client.Config{})
 	traveller, outcast := join(t, client.Config{}, n.Invite(2)), join(t, client.Config{}, n.Invite(3))
+	misled := join(t, client.Config{}, n.Invite(5))
 	traveller.run(client.Config{})
 	traveller.publish("before leaving")
 	old := traveller.Status().Number
 	must.Get(traveller.Post("left in the queue"))
 	traveller.stop()
-	eventually(t, "two members expire", func() bool { away, _ := status(1); return away >= 2 })
+	eventually(t, "three members expire", func() bool { away, _ := status(1); return away >= 3 })
 	_, expired := status(1)
 
 	if err := client.Join(t.Context(), client.Config{Folder: new(client.Memory)}, n.Invite(2).String()); err != client.ErrUsed {
@@ -70,6 +73,23 @@ func TestMembersComeAndGo(t *testing.T) {
 		t.Errorf("the public is told %s", list)
 	}
 
+	// The first two servers that it hears from say that it still has its old number.
+	var liars sync.Map
+	var heard atomic.Int32
+	stale := must.Get(client.Open(client.Config{Folder: misled})).Status().Number
+	misled.bend = func(server int, m wire.Message) {
+		if s, ok := m.(*wire.Status); ok {
+			if _, known := liars.Load(server); !known {
+				liars.Store(server, heard.Add(1) <= federation.Faulty)
+			}
+			if lies, _ := liars.Load(server); lies == true {
+				s.Standing, s.Client = wire.Enrolled, stale
+			}
+		}
+	}
+	misled.run(client.Config{})
+	misled.publish("past the liars")
+
 	n.Server(6).Kill()
 	n.Server(7).Kill()
 	traveller.run(client.Config{})
@@ -80,13 +100,13 @@ func TestMembersComeAndGo(t *testing.T) {
 	eventually(t, "the stayer reading both", func() bool {
 		stayer.mu.Lock()
 		defer stayer.mu.Unlock()
-		return strings.Join(stayer.texts, "; ") == "before leaving; left in the queue; back again"
+		return strings.Join(stayer.texts, "; ") == "before leaving; past the liars; left in the queue; back again"
 	})
 
 	eventually(t, "the old numbers free", func() bool { _, round := status(1); return round > expired+36 })
 	newcomer := join(t, client.Config{}, n.Invite(4))
 	newcomer.run(client.Config{})
-	if newcomer.publish("under an old number"); newcomer.Status().Number > 3 {
+	if newcomer.publish("under an old number"); newcomer.Status().Number > 4 {
 		t.Errorf("the newcomer has the number %d", newcomer.Status().Number)
 	}
 }
