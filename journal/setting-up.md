@@ -48,4 +48,10 @@ The account's key is written before each order. Otherwise a server that could no
 The systemd unit gains the right to listen on port 443, and loses `PrivateUsers`, which would cancel that right. It had also made `server.key`
 and `federation.toml` read-only, so that a retiring server could not have erased its key. That is gone too.
 
-Not tried: the real Let's Encrypt, port 443 itself, the unit under a running systemd, and a ceremony across real networks.
+The unit's score in `systemd-analyze security` went from 1.2 to 1.6, past our limit of 1.5. `PrivateMounts` brought it to 1.4.
+
+The tests run against pebble 2.4.0. Each of five faults that we planted made one fail: logging a reader's address, session tickets, the
+certificate under `data/`, no renewal, and ordering with a folder that cannot be written. By hand, a server run as `nobody` with only that one
+right got its certificate on port 443, and curl read the bulletin from it.
+
+Not tried: the real Let's Encrypt, the unit under a running systemd, and a ceremony across real networks.
