@@ -100,13 +100,13 @@ def free_ports(count):
             continue
 
 
-def form(w):
+def form(w, *rules):
     port = free_ports(35)
     for s in SERVERS:
         w.run("init", "--home", f"server{s}", "--name", f"Group {s}", "--host", "127.0.0.1", "--port", port + 5 * (s - 1))
     w.run("newsroom", "init", "--home", "gazette", "--name", "The Gazette")
     w.run("federation", "assemble", "--name", "The Wall", "--min-crowd", CLIENTS // 2, "--period", f"{PERIOD}s",
-          "--capacity", 20, "--newsroom", "gazette/card.toml=100", *(f"server{s}/card.toml" for s in SERVERS))
+          "--capacity", 20, "--newsroom", "gazette/card.toml=100", *rules, *(f"server{s}/card.toml" for s in SERVERS))
     shown = w.run("federation", "show", "federation.toml").stdout
     assert all(re.search(rf"^{s} +Group {s} ", shown, re.M) for s in SERVERS), shown
     for s in SERVERS:
@@ -121,6 +121,10 @@ def form(w):
         w.run("join", invitation, "--home", f"client{c}")
         w.start(f"client{c}")  # client0 never posts
     w.note("reuse", status=w.run("join", invitation, "--home", "thief", check=False).returncode)
+
+
+def begin(w):
+    form(w)
     for s in SERVERS:
         w.listen("read", ["read", "--federation", "federation.toml", "--json", "--follow", "--server", s], server=s)
 
@@ -150,45 +154,47 @@ def harass(w, stop):
         w.send(signal.SIGCONT, home) if sig == signal.SIGSTOP else w.start(home)
 
 
+def fault(w, sig, servers, at, seconds, disk=None):
+    """It begins at a chosen share of a period after a deadline."""
+    homes = [f"server{s}" for s in servers]
+    time.sleep((at * PERIOD - time.time()) % PERIOD)
+    w.send(sig, *homes)
+    w.note("down", servers=list(servers), disk=disk)
+    for home in homes if disk else []:
+        shutil.rmtree(w.folder / home / "data")
+        if disk == "old":
+            shutil.move(w.folder / f"{home}.old", w.folder / home / "data")
+    time.sleep(seconds)
+    w.note("up", servers=list(servers))
+    w.send(signal.SIGCONT, *homes) if sig == signal.SIGSTOP else w.start(*homes)
+
+
+def settle():
+    time.sleep(LEVEL_S + 3 * PERIOD)
+
+
 def torment(w):
-    """The servers' faults. Each begins at a chosen share of a period after a deadline."""
-
-    def fault(sig, servers, at, seconds, disk=None):
-        homes = [f"server{s}" for s in servers]
-        time.sleep((at * PERIOD - time.time()) % PERIOD)
-        w.send(sig, *homes)
-        w.note("down", servers=list(servers), disk=disk)
-        for home in homes if disk else []:
-            shutil.rmtree(w.folder / home / "data")
-            if disk == "old":
-                shutil.move(w.folder / f"{home}.old", w.folder / home / "data")
-        time.sleep(seconds)
-        w.note("up", servers=list(servers))
-        w.send(signal.SIGCONT, *homes) if sig == signal.SIGSTOP else w.start(*homes)
-
-    def settle():
-        time.sleep(LEVEL_S + 3 * PERIOD)
-
+    """The servers' faults."""
     time.sleep(3 * PERIOD)
     w.send(signal.SIGSTOP, "server5")
     shutil.copytree(w.folder / "server5/data", w.folder / "server5.old")
     w.send(signal.SIGCONT, "server5")
-    fault(signal.SIGKILL, [1, 2], 0.02, 10)
+    fault(w, signal.SIGKILL, [1, 2], 0.02, 10)
     settle()
-    fault(signal.SIGKILL, [3, 7], 0.6, 2, disk="empty")
+    fault(w, signal.SIGKILL, [3, 7], 0.6, 2, disk="empty")
     settle()
-    fault(signal.SIGSTOP, [4, 6], 0.05, 12)
+    fault(w, signal.SIGSTOP, [4, 6], 0.05, 12)
     settle()
-    fault(signal.SIGKILL, [5], 0.99, 1, disk="old")
+    fault(w, signal.SIGKILL, [5], 0.99, 1, disk="old")
     settle()
     for s in SERVERS:  # an upgrade, but faster than the guide allows
-        fault(signal.SIGTERM, [s], 0.5, 0)
+        fault(w, signal.SIGTERM, [s], 0.5, 0)
     settle()
-    fault(signal.SIGKILL, [2, 4, 6], 0.7, 15)
+    fault(w, signal.SIGKILL, [2, 4, 6], 0.7, 15)
     settle()
-    fault(signal.SIGKILL, SERVERS, 0.04, 4)
+    fault(w, signal.SIGKILL, SERVERS, 0.04, 4)
     settle()
-    fault(signal.SIGKILL, [1, 6], 0.08, 1, disk="empty")
+    fault(w, signal.SIGKILL, [1, 6], 0.08, 1, disk="empty")
     settle()
 
 
@@ -336,14 +342,14 @@ def check(record):
         yield "too few posts were accepted for the run to show anything"
 
 
-def main(program, folder):
+def main(program, folder, name="blackbox", begin=begin, torment=torment, check=check):
     w = Wall(str(Path(program).resolve()), Path(folder))
     w.folder.mkdir(parents=True)
     stop = threading.Event()
     threading.excepthook = lambda failure: w.note("error", what=repr(failure.exc_value))
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        form(w)
+        begin(w)
         threads = [threading.Thread(target=f, args=(w, stop), daemon=True) for f in (write, harass)]
         for thread in threads:
             thread.start()
@@ -363,7 +369,7 @@ def main(program, folder):
     for breach in breaches[:20]:
         print(" ", breach)
     signals = Counter(e["signal"] for e in record if e["event"] == "signal" and e["home"].startswith("client"))
-    print(f"FAIL ({len(breaches)})" if breaches else "ok", f"blackbox: {len(said(record))} posts tried, {len(set(owed(record)))} owed,",
+    print(f"FAIL ({len(breaches)})" if breaches else "ok", f"{name}: {len(said(record))} posts tried, {len(set(owed(record)))} owed,",
           f"clients crashed {signals['SIGKILL']} times, stopped {signals['SIGTERM']}, frozen {signals['SIGSTOP']}")
     return 1 if breaches else 0
 

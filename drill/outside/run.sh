@@ -2,7 +2,7 @@
 # Repeats the outside checks on one machine: the black-box test, and each workload, judged by both the
 # drill's checker and check.py. It builds the committed HEAD, so that the result belongs to a commit.
 #
-#   drill/outside/run.sh [OUT [NAME...]]      NAME is blackbox or a workload; JOBS sets how many run at once
+#   drill/outside/run.sh [OUT [NAME...]]      NAME is blackbox, upkeep or a workload; JOBS sets how many run at once
 #
 # TABLES=whole plays the workloads with whole tables.
 set -euo pipefail
@@ -11,7 +11,7 @@ out=${1:-$(mktemp -d)}
 mkdir -p "$out" && out=$(cd "$out" && pwd)
 names=("${@:2}")
 if [ ${#names[@]} = 0 ]; then # the longest first
-	names=(brownout handover long-pause censored hearsay unveiling blackbox stutter narrows hoarders stampede theseus blackouts amnesia away fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
+	names=(brownout handover long-pause censored hearsay unveiling upkeep blackbox stutter narrows hoarders stampede theseus blackouts amnesia away fifth brink edges thin-pipes liar-wipe cabal rolling deep-jam jam)
 fi
 
 commit=$(git -C "$here" rev-parse --short HEAD)
@@ -23,8 +23,8 @@ python3 -B "$here/check_test.py"
 
 play() {
 	local status=0
-	if [ "$1" = blackbox ]; then
-		python3 -B "$here/blackbox.py" "$out/lanternwall" "$out/$1" || status=1
+	if [ -f "$here/$1.py" ]; then
+		python3 -B "$here/$1.py" "$out/lanternwall" "$out/$1" || status=1
 	else
 		if ! "$out/lanternwall-drill" "$here/../workloads/outside/$1.json" --tables "${TABLES:-factored}" --out "$out/$1" >"$out/$1.log" 2>&1; then
 			echo "FAIL $1: the drill itself says so, in $out/$1.log"
