@@ -116,6 +116,10 @@ def remove(w):
     w.run("vote", "remove", "The Gazette", CLIENTS + 4, "--home", "server5")
 
 
+def expired(w):
+    return int(re.search(r"(\d+) expired", w.run("status", "--home", "server1", check=False).stdout)[1])
+
+
 def torment(w):
     time.sleep(3 * PERIOD)
     move_all(w)
@@ -128,6 +132,7 @@ def torment(w):
     look_for(w, r)
     for s in WITHHOLDERS:
         w.run("withhold", "--home", f"server{s}", "--undo", r["round"], 1)
+    expect(w, "both sleepers have expired", expired(w) == 2)
     join(w, NEWCOMER)  # who may be given a sleeper's number
     post(w, NEWCOMER, "from a newcomer")
     w.start(*SLEEPERS)
@@ -135,8 +140,7 @@ def torment(w):
     for home in SLEEPERS:
         post(w, home, f"{home} is back")
     settle()
-    for home in SLEEPERS:
-        expect(w, f"{home} had expired", "rejoin" in (w.folder / f"{home}.log").read_text())
+    expect(w, "both sleepers have rejoined", expired(w) == 0)
 
 
 def check(record):
