@@ -7,8 +7,10 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-// askWhereEvery is the least time between two searches for a server that fails.
-const askWhereEvery = 10 * time.Minute
+const (
+	askWhereEvery = 10 * time.Minute // the least time between two searches for the same server
+	askWherePause = 5 * time.Second  // servers that fail together share one search
+)
 
 // Federation returns the federation, with the latest era and the newest addresses that the
 // Reader has heard of. Use it, and no older copy, to take a round's digest.
@@ -28,11 +30,15 @@ func (r *Reader) url(source int) string {
 
 // askWhere fetches every server's federation file in the background, since one
 // that has failed may have moved. Any honest server can say where to, and no other
-// can say anything false.
-func (r *Reader) askWhere(ctx context.Context) {
+// can say anything false. A server fails before it announces its move, so it is often
+// the next one's failure that brings the news.
+func (r *Reader) askWhere(ctx context.Context, failed int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.urls != nil || time.Since(r.askedWhere) < askWhereEvery {
+	if r.urls != nil || time.Since(r.failedAt[failed]) < askWhereEvery {
+		return
+	}
+	if r.failedAt[failed] = time.Now(); time.Since(r.askedWhere) < askWherePause {
 		return
 	}
 	r.askedWhere = time.Now()

@@ -52,3 +52,37 @@ func TestAReaderFollowsServersThatMove(t *testing.T) {
 		}
 	})
 }
+
+// A server fails before it says where it has gone. So the search that its failure causes finds
+// nothing, and the reader must look again while it still knows somebody.
+func TestAReaderFollowsServersThatMoveOneAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 3)
+		files := []*federationtest.Federation{w.log.Federation}
+		for n := 1; n <= federation.Size; n++ {
+			files = append(files, files[n-1].Moved(n, federationtest.Addresses{URL: fmt.Sprintf("http://new%d.example", n)}))
+		}
+		began, r := time.Now(), bulletin.NewReader(files[0].Federation)
+		r.Transport = transport(func(r *http.Request) (*http.Response, error) {
+			// Server n stops after n - 1 minutes, and is back just before the next one stops.
+			moved := min(int(time.Since(began)/time.Minute), federation.Size)
+			for n := 1; n <= federation.Size; n++ {
+				switch {
+				case n == moved+1 || "http://"+r.URL.Host != files[moved].Server(n).URL:
+				case r.URL.Path == "/federation.toml":
+					return respond(http.StatusOK, bytes.NewReader(files[moved].Marshal()))
+				case moved < federation.Size:
+					return respond(http.StatusNotFound, strings.NewReader(""))
+				default:
+					return honest(w, r)
+				}
+			}
+			return nil, errors.New("refused")
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := r.Wait(ctx, 2); err != nil {
+			t.Error(err)
+		}
+	})
+}

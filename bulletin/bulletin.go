@@ -56,6 +56,7 @@ type Reader struct {
 
 	mu         sync.Mutex
 	askedWhere time.Time
+	failedAt   [federation.Size]time.Time // when each server's failure last counted as news
 }
 
 // NewReader returns a Reader of all the federation's servers or, if any are
@@ -186,7 +187,7 @@ func (r *Reader) race(caller context.Context, req request) (*record.Round, error
 			case req.wait:
 				queue = append(queue, a.source)
 				if a.err != ErrNotPublished {
-					r.askWhere(caller)
+					r.askWhere(caller, a.source)
 				}
 			case a.err != ErrNotPublished:
 				failure = telling(failure, a.err)
