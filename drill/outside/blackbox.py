@@ -140,13 +140,13 @@ def write(w, stop):
 
 def harass(w, stop):
     """Crash, stop or freeze one client after another, if possible just as it has said something."""
-    dice = random.Random(SEED)
+    dice, crowd = random.Random(SEED), {f"client{c}" for c in range(1, CLIENTS + 1)}
     while not stop.wait(dice.uniform(0.2, 1)):
         word, since, home = dice.choice(["waiting", "queued", "sending", "saved"]), len(w.record), None
         give_up = time.time() + PERIOD
         while not home and time.time() < give_up:
             time.sleep(0.002)
-            home = next((e["home"] for e in w.record[since:] if e.get("line", "").startswith(word)), None)
+            home = next((e["home"] for e in w.record[since:] if e.get("home") in crowd and e.get("line", "").startswith(word)), None)
         home = home or f"client{dice.randint(1, CLIENTS)}"
         sig = dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM, signal.SIGSTOP])
         w.send(sig, home)
