@@ -28,7 +28,7 @@ We did not build a client in JavaScript. Its primitives are 24 KB, but it would 
 ## Timers
 
 Browsers slow the timers of hidden tabs, and someone who is writing has the tab in front. A client that ran in the page would therefore show who is writing.
-In Chromium a hidden page's timer was 766 ms late at the median, and 59 s late at worst. The worker's uploads were 5 ms late at the median, hidden or not
+In Chromium a hidden page's timer was 766 ms late at the median, and 59 s late at worst. The worker's uploads were 3 ms late at the median, hidden or not
 ([the figures](../docs/browser.md#what-the-network-sees)). Automated browsers turn this slowing off by default. So the measurement turns it back on, and runs a timer in the page to show that it is on.
 
 ## The folder

@@ -138,7 +138,9 @@ func download(url string) string {
 }
 
 func TestDemoFromALink(t *testing.T) {
-	tab, stop, err := chromium.Start(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	tab, stop, err := chromium.Start(ctx)
 	if errors.Is(err, chromium.ErrMissing) {
 		browsertest.Missing(t, "Chromium")
 	} else if err != nil {
@@ -154,7 +156,7 @@ func TestDemoFromALink(t *testing.T) {
 	if err := chromium.Await(tab, chromium.Connected); err != nil {
 		t.Fatal(err)
 	}
-	browsertest.Do(t, tab, chromedp.SendKeys("#text", "by the link"), chromedp.Click("#send"), chromedp.Click("#yes"))
+	browsertest.Do(t, tab, chromedp.SendKeys(chromedp.CSS("#text"), "by the link"), chromium.Press("#send"), chromium.Press("#yes"))
 	term.until("the post", func() bool { return strings.Contains(download(urls.Bulletin), "by the link") })
 	term.run(false, "already been used", "join", "--home", "other", urls.Invitation)
 	term.stop(demo, os.Interrupt)

@@ -212,7 +212,7 @@ func (p phone) write(selector, text string) {
 	p.do(chromedp.SendKeys(chromedp.CSS(selector), text))
 }
 
-func (p phone) press(selector string) { p.t.Helper(); p.do(chromedp.Click(chromedp.CSS(selector))) }
+func (p phone) press(selector string) { p.t.Helper(); p.do(chromium.Press(selector)) }
 
 // post writes a post and confirms it, as a person would.
 func (p phone) post(text string) {

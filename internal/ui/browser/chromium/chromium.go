@@ -50,8 +50,15 @@ func Eval[T any](tab context.Context, expression string) (T, error) {
 	return chromedp.Run(tab, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
 }
 
-// Connected is an expression that holds while the client is in touch with a server.
-const Connected = `lanternwall.fetch("state").then((r) => r.json()).then((s) => s.condition === "connected")`
+// Press presses a button by the keyboard, once it is enabled. A click would miss
+// if the page moved in between, as it does when a warning appears.
+func Press(selector string) chromedp.Action[chromedp.Void] {
+	button := chromedp.CSS(selector)
+	return chromedp.Steps(chromedp.WaitEnabled(button), chromedp.SendKeys(button, "\r"))
+}
+
+// Connected is an expression that holds while the page is drawn, and the client is in touch with a server.
+const Connected = `lanternwall.fetch("state").then((r) => r.json()).then((s) => s.condition === "connected" && !document.querySelector("#browser").hidden)`
 
 // Await waits until an expression holds, through any reload. An exception counts as false.
 func Await(tab context.Context, expression string) error {
