@@ -22,9 +22,10 @@ type peerState struct {
 	requests *rate.Limiter // requests with large replies
 	replying chan struct{} // one token for each large reply that it has yet to read
 
-	mu   sync.Mutex
-	lies map[round.Lie]*Lie
-	gaps Gaps
+	mu      sync.Mutex
+	lies    map[round.Lie]*Lie
+	gaps    Gaps
+	version string
 }
 
 func (p *peerState) init() {

@@ -8,12 +8,14 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // Status is what the private port's /status reports. It has totals only.
 type Status struct {
 	Version     int       `json:"version"`
+	Build       string    `json:"build"` // the version of this program
 	Federation  string    `json:"federation"`
 	Fingerprint string    `json:"fingerprint"`
 	Server      int       `json:"server"`
@@ -97,6 +99,7 @@ func changes(l *ledger.Ledger) (all []ChangeStatus) {
 type PeerStatus struct {
 	Server    int    `json:"server"`
 	Name      string `json:"name"`
+	Build     string `json:"build,omitempty"` // the version that it last said it runs
 	Connected bool   `json:"connected"`
 	Height    int64  `json:"height"`
 	Published uint64 `json:"published"`      // how many rounds it has told the log that it has
@@ -115,7 +118,7 @@ func (s *server) status() Status {
 	log := s.log.Status()
 	state, problem := s.state()
 	status := Status{
-		Version: 1, Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
+		Version: 1, Build: version.String(), Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
 		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(), Seats: s.seats,
 		ArchiveDamaged: s.archive.Damaged(), Gaps: s.gaps(), Era: s.fed.Era(), EraFingerprint: s.fed.EraFingerprint(),
 	}
@@ -157,7 +160,7 @@ func (s *server) status() Status {
 		s.replica.view(func(l *ledger.Ledger) { peer.Published = l.PublishedBy(n) })
 		p := &s.peers[n-1]
 		p.mu.Lock()
-		peer.Gaps = p.gaps
+		peer.Gaps, peer.Build = p.gaps, p.version
 		for _, l := range p.lies {
 			peer.Lies = append(peer.Lies, *l)
 		}

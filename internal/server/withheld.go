@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -19,7 +20,7 @@ import (
 
 const (
 	textsWait = 2 * time.Minute // for one round, which may be the largest
-	maxGaps   = wire.MaxGaps * (16 + record.MaxReason)
+	maxGaps   = 16 + wire.MaxVersion + wire.MaxGaps*(16+record.MaxReason)
 )
 
 // Gaps are the posts whose texts a server lacks, by its own word.
@@ -54,7 +55,7 @@ func (s *server) seekTexts(ctx context.Context, from int) {
 	})
 }
 
-// watchGaps asks one peer, each period, which texts it lacks.
+// watchGaps asks one peer, each period, which texts it lacks and which build it runs.
 func (s *server) watchGaps(ctx context.Context, from int) {
 	for wait.For(ctx, s.fed.Period) {
 		ctx, cancel := context.WithTimeout(ctx, askWait)
@@ -66,7 +67,7 @@ func (s *server) watchGaps(ctx context.Context, from int) {
 			}
 			p := &s.peers[from-1]
 			p.mu.Lock()
-			p.gaps = gaps
+			p.gaps, p.version = gaps, string(m.Version)
 			p.mu.Unlock()
 		}
 	}
@@ -79,7 +80,8 @@ func (s *server) gaps() (gaps Gaps) {
 
 func (s *server) sendGaps(conn wire.Conn) error {
 	gaps := s.gaps()
-	m := &wire.Gaps{Total: uint32(min(gaps.Total, math.MaxInt32))}
+	build := []byte(version.String())
+	m := &wire.Gaps{Version: build[:min(len(build), wire.MaxVersion)], Total: uint32(min(gaps.Total, math.MaxInt32))}
 	for _, g := range gaps.Newest {
 		m.Newest = append(m.Newest, wire.Gap{Round: g.Round, Post: uint32(g.Post), Reason: []byte(g.Reason)})
 	}

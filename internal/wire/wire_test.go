@@ -51,7 +51,7 @@ var vectors = []struct {
 	{&WantBequest{}, "32"},
 	{&WantTexts{3}, "3c" + "0000000000000003"},
 	{&WantGaps{}, "3d"},
-	{&Gaps{9, []Gap{{3, 1, []byte("a")}}}, "3e" + "00000009" + "00000001" + "0000000000000003" + "00000001" + "0000000161"},
+	{&Gaps{[]byte("v1"), 9, []Gap{{3, 1, []byte("a")}}}, "3e" + "000000027631" + "00000009" + "00000001" + "0000000000000003" + "00000001" + "0000000161"},
 	{&Rejoin{federation.Return{Client: [32]byte{1}, Ticket: federation.Ticket{2}, Signature: [64]byte{3}}}, "16" + "01" + zeros(31) + "02" + zeros(15) + "03" + zeros(63)},
 	{&Cancel{federation.Cancellation{Newsroom: [32]byte{1}, First: 2, Last: 3, Signature: [64]byte{4}}}, "17" + "01" + zeros(31) + "00000002" + "00000003" + "04" + zeros(63)},
 	{&WantFates{1, 2}, "18" + "00000001" + "0002"},

@@ -22,10 +22,15 @@ func (*WantGaps) walk(*coder.Coder) {}
 // MaxGaps is the most that a Gaps lists.
 const MaxGaps = 100
 
-// Gaps is a server's word on the posts whose texts it lacks. Only its peers' operators use it.
+// MaxVersion is the length of the longest version in a Gaps.
+const MaxVersion = 64
+
+// Gaps is a server's word on the posts whose texts it lacks, and on which build it runs.
+// Only its peers' operators use it.
 type Gaps struct {
-	Total  uint32
-	Newest []Gap
+	Version []byte
+	Total   uint32
+	Newest  []Gap
 }
 
 // A Gap is one such post.
@@ -37,6 +42,7 @@ type Gap struct {
 
 func (*Gaps) kind() kind { return 62 }
 func (m *Gaps) walk(c *coder.Coder) {
+	c.Bytes(&m.Version, MaxVersion)
 	c.Uint32(&m.Total)
 	coder.List(c, &m.Newest, MaxGaps, 8+4+1, func(g *Gap) {
 		c.Uint64(&g.Round)

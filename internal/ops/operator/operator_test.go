@@ -41,6 +41,9 @@ func TestAdvice(t *testing.T) {
 	}{
 		{"All is well", 0, func(*server.Status) {}},
 		{"Round 9 was aborted because too few", 1, func(s *server.Status) { s.TooFew = true }},
+		{"Version: v1.1.0\n", 0, func(s *server.Status) { s.Build = "v1.1.0" }},
+		{"ok         v1.0.0\n", 0, func(s *server.Status) { s.Peers[0].Build = "v1.0.0" }},
+		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *server.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
 		{"Make room", 1, func(s *server.Status) { s.State = server.DiskFailing }},
 		{"needs no help", 1, func(s *server.Status) { s.State = server.CatchingUp }},
 		{"agree on nothing", 1, func(s *server.Status) { s.State = server.LogStalled }},

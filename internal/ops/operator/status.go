@@ -141,7 +141,7 @@ func (r *Report) condition(p server.PeerStatus) string {
 // Print writes the report for a person.
 func (r *Report) Print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\n", r.Server, r.Federation, r.State, r.Fingerprint)
+	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\nVersion: %s\n", r.Server, r.Federation, r.State, r.Fingerprint, build(r.Build))
 	if r.Era > 0 {
 		fmt.Fprintf(w, "Fingerprint of era %d: %s\n", r.Era, r.EraFingerprint)
 	}
@@ -150,8 +150,8 @@ func (r *Report) Print(out io.Writer) error {
 	table(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d", round.Number, round.Stage, relative(round.Deadline, r.Time), round.Capacity, round.Admitted)
 	})
-	table(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION", r.Peers, func(p server.PeerStatus) string {
-		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s", p.Server, p.Name, p.Height, p.Published, r.condition(p))
+	table(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p server.PeerStatus) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s", p.Server, p.Name, p.Height, p.Published, r.condition(p), build(p.Build))
 	})
 	table(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n ledger.Newsroom) string {
 		standing := "active"
@@ -184,6 +184,9 @@ func (r *Report) Print(out io.Writer) error {
 	}
 	return w.Flush()
 }
+
+// build makes a version safe to print. A peer chooses its own, so it comes last in its row.
+func build(version string) string { return cmp.Or(plain.Text(version), "unknown") }
 
 func table[T any](w io.Writer, head string, rows []T, format func(T) string) {
 	if len(rows) > 0 {

@@ -1,0 +1,19 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/version"
+)
+
+func TestStatusHasEachPeersVersion(t *testing.T) {
+	g := newRig(t, federation.DefaultTables)
+	g.until("server 3 has heard every version", func() bool {
+		s := g.status(3)
+		return s.Build == version.String() && len(s.Peers) == federation.Size-1 &&
+			!slices.ContainsFunc(s.Peers, func(p server.PeerStatus) bool { return p.Build != s.Build })
+	})
+}
