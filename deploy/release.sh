@@ -1,38 +1,104 @@
 #!/bin/sh
 # Builds a release into dist/: two static programs for each platform (the full
-# one, and the small one for sources), shell completions, and SHA256SUMS. The same
-# commit and version of Go give the same bytes, so each operator can build it and
-# compare, and need not trust a download.
+# one, and the small one for sources), a Debian package for each Linux, shell
+# completions, and SHA256SUMS. The same commit and tags, with the same version of
+# Go, give the same bytes. So each operator can build it and compare, and need not
+# trust a download.
 #
-# Usage: deploy/release.sh [OS/ARCH ...]
+# It builds everything twice, and fails if one byte differs. The second build has
+# another folder, time zone and umask, and an empty cache. --once leaves it out.
+#
+# Usage: deploy/release.sh [--once] [OS/ARCH ...]
 set -eu
 cd "$(dirname "$0")/.."
-[ $# -gt 0 ] || set -- linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
+root=$PWD
 
-if [ -n "$(git status --porcelain)" ]; then
-	echo "release.sh: the tree has uncommitted changes, so nobody could repeat this build: commit them first" >&2
+refuse() {
+	echo "release.sh: $1" >&2
 	exit 1
+}
+
+twice=true
+if [ "${1-}" = --once ]; then
+	twice=false
+	shift
 fi
+platforms=${*:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64}
+for platform in $platforms; do
+	go tool dist list | grep -qxF -- "$platform" || refuse "$platform is no platform: name one like linux/amd64"
+done
+commit=$(git rev-parse HEAD) || refuse "a release is built from a git checkout: clone the repository first"
+[ -z "$(git status --porcelain)" ] || refuse "the tree has uncommitted changes, so nobody could repeat this build: commit them first"
+
+packages=true
+if ! command -v dpkg-deb >/dev/null; then
+	packages=false
+	echo "release.sh: there is no dpkg-deb, so this makes no Debian package: install dpkg if you want one" >&2
+fi
+if command -v sha256sum >/dev/null; then sum=sha256sum; else sum='shasum -a 256'; fi
 
 # Nothing in the builder's environment may change the result.
-export CGO_ENABLED=0 GOFLAGS=-mod=readonly GOEXPERIMENT= GOAMD64=v1 GOARM64=v8.0 LC_ALL=C
+export CGO_ENABLED=0 GOFLAGS=-mod=readonly GOEXPERIMENT= GOFIPS140=off GOWORK=off GOAMD64=v1 GOARM64=v8.0 LC_ALL=C
+SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
+export SOURCE_DATE_EPOCH
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+trap 'exit 1' HUP INT TERM
+
+# package ARCH makes the Debian package of a program that has been built.
+package() {
+	program=dist/lanternwall-linux-$1 tree=dist/package
+	# To dpkg, 1.0.0~rc1 comes before 1.0.0, as v1.0.0-rc1 does to Go.
+	version=$(go version -m "$program" | awk '$1 == "mod" { print $3 }' | sed 's/^v//; s/-/~/g')
+	mkdir -p $tree/DEBIAN $tree/usr/bin $tree/usr/lib/systemd/system $tree/usr/share/doc/lanternwall $tree/usr/share/bash-completion/completions
+	cp "$program" $tree/usr/bin/lanternwall
+	# /usr/local belongs to the administrator, and not to packages.
+	sed 's|/usr/local/bin/|/usr/bin/|' deploy/lanternwall.service >$tree/usr/lib/systemd/system/lanternwall.service
+	cp dist/lanternwall-completion.bash $tree/usr/share/bash-completion/completions/lanternwall
+	cp LICENSE $tree/usr/share/doc/lanternwall/copyright
+	cp CHANGELOG.md SECURITY.md docs/operators.md $tree/usr/share/doc/lanternwall
+	cp deploy/debian/postinst deploy/debian/prerm deploy/debian/postrm $tree/DEBIAN
+	sed "s/@VERSION@/$version/; s/@ARCH@/$1/" deploy/debian/control >$tree/DEBIAN/control
+	(cd $tree && find usr -type f | sort | xargs md5sum >DEBIAN/md5sums)
+	chmod -R u=rwX,go=rX,a-s $tree
+	TZ=UTC find $tree -exec touch -d "$(TZ=UTC git log -1 --format=%cd --date=format-local:%Y-%m-%dT%H:%M:%S)" {} +
+	# Not compressed, because two versions of a compressor can give different bytes.
+	dpkg-deb --root-owner-group -Znone --build $tree "dist/lanternwall-linux-$1.deb" >/dev/null
+	rm -r $tree
+}
+
+# build FOLDER builds in a fresh clone, so that no file that git ignores can get in.
+build() {
+	git clone --quiet --no-checkout --config core.autocrlf=false "$root" "$1"
+	cd "$1"
+	git checkout --quiet --detach "$commit"
+	mkdir dist
+	for shell in bash zsh fish powershell; do
+		go run -trimpath ./cmd/lanternwall completion $shell >dist/lanternwall-completion.$shell
+	done
+	for platform in $platforms; do
+		os=${platform%/*} arch=${platform#*/}
+		for program in lanternwall lanternwall-source; do
+			name=$program-$os-$arch
+			[ "$os" != windows ] || name=$name.exe
+			echo "building $name" >&2
+			GOOS=$os GOARCH=$arch go build -buildvcs=true -trimpath -ldflags='-s -w' -o "dist/$name" "./cmd/$program"
+		done
+		case $packages/$platform in true/linux/amd64 | true/linux/arm64) package "$arch" ;; esac
+	done
+	cd dist
+	$sum lanternwall-* >SHA256SUMS
+}
 
 rm -rf dist
-mkdir dist
-for platform; do
-	os=${platform%/*} arch=${platform#*/}
-	for program in lanternwall lanternwall-source; do
-		name=$program-$os-$arch
-		[ "$os" != windows ] || name=$name.exe
-		echo "building $name" >&2
-		GOOS=$os GOARCH=$arch go build -trimpath -ldflags='-s -w' -o "dist/$name" "./cmd/$program"
-	done
-done
-for shell in bash zsh fish powershell; do
-	go run -trimpath ./cmd/lanternwall completion $shell >dist/lanternwall-completion.$shell
-done
-
-cd dist
-if command -v sha256sum >/dev/null; then sum=sha256sum; else sum='shasum -a 256'; fi
-$sum lanternwall-* >SHA256SUMS
-cat SHA256SUMS
+(umask 022 && export TZ=UTC; build "$work/first")
+if $twice; then
+	echo "and again, from nothing" >&2
+	(umask 077 && export TZ=XXX-14 GOCACHE="$work/cache"; build "$work/the-second")
+	diff "$work/first/dist/SHA256SUMS" "$work/the-second/dist/SHA256SUMS" >&2 ||
+		refuse "two builds of one commit differ in the files above: find out why before you release it"
+	echo "the two builds are the same" >&2
+fi
+mv "$work/first/dist" dist
+cat dist/SHA256SUMS
