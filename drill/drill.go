@@ -45,8 +45,8 @@ const Readers = "readers"
 
 // Local plays a workload on loopback, with every part but the readers as a child
 // process of the given lanternwall-drill program, and leaves the results in out. The
-// servers' folders are removed, unless there is a failure to look into.
-func Local(ctx context.Context, w *workload.Workload, program, out string, progress io.Writer) (*report.Report, error) {
+// servers' folders are removed, unless there is a failure to look into. For builds, see [run.Setup].
+func Local(ctx context.Context, w *workload.Workload, program string, builds []string, out string, progress io.Writer) (*report.Report, error) {
 	dir, parts := filepath.Join(out, runDir), filepath.Join(out, partsDir)
 	unlock, err := claim(out)
 	if err != nil {
@@ -58,7 +58,7 @@ func Local(ctx context.Context, w *workload.Workload, program, out string, progr
 		return nil, err
 	}
 	defer release()
-	if err := run.Prepare(dir, w, run.Setup{Addresses: addresses}); err != nil {
+	if err := run.Prepare(dir, w, run.Setup{Addresses: addresses, Builds: builds}); err != nil {
 		return nil, err
 	}
 	if err := Play(dir, parts, Readers, func(r *run.Run, recorder *history.Recorder) error {

@@ -66,7 +66,7 @@ func playOne(t *testing.T, name, path string, tables federation.Tables, more dem
 		t.Fatal(err)
 	}
 	w.Tables = tables
-	result, err := drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), out, t.Output())
+	result, err := drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), builds(t, w), out, t.Output())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -109,6 +109,7 @@ func TestWorkloads(t *testing.T) {
 		{"tests", "restart", restart, nil},
 		{"tests", "overlap", nil, nil},
 		{"tests", "succession", nil, nil},
+		{"tests", "upgrade", upgraded, upgraded},
 		{"tests", "stalls", stalls, stalls},
 		{"tests", "censors", nil, nil},
 		{"tests", "treason", nil, nil},

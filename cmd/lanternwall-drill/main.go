@@ -28,7 +28,10 @@ func main() {
 }
 
 func drillCommand() *cobra.Command {
-	var out string
+	var (
+		out    string
+		builds []string
+	)
 	c := &cobra.Command{
 		Use:   "lanternwall-drill WORKLOAD.json --out DIR",
 		Short: "Play a workload against seven real servers, and check every promise",
@@ -45,7 +48,7 @@ func drillCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result, err := drill.Local(c.Context(), w, program, out, c.OutOrStdout())
+			result, err := drill.Local(c.Context(), w, program, builds, out, c.OutOrStdout())
 			if err != nil {
 				return err
 			}
@@ -53,6 +56,7 @@ func drillCommand() *cobra.Command {
 		},
 	}
 	tablesFlag(c)
+	buildsFlag(c, &builds)
 	requiredFolder(c, &out, "out", "the folder for the history and the report")
 	honest := serve.Command() // for keepers to run
 	honest.Hidden = true
@@ -75,6 +79,10 @@ func requiredFolder(c *cobra.Command, value *string, name, usage string) {
 	c.Flags().StringVar(value, name, "", usage)
 	c.MarkFlagRequired(name)
 	c.MarkFlagDirname(name)
+}
+
+func buildsFlag(c *cobra.Command, builds *[]string) {
+	c.Flags().StringSliceVar(builds, "builds", nil, "the paths `OLD,NEW` of the lanternwall programs that servers run before and after an upgrade")
 }
 
 // partFlags adds the two flags that every part of a drill has.
@@ -106,6 +114,7 @@ func prepareCommand() *cobra.Command {
 		},
 	}
 	tablesFlag(c)
+	buildsFlag(c, &setup.Builds)
 	requiredFolder(c, &dir, "run", "the folder to write, and then copy to every machine")
 	c.Flags().StringSliceVar(&hosts, "hosts", nil, "the machines of servers 1 to 7")
 	c.Flags().IntVar(&setup.Addresses.BasePort, "port", 7400, "the first of 256 ports to use")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
 func statusCommand() *cobra.Command {
@@ -34,7 +35,10 @@ newsrooms and the motions on them. It exits with 0 only if this server is servin
 			return err
 		}
 		if report := operator.Assess(status); *asJSON {
-			err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			var encoded []byte
+			if encoded, err = json.Marshal(report); err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", plain.JSON(encoded)) // peers wrote some of it
+			}
 		} else {
 			err = report.Print(cmd.OutOrStdout())
 		}

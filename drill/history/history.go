@@ -147,6 +147,9 @@ type Server struct {
 	Repaired  float64 `json:"repaired"` // submissions that it had to fetch from its peers
 
 	Named []Lie `json:"named,omitempty"` // in its metrics, since the last sample
+
+	// Versions has all seven, as its status shows them. Only a run with two builds asks.
+	Versions []string `json:"versions,omitempty"`
 }
 
 // A Lie is one server's word that another lied.

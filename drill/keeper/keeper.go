@@ -53,6 +53,8 @@ func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *
 	k.process.Args = []string{"server", "--home", r.Home(n)}
 	if len(r.Workload.Befalls(n, bentKinds...)) > 0 {
 		k.process.Args = []string{"bent", "--run", r.Dir, "--server", strconv.Itoa(n)}
+	} else if len(r.Builds) > 0 {
+		k.process.Path = r.Builds[0]
 	}
 	recorder.Measure(history.Measure{Machine: measureMachine()})
 
@@ -147,7 +149,7 @@ func (k *keeper) has(kinds ...string) bool {
 	return slices.ContainsFunc(k.active, func(kind string) bool { return slices.Contains(kinds, kind) })
 }
 
-func (k *keeper) down() bool { return k.has("kill", "wipe", "rollback") }
+func (k *keeper) down() bool { return k.has("kill", "wipe", "rollback", "upgrade") }
 
 // enforce brings the server and its surroundings into the state that the active
 // faults call for. Working from that set lets faults overlap in any way.
@@ -206,6 +208,9 @@ func (k *keeper) data() string { return filepath.Join(k.Home(k.number), server.D
 
 func (k *keeper) begin(kind, oldDisk string) error {
 	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "on"})
+	if kind == "upgrade" {
+		k.upgrade()
+	}
 	k.active = append(k.active, kind)
 	err := k.enforce()
 	if err == nil && (kind == "wipe" || kind == "rollback") {
@@ -215,6 +220,18 @@ func (k *keeper) begin(kind, oldDisk string) error {
 		err = os.Rename(oldDisk, k.data())
 	}
 	return err
+}
+
+// upgrade stops the server as a service manager would, and installs the new build. A
+// server that is ever bent has only the drill's program, and restarts with that.
+func (k *keeper) upgrade() {
+	k.process.Stop()
+	if err := k.process.Wait(); k.up && err != nil {
+		k.recorder.Measure(history.Measure{Exit: &history.Exit{Server: k.number, How: err.Error()}})
+	}
+	if k.process.Path == k.Builds[0] {
+		k.process.Path = k.Builds[1]
+	}
 }
 
 func (k *keeper) end(kind string) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
@@ -77,8 +78,25 @@ func (k *keeper) sample(ctx context.Context) {
 				s.Named = append(s.Named, lie)
 			}
 		}
+		if len(k.Builds) > 0 {
+			s.Versions = k.versions(ctx, holder.private)
+		}
 		k.recorder.Measure(history.Measure{Server: s})
 	}
+}
+
+// versions returns what the server's status shows, by seat, or none if it does not answer soon.
+func (k *keeper) versions(ctx context.Context, private string) (versions []string) {
+	ctx, cancel := context.WithTimeout(ctx, k.SampleEvery()/2)
+	defer cancel()
+	status, err := operator.Private(private).Status(ctx)
+	if err != nil {
+		return nil
+	}
+	for _, p := range status.Peers {
+		versions = append(versions, p.Build)
+	}
+	return slices.Insert(versions, k.number-1, status.Build)
 }
 
 // scrape returns the server's metrics, by name and labels, or none if the server

@@ -20,7 +20,7 @@ LEVEL_S = 8  # a server counts as faulty for this long after its fault ends (doc
 SLACK_S = 0.5  # clocks may differ by this much, and a fault is not noted at the instant that it bites
 MALFORMED = {"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
 WELL_FORMED = {"bad-shares", "cancel", "collide", "blanket", "spam"}  # if tables are factored
-SILENCING = {"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "power"}
+SILENCING = {"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "power", "upgrade"}
 HOSTILE = {"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct"}
 SIGNED = ("status", "why", "closed", "deadline", "capacity", "chance", "participants", "count", "unrecovered", "posts", "excluded", "digest")
 

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
@@ -34,6 +35,9 @@ type Setup struct {
 	// Ready is the start rule: how many clients must have taken part in one
 	// round. Zero stands for all of them.
 	Ready int `json:"ready"`
+	// Builds are the programs that the servers run before and after the fault "upgrade".
+	// Without them, servers run the drill's own program.
+	Builds []string `json:"builds,omitempty"`
 }
 
 // A Run is a prepared folder, read back.
@@ -51,6 +55,10 @@ type Run struct {
 func Prepare(dir string, w *workload.Workload, setup Setup) error {
 	if _, err := os.Stat(filepath.Join(dir, setupFile)); err == nil {
 		return fmt.Errorf("%s already holds a run: remove it, or name another folder", dir)
+	}
+	upgrades := slices.ContainsFunc(w.Faults, func(f workload.Fault) bool { return f.Kind == "upgrade" })
+	if (upgrades || len(setup.Builds) > 0) && len(setup.Builds) != 2 {
+		return errors.New("an upgrade needs two lanternwall programs: name them with --builds OLD,NEW")
 	}
 	setup.Ready = cmp.Or(setup.Ready, w.Crowd())
 	r := &Run{Setup: setup, Dir: dir, Workload: w}

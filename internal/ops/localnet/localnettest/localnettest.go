@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -14,13 +15,13 @@ import (
 
 // Binary builds a program of cmd/ in a folder that lasts as long as the
 // test, and returns its path.
-func Binary(t testing.TB, name string) string {
+func Binary(t testing.TB, name string, linkerFlags ...string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
 	if runtime.GOOS == "windows" {
 		path += ".exe"
 	}
-	build := exec.Command("go", "build", "-ldflags=-s -w", "-o", path, "github.com/lanternwall/lanternwall/cmd/"+name)
+	build := exec.Command("go", "build", "-ldflags=-s -w "+strings.Join(linkerFlags, " "), "-o", path, "github.com/lanternwall/lanternwall/cmd/"+name)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v\n%s", name, err, output)
 	}
