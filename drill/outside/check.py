@@ -29,7 +29,8 @@ class History:
     """A workload and its events, indexed."""
 
     def __init__(self, workload, events, dropped=None):
-        self.workload, self.dropped = workload, dropped or {}
+        self.workload = workload = {k: v for k, v in workload.items() if v is not None}  # a prepared copy has nulls
+        self.dropped = dropped or {}
         self.period = workload.get("period_s", 30)
         self.min_crowd = workload.get("min_crowd", workload["clients"] // 2)
         self.events = defaultdict(list)
