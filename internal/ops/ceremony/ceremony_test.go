@@ -18,6 +18,7 @@ import (
 	"unicode"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -131,6 +132,9 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 		"full":        {always(view{Refusal: full}), "", "someone has yours"},
 		"clash":       {always(view{Refusal: clash}), "", "has your name"},
 		"own words":   {always(view{Refusal: refusal(hostile)}), "", "refuses your card"},
+		"founded by the opener alone": {func(own federation.Server) view {
+			return view{Stage: founded, Federation: string(usurped(own).Marshal())}
+		}, "yes\n", "as a new one cannot have"},
 		"renamed": {func(own federation.Server) view {
 			own.Name += " (spies)"
 			return honest(own)
@@ -169,6 +173,45 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 		p.fed = nil
 		wantError(t, playFor(t, p, func(context.Context, request) (view, error) { return honest(p.card), nil }), "move it aside")
 	})
+}
+
+// usurped returns a federation whose founding keys are all one liar's, and which has then
+// seated a card. Its fingerprint is the same for any card.
+func usurped(card federation.Server) *federation.Federation {
+	f := federationtest.New(federationtest.Options{Seed: "the opener"})
+	change := federation.Change{Seat: 7, Card: card, Period: f.Period, MinCrowd: f.MinCrowd}
+	return f.Succeeded(federation.Succession{Change: change, First: 1}, nil).Federation
+}
+
+func TestTheFoundingFingerprintDoesNotVouchForLaterCards(t *testing.T) {
+	p, _ := newPart(t, "")
+	f := usurped(p.card)
+	if f.Fingerprint() != usurped(newCard("another")).Fingerprint() {
+		t.Fatal("two operators would see different fingerprints")
+	}
+	_, err := operator.Accept(io.Discard, p.Home, f, f.Fingerprint())
+	wantError(t, err, "has already changed")
+	// A server is restored by its era's fingerprint. After that either will do.
+	for _, fingerprint := range []string{f.EraFingerprint(), f.Fingerprint()} {
+		if _, err := operator.Accept(io.Discard, p.Home, f, fingerprint); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// With spaces to the end of the line, a seat's address would pass for a line of ours.
+func TestAnOpenerWritesNothingBelowTheFingerprint(t *testing.T) {
+	p, out := newPart(t, "yes\n")
+	v := view{Stage: comparing, Federation: string(must.Get(draft(rules, []federation.Server{p.card})).Marshal())}
+	forged := strings.Repeat(" ", 75) + "Fingerprint: 0000"
+	err := playFor(t, p, func(context.Context, request) (view, error) {
+		sent := v
+		v.Stage, v.Seats = founded, []seat{{Name: "own", Address: forged, Confirmed: true}, {Name: "Fingerprint: 0000", Confirmed: true}}
+		return sent, nil
+	})
+	if shown := out.String(); err != nil || strings.Count(shown, "Fingerprint") != 1 || !strings.Contains(shown, "own (127.0.0.1:7401) has confirmed") {
+		t.Errorf("%v, after:\n%s", err, shown)
+	}
 }
 
 func newPart(t *testing.T, typed string) (*part, *bytes.Buffer) {

@@ -88,6 +88,11 @@ func (p *part) propose(file string) error {
 	if err != nil {
 		return errors.New("the opener sent a federation that is not valid. " + distrust)
 	}
+	// The fingerprint covers only the founders. They could be seven keys of the opener's,
+	// which then seat each operator among six others of the opener's.
+	if fed.Era() > 0 {
+		return errors.New("the opener sent a federation that has already changed its servers or rules, as a new one cannot have. " + distrust)
+	}
 	n, err := fed.Number(p.key)
 	if err != nil || !bytes.Equal(fed.Server(n).Marshal(), p.card.Marshal()) {
 		return errors.New("the opener's federation does not have your card as you made it. " + distrust)
@@ -115,21 +120,27 @@ func (p *part) readAnswer() string {
 }
 
 // tell writes what is new in v. It says two things of each seat at most, so that an
-// opener cannot push the fingerprint off the screen.
+// opener cannot push the fingerprint off the screen. After the fingerprint it prints no
+// words of the opener's, which could be padded to look like another.
 func (p *part) tell(v view) {
 	if p.said == nil {
 		p.said = make(map[string]bool)
 	}
-	once := func(i int, what string) {
-		if key := fmt.Sprint(i, what); !p.said[key] {
+	once := func(key, name, address, what string) {
+		if !p.said[key] {
 			p.said[key] = true
-			fmt.Fprintf(p.Out, "%s (%s) has %s.\n", plain.Text(v.Seats[i].Name), plain.Text(v.Seats[i].Address), what)
+			fmt.Fprintf(p.Out, "%s (%s) has %s.\n", plain.Text(name), plain.Text(address), what)
 		}
 	}
 	for i, s := range v.Seats {
-		once(i, fmt.Sprintf("joined: %d of %d", i+1, federation.Size))
-		if s.Confirmed {
-			once(i, "confirmed")
+		if p.fed == nil {
+			once(fmt.Sprint(i, " joined"), s.Name, s.Address, fmt.Sprintf("joined: %d of %d", i+1, federation.Size))
+			continue
+		}
+		for n, card := range p.fed.Servers {
+			if s.Confirmed && s.Name == card.Name {
+				once(fmt.Sprint(n, " confirmed"), card.Name, card.ClientAddress, "confirmed")
+			}
 		}
 	}
 }

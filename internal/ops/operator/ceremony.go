@@ -223,7 +223,14 @@ func replaceable(path string, f *federation.Federation) error {
 // that the operators compared and the server's card as it was made. It writes
 // every address to out, and what has changed, and returns the server's number.
 func Accept(out io.Writer, home string, f *federation.Federation, fingerprint string) (int, error) {
-	if !sameDigits(fingerprint, f.Fingerprint()) {
+	installed, _ := federation.Load(filepath.Join(home, server.FederationFile)) // nil the first time; Save deals with damage
+	// The founding fingerprint says nothing of later cards, unless the founders are known to be
+	// the right ones. Whoever assembled the file could have made up all seven.
+	if f.Era() > 0 && installed == nil && !sameDigits(fingerprint, f.EraFingerprint()) {
+		return 0, errors.New("this federation has already changed its servers or rules: if you are founding it, tell the other operators and do not use it; " +
+			"if you are restoring a server, give the era's fingerprint from another operator's `lanternwall status`")
+	}
+	if !sameDigits(fingerprint, f.Fingerprint()) && !sameDigits(fingerprint, f.EraFingerprint()) {
 		return 0, errors.New("this file does not have that fingerprint: check for a typing slip, and if there is none, tell the other operators and do not use it")
 	}
 	const advice = "give the --home that `lanternwall init` made"
@@ -243,9 +250,7 @@ func Accept(out io.Writer, home string, f *federation.Federation, fingerprint st
 	if card.Name != f.Server(n).Name {
 		return 0, fmt.Errorf("the name of server %d differs from %s: have the file assembled again with that card", n, path)
 	}
-	path = filepath.Join(home, server.FederationFile)
-	installed, _ := federation.Load(path) // nil the first time; Save deals with damage
-	if err := Save(path, f); err != nil {
+	if err := Save(filepath.Join(home, server.FederationFile), f); err != nil {
 		return 0, err
 	}
 	return n, Describe(out, f, installed)
