@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 )
 
 // MaxFile is more than the size of any valid federation file, in bytes.
@@ -267,26 +269,75 @@ func decode(data []byte, format string, file any) error {
 	if len(data) > MaxFile {
 		return errors.New("it is too large")
 	}
-	var head struct {
-		Format string `toml:"format"`
+	found, unknown, err := outline(data, reflect.TypeOf(file).Elem())
+	switch {
+	case err != nil:
+		return err
+	case found != format:
+		return fmt.Errorf("its format is %.64q, not %q", found, format)
+	case unknown != nil:
+		return fmt.Errorf("it has an unknown field, %.64q", unknown)
 	}
-	if err := toml.Unmarshal(data, &head); err != nil {
-		return describe(err)
-	}
-	if head.Format != format {
-		return fmt.Errorf("its format is %q, not %q", head.Format, format)
-	}
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(file)
-	unknown, ok := errors.AsType[*toml.StrictMissingError](err)
-	if !ok {
-		return describe(err)
-	}
-	for _, field := range unknown.Errors {
-		if name := strings.Join(field.Key(), "."); name != "format" {
-			return fmt.Errorf("it has an unknown field, %q", name)
+	return describe(toml.Unmarshal(data, file))
+}
+
+// outline returns a file's format, and the first key that has no place in a struct of type
+// root. Its work grows only with the file's length. The decoder's grows with the square of
+// the number of keys, to half a minute for a file that a lying server can send.
+func outline(data []byte, root reflect.Type) (format string, unknown []byte, err error) {
+	var p unstable.Parser
+	p.Reset(data)
+	for table := root; p.NextExpression(); {
+		e, at := p.Expression(), table
+		if e.Kind != unstable.KeyValue {
+			at = root
+		}
+		var name []byte
+		var parent reflect.Type
+		for key := e.Key(); key.Next(); parent, at = at, fieldType(at, name) {
+			name = key.Node().Data
+		}
+		switch {
+		case e.Kind != unstable.KeyValue:
+			table = at
+		case hasKeys(e.Value()):
+			at = nil
+		case parent == root && string(name) == "format":
+			format, at = string(e.Value().Data), root
+		}
+		if at == nil && unknown == nil {
+			unknown = append([]byte{}, name...)
 		}
 	}
+	if bad, ok := errors.AsType[*unstable.ParserError](p.Error()); ok {
+		before := data[:min(max(cap(data)-cap(bad.Highlight), 0), len(data))]
+		return "", nil, fmt.Errorf("line %d is malformed", 1+bytes.Count(before, []byte("\n")))
+	}
+	return format, unknown, p.Error()
+}
+
+// fieldType returns the type that a key has in t, or that of its elements, or nil.
+func fieldType(t reflect.Type, key []byte) reflect.Type {
+	for i := 0; t != nil && t.Kind() == reflect.Struct && i < t.NumField(); i++ {
+		field := t.Field(i)
+		if name, _, _ := strings.Cut(field.Tag.Get("toml"), ","); name != string(key) {
+			continue
+		}
+		if kind := field.Type.Kind(); kind == reflect.Slice || kind == reflect.Pointer {
+			return field.Type.Elem()
+		}
+		return field.Type
+	}
 	return nil
+}
+
+// hasKeys reports whether a value is or holds an inline table, which none of our files has.
+func hasKeys(value *unstable.Node) bool {
+	has := value.Kind == unstable.InlineTable
+	for item := value.Children(); !has && item.Next(); {
+		has = hasKeys(item.Node())
+	}
+	return has
 }
 
 // describe gives the line at fault but not its text, which may be a secret.
