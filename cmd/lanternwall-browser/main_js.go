@@ -8,6 +8,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"syscall/js"
@@ -42,6 +43,7 @@ type program struct {
 }
 
 type request struct {
+	Federation string // the ID of the one that the site was written for
 	Invitation string
 	Passphrase string
 	Read       bool
@@ -95,8 +97,14 @@ func (p *program) start(r request) (unspent bool, err error) {
 	case member:
 		unspent = true
 	default:
-		if _, err := federation.ParseInvitation(r.Invitation); err != nil {
+		inv, bad := federation.ParseInvitation(r.Invitation)
+		if bad != nil {
 			return false, errLink
+		}
+		// Any site can send a visitor here with any link, and the policy lets the page reach
+		// a lying server. That could play all seven servers of a federation of its own.
+		if hex.EncodeToString(inv.Federation[:]) != r.Federation {
+			return false, client.ErrInvalid
 		}
 		if err = client.Join(context.Background(), cfg, r.Invitation); err == nil {
 			c, err = client.Open(cfg)

@@ -35,6 +35,7 @@ func TestInBrowsers(t *testing.T) {
 		"two tabs":                      twoTabs,
 		"a passphrase":                  passphrase,
 		"links that do not work":        badLinks,
+		"a link to another federation":  foreignLink,
 		"browsers that will not do":     unfitBrowsers,
 		"firefox":                       inFirefox,
 	} {
@@ -214,6 +215,21 @@ func badLinks(t *testing.T, r *rig) {
 	missing := eval[[]string](p, `Object.values(loaderWords).flatMap((words) => Object.keys(loaderWords.en).filter((name) => !(name in words)))`)
 	if len(missing) > 0 {
 		t.Errorf("a language lacks %q", missing)
+	}
+}
+
+// The page's policy lets it reach the servers. A liar among them must not be able to
+// have it join another federation there. Here the same seven play the other one.
+func foreignLink(t *testing.T, r *rig) {
+	own := *r.Federation
+	own.Name = "The newsroom's own"
+	site := httptest.NewServer(browser.NewSite(program(), &own, browser.Options{}).Handler(nil))
+	defer site.Close()
+	p := newPhone(t)
+	p.open(r.Invite(r.serials.Add(1)).Link(site.URL + "/"))
+	p.await(`"lanternwall" in globalThis || document.body.innerText.includes("do not accept this link")`)
+	if eval[bool](p, `"lanternwall" in globalThis`) {
+		t.Error("the page has joined a federation that it was not written for")
 	}
 }
 

@@ -55,7 +55,7 @@ type Options struct {
 	Unguarded bool
 }
 
-// NewSite returns the site for one federation. Only its policy depends on which.
+// NewSite returns the site for one federation. Only its first page and its policy depend on which.
 func NewSite(p *Program, fed *federation.Federation, o Options) *Site {
 	inPage := policy(fed)
 	s := &Site{
@@ -70,7 +70,7 @@ func NewSite(p *Program, fed *federation.Federation, o Options) *Site {
 		},
 	}
 	blanks := strings.NewReplacer("{{policy}}", inPage, "{{size}}", strconv.Itoa(len(p.Wasm)), "{{erasing}}", submission.Erasing,
-		"{{unguarded}}", strconv.FormatBool(o.Unguarded))
+		"{{federation}}", fmt.Sprintf("%x", fed.ID()), "{{unguarded}}", strconv.FormatBool(o.Unguarded))
 	for _, files := range []fs.FS{page.Assets, must.Get(fs.Sub(assets, "assets"))} {
 		for _, name := range must.Get(fs.Glob(files, "*")) {
 			s.Files[name] = []byte(blanks.Replace(string(must.Get(fs.ReadFile(files, name)))))

@@ -72,7 +72,7 @@
 
   async function start(passphrase) {
     showWait(invitation ? "joining" : "starting");
-    const request = { invitation, passphrase, read: !query.has("light"), unguarded: loader.dataset.unguarded === "true" };
+    const request = { federation: loader.dataset.federation, invitation, passphrase, read: !query.has("light"), unguarded: loader.dataset.unguarded === "true" };
     const { problem, detail, unspent } = await command("start", request);
     if (problem === "locked" || problem === "wrong") {
       show(problem, "unlock");
