@@ -74,6 +74,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [cometbft-report.md](cometbft-report.md) | A draft, not yet sent, of what we found in CometBFT, for its maintainers |
 | [review-factored.md](review-factored.md) | A hostile reading of factored tables, the short download and the rule for stalls: the algebra held, and old rounds could fill a server's memory |
 | [review-cryptography.md](review-cryptography.md) | A hostile reading of the cryptography: the algebra held, and erasure did not |
+| [review-outside.md](review-outside.md) | A hostile reading of the newest code: one founder could take over a federation, and a list of every place where outside bytes come in |
 | [traitors.md](traitors.md) | Two colluding servers against the real system, the three things that they broke, and the test of privacy |
 | [bites.md](bites.md) | Each attack on factored tables, played with its defence taken out |
 | [outside.md](outside.md) | A second checker, harder workloads and a black-box test, written from the documents alone |
