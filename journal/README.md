@@ -40,6 +40,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [records.md](records.md) | How rounds become a transparency log |
 | [operators.md](operators.md) | How seven organisations form a federation with no dealer |
 | [setting-up.md](setting-up.md) | A ceremony without files, and HTTPS without a proxy |
+| [releases.md](releases.md) | How to show that a build repeats, and upgrade seven servers without a pause |
 | [addresses.md](addresses.md) | How a server can move, without letting anyone else say where it is |
 | [succession.md](succession.md) | How a server is replaced without a new bulletin, and what its old keys can still do |
 
