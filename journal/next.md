@@ -1,49 +1,101 @@
 # What we would do next
 
-Two limits matter most. Nothing here has been built: the figures are arithmetic, and each idea changes what is opened, so each needs a
-hostile review before any code.
+**Nothing on this page is built.** The costs are arithmetic, for 50,000 clients and rounds of 30 s. They start from what we measured
+[with factored tables](ratchet.md): a client sends 4.7 KB a round and receives 3.1 KB, and a server spends 20 core-seconds. Each idea changes what
+an attacker can see, so each needs a hostile review before any code.
 
-## A client's 300 KB a round
+An earlier version of this page asked for smaller uploads, and for cells that colluders cannot choose. [Factored tables](factored-arithmetic.md) gave both.
 
-It is 283 KB now, or 0.8 GB a day, which rules out most phones and so thins the crowd that hides a source. Trimming is nearly spent. The
-table is 276 KB, and 1,400 posts of 168 bytes are 235 KB before anything else. As long as every client sends room for everybody's posts,
-no encoding gains more than a sixth. A quiet capacity helps on quiet days only, and splitting the crowd into groups with smaller tables
-divides the anonymity by as much as the bytes.
+Three things come before any new feature: an outside review, legal advice on [a patent](factored-arithmetic.md), and mending
+[the collapse of a federation that is short of CPU](../docs/threat-model.md#limits-of-progress). Our [report to CometBFT](cometbft-report.md) is also still unsent.
 
-**The real step is to stop sending the table.** One client's table is almost all zeros, and in each lane it is a product: a vector of 287
-words with a single 1, times the 24 words of the cell. The servers already hold shares of those 24 words, for the audit. If a client also
-shared the five vectors, by the same seeds and a public correction, it would send 11.5 KB. Each server would multiply its shares and add
-them up, 35,000 products a client, which is less work than checking a fragment is today. The pad, the fragments, their repair and 4 GB of
-forwarding a round would all go. An upload would be about 17 KB.
+## Replies to a source
 
-The obstacle is the product. Shares of degree 2 multiply to degree 4, and seven points on a quartic can show that two servers lied but not
-which, and with two down they show nothing. Blinder, which works this way, asks for 4f + 1 servers, so nine for our two. With seven, each
-server would have to share its sums again and prove that it multiplied honestly; there are proofs of that whose size is logarithmic in the
-work (Boneh, Boyle, Corrigan-Gibbs, Gilboa and Ishai, 2019). We would first build the nine-server version, which needs no new proof, to
-learn the true costs, and ask the federation whether it would sooner find two more members than trust one more proof.
+A journalist cannot ask a source a question, except in public. A private mailbox would not do, because whoever fetches it is the source.
 
-A smaller step would be to let a client that only lends cover skip the posts. That is safe only if it could never be told from a source, so it
-probably is not.
+**We would send every reply to everyone.** A post carries a fresh public key. A newsroom encrypts its reply to that key, and signs it. Every round has
+four slots for replies, full or empty, and every client receives them all. Each client tries eight keys on each slot, whether its keys are real or dummies.
+So nothing that it does shows that a reply was for it.
 
-## Colluders who jam cells
+| | cost |
+| --- | --- |
+| a key in every submission (X25519) | 32 bytes more up |
+| one slot: 160 of text, 32 of key, 16 to authenticate it, 64 of signature | 272 bytes |
+| four slots a round | 1.1 KB more down, or 3.1 MB a day |
+| room for | 11,520 replies a day, shared out among the newsrooms |
+| a client that was away for a week, and must fetch all that it missed | 22 MB |
 
-Clients choose their cells. Colluders with well-formed posts can choose the same ones, and an honest post whose five cells are all jammed
-is not recovered. It is not lost: its sender is told, and sends it again. But the jammers are never identified, and the
-[protocol review](review-protocol.md) showed that it is worse than a delay, since a post that is held up hides only among those who are
-present every time.
+Three things get worse.
 
-**Take the choice away.** Let a client's cells be a pseudorandom function of the round and of a secret that it shared with the servers when
-it enrolled, and let the audit check that on shares, as it checks the six products now. Colluders could then only choose whether to post.
-Two of a thousand of them would meet in all five cells about once in four million rounds. The cost is a function with few
-multiplications in our field, a proof that five cell numbers are the digits of its value, and a long-lived secret, which must be renewed
-or a seized client would give away its old cells. That is some hundreds of words more in each claim, all of which are opened at the close.
+- The reply key proves who wrote the post. Today a published post is erased from its source's machine. So a key must be the source's choice, and must expire.
+- A conversation is a series of linked posts, and the newsroom chooses its timing. [That narrows the crowd](#attacks-that-watch-who-is-present).
+- A quantum computer could later read the replies. An ML-KEM-768 key would prevent that, but it has 1,184 bytes, and needs longer posts.
 
-**Meanwhile, catch the crude ones.** Three posts with one tag do not happen by chance. When the decoder is left with such a tag, servers
-can open, for each client, a random multiple of its tag less that one. It is zero for the jammers and uniform for everyone else. That
-would exclude those who jam the cheapest way, but not those who build a knot of different tags, so we would do it only if jams were seen
-before the first idea was ready.
+## Longer posts
 
-## After those
+160 bytes is two sentences. Splitting a text over several rounds is the wrong cure, because the pieces are linked. A text of 1,000 bytes takes seven rounds.
+If a tenth of the clients miss each round at random, only 0.9⁷ = 48% of the crowd is there for all seven.
 
-- Admitting uploads no faster than a server's link can carry them ([full-links.md](full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all)).
-- An outside review, the lattice estimator on the pad, and a report to CometBFT of the [twin blocks](review-ordering.md).
+**We would make the length a rule of the federation.** It must be the same for everyone, or the size of an upload would show who is posting. With
+factored tables a client sends its text once, so this is cheap for clients. The servers and readers pay.
+
+| | 160 bytes | 1,000 bytes |
+| --- | ---: | ---: |
+| a client's upload | 4.7 KB | 5.5 KB |
+| a server's work on the texts, if it grows with their length | 0.65 core-seconds | 3.9 core-seconds |
+| the table of texts that each server sends to six others, for 1,000 posts | 0.34 MB | 2.1 MB |
+| the same, when all 50,000 post | 11 MB | 66 MB |
+| a reader's download of 1,000 full posts, before compression | 0.17 MB | 1 MB |
+
+The worst round sets the limit, so we would lower the most posts in a round as the length rises. A longer text also gives away more of its author's style.
+Documents do not fit this design at all: a megabyte from every client is 50 GB a round.
+
+## Enrolment that a newsroom cannot link to a client
+
+Every server knows which invitation became which client. With a newsroom's notes, one server can say when a named person was connected.
+
+**We would put a blind signature between the two.** That is a signature on something that the signer does not see.
+
+1. The newcomer spends the invitation on a blinded copy of its key. The ledger takes one such request for each invitation, so quotas work as now.
+2. Five servers each sign that request with their share of one key. Blind BLS signatures (Boldyreva, 2003) can be shared in this way.
+3. The newcomer removes the blinding, and waits for a random time. It then enrols with the signature, and names no invitation.
+
+The ledger must fix the request first. Otherwise a newcomer could show each server a different key. With two liars signing anything, three invitations would then buy five members.
+
+The bytes are few: a request and a signature have 48 each. If checking one takes 2 ms, 50,000 members cost each server 100 core-seconds, once. The real costs are these.
+
+- The servers must make a shared key, and share it again in each era. Today they have no shared secret. It also brings in pairings, which a quantum computer could forge.
+- To suspend a newsroom, each needs its own key. A newcomer then hides only among that newsroom's other newcomers. With 500 a month and a wait of up to a day, that is about 17 people.
+- A stolen device could no longer be removed by its invitation's number. Its owner would have to keep a code for that.
+- It is useless if both steps come from one network address. So it needs Tor, which we have not tried.
+
+## Attacks that watch who is present
+
+This is the worst limit, and we know of no cheap cure. The servers know who was in each round. The author of linked posts was in all of their rounds.
+
+Suppose that each member is present at random, for some part of the time. The suspects then shrink by that factor with each post.
+
+| members are present | linked posts that leave about one suspect of 50,000 |
+| --- | ---: |
+| nine tenths of the time | 103 |
+| half of the time | 16 |
+| a tenth of the time, as a phone might be | 5 |
+
+An attacker who controls the network need not wait for chance. It can block half of the suspects each time, and needs about 16 posts.
+
+**First we would measure it.** [The drill](drill.md) could play this attack against its own clients, and report how many suspects are left.
+
+**Then we would warn.** Each record would commit to the list of its participants, at one bit a member: 6.25 KB for 50,000. A client could then say "these posts
+leave 40 people who could have written them all". But every client must fetch the list, or fetching it would mark a source. That would triple a client's download. The count would include fake members, and the client would have to remember its own posts.
+
+**Last we would try fixed groups,** after Buddies (Wolinsky, Syta and Ford, 2013). The servers draw members into groups at random. They leave a group out of the sum unless all of it is
+present. Then presence cannot tell the members of a group apart, however many posts are linked. The price is delay. If a tenth of the clients miss each round at random:
+
+| group | rounds in which it is complete | tries for a post, on average |
+| ---: | ---: | ---: |
+| 8 | 43% | 2.3 |
+| 16 | 19% | 5.4 |
+| 32 | 3.4% | 29 |
+
+One hostile member can silence its group by staying away, and moving to another group gives the protection up. A receipt would no longer mean that a post is in.
+So groups would suit only members who choose them and are always connected.
