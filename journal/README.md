@@ -1,9 +1,49 @@
 # The journal
 
-One file for each decision that shaped Lanternwall: the problem, the options with their numbers, the choice, and what went wrong on
-the way. Each was written with the code, and its figures are from that moment, mostly on a shared and busy machine. For the system as it
-is now, see [the protocol](../docs/protocol.md) and [the benchmarks](../docs/benchmarks.md). Commands and paths are as they were then:
-`lanternwall drill` is now `lanternwall-drill`, and its workloads and scripts are under [`drill/`](../drill/README.md).
+Why Lanternwall is as it is, and what failed on the way. For the system as it is now, see [the protocol](../docs/protocol.md) and
+[the benchmarks](../docs/benchmarks.md).
+
+## The story
+
+Today 50,000 clients can each send 4.7 KB a round, and seven servers publish the posts without learning who sent which. It took four steps.
+
+**1. Whole tables.** In the first design every client sent an encrypted table with room for everybody's posts. The servers added the tables up, and
+decrypted only the sum. The hard part was [finding a client who sends noise](defence.md), without exposing anyone else. It worked, but a client sent nearly 300 KB a
+round, which is 0.8 GB a day. The first run with 50,000 clients [filled the servers' links and collapsed](full-links.md). Colluders could also
+jam parts of the table, and so delay other people's posts.
+
+**2. Two holes closed.** Hostile readings found two flaws that all our tests had missed. Two lying servers could
+[stop the bulletin](split-lock.md) for as long as they liked. Now they can only slow it. And a newsroom could [send its members through its own relays](addresses.md), and watch
+or block them. Now each server signs its own addresses. The first flaw also showed that [an outage could leave a round with a tiny crowd](stalls.md). Such a round is now cancelled.
+
+**3. Factored tables.** One client's table is nearly all zeros. It is only a product: the cells that the client picks, times its text. So a client now sends those
+two factors, and [the servers multiply](factored-arithmetic.md). The idea is from Blinder, which needs nine servers to survive two liars.
+[A check of our own](factored-reveal.md) makes seven enough. Nobody can choose cells any more, so nobody can jam them. Then we
+[stopped sending every post to every client](download.md), and [sent the secrets once in ten rounds](ratchet.md). That gave the 4.7 KB. Factored tables are the default, and a federation can still choose whole ones.
+
+**4. Phones and operators.** With uploads that small, [the client could run in a browser](browser.md), though we have not yet measured a real phone. Its page
+[lets a source wait for a crowd, or cancel](page.md). Operators can [found a federation on one call](setting-up.md), [replace a server](succession.md),
+[remove a member](members.md), and [withhold a post](withholding.md) from their own copy.
+
+Nobody outside the project has reviewed any of it. [The last page](next.md) says what we would do next.
+
+## How to read it
+
+Each file is about one decision: the problem, the options with their numbers, the choice, and the mistakes. It was written with the code. So its figures are from that
+moment, mostly on a shared and busy machine. **Older files say "table" for a whole table.** Commands and paths are as they were then: `lanternwall drill` is now `lanternwall-drill`.
+
+| name | what it means |
+| --- | --- |
+| a drill | A run of real servers and clients under faults. A *checker* then holds what the clients saw against the promises |
+| `smoke`, `bench`, `full`, `surge`… | [Workloads](../drill/README.md): files that each describe a drill. `bench` has 10,000 clients, and `full` has 50,000, which we call *full size* |
+| swarm, keeper | In a drill, a process that runs many clients, and one that runs a server and causes its faults |
+| traitor, liar, censor | A hostile server. A censor drops clients' uploads |
+| trap | An attack that works on the obvious design. Each has a test. The test *bites* if it fails when the defence is taken out |
+| review, hostile reading | An attempt to break the code by a reader who had not written it. All were made inside the project, as was the *outside* checker, which was written from the documents alone |
+| 22d7d86 and the like | Commits. That one is [the baseline](baseline.md) |
+| p50, p99 | The median, and the value that only the slowest 1% exceed |
+
+[The glossary](../docs/glossary.md) has the protocol's own words.
 
 ## The first decision
 
@@ -42,6 +82,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [setting-up.md](setting-up.md) | A ceremony without files, and HTTPS without a proxy |
 | [releases.md](releases.md) | How to show that a build repeats, and upgrade seven servers without a pause |
 | [addresses.md](addresses.md) | How a server can move, without letting anyone else say where it is |
+| [withholding.md](withholding.md) | Erasing one post from one server, without giving two a way to censor |
 | [succession.md](succession.md) | How a server is replaced without a new bulletin, and what its old keys can still do |
 
 ## Clients and readers
@@ -82,7 +123,7 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [new-user.md](new-user.md) | The guides followed from a fresh clone, and a damaged archive that nobody was told of |
 | [gaps.md](gaps.md) | Claims that no test backed, and the tests and drills that now do |
 | [checks.md](checks.md) | Remove any one check: does a test fail? At first, more often not |
-| [simulation.md](simulation.md) | the real round and client rules under seeded schedules, and whether the checks can fail |
+| [simulation.md](simulation.md) | The real round and client rules under seeded schedules, and whether the checks can fail |
 | [traps.md](traps.md) | Each attack on the obvious build, its test, and how that failed without the defence |
 
 ## Measuring
@@ -93,11 +134,10 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [full-links.md](full-links.md) | The first run at full size collapsed. Why, two fixes that were not enough, and one that went too far |
 | [straggler.md](straggler.md) | One server's link was a little slower, and a round took 30 s |
 | [late-or-missing.md](late-or-missing.md) | Three slow links spent all their time repairing what was on its way |
-| [withholding.md](withholding.md) | Erasing one post from one server, without giving two a way to censor |
 | [server-cost.md](server-cost.md) | Where a server's CPU and memory go, and the target that we missed |
 | [ci.md](ci.md) | Which checks and drills can share a machine |
 | [baseline.md](baseline.md) | The commit against which later versions are measured, and its figures |
 
 ## Last
 
-[**What we would do next**](next.md) about the two limits that matter most: a client's 300 KB a round, and colluders who jam cells.
+[**What we would do next**](next.md) about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.
