@@ -176,6 +176,7 @@ func TestPostsThatDoNotFitTheirBrief(t *testing.T) {
 	for name, spoil := range map[string]func(*record.Round){
 		"unsorted":      func(r *record.Round) { slices.Reverse(r.Posts) },
 		"an empty post": func(r *record.Round) { r.Posts[0].Text = "" },
+		"not UTF-8":     func(r *record.Round) { r.Posts[len(r.Posts)-1].Text += "\xff" },
 	} {
 		_, r := sample()
 		spoil(r)

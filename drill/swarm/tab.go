@@ -67,7 +67,7 @@ func (s *swarm) hostPage(ctx context.Context, running *sync.WaitGroup) (url stri
 		return "", err
 	}
 	site := browser.NewSite(program, s.Federation, browser.Options{Unguarded: true})
-	running.Go(func() { web.Serve(ctx, listener, site.Handler(nil)) })
+	running.Go(func() { web.Serve(ctx, listener, site.Handler()) })
 	return "http://" + listener.Addr().String() + "/", nil
 }
 

@@ -4,16 +4,12 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
-
-// packedFile outlasts a run, because making it is slow.
-const packedFile = "client.wasm.br"
 
 // hostPage plays the newsroom that hosts the client for browsers, and returns its
 // address. Building the client can take a minute the first time, so the rest of the
@@ -33,9 +29,7 @@ func (d *demo) hostPage(ctx context.Context) (url string, err error) {
 				http.Error(w, err.Error(), http.StatusInternalServerError)
 			})
 		}
-		packed := sync.OnceValue(func() []byte { return browser.Pack(program, filepath.Join(d.Dir, packedFile)) })
-		go packed()
-		return browser.NewSite(program, d.net.Federation, browser.Options{Unguarded: true}).Handler(packed)
+		return browser.NewSite(program, d.net.Federation, browser.Options{Unguarded: true}).Handler()
 	})
 	d.clients.Go(func() { site() })
 	d.clients.Go(func() {

@@ -141,7 +141,7 @@ func fromLinkToBulletin(t *testing.T, r *rig) {
 }
 
 func guards(t *testing.T, r *rig) {
-	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{}).Handler(nil))
+	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{}).Handler())
 	defer site.Close()
 	p := newPhone(t)
 	p.open(r.Invite(r.serials.Add(1)).Link(site.URL + "/?light"))
@@ -223,7 +223,7 @@ func badLinks(t *testing.T, r *rig) {
 func foreignLink(t *testing.T, r *rig) {
 	own := *r.Federation
 	own.Name = "The newsroom's own"
-	site := httptest.NewServer(browser.NewSite(program(), &own, browser.Options{}).Handler(nil))
+	site := httptest.NewServer(browser.NewSite(program(), &own, browser.Options{}).Handler())
 	defer site.Close()
 	p := newPhone(t)
 	p.open(r.Invite(r.serials.Add(1)).Link(site.URL + "/"))

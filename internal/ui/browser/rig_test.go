@@ -42,7 +42,7 @@ func newRig(t *testing.T, period time.Duration) *rig {
 	}
 	go program()
 	r := &rig{Net: localnettest.Start(t, federation.Federation{Period: period, Capacity: 20, MinCrowd: 2})}
-	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{Unguarded: true}).Handler(nil))
+	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{Unguarded: true}).Handler())
 	t.Cleanup(site.Close)
 	r.page = site.URL + "/"
 	var cover sync.WaitGroup

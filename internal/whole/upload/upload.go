@@ -143,6 +143,7 @@ func (d *Draft) Sign(key ed25519.PrivateKey) {
 
 // Held returns what a server is to hold of the draft, as it stands.
 func (d *Draft) Held(server int) submission.Held {
-	d.Header.Claim = d.Declaration.Bytes()
-	return d.Draft.Held(server)
+	held, header := d.Draft.Held(server), *d.Header
+	header.Claim, held.Header = d.Declaration.Bytes(), &header
+	return held
 }
