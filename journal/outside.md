@@ -318,3 +318,64 @@ d414e83 makes the test of a silent log start afresh after a stall. Someone else 
 So the test is as it was at edd6748. The harder form fails at 4ef7de3, as [the 1.7 s](late-or-missing.md#what-lost) says that it must.
 
 **Not done:** anything at full size or on separate machines; *squeeze*; the cut of all seven at peak ingest.
+
+## A sixth time, with factored tables
+
+A tester who had written none of the code checked factored tables, the lean download, the abort for stalled rounds, changes of operator, moves, withheld posts and expiry.
+[The list](../docs/promises.md) has the last runs. This is how they came about.
+
+### A stricter rule
+
+`nobody_shut_out` used to count the crowd only if nobody dropped out, stopped or was slow. That left out nearly every workload. Now it judges every published round, also beyond the budget.
+It takes from the drill's report how many clients were made to drop out, and demands all the others. Clients that stop and start are bounded by chance, so there it can miss a few.
+Given old records, it failed the run of [the later cut-off](holdings.md), in which two rounds lacked 10 clients.
+
+Seven workloads are new: *gauntlet* and *pincer* at full size; *brownout*, *swell* and *handover* at 30 s with thousands of clients; and *unveiling* and *hearsay*.
+The drill cannot move a server, withhold a post or expire a member. [`upkeep.py`](../drill/outside/upkeep.py) does those with the real commands.
+
+### What it found
+
+**A restart at a change of operator counted as a fault for two rounds.** In *handover* one server was down for 15 s as an era ended. The new era waited 5 s for its sealing key, and then began without it.
+Fifteen seconds after it was back, another server was paused. That made a censor the fifth, and a round came out without 29 of 3,000 clients. An era now waits a period.
+The same workload has passed since. A server that is away for longer still misses those two rounds, and the operators' guide now says so.
+
+**A server whose `data/rounds` was deleted on a full disk did not recover.** It went on saying "make room", and refused uploads. An append made its folder only the first time.
+With two other servers down, that stopped the bulletin. It now makes the folder every time.
+
+**Seven moves in a row stranded a reader.** `read --follow` looked for moved servers when one failed, and then not for ten minutes. But a server fails before it says where it has gone.
+Two of *upkeep*'s seven readers therefore stopped when the seventh server moved. Each server's failure now causes a search.
+
+**Short periods leave clients out.** At 4 s, *cabal*'s two liars kept 41 clients out of 25 rounds with factored tables, and 4 with whole ones. I set the rule's allowance of a quarter, for periods under 30 s,
+before seeing that. It is the drill's own figure. *undertow* fails with whole tables, as it did before. Neither is mended.
+
+### The tests that had been changed
+
+| change | as strict as before? |
+| --- | --- |
+| 2bd0545 excuses a thin round when a liar is needed for the quorum | **No.** The reason is sound, but it also excused a liar beside two faults that never overlapped. Now three must be faulty at one moment |
+| e1e6dd8 counts one post for each attacker when it excuses an overfull round | Stricter. `check.py` counted an attacker's every try, and now does the same |
+| `frame` forges all but a signature | Stricter: the old forgeries are still sent. With the check of the signature taken out, the drill reports an honest client convicted |
+| The simulation runs the real rounds | Yes. I found no old check missing, and all 13 planted faults were caught. A plain `go test` plays 16 schedules where it played 40; CI still plays 10,000 |
+| Its planted fault `stall` | The same fault as before. But it removes both conditions for vouching at once. With only the one about late terms removed, 200 schedules and the round's tests all passed. That one now has a test |
+| 94222a4 moves the rounds' folder aside in the test of a failing disk | **No. It hid the bug above.** With the deletion put back the test failed for factored tables. Both forms are now tested |
+| 94222a4 splits `TestPrivacy` by kind of table | Yes. Every old scene is still played. With a check opened too early, the factored one fails |
+| d65ef0d and 35d8e5a move and replace the client's tests | **Not quite.** Three tests of retries had moved from whole tables to factored ones, and most tests of failover ran with whole tables only. Those three now run with both, as do all but three tests of failover |
+| 06dc892 makes a dropout send one short message of packets | Yes. The same clients drop after as many packets. The server now meets a short list, where it met a closed connection |
+| The drill's checker excuses opening rounds | Yes, since it demands exactly two for each change of operator. `check.py` also demands that they are next to each other |
+| The drill records browsers | Weaker than for other clients: a page is not told who saved its post, so the rules about receipts do not see it. Its posts must still come out exactly once |
+| The fault `upgrade`; `replace.txtar` joins once and does not retry | Both only add demands |
+
+The last four rows are from reading the changes, without breaking anything.
+
+Two of the three tests of failover that run only with whole tables are about large uploads. The third is `TestADeclineNearTheDeadlineCostsNoRound`, and **it fails if given factored tables.** Two liars swallow a late client's uploads, so its third offer
+comes 2 s before the deadline. If the honest servers then say *stalled* for a second, there is no time to ask again. This is not mended. With factored tables a server says that only when it really is stalled.
+
+I changed one fault test myself. `TestAClientThatDoesNotReadIsSentLittle` failed about one time in four, because its simulated network decided whether a server was dead as a dial began,
+at the very instant at which the test killed it. It now decides when the call arrives. The limits are the same, and it passed 72 times of 72.
+
+### Where I was wrong
+
+- *swell* first had 3,000 clients, and overfilled nothing: the narrowest factored table carried all 3,060 posts. It now has 7,500.
+- *gauntlet*'s burst of 9,000 was meant to overfill a round. It spreads over two, and the larger carried 5,730.
+- I expected *brownout* to get a thinned round published, by an outage just after the servers have vouched. It did not.
+- Four of the six complaints of *upkeep*'s first run were its own. It looked for expiry in a log that does not mention it, posted before a client had started, and let its sleepers be crashed.
