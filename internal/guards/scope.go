@@ -17,7 +17,7 @@ type scope struct {
 // or in leftOut, so that a new one is not forgotten.
 var scopes = []scope{
 	{dir: "bulletin"},
-	{dir: "client", ownFiles: []string{"folder.go", "queue.go"}},
+	{dir: "client", testedIn: []string{"client/live"}, ownFiles: []string{"folder.go", "queue.go"}},
 	{dir: "federation", ownFiles: []string{"key.go"}},
 	{dir: "record"},
 	{dir: "internal/archive"},
@@ -46,6 +46,7 @@ var scopes = []scope{
 // leftOut are the packages that are not searched, and why.
 var leftOut = map[string]string{
 	"cmd/...":                   "they read their owner's arguments, and leave the rest to other packages",
+	"client/live":               "for tests",
 	"deploy":                    "for tests",
 	"drill/...":                 "for tests",
 	"federation/federationtest": "for tests",

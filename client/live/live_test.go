@@ -1,6 +1,6 @@
 //go:build unix
 
-package client_test
+package live_test
 
 import (
 	"bytes"
@@ -288,3 +288,5 @@ func testProxy(t *testing.T, n *localnet.Net) {
 	socks.Process.Kill()
 	eventually(t, "that nothing can be reached", func() bool { return s.Status().Problem == client.ErrUnreachable })
 }
+
+var everyone = []int{1, 2, 3, 4, 5, 6, 7}
