@@ -97,7 +97,7 @@ A second tester, who had also written none of the code, repeated the check, with
 workloads and the black box passed at f33d994, and again after the fix below, at 6595b4e, where `go test ./...` passed too. They ran five at a time,
 at loads of 15 to 112. Nearest to its limit was *cabal*, at 2.4 of 8 s.
 
-**Histories with 50,000 clients,** recorded on separate machines for [the benchmarks](../docs/benchmarks.md), all passed `check.py`. None had an aborted round.
+**Histories with 50,000 clients,** recorded on separate machines for [the benchmarks](full-size.md), all passed `check.py`. None had an aborted round.
 
 | workload | commit | rounds (timed) | slowest, of 60 s | posts | retries | convicted |
 | --- | --- | --- | --- | --- | --- | --- |

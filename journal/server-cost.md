@@ -1,7 +1,7 @@
 # What a round costs a server
 
 The target was 25 core-seconds a round for 50,000 clients, on a core that hashes at 1.45 GB/s, and 10 GB. We met the memory and **missed
-the CPU**. The figures here are profiles of two rounds of 45,000 clients on 8-core virtual machines; [the benchmarks](../docs/benchmarks.md)
+the CPU**. The figures here are profiles of two rounds of 45,000 clients on 8-core virtual machines; [the benchmarks](full-size.md)
 have whole runs, which come out higher, because later rounds also send 170 KB of posts to 7,000 clients.
 
 | core-seconds a round | 0cdad5a, the quickest server | df49b8d, mean of six | 03c10a9, mean of six |

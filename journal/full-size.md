@@ -1,7 +1,7 @@
-# Benchmarks
+# The first runs at full size
 
-What Lanternwall costs at full size, which targets it meets and misses, and how to repeat each figure. Every run on many machines
-is listed, the failed ones too. All were on 4 January 2027.
+These runs are all of whole tables, before factored tables and the short download. The targets are those of that time. Every run on many machines
+is listed, the failed ones too. For the present code, see [the benchmarks](../docs/benchmarks.md).
 
 ## The machines
 
@@ -14,7 +14,7 @@ The 150 ms between servers comes from the drill's relay, which delays bytes but,
 slowly. When the network itself added the delay it carried only 1.75 Gbit/s, less than a round needs; those runs are
 [further down](#a-link-that-is-too-thin). Clients had no added delay.
 
-To repeat a run, follow [the recipe for many machines](drill.md#on-many-machines) with the workload named. Every figure is a field of the
+To repeat a run, follow [the recipe for many machines](../docs/drill.md#on-many-machines) with the workload named. Every figure is a field of the
 `report.json` that `lanternwall-drill merge` writes. `python3 drill/outside/check.py WORKLOAD history.jsonl` gives a second, independent verdict.
 
 ## The targets
@@ -40,11 +40,11 @@ table, a liar and a killed server. Each figure is the range over the runs in the
 | server CPU for each client, 50,000 against 5,000 | 1.1 times | 0.4 times | met |
 
 **The server's CPU.** After five changes the profile is flat, and two fifths of it is moving 10 GB through TLS and the kernel.
-[The journal](../journal/server-cost.md) has each attempt, and the prices of those that remain.
+[The journal](server-cost.md) has each attempt, and the prices of those that remain.
 
-**The client's CPU.** Building a submission is 1.2 ms, down from 2.4 by [sealing once a key, a faster hash and less garbage](../journal/sealing.md).
+**The client's CPU.** Building a submission is 1.2 ms, down from 2.4 by [sealing once a key, a faster hash and less garbage](sealing.md).
 The rest is checking a dozen signatures, TLS, the reconnections of those that drop out, and the drill's own bookkeeping, which the figure
-includes. We then spent 0.9 ms [to save 23 KB](../journal/records.md#compressing-the-newest-round).
+includes. We then spent 0.9 ms [to save 23 KB](records.md#compressing-the-newest-round).
 
 **Waits.** From handing over a post to seeing it published takes 33 s at the median and 93 s at p99. That is the workload's doing: its posts
 arrive in the last second of a period, and one sender in a hundred drops out of two rounds running.
@@ -73,16 +73,16 @@ arrive in the last second of a period, and one sender in a hundred drops out of 
 | workload | commit | what happened |
 | --- | --- | --- |
 | [`culprits`](../drill/workloads/benchmarks/culprits.json) | 435d0a7 | No violation. 200 malformed tables were convicted in one round, which was out 2.08 s after its close. With two entries forwarding to only five, rounds took 2.0 s at most, but receipts' p99 was 9.7 s and a server used 58 s of CPU and 10.8 GB |
-| the same | d53e081 | **Collapsed** while warming up, on overloaded links: [the journal](../journal/full-links.md) has the cause and the fix |
+| the same | d53e081 | **Collapsed** while warming up, on overloaded links: [the journal](full-links.md) has the cause and the fix |
 | the same | before bcb67a0 | Every round published, but the drill failed: four servers exited once at the start, because the previous run still held their ports |
 | [`blackout`](../drill/workloads/benchmarks/blackout.json) | before bcb67a0 | No violation. All seven lost power, and unsynced writes, twice for 10 s: once just after a round was published, and once with a round's receipts given. No round aborted, and that one was out 11.9 s after its close. 176 submissions missed a round |
 | [`wide`](../drill/workloads/outside/wide.json) | 7faf25c, f33d994 | No violation, by either checker, under ten attacks and six faults. The slowest round took 2.7 and 2.4 s. In the worst rounds receipts' p99 was 16 and 10 s, and clients uploaded 406 KB |
-| the same | d8ad432 | No violation and no aborted round, but **much the worst tail**, on a fresh set of machines. With two servers gone, one round took 30.1 s and the next 24.2 s, of the 60 allowed; 20,895 submissions missed that second round, which kept 25,285 against a minimum of 25,000. Servers reached 18 GB, and used more CPU in every round than in the runs above, which suggests slower machines. [Server 1's link was full](../journal/straggler.md) |
-| the same | 7a43b5f | **Violation:** a round aborted with 24,906 participants, with two servers faulty, on poor machines. [The probable cause](../journal/full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all) was changed in c4bfe2e |
+| the same | d8ad432 | No violation and no aborted round, but **much the worst tail**, on a fresh set of machines. With two servers gone, one round took 30.1 s and the next 24.2 s, of the 60 allowed; 20,895 submissions missed that second round, which kept 25,285 against a minimum of 25,000. Servers reached 18 GB, and used more CPU in every round than in the runs above, which suggests slower machines. [Server 1's link was full](straggler.md) |
+| the same | 7a43b5f | **Violation:** a round aborted with 24,906 participants, with two servers faulty, on poor machines. [The probable cause](full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all) was changed in c4bfe2e |
 | the same | c4bfe2e | No violation, and no submission missed its round. The slowest took 3.0 s, and receipts' p99 under faults was 5.1 s. The machines were good, so this does not show that the failure above is cured |
 | the same, three servers capped at 2.4 Gbit/s | c4bfe2e | Stopped after three periods, and not judged. No round had aborted; one in the warm-up took 32 s |
 | [`straggler`](../drill/workloads/benchmarks/straggler.json) with 50,000 clients on 50 machines, 900 posts, 20 culprits, and server 1 capped at 2.3 Gbit/s by the network | 4500503; 7e152c0 | On the same machines. Before: a round of 27.7 s, and **a violation**, 18 clients out of four rounds running. After: 4.5 s at worst and no violation, but 4,127 submissions missed a round |
-| `blackout` | c4bfe2e | **Failed:** 3 of 4,500 posts had not been seen published when the run's time was up. By our mistake the first cut lasted 103 s, not 10, and two more followed. Five rounds aborted, one of them given up. [The details](promises.md#at-full-size-on-separate-machines) |
+| `blackout` | c4bfe2e | **Failed:** 3 of 4,500 posts had not been seen published when the run's time was up. By our mistake the first cut lasted 103 s, not 10, and two more followed. Five rounds aborted, one of them given up. [The details](../docs/promises.md#at-full-size-on-separate-machines) |
 | [`first`](../drill/workloads/benchmarks/first.json) | 0cdad5a | No violation. 47 s of CPU and 17.8 GB, before the work on cost |
 
 ### A link that is too thin
@@ -96,7 +96,7 @@ arrive in the last second of a period, and one sender in a hundred drops out of 
 | 19e5fa8 | not set | all published | 2.7 s | 8.1 / 12.5 s |
 
 With every server capped at 1.6 Gbit/s, which is less than a round needs, 50,000 clients at first got no round published, and now get rounds of
-29,000 to 40,000. [The journal](../journal/full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all) has those eight runs.
+29,000 to 40,000. [The journal](full-links.md#third-attempt-a-link-that-cannot-carry-the-round-at-all) has those eight runs.
 
 ### Smaller and larger crowds
 
@@ -127,9 +127,9 @@ run of 50,000 has spread its clients is 50.
 
 ## On one machine
 
-The runs above are all from before [the rules for a full link](protocol.md#a-full-link), which have been run only here. [`shaped.sh`](../drill/benchmarks/shaped.sh) puts each server
+The runs above are all from before [the rules for a full link](../docs/protocol.md#a-full-link), which have been run only here. [`shaped.sh`](../drill/benchmarks/shaped.sh) puts each server
 behind a link of its own speed. With a fifth of the crowd, and three links at a fifth of 2.4 Gbit/s, the slowest round fell from 32 s to 1.5 s, and three failed runs became three that
-passed. Receipts on such links take 10 s at the median and 20 s at p99. [The journal](../journal/late-or-missing.md) has the runs, and the command.
+passed. Receipts on such links take 10 s at the median and 20 s at p99. [The journal](late-or-missing.md) has the runs, and the command.
 At 4ef7de3 [`backwash`](../drill/workloads/outside/backwash.json), with two liars, passed three times of three at the speeds that the guide asks. **With three links thinner it fails:** 87 to 726 submissions missed a round, where 477 to 7,705 had.
 [`undertow`](../drill/workloads/outside/undertow.json) **fails** too: censors kept clients with an uplink of 512 kbit/s out of a round 8 and 10 times.
 
@@ -148,25 +148,11 @@ Their folders grew from 8 to 14 MB, which is what 500 rounds of 11 KB add to the
 **At edd6748 the soak failed,** on four cores beside two large runs: 38 of its first 75 rounds aborted with too few participants, and none after. Its clients were running up to 4.9 s
 late. On eight cores of its own it passed twice, with no aborted round: at 071a2c1, and at 4ef7de3 with 81 to 86 MB and 299 to 314 files throughout.
 
-**`bench` against the first version that passed it**, alternately, three times each, is in [the journal](../journal/baseline.md): at 6530046 a client's download
-had fallen by 49%, a server's CPU by 23% (14% in an earlier comparison) and its memory by 30%, and the p99 of waits by 8%. The median wait rose by 1%. Later changes [may cost 3% more CPU](../journal/late-or-missing.md#the-link-was-full-of-copies).
+**`bench` against the first version that passed it**, alternately, three times each, is in [the journal](baseline.md): at 6530046 a client's download
+had fallen by 49%, a server's CPU by 23% (14% in an earlier comparison) and its memory by 30%, and the p99 of waits by 8%. The median wait rose by 1%. Later changes [may cost 3% more CPU](late-or-missing.md#the-link-was-full-of-copies).
 
-**Two trade-offs** were built both ways: [one upload through an entry, or seven parts sent directly](../journal/entry-or-direct.md) (283 KB against
-675), and [the two-step decoder, or plain peeling](../journal/decoder.md) (a table of 276 KB against 391).
+**Two trade-offs** were built both ways: [one upload through an entry, or seven parts sent directly](entry-or-direct.md) (283 KB against
+675), and [the two-step decoder, or plain peeling](decoder.md) (a table of 276 KB against 391).
 
 **Fuzzing.** `bash .ci/fuzz 10m` at a4bccea ran each of the 50 targets for ten minutes on a core of its own, and found no failing input. Two ended
 with the fuzzing engine's own "context deadline exceeded" as their time ran out. At edd6748 the five targets of `wire`, `server` and `spool` ran for two minutes each, and found none.
-
-### Two servers against the log
-
-The longest time for which an honest server applied no block, while two others did all that [our attackers](../drill/traitor/obstruct/strategies.go)
-can to stop the log. The aim is 5 s. Each of the 21 pairs played for two minutes at each round trip, on a busy 32-core machine.
-
-| round trip | the 14 pairs whose turns to propose are apart | the 7 whose turns are next to each other |
-| --- | --- | --- |
-| 0 | 1.5 to 2.2 s | 2.9 to 3.2 s |
-| 150 ms | 1.9 to 2.1 s | 3.5 to 3.7 s |
-
-    drill/benchmarks/obstruct.sh 120 11        # seconds for each case, and cases at once
-
-Before [the fix](../journal/split-lock.md), two servers could stop the log for as long as they liked.
