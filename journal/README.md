@@ -134,6 +134,8 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [full-links.md](full-links.md) | The first run at full size collapsed. Why, two fixes that were not enough, and one that went too far |
 | [straggler.md](straggler.md) | One server's link was a little slower, and a round took 30 s |
 | [late-or-missing.md](late-or-missing.md) | Three slow links spent all their time repairing what was on its way |
+| [two-kinds.md](two-kinds.md) | The two kinds of table side by side, and why factored is the default |
+| [full-size.md](full-size.md) | The first runs at full size, all with whole tables |
 | [server-cost.md](server-cost.md) | Where a server's CPU and memory go, and the target that we missed |
 | [ci.md](ci.md) | Which checks and drills can share a machine |
 | [baseline.md](baseline.md) | The commit against which later versions are measured, and its figures |

@@ -29,7 +29,7 @@ rules about full links had not cured that ([late-or-missing.md](late-or-missing.
 | colluders who jam cells | can delay others, and are never found | cannot, since a coin after the close places every post |
 | what hides a post | a pad that rests on a lattice problem, with our own parameters | shares, and the hashes and ciphers that make them |
 | what liars can do after the close | nothing: their shares are corrected | send false points, which costs further checks |
-| a third fault beside two liars | costs time | can [halt the bulletin for good](../docs/threat-model.md) |
+| a third fault beside two liars | costs time | can [halt the bulletin for good](../docs/threat-model.md#only-with-factored-tables) |
 
 **What factored tables make worse.** The work moves to after the close, so a liar costs a round 1.6 s more. They also take more trips between
 servers. With a real 150 ms and 500 Mbit/s, rounds took 4.2 s and 7.1 s, against 1.9 and 3.5 with the drill's relay. We suspect that TCP
