@@ -131,3 +131,42 @@ As before, and these six are all the runs made. None had a violation, an aborted
 
 This time we split the median wait. Rounds come out no later; all of the loss is in getting a round to 10,000 clients at once. Inflating it costs each 0.9 ms, which is 0.3 s when
 they share 32 cores, so it is probably the drill's doing and no real client would see it.
+
+## With factored tables: 22d7d86 against 4e1ca2a
+
+A client sends and receives 4.9 KB a round, against 381 KB. A server needs half the CPU and a quarter of the memory. **A round takes 0.45 s longer to co-sign.**
+
+The same kind of idle machine ran the two commits alternately, the baseline first, with no warm-up run. The workload is the same file in both. The baseline has whole tables, and 4e1ca2a
+has factored ones. These six are all the runs made. None had a violation, an aborted round or a missed submission.
+
+    ulimit -n 20000
+    # in a checkout of 22d7d86
+    go build -o lw ./cmd/lanternwall && ./lw drill workloads/bench.json --out "$(mktemp -d)"
+    # in a checkout of 4e1ca2a
+    go build -o lw ./cmd/lanternwall-drill && ./lw drill/workloads/standard/bench.json --out "$(mktemp -d)"
+
+The figures are from `report.json` in that folder.
+
+| | 22d7d86 | 4e1ca2a | change of the median |
+| --- | --- | --- | --- |
+| client: up a round (KB) | 288.4 / 288.5 / 288.5 | 3.19 / 3.19 / 3.19 | -99% |
+| client: down a round (KB) | 92.0 / 88.0 / 93.9 | 1.65 / 1.68 / 1.67 | -98% |
+| client: CPU a round (ms) | 13.7 / 13.7 / 13.5 | 2.10 / 2.14 / 2.19 | -84% |
+| post to published, p50 (s) | 19.45 / 19.36 / 19.41 | 18.52 / 18.54 / 18.50 | -5% |
+| post to published, p99 (s) | 55.8 / 55.6 / 55.2 | 50.7 / 50.7 / 50.8 | -9% |
+| post to published, max (s) | 111.7 / 95.8 / 93.2 | 93.4 / 93.6 / 93.6 | -2%, inside the baseline's range |
+| close to co-signed, p50 (ms) | 167 / 194 / 172 | 589 / 650 / 618 | **3.6 times as long** |
+| close to co-signed, max (ms) | 323 / 329 / 232 | 690 / 701 / 783 | **2.2 times as long** |
+| last byte to receipt, p99 (ms) | 536 / 1,456 / 668 | 244 / 246 / 241 | -63% |
+| server: CPU a round (s) | 14.76 / 15.13 / 14.74 | 6.79 / 6.88 / 7.06 | -53% |
+| server: of which the audit (s) | 0.19 / 0.19 / 0.15 | 1.59 / 1.63 / 1.69 | **8.5 times as much** |
+| server: peak memory (MB) | 2,367 / 2,336 / 2,341 | 630 / 564 / 608 | -74% |
+| server: in a round (MB) | 1,160 / 1,163 / 1,168 | 46.1 / 46.3 / 46.2 | -96% |
+| server: out a round (MB) | 915 / 932 / 914 | 44.7 / 45.5 / 46.0 | -95% |
+| server: written to disk a round (MB) | 34.4 / 34.1 / 34.3 | 31.2 / 31.2 / 31.2 | -9% |
+
+The two downloads do not buy the same thing. The baseline's clients fetch every round's posts. Those of 4e1ca2a [do so only if they read](download.md), and `bench` has no readers among them.
+A client's CPU is still that of the swarms, the drill's own work included.
+
+**With whole tables, waits have become longer than the baseline's.** At 71e74f7 they were 23.1 s at the median and 79.1 s for the slowest 1%, [in a separate comparison](round.md#was-it-slower).
+We did not time whole tables at 4e1ca2a.
