@@ -364,8 +364,9 @@ before seeing that. It is the drill's own figure. *undertow* fails with whole ta
 | The drill's checker excuses opening rounds | Yes, since it demands exactly two for each change of operator. `check.py` also demands that they are next to each other |
 | The drill records browsers | Weaker than for other clients: a page is not told who saved its post, so the rules about receipts do not see it. Its posts must still come out exactly once |
 | The fault `upgrade`; `replace.txtar` joins once and does not retry | Both only add demands |
+| 7bc66fe books more cores for each drill in `.ci/run` | The same 31 drills, with the same limits. But CI no longer shows what happens when clients and servers starve each other, and that was a real collapse |
 
-The last four rows are from reading the changes, without breaking anything.
+The last five rows are from reading the changes, without breaking anything.
 
 Two of the three tests of failover that run only with whole tables are about large uploads. The third is `TestADeclineNearTheDeadlineCostsNoRound`, and **it fails if given factored tables.** Two liars swallow a late client's uploads, so its third offer
 comes 2 s before the deadline. If the honest servers then say *stalled* for a second, there is no time to ask again. This is not mended. With factored tables a server says that only when it really is stalled.
