@@ -24,8 +24,6 @@ func motionCommand(use, short string, args int, suspended *bool) *cobra.Command 
 		Short: short,
 		Long: short + `.
 
-Lowering a quota cancels the unused invitations above it for good.
-
 It takes effect once five servers have cast the same vote within a week. NEWSROOM
 is a name or key from "lanternwall status", or the path of a newsroom's card.
 The server must be running: the vote is signed with its key, and sent through it.`,
