@@ -22,12 +22,9 @@ import (
 )
 
 // A drill is run if LANTERNWALL_DRILLS lists its name, with commas between, or
-// is "all". By default only smoke and smoke-whole are. LANTERNWALL_DRILLS_OUT keeps the results.
+// is "all". Package smoke asks for two. LANTERNWALL_DRILLS_OUT keeps the results.
 func wanted(t *testing.T, name string) (out string) {
 	names := os.Getenv("LANTERNWALL_DRILLS")
-	if names == "" && !testing.Short() {
-		names = "smoke,smoke-whole"
-	}
 	if names != "all" && !slices.Contains(strings.Split(names, ","), name) {
 		t.Skipf("set LANTERNWALL_DRILLS=%s, or =all, to run this", name)
 	}

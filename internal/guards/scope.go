@@ -47,6 +47,7 @@ var scopes = []scope{
 var leftOut = map[string]string{
 	"cmd/...":                   "they read their owner's arguments, and leave the rest to other packages",
 	"client/live":               "for tests",
+	"smoke":                     "for tests",
 	"deploy":                    "for tests",
 	"drill/...":                 "for tests",
 	"federation/federationtest": "for tests",
