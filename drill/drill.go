@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,7 +59,7 @@ func Local(ctx context.Context, w *workload.Workload, program string, builds []s
 		return nil, err
 	}
 	defer release()
-	if err := run.Prepare(dir, w, run.Setup{Addresses: addresses, Builds: builds}); err != nil {
+	if err := run.Prepare(dir, w, run.Setup{Addresses: addresses, Builds: builds, SlowLog: runtime.NumCPU() < 4}); err != nil {
 		return nil, err
 	}
 	if err := Play(dir, parts, Readers, func(r *run.Run, recorder *history.Recorder) error {

@@ -11,16 +11,16 @@ import (
 	"strings"
 	"testing"
 
-	_ "github.com/lanternwall/lanternwall/drill/run" // so that a change to the system outdates a cached result
+	_ "github.com/lanternwall/lanternwall/drill" // so that a change to the system outdates a cached result
 )
 
 func TestSmoke(t *testing.T) {
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
 	}
-	drill := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-v", "-run", "TestWorkloads/smoke", "../drill")
-	drill.Env = append(os.Environ(), "LANTERNWALL_DRILLS=smoke,smoke-whole")
-	out, err := drill.CombinedOutput()
+	play := exec.CommandContext(t.Context(), "go", "test", "-count=1", "-v", "-run", "TestWorkloads/smoke", "../drill")
+	play.Env = append(os.Environ(), "LANTERNWALL_DRILLS=smoke,smoke-whole")
+	out, err := play.CombinedOutput()
 	if err != nil || strings.Count(string(out), "--- PASS: TestWorkloads/smoke") != 2 {
 		t.Fatalf("%v\n%s", err, out)
 	}

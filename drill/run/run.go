@@ -29,6 +29,7 @@ const (
 
 // A Setup is what a run needs beside its workload.
 type Setup struct {
+	SlowLog   bool               `json:"slow_log,omitempty"` // for servers that share a small machine
 	Addresses localnet.Addresses `json:"addresses"`
 	// RealRTT says that the network itself has the workload's round trip.
 	RealRTT bool `json:"real_rtt"`
@@ -66,7 +67,10 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Tables: w.Tables, Capacity: w.Capacity,
 			QuietCapacity: w.QuietCapacity, MinCrowd: w.MinCrowd},
 		Addresses: setup.Addresses,
-		Adjust:    func(n int, settings *server.Settings) { r.reroute(n, settings) },
+		Adjust: func(n int, settings *server.Settings) {
+			settings.SlowLog = setup.SlowLog
+			r.reroute(n, settings)
+		},
 	})
 	if err != nil {
 		return err

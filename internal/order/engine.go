@@ -62,7 +62,11 @@ func (l *Log) startEngine(ctx context.Context) (*engine, error) {
 	logger := engineLogger{l.cfg.Logger, e.fail, e.refuseTwin}
 	host := &host{prefix: l.prefix, pool: l.pool, fail: e.fail}
 
-	e.state = consensus.NewState(engineConfig(l.cfg.Dir), l.prefix.state.Copy(),
+	settings := engineConfig(l.cfg.Dir)
+	if l.cfg.Slow {
+		settings.TimeoutCommit, settings.PeerGossipSleepDuration = 160*time.Millisecond, 4*gossipInterval
+	}
+	e.state = consensus.NewState(settings, l.prefix.state.Copy(),
 		newExecutor(l.prefix.state, host, host.commit), blockStore{host: host}, host, e)
 	e.reactor = consensus.NewReactor(e.state, false)
 	e.network = newNetwork(e.ctx, l.cfg, l.prefix, l.pool, e.reactor, e.compare)

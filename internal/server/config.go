@@ -59,6 +59,9 @@ type Settings struct {
 	// peers. Kept a little under what the link carries, it stops a full round
 	// from costing the log its packets.
 	UplinkMbit int `toml:"uplink_mbit,omitempty"`
+	// SlowLog makes fewer blocks. It is for seven servers that share a small machine:
+	// with no delay between them, the log would otherwise take most of two cores.
+	SlowLog bool `toml:"slow_log,omitempty"`
 
 	// Contact is where readers can report an unlawful post. Every page shows it.
 	Contact string `toml:"contact,omitempty"`

@@ -154,6 +154,7 @@ func (s *server) connect() (err error) {
 		Wrap:       s.WrapPeer,
 	}
 	log := order.Config{
+		Slow:    s.Settings.SlowLog,
 		Dir:     filepath.Join(s.data, "log"),
 		Listen:  s.Settings.Listen.Order,
 		ID:      s.fed.EraID(),
