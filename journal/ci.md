@@ -85,3 +85,12 @@ The rig uploads again only if forwards are overdue and the process has measurabl
 Our first version counted a forward when it was sent. That was too early: a peer may hang up on a slow handshake, or not have begun the round.
 Reading the tests also showed a fault in the server. `disk-failing` lapsed 750 ms after a failed write, so a disk that is slow to refuse passed for sound between attempts.
 The log's, the page's and the commands' tests survived the pauses unchanged. The drill `smoke` judges real time, so it was not paused.
+
+## Booking too few cores
+
+With factored tables we let drills share all the cores, and booked each one and a half times its mean use. In the first whole run the load reached 200, and two drills
+failed for want of a core. A round's work comes all at once, so the mean was the wrong measure. Each now books about twice its mean. The drills take
+longer, and CI misses its aim of 15 minutes.
+
+The same run found four tests that nobody had run since a change elsewhere. On two cores, the client's tests had also outgrown Go's limit of ten minutes
+for a package. Those with real servers are now in `client/live`.

@@ -51,6 +51,23 @@ Bitmaps for holdings were the next idea, and [lost](holdings.md).
 
 ## Overload
 
-Two runs collapsed, and did not recover. One had 10,000 clients and all seven servers on one 8-core machine. The other had 50,000 clients at a
+Some runs collapsed, and did not recover. One had 10,000 clients and all seven servers on one 8-core machine. The other had 50,000 clients at a
 period of 6 s, with the clients' machines at 97% of their CPU. A client that waits too long turns to another server, and each handshake costs
 more than the submission did. We paced enrolments, which had done the same to the log. Handshakes are not paced, and should be.
+
+**The round in which keys change sets it off.** We found this last, by running the README's tests on two cores. `smoke` collapsed in round 12, when
+[all seven keys change at once](ratchet.md#the-round-in-which-the-keys-change). So did `surge` and `quiet` on an overbooked 32 cores. We had kept the ratchet on the strength of one
+run at full size, which had CPU to spare. An earlier small run had aborted in that very round, and we blamed its machine.
+
+On two cores most of the CPU went to the log, which makes blocks as fast as it can when servers have no delay between them. We tried three pauses between blocks.
+Each run had a two-core machine of its own, and half had a busy loop beside them. Both kinds of table were played.
+
+| pause | runs of `smoke` that passed |
+| --- | --- |
+| 10 ms, the default | 4 of 9 |
+| 80 ms | 5 of 9 |
+| 160 ms | 7 of 8 |
+
+So the drill sets `slow_log` on fewer than four cores, and `go test` plays it after the other tests. That buys room, and does not mend the collapse:
+with it, 11 runs of 11 passed on idle machines, but 4 of 7 beside a busy loop failed, each in round 12.
+The next things to try are a limit on handshakes, and clients that deal their next roots ahead of time, spread over the ten rounds.
