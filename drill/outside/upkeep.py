@@ -132,15 +132,19 @@ def torment(w):
     look_for(w, r)
     for s in WITHHOLDERS:
         w.run("withhold", "--home", f"server{s}", "--undo", r["round"], 1)
-    expect(w, "both sleepers have expired", expired(w) >= 2)
+    until = time.time() + 30 * PERIOD
+    while expired(w) < 3 and time.time() < until:
+        time.sleep(1)
+    expect(w, "both sleepers, and the removed member, have expired", expired(w) == 3)
     join(w, NEWCOMER)  # who may be given a sleeper's number
     w.start(*SLEEPERS)
-    fault(w, SIGKILL, [4, 7], 0.5, 10)
+    time.sleep(PERIOD)  # for its client to start
     post(w, NEWCOMER, "from a newcomer")
+    fault(w, SIGKILL, [4, 7], 0.5, 10)
     for home in SLEEPERS:
         post(w, home, f"{home} is back")
     settle()
-    expect(w, "both sleepers have rejoined", expired(w) <= 1)  # the removed member expires too
+    expect(w, "both sleepers have rejoined", expired(w) == 1)
 
 
 def check(record):
