@@ -19,10 +19,14 @@ func voteCommand() *cobra.Command {
 
 // motionCommand sets the suspension if one is given, and otherwise the quota.
 func motionCommand(use, short string, args int, suspended *bool) *cobra.Command {
+	long := short + "."
+	if suspended == nil {
+		long += "\n\nLowering a quota cancels the unused invitations above it for good."
+	}
 	cmd := &cobra.Command{
 		Use:   use,
 		Short: short,
-		Long: short + `.
+		Long: long + `
 
 It takes effect once five servers have cast the same vote within a week. NEWSROOM
 is a name or key from "lanternwall status", or the path of a newsroom's card.
