@@ -251,9 +251,14 @@ func (m Motion) apply(l *Ledger, from int) {
 	}
 }
 
-func (l *Ledger) backers(m Motion) (servers []int) {
-	for i, s := range l.servers {
-		if slices.ContainsFunc(s.motions, m.Alike) {
+func (l *Ledger) backers(m Motion) []int {
+	return l.serversThat(func(s *server) bool { return slices.ContainsFunc(s.motions, m.Alike) })
+}
+
+// serversThat returns the numbers of the servers that voted so, ascending.
+func (l *Ledger) serversThat(voted func(*server) bool) (servers []int) {
+	for i := range l.servers {
+		if voted(&l.servers[i]) {
 			servers = append(servers, i+1)
 		}
 	}

@@ -134,13 +134,8 @@ func (e Remove) apply(l *Ledger, from int) {
 	}
 }
 
-func (l *Ledger) removers(e Remove) (servers []int) {
-	for i, s := range l.servers {
-		if slices.ContainsFunc(s.removals, e.alike) {
-			servers = append(servers, i+1)
-		}
-	}
-	return servers
+func (l *Ledger) removers(e Remove) []int {
+	return l.serversThat(func(s *server) bool { return slices.ContainsFunc(s.removals, e.alike) })
 }
 
 func (l *Ledger) dropRemovals(drop func(Remove) bool) {
