@@ -39,15 +39,40 @@ const (
 	MaxRound = MaxBrief + MaxPosts*maxPost
 )
 
-// Bytes returns the round's one binary encoding.
-func (r *Round) Bytes() []byte {
+// Marshal returns the record's one binary encoding, with which that of its round begins.
+func (r *Record) Marshal() []byte {
 	var b cryptobyte.Builder
 	b.AddUint8(version)
 	r.addNumbers(&b)
 	r.addConvicted(&b)
 	r.addSealingKeys(&b)
 	r.addPosts(&b)
-	addProof(&b, r.Proof)
+	return b.BytesOrPanic()
+}
+
+func (r *Record) read(s *cryptobyte.String) bool {
+	var v uint8
+	return len(*s) <= MaxRound && s.ReadUint8(&v) && v == version &&
+		r.readNumbers(s) && r.readConvicted(s) && r.readSealingKeys(s) && r.readPosts(s)
+}
+
+// ParseRecord is the inverse of [Record.Marshal]. A record alone has no signatures, and
+// proves nothing.
+func ParseRecord(b []byte) (*Record, error) {
+	r, s := new(Record), cryptobyte.String(b)
+	if !r.read(&s) || !s.Empty() {
+		return nil, errors.New("the record is cut short or malformed")
+	}
+	if err := cmp.Or(r.check(), r.checkTexts()); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Bytes returns the round's one binary encoding.
+func (r *Round) Bytes() []byte {
+	b := cryptobyte.NewBuilder(r.Marshal())
+	addProof(b, r.Proof)
 	b.AddUint16(uint16(len(r.Checkpoint)))
 	b.AddBytes(r.Checkpoint)
 	return b.BytesOrPanic()
@@ -61,8 +86,7 @@ func ParseRound(b []byte) (*Round, error) {
 	}
 	r := new(Round)
 	s := cryptobyte.String(b)
-	if len(b) > MaxRound || !s.Skip(1) || !r.readNumbers(&s) || !r.readConvicted(&s) || !r.readSealingKeys(&s) ||
-		!r.readPosts(&s) || !readProof(&s, &r.Proof) || !readBytes(&s, &r.Checkpoint) || !s.Empty() {
+	if !r.read(&s) || !readProof(&s, &r.Proof) || !readBytes(&s, &r.Checkpoint) || !s.Empty() {
 		return nil, errors.New("the round is cut short or malformed")
 	}
 	if err := cmp.Or(r.check(), r.checkTexts()); err != nil {

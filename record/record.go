@@ -96,14 +96,16 @@ const (
 	Overfull          // more posts than the table can decode
 	GaveUp            // the servers reached no verdict in time
 	Stalled           // the servers could not take uploads for much of its time
+	Voided            // its texts could not be opened, and five operators ended it
 )
 
 var outcomeNames = [...]string{
 	Published: "published", Opening: "opening", TooFew: "too_few", Overfull: "overfull", GaveUp: "gave_up", Stalled: "stalled",
+	Voided: "voided",
 }
 
 // Valid reports whether o is one of the outcomes.
-func (o Outcome) Valid() bool { return Published <= o && o <= Stalled }
+func (o Outcome) Valid() bool { return Published <= o && o <= Voided }
 
 // String returns the outcome's name in JSON, logs and metrics.
 func (o Outcome) String() string {
@@ -134,6 +136,8 @@ func (o Outcome) Reason() string {
 		return "the servers did not reach a verdict in time"
 	case Stalled:
 		return "the servers were held up and many could not join, so nothing was opened"
+	case Voided:
+		return "the servers could not finish it, and five operators ended it without its posts"
 	}
 	return ""
 }

@@ -303,6 +303,35 @@ func FuzzParseRound(f *testing.F) {
 	})
 }
 
+func FuzzParseRecord(f *testing.F) {
+	log, _ := sample()
+	for _, r := range log.Rounds {
+		f.Add(r.Marshal())
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if r, err := record.ParseRecord(b); err == nil && !bytes.Equal(r.Marshal(), b) {
+			t.Fatal("two encodings of one record")
+		}
+	})
+}
+
+func TestOnlyASoundRecordIsParsed(t *testing.T) {
+	_, round := sample()
+	sound, unsorted := round.Marshal(), round.Record
+	unsorted.Posts = []record.Post{{Text: "b"}, {Text: "a"}}
+	if r, err := record.ParseRecord(sound); err != nil || !bytes.Equal(r.Marshal(), sound) {
+		t.Fatalf("a sound record came back changed: %v", err)
+	}
+	for name, b := range map[string][]byte{
+		"empty": nil, "a whole round": round.Bytes(), "another version": append([]byte{2}, sound[1:]...),
+		"only a version": sound[:1], "unsorted": unsorted.Marshal(),
+	} {
+		if _, err := record.ParseRecord(b); err == nil {
+			t.Errorf("%s: it was parsed", name)
+		}
+	}
+}
+
 func FuzzRoundJSON(f *testing.F) {
 	log, _ := sample()
 	for _, r := range append(log.Rounds, log.Without(log.Rounds[3], "why", 2)) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -11,7 +12,8 @@ import (
 )
 
 func voteCommand() *cobra.Command {
-	return parent("vote", "Vote on a newsroom, a member, a server's seat or the rules", replaceCommand(), rulesCommand(), removeCommand(),
+	return parent("vote", "Vote on a newsroom, a member, a server's seat, the rules or a stuck round",
+		replaceCommand(), rulesCommand(), removeCommand(), voidCommand(),
 		motionCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
 		motionCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),
 		motionCommand("resume NEWSROOM", "End a newsroom's suspension", 1, new(false)))
@@ -44,6 +46,39 @@ The server must be running: the vote is signed with its key, and sent through it
 			change = func(m *ledger.Motion) { m.Quota = quota }
 		}
 		result, err := operator.Vote(cmd.Context(), *home, args[0], change)
+		if err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
+		}
+		return err
+	}
+	return cmd
+}
+
+func voidCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "void ROUND --lost-for-good",
+		Short: "End a stuck round without its posts, as a last resort",
+		Long: `End a stuck round without its posts, as a last resort. Their senders send them again.
+
+Two lying servers may have read those posts already. When the posts come back, the
+liars can narrow down who sent them. Liars who control the network can also make a
+round look stuck. So vote only when you know, from the operators concerned, that a
+server's key or one of the round's seeds is lost for good.
+
+It takes effect once five servers have cast the same vote, and cannot be taken back.`,
+		Args: needs(1),
+	}
+	home := folderFlag(cmd, "the server's")
+	lost := cmd.Flags().Bool("lost-for-good", false, "say that you know a key or a seed to be lost for good")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		number, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is not a round's number: give one from `lanternwall status`", args[0])
+		}
+		if !*lost {
+			return errors.New("voiding a round puts its senders at risk: read `lanternwall vote void --help`, and then add --lost-for-good")
+		}
+		result, err := operator.Void(cmd.Context(), *home, number)
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
 		}

@@ -83,6 +83,26 @@ func (s set) has(server int) bool { return s&only(server) != 0 }
 func (s set) size() int           { return bits.OnesCount8(uint8(s)) }
 func (s set) quorum() bool        { return s.size() >= federation.Quorum }
 
+// servers returns the members of s, ascending.
+func (s set) servers() (servers []int) {
+	for n := 1; n <= federation.Size; n++ {
+		if s.has(n) {
+			servers = append(servers, n)
+		}
+	}
+	return servers
+}
+
+// votersFor returns the servers whose vote is that hash.
+func votersFor(votes [federation.Size][32]byte, hash [32]byte) (voters set) {
+	for i, vote := range votes {
+		if vote == hash {
+			voters |= only(i + 1)
+		}
+	}
+	return voters
+}
+
 // New returns the founding ledger, before the first block. Later eras [Inherit] theirs.
 func New(fed *federation.Federation) *Ledger {
 	l := &Ledger{fed: fed, sizer: newSizer(fed), now: time.UnixMilli(0).UTC(), register: newRegister()}

@@ -31,6 +31,21 @@ type View struct {
 	// With factored tables, the servers' hashes of their points, in log order.
 	// Both are only ever appended to. Texts is empty until a verdict to publish.
 	Tags, Texts []Commitment
+
+	// After a verdict to publish, the round is either confirmed or voided.
+	RecordHash [32]byte // of the record that five servers have opened; zero until then
+	VoidVotes  []int    // the servers whose operators have voted to void it
+}
+
+// Confirmed reports whether five servers have opened the same record.
+func (r View) Confirmed() bool { return r.RecordHash != [32]byte{} }
+
+// Voided reports whether five operators have ended the round without its posts.
+func (r View) Voided() bool { return len(r.VoidVotes) >= federation.Quorum }
+
+// Aborted reports whether the round is known to end without posts.
+func (r View) Aborted() bool {
+	return r.Verdict != nil && r.Verdict.Outcome != record.Published || r.Voided()
 }
 
 // EnoughContributions reports whether an honest server is sure to be among
@@ -61,7 +76,11 @@ func (r View) Record() record.Record {
 	if closed.Before(r.Terms.Deadline) {
 		closed = r.Terms.Deadline
 	}
-	return record.Record{Number: r.Number, Verdict: *r.Verdict, Closed: closed, Next: r.Next}
+	verdict := *r.Verdict
+	if r.Voided() { // its convictions stand
+		verdict.Outcome, verdict.Unrecovered = record.Voided, verdict.Count
+	}
+	return record.Record{Number: r.Number, Verdict: verdict, Closed: closed, Next: r.Next}
 }
 
 type round struct {
@@ -76,6 +95,7 @@ type round struct {
 	vouched   set // those of closes that were taking uploads
 
 	commitments // from the close on
+	endVotes    // from the verdict on
 
 	// From the close to the verdict.
 	giveUps set
@@ -92,6 +112,7 @@ func (l *Ledger) Rounds() []View {
 			Closed: r.closedAt, Agreed: r.agreed != nil || r.verdict != nil, Verdict: r.verdict, Decided: r.decidedAt, Tags: slices.Clip(r.tags), Texts: slices.Clip(r.texts)}
 		if r.verdict != nil {
 			rounds[i].Next = l.rounds[i+2].terms
+			rounds[i].RecordHash, rounds[i].VoidVotes = r.confirmed(), r.void.servers()
 		}
 	}
 	return rounds
@@ -170,13 +191,7 @@ func (e Vote) Ballot(fed *federation.Federation) [32]byte {
 func (e Vote) apply(l *Ledger, from int) {
 	r := l.auditing(e.Round)
 	r.ballots[from-1] = e.Ballot(l.fed)
-	var alike set
-	for i, ballot := range r.ballots {
-		if ballot == r.ballots[from-1] {
-			alike |= only(i + 1)
-		}
-	}
-	if alike.quorum() {
+	if votersFor(r.ballots, r.ballots[from-1]).quorum() {
 		r.agreed = &e.Verdict
 	}
 }

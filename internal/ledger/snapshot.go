@@ -66,6 +66,7 @@ func (l *Ledger) walk(c *coder.Coder) {
 	l.sizer.walk(c)
 	l.walkRounds(c)
 	l.handover.walk(c, l.fed)
+	l.walkEndVotes(c)
 }
 
 func (s *server) walk(c *coder.Coder) {

@@ -85,7 +85,7 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, 20: Amend{}, Endorse{}, Rejoin{}, Cancel{}, Remove{}}
+var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, Void{}, 20: Amend{}, Endorse{}, Rejoin{}, Cancel{}, Remove{}}
 
 func (Holdings) kind() uint8    { return 1 }
 func (Close) kind() uint8       { return 2 }
@@ -218,5 +218,5 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 
 // byDefault reports whether an outcome is the ledger's own, and not an audit's.
 func byDefault(o record.Outcome) bool {
-	return o == record.Opening || o == record.GaveUp || o == record.Stalled
+	return o == record.Opening || o == record.GaveUp || o == record.Stalled || o == record.Voided
 }

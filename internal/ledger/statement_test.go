@@ -44,6 +44,7 @@ func story(fed *federationtest.Federation) [][]Signed {
 			from(Remove{[32]byte(n.Key), 1, epoch.Add(time.Hour)}, 4), from(enrol(fed.Invite(8).Enrol(secretKey(8))), 6),
 			from(Remove{[32]byte(n.Key), 8, epoch.Add(time.Hour)}, five...),
 			from(Rejoin{[]federation.Return{federation.NewReturn(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
+		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(Void{3}, 2, 6)),
 	}
 }
 

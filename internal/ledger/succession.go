@@ -172,7 +172,7 @@ func (l *Ledger) Frozen() bool { return l.beyond(l.first + uint64(l.decided())) 
 // allows is the check of a statement, with the rule for a frozen ledger before it.
 func (l *Ledger) allows(s Signed) error {
 	switch s.Statement.(type) {
-	case CommitTexts, Published, Endorse, Amend: // the last says why it is refused
+	case CommitTexts, Opened, Void, Published, Endorse, Amend: // the last says why it is refused
 	default:
 		if l.Frozen() {
 			return errors.New("the federation is changing: try again in a minute")

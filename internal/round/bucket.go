@@ -12,6 +12,7 @@ type Bucket struct {
 	Members []receipt.Member
 	Signed  int // by how many servers
 
+	prepared   bool // this server has every member's seeds
 	tree       *receipt.Tree
 	signatures [federation.Size][]byte
 }
@@ -40,7 +41,9 @@ func (r *Round) admit() {
 
 // sign signs a bucket, once the table has all that it needs of it.
 func (r *Round) sign(b *Bucket) {
-	if !r.table.Prepare(b) {
+	maySign := r.table.Prepare(b)
+	b.prepared = true
+	if !maySign {
 		return
 	}
 	var signature []byte

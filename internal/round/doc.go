@@ -10,7 +10,8 @@
 //	bucket.go   the log admits it, and servers sign its receipt
 //	repair.go   a server that missed it fetches it first
 //	vote.go     the round closes
-//	finish.go   the audit, the verdict, the texts, the record
+//	finish.go   the audit, the verdict, the cosignatures
+//	texts.go    between the last two, the texts are opened and the log confirms them
 //	publish.go  the record joins the archive
 //
 // A [Series] starts and erases the rounds, and is all that a server calls. What a

@@ -25,24 +25,18 @@ func (r *Round) finish() {
 	}
 
 	// No share of a text leaves this server before the verdict is in the log.
-	// From here on the round publishes or waits; it cannot abort.
+	// From here on the round publishes or waits, unless five operators void it.
 	if r.Await(r.Alive, func() bool { return r.Verdict != nil }) != nil {
 		return
 	}
 	r.Mark("verdict")
 	defer r.checkVotes()
-	result := r.Record()
-	if result.Outcome == record.Published {
-		err := r.findSum(result.Verdict)
-		if err == nil {
-			err = r.table.Texts(r.Alive, &result)
-		}
-		if r.failed("open the texts", err) {
-			return
-		}
+	result, err := r.finalRecord()
+	if r.failed("find the record", err) {
+		return
 	}
-	r.Mark("texts")
-	r.failed("co-sign", r.cosign(result))
+	r.Mark("confirm")
+	r.failed("co-sign", r.cosign(*result))
 }
 
 // failed reports an error, unless it only says that the work is no longer needed.
@@ -71,36 +65,46 @@ func (r *Round) audit() error {
 
 // findSum gives the table the sum that the verdict names: from the audit, from disk,
 // or from a peer.
-func (r *Round) findSum(v record.Verdict) error {
+func (r *Round) findSum(ctx context.Context, v record.Verdict) error {
 	if r.sum != nil && r.table.Adopt(v, r.sum) {
 		return nil
 	}
 	r.sum = nil
-	if saved := r.read(sumFile); saved != nil {
-		if r.table.Adopt(v, saved) {
-			r.sum = saved
-			return nil
-		}
-		r.Monitor.Damaged(r.Number, "the saved sum is not the one that the verdict names")
+	r.sum = r.fetch(ctx, sumFile, &wire.WantSum{Round: r.Number}, r.layout.Sum, LieSum, func(b []byte) bool {
+		return r.table.Adopt(v, b)
+	})
+	if r.sum == nil {
+		return ctx.Err()
 	}
-	asking, found := context.WithCancel(r.Alive)
-	defer found()
+	return r.write(sumFile, r.sum)
+}
+
+// fetch returns bytes that the ledger names by hash, and that check accepts. It takes them
+// from a file, or else from a peer. It returns nil if ctx ends first.
+func (r *Round) fetch(ctx context.Context, file string, request wire.Message, limit int, lie Lie, check func([]byte) bool) []byte {
+	if saved := r.read(file); saved != nil {
+		if check(saved) {
+			return saved
+		}
+		r.Monitor.Damaged(r.Number, "the saved "+file+" is not the one that the ledger names")
+	}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
 	var askers task.Group
+	var found []byte
 	r.pester(asking, &askers, 2*Tick, func(from int) bool {
-		Call(asking, r.Host, from, &wire.WantSum{Round: r.Number}, wire.Small+r.layout.Sum, func(m *wire.Data) error {
-			if !r.table.Adopt(v, m.Bytes) {
-				return r.Caught(from, LieSum, r.Number)
+		Call(asking, r.Host, from, request, wire.Small+limit, func(m *wire.Data) error {
+			if !check(m.Bytes) {
+				return r.Caught(from, lie, r.Number)
 			}
-			r.sum = m.Bytes
-			found()
+			found = m.Bytes
+			stop()
 			return nil
 		})
 		return false
 	})
-	if r.Join(&askers); r.sum == nil {
-		return r.Alive.Err()
-	}
-	return r.write(sumFile, r.sum)
+	r.Join(&askers)
+	return found
 }
 
 // serveSum gives a peer the sum that a decided verdict names.
@@ -112,8 +116,8 @@ func (r *Round) serveSum(conn wire.Sender) error {
 }
 
 // cosign signs the checkpoint that ends in this record, and publishes the round
-// once five servers have. Records follow from the log alone, so even a server
-// with an old disk cannot sign two different ones.
+// once five servers have. The log allows a round only one record, so even a server
+// with an old disk cannot sign two.
 func (r *Round) cosign(result record.Record) error {
 	if err := r.Until(r.Alive, &r.news, func() bool { return r.Archive.Next() >= r.Number }); err != nil {
 		return err

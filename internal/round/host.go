@@ -133,7 +133,7 @@ const (
 	LieCosignature Lie = "cosignature" // a bad signature on a checkpoint, or one on another record
 	LieRepair      Lie = "repair"      // a header, seed or piece other than the admitted one
 	LieSum         Lie = "sum"         // a sum other than the verdict's
-	LieRound       Lie = "round"       // a round that five servers did not sign
+	LieRound       Lie = "round"       // a round that five servers did not sign, or a record that they did not confirm
 	LieRequest     Lie = "request"     // a request that the protocol does not have, or a reply said twice
 )
 

@@ -192,3 +192,16 @@ func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 	}
 	return nil
 }
+
+// repairing reports whether the server may lack something of the round that it promised to
+// keep before its disk was lost. If it called itself well meanwhile, operators who rebuild
+// their servers in turn could lose a seed between them.
+//
+// After the close a server also promises the sum and the record, in votes that a liar can
+// keep from the log until later. So only publication ends the doubt about such a round.
+func (r *Round) repairing() bool { return r.closedAtStart || r.lacksSeeds(r.bucketsAtStart) }
+
+// lacksSeeds reports whether the server lacks any seed of the round's first n buckets.
+func (r *Round) lacksSeeds(n int) bool {
+	return len(r.buckets) < n || slices.ContainsFunc(r.buckets[:n], func(b *Bucket) bool { return !b.prepared })
+}

@@ -27,12 +27,17 @@ type Round struct {
 	// its admission, or a piece rebuilt.
 	Seen struct{ Close, Straggler, Rebuild time.Time }
 
-	table        Table
-	layout       Layout
-	before       *Round
-	stop, decide context.CancelFunc
-	tasks        task.Group
-	loaded       bool // its files have been read
+	table              Table
+	layout             Layout
+	before             *Round
+	unvoided           context.Context // ends with Alive, or when five operators void the round
+	stop, decide, void context.CancelFunc
+	tasks              task.Group
+	loaded             bool // its files have been read
+
+	// How far the round had come when this server began work on it.
+	bucketsAtStart int
+	closedAtStart  bool
 
 	held        map[uint32]*Holding // by client
 	unannounced []*Holding
@@ -46,6 +51,9 @@ type Round struct {
 	steps []step
 	sum   []byte // see [Table.Audit]
 
+	record     []byte // with the posts, once they are opened or fetched
+	recordHash [32]byte
+
 	marked time.Time
 	stages []Stage
 }
@@ -57,6 +65,8 @@ func newRound(ctx context.Context, h *Host, view ledger.View, before *Round) *Ro
 	}
 	r.Alive, r.stop = context.WithCancel(ctx)
 	r.Undecided, r.decide = context.WithCancel(r.Alive)
+	r.unvoided, r.void = context.WithCancel(r.Alive)
+	r.bucketsAtStart, r.closedAtStart = len(view.Buckets), r.closed()
 	r.table = h.Kind.Open(r)
 	r.layout = r.table.Layout()
 	r.steps = make([]step, len(r.layout.Steps))
@@ -94,6 +104,9 @@ func (r *Round) update(view ledger.View) {
 	}
 	if view.Verdict != nil {
 		r.decide()
+	}
+	if view.Voided() {
+		r.void()
 	}
 	r.Changed.Ring()
 }

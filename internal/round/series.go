@@ -136,6 +136,28 @@ func (s *Series) Health() (behind, silent bool) {
 	return behind, silent
 }
 
+// Repairing reports whether the server is still making up for what happened to an
+// unpublished round before it caught up. It can take uploads meanwhile.
+func (s *Series) Repairing() (repairing bool) {
+	s.h.Do(func() {
+		floor := s.h.floor()
+		repairing = slices.ContainsFunc(s.h.views(), func(view ledger.View) bool {
+			r := s.round(view.Number)
+			return view.Number >= floor && len(view.Buckets) > 0 && (r == nil || r.repairing())
+		})
+	})
+	return repairing
+}
+
+// LacksSeeds reports whether the server lacks a seed of any submission admitted to a round.
+func (s *Series) LacksSeeds(number uint64) (lacks bool) {
+	s.h.Do(func() {
+		r := s.round(number)
+		lacks = r != nil && r.lacksSeeds(len(r.Buckets))
+	})
+	return lacks
+}
+
 // Offer decides what to say to a client, known by its key, that shows a header. After
 // Send, the client uploads a body of the size returned, and its packets.
 // See "Submitting" in docs/protocol.md.
@@ -223,6 +245,10 @@ func (s *Series) answer(ctx context.Context, from int, request wire.Message, con
 	case *wire.WantSum:
 		if r := s.round(m.Round); r != nil {
 			return r.serveSum(conn)
+		}
+	case *wire.WantRecord:
+		if r := s.round(m.Round); r != nil {
+			return r.serveRecord(conn)
 		}
 	case *wire.WantBucket:
 		if r := s.round(m.Round); r != nil {

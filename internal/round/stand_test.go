@@ -47,6 +47,7 @@ type stand struct {
 	audit         chan record.Verdict
 	latency       time.Duration // of peers' answers; each is a little slower than the one before
 	unsealing     func()        // if set, runs while a part is being checked
+	repairs       bool          // whether the table repairs the seeds of each bucket, as real ones do
 
 	mu       sync.Mutex
 	ledger   *ledger.Ledger
@@ -272,7 +273,12 @@ func (l letter) OnItsWay() (backlog bool) {
 	return backlog
 }
 
-func (letter) Prepare(*round.Bucket) bool { return true }
+func (l letter) Prepare(b *round.Bucket) bool {
+	if l.s.repairs {
+		l.r.Obtain(l.r.Alive, b.Members, false)
+	}
+	return true
+}
 
 func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
 	if l.r.Closed.IsZero() {

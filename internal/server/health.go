@@ -58,7 +58,7 @@ func (s *server) persist(ctx context.Context, write func() error) error {
 	return ctx.Err()
 }
 
-// A State says whether a server can take submissions, and if not, why.
+// A State says whether a server is well, and if not, why.
 type State string
 
 const (
@@ -66,7 +66,11 @@ const (
 	DiskFailing State = "disk-failing" // it cannot write; the disk is probably full
 	CatchingUp  State = "catching-up"  // its log or its archive is behind its peers'
 	LogStalled  State = "log-stalled"  // no blocks: fewer than five servers reach each other
+	Repairing   State = "repairing"    // it takes submissions, but may still lack seeds that it lost or missed
 )
+
+// TakesPart reports whether a server in this state takes submissions, and can vote.
+func (s State) TakesPart() bool { return s == Serving || s == Repairing }
 
 func (s *server) state() (State, error) {
 	log := s.log.Status()
@@ -80,6 +84,8 @@ func (s *server) state() (State, error) {
 		return CatchingUp, nil
 	case silent:
 		return LogStalled, nil
+	case s.rounds.Repairing():
+		return Repairing, nil
 	}
 	return Serving, nil
 }
@@ -92,12 +98,14 @@ func (s *server) watchHealth(ctx context.Context) {
 			continue
 		}
 		last = state
-		s.stalled.Store(state != Serving)
+		s.stalled.Store(!state.TakesPart())
 		s.news.Ring()
 		s.rounds.Recheck()
 		switch state {
 		case Serving:
 			s.logger.Info("serving")
+		case Repairing:
+			s.logger.Info("repairing unpublished rounds; no other server should be rebuilt until this one is serving")
 		case DiskFailing:
 			s.logger.Error("cannot write to disk, so acknowledging nothing: make room, and the server will recover by itself", "error", err)
 		default:

@@ -37,14 +37,12 @@ func (s *server) servePrivate(ctx context.Context, l net.Listener) {
 	web.Serve(ctx, l, mux)
 }
 
-// takeMotion posts a vote on a newsroom, a member or a change. The port gives no authority: the statement
-// must come signed with this server's key.
+// takeMotion posts a vote on a newsroom, a member, a change or a stuck round. The port gives no
+// authority: the statement must come signed with this server's key.
 func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 	raw, _ := io.ReadAll(io.LimitReader(req.Body, order.MaxStatement))
 	statement, err := ledger.Parse(s.fed, raw)
-	_, change := statement.Statement.(ledger.Amend)
-	_, removal := statement.Statement.(ledger.Remove)
-	if _, motion := statement.Statement.(ledger.Motion); err != nil || !motion && !change && !removal || statement.From != s.self {
+	if err != nil || !castByOperator(statement.Statement) || statement.From != s.self {
 		http.Error(w, "that is not a motion signed with this server's key", http.StatusForbidden)
 	} else if _, err := s.replica.Check(raw); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
@@ -52,6 +50,14 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 		s.submit(raw)
 		w.WriteHeader(http.StatusAccepted)
 	}
+}
+
+func castByOperator(statement ledger.Statement) bool {
+	switch statement.(type) {
+	case ledger.Motion, ledger.Amend, ledger.Remove, ledger.Void:
+		return true
+	}
+	return false
 }
 
 func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *lobby.Door) {

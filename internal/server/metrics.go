@@ -77,7 +77,7 @@ func newMetrics(s *server) *metrics {
 			live("peer_height", "The height that a peer's log reports.", labels, func() float64 { return float64(s.log.Status().Peers[i].Height) })
 		}
 	}
-	for _, state := range []State{Serving, DiskFailing, CatchingUp, LogStalled} {
+	for _, state := range []State{Serving, DiskFailing, CatchingUp, LogStalled, Repairing} {
 		live("state", "1 for the state that the server is in.", prometheus.Labels{"state": string(state)}, func() float64 {
 			now, _ := s.state()
 			return one(now == state)

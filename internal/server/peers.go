@@ -49,7 +49,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		return err
 	}
 	switch request.(type) {
-	case *wire.WantSum, *wire.WantRounds, *wire.WantTexts, *wire.WantBequest, *wire.Ask:
+	case *wire.WantSum, *wire.WantRecord, *wire.WantRounds, *wire.WantTexts, *wire.WantBequest, *wire.Ask:
 		p.replying <- struct{}{}
 		defer func() { <-p.replying }()
 	}

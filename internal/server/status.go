@@ -54,10 +54,41 @@ type Status struct {
 // RoundStatus is an unpublished round.
 type RoundStatus struct {
 	Number   uint64    `json:"number"`
-	Stage    string    `json:"stage"` // open, closed or decided
+	Stage    Stage     `json:"stage"`
 	Deadline time.Time `json:"deadline"`
 	Capacity int       `json:"capacity"`
 	Admitted int       `json:"admitted"`
+
+	VoidVotes  []int `json:"void_votes,omitempty"`  // the servers whose operators have voted to void it
+	LacksSeeds bool  `json:"lacks_seeds,omitempty"` // of a stuck round
+}
+
+// A Stage says how far an unpublished round has come.
+type Stage string
+
+const (
+	Open      Stage = "open"
+	Closed    Stage = "closed"
+	Decided   Stage = "decided"
+	Stuck     Stage = "stuck"     // decided two periods ago, and five servers still have not opened its texts
+	Confirmed Stage = "confirmed" // five servers have opened them
+	Voided    Stage = "voided"    // five operators have ended it without them
+)
+
+func (s *server) stage(round ledger.View) Stage {
+	switch {
+	case round.Closed.IsZero():
+		return Open
+	case round.Verdict == nil:
+		return Closed
+	case round.Voided():
+		return Voided
+	case round.Confirmed():
+		return Confirmed
+	case !round.Aborted() && s.Now().Sub(round.Decided) > 2*s.fed.Period:
+		return Stuck
+	}
+	return Decided
 }
 
 // ChangeStatus is a change of servers or rules that has votes, or has carried.
@@ -144,12 +175,11 @@ func (s *server) status() Status {
 		if view.Number < status.NextRound || view.Beyond() {
 			continue
 		}
-		r := RoundStatus{Number: view.Number, Stage: "open", Deadline: view.Terms.Deadline, Capacity: view.Terms.Capacity}
-		if view.Verdict != nil {
-			r.Stage = "decided"
-		} else if !view.Closed.IsZero() {
-			r.Stage = "closed"
+		r := RoundStatus{
+			Number: view.Number, Stage: s.stage(view), Deadline: view.Terms.Deadline, Capacity: view.Terms.Capacity,
+			VoidVotes: view.VoidVotes,
 		}
+		r.LacksSeeds = r.Stage == Stuck && s.rounds.LacksSeeds(view.Number)
 		for _, members := range view.Buckets {
 			r.Admitted += len(members)
 		}

@@ -13,6 +13,7 @@ import (
 func (w *world) checkRecord(server int, r *record.Record) {
 	t, decided := w.round(r.Number), w.rounds[r.Number]
 	w.require(decided.Verdict != nil, "invariant 5: server %d has a record of round %d before its verdict", server, r.Number)
+	w.require(decided.Confirmed() || decided.Aborted(), "invariant 5: server %d signs round %d, which may yet be voided", server, r.Number)
 	if t.record == nil {
 		t.record = new(decided.Record())
 		if t.record.Outcome == record.Published {
@@ -107,7 +108,7 @@ func (w *world) checkSettled(c *client, r *record.Record, hadPost, published boo
 }
 
 // checkEnd checks that the liars alone could not spoil the calm round, and that no post
-// has been lost. Every round before it is published by now, so no texts were opened in vain.
+// has been lost. Every round before it is out by now.
 func (w *world) checkEnd() {
 	last := w.rounds[w.last]
 	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled, "progress: round %d was abandoned in the calm", w.last)

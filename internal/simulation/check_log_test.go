@@ -116,6 +116,10 @@ func (w *world) checkBlock(b block) {
 			w.round(e.Round).count("stall", s.From)
 		case ledger.GiveUp:
 			w.round(e.Round).count("give up", s.From)
+		case ledger.Opened:
+			w.round(e.Round).count(e.Hash, s.From)
+		case ledger.Void:
+			w.round(e.Round).count("void", s.From)
 		case ledger.Vote:
 			w.round(e.Round).count(fmt.Sprint(e.Verdict), s.From)
 		}
@@ -196,7 +200,8 @@ func (w *world) checkDecision(was, r ledger.View) {
 	t := w.round(r.Number)
 	if was.Verdict != nil {
 		w.require(len(r.Texts) >= len(was.Texts) && slices.Equal(r.Texts[:len(was.Texts)], was.Texts), "invariant 5: a hash of round %d has moved", r.Number)
-		was.Texts = r.Texts
+		w.checkEnding(was, r)
+		was.Texts, was.RecordHash, was.VoidVotes = r.Texts, r.RecordHash, r.VoidVotes
 		w.require(reflect.DeepEqual(was, r), "invariant 5: round %d has changed after its verdict", r.Number)
 		return
 	}
@@ -226,6 +231,28 @@ func (w *world) checkDecision(was, r ledger.View) {
 		w.excluded[client] = true
 	}
 	w.tell("outcome %v: round %d, %d participants, %d posts", r.Verdict.Outcome, r.Number, r.Verdict.Participants, r.Verdict.Count)
+	if w.hasty && r.Verdict.Outcome == record.Published {
+		w.hurry(r.Number)
+	}
+}
+
+// checkEnding checks that confirming or voiding a round takes five votes, and is final.
+func (w *world) checkEnding(was, r ledger.View) {
+	t := w.round(r.Number)
+	if was.Confirmed() || was.Voided() {
+		w.require(was.RecordHash == r.RecordHash && was.Voided() == r.Voided(), "invariant 5: round %d has ended twice", r.Number)
+		return
+	}
+	if r.Voided() {
+		w.require(t.five("void") && !r.Confirmed(), "invariant 5: round %d is voided without five votes, or confirmed too", r.Number)
+		w.tell("voided: round %d", r.Number)
+	}
+	if r.Confirmed() {
+		w.require(t.five(r.RecordHash), "invariant 5: round %d is confirmed without five votes", r.Number)
+		if len(r.VoidVotes) > federation.Faulty {
+			w.tell("confirmed against votes to void: round %d", r.Number)
+		}
+	}
 }
 
 func (w *world) expect(r ledger.View) *expectation {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -40,6 +41,11 @@ func (w *world) checkStatement(s *server, statement ledger.Statement) {
 		w.checkVerdict(s.number, e.Round, e.Verdict)
 		w.require(e.Verdict.Outcome != record.Published || s.disk.files[fileName{e.Round, "sum"}] != nil,
 			"voting: server %d votes to publish round %d before its sum is on disk", s.number, e.Round)
+	case ledger.Opened:
+		saved := sha256.Sum256(slices.Concat(s.disk.files[fileName{e.Round, "record"}]...))
+		w.require(saved == e.Hash || w.rounds[e.Round].Confirmed(), "voting: server %d confirms round %d before its record is on disk", s.number, e.Round)
+	case ledger.Void:
+		w.require(false, "voting: server %d votes to void round %d by itself", s.number, e.Round)
 	case ledger.GiveUp:
 		t := w.round(e.Round)
 		w.require(t.expectation != nil && w.now.Sub(t.closed) >= period, "voting: server %d gives round %d up within a period of its close", s.number, e.Round)
@@ -79,6 +85,13 @@ func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step str
 			}
 		}
 	case *wire.Data:
+		if want, ok := request.(*wire.WantRecord); ok {
+			w.require(w.rounds[want.Round].Confirmed(), "invariant 1: server %d gives away the record of round %d, which may be voided", r.number, want.Round)
+			if to.fault != lies {
+				w.tell("took a confirmed record: server %d, round %d", to.number, want.Round)
+			}
+			break
+		}
 		round := request.(*wire.WantSum).Round
 		w.require(r.decided(round), "invariant 1: server %d gives away the sum of round %d without a verdict to publish", r.number, round)
 		if to.fault != lies {

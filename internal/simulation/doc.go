@@ -23,5 +23,5 @@
 //	client_test.go     package client, likewise; and the attackers
 //
 // The liars are in liar_test.go and the checks in check_*_test.go. What both need to know
-// of a kind of table is in the file of that name.
+// of a kind of table is in the file of that name. In stuck_test.go scripts get a round stuck.
 package simulation

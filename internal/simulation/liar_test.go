@@ -126,7 +126,7 @@ func (r *run) pry() {
 		for _, c := range w.clients {
 			everyone.Clients = append(everyone.Clients, c.number)
 		}
-		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
+		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantRecord{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
 			&wire.Subscribe{Round: n + 2}, &wire.WantRounds{From: n}, &wire.Share{})
 		r.spawn(func() {
 			links{r}.Call(context.Background(), to.number, request, record.MaxRound, func(wire.Message) error { return nil })
@@ -178,7 +178,7 @@ func (r *run) meddle() {
 		}
 		real := oneOf(w, rounds...).Number
 		n := oneOf(w, real, real, real, real+2, real-2, 1<<64-1)
-		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion") {
+		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void") {
 		case "holdings":
 			r.post(ledger.Holdings{Round: n, Members: w.falseHoldings(real)})
 		case "close":
@@ -187,6 +187,10 @@ func (r *run) meddle() {
 			r.post(w.falseVote(ledger.Vote{Round: n, Verdict: w.round(real).vote}))
 		case "give up":
 			r.post(ledger.GiveUp{Round: n})
+		case "opened":
+			r.post(ledger.Opened{Round: n, Hash: [32]byte{1}})
+		case "void":
+			r.post(ledger.Void{Round: n})
 		case "published":
 			r.post(ledger.Published{Round: n})
 		case "key":

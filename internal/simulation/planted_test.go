@@ -34,6 +34,9 @@ var plants = []struct{ name, file, right, wrong, complaint string }{
 		"r.Post(ledger.Vote{Round: r.Number, Verdict: verdict})",
 		"r.Post(ledger.Vote{Round: r.Number, Verdict: verdict}); if sum != nil && r.table.Adopt(verdict, sum) { r.table.Texts(r.Undecided, &record.Record{Verdict: verdict}) }",
 		"share of the texts .* before its log has a verdict"},
+	{"record", "round/texts.go",
+		"return r.write(recordFile, encoded)", "r.Spawn(func() { r.write(recordFile, encoded) }); return nil",
+		"voting: .* before its record is on disk"},
 
 	{"no erasure", "round/series.go",
 		"h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor-1)",

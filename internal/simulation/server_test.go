@@ -37,7 +37,9 @@ type server struct {
 	backups   []*disk
 	fullUntil time.Time
 	gone      bool
-	run       *run // the latest, which may be dead
+	liedUntil uint64 // if it is a liar that was mended, the first round of which it can have said nothing
+	noClients bool   // it hangs up on them
+	run       *run   // the latest, which may be dead
 }
 
 // A run is a server from one start to the next crash. It does for a real [round.Series]
@@ -112,6 +114,13 @@ func (s *server) forget() {
 	}
 }
 
+// voteToVoid is the operator's command.
+func (s *server) voteToVoid(round uint64) {
+	if !s.run.dead {
+		s.run.post(ledger.Void{Round: round})
+	}
+}
+
 // mayCrash is called by a server's thread where a crash would be awkward. Sometimes all
 // seven go at once.
 func (r *run) mayCrash(where string) {
@@ -139,6 +148,9 @@ func (r *run) speak(to *server, request wire.Message) func(wire.Message) []wire.
 	return func(m wire.Message) []wire.Message {
 		if where := r.w.checkSent(r, to, request, m); where != "" {
 			r.mayCrash(where)
+		}
+		if r.w.drops != nil && r.w.drops(r.number, to.number, m) {
+			return nil
 		}
 		if r.fault == lies {
 			return r.bend(to, request, m)
@@ -183,6 +195,9 @@ func (r *run) status(c *client) *wire.Status {
 }
 
 func (r *run) serveClient(c *client, conn *end) {
+	if r.noClients {
+		return
+	}
 	if r.fault == lies {
 		conn.out = r.mislead()
 	}
@@ -222,7 +237,7 @@ func (r *run) serveClient(c *client, conn *end) {
 type monitor struct{ *run }
 
 func (m monitor) Lied(server int, about round.Lie, n uint64) {
-	m.w.require(m.w.servers[server-1].fault == lies, "invariant 2: server %d names honest server %d a liar, for a %s in round %d", m.number, server, about, n)
+	m.w.require(m.w.servers[server-1].fault == lies || n < m.w.servers[server-1].liedUntil, "invariant 2: server %d names honest server %d a liar, for a %s in round %d", m.number, server, about, n)
 	m.w.tell("caught a false %s: server %d, of server %d", about, m.number, server)
 }
 

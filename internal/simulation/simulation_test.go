@@ -41,6 +41,7 @@ var landmarks = []string{
 	"gave up after tags", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
 	"too few contributions", "committed to a false point", "committed last", "withheld a point",
+	"voided", "confirmed against votes to void", "took a confirmed record",
 	"took a snapshot", "took a sum", "took a record", "repaired", "borrowed a bucket",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
 	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",

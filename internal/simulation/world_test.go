@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 const period = 30 * time.Second
@@ -47,8 +48,10 @@ type world struct {
 	clients       []*client
 	helpful       float64 // the chance that a liar does as it should
 	partitionEnds time.Time
-	troubleEnds   time.Time // the last of the faults so far
-	onlyStalls    bool      // nothing goes wrong but that all the servers stand still together
+	troubleEnds   time.Time                               // the last of the faults so far
+	onlyStalls    bool                                    // nothing goes wrong but that all the servers stand still together
+	hasty         bool                                    // operators vote to void rounds that are not stuck
+	drops         func(from, to int, m wire.Message) bool // if set, chooses messages that never arrive
 	calm          bool
 	last          uint64 // the first round wholly in the calm
 }
@@ -110,15 +113,8 @@ func (w *world) enrol(sources, attackers int) *ledger.Ledger {
 
 // play runs the storm, and then the calm until a round wholly in it is published.
 func (w *world) play() {
-	for _, s := range w.servers {
-		s.start()
-	}
-	for _, c := range w.clients {
-		if !c.hostile {
-			c.join()
-		}
-	}
-	w.order()
+	w.hasty = !w.onlyStalls && w.chance(0.15)
+	w.begin()
 	storm := period + w.upTo(2*period)
 	for range oneOf(w, 0, 1, 2, 3, 6) {
 		w.after(w.upTo(storm), w.strike)
@@ -136,8 +132,33 @@ func (w *world) play() {
 		}
 	}
 	w.runUntil(dawn.Add(storm))
+	w.calmDown()
+}
 
-	w.weather, w.slow, w.calm = weather{}, 0, true
+func (w *world) begin() {
+	for _, s := range w.servers {
+		s.start()
+	}
+	for _, c := range w.clients {
+		if !c.hostile {
+			c.join()
+		}
+	}
+	w.order()
+}
+
+// hurry has operators vote to void a round just as the servers open it, so that either can win.
+func (w *world) hurry(round uint64) {
+	for _, s := range w.servers {
+		if w.chance(0.8) {
+			w.after(w.upTo(400*time.Millisecond), func() { s.voteToVoid(round) })
+		}
+	}
+}
+
+// calmDown ends the storm, and runs until a round wholly in the calm is published.
+func (w *world) calmDown() {
+	w.weather, w.slow, w.hasty, w.calm = weather{}, 0, false, true
 	for _, s := range w.servers {
 		if s.fault == honest {
 			s.skew /= 10

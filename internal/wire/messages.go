@@ -51,6 +51,7 @@ func init() {
 	register[WantHeld]()
 	register[Held]()
 	register[WantSum]()
+	register[WantRecord]()
 	register[WantRounds]()
 	register[Ask]()
 	register[Data]()
@@ -373,6 +374,13 @@ type WantSum struct{ Round uint64 }
 func (*WantSum) kind() kind            { return 39 }
 func (m *WantSum) walk(c *coder.Coder) { c.Uint64(&m.Round) }
 
+// WantRecord asks for the record of a round that is confirmed, but not yet co-signed.
+// The reply is a Data, if the server has that record.
+type WantRecord struct{ Round uint64 }
+
+func (*WantRecord) kind() kind            { return 47 }
+func (m *WantRecord) walk(c *coder.Coder) { c.Uint64(&m.Round) }
+
 // WantRounds asks for published rounds from this one on. The replies are some
 // Rounds, in order.
 type WantRounds struct{ From uint64 }
@@ -387,7 +395,7 @@ type Ask struct{ Question []byte }
 func (*Ask) kind() kind            { return 41 }
 func (m *Ask) walk(c *coder.Coder) { walkBytes(c, &m.Question) }
 
-// Data is the reply to a WantSum or an Ask.
+// Data is the reply to a WantSum, a WantRecord or an Ask.
 type Data struct{ Bytes []byte }
 
 func (*Data) kind() kind            { return 42 }

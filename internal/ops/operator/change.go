@@ -104,7 +104,7 @@ func Amend(ctx context.Context, home string, a Amendment) (string, error) {
 	if err := fed.Allows(change); err != nil {
 		return "", err
 	}
-	if status.State != server.Serving {
+	if !status.State.TakesPart() {
 		return "", fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
 	}
 	wanted := server.StatusOf(change)

@@ -38,6 +38,7 @@ type Report struct {
 func Assess(s *server.Status) Report {
 	r := Report{s, []string{}}
 	r.assessSelf()
+	r.assessStuck()
 	if s.ArchiveDamaged {
 		r.advise("Some published rounds are damaged on this disk. Stop the server, delete data/archive and start it: it fetches them again.")
 	}
@@ -87,7 +88,9 @@ func (r *Report) assessSelf() {
 		r.advise("This server is catching up, and needs no help. Until it is serving it counts as faulty: no other should be stopped.")
 	case r.State == server.LogStalled:
 		r.advise("The servers are connected but agree on nothing. Compare `lanternwall status` with the others, and check every clock.")
-	case len(r.Rounds) > 0 && !r.Rounds[0].Deadline.IsZero() && r.Time.Sub(r.Rounds[0].Deadline) > overdue:
+	case r.State == server.Repairing:
+		r.advise("This server takes part, but is still repairing rounds that began before it started. Until it is serving, no other should be rebuilt.")
+	case len(r.Rounds) > 0 && r.Rounds[0].Stage != server.Stuck && !r.Rounds[0].Deadline.IsZero() && r.Time.Sub(r.Rounds[0].Deadline) > overdue:
 		r.advise("Round %d is still %s, %v after its deadline. Check this machine's clock, then compare with the others.",
 			r.Rounds[0].Number, r.Rounds[0].Stage, r.Time.Sub(r.Rounds[0].Deadline).Round(time.Second))
 	}

@@ -55,7 +55,7 @@ func voter(ctx context.Context, home string) (config server.Config, private Priv
 	if err == nil {
 		status, err = private.Status(ctx)
 	}
-	if err == nil && status.State != server.Serving {
+	if err == nil && !status.State.TakesPart() {
 		err = fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
 	}
 	return config, private, status, err

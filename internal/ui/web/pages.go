@@ -79,7 +79,7 @@ func newEdition(l *words.Language, carried string) *edition {
 
 var reasons = map[record.Outcome]string{
 	record.Opening: "site.why.opening", record.TooFew: "site.why.few", record.Overfull: "site.why.full",
-	record.GaveUp: "site.why.slow", record.Stalled: "site.why.stalled",
+	record.GaveUp: "site.why.slow", record.Stalled: "site.why.stalled", record.Voided: "site.why.voided",
 }
 
 // editionFor goes by the address, or else by the browser's list, which is in order of preference.

@@ -1,0 +1,105 @@
+package stuck
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/factored/tally"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A fault is on while a file of its name is in a server's home folder.
+type fault string
+
+const (
+	delayTexts   fault = "delay-texts"   // the network holds back the server's shares of the texts
+	delayRepairs fault = "delay-repairs" // and its answers to repairs of clients' seeds
+	cutOff       fault = "cut-off"       // no client reaches it, and no client's seeds do
+	lie          fault = "lie"           // it commits a false hash of the texts, and helps no further
+)
+
+func (f fault) on(home string) bool {
+	_, err := os.Stat(filepath.Join(home, string(f)))
+	return err == nil
+}
+
+// TestMain also makes the test's program a real server, with those faults at its boundary.
+func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == "server" {
+		log.Fatal(server.Run(context.Background(), withFaults(must.Get(server.Load(os.Args[3])))))
+	}
+	os.Exit(m.Run())
+}
+
+func withFaults(config server.Config) server.Config {
+	home := config.Home
+	config.WrapPeer = func(_ int, conn wire.Conn) wire.Conn { return faultyConn{conn, home} }
+	config.WrapClient = func(_ ed25519.PublicKey, conn wire.Conn) wire.Conn {
+		if cutOff.on(home) {
+			conn.Close()
+		}
+		return conn
+	}
+	config.WrapSubmit = func(submit func([]byte)) func([]byte) {
+		return func(raw []byte) {
+			e, ok := must.Get(ledger.Parse(config.Federation, raw)).Statement.(ledger.CommitTexts)
+			if ok && lie.on(home) {
+				e.Hash[0]++
+				raw = ledger.Sign(config.Federation, config.Key, e)
+			}
+			submit(raw)
+		}
+	}
+	return config
+}
+
+type faultyConn struct {
+	wire.Conn
+	home string
+}
+
+func (c faultyConn) wait(f fault) {
+	for f.on(c.home) {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (c faultyConn) Send(m wire.Message) error {
+	switch m := m.(type) {
+	case *wire.Share:
+		if int(m.Step) >= tally.Texts.PointStep() {
+			if c.wait(delayTexts); lie.on(c.home) {
+				return nil
+			}
+		}
+	case *wire.Held:
+		if fromClient(m.Header) {
+			c.wait(delayRepairs)
+		}
+	}
+	return c.Conn.Send(m)
+}
+
+func (c faultyConn) Receive(limit int) (wire.Message, error) {
+	for {
+		m, err := c.Conn.Receive(limit)
+		if f, ok := m.(*wire.Forward); !ok || !fromClient(f.Header) || !cutOff.on(c.home) {
+			return m, err
+		}
+	}
+}
+
+func fromClient(header []byte) bool {
+	_, contribution := receipt.ContributorOf(must.Get(submission.ParseHeader(header)).Client)
+	return !contribution
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/coder"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A round with a verdict to publish ends in one of two records: the one with its posts, or
+// a void one. The ledger chooses, and no server signs either before that. So the two can
+// never both be co-signed, however many servers lose their disks in turn.
+// See "Confirming or voiding a round" in docs/protocol.md.
+
+// Opened says that the server has opened a round's texts, and has the record on disk.
+type Opened struct {
+	Round uint64
+	Hash  [32]byte // the SHA-256 of [record.Record.Marshal]
+}
+
+// Void is an operator's vote to end a round without its posts. A server never casts it
+// by itself.
+type Void struct{ Round uint64 }
+
+func (Opened) kind() uint8 { return 13 }
+func (Void) kind() uint8   { return 14 }
+
+func (e Opened) walk(c *coder.Coder) Statement {
+	c.Uint64(&e.Round)
+	c.Fixed(e.Hash[:])
+	c.Require(e.Hash != [32]byte{})
+	return e
+}
+
+func (e Void) walk(c *coder.Coder) Statement { c.Uint64(&e.Round); return e }
+
+// endVotes are the votes on how a round with a verdict to publish ends. Votes are refused
+// once either kind has five, so the first to reach five is final.
+type endVotes struct {
+	opened [federation.Size][32]byte // each server's hash, or zero
+	void   set
+}
+
+// confirmed returns the hash that five servers have given, or zero.
+func (v *endVotes) confirmed() [32]byte {
+	for _, hash := range v.opened {
+		if hash != [32]byte{} && votersFor(v.opened, hash).quorum() {
+			return hash
+		}
+	}
+	return [32]byte{}
+}
+
+// opening returns round n if it has a verdict to publish, and is neither confirmed nor void.
+func (l *Ledger) opening(n uint64) *round {
+	r := l.find(n, 0, l.decided())
+	if r == nil || r.verdict.Outcome != record.Published || r.confirmed() != [32]byte{} || r.void.quorum() {
+		return nil
+	}
+	return r
+}
+
+func (e Opened) check(l *Ledger, from int) error {
+	r := l.opening(e.Round)
+	return effectIf(r != nil && r.opened[from-1] == [32]byte{})
+}
+
+func (e Opened) apply(l *Ledger, from int) { l.opening(e.Round).opened[from-1] = e.Hash }
+
+func (e Void) check(l *Ledger, from int) error {
+	r := l.opening(e.Round)
+	return effectIf(r != nil && !r.void.has(from))
+}
+
+func (e Void) apply(l *Ledger, from int) { l.opening(e.Round).void |= only(from) }
+
+// walkEndVotes moves the last part of a snapshot. That part is left out if it has no votes,
+// so snapshots from before these votes existed are still valid.
+func (l *Ledger) walkEndVotes(c *coder.Coder) {
+	voted := func(r *round) bool { return r.endVotes != endVotes{} }
+	if c.Failed() || !c.More(slices.ContainsFunc(l.rounds, voted)) {
+		return
+	}
+	for _, r := range l.rounds[:l.decided()] {
+		for i := range r.opened {
+			c.Fixed(r.opened[i][:])
+		}
+		coder.Number(c, &r.void, 1)
+	}
+	c.Require(slices.ContainsFunc(l.rounds, voted))
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+var withPosts = record.Verdict{Outcome: record.Published, Participants: 2, Count: 2, Convicted: []uint32{3}, Sum: [32]byte{7}}
+
+// decidedWorld returns a world in which round 2 has a verdict to publish.
+func decidedWorld(t *testing.T) *world {
+	w := opened(t, factored, 3)
+	w.say(Close{2}, five...)
+	w.say(Vote{2, withPosts}, five...)
+	return w
+}
+
+func TestTrapFourOperatorsCannotVoidARound(t *testing.T) {
+	w := decidedWorld(t)
+	before := w.round(2).Record()
+	w.say(Void{2}, 1, 2, 3, 7, 7)
+	w.refuses(errNoEffect, Void{2}, 1)
+	w.clock = w.clock.Add(1000 * time.Hour) // nor can a timer
+	if w.say(GiveUp{2}, seven...); w.round(2).Aborted() {
+		t.Fatal("four votes voided the round")
+	}
+
+	w.say(Void{2}, 4)
+	want := before
+	want.Outcome, want.Unrecovered = record.Voided, 2
+	if got := w.round(2).Record(); !reflect.DeepEqual(got, want) {
+		t.Errorf("the record is %+v, want %+v", got, want)
+	}
+}
+
+func TestTrapARoundIsConfirmedOrVoidedAndNeverBoth(t *testing.T) {
+	confirm, void := from(Opened{2, [32]byte{1}}, five...), from(Void{2}, five...)
+	for name, test := range map[string]struct {
+		block     []Signed
+		confirmed bool
+	}{
+		"confirmed first": {slices.Concat(void[:4], confirm, void[4:]), true},
+		"voided first":    {slices.Concat(confirm[:4], void, confirm[4:]), false},
+	} {
+		w := decidedWorld(t)
+		w.Apply(w.clock, test.block)
+		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
+		w.refuses(errNoEffect, Void{2}, 6)
+		w.refuses(errNoEffect, Opened{2, [32]byte{1}}, 6)
+		if r := w.round(2); r.Confirmed() != test.confirmed || r.Voided() == test.confirmed {
+			t.Errorf("%s: confirmed is %v, and voided is %v", name, r.Confirmed(), r.Voided())
+		}
+	}
+}
+
+func TestARoundIsConfirmedByFiveEqualHashes(t *testing.T) {
+	w := decidedWorld(t)
+	w.say(Opened{2, [32]byte{1}}, 1, 2)
+	w.say(Opened{2, [32]byte{2}}, 3, 4, 5, 6)
+	w.refuses(errNoEffect, Opened{2, [32]byte{2}}, 1)
+	if w.round(2).Confirmed() {
+		t.Fatal("four equal hashes confirmed the round")
+	}
+	if w.say(Opened{2, [32]byte{2}}, 7); w.round(2).RecordHash != [32]byte{2} {
+		t.Errorf("the hash is %x", w.round(2).RecordHash)
+	}
+
+	w = decidedWorld(t) // five servers that have said nothing do not agree on a hash of zero
+	if w.say(Opened{2, [32]byte{1}}, 3, 4, 5, 6, 7); !w.round(2).Confirmed() {
+		t.Error("five equal hashes did not confirm the round")
+	}
+	if _, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), Opened{Round: 2})); err == nil {
+		t.Error("a hash of zero was parsed")
+	}
+}
+
+func TestOnlyARoundWithAVerdictToPublishCanBeConfirmedOrVoided(t *testing.T) {
+	w := decidedWorld(t)
+	w.say(Close{3}, five...)
+	for _, round := range []uint64{1, 3, 4, 9} { // aborted, closed, open and unknown
+		w.refuses(errNoEffect, Void{round}, 1)
+		w.refuses(errNoEffect, Opened{round, [32]byte{1}}, 1)
+	}
+	vote := Vote{3, record.Verdict{Outcome: record.Voided}}
+	if _, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), vote)); err == nil {
+		t.Error("an audit's vote for a void round was parsed")
+	}
+}
+
+func TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided(t *testing.T) {
+	w := decidedWorld(t)
+	w.say(Amend{federation.Change{Period: time.Minute, MinCrowd: 1}, epoch.Add(time.Hour)}, five...)
+	for _, round := range []uint64{3, 4} {
+		w.say(Close{round}, five...)
+		w.say(Vote{round, withPosts}, five...)
+	}
+	bequest := w.Bequest()
+	w.say(Opened{3, [32]byte{1}}, five...)
+	w.say(Void{4}, five...)
+	if !w.Frozen() || !w.round(3).Confirmed() || !w.round(4).Voided() || !bytes.Equal(bequest, w.Bequest()) {
+		t.Errorf("frozen is %v, with the rounds %+v", w.Frozen(), w.Rounds())
+	}
+}
+
+func TestASnapshotLeavesOutAnEmptyListOfEndVotes(t *testing.T) {
+	w := decidedWorld(t)
+	without := w.Snapshot()
+	w.say(Void{2}, 1)
+	with := w.Snapshot()
+	clear(with[len(without):])
+	if _, err := Restore(w.fed.Federation, with); err == nil || !bytes.HasPrefix(with, without) {
+		t.Errorf("a second encoding of the snapshot gave the error %v", err)
+	}
+}

@@ -1,0 +1,77 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+// Void casts the vote of the server that runs from home, to end a stuck round without its
+// posts. It waits until the log has the vote, and says where it stands.
+func Void(ctx context.Context, home string, number uint64) (string, error) {
+	config, private, status, err := voter(ctx, home)
+	if err != nil {
+		return "", err
+	}
+	standing := func(s *server.Status) (sentence string, in bool) { return voidStanding(s, number) }
+	if _, in := standing(status); !in {
+		if roundOf(status, number).Stage != server.Stuck {
+			return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
+		}
+		vote := ledger.Sign(config.Federation, config.Key, ledger.Void{Round: number})
+		if _, err := private.call(ctx, http.MethodPost, "/motion", vote); err != nil {
+			return "", err
+		}
+	}
+	return await(ctx, private, standing)
+}
+
+// voidStanding reports whether this server's vote is in the log, or no longer needed.
+func voidStanding(s *server.Status, number uint64) (sentence string, in bool) {
+	switch round := roundOf(s, number); {
+	case number < s.NextRound:
+		return fmt.Sprintf("Round %d has ended. The bulletin shows whether it was voided or published.", number), true
+	case round.Stage == server.Voided:
+		return fmt.Sprintf("Carried: round %d is voided. Its senders will send their posts again.", number), true
+	case round.Stage == server.Confirmed:
+		return fmt.Sprintf("Nothing to vote on: five servers have opened round %d, so it can only be published.", number), true
+	case slices.Contains(round.VoidVotes, s.Server):
+		return fmt.Sprintf("Voted to void round %d: %d of the %d votes it needs.", number, len(round.VoidVotes), federation.Quorum), true
+	}
+	return "", false
+}
+
+// roundOf returns an unpublished round, or the zero value.
+func roundOf(s *server.Status, number uint64) server.RoundStatus {
+	if i := slices.IndexFunc(s.Rounds, func(r server.RoundStatus) bool { return r.Number == number }); i >= 0 {
+		return s.Rounds[i]
+	}
+	return server.RoundStatus{}
+}
+
+// assessStuck says what to do about each stuck round. Two liars who control the network can
+// make a round look stuck, and gain by its voiding. So the advice asks for a cause.
+func (r *Report) assessStuck() {
+	for _, round := range r.Rounds {
+		if round.Stage != server.Stuck || !r.State.TakesPart() {
+			continue
+		}
+		r.advise("Round %d is stuck: its posts cannot be opened, and no later round can come out. "+
+			"First bring back every missing server. A copy of its server.key is enough.", round.Number)
+		if round.LacksSeeds {
+			r.advise("This server lacks a seed of round %d, and no peer has supplied it. Tell the other operators.", round.Number)
+		}
+		if slices.Contains(round.VoidVotes, r.Server) {
+			r.advise("You have voted to void round %d. It has %d of the %d votes it needs. Rebuild no server meanwhile.",
+				round.Number, len(round.VoidVotes), federation.Quorum)
+		} else {
+			r.advise("If a key or a seed is lost for good, five operators can end round %[1]d with `lanternwall vote void %[1]d`. "+
+				"That puts its senders at risk, so first read \"A round is stuck\" in the operators' guide.", round.Number)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package round
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// This file takes a round from its verdict to the record that this server may sign.
+// See "Confirming or voiding a round" in docs/protocol.md.
+
+const recordFile = "record"
+
+// finalRecord returns the one record that the ledger allows a decided round to have.
+func (r *Round) finalRecord() (*record.Record, error) {
+	if !r.Aborted() {
+		r.Spawn(func() { r.failed("open the texts", r.openTexts(r.unvoided)) })
+	}
+	if err := r.Await(r.Alive, func() bool { return r.Aborted() || r.Confirmed() }); err != nil {
+		return nil, err
+	}
+	if r.Aborted() {
+		return new(r.Record()), nil
+	}
+	fetching, stop := context.WithCancel(r.Alive)
+	defer stop()
+	r.Spawn(func() { r.fetchRecord(fetching) })
+	if err := r.Await(r.Alive, r.hasConfirmedRecord); err != nil {
+		return nil, err
+	}
+	var result *record.Record
+	encoded := r.record
+	err := r.try(func() (err error) { result, err = record.ParseRecord(encoded); return err })
+	return result, err
+}
+
+// openTexts opens the posts, and tells the log once the record is on disk. So a confirmed
+// record is on three honest disks, and a server that cannot open the texts can fetch it.
+func (r *Round) openTexts(ctx context.Context) error {
+	result := r.Record()
+	if err := r.findSum(ctx, result.Verdict); err != nil {
+		return err
+	}
+	if err := r.table.Texts(ctx, &result); err != nil {
+		return err
+	}
+	r.Mark("texts")
+	var encoded []byte
+	var hash [32]byte
+	r.Aside(func() { encoded = result.Marshal(); hash = sha256.Sum256(encoded) })
+	if err := r.saveRecord(encoded, hash); err != nil {
+		return err
+	}
+	r.Post(ledger.Opened{Round: r.Number, Hash: hash})
+	return nil
+}
+
+// fetchRecord gets the confirmed record from disk or from a peer. A server that is only a
+// little slower than the others opens the texts itself first, and fetches nothing.
+func (r *Round) fetchRecord(ctx context.Context) {
+	if !r.Sleep(ctx, Hedge) {
+		return
+	}
+	hash := r.RecordHash
+	encoded := r.fetch(ctx, recordFile, &wire.WantRecord{Round: r.Number}, record.MaxRound, LieRound, func(b []byte) (right bool) {
+		r.Aside(func() { right = sha256.Sum256(b) == hash })
+		return right
+	})
+	if encoded != nil {
+		r.saveRecord(encoded, hash)
+	}
+}
+
+// saveRecord keeps a record and writes it, unless the server already has the confirmed one.
+func (r *Round) saveRecord(encoded []byte, hash [32]byte) error {
+	if r.hasConfirmedRecord() {
+		return nil
+	}
+	r.record, r.recordHash = encoded, hash
+	r.Changed.Ring()
+	return r.write(recordFile, encoded)
+}
+
+func (r *Round) hasConfirmedRecord() bool { return r.Confirmed() && r.recordHash == r.RecordHash }
+
+// serveRecord gives a peer the record, but only once the round can no longer be voided.
+func (r *Round) serveRecord(conn wire.Sender) error {
+	if !r.hasConfirmedRecord() {
+		return nil
+	}
+	return r.Send(conn, &wire.Data{Bytes: r.record})
+}

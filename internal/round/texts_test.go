@@ -1,0 +1,157 @@
+package round_test
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// open takes the round to where the server has opened its texts, and returns its record.
+func (s *stand) open() record.Record {
+	s.audit <- toPublish
+	s.decide(toPublish)
+	return s.ledger.Rounds()[number].Record()
+}
+
+func (s *stand) confirm(r record.Record) {
+	s.log(ledger.Opened{Round: number, Hash: sha256.Sum256(r.Marshal())}, five...)
+}
+
+// signs reports whether the server co-signs a record, given four other signatures on it.
+func (s *stand) signs(r record.Record) bool {
+	body, _, _ := s.archive.Draft(&r)
+	for _, by := range five[:4] {
+		s.hear(by, &wire.Cosignature{Lines: must.Get(record.Cosign(fed.Federation, fed.Key(by), body, time.Now()))})
+	}
+	return s.archive.Next() > number
+}
+
+func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		result := s.open()
+		if !slices.Contains(s.posted, ledger.Statement(ledger.Opened{Round: number, Hash: sha256.Sum256(result.Marshal())})) {
+			s.t.Fatalf("it has posted %+v", s.posted)
+		}
+		if s.signs(result) {
+			s.t.Fatal("it signed posts that five operators can still void")
+		}
+		if s.confirm(result); s.archive.Next() != number+1 {
+			s.t.Error("it did not sign the confirmed record")
+		}
+	})
+}
+
+func TestAServerThatHasOpenedTheTextsStillSignsAVoidRound(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		result := s.open()
+		s.log(ledger.Void{Round: number}, five...)
+		if result.Outcome = record.Voided; !s.signs(result) {
+			s.t.Error("it did not sign the void record")
+		}
+	})
+}
+
+func TestTrapTheTextsOfAVoidRoundAreNotOpened(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.decide(toPublish) // it has no sum, so it cannot begin
+		s.log(ledger.Void{Round: number}, five...)
+		s.do(func() {
+			s.answer = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Data{Bytes: trueSum}} }
+		})
+		if s.settle(); s.texts {
+			s.t.Error("the texts were opened")
+		}
+	})
+}
+
+func TestTrapARecordIsServedOnlyOnceItIsConfirmed(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.decide(toPublish)
+		if replies := s.ask(&wire.WantRecord{Round: number}); replies != nil {
+			s.t.Errorf("with no record, it sent %v", replies)
+		}
+	})
+	onStand(t, "", func(s *stand) {
+		result := s.open()
+		if replies := s.ask(&wire.WantRecord{Round: number}); replies != nil {
+			s.t.Errorf("it sent %v", replies)
+		}
+		s.confirm(result)
+		if replies := s.ask(&wire.WantRecord{Round: number}); len(replies) != 1 || s.ask(&wire.WantRecord{Round: 9}) != nil {
+			s.t.Errorf("once it was confirmed, it sent %v", replies)
+		}
+	})
+}
+
+func TestOnlyTheConfirmedRecordIsFetchedAndSigned(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		own := s.open()
+		confirmed, offered := own, own
+		confirmed.Posts = []record.Post{{Text: "opened by five others"}}
+		s.do(func() {
+			s.answer = func(from int, _ wire.Message) []wire.Message {
+				if from != 7 {
+					return nil
+				}
+				return []wire.Message{&wire.Data{Bytes: offered.Marshal()}}
+			}
+		})
+		s.confirm(confirmed)
+		time.Sleep(round.Hedge)
+		if s.signs(confirmed) {
+			s.t.Fatal("it signed a record that it does not have")
+		}
+		s.wantLies("7 round")
+		s.do(func() { offered = confirmed })
+		if s.settle(); s.archive.Next() != number+1 {
+			s.t.Error("it did not sign the confirmed record")
+		}
+	})
+}
+
+func TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised(t *testing.T) {
+	lost := draw(1, 'a')
+	onStandAfter(t, "an open round", func(s *stand) {
+		s.publishOpening()
+		s.repairs = true
+		if s.Repairing() {
+			s.t.Error("it is repairing a round that has admitted nobody")
+		}
+		if s.admit(lost); !s.Repairing() {
+			s.t.Error("it is not repairing a round that it has yet to begin")
+		}
+	}, func(s *stand) {
+		if !s.Repairing() || !s.LacksSeeds(number) || s.LacksSeeds(9) {
+			s.t.Fatal("it lacks a seed, and does not say so")
+		}
+		s.do(func() {
+			s.answer = func(from int, _ wire.Message) []wire.Message { return []wire.Message{lost.lent(from)} }
+		})
+		if s.settle(); s.Repairing() || s.LacksSeeds(number) {
+			s.t.Fatal("it has the seeds, and is still repairing")
+		}
+		if s.admit(draw(2, 'b')); s.Repairing() {
+			s.t.Error("it is repairing what it cannot have promised")
+		}
+	})
+	onStandAfter(t, "a closed round", func(s *stand) {
+		s.publishOpening()
+		s.admit(lost)
+		s.close()
+	}, func(s *stand) {
+		result := s.open()
+		if s.confirm(result); !s.Repairing() {
+			s.t.Error("it is not repairing before the round is out")
+		}
+		if !s.signs(result) || s.Repairing() {
+			s.t.Error("it is still repairing")
+		}
+	})
+}
