@@ -73,6 +73,8 @@ We chose proofs on secret shares, tested a bucket at a time before anything is o
 | [members.md](members.md) | How members expire and come back, and when a number is safe to lend again |
 | [ledger.md](ledger.md) | How to keep a hostile proposer from doing harm |
 | [stalls.md](stalls.md) | How to keep an outage from leaving a round with a tenth of its crowd |
+| [void.md](void.md) | How five operators end a round that cannot be opened, without a fork |
+| [budgets.md](budgets.md) | How much a stranger, a member or a liar can cost, and how each limit was chosen |
 | [terms.md](terms.md) | When a whole table grows and shrinks |
 | [factored-ledger.md](factored-ledger.md) | The width of a factored table, the servers' own seeds, and the order of their hashes |
 | [server.md](server.md) | How one path serves for starting, restarting and catching up |

@@ -194,3 +194,15 @@ See [download.md](download.md). The tests are in `client` unless it says otherwi
 | A point of the texts leaves before the verdict | `TestTrapNoPointOfTheTextsBeforeTheVerdict` in internal/server | the point went with its hash | all seven gave it in a round that then aborted |
 | After the verdict the coin cannot be opened again | `TestTrapTextsNeedOnlyTheSumAndTheSeeds` in internal/server | a returning server opened the coin | the round was not published in 50 s |
 | The ledger drops late votes, and honest hashes with them | the same | a server that had not voted did not commit | the round was not published in 50 s |
+
+## Voiding a round
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| A server signs posts that can still be voided | `TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem` in internal/round | the wait for the log | it signed at once |
+| A round is both confirmed and voided | `TestTrapARoundIsConfirmedOrVoidedAndNeverBoth` in internal/ledger | the end of voting, for each in turn | the other kind of vote was still taken |
+| A voided round's texts are opened all the same | `TestTrapTheTextsOfAVoidRoundAreNotOpened` in internal/round | stopping the work | the texts were opened |
+| A peer fetches texts that are then voided | `TestTrapARecordIsServedOnlyOnceItIsConfirmed` in internal/round | the check of the ledger | the record was sent |
+| Liars confirm a round, and do not sign it | `TestAConfirmedRoundIsSignedByServersThatCannotOpenIt` in internal/simulation | fetching the record; separately, syncing it | the round never came out; a server confirmed what was not on its disk |
+| An era's last round cannot be voided | `TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided` in internal/ledger | the two statements, from those that a frozen ledger takes | neither had any effect |
+| A rebuilt server says "serving" too soon | `TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised` in internal/round, and all of drill/stuck | the wait for the seeds; separately, for closed rounds; separately, the state | it was not repairing; it said that it was serving |

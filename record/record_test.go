@@ -317,14 +317,17 @@ func FuzzParseRecord(f *testing.F) {
 
 func TestOnlyASoundRecordIsParsed(t *testing.T) {
 	_, round := sample()
-	sound, unsorted := round.Marshal(), round.Record
+	sound, unsorted, notText := round.Marshal(), round.Record, round.Record
+	bare := (&record.Record{Verdict: round.Verdict}).Marshal()
+	notText.Posts = []record.Post{{Text: "\xff"}}
 	unsorted.Posts = []record.Post{{Text: "b"}, {Text: "a"}}
 	if r, err := record.ParseRecord(sound); err != nil || !bytes.Equal(r.Marshal(), sound) {
 		t.Fatalf("a sound record came back changed: %v", err)
 	}
 	for name, b := range map[string][]byte{
 		"empty": nil, "a whole round": round.Bytes(), "another version": append([]byte{2}, sound[1:]...),
-		"only a version": sound[:1], "unsorted": unsorted.Marshal(),
+		"only a version": sound[:1], "unsorted": unsorted.Marshal(), "not UTF-8": notText.Marshal(),
+		"no count of posts": bare[:len(bare)-4],
 	} {
 		if _, err := record.ParseRecord(b); err == nil {
 			t.Errorf("%s: it was parsed", name)

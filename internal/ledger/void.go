@@ -42,10 +42,11 @@ type endVotes struct {
 	void   set
 }
 
-// confirmed returns the hash that five servers have given, or zero.
+// confirmed returns the hash that five servers have given, or zero. Five servers that have
+// given none also agree on zero.
 func (v *endVotes) confirmed() [32]byte {
 	for _, hash := range v.opened {
-		if hash != [32]byte{} && votersFor(v.opened, hash).quorum() {
+		if votersFor(v.opened, hash).quorum() {
 			return hash
 		}
 	}

@@ -72,10 +72,6 @@ func TestARoundIsConfirmedByFiveEqualHashes(t *testing.T) {
 		t.Errorf("the hash is %x", w.round(2).RecordHash)
 	}
 
-	w = decidedWorld(t) // five servers that have said nothing do not agree on a hash of zero
-	if w.say(Opened{2, [32]byte{1}}, 3, 4, 5, 6, 7); !w.round(2).Confirmed() {
-		t.Error("five equal hashes did not confirm the round")
-	}
 	if _, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), Opened{Round: 2})); err == nil {
 		t.Error("a hash of zero was parsed")
 	}

@@ -116,6 +116,30 @@ func TestOnlyTheConfirmedRecordIsFetchedAndSigned(t *testing.T) {
 	})
 }
 
+func TestAFetchedRecordIsNotReplacedByALateOneOfItsOwn(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.decide(toPublish) // it has no sum, so it cannot begin
+		confirmed := s.ledger.Rounds()[number].Record()
+		confirmed.Posts = []record.Post{{Text: "opened by five others"}}
+		s.confirm(confirmed)
+		s.do(func() {
+			s.answer = func(_ int, request wire.Message) []wire.Message {
+				if _, ok := request.(*wire.WantRecord); !ok {
+					return nil
+				}
+				return []wire.Message{&wire.Data{Bytes: confirmed.Marshal()}}
+			}
+		})
+		time.Sleep(round.Hedge)
+		s.do(func() {
+			s.answer = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Data{Bytes: trueSum}} }
+		})
+		if s.settle(); !s.texts || len(s.ask(&wire.WantRecord{Round: number})) != 1 {
+			s.t.Errorf("it no longer has the confirmed record; it opened the texts: %v", s.texts)
+		}
+	})
+}
+
 func TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised(t *testing.T) {
 	lost := draw(1, 'a')
 	onStandAfter(t, "an open round", func(s *stand) {
