@@ -46,7 +46,7 @@ type Status struct {
 	Guards   Guards
 	Newcomer int
 
-	Crowd          int           // participants in the last round verified
+	Crowd          int           // participants in the last round verified; 0 if it counted none, as when an era opens
 	ClockError     time.Duration // add it to this machine's time to get the servers'
 	Sent, Received int64         // bytes, since Open
 }

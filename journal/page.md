@@ -33,6 +33,10 @@ next cut-off too, and the post went again although its writer had been told that
 
 The levels, and the range of 10 to 120 rounds, are judgement. We have no measurements of how real members come and go.
 
+**The page said "The crowd is small: 0" whenever a server was replaced.** An era's first two rounds admit nobody, and the page showed the newest record's count.
+It now shows the last count that a round made, or a dash. Hiding the figure instead would have taken a true warning away from a small crowd. The outbox did not
+change: it still reads those two records as a crowd of 0, and holds a post until the new era has counted one.
+
 ## What a reader keeps
 
 Sixteen encrypted files of 256 KB, made at the first start, hold about 23,000 posts. A round rewrites only the files that it adds to. We did not fetch old rounds at each start instead:

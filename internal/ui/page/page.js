@@ -180,13 +180,13 @@ function show() {
   if (!state) return;
 
   const warnings = [];
-  if (state.next && state.crowd < levels[0]) warnings.push(say("warn.crowd", number(state.crowd)));
+  if (state.crowd !== null && state.crowd < levels[0]) warnings.push(say("warn.crowd", number(state.crowd)));
   if (state.newcomer) warnings.push(say("warn.new"));
   $("#warnings").replaceChildren(...warnings.map((text) => element("p", "", text)));
   $("#warnings").hidden = warnings.length === 0;
   $("#waiting").hidden = !state.newcomer;
   set($("#name"), state.name);
-  set($("#crowd"), state.next ? number(state.crowd) : "–");
+  set($("#crowd"), state.crowd === null ? "–" : number(state.crowd));
   set($("#data"), state.perDay ? number(Math.ceil(state.perDay / 1e6), { style: "unit", unit: "megabyte" }) : "–");
   $("#browser").hidden = $("#host").hidden = !state.browser;
   $("#bulletin").hidden = !state.reads;

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 const (
@@ -42,6 +43,7 @@ type View struct {
 	changed wait.Bell
 	posts   []*Post
 	next    uint64  // the round after the newest
+	crowd   *int    // of the newest round that counted one
 	filled  int     // how many times a withheld text has been found
 	spent   []int64 // the client's bytes so far, as each of the last rounds came
 	said    string  // the last news
@@ -79,6 +81,10 @@ func (v *View) Apply(e client.Event) {
 			}
 		case client.Verified:
 			v.next, v.spent = e.Round+1, append(v.spent[max(len(v.spent)-measuredRounds, 0):], status.Sent+status.Received)
+			// A round that ended before anyone was counted, such as an era's first two, says nothing of the crowd.
+			if r := e.Record; r.Participants > 0 || r.Outcome == record.TooFew {
+				v.crowd = new(r.Participants)
+			}
 		case client.Filled:
 			v.filled++
 		default:
@@ -123,7 +129,7 @@ type State struct {
 	Reads     bool   `json:"reads"`
 	Next      uint64 `json:"next"`     // the round after the newest; 0 if none has come
 	Filled    int    `json:"filled"`   // it changes when rounds that have been told do
-	Crowd     int    `json:"crowd"`    // in the newest
+	Crowd     *int   `json:"crowd"`    // in the newest that counted one; nil if none has come
 	CutOffIn  int64  `json:"cutOffIn"` // milliseconds; 0 if unknown
 	Newcomer  int64  `json:"newcomer"` // milliseconds left of the newcomer's wait, roughly
 	PerDay    int64  `json:"perDay"`   // bytes, estimated; 0 if unknown
@@ -202,7 +208,7 @@ func (v *View) state() (State, <-chan struct{}) {
 	fed, status, queue := v.client.Federation(), v.client.Status(), v.client.Waiting()
 	s := State{
 		Version: v.version, Name: fed.Name, Well: status.Problem == nil && !status.Stalled,
-		Browser: v.options.Browser, Proxied: status.Proxied, Reads: status.Reads, Next: v.next, Filled: v.filled, Crowd: status.Crowd,
+		Browser: v.options.Browser, Proxied: status.Proxied, Reads: status.Reads, Next: v.next, Filled: v.filled, Crowd: v.crowd,
 		Newcomer: int64(status.Newcomer) * fed.Period.Milliseconds(),
 		Least:    status.Guards.Crowd.Least(), Wait: !status.Guards.NoWait, Posts: []Post{},
 	}

@@ -69,6 +69,29 @@ func TestEachPostIsHeldOrCancelledByItself(t *testing.T) {
 	}
 }
 
+func TestTheCrowdShownIsTheLastThatWasCounted(t *testing.T) {
+	v := idle(false)
+	for _, c := range []struct {
+		outcome      record.Outcome
+		participants int
+		want         string
+	}{
+		{record.Opening, 0, "null"},
+		{record.Published, 500, "500"},
+		{record.Opening, 0, "500"}, // a server is being replaced
+		{record.GaveUp, 0, "500"},
+		{record.TooFew, 2, "2"},
+		{record.Opening, 0, "2"},
+		{record.TooFew, 0, "0"},
+	} {
+		r := &record.Record{Verdict: record.Verdict{Outcome: c.outcome, Participants: c.participants}}
+		v.Apply(client.Event{Kind: client.Verified, Record: r})
+		if _, s := ask[map[string]json.RawMessage](t, v, "GET state", ""); string(s["crowd"]) != c.want {
+			t.Errorf("%+v: the page is told %s", c, s["crowd"])
+		}
+	}
+}
+
 func TestARoundIsToldOnceAndOnlyToThePostCommand(t *testing.T) {
 	for target, want := range map[string]uint64{"posts?tell": 77, "posts": 0} {
 		v := idle(false)
