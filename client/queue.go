@@ -34,8 +34,8 @@ var (
 //
 //   - The post waits while fewer than a hundred members took part two rounds
 //     before. That is only a forecast, and false members can inflate it.
-//   - It waits until the client has run for a random number of rounds, from 10 to
-//     120. A post that appears just after a client connects points to that client.
+//   - It waits for 10 to 120 rounds, counted from the first that the client takes part
+//     in. A post that appears just after a client connects points to that client.
 type Guards = outbox.Guards
 
 // A Level is the smallest crowd in which a post may go.

@@ -1,6 +1,6 @@
 # The page, and holding or cancelling a post
 
-**A post can be cancelled until its cut-off, waits for a crowd of 100, and waits 10 to 120 rounds from the client's start. All three rules are in the outbox,
+**A post can be cancelled until its cut-off, waits for a crowd of 100, and waits 10 to 120 rounds from the client's first. All three rules are in the outbox,
 and change only which post it hands over.** The traces of a client that uses them match those of a client with no post, to the nanosecond of virtual time.
 
 ## The problem
@@ -30,6 +30,8 @@ next cut-off too, and the post went again although its writer had been told that
 - **The forecast is the record that carried the round's terms.** The outbox remembers it as it settles that record, so the session did not change at all.
 - **The newcomer's wait counts round numbers from the client's first turn.** Counting minutes from the start is simpler. But someone who kept a client
   offline for an hour would then see its post appear in its very first round.
+  The guide still said "from when you started", and a user took the wait to count only connected time. Neither was so: it begins at the first turn, and
+  then missed rounds count. But the page's minutes stood still without a connection, so it now shows them only while they count down.
 
 The levels, and the range of 10 to 120 rounds, are judgement. We have no measurements of how real members come and go.
 

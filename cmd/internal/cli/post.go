@@ -20,7 +20,7 @@ func postCommand() *cobra.Command {
 		Long: "Hand a text of up to 160 bytes to your running client, and wait until it is published.\n" +
 			"Without an argument the text is read from the input, which keeps it out of your shell's\n" +
 			"history, and from other users of this machine.\n\n" +
-			"The post waits while the crowd is small, and for a while after the client has started.\n" +
+			"The post waits while the crowd is small, and for a while after the client's first round.\n" +
 			"Ctrl-C cancels it, until the cut-off of its round. So does --cancel, from another terminal.",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) > 1 {

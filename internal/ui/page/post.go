@@ -103,6 +103,7 @@ var steps = map[client.Kind]string{
 var holds = map[view.Hold]string{
 	view.SmallCrowd: "held until the crowd is large enough",
 	view.Newcomer:   "held for a random time, because the client has only just started",
+	view.Offline:    "held for a random number of rounds, which starts only once the client is in one",
 	view.Cancelling: "cancelling: leave the client running until it says cancelled",
 	view.TooLate:    "too late to cancel: it will be published unless its round fails",
 }

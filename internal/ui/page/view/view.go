@@ -159,6 +159,7 @@ type Hold string
 const (
 	SmallCrowd Hold = "crowd"
 	Newcomer   Hold = "newcomer"
+	Offline    Hold = "offline" // the newcomer's wait, while the client cannot tell how much of it is left
 	Cancelling Hold = "cancelling"
 	TooLate    Hold = "late"
 )
@@ -174,6 +175,9 @@ func holdOf(w client.Waiting, s client.Status) Hold {
 	case s.Crowd < w.Guards.Crowd.Least():
 		return SmallCrowd
 	case s.Newcomer > 0 && !w.Guards.NoWait:
+		if s.Entry == 0 || s.Stalled {
+			return Offline
+		}
 		return Newcomer
 	}
 	return ""

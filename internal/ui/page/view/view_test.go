@@ -62,9 +62,24 @@ func TestEachPostIsHeldOrCancelledByItself(t *testing.T) {
 	_, last := ask[Reply](t, v, "POST posts", "x")
 	ask[Reply](t, v, "POST cancel", last.IDs[0])
 	_, s := ask[State](t, v, "GET state", "")
-	for i, want := range []Hold{SmallCrowd, Newcomer, "", Newcomer, Cancelling} {
+	for i, want := range []Hold{SmallCrowd, Offline, "", Offline, Cancelling} {
 		if s.Posts[i].Hold != want {
 			t.Errorf("post %d: %q, want %q", i, s.Posts[i].Hold, want)
+		}
+	}
+}
+
+// The wait is counted in rounds, so only a client that is in them knows how much is left.
+func TestMinutesAreShownOnlyWhileTheyCountDown(t *testing.T) {
+	post := client.Waiting{Guards: client.Guards{Crowd: client.AnyCrowd}}
+	for status, want := range map[*client.Status]Hold{
+		{Newcomer: 10, Entry: 1}:                Newcomer,
+		{Newcomer: 10}:                          Offline,
+		{Newcomer: 10, Entry: 1, Stalled: true}: Offline,
+		{Newcomer: 0}:                           "",
+	} {
+		if got := holdOf(post, *status); got != want {
+			t.Errorf("%+v: %q, want %q", *status, got, want)
 		}
 	}
 }
@@ -121,7 +136,7 @@ func TestEveryStateHasItsSentence(t *testing.T) {
 	for _, name := range problems {
 		names = append(names, "is."+name)
 	}
-	for _, hold := range []Hold{SmallCrowd, Newcomer, Cancelling, TooLate} {
+	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, TooLate} {
 		names = append(names, "hold."+string(hold))
 	}
 	for _, step := range []client.Kind{client.Accepted, client.Queued, client.Sent, client.Saved, client.Retry, client.Published, client.Cancelled} {
