@@ -84,7 +84,9 @@ func (g *factoredRig) submitMalformed() *source {
 func (g *rig) awaitContributions(n int, saved *submission.Header) {
 	g.saved = append(slices.DeleteFunc(g.saved, func(h *submission.Header) bool { return h.Round != saved.Round || h.Client == saved.Client }), saved)
 	g.until("three contributions are admitted", func() bool {
-		return slices.ContainsFunc(g.status(n).Rounds, func(r server.RoundStatus) bool { return r.Number == saved.Round && r.Admitted >= len(g.saved)+3 })
+		return slices.ContainsFunc(g.status(n).Rounds, func(r server.RoundStatus) bool {
+			return r.Number == saved.Round && r.Admitted >= len(g.saved) && r.Contributions >= 3
+		})
 	})
 }
 

@@ -8,6 +8,19 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
+func TestStatusCountsOnlyClientsAsAdmitted(t *testing.T) {
+	g := newRig(t, federation.Factored)
+	s := g.enrol()
+	s.save(1, s.build("the only client", nil))
+	g.until("the round has its contributions", func() bool {
+		r := g.status(1).Rounds[0]
+		if r.Admitted > 1 {
+			t.Fatalf("%d are admitted, with one enrolled", r.Admitted)
+		}
+		return r.Admitted == 1 && r.Contributions >= 3
+	})
+}
+
 func TestARemovedMembersAdmittedPostComesOut(t *testing.T) {
 	g := newRig(t, federation.DefaultTables)
 	s := g.enrol()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -57,7 +58,10 @@ type RoundStatus struct {
 	Stage    Stage     `json:"stage"`
 	Deadline time.Time `json:"deadline"`
 	Capacity int       `json:"capacity"`
-	Admitted int       `json:"admitted"`
+	Admitted int       `json:"admitted"` // clients
+
+	// Contributions is how many servers' own contributions to a factored table are admitted.
+	Contributions int `json:"contributions"`
 
 	VoidVotes  []int `json:"void_votes,omitempty"`  // the servers whose operators have voted to void it
 	LacksSeeds bool  `json:"lacks_seeds,omitempty"` // of a stuck round
@@ -181,7 +185,13 @@ func (s *server) status() Status {
 		}
 		r.LacksSeeds = r.Stage == Stuck && s.rounds.LacksSeeds(view.Number)
 		for _, members := range view.Buckets {
-			r.Admitted += len(members)
+			for _, m := range members {
+				if _, isServer := receipt.ContributorOf(m.Client); isServer {
+					r.Contributions++
+				} else {
+					r.Admitted++
+				}
+			}
 		}
 		status.Rounds = append(status.Rounds, r)
 	}
