@@ -89,6 +89,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 		return nil
 	})
 	group.Go(func() error { return m.copy(running, reader, log) })
+	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
 	group.Go(func() error { withhold.Watch(running, m.archive, m.list, m.withheld, log); return nil })
 	group.Go(func() error { withhold.Seek(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -107,6 +108,23 @@ func (m *Mirror) copy(ctx context.Context, reader *bulletin.Reader, log *slog.Lo
 		if err := m.store(reader.Federation(), round); err != nil {
 			log.Error("cannot store a round; will try again", "round", round.Number, "error", err)
 			wait.For(ctx, 10*time.Second)
+		}
+	}
+}
+
+// reportProgress logs how many rounds are left to copy, and returns after logging that none is.
+func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) {
+	for ctx.Err() == nil {
+		latest, err := reader.Latest(ctx)
+		switch have := m.archive.Next(); {
+		case err != nil:
+			wait.For(ctx, 10*time.Second)
+		case have > latest.Number:
+			log.Info("the mirror has every round, and will copy new ones as they come", "rounds", have)
+			return
+		default:
+			log.Info("copying rounds", "have", have, "published", latest.Number+1)
+			m.archive.Wait(ctx, latest.Number) // which fails only when ctx ends
 		}
 	}
 }

@@ -1,10 +1,13 @@
 package mirror_test
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,5 +74,34 @@ func TestAMirrorAndItsReaderFollowEveryEra(t *testing.T) {
 	}
 	if _, err := mirror.Open(dir, founded.Replaced(1, 1).Federation); err == nil {
 		t.Error("it opened with a file that contradicts its own")
+	}
+}
+
+func TestAMirrorSaysWhenItHasEveryRound(t *testing.T) {
+	fed := federationtest.New(federationtest.Options{})
+	log, rounds := recordtest.New(fed), must.Get(archive.Open(t.TempDir(), fed.Federation))
+	defer rounds.Close()
+	for n := range 20 {
+		log.Publish("a post")
+		must.Get(0, rounds.Append(log.Rounds[n]))
+	}
+	source := httptest.NewServer(web.Handler(rounds.Federation, rounds, web.Options{}))
+	defer source.Close()
+
+	m, l := must.Get(mirror.Open(t.TempDir(), fed.Federation)), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer m.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	said, say := io.Pipe()
+	reader := bulletin.NewReader(fed.Federation, source.URL)
+	go func() { say.CloseWithError(m.Run(ctx, reader, l, slog.New(slog.NewTextHandler(say, nil)))) }()
+	var last string
+	for lines := bufio.NewScanner(said); lines.Scan(); { // until Run returns
+		if last = lines.Text(); strings.Contains(last, "has every round") {
+			cancel()
+		}
+	}
+	if !strings.Contains(last, "has every round") || !strings.HasSuffix(last, "rounds=20") {
+		t.Errorf("its last words were %q", last)
 	}
 }
