@@ -65,3 +65,11 @@ if one was named. A malformed `?wait=x` gets 200, not 400, if the round is alrea
 
 **Not tried.** systemd, Docker, Tor, a working proxy, and the `sudo` commands; the pages in a browser; the demo's suggested kills; running a client from a locked
 folder; routes, a move or an upgrade; damage to `data/rounds`; the readers' Go example; `LANTERNWALL_DRILLS`, and the larger workloads.
+
+## A third pass, at 7c67781
+
+| What a new user met | Its cause | Now |
+| --- | --- | --- |
+| `status` showed 32 admitted, with 26 enrolled | With factored tables the ledger admits each server's contribution as it does a client | It counts only clients. `--json` has the contributions apart |
+| `mirror` never said that it was done | It only ever waited for the next round | It asks for the newest round until it has that, and says so |
+| The guide said to check out a tag | No release has been tagged | It says to agree on a commit |
