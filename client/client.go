@@ -43,7 +43,7 @@ const noProxy = "none"
 // Config is what a client needs. Only Folder is required.
 type Config struct {
 	Folder     Folder
-	Passphrase string // locks a new folder, and opens a locked one
+	Passphrase string // locks a new folder, if it passes [CheckPassphrase], and opens a locked one
 
 	// Read makes a new client one that is sent every round's posts. Only [Join] and
 	// [Create] look at it, and it cannot be changed later: someone who began to read

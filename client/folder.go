@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
@@ -85,11 +86,28 @@ var (
 	ErrLocked = folder.ErrLocked
 	// ErrPassphrase is returned for the wrong passphrase.
 	ErrPassphrase = folder.ErrPassphrase
+	// ErrShortPassphrase is returned for a new passphrase that fails [CheckPassphrase].
+	ErrShortPassphrase = errors.New("the passphrase is too short: use 15 characters or more, such as five random words")
 )
+
+// minPassphrase is the length that NIST SP 800-63B-4 asks of a password that is the only factor.
+const minPassphrase = 15
+
+// CheckPassphrase returns [ErrShortPassphrase] unless a new passphrase has 15 characters
+// or more, or is empty, which means none. A folder that has a shorter one still opens.
+func CheckPassphrase(passphrase string) error {
+	if passphrase != "" && utf8.RuneCountInString(passphrase) < minPassphrase {
+		return ErrShortPassphrase
+	}
+	return nil
+}
 
 // SetPassphrase locks a folder with a new passphrase, or unlocks it for good if
 // that is empty.
 func SetPassphrase(f Folder, current, next string) error {
+	if err := CheckPassphrase(next); err != nil {
+		return err
+	}
 	id, err := readIdentity(f, current)
 	if err != nil {
 		return err

@@ -70,12 +70,13 @@ func queue(t *testing.T, cfg client.Config, text string) {
 
 func TestPassphrase(t *testing.T) {
 	t.Parallel()
-	path, cfg := newFolder(t, client.Config{Passphrase: "old"})
+	const old, next = "the old passphrase", "the new passphrase"
+	path, cfg := newFolder(t, client.Config{Passphrase: old})
 	queue(t, cfg, "a secret")
-	if err := client.SetPassphrase(cfg.Folder, "old", "new"); err != nil {
+	if err := client.SetPassphrase(cfg.Folder, old, next); err != nil {
 		t.Fatal(err)
 	}
-	for passphrase, want := range map[string]error{"": client.ErrLocked, "old": client.ErrPassphrase, "new": nil} {
+	for passphrase, want := range map[string]error{"": client.ErrLocked, old: client.ErrPassphrase, next: nil} {
 		cfg.Passphrase = passphrase
 		if c, err := client.Open(cfg); err != want || err == nil && c.Waiting()[0].Text != "a secret" {
 			t.Errorf("passphrase %q: %v, want %v", passphrase, err, want)
@@ -86,6 +87,26 @@ func TestPassphrase(t *testing.T) {
 			t.Errorf("%s holds the text", entry.Name())
 		}
 	}
+}
+
+func TestAShortPassphraseOpensAFolderButLocksNone(t *testing.T) {
+	t.Parallel()
+	fed := federationtest.New(federationtest.Options{})
+	_, cfg := newFolder(t, client.Config{})
+	id := must.Get(folder.OpenIdentity(must.Get(cfg.Folder.ReadFile(folder.IdentityFile)), ""))
+	must.Get(0, cfg.Folder.WriteFile(folder.IdentityFile, id.Seal("a"))) // as it was before the rule
+	for _, short := range []string{"a", strings.Repeat("я", 14)} {
+		fresh := client.Config{Folder: new(client.Memory), Passphrase: short}
+		if err := client.Create(fresh, fed.Federation, fed.Invite(1)); err != client.ErrShortPassphrase {
+			t.Errorf("a new folder with %q: %v", short, err)
+		}
+		if err := client.SetPassphrase(cfg.Folder, "a", short); err != client.ErrShortPassphrase {
+			t.Errorf("a change to %q: %v", short, err)
+		}
+	}
+	cfg.Passphrase = "a"
+	must.Get(client.Open(cfg))
+	must.Get(0, client.SetPassphrase(cfg.Folder, "a", strings.Repeat("я", 15)))
 }
 
 func TestDamageIsNamedAndLosesNothing(t *testing.T) {

@@ -104,6 +104,9 @@ func Create(cfg Config, fed *federation.Federation, inv *federation.Invitation) 
 // newIdentity keeps the key of an earlier try, on which an invitation may
 // already have been spent.
 func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, error) {
+	if err := CheckPassphrase(cfg.Passphrase); err != nil {
+		return nil, err
+	}
 	id, err := readIdentity(cfg.Folder, cfg.Passphrase)
 	if errors.Is(err, ErrNotJoined) {
 		id = &folder.Identity{Federation: inv.Federation}

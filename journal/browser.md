@@ -38,6 +38,8 @@ a client sent. The private file system overwrites in place. It has no safe renam
 loss in a private window, which would forget the key. We expect it to shut out Tor Browser, whose users need the program.
 
 A link joins as soon as it is opened, so the passphrase comes afterwards. Setting it stops the client first, since Argon2 would hold up its only thread.
+The page took the passphrase `a`, and so did the command line. The package `client` now wants 15 characters in a new one, as NIST SP 800-63B-4 does. We added no estimator of
+strength: its word lists would have to cover five languages, and fit in the first load. So fifteen times `a` still passes.
 
 **The first version failed its test of two tabs.** The first tab went to another page, and the second still waited for the lock. The browser can keep a page that was left, frozen, for the back button, and
 with it the worker and its lock. The page now ends its worker when it is left, and the test passes.

@@ -73,13 +73,21 @@ func (p *program) answer(method, target string, body []byte) (status int, reply 
 	if err == nil && target == "start" {
 		o.Unspent, err = p.start(r)
 	} else if err == nil {
-		err = errors.Join(p.stop(), client.SetPassphrase(&p.folder, p.passphrase, r.Passphrase))
+		err = p.lock(r.Passphrase)
 	}
 	if err != nil {
 		o.Problem, o.Detail = name(err), err.Error()
 	}
 	reply, _ = json.Marshal(o)
 	return 200, reply
+}
+
+// lock stops the client, unless the passphrase is refused.
+func (p *program) lock(passphrase string) error {
+	if err := client.CheckPassphrase(passphrase); err != nil {
+		return err
+	}
+	return errors.Join(p.stop(), client.SetPassphrase(&p.folder, p.passphrase, passphrase))
 }
 
 var errLink = errors.New("the link is damaged")
@@ -125,7 +133,7 @@ func name(err error) string {
 	for known, name := range map[error]string{
 		errLink: "damaged", client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
 		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused", client.ErrSuspended: "refused",
-		client.ErrUnreachable: "unreachable", twin.ErrStorage: "storage",
+		client.ErrUnreachable: "unreachable", twin.ErrStorage: "storage", client.ErrShortPassphrase: "short",
 	} {
 		if errors.Is(err, known) {
 			return name

@@ -127,7 +127,10 @@ func (f *clientFlags) unlock(cmd *cobra.Command, open func(passphrase string) er
 }
 
 func newPassphrase(cmd *cobra.Command, file string) (string, error) {
-	passphrase, err := readPassphrase(cmd, file, "New passphrase: ")
+	passphrase, err := readPassphrase(cmd, file, "New passphrase (15 characters or more): ")
+	if err == nil {
+		err = client.CheckPassphrase(passphrase) // before it is typed again
+	}
 	if err != nil || file != "" {
 		return passphrase, err
 	}

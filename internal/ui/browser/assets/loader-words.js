@@ -28,6 +28,8 @@ globalThis.loaderWords = {
     lockAbout: "It will be asked for each time this page opens. Nobody can recover it. Setting it restarts Lanternwall, which others can see, so do it long before you post.",
     same: "The same again",
     differ: "The two passphrases differ.",
+    rule: "Use 15 characters or more. Five random words are good.",
+    short: "That passphrase is too short.",
     lockNow: "Lock",
   },
   es: {
@@ -57,6 +59,8 @@ globalThis.loaderWords = {
     lockAbout: "Se pedirá cada vez que se abra esta página. Nadie puede recuperarla. Al ponerla, Lanternwall se reinicia y otros pueden verlo, así que hágalo mucho antes de publicar.",
     same: "Repítala",
     differ: "Las dos contraseñas no coinciden.",
+    rule: "Use 15 caracteres o más. Cinco palabras al azar son una buena opción.",
+    short: "Esa contraseña es demasiado corta.",
     lockNow: "Bloquear",
   },
   fr: {
@@ -86,6 +90,8 @@ globalThis.loaderWords = {
     lockAbout: "Elle sera demandée à chaque ouverture de cette page. Personne ne peut la retrouver. La définir redémarre Lanternwall, ce que d’autres peuvent voir : faites-le bien avant de publier.",
     same: "Répétez-la",
     differ: "Les deux phrases secrètes sont différentes.",
+    rule: "Utilisez au moins 15 caractères. Cinq mots pris au hasard conviennent bien.",
+    short: "Cette phrase secrète est trop courte.",
     lockNow: "Verrouiller",
   },
   ru: {
@@ -115,6 +121,8 @@ globalThis.loaderWords = {
     lockAbout: "Пароль потребуется при каждом открытии страницы. Восстановить его нельзя. При его установке Lanternwall перезапустится, и это заметно со стороны, поэтому сделайте это задолго до публикации.",
     same: "Ещё раз",
     differ: "Пароли не совпадают.",
+    rule: "Нужно не менее 15 символов. Хорошо подойдут пять случайных слов.",
+    short: "Этот пароль слишком короткий.",
     lockNow: "Защитить",
   },
   ar: {
@@ -144,6 +152,8 @@ globalThis.loaderWords = {
     lockAbout: "ستُطلب كلما فُتحت هذه الصفحة. لا يستطيع أحد استعادتها. تعيينها يعيد تشغيل Lanternwall، وهذا يراه الآخرون، فافعل ذلك قبل النشر بوقت طويل.",
     same: "أعد كتابتها",
     differ: "عبارتا المرور مختلفتان.",
+    rule: "استخدم 15 حرفًا أو أكثر. خمس كلمات عشوائية خيار جيد.",
+    short: "عبارة المرور هذه قصيرة جدًا.",
     lockNow: "اقفل",
   },
 };

@@ -113,12 +113,14 @@
   $("lock").onsubmit = async (event) => {
     event.preventDefault();
     const passphrase = $("new-passphrase").value;
+    $("short").hidden = true;
     $("differ").hidden = passphrase === $("same-passphrase").value;
     if (!$("differ").hidden) return;
     $("lock").reset();
     $("lock").inert = true;
     const { problem, detail } = await command("lock", { passphrase });
-    if (problem) show("failed", "again", detail);
+    if (problem === "short") $("short").hidden = $("lock").inert = false;
+    else if (problem) show("failed", "again", detail);
     else location.reload();
   };
 })();
