@@ -57,6 +57,10 @@ none ("Posts: 3"), and added no library for it. No native speaker has checked an
 axe-core found nothing at its first run, so we made the grey text paler to see the test fail. The pictures showed what it does not look for. On a phone, Russian captions ran together over
 the charts, and the button that cancels a post was below the first screen. Both are mended.
 
+The warnings used to be above the form, and pushed it down as each arrived: on a phone, from 147 pixels to 427. Keeping room for them would leave a hole on most days. They are now below the form,
+and still above the question "Publish this?", which is where they matter. The test then found a second jump, of 52 pixels, when the header changed its sentence.
+So the header now has only a short word for a problem, and the sentence is below the form too.
+
 ## Does each test fail without its defence?
 
 | We broke it so | This failed, among others |

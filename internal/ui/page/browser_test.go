@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/client"
@@ -54,15 +55,41 @@ func TestInABrowser(t *testing.T) {
 		browsertest.Do(t, tab, chromedp.EmulateViewport(360, 740), chromedp.Navigate(address))
 	}
 
+	// In every frame, note where the form is.
+	script := cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: `
+		globalThis.formTops = new Set();
+		(function note() {
+			const form = document.querySelector("#compose");
+			if (form?.checkVisibility()) formTops.add(form.offsetTop);
+			requestAnimationFrame(note);
+		})()`}
+	_, err := chromedp.Call(tab, cdppage.AddScriptToEvaluateOnNewDocument, script)
+	check(t, err)
 	visit(address)
 	until(`$("#warnings").textContent.includes("only just connected")`)
 	until(`$("#warnings").textContent.includes("The crowd is small: 2.") && / sec$/.test($("#countdown").textContent)`)
+	must(`(() => {
+		const real = state;
+		state = { ...real, well: false, condition: "unreachable" };
+		show();
+		formTops.add($("#compose").offsetTop);
+		const said = document.body.innerText.includes("No connection.");
+		state = real;
+		show();
+		return said;
+	})()`)
+	until(`formTops.has($("#compose").offsetTop)`)
+	if tops := browsertest.Eval[[]int](t, tab, "[...formTops]"); len(tops) != 1 {
+		t.Errorf("as the page loaded, its form moved through %v", tops)
+	}
+	must(`$("#warnings").offsetTop < innerHeight`)
 	look("client-new")
 
 	// Nothing goes before a yes, and a yes with the guards on is held, and can be cancelled.
 	const text = "The inspection report was ready in March. It is dated September."
 	write("#text", text)
 	click("#send")
+	must(`$("#warnings").offsetTop < $("#ask").offsetTop`)
 	look("client-ask")
 	click("#no")
 	must(`state.posts.length == 0 && $("#text").value == "` + text + `"`)
@@ -128,7 +155,7 @@ func TestInABrowser(t *testing.T) {
 	interrupt, cancel := context.WithCancel(tab)
 	defer cancel()
 	least := 1000
-	err := Post(tab, Request{Dir: other, Text: "never", Crowd: &least, Cancel: interrupt.Done(), Progress: func(step string) {
+	err = Post(tab, Request{Dir: other, Text: "never", Crowd: &least, Cancel: interrupt.Done(), Progress: func(step string) {
 		if strings.HasPrefix(step, "held until") {
 			cancel()
 		}

@@ -175,8 +175,12 @@ function show() {
   let condition = state?.condition ?? "connecting";
   if (condition === "connected" && state.proxied) condition = "proxied";
   if (stopped) condition = state?.browser ? "closed" : "stopped";
-  set($("#condition"), say(`is.${condition}`));
-  $("#condition").className = stopped || state?.well === false ? "bad small" : "muted small";
+  const trouble = !stopped && state?.well === false; // its sentence is too long for the header, and would move the form
+  set($("#condition"), say(trouble ? "is.trouble" : `is.${condition}`));
+  set($("#trouble"), trouble ? say(`is.${condition}`) : "");
+  $("#trouble").hidden = !trouble;
+  $("#condition").className = stopped || trouble ? "bad small" : "muted small";
+  $("main").hidden = !state && !stopped;
   if (!state) return;
 
   const warnings = [];
