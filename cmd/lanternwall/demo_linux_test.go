@@ -156,6 +156,9 @@ func TestDemoFromALink(t *testing.T) {
 	if err := chromium.Await(tab, chromium.Connected); err != nil {
 		t.Fatal(err)
 	}
+	if browsertest.Eval[bool](t, tab, `document.body.innerText.includes("let it wait")`) {
+		t.Error("the page says to let a post wait, and the demo's posts do not")
+	}
 	browsertest.Do(t, tab, chromedp.SendKeys(chromedp.CSS("#text"), "by the link"), chromium.Press("#send"), chromium.Press("#yes"))
 	term.until("the post", func() bool { return strings.Contains(download(urls.Bulletin), "by the link") })
 	term.run(false, "already been used", "join", "--home", "other", urls.Invitation)

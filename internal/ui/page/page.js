@@ -185,7 +185,7 @@ function show() {
 
   const warnings = [];
   if (state.crowd !== null && state.crowd < levels[0]) warnings.push(say("warn.crowd", number(state.crowd)));
-  if (state.newcomer) warnings.push(say("warn.new"));
+  if (state.newcomer && state.wait) warnings.push(say("warn.new"));
   $("#warnings").replaceChildren(...warnings.map((text) => element("p", "", text)));
   $("#warnings").hidden = warnings.length === 0;
   $("#waiting").hidden = !state.newcomer;
