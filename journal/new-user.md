@@ -73,3 +73,4 @@ folder; routes, a move or an upgrade; damage to `data/rounds`; the readers' Go e
 | `status` showed 32 admitted, with 26 enrolled | With factored tables the ledger admits each server's contribution as it does a client | It counts only clients. `--json` has the contributions apart |
 | `mirror` never said that it was done | It only ever waited for the next round | It asks for the newest round until it has that, and says so |
 | The guide said to check out a tag | No release has been tagged | It says to agree on a commit |
+| After the guide's `umask 077`, nginx could not read the page, and no log said so | The files took the umask's mode. nginx's error log names visitors, so it stays off | The files and their folders are always public, and so are cards, which were private. The guide's nginx says in its reply what is wrong |

@@ -200,11 +200,7 @@ func SaveFederation(path string, f *federation.Federation) error {
 			return err
 		}
 	}
-	err := durable.WriteFile(path, newest.Federation().Marshal())
-	if err == nil {
-		err = os.Chmod(path, 0o644)
-	}
-	if err != nil {
+	if err := durable.WritePublicFile(path, newest.Federation().Marshal()); err != nil {
 		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)
 	}
 	return nil

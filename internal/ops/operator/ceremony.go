@@ -130,7 +130,7 @@ func create(home string, card []byte, rest func() error) error {
 	}
 	err := durable.MkdirAll(home)
 	if err == nil {
-		err = durable.WriteFile(filepath.Join(home, CardFile), card)
+		err = durable.WritePublicFile(filepath.Join(home, CardFile), card)
 	}
 	if err == nil {
 		err = rest()

@@ -37,7 +37,7 @@ func Move(out io.Writer, home string, to Site, now time.Time) error {
 	if err := Save(filepath.Join(home, server.FederationFile), &after); err != nil {
 		return err
 	}
-	if err := durable.WriteFile(filepath.Join(home, CardFile), after.Server(n).Marshal()); err != nil {
+	if err := durable.WritePublicFile(filepath.Join(home, CardFile), after.Server(n).Marshal()); err != nil {
 		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
 	}
 	describeMoves(out, before, &after)

@@ -1,6 +1,6 @@
 // Package durable changes files so that the change survives a loss of power:
 // when a function here returns nil, the data and the name that leads to it are
-// both on disk. Everything it creates is private to its owner.
+// both on disk. All but [WritePublicFile] create what only the owner can read.
 package durable
 
 import (
@@ -15,7 +15,12 @@ import (
 
 // WriteFile replaces the file at path. After a crash the file has its old
 // content or the new, never a mixture. Two calls for one path must not overlap.
-func WriteFile(path string, data []byte) error {
+func WriteFile(path string, data []byte) error { return writeFile(path, data, false) }
+
+// WritePublicFile is [WriteFile] for a file that every user may read, whatever the umask.
+func WritePublicFile(path string, data []byte) error { return writeFile(path, data, true) }
+
+func writeFile(path string, data []byte, public bool) error {
 	// The name is fixed so that a crash leaves at most one stray file, which the
 	// next write replaces.
 	temp := path + ".new"
@@ -23,7 +28,10 @@ func WriteFile(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil {
+	if _, err = f.Write(data); err == nil && public {
+		err = f.Chmod(0o644)
+	}
+	if err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {

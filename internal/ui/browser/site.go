@@ -12,10 +12,12 @@ import (
 	"embed"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -25,6 +27,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/page"
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
@@ -111,19 +114,34 @@ func (s *Site) manifest() []byte {
 }
 
 // Write puts the site in dir, with the program compressed beside it and settings for nginx.
+// Every user can read the files and enter their folders, whatever the umask.
 func (s *Site) Write(dir string) error {
 	files := maps.Clone(s.Files)
 	files[wasmFile+".br"], files[NginxFile] = compress(s.Files[wasmFile]), s.nginx()
-	for name, content := range files {
-		path := filepath.Join(dir, filepath.FromSlash(name))
-		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	for _, folder := range []string{".", path.Dir(path.Dir(ManifestFile)), path.Dir(ManifestFile)} {
+		if err := makePublicDir(filepath.Join(dir, folder)); err != nil {
 			return err
 		}
-		if err := os.WriteFile(path, content, 0o644); err != nil {
+	}
+	for name, content := range files {
+		if err := durable.WritePublicFile(filepath.Join(dir, name), content); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// makePublicDir lets every user enter dir, and any of its parents that it has to create.
+func makePublicDir(dir string) error {
+	if _, err := os.Stat(filepath.Dir(dir)); errors.Is(err, fs.ErrNotExist) && filepath.Dir(dir) != dir {
+		if err := makePublicDir(filepath.Dir(dir)); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.Chmod(dir, 0o755)
 }
 
 func (s *Site) nginx() []byte {

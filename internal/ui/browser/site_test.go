@@ -68,7 +68,7 @@ func TestAFirstLoadFromTheGuidesNginx(t *testing.T) {
 	}
 	must.Get(0, json.Unmarshal(must.Get(os.ReadFile(filepath.Join(dir, "page", browser.ManifestFile))), &document))
 
-	address, total := startNginx(t, dir), 0
+	address, total := startNginx(t, dir, must.Get(user.Current()).Username), 0
 	for path, hash := range document.Manifest.Files {
 		request := must.Get(http.NewRequest("GET", "http://"+address+path, nil))
 		request.Header.Set("Accept-Encoding", "gzip, deflate, br")
@@ -96,7 +96,8 @@ func TestAFirstLoadFromTheGuidesNginx(t *testing.T) {
 }
 
 // startNginx runs the configuration in the guide, without TLS and with its files in dir.
-func startNginx(t *testing.T, dir string) (address string) {
+// If root starts nginx, its workers run as the given user.
+func startNginx(t *testing.T, dir, workers string) (address string) {
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)
@@ -105,7 +106,7 @@ func startNginx(t *testing.T, dir string) (address string) {
 	address = addresses.Local(1, localnet.Web)
 	guide := regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(must.Get(os.ReadFile("../../../docs/browser.md")))[1]
 	config := strings.NewReplacer(
-		"www-data", must.Get(user.Current()).Username, "listen 443 ssl", "listen "+address, "listen [::]", "# listen", "ssl_", "# ssl_",
+		"www-data", workers, "listen 443 ssl", "listen "+address, "listen [::]", "# listen", "ssl_", "# ssl_",
 		"/run/", dir+"/", "/var/log/nginx/", dir+"/", "/srv/", dir+"/",
 		"http {", "http { client_body_temp_path b; proxy_temp_path p; fastcgi_temp_path f; uwsgi_temp_path u; scgi_temp_path s;",
 	).Replace(string(guide))
