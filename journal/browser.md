@@ -37,7 +37,7 @@ IndexedDB is in more browsers, and in private windows. We did not use it, becaus
 a client sent. The private file system overwrites in place. It has no safe rename, so each file is two halves. A browser without it is turned away before the link is used. That is no
 loss in a private window, which would forget the key. We expect it to shut out Tor Browser, whose users need the program.
 
-A link joins as soon as it is opened, so the passphrase comes afterwards. Setting it stops the client first, since Argon2 would hold up its only thread.
+A link joins at one press, so the passphrase comes afterwards. Setting it stops the client first, since Argon2 would hold up its only thread.
 The page took the passphrase `a`, and so did the command line. The package `client` now wants 15 characters in a new one, as NIST SP 800-63B-4 does. We added no estimator of
 strength: its word lists would have to cover five languages, and fit in the first load. So fifteen times `a` still passes.
 
@@ -57,6 +57,17 @@ The guide's nginx passes on no address. That keeps addresses from the server, an
 
 The content security policy names the seven servers' URLs. `connect-src wss: https:` would have let a browser follow a server that moves. It would also have let a link
 from any other federation run under a newsroom's name. We chose the list, so a newsroom must write its files again after a move.
+
+## The button
+
+**The page now does nothing until a button is pressed, and takes only its own newsroom's invitations.** It used to start as soon as it was opened. A site that
+knew its visitor could send them there. A member's browser then connected under its own key, and a stranger's did not, or spent the other site's invitation.
+
+- Asking only when there is an invitation is not enough: the bare address made a member connect too.
+- Loading the program behind the button would save time. But a member has it in the cache, and a member's second tab waits for the lock and fetches nothing.
+- The small files showed a member as well, by `If-None-Match` and replies of 304. They are now `no-store`.
+- A press lasts through a reload, as a mark in the tab's history entry, so that a tab that the browser discarded goes on lending cover. It does not last through
+  going back, which another page in that tab can cause. The price is that a browser that restores its tabs at its start waits for a press. Discarding was not tried.
 
 ## Not checked
 

@@ -152,6 +152,8 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | An absent server's key is sealed to for its whole outage (found in review) | `TestTrapAbsentServersKeyIsUsedForEver` in internal/ledger | the limit on a key's age | the terms went on naming it |
 | Replaced outboxes and deleted sealing keys stay in free blocks (found in review) | `TestTrapOldOutboxStaysOnDisk` in client, `TestTrapErasedKeyStaysOnDisk` in internal/server/keyring | overwriting | the old bytes were read back |
 | The outbox's steps depend on the queue (found in review) | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Settle` returned early when nothing was sent | the counts of executed blocks differed |
+| Another site sends a visitor to a newsroom's page, and watches for a member to connect | `TestInBrowsers/nothing_before_the_press` in internal/ui/browser | the wait for a press; then, separately, `no-store`; then the rule that only a reload keeps a press | the member's requests differed from a stranger's |
+| One newsroom's invitation joins under another's name | `TestInBrowsers/a_link_to_another_federation` in internal/ui/browser | the comparison of the newsroom's key | the page joined |
 
 ## What a client receives, and when it sends
 

@@ -44,6 +44,7 @@ type program struct {
 
 type request struct {
 	Federation string // the ID of the one that the site was written for
+	Newsroom   string // and the key of its newsroom
 	Invitation string
 	Passphrase string
 	Read       bool
@@ -90,10 +91,32 @@ func (p *program) lock(passphrase string) error {
 	return errors.Join(p.stop(), client.SetPassphrase(&p.folder, p.passphrase, passphrase))
 }
 
-var errLink = errors.New("the link is damaged")
+var (
+	errLink    = errors.New("the link is damaged")
+	errForeign = errors.New("the link is of another newsroom or federation")
+)
+
+// checkInvitation refuses a link that is not the site's own. Any site can send a visitor
+// here with any link, and the policy lets the page reach a lying server. That could play
+// all seven servers of a federation of its own.
+func (r request) checkInvitation() error {
+	inv, err := federation.ParseInvitation(r.Invitation)
+	if err != nil {
+		return errLink
+	}
+	if hex.EncodeToString(inv.Federation[:]) != r.Federation || hex.EncodeToString(inv.Newsroom) != r.Newsroom {
+		return errForeign
+	}
+	return nil
+}
 
 // start joins if need be, and runs the client.
 func (p *program) start(r request) (unspent bool, err error) {
+	if r.Invitation != "" { // before the folder is read, so that a member's browser refuses it too
+		if err := r.checkInvitation(); err != nil {
+			return false, err
+		}
+	}
 	v := view.New(view.Options{Browser: true})
 	cfg := client.Config{Folder: &p.folder, Passphrase: r.Passphrase, Read: r.Read, WebSocket: true, OnEvent: v.Apply}
 	if r.Unguarded {
@@ -105,15 +128,6 @@ func (p *program) start(r request) (unspent bool, err error) {
 	case member:
 		unspent = true
 	default:
-		inv, bad := federation.ParseInvitation(r.Invitation)
-		if bad != nil {
-			return false, errLink
-		}
-		// Any site can send a visitor here with any link, and the policy lets the page reach
-		// a lying server. That could play all seven servers of a federation of its own.
-		if hex.EncodeToString(inv.Federation[:]) != r.Federation {
-			return false, client.ErrInvalid
-		}
 		if err = client.Join(context.Background(), cfg, r.Invitation); err == nil {
 			c, err = client.Open(cfg)
 		}
@@ -131,7 +145,8 @@ func (p *program) start(r request) (unspent bool, err error) {
 
 func name(err error) string {
 	for known, name := range map[error]string{
-		errLink: "damaged", client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
+		errLink: "damaged", errForeign: "foreign",
+		client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
 		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused", client.ErrSuspended: "refused",
 		client.ErrUnreachable: "unreachable", twin.ErrStorage: "storage", client.ErrShortPassphrase: "short",
 	} {

@@ -152,7 +152,7 @@ func TestDemoFromALink(t *testing.T) {
 	if !strings.Contains(urls.Invitation, "/#lanternwall1") || !strings.Contains(demo.printed(), urls.Invitation) {
 		t.Fatalf("the invitation is %q:\n%s", urls.Invitation, demo.printed())
 	}
-	browsertest.Do(t, tab, chromedp.Navigate(urls.Invitation))
+	browsertest.Do(t, tab, chromedp.Navigate(urls.Invitation), chromium.Begin())
 	if err := chromium.Await(tab, chromium.Connected); err != nil {
 		t.Fatal(err)
 	}

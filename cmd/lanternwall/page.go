@@ -7,16 +7,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 )
 
 func pageCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "page --federation FILE --out DIR",
+		Use:   "page --card FILE --federation FILE --out DIR",
 		Short: "Write the client for browsers, as static files to host",
 		Long: `Page builds the client as WebAssembly, and writes it with the page around it. It needs
 Go and a copy of the repository, and takes about a minute. The same commit, version of
-Go and federation file give the same bytes, so anyone can check what a newsroom serves.
+Go, card and federation file give the same bytes, so anyone can check what a newsroom serves.
+The page shows the name on the card, and takes only that newsroom's invitations.
 
 Whoever serves these files can change them, and read what is posted through them.
 See docs/browser.md.`,
@@ -24,7 +26,13 @@ See docs/browser.md.`,
 	}
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	out := cmd.Flags().String("out", "page", "write the files into `DIR`")
+	card := cmd.Flags().String("card", "", "the newsroom's public card, the `FILE` card.toml in its folder")
+	cmd.MarkFlagRequired("card")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		newsroom, err := server.ReadFile(*card, federation.ParseNewsroom, "give the card.toml in the newsroom's folder")
+		if err != nil {
+			return err
+		}
 		fed, err := federation.Load(*file)
 		if err != nil {
 			return err
@@ -33,7 +41,7 @@ See docs/browser.md.`,
 		if err != nil {
 			return err
 		}
-		if err := browser.NewSite(program, fed, browser.Options{}).Write(*out); err != nil {
+		if err := browser.NewSite(program, fed, newsroom, browser.Options{}).Write(*out); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Serve %s over HTTPS, under a host name of its own, with the headers in %s.\n"+

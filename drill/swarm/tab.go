@@ -66,7 +66,7 @@ func (s *swarm) hostPage(ctx context.Context, running *sync.WaitGroup) (url stri
 	if err != nil {
 		return "", err
 	}
-	site := browser.NewSite(program, s.Federation, browser.Options{Unguarded: true})
+	site := browser.NewSite(program, s.Federation, s.Federation.Newsrooms[0], browser.Options{Unguarded: true})
 	running.Go(func() { web.Serve(ctx, listener, site.Handler()) })
 	return "http://" + listener.Addr().String() + "/", nil
 }
@@ -81,7 +81,7 @@ func (t *tab) play(ctx context.Context, page string) error {
 	if !t.Workload.Reads(t.index) {
 		page += "?light"
 	}
-	if err = chromedp.Do(ctx, chromedp.Navigate(t.Invite(t.index).Link(page))); err == nil {
+	if err = chromedp.Do(ctx, chromedp.Navigate(t.Invite(t.index).Link(page)), chromium.Begin()); err == nil {
 		err = chromium.Await(ctx, chromium.Connected)
 	}
 	if err != nil {

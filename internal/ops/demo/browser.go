@@ -29,7 +29,8 @@ func (d *demo) hostPage(ctx context.Context) (url string, err error) {
 				http.Error(w, err.Error(), http.StatusInternalServerError)
 			})
 		}
-		return browser.NewSite(program, d.net.Federation, browser.Options{Unguarded: true}).Handler()
+		fed := d.net.Federation
+		return browser.NewSite(program, fed, fed.Newsrooms[0], browser.Options{Unguarded: true}).Handler()
 	})
 	d.clients.Go(func() { site() })
 	d.clients.Go(func() {

@@ -1,8 +1,8 @@
 package browser_test
 
 import (
+	"crypto/ed25519"
 	"maps"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +13,8 @@ import (
 	"github.com/chromedp/cdproto/storage"
 	"github.com/chromedp/chromedp"
 
+	"github.com/lanternwall/lanternwall/bulletin"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
@@ -36,6 +38,7 @@ func TestInBrowsers(t *testing.T) {
 		"a passphrase":                  passphrase,
 		"links that do not work":        badLinks,
 		"a link to another federation":  foreignLink,
+		"nothing before the press":      nothingBeforeThePress,
 		"browsers that will not do":     unfitBrowsers,
 		"firefox":                       inFirefox,
 	} {
@@ -137,14 +140,15 @@ func fromLinkToBulletin(t *testing.T, r *rig) {
 	p.sees("This link has been used")
 	browsertest.Screenshots(t, p.tab, "browser-used")
 	p.do(chromedp.Evaluate[chromedp.Void]("location.href = `" + r.link() + "`"))
+	p.sees("Join if you asked")
+	p.do(chromium.Begin())
 	p.await(chromium.Connected)
 }
 
 func guards(t *testing.T, r *rig) {
-	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{}).Handler())
-	defer site.Close()
+	site := host(t, r.Federation, r.Federation.Newsrooms[0], browser.Options{})
 	p := newPhone(t)
-	p.open(r.Invite(r.serials.Add(1)).Link(site.URL + "/?light"))
+	p.open(r.Invite(r.serials.Add(1)).Link(site + "?light"))
 	p.await(chromium.Connected)
 	p.post("into too small a crowd")
 	p.await(`document.querySelector("#mine [data-step=crowd]") !== null`)
@@ -173,6 +177,8 @@ func twoTabs(t *testing.T, r *rig) {
 	second.reads("from the second tab")
 
 	first.do(chromedp.Evaluate[chromedp.Void]("history.back()"))
+	first.sees("Press Start")
+	first.do(chromium.Begin())
 	first.sees("already open in another tab")
 }
 
@@ -228,17 +234,76 @@ func badLinks(t *testing.T, r *rig) {
 
 // The page's policy lets it reach the servers. A liar among them must not be able to
 // have it join another federation there. Here the same seven play the other one.
+// Nor may another newsroom's invitation join under this one's name.
 func foreignLink(t *testing.T, r *rig) {
 	own := *r.Federation
 	own.Name = "The newsroom's own"
-	site := httptest.NewServer(browser.NewSite(program(), &own, browser.Options{}).Handler())
-	defer site.Close()
+	gazette := federation.Newsroom{Name: "<b>The Gazette", Key: federation.NewNewsroomKey().Public().(ed25519.PublicKey)}
 	p := newPhone(t)
-	p.open(r.Invite(r.serials.Add(1)).Link(site.URL + "/"))
-	p.await(`"lanternwall" in globalThis || document.body.innerText.includes("do not accept this link")`)
-	if eval[bool](p, `"lanternwall" in globalThis`) {
-		t.Error("the page has joined a federation that it was not written for")
+	refuses := func(link string) {
+		t.Helper()
+		p.open(link)
+		p.await(`"lanternwall" in globalThis || document.body.innerText.includes("not made for this page")`)
+		if eval[bool](p, `"lanternwall" in globalThis`) {
+			t.Fatal("the page has taken a link that it was not written for")
+		}
 	}
+	refuses(r.Invite(r.serials.Add(1)).Link(host(t, &own, own.Newsrooms[0], browser.Options{})))
+	refuses(r.Invite(r.serials.Add(1)).Link(host(t, r.Federation, gazette, browser.Options{})))
+	p.sees(gazette.Name)
+
+	// A member's browser does the same, and so does not show itself by connecting.
+	p.open(r.link())
+	p.await(chromium.Connected)
+	refuses(federation.Invite(r.Federation, federation.NewNewsroomKey(), 1).Link(r.page))
+}
+
+// Another site can send a visitor to the page, or back to it, and have the network or a server watch.
+func nothingBeforeThePress(t *testing.T, r *rig) {
+	member, stranger, link := newPhone(t), newPhone(t), r.link()
+	member.open(r.link())
+	member.await(chromium.Connected)
+
+	// seen returns the requests that follow a step, until two more rounds are out.
+	seen := func(p phone, step func()) (requests []string) {
+		p.do(chromedp.Navigate("about:blank"))
+		reader := bulletin.NewReader(r.Federation)
+		now := must.Get(reader.Latest(t.Context())).Number
+		p.with(func() { p.requests = nil })
+		step()
+		must.Get(reader.Wait(t.Context(), now+2))
+		p.with(func() {
+			for _, request := range p.requests {
+				// Chromium also calls home, and fetches a tab's icon when it likes.
+				if strings.Contains(request, "127.0.0.1") && !strings.Contains(request, "icon.svg") {
+					requests = append(requests, request)
+				}
+			}
+		})
+		slices.Sort(requests)
+		return requests
+	}
+	want := seen(stranger, func() { stranger.visit(link) })
+	stranger.sees(r.Federation.Newsrooms[0].Name)
+	browsertest.Screenshots(t, stranger.tab, "browser-invited")
+	back := chromedp.Evaluate[chromedp.Void]("history.back()")
+	for _, c := range []struct {
+		name string
+		step func()
+	}{
+		{"going back", func() { member.do(back) }},
+		{"a link", func() { member.visit(link) }},
+		{"the bare address", func() { member.visit(r.page) }},
+	} {
+		if got := seen(member, c.step); !slices.Equal(got, want) {
+			t.Fatalf("after %s, a member's browser asks for\n%q\nand a stranger's for\n%q", c.name, got, want)
+		}
+	}
+	browsertest.Screenshots(t, member.tab, "browser-start")
+	member.do(chromedp.Reload(), chromium.Begin()) // reloading is no press
+	member.await(chromium.Connected)
+	stranger.do(chromium.Begin())
+	stranger.await(chromium.Connected) // nobody has used the link
 }
 
 func unfitBrowsers(t *testing.T, r *rig) {
@@ -247,7 +312,7 @@ func unfitBrowsers(t *testing.T, r *rig) {
 	for script, words := range map[string]string{"delete globalThis.WebAssembly": "WebAssembly turned off", "delete StorageManager.prototype.getDirectory": "private window"} {
 		tab, closeTab := p.newTab()
 		must.Get(chromedp.Call(tab.tab, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
-		tab.open(link)
+		tab.visit(link)
 		tab.sees(words)
 		closeTab()
 	}

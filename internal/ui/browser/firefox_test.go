@@ -92,6 +92,7 @@ func (f *firefox) await(expression string) {
 func inFirefox(t *testing.T, r *rig) {
 	f := startFirefox(t)
 	f.call("browsingContext.navigate", object{"context": f.tab, "url": r.link(), "wait": "complete"}, nil)
+	f.eval(`document.getElementById("begin").click()`)
 	for _, text := range []string{"from Firefox", "from Firefox, reloaded"} {
 		f.await(chromium.Connected + `.then((is) => is && document.querySelector("#crowd").textContent > 0)`)
 		f.eval(`{ const $ = (id) => document.getElementById(id);

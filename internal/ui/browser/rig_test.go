@@ -42,9 +42,7 @@ func newRig(t *testing.T, period time.Duration) *rig {
 	}
 	go program()
 	r := &rig{Net: localnettest.Start(t, federation.Federation{Period: period, Capacity: 20, MinCrowd: 2})}
-	site := httptest.NewServer(browser.NewSite(program(), r.Federation, browser.Options{Unguarded: true}).Handler())
-	t.Cleanup(site.Close)
-	r.page = site.URL + "/"
+	r.page = host(t, r.Federation, r.Federation.Newsrooms[0], browser.Options{Unguarded: true})
 	var cover sync.WaitGroup
 	t.Cleanup(cover.Wait)
 	for range 2 {
@@ -54,6 +52,13 @@ func newRig(t *testing.T, period time.Duration) *rig {
 	}
 	must.Get(bulletin.NewReader(r.Federation).Wait(t.Context(), 1))
 	return r
+}
+
+// host serves a newsroom's site, and returns its address.
+func host(t *testing.T, fed *federation.Federation, newsroom federation.Newsroom, o browser.Options) string {
+	site := httptest.NewServer(browser.NewSite(program(), fed, newsroom, o).Handler())
+	t.Cleanup(site.Close)
+	return site.URL + "/"
 }
 
 func (r *rig) link() string { return r.Invite(r.serials.Add(1)).Link(r.page) }
@@ -104,7 +109,8 @@ func (n *network) lose(lost bool) { n.with(func() { n.lost = lost }) }
 func (n *network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var lost bool
 	n.with(func() {
-		lost, n.requests = n.lost || !strings.HasPrefix(r.RequestURI, n.only), append(n.requests, r.Method+" "+r.RequestURI)
+		lost = n.lost || !strings.HasPrefix(r.RequestURI, n.only)
+		n.requests = append(n.requests, r.Method+" "+r.RequestURI+" "+r.Header.Get("If-None-Match"))
 	})
 	if host, _, _ := net.SplitHostPort(r.Host); lost || host != "127.0.0.1" { // Chromium also calls home
 		panic(http.ErrAbortHandler)
@@ -179,10 +185,17 @@ func (p phone) do(steps ...chromedp.Action[chromedp.Void]) {
 	browsertest.Do(p.t, p.tab, steps...)
 }
 
-// open loads a page anew, even if only its fragment differs.
-func (p phone) open(url string) {
+// visit loads a page anew, even if only its fragment differs.
+func (p phone) visit(url string) {
 	p.t.Helper()
 	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+}
+
+// open visits a page, and presses its button.
+func (p phone) open(url string) {
+	p.t.Helper()
+	p.visit(url)
+	p.do(chromium.Begin())
 }
 
 func (p phone) await(expression string) {

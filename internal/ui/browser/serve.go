@@ -16,7 +16,11 @@ func (s *Site) Handler() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), indexFile)
 		content, found := s.Files[name]
-		for header, value := range s.Headers {
+		headers := s.Headers
+		if name == wasmFile {
+			headers = s.wasmHeaders()
+		}
+		for header, value := range headers {
 			w.Header().Set(header, value)
 		}
 		if !found {

@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"html"
 	"io/fs"
 	"maps"
 	"os"
@@ -49,7 +50,7 @@ const (
 // A Site is all that a browser is sent.
 type Site struct {
 	Files   map[string][]byte // by path, with no slash in front
-	Headers map[string]string // for every file
+	Headers map[string]string // for every file, but see wasmHeaders
 }
 
 // Options change a site.
@@ -58,14 +59,15 @@ type Options struct {
 	Unguarded bool
 }
 
-// NewSite returns the site for one federation. Only its first page and its policy depend on which.
-func NewSite(p *Program, fed *federation.Federation, o Options) *Site {
+// NewSite returns the site of one newsroom in one federation. Only its first page and its policy depend on which.
+func NewSite(p *Program, fed *federation.Federation, newsroom federation.Newsroom, o Options) *Site {
 	inPage := policy(fed)
+	// The small files are never cached: that would show the network who has been here before.
 	s := &Site{
 		Files: map[string][]byte{wasmFile: p.Wasm, "wasm_exec.js": p.Glue},
 		Headers: map[string]string{
 			"Content-Security-Policy":      inPage + "; frame-ancestors 'none'", // which only a header can say
-			"Cache-Control":                "no-cache",
+			"Cache-Control":                "no-store",
 			"Cross-Origin-Opener-Policy":   "same-origin",
 			"Cross-Origin-Resource-Policy": "same-origin",
 			"Referrer-Policy":              "no-referrer",
@@ -73,7 +75,8 @@ func NewSite(p *Program, fed *federation.Federation, o Options) *Site {
 		},
 	}
 	blanks := strings.NewReplacer("{{policy}}", inPage, "{{size}}", strconv.Itoa(len(p.Wasm)), "{{erasing}}", submission.Erasing,
-		"{{federation}}", fmt.Sprintf("%x", fed.ID()), "{{unguarded}}", strconv.FormatBool(o.Unguarded))
+		"{{federation}}", fmt.Sprintf("%x", fed.ID()), "{{unguarded}}", strconv.FormatBool(o.Unguarded),
+		"{{newsroom}}", fmt.Sprintf("%x", newsroom.Key), "{{name}}", html.EscapeString(newsroom.Name))
 	for _, files := range []fs.FS{page.Assets, must.Get(fs.Sub(assets, "assets"))} {
 		for _, name := range must.Get(fs.Glob(files, "*")) {
 			s.Files[name] = []byte(blanks.Replace(string(must.Get(fs.ReadFile(files, name)))))
@@ -81,6 +84,13 @@ func NewSite(p *Program, fed *federation.Federation, o Options) *Site {
 	}
 	s.Files[ManifestFile] = s.manifest()
 	return s
+}
+
+// wasmHeaders are for the program. It may be cached, because it is fetched only after a press of the button.
+func (s *Site) wasmHeaders() map[string]string {
+	headers := maps.Clone(s.Headers)
+	headers["Cache-Control"] = "no-cache"
+	return headers
 }
 
 // policy lets the page load only its own files, and reach only two paths of the federation's servers.
@@ -145,26 +155,30 @@ func makePublicDir(dir string) error {
 }
 
 func (s *Site) nginx() []byte {
-	var headers strings.Builder
-	for _, name := range slices.Sorted(maps.Keys(s.Headers)) {
-		fmt.Fprintf(&headers, "add_header %s %q always;\n", name, s.Headers[name])
+	add := func(headers map[string]string) (lines []string) {
+		for _, name := range slices.Sorted(maps.Keys(headers)) {
+			lines = append(lines, fmt.Sprintf("add_header %s %q always;", name, headers[name]))
+		}
+		return lines
 	}
 	return fmt.Appendf(nil, `# Include this in the server block whose root is this folder.
 %s
+
 types { text/html html; text/javascript js; text/css css; image/svg+xml svg; application/json json; application/wasm wasm br; }
 gzip on;
 gzip_types text/javascript text/css;
 
 location = /client.wasm {
     if ($http_accept_encoding ~ "\bbr\b") { rewrite ^ /client.wasm.br last; }
+    %[2]s
 }
 location = /client.wasm.br {
     internal;
     add_header Content-Encoding br;
     add_header Vary Accept-Encoding;
-    %s
+    %[2]s
 }
-`, &headers, strings.ReplaceAll(strings.TrimSpace(headers.String()), "\n", "\n    "))
+`, strings.Join(add(s.Headers), "\n"), strings.Join(add(s.wasmHeaders()), "\n    "))
 }
 
 func compress(content []byte) []byte {

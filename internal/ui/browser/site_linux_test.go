@@ -20,7 +20,8 @@ import (
 // writeSmallSite writes a site whose program takes no time to compress.
 func writeSmallSite(dir string) {
 	fed := federationtest.New(federationtest.Options{}).Federation
-	must.Get(0, browser.NewSite(&browser.Program{Wasm: []byte("wasm")}, fed, browser.Options{}).Write(dir))
+	small := &browser.Program{Wasm: []byte("wasm")}
+	must.Get(0, browser.NewSite(small, fed, fed.Newsrooms[0], browser.Options{}).Write(dir))
 }
 
 // It is not parallel, because the umask is the whole process's.

@@ -59,7 +59,7 @@ func TestAFirstLoadFromTheGuidesNginx(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	fed := must.Get(federationtest.Make(federationtest.Options{})).Federation
-	must.Get(0, browser.NewSite(program(), fed, browser.Options{}).Write(filepath.Join(dir, "page")))
+	must.Get(0, browser.NewSite(program(), fed, fed.Newsrooms[0], browser.Options{}).Write(filepath.Join(dir, "page")))
 	var document struct {
 		Manifest struct {
 			Policy string `json:"default_csp"`
@@ -85,6 +85,9 @@ func TestAFirstLoadFromTheGuidesNginx(t *testing.T) {
 		}
 		if sum := sha256.Sum256(must.Get(io.ReadAll(content))); base64.RawURLEncoding.EncodeToString(sum[:]) != hash {
 			t.Errorf("%s is not what the manifest says", path)
+		}
+		if got := response.Header.Get("Cache-Control"); (got == "no-store") == (path == "/client.wasm") {
+			t.Errorf("%s has Cache-Control: %s", path, got)
 		}
 		if got := response.Header.Get("Content-Security-Policy"); got != document.Manifest.Policy || !strings.HasPrefix(got, "default-src 'none';") {
 			t.Errorf("%s has the policy %q", path, got)

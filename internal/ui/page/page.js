@@ -46,7 +46,7 @@ function translate() {
 
 function chooseLanguage() {
   language = languages[$("#language").selectedIndex];
-  history.replaceState(null, "", `?lang=${language.code}`);
+  history.replaceState(history.state, "", `?lang=${language.code}`);
   translate();
 }
 

@@ -1,6 +1,9 @@
-// Starts the client in a worker, and then shows the page that both clients share.
+// Waits for a press of the button, starts the client in a worker, and then shows the page that both clients share.
+//
+// Any site can send a visitor here. So until the press, nothing may depend on whether this browser
+// is a member: the script does not read the folder, take the lock or fetch the program.
 "use strict";
-(() => {
+(async () => {
   const loader = document.getElementById("loader");
   const extras = document.getElementById("extras").content.firstElementChild.cloneNode(true);
   const $ = (id) => loader.querySelector("#" + id) ?? extras.querySelector("#" + id);
@@ -19,13 +22,13 @@
   }
   new MutationObserver(translate).observe(root, { attributeFilter: ["lang"] }); // the page may change it
 
-  // show says one sentence, with the progress bar, the passphrase's form or a button to try again.
+  // show says one sentence, with the progress bar, the passphrase's form or a button.
   function show(word, control, detail) {
     if (!loader.isConnected) document.body.replaceChildren(loader);
     $("sentence").dataset.word = word;
     $("detail").textContent = detail ?? "";
     $("detail").hidden = !detail;
-    for (const id of ["progress", "unlock", "again"]) $(id).hidden = id !== control;
+    for (const id of ["progress", "unlock", "begin", "again"]) $(id).hidden = id !== control;
     $("step").hidden = false;
     translate();
   }
@@ -39,12 +42,26 @@
 
   if (typeof WebAssembly !== "object") return show("noWasm");
   if (!navigator.locks || !navigator.storage?.getDirectory) return show("storage");
+
+  // A press lasts through a reload, which no other site can cause. Another site can make a tab go back.
+  const reloaded = performance.getEntriesByType("navigation")[0]?.type === "reload" || document.wasDiscarded;
+  if (!reloaded || !history.state?.pressed) {
+    history.replaceState(null, "");
+    $("begin").dataset.word = invitation ? "join" : "start";
+    show(invitation ? "invited" : "welcome", "begin");
+    await new Promise((pressed) => ($("begin").onclick = pressed));
+    history.replaceState({ pressed: true }, "");
+  }
   show("loading", "progress");
 
   const worker = new Worker("worker.js");
   // A browser may keep a page that was left, frozen, for the back button. Its worker would keep the lock.
   addEventListener("pagehide", () => worker.terminate());
-  addEventListener("pageshow", (event) => event.persisted && location.reload());
+  addEventListener("pageshow", (event) => {
+    if (!event.persisted) return;
+    history.replaceState(null, "");
+    location.reload();
+  });
   const unanswered = new Map();
   let requests = 0;
   function ask(method, target, body) {
@@ -72,7 +89,8 @@
 
   async function start(passphrase) {
     showWait(invitation ? "joining" : "starting");
-    const request = { federation: loader.dataset.federation, invitation, passphrase, read: !query.has("light"), unguarded: loader.dataset.unguarded === "true" };
+    const { federation, newsroom, unguarded } = loader.dataset;
+    const request = { federation, newsroom, invitation, passphrase, read: !query.has("light"), unguarded: unguarded === "true" };
     const { problem, detail, unspent } = await command("start", request);
     if (problem === "locked" || problem === "wrong") {
       show(problem, "unlock");
@@ -80,7 +98,7 @@
     } else if (problem) {
       show(problem, ["failed", "unreachable"].includes(problem) && "again", problem === "failed" && detail);
     } else {
-      history.replaceState(null, "", location.pathname + location.search);
+      history.replaceState(history.state, "", location.pathname + location.search);
       navigator.storage.persist?.(); // or the browser may drop the folder when its disk is full
       $("unspent").hidden = !unspent;
       showPage().catch((error) => show("failed", "again", String(error)));

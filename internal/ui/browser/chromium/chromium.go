@@ -57,6 +57,11 @@ func Press(selector string) chromedp.Action[chromedp.Void] {
 	return chromedp.Steps(chromedp.WaitEnabled(button), chromedp.SendKeys(button, "\r"))
 }
 
+// Begin presses the button without which a newsroom's page neither joins nor starts.
+func Begin() chromedp.Action[chromedp.Void] {
+	return chromedp.Steps(chromedp.WaitVisible(chromedp.CSS("#begin")), Press("#begin"))
+}
+
 // Connected is an expression that holds while the page is drawn, and the client is in touch with a server.
 const Connected = `lanternwall.fetch("state").then((r) => r.json()).then((s) => s.condition === "connected" && !document.querySelector("#browser").hidden)`
 
