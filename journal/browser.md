@@ -69,6 +69,18 @@ knew its visitor could send them there. A member's browser then connected under 
 - A press lasts through a reload, as a mark in the tab's history entry, so that a tab that the browser discarded goes on lending cover. It does not last through
   going back, which another page in that tab can cause. The price is that a browser that restores its tabs at its start waits for a press. Discarding was not tried.
 
+## What Chromium keeps
+
+Two fresh profiles of Chromium 156, headless, had a plain test page open at `https://join.example.org/` for 140 s. One was left alone. The other got a click at 15 s, keys at 90 s and a click at 110 s.
+
+| in the profile | left alone | touched |
+| --- | --- | --- |
+| `Preferences`, `site_engagement`: `lastEngagementTime`, and `rawScore` | 0 s, and 3.0 | 110 s, and 4.8 |
+| `DIPS`, table `bounces`, under `example.org`: first and last user activation | no row | 15 s and 90 s |
+| `History`: the visit's duration, and its time in front | 140 s | 140 s |
+
+`DIPS` missed the click that came 20 s after the keys. A search of the profile did not find the typed text. A page has no way to erase these times, so the threat model and the guide now name them.
+
 ## Not checked
 
 No real phone, and no Safari. The manifest follows the source of WEBCAT's command-line tool (schema 1), but we could not install that tool, and have not run it or the extension.
