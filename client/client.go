@@ -17,8 +17,8 @@
 //
 // The rules for when and to whom the client speaks are in internal/client/session,
 // and this package is the I/O around them: the loop in client.go, the sockets in
-// socket.go, and in queue.go the only code that sees a post. Joining is in join.go,
-// following servers that move in addresses.go, and those that are replaced in era.go.
+// socket.go, and in queue.go and save.go the only code that sees a post. Joining is in
+// join.go, following servers that move in addresses.go, and those that are replaced in era.go.
 package client
 
 import (
@@ -63,6 +63,11 @@ type Config struct {
 	// Guards are what [Client.Post] makes a post wait for. They are on unless set to [Unguarded].
 	Guards Guards
 
+	// Autosave makes the client save new posts and cancellations every three seconds, and
+	// not only once a round. Set it if a person waits to hear that a post is safe. It costs
+	// a write of 4 KB each time, whether or not there is anything to save.
+	Autosave bool
+
 	// OnJoin is told, in a sentence, of each step that [Join] begins.
 	OnJoin func(step string)
 
@@ -80,19 +85,26 @@ type Client struct {
 	events events
 	guards Guards
 
-	webSocket bool
+	webSocket, autosave bool
 
 	started        atomic.Bool
 	sent, received atomic.Int64
 
-	// mu is never held across I/O. Other goroutines than Run's change nothing
-	// in state but to add to its outbox or cancel there, and to note moves.
+	writing sync.Mutex // is held for a write of the outbox file, and taken before mu
+
+	// mu is never held across I/O. Other goroutines than Run's change nothing in state
+	// but to add, cancel, withdraw and sweep posts, and to note moves.
 	mu      sync.Mutex
 	state   *folder.State
 	next    *federation.Federation // a later era than fed's, once one is proved
-	unsaved []Event                // to be reported once the next image is on disk
+	unsaved []Event                // to be reported once they are true of the folder
 	stopped bool
 	status  Status
+
+	lastWrite   *outboxWrite // the latest that was begun
+	turnCutOff  time.Time    // of the next round to build; zero if none is known
+	withdrawn   []uint64     // the posts in the queue that have had their Withdrawn event
+	autosaveErr error
 }
 
 // Open reads a folder made by [Join] or [Create]. It connects to nothing.
@@ -102,6 +114,7 @@ func Open(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{id: id, folder: cfg.Folder, webSocket: cfg.WebSocket, events: events{deliver: cfg.OnEvent}, guards: cfg.Guards}
+	c.autosave, c.lastWrite = cfg.Autosave, new(outboxWrite)
 	if c.fed, err = readFederation(cfg.Folder, id); err != nil {
 		return nil, err
 	}
@@ -139,9 +152,14 @@ func (c *Client) Run(ctx context.Context) error {
 	if c.started.Swap(true) {
 		return errors.New("client: Run called twice")
 	}
+	var saving sync.WaitGroup
+	if c.autosave {
+		saving.Go(func() { c.keepSaving(ctx) })
+	}
 	for next := c.run(ctx, c.state.Outbox.Resume(), false); c.enterEra(); {
 		next = c.run(ctx, next, true)
 	}
+	saving.Wait()
 	c.mu.Lock()
 	c.stopped, c.status.Entry = true, 0
 	c.mu.Unlock()

@@ -19,6 +19,7 @@ const (
 	Saved     Kind = "saved"     // Servers, five or more, have signed that it is in Round
 	Published Kind = "published" // it is in the co-signed record of Round
 	Retry     Kind = "retry"     // it is not in that record, for the reason Why, and will go again
+	Withdrawn Kind = "withdrawn" // the folder says that it goes in no further round; only with Config.Autosave
 	Cancelled Kind = "cancelled" // it is gone from the folder, and was never published
 )
 

@@ -16,8 +16,8 @@ import (
 )
 
 // A Folder is where a client keeps its key and its queue. Only one client may
-// use it at a time, though it may write two files at once, and it must never go back to an earlier state: a client
-// restored from an old copy would publish the posts in that copy again.
+// use it at a time, though it may write several files at once. It must never go back to an
+// earlier state: a client restored from an old copy would publish the posts in that copy again.
 type Folder interface {
 	// ReadFile returns an error that matches fs.ErrNotExist for a missing file.
 	ReadFile(name string) ([]byte, error)
@@ -132,7 +132,17 @@ func readState(f Folder, id *folder.Identity) (*folder.State, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return id.OpenState(file)
+	state, err := id.OpenState(file)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := f.ReadFile(folder.ChangesFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return state, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return state, id.ApplyChanges(state, file, changes)
 }
 
 func readFederation(f Folder, id *folder.Identity) (*federation.Federation, error) {

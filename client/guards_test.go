@@ -75,15 +75,17 @@ func TestTrapCancellingDoesNotShowWhenTheClientSent(t *testing.T) {
 	t.Parallel()
 	for seed := range byte(4) {
 		for share, want := range map[float64][]uint64{cutOff - 0.001: nil, cutOff + 0.001: {3}} {
-			factored.simulate(t, period, seed, func(w *world) {
-				w.run()
-				w.until(3, 0.05)
-				id := w.post("perhaps")
-				w.until(3, share)
-				w.client.Cancel(id)
-				w.until(7, 0.05)
-				w.wantPublished("perhaps", want...)
-			})
+			for _, s := range []setting{factored, paged} {
+				s.simulate(t, period, seed, func(w *world) {
+					w.run()
+					w.until(3, 0.05)
+					id := w.post("perhaps")
+					w.until(3, share)
+					w.client.Cancel(id)
+					w.until(7, 0.05)
+					w.wantPublished("perhaps", want...)
+				})
+			}
 		}
 	}
 }
@@ -164,7 +166,7 @@ func TestTrapGuardsAndCancellingShowNowhere(t *testing.T) {
 		},
 		"restart": func(w *world) { w.stop(); w.run() },
 	} {
-		for _, s := range []setting{whole, factored, reading} {
+		for _, s := range []setting{whole, factored, reading, paged} {
 			t.Run(fmt.Sprint(name, s), func(t *testing.T) {
 				t.Parallel()
 				var first []string
@@ -179,7 +181,7 @@ func TestTrapGuardsAndCancellingShowNowhere(t *testing.T) {
 						trouble(w)
 						w.until(10, 0.05)
 						w.stop()
-						if s != whole && !strings.Contains(w.story()+".", c.story) {
+						if s != whole && !strings.Contains(strings.Replace(w.story(), " withdrawn", "", 1)+".", c.story) {
 							t.Errorf("case %d:%s", i, w.story())
 						}
 						w.do(func() {

@@ -250,7 +250,7 @@ func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
 		"short crash": restart((*world).crash, 1),
 		"long crash":  restart((*world).crash, 20),
 	} {
-		for _, s := range []setting{whole, factored, reading} {
+		for _, s := range []setting{whole, factored, reading, paged} {
 			t.Run(fmt.Sprint(name, s), func(t *testing.T) {
 				t.Parallel()
 				s.compareTraces(t, trouble)

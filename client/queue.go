@@ -4,10 +4,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
 	"github.com/lanternwall/lanternwall/internal/kinds/form"
@@ -15,7 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// This file is all the code that sees the queue (docs/protocol.md, "The outbox").
+// This file and save.go are all the code that sees the queue (docs/protocol.md, "The outbox").
 // The session learns nothing about posts from any function here, which is why the
 // client's traffic cannot depend on one.
 
@@ -61,9 +59,9 @@ type PostID uint64
 
 // Post accepts a text of 1 to 160 bytes, and returns at once. It causes no
 // write and no message: the text is safe from a crash only after its [Queued]
-// event, which comes with the next round's write. Posts go out one a round,
-// oldest first, until each is published, which happens exactly once.
-// Each waits for [Config.Guards] first.
+// event, which comes with the next round's write, or sooner with [Config.Autosave].
+// Posts go out one a round, oldest first, until each is published, which happens
+// exactly once. Each waits for [Config.Guards] first.
 func (c *Client) Post(text string) (PostID, error) { return c.PostWith(text, c.guards) }
 
 // PostWith is [Client.Post] with guards of the post's own.
@@ -77,6 +75,7 @@ func (c *Client) PostWith(text string, g Guards) (PostID, error) {
 	if err := c.state.Outbox.Add(uint64(id), text, g, time.Now()); err != nil {
 		return 0, err
 	}
+	c.lastWrite.added++
 	c.unsaved = append(c.unsaved, Event{Kind: Queued, Post: id})
 	c.events.add(Event{Kind: Accepted, Post: id})
 	return id, nil
@@ -84,7 +83,7 @@ func (c *Client) PostWith(text string, g Guards) (PostID, error) {
 
 // Cancel calls a post back, and returns at once. It causes no write and no message.
 // The post is gone only after its [Cancelled] event, which comes with the next
-// round's write: until then a crash would undo this call.
+// round's write. Until that or a [Withdrawn] event, a crash could undo this call.
 //
 // A post is past calling back once the cut-off of a round that takes it has gone by.
 // Cancel then returns [ErrTooLate], or a [Sent] event follows. The post is published
@@ -115,28 +114,6 @@ func (c *Client) Waiting() (queue []Waiting) {
 		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling()})
 	}
 	return queue
-}
-
-// save writes an image of the whole queue, less the posts that are cancelled.
-func (c *Client) save() error {
-	c.mu.Lock()
-	for _, id := range c.state.Outbox.Sweep() {
-		if id != 0 {
-			c.unsaved = append(c.unsaved, Event{Kind: Cancelled, Post: PostID(id)})
-		}
-	}
-	file, included := c.id.SealState(c.state), len(c.unsaved)
-	c.mu.Unlock()
-	if err := c.folder.WriteFile(folder.OutboxFile, file); err != nil {
-		return fmt.Errorf("cannot write to the folder (%w): make room on its disk", err)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, e := range c.unsaved[:included] {
-		c.events.add(e)
-	}
-	c.unsaved = c.unsaved[included:]
-	return nil
 }
 
 func random() uint64 {
@@ -176,6 +153,8 @@ func (q *queue) Build(round uint64, terms record.Terms, cutOff time.Time, client
 }
 
 func (q *queue) Saved(round uint64, client uint32, servers []int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.state.Number, q.state.Confirmed = client, true
 	q.events.add(Event{Kind: Saved, Post: q.posts[round%2], Round: round, Servers: servers})
 }

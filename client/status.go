@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/client/session"
@@ -29,7 +30,7 @@ type Status struct {
 
 	// Stalled means that the federation is publishing nothing for now.
 	Stalled bool
-	// Problem is anything else that keeps the client out of rounds. It keeps trying.
+	// Problem is anything else that keeps the client out of rounds, or from saving. It keeps trying.
 	Problem error
 
 	// Round is the one now filling, if Terms has a deadline. The next table leaves
@@ -58,6 +59,7 @@ func (c *Client) Status() Status {
 	s := c.status
 	s.Sent, s.Received = c.sent.Load(), c.received.Load()
 	s.Guards, s.Newcomer = c.guards, c.state.Outbox.Wait()
+	s.Problem = cmp.Or(c.autosaveErr, s.Problem)
 	return s
 }
 
@@ -70,6 +72,7 @@ func (c *Client) report(s session.Status) {
 		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads, Stalled: s.Stalled, Problem: s.Problem,
 		Round: s.Round, Terms: s.Terms, Moment: s.Moment, CutOff: s.CutOff, Crowd: s.Crowd, ClockError: s.ClockError,
 	}
+	c.turnCutOff = s.TurnCutOff
 	if c.status.isNews(old) {
 		c.events.add(Event{Kind: Changed})
 	}

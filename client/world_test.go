@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/receipt"
@@ -64,12 +65,13 @@ type world struct {
 	events            []client.Event
 	dials, handshakes int
 
-	keeps  bool // the client keeps recent posts
-	recent *client.Recent
-	folder *spyFolder
-	client *client.Client
-	stop   func()
-	hooks  trace.Hooks
+	autosaves bool
+	keeps     bool // the client keeps recent posts
+	recent    *client.Recent
+	folder    *spyFolder
+	client    *client.Client
+	stop      func()
+	hooks     trace.Hooks
 }
 
 // A manner is how one server behaves. The zero one is honest.
@@ -99,14 +101,16 @@ const clientNumber = 77
 
 // A setting is the kind of federation and client that a world has.
 type setting struct {
-	tables federation.Tables
-	reads  bool
+	tables    federation.Tables
+	reads     bool
+	autosaves bool // as a client with a page does
 }
 
 var (
 	whole    = setting{tables: federation.Whole}
 	factored = setting{tables: federation.Factored}
 	reading  = setting{tables: federation.Factored, reads: true}
+	paged    = setting{tables: federation.Factored, reads: true, autosaves: true}
 )
 
 // simulate runs a test in a world with whole tables, whose client does not read.
@@ -133,7 +137,7 @@ func (s setting) simulate(t *testing.T, period time.Duration, seed byte, test fu
 			t: t, ctx: ctx, fed: fed, start: time.Now(), log: recordtest.New(fed), changed: make(chan struct{}),
 			edit: func(*record.Record) {}, admitIn: 300 * time.Millisecond, stop: func() {}, hooks: trace.Hooks{Seed: &[32]byte{seed}},
 			admitted: map[uint64]*submission.Submission{}, offers: map[uint64][]int{}, uploads: map[uint64][]int{},
-			headers: map[uint64]map[string]bool{}, offered: map[uint64][]time.Time{},
+			headers: map[uint64]map[string]bool{}, offered: map[uint64][]time.Time{}, autosaves: s.autosaves,
 		}
 		for i := range w.keys {
 			var secret []byte
@@ -339,13 +343,21 @@ func (c *spyConn) Write(p []byte) (int, error) {
 type spyFolder struct {
 	client.Memory
 	w            *world
-	lose, refuse bool // the write does not land; it reports an error
+	lose, refuse bool          // the write does not land; it reports an error
+	only         string        // if set, the one file to which those apply
+	slow         time.Duration // for a write of the changes
 }
 
 func (f *spyFolder) WriteFile(name string, data []byte) (err error) {
 	f.w.note("sync %d bytes to %s", len(data), name)
+	if name == folder.ChangesFile {
+		time.Sleep(f.slow)
+	}
 	f.w.mu.Lock()
 	defer f.w.mu.Unlock()
+	if f.only != "" && f.only != name {
+		return f.Memory.WriteFile(name, data)
+	}
 	if !f.lose {
 		f.Memory.WriteFile(name, data)
 	}
@@ -357,7 +369,8 @@ func (f *spyFolder) WriteFile(name string, data []byte) (err error) {
 
 // run starts the client from its folder.
 func (w *world) run() {
-	w.client = must.Get(client.Open(client.Config{Folder: w.folder, Dial: w.dial, Guards: client.Unguarded, OnEvent: func(e client.Event) {
+	cfg := client.Config{Folder: w.folder, Dial: w.dial, Guards: client.Unguarded, Autosave: w.autosaves}
+	cfg.OnEvent = func(e client.Event) {
 		if e.Kind == client.Verified {
 			if w.keeps {
 				w.recent.Add(e.Record)
@@ -369,13 +382,19 @@ func (w *world) run() {
 			time.Sleep(time.Millisecond) // which must not show
 			w.do(func() { w.events = append(w.events, e) })
 		}
-	}}))
+	}
+	w.client = must.Get(client.Open(cfg))
 	if w.keeps {
 		w.recent = must.Get(w.client.Recent())
 	}
 	ctx, cancel := context.WithCancel(trace.With(w.ctx, &w.hooks))
 	done := make(chan error)
-	go func() { done <- w.client.Run(ctx) }()
+	go func() {
+		if w.autosaves {
+			time.Sleep(7) // or a save would tie with a cut-off, or with the test's next step
+		}
+		done <- w.client.Run(ctx)
+	}()
 	w.stop = sync.OnceFunc(func() { cancel(); <-done })
 }
 

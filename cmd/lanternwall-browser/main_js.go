@@ -119,6 +119,7 @@ func (p *program) start(r request) (unspent bool, err error) {
 	}
 	v := view.New(view.Options{Browser: true})
 	cfg := client.Config{Folder: &p.folder, Passphrase: r.Passphrase, Read: r.Read, WebSocket: true, OnEvent: v.Apply}
+	cfg.Autosave = true
 	if r.Unguarded {
 		cfg.Guards = client.Unguarded
 	}

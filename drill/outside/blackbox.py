@@ -142,7 +142,7 @@ def harass(w, stop):
     """Crash, stop or freeze one client after another, if possible just as it has said something."""
     dice, crowd = random.Random(SEED), {f"client{c}" for c in range(1, CLIENTS + 1)}
     while not stop.wait(dice.uniform(0.2, 1)):
-        word, since, home = dice.choice(["waiting", "queued", "sending", "saved"]), len(w.record), None
+        word, since, home = dice.choice(["saving", "queued", "sending", "saved"]), len(w.record), None
         give_up = time.time() + PERIOD
         while not home and time.time() < give_up:
             time.sleep(0.002)
@@ -208,7 +208,7 @@ def said(record):
 
 
 def owed(record):
-    """The texts that must come out: all that got past waiting, and those whose client then did not crash."""
+    """The texts that must come out: all that got past saving, and those whose client then did not crash."""
     crashes = defaultdict(list)
     for e in record:
         if e["event"] == "signal" and e["signal"] in ("SIGKILL", "SIGTERM"):
@@ -216,7 +216,7 @@ def owed(record):
     for text, lines in said(record).items():
         if any(e["line"].startswith(("queued", "sending", "saved", "retrying", "published")) for e in lines):
             yield text
-        elif lines[0]["line"].startswith("waiting"):
+        elif lines[0]["line"].startswith("saving"):
             ends = [e["signal"] for e in crashes[lines[0]["home"]] if e["t"] > lines[0]["t"] - 1]
             if "SIGKILL" not in ends[:2]:
                 yield text

@@ -1,4 +1,4 @@
-// Package folder encodes the three files in which a client keeps itself
+// Package folder encodes the files in which a client keeps itself
 // (docs/protocol.md, "The client's folder"). Their names and sizes are the same
 // whether or not it has ever posted.
 package folder
@@ -25,6 +25,7 @@ const (
 	FederationFile = "federation.toml" // as published when the client joined
 	IdentityFile   = "identity"        // written when joining
 	OutboxFile     = "outbox"          // written once a round
+	ChangesFile    = "changes"         // written every few seconds, by a client that has a page
 )
 
 const (
@@ -40,6 +41,7 @@ var (
 
 	errIdentity = errors.New("the file " + IdentityFile + " is damaged, or from a newer Lanternwall: restore it from a copy, upgrade, or join in a new folder")
 	errOutbox   = errors.New("the file " + OutboxFile + " is damaged: delete it to go on without any posts that were waiting in it")
+	errChanges  = errors.New("the file " + ChangesFile + " is damaged: delete it to go on, which undoes your newest posts and cancellations")
 )
 
 // An Identity is what a client knows from the day it joins.

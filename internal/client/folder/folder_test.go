@@ -36,6 +36,33 @@ func FuzzIdentity(f *testing.F) {
 	})
 }
 
+func TestChangesApplyOnlyToTheirOwnOutbox(t *testing.T) {
+	id, s := example(), new(State)
+	older, base := id.SealState(s), id.SealState(s)
+	s.Outbox.Add(1, "a secret", outbox.Guards{}, time.Unix(1, 0))
+	changes, _ := s.Outbox.Changes(1)
+	file := id.SealChanges(base, changes)
+	flipped := bytes.Clone(file)
+	flipped[100] ^= 1
+	for name, c := range map[string]struct {
+		outbox, changes []byte
+		posts           int
+		err             error
+	}{
+		"their own": {base, file, 1, nil},
+		"another":   {older, file, 0, nil},
+		"damaged":   {base, flipped, 0, errChanges},
+		"emptied":   {base, nil, 0, errChanges},
+		// Whoever has the identity and the changes, but not their outbox, cannot read them.
+		"only its tag": {outboxTag(base), file, 0, errChanges},
+	} {
+		got := new(State)
+		if err := id.ApplyChanges(got, c.outbox, c.changes); err != c.err || len(got.Outbox.Posts()) != c.posts {
+			t.Errorf("%s: %d posts, and %v", name, len(got.Outbox.Posts()), err)
+		}
+	}
+}
+
 func FuzzState(f *testing.F) {
 	id := example()
 	s := &State{Number: 7, Confirmed: true}

@@ -2,9 +2,9 @@
 // be sent (docs/protocol.md, "The outbox"). It has no clock, so no timeout can
 // make it send a post twice: only a round's record moves a post on.
 //
-// What the client does every round (Take, Sweep, Image and Settle) has no branch or
-// address that depends on the queue. A server can time a client's next message
-// after handing it a record.
+// What the client does every round (Take, Sweep, Image and Settle) or every few
+// seconds (Withdraw and Changes) has no branch or address that depends on the queue.
+// A server can time a client's next message after handing it a record.
 package outbox
 
 import (
@@ -212,55 +212,70 @@ const (
 	ImageSize = 8 + Slots*slotSize
 )
 
+var errMalformed = errors.New("malformed outbox")
+
+func (p *Post) encode(b *cryptobyte.Builder) {
+	b.AddUint64(p.ID)
+	b.AddUint8(p.sent)
+	b.AddUint64(p.round)
+	b.AddUint64(p.written)
+	b.AddUint64(p.cancelled)
+	b.AddUint16(p.least)
+	b.AddUint8(p.waits)
+	b.AddUint64(p.Nonce)
+	b.AddUint8(p.Length)
+	b.AddBytes(p.Text[:])
+}
+
+// decode reads a slot, and reports whether the slot is unused or holds a valid post.
+func (p *Post) decode(s *cryptobyte.String) bool {
+	if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.written) ||
+		!s.ReadUint64(&p.cancelled) || !s.ReadUint16(&p.least) || !s.ReadUint8(&p.waits) ||
+		!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
+		return false
+	}
+	if p.ID == 0 {
+		return true
+	}
+	if !slices.Contains(least, p.least) || p.waits > 1 || p.sent > 1 || record.CheckText(p.Post().Text) != nil {
+		return false
+	}
+	p.Padded = record.Pad(p.Post()) // so that stray padding does not encode back
+	return true
+}
+
 // Image encodes the outbox. An unused slot is all zeros.
 func (o *Outbox) Image() []byte {
 	b := cryptobyte.NewFixedBuilder(make([]byte, 0, ImageSize))
 	b.AddUint64(o.unused)
 	for i := range o.slots {
-		p := &o.slots[i]
-		b.AddUint64(p.ID)
-		b.AddUint8(p.sent)
-		b.AddUint64(p.round)
-		b.AddUint64(p.written)
-		b.AddUint64(p.cancelled)
-		b.AddUint16(p.least)
-		b.AddUint8(p.waits)
-		b.AddUint64(p.Nonce)
-		b.AddUint8(p.Length)
-		b.AddBytes(p.Text[:])
+		o.slots[i].encode(b)
 	}
 	return b.BytesOrPanic()
 }
 
 // Parse decodes an image.
 func Parse(image []byte) (*Outbox, error) {
-	malformed := errors.New("malformed outbox")
 	o, s := new(Outbox), cryptobyte.String(image)
 	if !s.ReadUint64(&o.unused) {
-		return nil, malformed
+		return nil, errMalformed
 	}
 	for i := range o.slots {
 		var p Post
-		if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.written) ||
-			!s.ReadUint64(&p.cancelled) || !s.ReadUint16(&p.least) || !s.ReadUint8(&p.waits) ||
-			!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
-			return nil, malformed
+		if !p.decode(&s) {
+			return nil, errMalformed
 		}
 		if p.ID == 0 {
 			break
 		}
-		if !slices.Contains(least, p.least) || p.waits > 1 {
-			return nil, malformed
-		}
 		// A post sent outside these rounds would never be settled.
-		if record.CheckText(p.Post().Text) != nil || p.sent > 1 || p.sent == 1 && (p.round < o.Resume() || p.round >= o.unused) {
-			return nil, malformed
+		if p.sent == 1 && (p.round < o.Resume() || p.round >= o.unused) {
+			return nil, errMalformed
 		}
-		p.Padded = record.Pad(p.Post()) // so that stray padding does not encode back
 		o.slots[i] = p
 	}
 	if !slices.Equal(o.Image(), image) {
-		return nil, malformed
+		return nil, errMalformed
 	}
 	return o, nil
 }

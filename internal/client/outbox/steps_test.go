@@ -40,6 +40,8 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		box := Outbox{slots: queues[name]}
 		box.Start(uint64(len(name)))
 		settle(&box, 3, 500)
+		box.Withdraw(later, later)
+		box.Changes(map[string]int{"published": 2, "cancelled": 3, "lost": 1}[name])
 		p := box.Take(turn(5, 9))
 		for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
 			fed := &federation.Federation{Tables: tables}

@@ -57,6 +57,9 @@ type Status struct {
 	Terms             record.Terms
 	Moment, CutOff    time.Time
 	ClockError        time.Duration
+
+	// TurnCutOff is not public. It is what the queue will be given to build the round of Moment.
+	TurnCutOff time.Time
 }
 
 func (s *Session) status() Status {
@@ -74,7 +77,7 @@ func (s *Session) status() Status {
 		if r != nil && !s.due(s.deadline(r)) {
 			next.Round, next.Terms = r.number, r.terms
 			if s.unbuilt(r) {
-				next.Moment = r.moment
+				next.Moment, next.TurnCutOff = r.moment, s.cutOffOf(r)
 			}
 		}
 	}

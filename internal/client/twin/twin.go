@@ -25,7 +25,7 @@ type Half interface {
 type File [2]Half
 
 const (
-	block = 32 << 10 // a half's size is a multiple of this
+	block = 4 << 10 // a half's size is a multiple of this
 	head  = sha256.Size + 8 + 4
 )
 

@@ -2,12 +2,16 @@ package twin
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
 )
 
 var errCrash = errors.New("the power is off")
@@ -52,6 +56,17 @@ func TestACrashLeavesTheOldVersionOrTheNew(t *testing.T) {
 			kept = got
 		}
 	})
+}
+
+// The changes are written every few seconds, so each half must be one block of the disk.
+func TestTheChangesTakeOneBlock(t *testing.T) {
+	budget := 1 << 20
+	a, b := &half{budget: &budget}, &half{budget: &budget}
+	id := &folder.Identity{Key: make([]byte, ed25519.PrivateKeySize)}
+	changes := id.SealChanges(id.SealState(new(folder.State)), make([]byte, outbox.ChangesSize))
+	if err := (File{a, b}).Write(changes); err != nil || len(a.content) != 4096 || len(b.content) != 4096 {
+		t.Errorf("halves of %d and %d bytes, and %v", len(a.content), len(b.content), err)
+	}
 }
 
 func FuzzParse(f *testing.F) {

@@ -105,7 +105,7 @@ func fromLinkToBulletin(t *testing.T, r *rig) {
 	p.lose(false)
 	p.reads("with no network")
 
-	counts := r.published(t, "with no network")
+	counts := r.published(t, "with no network", 0)
 	for _, text := range []string{"from a phone", "before a reload", "with its server dead", "with no network"} {
 		if counts[text] != 1 {
 			t.Errorf("%q was published %d times", text, counts[text])

@@ -98,7 +98,7 @@ func inFirefox(t *testing.T, r *rig) {
 		f.eval(`{ const $ = (id) => document.getElementById(id);
 			$("text").value = "` + text + `"; $("text").dispatchEvent(new Event("input")); $("send").click(); $("yes").click(); }`)
 		f.await(`document.querySelector("#rounds").textContent.includes("` + text + `")`)
-		if r.published(t, text)[text] != 1 {
+		if r.published(t, text, 0)[text] != 1 {
 			t.Errorf("%q was not published once", text)
 		}
 		if dir := os.Getenv("LANTERNWALL_SCREENSHOTS"); dir != "" {

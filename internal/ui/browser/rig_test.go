@@ -63,8 +63,8 @@ func host(t *testing.T, fed *federation.Federation, newsroom federation.Newsroom
 
 func (r *rig) link() string { return r.Invite(r.serials.Add(1)).Link(r.page) }
 
-// published counts each text in the bulletin, up to the round of the last one.
-func (r *rig) published(t *testing.T, last string) map[string]int {
+// published counts each text in the bulletin, up to the round of the last one, and at least through a given round.
+func (r *rig) published(t *testing.T, last string, through uint64) map[string]int {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	counts := map[string]int{}
@@ -75,7 +75,7 @@ func (r *rig) published(t *testing.T, last string) map[string]int {
 		for _, post := range round.Posts {
 			counts[post.Text]++
 		}
-		if counts[last] > 0 {
+		if counts[last] > 0 && round.Number >= through {
 			break
 		}
 	}

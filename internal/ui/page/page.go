@@ -33,7 +33,7 @@ import (
 const addressFile = "page.url"
 
 // Run runs the client in the folder dir, and its page, until ctx ends. It calls
-// ready with the page's address once that works. cfg.Folder is ignored.
+// ready with the page's address once that works. cfg.Folder and cfg.Autosave are ignored.
 func Run(ctx context.Context, dir, listen string, cfg client.Config, ready func(url string)) error {
 	return RunWatched(ctx, dir, listen, cfg, ready, func(string) {})
 }
@@ -56,6 +56,7 @@ func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, read
 			onEvent(e)
 		}
 	}
+	cfg.Autosave = true
 	c, err := client.Open(cfg)
 	if err != nil {
 		return err

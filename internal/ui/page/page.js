@@ -119,7 +119,7 @@ function showPosts() {
     // A post leaves the queue a moment before its last step is known.
     if (post.text || ended) set($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(`step.${step}`));
     set($("button", item), say("mine.cancel"));
-    $("button", item).hidden = stopped || !post.text || post.hold === "cancelling" || post.hold === "late";
+    $("button", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
   }
   $("#mine").hidden = state.posts.length === 0;
 }

@@ -91,7 +91,7 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 }
 
 var steps = map[client.Kind]string{
-	client.Accepted:  "waiting for the next round",
+	client.Accepted:  "saving: leave the client running until it says queued",
 	client.Sent:      "sending",
 	client.Saved:     "saved by five servers or more",
 	client.Retry:     "retrying: it did not appear",
@@ -105,6 +105,7 @@ var holds = map[view.Hold]string{
 	view.Newcomer:   "held for a random time, because the client has only just started",
 	view.Offline:    "held for a random number of rounds, which starts only once the client is in one",
 	view.Cancelling: "cancelling: leave the client running until it says cancelled",
+	view.Erasing:    "it will never be published: leave the client running until it says cancelled, to erase the text",
 	view.TooLate:    "too late to cancel: it will be published unless its round fails",
 }
 

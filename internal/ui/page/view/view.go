@@ -107,6 +107,10 @@ func (v *View) advance(e client.Event) {
 		i, v.posts = len(v.posts), append(v.posts, &Post{ID: formatID(e.Post)})
 	}
 	p := v.posts[i]
+	if e.Kind == client.Withdrawn {
+		p.withdrawn = true
+		return
+	}
 	if p.tell {
 		p.rounds = append(p.rounds, e.Round)
 	}
@@ -148,6 +152,8 @@ type Post struct {
 	Least int    `json:"least"`
 	Hold  Hold   `json:"hold"`
 
+	withdrawn bool // its cancellation is in the folder
+
 	tell   bool     // the post command is watching,
 	rounds []uint64 // and has yet to be told these, one for each step
 }
@@ -161,16 +167,21 @@ const (
 	Newcomer   Hold = "newcomer"
 	Offline    Hold = "offline" // the newcomer's wait, while the client cannot tell how much of it is left
 	Cancelling Hold = "cancelling"
+	Erasing    Hold = "erasing"
 	TooLate    Hold = "late"
 )
 
-func holdOf(w client.Waiting, s client.Status) Hold {
+// holdOf promises nothing that a crash could undo. A post that is not yet in the
+// folder has no hold, so its first step says that it is being saved.
+func holdOf(p *Post, w client.Waiting, s client.Status) Hold {
 	switch {
-	case w.Cancelling && w.Sent:
+	case p.withdrawn && w.Sent:
 		return TooLate
+	case p.withdrawn:
+		return Erasing
 	case w.Cancelling:
 		return Cancelling
-	case w.Sent:
+	case w.Sent || !slices.Contains(p.Steps, client.Queued):
 		return ""
 	case s.Crowd < w.Guards.Crowd.Least():
 		return SmallCrowd
@@ -221,7 +232,7 @@ func (v *View) state() (State, <-chan struct{}) {
 		shown := *p
 		for _, w := range queue {
 			if formatID(w.ID) == p.ID {
-				shown.Text, shown.Least, shown.Hold = plain.Text(w.Text), w.Guards.Crowd.Least(), holdOf(w, status)
+				shown.Text, shown.Least, shown.Hold = plain.Text(w.Text), w.Guards.Crowd.Least(), holdOf(p, w, status)
 			}
 		}
 		s.Posts = append(s.Posts, shown)

@@ -61,6 +61,9 @@ func TestEachPostIsHeldOrCancelledByItself(t *testing.T) {
 	}
 	_, last := ask[Reply](t, v, "POST posts", "x")
 	ask[Reply](t, v, "POST cancel", last.IDs[0])
+	for _, w := range v.client.Waiting() {
+		v.Apply(client.Event{Kind: client.Queued, Post: w.ID})
+	}
 	_, s := ask[State](t, v, "GET state", "")
 	for i, want := range []Hold{SmallCrowd, Offline, "", Offline, Cancelling} {
 		if s.Posts[i].Hold != want {
@@ -78,7 +81,7 @@ func TestMinutesAreShownOnlyWhileTheyCountDown(t *testing.T) {
 		{Newcomer: 10, Entry: 1, Stalled: true}: Offline,
 		{Newcomer: 0}:                           "",
 	} {
-		if got := holdOf(post, *status); got != want {
+		if got := holdOf(&Post{Steps: []client.Kind{client.Queued}}, post, *status); got != want {
 			t.Errorf("%+v: %q, want %q", *status, got, want)
 		}
 	}
@@ -103,6 +106,28 @@ func TestTheCrowdShownIsTheLastThatWasCounted(t *testing.T) {
 		v.Apply(client.Event{Kind: client.Verified, Record: r})
 		if _, s := ask[map[string]json.RawMessage](t, v, "GET state", ""); string(s["crowd"]) != c.want {
 			t.Errorf("%+v: the page is told %s", c, s["crowd"])
+		}
+	}
+}
+
+func TestNothingIsPromisedBeforeItIsInTheFolder(t *testing.T) {
+	saving, queued := Post{Steps: []client.Kind{client.Accepted}}, Post{Steps: []client.Kind{client.Accepted, client.Queued}}
+	withdrawn := Post{Steps: queued.Steps, withdrawn: true}
+	for _, c := range []struct {
+		post    Post
+		waiting client.Waiting
+		want    Hold
+	}{
+		{saving, client.Waiting{}, ""},
+		{saving, client.Waiting{Guards: client.Guards{Crowd: client.AnyCrowd}}, ""},
+		{queued, client.Waiting{}, SmallCrowd},
+		{queued, client.Waiting{Cancelling: true}, Cancelling},
+		{queued, client.Waiting{Cancelling: true, Sent: true}, Cancelling},
+		{withdrawn, client.Waiting{Cancelling: true}, Erasing},
+		{withdrawn, client.Waiting{Cancelling: true, Sent: true}, TooLate},
+	} {
+		if got := holdOf(&c.post, c.waiting, client.Status{Newcomer: 10}); got != c.want {
+			t.Errorf("%+v: %q", c, got)
 		}
 	}
 }
@@ -136,7 +161,7 @@ func TestEveryStateHasItsSentence(t *testing.T) {
 	for _, name := range problems {
 		names = append(names, "is."+name)
 	}
-	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, TooLate} {
+	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate} {
 		names = append(names, "hold."+string(hold))
 	}
 	for _, step := range []client.Kind{client.Accepted, client.Queued, client.Sent, client.Saved, client.Retry, client.Published, client.Cancelled} {

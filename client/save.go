@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
+)
+
+// This file writes the queue to the folder (docs/protocol.md, "Saving between
+// rounds"). No post decides whether a write is made, when, or of what size.
+
+const (
+	autosaveEvery = 3 * time.Second
+
+	// uploadTime is left free of writes after a round's write, since the upload comes
+	// next. In a browser a write holds up the client's only thread.
+	uploadTime = time.Second
+)
+
+// An outboxWrite is one write of the outbox file, and what has happened since. Client.mu guards it.
+type outboxWrite struct {
+	began time.Time
+	file  []byte // kept only for autosaving; nil unless the write has succeeded
+
+	added int // posts since then
+}
+
+func (c *Client) write(name string, file []byte) error {
+	if err := c.folder.WriteFile(name, file); err != nil {
+		return fmt.Errorf("cannot write to the folder (%w): make room on its disk", err)
+	}
+	return nil
+}
+
+// save writes an image of the whole queue, less the posts that are cancelled.
+// That includes all earlier changes, and voids their file.
+func (c *Client) save() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+
+	c.mu.Lock()
+	for _, id := range c.state.Outbox.Sweep() {
+		if id != 0 {
+			c.unsaved = append(c.unsaved, Event{Kind: Cancelled, Post: PostID(id)})
+		}
+	}
+	file, included := c.id.SealState(c.state), len(c.unsaved)
+	c.lastWrite = &outboxWrite{began: time.Now()}
+	c.mu.Unlock()
+
+	if err := c.write(folder.OutboxFile, file); err != nil {
+		return err
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range c.unsaved[:included] {
+		c.events.add(e)
+	}
+	c.unsaved = c.unsaved[included:]
+	if c.autosave {
+		c.lastWrite.file = file
+	}
+	return nil
+}
+
+// keepSaving saves the queue's changes at a fixed interval, until ctx ends.
+func (c *Client) keepSaving(ctx context.Context) {
+	ticker := time.NewTicker(autosaveEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		age, known, period := time.Since(c.lastWrite.began), c.lastWrite.file != nil, c.fed.Period
+		c.mu.Unlock()
+		if age >= uploadTime {
+			var err error
+			// After a failed write nobody knows which outbox the folder has. And a client
+			// that is in no rounds must still erase cancelled posts, and make room for new ones.
+			if !known || age >= 2*period {
+				err = c.save()
+			}
+			c.noteAutosave(cmp.Or(err, c.saveChanges()))
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// saveChanges writes what has changed since the outbox file was written. A round's
+// write does not wait for this one, and may overtake it.
+func (c *Client) saveChanges() error {
+	c.mu.Lock()
+	base, now := c.lastWrite, time.Now()
+	if base.file == nil { // that write has failed, or is under way
+		c.mu.Unlock()
+		return nil
+	}
+	withdrawn := c.state.Outbox.Withdraw(cmp.Or(c.turnCutOff, now.Add(time.Millisecond)), now)
+	changes, queued := c.state.Outbox.Changes(base.added)
+	c.mu.Unlock()
+
+	if err := c.write(folder.ChangesFile, c.id.SealChanges(base.file, changes)); err != nil {
+		return err
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lastWrite == base { // or else the later write reports
+		c.reportChanges(queued, withdrawn)
+	}
+	return nil
+}
+
+// reportChanges reports the posts that are newly saved, and those newly withdrawn.
+func (c *Client) reportChanges(queued [outbox.NewSlots]uint64, withdrawn [outbox.Slots]uint64) {
+	for len(c.unsaved) > 0 && slices.Contains(queued[:], uint64(c.unsaved[0].Post)) {
+		c.events.add(c.unsaved[0])
+		c.unsaved = c.unsaved[1:]
+	}
+	for _, id := range withdrawn {
+		if id != 0 && !slices.Contains(c.withdrawn, id) {
+			c.events.add(Event{Kind: Withdrawn, Post: PostID(id)})
+		}
+	}
+	c.withdrawn = withdrawn[:]
+}
+
+func (c *Client) noteAutosave(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if (err == nil) != (c.autosaveErr == nil) {
+		c.events.add(Event{Kind: Changed})
+	}
+	c.autosaveErr = err
+}

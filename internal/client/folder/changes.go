@@ -1,0 +1,41 @@
+package folder
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"slices"
+)
+
+// The changes belong to one version of the outbox file, of which no two are alike.
+// They begin with its last bytes, and their key depends on all of it. So writing the
+// outbox voids earlier changes, and overwriting the old outbox erases them too.
+
+const outboxTagSize = 16
+
+func outboxTag(outboxFile []byte) []byte { return outboxFile[len(outboxFile)-outboxTagSize:] }
+
+func (id *Identity) changesCipher(outboxFile []byte) cipher.AEAD {
+	return newCipher([]byte("lanternwall/v1 changes file\x00"), id.Federation[:], id.Key.Seed(), outboxFile)
+}
+
+// SealChanges encrypts what has changed since [Identity.SealState] returned outboxFile.
+func (id *Identity) SealChanges(outboxFile, changes []byte) []byte {
+	return id.changesCipher(outboxFile).Seal(slices.Clone(outboxTag(outboxFile)), nil, changes, nil)
+}
+
+// ApplyChanges brings s, which was opened from outboxFile, up to date. Changes to
+// another version of the outbox are ignored.
+func (id *Identity) ApplyChanges(s *State, outboxFile, file []byte) error {
+	if len(file) < outboxTagSize {
+		return errChanges
+	}
+	sealed, current := bytes.CutPrefix(file, outboxTag(outboxFile))
+	if !current {
+		return nil
+	}
+	changes, err := id.changesCipher(outboxFile).Open(nil, nil, sealed, nil)
+	if err != nil || s.Outbox.Apply(changes) != nil {
+		return errChanges
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// This file encodes what has changed since the last image, which is small enough
+// to write every few seconds (docs/protocol.md, "Saving between rounds").
+
+const (
+	// NewSlots is how many new posts the changes hold: as many as fit in a disk block of 4 KiB.
+	NewSlots = 14
+
+	// ChangesSize is the length of every result of [Outbox.Changes].
+	ChangesSize = NewSlots*slotSize + Slots*(8+8)
+)
+
+// Withdraw keeps each post that was cancelled before cutOff out of every later
+// turn, and returns the IDs of those posts among zeros. cutOff is that of the
+// client's next turn, which must still take a post that was cancelled after it.
+func (o *Outbox) Withdraw(cutOff, now time.Time) (ids [Slots]uint64) {
+	for i := range o.slots {
+		p := &o.slots[i]
+		mask := -uint64(p.withdrawn(milliseconds(cutOff), milliseconds(now)))
+		p.cancelled ^= (p.cancelled ^ 1) & mask // before every cut-off
+		ids[i] = p.ID & mask
+	}
+	return ids
+}
+
+// Changes encodes what [Outbox.Apply] needs to bring the last image up to date.
+// added is how many posts have come since that image, which must be later than the
+// last Sweep. Only the oldest NewSlots of them fit, and ids has theirs among zeros.
+//
+// The changes never say that a post was sent. Only an image does.
+func (o *Outbox) Changes(added int) (changes []byte, ids [NewSlots]uint64) {
+	first := -added
+	for i := range o.slots {
+		first += atMost(1, o.slots[i].ID)
+	}
+	b := cryptobyte.NewFixedBuilder(make([]byte, 0, ChangesSize))
+	for n := range ids {
+		var p Post
+		for i := range o.slots {
+			p.setIf(equal(uint64(i), uint64(first+n)), &o.slots[i])
+		}
+		p.sent, p.round, p.Nonce, ids[n] = 0, 0, 0, p.ID
+		p.encode(b)
+	}
+	for i := range o.slots {
+		b.AddUint64(o.slots[i].ID)
+		b.AddUint64(o.slots[i].cancelled)
+	}
+	return b.BytesOrPanic(), ids
+}
+
+// Apply brings an outbox that was parsed from an image up to date, with changes
+// made since that very image. A post that they no longer list was published.
+func (o *Outbox) Apply(changes []byte) error {
+	if len(changes) != ChangesSize {
+		return errMalformed
+	}
+	known, s := o.Posts(), cryptobyte.String(changes)
+	for range NewSlots {
+		var p Post
+		if !p.decode(&s) || p.sent == 1 {
+			return errMalformed
+		}
+		known = append(known, p)
+	}
+	var slots [Slots]Post
+	queue := slots[:0]
+	for id, cancelled := uint64(0), uint64(0); s.ReadUint64(&id) && s.ReadUint64(&cancelled) && id != 0; {
+		// A new post that did not fit is unknown, and was never called saved.
+		if i := slices.IndexFunc(known, func(p Post) bool { return p.ID == id }); i >= 0 {
+			known[i].cancelled = cancelled
+			queue = append(queue, known[i])
+		}
+	}
+	o.slots = slots
+	return nil
+}
