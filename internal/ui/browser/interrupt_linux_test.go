@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -42,67 +43,74 @@ func interrupt(t *testing.T, r *rig, how string, dice *rand.Rand) {
 	p.open(r.link())
 	p.await(chromium.Connected)
 
-	// The first post is free to go, while rounds pass. The rest wait for a crowd that never comes.
-	first := "first, before a " + how
-	waiting, cancelled, shownBefore := map[string]bool{}, map[string]bool{}, map[string]int{}
+	// A few posts are free to go, while rounds pass. The rest wait for a crowd that never comes.
+	var free []string
 	var held string // the newest post, if it is still there
+	waiting, cancelled, promises := map[string]bool{}, map[string]bool{}, map[string]int{}
 	for n := range *interruptions {
-		text, promise, promised := fmt.Sprint("post ", n), "Waiting", waiting
-		if held != "" && (len(waiting) > 20 || dice.IntN(3) > 0) {
-			text, promise, promised = held, "Cancelled", cancelled
+		text, promise := fmt.Sprint(how, " ", n), "waiting"
+		switch {
+		case n%16 == 0:
+			free = append(free, text)
+			p.postFor(text, "0")
+		case held == "" || dice.IntN(3) == 0:
+			p.postFor(text, "100")
+		default:
+			text, promise = held, "cancelled"
 			delete(waiting, text)
 			p.press("#mine li:first-child button")
-		} else {
-			crowd := "100"
-			if n == 0 {
-				text, crowd = first, "0"
-			}
-			p.write("#text", text)
-			p.press("#send")
-			eval[string](p, `document.querySelector("#least").value = "`+crowd+`"`)
-			p.press("#yes")
 		}
 
-		// Every other interruption comes at the worst moment: just as the page gives its word.
+		// Every other interruption comes at the worst moment: just as the page makes its promise.
 		moment, worst := time.Now().Add(time.Duration(dice.Int64N(int64(4*time.Second)))), n%2 == 0
-		kept := func(step string) bool { return step != "" && !strings.HasPrefix(step, "Saving") }
-		if promise == "Cancelled" {
-			kept = func(step string) bool { return step == "" || strings.HasPrefix(step, promise) } // its text goes last
-		}
-		said := false
+		promised := false
 		for over := false; !over; time.Sleep(2 * time.Millisecond) {
-			said = said || kept(p.posts()[text])
-			over = worst && said || !worst && time.Now().After(moment)
+			step := p.posts()[text]
+			if promise == "waiting" {
+				promised = promised || step != "" && !strings.HasPrefix(step, "Saving")
+			} else {
+				promised = promised || step == "" || strings.HasPrefix(step, "Cancelled") // in the end its text goes
+			}
+			over = worst && promised || !worst && time.Now().After(moment)
 		}
-		if said {
-			promised[text] = true
-			shownBefore[promise]++
+		if promised {
+			promises[promise]++
+			cancelled[text], waiting[text] = promise == "cancelled", promise == "waiting" && !slices.Contains(free, text)
 		}
 
 		p = again(p)
 		p.await(chromium.Connected)
 		now := p.posts()
 		for text := range waiting {
-			if text != first && !strings.HasPrefix(now[text], "Waiting") {
+			if waiting[text] && !strings.HasPrefix(now[text], "Waiting") {
 				t.Fatalf("interruption %d lost %q, which was shown as waiting: the page has %q", n, text, now)
 			}
-		}
-		for text := range cancelled {
-			if now[text] != "" {
+			if cancelled[text] && now[text] != "" {
 				t.Fatalf("interruption %d brought back %q, which was shown as cancelled: the page has %q", n, text, now)
 			}
 		}
-		if held = ""; text != first && now[text] != "" {
+		if held = ""; now[text] != "" && !slices.Contains(free, text) {
 			held, waiting[text] = text, true
 		}
 	}
-	t.Logf("%d interruptions, of which so many came after the page gave its word: %v", *interruptions, shownBefore)
+	t.Logf("%d interruptions, %d free posts, and these promises: %v", *interruptions, len(free), promises)
 
-	// A post goes again only from the queue. So once it has left that for good, the count is final.
-	p.await("lanternwall.fetch('state').then((r) => r.json()).then((s) => s.next && !s.posts.some((p) => p.text === `" + first + "`))")
-	if count := r.published(t, first, eval[uint64](p, "state.next")-1)[first]; count != 1 {
-		t.Errorf("%q was published %d times", first, count)
+	// A post goes again only from the queue. So once the free ones have left that, the counts are final.
+	p.await(`state.next > 0 && !state.posts.some((post) => post.text && !post.least)`)
+	counts := r.published(t, free[0], eval[uint64](p, "state.next")-1)
+	for _, text := range free {
+		if counts[text] != 1 {
+			t.Errorf("%q was published %d times", text, counts[text])
+		}
 	}
+}
+
+// postFor writes a post that waits for a crowd of some size, and presses the button that publishes it.
+func (p phone) postFor(text, crowd string) {
+	p.write("#text", text)
+	p.press("#send")
+	eval[string](p, `document.querySelector("#least").value = "`+crowd+`"`)
+	p.press("#yes")
 }
 
 // posts returns what the page says of each of its owner's posts, by their texts.

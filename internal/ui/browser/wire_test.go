@@ -1,6 +1,7 @@
 package browser_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -68,6 +69,7 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 
 	// Each moment is asked for well before it comes, so that asking does not wake the client for it.
 	var moments []time.Time
+	saves := p.watchSaves()
 	for last := time.Now(); len(moments) < *wireRounds; time.Sleep(100 * time.Millisecond) {
 		moment := time.UnixMicro(eval[int64](p, `lanternwall.fetch("status").then((r) => r.json()).then((s) => s.moment)`))
 		if moment.Sub(last) < *wirePeriod/2 || time.Until(moment) < 0 {
@@ -85,6 +87,7 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 		time.Sleep(time.Until(moment.Add(200 * time.Millisecond)))
 	}
 	time.Sleep(*wirePeriod)
+	checkSaves(t, saves())
 
 	var late []time.Duration
 	sizes := map[int]int{}
@@ -103,6 +106,43 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 		t.Logf("%d bytes up in %d rounds", size, sizes[size])
 	}
 	return commonest
+}
+
+// watchSaves notes when the client writes its changes, until the result is called.
+// It asks the browser for the file's time, which does not wake the client.
+func (p phone) watchSaves() (stop func() []int64) {
+	const modified = `navigator.storage.getDirectory().then((d) => d.getFileHandle("changes.0")).then((h) => h.getFile()).then((f) => f.lastModified)`
+	ctx, cancel := context.WithCancel(p.t.Context())
+	result := make(chan []int64, 1)
+	go func() {
+		var times []int64
+		for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+			if at, err := chromium.Eval[int64](p.tab, modified); err == nil {
+				times = append(times, at)
+			}
+		}
+		result <- slices.Compact(times)
+	}()
+	return func() []int64 { cancel(); return <-result }
+}
+
+// checkSaves takes times in milliseconds. A round's write may stand in for a save, but not for two in a row.
+func checkSaves(t *testing.T, times []int64) {
+	const every = 3000
+	var off []int64
+	for i := 2; i < len(times); i++ { // the first may be the one at the start
+		off = append(off, (times[i]-times[1]+every/2)%every-every/2)
+		if gap := times[i] - times[i-1]; gap > every*5/2 {
+			t.Errorf("nothing was saved for %d ms", gap)
+		}
+	}
+	if len(off) < *wireRounds {
+		t.Fatalf("only %d saves", len(times))
+	}
+	slices.Sort(off)
+	median := off[len(off)/2]
+	t.Logf("%d saves: against the median, the earliest was %d ms, 9 in 10 %+d ms, and the latest %+d ms",
+		len(times), off[0]-median, off[len(off)*9/10]-median, off[len(off)-1]-median)
 }
 
 func (n *network) uploadAfter(moment time.Time) (u upload) {
