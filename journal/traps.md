@@ -154,6 +154,10 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | The outbox's steps depend on the queue (found in review) | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Settle` returned early when nothing was sent | the counts of executed blocks differed |
 | Another site sends a visitor to a newsroom's page, and watches for a member to connect | `TestInBrowsers/nothing_before_the_press` in internal/ui/browser | the wait for a press; then, separately, `no-store`; then the rule that only a reload keeps a press | the member's requests differed from a stranger's |
 | One newsroom's invitation joins under another's name | `TestInBrowsers/a_link_to_another_federation` in internal/ui/browser | the comparison of the newsroom's key | the page joined |
+| The page says "Waiting" of a post that is only in memory | `TestThePageKeepsItsWordThroughInterruptions` in internal/ui/browser | saving between rounds | a reload, a closed tab and a killed browser each lost a post |
+| Saving only when there is something to save shows on the disk | `TestTracesAreTheSameWithAndWithoutPosts` in client | the write of empty changes | the traces parted at step 12 |
+| A save between the cut-off and the client's turn drops a cancelled post, which shows when the client sends | `TestTrapCancellingDoesNotShowWhenTheClientSent` in client | the cut-off, from withdrawing | the post was not published |
+| Old changes undo a newer outbox | `TestTrapACrashUndoesNothingThatWasReported` in client | the tie between the changes and their outbox | a queued post never came out |
 
 ## What a client receives, and when it sends
 
