@@ -181,7 +181,11 @@ func TestTrapGuardsAndCancellingShowNowhere(t *testing.T) {
 						trouble(w)
 						w.until(10, 0.05)
 						w.stop()
-						if s != whole && !strings.Contains(strings.Replace(w.story(), " withdrawn", "", 1)+".", c.story) {
+						story := w.story()
+						if s.autosaves {
+							story = strings.Replace(story, " withdrawn", "", 1)
+						}
+						if s != whole && !strings.Contains(story+".", c.story) {
 							t.Errorf("case %d:%s", i, w.story())
 						}
 						w.do(func() {

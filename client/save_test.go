@@ -55,7 +55,8 @@ func (w *world) told(kind client.Kind, id client.PostID) (times int) {
 
 func TestAutosavingKeepsTimeWhateverTheNetworkDoes(t *testing.T) {
 	t.Parallel()
-	for name, m := range map[string]manner{"well": {}, "dead": {dead: true}, "stalled": {stalled: true}, "paused": {paused: true}} {
+	manners := map[string]manner{"well": {}, "dead": {dead: true}, "stalled": {stalled: true}, "paused": {paused: true}}
+	for name, m := range manners {
 		paged.simulate(t, period, 1, func(w *world) {
 			w.set(m, everyone...)
 			w.run()
@@ -69,12 +70,16 @@ func TestAutosavingKeepsTimeWhateverTheNetworkDoes(t *testing.T) {
 			times, bytes := w.writes(folder.ChangesFile)
 			whole, _ := w.writes(folder.OutboxFile)
 			for at := times[0]; at < time.Since(w.start); at += autosaveEvery {
-				standsIn := slices.ContainsFunc(whole, func(then time.Duration) bool { return then < at && at < then+time.Second })
+				standsIn := slices.ContainsFunc(whole, func(then time.Duration) bool {
+					return then < at && at < then+time.Second
+				})
 				if at > times[0] && slices.Contains(times, at) == standsIn {
 					t.Errorf("%s: at %v the changes are written at %v, and the outbox at %v", name, at, times, whole)
 				}
 			}
-			offBeat := slices.ContainsFunc(times, func(at time.Duration) bool { return (at-times[0])%autosaveEvery != 0 })
+			offBeat := slices.ContainsFunc(times, func(at time.Duration) bool {
+				return (at-times[0])%autosaveEvery != 0
+			})
 			if offBeat || bytes > 4096*len(times) || len(whole) > 14 {
 				t.Errorf("%s: %d bytes of changes at %v, and the outbox at %v", name, bytes, times, whole)
 			}
@@ -90,7 +95,7 @@ func TestAutosavingDoesNotShowOnTheNetwork(t *testing.T) {
 		s.simulate(t, period, 1, func(w *world) {
 			w.folder.slow = autosaveEvery - time.Millisecond
 			if !s.autosaves {
-				time.Sleep(7) // the other starts so much later
+				time.Sleep(7 * time.Nanosecond) // the other starts so much later
 			}
 			w.run()
 			w.post("text")
@@ -100,7 +105,9 @@ func TestAutosavingDoesNotShowOnTheNetwork(t *testing.T) {
 			}
 			w.do(func() {
 				seen := slices.Sorted(slices.Values(w.seen))
-				traffic = append(traffic, slices.DeleteFunc(seen, func(line string) bool { return strings.Contains(line, " sync ") }))
+				traffic = append(traffic, slices.DeleteFunc(seen, func(line string) bool {
+					return strings.Contains(line, " sync ")
+				}))
 			})
 		})
 	}
@@ -145,7 +152,8 @@ func TestWithNoNetworkEveryPostIsSavedAndACancelledOneIsErased(t *testing.T) {
 		}
 		w.client.Cancel(ids[0])
 		time.Sleep(autosaveEvery)
-		if story := w.story(); strings.Count(story, "queued") != outbox.NewSlots || w.told(client.Withdrawn, ids[0]) != 1 {
+		story := w.story()
+		if strings.Count(story, "queued") != outbox.NewSlots || w.told(client.Withdrawn, ids[0]) != 1 {
 			t.Errorf("after one save:%s", story)
 		}
 		time.Sleep(2 * period)
@@ -205,7 +213,8 @@ func TestTrapACrashUndoesNothingThatWasReported(t *testing.T) {
 					asked[id] = true
 					w.client.Cancel(id)
 				case n == 4:
-					w.failWrites([]string{"", folder.OutboxFile, folder.ChangesFile}[dice.IntN(3)], true, dice.IntN(2) == 0)
+					file := []string{"", folder.OutboxFile, folder.ChangesFile}[dice.IntN(3)]
+					w.failWrites(file, true, dice.IntN(2) == 0)
 				case n == 5:
 					w.failWrites("", false, false)
 				case n == 6:

@@ -391,7 +391,7 @@ func (w *world) run() {
 	done := make(chan error)
 	go func() {
 		if w.autosaves {
-			time.Sleep(7) // or a save would tie with a cut-off, or with the test's next step
+			time.Sleep(7 * time.Nanosecond) // or a save would tie with a cut-off, or with the test's next step
 		}
 		done <- w.client.Run(ctx)
 	}()

@@ -41,7 +41,8 @@ var (
 
 	errIdentity = errors.New("the file " + IdentityFile + " is damaged, or from a newer Lanternwall: restore it from a copy, upgrade, or join in a new folder")
 	errOutbox   = errors.New("the file " + OutboxFile + " is damaged: delete it to go on without any posts that were waiting in it")
-	errChanges  = errors.New("the file " + ChangesFile + " is damaged: delete it to go on, which undoes your newest posts and cancellations")
+	errChanges  = errors.New("the file " + ChangesFile + " is damaged: " +
+		"delete it to go on, which undoes your newest posts and cancellations")
 )
 
 // An Identity is what a client knows from the day it joins.

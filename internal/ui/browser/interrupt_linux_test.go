@@ -136,9 +136,10 @@ func interruptible(t *testing.T, how, page string) (phone, func(phone) phone) {
 		}
 	}
 	var browser *exec.Cmd
-	options := []chromedp.ExecAllocatorOption{chromedp.UserDataDir(t.TempDir()), chromedp.ModifyCmdFunc(func(cmd *exec.Cmd) {
+	ownGroup := chromedp.ModifyCmdFunc(func(cmd *exec.Cmd) {
 		browser, cmd.SysProcAttr = cmd, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	})}
+	})
+	options := []chromedp.ExecAllocatorOption{chromedp.UserDataDir(t.TempDir()), ownGroup}
 	return newPhone(t, options...), func(p phone) phone {
 		if err := syscall.Kill(-browser.Process.Pid, syscall.SIGKILL); err != nil { // with all its helpers
 			t.Fatal(err)

@@ -111,7 +111,8 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 // watchSaves notes when the client writes its changes, until the result is called.
 // It asks the browser for the file's time, which does not wake the client.
 func (p phone) watchSaves() (stop func() []int64) {
-	const modified = `navigator.storage.getDirectory().then((d) => d.getFileHandle("changes.0")).then((h) => h.getFile()).then((f) => f.lastModified)`
+	const modified = `navigator.storage.getDirectory().then((d) => d.getFileHandle("changes.0"))
+		.then((h) => h.getFile()).then((f) => f.lastModified)`
 	ctx, cancel := context.WithCancel(p.t.Context())
 	result := make(chan []int64, 1)
 	go func() {

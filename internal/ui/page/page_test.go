@@ -116,6 +116,35 @@ func TestAPostOfOnlySpacesIsRefused(t *testing.T) {
 	}
 }
 
+// With no network there are no rounds, so only saving between them can queue a post.
+func TestPostSaysSavingUntilTheTextIsInTheFolder(t *testing.T) {
+	t.Parallel()
+	dir, _, _ := offline(t, client.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var said []string
+	post(ctx, dir, "text", func(step string) {
+		if word, _, _ := strings.Cut(step, ":"); word != "no server can be reached" {
+			said = append(said, word)
+		}
+		if strings.HasPrefix(step, "held") {
+			cancel()
+		}
+	})
+	if got := strings.Join(said, ", "); got != "saving, queued, held until the crowd is large enough" {
+		t.Errorf("post said: %s", got)
+	}
+	copied := new(client.Memory) // as a crash would leave the folder
+	for _, name := range []string{"federation.toml", "identity", "changes", "outbox"} {
+		file, err := os.ReadFile(filepath.Join(dir, name))
+		check(t, err)
+		copied.WriteFile(name, file)
+	}
+	if c, err := client.Open(client.Config{Folder: copied}); err != nil || len(c.Waiting()) != 1 {
+		t.Errorf("the folder lacks the post: %v", err)
+	}
+}
+
 func TestBadStarts(t *testing.T) {
 	dir, _, stop := offline(t, client.Config{})
 	try := func(dir, listen, want string) {

@@ -105,7 +105,7 @@ var holds = map[view.Hold]string{
 	view.Newcomer:   "held for a random time, because the client has only just started",
 	view.Offline:    "held for a random number of rounds, which starts only once the client is in one",
 	view.Cancelling: "cancelling: leave the client running until it says cancelled",
-	view.Erasing:    "it will never be published: leave the client running until it says cancelled, to erase the text",
+	view.Erasing:    "it will never be published: leave the client running until it has erased the text",
 	view.TooLate:    "too late to cancel: it will be published unless its round fails",
 }
 

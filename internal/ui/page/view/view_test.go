@@ -111,7 +111,8 @@ func TestTheCrowdShownIsTheLastThatWasCounted(t *testing.T) {
 }
 
 func TestNothingIsPromisedBeforeItIsInTheFolder(t *testing.T) {
-	saving, queued := Post{Steps: []client.Kind{client.Accepted}}, Post{Steps: []client.Kind{client.Accepted, client.Queued}}
+	saving := Post{Steps: []client.Kind{client.Accepted}}
+	queued := Post{Steps: []client.Kind{client.Accepted, client.Queued}}
 	withdrawn := Post{Steps: queued.Steps, withdrawn: true}
 	for _, c := range []struct {
 		post    Post
