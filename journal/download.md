@@ -85,6 +85,32 @@ delayed the record past the cut-off of N+2 would move the post to N+3.
 Two hostile servers have each record a little before the honest ones. If it comes out just at the cut-off, they still choose who has it in time.
 [The threat model](../docs/threat-model.md#limits-of-privacy) lists this.
 
+## Counting servers
+
+**Two rules could be met by liars alone, and both are mended.** Each count is now taken afresh from the list of seven servers, by `count` in the session.
+
+- **The three servers of a hurry.** The client counted its entry as one, but kept that link only for being the entry. A liar that was earlier in its order could say that it had recovered.
+  The honest link was then closed, and only the two liars could hand over the record. One line would have kept the link. But the count was still a tally made once, so a link that broke
+  later was not noticed. A liar can break one, by bringing the news that its server has moved. The client now counts its live links at every step, and replaces each that it loses until the cut-off.
+- **A new number.** Zero stood for "this server has named no other number". So when one liar named the number zero, the six others seemed to agree, and the client took it.
+  By reading, it would then have sent a header that no server accepts. Nobody had reported this one. We found it by going through the list below.
+
+For a record that is merely late, a lost link is not replaced. The client asks again within a period anyway, and more handshakes would come just when the servers are [overloaded](two-kinds.md#overload).
+
+| where | the rule | found |
+| --- | --- | --- |
+| session, `askForLateRecord` | three servers are followed | **wrong**, as above, also for a record that is merely late |
+| session, `countNumber` | three give a new number | **wrong**, as above |
+| session, clock | three dispute it, three agree, or five answer | one sample for each server |
+| session, `wasOffline`, `diagnose`, `mayDial` | five are unreachable, three complain, four are busy | one trouble for each server |
+| session, offers and uploads | each server once a pass; three bodies | sets of servers. A link that has had the body is kept for its receipt. An upload that breaks does count, on purpose |
+| session, texts | each of six is asked | a list of servers. A liar's answer only hurries it on. A search is dropped for 16 newer ones, which can come quickly only while the client catches up |
+| session, `judgeEntry` | three records in a row came from others | a helper cannot stay long enough, which has its own test |
+| `Join` | three name one number | was right, since each server was asked once. It now asks again after a move, so it keeps one claim for each server |
+| receipts, briefs, checkpoints, successions | five signatures | one place for each server, and no key may appear twice in a federation |
+| reader: `Latest`, `race`, `complete` | five answers, three requests, three copies | each server has one request at a time, and is asked again only after it has failed |
+| `withhold.Seek`, the mirror | none of their own | they ask through the reader, or through one task for each peer, and no answer is final |
+
 ## Limits
 
 The widest table has a limit of 98,304 posts, but peeling can yield a few more. So every limit allows one post for each of its 131,072 cells,

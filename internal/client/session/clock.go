@@ -108,11 +108,7 @@ func (s *Session) trustsClock() bool {
 
 // witnesses counts the fresh samples, and those that agree with the present offset.
 func (s *Session) witnesses() (answered, agreeing int) {
-	for _, p := range s.peers {
-		if s.hasFreshSample(p) {
-			answered++
-		}
-	}
+	answered = s.count(s.hasFreshSample)
 	ahead, behind := s.disagreements()
 	return answered, answered - len(ahead) - len(behind)
 }

@@ -139,11 +139,6 @@ func (s *Session) judgeEntry(from *Link, r *record.Record) {
 // wasOffline reports whether the client has failed to reach five servers since a
 // round's moment. Two liars cannot bring that about, so the fault was its own.
 func (s *Session) wasOffline(r *awaited) bool {
-	failed := 0
-	for _, p := range s.peers {
-		if p.trouble == ErrUnreachable && !p.since.Before(s.local(r.moment)) {
-			failed++
-		}
-	}
+	failed := s.count(func(p *peer) bool { return p.trouble == ErrUnreachable && !p.since.Before(s.local(r.moment)) })
 	return failed >= federation.Quorum
 }

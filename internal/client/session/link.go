@@ -12,7 +12,8 @@ type peer struct {
 	server int
 	link   *Link // or nil
 	sample sample
-	number uint32 // another than the client's own, if that is the last that it gave it
+	number *uint32 // another than the client's own, if that is the last that it gave it
+	asked  bool    // for the record that is late, though that link may be gone
 
 	waste int // bytes that it has sent, less a copy of each record since
 
@@ -24,6 +25,19 @@ type peer struct {
 }
 
 func (p *peer) backedOff(now time.Time) bool { return p.retry.After(now) }
+
+func (p *peer) isHelper() bool { return p.link != nil && p.link.helper }
+
+// count returns how many servers something is true of now. Every rule that needs three
+// servers, or five, counts afresh, so that no server counts twice or for a link that is gone.
+func (s *Session) count(is func(*peer) bool) (servers int) {
+	for _, p := range s.peers {
+		if is(p) {
+			servers++
+		}
+	}
+	return servers
+}
 
 // A Link is what has been said on one connection to a server.
 type Link struct {
@@ -92,12 +106,7 @@ func (l *Link) invitesBody() bool { return l != nil && l.exchange == wantsBody }
 // send the client on, but when four are busy the trouble is general, and a crowd
 // that went round the servers would bury them in handshakes.
 func (s *Session) mayDial(p *peer) bool {
-	busy := 0
-	for _, q := range s.peers {
-		if !s.due(q.busy) || q.link.owesReply() {
-			busy++
-		}
-	}
+	busy := s.count(func(q *peer) bool { return !s.due(q.busy) || q.link.owesReply() })
 	return s.entry == nil || s.due(p.busy) && busy <= Believed
 }
 

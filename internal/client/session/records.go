@@ -19,6 +19,7 @@ type awaited struct {
 	moment  time.Time     // when to send, by the federation's clock
 	grace   time.Duration // how long after the deadline the record is late
 	hurry   time.Duration // how long before the cut-off the record before is late, if a retry may hang on it
+	hurried bool          // that hurry has begun
 	delivery
 }
 
@@ -72,8 +73,9 @@ func (s *Session) hasRoundBefore(number uint64) bool {
 // they may answer an earlier Follow, or come after another server's copy.
 func (s *Session) awaited(l *Link, m *wire.Update) bool {
 	skippedTo := s.maySkip() && m.Round > s.want && l.follow != nil && m.Round == l.follow.From
+	needsDigests := l.askedForDigests(m.Round) || s.unsettled
 	return (m.Round == s.want || skippedTo) && (!m.Chained || s.hasRoundBefore(m.Round)) &&
-		(m.Detail != wire.NoDetail || !l.askedForDigests(m.Round))
+		(m.Detail != wire.NoDetail || !needsDigests)
 }
 
 // onUpdate takes in a record, if it can be settled. If not, the client does nothing
@@ -161,38 +163,39 @@ func (s *Session) recordIsLate() bool {
 	return s.due(s.askAt)
 }
 
-// askForLateRecord makes helpers of two more servers, so that one of the three
-// asked is honest. Without an entry, chooseEntry is trying them all already, but
-// one by one, and keeping to each one's back-off. A hurry leaves no time for that.
+// askForLateRecord keeps three helpers, so that one of them is honest. Without an
+// entry, chooseEntry is trying them all already, but one by one, and keeping to each
+// one's back-off. A hurry leaves no time for that, so there a lost helper is replaced too.
 func (s *Session) askForLateRecord() {
-	hurry := s.mustHurry()
-	if !hurry && (!s.recordIsLate() || s.entry == nil) {
+	hurry, begins := s.mustHurry()
+	if begins || s.recordIsLate() && s.entry != nil {
+		s.askAt = s.now.Add(s.between(s.period/2, s.period) + s.patience)
+		s.dismissHelpers()
+		s.helped = false
+		if s.entry != nil {
+			s.addHelper(s.entry.peer) // so that its link is kept if a liar becomes the entry
+		}
+	} else if !hurry {
 		return
 	}
-	s.askAt = s.now.Add(s.between(s.period/2, s.period) + s.patience)
-	s.dismissHelpers()
-	s.helped = false
-	asked := 0
-	if s.entry != nil {
-		asked++
-	}
-	for tried := 0; tried < len(s.peers) && asked < Believed; tried++ {
+	for tried := 0; tried < len(s.peers) && s.count((*peer).isHelper) < Believed; tried++ {
 		s.asked = (s.asked + 1) % len(s.peers)
-		p := s.peers[s.asked]
-		if p.link != nil && p.link == s.entry || p.link == nil && p.backedOff(s.now) && !hurry {
-			continue
+		if p := s.peers[s.asked]; !p.asked && (p.link != nil || hurry || !p.backedOff(s.now)) {
+			s.addHelper(p)
 		}
-		if p.link == nil {
-			s.connect(p)
-		}
-		p.link.helper = true
-		asked++
 	}
+}
+
+func (s *Session) addHelper(p *peer) {
+	if p.link == nil {
+		s.connect(p)
+	}
+	p.asked, p.link.helper = true, true
 }
 
 func (s *Session) dismissHelpers() {
 	for _, p := range s.peers {
-		if p.link != nil {
+		if p.asked = false; p.link != nil {
 			p.link.helper = false
 		}
 	}

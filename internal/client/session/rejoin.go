@@ -31,21 +31,16 @@ func (s *Session) disputes(l *Link) bool {
 // countNumber takes the number that three servers give the client in place of its own.
 // A server that is behind has no say, for it may name a number that has been taken back.
 func (s *Session) countNumber(l *Link) {
-	l.peer.number = 0
+	l.peer.number = nil
 	if !l.callsUs(wire.Enrolled) || !s.disputes(l) || l.status.Stalled {
 		return
 	}
-	l.peer.number = l.status.Client
-	agreed := 0
-	for _, p := range s.peers {
-		if p.number == l.peer.number {
-			agreed++
-		}
-	}
-	if agreed >= Believed {
-		s.number = l.peer.number
+	number := l.status.Client
+	l.peer.number = &number
+	if s.count(func(p *peer) bool { return p.number != nil && *p.number == number }) >= Believed {
+		s.number = number
 		for _, p := range s.peers {
-			p.number = 0
+			p.number = nil
 		}
 	}
 }

@@ -55,15 +55,18 @@ func (s *Session) expectsToNeedDigests(number uint64) bool {
 // cutOffOf returns a round's cut-off by this machine's clock.
 func (s *Session) cutOffOf(r *awaited) time.Time { return s.deadline(r).Add(-s.cutOff) }
 
-// mustHurry reports, once a round, that the client may have missed the round that
-// it wants, and has just enough time left to settle it for the next.
-func (s *Session) mustHurry() bool {
+// mustHurry reports whether the client may have missed the round that it wants, and has
+// just enough time left to settle it for the next. It also reports the first such step.
+func (s *Session) mustHurry() (hurry, begins bool) {
 	next := s.round(s.want + 1)
-	if next == nil || next.hurry == 0 || !s.mayHaveUsed(s.want) || s.hasReceipt(s.want) || !s.due(s.cutOffOf(next).Add(-next.hurry)) {
-		return false
+	if next == nil || next.hurry == 0 || !s.mayHaveUsed(s.want) || s.hasReceipt(s.want) {
+		return false, false
 	}
-	next.hurry = 0
-	return s.now.Before(s.cutOffOf(next))
+	if cutOff := s.cutOffOf(next); !s.due(cutOff.Add(-next.hurry)) || !s.now.Before(cutOff) {
+		return false, false
+	}
+	begins, next.hurried = !next.hurried, true
+	return true, begins
 }
 
 // whyMissing says why a post that was sent in a round would not be in its record.

@@ -1,0 +1,135 @@
+package session
+
+import (
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A hurried is a client that will have no receipt for its next round, among two liars.
+type hurried struct {
+	*script
+	liars   []*peer
+	stalled map[*peer]bool
+	cutOff  time.Time // of the round after
+	dials   int
+}
+
+func (h *hurried) Dial(*Link, int) Socket { h.dials++; return silence{} }
+
+// hurry returns a client whose hurry has just begun. The liars are at those places in its order, and
+// have called themselves stalled. The client asks others from the place after asked.
+func hurry(first, second, asked int) *hurried {
+	h := &hurried{script: start()}
+	h.network, h.timing, h.asked = h, timingFor(period, federation.Factored), asked
+	h.liars = []*peer{h.peers[first], h.peers[second]}
+	h.stalled = map[*peer]bool{h.liars[0]: true, h.liars[1]: true}
+	next := h.round(h.want + 1)
+	next.hurry, h.cutOff = h.patience, h.cutOffOf(next)
+	h.tell(h.peers[0])
+	h.pass(h.cutOff.Sub(h.now) - h.patience - time.Second)
+	for h.now.Before(h.cutOff.Add(-h.patience)) {
+		h.tock()
+	}
+	return h
+}
+
+// tell takes in a server's status, if the server is connected.
+func (h *hurried) tell(p *peer) {
+	now := uint64(h.time.Wall.UnixMilli())
+	status := &wire.Status{Standing: wire.Enrolled, Next: h.want, Stalled: h.stalled[p], Now: now}
+	h.step(Arrival{Link: p.link, Message: status})
+}
+
+// tock lets a moment pass, in which every server that was dialled greets the client.
+func (h *hurried) tock() {
+	h.pass(100 * time.Millisecond)
+	for range h.peers {
+		if i := slices.IndexFunc(h.peers, func(p *peer) bool { return p.link != nil && !p.link.greeted() }); i >= 0 {
+			h.tell(h.peers[i])
+		}
+	}
+}
+
+// honestFollowed returns an honest server that has been asked for the record and is still connected, or nil.
+func (h *hurried) honestFollowed() *peer {
+	for _, p := range h.peers {
+		if p.link != nil && p.link.follow != nil && !slices.Contains(h.liars, p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// A client that has missed a round follows three servers until the next cut-off, so that no liar decides in
+// which round its post goes again. Here liars come and go, and take the entry's place whenever they can.
+func TestTrapLiarsCannotEndAHurry(t *testing.T) {
+	for _, places := range [][2]int{{0, 1}, {0, 2}, {0, 6}, {1, 2}} {
+		for asked := range federation.Size {
+			h, random := hurry(places[0], places[1], asked), rand.New(rand.NewPCG(uint64(asked), 0))
+			for ; h.now.Before(h.cutOff); h.tock() {
+				if h.honestFollowed() == nil {
+					t.Errorf("liars at %v, asking from %d: only they are followed, %v before the cut-off",
+						places, asked, h.cutOff.Sub(h.now))
+					break
+				}
+				if liar := h.liars[random.IntN(2)]; random.IntN(10) == 0 {
+					h.step(Arrival{Link: liar.link, Err: io.EOF})
+				} else {
+					h.stalled[liar] = !h.stalled[liar]
+					h.tell(liar)
+				}
+			}
+		}
+	}
+}
+
+// A connection can break with no fault of its server's, as when a liar brings news that the server has moved.
+func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
+	h := hurry(0, 6, 5)
+	h.stalled[h.liars[0]] = false // so that the client has a fit entry, and looks for no other
+	h.tell(h.liars[0])
+	for lost := range federation.Quorum {
+		h.tock()
+		p := h.honestFollowed()
+		if p == nil {
+			t.Fatalf("after losing %d honest servers, the client follows only the liars", lost)
+		}
+		h.step(Arrival{Link: p.link, Err: io.EOF})
+	}
+	dials := h.dials
+	if h.tock(); h.dials != dials || h.honestFollowed() != nil {
+		t.Error("having lost every honest server, the client asks one again")
+	}
+}
+
+// Zero once stood for "has named no other number", so the six silent servers agreed with the liar.
+func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
+	a := absent()
+	if a.hear(0, wire.Status{Standing: wire.Enrolled, Client: 0}); a.number != 1 || a.fit(a.peers[0].link) {
+		t.Errorf("the client's number is %d, and the liar is fit: %v", a.number, a.fit(a.peers[0].link))
+	}
+}
+
+// While a server owes an answer it cannot be asked for the digests. It could have the client check the
+// five signatures of one brief again and again.
+func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
+	s := start()
+	s.reads, s.unused = false, s.want+1
+	s.entry.exchange, s.entry.offeredAt = owesAnswer, s.now
+	s.publish(3 * period)
+	entry, m := s.entry, update.NewSource(s.fed, s.log.Rounds[s.want], false).Message(nil, wire.NoDetail)
+	if s.say(m); !s.unsettled {
+		t.Fatal("the brief settled the round")
+	}
+	m.Brief = nil // which would cost the server its link, if the client looked
+	if s.say(m); !entry.open() {
+		t.Error("the client checked a second brief")
+	}
+}
