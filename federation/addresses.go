@@ -99,8 +99,11 @@ var (
 
 // matches takes a pattern whose one group is a port, if there is one.
 func matches(pattern *regexp.Regexp, s string) bool {
+	if len(s) > MaxAddress {
+		return false
+	}
 	match := pattern.FindStringSubmatch(s)
-	if match == nil || len(s) > MaxAddress {
+	if match == nil {
 		return false
 	}
 	port, _ := strconv.Atoi(match[1])
@@ -109,7 +112,7 @@ func matches(pattern *regexp.Regexp, s string) bool {
 
 func checkURL(s string) error {
 	if !matches(urlPattern, s) {
-		return fmt.Errorf("the URL %q must look like https://wall.example.org, with no slash at the end", s)
+		return fmt.Errorf("the URL %.300q must look like https://wall.example.org, with no slash at the end", s)
 	}
 	return nil
 }
@@ -117,7 +120,7 @@ func checkURL(s string) error {
 func (a Addresses) check() error {
 	for _, address := range []string{a.ClientAddress, a.PeerAddress, a.OrderAddress} {
 		if !matches(addressPattern, address) {
-			return fmt.Errorf("the address %q must be a host and port, like wall.example.org:7401", address)
+			return fmt.Errorf("the address %.300q must be a host and port, like wall.example.org:7401", address)
 		}
 	}
 	if a.Version < FirstVersion || a.Version > math.MaxInt64 { // the most that TOML can hold

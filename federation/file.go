@@ -118,8 +118,19 @@ func Load(path string) (*Federation, error) {
 	return f, nil
 }
 
-// Parse reads and validates the contents of a federation file.
-func Parse(data []byte) (*Federation, error) {
+// Parse reads and validates the contents of a federation file. For a file that a
+// server has sent, use [ParseCopy].
+func Parse(data []byte) (*Federation, error) { return parse(data, nil) }
+
+// ErrOtherFederation is returned by [ParseCopy] for the file of another federation.
+var ErrOtherFederation = errors.New("it is the file of another federation")
+
+// ParseCopy is [Parse] for a file that must be of the federation with that ID. Anyone
+// can invent a federation with a long history. ParseCopy refuses one before it checks
+// that history, so a false file takes no more signature checks than the true one, and one succession.
+func ParseCopy(data []byte, id [32]byte) (*Federation, error) { return parse(data, &id) }
+
+func parse(data []byte, id *[32]byte) (*Federation, error) {
 	var file federationFile
 	if err := decode(data, federationFormat, &file); err != nil {
 		return nil, err
@@ -149,6 +160,9 @@ func Parse(data []byte) (*Federation, error) {
 	f.SetDefaults()
 	if err := f.Validate(); err != nil {
 		return nil, err
+	}
+	if id != nil && f.ID() != *id {
+		return nil, ErrOtherFederation
 	}
 	for i, s := range file.Successions {
 		if f, err = s.follow(f); err != nil {
@@ -269,6 +283,9 @@ func decode(data []byte, format string, file any) error {
 	if len(data) > MaxFile {
 		return errors.New("it is too large")
 	}
+	if err := checkLimits(data); err != nil {
+		return err
+	}
 	found, unknown, err := outline(data, reflect.TypeOf(file).Elem())
 	switch {
 	case err != nil:
@@ -279,6 +296,49 @@ func decode(data []byte, format string, file any) error {
 		return fmt.Errorf("it has an unknown field, %.64q", unknown)
 	}
 	return describe(toml.Unmarshal(data, file))
+}
+
+const (
+	// maxDepth is how deeply brackets may nest. Our files need two levels. The TOML parser
+	// recurses, and its own limit of 10,000 overflows a browser's stack for WebAssembly.
+	maxDepth = 4
+	// maxItems limits the keys, tables and items of lists, each of which takes the parser a
+	// hundred bytes or more. The largest valid file has under 13,000.
+	maxItems = 16 << 10
+)
+
+// checkLimits refuses a file that is too deep or has too many items, before the parser sees
+// it. It need only tell punctuation from comments and strings, up to the parser's first error.
+func checkLimits(data []byte) error {
+	depth, items := 0, 0
+	for i := 0; i < len(data); i++ {
+		switch c := data[i]; c {
+		case '#':
+			for i < len(data) && data[i] != '\n' {
+				i++
+			}
+		case '\'', '"':
+			if bytes.HasPrefix(data[i:], []byte{c, c, c}) {
+				return errors.New("it has a multi-line string")
+			}
+			for i++; i < len(data) && data[i] != c; i++ {
+				if c == '"' && data[i] == '\\' {
+					i++
+				}
+			}
+		case '[', '{':
+			depth++
+			items++
+		case ']', '}':
+			depth--
+		case '=', ',', '.':
+			items++
+		}
+		if depth > maxDepth || items > maxItems {
+			return errors.New("it is nested too deeply, or has too many items")
+		}
+	}
+	return nil
 }
 
 // outline returns a file's format, and the first key that has no place in a struct of type

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"slices"
 	"strconv"
@@ -74,6 +75,9 @@ func milliseconds(t time.Time) time.Time { return time.UnixMilli(t.UnixMilli()).
 // fields ordered, and nothing else. Otherwise a file could pass Verify while
 // showing people a "status", "signers" or "posts" that nobody signed.
 func (r *Round) UnmarshalJSON(b []byte) error {
+	if err := checkJSONLimits(b); err != nil {
+		return err
+	}
 	var j jsonRound
 	if err := json.Unmarshal(b, &j); err != nil {
 		return err
@@ -114,6 +118,32 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	}
 	*r = round
 	return nil
+}
+
+const (
+	maxJSONDepth = 3
+	// maxJSONTokens allows each post a text, a nonce and a notice of eight tokens.
+	maxJSONTokens = 10*MaxPosts + MaxConvicted + 256
+)
+
+// checkJSONLimits refuses what is deeper than any round, or has more values, before
+// jsonValue recurses into it or anything is allocated for each.
+func checkJSONLimits(b []byte) error {
+	d := json.NewDecoder(bytes.NewReader(b))
+	d.UseNumber()
+	for depth, tokens := 0, 0; depth <= maxJSONDepth && tokens <= maxJSONTokens; tokens++ {
+		switch token, err := d.Token(); {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case token == json.Delim('[') || token == json.Delim('{'):
+			depth++
+		case token == json.Delim(']') || token == json.Delim('}'):
+			depth--
+		}
+	}
+	return errors.New("the round is nested too deeply, or has too many values")
 }
 
 func jsonValue(b []byte) (value any) {
