@@ -50,7 +50,7 @@ func (r *Reader) askWhere(ctx context.Context, failed int) {
 // learnFrom takes what is new in one server's or mirror's copy of the federation's file.
 func (r *Reader) learnFrom(ctx context.Context, base string) {
 	file, _ := r.get(ctx, base+"/federation.toml", federation.MaxFile)
-	if other, err := federation.Parse(file); err == nil {
+	if other, err := federation.ParseCopy(file, r.Federation().ID()); err == nil {
 		if err := r.Learn(other); err != nil && r.OnError != nil {
 			r.OnError(base, err)
 		}

@@ -40,8 +40,9 @@ const (
 // A Reader fetches and verifies rounds. It is safe for concurrent use once its
 // fields are set.
 type Reader struct {
-	// Transport makes the requests, through a proxy for instance. If it is nil,
-	// http.DefaultTransport does. Redirects are never followed.
+	// Transport makes the requests, through a proxy for instance. It should limit the
+	// size of response headers. If it is nil, the Reader's own does that, and takes its
+	// proxy from the environment. Redirects are never followed.
 	Transport http.RoundTripper
 
 	// OnError, if set, is told of each request that failed or brought a false

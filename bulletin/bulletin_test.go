@@ -118,12 +118,25 @@ type endless struct{}
 
 func (endless) Read(b []byte) (int, error) { return len(b), nil }
 
+// dripping gives a megabyte just often enough to be waited for.
+type dripping struct{ context.Context }
+
+func (d dripping) Read(b []byte) (int, error) {
+	select {
+	case <-time.After(25 * time.Second * time.Duration(len(b)) >> 20):
+		return len(b), nil
+	case <-d.Done():
+		return 0, d.Err()
+	}
+}
+
 var behaviours = map[string]behaviour{
 	"down": down,
 	"silent": func(_ *world, r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	},
+	"dripping":   func(_ *world, r *http.Request) (*http.Response, error) { return respond(200, dripping{r.Context()}) },
 	"stale":      func(w *world, _ *http.Request) (*http.Response, error) { return send(w.log.Rounds[0]) },
 	"denying":    func(*world, *http.Request) (*http.Response, error) { return respond(404, strings.NewReader("")) },
 	"redirector": func(*world, *http.Request) (*http.Response, error) { return respond(302, strings.NewReader("")) },

@@ -2,10 +2,12 @@ package bulletin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -77,6 +79,15 @@ func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.R
 	return round, nil
 }
 
+// maxHeaders limits a response's headers, in bytes. The 10 MB that Go allows take 200 MB to parse.
+const maxHeaders = 64 << 10
+
+// defaultTransport is much like [http.DefaultTransport], but for that limit.
+var defaultTransport http.RoundTripper = &http.Transport{
+	Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: patience}).DialContext, ForceAttemptHTTP2: true,
+	TLSHandshakeTimeout: patience, IdleConnTimeout: 3 * patience, MaxResponseHeaderBytes: maxHeaders,
+}
+
 // get returns the body at address, of which it reads at most one byte over limit.
 func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -87,8 +98,10 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	// Or the transport would ask for gzip, and inflate a stream that may hold nothing but padding.
+	request.Header.Set("Accept-Encoding", "identity")
 	client := http.Client{
-		Transport:     r.Transport,
+		Transport:     cmp.Or(r.Transport, defaultTransport),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	response, err := client.Do(request)
@@ -99,6 +112,9 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 		return nil, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		limit = maxHeaders // it is read only so that the connection can be used again
+	}
 	b, err := readPatiently(io.LimitReader(response.Body, limit+1), timer)
 	switch response.StatusCode {
 	case http.StatusOK:

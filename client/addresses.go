@@ -24,6 +24,10 @@ const (
 	// ledger lets all seven servers make. Each period allows one more.
 	maxMoves = 4 * federation.Size
 
+	// maxGreeting is how many bytes are read from a server that is only to greet or to
+	// enrol the client. An honest one sends under 12 KiB, when all seven have moved.
+	maxGreeting = 32 << 10
+
 	// lookEvery is how many rounds pass between two looks around.
 	lookEvery = 1000
 	lookWait  = 45 * time.Second // allows for Tor
@@ -67,10 +71,12 @@ func (c *Client) learn(m *wire.Moved) error {
 	return nil
 }
 
-// reach connects to a server at its newest address.
-func (c *Client) reach(ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int) (wire.Conn, error) {
+// reach connects to a server at its newest address. At most limit bytes are read from it.
+func (c *Client) reach(
+	ctx context.Context, dial wire.DialFunc, key ed25519.PrivateKey, server int, limit int64,
+) (wire.Conn, error) {
 	address := c.address(server)
-	conn, err := wire.Dial(ctx, dial, address, key, c.fed.Server(server).Identity)
+	conn, err := wire.Dial(ctx, wire.LimitReads(dial, limit), address, key, c.fed.Server(server).Identity)
 	askEra := func() { c.askEra(ctx, dial, address) }
 	if errors.Is(err, wire.ErrWrongKey) {
 		askEra() // the seat may have changed hands
@@ -153,7 +159,7 @@ func (n *network) lookAround() {
 			ctx, cancel := context.WithTimeout(n.ctx, lookWait)
 			defer cancel()
 			_, key, _ := ed25519.GenerateKey(nil) // it never fails
-			if conn, err := n.reach(ctx, dial, key, server); err == nil {
+			if conn, err := n.reach(ctx, dial, key, server, maxGreeting); err == nil {
 				context.AfterFunc(ctx, func() { conn.Close() })
 				conn.Receive(wire.Small)
 			}

@@ -79,9 +79,13 @@ func (d direct) Dial(network, address string) (net.Conn, error) {
 // fetch returns as much as can be had of the file at url.
 func fetch(ctx context.Context, dial wire.DialFunc, url string) []byte {
 	web := &http.Client{
-		Transport:     &http.Transport{DialContext: dial, DisableKeepAlives: true},
+		Transport: &http.Transport{
+			DialContext: wire.LimitReads(dial, 2*federation.MaxFile), MaxResponseHeaderBytes: 64 << 10,
+			DisableKeepAlives: true, DisableCompression: true,
+		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+	defer web.CloseIdleConnections() // and any whose handshake hangs
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil
@@ -91,6 +95,6 @@ func fetch(ctx context.Context, dial wire.DialFunc, url string) []byte {
 		return nil
 	}
 	defer response.Body.Close()
-	file, _ := io.ReadAll(io.LimitReader(response.Body, federation.MaxFile))
+	file, _ := io.ReadAll(response.Body)
 	return file
 }

@@ -14,12 +14,17 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/session"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 const (
 	fetchTimeout = 45 * time.Second // allows for Tor
 	enrolTimeout = 90 * time.Second
+	// lastCopyWait is how long the last of an invitation's URLs gets after all the others.
+	lastCopyWait = 10 * time.Second
+	// redialPause comes before a joining client follows a move, since a liar can move without end.
+	redialPause = time.Second
 )
 
 // ErrProxy is returned by [Join] when not even the proxy can be reached.
@@ -42,6 +47,21 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if err != nil {
 		return err
 	}
+	err = join(ctx, cfg, inv, id, dial, lastCopyWait)
+	if errors.Is(err, errLastCopy) {
+		err = join(ctx, cfg, inv, id, dial, fetchTimeout)
+	}
+	return err
+}
+
+// errLastCopy means that a copy of the file which was not waited for may have had better addresses.
+var errLastCopy = errors.New("one copy of the federation file did not come")
+
+// join is one try at [Join], which gives the last copy of the file that long.
+func join(
+	ctx context.Context, cfg Config, inv *federation.Invitation, id *folder.Identity,
+	dial wire.DialFunc, lastWait time.Duration,
+) error {
 	progress := func(step string) {
 		if cfg.OnJoin != nil {
 			cfg.OnJoin(step)
@@ -49,13 +69,13 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	}
 	progress("looking for the servers")
 	var pastProxy atomic.Bool
-	fed, err := fetchFederation(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
+	fed, cutShort, err := fetchFederation(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if !errors.Is(err, ErrProxy) {
 			pastProxy.Store(true)
 		}
 		return conn, err
-	}, inv)
+	}, inv, lastWait)
 	if err == ErrUnreachable && cmp.Or(id.Proxy, noProxy) != noProxy && !pastProxy.Load() {
 		err = ErrProxy
 	}
@@ -70,15 +90,13 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 		return err
 	}
 	progress("the servers are the ones that the invitation names; asking them to let you in")
-	known := c.state.Moves
 	number, err := c.enrol(ctx)
-	if err == errTooFew && c.state.Moves != known {
-		number, err = c.enrol(ctx) // the file was old, and a server has said where the others are
-	}
 	for c.enterEra() && err == errTooFew {
 		number, err = c.enrol(ctx)
 	}
-	if err != nil {
+	if err == errTooFew && cutShort && ctx.Err() == nil {
+		return errLastCopy
+	} else if err != nil {
 		return err
 	}
 	c.state.Number, c.state.Confirmed = number, true
@@ -140,46 +158,59 @@ func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 	return cfg.Folder.WriteFile(folder.IdentityFile, id.Seal(cfg.Passphrase))
 }
 
-// fetchFederation returns the federation that has the invitation's ID, with the
-// latest era and the newest addresses in any copy of its file. It waits for all the copies, because
-// the quick ones may be old.
-func fetchFederation(ctx context.Context, dial wire.DialFunc, inv *federation.Invitation) (*federation.Federation, error) {
+// fetchFederation returns the federation that has the invitation's ID, with the latest era
+// and the newest addresses in any copy of its file. It waits for all the copies, because the
+// quick ones may be old. But once it has a true copy and only one is still to come, it waits
+// for no more than lastWait, and reports whether it so cut the wait short.
+func fetchFederation(
+	ctx context.Context, dial wire.DialFunc, inv *federation.Invitation, lastWait time.Duration,
+) (_ *federation.Federation, cutShort bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	type answer struct {
 		fed *federation.Federation
 		err error
 	}
-	answers := make(chan answer)
+	answers := make(chan answer, len(inv.URLs))
 	for _, url := range inv.URLs {
 		go func() {
-			fed, err := federation.Parse(fetch(ctx, dial, url+"/federation.toml"))
+			fed, err := federation.ParseCopy(fetch(ctx, dial, url+"/federation.toml"), inv.Federation)
 			answers <- answer{fed, err}
 		}()
 	}
 	var newest *federation.Directory
-	var forked error
 	failure := ErrUnreachable
-	for range inv.URLs {
-		switch a := <-answers; {
+	for left := len(inv.URLs); left > 0 && ctx.Err() == nil; left-- {
+		var impatient <-chan time.Time
+		if left == 1 && newest != nil {
+			impatient = time.After(lastWait)
+		}
+		var a answer
+		select {
+		case a = <-answers:
+		case <-ctx.Done():
+			continue
+		case <-impatient:
+			return newest.Federation(), true, nil
+		}
+		switch {
 		case errors.Is(a.err, federation.ErrUnsigned):
 			failure = fmt.Errorf("the invitation leads to a false federation file (%w): do not go on, and ask for another invitation", a.err)
-		case a.err != nil:
-		case !inv.Pins(a.fed):
+		case errors.Is(a.err, federation.ErrOtherFederation), a.err == nil && !inv.Pins(a.fed):
 			failure = errors.New("the servers show another federation than the invitation names: do not go on, and tell your newsroom")
+		case a.err != nil:
 		case newest == nil:
 			newest = federation.NewDirectory(a.fed)
 		default:
-			forked = cmp.Or(forked, newest.Merge(a.fed))
+			if err := newest.Merge(a.fed); err != nil {
+				return nil, false, err
+			}
 		}
 	}
-	if forked != nil {
-		return nil, forked
-	}
 	if newest == nil {
-		return nil, failure
+		return nil, false, failure
 	}
-	return newest.Federation(), nil
+	return newest.Federation(), false, nil
 }
 
 // A claim is what one server says of an enrolment.
@@ -190,30 +221,79 @@ type claim struct {
 
 var errTooFew = errors.New("too few servers answered to finish joining: run the same command again later; the invitation is not lost")
 
-// enrol asks every server to enrol the client, and returns what three agree on.
+// enrol asks every server to enrol the client, and returns what three agree on. It waits
+// for no server before it acts on another's news. A server that has moved is asked again
+// at its new address, and proof of a later era ends the try.
 func (c *Client) enrol(ctx context.Context) (uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, enrolTimeout)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()
 
-	claims := make(chan claim, federation.Size)
-	for server := 1; server <= federation.Size; server++ {
-		asking.Go(func() { claims <- c.enrolAt(ctx, server) })
+	type answer struct {
+		server int
+		claim
 	}
-	count := make(map[claim]int)
-	for range federation.Size {
-		said := <-claims
-		if count[said]++; count[said] == session.Believed && said.err != ErrUnreachable {
-			return said.number, said.err
+	var servers [federation.Size]struct {
+		address string // that was last dialled
+		hangUp  context.CancelFunc
+	}
+	answers, pending := make(chan answer), 0
+	claims := make(map[int]claim) // by server, so that none counts twice
+	for !c.eraIsOver() {
+		for i := range servers {
+			s, address, pause := &servers[i], c.address(i+1), time.Duration(0)
+			if s.address == address {
+				continue
+			} else if s.hangUp != nil {
+				s.hangUp()
+				pause = redialPause
+			}
+			try, hangUp := context.WithCancel(ctx)
+			s.address, s.hangUp = address, hangUp
+			pending++
+			asking.Go(func() {
+				said := claim{err: ErrUnreachable}
+				if wait.For(try, pause) {
+					said = c.enrolAt(try, i+1)
+				}
+				select {
+				case answers <- answer{i + 1, said}:
+				case <-ctx.Done():
+				}
+			})
+		}
+		if pending == 0 {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			return 0, errTooFew
+		case a := <-answers:
+			if pending--; a.err == ErrUnreachable {
+				continue
+			}
+			claims[a.server] = a.claim
+			if agreeing(claims, a.claim) >= session.Believed {
+				return a.number, a.err
+			}
 		}
 	}
 	return 0, errTooFew
 }
 
+func agreeing(claims map[int]claim, with claim) (servers int) {
+	for _, said := range claims {
+		if said == with {
+			servers++
+		}
+	}
+	return servers
+}
+
 // enrolAt returns what one server says.
 func (c *Client) enrolAt(ctx context.Context, server int) claim {
-	conn, err := c.reach(ctx, c.dial, c.id.Key, server)
+	conn, err := c.reach(ctx, c.dial, c.id.Key, server, maxGreeting)
 	if err != nil {
 		return claim{err: ErrUnreachable}
 	}

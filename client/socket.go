@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -66,7 +67,7 @@ func (n *network) connect(ctx context.Context, k *socket, server int) (wire.Conn
 		conn, err := n.dial(ctx, network, address)
 		return &meter{Conn: conn, client: n.Client, socket: k}, err
 	}
-	conn, err := n.reach(ctx, dial, n.id.Key, server)
+	conn, err := n.reach(ctx, dial, n.id.Key, server, math.MaxInt64) // the session keeps count, through the meter
 	if err == nil && n.hooks.Conn != nil {
 		conn = n.hooks.Conn(server, n.id.Key, conn)
 	}

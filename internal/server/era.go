@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,7 +90,8 @@ func askAround(ctx context.Context, end context.CancelCauseFunc, known func() *f
 			for ; ctx.Err() == nil; wait.For(ctx, every) {
 				if fed := known(); due() {
 					ctx, cancel := context.WithTimeout(ctx, askWait)
-					if next, err := wire.AskEra(ctx, nil, fed.Server(n).ClientAddress, fed); err == nil {
+					dial := new(net.Dialer).DialContext
+					if next, err := wire.AskEra(ctx, dial, fed.Server(n).ClientAddress, fed); err == nil {
 						end(succeeded{next})
 					}
 					cancel()

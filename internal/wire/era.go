@@ -53,6 +53,7 @@ var errNoNews = errors.New("no later era is known there")
 // that means anything.
 func AskEra(ctx context.Context, dial DialFunc, address string, known *federation.Federation) (*federation.Federation, error) {
 	_, key, _ := ed25519.GenerateKey(nil) // it never fails
+	dial = LimitReads(dial, 2*federation.MaxFile)
 	conn, err := protocol.dial(ctx, dial, address, key, func(crypto.PublicKey) bool { return true })
 	if err != nil {
 		return nil, err
@@ -77,7 +78,7 @@ func AskEra(ctx context.Context, dial DialFunc, address string, known *federatio
 }
 
 func later(file []byte, known *federation.Federation) (*federation.Federation, error) {
-	other, err := federation.Parse(file)
+	other, err := federation.ParseCopy(file, known.ID())
 	if err != nil {
 		return nil, err
 	}

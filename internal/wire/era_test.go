@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -45,7 +46,7 @@ func TestOnlyALaterEraIsNews(t *testing.T) {
 	}{
 		"the same era":        {[]Message{&Data{known.Marshal()}}, errNoNews},
 		"an earlier one":      {[]Message{&Data{founded.Marshal()}}, errNoNews},
-		"another federation":  {[]Message{&Data{federationtest.New(federationtest.Options{}).Replaced(1, 1).Replaced(2, 2).Marshal()}}, errNoNews},
+		"another federation":  {[]Message{&Data{federationtest.New(federationtest.Options{}).Replaced(1, 1).Replaced(2, 2).Marshal()}}, federation.ErrOtherFederation},
 		"a fork":              {[]Message{&Data{founded.Replaced(1, 10).Replaced(2, 20).Marshal()}}, federation.ErrForked},
 		"nonsense":            {[]Message{&Data{[]byte("nonsense")}}, nil},
 		"nothing":             {nil, nil},
@@ -55,5 +56,31 @@ func TestOnlyALaterEraIsNews(t *testing.T) {
 		if _, err := AskEra(t.Context(), answering(t, test.replies...), "", known.Federation); err == nil || test.want != nil && !errors.Is(err, test.want) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// One byte to a TLS record makes the file twenty times as long. Padding would do worse.
+func TestAFileInTinyRecordsIsNotReadToItsEnd(t *testing.T) {
+	known := federationtest.New(federationtest.Options{})
+	var message bytes.Buffer
+	Write(&message, &Data{append(known.Replaced(1, 10).Marshal(), bytes.Repeat([]byte("\n"), 100_000)...)})
+	dial := func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		_, key := newKey()
+		go func() {
+			defer far.Close()
+			door := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
+			c, _, err := door.Accept(t.Context(), far)
+			if err == nil {
+				_, err = c.Receive(Small)
+			}
+			for err == nil && message.Len() > 0 {
+				_, err = c.(*conn).tls.Write(message.Next(1))
+			}
+		}()
+		return near, nil
+	}
+	if _, err := AskEra(t.Context(), dial, "", known.Federation); !errors.Is(err, errReadLimit) {
+		t.Error(err)
 	}
 }

@@ -19,6 +19,9 @@ const (
 	// maxUnsent keeps the browser from swallowing a whole upload, which on a thin
 	// uplink would look finished seconds before it is.
 	maxUnsent = 64 << 10
+	// Each message costs a call from the browser, and empty ones would never reach the limits
+	// on bytes. So messages must average minAverage bytes, but for a shortfall of maxShortfall.
+	minAverage, maxShortfall = 256, 256 << 10
 )
 
 // Dial opens a tunnel to the server at url, with the browser's WebSocket. The
@@ -59,12 +62,13 @@ func Dial(ctx context.Context, url string) (_ net.Conn, err error) {
 
 // A conn needs no lock: a browser runs one goroutine at a time, until it blocks.
 type conn struct {
-	socket   js.Value
-	listener js.Func
-	unread   bytes.Buffer
-	arrived  chan struct{}
-	closed   chan struct{}
-	closing  sync.Once
+	socket    js.Value
+	listener  js.Func
+	unread    bytes.Buffer
+	shortfall int
+	arrived   chan struct{}
+	closed    chan struct{}
+	closing   sync.Once
 
 	readBy  *time.Timer
 	writeBy time.Time
@@ -82,6 +86,10 @@ func (c *conn) take(data js.Value) {
 		return
 	}
 	b := make([]byte, data.Get("byteLength").Int())
+	if c.shortfall = max(c.shortfall+minAverage-len(b), 0); c.shortfall > maxShortfall {
+		c.Close()
+		return
+	}
 	js.CopyBytesToGo(b, js.Global().Get("Uint8Array").New(data))
 	c.unread.Write(b)
 	select {
