@@ -15,7 +15,7 @@ function of the round, the victim and the client.
 | kind | what it does |
 | --- | --- |
 | lie | Both put their shares and bucket sums on one wrong quadratic through two honest points, so four servers agree on it; in odd rounds only the last word is wrong. False seeds, sums, blocks and bucket signatures. A valid cosignature on an invented record. False votes and holdings; closes, give-ups and "published" as early as the log takes them |
-| equivocate | One peer gets the truth, one a lie through its own point, one both, one the truth under another step, one nothing. Two votes. Five kinds of forged or stale round to readers, clients and peers. Wrong clocks, answers and receipts to clients |
+| equivocate | One peer gets the truth, one a lie through its own point, one both, one the truth under another step, one nothing. Two votes. Five kinds of forged or stale round to readers, clients and peers. Wrong clocks, answers and receipts to clients. To some, the number zero, a stall that soon ends, or news of an era. To whoever asks for the federation's file, one of the [costliest](budgets.md#what-a-client-takes-from-a-server) |
 | withhold | Forwards to exactly three honest servers: the same three in even rounds, others for each client in odd ones. Gives no shares, cosignatures or votes. In a repair it sends one part at once, then trickles or hangs |
 | censor | Answers a victim's offer at the last moment, takes the body, drops it, and sends no records. Leaves victims out of its holdings and repairs |
 | frame | Sends a spoilt packet, fragment or header, another client's parts, or a replay, ahead of the true part; forces a repair, and spoils that too. Tilts the audit's shares, votes to convict everybody, and tells clients that they are excluded |

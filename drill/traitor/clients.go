@@ -18,6 +18,8 @@ type clientConn struct {
 	t      *traitor
 	client atomic.Uint32 // its number, once the server inside has said it
 
+	wantsFile atomic.Bool // it has asked about a later era
+
 	swallowing int  // messages of a body that the server inside must not see
 	swallowed  bool // some, so that the server inside cannot restore short packets
 }
@@ -32,6 +34,9 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 		}
 	}
 	m, err := c.Conn.Receive(limit)
+	if _, ok := m.(*wire.WantFederation); ok {
+		c.wantsFile.Store(true)
+	}
 	offer, ok := m.(*wire.Offer)
 	if !ok || !c.t.censored(c.client.Load()) {
 		if ok && c.swallowed {
@@ -58,6 +63,8 @@ func (c *clientConn) Send(m wire.Message) error {
 		c.client.Store(status.Client)
 	}
 	switch client := c.client.Load(); {
+	case c.t.On(Equivocate) && c.wantsFile.Load():
+		m = &wire.Data{Bytes: c.t.hostileFile()}
 	case c.t.censored(client) && !isStatus:
 		return nil
 	case c.t.On(Equivocate) && client%2 == 1:
@@ -71,13 +78,22 @@ func (c *clientConn) Send(m wire.Message) error {
 }
 
 // mislead tries to make a client believe that a post is saved when it is not,
-// send it again when it is, or lose track of the time.
+// send it again when it is, or lose track of the time, its number or its honest servers.
 func (c *clientConn) mislead(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Status:
 		wrong := *m
 		wrong.Now += uint64(c.t.fed.Period.Milliseconds() / 2)
 		wrong.Next += rand.Uint64N(3)
+		switch rand.N(6) {
+		case 0: // a number that a careless client takes for no number, on which the silent servers agree
+			wrong.Client = 0
+		case 1: // news of an era, so that the client asks for the file
+			return &wire.Era{Number: uint32(c.t.fed.Era()) + 1}
+		case 2: // a recovery, which takes the entry's place from a server that was asked for a late record
+			wrong.Stalled = true
+			time.AfterFunc(rand.N(c.t.fed.Period), func() { c.Conn.Send(m) })
+		}
 		return &wrong
 	case *wire.Answer:
 		return &wire.Answer{Round: m.Round, Reply: []wire.Reply{m.Reply, m.Reply, wire.Admitted, wire.Closed}[rand.N(4)]}

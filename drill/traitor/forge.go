@@ -16,9 +16,14 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// serveReader serves the bulletin, with forgeries in place of rounds.
+// serveReader serves the bulletin, with forgeries in place of rounds and of the federation's file.
 func (t *traitor) serveReader(w http.ResponseWriter, req *http.Request) {
 	honest := *t.bulletin.Load()
+	if req.URL.Path == "/federation.toml" && t.On(Equivocate) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Write(t.hostileFile())
+		return
+	}
 	if !strings.HasSuffix(req.URL.Path, ".bin") {
 		honest.ServeHTTP(w, req)
 		return
@@ -32,6 +37,12 @@ func (t *traitor) serveReader(w http.ResponseWriter, req *http.Request) {
 	maps.Copy(w.Header(), truth.Header())
 	w.WriteHeader(truth.Code)
 	w.Write(truth.Body.Bytes())
+}
+
+// hostileFile returns one of the federation files that cost most to refuse.
+func (t *traitor) hostileFile() []byte {
+	files := t.hostileFiles()
+	return files[rand.N(len(files))]
 }
 
 // published returns a round of the true bulletin, or nil.

@@ -10,13 +10,16 @@ package traitor
 import (
 	"context"
 	"crypto/ed25519"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -53,6 +56,8 @@ type traitor struct {
 	tables tables
 	log    logger
 
+	hostileFiles func() [][]byte
+
 	// What it has picked up from the server inside.
 	newest   atomic.Uint64 // round
 	clients  atomic.Uint32 // the highest number seen
@@ -68,6 +73,9 @@ type traitor struct {
 func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
 	t := &traitor{Plot: plot, ctx: ctx, config: config, fed: config.Federation, self: must.Get(config.Federation.Number(config.Key))}
 	t.tables = kindsOfTable[t.fed.Tables](t)
+	t.hostileFiles = sync.OnceValue(func() [][]byte {
+		return slices.Collect(maps.Values(federationtest.HostileFiles(t.fed)))
+	})
 	for n := 1; n <= federation.Size; n++ {
 		if plot.Keys[n] == nil {
 			t.honest = append(t.honest, n)
