@@ -173,6 +173,14 @@ See [download.md](download.md). The tests are in `client` unless it says otherwi
 | The time of sending shows the time of writing | `TestTrapOneCutOffForAll` | the cut-off; separately, the time of writing was not saved | a post written 30 ms too late made the round; then only after a restart |
 | Whole tables fail over as eagerly as factored ones | `TestTrapWholeTablesKeepTheirOwnTimes`, `TestTrapOneSlowBlockCausesNoSecondUpload` | both kinds had the factored times | a block of four seconds, or a thin uplink, caused a second upload |
 | An entry chooses the round of a retry | `TestTrapAnEntryCannotChooseTheRoundOfARetry` | asking two more servers before the cut-off; separately, the wait for N+2 at short periods | round 5 in place of 4 when the entry hid the record; round 4 in place of 5 when it did not |
+| A liar takes the entry's place from the one honest server of three | `TestTrapLiarsCannotEndAHurry` in internal/client/session | keeping the entry's link; this was a real fault | for the last 4 s before the cut-off, only the liars were followed |
+| A lost link still counts as one of three | `TestAHurryReplacesEachLostLinkButAsksNobodyTwice`, there | asking another server in its place | only the liars were followed |
+| Six silent servers agree on the number zero | `TestTrapOneLiarCannotGiveAClientTheNumberZero`, there | telling no number from zero; this was a real fault | one server's word changed the client's number |
+| One server holds up a join | `TestTrapNoServerHoldsUpAJoin` | the short wait for the last copy, and acting on news at once | 45 s, or 135 s after a move or a new era |
+| A liar that moves counts twice, or is followed without end | `TestLiarsWhoKeepMovingCountOnceAndAreFollowedSlowly` | one claim for each server; separately, the pause | two liars gave the client its number; 1,000 connections |
+| A deep file overflows a browser's stack | `TestParsersUnderWebAssembly` and `TestABrowserJoinsInSpiteOfALiar` in internal/ui/browser | the limit on depth; this was a real fault | "Maximum call stack size exceeded", in Node.js and in place of the page |
+| A wide file, or an invented history, is costly to refuse | `TestHostileInputCostsLittle` and `TestAnotherFederationsHistoryIsNotChecked` in federation | the limit on items; separately, checking the ID first | 121 MB for one file; its signatures were checked |
+| A server pads its replies, or its HTTP headers | `TestAJoiningClientReadsLittleFromAServer`, `TestAJoiningClientTakesNeitherLongHeadersNorGzip`; `TestAFileInTinyRecordsIsNotReadToItsEnd` in internal/wire; `TestAReaderTakesNeitherLongHeadersNorGzip` in bulletin | each limit in turn | all of it was read |
 | A record that comes after the cut-off still allows a retry | `TestTrapARetryNeedsTheRecordByTheCutOff` | the comparison with the cut-off | a record 30 ms late let the post into round 4 |
 | The largest round is too large | `TestTrapTheLargestRoundIsTooLarge` | the old limit of 4 MiB, in `record`; separately, in `bulletin` | the client never took the round; the reader called it cut short |
 | It is too large for a slow reader, or for the web server's memory limit | `TestALargeRoundMayTakeMinutes` in bulletin, `TestAReplyOverTheLimitOnMemoryIsStillSent` in internal/ui/web | more time for each megabyte; the exception for a lone reply | the request was cancelled; "busy" with nobody else there |
