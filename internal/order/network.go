@@ -88,10 +88,10 @@ func (cfg *Config) server(key []byte) int {
 
 // accept hands connections to the engine of the moment.
 func (l *Log) accept(ctx context.Context, listener net.Listener) {
-	limits := lobby.Limits{Strangers: maxHandshakes, Total: 2 * maxHandshakes, Patience: dialTimeout}
+	limits := lobby.Limits{Strangers: maxHandshakes, Total: 2 * maxHandshakes, Patience: dialTimeout, Rate: 200}
 	lobby.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
 		if e := l.currentEngine(); e != nil {
-			if conn := tls.Server(e.network.cfg.Meter(conn), e.network.tls); conn.HandshakeContext(ctx) == nil {
+			if conn, err := wire.Handshake(ctx, e.network.cfg.Meter(conn), e.network.tls, tls.Server); err == nil {
 				known()
 				e.network.serve(conn)
 			}
@@ -126,7 +126,7 @@ func (n *network) dial(server int) {
 		}
 		return n.tls.VerifyConnection(s)
 	}
-	if conn := tls.Client(n.cfg.Meter(raw), pinned); conn.HandshakeContext(ctx) == nil {
+	if conn, err := wire.Handshake(ctx, n.cfg.Meter(raw), pinned, tls.Client); err == nil {
 		n.serve(conn)
 	}
 }

@@ -7,19 +7,24 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // This file sends clients the rounds that they follow (docs/protocol.md, "What a
 // client is sent").
 
-var errNoSeat = errors.New("old rounds are only for clients in good standing")
+var errNoSeat = errors.New("old rounds are only for clients in good standing, and posts only for members")
 
 // sendNext sends a follower its next round, which must be published.
 func (c *session) sendNext(ctx context.Context, f *update.Follower) error {
 	c.mu.Lock()
 	seated := c.client != nil
+	unknown := !seated && (c.told == nil || c.told.Standing == wire.Unknown)
 	c.mu.Unlock()
+	if unknown && f.Detail != wire.NoDetail {
+		return errNoSeat // a few bytes would buy megabytes
+	}
 	old := false
 	m, err := f.Next(func(n uint64) (*update.Source, error) {
 		if old = !c.s.recent(n); old && !seated {

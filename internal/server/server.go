@@ -15,9 +15,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 
@@ -45,6 +43,7 @@ type server struct {
 
 	directory *federation.Directory // fed, with the newest addresses
 	file      func() []byte         // fed's
+	gcPercent int                   // the garbage collector's, while there are no strangers
 
 	replica *replica
 	log     *order.Log
@@ -137,11 +136,8 @@ func (s *server) connect() (err error) {
 	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
 	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap
 	// double would waste memory. Without them it is small, and collecting is what costs.
-	if growth := 150; os.Getenv("GOGC") == "" {
-		if kind.MaxPiece() > 0 {
-			growth = 40
-		}
-		debug.SetGCPercent(growth)
+	if s.gcPercent = 150; kind.MaxPiece() > 0 {
+		s.gcPercent = lobby.LeastGCPercent
 	}
 	links := peer.Config{
 		Self:       s.self,
@@ -210,6 +206,7 @@ func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
 	tasks.Go(func() { s.serveClients(ctx, clients, tunnels, door) })
 	tasks.Go(func() { s.serveWeb(ctx, web, tunnels) })
 	tasks.Go(func() { s.servePrivate(ctx, private) })
+	tasks.Go(func() { lobby.TuneGC(ctx, s.gcPercent) })
 	tasks.Go(func() { s.rounds.Run(ctx) })
 	tasks.Go(func() { s.watchHealth(ctx) })
 	tasks.Go(func() { s.rounds.RotateKeys(ctx, keyFiles{s}) })

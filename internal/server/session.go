@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
@@ -23,6 +21,9 @@ import (
 const (
 	maxStrangers = 4096             // how many connections may be from keys not known to be enrolled
 	patience     = 30 * time.Second // for a stranger to shake hands and enrol
+
+	strangerBytes = 4 << 10 // what a stranger may send after its handshake
+	strangerRate  = 2000    // messages a second, from and to all strangers together
 )
 
 func anyKey(ed25519.PublicKey) bool { return true }
@@ -31,12 +32,15 @@ func anyKey(ed25519.PublicKey) bool { return true }
 // network errors name addresses.
 func (s *server) serveClients(ctx context.Context, l, tunnels net.Listener, door *wire.Acceptor) {
 	limits := lobby.Limits{Strangers: min(maxStrangers, s.seats/2), Total: s.seats, Patience: patience}
+	// A connection's first message does not wait for this, so a flood delays no enrolment.
+	strangers := lobby.NewThrottle(strangerRate)
 	lobby.Serve(ctx, meteredListener{l, s.metrics}, limits, func(ctx context.Context, raw net.Conn, known func()) {
-		conn, key, err := door.Accept(ctx, raw)
+		conn, key, trust, err := door.AcceptStranger(ctx, raw, strangerBytes)
 		if err != nil {
 			return
 		}
-		c := &session{s: s, conn: s.WrapClient(key, conn), key: key, known: known, follow: make(chan wire.Follow, 1)}
+		c := &session{s: s, conn: s.WrapClient(key, conn), key: key, limiter: strangers, follow: make(chan wire.Follow, 1)}
+		c.known = func() { known(); trust() }
 		ctx, c.hangUp = context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { c.conn.Close() })
 		c.run(ctx)
@@ -55,12 +59,14 @@ type session struct {
 	mu      sync.Mutex
 	told    *wire.Status            // the last one sent
 	moves   [federation.Size]uint64 // the versions of the last ones sent
-	limiter *rate.Limiter           // the session's own, and its client's once that is known
+	limiter waiter                  // that of all strangers, and its client's once that is known
 	client  *clientState
 }
 
+// A waiter limits the rate of something.
+type waiter interface{ Wait(context.Context) error }
+
 func (c *session) run(ctx context.Context) {
-	c.limiter = newClientLimiter()
 	defer func() { c.s.clients.leave(c) }()
 	if era := c.s.fed.Era(); era > 0 && c.conn.Send(&wire.Era{Number: uint32(era)}) != nil || c.sendStatus() != nil {
 		c.hangUp()

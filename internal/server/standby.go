@@ -95,7 +95,7 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 	tasks.Go(func() {
 		room := min(maxStrangers, seatsFor(openFiles()))
 		lobby.Serve(ctx, clients, lobby.Limits{Strangers: room, Total: room, Patience: patience}, func(ctx context.Context, raw net.Conn, _ func()) {
-			if conn, _, err := door.Accept(ctx, raw); err == nil {
+			if conn, _, _, err := door.AcceptStranger(ctx, raw, strangerBytes); err == nil {
 				m, _ := conn.Receive(wire.Small)
 				if m, ok := m.(*wire.WantFederation); ok {
 					sendFederation(conn, m, fed.Era(), file)
@@ -103,6 +103,7 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 			}
 		}, tunnels)
 	})
+	tasks.Go(func() { lobby.TuneGC(ctx, 100) })
 	tasks.Go(func() { c.servePublic(ctx, public, web.WithTunnels(web.Signpost(file), tunnels)) })
 	tasks.Go(func() {
 		web.Serve(ctx, private, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, why, http.StatusConflict) }))

@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"io"
 	"math/big"
 	"net"
 	"runtime"
@@ -75,7 +76,11 @@ func (p Protocol) dial(ctx context.Context, dial DialFunc, address string, own e
 		return nil, err
 	}
 	c, _, err := handshake(ctx, raw, config, tls.Client)
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	c.limiter.Trust()
+	return c, nil
 }
 
 // An Acceptor is the listening side of the handshake.
@@ -95,13 +100,30 @@ func (p Protocol) NewAcceptor(own ed25519.PrivateKey, allowed func(ed25519.Publi
 // Accept runs the handshake on a new connection, and returns the key that the
 // other side proved it holds. On failure it closes raw.
 func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, ed25519.PublicKey, error) {
-	return handshake(ctx, raw, a.config, tls.Server)
+	c, key, trust, err := a.AcceptStranger(ctx, raw, 0)
+	if err == nil {
+		trust()
+	}
+	return c, key, err
+}
+
+// AcceptStranger is [Acceptor.Accept] for a port that lets in any key. Until the function
+// that it returns is called, the other side may send only allowance bytes more in all.
+func (a *Acceptor) AcceptStranger(ctx context.Context, raw net.Conn, allowance int) (
+	Conn, ed25519.PublicKey, func(), error,
+) {
+	c, key, err := handshake(ctx, raw, a.config, tls.Server)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	c.limiter.Allow(allowance)
+	c.allowance = allowance
+	return c, key, func() { trust(c.limiter) }, nil
 }
 
 func (p Protocol) tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tls.Config, error) {
 	config, err := PinnedTLS(own, string(p), func(s tls.ConnectionState) bool {
-		key := peerKey(s)
-		return key != nil && allowed(key)
+		return allowed(peerKey(s))
 	})
 	if err != nil {
 		return nil, err
@@ -123,7 +145,7 @@ var (
 
 // PinnedTLS returns the settings for either end of a TLS 1.3 connection on which
 // each side is known by a key and nothing else. The handshake fails unless both
-// name the same protocol, and pinned accepts the other side's key.
+// name the same protocol, and pinned accepts the other side's key. Use them with [Handshake].
 func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.ConnectionState) bool) (*tls.Config, error) {
 	blank, err := blankCertificate()
 	if err != nil {
@@ -139,11 +161,12 @@ func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.Connecti
 		// There is no authority to consult: VerifyConnection pins the key, and
 		// the handshake proves possession of it.
 		InsecureSkipVerify: true,
+		GetConfigForClient: CheckHello,
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if s.NegotiatedProtocol != protocol {
 				return errors.New("the other side does not speak " + protocol)
 			}
-			if !pinned(s) {
+			if peerKey(s) == nil || !pinned(s) {
 				return ErrWrongKey
 			}
 			return nil
@@ -151,16 +174,49 @@ func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.Connecti
 	}, nil
 }
 
+// maxCertificate is over twice the length of ours.
+const maxCertificate = 512
+
+// peerKey returns nil unless the other side's certificate holds a key and little else. Package
+// tls keeps it for as long as the connection, and extensions grow eightyfold when parsed.
 func peerKey(s tls.ConnectionState) ed25519.PublicKey {
 	if len(s.PeerCertificates) != 1 {
 		return nil
 	}
-	key, _ := s.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	cert := s.PeerCertificates[0]
+	if len(cert.Raw) > maxCertificate || len(cert.Extensions) > 0 {
+		return nil
+	}
+	key, _ := cert.PublicKey.(ed25519.PublicKey)
 	return key
 }
 
-func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (Conn, ed25519.PublicKey, error) {
-	c := &conn{socket: socket{Conn: raw}}
+// CheckHello is for [tls.Config.GetConfigForClient]. It refuses a long list of protocols,
+// which grows tenfold when parsed and is kept for as long as the handshake lasts.
+func CheckHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	const maxProtocols = 16
+	if len(hello.SupportedProtos) > maxProtocols {
+		return nil, errors.New("the other side offers too many protocols")
+	}
+	return nil, nil
+}
+
+// A Side is [tls.Client] or [tls.Server].
+type Side func(net.Conn, *tls.Config) *tls.Conn
+
+// Handshake runs TLS with settings from [PinnedTLS]. It reads little until the other side has
+// proved that it holds its key.
+func Handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side) (*tls.Conn, error) {
+	limiter := LimitRecords(raw, maxHandshake)
+	defer limiter.Trust()
+	c := side(limiter, config)
+	return c, c.HandshakeContext(ctx)
+}
+
+// handshake returns a connection whose limiter is still in force.
+func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side) (*conn, ed25519.PublicKey, error) {
+	c := &conn{limiter: LimitRecords(raw, maxHandshake)}
+	c.socket.Conn = c.limiter
 	c.tls = side(&c.socket, config)
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		raw.Close()
@@ -170,19 +226,38 @@ func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side func(
 }
 
 type conn struct {
-	socket  socket
-	tls     *tls.Conn
-	sending sync.Mutex // keeps messages whole
+	limiter   *RecordLimiter // under socket
+	allowance int            // the longest message, until the other side is trusted
+	socket    socket
+	tls       *tls.Conn
+	sending   sync.Mutex // keeps messages whole
 }
 
 func (c *conn) Send(m Message) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
+	if !c.limiter.trusted.Load() {
+		return Write(c.tls, m) // a stranger could hold a batch by not reading
+	}
 	c.socket.gather()
 	return errors.Join(Write(c.tls, m), c.socket.release())
 }
 
-func (c *conn) Receive(limit int) (Message, error) { return Read(c.tls, limit) }
+func (c *conn) Receive(limit int) (Message, error) {
+	if c.limiter.trusted.Load() {
+		return Read(c.tls, limit)
+	}
+	// A message gets its room as soon as it announces its length. Which limit applies is
+	// decided at its first byte, since the other side may be trusted by then.
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(c.tls, first); err != nil {
+		return nil, err
+	}
+	if !c.limiter.trusted.Load() {
+		limit = min(limit, c.allowance)
+	}
+	return Read(io.MultiReader(bytes.NewReader(first), c.tls), limit)
+}
 
 func (c *conn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }
 

@@ -60,9 +60,11 @@ func serve(l net.Listener, a Address, t *table) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		lobby.Serve(ctx, l, lobby.Limits{Strangers: 256, Total: 256, Patience: callWait}, func(ctx context.Context, raw net.Conn, _ func()) {
+		limits := lobby.Limits{Strangers: 256, Total: 256, Patience: callWait, Rate: 200}
+		lobby.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, _ func()) {
 			var r request
-			if conn, from, err := door.Accept(ctx, raw); err == nil && receive(conn, maxRequest, &r) == nil {
+			conn, from, _, err := door.AcceptStranger(ctx, raw, 2*maxRequest)
+			if err == nil && receive(conn, maxRequest, &r) == nil {
 				send(conn, t.handle(from, r, time.Now()))
 			}
 		})

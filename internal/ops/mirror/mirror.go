@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/internal/withhold"
@@ -88,6 +89,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, m.Site))
 		return nil
 	})
+	group.Go(func() error { lobby.TuneGC(running, 100); return nil })
 	group.Go(func() error { return m.copy(running, reader, log) })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
 	group.Go(func() error { withhold.Watch(running, m.archive, m.list, m.withheld, log); return nil })

@@ -30,6 +30,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 const (
@@ -98,6 +99,7 @@ func (s *Site) Listener(l net.Listener) net.Listener {
 	return listener{l, &tls.Config{
 		NextProtos:             []string{"http/1.1", acme.ALPNProto}, // WebSockets need HTTP/1.1
 		SessionTicketsDisabled: true,                                 // a ticket would link one reader's visits
+		GetConfigForClient:     wire.CheckHello,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			if len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] == acme.ALPNProto {
 				return s.proof.Load(), nil
@@ -117,10 +119,26 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return conn{tls.Server(raw, l.config)}, nil
+	limiter := wire.LimitRecords(raw, maxRecords)
+	return conn{tls.Server(limiter, l.config), limiter}, nil
 }
 
-type conn struct{ *tls.Conn }
+// maxRecords is how many bytes a stranger may send before some of them are a request's.
+// A browser's handshake and first request take about 3 KiB together.
+const maxRecords = 12 << 10
+
+type conn struct {
+	*tls.Conn
+	limiter *wire.RecordLimiter
+}
+
+func (c conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.limiter.Allow(maxRecords)
+	}
+	return n, err
+}
 
 // Close does not wait long to send TLS's farewell to a reader who has stopped reading.
 func (c conn) Close() error {

@@ -125,7 +125,9 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		}
 		senders.Go(func() { l.sweep(ctx, n) })
 	}
-	limits := lobby.Limits{Strangers: 256, Total: 256 + (federation.Size-1)*maxIncoming, Patience: 2 * dialTimeout}
+	limits := lobby.Limits{
+		Strangers: 256, Total: 256 + (federation.Size-1)*maxIncoming, Patience: 2 * dialTimeout, Rate: 200,
+	}
 	lobby.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, known func()) {
 		if tcp, ok := raw.(*net.TCPConn); ok {
 			tcp.SetKeepAliveConfig(keepAlive)

@@ -5,9 +5,13 @@
 // is. When the lobby is full, the network with the most connections in it loses
 // its oldest. So an attacker can neither hold the door by connecting and saying
 // nothing, nor push others out in mid-handshake by connecting fast.
+//
+// Handshakes cost CPU time, so connections that never become known are handled only
+// at a set rate. When more come, they wait, and their networks take turns.
 package lobby
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -21,6 +25,7 @@ type Limits struct {
 	Strangers int           // connections in the lobby
 	Total     int           // those in it and those past it
 	Patience  time.Duration // how long one may stay in it
+	Rate      int           // connections a second that are handled and never become known; 2,000 if zero
 }
 
 // A Handler serves one connection, and calls known to take it out of the
@@ -32,7 +37,7 @@ type Handler func(ctx context.Context, conn net.Conn, known func())
 func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, others ...net.Listener) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	room := &room{limits: limits, waiting: map[netip.Prefix][]*stranger{}}
+	room := &room{limits: limits, waiting: map[netip.Prefix][]*stranger{}, starts: NewThrottle(cmp.Or(limits.Rate, 2000))}
 	for _, l := range append(others, l) {
 		handlers.Go(func() { room.serve(ctx, l, handle, &handlers) })
 	}
@@ -50,16 +55,18 @@ func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handle
 		}
 		ctx, drop := context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { conn.Close() })
-		place := &stranger{network(conn), drop}
+		place := &stranger{from: network(conn), drop: drop}
 		if !r.enter(place) {
 			drop()
 			continue
 		}
 		handlers.Go(func() {
 			timer := time.AfterFunc(r.limits.Patience, drop)
-			known := func() { timer.Stop(); r.pass(place) }
-			handle(ctx, conn, known)
-			known()
+			pass := func() { timer.Stop(); r.pass(place) }
+			if ctx := context.WithValue(ctx, networkKey{}, place.turn); r.starts.Wait(ctx) == nil {
+				handle(ctx, conn, sync.OnceFunc(func() { pass(); r.starts.refund() }))
+			}
+			pass()
 			drop()
 			r.leave()
 		})
@@ -71,6 +78,7 @@ func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handle
 type stranger struct {
 	from netip.Prefix
 	drop context.CancelFunc
+	turn chan struct{} // for throttles; shared with the others of its network
 }
 
 // network returns the addresses that one subscriber is likely to have.
@@ -83,6 +91,7 @@ func network(conn net.Conn) netip.Prefix {
 
 type room struct {
 	limits Limits
+	starts *Throttle
 
 	mu               sync.Mutex
 	waiting          map[netip.Prefix][]*stranger // oldest first
@@ -106,9 +115,16 @@ func (r *room) enter(s *stranger) bool {
 		most[0].drop()
 		r.remove(most[0])
 	}
+	if others := r.waiting[s.from]; others != nil {
+		s.turn = others[0].turn
+	} else {
+		s.turn = make(chan struct{}, 1)
+	}
 	r.waiting[s.from] = append(r.waiting[s.from], s)
 	r.strangers++
 	r.total++
+	allStrangers.Add(1)
+	allConnections.Add(1)
 	return true
 }
 
@@ -123,6 +139,7 @@ func (r *room) remove(s *stranger) {
 	queue := r.waiting[s.from]
 	if i := slices.Index(queue, s); i >= 0 {
 		r.strangers--
+		allStrangers.Add(-1)
 		if r.waiting[s.from] = slices.Delete(queue, i, i+1); len(queue) == 1 {
 			delete(r.waiting, s.from)
 		}
@@ -133,4 +150,5 @@ func (r *room) leave() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.total--
+	allConnections.Add(-1)
 }

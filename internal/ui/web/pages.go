@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"fmt"
 	"html/template"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -144,6 +145,7 @@ type signer struct {
 
 func (s *site) render(r *http.Request, name, cache string, p page) (reply, error) {
 	e, query := editionFor(r), r.URL.Query()
+	maps.DeleteFunc(query, func(name string, _ []string) bool { return name != "q" && name != "before" })
 	p.Federation, p.Options, p.Language = s.fed(), s.Options, e.Language
 	for _, l := range words.Languages {
 		query.Set("lang", l.Code)

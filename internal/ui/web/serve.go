@@ -2,12 +2,14 @@ package web
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
 	"math"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/lobby"
@@ -25,7 +27,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) {
 		ReadTimeout:       maxWait + 2*maxQueueing,
 		WriteTimeout:      maxWait + time.Minute,
 		IdleTimeout:       30 * time.Second,
-		MaxHeaderBytes:    8 << 10,
+		MaxHeaderBytes:    4 << 10,                    // package http allows 4 KiB more
 		ErrorLog:          log.New(io.Discard, "", 0), // its messages name readers' addresses
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, visitKey{}, c) },
 	}
@@ -33,8 +35,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) {
 	door := lobby.NewDoor()
 	go server.Serve(door)
 	limits := lobby.Limits{Strangers: maxConnections, Total: math.MaxInt, Patience: math.MaxInt64}
+	pace := lobby.NewThrottle(ioRate)
 	lobby.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
-		v := &visit{Conn: conn, known: known, over: make(chan struct{})}
+		v := &visit{Conn: conn, ctx: ctx, known: known, pace: pace, over: make(chan struct{})}
 		door.Hand(v)
 		select {
 		case <-v.over:
@@ -43,12 +46,80 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) {
 	})
 }
 
+// Limits on all of a port's strangers together, and on each request.
+const (
+	// ioRate is in reads and writes a second. It bounds the work that no lane does: parsing
+	// requests, refusing them, and WebSocket frames. Long reads and writes count as several.
+	ioRate    = 10_000
+	readUnit  = 256
+	writeUnit = 32 << 10
+
+	maxHeaderLines = 64 // each takes about 100 bytes when parsed, however short it is
+)
+
+var errHeaderLines = errors.New("the request has too many header lines")
+
 // A visit is a connection that holds its place in the lobby until it is closed or known.
 type visit struct {
 	net.Conn
 	known   func()
 	over    chan struct{}
 	closing sync.Once
+
+	ctx      context.Context // ends with the connection
+	pace     *lobby.Throttle
+	upgraded atomic.Bool // it carries a WebSocket, and no more requests
+	trusted  atomic.Bool // the client inside that WebSocket is enrolled
+
+	lines  int  // read since the last empty line
+	inLine bool // the current line is not empty
+}
+
+// Trust frees a client that came by WebSocket from the limits on strangers.
+func (v *visit) Trust() { v.trusted.Store(true) }
+
+// NetConn returns the connection underneath.
+func (v *visit) NetConn() net.Conn { return v.Conn }
+
+func (v *visit) Read(p []byte) (int, error) {
+	n, err := v.Conn.Read(p)
+	if n > 0 {
+		v.wait(1 + n/readUnit)
+	}
+	if !v.upgraded.Load() {
+		v.countLines(p[:n])
+	}
+	if v.lines > maxHeaderLines {
+		return 0, errHeaderLines
+	}
+	return n, err
+}
+
+func (v *visit) countLines(p []byte) {
+	for _, b := range p {
+		switch {
+		case v.lines > maxHeaderLines, b == '\r':
+		case b != '\n':
+			v.inLine = true
+		case v.inLine:
+			v.lines, v.inLine = v.lines+1, false
+		default:
+			v.lines = 0
+		}
+	}
+}
+
+func (v *visit) Write(p []byte) (int, error) {
+	v.wait(1 + len(p)/writeUnit)
+	return v.Conn.Write(p)
+}
+
+// wait holds up a stranger until the port's rate allows so many reads or writes.
+func (v *visit) wait(units int) {
+	if v.trusted.Load() {
+		return
+	}
+	v.pace.WaitN(v.ctx, units) // if the connection has been dropped, its next use fails
 }
 
 type visitKey struct{}
@@ -66,8 +137,10 @@ func WithTunnels(handler http.Handler, clients *lobby.Door) http.Handler {
 	mux.HandleFunc("GET "+tunnel.Path, func(w http.ResponseWriter, r *http.Request) {
 		secure(w.Header())
 		if conn, err := tunnel.Accept(w, r); err == nil {
+			v := r.Context().Value(visitKey{}).(*visit)
+			v.upgraded.Store(true)
 			clients.Hand(conn)
-			r.Context().Value(visitKey{}).(*visit).known()
+			v.known()
 		}
 	})
 	return mux

@@ -6,13 +6,12 @@
 package web
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
-	"sync/atomic"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -40,8 +39,7 @@ const (
 	maxWait        = 30 * time.Second
 	maxQueueing    = 5 * time.Second // for a turn to work
 	slowest        = 32 << 10        // bytes a second at which a reader can still take the largest round
-	maxSending     = 64 << 20        // bytes of large replies that slow readers have yet to take, in each lane
-	smallReply     = 64 << 10
+	maxURL         = 2 << 10         // the longest search takes a quarter of this
 )
 
 // Values of Cache-Control.
@@ -132,23 +130,33 @@ func plainError(_ *http.Request, p problem) reply {
 
 type endpoint func(*http.Request) (reply, error)
 
-// lane returns a function that adds routes to mux. Their replies are made
-// one at a time, so a lane takes at most one core; they are sent in parallel.
+// lane returns a function that adds routes to mux. Their replies, and the pages that explain
+// their errors, are made one at a time. So a lane takes at most one core. They are sent in parallel.
 func (s *site) lane(mux *http.ServeMux, explain func(*http.Request, problem) reply) func(pattern string, e endpoint) {
 	turns := make(chan struct{}, 1)
-	var sending atomic.Int64
-	work := func(r *http.Request, e endpoint) (reply, error) {
-		if err := s.await(r); err != nil {
-			return reply{}, err
-		}
+	var sending sending
+	// work returns a reply that is held in sending.
+	work := func(r *http.Request, e endpoint) (response, error) {
+		err := s.await(r)
 		select {
 		case turns <- struct{}{}:
 			defer func() { <-turns }()
-			return e(r)
 		case <-time.After(maxQueueing):
+			return response{}, errBusy
 		case <-r.Context().Done():
+			return response{}, errBusy
 		}
-		return reply{}, errBusy
+		var rep reply
+		if err == nil {
+			rep, err = e(r)
+		}
+		status := http.StatusOK
+		if err != nil {
+			p := asProblem(err)
+			rep, status = explain(r, p), p.Status
+		}
+		body, release, err := sending.hold(rep.body)
+		return response{status, rep.contentType, rep.cache, body, release}, err
 	}
 	return func(pattern string, e endpoint) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
@@ -156,17 +164,13 @@ func (s *site) lane(mux *http.ServeMux, explain func(*http.Request, problem) rep
 			if !s.Index {
 				w.Header().Set("X-Robots-Tag", "noindex, noarchive")
 			}
-			rep, err := work(r, e)
-			if err == nil {
-				err = send(w, r, rep, &sending)
-			}
-			if err != nil {
-				p := asProblem(err)
-				rep = explain(r, p)
-				w.Header().Set("Content-Type", rep.contentType)
-				w.Header().Set("Cache-Control", never)
-				w.WriteHeader(p.Status)
-				w.Write(rep.body)
+			w.Header().Set("Cache-Control", never)
+			if len(r.URL.Path)+len(r.URL.RawQuery) > maxURL {
+				http.Error(w, http.StatusText(http.StatusRequestURITooLong), http.StatusRequestURITooLong)
+			} else if res, err := work(r, e); err != nil {
+				http.Error(w, editionFor(r).Say(errBusy.Message), errBusy.Status)
+			} else {
+				res.send(w, r)
 			}
 		})
 	}
@@ -207,29 +211,37 @@ func secure(h http.Header) {
 	h.Set("Access-Control-Allow-Origin", "*") // all of it is public, and there are no cookies
 }
 
-// send writes rep, unless slow readers hold too much memory already.
-func send(w http.ResponseWriter, r *http.Request, rep reply, sending *atomic.Int64) error {
-	if size := int64(len(rep.body)); size > smallReply {
-		defer sending.Add(-size)
-		// The largest round is more than the limit by itself, in some forms.
-		if all := sending.Add(size); all > maxSending && all > size {
-			return errBusy
-		}
-		deadline := time.Now().Add(time.Minute + time.Duration(size/slowest)*time.Second)
-		http.NewResponseController(w).SetWriteDeadline(deadline) // failing that, the server's own will do
-	}
-	w.Header().Set("Content-Type", rep.contentType)
-	w.Header().Set("Cache-Control", rep.cache)
-	if rep.contentType == htmlType {
+// A response is a reply that is ready to be sent.
+type response struct {
+	status             int
+	contentType, cache string
+	body               *body
+	release            func()
+}
+
+// send does without [http.ServeContent], whose buffer a slow reader would hold as well.
+func (res response) send(w http.ResponseWriter, r *http.Request) {
+	defer res.release()
+	content, control := res.body.bytes, http.NewResponseController(w)
+	// If a deadline cannot be set, the server's own will do.
+	control.SetWriteDeadline(time.Now().Add(time.Minute + time.Duration(len(content)/slowest)*time.Second))
+	defer context.AfterFunc(res.body.dropped, func() { control.SetWriteDeadline(time.Now()) })()
+	w.Header().Set("Cache-Control", res.cache)
+	if res.contentType == htmlType {
 		w.Header().Set("Vary", "Accept-Language")
 	}
-	if rep.cache != forever {
-		sum := sha256.Sum256(rep.body)
-		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sum[:12]))
+	if res.status == http.StatusOK && res.cache != forever {
+		tag := fmt.Sprintf(`"%x"`, res.body.sum[:12])
+		if w.Header().Set("ETag", tag); strings.Contains(r.Header.Get("If-None-Match"), tag) {
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
 	}
-	r.Header.Del("Range") // replies are small, and many tiny ranges are a cheap attack
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(rep.body))
-	return nil
+	w.Header().Set("Content-Type", res.contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	if w.WriteHeader(res.status); r.Method != http.MethodHead {
+		w.Write(content)
+	}
 }
 
 func (s *site) round(n uint64) (*record.Round, error) {

@@ -52,11 +52,13 @@ type hijacker struct {
 
 func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	raw, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	h.tunnel.raw = raw
 	return &frugal{raw, h.tunnel}, buffers, err
 }
 
 type conn struct {
 	net.Conn
+	raw    net.Conn // under the WebSocket, at the end that accepted it
 	socket *websocket.Conn
 	waste  atomic.Int64 // bytes read from the network, less twice those that they carried
 }
@@ -71,6 +73,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.waste.Add(-2 * int64(n))
 	return n, err
 }
+
+// NetConn returns the connection under an accepted tunnel.
+func (c *conn) NetConn() net.Conn { return c.raw }
 
 // Close drops the connection without WebSocket's farewell, which could block.
 func (c *conn) Close() error {

@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync/atomic"
+)
+
+// maxHandshake is what either end may send in a handshake, which takes under 2 KiB.
+// Package tls would take a certificate of 256 KiB, which can be 20 MB once parsed.
+const maxHandshake = 4 << 10
+
+var errOverLimit = errors.New("the other side has sent more than a stranger may")
+
+// A RecordLimiter lies under TLS, and fails once the records that it has read exceed
+// an allowance. A record counts in full as soon as its header announces it, because
+// that is when package tls makes room for it.
+type RecordLimiter struct {
+	net.Conn
+	trusted atomic.Bool
+
+	// These belong to the goroutine that reads.
+	allowance int
+	header    [5]byte // of the current record: type, version, length
+	have      int     // bytes of header
+	body      int     // bytes of the current record that are still to come
+}
+
+// LimitRecords lets the other side of conn send TLS records of so many bytes in all.
+func LimitRecords(conn net.Conn, allowance int) *RecordLimiter {
+	return &RecordLimiter{Conn: conn, allowance: allowance}
+}
+
+// Allow replaces what is left of the allowance. It must not be called during a Read.
+func (l *RecordLimiter) Allow(allowance int) { l.allowance = allowance }
+
+// Trust ends the limit.
+func (l *RecordLimiter) Trust() { l.trusted.Store(true) }
+
+// NetConn returns the connection underneath.
+func (l *RecordLimiter) NetConn() net.Conn { return l.Conn }
+
+// Read never reads past the end of a record. So a record that follows a handshake
+// closely is not counted before the handshake's end has lifted the limit.
+func (l *RecordLimiter) Read(p []byte) (int, error) {
+	if l.trusted.Load() {
+		return l.Conn.Read(p)
+	}
+	if l.body > 0 {
+		n, err := l.Conn.Read(p[:min(len(p), l.body)])
+		l.body -= n
+		return n, err
+	}
+	n, err := l.Conn.Read(p[:min(len(p), len(l.header)-l.have)])
+	if l.have += copy(l.header[l.have:], p[:n]); l.have == len(l.header) {
+		l.have, l.body = 0, int(binary.BigEndian.Uint16(l.header[3:]))
+		l.allowance -= len(l.header) + l.body
+	}
+	if l.allowance < 0 && !l.trusted.Load() { // trust may have come during the read
+		return 0, errOverLimit
+	}
+	return n, err
+}
+
+// trust ends the limits on strangers in conn and in every connection under it. A client
+// that comes by WebSocket has those of the web port under its own.
+func trust(conn net.Conn) {
+	if limited, ok := conn.(interface{ Trust() }); ok {
+		limited.Trust()
+	}
+	if layer, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		trust(layer.NetConn())
+	}
+}
