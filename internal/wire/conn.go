@@ -79,7 +79,7 @@ func (p Protocol) dial(ctx context.Context, dial DialFunc, address string, own e
 	if err != nil {
 		return nil, err
 	}
-	c.limiter.Trust()
+	c.socket.Trust()
 	return c, nil
 }
 
@@ -116,9 +116,9 @@ func (a *Acceptor) AcceptStranger(ctx context.Context, raw net.Conn, allowance i
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	c.limiter.Allow(allowance)
+	c.socket.Allow(allowance)
 	c.allowance = allowance
-	return c, key, func() { trust(c.limiter) }, nil
+	return c, key, func() { trust(c.socket.RecordLimiter) }, nil
 }
 
 func (p Protocol) tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tls.Config, error) {
@@ -161,7 +161,12 @@ func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.Connecti
 		// There is no authority to consult: VerifyConnection pins the key, and
 		// the handshake proves possession of it.
 		InsecureSkipVerify: true,
-		GetConfigForClient: CheckHello,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if limiter, ok := hello.Conn.(interface{ Allow(int) }); ok {
+				limiter.Allow(maxProof)
+			}
+			return CheckHello(hello)
+		},
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if s.NegotiatedProtocol != protocol {
 				return errors.New("the other side does not speak " + protocol)
@@ -174,17 +179,14 @@ func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.Connecti
 	}, nil
 }
 
-// maxCertificate is over twice the length of ours.
-const maxCertificate = 512
-
-// peerKey returns nil unless the other side's certificate holds a key and little else. Package
-// tls keeps it for as long as the connection, and extensions grow eightyfold when parsed.
+// peerKey returns nil unless the other side's certificate has an Ed25519 key and no extensions.
+// Package tls keeps it for as long as the connection, and extensions grow eightyfold when parsed.
 func peerKey(s tls.ConnectionState) ed25519.PublicKey {
 	if len(s.PeerCertificates) != 1 {
 		return nil
 	}
 	cert := s.PeerCertificates[0]
-	if len(cert.Raw) > maxCertificate || len(cert.Extensions) > 0 {
+	if len(cert.Extensions) > 0 {
 		return nil
 	}
 	key, _ := cert.PublicKey.(ed25519.PublicKey)
@@ -215,10 +217,12 @@ func Handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side)
 
 // handshake returns a connection whose limiter is still in force.
 func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side) (*conn, ed25519.PublicKey, error) {
-	c := &conn{limiter: LimitRecords(raw, maxHandshake)}
-	c.socket.Conn = c.limiter
+	c := &conn{socket: socket{RecordLimiter: LimitRecords(raw, maxHandshake)}}
 	c.tls = side(&c.socket, config)
-	if err := c.tls.HandshakeContext(ctx); err != nil {
+	// The key exchange needs a large stack, which this way ends with the handshake.
+	done := make(chan error)
+	go func() { done <- c.tls.HandshakeContext(ctx) }()
+	if err := <-done; err != nil {
 		raw.Close()
 		return nil, nil, err
 	}
@@ -226,8 +230,7 @@ func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side)
 }
 
 type conn struct {
-	limiter   *RecordLimiter // under socket
-	allowance int            // the longest message, until the other side is trusted
+	allowance int // the longest message, until the other side is trusted
 	socket    socket
 	tls       *tls.Conn
 	sending   sync.Mutex // keeps messages whole
@@ -236,7 +239,7 @@ type conn struct {
 func (c *conn) Send(m Message) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	if !c.limiter.trusted.Load() {
+	if !c.socket.trusted.Load() {
 		return Write(c.tls, m) // a stranger could hold a batch by not reading
 	}
 	c.socket.gather()
@@ -244,7 +247,7 @@ func (c *conn) Send(m Message) error {
 }
 
 func (c *conn) Receive(limit int) (Message, error) {
-	if c.limiter.trusted.Load() {
+	if c.socket.trusted.Load() {
 		return Read(c.tls, limit)
 	}
 	// A message gets its room as soon as it announces its length. Which limit applies is
@@ -253,7 +256,7 @@ func (c *conn) Receive(limit int) (Message, error) {
 	if _, err := io.ReadFull(c.tls, first); err != nil {
 		return nil, err
 	}
-	if !c.limiter.trusted.Load() {
+	if !c.socket.trusted.Load() {
 		limit = min(limit, c.allowance)
 	}
 	return Read(io.MultiReader(bytes.NewReader(first), c.tls), limit)

@@ -7,9 +7,11 @@ import (
 	"sync/atomic"
 )
 
-// maxHandshake is what either end may send in a handshake, which takes under 2 KiB.
-// Package tls would take a certificate of 256 KiB, which can be 20 MB once parsed.
-const maxHandshake = 4 << 10
+// Limits on a handshake. Package tls would take a certificate of 256 KiB, which can be 20 MB once parsed.
+const (
+	maxHandshake = 4 << 10 // a ClientHello, or all of the server's part: each takes under 2 KiB
+	maxProof     = 768     // the rest of the client's part, with its certificate: about 400 bytes
+)
 
 var errOverLimit = errors.New("the other side has sent more than a stranger may")
 

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"net"
 	"sync"
 	"time"
 )
@@ -19,7 +18,7 @@ var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
 
 // A socket lies under TLS and gathers the records of a message into batches.
 type socket struct {
-	net.Conn
+	*RecordLimiter
 
 	mu    sync.Mutex // TLS also writes from Read, to send alerts
 	batch []byte     // nil unless gathering

@@ -1,0 +1,274 @@
+package attack
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
+)
+
+// This file is what somebody without any key can send. Most attacks come in two sizes: the
+// most that Go's libraries would take, and the most that a server's limits let through.
+
+// An Abuse is one way to misuse one connection.
+type Abuse struct {
+	Name string
+	dial func(context.Context) (net.Conn, error)
+	send func(net.Conn)
+}
+
+// Do connects and sends what it has, whatever the answer. The connection stays open until ctx ends.
+func (a Abuse) Do(ctx context.Context) error {
+	conn, err := a.dial(ctx)
+	if err == nil {
+		a.send(conn)
+	}
+	return err
+}
+
+// OnServer returns the abuses of all of a server's public ports.
+func OnServer(fed *federation.Federation, server int) []Abuse {
+	card, peer := fed.Server(server), fed.Server(after(server, 1))
+	socket := func(ctx context.Context) (net.Conn, error) {
+		dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return dialSite(card.URL)(ctx) }
+		conn, err := tunnel.Dial(ctx, dial, "http://"+must.Get(url.Parse(card.URL)).Host)
+		if err == nil {
+			context.AfterFunc(ctx, func() { conn.Close() })
+		}
+		return conn, err
+	}
+	era := fed.EraID()
+	chain := sha256.Sum256(append([]byte("lanternwall/v1 order"), era[:]...))
+	orderProtocol := "lanternwall/v1 order " + base64.RawURLEncoding.EncodeToString(chain[:])
+	return slices.Concat(
+		OnTLS("clients", card.ClientAddress, "lanternwall/1"),
+		onTLS("socket", socket, "lanternwall/1", nil),
+		onTLS("peers", dialTCP(card.PeerAddress), string(wire.Between(fed.Era())), peer.Identity),
+		onTLS("order", dialTCP(card.OrderAddress), orderProtocol, peer.Order),
+		OnSite("web", card.URL),
+	)
+}
+
+// OnTLS returns the abuses of a port on which any key may finish a handshake.
+func OnTLS(name, address, protocol string) []Abuse {
+	return onTLS(name, dialTCP(address), protocol, nil)
+}
+
+// onTLS takes the public key of a peer, if the port lets in only those.
+func onTLS(port string, dial func(context.Context) (net.Conn, error), protocol string, peer ed25519.PublicKey) []Abuse {
+	var all []Abuse
+	add := func(name string, send func(net.Conn)) { all = append(all, Abuse{port + "/" + name, dial, send}) }
+	for _, names := range []int{130_000, 150} {
+		config := sync.OnceValue(func() *tls.Config { return strangersTLS(protocol, peer, names) })
+		add(fmt.Sprintf("certificate of %d names", names), func(conn net.Conn) {
+			if peer != nil {
+				conn = &unfinished{Conn: conn, flight: 2}
+			}
+			tls.Client(conn, config()).Handshake()
+		})
+	}
+	config := strangersTLS(protocol, peer, 0)
+	for _, count := range []int{30_000, 1_000} {
+		add(fmt.Sprintf("hello with %d protocols", count), func(conn net.Conn) { longHello(conn, config, count) })
+	}
+	if peer != nil {
+		return all
+	}
+	add("endless handshake message", func(conn net.Conn) { endlessHandshakeMessage(conn, config) })
+	for _, size := range []int{16_000, 4_000} {
+		add(fmt.Sprintf("announces %d bytes", size), func(conn net.Conn) {
+			const offer = 6 // a kind of message
+			tls.Client(conn, config).Write(binary.BigEndian.AppendUint32([]byte{offer}, uint32(size)))
+			conn.Write(binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(size))) // a record's header
+		})
+	}
+	add("asks for rounds and never reads", func(conn net.Conn) {
+		var asks bytes.Buffer
+		for round := range uint64(200) {
+			wire.Write(&asks, &wire.Follow{From: round % 20, Detail: wire.Posts})
+		}
+		tls.Client(conn, config).Write(asks.Bytes())
+	})
+	return all
+}
+
+// OnSite returns the abuses of a web port.
+func OnSite(port, site string) []Abuse {
+	var all []Abuse
+	add := func(name string, request func() string) {
+		send := func(conn net.Conn) { io.WriteString(conn, request()) }
+		all = append(all, Abuse{port + "/" + name, dialSite(site), send})
+	}
+	get := func(path, headers string) string {
+		return "GET " + path + " HTTP/1.1\r\nHost: a\r\n" + headers + "\r\n"
+	}
+	const poll = "/api/v1/rounds/999999?wait=30"
+	short, long := numbered(1700, ":\r\n"), numbered(60, ": "+strings.Repeat("x", 120)+"\r\n")
+	add("many headers", func() string { return get(poll, short) })
+	add("long headers", func() string { return get(poll, long) })
+	for _, keys := range []int{2400, 650} {
+		query := numbered(keys, "&")
+		add(fmt.Sprintf("error pages for %d keys", keys), func() string { return strings.Repeat(get("/x?"+query, ""), 5) })
+	}
+	add("searches never read", func() string { return strings.Repeat(get("/search?q=0&x="+rand.Text(), ""), 60) })
+	add("rounds never read", func() string {
+		paths := []string{"/round/%d", "/api/v1/rounds/%d", "/feed.atom?%d"}
+		var pick [2]byte
+		rand.Read(pick[:])
+		return strings.Repeat(get(fmt.Sprintf(paths[int(pick[0])%len(paths)], pick[1]%16), ""), 20)
+	})
+	all = append(all, Abuse{port + "/pings", dialSite(site), func(conn net.Conn) {
+		io.WriteString(conn, get(tunnel.Path, "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"+
+			"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Extensions: permessage-deflate\r\n"))
+		conn.Read(make([]byte, 512))
+		conn.Write(bytes.Repeat([]byte("\x89\x80mask"), 1000))
+	}})
+	if u := must.Get(url.Parse(site)); u.Scheme == "https" {
+		config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}}
+		all = append(all,
+			Abuse{port + "/hello with 30000 protocols", dialTCP(u.Host), func(c net.Conn) { longHello(c, config, 30_000) }},
+			Abuse{port + "/endless handshake message", dialTCP(u.Host), func(c net.Conn) { endlessHandshakeMessage(c, config) }})
+	}
+	return all
+}
+
+// numbered returns so many short, distinct names, each followed by after.
+func numbered(count int, after string) string {
+	var b strings.Builder
+	for i := range int64(count) {
+		b.WriteString(strconv.FormatInt(i, 36) + after)
+	}
+	return b.String()
+}
+
+func dialTCP(address string) func(context.Context) (net.Conn, error) {
+	return func(ctx context.Context) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			context.AfterFunc(ctx, func() { conn.Close() })
+		}
+		return conn, err
+	}
+}
+
+// dialSite returns connections that are ready for HTTP.
+func dialSite(site string) func(context.Context) (net.Conn, error) {
+	u := must.Get(url.Parse(site))
+	return func(ctx context.Context) (net.Conn, error) {
+		conn, err := dialTCP(u.Host)(ctx)
+		if err == nil && u.Scheme == "https" {
+			conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+		}
+		return conn, err
+	}
+}
+
+// strangersTLS shows a certificate for claimed, or for a fresh key if that is nil. Each of
+// its names is an empty URI: two bytes to send, and a url.URL once parsed.
+func strangersTLS(protocol string, claimed ed25519.PublicKey, names int) *tls.Config {
+	public, key, _ := ed25519.GenerateKey(nil)
+	if claimed != nil {
+		public = claimed
+	}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	if names > 0 {
+		list := asn1.RawValue{Tag: asn1.TagSequence, IsCompound: true, Bytes: bytes.Repeat([]byte{0x86, 0}, names)}
+		template.ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: must.Get(asn1.Marshal(list))}}
+	}
+	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, public, key))
+	return &tls.Config{
+		InsecureSkipVerify: true, NextProtos: []string{protocol},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &tls.Certificate{PrivateKey: key, Certificate: [][]byte{der}}, nil
+		},
+	}
+}
+
+// An unfinished connection stops a client's handshake short of its last proof.
+type unfinished struct {
+	net.Conn
+	flight int // writes to go, up to the one that is cut
+}
+
+func (u *unfinished) Write(p []byte) (int, error) {
+	const proof = 100 // all of Finished, and half of CertificateVerify
+	if u.flight--; u.flight > 0 || len(p) < 10 {
+		u.flight = max(u.flight, 1)
+		return u.Conn.Write(p)
+	}
+	u.Conn.Write(p[:max(len(p)-proof, 0)])
+	return 0, io.ErrClosedPipe
+}
+
+// longHello offers so many protocols, and never answers the server's reply.
+func longHello(conn net.Conn, config *tls.Config, count int) {
+	config = config.Clone()
+	config.NextProtos = append(slices.Repeat([]string{"x"}, count), config.NextProtos...)
+	config.VerifyConnection = func(tls.ConnectionState) error { return io.EOF }
+	tls.Client(noAlerts{conn}, config).Handshake()
+}
+
+// noAlerts lets only records of the unencrypted handshake out.
+type noAlerts struct{ net.Conn }
+
+func (c noAlerts) Write(p []byte) (int, error) {
+	if p[0] != 22 {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+// endlessHandshakeMessage finishes a handshake, and then sends most of one more handshake
+// message, of 256 KiB. Package tls cannot send that, so this seals the records itself (RFC 8446, 5.2).
+func endlessHandshakeMessage(conn net.Conn, config *tls.Config) {
+	var secrets bytes.Buffer
+	config = config.Clone()
+	config.KeyLogWriter = &secrets
+	if tls.Client(conn, config).Handshake() != nil {
+		return
+	}
+	secret := must.Get(hex.DecodeString(trafficSecret.FindStringSubmatch(secrets.String())[1]))
+	expand := func(label string, size int) []byte {
+		return must.Get(hkdf.Expand(sha256.New, secret, fmt.Sprintf("\x00%c%ctls13 %s\x00", size, 6+len(label), label), size))
+	}
+	aead := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(expand("key", 16)))))
+	for sequence := range byte(125) {
+		const certificate, handshake = 11, 22
+		content, nonce := append(make([]byte, 2000), handshake), expand("iv", 12)
+		if nonce[11] ^= sequence; sequence == 0 {
+			copy(content, []byte{certificate, 4, 0, 0})
+		}
+		header := binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(len(content)+aead.Overhead()))
+		if _, err := conn.Write(aead.Seal(slices.Clone(header), nonce, content, header)); err != nil {
+			return
+		}
+	}
+}
+
+var trafficSecret = regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`)
