@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/federation"
 )
 
 // TestFloods measures the five honest servers from outside, before and during
@@ -48,5 +49,29 @@ func floods(t *testing.T, d played) {
 	}
 	if missed > 2*d.workload.Clients/7 {
 		t.Errorf("%d submissions missed their round", missed)
+	}
+}
+
+// TestStrangers has 1,120 strangers' connections at a time, of every kind, on one server after another.
+func TestStrangers(t *testing.T) { play(t, "tests", "strangers", strangers, strangers) }
+
+func strangers(t *testing.T, d played) {
+	attack := d.history.Start.T + float64(d.workload.Attacks[0].Period-1)*d.workload.PeriodS
+	var calm, most [federation.Size]history.Server
+	for _, m := range d.measures {
+		if s := m.Server; s != nil {
+			peak := &most[s.Number-1]
+			if m.T < attack-d.workload.PeriodS {
+				peak = &calm[s.Number-1]
+			}
+			peak.RSS, peak.Files = max(peak.RSS, s.RSS), max(peak.Files, s.Files)
+		}
+	}
+	for i := range most {
+		grown, files := most[i].RSS-calm[i].RSS, most[i].Files-calm[i].Files
+		t.Logf("server %d grew by %.0f MB from %.0f MB, and by %d files", i+1, grown/1e6, calm[i].RSS/1e6, files)
+		if grown >= 100e6 {
+			t.Errorf("strangers took 100 MB or more of server %d's memory", i+1)
+		}
 	}
 }

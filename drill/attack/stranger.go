@@ -25,7 +25,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -56,7 +55,10 @@ func (a Abuse) Do(ctx context.Context) error {
 func OnServer(fed *federation.Federation, server int) []Abuse {
 	card, peer := fed.Server(server), fed.Server(after(server, 1))
 	socket := func(ctx context.Context) (net.Conn, error) {
-		dial := func(ctx context.Context, _, _ string) (net.Conn, error) { return dialSite(card.URL)(ctx) }
+		dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := dialSite(card.URL)(ctx)
+			return &withCookie{Conn: conn}, err
+		}
 		conn, err := tunnel.Dial(ctx, dial, "http://"+must.Get(url.Parse(card.URL)).Host)
 		if err == nil {
 			context.AfterFunc(ctx, func() { conn.Close() })
@@ -85,12 +87,12 @@ func onTLS(port string, dial func(context.Context) (net.Conn, error), protocol s
 	var all []Abuse
 	add := func(name string, send func(net.Conn)) { all = append(all, Abuse{port + "/" + name, dial, send}) }
 	for _, names := range []int{130_000, 150} {
-		config := sync.OnceValue(func() *tls.Config { return strangersTLS(protocol, peer, names) })
+		config := strangersTLS(protocol, peer, names)
 		add(fmt.Sprintf("certificate of %d names", names), func(conn net.Conn) {
 			if peer != nil {
 				conn = &unfinished{Conn: conn, flight: 2}
 			}
-			tls.Client(conn, config()).Handshake()
+			tls.Client(conn, config).Handshake()
 		})
 	}
 	config := strangersTLS(protocol, peer, 0)
@@ -134,7 +136,7 @@ func OnSite(port, site string) []Abuse {
 	add("long headers", func() string { return get(poll, long) })
 	for _, keys := range []int{2400, 650} {
 		query := numbered(keys, "&")
-		add(fmt.Sprintf("error pages for %d keys", keys), func() string { return strings.Repeat(get("/x?"+query, ""), 5) })
+		add(fmt.Sprintf("error pages for %d keys", keys), func() string { return strings.Repeat(get("/x?"+query, ""), 4) })
 	}
 	add("searches never read", func() string { return strings.Repeat(get("/search?q=0&x="+rand.Text(), ""), 60) })
 	add("rounds never read", func() string {
@@ -177,13 +179,30 @@ func dialTCP(address string) func(context.Context) (net.Conn, error) {
 	}
 }
 
-// dialSite returns connections that are ready for HTTP.
+// withCookie makes a connection's first request as long as is allowed, which leaves large buffers behind.
+type withCookie struct {
+	net.Conn
+	sent bool
+}
+
+func (c *withCookie) Write(p []byte) (int, error) {
+	if c.sent {
+		return c.Conn.Write(p)
+	}
+	c.sent = true
+	_, err := c.Conn.Write(bytes.Replace(p, []byte("\r\n"), []byte("\r\nCookie: "+strings.Repeat("x", 7700)+"\r\n"), 1))
+	return len(p), err
+}
+
+// dialSite returns connections that are ready for HTTP. Their ClientHello is as long as is allowed.
 func dialSite(site string) func(context.Context) (net.Conn, error) {
 	u := must.Get(url.Parse(site))
 	return func(ctx context.Context) (net.Conn, error) {
 		conn, err := dialTCP(u.Host)(ctx)
 		if err == nil && u.Scheme == "https" {
-			conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+			padding := slices.Repeat([]string{strings.Repeat("x", 250)}, 9)
+			conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true,
+				NextProtos: append(padding, "http/1.1")})
 		}
 		return conn, err
 	}

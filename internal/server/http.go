@@ -69,6 +69,15 @@ func (s *server) siteOptions() web.Options {
 	return web.Options{Contact: cmp.Or(s.Settings.Contact, s.fed.Server(s.self).Name), Index: s.Settings.Index}
 }
 
+// newTunnels returns the listener for clients that come by the web port.
+func (c Config) newTunnels() *lobby.Door {
+	tunnels := lobby.NewDoor()
+	if c.https != nil {
+		tunnels.Weight = 8 // with TLS inside TLS, 1,000 strangers could take over 100 MB
+	}
+	return tunnels
+}
+
 // servePublic serves the web port, over HTTPS if the settings ask for it.
 func (c Config) servePublic(ctx context.Context, l net.Listener, handler http.Handler) {
 	var keeping sync.WaitGroup

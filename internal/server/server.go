@@ -137,7 +137,7 @@ func (s *server) connect() (err error) {
 	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap
 	// double would waste memory. Without them it is small, and collecting is what costs.
 	if s.gcPercent = 150; kind.MaxPiece() > 0 {
-		s.gcPercent = lobby.LeastGCPercent
+		s.gcPercent = 40
 	}
 	links := peer.Config{
 		Self:       s.self,
@@ -202,7 +202,7 @@ func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.links.Run(ctx, peers, s.answerPeer) })
-	tunnels := lobby.NewDoor() // clients that come by the web port
+	tunnels := s.newTunnels()
 	tasks.Go(func() { s.serveClients(ctx, clients, tunnels, door) })
 	tasks.Go(func() { s.serveWeb(ctx, web, tunnels) })
 	tasks.Go(func() { s.servePrivate(ctx, private) })

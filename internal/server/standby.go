@@ -90,7 +90,7 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 	file := sync.OnceValue(fed.Marshal)
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	tunnels := lobby.NewDoor()
+	tunnels := c.newTunnels()
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		room := min(maxStrangers, seatsFor(openFiles()))

@@ -161,12 +161,7 @@ func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.Connecti
 		// There is no authority to consult: VerifyConnection pins the key, and
 		// the handshake proves possession of it.
 		InsecureSkipVerify: true,
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if limiter, ok := hello.Conn.(interface{ Allow(int) }); ok {
-				limiter.Allow(maxProof)
-			}
-			return CheckHello(hello)
-		},
+		GetConfigForClient: AfterHello(maxProof),
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if s.NegotiatedProtocol != protocol {
 				return errors.New("the other side does not speak " + protocol)
@@ -193,16 +188,6 @@ func peerKey(s tls.ConnectionState) ed25519.PublicKey {
 	return key
 }
 
-// CheckHello is for [tls.Config.GetConfigForClient]. It refuses a long list of protocols,
-// which grows tenfold when parsed and is kept for as long as the handshake lasts.
-func CheckHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	const maxProtocols = 16
-	if len(hello.SupportedProtos) > maxProtocols {
-		return nil, errors.New("the other side offers too many protocols")
-	}
-	return nil, nil
-}
-
 // A Side is [tls.Client] or [tls.Server].
 type Side func(net.Conn, *tls.Config) *tls.Conn
 
@@ -219,10 +204,7 @@ func Handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side)
 func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side) (*conn, ed25519.PublicKey, error) {
 	c := &conn{socket: socket{RecordLimiter: LimitRecords(raw, maxHandshake)}}
 	c.tls = side(&c.socket, config)
-	// The key exchange needs a large stack, which this way ends with the handshake.
-	done := make(chan error)
-	go func() { done <- c.tls.HandshakeContext(ctx) }()
-	if err := <-done; err != nil {
+	if err := c.tls.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, nil, err
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -63,6 +64,21 @@ func (l *RecordLimiter) Read(p []byte) (int, error) {
 		return 0, errOverLimit
 	}
 	return n, err
+}
+
+// AfterHello returns a [tls.Config.GetConfigForClient] that gives the connection's [RecordLimiter]
+// a new allowance. It refuses a long list of protocols, which grows tenfold when parsed.
+func AfterHello(allowance int) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	const maxProtocols = 16
+	return func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if len(hello.SupportedProtos) > maxProtocols {
+			return nil, errOverLimit
+		}
+		if limiter, ok := hello.Conn.(interface{ Allow(int) }); ok {
+			limiter.Allow(allowance)
+		}
+		return nil, nil
+	}
 }
 
 // trust ends the limits on strangers in conn and in every connection under it. A client

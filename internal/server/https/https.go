@@ -99,7 +99,7 @@ func (s *Site) Listener(l net.Listener) net.Listener {
 	return listener{l, &tls.Config{
 		NextProtos:             []string{"http/1.1", acme.ALPNProto}, // WebSockets need HTTP/1.1
 		SessionTicketsDisabled: true,                                 // a ticket would link one reader's visits
-		GetConfigForClient:     wire.CheckHello,
+		GetConfigForClient:     wire.AfterHello(maxRecords),
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			if len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] == acme.ALPNProto {
 				return s.proof.Load(), nil
@@ -119,13 +119,15 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	limiter := wire.LimitRecords(raw, maxRecords)
+	limiter := wire.LimitRecords(raw, maxHello)
 	return conn{tls.Server(limiter, l.config), limiter}, nil
 }
 
-// maxRecords is how many bytes a stranger may send before some of them are a request's.
-// A browser's handshake and first request take about 3 KiB together.
-const maxRecords = 12 << 10
+// What a stranger may send, in bytes of TLS records.
+const (
+	maxHello   = 4 << 10 // a browser's ClientHello takes about half of this
+	maxRecords = 8 << 10 // after that, and between any two reads that yield part of a request
+)
 
 type conn struct {
 	*tls.Conn

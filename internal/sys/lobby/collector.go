@@ -13,14 +13,13 @@ import (
 // The connections of all the process's lobbies, since they share one heap.
 var allStrangers, allConnections atomic.Int64
 
-// LeastGCPercent is the lowest setting of the garbage collector that is worth its CPU time.
-const LeastGCPercent = 40
+const leastGCPercent = 20
 
 // TuneGC sets the garbage collector's percentage until ctx ends, unless GOGC does.
 //
 // The collector lets garbage grow in proportion to the memory in use. At 150%, each
 // byte that a stranger holds would cost two and a half. So the percentage falls from
-// usual towards [LeastGCPercent] with the strangers' share of the connections.
+// usual towards 20% with the strangers' share of the connections.
 func TuneGC(ctx context.Context, usual int) {
 	for current := 0; os.Getenv("GOGC") == ""; {
 		if percent := gcPercent(usual, allStrangers.Load(), allConnections.Load()); percent != current {
@@ -36,5 +35,5 @@ func TuneGC(ctx context.Context, usual int) {
 // gcPercent moves in steps of ten, because each change stops the world.
 func gcPercent(usual int, strangers, connections int64) int {
 	const rest = 50 // what else is on the heap counts as so many connections
-	return usual - int(int64(usual-LeastGCPercent)*strangers/(max(connections, strangers)+rest))/10*10
+	return usual - int(int64(usual-leastGCPercent)*strangers/(max(connections, strangers)+rest))/10*10
 }

@@ -7,13 +7,18 @@ import (
 
 // A Door is a listener whose connections were accepted somewhere else.
 type Door struct {
+	// Weight is how many strangers each of its connections counts as in a lobby.
+	Weight int
+
 	conns   chan net.Conn
 	closed  chan struct{}
 	closing sync.Once
 }
 
 // NewDoor returns an open door.
-func NewDoor() *Door { return &Door{conns: make(chan net.Conn), closed: make(chan struct{})} }
+func NewDoor() *Door {
+	return &Door{Weight: 1, conns: make(chan net.Conn), closed: make(chan struct{})}
+}
 
 // Hand waits until conn has been accepted. If the door closes first, it closes conn.
 func (d *Door) Hand(conn net.Conn) {

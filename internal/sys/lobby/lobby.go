@@ -46,6 +46,10 @@ func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, o
 func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handlers *sync.WaitGroup) {
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
+	weight := 1
+	if door, ok := l.(*Door); ok {
+		weight = door.Weight
+	}
 	for ctx.Err() == nil {
 		conn, err := l.Accept()
 		if err != nil {
@@ -55,7 +59,7 @@ func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handle
 		}
 		ctx, drop := context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { conn.Close() })
-		place := &stranger{from: network(conn), drop: drop}
+		place := &stranger{from: network(conn), weight: weight, drop: drop}
 		if !r.enter(place) {
 			drop()
 			continue
@@ -76,9 +80,10 @@ func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handle
 // A stranger is a connection in the lobby. Where it is from is never written
 // down, and is forgotten with the connection.
 type stranger struct {
-	from netip.Prefix
-	drop context.CancelFunc
-	turn chan struct{} // for throttles; shared with the others of its network
+	from   netip.Prefix
+	weight int
+	drop   context.CancelFunc
+	turn   chan struct{} // for throttles; shared with the others of its network
 }
 
 // network returns the addresses that one subscriber is likely to have.
@@ -102,18 +107,10 @@ type room struct {
 func (r *room) enter(s *stranger) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.strangers >= r.limits.Strangers || r.total >= r.limits.Total {
-		var most []*stranger
-		for _, queue := range r.waiting {
-			if len(queue) > len(most) {
-				most = queue
-			}
-		}
-		if most == nil {
-			return false
-		}
-		most[0].drop()
-		r.remove(most[0])
+	if r.total >= r.limits.Total && !r.evict() {
+		return false
+	}
+	for r.strangers+s.weight > r.limits.Strangers && r.evict() {
 	}
 	if others := r.waiting[s.from]; others != nil {
 		s.turn = others[0].turn
@@ -121,10 +118,26 @@ func (r *room) enter(s *stranger) bool {
 		s.turn = make(chan struct{}, 1)
 	}
 	r.waiting[s.from] = append(r.waiting[s.from], s)
-	r.strangers++
+	r.strangers += s.weight
 	r.total++
 	allStrangers.Add(1)
 	allConnections.Add(1)
+	return true
+}
+
+// evict drops the oldest stranger of the network that has the most, if there is any. The caller holds r.mu.
+func (r *room) evict() bool {
+	var most []*stranger
+	for _, queue := range r.waiting {
+		if len(queue) > len(most) {
+			most = queue
+		}
+	}
+	if most == nil {
+		return false
+	}
+	most[0].drop()
+	r.remove(most[0])
 	return true
 }
 
@@ -138,7 +151,7 @@ func (r *room) pass(s *stranger) {
 func (r *room) remove(s *stranger) {
 	queue := r.waiting[s.from]
 	if i := slices.Index(queue, s); i >= 0 {
-		r.strangers--
+		r.strangers -= s.weight
 		allStrangers.Add(-1)
 		if r.waiting[s.from] = slices.Delete(queue, i, i+1); len(queue) == 1 {
 			delete(r.waiting, s.from)

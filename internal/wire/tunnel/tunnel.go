@@ -52,8 +52,18 @@ type hijacker struct {
 
 func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	raw, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	if buffers.Reader.Buffered() > 0 {
+		raw.Close()
+		return nil, nil, errors.New("the client did not wait for the WebSocket to open")
+	}
+	// The web server's buffers would take 8 KiB. Frames that are longer than these pass them by.
+	const size = 512
 	h.tunnel.raw = raw
-	return &frugal{raw, h.tunnel}, buffers, err
+	conn := &frugal{raw, h.tunnel}
+	return conn, bufio.NewReadWriter(bufio.NewReaderSize(conn, size), bufio.NewWriterSize(conn, size)), nil
 }
 
 type conn struct {
