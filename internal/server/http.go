@@ -61,6 +61,7 @@ func castByOperator(statement ledger.Statement) bool {
 }
 
 func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *lobby.Door) {
+	lobby.LimitUnsent(l)
 	site := web.WithRemovals(web.Handler(s.directory.Federation, s.archive, s.siteOptions()), s.removals)
 	s.servePublic(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(site), tunnels))
 }

@@ -84,6 +84,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	if err := reader.Learn(m.archive.Federation()); err != nil {
 		return err
 	}
+	lobby.LimitUnsent(listener)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, m.Site))

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -230,9 +229,7 @@ func TestLongPoll(t *testing.T) {
 
 // As JSON, a round of 70,000 posts of control characters is over the limit alone.
 func TestAReplyOverTheLimitOnMemoryIsStillSent(t *testing.T) {
-	w := httptest.NewRecorder()
-	w.Body = nil // discards
-	if err := send(w, httptest.NewRequest("GET", "/", nil), reply{binaryType, forever, make([]byte, maxSending+1)}, new(atomic.Int64)); err != nil {
+	if _, _, err := new(sending).hold(make([]byte, maxSendingLarge+1)); err != nil {
 		t.Error(err)
 	}
 }
@@ -248,11 +245,13 @@ func (s stuck) Write(b []byte) (int, error) { <-s.until; return len(b), nil }
 func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, release := newFixture(t), make(chan struct{})
+		// Each round changes the feed, so its readers hold one copy after another.
 		f.publish(slices.Repeat([]string{strings.Repeat("x", 160)}, 2000)...)
-		for range maxSending / f.get("/feed.atom").Body.Len() {
+		for range maxSendingLarge / f.get("/feed.atom").Body.Len() {
 			go f.handler.ServeHTTP(stuck{httptest.NewRecorder(), release}, httptest.NewRequest("GET", "/feed.atom", nil))
+			synctest.Wait()
+			f.publish("one more")
 		}
-		synctest.Wait()
 		if feed, round := f.get("/feed.atom").Code, f.get("/api/v1/rounds/0.bin").Code; feed != 503 || round != 200 {
 			t.Errorf("with the feed's readers stuck: the feed %d, a round %d", feed, round)
 		}

@@ -45,6 +45,8 @@ func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 	return c.over(socket), nil
 }
 
+var errEarly = errors.New("the client did not wait for the WebSocket to open")
+
 type hijacker struct {
 	http.ResponseWriter
 	tunnel *conn
@@ -57,7 +59,7 @@ func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	}
 	if buffers.Reader.Buffered() > 0 {
 		raw.Close()
-		return nil, nil, errors.New("the client did not wait for the WebSocket to open")
+		return nil, nil, errEarly
 	}
 	// The web server's buffers would take 8 KiB. Frames that are longer than these pass them by.
 	const size = 512

@@ -73,3 +73,15 @@ func TestOnlyAWebSocketIsATunnel(t *testing.T) {
 		t.Error("a redirection was followed")
 	}
 }
+
+// The tunnel has buffers of its own, and would lose what the web server has read ahead.
+func TestFramesBeforeTheAnswerAreRefused(t *testing.T) {
+	server, ended := echo(t)
+	conn := must.Get(net.Dial("tcp", server.Listener.Addr().String()))
+	io.WriteString(conn, "GET /socket HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"+
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n\x82\x80mask")
+	conn.Read(make([]byte, 1))
+	if conn.Close(); !errors.Is(<-ended, errEarly) {
+		t.Error("the tunnel opened")
+	}
+}

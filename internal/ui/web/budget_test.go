@@ -1,0 +1,126 @@
+package web
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+// pipeTo serves handler in a bubble. Each call of ask sends a request on one connection, and returns the status or 0.
+func pipeTo(t *testing.T, handler http.Handler) (ask func(headers string) int) {
+	door, done := lobby.NewDoor(), make(chan struct{})
+	go func() { defer close(done); Serve(t.Context(), door, handler) }()
+	near, far := net.Pipe()
+	t.Cleanup(func() { <-done; time.Sleep(time.Second) }) // package http lingers after a refusal
+	door.Hand(far)
+	replies := bufio.NewReader(near)
+	return func(headers string) int {
+		go io.WriteString(near, "GET / HTTP/1.1\r\nHost: a\r\n"+headers+"\r\n")
+		r, err := http.ReadResponse(replies, nil)
+		if err != nil {
+			return 0
+		}
+		io.Copy(io.Discard, r.Body)
+		return r.StatusCode
+	}
+}
+
+func TestARequestHasFewHeaderLines(t *testing.T) {
+	for _, line := range []string{"a: b\r\n", "a: b\n", "a: b\r\n \r\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			ask, fit := pipeTo(t, http.NotFoundHandler()), (maxHeaderLines-2)/strings.Count(line, "\n")
+			for _, count := range []int{fit, fit, fit + 1} {
+				if status := ask(strings.Repeat(line, count)); (status == http.StatusNotFound) != (count == fit) {
+					t.Errorf("%d times %q: status %d", count, line, status)
+				}
+			}
+		})
+	}
+}
+
+func TestReadersTogetherAreReadAtALimitedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ask, began := pipeTo(t, http.NotFoundHandler()), time.Now()
+		const units = 14
+		header := "a: " + strings.Repeat("b", units*readUnit) + "\r\n"
+		for range 11 * ioRate / units { // the burst, and a second's worth
+			ask(header)
+		}
+		if took := time.Since(began); took < time.Second {
+			t.Errorf("all was read in %v of the bubble's time", took)
+		}
+	})
+}
+
+func TestErrorPagesAreDrawnOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux := http.NewServeMux()
+		var drawing atomic.Int64
+		new(site).lane(mux, func(r *http.Request, p problem) reply {
+			drawing.Add(1)
+			time.Sleep(time.Minute)
+			return plainError(r, p)
+		})("GET /", func(*http.Request) (reply, error) { return reply{}, errNoSuchThing })
+		for _, path := range []string{"/x", "/y", "/?wait=x"} {
+			go mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", path, nil))
+		}
+		if time.Sleep(time.Hour); drawing.Load() != 1 {
+			t.Errorf("%d were drawn", drawing.Load())
+		}
+	})
+}
+
+func TestALongAddressIsNotRepeatedInEachLanguage(t *testing.T) {
+	f := newFixture(t)
+	if w := f.get("/x?" + strings.Repeat("a", maxURL)); w.Code != http.StatusRequestURITooLong {
+		t.Errorf("status %d", w.Code)
+	}
+	if page := f.get("/x?junk=1&q=kept&before=7").Body.String(); strings.Contains(page, "junk") ||
+		!strings.Contains(page, "before=7&amp;lang=ar&amp;q=kept") {
+		t.Error(page)
+	}
+}
+
+func TestReadersOfTheSameReplyShareOneCopy(t *testing.T) {
+	var s sending
+	first, _, _ := s.hold(make([]byte, maxSendingLarge))
+	if second, _, err := s.hold(make([]byte, maxSendingLarge)); err != nil || second != first {
+		t.Errorf("another copy, or %v", err)
+	}
+}
+
+func TestSmallRepliesThatAreNotReadMakeWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux, door := http.NewServeMux(), lobby.NewDoor()
+		new(site).lane(mux, plainError)("GET /", func(r *http.Request) (reply, error) {
+			return reply{textType, never, fmt.Appendf(make([]byte, smallReply-8, smallReply), "%8s", r.URL.Path)}, nil
+		})
+		go Serve(t.Context(), door, mux)
+		t.Cleanup(func() { time.Sleep(time.Second) }) // for Serve to end
+		var readers []net.Conn
+		for i := range maxSendingSmall/smallReply + 1 {
+			near, far := net.Pipe()
+			door.Hand(far)
+			fmt.Fprintf(near, "GET /%d HTTP/1.1\r\nHost: a\r\n\r\n", i)
+			readers = append(readers, near)
+			synctest.Wait()
+		}
+		for i, reader := range readers {
+			r, err := http.ReadResponse(bufio.NewReader(reader), nil)
+			if whole := err == nil && len(must.Get(io.ReadAll(r.Body))) == smallReply; whole != (i > 0) {
+				t.Errorf("reader %d: %v", i, err)
+			}
+		}
+	})
+}
