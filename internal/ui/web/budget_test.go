@@ -2,6 +2,8 @@ package web
 
 import (
 	"bufio"
+	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"net"
@@ -13,8 +15,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/lobby"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
 // pipeTo serves handler in a bubble. Each call of ask sends a request on one connection, and returns the status or 0.
@@ -121,6 +126,41 @@ func TestSmallRepliesThatAreNotReadMakeWay(t *testing.T) {
 			if whole := err == nil && len(must.Get(io.ReadAll(r.Body))) == smallReply; whole != (i > 0) {
 				t.Errorf("reader %d: %v", i, err)
 			}
+		}
+	})
+}
+
+// A limited connection stands for one with HTTPS, whose limit on strangers lies under the web server's.
+type limited struct {
+	net.Conn
+	trusted atomic.Bool
+}
+
+func (l *limited) Trust() { l.trusted.Store(true) }
+
+func TestAnEnrolledClientsTunnelIsFreeOfTheLimitsOnStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		port, tunnels, key := lobby.NewDoor(), lobby.NewDoor(), federation.NewNewsroomKey()
+		go Serve(t.Context(), port, WithTunnels(http.NotFoundHandler(), tunnels))
+		t.Cleanup(func() { time.Sleep(time.Second) }) // for Serve to end
+		near, far := net.Pipe()
+		bottom := &limited{Conn: far}
+		port.Hand(bottom)
+		upload := &wire.Data{Bytes: make([]byte, 11*ioRate*readUnit)} // the burst, and a second's worth
+		go func() {
+			conn := must.Get(wire.Dial(t.Context(), func(ctx context.Context, _, _ string) (net.Conn, error) {
+				return tunnel.Dial(ctx, func(context.Context, string, string) (net.Conn, error) { return near, nil }, "http://a")
+			}, "", key, key.Public().(ed25519.PublicKey)))
+			conn.Send(upload)
+			conn.Close()
+		}()
+		acceptor := must.Get(wire.NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
+		conn, _, trust, _ := acceptor.AcceptStranger(t.Context(), must.Get(tunnels.Accept()), 0)
+		defer conn.Close()
+		trust()
+		began := time.Now()
+		if _, err := conn.Receive(2 * len(upload.Bytes)); err != nil || time.Since(began) > 0 || !bottom.trusted.Load() {
+			t.Errorf("after %v of the bubble's time: %v", time.Since(began), err)
 		}
 	})
 }

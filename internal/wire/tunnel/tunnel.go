@@ -4,6 +4,7 @@ package tunnel
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -45,8 +46,6 @@ func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 	return c.over(socket), nil
 }
 
-var errEarly = errors.New("the client did not wait for the WebSocket to open")
-
 type hijacker struct {
 	http.ResponseWriter
 	tunnel *conn
@@ -57,15 +56,14 @@ func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if buffers.Reader.Buffered() > 0 {
-		raw.Close()
-		return nil, nil, errEarly
-	}
 	// The web server's buffers would take 8 KiB. Frames that are longer than these pass them by.
 	const size = 512
+	early, _ := buffers.Peek(buffers.Reader.Buffered())
+	reader := bufio.NewReaderSize(bytes.NewReader(early), max(size, len(early)))
+	reader.Peek(len(early)) // package websocket takes what is buffered, and then reads from the connection
 	h.tunnel.raw = raw
 	conn := &frugal{raw, h.tunnel}
-	return conn, bufio.NewReadWriter(bufio.NewReaderSize(conn, size), bufio.NewWriterSize(conn, size)), nil
+	return conn, bufio.NewReadWriter(reader, bufio.NewWriterSize(conn, size)), nil
 }
 
 type conn struct {

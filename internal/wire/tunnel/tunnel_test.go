@@ -74,14 +74,15 @@ func TestOnlyAWebSocketIsATunnel(t *testing.T) {
 	}
 }
 
-// The tunnel has buffers of its own, and would lose what the web server has read ahead.
-func TestFramesBeforeTheAnswerAreRefused(t *testing.T) {
-	server, ended := echo(t)
+// A quick client's first frame can reach the web server's buffer before the tunnel has taken over.
+func TestWhatTheWebServerHasReadAheadIsKept(t *testing.T) {
+	server, _ := echo(t)
 	conn := must.Get(net.Dial("tcp", server.Listener.Addr().String()))
+	defer conn.Close()
 	io.WriteString(conn, "GET /socket HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"+
-		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n\x82\x80mask")
-	conn.Read(make([]byte, 1))
-	if conn.Close(); !errors.Is(<-ended, errEarly) {
-		t.Error("the tunnel opened")
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n\x82\x85\x00\x00\x00\x00early")
+	conn.(*net.TCPConn).CloseWrite()
+	if echoed, _ := io.ReadAll(conn); !bytes.Contains(echoed, []byte("early")) {
+		t.Errorf("the server said %q", echoed)
 	}
 }
