@@ -6,6 +6,81 @@
 
 What somebody without a key can cost a server.
 
+**Result.** 1,000 connections of the worst kind that we know grow a server by 87 MB. Before, 100 connections grew it by 2.4 GB.
+The margin is thin where TLS runs inside TLS, and the figures are measurements, not proofs.
+
+    go test ./drill/attack -run Thousand -v      # add -program PATH to measure another build
+
+The test starts a fresh process for each of 65 cases, and reads the peak of its resident memory. These are the worst cases for each port, in MB, on two busy cores.
+"Certificate" had 100 connections before the change, because 1,000 would have needed over 20 GB. Everything else had 1,000.
+
+| port | before: certificate | before: worst of the others | after: worst of all |
+| --- | --- | --- | --- |
+| clients | 1,039 | 1,490, a hello with 30,000 protocols | 51 |
+| WebSocket | 2,388 | 1,226, the same | 74 |
+| WebSocket inside HTTPS | 2,186 | 1,540, the same | 87 |
+| peers | 855 | 380, the same | 25 |
+| the log | 1,261 | 247, the same | 18 |
+| ceremony | 2,344 | 309, the same | 21 |
+| web | | 176, with 1,700 empty headers | 50 |
+| web with HTTPS | | 1,523, a hello with 30,000 protocols | 81 |
+| private | | 68, with 1,700 empty headers | 44 |
+| a mirror, with rounds of 5,000 posts | | 175, with 1,700 empty headers | 75 |
+
+In the drill `strangers`, with 300 clients and 1,120 strangers of all kinds, servers of about 92 MB grew by 16 to 21 MB, and no submission missed its round.
+
+### What was wrong
+
+The certificate was one case of a wider fault. Go's libraries take long inputs, and make room for them before anybody is known.
+
+- A certificate of 256 KB becomes 21 MB when parsed. A peer's *public* key was enough to have it kept on the ports for peers.
+- A ClientHello with 30,000 protocols held 1.5 MB.
+- After a handshake, package tls buffers one more handshake message of up to 256 KB. A limit on the handshake alone leaves that open: 543 MB on the client port.
+- Five bytes that announce a record, or a message, get their room at once.
+- Each empty HTTP header takes about 100 bytes.
+- Error pages were drawn outside the lanes, and repeated the whole query once for each language. 1,000 connections took 18 s of CPU time, and now take 0.6 s.
+- By reading: each lane let slow readers hold 64 MB of large replies, and any number of small ones. Any key could ask for the posts of the newest rounds, twenty times a second.
+
+### What was built
+
+- **One limiter under every TLS connection** (`wire.RecordLimiter`). It counts a record when its header arrives. It ends when a peer has proved its key, or a client is seen to be enrolled.
+  A certificate may have no extensions, because even 2 KB of them would parse to 160 KB.
+- **One throttle** (`lobby.Throttle`), for new connections, strangers' messages, and the web's reads and writes. Networks take turns.
+  A connection that becomes known gives its unit back, so members do not use up the rate.
+- **Replies are shared.** Readers of the same bytes hold one copy, so the limit could fall from 64 MB to 8 MB a lane without refusing a crowd that follows the newest round.
+- **The collector's percentage falls with the strangers' share of connections.** A server with factored tables runs at 150%, so each byte held cost 2.5.
+  That left 40 KB for a connection, and an honest one over HTTPS needs more. The drill showed no cost that we could tell from noise. It was not measured with a large crowd.
+- **The kernel queues 128 KiB for a reader,** on Linux. Resident memory does not show that queue, which held megabytes for each.
+
+### What was tried for the WebSocket inside HTTPS
+
+| step | worst case, MB |
+| --- | --- |
+| limits on records; the collector at 50% | 101 |
+| the handshake on a goroutine of its own, to free its stack | 102. No gain, so it was removed |
+| WebSocket buffers of 512 bytes; the collector at 30% | 88 |
+| the attack learns to pad its outer hello and its request | 114 |
+| such a tunnel counts as eight strangers | 101 |
+| the collector's percentage rises again only one step for each collection | 82; 100 if a tunnel counts as one |
+
+We guessed that the strangers who stayed made the peak. It came just after they were dropped: the percentage went back up at once, and the collector still counted their memory as live.
+
+A smaller lobby for every port would have been simpler. We did not build it, because a crowd that reconnects together would push itself out in mid-handshake.
+
+One version refused a WebSocket whose first frame had reached the web server's buffer, as being too early. An honest client can be that quick. An existing test of tunnels failed once and showed it.
+
+The first limiter read each record's header and body separately. A test of clients, on a network where every read takes two seconds, then ran out of time. The limiter now reads ahead.
+
+### What is left
+
+- The lobbies hold more than 1,000. By proportion, 4,096 strangers on the client port take 200 to 300 MB, and 2,000 readers up to 160 MB more.
+- Making one reply takes memory in proportion to its round, in each of three lanes. We measured rounds of 5,000 posts. The largest round is 24.5 MB, and more as a page, so it alone can exceed the budget.
+- The kernel's buffers are not in these figures. Each connection can fill 128 KiB or so in each direction.
+- The limits on CPU time are rates. Tests count the work that they allow, and the cores in the threat model are derived from the cost of one connection.
+- Dropping a connection is not limited, and takes up to one core for each port.
+- A flood can still keep out newcomers who share its network. [The threat model](../docs/threat-model.md#limits-of-progress) has the cases.
+- No crowd of over 300 was played with these limits.
+
 ## Lying servers and hostile members
 
 What somebody with a key can cost a server.

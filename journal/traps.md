@@ -185,6 +185,26 @@ See [download.md](download.md). The tests are in `client` unless it says otherwi
 | The largest round is too large | `TestTrapTheLargestRoundIsTooLarge` | the old limit of 4 MiB, in `record`; separately, in `bulletin` | the client never took the round; the reader called it cut short |
 | It is too large for a slow reader, or for the web server's memory limit | `TestALargeRoundMayTakeMinutes` in bulletin, `TestAReplyOverTheLimitOnMemoryIsStillSent` in internal/ui/web | more time for each megabyte; the exception for a lone reply | the request was cancelled; "busy" with nobody else there |
 
+## Strangers
+
+[The journal of budgets](budgets.md#strangers) has the figures.
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| Strangers fill a server's memory, on any port | `TestAThousandStrangersGrowAProcessByUnder100MB` in drill/attack | all the limits below | 100 connections took 2.4 GB |
+| A handshake carries more than it needs | `TestAHandshakeCarriesOnlyWhatItNeeds` in internal/wire | the limit on a certificate's length; on its extensions; on the list of protocols | each handshake succeeded |
+| A stranger sends or announces much after its handshake | `TestAStrangerMaySendLittle` in internal/wire | the allowance; separately, the limit on a message | an eleventh message was read; room was made for a long one |
+| A member stays under the limits on strangers | `TestTrustEndsEveryLimitEvenDuringAReceive` in internal/wire | lifting the limits of the layers below | its message was refused |
+| Members use up the rate of handshakes | `TestOnlyConnectionsThatStayUnknownUseUpTheRate` in internal/sys/lobby | the rate; separately, the refund | 100 strangers were handled, not 30; 25 members, not 100 |
+| A flood takes the whole rate | `TestAFloodDelaysAnotherNetworkByOneTurn`, `TestStrangersThatWereDroppedLeaveNoQueueBehind` | the networks' turns; the one waiter at the limiter | the newcomer waited behind the flood, both times |
+| Each new key has a rate of its own | `TestStrangersShareOneLimitOnMessages` in internal/server | the shared limit | 24,000 messages were read at once |
+| Any key can fetch the newest posts | `TestAnUnknownKeyIsSentNoPostsOrDigests` in internal/server | the check | it was sent them |
+| The collector multiplies what strangers hold | `TestStrangersEarnNoRoomForGarbage` in internal/sys/lobby | the slow return to the usual percentage | 150% just after they left |
+| The kernel queues megabytes for a reader | `TestTheKernelQueuesLittleForWhoeverDoesNotRead` in internal/sys/lobby | the socket option | it took 3,828 KiB |
+| Error pages are drawn outside the lanes | `TestErrorPagesAreDrawnOneAtATime` in internal/ui/web | the turn | three at once |
+| Requests that no lane limits | `TestReadersTogetherAreReadAtALimitedRate`, `TestARequestHasFewHeaderLines` in internal/ui/web | the rate; the count of lines | all was read at once; 65 lines were taken |
+| Small replies that nobody reads | `TestSmallRepliesThatAreNotReadMakeWay` in internal/ui/web | hanging up on the oldest | it was still held |
+
 ## Factored tables
 
 | trap | test | what was taken out | how it failed |

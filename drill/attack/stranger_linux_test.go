@@ -146,14 +146,17 @@ func measure(t *testing.T, abuse Abuse, ready func() bool, args []string) {
 	cpu := settle()
 	before := must.Get(proc.NewStatus()).VmRSS
 
-	ctx, hangUp := context.WithTimeout(t.Context(), time.Minute)
+	ctx, hangUp := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer hangUp()
 	var connected atomic.Int64
 	var sending sync.WaitGroup
 	for range *strangers {
 		sending.Go(func() {
-			if abuse.Do(ctx) == nil {
-				connected.Add(1)
+			for ctx.Err() == nil { // on a busy machine, the web port may give up before a WebSocket has opened
+				if abuse.Do(ctx) == nil {
+					connected.Add(1)
+					return
+				}
 			}
 		})
 	}

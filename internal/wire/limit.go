@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -28,6 +29,7 @@ type RecordLimiter struct {
 	header    [5]byte // of the current record: type, version, length
 	have      int     // bytes of header
 	body      int     // bytes of the current record that are still to come
+	ahead     []byte  // read from Conn, and not yet returned
 }
 
 // LimitRecords lets the other side of conn send TLS records of so many bytes in all.
@@ -44,24 +46,41 @@ func (l *RecordLimiter) Trust() { l.trusted.Store(true) }
 // NetConn returns the connection underneath.
 func (l *RecordLimiter) NetConn() net.Conn { return l.Conn }
 
-// Read never reads past the end of a record. So a record that follows a handshake
+// Read never returns bytes past the end of a record. So a record that follows a handshake
 // closely is not counted before the handshake's end has lifted the limit.
 func (l *RecordLimiter) Read(p []byte) (int, error) {
 	if l.trusted.Load() {
-		return l.Conn.Read(p)
+		return l.next(p, len(p))
 	}
 	if l.body > 0 {
-		n, err := l.Conn.Read(p[:min(len(p), l.body)])
+		n, err := l.next(p, l.body)
 		l.body -= n
 		return n, err
 	}
-	n, err := l.Conn.Read(p[:min(len(p), len(l.header)-l.have)])
+	n, err := l.next(p, len(l.header)-l.have)
 	if l.have += copy(l.header[l.have:], p[:n]); l.have == len(l.header) {
 		l.have, l.body = 0, int(binary.BigEndian.Uint16(l.header[3:]))
 		l.allowance -= len(l.header) + l.body
 	}
 	if l.allowance < 0 && !l.trusted.Load() { // trust may have come during the read
 		return 0, errOverLimit
+	}
+	return n, err
+}
+
+// next returns at most limit bytes. It reads as many as fit in p, to save system calls, and keeps the rest.
+func (l *RecordLimiter) next(p []byte, limit int) (int, error) {
+	if len(l.ahead) > 0 {
+		n := copy(p[:min(len(p), limit)], l.ahead)
+		if l.ahead = l.ahead[n:]; len(l.ahead) == 0 {
+			l.ahead = nil
+		}
+		return n, nil
+	}
+	n, err := l.Conn.Read(p)
+	if n > limit {
+		l.ahead = bytes.Clone(p[limit:n])
+		return limit, nil // an error will come again
 	}
 	return n, err
 }
