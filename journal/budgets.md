@@ -11,21 +11,21 @@ The margin is thin where TLS runs inside TLS, and the figures are measurements, 
 
     go test ./drill/attack -run Thousand -v      # add -program PATH to measure another build
 
-The test starts a fresh process for each of 65 cases, and reads the peak of its resident memory. These are the worst cases for each port, in MB, on two busy cores.
+The test starts a fresh process for each of 65 cases, and reads the peak of its resident memory. These are the worst cases for each port, in MB. "Before" is one run on two cores. "After" is the larger of two runs, on two busy cores and on five.
 "Certificate" had 100 connections before the change, because 1,000 would have needed over 20 GB. Everything else had 1,000.
 
 | port | before: certificate | before: worst of the others | after: worst of all |
 | --- | --- | --- | --- |
 | clients | 1,039 | 1,490, a hello with 30,000 protocols | 51 |
-| WebSocket | 2,388 | 1,226, the same | 74 |
+| WebSocket | 2,388 | 1,226, the same | 77 |
 | WebSocket inside HTTPS | 2,186 | 1,540, the same | 87 |
-| peers | 855 | 380, the same | 25 |
-| the log | 1,261 | 247, the same | 18 |
-| ceremony | 2,344 | 309, the same | 21 |
-| web | | 176, with 1,700 empty headers | 50 |
+| peers | 855 | 380, the same | 29 |
+| the log | 1,261 | 247, the same | 21 |
+| ceremony | 2,344 | 309, the same | 27 |
+| web | | 176, with 1,700 empty headers | 51 |
 | web with HTTPS | | 1,523, a hello with 30,000 protocols | 81 |
 | private | | 68, with 1,700 empty headers | 44 |
-| a mirror, with rounds of 5,000 posts | | 175, with 1,700 empty headers | 75 |
+| a mirror, with rounds of 5,000 posts | | 175, with 1,700 empty headers | 76 |
 
 In the drill `strangers`, with 300 clients and 1,120 strangers of all kinds, servers of about 92 MB grew by 16 to 21 MB, and no submission missed its round.
 

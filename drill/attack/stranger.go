@@ -136,7 +136,9 @@ func OnSite(port, site string) []Abuse {
 	add("long headers", func() string { return get(poll, long) })
 	for _, keys := range []int{2400, 650} {
 		query := numbered(keys, "&")
-		add(fmt.Sprintf("error pages for %d keys", keys), func() string { return strings.Repeat(get("/x?"+query, ""), 4) })
+		add(fmt.Sprintf("error pages for %d keys", keys), func() string {
+			return strings.Repeat(get("/x?"+query, ""), 4)
+		})
 	}
 	add("searches never read", func() string { return strings.Repeat(get("/search?q=0&x="+rand.Text(), ""), 60) })
 	add("rounds never read", func() string {
@@ -146,7 +148,8 @@ func OnSite(port, site string) []Abuse {
 		return strings.Repeat(get(fmt.Sprintf(paths[int(pick[0])%len(paths)], pick[1]%16), ""), 20)
 	})
 	all = append(all, Abuse{port + "/pings", dialSite(site), func(conn net.Conn) {
-		io.WriteString(conn, get(tunnel.Path, "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"+
+		io.WriteString(conn, get(tunnel.Path, "Connection: upgrade\r\nUpgrade: websocket\r\n"+
+			"Sec-WebSocket-Version: 13\r\n"+
 			"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Extensions: permessage-deflate\r\n"))
 		conn.Read(make([]byte, 512))
 		conn.Write(bytes.Repeat([]byte("\x89\x80mask"), 1000))
@@ -154,8 +157,12 @@ func OnSite(port, site string) []Abuse {
 	if u := must.Get(url.Parse(site)); u.Scheme == "https" {
 		config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}}
 		all = append(all,
-			Abuse{port + "/hello with 30000 protocols", dialTCP(u.Host), func(c net.Conn) { longHello(c, config, 30_000) }},
-			Abuse{port + "/endless handshake message", dialTCP(u.Host), func(c net.Conn) { endlessHandshakeMessage(c, config) }})
+			Abuse{port + "/hello with 30000 protocols", dialTCP(u.Host), func(c net.Conn) {
+				longHello(c, config, 30_000)
+			}},
+			Abuse{port + "/endless handshake message", dialTCP(u.Host), func(c net.Conn) {
+				endlessHandshakeMessage(c, config)
+			}})
 	}
 	return all
 }
@@ -218,7 +225,8 @@ func strangersTLS(protocol string, claimed ed25519.PublicKey, names int) *tls.Co
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	if names > 0 {
 		list := asn1.RawValue{Tag: asn1.TagSequence, IsCompound: true, Bytes: bytes.Repeat([]byte{0x86, 0}, names)}
-		template.ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: must.Get(asn1.Marshal(list))}}
+		altNames := asn1.ObjectIdentifier{2, 5, 29, 17}
+		template.ExtraExtensions = []pkix.Extension{{Id: altNames, Value: must.Get(asn1.Marshal(list))}}
 	}
 	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, public, key))
 	return &tls.Config{
@@ -274,7 +282,8 @@ func endlessHandshakeMessage(conn net.Conn, config *tls.Config) {
 	}
 	secret := must.Get(hex.DecodeString(trafficSecret.FindStringSubmatch(secrets.String())[1]))
 	expand := func(label string, size int) []byte {
-		return must.Get(hkdf.Expand(sha256.New, secret, fmt.Sprintf("\x00%c%ctls13 %s\x00", size, 6+len(label), label), size))
+		info := fmt.Sprintf("\x00%c%ctls13 %s\x00", size, 6+len(label), label)
+		return must.Get(hkdf.Expand(sha256.New, secret, info, size))
 	}
 	aead := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(expand("key", 16)))))
 	for sequence := range byte(125) {

@@ -55,11 +55,12 @@ func TestAThousandStrangersGrowAProcessByUnder100MB(t *testing.T) {
 	}
 	defer release()
 	const plain, secure, ceremony, mirror = 1, 2, 3, 4 // whose ports each one uses
-	n := must.Get(localnet.Create(t.TempDir(), localnet.Plan{Addresses: addresses, Adjust: func(n int, s *server.Settings) {
+	plan := localnet.Plan{Addresses: addresses, Adjust: func(n int, s *server.Settings) {
 		if n == secure {
 			s.HTTPS = &https.Settings{Host: "wall.example", Authority: "https://127.0.0.1:1/"}
 		}
-	}}))
+	}}
+	n := must.Get(localnet.Create(t.TempDir(), plan))
 	writeCertificate(filepath.Join(n.Home(secure), server.HTTPSDir))
 	fed := *n.Federation
 	fed.Servers[secure-1].URL = "https://" + addresses.Of(secure, localnet.Web)
@@ -84,8 +85,9 @@ func TestAThousandStrangersGrowAProcessByUnder100MB(t *testing.T) {
 	n.Stop()
 
 	home, at := t.TempDir(), addresses.Of(ceremony, localnet.Clients)
-	initialise := &localnet.Process{Path: *program, Log: filepath.Join(t.TempDir(), "log"), Args: []string{"init", "--home", home,
-		"--name", "Opener", "--host", "127.0.0.1", "--port", strconv.Itoa(addresses.Number(ceremony, localnet.Clients))}}
+	initialise := &localnet.Process{Path: *program, Log: filepath.Join(t.TempDir(), "log"), Args: []string{
+		"init", "--home", home, "--name", "Opener",
+		"--host", "127.0.0.1", "--port", strconv.Itoa(addresses.Number(ceremony, localnet.Clients))}}
 	must.Get(0, initialise.Start())
 	must.Get(0, initialise.Wait())
 	play("ceremony", listens(at), OnTLS("clients", at, "lanternwall/1 ceremony"),
@@ -99,7 +101,8 @@ func TestAThousandStrangersGrowAProcessByUnder100MB(t *testing.T) {
 }
 
 func only(all []Abuse, pattern string) []Abuse {
-	return slices.DeleteFunc(slices.Clone(all), func(a Abuse) bool { return !regexp.MustCompile(pattern).MatchString(a.Name) })
+	wanted := regexp.MustCompile(pattern)
+	return slices.DeleteFunc(slices.Clone(all), func(a Abuse) bool { return !wanted.MatchString(a.Name) })
 }
 
 func listens(address string) func() bool {
@@ -174,7 +177,8 @@ func writeCertificate(dir string) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{"wall.example"},
 		NotBefore: time.Now(), NotAfter: time.Now().Add(24 * time.Hour)}
 	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
-	file := slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))}),
+	file := slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))}),
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
 	must.Get(0, os.Mkdir(dir, 0o700))
 	must.Get(0, os.WriteFile(filepath.Join(dir, "certificate.pem"), file, 0o600))

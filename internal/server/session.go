@@ -39,7 +39,8 @@ func (s *server) serveClients(ctx context.Context, l, tunnels net.Listener, door
 		if err != nil {
 			return
 		}
-		c := &session{s: s, conn: s.WrapClient(key, conn), key: key, limiter: strangers, follow: make(chan wire.Follow, 1)}
+		c := &session{s: s, conn: s.WrapClient(key, conn), key: key, follow: make(chan wire.Follow, 1)}
+		c.limiter = strangers
 		c.known = func() { known(); trust() }
 		ctx, c.hangUp = context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { c.conn.Close() })

@@ -25,10 +25,14 @@ func TestAnUnknownKeyIsSentNoPostsOrDigests(t *testing.T) {
 		standing wire.Standing
 		detail   wire.Detail
 		want     int
-	}{{wire.Unknown, wire.Posts, 0}, {wire.Unknown, wire.Digests, 0}, {wire.Unknown, wire.NoDetail, 1}, {wire.Expired, wire.Posts, 1}} {
+	}{
+		{wire.Unknown, wire.Posts, 0}, {wire.Unknown, wire.Digests, 0},
+		{wire.Unknown, wire.NoDetail, 1}, {wire.Expired, wire.Posts, 1},
+	} {
 		taken := make(chan int, 1)
 		session := &session{s: s, conn: deaf{ctx: ctx, taken: taken}, told: &wire.Status{Standing: c.standing}}
-		if session.sendNext(t.Context(), &update.Follower{Follow: wire.Follow{From: 1, Detail: c.detail}}); len(taken) != c.want {
+		session.sendNext(t.Context(), &update.Follower{Follow: wire.Follow{From: 1, Detail: c.detail}})
+		if len(taken) != c.want {
 			t.Errorf("%+v: %d updates", c, len(taken))
 		}
 	}

@@ -37,7 +37,8 @@ type Handler func(ctx context.Context, conn net.Conn, known func())
 func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, others ...net.Listener) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	room := &room{limits: limits, waiting: map[netip.Prefix][]*stranger{}, starts: NewThrottle(cmp.Or(limits.Rate, 2000))}
+	room := &room{limits: limits, waiting: map[netip.Prefix][]*stranger{}}
+	room.starts = NewThrottle(cmp.Or(limits.Rate, 2000))
 	for _, l := range append(others, l) {
 		handlers.Go(func() { room.serve(ctx, l, handle, &handlers) })
 	}

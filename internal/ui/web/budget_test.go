@@ -149,7 +149,8 @@ func TestAnEnrolledClientsTunnelIsFreeOfTheLimitsOnStrangers(t *testing.T) {
 		upload := &wire.Data{Bytes: make([]byte, 11*ioRate*readUnit)} // the burst, and a second's worth
 		go func() {
 			conn := must.Get(wire.Dial(t.Context(), func(ctx context.Context, _, _ string) (net.Conn, error) {
-				return tunnel.Dial(ctx, func(context.Context, string, string) (net.Conn, error) { return near, nil }, "http://a")
+				dial := func(context.Context, string, string) (net.Conn, error) { return near, nil }
+				return tunnel.Dial(ctx, dial, "http://a")
 			}, "", key, key.Public().(ed25519.PublicKey)))
 			conn.Send(upload)
 			conn.Close()
