@@ -27,7 +27,8 @@ The test starts a fresh process for each of 65 cases, and reads the peak of its 
 | private | | 68, with 1,700 empty headers | 44 |
 | a mirror, with rounds of 5,000 posts | | 175, with 1,700 empty headers | 76 |
 
-In the drill `strangers`, with 300 clients and 1,120 strangers of all kinds, servers of about 92 MB grew by 16 to 21 MB, and no submission missed its round.
+In the drill `strangers`, with 300 clients and 1,120 strangers of all kinds, servers of about 92 MB grew by 16 to 25 MB in two runs, and no submission missed its round.
+Without the limits on TLS records and certificates they grew by 3.1 to 3.5 GB, and the drill failed.
 
 ### What was wrong
 
