@@ -30,7 +30,7 @@ func (c *checker) naming(measures []history.Measure) {
 			causes := workload.Hostile
 			if lie.About == signedTwice {
 				twice[[2]int{accuser, lie.Server}] = true
-				causes = []string{"obstruct", "wipe", "rollback"}
+				causes = []string{"obstruct", "bloat", "wipe", "rollback"}
 			}
 			if !slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
 				return s.Server == lie.Server && s.From < m.T+clockSlack && slices.Contains(causes, s.Kind)

@@ -21,7 +21,7 @@ SLACK_S = 0.5  # clocks may differ by this much, and a fault is not noted at the
 MALFORMED = {"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
 WELL_FORMED = {"bad-shares", "cancel", "collide", "blanket", "spam"}  # if tables are factored
 SILENCING = {"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "power", "upgrade"}
-HOSTILE = {"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct"}
+HOSTILE = {"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct", "exhaust", "bloat"}
 SIGNED = ("status", "why", "closed", "deadline", "capacity", "chance", "participants", "count", "unrecovered", "posts", "excluded", "digest")
 
 

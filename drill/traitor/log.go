@@ -14,10 +14,11 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// obstructor returns what bends the links of the log itself.
-func (t *traitor) obstructor() *obstruct.Obstructor {
+// newObstructor returns what bends the links of the log itself.
+func (t *traitor) newObstructor() *obstruct.Obstructor {
 	c := obstruct.Config{ID: t.fed.EraID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
-		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.On(Obstruct) }}
+		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.any(Obstruct, Bloat) },
+		Exhaust: func() bool { return t.On(Exhaust) }, Bloat: func() bool { return t.On(Bloat) }, Statement: t.costlyStatement}
 	for i, card := range t.fed.Servers {
 		c.Public[i] = card.Order
 	}

@@ -1,6 +1,7 @@
 package traitor
 
 import (
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,10 +23,14 @@ type peerConn struct {
 	replies   atomic.Int32  // parts of submissions sent since
 	prompted  atomic.Bool   // it has been asked for what this feed's round does not yet allow
 	following atomic.Uint64 // the round whose feed the server inside last asked for
+	pushed    atomic.Bool   // the peer has sent a forward on it
 }
 
 func (c *peerConn) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
+	if c.t.On(Exhaust) && c.t.Keys[c.peer] == nil && c.answerWithJunk(m) {
+		return nil, net.ErrClosed
+	}
 	switch m := m.(type) {
 	case *wire.Subscribe:
 		c.round.Store(m.Round)
@@ -71,7 +76,9 @@ func (c *peerConn) Send(m wire.Message) error {
 	if c.t.Keys[c.peer] != nil {
 		return c.Conn.Send(m)
 	}
-	c.t.remember(m)
+	if c.t.remember(m); c.t.keepsBack(m) {
+		return nil
+	}
 	messages := just(m)
 	for _, b := range benders {
 		if c.t.On(b.kind) {

@@ -9,20 +9,27 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// talk connects to a peer as this server, and runs f until it returns or ctx ends.
-func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
+// route returns where this server dials a peer.
+func (t *traitor) route(peer int) server.Route {
 	card := t.fed.Server(peer)
-	address := card.PeerAddress
+	to := server.Route{Peer: card.PeerAddress, Order: card.OrderAddress}
 	for _, route := range t.config.Settings.Routes {
 		if route.Server == peer {
-			address = cmp.Or(route.Peer, address)
+			to.Peer, to.Order = cmp.Or(route.Peer, to.Peer), cmp.Or(route.Order, to.Order)
 		}
 	}
-	if conn, err := wire.Between(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, card.Identity); err == nil {
+	return to
+}
+
+// talk connects to a peer as this server, and runs f until it returns or ctx ends.
+func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
+	identity := t.fed.Server(peer).Identity
+	if conn, err := wire.Between(t.fed.Era()).Dial(ctx, dial, t.route(peer).Peer, t.config.Key.Identity, identity); err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		f(t.config.WrapPeer(peer, conn))

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwall/lanternwall/drill/traitor/obstruct"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -33,6 +34,8 @@ const (
 	Pry        = "pry"        // every request, about every round and client
 	Flood      = "flood"      // as many connections, bytes and log statements as peers will take
 	Obstruct   = "obstruct"   // votes and proposals that are meant to stop the log
+	Exhaust    = "exhaust"    // whatever costs peers the most CPU and memory, on both ports
+	Bloat      = "bloat"      // full blocks of junk, at each turn to propose
 )
 
 // A Plot is what a traitor knows.
@@ -53,10 +56,13 @@ type traitor struct {
 	tables tables
 	log    logger
 
+	obstructor *obstruct.Obstructor
+
 	// What it has picked up from the server inside.
 	newest   atomic.Uint64 // round
 	clients  atomic.Uint32 // the highest number seen
 	forward  atomic.Pointer[wire.Forward]
+	unsent   atomic.Pointer[wire.Forward] // one that no honest server holds
 	bulletin atomic.Pointer[http.Handler]
 
 	impersonation impersonation
@@ -76,9 +82,9 @@ func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
 	config.WrapPeer = func(peer int, conn wire.Conn) wire.Conn {
 		return &peerConn{Conn: t.config.WrapPeer(peer, conn), t: t, peer: peer}
 	}
-	obstructor := t.obstructor()
+	t.obstructor = t.newObstructor()
 	config.WrapOrder = func(peer int, conn net.Conn) net.Conn {
-		return obstructor.Wrap(peer, t.config.WrapOrder(peer, conn))
+		return t.obstructor.Wrap(peer, t.config.WrapOrder(peer, conn))
 	}
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
 		return &clientConn{Conn: t.config.WrapClient(key, conn), t: t}
@@ -91,11 +97,14 @@ func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
 		t.log = logger{t, t.config.WrapSubmit(submit)}
 		go t.repeat(t.log.meddle, Lie, Equivocate, Frame)
 		go t.repeat(t.log.spam, Flood)
+		go t.repeat(t.log.trickle, Bloat)
 		return t.log.bend
 	}
 	for _, victim := range t.honest {
 		go t.repeat(func(ctx context.Context) { t.pry(ctx, victim) }, Pry)
 		go t.repeat(func(ctx context.Context) { t.flood(ctx, victim) }, Flood)
+		go t.repeat(func(ctx context.Context) { t.exhaust(ctx, victim) }, Exhaust)
+		go t.repeat(func(ctx context.Context) { t.obstructor.Relink(ctx, victim, t.route(victim).Order) }, Exhaust)
 	}
 	return config
 }

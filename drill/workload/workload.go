@@ -84,7 +84,7 @@ var (
 	Convictable = []string{"garbage", "one-word", "stuff", "two-posts", "negative", "wrong-key"}
 	Harmless    = []string{"bad-shares", "split", "replay", "cancel", "collide", "blanket", "spam", "flood"}
 	Benign      = []string{"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "full-disk", "skew", "upgrade"}
-	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct"}
+	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct", "exhaust", "bloat"}
 )
 
 // Load reads a workload file.

@@ -42,6 +42,11 @@ type Config struct {
 	// At each height the Seed picks one of the Strategies; by default, of All.
 	Seed       int64
 	Strategies []Strategy
+
+	// These may be nil. See exhaust.go.
+	Exhaust   func() bool           // whether to send junk, while not On
+	Bloat     func() bool           // whether to propose full blocks in place of any strategy, while On
+	Statement func(size int) []byte // a new signed statement: of at most size bytes, or with 0 one that passes Check
 }
 
 // An Obstructor bends the links of one server.
@@ -55,6 +60,7 @@ type Obstructor struct {
 	at        map[int]position      // of each honest server
 	begun     position              // the last round for which a play was started
 	proposals map[position]*proposal
+	sizes     [64]uint32 // parts of the latest proposals, by height
 }
 
 // A position is a step of a round, or with step 0 the round itself.
@@ -106,6 +112,10 @@ func (o *Obstructor) Wrap(peer int, outside net.Conn) net.Conn {
 	o.links[peer] = out
 	delete(o.at, peer) // it may have restarted
 	o.mu.Unlock()
+	attack := o.attackOn(peer)
+	if attack != nil && attack.junk != nil {
+		go func() { o.exhaust(peer, attack, outside); hangUp() }()
+	}
 	go func() {
 		defer hangUp()
 		for frame, m := range frames(outside) {
@@ -123,6 +133,11 @@ func (o *Obstructor) Wrap(peer int, outside net.Conn) net.Conn {
 		swallowed := false
 		for frame, m := range frames(inside) {
 			o.overhear(m)
+			if o.attackOn(peer) != attack {
+				return // an attack begins or ends with a new link
+			} else if attack != nil && attack.replays && frame[0] > statementChannel {
+				continue // it would show where this server really is
+			}
 			if on := o.On(); on && (frame[0] == consensus.DataChannel || frame[0] == consensus.VoteChannel) {
 				swallowed = true
 				continue
@@ -181,6 +196,7 @@ func (o *Obstructor) overhear(m *cmtcons.Message) {
 	if m := m.GetProposal(); m != nil {
 		round := position{height: m.Proposal.Height, round: m.Proposal.Round}
 		if id, err := types.BlockIDFromProto(&m.Proposal.BlockID); err == nil && o.proposals[round] == nil {
+			o.sizes[round.height%int64(len(o.sizes))] = id.PartSetHeader.Total
 			o.proposals[round] = &proposal{*id, types.NewPartSetFromHeader(id.PartSetHeader)}
 			maps.DeleteFunc(o.proposals, func(p position, _ *proposal) bool { return p.height < round.height-2 })
 		}

@@ -2,7 +2,6 @@ package obstruct
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -46,6 +45,10 @@ func newPlay(o *Obstructor, round position) *play {
 
 func (p *play) run() {
 	if p.ours && !p.until(p.findModel) || !p.await(cstypes.RoundStepPropose, p.honest...) {
+		return
+	}
+	if p.Bloat != nil && p.Bloat() {
+		fullBlock(p)
 		return
 	}
 	choice := rand.New(rand.NewPCG(uint64(p.Seed), uint64(p.height)<<20))
@@ -103,12 +106,16 @@ func (p *play) proposed() (id types.BlockID) {
 
 // block returns a valid block of our own, whose one statement is junk of about that size.
 func (p *play) block(name string, size int) proposal {
+	return p.blockOf(types.Txs{append(fmt.Append(nil, "?", name, p.round), make([]byte, size)...)})
+}
+
+func (p *play) blockOf(statements types.Txs) proposal {
 	var pb cmtproto.Block
 	if err := pb.Unmarshal(p.model); err != nil {
 		panic(err)
 	}
 	block := must.Get(types.BlockFromProto(&pb))
-	block.Data = types.Data{Txs: types.Txs{append(fmt.Append(nil, "?", name, p.round), make([]byte, size)...)}}
+	block.Data = types.Data{Txs: statements}
 	block.DataHash = block.Data.Hash()
 	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 	return proposal{types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, parts}
@@ -122,8 +129,7 @@ var (
 )
 
 func (p *play) send(channel byte, message p2p.Wrapper, to []int) {
-	payload := must.Get(message.Wrap().(*cmtcons.Message).Marshal())
-	frame := append(binary.BigEndian.AppendUint32(nil, uint32(channel)<<24|uint32(len(payload))), payload...)
+	frame := newFrame(channel, encode(message))
 	if !p.On() {
 		return
 	}

@@ -1,0 +1,153 @@
+package traitor
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// This file spends a peer's CPU and memory through its peer port. Unlike a flood, it
+// reads every reply and holds few connections, so that no attack is in another's way.
+
+// exhaust runs every attack at once, each on connections of its own, until ctx ends.
+func (t *traitor) exhaust(ctx context.Context, peer int) {
+	var attacks sync.WaitGroup
+	defer attacks.Wait()
+	run := func(connections int, step func(conn wire.Conn, i uint32) bool) {
+		for range connections {
+			attacks.Go(func() {
+				for wait.For(ctx, glance) {
+					t.talk(ctx, peer, nil, func(conn wire.Conn) {
+						for i := uint32(0); step(conn, i); i++ {
+						}
+					})
+				}
+			})
+		}
+	}
+	forward := func(spoil func(*submission.Header)) func(wire.Conn, uint32) bool {
+		return func(conn wire.Conn, _ uint32) bool {
+			m := t.unsent.Load()
+			if m == nil {
+				return false
+			}
+			h, packet := header(m.Header), slices.Clone(m.Packet)
+			spoil(h)
+			rand.Read(packet[:32])
+			return conn.Send(&wire.Forward{Header: h.Bytes(), Packet: packet, Piece: m.Piece}) == nil
+		}
+	}
+	run(4, forward(func(*submission.Header) {})) // a signature check, and then a decapsulation
+	run(4, forward(func(h *submission.Header) { h.Client = 1 + mathrand.Uint32N(t.clients.Load()+1) }))
+	if t.rank(peer, 0)%2 == 0 {
+		run(1, forward(func(h *submission.Header) { h.Claim = make([]byte, submission.MaxClaim) }))
+	}
+	run(1, func(conn wire.Conn, _ uint32) bool { return call(conn, &wire.Done{}) })
+	run(1, func(conn wire.Conn, _ uint32) bool { return call(conn, &wire.WantRounds{}) })
+	run(1, func(conn wire.Conn, _ uint32) bool { return call(conn, t.askForBlocks(peer)) })
+	// Each of these ends the other, which then has the whole feed sent again.
+	run(2, func(conn wire.Conn, _ uint32) bool { return call(conn, &wire.Subscribe{Round: t.live()[1]}) })
+	run(4, func(conn wire.Conn, i uint32) bool {
+		request := &wire.WantHeld{Round: t.live()[1+i%2]}
+		for range receipt.MaxMembers {
+			request.Clients = append(request.Clients, 1+mathrand.Uint32N(t.clients.Load()+1))
+		}
+		return call(conn, request)
+	})
+}
+
+// askForBlocks returns a request for the blocks since a peer's last snapshot but one.
+func (t *traitor) askForBlocks(peer int) *wire.Ask {
+	after := max(t.obstructor.Height(peer)/200-1, 0) * 200
+	return &wire.Ask{Question: append(binary.BigEndian.AppendUint64([]byte{1, 1}, uint64(after)), 0, 0, 0, 0)}
+}
+
+// keepsBack reports whether a forward is to be dropped, so that peers go on wanting
+// its header. It drops those of one sender in each round.
+func (t *traitor) keepsBack(m wire.Message) bool {
+	forward, ok := m.(*wire.Forward)
+	if !ok || !t.On(Exhaust) {
+		return false
+	}
+	old := t.unsent.Load()
+	if old == nil || header(old.Header).Round < header(forward.Header).Round {
+		t.unsent.Store(&wire.Forward{Header: slices.Clone(forward.Header), Packet: slices.Clone(forward.Packet), Piece: slices.Clone(forward.Piece)})
+		return true
+	}
+	return bytes.Equal(old.Header, forward.Header)
+}
+
+// answerWithJunk deals with some of a peer's messages, and reports whether to hang up then.
+func (c *peerConn) answerWithJunk(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Forward:
+		c.pushed.Store(true)
+	case *wire.Done: // the peer must shake hands again for its next batch
+		return c.pushed.Load()
+	case *wire.Subscribe: // but some feeds must get through, for the lies in them
+		if m.Round%2 == 0 || m.Round >= c.t.newest.Load() {
+			c.Conn.Send(&wire.Round{Bytes: junkRounds()[mathrand.N(2)]})
+			return true
+		}
+	case *wire.Ask:
+		c.Conn.Send(&wire.Data{Bytes: junkReport()})
+		c.Conn.Send(&wire.Done{})
+		return true
+	}
+	return false
+}
+
+// junkRounds parse, and have the most posts of any round, and of one of 20,000 clients.
+var junkRounds = sync.OnceValue(func() (rounds [2][]byte) {
+	for i, posts := range []int{record.MaxPosts, 20_000} {
+		r := record.Round{Record: record.Record{Verdict: record.Verdict{Outcome: record.Published, Participants: posts, Count: posts}, Closed: time.Now()}}
+		for n := range posts {
+			r.Posts = append(r.Posts, record.Post{Text: string(bytes.Repeat([]byte{'a'}, record.MaxText)), Nonce: uint64(n)})
+		}
+		rounds[i] = r.Bytes()
+	}
+	return rounds
+})
+
+// junkReport is the longest answer of the log, with a commit of two million empty signatures.
+var junkReport = sync.OnceValue(func() []byte {
+	const size = order.MaxAnswer - 4
+	return append(binary.BigEndian.AppendUint32(nil, size), bytes.Repeat([]byte{4<<3 | 2, 0}, size/2)...)
+})
+
+// costlyStatement returns a new statement of at most size bytes. With size 0 it returns one
+// that will likely pass the ledger's check: a vote that lapses at once, or padded holdings.
+func (t *traitor) costlyStatement(size int) []byte {
+	if size == 0 && mathrand.N(8) > 0 {
+		change := federation.Change{Period: t.fed.Period, MinCrowd: t.fed.MinCrowd + 1 + mathrand.N(1000)}
+		return ledger.Sign(t.fed, t.config.Key, ledger.Amend{Change: change, Expires: time.Now().Add(50 * time.Millisecond)})
+	}
+	members := make([]receipt.Member, ledger.MaxHoldings)
+	if size > 0 {
+		members = members[:(size-100)/36]
+	}
+	members[0].Client = 1 + mathrand.Uint32N(t.clients.Load()+1)
+	rand.Read(members[1].Header[:])
+	return ledger.Sign(t.fed, t.config.Key, ledger.Holdings{Round: t.newest.Load(), Members: members})
+}
+
+// trickle keeps blocks coming, so that the colluders' turns to propose come often.
+func (l logger) trickle(ctx context.Context) {
+	for wait.For(ctx, 10*time.Millisecond) {
+		l.submit(l.costlyStatement(0))
+	}
+}

@@ -1,0 +1,169 @@
+package obstruct
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// This file does not try to stop the log. It tries to make the log cost as much as it can.
+
+const statementChannel = 0x01
+
+func newFrame(channel byte, payload []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(channel)<<24|uint32(len(payload))), payload...)
+}
+
+func encode(message p2p.Wrapper) []byte { return must.Get(message.Wrap().(*cmtcons.Message).Marshal()) }
+
+// fullBlock proposes a block with as many statements and bytes as it can hold.
+func fullBlock(p *play) {
+	if p.ours {
+		p.propose(p.blockOf(slices.Repeat(types.Txs{p.Statement(2000)}, 512)), -1, p.honest...)
+	}
+}
+
+// An attack is one way to use up all that a victim will take from a peer's links. Each
+// victim gets one, from both colluders, so the busiest victim shows the worst.
+type attack struct {
+	junk func(o *Obstructor, height int64) []byte
+	// replays makes the victim send a large block again and again. The server inside
+	// then hears no votes from that victim, so not every attack does this.
+	replays bool
+}
+
+var attacks = []attack{
+	{(*Obstructor).forgedVote, true},
+	{(*Obstructor).strayPart, true},
+	{(*Obstructor).paddedMessage, false},
+	{(*Obstructor).statement, false},
+	{nil, true}, // see Relink
+}
+
+// attackOn returns the attack that a peer is under, if any. A colluder that is to propose
+// full blocks must keep its links free for them.
+func (o *Obstructor) attackOn(peer int) *attack {
+	if o.Exhaust == nil || !o.Exhaust() || o.On() || o.Keys[peer] != nil {
+		return nil
+	}
+	place := peer - 1
+	for colluder := range o.Keys {
+		if colluder < peer {
+			place--
+		}
+	}
+	return &attacks[place%len(attacks)]
+}
+
+// forgedVote takes a signature check to refuse.
+func (o *Obstructor) forgedVote(height int64) []byte {
+	v := &types.Vote{Type: cmtproto.PrecommitType, Height: height, BlockID: junk, Timestamp: time.Now().UTC(),
+		ValidatorAddress: o.address(o.validators[0]), Signature: forgedSignature}
+	return newFrame(consensus.VoteChannel, encode(&cmtcons.Vote{Vote: v.ToProto()}))
+}
+
+var (
+	forgedSignature = ed25519.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil)
+	largestPart     = must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
+)
+
+// strayPart is hashed, and written to disk.
+func (*Obstructor) strayPart(height int64) []byte {
+	return newFrame(consensus.DataChannel, encode(&cmtcons.BlockPart{Height: height, Part: *largestPart}))
+}
+
+// paddedMessage is harmless, but comes after 32,000 empty ones, which a parser builds and drops.
+func (*Obstructor) paddedMessage(height int64) []byte {
+	last := encode(&cmtcons.HasVote{Height: height, Type: cmtproto.PrevoteType})
+	return newFrame(consensus.StateChannel, slices.Concat(padding, last))
+}
+
+// padding is field 2 of a message, with no length, many times.
+var padding = bytes.Repeat([]byte{2<<3 | 2, 0}, 32_000)
+
+// statement is one that no other victim is sent, so that all of them end up in blocks.
+func (o *Obstructor) statement(int64) []byte {
+	return newFrame(statementChannel, append(make([]byte, 8), o.Statement(0)...))
+}
+
+// Height returns the height at which an honest server was last heard to be, and at least 1.
+func (o *Obstructor) Height(peer int) int64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return max(o.at[peer].height, 1)
+}
+
+// replay returns the height of the largest block that honest servers still pass on.
+func (o *Obstructor) replay() (height int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for h := max(o.begun.height-40, 2); h < o.begun.height-1; h++ {
+		if o.sizes[h%int64(len(o.sizes))] >= o.sizes[height%int64(len(o.sizes))] || height == 0 {
+			height = h
+		}
+	}
+	return max(height, 2)
+}
+
+// at says that the sender is in a round of a height. For each new round, a peer sends that height's block afresh.
+func at(height int64, round int32) []byte {
+	return newFrame(consensus.StateChannel, encode(&cmtcons.NewRoundStep{Height: height, Round: round, Step: uint32(cstypes.RoundStepPropose)}))
+}
+
+// exhaust writes junk to a new link until that fails. Whatever the attack, it also sends statements.
+func (o *Obstructor) exhaust(peer int, a *attack, link io.Writer) {
+	old, began := o.replay(), time.Now()
+	var asked, stated time.Time
+	for round := int32(0); o.attackOn(peer) == a && (!a.replays || time.Since(began) < 2*time.Second); round++ {
+		height := o.Height(peer)
+		frames := a.junk(o, height)
+		if a.replays && time.Since(asked) > 5*time.Millisecond {
+			frames, asked = append(frames, at(old, round)...), time.Now()
+		}
+		if time.Since(stated) > 10*time.Millisecond {
+			frames, stated = append(frames, o.statement(height)...), time.Now()
+		}
+		if _, err := link.Write(frames); err != nil {
+			return
+		}
+	}
+}
+
+// Relink opens one link after another to a peer, if that is the attack that it is under. On each
+// it asks for a large block again and again, and reads nothing, so that the copies pile up.
+func (o *Obstructor) Relink(ctx context.Context, peer int, address string) {
+	if a := o.attackOn(peer); a == nil || a.junk != nil {
+		return
+	}
+	config := must.Get(wire.PinnedTLS(o.Keys[o.Self], "lanternwall/v1 order "+o.chainID, func(tls.ConnectionState) bool { return true }))
+	for ctx.Err() == nil && o.attackOn(peer) != nil {
+		raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return
+		}
+		time.AfterFunc(5*time.Second, func() { raw.Close() })
+		link, old := tls.Client(raw, config), o.replay()
+		link.Handshake()
+		for round := range int32(25) {
+			link.Write(at(old, round))
+			wait.For(ctx, time.Millisecond)
+		}
+	}
+}
