@@ -39,6 +39,9 @@ const (
 	MaxRound = MaxBrief + MaxPosts*maxPost
 )
 
+// MaxSize bounds an encoded round of so many participants, each of whom has one post at most.
+func MaxSize(participants int) int { return MaxBrief + min(participants, MaxPosts)*maxPost }
+
 // Marshal returns the record's one binary encoding, with which that of its round begins.
 func (r *Record) Marshal() []byte {
 	var b cryptobyte.Builder

@@ -47,6 +47,14 @@ func (l *Log) Answer(from int, raw []byte) ([]byte, error) {
 	return own.bytes(), nil
 }
 
+// AnswerLimit returns the size of the largest answer to a request that is passed to Config.Ask.
+func AnswerLimit(request []byte) int {
+	if r, _ := parseRequest(request); r.kind == askReport {
+		return 2 * maxCommit
+	}
+	return MaxAnswer
+}
+
 func (l *Log) ask(ctx context.Context, peer int, r request, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

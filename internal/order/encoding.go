@@ -18,6 +18,10 @@ import (
 // version begins every snapshot and request.
 const version = 1
 
+// maxCommit is more than the size of any commit. Two bytes can stand for a signature that
+// takes a hundred once parsed, so sizes are checked first.
+const maxCommit = 1 << 10
+
 // Protocol buffers have many encodings of one value, so each parser here
 // encodes its result again and compares.
 
@@ -72,7 +76,7 @@ func parseCommit(b []byte) (*types.Commit, error) {
 		return nil, nil
 	}
 	var pb cmtproto.Commit
-	if pb.Unmarshal(b) != nil || len(pb.Signatures) != servers || pb.Height < 1 {
+	if len(b) > maxCommit || pb.Unmarshal(b) != nil || len(pb.Signatures) != servers || pb.Height < 1 {
 		return nil, errMalformed
 	}
 	c, err := types.CommitFromProto(&pb)

@@ -30,12 +30,13 @@ const (
 	pingInterval = time.Second
 	linkTimeout  = 5 * time.Second
 
-	// Each way, a peer's links carry no more than this, counting each frame as at
-	// least minFrameCost bytes. That is several times what an honest peer needs,
-	// and bounds the signature checks and gossip that a hostile one can cause.
-	linkRate     = 16 << 20 // bytes a second
-	linkBurst    = 4 << 20
-	minFrameCost = 4 << 10
+	// Each way, a peer's links together carry no more than linkRate. Whatever costs
+	// more than its bytes is counted as more bytes.
+	linkRate     = 4 << 20 // bytes a second
+	linkBurst    = 8 << 20
+	minFrameCost = 2 << 10   // for the system calls
+	signedCost   = 12 << 10  // a vote or proposal that is received, for checking its signature
+	newLinkCost  = 512 << 10 // for all that is sent again on a new link
 
 	// The engine writes every vote and block part to disk, valid or not, and keeps
 	// them until the height is decided. A peer may send attemptBytes of them in each
@@ -66,6 +67,12 @@ func consensusFrame(e p2p.Envelope) []byte {
 	return newFrame(e.ChannelID, must.Get(e.Message.(p2p.Wrapper).Wrap().(*cmtcons.Message).Marshal()))
 }
 
+// A lazyFrame is encoded only when its turn comes to be sent. So a peer that asks for
+// one block many times fills its queue with references, and not with copies.
+type lazyFrame func() []byte
+
+func lazy(e p2p.Envelope) lazyFrame { return func() []byte { return consensusFrame(e) } }
+
 func readFrame(r io.Reader) (channel byte, payload []byte, err error) {
 	var header [4]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
@@ -89,19 +96,20 @@ type link struct {
 	conn       net.Conn
 	ctx        context.Context
 	close      context.CancelFunc
-	fast, slow chan []byte          // frames to send; slow is for bulk statements
+	fast, slow chan lazyFrame       // frames to send; slow is for bulk statements
 	state      *consensus.PeerState // set before the link is shared
 	told       told                 // belongs to remind
 }
 
 func newLink(n *network, server int, conn net.Conn) *link {
-	l := &link{network: n, server: server, conn: conn, fast: make(chan []byte, linkQueue), slow: make(chan []byte, linkQueue)}
+	l := &link{network: n, server: server, conn: conn,
+		fast: make(chan lazyFrame, linkQueue), slow: make(chan lazyFrame, linkQueue)}
 	l.ctx, l.close = context.WithCancel(n.ctx)
 	return l
 }
 
 // offer queues a frame if there is room.
-func (l *link) offer(frame []byte, fast bool) bool {
+func (l *link) offer(frame lazyFrame, fast bool) bool {
 	queue := l.slow
 	if fast {
 		queue = l.fast
@@ -120,19 +128,20 @@ func (l *link) write() {
 	ping := time.NewTicker(pingInterval)
 	defer ping.Stop()
 	for {
-		var frame []byte
+		var next lazyFrame
 		select {
-		case frame = <-l.fast:
+		case next = <-l.fast:
 		default:
 			select {
-			case frame = <-l.fast:
-			case frame = <-l.slow:
+			case next = <-l.fast:
+			case next = <-l.slow:
 			case <-ping.C:
-				frame = newFrame(pingChannel)
+				next = func() []byte { return newFrame(pingChannel) }
 			case <-l.ctx.Done():
 				return
 			}
 		}
+		frame := next()
 		if l.network.sending[l.server-1].WaitN(l.ctx, max(len(frame), minFrameCost)) != nil {
 			return
 		}
@@ -148,7 +157,7 @@ func (l *link) read() error {
 		l.conn.SetReadDeadline(time.Now().Add(linkTimeout))
 		channel, payload, err := readFrame(l.conn)
 		if err == nil {
-			err = l.network.receiving[l.server-1].WaitN(l.ctx, max(len(payload), minFrameCost))
+			err = l.pay(max(len(payload), minFrameCost))
 		}
 		if err == nil && (channel == consensus.DataChannel || channel == consensus.VoteChannel) {
 			err = l.network.logging[l.server-1].Load().WaitN(l.ctx, len(payload))
@@ -161,6 +170,9 @@ func (l *link) read() error {
 		}
 	}
 }
+
+// pay waits until the peer may cause that much work, counted in bytes.
+func (l *link) pay(cost int) error { return l.network.receiving[l.server-1].WaitN(l.ctx, cost) }
 
 // receive passes a frame to the pool or the engine.
 func (l *link) receive(channel byte, payload []byte) (err error) {
@@ -187,6 +199,15 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 	if err := wrapped.Unmarshal(payload); err != nil {
 		return err
 	}
+	// A frame can hold thousands of messages, of which the parser builds all and keeps the last.
+	if wrapped.Size() != len(payload) {
+		return errMalformed
+	}
+	if wrapped.GetVote() != nil || wrapped.GetProposal() != nil {
+		if err := l.pay(signedCost - minFrameCost); err != nil {
+			return err
+		}
+	}
 	// If we lost our disk, peers send back our old prevote. It would make the new
 	// one a duplicate, which moves the engine no further, for ever.
 	if v := wrapped.GetVote().GetVote(); v != nil && v.Type == cmtproto.PrevoteType && v.ValidatorIndex == n.index {
@@ -208,7 +229,7 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 
 // insist queues a frame that the peer must not miss, or else closes the link.
 // The next one begins by sending all that the peer needs.
-func (l *link) insist(frame []byte) {
+func (l *link) insist(frame lazyFrame) {
 	if !l.offer(frame, true) {
 		l.close()
 	}
@@ -221,20 +242,20 @@ func (l *link) Send(e p2p.Envelope) bool {
 	if part, ok := e.Message.(*cmtcons.BlockPart); ok && len(part.Part.Bytes) >= largePart && l.network.relaying(part.Height) {
 		time.AfterFunc(relayDelay, func() {
 			if l.IsRunning() && l.state.GetHeight() == part.Height {
-				l.insist(consensusFrame(e))
+				l.insist(lazy(e))
 			}
 		})
 		return true
 	}
 	select {
-	case l.fast <- consensusFrame(e):
+	case l.fast <- lazy(e):
 		return true
 	case <-l.ctx.Done():
 		return false
 	}
 }
 
-func (l *link) TrySend(e p2p.Envelope) bool { return l.offer(consensusFrame(e), true) }
+func (l *link) TrySend(e p2p.Envelope) bool { return l.offer(lazy(e), true) }
 func (l *link) IsRunning() bool             { return l.ctx.Err() == nil }
 func (l *link) ID() p2p.ID                  { return p2p.ID(strconv.Itoa(l.server)) }
 func (l *link) String() string              { return "server " + string(l.ID()) }

@@ -126,7 +126,7 @@ func (l *link) sendVotes(votes []*types.Vote) {
 }
 
 func (l *link) send(channel byte, message p2p.Wrapper) {
-	l.insist(consensusFrame(p2p.Envelope{ChannelID: channel, Message: message}))
+	l.insist(lazy(p2p.Envelope{ChannelID: channel, Message: message}))
 }
 
 // overdue returns the commit of a block that a peer should have had by now.

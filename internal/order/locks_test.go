@@ -138,7 +138,8 @@ func (s *scene) remind(other *scene) {
 	go func() {
 		for {
 			select {
-			case frame := <-out.fast:
+			case next := <-out.fast:
+				frame := next()
 				in.receive(frame[0], frame[4:])
 			case <-out.ctx.Done():
 				return

@@ -142,6 +142,9 @@ func (n *network) serve(conn *tls.Conn) {
 	}
 	n.links[server-1] = l
 	n.mu.Unlock()
+	if l.pay(newLinkCost) != nil {
+		return
+	}
 	go l.write()
 	n.reactor.AddPeer(l)
 	n.pool.connect(l)
@@ -184,7 +187,7 @@ type switchboard struct {
 }
 
 func (s switchboard) BroadcastAsync(e p2p.Envelope) {
-	frame := consensusFrame(e)
+	frame := sync.OnceValue(lazy(e))
 	for _, l := range s.network.live() {
 		l.insist(frame)
 	}

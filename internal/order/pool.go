@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -19,6 +21,12 @@ const (
 	// bulkInterval is the least time between blocks begun for a trickle of bulk
 	// statements. It binds only where round trips are shorter than on any real network.
 	bulkInterval = 100 * time.Millisecond
+
+	// A peer's statements are checked no faster than checkRate, counting each as at least
+	// minCheckCost bytes. A liar can give each proposer different ones, which everyone
+	// must then apply, so this is well below what a link carries.
+	checkRate    = 1 << 20 // bytes a second
+	minCheckCost = 8 << 10
 )
 
 // A pending is a statement that waits for a block.
@@ -138,7 +146,7 @@ func (p *pool) receive(server int, height int64, raw []byte) {
 
 // check passes one server's statements through App.Check.
 func (p *pool) check(ctx context.Context, server int) {
-	s := &p.sources[server-1]
+	s, budget := &p.sources[server-1], rate.NewLimiter(checkRate, 2*window)
 	for ctx.Err() == nil {
 		e, height := p.nextUnchecked(s)
 		if e == nil {
@@ -147,6 +155,9 @@ func (p *pool) check(ctx context.Context, server int) {
 			case <-ctx.Done():
 			}
 			continue
+		}
+		if server != p.self && budget.WaitN(ctx, max(len(e.raw), minCheckCost)) != nil {
+			return
 		}
 		urgent, err := p.app.Check(e.raw)
 		p.mu.Lock()
@@ -215,13 +226,14 @@ func (p *pool) spread() {
 				continue
 			}
 		}
-		var frame []byte
+		var frame lazyFrame
 		for i, l := range links {
 			if l == nil || e.sentOn[i] == l {
 				continue
 			}
 			if frame == nil {
-				frame = statementFrame(e.height, e.raw)
+				checkedAt := e.height
+				frame = sync.OnceValue(func() []byte { return statementFrame(checkedAt, e.raw) })
 			}
 			if l.offer(frame, n < min(len(urgent), linkQueue/8)) { // the engine needs the rest
 				e.sentOn[i] = l

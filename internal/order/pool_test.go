@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -36,6 +37,9 @@ func fill(p *pool, server int, prefix string, count, size int) {
 	for n := range count {
 		statement := fmt.Append(nil, prefix, server, "/", n)
 		p.receive(server, 0, append(statement, make([]byte, max(0, size-len(statement)))...))
+	}
+	if server != p.self {
+		time.Sleep(time.Minute) // for checkRate
 	}
 	synctest.Wait()
 }

@@ -2,6 +2,7 @@ package round
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -20,7 +21,16 @@ type heard struct {
 	vote        *record.Verdict     // from the log
 	holds       map[uint32][32]byte // from the log: the header that it has announced for each client
 	unsubscribe context.CancelFunc
+
+	// What it has cost so far.
+	subscriptions int // that it has made
+	feeds         int // times that it has begun to send its own
+	lent          int // parts given to it for repair
 }
+
+// freeFeeds is how often a round's feed goes from one server to another without a pause.
+// An honest peer needs another only after a restart or a broken connection.
+const freeFeeds = 3
 
 // Shares has what each server gave in one step, or nil.
 type Shares [federation.Size][]byte
@@ -97,6 +107,10 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 	}
 	peer.unsubscribe = cancel
 	peer.holds = nil // it may have restarted, and lost its pieces
+	// A newer subscription ends this wait, so the feed is sent at most once a second.
+	if peer.subscriptions++; peer.subscriptions > freeFeeds {
+		r.Sleep(ctx, time.Second)
+	}
 	for sent := 0; r.Await(ctx, func() bool { return sent < len(r.feed) }) == nil; sent++ {
 		if err := r.Send(conn, r.feed[sent]); err != nil {
 			return err
@@ -117,18 +131,26 @@ func (r *Round) listen(from int) bool {
 		cancel()
 	})
 	// If more clients enrol and make a share too long, the next call allows for them.
-	limit, enrolled := record.MaxRound, r.enrolled()
+	enrolled := r.enrolled()
+	limit := record.MaxSize(max(enrolled, len(r.admitted)))
 	for step := range r.steps {
 		limit = max(limit, r.layout.Share(step, enrolled))
 	}
 	said := map[topic]bool{}
-	Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit+wire.Small, func(m wire.Message) error {
+	err := Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit+wire.Small, func(m wire.Message) error {
 		if said[topicOf(m)] {
 			return r.Caught(from, LieRequest, r.Number)
 		}
 		said[topicOf(m)] = true
 		return r.hear(from, m)
 	})
+	// A liar can send megabytes, hang up, and be asked again. A peer that is down, or
+	// has nothing to say, costs nothing and must be heard as soon as it is back.
+	if peer := &r.heard[from-1]; len(said) > 0 || errors.Is(err, wire.ErrBadMessage) {
+		if peer.feeds++; peer.feeds >= freeFeeds {
+			r.Sleep(r.Alive, min(time.Duration(peer.feeds)*Hedge, r.Federation.Period/4))
+		}
+	}
 	return false
 }
 

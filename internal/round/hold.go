@@ -49,6 +49,12 @@ func (r *Round) sender(number uint32) (client ledger.Client) {
 	return client
 }
 
+// forwarded names an entry and a client.
+type forwarded struct {
+	entry  int
+	client uint32
+}
+
 // receive checks a part that an entry forwarded.
 func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *wire.Forward) error {
 	r.table.Arrive(from, time.Duration(m.Delay)*time.Millisecond)
@@ -69,7 +75,19 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != ledger.Enrolled {
 		return nil
 	}
-	return r.hold(header, hash, m.Packet, m.Piece)
+	// An honest client's part never fails on its way through an honest entry. So after a failure,
+	// this entry's forwards for this client can be dropped unchecked: one of the two is hostile.
+	// The entry's other clients, and the client's other entries, lose nothing.
+	by := forwarded{from, header.Client}
+	if r.spoiled[by] {
+		return errNotHeld
+	}
+	r.spoiled[by] = true // meanwhile too, or several could be checked at once
+	err := r.hold(header, hash, m.Packet, m.Piece)
+	if err == nil {
+		delete(r.spoiled, by)
+	}
+	return err
 }
 
 // check judges a claim and a server's piece. It needs no turn.

@@ -160,16 +160,19 @@ type Host struct {
 // peer is what a server keeps about another, across rounds. The limits are far above
 // what an honest peer needs, and far below what would do harm.
 type peer struct {
-	checking task.Slots    // for its forwards
-	lending  *rate.Limiter // of the pieces given to it for repair
-	failures int           // repairs in a row that it did not help with
+	checking  task.Slots    // for its forwards
+	sending   task.Slots    // for the rounds that end its subscriptions, until it has read them
+	lending   *rate.Limiter // of the pieces given to it for repair
+	relending *rate.Limiter // of the parts given to it beyond a round's allowance
+	failures  int           // repairs in a row that it did not help with
 }
 
 func newHost(config Config, self int) *Host {
 	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self, id: config.Federation.ID()}
 	h.Repairs.Free, h.appending.Free = 20, 1
 	for i := range h.peers {
-		h.peers[i] = peer{checking: task.Slots{Free: 4}, lending: rate.NewLimiter(3000, 6000)}
+		h.peers[i] = peer{checking: task.Slots{Free: 4}, sending: task.Slots{Free: 4},
+			lending: rate.NewLimiter(3000, 6000), relending: rate.NewLimiter(500, 1000)}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
 		}
@@ -227,6 +230,13 @@ func (h *Host) LogSilent() bool { return h.Since(h.lastBlock) > max(stallAfter, 
 // AwaitLog waits while the log is silent.
 func (h *Host) AwaitLog(ctx context.Context) {
 	h.Until(ctx, &h.news, func() bool { return !h.LogSilent() })
+}
+
+// wait takes one token from a limiter, and reports whether ctx lasted until that was due.
+func (h *Host) wait(ctx context.Context, limiter *rate.Limiter) bool {
+	now := h.Now()
+	delay := limiter.ReserveN(now, 1).DelayFrom(now)
+	return delay == 0 || h.Sleep(ctx, delay)
 }
 
 // try runs something that may block, without the turn.

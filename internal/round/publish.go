@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -15,6 +16,8 @@ const (
 	callTimeout   = 20 * time.Second
 	// handicap is how long a copy with notices waits for a complete one to overtake it.
 	handicap = time.Second
+	// wasteRate is how many bytes a second are read from a peer whose rounds are of no use.
+	wasteRate = 2 << 20
 )
 
 var errNotNext = errors.New("not the round that the archive needs next")
@@ -73,12 +76,24 @@ func (h *Host) catchUp(ctx context.Context, from int) bool {
 	if h.Until(ctx, &h.news, func() bool { return h.Archive.Next() < h.floor() }) != nil {
 		return false
 	}
-	ctx, cancel := h.Timeout(ctx, callTimeout)
+	call, cancel := h.Timeout(ctx, callTimeout)
 	defer cancel()
-	next := h.Archive.Next()
-	err := Call(ctx, h, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m *wire.Round) error {
-		return h.adopt(ctx, from, m)
+	next, wasted := h.Archive.Next(), 0
+	err := Call(call, h, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m *wire.Round) error {
+		wanted := h.Archive.Next()
+		err := h.adopt(call, from, m)
+		if err == nil && h.Archive.Next() > wanted {
+			return nil
+		}
+		wasted = len(m.Bytes)
+		return cmp.Or(err, errNotNext)
 	})
+	if call.Err() == nil && errors.Is(err, wire.ErrBadMessage) || err == errUnexpected {
+		wasted = record.MaxRound
+	}
+	if wasted > 0 {
+		h.Sleep(ctx, time.Duration(wasted)*time.Second/wasteRate)
+	}
 	return err == nil && h.Archive.Next() > next
 }
 

@@ -173,6 +173,11 @@ func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 		if p.bucket == nil || h == nil || h.member() != p.member() || h.Seeds == nil {
 			continue
 		}
+		// An honest peer needs each submission's seeds once, and its piece once.
+		peer := &r.heard[to-1]
+		if peer.lent++; peer.lent > 3*len(r.admitted) && !r.wait(r.Alive, r.peers[to-1].relending) {
+			return nil
+		}
 		reply := new(wire.Held)
 		if m.Pieces && r.peers[to-1].lending.AllowN(r.Now(), 1) {
 			reply.Piece = slices.Clone(h.Piece) // the round may end, and reuse its memory

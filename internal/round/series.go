@@ -202,6 +202,20 @@ func (s *Series) SendReceipt(header *submission.Header, to wire.Sender) {
 	})
 }
 
+// Weight returns how many honest forwards have as many bytes as this one: at least one.
+func (s *Series) Weight(m *wire.Forward) (weight int) {
+	honest := 0
+	s.h.Do(func() {
+		for _, r := range s.rounds {
+			honest = max(honest, submission.BareHeader+r.layout.Claim+submission.PacketSize+r.layout.Piece)
+		}
+	})
+	if honest == 0 {
+		return 1 // no round is running, so no size is wrong
+	}
+	return max(1, (len(m.Header)+len(m.Packet)+len(m.Piece))/honest)
+}
+
 // Receive takes a part that an entry forwarded. A failure blames nobody: the entry
 // cannot see inside a packet, and the client cannot stop a hostile entry.
 func (s *Series) Receive(from int, m *wire.Forward) {
@@ -235,6 +249,11 @@ func (s *Series) answer(ctx context.Context, from int, request wire.Message, con
 		} else if views := s.h.views(); len(views) > 0 && m.Round < views[0].Number {
 			return nil // that is for WantRounds, of which a peer gets only a few at once
 		}
+		sending := &s.h.peers[from-1].sending
+		if !s.h.Take(ctx, sending) {
+			return ctx.Err()
+		}
+		defer sending.Release()
 		return s.h.serveRounds(conn, m.Round, 1)
 	case *wire.WantRounds:
 		return s.h.serveRounds(conn, m.From, roundsPerCall)

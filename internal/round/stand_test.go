@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -335,7 +336,17 @@ func (s *stand) Push(to int, send func(wire.Sender) error) bool {
 	return true
 }
 
-func (s *stand) Call(ctx context.Context, to int, request wire.Message, _ int, reply func(wire.Message) error) error {
+// cutShort stands for a message that breaks off.
+var cutShort = &wire.Data{Bytes: []byte("cut short")}
+
+func (s *stand) Call(ctx context.Context, to int, request wire.Message, _ int, handle func(wire.Message) error) error {
+	reply := func(m wire.Message) error {
+		if m == cutShort {
+			_, err := wire.Read(strings.NewReader("\x05\x00"), wire.Small)
+			return err
+		}
+		return handle(m)
+	}
 	subscribe, ok := request.(*wire.Subscribe)
 	if !ok {
 		time.Sleep(s.latency * time.Duration(10+to) / 10)

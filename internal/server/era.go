@@ -1,14 +1,19 @@
 package server
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -32,6 +37,11 @@ const (
 	doubtAfter  = 3 * time.Second // of not serving, a server wonders whether the others have gone on
 	bequestWait = 2 * time.Minute
 	maxBequest  = 64<<20 + 40*ledger.MaxEnrolled
+
+	bequestChunk = 256 << 10
+	// afterFalseFile is how long a server is not asked again once it has sent a file that
+	// proves no later era. Refusing one can take a quarter of a second.
+	afterFalseFile = 10 * time.Second
 )
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error
@@ -88,11 +98,13 @@ func askAround(ctx context.Context, end context.CancelCauseFunc, known func() *f
 		asking.Go(func() {
 			for ; ctx.Err() == nil; wait.For(ctx, every) {
 				if fed := known(); due() {
-					ctx, cancel := context.WithTimeout(ctx, askWait)
-					if next, err := wire.AskEra(ctx, nil, fed.Server(n).ClientAddress, fed); err == nil {
+					call, cancel := context.WithTimeout(ctx, askWait)
+					next, err := wire.AskEra(call, nil, fed.Server(n).ClientAddress, fed)
+					if cancel(); err == nil {
 						end(succeeded{next})
+					} else if errors.Is(err, wire.ErrFalseFile) {
+						wait.For(ctx, afterFalseFile)
 					}
-					cancel()
 				}
 			}
 		})
@@ -198,8 +210,9 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 	var once sync.Once
 	for i, from := range s.links.Others() {
 		fetching.Go(func() {
+			budget := newBulkLimiter()
 			for pause := time.Duration(i) * askEvery / 2; wait.For(ctx, pause); pause = askEvery {
-				if first, bequest := s.fetchBequest(ctx, from); first != nil {
+				if first, bequest := s.fetchBequest(ctx, from, budget); first != nil {
 					once.Do(func() {
 						s.persist(ctx, func() error { return durable.WriteFile(path, bequest) })
 						s.replica.ledger = first
@@ -215,25 +228,51 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 	return standBy(ctx, s.Config, fetchingBequest, askEvery)
 }
 
-func (s *server) fetchBequest(ctx context.Context, from int) (first *ledger.Ledger, bequest []byte) {
+// fetchBequest has a peer send the bequest twice. The succession names only its hash, so the
+// first copy is hashed and dropped. That proves the size, and a liar can make the server hold no more.
+func (s *server) fetchBequest(ctx context.Context, from int, budget *rate.Limiter) (first *ledger.Ledger, bequest []byte) {
+	hash := sha256.New()
+	size := s.readBequest(ctx, from, budget, hash, maxBequest)
+	if [sha256.Size]byte(hash.Sum(nil)) != s.fed.Began().Bequest {
+		return nil, nil
+	}
+	kept := bytes.NewBuffer(make([]byte, 0, size))
+	s.readBequest(ctx, from, budget, kept, size)
+	first, _ = ledger.Inherit(s.fed, kept.Bytes()) // nil if it is false
+	return first, kept.Bytes()
+}
+
+// readBequest copies at most limit bytes of a peer's bequest, and returns how many.
+func (s *server) readBequest(ctx context.Context, from int, budget *rate.Limiter, to io.Writer, limit int) (size int) {
 	ctx, cancel := context.WithTimeout(ctx, bequestWait)
 	defer cancel()
-	s.links.Call(ctx, from, &wire.WantBequest{}, maxBequest, func(m wire.Message) error {
-		if data, ok := m.(*wire.Data); ok {
-			bequest = data.Bytes
-			first, _ = ledger.Inherit(s.fed, bequest) // nil if it is false
+	s.links.Call(ctx, from, &wire.WantBequest{}, bequestChunk+wire.Small, func(m wire.Message) error {
+		data, ok := m.(*wire.Data)
+		if !ok || size+len(data.Bytes) > limit {
+			return errUnexpected
 		}
-		return errUnexpected // a peer has one try
+		size += len(data.Bytes)
+		to.Write(data.Bytes)
+		return budget.WaitN(ctx, max(len(data.Bytes), minBulkCost))
 	})
-	return first, bequest
+	return size
 }
 
 func (s *server) sendBequest(conn wire.Conn) error {
-	bequest, err := os.ReadFile(s.bequestFile(s.fed.Era()))
+	file, err := os.Open(s.bequestFile(s.fed.Era()))
 	if err != nil {
 		return nil // the founding era has none
 	}
-	return conn.Send(&wire.Data{Bytes: bequest})
+	defer file.Close()
+	for chunk := make([]byte, bequestChunk); ; {
+		n, _ := io.ReadFull(file, chunk) // the asker sees by the hash if some is missing
+		if n == 0 {
+			return nil
+		}
+		if err := conn.Send(&wire.Data{Bytes: chunk[:n]}); err != nil {
+			return err
+		}
+	}
 }
 
 // sendFederation answers a question about eras.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/record"
@@ -19,7 +20,14 @@ var errNoSeat = errors.New("old rounds are only for clients in good standing")
 func (c *session) sendNext(ctx context.Context, f *update.Follower) error {
 	c.mu.Lock()
 	seated := c.client != nil
+	client := c.client
 	c.mu.Unlock()
+	// A round's size is known only once it is prepared, so the client pays for it before the next.
+	if seated {
+		if err := client.download.WaitN(ctx, 0); err != nil {
+			return err
+		}
+	}
 	old := false
 	m, err := f.Next(func(n uint64) (*update.Source, error) {
 		if old = !c.s.recent(n); old && !seated {
@@ -30,8 +38,12 @@ func (c *session) sendNext(ctx context.Context, f *update.Follower) error {
 	if err != nil {
 		return err
 	}
+	size := len(m.Brief) + len(m.Details)
+	if seated {
+		client.download.ReserveN(time.Now(), size)
+	}
 	if old {
-		defer c.s.unread.add(len(m.Brief)+len(m.Details), c.hangUp)()
+		defer c.s.unread.add(size, c.hangUp)()
 	}
 	return c.conn.Send(m)
 }

@@ -19,7 +19,8 @@ var errUnexpected = errors.New("unexpected message")
 // are far above what an honest peer needs, and far below what would do harm.
 type peerState struct {
 	forwards *rate.Limiter // set by paceForwards
-	requests *rate.Limiter // requests with large replies
+	requests *rate.Limiter
+	replies  *rate.Limiter // bytes of the rounds, blocks, sums and snapshots sent to it
 	replying chan struct{} // one token for each large reply that it has yet to read
 
 	mu      sync.Mutex
@@ -32,14 +33,47 @@ func (p *peerState) init() {
 	p.forwards = rate.NewLimiter(spareForwards, spareForwards)
 	p.replying = make(chan struct{}, 4)
 	p.requests = rate.NewLimiter(100, 200)
+	p.replies = newBulkLimiter()
 	p.lies = map[round.Lie]*Lie{}
+}
+
+// Bulk data goes to a peer at bulkRate, counting each message as at least minBulkCost bytes.
+const (
+	bulkRate    = 8 << 20  // bytes a second
+	bulkBurst   = 64 << 20 // more than any message
+	minBulkCost = 32 << 10
+)
+
+func newBulkLimiter() *rate.Limiter { return rate.NewLimiter(bulkRate, bulkBurst) }
+
+// A pacedConn holds back the replies that a peer can ask for without end. A round's
+// feed and repairs pass, because they are urgent: package round limits those.
+type pacedConn struct {
+	wire.Conn
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (c pacedConn) Send(m wire.Message) (err error) {
+	switch m := m.(type) {
+	case *wire.Round:
+		err = c.limiter.WaitN(c.ctx, max(len(m.Bytes), minBulkCost))
+	case *wire.Data:
+		if len(m.Bytes) > wire.Small { // the log's reports must not wait behind a download
+			err = c.limiter.WaitN(c.ctx, max(len(m.Bytes), minBulkCost))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.Conn.Send(m)
 }
 
 // answerPeer deals with one message from a peer, within that peer's limits.
 func (s *server) answerPeer(ctx context.Context, from int, request wire.Message, conn wire.Conn) error {
 	p := &s.peers[from-1]
 	if m, ok := request.(*wire.Forward); ok {
-		if err := s.paceForwards(ctx, p); err != nil {
+		if err := s.paceForwards(ctx, p, m); err != nil {
 			return err
 		}
 		s.rounds.Receive(from, m)
@@ -53,7 +87,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		p.replying <- struct{}{}
 		defer func() { <-p.replying }()
 	}
-	if err := s.reply(ctx, from, request, conn); err != nil {
+	if err := s.reply(ctx, from, request, pacedConn{conn, ctx, p.replies}); err != nil {
 		return err
 	}
 	return conn.Send(&wire.Done{})
@@ -84,21 +118,21 @@ func (s *server) reply(ctx context.Context, from int, request wire.Message, conn
 const spareForwards = 64
 
 // paceForwards holds a peer to the most that an honest entry could forward:
-// every upload that every client is allowed. A bad part blames nobody, so
-// nothing else keeps a peer from sending them as fast as they can be checked.
-func (s *server) paceForwards(ctx context.Context, p *peerState) error {
+// every upload that every client is allowed. So hostile clients cannot use up an
+// honest entry's share. A forward that is too long counts as several.
+func (s *server) paceForwards(ctx context.Context, p *peerState, m *wire.Forward) error {
 	most := spareForwards
 	s.replica.view(func(l *ledger.Ledger) { most += wire.MaxUploads * l.Clients() })
 	if p.forwards.Burst() != most {
 		p.forwards.SetBurst(most)
 		p.forwards.SetLimit(rate.Limit(float64(most) / s.fed.Period.Seconds()))
 	}
-	return p.forwards.Wait(ctx)
+	return p.forwards.WaitN(ctx, min(s.rounds.Weight(m), spareForwards))
 }
 
 // ask carries a question from this server's log to a peer's.
 func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, error) {
-	data, err := callOnce[*wire.Data](ctx, s, to, &wire.Ask{Question: question}, order.MaxAnswer)
+	data, err := callOnce[*wire.Data](ctx, s, to, &wire.Ask{Question: question}, order.AnswerLimit(question))
 	if err != nil {
 		return nil, err
 	}

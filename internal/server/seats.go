@@ -13,6 +13,9 @@ const (
 	maxPerClient = 4   // connections
 	maxSpare     = 512 // of all the clients' connections beyond their first
 
+	downloadRate  = 2 << 20  // bytes a second, to one client
+	downloadBurst = 32 << 20 // more than the largest round
+
 	usualFiles = 20_000 // is assumed where the system sets no limit on open files
 	otherFiles = 5_000  // are enough for peers, readers and the disk
 )
@@ -37,8 +40,13 @@ type clients struct {
 
 // clientState outlasts connections, so that reconnecting buys nothing.
 type clientState struct {
-	limiter  *rate.Limiter
-	sessions []*session // oldest first; guarded by clients.mu
+	limiter  *rate.Limiter // of its messages, and of the rounds that it is sent
+	download *rate.Limiter // of those rounds' bytes
+	sessions []*session    // oldest first; guarded by clients.mu
+}
+
+func newClientState() *clientState {
+	return &clientState{limiter: newClientLimiter(), download: rate.NewLimiter(downloadRate, downloadBurst)}
 }
 
 // join adds a session, and ends the client's oldest if it now has too many:
@@ -49,7 +57,7 @@ func (cs *clients) join(id uint32, c *session) *clientState {
 	defer cs.mu.Unlock()
 	state := cs.byNumber[id]
 	if state == nil {
-		state = &clientState{limiter: newClientLimiter()}
+		state = newClientState()
 		cs.byNumber[id] = state
 	}
 	state.sessions = append(state.sessions, c)

@@ -56,7 +56,7 @@ func TestClientsThatDoNotReadCannotFillTheMemory(t *testing.T) {
 	ask := func(detail wire.Detail) context.Context {
 		ctx, hangUp := context.WithCancel(all)
 		taken := make(chan int)
-		c := &session{s: s, conn: deaf{ctx: ctx, taken: taken}, client: new(clientState)}
+		c := &session{s: s, conn: deaf{ctx: ctx, taken: taken}, client: newClientState()}
 		var size int64
 		c.hangUp = func() { held.Add(-size); hangUp() }
 		senders.Go(func() { c.sendNext(ctx, &update.Follower{Follow: wire.Follow{Detail: detail}}) })
@@ -87,7 +87,7 @@ func TestOnlyClientsInGoodStandingAreSentOldRounds(t *testing.T) {
 		want   int
 	}{
 		{wire.Follow{From: 0}, nil, 0}, {wire.Follow{From: 1, Chained: true}, nil, 0},
-		{wire.Follow{From: 1}, nil, 1}, {wire.Follow{From: 0}, new(clientState), 1},
+		{wire.Follow{From: 1}, nil, 1}, {wire.Follow{From: 0}, newClientState(), 1},
 	} {
 		taken := make(chan int, 1)
 		session := &session{s: s, conn: deaf{ctx: ctx, taken: taken}, client: c.client}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"errors"
+	"fmt"
 	"io"
 
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
@@ -15,6 +17,10 @@ func Write(w io.Writer, m Message) error {
 	})
 }
 
+// ErrBadMessage is wrapped in the error of a message that began, and then was malformed,
+// too long or cut short. Reading it may have cost as much as reading the longest.
+var ErrBadMessage = errors.New("bad message")
+
 // Read decodes one message of at most limit bytes, and reads nothing after it.
 func Read(r io.Reader, limit int) (Message, error) {
 	var m Message
@@ -27,7 +33,9 @@ func Read(r io.Reader, limit int) (Message, error) {
 			m.walk(c)
 		}
 	})
-	if err != nil {
+	if err != nil && m != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadMessage, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return m, nil

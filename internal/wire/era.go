@@ -37,7 +37,7 @@ type WantFederation struct{ Era uint32 }
 func (*WantFederation) kind() kind            { return 21 }
 func (m *WantFederation) walk(c *coder.Coder) { c.Uint32(&m.Era) }
 
-// WantBequest asks a peer for the first ledger of this era. The reply is Data.
+// WantBequest asks a peer for the first ledger of this era. The replies are Data, to be joined.
 type WantBequest struct{}
 
 func (*WantBequest) kind() kind        { return 50 }
@@ -47,6 +47,10 @@ func (*WantBequest) walk(*coder.Coder) {}
 const greeting = 2 * federation.Size
 
 var errNoNews = errors.New("no later era is known there")
+
+// ErrFalseFile is wrapped in the error of [AskEra] if a file came that proves no later era.
+// No honest server sends one.
+var ErrFalseFile = errors.New("a false federation file")
 
 // AskEra returns the federation in a later era than known's, if whoever answers at that
 // client address can prove one. The file proves itself, so neither side shows a key
@@ -68,7 +72,11 @@ func AskEra(ctx context.Context, dial DialFunc, address string, known *federatio
 			return nil, err
 		case *Era, *Moved, *Status:
 		case *Data:
-			return later(m.Bytes, known)
+			next, err := later(m.Bytes, known)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrFalseFile, err)
+			}
+			return next, nil
 		default:
 			return nil, errNoNews
 		}

@@ -84,7 +84,7 @@ func New(config Config) (*Links, error) {
 	l := &Links{config: config}
 	for i := range l.peers {
 		l.peers[i].idle = make(chan callConn, maxIdle)
-		l.peers[i].acks = rate.NewLimiter(1000, 1000)
+		l.peers[i].acks = rate.NewLimiter(200, 1000)
 		l.peers[i].batch = max(minBatch, batchBytes/max(config.MaxRequest, wire.Small))
 		l.peers[i].turn = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan queued, maxQueue)

@@ -1,0 +1,194 @@
+package round_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// spoilt returns a forward with a true header, and a packet that takes a decapsulation to refuse.
+func (s *stand) spoilt(p part) *wire.Forward {
+	m := s.forward(p)
+	m.Packet[0]++
+	return m
+}
+
+func TestAnEntryGetsOneFailedCheckForEachClient(t *testing.T) {
+	onStand(t, "one after another", func(s *stand) {
+		checks := 0
+		s.unsealing = func() { checks++ }
+		for range 10 {
+			forged := draw(2, 'a')
+			forged.Header.Sign(keyOf(1))
+			s.Receive(2, s.spoilt(draw(1, 'a')))
+			s.Receive(2, s.forward(forged))
+		}
+		if checks != 2 {
+			s.t.Errorf("it made %d checks for two clients", checks)
+		}
+	})
+	onStand(t, "at once", func(s *stand) {
+		checks := 0
+		s.unsealing = func() {
+			if checks++; checks == 1 {
+				s.Receive(2, s.spoilt(draw(1, 'a')))
+			}
+		}
+		if s.Receive(2, s.spoilt(draw(1, 'a'))); checks != 1 {
+			s.t.Errorf("it made %d checks", checks)
+		}
+	})
+}
+
+func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		honest := draw(1, 'a')
+		for range 100 {
+			s.Receive(2, s.spoilt(honest))
+			s.Receive(3, s.spoilt(honest))
+		}
+		if s.Receive(4, s.forward(honest)); s.holding(honest, true) == nil {
+			s.t.Error("its part is not held, though it came through an honest entry")
+		}
+	})
+}
+
+// An entry cannot see inside the packets that it forwards.
+func TestTrapAHostileClientCannotLockAnEntryOut(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		for range 100 {
+			s.Receive(2, s.spoilt(draw(2, 'a')))
+		}
+		honest, began := draw(1, 'a'), time.Now()
+		if s.Receive(2, s.forward(honest)); s.holding(honest, true) == nil || time.Since(began) > 0 {
+			s.t.Error("the entry's next client is not held at once")
+		}
+	})
+}
+
+func TestALongForwardCountsAsSeveral(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		m := s.forward(draw(1, 'a'))
+		if s.Weight(m) != 1 || s.Weight(&wire.Forward{}) != 1 {
+			s.t.Error("an honest forward, or an empty one, does not count as one")
+		}
+		if m.Piece = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.Weight(m) < 4 {
+			s.t.Errorf("one five times as long counts as %d", s.Weight(m))
+		}
+	})
+}
+
+func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		p := draw(1, 'a')
+		s.Receive(2, s.forward(p))
+		s.admit(p)
+		request, lent := &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, 0
+		for began := time.Now(); time.Since(began) < time.Second && lent < 10_000; {
+			lent += len(s.ask(request))
+		}
+		if lent > 2000 {
+			s.t.Errorf("it lent one part %d times in a second", lent)
+		}
+		var other inbox
+		began := time.Now()
+		if s.Answer(s.t.Context(), 3, request, &other); len(other.messages) != 250 || time.Since(began) > 0 {
+			s.t.Error("another peer was kept waiting")
+		}
+	})
+}
+
+// A counter counts what it is sent. If it has a context, it reads nothing until that ends.
+type counter struct {
+	atomic.Int64
+	deafUntil context.Context
+}
+
+func (c *counter) Send(wire.Message) error {
+	if c.Add(1); c.deafUntil != nil {
+		<-c.deafUntil.Done()
+	}
+	return nil
+}
+
+func TestAFeedIsSentAgainOnlySlowly(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.admit(draw(1, 'a')) // so the feed has one message
+		var sent counter
+		for range 50 {
+			go s.Answer(s.t.Context(), 2, &wire.Subscribe{Round: number}, &sent)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if time.Sleep(2 * time.Second); sent.Load() != 4 {
+			s.t.Errorf("it was sent %d times, want three times and then to the last subscriber", sent.Load())
+		}
+	})
+}
+
+func TestFewRoundsWaitForASubscriberThatDoesNotRead(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		sent := counter{deafUntil: s.t.Context()}
+		for range 50 {
+			go s.Answer(s.t.Context(), 2, &wire.Subscribe{Round: 1}, &sent)
+		}
+		if s.settle(); sent.Load() != 4 {
+			s.t.Errorf("%d copies are waiting", sent.Load())
+		}
+	})
+}
+
+func TestAFeedThatKeepsBreakingIsAskedForLessOften(t *testing.T) {
+	for name, test := range map[string]struct {
+		says        []wire.Message // nil hangs up
+		least, most int
+	}{
+		"junk":             {[]wire.Message{&wire.Round{Bytes: []byte("junk")}}, 3, 15},
+		"a share, cleanly": {[]wire.Message{&wire.Share{}, nil}, 3, 20},
+		"cut short":        {[]wire.Message{cutShort}, 3, 15},
+		"nothing":          {[]wire.Message{nil}, 90, 120}, // as from a peer that is down
+	} {
+		onStand(t, name, func(s *stand) {
+			feeds := 0
+			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				if len(s.feeds[2]) == 0 {
+					feeds++
+					for _, m := range test.says {
+						s.feeds[2] <- m
+					}
+				}
+			}
+			if feeds < test.least || feeds > test.most {
+				s.t.Errorf("it subscribed %d times in 20 s", feeds)
+			}
+		})
+	}
+}
+
+func TestUselessRoundsAreReadSlowly(t *testing.T) {
+	for name, reply := range map[string]wire.Message{
+		"junk": &wire.Round{Bytes: make([]byte, 20<<20)}, "another kind": &wire.Data{}, "cut short": cutShort,
+	} {
+		onStandAfter(t, name, func(*stand) {}, func(s *stand) {
+			asked := 0
+			s.do(func() {
+				s.answer = func(from int, request wire.Message) []wire.Message {
+					if _, ok := request.(*wire.WantRounds); !ok || from != 2 {
+						return nil
+					}
+					asked++
+					return []wire.Message{reply}
+				}
+			})
+			s.log(ledger.Published{Round: 1}, five...)
+			time.Sleep(15 * time.Second)
+			if s.do(func() {}); asked != 2 {
+				s.t.Errorf("it asked %d times in 15 s", asked)
+			}
+		})
+	}
+}
