@@ -89,7 +89,7 @@ func TestVotesAreReadSlowlyOnAnyNumberOfLinks(t *testing.T) {
 }
 
 func TestAPeersStatementsAreCheckedSlowly(t *testing.T) {
-	for _, test := range []struct{ size, most int }{{20, 700}, {MaxStatement, 90}} {
+	for _, test := range []struct{ size, most int }{{20, 600}, {MaxStatement, 80}} {
 		var checked [1 + servers]atomic.Int64
 		count := func(statement []byte) (bool, error) { checked[statement[0]].Add(1); return false, errMalformed }
 		withPool(t, count, func(t *testing.T, p *pool) {
@@ -133,5 +133,36 @@ func TestTheLongestReportFitsItsLimit(t *testing.T) {
 	}
 	if AnswerLimit(request{kind: askBlocks}.bytes()) != MaxAnswer {
 		t.Error("blocks have the limit of a report")
+	}
+}
+
+func TestJunkInBlocksPutsOffBlocksForBulk(t *testing.T) {
+	for name, test := range map[string]struct {
+		sent bool   // the block's statements came ahead of it
+		next string // the statement that waits afterwards
+		soon bool
+	}{
+		"after an honest block": {true, "bulk", true},
+		"after junk":            {false, "bulk", false},
+		"urgent, after junk":    {false, "!", true},
+	} {
+		withPool(t, acceptAll, func(t *testing.T, p *pool) {
+			var block [][]byte
+			for n := range MaxStatements {
+				if block = append(block, fmt.Append(nil, n)); test.sent {
+					p.receive(2, 0, block[n])
+				}
+			}
+			time.Sleep(time.Minute)
+			p.committed(1, block)
+			p.committed(2, block[:0])
+			p.receive(3, 0, []byte(test.next))
+			if time.Sleep(idleInterval); len(p.available) > 0 != test.soon {
+				t.Errorf("%s: the engine is woken: %v", name, !test.soon)
+			}
+			if time.Sleep(maxRest); len(p.available) == 0 {
+				t.Errorf("%s: the engine is never woken", name)
+			}
+		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 // A frame is a channel byte, a length in three bytes, and a payload. Channels
@@ -142,7 +143,7 @@ func (l *link) write() {
 			}
 		}
 		frame := next()
-		if l.network.sending[l.server-1].WaitN(l.ctx, max(len(frame), minFrameCost)) != nil {
+		if wait.Tokens(l.ctx, l.network.sending[l.server-1], max(len(frame), minFrameCost)) != nil {
 			return
 		}
 		l.conn.SetWriteDeadline(time.Now().Add(linkTimeout))
@@ -172,7 +173,7 @@ func (l *link) read() error {
 }
 
 // pay waits until the peer may cause that much work, counted in bytes.
-func (l *link) pay(cost int) error { return l.network.receiving[l.server-1].WaitN(l.ctx, cost) }
+func (l *link) pay(cost int) error { return wait.Tokens(l.ctx, l.network.receiving[l.server-1], cost) }
 
 // receive passes a frame to the pool or the engine.
 func (l *link) receive(channel byte, payload []byte) (err error) {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 const (
@@ -25,8 +27,12 @@ const (
 	// A peer's statements are checked no faster than checkRate, counting each as at least
 	// minCheckCost bytes. A liar can give each proposer different ones, which everyone
 	// must then apply, so this is well below what a link carries.
-	checkRate    = 1 << 20 // bytes a second
+	checkRate    = 512 << 10 // bytes a second
 	minCheckCost = 8 << 10
+	// A liar can fill its own blocks with junk, and its turns come as fast as blocks do. So each
+	// statement that arrives only in a block puts off blocks for bulk, by its cost at checkRate,
+	// up to maxRest. The engine still makes a block every idleInterval.
+	maxRest = 2 * time.Second
 )
 
 // A pending is a statement that waits for a block.
@@ -101,7 +107,8 @@ type pool struct {
 	links   [servers]*link
 	woken   int64       // the height after which we last woke the engine
 	wokenAt time.Time   // and when
-	alarm   *time.Timer // for the end of bulkInterval
+	rest    time.Time   // until when a trickle of bulk begins no block
+	alarm   *time.Timer // for the end of bulkInterval, or of rest
 }
 
 func newPool(self int, app App) *pool {
@@ -156,7 +163,7 @@ func (p *pool) check(ctx context.Context, server int) {
 			}
 			continue
 		}
-		if server != p.self && budget.WaitN(ctx, max(len(e.raw), minCheckCost)) != nil {
+		if server != p.self && wait.Tokens(ctx, budget, max(len(e.raw), minCheckCost)) != nil {
 			return
 		}
 		urgent, err := p.app.Check(e.raw)
@@ -248,6 +255,11 @@ func (s *source) remove(id [sha256.Size]byte) {
 	s.bulk.remove(id)
 }
 
+// checked reports whether a statement has passed App.Check, and waits. The caller holds p.mu.
+func (p *pool) checked(id [sha256.Size]byte) bool {
+	return slices.ContainsFunc(p.sources[:], func(s source) bool { return s.urgent.ids[id] || s.bulk.ids[id] })
+}
+
 // committed forgets the statements of a block that the app has applied.
 func (p *pool) committed(height int64, statements [][]byte) {
 	ids := make([][sha256.Size]byte, len(statements))
@@ -261,6 +273,13 @@ func (p *pool) committed(height int64, statements [][]byte) {
 	case <-p.available:
 	default:
 	}
+	rest := max(time.Until(p.rest), 0)
+	for i, id := range ids {
+		if !p.checked(id) {
+			rest += time.Duration((&pending{raw: statements[i]}).cost()) * time.Second / checkRate
+		}
+	}
+	p.rest = time.Now().Add(min(rest, maxRest))
 	for i := range p.sources {
 		s := &p.sources[i]
 		for _, id := range ids {
@@ -284,8 +303,9 @@ func (p *pool) wakeEngine() {
 	if urgent+bulk == 0 || p.woken == p.height {
 		return
 	}
-	if wait := bulkInterval - time.Since(p.wokenAt); wait > 0 && urgent == 0 && bulk < maxBlock/2 {
-		p.alarm.Reset(wait)
+	pause := max(bulkInterval-time.Since(p.wokenAt), time.Until(p.rest))
+	if pause > 0 && urgent == 0 && bulk < maxBlock/2 {
+		p.alarm.Reset(pause)
 		return
 	}
 	p.woken, p.wokenAt = p.height, time.Now()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -41,6 +42,29 @@ func TestAnEntryGetsOneFailedCheckForEachClient(t *testing.T) {
 		}
 		if s.Receive(2, s.spoilt(draw(1, 'a'))); checks != 1 {
 			s.t.Errorf("it made %d checks", checks)
+		}
+	})
+}
+
+func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		const clients = 1010
+		var enrolments []federation.Enrolment
+		for client := uint32(3); client <= clients; client++ {
+			enrolments = append(enrolments, fed.Invite(client).Enrol(keyOf(client)))
+		}
+		s.log(ledger.Enrol{Enrolments: enrolments}, 2)
+		checks := map[int]int{}
+		m, forged := s.forward(draw(1, 'a')), draw(1, 'b').Header
+		for forged.Client = 2; forged.Client <= clients; forged.Client++ {
+			s.unsealing = func() { checks[2]++ }
+			s.Receive(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Piece: m.Piece})
+			// Clients that sign truly and send junk cannot do the same to an honest entry.
+			s.unsealing = func() { checks[3]++ }
+			s.Receive(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Piece: m.Piece})
+		}
+		if checks[2] != 1000 || checks[3] != clients-1 {
+			s.t.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
 		}
 	})
 }

@@ -25,6 +25,7 @@ type heard struct {
 	// What it has cost so far.
 	subscriptions int // that it has made
 	feeds         int // times that it has begun to send its own
+	forged        int // headers that it has forwarded with a false signature
 	lent          int // parts given to it for repair
 }
 

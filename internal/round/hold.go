@@ -33,7 +33,14 @@ func (h *Holding) member() receipt.Member {
 
 func (r *Round) hasPiece(h *Holding) bool { return len(h.Piece) == r.layout.Piece }
 
-var errNotHeld = errors.New("the submission fails a check")
+var (
+	errNotHeld  = errors.New("the submission fails a check")
+	errUnsigned = errors.New("the header is not signed by its client")
+)
+
+// maxForged is how many falsely signed headers end a server's interest in an entry's forwards
+// for a round. An honest entry checks each signature, so no client can make it forward one.
+const maxForged = 1000
 
 // signed reports whether key signed the header, for this federation. It needs no turn.
 func (h *Host) signed(header *submission.Header, key ed25519.PublicKey) bool {
@@ -79,13 +86,15 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	// this entry's forwards for this client can be dropped unchecked: one of the two is hostile.
 	// The entry's other clients, and the client's other entries, lose nothing.
 	by := forwarded{from, header.Client}
-	if r.spoiled[by] {
+	if r.spoiled[by] || r.heard[from-1].forged >= maxForged {
 		return errNotHeld
 	}
 	r.spoiled[by] = true // meanwhile too, or several could be checked at once
 	err := r.hold(header, hash, m.Packet, m.Piece)
 	if err == nil {
 		delete(r.spoiled, by)
+	} else if err == errUnsigned {
+		r.heard[from-1].forged++
 	}
 	return err
 }
@@ -113,7 +122,7 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []b
 		secret := r.Secret(r.Terms.SealingKeys[r.Self-1])
 		known := secret != nil && secret.Knows(header, r.Self, packet)
 		if !known && !r.signed(header, key) {
-			return errNotHeld
+			return errUnsigned
 		}
 		err := r.check(header, r.Self, piece)
 		// A server that has lost its key can hold nothing. But with the piece it

@@ -172,7 +172,7 @@ func newHost(config Config, self int) *Host {
 	h.Repairs.Free, h.appending.Free = 20, 1
 	for i := range h.peers {
 		h.peers[i] = peer{checking: task.Slots{Free: 4}, sending: task.Slots{Free: 4},
-			lending: rate.NewLimiter(3000, 6000), relending: rate.NewLimiter(500, 1000)}
+			lending: rate.NewLimiter(3000, 6000), relending: rate.NewLimiter(300, 1000)}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
 		}
@@ -233,10 +233,11 @@ func (h *Host) AwaitLog(ctx context.Context) {
 }
 
 // wait takes one token from a limiter, and reports whether ctx lasted until that was due.
+// Each wait is a tick at least, since waking costs more than most work.
 func (h *Host) wait(ctx context.Context, limiter *rate.Limiter) bool {
 	now := h.Now()
 	delay := limiter.ReserveN(now, 1).DelayFrom(now)
-	return delay == 0 || h.Sleep(ctx, delay)
+	return delay == 0 || h.Sleep(ctx, max(delay, Tick))
 }
 
 // try runs something that may block, without the turn.

@@ -43,7 +43,7 @@ func TestAPeersDownloadsArePaced(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s.peers[1].init()
 			s.peers[2].init()
-			if n := inTenSeconds(200, func() { s.answerPeer(t.Context(), 2, request, eager{}) }); n > 160 {
+			if n := inTenSeconds(200, func() { s.answerPeer(t.Context(), 2, request, eager{}) }); n > 120 {
 				t.Errorf("%T: a peer was sent %d MB in 10 s", request, n)
 			}
 			began := time.Now()

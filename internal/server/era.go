@@ -35,7 +35,7 @@ const (
 	askEvery    = 500 * time.Millisecond // for news of a later era, while there may be some
 	askWait     = 10 * time.Second
 	doubtAfter  = 3 * time.Second // of not serving, a server wonders whether the others have gone on
-	bequestWait = 2 * time.Minute
+	bequestWait = 5 * time.Minute
 	maxBequest  = 64<<20 + 40*ledger.MaxEnrolled
 
 	bequestChunk = 256 << 10

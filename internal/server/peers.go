@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -39,9 +40,9 @@ func (p *peerState) init() {
 
 // Bulk data goes to a peer at bulkRate, counting each message as at least minBulkCost bytes.
 const (
-	bulkRate    = 8 << 20  // bytes a second
+	bulkRate    = 4 << 20  // bytes a second
 	bulkBurst   = 64 << 20 // more than any message
-	minBulkCost = 32 << 10
+	minBulkCost = 16 << 10
 )
 
 func newBulkLimiter() *rate.Limiter { return rate.NewLimiter(bulkRate, bulkBurst) }
@@ -57,10 +58,10 @@ type pacedConn struct {
 func (c pacedConn) Send(m wire.Message) (err error) {
 	switch m := m.(type) {
 	case *wire.Round:
-		err = c.limiter.WaitN(c.ctx, max(len(m.Bytes), minBulkCost))
+		err = wait.Tokens(c.ctx, c.limiter, max(len(m.Bytes), minBulkCost))
 	case *wire.Data:
 		if len(m.Bytes) > wire.Small { // the log's reports must not wait behind a download
-			err = c.limiter.WaitN(c.ctx, max(len(m.Bytes), minBulkCost))
+			err = wait.Tokens(c.ctx, c.limiter, max(len(m.Bytes), minBulkCost))
 		}
 	}
 	if err != nil {
@@ -79,7 +80,7 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		s.rounds.Receive(from, m)
 		return nil
 	}
-	if err := p.requests.Wait(ctx); err != nil {
+	if err := wait.Tokens(ctx, p.requests, 1); err != nil {
 		return err
 	}
 	switch request.(type) {
@@ -127,7 +128,7 @@ func (s *server) paceForwards(ctx context.Context, p *peerState, m *wire.Forward
 		p.forwards.SetBurst(most)
 		p.forwards.SetLimit(rate.Limit(float64(most) / s.fed.Period.Seconds()))
 	}
-	return p.forwards.WaitN(ctx, min(s.rounds.Weight(m), spareForwards))
+	return wait.Tokens(ctx, p.forwards, min(s.rounds.Weight(m), spareForwards))
 }
 
 // ask carries a question from this server's log to a peer's.

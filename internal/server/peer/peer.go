@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -63,6 +64,7 @@ type Links struct {
 type link struct {
 	incoming atomic.Int32  // open connections from this peer
 	acks     *rate.Limiter // of the batches that it pushes
+	hangUps  *rate.Limiter // of the connections that push to it
 	idle     chan callConn // connections to it between calls
 	queue    chan queued   // waiting to be pushed
 	batch    int           // the most parcels to push at once
@@ -85,6 +87,7 @@ func New(config Config) (*Links, error) {
 	for i := range l.peers {
 		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].acks = rate.NewLimiter(200, 1000)
+		l.peers[i].hangUps = rate.NewLimiter(4, 4*streams)
 		l.peers[i].batch = max(minBatch, batchBytes/max(config.MaxRequest, wire.Small))
 		l.peers[i].turn = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan queued, maxQueue)
@@ -154,7 +157,7 @@ func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Hand
 	for {
 		request, err := conn.Receive(l.config.MaxRequest)
 		if _, batchEnds := request.(*wire.Done); batchEnds {
-			if err = p.acks.Wait(ctx); err == nil {
+			if err = wait.Tokens(ctx, p.acks, 1); err == nil {
 				err = conn.Send(request)
 			}
 		} else if err == nil {

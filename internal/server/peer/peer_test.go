@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -221,3 +222,23 @@ type hungUp struct {
 
 func (c *hungUp) Receive(int) (wire.Message, error) { c.heard = true; return nil, net.ErrClosed }
 func (c *hungUp) Close() error                      { return nil }
+
+// A slower machine only makes the bound easier to keep.
+func TestAPeerThatHangsUpGetsFewHandshakes(t *testing.T) {
+	var handshakes atomic.Int64
+	address, _ := run(t, links(t, 2, ""), "127.0.0.1:0", func(context.Context, int, wire.Message, wire.Conn) error {
+		handshakes.Add(1)
+		return net.ErrClosed
+	})
+	pusher, began := links(t, 5, address), time.Now()
+	run(t, pusher, "127.0.0.1:0", nil)
+	const atOnce = 5 * streams
+	for ; handshakes.Load() < atOnce+6; time.Sleep(time.Millisecond) {
+		for range 200 {
+			pusher.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
+		}
+	}
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("%d handshakes in %v", handshakes.Load(), took)
+	}
+}

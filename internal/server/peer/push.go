@@ -136,6 +136,8 @@ func (l *Links) stream(ctx context.Context, to int) {
 			failed = time.Now()
 		} else {
 			p.drain(ctx, conn, &socket, parcels)
+			// A peer that hangs up after each batch must not get a handshake for each.
+			p.hangUps.Wait(ctx)
 		}
 	}
 }
