@@ -26,7 +26,6 @@ func exhaust(t *testing.T, d played) {
 		if peak[i] > calm[i]+400e6 {
 			t.Errorf("server %d grew by more than 400 MB", i+1)
 		}
-		// With whole tables, most of this is fragments that the liars ask for again.
 		if in[i] > 50e6 || out[i] > 50e6 {
 			t.Errorf("server %d carried more than 50 MB/s one way", i+1)
 		}

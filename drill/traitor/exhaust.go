@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	mathrand "math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -85,7 +86,8 @@ func (t *traitor) keepsBack(m wire.Message) bool {
 	}
 	old := t.unsent.Load()
 	if old == nil || header(old.Header).Round < header(forward.Header).Round {
-		t.unsent.Store(&wire.Forward{Header: slices.Clone(forward.Header), Packet: slices.Clone(forward.Packet), Piece: slices.Clone(forward.Piece)})
+		t.unsent.Store(&wire.Forward{Header: slices.Clone(forward.Header),
+			Packet: slices.Clone(forward.Packet), Piece: slices.Clone(forward.Piece)})
 		return true
 	}
 	return bytes.Equal(old.Header, forward.Header)
@@ -114,9 +116,10 @@ func (c *peerConn) answerWithJunk(m wire.Message) bool {
 // junkRounds parse, and have the most posts of any round, and of one of 20,000 clients.
 var junkRounds = sync.OnceValue(func() (rounds [2][]byte) {
 	for i, posts := range []int{record.MaxPosts, 20_000} {
-		r := record.Round{Record: record.Record{Verdict: record.Verdict{Outcome: record.Published, Participants: posts, Count: posts}, Closed: time.Now()}}
+		verdict := record.Verdict{Outcome: record.Published, Participants: posts, Count: posts}
+		r := record.Round{Record: record.Record{Verdict: verdict, Closed: time.Now()}}
 		for n := range posts {
-			r.Posts = append(r.Posts, record.Post{Text: string(bytes.Repeat([]byte{'a'}, record.MaxText)), Nonce: uint64(n)})
+			r.Posts = append(r.Posts, record.Post{Text: strings.Repeat("a", record.MaxText), Nonce: uint64(n)})
 		}
 		rounds[i] = r.Bytes()
 	}
@@ -134,7 +137,8 @@ var junkReport = sync.OnceValue(func() []byte {
 func (t *traitor) costlyStatement(size int) []byte {
 	if size == 0 && mathrand.N(8) > 0 {
 		change := federation.Change{Period: t.fed.Period, MinCrowd: t.fed.MinCrowd + 1 + mathrand.N(1000)}
-		return ledger.Sign(t.fed, t.config.Key, ledger.Amend{Change: change, Expires: time.Now().Add(50 * time.Millisecond)})
+		vote := ledger.Amend{Change: change, Expires: time.Now().Add(50 * time.Millisecond)}
+		return ledger.Sign(t.fed, t.config.Key, vote)
 	}
 	members := make([]receipt.Member, ledger.MaxHoldings)
 	if size > 0 {

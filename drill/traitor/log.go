@@ -18,7 +18,8 @@ import (
 func (t *traitor) newObstructor() *obstruct.Obstructor {
 	c := obstruct.Config{ID: t.fed.EraID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
 		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.any(Obstruct, Bloat) },
-		Exhaust: func() bool { return t.On(Exhaust) }, Bloat: func() bool { return t.On(Bloat) }, Statement: t.costlyStatement}
+		Exhaust: func() bool { return t.On(Exhaust) }, Bloat: func() bool { return t.On(Bloat) },
+		Statement: t.costlyStatement}
 	for i, card := range t.fed.Servers {
 		c.Public[i] = card.Order
 	}

@@ -28,8 +28,8 @@ func (t *traitor) route(peer int) server.Route {
 
 // talk connects to a peer as this server, and runs f until it returns or ctx ends.
 func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
-	identity := t.fed.Server(peer).Identity
-	if conn, err := wire.Between(t.fed.Era()).Dial(ctx, dial, t.route(peer).Peer, t.config.Key.Identity, identity); err == nil {
+	address, identity := t.route(peer).Peer, t.fed.Server(peer).Identity
+	if conn, err := wire.Between(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, identity); err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		f(t.config.WrapPeer(peer, conn))

@@ -37,7 +37,8 @@ func bareNetwork(ctx context.Context, l *Log) *network {
 // A liar asks for one block again and again, reads nothing, and does the same on a new link.
 func TestALinksQueueHoldsNoCopies(t *testing.T) {
 	l := newLink(bareNetwork(t.Context(), sampleLog(t, t.TempDir())), 1, nil)
-	part := must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
+	block := types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes)
+	part := must.Get(block.GetPart(0).ToProto())
 	if size := allocated(func() {
 		for range linkQueue {
 			l.Send(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Part: *part}})
@@ -82,7 +83,7 @@ func TestVotesAreReadSlowlyOnAnyNumberOfLinks(t *testing.T) {
 		}
 		first, second, other := read(1), read(1), read(2)
 		if first > 1100 || second > 400 || other < 1000 {
-			t.Errorf("in a second each, it read %d votes of a peer, %d on its next link, and %d of another peer", first, second, other)
+			t.Errorf("it read %d votes of a peer, %d on its next link, and %d of another", first, second, other)
 		}
 		time.Sleep(linkTimeout)
 	})
@@ -95,7 +96,7 @@ func TestAPeersStatementsAreCheckedSlowly(t *testing.T) {
 		withPool(t, count, func(t *testing.T, p *pool) {
 			send := func(server, n int) {
 				statement := make([]byte, test.size)
-				fmt.Append(append(statement[:0], byte(server)), n)
+				copy(statement, fmt.Append([]byte{byte(server)}, n))
 				p.receive(server, 0, statement)
 			}
 			for n := range 1000 {
@@ -105,8 +106,9 @@ func TestAPeersStatementsAreCheckedSlowly(t *testing.T) {
 			}
 			send(3, 0)
 			synctest.Wait()
-			if own, liar, other := checked[1].Load(), checked[2].Load(), checked[3].Load(); own != 1000 || liar > int64(test.most) || other != 1 {
-				t.Errorf("of %d bytes, it checked %d of its own, %d of a liar's, and %d of another's", test.size, own, liar, other)
+			own, liar, other := checked[1].Load(), checked[2].Load(), checked[3].Load()
+			if own != 1000 || liar > int64(test.most) || other != 1 {
+				t.Errorf("%d bytes: it checked %d of its own, %d of a liar, %d of another", test.size, own, liar, other)
 			}
 		})
 	}

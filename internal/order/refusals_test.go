@@ -224,7 +224,7 @@ func TestMalformedFrames(t *testing.T) {
 		"a statement without a height": {newFrame(statementChannel, []byte("short")), errMalformed.Error()},
 		"a statement too large":        {statementFrame(1, make([]byte, MaxStatement+1)), errMalformed.Error()},
 		"a vote and then junk":         {append(s.voteFrame(), 0xff), "EOF"},
-		"a vote after another message": {newFrame(consensus.VoteChannel, []byte{2<<3 | 2, 0}, s.voteFrame()[4:]), errMalformed.Error()},
+		"two messages":                 {newFrame(consensus.VoteChannel, []byte{2<<3 | 2, 0}, s.voteFrame()[4:]), errMalformed.Error()},
 		"a panic":                      {s.voteFrame(), "bad consensus message"},
 	} {
 		if err := l.receive(test.frame[0], test.frame[4:]); err == nil || !strings.Contains(err.Error(), test.want) {

@@ -35,6 +35,7 @@ var reliances = []struct{ that, guard string }{
 	// host.go, link.go, network.go
 	{"it calls only some methods of the five interfaces that we embed as nil", "TestEngineCallsOnlyWhatWeDefine"},
 	{"it has nine kinds of message, whose cost and effect the links know", "TestEngineHasTheMessagesThatWeKnow"},
+	{"a message keeps its size when it is decoded, also by the version before", "TestFiveCommitAndFourDoNot"},
 	{"only votes, proposals and parts from peers reach its disk", "TestJunkCannotFillTheDisk"},
 	{"a server's own old prevote is the only vote that can hang it", "TestTrapOwnOldPrevote"},
 	// engine.go

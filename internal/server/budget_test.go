@@ -114,7 +114,8 @@ func TestAFalseBequestIsNotHeld(t *testing.T) {
 			if asked.Add(1) <= trueCopies {
 				return conn.Send(&wire.Data{Bytes: bequest})
 			}
-			for chunk := (&wire.Data{Bytes: make([]byte, bequestChunk)}); sent.Load() < junkSize; sent.Add(bequestChunk) {
+			chunk := &wire.Data{Bytes: make([]byte, bequestChunk)}
+			for ; sent.Load() < junkSize; sent.Add(bequestChunk) {
 				if err := conn.Send(chunk); err != nil {
 					return err
 				}

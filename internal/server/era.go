@@ -230,7 +230,7 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 
 // fetchBequest has a peer send the bequest twice. The succession names only its hash, so the
 // first copy is hashed and dropped. That proves the size, and a liar can make the server hold no more.
-func (s *server) fetchBequest(ctx context.Context, from int, budget *rate.Limiter) (first *ledger.Ledger, bequest []byte) {
+func (s *server) fetchBequest(ctx context.Context, from int, budget *rate.Limiter) (*ledger.Ledger, []byte) {
 	hash := sha256.New()
 	size := s.readBequest(ctx, from, budget, hash, maxBequest)
 	if [sha256.Size]byte(hash.Sum(nil)) != s.fed.Began().Bequest {
@@ -238,7 +238,7 @@ func (s *server) fetchBequest(ctx context.Context, from int, budget *rate.Limite
 	}
 	kept := bytes.NewBuffer(make([]byte, 0, size))
 	s.readBequest(ctx, from, budget, kept, size)
-	first, _ = ledger.Inherit(s.fed, kept.Bytes()) // nil if it is false
+	first, _ := ledger.Inherit(s.fed, kept.Bytes()) // nil if it is false
 	return first, kept.Bytes()
 }
 

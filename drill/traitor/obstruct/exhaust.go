@@ -81,7 +81,8 @@ func (o *Obstructor) forgedVote(height int64) []byte {
 
 var (
 	forgedSignature = ed25519.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil)
-	largestPart     = must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
+	zeros           = types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes)
+	largestPart     = must.Get(zeros.GetPart(0).ToProto())
 )
 
 // strayPart is hashed, and written to disk.
@@ -124,7 +125,8 @@ func (o *Obstructor) replay() (height int64) {
 
 // at says that the sender is in a round of a height. For each new round, a peer sends that height's block afresh.
 func at(height int64, round int32) []byte {
-	return newFrame(consensus.StateChannel, encode(&cmtcons.NewRoundStep{Height: height, Round: round, Step: uint32(cstypes.RoundStepPropose)}))
+	step := &cmtcons.NewRoundStep{Height: height, Round: round, Step: uint32(cstypes.RoundStepPropose)}
+	return newFrame(consensus.StateChannel, encode(step))
 }
 
 // exhaust writes junk to a new link until that fails. Whatever the attack, it also sends statements.
@@ -152,7 +154,8 @@ func (o *Obstructor) Relink(ctx context.Context, peer int, address string) {
 	if a := o.attackOn(peer); a == nil || a.junk != nil {
 		return
 	}
-	config := must.Get(wire.PinnedTLS(o.Keys[o.Self], "lanternwall/v1 order "+o.chainID, func(tls.ConnectionState) bool { return true }))
+	anyone := func(tls.ConnectionState) bool { return true }
+	config := must.Get(wire.PinnedTLS(o.Keys[o.Self], "lanternwall/v1 order "+o.chainID, anyone))
 	for ctx.Err() == nil && o.attackOn(peer) != nil {
 		raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {

@@ -1,5 +1,5 @@
-// Package wait has the two ways in which Lanternwall's goroutines wait: for some
-// state to change, and for time to pass. Both give up when a context ends.
+// Package wait has the ways in which Lanternwall's goroutines wait: for some state to
+// change, for time to pass, and for a rate limit. All give up when a context ends.
 package wait
 
 import (
