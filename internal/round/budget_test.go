@@ -19,28 +19,28 @@ func (s *stand) spoilt(p part) *wire.Forward {
 	return m
 }
 
-func TestAnEntryGetsOneFailedCheckForEachClient(t *testing.T) {
+func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
 	onStand(t, "one after another", func(s *stand) {
 		checks := 0
 		s.unsealing = func() { checks++ }
 		for range 10 {
-			forged := draw(2, 'a')
-			forged.Header.Sign(keyOf(1))
+			long := s.forward(draw(2, 'a')) // and that takes no check at all
+			long.Piece = append(long.Piece, 0)
 			s.Receive(2, s.spoilt(draw(1, 'a')))
-			s.Receive(2, s.forward(forged))
+			s.Receive(2, long)
 		}
 		if checks != 2 {
-			s.t.Errorf("it made %d checks for two clients", checks)
+			s.t.Errorf("it made %d checks", checks)
 		}
 	})
 	onStand(t, "at once", func(s *stand) {
 		checks := 0
 		s.unsealing = func() {
-			if checks++; checks == 1 {
+			if checks++; checks <= 2 {
 				s.Receive(2, s.spoilt(draw(1, 'a')))
 			}
 		}
-		if s.Receive(2, s.spoilt(draw(1, 'a'))); checks != 1 {
+		if s.Receive(2, s.spoilt(draw(1, 'a'))); checks != 2 {
 			s.t.Errorf("it made %d checks", checks)
 		}
 	})

@@ -38,9 +38,16 @@ var (
 	errUnsigned = errors.New("the header is not signed by its client")
 )
 
-// maxForged is how many falsely signed headers end a server's interest in an entry's forwards
-// for a round. An honest entry checks each signature, so no client can make it forward one.
-const maxForged = 1000
+// After so many failures in a round, forwards are dropped unchecked. Each failure is
+// charged so that no hostile party can get an honest one's forwards dropped.
+const (
+	// maxSpoiled is for one entry's forwards for one client, with a true header. Either of the
+	// two may be at fault. The entry's other clients, and the client's other entries, lose nothing.
+	maxSpoiled = 2
+	// maxForged is for all of an entry's forwards with a false signature. An honest entry
+	// checks each signature, so no client can make it send one.
+	maxForged = 1000
+)
 
 // signed reports whether key signed the header, for this federation. It needs no turn.
 func (h *Host) signed(header *submission.Header, key ed25519.PublicKey) bool {
@@ -82,19 +89,18 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != ledger.Enrolled {
 		return nil
 	}
-	// An honest client's part never fails on its way through an honest entry. So after a failure,
-	// this entry's forwards for this client can be dropped unchecked: one of the two is hostile.
-	// The entry's other clients, and the client's other entries, lose nothing.
-	by := forwarded{from, header.Client}
-	if r.spoiled[by] || r.heard[from-1].forged >= maxForged {
+	by, entry := forwarded{from, header.Client}, &r.heard[from-1]
+	if len(m.Piece) != r.layout.Piece || r.spoiled[by] >= maxSpoiled || entry.forged >= maxForged {
 		return errNotHeld
 	}
-	r.spoiled[by] = true // meanwhile too, or several could be checked at once
+	r.spoiled[by]++ // until it has passed, or several could be checked at once
 	err := r.hold(header, hash, m.Packet, m.Piece)
-	if err == nil {
-		delete(r.spoiled, by)
-	} else if err == errUnsigned {
-		r.heard[from-1].forged++
+	switch err {
+	case nil:
+		r.spoiled[by]--
+	case errUnsigned:
+		r.spoiled[by]--
+		entry.forged++
 	}
 	return err
 }

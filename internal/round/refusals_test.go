@@ -104,7 +104,7 @@ func TestFalseForwardsAreRejected(t *testing.T) {
 		onStand(t, name, func(s *stand) {
 			s.Receive(2, forge(s))
 			p := draw(1, 'a') // and the client has not lost its one place
-			if s.Receive(3, s.forward(p)); s.rejected != 1 || s.holding(p, true) == nil {
+			if s.Receive(2, s.forward(p)); s.rejected != 1 || s.holding(p, true) == nil {
 				s.t.Errorf("%d parts were rejected, and it holds %+v", s.rejected, s.holding(p, true))
 			}
 		})

@@ -44,7 +44,7 @@ type Round struct {
 	buckets     []*Bucket
 	admitted    map[uint32]place       // by client
 	uploads     map[uint32]int         // by client
-	spoiled     map[forwarded]bool     // a forward of theirs has failed a check
+	spoiled     map[forwarded]int      // how many of their forwards have failed a check
 	waiting     map[uint32]wire.Sender // by client: where to send its receipt
 
 	feed  []wire.Message // all that this server has said about the round
@@ -63,7 +63,7 @@ func newRound(ctx context.Context, h *Host, view ledger.View, before *Round) *Ro
 	r := &Round{
 		Host: h, Number: view.Number, Terms: view.Terms, View: view, before: before,
 		held: map[uint32]*Holding{}, admitted: map[uint32]place{}, uploads: map[uint32]int{}, waiting: map[uint32]wire.Sender{},
-		spoiled: map[forwarded]bool{},
+		spoiled: map[forwarded]int{},
 	}
 	r.Alive, r.stop = context.WithCancel(ctx)
 	r.Undecided, r.decide = context.WithCancel(r.Alive)
