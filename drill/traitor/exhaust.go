@@ -77,20 +77,18 @@ func (t *traitor) askForBlocks(peer int) *wire.Ask {
 	return &wire.Ask{Question: append(binary.BigEndian.AppendUint64([]byte{1, 1}, uint64(after)), 0, 0, 0, 0)}
 }
 
-// keepsBack reports whether a forward is to be dropped, so that peers go on wanting
-// its header. It drops those of one sender in each round.
-func (t *traitor) keepsBack(m wire.Message) bool {
-	forward, ok := m.(*wire.Forward)
-	if !ok || !t.On(Exhaust) {
-		return false
+// spoil sends junk packets in place of a forward's own, as many as an entry could be made to.
+// Peers then go on wanting the header, so one of each round is kept for further use.
+func (c *peerConn) spoil(m *wire.Forward) (err error) {
+	junk := &wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Piece: slices.Clone(m.Piece)}
+	for i := 0; i < wire.MaxUploads && err == nil; i++ {
+		rand.Read(junk.Packet[:32])
+		err = c.Conn.Send(junk)
 	}
-	old := t.unsent.Load()
-	if old == nil || header(old.Header).Round < header(forward.Header).Round {
-		t.unsent.Store(&wire.Forward{Header: slices.Clone(forward.Header),
-			Packet: slices.Clone(forward.Packet), Piece: slices.Clone(forward.Piece)})
-		return true
+	if old := c.t.unsent.Load(); old == nil || header(old.Header).Round < header(m.Header).Round {
+		c.t.unsent.Store(junk)
 	}
-	return bytes.Equal(old.Header, forward.Header)
+	return err
 }
 
 // answerWithJunk deals with some of a peer's messages, and reports whether to hang up then.

@@ -76,8 +76,9 @@ func (c *peerConn) Send(m wire.Message) error {
 	if c.t.Keys[c.peer] != nil {
 		return c.Conn.Send(m)
 	}
-	if c.t.remember(m); c.t.keepsBack(m) {
-		return nil
+	c.t.remember(m)
+	if m, ok := m.(*wire.Forward); ok && c.t.On(Exhaust) {
+		return c.spoil(m)
 	}
 	messages := just(m)
 	for _, b := range benders {
