@@ -116,7 +116,7 @@ func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
 		for began := time.Now(); time.Since(began) < time.Second && lent < 10_000; {
 			lent += len(s.ask(request))
 		}
-		if lent > 2000 {
+		if lent > 3000 {
 			s.t.Errorf("it lent one part %d times in a second", lent)
 		}
 		var other inbox
@@ -142,14 +142,15 @@ func (c *counter) Send(wire.Message) error {
 
 func TestAFeedIsSentAgainOnlySlowly(t *testing.T) {
 	onStand(t, "", func(s *stand) {
-		s.admit(draw(1, 'a')) // so the feed has one message
-		var sent counter
-		for range 50 {
+		s.round.Do(func() { s.round.Give(0, make([]byte, 1<<20)) })
+		var sent, other counter
+		for range 200 {
 			go s.Answer(s.t.Context(), 2, &wire.Subscribe{Round: number}, &sent)
 			time.Sleep(10 * time.Millisecond)
 		}
-		if time.Sleep(2 * time.Second); sent.Load() != 4 {
-			s.t.Errorf("it was sent %d times, want three times and then to the last subscriber", sent.Load())
+		go s.Answer(s.t.Context(), 3, &wire.Subscribe{Round: number}, &other)
+		if time.Sleep(time.Millisecond); sent.Load() > 45 || other.Load() != 1 {
+			s.t.Errorf("in 2 s a megabyte went to one peer %d times, and to another %d", sent.Load(), other.Load())
 		}
 	})
 }

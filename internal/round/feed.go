@@ -23,13 +23,13 @@ type heard struct {
 	unsubscribe context.CancelFunc
 
 	// What it has cost so far.
-	subscriptions int // that it has made
-	feeds         int // times that it has begun to send its own
-	forged        int // headers that it has forwarded with a false signature
-	lent          int // parts given to it for repair
+	sent   int // messages of the feed that it has been sent at least once
+	feeds  int // times that it has begun to send its own
+	forged int // headers that it has forwarded with a false signature
+	lent   int // parts given to it for repair
 }
 
-// freeFeeds is how often a round's feed goes from one server to another without a pause.
+// freeFeeds is how often a server asks a peer for a round's feed without a pause.
 // An honest peer needs another only after a restart or a broken connection.
 const freeFeeds = 3
 
@@ -108,11 +108,15 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 	}
 	peer.unsubscribe = cancel
 	peer.holds = nil // it may have restarted, and lost its pieces
-	// A newer subscription ends this wait, so the feed is sent at most once a second.
-	if peer.subscriptions++; peer.subscriptions > freeFeeds {
-		r.Sleep(ctx, time.Second)
-	}
 	for sent := 0; r.Await(ctx, func() bool { return sent < len(r.feed) }) == nil; sent++ {
+		size := 0
+		if share, ok := r.feed[sent].(*wire.Share); ok {
+			size = len(share.Bytes)
+		}
+		if sent < peer.sent && !r.resend(ctx, to, size) {
+			return nil
+		}
+		peer.sent = max(peer.sent, sent+1)
 		if err := r.Send(conn, r.feed[sent]); err != nil {
 			return err
 		}

@@ -163,7 +163,7 @@ type peer struct {
 	checking  task.Slots    // for its forwards
 	sending   task.Slots    // for the rounds that end its subscriptions, until it has read them
 	lending   *rate.Limiter // of the pieces given to it for repair
-	relending *rate.Limiter // of the parts given to it beyond a round's allowance
+	resending *rate.Limiter // of what it has had before
 	failures  int           // repairs in a row that it did not help with
 }
 
@@ -172,7 +172,7 @@ func newHost(config Config, self int) *Host {
 	h.Repairs.Free, h.appending.Free = 20, 1
 	for i := range h.peers {
 		h.peers[i] = peer{checking: task.Slots{Free: 4}, sending: task.Slots{Free: 4},
-			lending: rate.NewLimiter(3000, 6000), relending: rate.NewLimiter(300, 1000)}
+			lending: rate.NewLimiter(3000, 6000), resending: rate.NewLimiter(resendRate, resendBurst)}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
 		}
@@ -232,11 +232,19 @@ func (h *Host) AwaitLog(ctx context.Context) {
 	h.Until(ctx, &h.news, func() bool { return !h.LogSilent() })
 }
 
-// wait takes one token from a limiter, and reports whether ctx lasted until that was due.
-// Each wait is a tick at least, since waking costs more than most work.
-func (h *Host) wait(ctx context.Context, limiter *rate.Limiter) bool {
+// What a peer has had before is sent at resendRate messages a second. A long one counts
+// once more for each resendUnit bytes.
+const (
+	resendRate  = 300
+	resendBurst = 2000 // more than the longest share
+	resendUnit  = 16 << 10
+)
+
+// resend waits until a peer may be sent a message again, and reports whether ctx lasted
+// that long. Each wait is a tick at least, since waking costs more than most messages.
+func (h *Host) resend(ctx context.Context, to, size int) bool {
 	now := h.Now()
-	delay := limiter.ReserveN(now, 1).DelayFrom(now)
+	delay := h.peers[to-1].resending.ReserveN(now, min(1+size/resendUnit, resendBurst)).DelayFrom(now)
 	return delay == 0 || h.Sleep(ctx, max(delay, Tick))
 }
 

@@ -175,7 +175,7 @@ func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 		}
 		// An honest peer needs each submission's seeds once, and its piece once.
 		peer := &r.heard[to-1]
-		if peer.lent++; peer.lent > 2*len(r.admitted) && !r.wait(r.Alive, r.peers[to-1].relending) {
+		if peer.lent++; peer.lent > 2*len(r.admitted) && !r.resend(r.Alive, to, len(h.Piece)) {
 			return nil
 		}
 		reply := new(wire.Held)

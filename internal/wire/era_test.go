@@ -48,6 +48,7 @@ func TestOnlyALaterEraIsNews(t *testing.T) {
 		"another federation":  {[]Message{&Data{federationtest.New(federationtest.Options{}).Replaced(1, 1).Replaced(2, 2).Marshal()}}, errNoNews},
 		"a fork":              {[]Message{&Data{founded.Replaced(1, 10).Replaced(2, 20).Marshal()}}, federation.ErrForked},
 		"nonsense":            {[]Message{&Data{[]byte("nonsense")}}, nil},
+		"a false file":        {[]Message{&Data{[]byte("nonsense")}}, ErrFalseFile},
 		"nothing":             {nil, nil},
 		"no news":             {[]Message{&Done{}, later}, errNoNews},
 		"an endless greeting": {append(slices.Repeat([]Message{&Status{}}, greeting), later), errNoNews},

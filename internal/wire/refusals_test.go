@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"math/big"
 	"net"
 	"testing"
@@ -51,6 +52,15 @@ func TestOnlyAServerCanHaveMoved(t *testing.T) {
 	for _, server := range []uint8{0, 8} {
 		if _, err := Read(bytes.NewReader(encode(t, &Moved{Server: server})), Small); err == nil {
 			t.Errorf("server %d has moved", server)
+		}
+	}
+}
+
+// The reader of a message that breaks off has spent memory on it. Silence costs nothing.
+func TestOnlyAMessageThatBeganIsBad(t *testing.T) {
+	for input, bad := range map[string]bool{"": false, "\x05": true, "\x05\xff\xff\xff\xff": true} {
+		if _, err := Read(bytes.NewReader([]byte(input)), Small); err == nil || errors.Is(err, ErrBadMessage) != bad {
+			t.Errorf("%q: %v", input, err)
 		}
 	}
 }
