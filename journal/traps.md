@@ -153,6 +153,24 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 | Replaced outboxes and deleted sealing keys stay in free blocks (found in review) | `TestTrapOldOutboxStaysOnDisk` in client, `TestTrapErasedKeyStaysOnDisk` in internal/server/keyring | overwriting | the old bytes were read back |
 | The outbox's steps depend on the queue (found in review) | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Settle` returned early when nothing was sent | the counts of executed blocks differed |
 
+## What a peer or a member can cost
+
+| trap | test | what was taken out | how it failed |
+| --- | --- | --- | --- |
+| A liar queues one block many times, on link after link | `TestALinksQueueHoldsNoCopies`, `TestAPeerGetsFewNewLinks` in internal/order | frames were encoded when queued; separately, a new link was free | a queue took 72 MB; 32 links were served in 53 ms |
+| A liar sends votes or statements to be checked | `TestVotesAreReadSlowlyOnAnyNumberOfLinks`, `TestAPeersStatementsAreCheckedSlowly` in internal/order | the charge for a signature; the pool's limit | 6,042 votes were read in a second; all 1,000 statements were checked |
+| A liar fills its own blocks | `TestJunkInBlocksPutsOffBlocksForBulk` in internal/order | the rest after junk | the next block began at once |
+| Two bytes parse into a hundred | `TestALongCommitIsRefusedUnparsed`, `TestMalformedFrames` in internal/order | each check of size | refusing a commit took 397 MB; a padded vote reached the engine |
+| A liar forwards junk packets with a true header | `TestAnEntryGetsTwoFailedChecksForEachClient` in internal/round | the count of failures | all ten were checked |
+| A hostile entry uses up a client's tries | `TestTrapAHostileEntryCannotLockAClientOut` in internal/round | failures were counted by client | its part was not held |
+| A hostile client uses up an entry's tries | `TestTrapAHostileClientCannotLockAnEntryOut`, `TestAnEntryThatForgesIsNoLongerChecked` in internal/round | failures were counted by entry; separately, all counted as forgeries | the entry's next client was not held; its last nine were not checked |
+| A liar asks for repairs and feeds again and again | `TestAPartIsLentAgainOnlySlowly`, `TestAFeedIsSentAgainOnlySlowly`, `TestFewRoundsWaitForASubscriberThatDoesNotRead` in internal/round | each limit | 10,000 parts in a second; 200 MB in two; 50 copies waited |
+| A liar answers with junk, and is asked again | `TestAFeedThatKeepsBreakingIsAskedForLessOften`, `TestUselessRoundsAreReadSlowly` in internal/round | each pause | it was asked 101 times in 20 s; 31 times in 15 s |
+| A liar hangs up after each batch | `TestAPeerThatHangsUpGetsFewHandshakes` in internal/server/peer | the limit | 88 handshakes in half a second |
+| A peer or a member downloads without end | `TestAPeersDownloadsArePaced`, `TestAClientsDownloadsArePacedAcrossConnections` in internal/server | each limit | all 200 MB were sent; all 80 MB |
+| A false bequest fills a newcomer's memory | `TestAFalseBequestIsNotHeld` in internal/server | the first copy was kept; separately, the second had no limit | 48 MB of junk grew it by 67 MB; by 71 MB |
+| A false federation file, twice a second | `TestWhoeverSendsAFalseFileIsLeftAloneForAWhile` in internal/server | the pause | the liar was asked as often as an honest server |
+
 ## What a client receives, and when it sends
 
 See [download.md](download.md). The tests are in `client` unless it says otherwise.
