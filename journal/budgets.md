@@ -51,7 +51,7 @@ fill the disk. So a newcomer reads it twice, and only hashes the first copy.
 **A wrong guess.** We first made a peer's fourth subscription to a feed wait a second. `TestPrivacy` failed again: its prying servers subscribe every second, and heard almost
 nothing. Now only repeated messages wait, by their size. That came after the runs on separate machines.
 
-**Honest servers do not meet the limits.** A build that printed each wait for the new budgets printed none in `full`, with 50,000 clients, or with whole tables and 10,000.
+**Honest servers do not meet the limits.** A build that printed each wait for a peer's rate of frames, statements, forwards, requests, downloads or repairs printed none in `full`, with 50,000 clients, or with whole tables and 10,000.
 We did not run 100,000.
 
 ### What is left

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -216,4 +217,46 @@ func TestUselessRoundsAreReadSlowly(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
+	onStandAfter(t, "", func(*stand) {}, func(s *stand) {
+		var rounds []wire.Message
+		for _, opening := range s.ledger.Rounds()[:number] {
+			rounds = append(rounds, &wire.Round{Bytes: s.bulletin.Add(opening.Record()).Bytes()})
+		}
+		s.do(func() {
+			s.answer = func(from int, request wire.Message) []wire.Message {
+				if m, ok := request.(*wire.WantRounds); ok && from == 2 && m.From == 0 {
+					return rounds
+				}
+				return nil
+			}
+		})
+		s.log(ledger.Published{Round: 1}, five...)
+		if time.Sleep(time.Second); s.archive.Next() != number {
+			s.t.Errorf("one call brought %d rounds", s.archive.Next())
+		}
+	})
+}
+
+// A round that has ended has given its pieces' memory to the next.
+func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		p := draw(1, 'a')
+		s.Receive(2, s.forward(p))
+		s.admit(p)
+		var lent counter
+		for range 50 {
+			go s.Answer(s.t.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &lent)
+		}
+		result := s.aborted()
+		s.archive.Append(s.bulletin.Sign(result))
+		synctest.Wait()
+		before := lent.Load()
+		s.Recheck()
+		if s.settle(); s.round.Alive.Err() == nil || lent.Load() > before {
+			s.t.Errorf("it lent %d more parts", lent.Load()-before)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 var testFed = federationtest.New(federationtest.Options{})
@@ -69,4 +70,11 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 			t.Error("its word outlasted its restart")
 		}
 	})
+}
+
+func TestWhileNoRoundRunsAnyForwardCountsAsOne(t *testing.T) {
+	s := &Series{h: bareHost()}
+	if weight := s.Weight(&wire.Forward{Piece: make([]byte, 1<<20)}); weight != 1 {
+		t.Errorf("it counts as %d", weight)
+	}
 }

@@ -193,3 +193,24 @@ func TestWhoeverSendsAFalseFileIsLeftAloneForAWhile(t *testing.T) {
 		t.Errorf("the liar was asked %d times, and an honest server %d", asked[0].Load(), asked[1].Load())
 	}
 }
+
+// An impatient connection hangs up after ten messages.
+type impatient struct {
+	wire.Conn
+	sizes []int
+}
+
+func (c *impatient) Send(m wire.Message) error {
+	if c.sizes = append(c.sizes, len(m.(*wire.Data).Bytes)); len(c.sizes) == 10 {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func TestABequestIsSentInPieces(t *testing.T) {
+	s, conn := &server{fed: federationtest.New(federationtest.Options{}).Federation, data: t.TempDir()}, new(impatient)
+	os.WriteFile(s.bequestFile(0), make([]byte, bequestChunk+1), 0o600)
+	if err := s.sendBequest(conn); err != nil || !slices.Equal(conn.sizes, []int{bequestChunk, 1}) {
+		t.Errorf("it sent %v: %v", conn.sizes, err)
+	}
+}
