@@ -311,7 +311,11 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		"another header": {true, func(_ *wire.Held, from int) []wire.Message { return []wire.Message{draw(1, 'b').lent(from)} }},
 		"a wrong seed":   {true, func(m *wire.Held, _ int) []wire.Message { m.Seeds[0]++; return []wire.Message{m} }},
 		"a wrong piece":  {true, func(m *wire.Held, _ int) []wire.Message { m.Piece[0] += 3; return []wire.Message{m} }},
-		"no piece":       {false, func(m *wire.Held, _ int) []wire.Message { m.Piece = nil; return []wire.Message{m} }},
+		"a long piece": {true, func(m *wire.Held, _ int) []wire.Message {
+			m.Piece = append(m.Piece, 0)
+			return []wire.Message{m}
+		}},
+		"no piece": {false, func(m *wire.Held, _ int) []wire.Message { m.Piece = nil; return []wire.Message{m} }},
 	} {
 		for _, honest := range []int{2, 3} {
 			onStand(t, name, func(s *stand) {
