@@ -7,6 +7,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
 const (
@@ -19,6 +23,16 @@ const (
 	// bulkInterval is the least time between blocks begun for a trickle of bulk
 	// statements. It binds only where round trips are shorter than on any real network.
 	bulkInterval = 100 * time.Millisecond
+
+	// A peer's statements are checked no faster than checkRate, counting each as at least
+	// minCheckCost bytes. A liar can give each proposer different ones, which everyone
+	// must then apply, so this is well below what a link carries.
+	checkRate    = 512 << 10 // bytes a second
+	minCheckCost = 8 << 10
+	// A liar can fill its own blocks with junk, and its turns come as fast as blocks do. So each
+	// statement that arrives only in a block puts off blocks for bulk, by its cost at checkRate,
+	// up to maxRest. The engine still makes a block every idleInterval.
+	maxRest = 2 * time.Second
 )
 
 // A pending is a statement that waits for a block.
@@ -93,7 +107,8 @@ type pool struct {
 	links   [servers]*link
 	woken   int64       // the height after which we last woke the engine
 	wokenAt time.Time   // and when
-	alarm   *time.Timer // for the end of bulkInterval
+	rest    time.Time   // until when a trickle of bulk begins no block
+	alarm   *time.Timer // for the end of bulkInterval, or of rest
 }
 
 func newPool(self int, app App) *pool {
@@ -138,7 +153,7 @@ func (p *pool) receive(server int, height int64, raw []byte) {
 
 // check passes one server's statements through App.Check.
 func (p *pool) check(ctx context.Context, server int) {
-	s := &p.sources[server-1]
+	s, budget := &p.sources[server-1], rate.NewLimiter(checkRate, 2*window)
 	for ctx.Err() == nil {
 		e, height := p.nextUnchecked(s)
 		if e == nil {
@@ -147,6 +162,9 @@ func (p *pool) check(ctx context.Context, server int) {
 			case <-ctx.Done():
 			}
 			continue
+		}
+		if server != p.self && wait.Tokens(ctx, budget, max(len(e.raw), minCheckCost)) != nil {
+			return
 		}
 		urgent, err := p.app.Check(e.raw)
 		p.mu.Lock()
@@ -215,13 +233,14 @@ func (p *pool) spread() {
 				continue
 			}
 		}
-		var frame []byte
+		var frame lazyFrame
 		for i, l := range links {
 			if l == nil || e.sentOn[i] == l {
 				continue
 			}
 			if frame == nil {
-				frame = statementFrame(e.height, e.raw)
+				checkedAt := e.height
+				frame = sync.OnceValue(func() []byte { return statementFrame(checkedAt, e.raw) })
 			}
 			if l.offer(frame, n < min(len(urgent), linkQueue/8)) { // the engine needs the rest
 				e.sentOn[i] = l
@@ -234,6 +253,11 @@ func (s *source) remove(id [sha256.Size]byte) {
 	s.unchecked.remove(id)
 	s.urgent.remove(id)
 	s.bulk.remove(id)
+}
+
+// checked reports whether a statement has passed App.Check, and waits. The caller holds p.mu.
+func (p *pool) checked(id [sha256.Size]byte) bool {
+	return slices.ContainsFunc(p.sources[:], func(s source) bool { return s.urgent.ids[id] || s.bulk.ids[id] })
 }
 
 // committed forgets the statements of a block that the app has applied.
@@ -249,6 +273,13 @@ func (p *pool) committed(height int64, statements [][]byte) {
 	case <-p.available:
 	default:
 	}
+	rest := max(time.Until(p.rest), 0)
+	for i, id := range ids {
+		if !p.checked(id) {
+			rest += time.Duration((&pending{raw: statements[i]}).cost()) * time.Second / checkRate
+		}
+	}
+	p.rest = time.Now().Add(min(rest, maxRest))
 	for i := range p.sources {
 		s := &p.sources[i]
 		for _, id := range ids {
@@ -272,8 +303,9 @@ func (p *pool) wakeEngine() {
 	if urgent+bulk == 0 || p.woken == p.height {
 		return
 	}
-	if wait := bulkInterval - time.Since(p.wokenAt); wait > 0 && urgent == 0 && bulk < maxBlock/2 {
-		p.alarm.Reset(wait)
+	pause := max(bulkInterval-time.Since(p.wokenAt), time.Until(p.rest))
+	if pause > 0 && urgent == 0 && bulk < maxBlock/2 {
+		p.alarm.Reset(pause)
 		return
 	}
 	p.woken, p.wokenAt = p.height, time.Now()

@@ -33,7 +33,21 @@ func (h *Holding) member() receipt.Member {
 
 func (r *Round) hasPiece(h *Holding) bool { return len(h.Piece) == r.layout.Piece }
 
-var errNotHeld = errors.New("the submission fails a check")
+var (
+	errNotHeld  = errors.New("the submission fails a check")
+	errUnsigned = errors.New("the header is not signed by its client")
+)
+
+// After so many failures in a round, forwards are dropped unchecked. Each failure is
+// charged so that no hostile party can get an honest one's forwards dropped.
+const (
+	// maxSpoiled is for one entry's forwards for one client, with a true header. Either of the
+	// two may be at fault. The entry's other clients, and the client's other entries, lose nothing.
+	maxSpoiled = 2
+	// maxForged is for all of an entry's forwards with a false signature. An honest entry
+	// checks each signature, so no client can make it send one.
+	maxForged = 1000
+)
 
 // signed reports whether key signed the header, for this federation. It needs no turn.
 func (h *Host) signed(header *submission.Header, key ed25519.PublicKey) bool {
@@ -47,6 +61,12 @@ func (r *Round) sender(number uint32) (client ledger.Client) {
 	}
 	r.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(number) })
 	return client
+}
+
+// forwarded names an entry and a client.
+type forwarded struct {
+	entry  int
+	client uint32
 }
 
 // receive checks a part that an entry forwarded.
@@ -69,7 +89,20 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != ledger.Enrolled {
 		return nil
 	}
-	return r.hold(header, hash, m.Packet, m.Piece)
+	by, entry := forwarded{from, header.Client}, &r.heard[from-1]
+	if len(m.Piece) != r.layout.Piece || r.spoiled[by] >= maxSpoiled || entry.forged >= maxForged {
+		return errNotHeld
+	}
+	r.spoiled[by]++ // until it has passed, or several could be checked at once
+	err := r.hold(header, hash, m.Packet, m.Piece)
+	switch err {
+	case nil:
+		r.spoiled[by]--
+	case errUnsigned:
+		r.spoiled[by]--
+		entry.forged++
+	}
+	return err
 }
 
 // check judges a claim and a server's piece. It needs no turn.
@@ -95,7 +128,7 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []b
 		secret := r.Secret(r.Terms.SealingKeys[r.Self-1])
 		known := secret != nil && secret.Knows(header, r.Self, packet)
 		if !known && !r.signed(header, key) {
-			return errNotHeld
+			return errUnsigned
 		}
 		err := r.check(header, r.Self, piece)
 		// A server that has lost its key can hold nothing. But with the piece it

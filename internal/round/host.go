@@ -160,16 +160,19 @@ type Host struct {
 // peer is what a server keeps about another, across rounds. The limits are far above
 // what an honest peer needs, and far below what would do harm.
 type peer struct {
-	checking task.Slots    // for its forwards
-	lending  *rate.Limiter // of the pieces given to it for repair
-	failures int           // repairs in a row that it did not help with
+	checking  task.Slots    // for its forwards
+	sending   task.Slots    // for the rounds that end its subscriptions, until it has read them
+	lending   *rate.Limiter // of the pieces given to it for repair
+	resending *rate.Limiter // of what it has had before
+	failures  int           // repairs in a row that it did not help with
 }
 
 func newHost(config Config, self int) *Host {
 	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self, id: config.Federation.ID()}
 	h.Repairs.Free, h.appending.Free = 20, 1
 	for i := range h.peers {
-		h.peers[i] = peer{checking: task.Slots{Free: 4}, lending: rate.NewLimiter(3000, 6000)}
+		h.peers[i] = peer{checking: task.Slots{Free: 4}, sending: task.Slots{Free: 4},
+			lending: rate.NewLimiter(3000, 6000), resending: rate.NewLimiter(resendRate, resendBurst)}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
 		}
@@ -227,6 +230,22 @@ func (h *Host) LogSilent() bool { return h.Since(h.lastBlock) > max(stallAfter, 
 // AwaitLog waits while the log is silent.
 func (h *Host) AwaitLog(ctx context.Context) {
 	h.Until(ctx, &h.news, func() bool { return !h.LogSilent() })
+}
+
+// What a peer has had before is sent at resendRate messages a second. A long one counts
+// once more for each resendUnit bytes.
+const (
+	resendRate  = 300
+	resendBurst = 2000 // more than the longest share
+	resendUnit  = 16 << 10
+)
+
+// resend waits until a peer may be sent a message again, and reports whether ctx lasted
+// that long. Each wait is a tick at least, since waking costs more than most messages.
+func (h *Host) resend(ctx context.Context, to, size int) bool {
+	now := h.Now()
+	delay := h.peers[to-1].resending.ReserveN(now, min(1+size/resendUnit, resendBurst)).DelayFrom(now)
+	return delay == 0 || h.Sleep(ctx, max(delay, Tick))
 }
 
 // try runs something that may block, without the turn.

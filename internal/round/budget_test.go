@@ -1,0 +1,262 @@
+package round_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// spoilt returns a forward with a true header, and a packet that takes a decapsulation to refuse.
+func (s *stand) spoilt(p part) *wire.Forward {
+	m := s.forward(p)
+	m.Packet[0]++
+	return m
+}
+
+func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
+	onStand(t, "one after another", func(s *stand) {
+		checks := 0
+		s.unsealing = func() { checks++ }
+		for range 10 {
+			long := s.forward(draw(2, 'a')) // and that takes no check at all
+			long.Piece = append(long.Piece, 0)
+			s.Receive(2, s.spoilt(draw(1, 'a')))
+			s.Receive(2, long)
+		}
+		if checks != 2 {
+			s.t.Errorf("it made %d checks", checks)
+		}
+	})
+	onStand(t, "at once", func(s *stand) {
+		checks := 0
+		s.unsealing = func() {
+			if checks++; checks <= 2 {
+				s.Receive(2, s.spoilt(draw(1, 'a')))
+			}
+		}
+		if s.Receive(2, s.spoilt(draw(1, 'a'))); checks != 2 {
+			s.t.Errorf("it made %d checks", checks)
+		}
+	})
+}
+
+func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		const clients = 1010
+		var enrolments []federation.Enrolment
+		for client := uint32(3); client <= clients; client++ {
+			enrolments = append(enrolments, fed.Invite(client).Enrol(keyOf(client)))
+		}
+		s.log(ledger.Enrol{Enrolments: enrolments}, 2)
+		checks := map[int]int{}
+		m, forged := s.forward(draw(1, 'a')), draw(1, 'b').Header
+		for forged.Client = 2; forged.Client <= clients; forged.Client++ {
+			s.unsealing = func() { checks[2]++ }
+			s.Receive(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Piece: m.Piece})
+			// Clients that sign truly and send junk cannot do the same to an honest entry.
+			s.unsealing = func() { checks[3]++ }
+			s.Receive(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Piece: m.Piece})
+		}
+		if checks[2] != 1000 || checks[3] != clients-1 {
+			s.t.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
+		}
+	})
+}
+
+func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		honest := draw(1, 'a')
+		for range 100 {
+			s.Receive(2, s.spoilt(honest))
+			s.Receive(3, s.spoilt(honest))
+		}
+		if s.Receive(4, s.forward(honest)); s.holding(honest, true) == nil {
+			s.t.Error("its part is not held, though it came through an honest entry")
+		}
+	})
+}
+
+// An entry cannot see inside the packets that it forwards.
+func TestTrapAHostileClientCannotLockAnEntryOut(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		for range 100 {
+			s.Receive(2, s.spoilt(draw(2, 'a')))
+		}
+		honest, began := draw(1, 'a'), time.Now()
+		if s.Receive(2, s.forward(honest)); s.holding(honest, true) == nil || time.Since(began) > 0 {
+			s.t.Error("the entry's next client is not held at once")
+		}
+	})
+}
+
+func TestALongForwardCountsAsSeveral(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		m := s.forward(draw(1, 'a'))
+		if s.Weight(m) != 1 || s.Weight(&wire.Forward{}) != 1 {
+			s.t.Error("an honest forward, or an empty one, does not count as one")
+		}
+		if m.Piece = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.Weight(m) < 4 {
+			s.t.Errorf("one five times as long counts as %d", s.Weight(m))
+		}
+	})
+}
+
+func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		p := draw(1, 'a')
+		s.Receive(2, s.forward(p))
+		s.admit(p)
+		request, lent := &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, 0
+		for began := time.Now(); time.Since(began) < time.Second && lent < 10_000; {
+			lent += len(s.ask(request))
+		}
+		if lent > 3000 {
+			s.t.Errorf("it lent one part %d times in a second", lent)
+		}
+		var other inbox
+		began := time.Now()
+		if s.Answer(s.t.Context(), 3, request, &other); len(other.messages) != 250 || time.Since(began) > 0 {
+			s.t.Error("another peer was kept waiting")
+		}
+	})
+}
+
+// A counter counts what it is sent. If it has a context, it reads nothing until that ends.
+type counter struct {
+	atomic.Int64
+	deafUntil context.Context
+}
+
+func (c *counter) Send(wire.Message) error {
+	if c.Add(1); c.deafUntil != nil {
+		<-c.deafUntil.Done()
+	}
+	return nil
+}
+
+func TestAFeedIsSentAgainOnlySlowly(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		s.round.Do(func() { s.round.Give(0, make([]byte, 1<<20)) })
+		var sent, other counter
+		for range 200 {
+			go s.Answer(s.t.Context(), 2, &wire.Subscribe{Round: number}, &sent)
+			time.Sleep(10 * time.Millisecond)
+		}
+		go s.Answer(s.t.Context(), 3, &wire.Subscribe{Round: number}, &other)
+		if time.Sleep(time.Millisecond); sent.Load() > 45 || other.Load() != 1 {
+			s.t.Errorf("in 2 s a megabyte went to one peer %d times, and to another %d", sent.Load(), other.Load())
+		}
+	})
+}
+
+func TestFewRoundsWaitForASubscriberThatDoesNotRead(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		sent := counter{deafUntil: s.t.Context()}
+		for range 50 {
+			go s.Answer(s.t.Context(), 2, &wire.Subscribe{Round: 1}, &sent)
+		}
+		if s.settle(); sent.Load() != 4 {
+			s.t.Errorf("%d copies are waiting", sent.Load())
+		}
+	})
+}
+
+func TestAFeedThatKeepsBreakingIsAskedForLessOften(t *testing.T) {
+	for name, test := range map[string]struct {
+		says        []wire.Message // nil hangs up
+		least, most int
+	}{
+		"junk":             {[]wire.Message{&wire.Round{Bytes: []byte("junk")}}, 3, 15},
+		"a share, cleanly": {[]wire.Message{&wire.Share{}, nil}, 3, 20},
+		"cut short":        {[]wire.Message{cutShort}, 3, 15},
+		"nothing":          {[]wire.Message{nil}, 90, 120}, // as from a peer that is down
+	} {
+		onStand(t, name, func(s *stand) {
+			feeds := 0
+			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				if len(s.feeds[2]) == 0 {
+					feeds++
+					for _, m := range test.says {
+						s.feeds[2] <- m
+					}
+				}
+			}
+			if feeds < test.least || feeds > test.most {
+				s.t.Errorf("it subscribed %d times in 20 s", feeds)
+			}
+		})
+	}
+}
+
+func TestUselessRoundsAreReadSlowly(t *testing.T) {
+	for name, reply := range map[string]wire.Message{
+		"junk": &wire.Round{Bytes: make([]byte, 20<<20)}, "another kind": &wire.Data{}, "cut short": cutShort,
+	} {
+		onStandAfter(t, name, func(*stand) {}, func(s *stand) {
+			asked := 0
+			s.do(func() {
+				s.answer = func(from int, request wire.Message) []wire.Message {
+					if _, ok := request.(*wire.WantRounds); !ok || from != 2 {
+						return nil
+					}
+					asked++
+					return []wire.Message{reply}
+				}
+			})
+			s.log(ledger.Published{Round: 1}, five...)
+			time.Sleep(15 * time.Second)
+			if s.do(func() {}); asked != 2 {
+				s.t.Errorf("it asked %d times in 15 s", asked)
+			}
+		})
+	}
+}
+
+func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
+	onStandAfter(t, "", func(*stand) {}, func(s *stand) {
+		var rounds []wire.Message
+		for _, opening := range s.ledger.Rounds()[:number] {
+			rounds = append(rounds, &wire.Round{Bytes: s.bulletin.Add(opening.Record()).Bytes()})
+		}
+		s.do(func() {
+			s.answer = func(from int, request wire.Message) []wire.Message {
+				if m, ok := request.(*wire.WantRounds); ok && from == 2 && m.From == 0 {
+					return rounds
+				}
+				return nil
+			}
+		})
+		s.log(ledger.Published{Round: 1}, five...)
+		if time.Sleep(time.Second); s.archive.Next() != number {
+			s.t.Errorf("one call brought %d rounds", s.archive.Next())
+		}
+	})
+}
+
+// A round that has ended has given its pieces' memory to the next.
+func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
+	onStand(t, "", func(s *stand) {
+		p := draw(1, 'a')
+		s.Receive(2, s.forward(p))
+		s.admit(p)
+		var lent counter
+		for range 50 {
+			go s.Answer(s.t.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &lent)
+		}
+		result := s.aborted()
+		s.archive.Append(s.bulletin.Sign(result))
+		synctest.Wait()
+		before := lent.Load()
+		s.Recheck()
+		if s.settle(); s.round.Alive.Err() == nil || lent.Load() > before {
+			s.t.Errorf("it lent %d more parts", lent.Load()-before)
+		}
+	})
+}
