@@ -47,7 +47,8 @@ The certificate was one case of a wider fault. Go's libraries take long inputs, 
 - **One limiter under every TLS connection** (`wire.RecordLimiter`). It counts a record when its header arrives. It ends when a peer has proved its key, or a client is seen to be enrolled.
   A certificate may have no extensions, because even 2 KB of them would parse to 160 KB.
 - **One throttle** (`lobby.Throttle`), for new connections, strangers' messages, and the web's reads and writes. Networks take turns.
-  A connection that becomes known gives its unit back, so members do not use up the rate.
+  At first a connection that became known gave its unit back, so that members would not use up the rate. But then one member or one liar could shake hands without limit.
+  Now every connection counts. The first 20,000 need not wait, and a server with the usual limit on files has only 15,000 seats.
 - **Replies are shared.** Readers of the same bytes hold one copy, so the limit could fall from 64 MB to 8 MB a lane without refusing a crowd that follows the newest round.
 - **The collector's percentage falls with the strangers' share of connections.** A server with factored tables runs at 150%, so each byte held cost 2.5.
   That left 40 KB for a connection, and an honest one over HTTPS needs more. The drill showed no cost that we could tell from noise. It was not measured with a large crowd.

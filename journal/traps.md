@@ -213,7 +213,7 @@ See [download.md](download.md). The tests are in `client` unless it says otherwi
 | A handshake carries more than it needs | `TestAHandshakeCarriesOnlyWhatItNeeds` in internal/wire | the limit on a certificate's length; on its extensions; on the list of protocols | each handshake succeeded |
 | A stranger sends or announces much after its handshake | `TestAStrangerMaySendLittle` in internal/wire | the allowance; separately, the limit on a message | an eleventh message was read; room was made for a long one |
 | A member stays under the limits on strangers | `TestTrustEndsEveryLimitEvenDuringAReceive` in internal/wire | lifting the limits of the layers below | its message was refused |
-| Members use up the rate of handshakes | `TestOnlyConnectionsThatStayUnknownUseUpTheRate` in internal/sys/lobby | the rate; separately, the refund | 100 strangers were handled, not 30; 25 members, not 100 |
+| Anyone with a key shakes hands without limit | `TestConnectionsUseUpTheRateEvenIfTheyBecomeKnown` in internal/sys/lobby | the rate; separately, counting those that become known | 100 were handled, not 30 |
 | A flood takes the whole rate | `TestAFloodDelaysAnotherNetworkByOneTurn`, `TestStrangersThatWereDroppedLeaveNoQueueBehind` | the networks' turns; the one waiter at the limiter | the newcomer waited behind the flood, both times |
 | Each new key has a rate of its own | `TestStrangersShareOneLimitOnMessages` in internal/server | the shared limit | 24,000 messages were read at once |
 | Any key can fetch the newest posts | `TestAnUnknownKeyIsSentNoPostsOrDigests` in internal/server | the check | it was sent them |

@@ -49,16 +49,17 @@ func counting(t *testing.T, limits Limits, weight int) (call func(network byte, 
 	}, open
 }
 
-func TestOnlyConnectionsThatStayUnknownUseUpTheRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		call, open := counting(t, Limits{Strangers: 1000, Rate: 2}, 1)
-		call(0, 100)
-		call(1, 100)
-		time.Sleep(5*time.Second + time.Millisecond)
-		if known, unknown := open[0].Load(), open[1].Load(); known != 100 || unknown != 20+5*2 {
-			t.Errorf("%d known connections were handled, and %d others", known, unknown)
-		}
-	})
+func TestConnectionsUseUpTheRateEvenIfTheyBecomeKnown(t *testing.T) {
+	for network, name := range []string{"known", "unknown"} {
+		synctest.Test(t, func(t *testing.T) {
+			call, open := counting(t, Limits{Strangers: 1000, Rate: 2}, 1)
+			call(byte(network), 100)
+			time.Sleep(5*time.Second + time.Millisecond)
+			if handled := open[network].Load(); handled != 20+5*2 {
+				t.Errorf("%d %s connections were handled", handled, name)
+			}
+		})
+	}
 }
 
 func TestAFloodDelaysAnotherNetworkByOneTurn(t *testing.T) {

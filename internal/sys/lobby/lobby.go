@@ -6,8 +6,9 @@
 // its oldest. So an attacker can neither hold the door by connecting and saying
 // nothing, nor push others out in mid-handshake by connecting fast.
 //
-// Handshakes cost CPU time, so connections that never become known are handled only
-// at a set rate. When more come, they wait, and their networks take turns.
+// Handshakes cost CPU time, so connections are handled only at a set rate. When more
+// come, they wait, and their networks take turns. Those that become known count too, or
+// anyone with a key could reconnect without limit.
 package lobby
 
 import (
@@ -25,7 +26,7 @@ type Limits struct {
 	Strangers int           // connections in the lobby
 	Total     int           // those in it and those past it
 	Patience  time.Duration // how long one may stay in it
-	Rate      int           // connections a second that are handled and never become known; 2,000 if zero
+	Rate      int           // connections a second that are handled; 2,000 if zero
 }
 
 // A Handler serves one connection, and calls known to take it out of the
@@ -69,7 +70,7 @@ func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handle
 			timer := time.AfterFunc(r.limits.Patience, drop)
 			pass := func() { timer.Stop(); r.pass(place) }
 			if ctx := context.WithValue(ctx, networkKey{}, place.turn); r.starts.Wait(ctx) == nil {
-				handle(ctx, conn, sync.OnceFunc(func() { pass(); r.starts.refund() }))
+				handle(ctx, conn, pass)
 			}
 			pass()
 			drop()

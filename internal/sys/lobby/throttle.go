@@ -2,7 +2,6 @@ package lobby
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -40,6 +39,3 @@ func (t *Throttle) WaitN(ctx context.Context, n int) error {
 	}
 	return t.limiter.WaitN(ctx, n)
 }
-
-// refund gives back one unit.
-func (t *Throttle) refund() { t.limiter.AllowN(time.Now(), -1) }
