@@ -8,6 +8,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"math/big"
+	"net"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -30,7 +31,7 @@ func TestHostileInputInAServersCertificateIsNotParsed(t *testing.T) {
 		}
 	}()
 	_, own := newKey()
-	if _, err := Dial(t.Context(), nil, listener.Addr().String(), own, public); !errors.Is(err, errOverLimit) {
+	if _, err := Dial(t.Context(), new(net.Dialer).DialContext, listener.Addr().String(), own, public); !errors.Is(err, errOverLimit) {
 		t.Error(err)
 	}
 }
