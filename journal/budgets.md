@@ -81,7 +81,7 @@ The first limiter read each record's header and body separately. A test of clien
 - The limits on CPU time are rates. Tests count the work that they allow, and the cores in the threat model are derived from the cost of one connection.
 - Dropping a connection is not limited, and takes up to one core for each port.
 - A flood can still keep out newcomers who share its network. [The threat model](../docs/threat-model.md#limits-of-progress) has the cases.
-- No crowd of over 300 was played with these limits.
+- `full` passed with these limits and 50,000 clients, but with no strangers. No flood was played beside a crowd of over 800.
 
 ## Lying servers and hostile members
 
@@ -89,6 +89,7 @@ What somebody with a key can cost a server.
 
 **Two liars now cost an honest server 2.6 times the CPU and 1.2 times the memory of a quiet round. Before, it was 8.2 and 8.8 times.** The aim was three.
 The mean meets it, and so does every server's mean. The worst single round does not: 3.4 times, in the period in which the attack begins.
+With all the budgets together, on slower machines with twice the cores, the mean was 2.3 times and the worst round 2.7. A quiet round costs more there, which flatters the ratio.
 [The benchmarks](../docs/benchmarks.md#what-two-liars-cost-the-others) have the table.
 
 ### The problem
@@ -134,8 +135,10 @@ We did not run 100,000.
 ### What is left
 
 - Handshakes come before a key is known, so a liar can spend on them whatever a stranger can. The figures include only about 60 a second.
+  The 200 a second that each port for peers allows would add about 6 s a round, and break the aim. One budget for all that a peer does, in place of one for each kind of message, is what we would try next.
 - The attackers do not fill the log's links and its blocks at the same time, and give each victim only one kind of junk on those links. From profiles we guess that the
   rest would add up to 2 s. They send no false bequest or federation file, for which there are only Go tests.
+- At a period of 5 s, `exhaust` made 56 submissions miss a round. They were probably the liars' own clients, but we did not confirm that.
 - While a third server is down, junk in the write-ahead log is still kept until a block is decided.
 - A member can have 20 old rounds a second prepared, on the one core that all members share for it.
 - A liar can answer each request for a withheld text with 24 MB. Those requests back off to one an hour for each round.

@@ -43,7 +43,7 @@ five operators stepped in, and that the texts may have been read. There has been
 | a post's wait, p99 | 33.8 s (33.8–34.0) | 34.2 s (34.2–34.6) |
 | a server's CPU a round | 3.0 s (2.7–3.2) | 2.9 s (2.8–2.9) |
 
-The slowest round at full size was 2.3 s against a target of 2.5 s, so that target is probably missed now. We have not measured it.
+At full size the slowest round was 2.3 s with all servers well, and 3.6 s beside a liar. On other machines it is now 3.1 s and 4.1 s. The target for the first was 2.5 s, so that is missed.
 Two liars who obstruct the log get one more block to delay. A factored round with no posts could skip the step. We left out that special case, since no post waits for such a round.
 
 ## The hostile review
