@@ -52,7 +52,7 @@ func floods(t *testing.T, d played) {
 	}
 }
 
-// TestStrangers has 1,120 strangers' connections at a time, of every kind, on one server after another.
+// TestStrangers has 1,008 strangers' connections at a time, of every kind, on one server after another.
 func TestStrangers(t *testing.T) { play(t, "tests", "strangers", strangers, strangers) }
 
 func strangers(t *testing.T, d played) {

@@ -30,6 +30,8 @@ The test starts a fresh process for each of 65 cases, and reads the peak of its 
 In the drill `strangers`, with 300 clients and 1,120 strangers of all kinds, servers of about 92 MB grew by 16 to 25 MB in two runs, and no submission missed its round.
 Without the limits on TLS records and certificates they grew by 3.1 to 3.5 GB, and the drill failed.
 
+The drill's first new flood replaced most of the old one's connections, which an independent reader called weaker. It now adds 1,008 strangers to the old flood.
+
 ### What was wrong
 
 The certificate was one case of a wider fault. Go's libraries take long inputs, and make room for them before anybody is known.

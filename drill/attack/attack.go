@@ -74,7 +74,7 @@ func after(server, places int) int { return (server-1+places)%federation.Size + 
 func (a *attacker) attack(ctx context.Context, f *forgery) bool {
 	entry := a.entry(f.round)
 	if a.Kind == "flood" {
-		a.flood(ctx, int(f.round)%federation.Size+1, f.empty()) // all floods hit one server
+		a.flood(ctx, entry, f.empty())
 		return false
 	}
 	submissions := f.make()

@@ -14,13 +14,14 @@ import (
 
 const (
 	floodConnections = 200
+	floodStrangers   = 144 // so that seven attackers make 1,000
 	oversize         = 8 << 20
 )
 
 // flood abuses every server with a submission that is too large, cut short or
-// never finished, then opens connections by the hundred to one of them, most
-// as a stranger and on all its public ports. It holds all it can
-// until the round closes.
+// never finished, then opens connections by the hundred to one of them, and
+// holds all it can until the round closes. All attackers also come as strangers to
+// every public port of one server, which changes with the round.
 func (a *attacker) flood(ctx context.Context, target int, s *submission.Submission) {
 	var abuse sync.WaitGroup
 	defer abuse.Wait()
@@ -38,21 +39,25 @@ func (a *attacker) flood(ctx context.Context, target int, s *submission.Submissi
 			}
 		})
 	}
+	abuses := OnServer(a.run.Federation, int(s.Header.Round%federation.Size)+1)
+	for i := range floodStrangers {
+		abuse.Go(func() { abuses[(i+a.Index)%len(abuses)].Do(ctx) })
+	}
 	card := a.run.Federation.Server(target)
-	abuses := append(OnServer(a.run.Federation, target),
-		loiter("clients/silence", card.ClientAddress, ""),
-		loiter("clients/babble", card.ClientAddress, rand.Text()),
-		loiter("peers/start of a long record", card.PeerAddress, "\x16\x03\x01\x3f\xff"))
 	for i := range floodConnections {
 		abuse.Go(func() {
-			switch i % 10 {
-			case 0, 1:
+			switch i % 5 {
+			case 0:
 				a.connect(ctx, nil, target, a.key)
-			case 2:
+			case 1:
 				_, stranger, _ := ed25519.GenerateKey(nil)
 				a.connect(ctx, nil, target, stranger)
-			default:
-				abuses[(7*(i/10)+i%10+a.Index)%len(abuses)].Do(ctx) // each in turn
+			case 2:
+				loiter(ctx, card.ClientAddress, "")
+			case 3:
+				loiter(ctx, card.ClientAddress, rand.Text())
+			case 4:
+				loiter(ctx, card.PeerAddress, "\x16\x03\x01\x3f\xff") // the start of a long TLS record
 			}
 		})
 	}
@@ -60,8 +65,11 @@ func (a *attacker) flood(ctx context.Context, target int, s *submission.Submissi
 }
 
 // loiter connects, says something that is no handshake, and stays.
-func loiter(name, address, says string) Abuse {
-	return Abuse{name, dialTCP(address), func(conn net.Conn) { conn.Write([]byte(says)) }}
+func loiter(ctx context.Context, address, says string) {
+	if conn, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
+		context.AfterFunc(ctx, func() { conn.Close() })
+		conn.Write([]byte(says))
+	}
 }
 
 // stopAfter dials connections that carry only so many bytes, and then either

@@ -8,7 +8,7 @@
 // Nothing may ever go wrong, and in the calm a round must publish with every honest client.
 //
 //	go test ./internal/simulation                                         a few schedules
-//	go test ./internal/simulation -timeout 0 -run Schedules -schedules 10000   as in CI
+//	go test ./internal/simulation -timeout 0 -run Schedules -schedules 11600   as in CI
 //	go test ./internal/simulation -run Schedules -v -seed 1234            replay one, with its story
 //	go test ./internal/simulation -run Planted -planted -v                plant faults in the product
 //

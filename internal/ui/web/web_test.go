@@ -227,10 +227,12 @@ func TestLongPoll(t *testing.T) {
 	})
 }
 
-// As JSON, a round of 70,000 posts of control characters is over the limit alone.
+// As JSON, a round of 10,000 posts of control characters is over the limit alone.
 func TestAReplyOverTheLimitOnMemoryIsStillSent(t *testing.T) {
-	if _, _, err := new(sending).hold(make([]byte, maxSendingLarge+1)); err != nil {
-		t.Error(err)
+	f := newFixture(t)
+	f.publish(slices.Repeat([]string{strings.Repeat("\x01", 160)}, 10_000)...)
+	if w := f.get("/api/v1/rounds/0"); w.Code != http.StatusOK || w.Body.Len() <= maxSendingLarge {
+		t.Errorf("status %d, with %d bytes", w.Code, w.Body.Len())
 	}
 }
 
