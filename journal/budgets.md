@@ -31,6 +31,9 @@ In the drill `strangers`, with 300 clients and 1,120 strangers of all kinds, ser
 Without the limits on TLS records and certificates they grew by 3.1 to 3.5 GB, and the drill failed.
 
 The drill's first new flood replaced most of the old one's connections, which an independent reader called weaker. It now adds 1,008 strangers to the old flood.
+`floods` then failed once in seven runs: 116 submissions missed a round, against a limit of 85, and the other runs missed 14 to 59. The drill's six cores were full. A fifth of the
+clients' process went on encoding the same long hello again and again. With that encoded once, the servers get the same attack, and five runs missed 6 to 23. The program of 7c67781 missed 15.
+The limits are as they were. But servers that are short of CPU still lose clients to a flood.
 
 ### What was wrong
 

@@ -25,6 +25,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -253,22 +254,33 @@ func (u *unfinished) Write(p []byte) (int, error) {
 	return 0, io.ErrClosedPipe
 }
 
+// hellos has each long ClientHello, by its protocols. Encoding one takes far longer than refusing
+// it, and in a drill that time would be taken from the honest clients in the same process.
+var hellos sync.Map
+
 // longHello offers so many protocols, and never answers the server's reply.
 func longHello(conn net.Conn, config *tls.Config, count int) {
-	config = config.Clone()
-	config.NextProtos = append(slices.Repeat([]string{"x"}, count), config.NextProtos...)
-	config.VerifyConnection = func(tls.ConnectionState) error { return io.EOF }
-	tls.Client(noAlerts{conn}, config).Handshake()
+	hello, _ := hellos.LoadOrStore(fmt.Sprint(count, config.NextProtos), sync.OnceValue(func() []byte {
+		config := config.Clone()
+		config.NextProtos = append(slices.Repeat([]string{"x"}, count), config.NextProtos...)
+		var sent recorder
+		tls.Client(&sent, config).Handshake()
+		return sent.bytes
+	}))
+	conn.Write(hello.(func() []byte)())
 }
 
-// noAlerts lets only records of the unencrypted handshake out.
-type noAlerts struct{ net.Conn }
+// A recorder is a connection that keeps what is written, and has nothing to read.
+type recorder struct {
+	net.Conn
+	bytes []byte
+}
 
-func (c noAlerts) Write(p []byte) (int, error) {
-	if p[0] != 22 {
-		return len(p), nil
-	}
-	return c.Conn.Write(p)
+func (r *recorder) Read([]byte) (int, error) { return 0, io.EOF }
+
+func (r *recorder) Write(p []byte) (int, error) {
+	r.bytes = append(r.bytes, p...)
+	return len(p), nil
 }
 
 // endlessHandshakeMessage finishes a handshake, and then sends most of one more handshake
