@@ -216,3 +216,17 @@ These follow from the largest true round, so we left them. A server that owed an
 - A browser takes in a whole WebSocket message before the page sees it, and has no setting for its size. We did not try what a message of gigabytes does.
 - A reader counts bytes above TLS. A liar can keep it decrypting padding for the 30 s of each request.
 - A reader that is given a list of mirrors waits for all of them to learn the newest round. One that drips can make that take 12 minutes, as the largest round on a slow line would.
+
+## What it costs an honest federation
+
+`bench`, with 10,000 clients on one idle machine, ran alternately at 7c67781 and with all the budgets and [confirmed rounds](void.md), three times each.
+
+| | 7c67781 | now |
+| --- | --- | --- |
+| a server's CPU a round | 7.1, 6.9, 6.8 s | 7.0, 7.3, **8.1** s |
+| its peak memory | 595, 592, 601 MB | 591, 571, 574 MB |
+| close to co-signed, p50 | 0.63, 0.65, 0.60 s | 0.66, 0.72, 0.72 s |
+| a post's wait, p99 | 50.9, 51.0, 50.9 s | 50.9, 50.8, 51.1 s |
+| a client's upload | 3.2 KB each time | 3.2, 3.2, **4.5** KB |
+
+The median CPU is 6% higher. In the last run clients also uploaded more, as they do when the servers' keys change one more time. We did not confirm that cause.

@@ -87,13 +87,15 @@ Two hostile servers have each record a little before the honest ones. If it come
 
 ## Counting servers
 
-**Two rules could be met by liars alone, and both are mended.** Each count is now taken afresh from the list of seven servers, by `count` in the session.
+**Three rules could be met by liars alone, and all are mended.** Each count is now taken afresh from the list of seven servers, by `count` in the session.
 
 - **The three servers of a hurry.** The client counted its entry as one, but kept that link only for being the entry. A liar that was earlier in its order could say that it had recovered.
   The honest link was then closed, and only the two liars could hand over the record. One line would have kept the link. But the count was still a tally made once, so a link that broke
   later was not noticed. A liar can break one, by bringing the news that its server has moved. The client now counts its live links at every step, and replaces each that it loses until the cut-off.
 - **A new number.** Zero stood for "this server has named no other number". So when one liar named the number zero, the six others seemed to agree, and the client took it.
   By reading, it would then have sent a header that no server accepts. Nobody had reported this one. We found it by going through the list below.
+- **A late record, after an outage.** The client asked only servers that it had not backed off from. After a partition that could be none of the honest ones, for up to two periods, and a lying entry then
+  kept it out of a round. The simulation found this, in one schedule of 11,600, after our reading had missed it. The client now ignores back-offs here, as it did in a hurry. It still asks only two at a time.
 
 For a record that is merely late, a lost link is not replaced. The client asks again within a period anyway, and more handshakes would come just when the servers are [overloaded](two-kinds.md#overload).
 

@@ -268,6 +268,7 @@ func longHello(conn net.Conn, config *tls.Config, count int) {
 		return sent.bytes
 	}))
 	conn.Write(hello.(func() []byte)())
+	conn.Read(make([]byte, 1)) // until the server has dealt with it
 }
 
 // A recorder is a connection that keeps what is written, and has nothing to read.

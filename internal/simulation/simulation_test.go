@@ -175,7 +175,8 @@ func TestThreeLiarsBreakAnInvariant(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays schedules until one fails")
 	}
-	for seed := 1; seed <= 100; seed++ {
+	// About one schedule in forty shows it. The first of these did when this was written.
+	for seed := 135; seed < 135+300; seed++ {
 		if _, err := play(t, seed, 3); err != nil && strings.HasPrefix(err.Error(), "invariant") {
 			t.Logf("seed %d: %v", seed, err)
 			return

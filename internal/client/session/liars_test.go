@@ -133,3 +133,17 @@ func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 		t.Error("the client checked a second brief")
 	}
 }
+
+// After an outage the client has backed off from every honest server, for up to two periods.
+// Its entry is a liar, which says that all is well and sends no record.
+func TestTrapALateRecordIsAskedOfServersThatWereUnreachable(t *testing.T) {
+	s := start()
+	for _, p := range s.peers[1:] {
+		p.trouble, p.retry = ErrUnreachable, s.now.Add(2*period)
+	}
+	for end := s.now.Add(period + period*3/4 + time.Second); s.count((*peer).isHelper) < Believed; s.pass(time.Second) {
+		if s.now.After(end) {
+			t.Fatal("the record is late, and the client has asked only its entry")
+		}
+	}
+}

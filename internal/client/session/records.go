@@ -163,9 +163,10 @@ func (s *Session) recordIsLate() bool {
 	return s.due(s.askAt)
 }
 
-// askForLateRecord keeps three helpers, so that one of them is honest. Without an
+// askForLateRecord keeps three helpers, so that one of them is honest. It ignores back-offs,
+// or after an outage a lying entry could be the only server that is asked. Without an
 // entry, chooseEntry is trying them all already, but one by one, and keeping to each
-// one's back-off. A hurry leaves no time for that, so there a lost helper is replaced too.
+// one's back-off. A hurry leaves no time for that, and there a lost helper is replaced too.
 func (s *Session) askForLateRecord() {
 	hurry, begins := s.mustHurry()
 	if begins || s.recordIsLate() && s.entry != nil {
@@ -180,7 +181,7 @@ func (s *Session) askForLateRecord() {
 	}
 	for tried := 0; tried < len(s.peers) && s.count((*peer).isHelper) < Believed; tried++ {
 		s.asked = (s.asked + 1) % len(s.peers)
-		if p := s.peers[s.asked]; !p.asked && (p.link != nil || hurry || !p.backedOff(s.now)) {
+		if p := s.peers[s.asked]; !p.asked {
 			s.addHelper(p)
 		}
 	}
