@@ -96,6 +96,7 @@ Two hostile servers have each record a little before the honest ones. If it come
   By reading, it would then have sent a header that no server accepts. Nobody had reported this one. We found it by going through the list below.
 - **A late record, after an outage.** The client asked only servers that it had not backed off from. After a partition that could be none of the honest ones, for up to two periods, and a lying entry then
   kept it out of a round. The simulation found this, in one schedule of 11,600, after our reading had missed it. The client now ignores back-offs here, as it did in a hurry. It still asks only two at a time.
+  In a long outage that is more handshakes: by estimate up to 530 a second at each server, with 50,000 clients. We did not measure that.
 
 For a record that is merely late, a lost link is not replaced. The client asks again within a period anyway, and more handshakes would come just when the servers are [overloaded](two-kinds.md#overload).
 

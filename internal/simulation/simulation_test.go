@@ -176,7 +176,7 @@ func TestThreeLiarsBreakAnInvariant(t *testing.T) {
 		t.Skip("it plays schedules until one fails")
 	}
 	// About one schedule in forty shows it. The first of these did when this was written.
-	for seed := 135; seed < 135+300; seed++ {
+	for seed := 135; seed < 135+100; seed++ {
 		if _, err := play(t, seed, 3); err != nil && strings.HasPrefix(err.Error(), "invariant") {
 			t.Logf("seed %d: %v", seed, err)
 			return

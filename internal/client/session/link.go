@@ -20,7 +20,7 @@ type peer struct {
 	trouble  error     // what went wrong there last, or nil
 	since    time.Time // when it did
 	failures int       // since it last delivered something co-signed
-	busy     time.Time // until then, having declined an offer as stalled, it is not dialled at all
+	busy     time.Time // until then, having declined an offer as stalled, it is dialled only for a late record
 	retry    time.Time // the end of the back-off, during which it is not dialled as an entry
 }
 
