@@ -179,6 +179,20 @@ func TestTrapConnectionOutlivesTheSealingKeys(t *testing.T) {
 	}
 }
 
+// The caller does not run, so no sweep can close the connection by chance.
+func TestAConnectionThatGrewOldInACallIsNotKept(t *testing.T) {
+	slow := func(_ context.Context, _ int, _ wire.Message, conn wire.Conn) error {
+		time.Sleep(renew)
+		return conn.Send(&wire.Done{})
+	}
+	address, _ := run(t, links(t, 2, ""), "127.0.0.1:0", slow)
+	caller := links(t, 5, address)
+	defer caller.dropIdle(2)
+	if err := callInTime(t, caller, 2, &wire.WantHeld{}, nil); err != nil || len(caller.peers[1].idle) > 0 {
+		t.Errorf("%d connections are kept, and the error is %v", len(caller.peers[1].idle), err)
+	}
+}
+
 // A watched connection says when it is closed.
 type watched struct {
 	wire.Conn
