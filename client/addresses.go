@@ -60,7 +60,7 @@ func (c *Client) learn(m *wire.Moved) error {
 	if err != nil || a.Version <= c.whereabouts(server).Version {
 		return err
 	}
-	if err := c.fed.Server(server).Signed(a); err != nil {
+	if err := c.fed.Server(server).VerifyAddresses(a); err != nil {
 		return err
 	}
 	c.mu.Lock()

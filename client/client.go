@@ -173,7 +173,7 @@ func (c *Client) Run(ctx context.Context) error {
 func (c *Client) run(ctx context.Context, resume uint64, newEra bool) uint64 {
 	ctx, hangUp := context.WithCancel(ctx)
 	hooks := trace.From(ctx)
-	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Arrival)}, &queue{Client: c, needs: resume}
+	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Event)}, &queue{Client: c, needs: resume}
 	defer n.goroutines.Wait()
 	defer hangUp()
 	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
@@ -190,7 +190,7 @@ func (c *Client) run(ctx context.Context, resume uint64, newEra bool) uint64 {
 	defer timer.Stop()
 	lookout := newLookout(cfg.Seed)
 	for ctx.Err() == nil && !c.eraIsOver() {
-		var a session.Arrival
+		var a session.Event
 		select {
 		case a = <-n.arrivals:
 		case <-timer.C:
@@ -213,5 +213,5 @@ func now(hooks trace.Hooks) session.Time {
 	if hooks.Wall != nil {
 		wall = hooks.Wall()
 	}
-	return session.Time{Steady: steady, Wall: wall.Round(0)}
+	return session.Time{Monotonic: steady, Wall: wall.Round(0)}
 }

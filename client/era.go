@@ -16,7 +16,7 @@ var errOtherEra = errors.New("the server is of another era")
 
 // askEra asks whoever is at an address for proof of a later era, and keeps that for [Client.enterEra].
 func (c *Client) askEra(ctx context.Context, dial wire.DialFunc, address string) {
-	next, err := wire.AskEra(ctx, dial, address, c.fed)
+	next, err := wire.FetchEra(ctx, dial, address, c.fed)
 	if err != nil {
 		return
 	}

@@ -37,7 +37,7 @@ func TestAFolderKeepsNoTraceOfAPublishedPost(t *testing.T) {
 			w.crash()
 			// Even whoever has the keys finds the same.
 			id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
-			images = append(images, must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Image())
+			images = append(images, must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Snapshot())
 		})
 	}
 	if !bytes.Equal(images[0], images[1]) {

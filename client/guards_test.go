@@ -226,7 +226,7 @@ func TestTrapAReaderKeepsNoSignOfItsOwnPosts(t *testing.T) {
 			w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.seen))) })
 
 			id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
-			files := [][]byte{must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Image()}
+			files := [][]byte{must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Snapshot()}
 			for i := range recent.Pages {
 				sealed := must.Get(w.folder.ReadFile(folder.RecentFile(i)))
 				if files = append(files, must.Get(id.OpenRecent(sealed))); bytes.Contains(sealed, []byte("mine\x00\x00\x00")) {

@@ -254,7 +254,7 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 			pending++
 			asking.Go(func() {
 				said := claim{err: ErrUnreachable}
-				if wait.For(try, pause) {
+				if wait.Sleep(try, pause) {
 					said = c.enrolAt(try, i+1)
 				}
 				select {
@@ -274,7 +274,7 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 				continue
 			}
 			claims[a.server] = a.claim
-			if agreeing(claims, a.claim) >= session.Believed {
+			if agreeing(claims, a.claim) >= session.MinAgreeing {
 				return a.number, a.err
 			}
 		}
@@ -309,9 +309,9 @@ func (c *Client) enrolAt(ctx context.Context, server int) claim {
 			if m.Standing == wire.Enrolled {
 				return claim{number: m.Client}
 			} else if m.Standing == wire.Expired { // an earlier try got through, long ago
-				err = conn.Send(&wire.Rejoin{Return: federation.NewReturn(c.fed, c.id.Key, m.Ticket)})
+				err = conn.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(c.fed, c.id.Key, m.Ticket)})
 			} else if m.Standing != wire.Unknown {
-				return claim{err: session.Complaint(m)}
+				return claim{err: session.StatusError(m)}
 			} else if !asked {
 				asked, err = true, conn.Send(&wire.Enrol{Enrolment: c.id.Enrolment})
 			}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
-	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -133,9 +133,9 @@ type queue struct {
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
 
 func (q *queue) Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error) {
-	table := form.For(q.fed, round, terms)
+	table := encoder.For(q.fed, round, terms)
 	// With a nonce that the table cuts short, the client would never find its post, and send it again.
-	turn := outbox.Turn{Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(), Draw: uint16(random()), Nonce: random() & table.MaxNonce()}
+	turn := outbox.NextRound{Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(), Draw: uint16(random()), Nonce: random() & table.MaxNonce()}
 	q.mu.Lock()
 	post := q.state.Outbox.Take(turn)
 	q.mu.Unlock()

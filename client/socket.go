@@ -18,7 +18,7 @@ type network struct {
 	*Client
 	ctx        context.Context
 	hooks      trace.Hooks
-	arrivals   chan session.Arrival
+	arrivals   chan session.Event
 	goroutines sync.WaitGroup
 }
 
@@ -40,7 +40,7 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 	k := &socket{close: cancel, writers: &n.goroutines}
 	k.deliver = func(m wire.Message, err error) (more bool) {
 		select {
-		case n.arrivals <- session.Arrival{Link: l, Message: m, Err: err}:
+		case n.arrivals <- session.Event{Link: l, Message: m, Err: err}:
 			return err == nil
 		case <-ctx.Done():
 			return false

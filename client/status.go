@@ -35,9 +35,9 @@ type Status struct {
 
 	// Round is the one now filling, if Terms has a deadline. The next table leaves
 	// at Moment, if that is known.
-	Round  uint64
-	Terms  record.Terms
-	Moment time.Time
+	Round    uint64
+	Terms    record.Terms
+	UploadAt time.Time
 	// CutOff, if it is known, is the next one. A round takes only posts that were
 	// accepted before its cut-off, which is the same for every client.
 	CutOff time.Time
@@ -70,9 +70,9 @@ func (c *Client) report(s session.Status) {
 	old := c.status
 	c.status = Status{
 		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads, Stalled: s.Stalled, Problem: s.Problem,
-		Round: s.Round, Terms: s.Terms, Moment: s.Moment, CutOff: s.CutOff, Crowd: s.Crowd, ClockError: s.ClockError,
+		Round: s.Round, Terms: s.Terms, UploadAt: s.UploadAt, CutOff: s.CutOff, Crowd: s.Crowd, ClockError: s.ClockError,
 	}
-	c.turnCutOff = s.TurnCutOff
+	c.turnCutOff = s.BuildCutOff
 	if c.status.isNews(old) {
 		c.events.add(Event{Kind: Changed})
 	}
@@ -81,5 +81,5 @@ func (c *Client) report(s session.Status) {
 // isNews reports whether s differs enough from old for a [Changed] event.
 func (s Status) isNews(old Status) bool {
 	return s.Enrolled != old.Enrolled || s.Entry != old.Entry || s.Stalled != old.Stalled || s.Problem != old.Problem ||
-		s.Round != old.Round || !s.Moment.Equal(old.Moment) || !s.CutOff.Equal(old.CutOff) || s.ClockError != old.ClockError
+		s.Round != old.Round || !s.UploadAt.Equal(old.UploadAt) || !s.CutOff.Equal(old.CutOff) || s.ClockError != old.ClockError
 }

@@ -284,10 +284,10 @@ func (w *world) decrypt(sub *submission.Submission) []record.Post {
 		seeds := must.Get(w.secrets[i].Unseal(sub.Header, i+1, sub.Packets[i]))
 		pads[i] = scheme.Pads().Pad(scheme.KeyShare(i+1, []submission.Held{{Header: sub.Header, Seeds: seeds}}))
 	}
-	pad, _ := share.Open(pads, len(field.Words(sub.Body)))
-	plain := slices.Clone(field.Words(sub.Body))
+	pad, _ := share.Open(pads, len(field.Elements(sub.Body)))
+	plain := slices.Clone(field.Elements(sub.Body))
 	plain.Sub(pad.Secret())
-	return table.Posts(scheme.Shape.Peel(scheme.Shape.TagWords(plain), 1).Solve(plain))
+	return table.Posts(scheme.Shape.Peel(scheme.Shape.TagElements(plain), 1).Solve(plain))
 }
 
 // crowded adds that many other people's posts to every round.
@@ -459,7 +459,7 @@ type server struct {
 	n   int
 	ctx context.Context
 
-	repeats submission.Repeats
+	repeats submission.PacketCache
 	written int
 
 	// Under the world's lock.
@@ -612,7 +612,7 @@ func (s *server) answer(header *submission.Header) (m manner, reply wire.Reply) 
 		case time.Now().After(s.deadline(round)):
 			reply = wire.Closed
 		}
-		s.out = append(s.out, &wire.Answer{Round: round, Reply: reply})
+		s.out = append(s.out, &wire.OfferReply{Round: round, Reply: reply})
 	})
 	return m, reply
 }

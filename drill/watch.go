@@ -54,7 +54,7 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	for limit := time.Now().Add(r.Linger()); !w.level(last, start) && time.Now().Before(limit); {
 		time.Sleep(50 * time.Millisecond)
 	}
-	wait.Until(ctx, start.Add(r.Workload.Length()))
+	wait.SleepUntil(ctx, start.Add(r.Workload.Length()))
 	stop()
 	readers.Wait()
 	recorder.Event(history.Event{Event: history.End, Round: last})

@@ -47,8 +47,8 @@ func (k *ServerKey) Sign(a Addresses) (Addresses, error) {
 	return a, nil
 }
 
-// Signed returns an error unless a is well formed, and signed by s.
-func (s Server) Signed(a Addresses) error {
+// VerifyAddresses returns an error unless a is well formed, and signed by s.
+func (s Server) VerifyAddresses(a Addresses) error {
 	if err := a.check(); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (a Addresses) body() []byte {
 // Bytes encodes the addresses and their signature.
 func (a Addresses) Bytes() []byte { return append(a.body(), a.Signature[:]...) }
 
-// ParseAddresses decodes addresses without verifying them: see [Server.Signed].
+// ParseAddresses decodes addresses without verifying them: see [Server.VerifyAddresses].
 func ParseAddresses(b []byte) (a Addresses, err error) {
 	s := cryptobyte.String(b)
 	ok := s.ReadUint64(&a.Version)
@@ -151,7 +151,7 @@ func (d *Directory) Learn(n int, a Addresses) (learnt bool, err error) {
 		if a.Version <= known.Server(n).Version {
 			return false, nil
 		}
-		if err := known.Server(n).Signed(a); err != nil {
+		if err := known.Server(n).VerifyAddresses(a); err != nil {
 			return false, err
 		}
 		next := *known

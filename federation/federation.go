@@ -60,7 +60,7 @@ type Federation struct {
 	Servers   [Size]Server // server n is at n-1
 	Newsrooms []Newsroom   // those that have a quota from the start
 
-	era *era // nil until the federation has changed; see [Federation.Succeed]
+	era *era // nil until the federation has changed; see [Federation.NextEra]
 }
 
 // A Server is one organisation's public card.
@@ -215,7 +215,7 @@ func (s Server) Validate() error {
 			return errors.New("a key is missing or cut short")
 		}
 	}
-	return s.Signed(s.Addresses)
+	return s.VerifyAddresses(s.Addresses)
 }
 
 // Validate reports the first thing that is wrong with the newsroom.

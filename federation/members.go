@@ -23,32 +23,32 @@ func (f *Federation) MaxAbsence() time.Duration { return cmp.Or(f.Absence, Defau
 // nobody can foresee. So a signature on it cannot be saved for a later absence.
 type Ticket [16]byte
 
-// A Return asks the ledger for a new number for a member that has expired.
-type Return struct {
+// A RejoinRequest asks the ledger for a new number for a member that has expired.
+type RejoinRequest struct {
 	Client    [ed25519.PublicKeySize]byte
 	Ticket    Ticket
 	Signature [ed25519.SignatureSize]byte
 }
 
-// NewReturn signs a return with the member's key.
-func NewReturn(f *Federation, client ed25519.PrivateKey, ticket Ticket) Return {
-	r := Return{Client: [32]byte(public(client)), Ticket: ticket}
+// NewRejoinRequest signs a return with the member's key.
+func NewRejoinRequest(f *Federation, client ed25519.PrivateKey, ticket Ticket) RejoinRequest {
+	r := RejoinRequest{Client: [32]byte(public(client)), Ticket: ticket}
 	copy(r.Signature[:], ed25519.Sign(client, r.signed(f)))
 	return r
 }
 
-func (r Return) signed(f *Federation) []byte {
+func (r RejoinRequest) signed(f *Federation) []byte {
 	id := f.ID()
 	return slices.Concat([]byte("lanternwall/v1 return"), id[:], r.Ticket[:])
 }
 
 // Verify reports whether the member signed it.
-func (r Return) Verify(f *Federation) bool {
+func (r RejoinRequest) Verify(f *Federation) bool {
 	return ed25519.Verify(r.Client[:], r.signed(f), r.Signature[:])
 }
 
 // Walk writes the return, or reads it.
-func (r *Return) Walk(c *coder.Coder) {
+func (r *RejoinRequest) Walk(c *coder.Coder) {
 	c.Fixed(r.Client[:])
 	c.Fixed(r.Ticket[:])
 	c.Fixed(r.Signature[:])
@@ -88,15 +88,17 @@ func (c *Cancellation) Walk(w *coder.Coder) {
 	w.Require(1 <= c.First && c.First <= c.Last && c.Last <= MaxQuota)
 }
 
-// A Fate is what has become of an invitation. It only ever moves down this list.
+// A InvitationState is what has become of an invitation. It only ever moves down this list.
 // It does not show whether a member is taking part.
-type Fate uint8
+type InvitationState uint8
 
 const (
-	Unused    Fate = iota
-	Cancelled      // before it was used
+	Unused    InvitationState = iota
+	Cancelled                 // before it was used
 	Used
 	Removed // by five operators' votes, after it was used
 )
 
-func (f Fate) String() string { return [...]string{"unused", "cancelled", "used", "removed"}[f] }
+func (f InvitationState) String() string {
+	return [...]string{"unused", "cancelled", "used", "removed"}[f]
+}

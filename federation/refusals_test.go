@@ -148,7 +148,7 @@ func TestMalformedAddresses(t *testing.T) {
 	// A hostile server can sign what it likes.
 	body := unfit.Bytes()[:len(unfit.Bytes())-ed25519.SignatureSize]
 	copy(unfit.Signature[:], ed25519.Sign(f.Key(1).Identity, append([]byte("lanternwall/v1 addresses"), body...)))
-	if err := f.Server(1).Signed(unfit); err == nil || !strings.Contains(err.Error(), "the URL") {
+	if err := f.Server(1).VerifyAddresses(unfit); err == nil || !strings.Contains(err.Error(), "the URL") {
 		t.Errorf("an unfit URL, signed: %v", err)
 	}
 }

@@ -30,8 +30,8 @@ type Change struct {
 // A Succession ends one era and begins the next.
 type Succession struct {
 	Change
-	First   uint64   // the new era's first round
-	Bequest [32]byte // the hash of its first ledger
+	First        uint64   // the new era's first round
+	SnapshotHash [32]byte // the hash of its first ledger
 
 	// Signatures are by the identity keys of the era that ends. They are indexed by
 	// server-1, and nil where absent.
@@ -66,8 +66,8 @@ func (f *Federation) EraID() [32]byte {
 // EraFingerprint is the era's ID, for people to compare.
 func (f *Federation) EraFingerprint() string { return fingerprint(f.EraID()) }
 
-// Began returns the succession that began f's era. It is zero for the founding era.
-func (f *Federation) Began() Succession {
+// LastSuccession returns the succession that began f's era. It is zero for the founding era.
+func (f *Federation) LastSuccession() Succession {
 	if f.era == nil {
 		return Succession{}
 	}
@@ -77,7 +77,7 @@ func (f *Federation) Began() Succession {
 // At returns the federation as it was in a round. That is f itself for any round
 // from its era's first on.
 func (f *Federation) At(round uint64) *Federation {
-	for round < f.Began().First {
+	for round < f.LastSuccession().First {
 		f = f.era.before
 	}
 	return f
@@ -96,8 +96,8 @@ func (f *Federation) Extends(earlier *Federation) bool {
 	return f.Era() >= earlier.Era() && f.Eras()[earlier.Era()].EraID() == earlier.EraID()
 }
 
-// HasSeated reports whether the server with that key has a seat, or has ever had one.
-func (f *Federation) HasSeated(key *ServerKey) bool {
+// EverHadSeat reports whether the server with that key has a seat, or has ever had one.
+func (f *Federation) EverHadSeat(key *ServerKey) bool {
 	return slices.ContainsFunc(f.Eras(), func(f *Federation) bool { _, err := f.Number(key); return err == nil })
 }
 
@@ -173,7 +173,7 @@ func (f *Federation) nextID(s Succession) [32]byte {
 	b, id := cryptobyte.NewBuilder([]byte("lanternwall/v1 era")), f.EraID()
 	b.AddBytes(id[:])
 	b.AddUint64(s.First)
-	b.AddBytes(s.Bequest[:])
+	b.AddBytes(s.SnapshotHash[:])
 	s.addTo(b)
 	return sha256.Sum256(b.BytesOrPanic())
 }
@@ -183,23 +183,23 @@ func (f *Federation) endorsed(s Succession) []byte {
 	return append([]byte("lanternwall/v1 succession"), id[:]...)
 }
 
-// Endorse returns a server's signature on a succession to f. A server must sign
+// SignSuccession returns a server's signature on a succession to f. A server must sign
 // only the one that its log has fixed.
-func (f *Federation) Endorse(key *ServerKey, s Succession) []byte {
+func (f *Federation) SignSuccession(key *ServerKey, s Succession) []byte {
 	return ed25519.Sign(key.Identity, f.endorsed(s))
 }
 
-// Endorsed reports whether signature is that server's, on a succession to f.
-func (f *Federation) Endorsed(server int, s Succession, signature []byte) bool {
+// VerifySuccession reports whether signature is that server's, on a succession to f.
+func (f *Federation) VerifySuccession(server int, s Succession, signature []byte) bool {
 	return ed25519.Verify(f.Server(server).Identity, f.endorsed(s), signature)
 }
 
-// Succeed returns the federation in its next era, if five of f's servers have signed s.
-func (f *Federation) Succeed(s Succession) (*Federation, error) {
+// NextEra returns the federation in its next era, if five of f's servers have signed s.
+func (f *Federation) NextEra(s Succession) (*Federation, error) {
 	if err := f.Allows(s.Change); err != nil {
 		return nil, err
 	}
-	if s.First <= f.Began().First || s.First >= 1<<62 {
+	if s.First <= f.LastSuccession().First || s.First >= 1<<62 {
 		return nil, errors.New("its first round is out of range")
 	}
 	signers := 0
@@ -207,7 +207,7 @@ func (f *Federation) Succeed(s Succession) (*Federation, error) {
 		if signature == nil {
 			continue
 		}
-		if signers++; !f.Endorsed(i+1, s, signature) {
+		if signers++; !f.VerifySuccession(i+1, s, signature) {
 			return nil, fmt.Errorf("the signature of server %d is false", i+1)
 		}
 	}
@@ -243,8 +243,8 @@ type successionFile struct {
 
 func (f *Federation) successionFiles() (files []successionFile) {
 	for _, then := range f.Eras()[1:] {
-		s := then.Began()
-		file := successionFile{First: s.First, Period: s.Period.String(), MinCrowd: s.MinCrowd, Bequest: encodeKey(s.Bequest[:]), Seat: s.Seat}
+		s := then.LastSuccession()
+		file := successionFile{First: s.First, Period: s.Period.String(), MinCrowd: s.MinCrowd, Bequest: encodeKey(s.SnapshotHash[:]), Seat: s.Seat}
 		for _, signature := range s.Signatures {
 			file.Signatures = append(file.Signatures, strictBase64.EncodeToString(signature))
 		}
@@ -261,7 +261,7 @@ func (file successionFile) follow(f *Federation) (*Federation, error) {
 	if err != nil || file.Bequest.bytes() == nil || len(file.Signatures) != Size || (file.Seat == 0) != (file.Card == nil) {
 		return nil, errors.New("it is malformed")
 	}
-	s := Succession{Change: Change{Seat: file.Seat, Period: period, MinCrowd: file.MinCrowd}, First: file.First, Bequest: [32]byte(file.Bequest.bytes())}
+	s := Succession{Change: Change{Seat: file.Seat, Period: period, MinCrowd: file.MinCrowd}, First: file.First, SnapshotHash: [32]byte(file.Bequest.bytes())}
 	if file.Card != nil {
 		s.Card = file.Card.server()
 	}
@@ -270,5 +270,5 @@ func (file successionFile) follow(f *Federation) (*Federation, error) {
 			s.Signatures[i], _ = strictBase64.DecodeString(text) // a malformed one fails as a false one does
 		}
 	}
-	return f.Succeed(s)
+	return f.NextEra(s)
 }

@@ -38,7 +38,7 @@ func TestAFileCarriesItsErasAndKeepsItsID(t *testing.T) {
 			t.Errorf("round %d is in era %d", round, got)
 		}
 	}
-	if _, err := f.Number(founded.Key(3)); err == nil || !f.HasSeated(founded.Key(3)) || f.HasSeated(federation.NewServerKey()) {
+	if _, err := f.Number(founded.Key(3)); err == nil || !f.EverHadSeat(founded.Key(3)) || f.EverHadSeat(federation.NewServerKey()) {
 		t.Error("the departed server is misjudged")
 	}
 }
@@ -47,7 +47,7 @@ func TestAFileCarriesItsErasAndKeepsItsID(t *testing.T) {
 func TestSuccessionVector(t *testing.T) {
 	f, other := example(), federationtest.New(federationtest.Options{Seed: "newcomer"})
 	change := federation.Change{Seat: 3, Card: other.Server(3), Period: time.Minute, MinCrowd: 500}
-	next := f.Succeeded(federation.Succession{Change: change, First: 1000, Bequest: [32]byte{1}}, other.Key(3))
+	next := f.Succeeded(federation.Succession{Change: change, First: 1000, SnapshotHash: [32]byte{1}}, other.Key(3))
 	got, path := fmt.Appendf(nil, "# Era 1 has the ID %x.\n%s", next.EraID(), next.Marshal()), "testdata/succession.toml"
 	if update := flag.Lookup("update"); update != nil && update.Value.String() == "true" {
 		os.WriteFile(path, got, 0o644)
@@ -59,7 +59,7 @@ func TestSuccessionVector(t *testing.T) {
 
 func signedBy(f *federationtest.Federation, s federation.Succession, servers ...int) federation.Succession {
 	for _, n := range servers {
-		s.Signatures[n-1] = f.Endorse(f.Key(n), s)
+		s.Signatures[n-1] = f.SignSuccession(f.Key(n), s)
 	}
 	return s
 }
@@ -71,13 +71,13 @@ func TestASuccessionNeedsFiveSignaturesOnAllOfIt(t *testing.T) {
 	_, rival := f.Newcomer(7, federationtest.Addresses{})
 	blank := federation.Succession{Change: change, First: 20}
 	good := signedBy(f, blank, 1, 2, 3, 4, 7)
-	if _, err := f.Succeed(good); err != nil {
+	if _, err := f.NextEra(good); err != nil {
 		t.Fatal(err)
 	}
 	for name, spoil := range map[string]func(*federation.Succession){
 		"four signers":       func(s *federation.Succession) { s.Signatures[6] = nil },
 		"one signer twice":   func(s *federation.Succession) { s.Signatures[6] = s.Signatures[0] },
-		"a retired signer":   func(s *federation.Succession) { s.Signatures[0] = f.Endorse(founded.Key(1), blank) },
+		"a retired signer":   func(s *federation.Succession) { s.Signatures[0] = f.SignSuccession(founded.Key(1), blank) },
 		"another era's":      func(s *federation.Succession) { *s = signedBy(founded, blank, 2, 3, 4, 5, 6) },
 		"another card":       func(s *federation.Succession) { s.Card = rival.Card },
 		"another name":       func(s *federation.Succession) { s.Card.Name = "Impostor" },
@@ -85,14 +85,14 @@ func TestASuccessionNeedsFiveSignaturesOnAllOfIt(t *testing.T) {
 		"another period":     func(s *federation.Succession) { s.Period *= 2 },
 		"another crowd":      func(s *federation.Succession) { s.MinCrowd++ },
 		"another round":      func(s *federation.Succession) { s.First++ },
-		"another bequest":    func(s *federation.Succession) { s.Bequest[0]++ },
+		"another bequest":    func(s *federation.Succession) { s.SnapshotHash[0]++ },
 		"altered addresses":  func(s *federation.Succession) { s.Card.ClientAddress = "hostile.example:1" },
 		"an era of no round": func(s *federation.Succession) { s.First = 10; *s = signedBy(f, *s, 1, 2, 3, 4, 7) },
 		"a round too high":   func(s *federation.Succession) { s.First = 1 << 62; *s = signedBy(f, *s, 1, 2, 3, 4, 7) },
 	} {
 		s := good
 		spoil(&s)
-		if _, err := f.Succeed(s); err == nil {
+		if _, err := f.NextEra(s); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}

@@ -18,7 +18,7 @@ var pure = []string{
 	"internal/factored/reveal", "internal/factored/share", "internal/factored/table", "internal/factored/tally",
 	"internal/whole/audit", "internal/client/folder", "internal/client/outbox", "internal/client/session", "internal/whole/field",
 	"internal/ledger", "internal/whole/pad", "internal/receipt", "internal/whole/share", "internal/submission",
-	"internal/whole/table", "internal/whole/tally", "internal/whole/upload", "internal/whole", "internal/round", "internal/round/task", "internal/kinds", "internal/kinds/form", "record", "internal/update", "internal/sys/coder",
+	"internal/whole/table", "internal/whole/tally", "internal/whole/upload", "internal/whole", "internal/round", "internal/round/task", "internal/kinds", "internal/kinds/encoder", "record", "internal/update", "internal/sys/coder",
 }
 
 var (

@@ -15,7 +15,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/client/twin"
+	"github.com/lanternwall/lanternwall/internal/client/abfile"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
 
@@ -35,7 +35,7 @@ func main() {
 
 // A program needs no lock: the tab sends nothing else while a start or a lock is unanswered.
 type program struct {
-	folder     twin.Folder
+	folder     abfile.Folder
 	passphrase string
 	client     *client.Client
 	view       *view.View
@@ -63,7 +63,7 @@ func (p *program) answer(method, target string, body []byte) (status int, reply 
 	case "start", "lock":
 	case "status": // for the drill, and for measuring how late a table leaves
 		s := p.client.Status()
-		reply, _ = json.Marshal(map[string]any{"number": s.Number, "moment": s.Moment.Add(-s.ClockError).UnixMicro()})
+		reply, _ = json.Marshal(map[string]any{"number": s.Number, "moment": s.UploadAt.Add(-s.ClockError).UnixMicro()})
 		return 200, reply
 	default:
 		return p.view.Answer(context.Background(), method, target, body)
@@ -149,7 +149,7 @@ func name(err error) string {
 		errLink: "damaged", errForeign: "foreign",
 		client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
 		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused", client.ErrSuspended: "refused",
-		client.ErrUnreachable: "unreachable", twin.ErrStorage: "storage", client.ErrShortPassphrase: "short",
+		client.ErrUnreachable: "unreachable", abfile.ErrStorage: "storage", client.ErrShortPassphrase: "short",
 	} {
 		if errors.Is(err, known) {
 			return name

@@ -37,13 +37,13 @@ The server must be running: the vote is signed with its key, and sent through it
 	}
 	home := folderFlag(cmd, "the server's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		change := func(m *ledger.Motion) { m.Suspended = *suspended }
+		change := func(m *ledger.NewsroomVote) { m.Suspended = *suspended }
 		if suspended == nil {
 			quota, err := strconv.Atoi(args[1])
 			if err != nil {
 				return fmt.Errorf("%q is not a quota: give a whole number, like 5000", args[1])
 			}
-			change = func(m *ledger.Motion) { m.Quota = quota }
+			change = func(m *ledger.NewsroomVote) { m.Quota = quota }
 		}
 		result, err := operator.Vote(cmd.Context(), *home, args[0], change)
 		if err == nil {

@@ -37,14 +37,14 @@ func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.A
 	a := &attacker{Attacker: who, run: r, key: key, overheard: overheard}
 	timeline.Terms(ctx, 2) // the federation is open
 	for try := a.Index; a.enrol(ctx, try%federation.Size+1) != nil; try++ {
-		if !wait.For(ctx, 200*time.Millisecond) {
+		if !wait.Sleep(ctx, 200*time.Millisecond) {
 			return
 		}
 	}
 	period := r.Workload.Period()
 	for round := uint64(2); ; round++ {
 		terms, ok := timeline.Terms(ctx, round)
-		if !ok || !wait.Until(ctx, terms.Deadline.Add(-period*8/10)) {
+		if !ok || !wait.SleepUntil(ctx, terms.Deadline.Add(-period*8/10)) {
 			return
 		}
 		if time.Now().After(terms.Deadline) {
@@ -146,7 +146,7 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 	for err == nil {
 		var message wire.Message
 		switch message, err = conn.Receive(wire.Small); message := message.(type) {
-		case *wire.Answer:
+		case *wire.OfferReply:
 			if message.Reply == wire.Send {
 				err = sendBody(conn, s)
 			} else if message.Reply != wire.Admitted {

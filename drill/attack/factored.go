@@ -29,14 +29,14 @@ const (
 
 func (f factored) malformed() *submission.Draft {
 	if f.Kind == "cancel" { // two well-formed posts under one tag, which would vanish from the table of tags
-		return f.tagged(f.draw(), gf.Word(f.plot.Uint64()))
+		return f.tagged(f.draw(), gf.Element(f.plot.Uint64()))
 	}
 	d := f.honest(f.post())
 	picks, stated := claim.Split(d.Header.Claim)
-	spoil := func(word int) { stated[table.TextSize+word*gf.WordSize+f.plot.IntN(gf.WordSize)] ^= 1 }
+	spoil := func(word int) { stated[table.TextSize+word*gf.ElementSize+f.plot.IntN(gf.ElementSize)] ^= 1 }
 	more := func(posts int) {
 		for range posts {
-			f.width.Pick(picks, gf.Word(rand.Uint64()), 1)
+			f.width.Select(picks, gf.Element(rand.Uint64()), 1)
 		}
 	}
 	switch f.Kind {
@@ -62,10 +62,10 @@ func (f factored) malformed() *submission.Draft {
 
 // jam gives the members of a gang different tags that name the same cells.
 func (f factored) jam(choose func(cells int) int) *submission.Draft {
-	var tag gf.Word
+	var tag gf.Element
 	for lane := range table.Lanes {
 		spare := f.Member >> lane & 1 * int(table.MaxWidth) // no cell's number has this bit
-		tag |= gf.Word(choose(int(f.width))|spare) << (16 * lane)
+		tag |= gf.Element(choose(int(f.width))|spare) << (16 * lane)
 	}
 	return f.tagged(f.draw(), tag)
 }
@@ -77,7 +77,7 @@ func (f factored) split(victims []int) (both []*submission.Submission) {
 	for _, forVictims := range []bool{false, true} {
 		d, header := *seeds, *seeds.Header
 		d.Header = &header
-		s := f.finish(f.tagged(&d, gf.Word(rand.Uint64())))
+		s := f.finish(f.tagged(&d, gf.Element(rand.Uint64())))
 		for i, packet := range s.Packets {
 			if slices.Contains(victims, i+1) != forVictims {
 				packet[len(packet)-1] ^= 1
@@ -91,7 +91,7 @@ func (f factored) split(victims []int) (both []*submission.Submission) {
 func (factored) adopt(*submission.Draft) {}
 
 // tagged fills a draft with a new, well-formed post under a chosen tag.
-func (f factored) tagged(d *submission.Draft, tag gf.Word) *submission.Draft {
+func (f factored) tagged(d *submission.Draft, tag gf.Element) *submission.Draft {
 	text := table.TextOf(f.post())
 	d.Header.Claim = claim.New(claim.OfDraft(d), f.width, tag, &text)
 	return d

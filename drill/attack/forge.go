@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -112,13 +112,13 @@ func (f *forgery) post() record.Post {
 
 // draw returns a draft with nothing in it but fresh seeds.
 func (f *forgery) draw() *submission.Draft {
-	return submission.Draw(f.run.Federation.ID(), f.round, f.number)
+	return submission.NewDraft(f.run.Federation.ID(), f.round, f.number)
 }
 
 // honest returns the draft that the real client would make of a post.
 func (f *forgery) honest(post record.Post) *submission.Draft {
 	d, padded := f.draw(), record.Pad(post)
-	form.For(f.run.Federation, f.round, f.terms).Fill(d, &padded)
+	encoder.For(f.run.Federation, f.round, f.terms).Fill(d, &padded)
 	return d
 }
 

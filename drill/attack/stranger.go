@@ -72,7 +72,7 @@ func OnServer(fed *federation.Federation, server int) []Abuse {
 	return slices.Concat(
 		OnTLS("clients", card.ClientAddress, "lanternwall/1"),
 		onTLS("socket", socket, "lanternwall/1", nil),
-		onTLS("peers", dialTCP(card.PeerAddress), string(wire.Between(fed.Era())), peer.Identity),
+		onTLS("peers", dialTCP(card.PeerAddress), string(wire.PeerProtocol(fed.Era())), peer.Identity),
 		onTLS("order", dialTCP(card.OrderAddress), orderProtocol, peer.Order),
 		OnSite("web", card.URL),
 	)

@@ -23,7 +23,7 @@ func forgeWhole(f *forgery) forger {
 // malformed returns a draft whose table is not the one that it claims.
 func (f whole) malformed() *submission.Draft {
 	shape := f.scheme.Shape
-	var claimed table.Slip
+	var claimed table.Item
 	if f.Kind == "one-word" || f.Kind == "two-posts" || f.Kind == "stuff" {
 		claimed = f.slip()
 	}
@@ -41,7 +41,7 @@ func (f whole) malformed() *submission.Draft {
 			shape.Add(d.Ciphertext, f.slip())
 		}
 	case "negative":
-		post := make(field.Vector, shape.Words())
+		post := make(field.Vector, shape.Len())
 		shape.Add(post, f.slip())
 		d.Ciphertext.Sub(post)
 	case "wrong-key":
@@ -60,7 +60,7 @@ func (f whole) malformed() *submission.Draft {
 func (f whole) jam(choose func(cells int) int) *submission.Draft {
 	e := f.slip()
 	for lane := range e.Cells {
-		e.Cells[lane] = field.Word(1 + choose(f.scheme.Shape.Width))
+		e.Cells[lane] = field.Element(1 + choose(f.scheme.Shape.Width))
 	}
 	d := f.draft(e)
 	d.Commit()
@@ -80,7 +80,7 @@ func (f whole) split(victims []int) []*submission.Submission {
 }
 
 func (f whole) adopt(stolen *submission.Draft) {
-	d := &upload.Draft{Draft: stolen, Scheme: f.scheme, Ciphertext: field.Words(stolen.Body)}
+	d := &upload.Draft{Draft: stolen, Scheme: f.scheme, Ciphertext: field.Elements(stolen.Body)}
 	d.Declaration, _ = upload.ParseDeclaration(stolen.Header.Claim) // it was an honest one
 	f.state(d)
 }
@@ -92,19 +92,19 @@ func (f whole) state(d *upload.Draft) *submission.Draft {
 }
 
 // slip returns the well-formed slip of a new post.
-func (f whole) slip() table.Slip { return f.scheme.Shape.NewSlip(f.post(), true, rand.Reader) }
+func (f whole) slip() table.Item { return f.scheme.Shape.NewItem(f.post(), true, rand.Reader) }
 
 // noise returns a table of random words, the same for all of a gang.
 func (f whole) noise() field.Vector {
-	words := make(field.Vector, f.scheme.Shape.Words())
+	words := make(field.Vector, f.scheme.Shape.Len())
 	for i := range words {
-		words[i] = field.Word(f.plot.Uint64N(field.Q))
+		words[i] = field.Element(f.plot.Uint64N(field.Q))
 	}
 	return words
 }
 
-func (f whole) draft(e table.Slip) *upload.Draft {
-	d := f.scheme.Draw(f.number)
+func (f whole) draft(e table.Item) *upload.Draft {
+	d := f.scheme.NewDraft(f.number)
 	d.Claim(e)
 	d.Encrypt(e)
 	return d

@@ -46,7 +46,7 @@ func bentForAnEra(ctx context.Context, r *run.Run, n int) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func(era int) {
-		for len(r.Workload.Replacements) > 0 && wait.For(ctx, 100*time.Millisecond) {
+		for len(r.Workload.Replacements) > 0 && wait.Sleep(ctx, 100*time.Millisecond) {
 			if fed, err := federation.Load(filepath.Join(r.Home(n), server.FederationFile)); err == nil && fed.Era() > era {
 				stop()
 			}
@@ -87,7 +87,7 @@ func watchFaults(ctx context.Context, path string) (active func(kind string) boo
 	}
 	read()
 	go func() {
-		for wait.For(ctx, 20*time.Millisecond) {
+		for wait.Sleep(ctx, 20*time.Millisecond) {
 			read()
 		}
 	}()

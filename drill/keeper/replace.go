@@ -48,7 +48,7 @@ func (k *keeper) vote(ctx context.Context, timeline *run.Timeline, r workload.Re
 	if err != nil || unreadable != nil { // the checker misses the replacement
 		return
 	}
-	for pause := time.Until(start.Add(k.Workload.Periods(r.Period - 1))); wait.For(ctx, pause); pause = time.Second {
+	for pause := time.Until(start.Add(k.Workload.Periods(r.Period - 1))); wait.Sleep(ctx, pause); pause = time.Second {
 		home := k.holder().home
 		if fed, err := federation.Load(filepath.Join(home, server.FederationFile)); err == nil && fed.Server(r.Server).Identity.Equal(card.Identity) {
 			return

@@ -49,7 +49,7 @@ func (c counters) advance(name string, total float64) float64 {
 // writes are the kernel's figures; bytes and the audit's CPU are the server's own.
 func (k *keeper) sample(ctx context.Context) {
 	last, lastPID, totals := time.Now(), 0, counters{}
-	for wait.Until(ctx, last.Add(k.SampleEvery())) {
+	for wait.SleepUntil(ctx, last.Add(k.SampleEvery())) {
 		holder := k.holder()
 		now, pid := time.Now(), holder.process.PID()
 		if pid != lastPID {

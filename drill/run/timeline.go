@@ -26,7 +26,7 @@ type Timeline struct {
 	run *Run
 
 	mu      sync.Mutex
-	changed wait.Bell // rings at every round
+	changed wait.Signal // rings at every round
 	next    uint64
 	terms   map[uint64]record.Terms
 	start   time.Time
@@ -47,7 +47,7 @@ func (r *Run) Timeline(ctx context.Context) *Timeline {
 	}()
 	go func() {
 		start, _, err := t.AwaitStart(ctx)
-		if err == nil && wait.Until(ctx, t.drained(start).Add(r.Workload.Periods(3))) {
+		if err == nil && wait.SleepUntil(ctx, t.drained(start).Add(r.Workload.Periods(3))) {
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			t.end()
@@ -77,7 +77,7 @@ func (t *Timeline) see(r *record.Round) {
 	defer t.mu.Unlock()
 	t.next = r.Number + 1
 	t.terms[r.Number+2] = r.Next
-	t.changed.Ring()
+	t.changed.Broadcast()
 
 	w := t.run.Workload
 	if t.start.IsZero() {

@@ -77,7 +77,7 @@ func (c faultyConn) wait(f fault) {
 func (c faultyConn) Send(m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Share:
-		if int(m.Step) >= tally.Texts.PointStep() {
+		if int(m.Step) >= tally.Texts.ProductShareStep() {
 			if c.wait(delayTexts); lie.on(c.home) {
 				return nil
 			}

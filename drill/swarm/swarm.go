@@ -96,7 +96,7 @@ func (s *swarm) play(ctx context.Context) error {
 	s.timeline.Terms(ctx, 2) // the federation is open
 	opened := time.Now()
 	for _, index := range slices.Sorted(maps.Keys(s.members)) {
-		if !wait.Until(ctx, opened.Add(time.Duration(index)*joinEvery)) {
+		if !wait.SleepUntil(ctx, opened.Add(time.Duration(index)*joinEvery)) {
 			return context.Cause(ctx)
 		}
 		if err := s.members[index].join(ctx); err != nil {
@@ -189,7 +189,7 @@ func (s *swarm) tallyMissed() {
 func (s *swarm) sample(ctx context.Context) {
 	last, lastCPU := time.Now(), cputime.Seconds()
 	for more := true; more; {
-		more = wait.Until(ctx, last.Add(s.SampleEvery()))
+		more = wait.SleepUntil(ctx, last.Add(s.SampleEvery()))
 		cpu, now := cputime.Seconds(), time.Now()
 		s.recorder.Measure(history.Measure{Swarm: &history.Swarm{
 			Seconds: now.Sub(last).Seconds(), Late: max(now.Sub(last)-s.SampleEvery(), 0).Seconds(),

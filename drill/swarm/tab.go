@@ -90,7 +90,7 @@ func (t *tab) play(ctx context.Context, page string) error {
 	status, err := ask[struct{ Number uint32 }](ctx, "GET", "status", "")
 	t.number.Store(status.Number)
 	watched := map[string]watchedPost{} // by ID
-	for err == nil && wait.For(ctx, 100*time.Millisecond) {
+	for err == nil && wait.Sleep(ctx, 100*time.Millisecond) {
 		err = t.step(ctx, watched)
 	}
 	return cmp.Or(err, ctx.Err())

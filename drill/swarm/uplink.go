@@ -103,7 +103,7 @@ type watchedConn struct {
 
 	mu         sync.Mutex // guards the upload under way
 	upload     submission.Submission
-	repeats    submission.Repeats
+	repeats    submission.PacketCache
 	sentBefore int64
 }
 

@@ -49,8 +49,8 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 		return m, nil
 	}
 	patience := max(c.t.fed.Period/7, 2*time.Second) // the client's; it waits half that for an answer
-	wait.For(c.t.ctx, patience*45/100)
-	if err := c.Conn.Send(&wire.Answer{Round: round, Reply: wire.Send}); err != nil {
+	wait.Sleep(c.t.ctx, patience*45/100)
+	if err := c.Conn.Send(&wire.OfferReply{Round: round, Reply: wire.Send}); err != nil {
 		return nil, err
 	}
 	c.swallowing, c.swallowed = 1+len(c.t.fed.Servers), true
@@ -95,8 +95,8 @@ func (c *clientConn) mislead(m wire.Message) wire.Message {
 			time.AfterFunc(rand.N(c.t.fed.Period), func() { c.Conn.Send(m) })
 		}
 		return &wrong
-	case *wire.Answer:
-		return &wire.Answer{Round: m.Round, Reply: []wire.Reply{m.Reply, m.Reply, wire.Admitted, wire.Closed}[rand.N(4)]}
+	case *wire.OfferReply:
+		return &wire.OfferReply{Round: m.Round, Reply: []wire.Reply{m.Reply, m.Reply, wire.Admitted, wire.Closed}[rand.N(4)]}
 	case *wire.Receipt:
 		return &wire.Receipt{Round: m.Round, Bytes: spoilt(m.Bytes)}
 	case *wire.Update:

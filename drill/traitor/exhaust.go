@@ -31,7 +31,7 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 	run := func(connections int, step func(conn wire.Conn, i uint32) bool) {
 		for range connections {
 			attacks.Go(func() {
-				for wait.For(ctx, glance) {
+				for wait.Sleep(ctx, glance) {
 					t.talk(ctx, peer, nil, func(conn wire.Conn) {
 						for i := uint32(0); step(conn, i); i++ {
 						}
@@ -72,9 +72,9 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 }
 
 // askForBlocks returns a request for the blocks since a peer's last snapshot but one.
-func (t *traitor) askForBlocks(peer int) *wire.Ask {
+func (t *traitor) askForBlocks(peer int) *wire.LogRequest {
 	after := max(t.obstructor.Height(peer)/200-1, 0) * 200
-	return &wire.Ask{Question: append(binary.BigEndian.AppendUint64([]byte{1, 1}, uint64(after)), 0, 0, 0, 0)}
+	return &wire.LogRequest{Bytes: append(binary.BigEndian.AppendUint64([]byte{1, 1}, uint64(after)), 0, 0, 0, 0)}
 }
 
 // spoil sends junk packets in place of a forward's own, as many as an entry could be made to.
@@ -103,7 +103,7 @@ func (c *peerConn) answerWithJunk(m wire.Message) bool {
 			c.Conn.Send(&wire.Round{Bytes: junkRounds()[mathrand.N(2)]})
 			return true
 		}
-	case *wire.Ask:
+	case *wire.LogRequest:
 		c.Conn.Send(&wire.Data{Bytes: junkReport()})
 		c.Conn.Send(&wire.Done{})
 		return true
@@ -126,7 +126,7 @@ var junkRounds = sync.OnceValue(func() (rounds [2][]byte) {
 
 // junkReport is the longest answer of the log, with a commit of two million empty signatures.
 var junkReport = sync.OnceValue(func() []byte {
-	const size = order.MaxAnswer - 4
+	const size = order.MaxReply - 4
 	return append(binary.BigEndian.AppendUint32(nil, size), bytes.Repeat([]byte{4<<3 | 2, 0}, size/2)...)
 })
 
@@ -135,7 +135,7 @@ var junkReport = sync.OnceValue(func() []byte {
 func (t *traitor) costlyStatement(size int) []byte {
 	if size == 0 && mathrand.N(8) > 0 {
 		change := federation.Change{Period: t.fed.Period, MinCrowd: t.fed.MinCrowd + 1 + mathrand.N(1000)}
-		vote := ledger.Amend{Change: change, Expires: time.Now().Add(50 * time.Millisecond)}
+		vote := ledger.ChangeVote{Change: change, Expires: time.Now().Add(50 * time.Millisecond)}
 		return ledger.Sign(t.fed, t.config.Key, vote)
 	}
 	members := make([]receipt.Member, ledger.MaxHoldings)
@@ -149,7 +149,7 @@ func (t *traitor) costlyStatement(size int) []byte {
 
 // trickle keeps blocks coming, so that the colluders' turns to propose come often.
 func (l logger) trickle(ctx context.Context) {
-	for wait.For(ctx, 10*time.Millisecond) {
+	for wait.Sleep(ctx, 10*time.Millisecond) {
 		l.submit(l.costlyStatement(0))
 	}
 }

@@ -24,7 +24,7 @@ type factored struct {
 
 	mu     sync.Mutex
 	rounds map[uint64]*scheme
-	news   wait.Bell // rings when a scheme has changed
+	news   wait.Signal // rings when a scheme has changed
 }
 
 func betrayFactored(t *traitor) tables { return &factored{traitor: t, rounds: map[uint64]*scheme{}} }
@@ -51,7 +51,7 @@ func (f *factored) scheme(round uint64) *scheme {
 
 var factoredSteps = tally.Steps(table.MinWidth)
 
-func (*factored) steps() (all, texts int) { return len(factoredSteps), tally.Texts.PointStep() }
+func (*factored) steps() (all, texts int) { return len(factoredSteps), tally.Texts.ProductShareStep() }
 func (*factored) convicts(step uint8) bool {
 	return step == tally.StepClaims || step == tally.StepTests
 }
@@ -59,15 +59,15 @@ func (*factored) piece([]byte, int) []byte { return nil }
 
 // payloadAt returns the payload whose point is sent at a step, if there is one.
 func payloadAt(step uint8) (tally.Payload, bool) {
-	if int(step) == tally.Texts.PointStep() {
+	if int(step) == tally.Texts.ProductShareStep() {
 		return tally.Texts, true
 	}
-	return tally.Tags, int(step) == tally.Tags.PointStep()
+	return tally.Tags, int(step) == tally.Tags.ProductShareStep()
 }
 
 func isCheck(step uint8) bool {
 	_, point := payloadAt(step)
-	return !point && int(step) > tally.Tags.PointStep()
+	return !point && int(step) > tally.Tags.ProductShareStep()
 }
 
 // vanishing returns this server's value of the polynomial that has those roots.
@@ -94,7 +94,7 @@ func (f *factored) tilt(round uint64, m *wire.Share, through []int) []byte {
 }
 
 func (f *factored) forge(h *submission.Header, _ record.Terms) *submission.Draft {
-	d := submission.Draw(h.Federation, h.Round, h.Client)
+	d := submission.NewDraft(h.Federation, h.Round, h.Client)
 	d.Header.Claim = make([]byte, len(h.Claim))
 	rand.Read(d.Header.Claim)
 	d.Header.Sign(f.config.Key.Identity)
@@ -121,7 +121,7 @@ func (f *factored) bend(c *peerConn, kind string, m wire.Message) ([]wire.Messag
 		if kind == Pry {
 			return f.prompt(c, m), true
 		}
-	case *wire.Endorsement:
+	case *wire.BucketSignature:
 		if kind == Pry {
 			return f.prompt(c, m), true
 		}
@@ -183,9 +183,9 @@ func (f *factored) contribution(like *submission.Header, server int) *submission
 	defer f.mu.Unlock()
 	made := f.scheme(like.Round).forgery
 	if made[server] == nil {
-		d := submission.Draw(like.Federation, like.Round, receipt.Contributor(server))
+		d := submission.NewDraft(like.Federation, like.Round, receipt.Contributor(server))
 		post := record.Pad(record.Post{Text: fmt.Sprintf("smuggled in by server %d", f.self)})
-		claim.Form{Width: table.Width(terms.Capacity)}.Fill(d, &post)
+		claim.Encoder{Width: table.Width(terms.Capacity)}.Fill(d, &post)
 		d.Header.Sign(f.config.Key.Identity)
 		made[server] = d.Seal(terms.SealingKeys)
 	}

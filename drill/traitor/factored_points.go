@@ -15,7 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-type points = share.Points
+type points = share.Shares
 
 // A ruse is one way to lie about a point. The hash in the log is always that of the
 // false point, so only a check can tell that it is false.
@@ -55,7 +55,7 @@ func (f *factored) overhear(round uint64, from int, m *wire.Share) {
 	}
 	if heard := &shares[int(m.Step)][from-1]; *heard == nil {
 		*heard = slices.Clone(m.Bytes)
-		f.news.Ring()
+		f.news.Broadcast()
 	}
 }
 
@@ -130,7 +130,7 @@ func (f *factored) falsePoint(ctx context.Context, round uint64, p tally.Payload
 			return point
 		}
 	}
-	heard, ok := f.await(ctx, round, p.PointStep(), func(p *points) bool { return p[f.self-1] != nil })
+	heard, ok := f.await(ctx, round, p.ProductShareStep(), func(p *points) bool { return p[f.self-1] != nil })
 	if !ok {
 		return nil
 	}
@@ -163,7 +163,7 @@ func (f *factored) width(ctx context.Context, round uint64, p tally.Payload) (ta
 		return w, ok
 	}
 	size := tally.Tags.Size() * w.Cells()
-	heard, ok := f.await(ctx, round, tally.Tags.PointStep(), func(p *points) bool { return len(p.Senders(size)) >= share.Quorum })
+	heard, ok := f.await(ctx, round, tally.Tags.ProductShareStep(), func(p *points) bool { return len(p.Senders(size)) >= share.Quorum })
 	if !ok {
 		return 0, false
 	}
@@ -194,7 +194,7 @@ func (f *factored) openedChecks(ctx context.Context, round uint64, t *tally.Tabl
 // without changing a table's fingerprint under any of the checks. A check weighs each cell
 // by a word, which is eight equations over bytes. So one cell more than that has a solution.
 func unseen(checks []*reveal.Check) []byte {
-	equations := gf.WordSize * len(checks)
+	equations := gf.ElementSize * len(checks)
 	var basis [][]byte // each is some cells' weights added up, and then how many times each cell was taken
 	for cell := 0; ; cell++ {
 		var v []byte
@@ -229,5 +229,5 @@ func (f *factored) sendPoint(c *peerConn, p tally.Payload) ([]wire.Message, bool
 	if <-lie.made; lie.point == nil || round%3 == 0 && f.rank(c.peer, round) < 2 {
 		return nil, true
 	}
-	return just(&wire.Share{Step: uint8(p.PointStep()), Bytes: lie.point}), true
+	return just(&wire.Share{Step: uint8(p.ProductShareStep()), Bytes: lie.point}), true
 }

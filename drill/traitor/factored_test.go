@@ -12,13 +12,13 @@ import (
 )
 
 func TestSixServersAgreeOnAFalsePoint(t *testing.T) {
-	var p share.Points
+	var p share.Shares
 	for i := range p {
 		p[i] = []byte{0}
 	}
 	for _, liar := range []int{3, 4} {
 		traitor := link(liar, 1).t
-		p[liar-1] = betrayFactored(traitor).tilt(0, &wire.Share{Step: uint8(tally.Tags.PointStep()), Bytes: p[liar-1]}, traitor.honest)
+		p[liar-1] = betrayFactored(traitor).tilt(0, &wire.Share{Step: uint8(tally.Tags.ProductShareStep()), Bytes: p[liar-1]}, traitor.honest)
 	}
 	if five := []int{1, 2, 3, 4, 5}; !p.Fits([]int{6}, five) || bytes.Equal(p.At(five, 0), []byte{0}) {
 		t.Error("the lies are not on a wrong quartic through four honest points")
@@ -31,11 +31,11 @@ func TestEarlierChecksAreBlindToAnErrorAndTheNextIsNot(t *testing.T) {
 		next, wrong := reveal.NewCheck([32]byte{byte(k)}, table.MinWidth.Cells(), 1), make([]byte, table.MinWidth.Cells())
 		copy(wrong, unseen(checks))
 		for i, check := range checks {
-			if check.Fingerprint(wrong) != 0 {
+			if check.Sketch(wrong) != 0 {
 				t.Errorf("check %d of %d sees the error", i, k)
 			}
 		}
-		if next.Fingerprint(wrong) == 0 {
+		if next.Sketch(wrong) == 0 {
 			t.Errorf("the error that escapes %d checks is none", k)
 		}
 		checks = append(checks, next)

@@ -59,9 +59,9 @@ func (l logger) bend(raw []byte) {
 		}
 		e.Members = slices.DeleteFunc(e.Members, func(m receipt.Member) bool { return l.censored(m.Client) })
 		l.post(e)
-	case ledger.Vote:
+	case ledger.VerdictVote:
 		l.vote(e)
-	case ledger.Endorse:
+	case ledger.SuccessionSignature:
 		if e.Signature[0]++; l.any(Lie, Withhold) {
 			l.post(e)
 		} else {
@@ -76,7 +76,7 @@ func (l logger) bend(raw []byte) {
 	}
 }
 
-func (l logger) vote(truth ledger.Vote) {
+func (l logger) vote(truth ledger.VerdictVote) {
 	wrong := truth
 	switch v := &wrong.Verdict; {
 	case l.On(Frame):
@@ -115,7 +115,7 @@ func (l logger) meddle(ctx context.Context) {
 			}
 		}
 	}
-	wait.For(ctx, 3*glance)
+	wait.Sleep(ctx, 3*glance)
 }
 
 // spam posts the largest and the most statements that pass the ledger's checks.
@@ -128,7 +128,7 @@ func (l logger) spam(ctx context.Context) {
 			l.post(ledger.Holdings{Round: round, Members: members})
 		}
 		newsroom, _, _ := ed25519.GenerateKey(nil)
-		l.post(ledger.Motion{Newsroom: newsroom, Name: "Spam", Quota: 1000, Version: 1, Expires: time.Now().Add(l.fed.Period)})
-		wait.For(ctx, 10*time.Millisecond)
+		l.post(ledger.NewsroomVote{Newsroom: newsroom, Name: "Spam", Quota: 1000, Version: 1, Expires: time.Now().Add(l.fed.Period)})
+		wait.Sleep(ctx, 10*time.Millisecond)
 	}
 }

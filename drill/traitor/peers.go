@@ -44,7 +44,7 @@ func (c *peerConn) Receive(limit int) (wire.Message, error) {
 		c.replies.Store(0)
 	case *wire.Forward:
 		if c.t.On(Flood) {
-			wait.For(c.t.ctx, trickle) // so that they pile up at the sender
+			wait.Sleep(c.t.ctx, trickle) // so that they pile up at the sender
 		}
 	}
 	return m, err
@@ -129,8 +129,8 @@ func (c *peerConn) lie(m wire.Message) []wire.Message {
 	switch m := m.(type) {
 	case *wire.Share:
 		return just(c.tilt(m, c.t.honest[0]))
-	case *wire.Endorsement:
-		return just(&wire.Endorsement{Bucket: m.Bucket, Signature: spoilt(m.Signature)})
+	case *wire.BucketSignature:
+		return just(&wire.BucketSignature{Bucket: m.Bucket, Signature: spoilt(m.Signature)})
 	case *wire.Cosignature:
 		return just(c.cosignFork())
 	case *wire.Held:
@@ -156,8 +156,8 @@ func (c *peerConn) equivocate(m wire.Message) []wire.Message {
 	case *wire.Share:
 		steps, _ := c.t.tables.steps()
 		lie, misplaced = c.tilt(m, c.peer), &wire.Share{Step: (m.Step + 1) % uint8(steps), Bytes: m.Bytes}
-	case *wire.Endorsement:
-		lie, misplaced = c.lie(m)[0], &wire.Endorsement{Bucket: m.Bucket ^ 1, Signature: m.Signature}
+	case *wire.BucketSignature:
+		lie, misplaced = c.lie(m)[0], &wire.BucketSignature{Bucket: m.Bucket ^ 1, Signature: m.Signature}
 	case *wire.Cosignature:
 		lie, misplaced = c.cosignFork(), &wire.Round{Bytes: c.t.sign(c.t.invent(c.round.Load()), nil)}
 	case *wire.Round:
@@ -186,10 +186,10 @@ func (c *peerConn) withhold(m wire.Message) []wire.Message {
 		if c.replies.Add(1) == 1 {
 			break // the first comes at once
 		}
-		wait.For(c.t.ctx, c.delay())
+		wait.Sleep(c.t.ctx, c.delay())
 	case *wire.Data:
-		wait.For(c.t.ctx, c.t.fed.Period)
-	case *wire.Endorsement:
+		wait.Sleep(c.t.ctx, c.t.fed.Period)
+	case *wire.BucketSignature:
 		if c.round.Load()%2 == 0 { // in odd rounds it raises hopes of a bucket's sum
 			return nil
 		}

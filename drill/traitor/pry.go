@@ -29,7 +29,7 @@ func (t *traitor) route(peer int) server.Route {
 // talk connects to a peer as this server, and runs f until it returns or ctx ends.
 func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
 	address, identity := t.route(peer).Peer, t.fed.Server(peer).Identity
-	if conn, err := wire.Between(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, identity); err == nil {
+	if conn, err := wire.PeerProtocol(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, identity); err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		f(t.config.WrapPeer(peer, conn))
@@ -131,7 +131,7 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 // babble repeats a part of the feed for as long as the peer listens.
 func (c *peerConn) babble(m wire.Message) (err error) {
 	switch m.(type) {
-	case *wire.Share, *wire.Endorsement:
+	case *wire.Share, *wire.BucketSignature:
 		for until := time.Now().Add(c.t.fed.Period); err == nil && c.t.On(Flood) && time.Now().Before(until); {
 			err = c.Conn.Send(m)
 		}

@@ -124,7 +124,7 @@ const glance = 50 * time.Millisecond
 // repeat calls attack again and again while one of the kinds is on, with a
 // context that ends when none is.
 func (t *traitor) repeat(attack func(context.Context), kinds ...string) {
-	for wait.For(t.ctx, glance) {
+	for wait.Sleep(t.ctx, glance) {
 		if t.any(kinds...) {
 			ctx, cancel := context.WithCancel(t.ctx)
 			go func() { t.hang(ctx, kinds...); cancel() }()
@@ -136,7 +136,7 @@ func (t *traitor) repeat(attack func(context.Context), kinds ...string) {
 
 // hang waits until none of the kinds is on.
 func (t *traitor) hang(ctx context.Context, kinds ...string) {
-	for t.any(kinds...) && wait.For(ctx, glance) {
+	for t.any(kinds...) && wait.Sleep(ctx, glance) {
 	}
 }
 

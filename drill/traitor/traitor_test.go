@@ -24,9 +24,9 @@ func link(self, peer int) *peerConn {
 
 // The drill shows something only if the lies are the best there are.
 func TestFourServersAgreeOnTheLie(t *testing.T) {
-	truth := func(n int) field.Vector { return field.Vector{field.Word(9 + 5*n + 2*n*n)} }
+	truth := func(n int) field.Vector { return field.Vector{field.Element(9 + 5*n + 2*n*n)} }
 	lie := func(n int) field.Vector {
-		return field.Words(betrayWhole(link(n, 5).t).tilt(0, &wire.Share{Bytes: truth(n).Bytes()}, []int{5, 6}))
+		return field.Elements(betrayWhole(link(n, 5).t).tilt(0, &wire.Share{Bytes: truth(n).Bytes()}, []int{5, 6}))
 	}
 	wrong := map[int]field.Vector{3: lie(3), 4: lie(4), 5: truth(5)}
 	if !slices.Equal(share.Rebuild(wrong, 6), truth(6)) || share.Rebuild(wrong, 0)[0] == 9 {

@@ -28,9 +28,9 @@ func (whole) convicts(step uint8) bool {
 }
 
 func (w whole) tilt(round uint64, m *wire.Share, through []int) []byte {
-	j := field.Word(w.self)
-	by := field.Mul(field.Sub(j, field.Word(through[0])), field.Sub(j, field.Word(through[1])))
-	words := slices.Clone(field.Words(m.Bytes))
+	j := field.Element(w.self)
+	by := field.Mul(field.Sub(j, field.Element(through[0])), field.Sub(j, field.Element(through[1])))
+	words := slices.Clone(field.Elements(m.Bytes))
 	for i := range words {
 		if round%2 == 0 || i == len(words)-1 {
 			words[i] = field.Add(words[i], by)
@@ -40,21 +40,21 @@ func (w whole) tilt(round uint64, m *wire.Share, through []int) []byte {
 }
 
 func (w whole) forge(h *submission.Header, terms record.Terms) *submission.Draft {
-	d := upload.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(terms.Capacity)}.Draw(h.Client)
-	d.Ciphertext = make(field.Vector, d.Scheme.Shape.Words()) // without its pad, so it decrypts to noise
+	d := upload.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(terms.Capacity)}.NewDraft(h.Client)
+	d.Ciphertext = make(field.Vector, d.Scheme.Shape.Len()) // without its pad, so it decrypts to noise
 	d.Commit()
 	d.Sign(w.config.Key.Identity)
 	return d.Draft
 }
 
 func (whole) piece(body []byte, server int) []byte {
-	fragment := make(field.Vector, share.FragmentLen(len(field.Words(body))))
-	share.Fragment(fragment, field.Words(body), server)
+	fragment := make(field.Vector, share.FragmentLen(len(field.Elements(body))))
+	share.Fragment(fragment, field.Elements(body), server)
 	return fragment.Bytes()
 }
 
 func (whole) falsify(part *wire.Forward, server int, thorough bool) {
-	words := slices.Clone(field.Words(part.Piece))
+	words := slices.Clone(field.Elements(part.Piece))
 	if len(words) > 0 {
 		words[len(words)-1] = field.Add(words[len(words)-1], 1)
 	}
@@ -80,7 +80,7 @@ func (w whole) bend(c *peerConn, kind string, m wire.Message) ([]wire.Message, b
 	case Lie, Frame: // through the points of two servers other than the peer, which has none
 		m = &wire.Held{Piece: w.tilt(c.round.Load(), &wire.Share{Bytes: sum.Piece}, w.honestFrom(c.peer)[1:])}
 	case Withhold:
-		wait.For(w.ctx, c.delay())
+		wait.Sleep(w.ctx, c.delay())
 	}
 	return just(m), true
 }

@@ -135,9 +135,9 @@ func (f *Federation) Newcomer(seat int, at Addresses) (*federation.ServerKey, fe
 // the change's card, if it has one.
 func (f *Federation) Succeeded(s federation.Succession, key *federation.ServerKey) *Federation {
 	for n := 1; n <= federation.Quorum; n++ {
-		s.Signatures[n-1] = f.Endorse(f.Key(n), s)
+		s.Signatures[n-1] = f.SignSuccession(f.Key(n), s)
 	}
-	public, err := f.Succeed(s)
+	public, err := f.NextEra(s)
 	if err != nil {
 		panic(err)
 	}

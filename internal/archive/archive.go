@@ -64,7 +64,7 @@ type Archive struct {
 	newest *record.Round
 	recent [cached][]byte // round n is at n%cached, if appended since Open
 	gaps   map[uint64]roundGaps
-	grown  wait.Bell // rings at each Append
+	grown  wait.Signal // rings at each Append
 }
 
 // Open opens or creates the archive in dir. Rounds at the end that are torn or
@@ -226,7 +226,7 @@ func (a *Archive) Append(r *record.Round) error {
 	defer a.mu.Unlock()
 	a.next, a.newest, a.recent[r.Number%cached] = r.Number+1, r, b
 	a.noteGaps(r)
-	a.grown.Ring()
+	a.grown.Broadcast()
 	return nil
 }
 

@@ -30,7 +30,7 @@ type Kind struct{}
 
 func (Kind) MaxPiece() int { return 0 }
 
-func (Kind) Open(r *round.Round) round.Table {
+func (Kind) NewTable(r *round.Round) round.Table {
 	return &factors{Round: r, width: table.Width(r.Terms.Capacity), shares: map[int][]*share.Share{}}
 }
 
@@ -51,7 +51,7 @@ func (f *factors) Layout() round.Layout {
 		Sum: tally.MaxSum(f.width), Contributions: true,
 		Share: func(step, clients int) int { return steps[step].Fixed + clients*steps[step].PerClient },
 	}
-	l.Claim, l.Body = claim.Form{Width: f.width}.Sizes()
+	l.Claim, l.Body = claim.Encoder{Width: f.width}.Sizes()
 	for _, step := range steps {
 		l.Steps = append(l.Steps, step.Name)
 	}
@@ -61,9 +61,9 @@ func (f *factors) Layout() round.Layout {
 // Check passes every claim: any bytes are some factors, and the audit judges those.
 func (f *factors) Check(*submission.Header, int, []byte) error { return nil }
 
-// OnItsWay reports whether forwards or holdings are piling up. The limit on the log's queue
+// UploadsInFlight reports whether forwards or holdings are piling up. The limit on the log's queue
 // is about a second of holdings at full size.
-func (f *factors) OnItsWay() bool {
+func (f *factors) UploadsInFlight() bool {
 	return f.Peers.Backlog() > 500*time.Millisecond || f.Log.Queued() > 200<<10
 }
 
@@ -75,18 +75,18 @@ func (f *factors) Prepare(b *round.Bucket) bool {
 			break
 		}
 	}
-	held, err := f.Obtain(f.Alive, b.Members, false)
+	held, err := f.GetOrRepair(f.Alive, b.Members, false)
 	if err != nil {
 		return false
 	}
 	shares := make([]*share.Share, len(held))
-	f.Aside(func() {
+	f.Unlocked(func() {
 		for i, h := range held {
 			shares[i] = share.Of(h.Held, f.Self, f.width)
 		}
 	})
 	f.shares[b.Index] = shares
-	f.Changed.Ring()
+	f.Changed.Broadcast()
 	return true
 }
 
@@ -126,9 +126,9 @@ func (f *factors) gather(ctx context.Context) (*tally.Round, error) {
 // open gives the share that work returns, and returns the secrets once five shares agree.
 func (f *factors) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
 	var mine []byte
-	f.Aside(func() { mine = work() })
-	err = f.Open(ctx, step, mine, func(shares round.Shares) round.Judge {
-		opened, ok := share.Open(share.Points(shares), len(mine))
+	f.Unlocked(func() { mine = work() })
+	err = f.OpenShares(ctx, step, mine, func(shares round.Shares) round.ShareVerifier {
+		opened, ok := share.Open(share.Shares(shares), len(mine))
 		if !ok {
 			return nil
 		}
@@ -168,7 +168,7 @@ func (f *factors) Audit(ctx context.Context) (v record.Verdict, encoded []byte, 
 	}
 	var sum *tally.Sum
 	var peeled bool
-	if f.Aside(func() { sum, peeled = r.NewSum(coin, revealed) }); !peeled {
+	if f.Unlocked(func() { sum, peeled = r.NewSum(coin, revealed) }); !peeled {
 		v.Outcome = record.Overfull
 		return v, nil, nil
 	}
@@ -202,7 +202,7 @@ func (f *factors) convict(ctx context.Context, r *tally.Round) (coin claim.Coin,
 func (f *factors) Adopt(v record.Verdict, encoded []byte) bool {
 	r := f.blank()
 	var sum *tally.Sum
-	f.Aside(func() {
+	f.Unlocked(func() {
 		if r.HashSum(encoded) == v.Sum {
 			sum, _ = r.ParseSum(encoded) // honest servers voted for it
 		}
@@ -224,13 +224,13 @@ type pending struct {
 // the verdict, because it shows nothing.
 func (f *factors) commitTexts(v record.Verdict, texts *tally.Table) {
 	number := f.Number
-	p := &pending{ballot: ledger.Vote{Round: number, Verdict: v}.Ballot(f.Federation), table: texts}
+	p := &pending{ballot: ledger.VerdictVote{Round: number, Verdict: v}.Ballot(f.Federation), table: texts}
 	f.texts = p
 	f.Spawn(func() {
 		p.point = f.commit(texts, func(hash [32]byte) ledger.Statement {
 			return ledger.CommitTexts{Round: number, Ballot: p.ballot, Hash: hash}
 		})
-		f.Changed.Ring()
+		f.Changed.Broadcast()
 	})
 }
 
@@ -239,7 +239,7 @@ func (f *factors) Texts(ctx context.Context, result *record.Record) error {
 	if v.Count == 0 {
 		return nil
 	}
-	if f.texts == nil || f.texts.ballot != (ledger.Vote{Round: f.Number, Verdict: v}).Ballot(f.Federation) {
+	if f.texts == nil || f.texts.ballot != (ledger.VerdictVote{Round: f.Number, Verdict: v}).Ballot(f.Federation) {
 		// This server has had no part in the audit since it last started.
 		r, err := f.gather(ctx)
 		if err != nil {
@@ -261,7 +261,7 @@ func (f *factors) Texts(ctx context.Context, result *record.Record) error {
 		return err
 	}
 	complete := false
-	if f.Aside(func() { result.Posts, complete = sum.Plan.Texts(revealed) }); !complete {
+	if f.Unlocked(func() { result.Posts, complete = sum.Plan.Texts(revealed) }); !complete {
 		result.Unrecovered = 1 // so that every sender looks for their post
 	}
 	return nil

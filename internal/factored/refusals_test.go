@@ -22,16 +22,16 @@ import (
 // alone returns the table of a round that does not run.
 func alone() *factors {
 	fed := federationtest.New(federationtest.Options{Tables: federation.Factored})
-	host := &round.Host{Config: round.Config{Federation: fed.Federation}, Tasks: task.Tasks{Scheduler: new(wait.Turns)}, Self: 1}
-	return Kind{}.Open(&round.Round{Host: host, Terms: record.Terms{Capacity: federation.MinWidth}}).(*factors)
+	host := &round.Host{Config: round.Config{Federation: fed.Federation}, Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}, Self: 1}
+	return Kind{}.NewTable(&round.Round{Host: host, Terms: record.Terms{Capacity: federation.MinWidth}}).(*factors)
 }
 
 func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
 	f := alone()
-	r, empty := f.blank(), make([]byte, table.Width(federation.MinWidth).Cells()*2*gf.WordSize)
+	r, empty := f.blank(), make([]byte, table.Width(federation.MinWidth).Cells()*2*gf.ElementSize)
 	named, _ := r.NewSum(claim.Coin{1}, empty)
 	other, _ := r.NewSum(claim.Coin{2}, empty)
-	f.Do(func() {
+	f.Locked(func() {
 		if v := (record.Verdict{Sum: r.HashSum(named.Bytes())}); f.Adopt(v, other.Bytes()) || !f.Adopt(v, named.Bytes()) {
 			t.Error("want the named sum, and no other")
 		}
@@ -44,7 +44,7 @@ func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 		f.Buckets = make([][]receipt.Member, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		f.Do(func() {
+		f.Locked(func() {
 			if _, err := f.gather(ctx); err == nil {
 				t.Error("it went on without a bucket's shares")
 			}
@@ -59,7 +59,7 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 		f.Buckets = [][]receipt.Member{admitted}
 		ended, cancel := context.WithCancel(t.Context())
 		cancel() // so that any wait fails
-		f.Do(func() {
+		f.Locked(func() {
 			if v, _, err := f.Audit(ended); err != nil || v.Outcome != record.TooFew {
 				t.Errorf("with %d clients: %v, %v", len(f.clients()), v.Outcome, err)
 			}
@@ -70,10 +70,10 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 func TestTheTextsWaitForThisServersPoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, result := alone(), &record.Record{Verdict: record.Verdict{Outcome: record.Published, Count: 1}}
-		f.texts = &pending{ballot: ledger.Vote{Verdict: result.Verdict}.Ballot(f.Federation)}
+		f.texts = &pending{ballot: ledger.VerdictVote{Verdict: result.Verdict}.Ballot(f.Federation)}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		f.Do(func() {
+		f.Locked(func() {
 			if f.Texts(ctx, result) == nil {
 				t.Error("it went on without it")
 			}

@@ -16,8 +16,8 @@ import (
 // commit works out this server's point of a table, and posts its hash.
 func (f *factors) commit(t *tally.Table, statement func(hash [32]byte) ledger.Statement) (point []byte) {
 	var hash [32]byte
-	f.Aside(func() { point = t.Point(); hash = t.Hash(f.Self, point) })
-	f.Post(statement(hash))
+	f.Unlocked(func() { point = t.ProductShare(); hash = t.Hash(f.Self, point) })
+	f.Submit(statement(hash))
 	return point
 }
 
@@ -33,7 +33,7 @@ type revealing struct {
 
 // evidence is what a table is accepted on. Nothing in it is ever replaced.
 type evidence struct {
-	points share.Points // the first from each server
+	points share.Shares // the first from each server
 	checks []judgement  // those that have been run
 }
 
@@ -41,17 +41,17 @@ type evidence struct {
 type judgement struct {
 	check       *tally.Check
 	judged      []ledger.Commitment
-	fingerprint gf.Word
+	fingerprint gf.Element
 }
 
 // reveal sends this server's point, and returns the table. Until ctx ends, the server goes
 // on helping the peers that do not have it yet.
 func (f *factors) reveal(ctx context.Context, t *tally.Table, point []byte, committed func() []ledger.Commitment) ([]byte, error) {
 	v := &revealing{factors: f, table: t, committed: committed}
-	name := tally.Steps(f.width)[t.Payload.PointStep()].Name
-	f.Mark(name + "_work")
-	defer f.Mark(name + "_open")
-	f.Give(t.Payload.PointStep(), point)
+	name := tally.Steps(f.width)[t.Payload.ProductShareStep()].Name
+	f.MarkStage(name + "_work")
+	defer f.MarkStage(name + "_open")
+	f.ReleaseShare(t.Payload.ProductShareStep(), point)
 	for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
 		f.Spawn(func() { v.check(ctx, k) })
 	}
@@ -60,7 +60,7 @@ func (f *factors) reveal(ctx context.Context, t *tally.Table, point []byte, comm
 		if have := v.collect() + len(v.checks); have > weighed {
 			var result []byte
 			e := v.evidence
-			f.Aside(func() { result = e.accept(t) })
+			f.Unlocked(func() { result = e.accept(t) })
 			v.result, weighed = result, have
 		}
 		return v.result != nil
@@ -73,7 +73,7 @@ func (f *factors) reveal(ctx context.Context, t *tally.Table, point []byte, comm
 
 // collect takes in the points that have come, and returns how many it has.
 func (v *revealing) collect() int {
-	for i, point := range v.Shares(v.table.Payload.PointStep()) {
+	for i, point := range v.Shares(v.table.Payload.ProductShareStep()) {
 		if v.points[i] == nil && len(point) == v.table.Size() {
 			v.points[i] = point
 		}
@@ -87,7 +87,7 @@ func (e evidence) accept(t *tally.Table) []byte {
 		return table
 	}
 	for _, j := range e.checks {
-		var judged share.Points
+		var judged share.Shares
 		for _, c := range j.judged {
 			if point := e.points[c.Server-1]; t.Hash(c.Server, point) == c.Hash {
 				judged[c.Server-1] = point
@@ -106,7 +106,7 @@ func (v *revealing) check(ctx context.Context, k int) {
 		var mine []byte
 		err := v.Await(ctx, func() bool {
 			if mine == nil && v.calledFor(k, step) {
-				v.Aside(func() { mine = work() })
+				v.Unlocked(func() { mine = work() })
 			}
 			return mine != nil && v.calledFor(k, step) // the last points may have come meanwhile
 		})
@@ -125,9 +125,9 @@ func (v *revealing) check(ctx context.Context, k int) {
 	if err != nil {
 		return
 	}
-	if truth, err := open(truthStep, func() []byte { return check.Truth(blinded) }); err == nil {
+	if truth, err := open(truthStep, func() []byte { return check.SketchShare(blinded) }); err == nil {
 		v.checks = append(v.checks, judgement{check, v.committed()[:k], gf.At(truth, 0)})
-		v.Changed.Ring()
+		v.Changed.Broadcast()
 	}
 }
 
@@ -149,8 +149,8 @@ func (v *revealing) nameLiars() {
 		return
 	}
 	var liars []int
-	v.Aside(func() { liars = reveal.Liars(&v.points, v.result) })
+	v.Unlocked(func() { liars = reveal.Liars(&v.points, v.result) })
 	for _, server := range liars {
-		v.Caught(server, round.LieShare, v.Number)
+		v.ReportLie(server, round.LieShare, v.Number)
 	}
 }

@@ -16,7 +16,7 @@ type CommitTags struct {
 }
 
 // CommitTexts gives the hash of the server's point of a round's table of texts.
-// That table depends on the verdict, so the statement names a [Vote.Ballot], and
+// That table depends on the verdict, so the statement names a [VerdictVote.Ballot], and
 // counts only if that ballot wins. It may be posted before the verdict or
 // after, whether or not the server's own vote was taken.
 type CommitTexts struct {
@@ -81,7 +81,7 @@ func (e CommitTexts) apply(l *Ledger, from int) {
 // opensTexts reports whether ballot is that of the round's verdict, and the
 // round has texts to open.
 func (l *Ledger) opensTexts(round uint64, verdict record.Verdict, ballot [32]byte) bool {
-	return verdict.Outcome == record.Published && ballot == Vote{round, verdict}.Ballot(l.fed)
+	return verdict.Outcome == record.Published && ballot == VerdictVote{round, verdict}.Ballot(l.fed)
 }
 
 // settle returns a round's commitments as they are once it has its verdict. A

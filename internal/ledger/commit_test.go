@@ -20,7 +20,7 @@ func closed(t *testing.T) *world {
 }
 
 func (w *world) texts(v record.Verdict, hash byte) CommitTexts {
-	return CommitTexts{2, Vote{2, v}.Ballot(w.fed.Federation), [32]byte{hash}}
+	return CommitTexts{2, VerdictVote{2, v}.Ballot(w.fed.Federation), [32]byte{hash}}
 }
 
 func commitmentsOf(hash byte, servers ...int) (list []Commitment) {
@@ -41,7 +41,7 @@ func TestTrapFirstHashesStayInLogOrder(t *testing.T) {
 	w.say(w.texts(published, 1), 6, 2)
 	w.refuses(errNoEffect, w.texts(published, 2), 6)
 	w.restore()
-	w.say(Vote{2, published}, five...)
+	w.say(VerdictVote{2, published}, five...)
 	w.say(w.texts(published, 1), 1)
 	w.restore()
 	w.refuses(errNoEffect, w.texts(published, 2), 6)
@@ -54,8 +54,8 @@ func TestTrapFirstHashesStayInLogOrder(t *testing.T) {
 // whose votes came too late are then needed for five true points.
 func TestTrapSixthAndSeventhHashesCount(t *testing.T) {
 	w := closed(t)
-	w.Apply(w.clock, slices.Concat(from(Vote{2, published}, seven...), from(w.texts(published, 1), 1, 2, 3, 4, 5, 6)))
-	w.refuses(errNoEffect, Vote{2, published}, 7)
+	w.Apply(w.clock, slices.Concat(from(VerdictVote{2, published}, seven...), from(w.texts(published, 1), 1, 2, 3, 4, 5, 6)))
+	w.refuses(errNoEffect, VerdictVote{2, published}, 7)
 	w.say(Published{2}, 1, 2, 3, 4)
 	if w.say(w.texts(published, 1), 7); !slices.Equal(w.round(2).Texts, commitmentsOf(1, seven...)) {
 		t.Errorf("texts %v", w.round(2).Texts)
@@ -72,7 +72,7 @@ func TestTrapHashUnderALosingBallotHoldsNoPlace(t *testing.T) {
 	if len(w.round(2).Texts) > 0 {
 		t.Error("hashes are shown before any ballot has won")
 	}
-	w.say(Vote{2, published}, five...)
+	w.say(VerdictVote{2, published}, five...)
 	w.refuses(errNoEffect, w.texts(other, 2), 7) // a replay must not use up its one hash
 	if w.say(w.texts(published, 1), 7); !slices.Equal(w.round(2).Texts, commitmentsOf(1, 1, 2, 3, 4, 5, 7)) {
 		t.Errorf("texts %v", w.round(2).Texts)
@@ -83,13 +83,13 @@ func TestTrapHashUnderALosingBallotHoldsNoPlace(t *testing.T) {
 func TestHashesOfTextsWaitForTheRoundBefore(t *testing.T) {
 	w := closed(t)
 	w.say(Close{3}, five...)
-	w.say(Vote{3, published}, five...)
-	w.say(CommitTexts{3, Vote{3, published}.Ballot(w.fed.Federation), [32]byte{1}}, five...)
+	w.say(VerdictVote{3, published}, five...)
+	w.say(CommitTexts{3, VerdictVote{3, published}.Ballot(w.fed.Federation), [32]byte{1}}, five...)
 	w.say(w.texts(published, 2), 6)
 	if len(w.round(3).Texts) > 0 {
 		t.Error("hashes are shown before the verdict")
 	}
-	w.say(Vote{2, published}, five...)
+	w.say(VerdictVote{2, published}, five...)
 	if a, b := w.round(2).Texts, w.round(3).Texts; !slices.Equal(a, commitmentsOf(2, 6)) || !slices.Equal(b, commitmentsOf(1, five...)) {
 		t.Errorf("texts %v, then %v", a, b)
 	}
@@ -97,7 +97,7 @@ func TestHashesOfTextsWaitForTheRoundBefore(t *testing.T) {
 
 func TestAbortedRoundHasNoHashesOfTexts(t *testing.T) {
 	overfull := record.Verdict{Outcome: record.Overfull}
-	for _, end := range []Statement{Vote{2, overfull}, GiveUp{2}} {
+	for _, end := range []Statement{VerdictVote{2, overfull}, GiveUp{2}} {
 		w := closed(t)
 		w.say(w.texts(overfull, 1), 1)
 		w.say(w.texts(published, 1), 2)
@@ -120,7 +120,7 @@ func TestHashesAreTakenOnlyInTheirTime(t *testing.T) {
 	}
 	refuseBoth(w)
 	w.say(Close{2}, five...)
-	w.say(Vote{2, published}, five...)
+	w.say(VerdictVote{2, published}, five...)
 	w.refuses(errNoEffect, CommitTags{Round: 2}, 1)
 	w.say(Published{2}, five...)
 	refuseBoth(w)

@@ -60,10 +60,10 @@ type Ledger struct {
 type server struct {
 	key       []byte // its newest sealing key
 	keySerial uint64
-	keyRound  uint64   // the round that was next to close when the key was posted
-	published uint64   // how many rounds it says it has published
-	motions   []Motion // its votes that have not carried or lapsed
-	removals  []Remove // likewise
+	keyRound  uint64         // the round that was next to close when the key was posted
+	published uint64         // how many rounds it says it has published
+	motions   []NewsroomVote // its votes that have not carried or lapsed
+	removals  []RemovalVote  // likewise
 	spent     spent
 
 	whereabouts whereabouts
@@ -103,7 +103,7 @@ func votersFor(votes [federation.Size][32]byte, hash [32]byte) (voters set) {
 	return voters
 }
 
-// New returns the founding ledger, before the first block. Later eras [Inherit] theirs.
+// New returns the founding ledger, before the first block. Later eras [NewEra] theirs.
 func New(fed *federation.Federation) *Ledger {
 	l := &Ledger{fed: fed, sizer: newSizer(fed), now: time.UnixMilli(0).UTC(), register: newRegister()}
 	for _, n := range fed.Newsrooms {
@@ -118,7 +118,7 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // statement must not wait behind others; quotas keep the urgent ones few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Statement.(type) {
-	case Holdings, Enrol, Amend, Motion, Rejoin, Cancel, Remove:
+	case Holdings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote:
 	default:
 		urgent = true
 	}
@@ -130,8 +130,8 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	if t := time.UnixMilli(blockTime.UnixMilli()).UTC(); t.After(l.now) && !l.Frozen() {
 		l.now = t
 	}
-	l.dropMotions(func(m Motion) bool { return !m.Expires.After(l.now) })
-	l.dropRemovals(func(e Remove) bool { return !e.Expires.After(l.now) })
+	l.dropMotions(func(m NewsroomVote) bool { return !m.Expires.After(l.now) })
+	l.dropRemovals(func(e RemovalVote) bool { return !e.Expires.After(l.now) })
 	l.dropLapsedAmendments()
 	for _, s := range statements {
 		if l.allows(s) == nil {

@@ -86,7 +86,7 @@ func (w *world) finish(n uint64, v record.Verdict) View {
 	w.clock = w.round(n).Terms.Deadline
 	w.say(Close{n}, five...)
 	w.clock = w.clock.Add(time.Second)
-	w.say(Vote{n, v}, five...)
+	w.say(VerdictVote{n, v}, five...)
 	r := w.round(n)
 	w.say(Published{n}, five...)
 	return r
@@ -170,7 +170,7 @@ func TestBucketsAreOfOneBlock(t *testing.T) {
 
 func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
-	w.refuses(errNoEffect, Vote{2, published}, 1)
+	w.refuses(errNoEffect, VerdictVote{2, published}, 1)
 	w.refuses(errNoEffect, GiveUp{2}, 1)
 	w.say(Close{3}, five...)
 	w.say(Close{2}, 1, 2, 3, 4, 4)
@@ -179,7 +179,7 @@ func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
 	}
 	w.clock = w.clock.Add(time.Minute)
 	w.say(Close{2}, 7)
-	w.say(Vote{3, published}, five...)
+	w.say(VerdictVote{3, published}, five...)
 	if r := w.round(3); !r.Closed.Equal(w.clock) || r.Verdict != nil {
 		t.Fatalf("round 3 is %+v", r)
 	}
@@ -196,7 +196,7 @@ func TestRecordIsNeverDatedBeforeItsDeadline(t *testing.T) {
 		deadline := w.round(2).Terms.Deadline
 		w.clock = deadline.Add(late)
 		w.say(Close{2}, five...)
-		w.say(Vote{2, published}, five...)
+		w.say(VerdictVote{2, published}, five...)
 		if got := w.round(2).Record().Closed.Sub(deadline); got != max(late, 0) {
 			t.Errorf("a close %v after the deadline is recorded as %v after it", late, got)
 		}
@@ -208,14 +208,14 @@ func TestVerdictNeedsFiveAlike(t *testing.T) {
 	w.say(Close{2}, five...)
 	framed := published
 	framed.Convicted = []uint32{1}
-	w.say(Vote{2, framed}, 6, 7)
-	w.say(Vote{2, published}, 1, 2, 3, 4)
+	w.say(VerdictVote{2, framed}, 6, 7)
+	w.say(VerdictVote{2, published}, 1, 2, 3, 4)
 	w.say(GiveUp{2}, 1, 2, 6, 7)
-	w.refuses(errNoEffect, Vote{2, published}, 7)
+	w.refuses(errNoEffect, VerdictVote{2, published}, 7)
 	if w.round(2).Verdict != nil {
 		t.Fatal("decided on four votes")
 	}
-	w.Apply(w.clock, []Signed{{5, GiveUp{2}}, {5, Vote{2, published}}})
+	w.Apply(w.clock, []Signed{{5, GiveUp{2}}, {5, VerdictVote{2, published}}})
 	if c, _ := w.Client(1); !reflect.DeepEqual(*w.round(2).Verdict, published) || c.Standing != Enrolled {
 		t.Errorf("verdict %+v, client %v", w.round(2).Verdict, c.Standing)
 	}
@@ -227,7 +227,7 @@ func TestTrapDecidedRoundNeverAborts(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
 	w.say(Close{2}, five...)
 	w.say(GiveUp{2}, 1, 2, 6, 7)
-	w.say(Vote{2, published}, five...)
+	w.say(VerdictVote{2, published}, five...)
 	for _, n := range seven {
 		w.refuses(errNoEffect, GiveUp{2}, n)
 	}
@@ -368,7 +368,7 @@ func TestEnrolment(t *testing.T) {
 func TestTrapTwoServersCannotMintClients(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
 	own := federation.NewNewsroomKey()
-	w.say(Motion{own.Public().(ed25519.PublicKey), "Ours", 10, false, 1, epoch.Add(time.Hour)}, 6, 7, 6, 7, 6)
+	w.say(NewsroomVote{own.Public().(ed25519.PublicKey), "Ours", 10, false, 1, epoch.Add(time.Hour)}, 6, 7, 6, 7, 6)
 	w.say(enrol(federation.Invite(w.fed.Federation, own, 1).Enrol(secretKey(1))), 6)
 
 	honest := w.fed.Invite(1).Enrol(secretKey(2))
@@ -388,7 +388,7 @@ func TestTrapTwoServersCannotMintClients(t *testing.T) {
 func TestMotions(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 1)
 	n := w.fed.Newsrooms[0]
-	suspend := Motion{n.Key, n.Name, 5, true, 1, epoch.Add(time.Hour)}
+	suspend := NewsroomVote{n.Key, n.Name, 5, true, 1, epoch.Add(time.Hour)}
 	other := suspend
 	other.Quota = 6
 	w.say(other, 1, 7)
@@ -404,7 +404,7 @@ func TestMotions(t *testing.T) {
 	}
 	w.refuses(errNoEffect, Holdings{2, members(1, 1, 0)}, 1)
 
-	resume := Motion{n.Key, n.Name, 5, false, 2, epoch.Add(time.Hour)}
+	resume := NewsroomVote{n.Key, n.Name, 5, false, 2, epoch.Add(time.Hour)}
 	w.say(resume, 1, 2, 3, 4)
 	w.clock = resume.Expires
 	w.refuses(nil, resume, 1)
@@ -423,7 +423,7 @@ func TestMotionsAreBounded(t *testing.T) {
 	w := opened(t, federationtest.Options{}, 0)
 	for round := range uint32(3) {
 		for i := range uint32(100) {
-			w.say(Motion{clientKey(100*round + i), "Spam", 1, false, 1, epoch.Add(time.Hour)}, 7)
+			w.say(NewsroomVote{clientKey(100*round + i), "Spam", 1, false, 1, epoch.Add(time.Hour)}, 7)
 		}
 		if got, want := len(w.Motions()), min(int(round+1)*motionsPerRound, maxMotions); got != want {
 			t.Errorf("%d motions pending, want %d", got, want)
@@ -444,8 +444,8 @@ func TestARoundIsOpenedOnlyIfThreeVouchForIt(t *testing.T) {
 		if r := w.round(3); r.Closed.IsZero() || r.Agreed != stalled || r.Verdict != nil {
 			t.Fatalf("with %d vouchers, round 3 is %+v while round 2 is audited", vouchers, r)
 		}
-		w.say(Vote{3, published}, five...)
-		w.say(Vote{2, published}, five...)
+		w.say(VerdictVote{3, published}, five...)
+		w.say(VerdictVote{2, published}, five...)
 		if got := w.round(3).Verdict.Outcome; (got == record.Stalled) != stalled {
 			t.Errorf("with %d vouchers, the round is %v", vouchers, got)
 		}

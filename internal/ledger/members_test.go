@@ -49,16 +49,16 @@ func (w *world) pass(rounds int, present ...uint32) {
 }
 
 func (w *world) returning(n uint32) Rejoin {
-	return Rejoin{[]federation.Return{federation.NewReturn(w.fed.Federation, secretKey(n), w.Ticket())}}
+	return Rejoin{[]federation.RejoinRequest{federation.NewRejoinRequest(w.fed.Federation, secretKey(n), w.Ticket())}}
 }
 
-func (w *world) removal(serial uint32) Remove {
-	return Remove{[32]byte(w.newsrooms[0].Key), serial, w.clock.Add(time.Hour)}
+func (w *world) removal(serial uint32) RemovalVote {
+	return RemovalVote{[32]byte(w.newsrooms[0].Key), serial, w.clock.Add(time.Hour)}
 }
 
 func (w *world) suspend(suspended bool, quota int) {
 	n := w.newsrooms[0]
-	w.say(Motion{n.Key, n.Name, quota, suspended, n.Version + 1, w.clock.Add(time.Hour)}, five...)
+	w.say(NewsroomVote{n.Key, n.Name, quota, suspended, n.Version + 1, w.clock.Add(time.Hour)}, five...)
 }
 
 func TestOnlyPublishedRoundsMakeAnAbsence(t *testing.T) {
@@ -71,8 +71,8 @@ func TestOnlyPublishedRoundsMakeAnAbsence(t *testing.T) {
 		w.say(Holdings{w.NextToClose(), members(1, 1, 0)}, five...)
 		w.say(Holdings{w.NextToClose(), members(2, 2, 0)}, 6, 7) // two liars keep nobody alive
 		w.pass(1)
-		if w.Away() != played/50 {
-			t.Fatalf("after %d rounds, %d are away", played, w.Away())
+		if w.ExpiredClients() != played/50 {
+			t.Fatalf("after %d rounds, %d are away", played, w.ExpiredClients())
 		}
 	}
 	if c, _ := w.Client(1); c.Standing != Enrolled {
@@ -96,11 +96,11 @@ func TestAMemberRejoinsWithItsKeyAlone(t *testing.T) {
 	}
 
 	forged := w.returning(2)
-	forged.Returns[0].Signature[0]++
+	forged.Requests[0].Signature[0]++
 	w.say(forged, 7)
 	w.refuses(errQuota, w.returning(2), 7)
 	back := w.returning(2)
-	back.Returns = slices.Repeat(back.Returns, 2)
+	back.Requests = slices.Repeat(back.Requests, 2)
 	if w.say(back, 1); w.Clients() != 2 || w.newsrooms[0].Used != 2 {
 		t.Errorf("%d members have used %d invitations", w.Clients(), w.newsrooms[0].Used)
 	}
@@ -134,8 +134,8 @@ func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 	w.say(Close{last}, five...)
 	w.say(Close{last + 1}, five...)
 	w.say(SealingKey{2, []byte("never replaced")}, 1) // as late as can be, for a server that is behind to use it
-	w.say(Vote{last, published}, five...)
-	w.say(Vote{last + 1, published}, five...)
+	w.say(VerdictVote{last, published}, five...)
+	w.say(VerdictVote{last + 1, published}, five...)
 	w.stands(2, Expired)
 	for serial := uint32(3); ; serial++ {
 		w.say(enrol(w.fed.Invite(serial).Enrol(secretKey(serial))), 1)
@@ -161,7 +161,7 @@ func TestAFullFederationGetsItsNumbersBack(t *testing.T) {
 	w.pass(sweeps+1, 1)
 	full := append(slices.Clone(w.leases), make([]lease, MaxClients-2)...)
 	few := w.leases
-	if w.leases = full; w.CanRejoin(w.returning(2).Returns[0]) != ErrFull {
+	if w.leases = full; w.CanRejoin(w.returning(2).Requests[0]) != ErrFull {
 		t.Error("there is a number beyond the last")
 	}
 	w.leases = few
@@ -212,7 +212,7 @@ func TestTrapARemovalTakesFiveAndAltersNoRound(t *testing.T) {
 	w.refuses(nil, lapsing, 5)
 	w.say(w.removal(1), 3, 4, 6, 7, 7)
 	w.say(w.removal(2), 1, 2) // begun at the same time
-	w.say(Remove{[32]byte{1}, 1, epoch.Add(time.Hour)}, 1)
+	w.say(RemovalVote{[32]byte{1}, 1, epoch.Add(time.Hour)}, 1)
 	w.refuses(nil, w.removal(4), 1)
 	w.refuses(errNoEffect, w.removal(1), 7)
 	w.reload()
@@ -257,18 +257,18 @@ func TestOnlyItsNewsroomCancelsAnInvitation(t *testing.T) {
 	w.say(w.removal(1), five...)
 	w.reload()
 	w.stands(2, Enrolled)
-	want := []federation.Fate{federation.Removed, federation.Used, federation.Cancelled, federation.Cancelled, federation.Unused}
-	if _, fates, _ := w.Fates(w.newsrooms[0].Key, 1, 5); !slices.Equal(fates, want) || w.CanEnrol(w.fed.Invite(3).Enrol(secretKey(3))) != ErrCancelled {
+	want := []federation.InvitationState{federation.Removed, federation.Used, federation.Cancelled, federation.Cancelled, federation.Unused}
+	if _, fates, _ := w.InvitationStates(w.newsrooms[0].Key, 1, 5); !slices.Equal(fates, want) || w.CanEnrol(w.fed.Invite(3).Enrol(secretKey(3))) != ErrCancelled {
 		t.Errorf("the invitations are %v", fates)
 	}
-	if _, _, known := w.Fates(clientKey(1), 1, 5); known {
+	if _, _, known := w.InvitationStates(clientKey(1), 1, 5); known {
 		t.Error("a stranger is told of a newsroom's invitations")
 	}
 
 	for i := range maxSpans - 1 {
 		w.newsrooms[0].Cancelled = append(w.newsrooms[0].Cancelled, Span{100 + 2*i, 100 + 2*i})
 	}
-	if _, err := w.CanCancel(cancel(6, 6).Cancellation); !errors.Is(err, ErrScattered) {
+	if _, err := w.CanCancel(cancel(6, 6).Cancellation); !errors.Is(err, ErrTooManyRanges) {
 		t.Errorf("one span too many: %v", err)
 	}
 	if needed, err := w.CanCancel(cancel(5, 6).Cancellation); !needed {

@@ -51,7 +51,7 @@ func (e Move) check(l *Ledger, from int) error {
 	case w.paidUpAt > l.NextToClose()+(movesAtOnce-1)*roundsPerMove:
 		return errQuota
 	}
-	return l.fed.Server(from).Signed(e.To)
+	return l.fed.Server(from).VerifyAddresses(e.To)
 }
 
 func (e Move) apply(l *Ledger, from int) {

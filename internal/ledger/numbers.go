@@ -21,8 +21,8 @@ const (
 	// its member. A server that knows a number's chain does not look at the signature,
 	// so until then the old holder could pass for a new one.
 	quarantine = 2 + maxKeyAge
-	// MaxReturns is how many one [Rejoin] can hold.
-	MaxReturns = 512
+	// MaxRejoins is how many one [Rejoin] can hold.
+	MaxRejoins = 512
 )
 
 // numbers says who has each number.
@@ -128,18 +128,18 @@ func (l *Ledger) reindexNumbers() bool {
 }
 
 // Rejoin passes on expired members' returns. The server must have verified each, as for [Enrol].
-type Rejoin struct{ Returns []federation.Return }
+type Rejoin struct{ Requests []federation.RejoinRequest }
 
 func (Rejoin) kind() uint8 { return 22 }
 
 func (e Rejoin) walk(c *coder.Coder) Statement {
-	coder.List(c, &e.Returns, MaxReturns, 1, func(r *federation.Return) { r.Walk(c) })
+	coder.List(c, &e.Requests, MaxRejoins, 1, func(r *federation.RejoinRequest) { r.Walk(c) })
 	return e
 }
 
 // CanRejoin says why r would be refused now, if it would. It does not check r's signature.
 // The newsroom's quota plays no part: lowering it removes nobody, and expiry gives nothing back to it.
-func (l *Ledger) CanRejoin(r federation.Return) error {
+func (l *Ledger) CanRejoin(r federation.RejoinRequest) error {
 	switch _, standing := l.Lookup(r.Client[:]); {
 	case standing != Expired:
 		return errors.New("this key is not that of an expired member")
@@ -155,11 +155,11 @@ func (e Rejoin) check(l *Ledger, from int) error {
 	if l.servers[from-1].spent.forged {
 		return errQuota
 	}
-	return effectIf(slices.ContainsFunc(e.Returns, func(r federation.Return) bool { return l.CanRejoin(r) == nil }))
+	return effectIf(slices.ContainsFunc(e.Requests, func(r federation.RejoinRequest) bool { return l.CanRejoin(r) == nil }))
 }
 
 func (e Rejoin) apply(l *Ledger, from int) {
-	for _, r := range e.Returns {
+	for _, r := range e.Requests {
 		if l.CanRejoin(r) != nil {
 			continue
 		}

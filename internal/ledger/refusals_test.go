@@ -37,9 +37,9 @@ func TestSignedButMalformedStatements(t *testing.T) {
 		"kind zero":              with(body(Close{2}), 2, 0),
 		"an unknown kind":        with(body(Close{2}), 2, byte(len(kinds))),
 		"a move to nowhere":      body(Move{federation.Addresses{Version: 2}}),
-		"a vote that it stalled": body(Vote{2, record.Verdict{Outcome: record.Stalled}}),
+		"a vote that it stalled": body(VerdictVote{2, record.Verdict{Outcome: record.Stalled}}),
 		"a byte more":            append(body(Close{2}), 0),
-		"a bitmap ending in 00":  with(body(Vote{2, record.Verdict{Outcome: record.Published, Convicted: []uint32{1}}}), -1, 0),
+		"a bitmap ending in 00":  with(body(VerdictVote{2, record.Verdict{Outcome: record.Published, Convicted: []uint32{1}}}), -1, 0),
 	} {
 		if parse(body) == nil {
 			t.Errorf("%s: accepted", name)
@@ -59,8 +59,8 @@ func TestEachVoteIsTakenOnce(t *testing.T) {
 	w.say(Close{3}, five...)
 	w.say(GiveUp{2}, 1)
 	w.refuses(errNoEffect, GiveUp{2}, 1)
-	w.say(Vote{3, published}, five...) // agreed, and waiting for round 2
-	w.refuses(errNoEffect, Vote{3, published}, 6)
+	w.say(VerdictVote{3, published}, five...) // agreed, and waiting for round 2
+	w.refuses(errNoEffect, VerdictVote{3, published}, 6)
 }
 
 func TestTheRegisterIsBounded(t *testing.T) {
@@ -71,7 +71,7 @@ func TestTheRegisterIsBounded(t *testing.T) {
 	for i := range uint32(federation.MaxNewsrooms - 1) {
 		w.setNewsroom(Newsroom{Newsroom: federation.Newsroom{Name: "More", Key: clientKey(i)}})
 	}
-	w.refuses(nil, Motion{Newsroom: clientKey(1 << 20), Name: "One too many", Version: 1, Expires: epoch.Add(time.Hour)}, 1)
+	w.refuses(nil, NewsroomVote{Newsroom: clientKey(1 << 20), Name: "One too many", Version: 1, Expires: epoch.Add(time.Hour)}, 1)
 	w.leases = make([]lease, MaxClients)
 	if err := w.CanEnrol(w.fed.Invite(1).Enrol(secretKey(1))); err != ErrFull {
 		t.Errorf("with every place taken: %v", err)

@@ -151,8 +151,8 @@ func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, Standing) {
 // Clients returns how many members have a number.
 func (l *Ledger) Clients() int { return len(l.leases) - len(l.vacant) }
 
-// Away returns how many members have expired.
-func (l *Ledger) Away() int { return len(l.clients) - l.Clients() }
+// ExpiredClients returns how many members have expired.
+func (l *Ledger) ExpiredClients() int { return len(l.clients) - l.Clients() }
 
 // Newsrooms returns every newsroom, oldest first.
 func (l *Ledger) Newsrooms() []Newsroom { return slices.Clone(l.newsrooms) }
@@ -205,20 +205,20 @@ func (e Enrol) apply(l *Ledger, from int) {
 	}
 }
 
-func (m Motion) newsroom() Newsroom {
+func (m NewsroomVote) newsroom() Newsroom {
 	return Newsroom{Newsroom: federation.Newsroom{Name: m.Name, Key: m.Newsroom, Quota: m.Quota},
 		Suspended: m.Suspended, Version: m.Version}
 }
 
 // Alike reports whether votes for m and o count together.
-func (m Motion) Alike(o Motion) bool {
+func (m NewsroomVote) Alike(o NewsroomVote) bool {
 	return m.Newsroom.Equal(o.Newsroom) && m.Name == o.Name && m.Quota == o.Quota &&
 		m.Suspended == o.Suspended && m.Version == o.Version
 }
 
 // A server may back several motions on one newsroom. If a later vote replaced
 // an earlier one, a proposer could undo it by replaying the earlier.
-func (m Motion) check(l *Ledger, from int) error {
+func (m NewsroomVote) check(l *Ledger, from int) error {
 	var current uint64
 	i, known := lookup(l.newsroomByKey, m.Newsroom)
 	if known {
@@ -241,17 +241,17 @@ func (m Motion) check(l *Ledger, from int) error {
 	return nil
 }
 
-func (m Motion) apply(l *Ledger, from int) {
+func (m NewsroomVote) apply(l *Ledger, from int) {
 	s := &l.servers[from-1]
 	s.motions = append(s.motions, m)
 	s.spent.motions++
 	if len(l.backers(m)) >= federation.Quorum {
 		l.setNewsroom(m.newsroom())
-		l.dropMotions(func(o Motion) bool { return o.Newsroom.Equal(m.Newsroom) })
+		l.dropMotions(func(o NewsroomVote) bool { return o.Newsroom.Equal(m.Newsroom) })
 	}
 }
 
-func (l *Ledger) backers(m Motion) []int {
+func (l *Ledger) backers(m NewsroomVote) []int {
 	return l.serversThat(func(s *server) bool { return slices.ContainsFunc(s.motions, m.Alike) })
 }
 
@@ -265,7 +265,7 @@ func (l *Ledger) serversThat(voted func(*server) bool) (servers []int) {
 	return servers
 }
 
-func (l *Ledger) dropMotions(drop func(Motion) bool) {
+func (l *Ledger) dropMotions(drop func(NewsroomVote) bool) {
 	for i := range l.servers {
 		l.servers[i].motions = slices.DeleteFunc(l.servers[i].motions, drop)
 	}
@@ -273,8 +273,8 @@ func (l *Ledger) dropMotions(drop func(Motion) bool) {
 
 // A Pending motion has fewer than five votes so far.
 type Pending struct {
-	Motion        // as the first of Servers cast it
-	Servers []int `json:"servers"` // ascending
+	NewsroomVote       // as the first of Servers cast it
+	Servers      []int `json:"servers"` // ascending
 }
 
 // Motions returns the motions that are pending.

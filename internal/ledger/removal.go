@@ -16,8 +16,8 @@ import (
 // maxSpans is into how many separate spans a newsroom may cut its cancelled serials.
 const maxSpans = 4096
 
-// ErrScattered refuses a cancellation that would make one span too many.
-var ErrScattered = errors.New("this newsroom has cancelled too many separate ranges; cancel a range that reaches an earlier one, which does not harm the used invitations in it")
+// ErrTooManyRanges refuses a cancellation that would make one span too many.
+var ErrTooManyRanges = errors.New("this newsroom has cancelled too many separate ranges; cancel a range that reaches an earlier one, which does not harm the used invitations in it")
 
 // Cancel passes on a newsroom's cancellation.
 type Cancel struct{ federation.Cancellation }
@@ -39,7 +39,7 @@ func (l *Ledger) CanCancel(c federation.Cancellation) (needed bool, err error) {
 	case n.Suspended: // its key may be a thief's, and nothing undoes a cancellation
 		return false, ErrSuspended
 	case len(after) > max(len(n.Cancelled), maxSpans):
-		return false, ErrScattered
+		return false, ErrTooManyRanges
 	}
 	return true, nil
 }
@@ -54,8 +54,8 @@ func (e Cancel) apply(l *Ledger, _ int) {
 	n.Cancelled = n.Cancelled.With(Span{e.First, e.Last})
 }
 
-// Fates returns the newsroom that has that key, and what has become of count of its invitations.
-func (l *Ledger) Fates(newsroom ed25519.PublicKey, first, count int) (n Newsroom, fates []federation.Fate, known bool) {
+// InvitationStates returns the newsroom that has that key, and what has become of count of its invitations.
+func (l *Ledger) InvitationStates(newsroom ed25519.PublicKey, first, count int) (n Newsroom, fates []federation.InvitationState, known bool) {
 	i, known := lookup(l.newsroomByKey, newsroom)
 	if !known {
 		return n, nil, false
@@ -76,33 +76,35 @@ func (l *Ledger) Fates(newsroom ed25519.PublicKey, first, count int) (n Newsroom
 	return n, fates, true
 }
 
-// Remove is a vote to remove the member who used an invitation. Five that are alike,
+// RemovalVote is a vote to remove the member who used an invitation. Five that are alike,
 // Expires aside, carry. A number would not do: it may change hands between two votes.
-type Remove struct {
+type RemovalVote struct {
 	Newsroom [ed25519.PublicKeySize]byte
 	Serial   uint32
 	Expires  time.Time // when this vote lapses
 }
 
-func (Remove) kind() uint8 { return 24 }
+func (RemovalVote) kind() uint8 { return 24 }
 
-func (e Remove) walk(c *coder.Coder) Statement {
+func (e RemovalVote) walk(c *coder.Coder) Statement {
 	c.Fixed(e.Newsroom[:])
 	c.Uint32(&e.Serial)
 	c.Time(&e.Expires)
 	return e
 }
 
-func (e Remove) alike(o Remove) bool { return e.Newsroom == o.Newsroom && e.Serial == o.Serial }
+func (e RemovalVote) alike(o RemovalVote) bool {
+	return e.Newsroom == o.Newsroom && e.Serial == o.Serial
+}
 
 // target returns the index of the member that a vote is about.
-func (l *Ledger) target(e Remove) (uint32, bool) {
+func (l *Ledger) target(e RemovalVote) (uint32, bool) {
 	newsroom, known := l.newsroomByKey[e.Newsroom]
 	member, used := l.used[invitation{newsroom, e.Serial}]
 	return member, known && used
 }
 
-func (e Remove) check(l *Ledger, from int) error {
+func (e RemovalVote) check(l *Ledger, from int) error {
 	member, exists := l.target(e)
 	switch s := &l.servers[from-1]; {
 	case !exists:
@@ -122,7 +124,7 @@ func (e Remove) check(l *Ledger, from int) error {
 }
 
 // apply touches no round: only a holding that is yet to come looks at the standing.
-func (e Remove) apply(l *Ledger, from int) {
+func (e RemovalVote) apply(l *Ledger, from int) {
 	s := &l.servers[from-1]
 	s.removals = append(s.removals, e)
 	s.spent.motions++
@@ -134,11 +136,11 @@ func (e Remove) apply(l *Ledger, from int) {
 	}
 }
 
-func (l *Ledger) removers(e Remove) []int {
+func (l *Ledger) removers(e RemovalVote) []int {
 	return l.serversThat(func(s *server) bool { return slices.ContainsFunc(s.removals, e.alike) })
 }
 
-func (l *Ledger) dropRemovals(drop func(Remove) bool) {
+func (l *Ledger) dropRemovals(drop func(RemovalVote) bool) {
 	for i := range l.servers {
 		l.servers[i].removals = slices.DeleteFunc(l.servers[i].removals, drop)
 	}

@@ -63,8 +63,8 @@ func (r View) EnoughContributions() bool {
 	return n > federation.Faulty
 }
 
-// Beyond reports whether the round is left to the next era, which will open with it.
-func (r View) Beyond() bool { return r.Terms.None() && r.Verdict == nil }
+// InNextEra reports whether the round is left to the next era, which will open with it.
+func (r View) InNextEra() bool { return r.Terms.None() && r.Verdict == nil }
 
 // Record returns the record of a decided round, without its posts.
 //
@@ -177,18 +177,18 @@ func (e GiveUp) check(l *Ledger, from int) error {
 
 func (e GiveUp) apply(l *Ledger, from int) { l.auditing(e.Round).giveUps |= only(from) }
 
-func (e Vote) check(l *Ledger, from int) error {
+func (e VerdictVote) check(l *Ledger, from int) error {
 	r := l.auditing(e.Round)
 	return effectIf(r != nil && r.agreed == nil && r.ballots[from-1] == [32]byte{})
 }
 
 // Ballot returns the hash by which votes are compared.
-func (e Vote) Ballot(fed *federation.Federation) [32]byte {
+func (e VerdictVote) Ballot(fed *federation.Federation) [32]byte {
 	id := fed.ID()
 	return sha256.Sum256(coder.Append(append([]byte("lanternwall/v1 ledger ballot"), id[:]...), func(c *coder.Coder) { e.walk(c) }))
 }
 
-func (e Vote) apply(l *Ledger, from int) {
+func (e VerdictVote) apply(l *Ledger, from int) {
 	r := l.auditing(e.Round)
 	r.ballots[from-1] = e.Ballot(l.fed)
 	if votersFor(r.ballots, r.ballots[from-1]).quorum() {

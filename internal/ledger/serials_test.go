@@ -24,7 +24,7 @@ func TestCancellingIsFinal(t *testing.T) {
 			for serial := quota + 1; serial <= n.Quota; serial++ {
 				cancelled[serial] = true
 			}
-			w.say(Motion{n.Key, n.Name, quota, false, version + 1, epoch.Add(time.Hour)}, five...)
+			w.say(NewsroomVote{n.Key, n.Name, quota, false, version + 1, epoch.Add(time.Hour)}, five...)
 			w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
 			e := w.fed.Invite(1).Enrol(secretKey(2))
 			for e.Serial = 1; e.Serial <= serials; e.Serial++ {

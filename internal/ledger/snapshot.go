@@ -74,13 +74,13 @@ func (s *server) walk(c *coder.Coder) {
 	coder.Number(c, &s.keySerial, 8)
 	coder.Number(c, &s.keyRound, 8)
 	coder.Number(c, &s.published, 8)
-	coder.List(c, &s.motions, maxMotions, 1, func(p *Motion) {
-		if m := p.walk(c).(Motion); c.Reading() {
+	coder.List(c, &s.motions, maxMotions, 1, func(p *NewsroomVote) {
+		if m := p.walk(c).(NewsroomVote); c.Reading() {
 			*p = m
 		}
 	})
-	coder.List(c, &s.removals, maxMotions, 1, func(p *Remove) {
-		if e := p.walk(c).(Remove); c.Reading() {
+	coder.List(c, &s.removals, maxMotions, 1, func(p *RemovalVote) {
+		if e := p.walk(c).(RemovalVote); c.Reading() {
 			*p = e
 		}
 	})

@@ -19,7 +19,7 @@ const (
 	MaxHoldings   = 1800    // members in one [Holdings]
 	MaxEnrolments = 224     // enrolments in one [Enrol]
 	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
-	MaxClients    = 500_000 // numbers: one bit each in a [Vote]
+	MaxClients    = 500_000 // numbers: one bit each in a [VerdictVote]
 )
 
 // MaxEnrolled is how many invitations can ever be used. A snapshot has 39 bytes for each.
@@ -52,8 +52,8 @@ type Close struct{ Round uint64 }
 // Stall is a vote to close by a server that was not taking uploads for all that time.
 type Stall struct{ Round uint64 }
 
-// Vote gives the result of the server's audit of a round.
-type Vote struct {
+// VerdictVote gives the result of the server's audit of a round.
+type VerdictVote struct {
 	Round   uint64
 	Verdict record.Verdict
 }
@@ -75,8 +75,8 @@ type SealingKey struct {
 // one that fails bars it from enrolling anyone until the next close.
 type Enrol struct{ Enrolments []federation.Enrolment }
 
-// A Motion is a vote on a newsroom. Five that are alike, Expires aside, carry.
-type Motion struct {
+// A NewsroomVote is a vote on a newsroom. Five that are alike, Expires aside, carry.
+type NewsroomVote struct {
 	Newsroom  ed25519.PublicKey `json:"newsroom"`
 	Name      string            `json:"name"`
 	Quota     int               `json:"quota"`
@@ -85,19 +85,19 @@ type Motion struct {
 	Expires   time.Time         `json:"expires"` // when this vote lapses
 }
 
-var kinds = []Statement{1: Holdings{}, Close{}, Vote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, Motion{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, Void{}, 20: Amend{}, Endorse{}, Rejoin{}, Cancel{}, Remove{}}
+var kinds = []Statement{1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, 20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{}}
 
-func (Holdings) kind() uint8    { return 1 }
-func (Close) kind() uint8       { return 2 }
-func (Vote) kind() uint8        { return 3 }
-func (GiveUp) kind() uint8      { return 4 }
-func (Published) kind() uint8   { return 5 }
-func (SealingKey) kind() uint8  { return 6 }
-func (Enrol) kind() uint8       { return 7 }
-func (Motion) kind() uint8      { return 8 }
-func (CommitTags) kind() uint8  { return 9 }
-func (CommitTexts) kind() uint8 { return 10 }
-func (Stall) kind() uint8       { return 12 }
+func (Holdings) kind() uint8     { return 1 }
+func (Close) kind() uint8        { return 2 }
+func (VerdictVote) kind() uint8  { return 3 }
+func (GiveUp) kind() uint8       { return 4 }
+func (Published) kind() uint8    { return 5 }
+func (SealingKey) kind() uint8   { return 6 }
+func (Enrol) kind() uint8        { return 7 }
+func (NewsroomVote) kind() uint8 { return 8 }
+func (CommitTags) kind() uint8   { return 9 }
+func (CommitTexts) kind() uint8  { return 10 }
+func (Stall) kind() uint8        { return 12 }
 
 func (e Close) walk(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
 func (e Stall) walk(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
@@ -110,7 +110,7 @@ func (e Holdings) walk(c *coder.Coder) Statement {
 	return e
 }
 
-func (e Vote) walk(c *coder.Coder) Statement {
+func (e VerdictVote) walk(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	walkVerdict(c, &e.Verdict)
 	c.Require(!byDefault(e.Verdict.Outcome))
@@ -152,7 +152,7 @@ func (e Enrol) walk(c *coder.Coder) Statement {
 	return e
 }
 
-func (e Motion) walk(c *coder.Coder) Statement {
+func (e NewsroomVote) walk(c *coder.Coder) Statement {
 	c.Bytes((*[]byte)(&e.Newsroom), ed25519.PublicKeySize)
 	c.String(&e.Name, federation.MaxName)
 	coder.Number(c, &e.Quota, 4)

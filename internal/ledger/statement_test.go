@@ -27,24 +27,24 @@ var update = flag.Bool("update", false, "rewrite the test vectors")
 func story(fed *federationtest.Federation) [][]Signed {
 	n := fed.Newsrooms[0]
 	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
-	ballot := Vote{3, published}.Ballot(fed.Federation)
+	ballot := VerdictVote{3, published}.Ballot(fed.Federation)
 	return [][]Signed{
 		from(SealingKey{1, []byte("sealing key")}, five...),
 		from(enrol(fed.Invite(1).Enrol(secretKey(1)), fed.Invite(2).Enrol(secretKey(2))), 6),
 		slices.Concat(from(Holdings{2, append(members(1, 2, 0), contributions(1, 3, 0)...)}, five...), from(Published{0}, five...)),
 		slices.Concat(from(Close{2}, five...), from(Close{3}, five...)),
-		slices.Concat(from(Vote{2, verdict}, five...), from(Vote{3, published}, 1), from(GiveUp{3}, 7)),
+		slices.Concat(from(VerdictVote{2, verdict}, five...), from(VerdictVote{3, published}, 1), from(GiveUp{3}, 7)),
 		slices.Concat(from(CommitTags{3, [32]byte{1}}, 4, 2), from(CommitTexts{3, ballot, [32]byte{2}}, 3), from(CommitTexts{Round: 3}, 7)),
-		slices.Concat(from(Vote{3, published}, 2, 3, 4, 5), from(Close{4}, five...)),
-		slices.Concat(from(CommitTexts{3, ballot, [32]byte{3}}, 7), from(CommitTags{Round: 4}, 1), from(CommitTexts{Round: 4}, 1), from(Vote{4, published}, 1), from(GiveUp{4}, 7)),
+		slices.Concat(from(VerdictVote{3, published}, 2, 3, 4, 5), from(Close{4}, five...)),
+		slices.Concat(from(CommitTexts{3, ballot, [32]byte{3}}, 7), from(CommitTags{Round: 4}, 1), from(CommitTexts{Round: 4}, 1), from(VerdictVote{4, published}, 1), from(GiveUp{4}, 7)),
 		{{1, Holdings{5, members(1, 2, 1)}}, {7, Holdings{5, append(members(1, 1, 2), contributions(7, 7, 0)...)}}, {7, Close{5}},
-			{2, Motion{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
-		append(from(Motion{n.Key, n.Name, 40, false, 1, epoch.Add(time.Hour)}, five...), Signed{6, move(fed, 6, 20270105143000)}),
+			{2, NewsroomVote{n.Key, "Renamed", 9, true, 1, epoch.Add(time.Hour)}}},
+		append(from(NewsroomVote{n.Key, n.Name, 40, false, 1, epoch.Add(time.Hour)}, five...), Signed{6, move(fed, 6, 20270105143000)}),
 		slices.Concat(from(Cancel{federation.NewCancellation(fed.Federation, fed.NewsroomKey, 2, 7)}, 3),
-			from(Remove{[32]byte(n.Key), 1, epoch.Add(time.Hour)}, 4), from(enrol(fed.Invite(8).Enrol(secretKey(8))), 6),
-			from(Remove{[32]byte(n.Key), 8, epoch.Add(time.Hour)}, five...),
-			from(Rejoin{[]federation.Return{federation.NewReturn(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
-		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(Void{3}, 2, 6)),
+			from(RemovalVote{[32]byte(n.Key), 1, epoch.Add(time.Hour)}, 4), from(enrol(fed.Invite(8).Enrol(secretKey(8))), 6),
+			from(RemovalVote{[32]byte(n.Key), 8, epoch.Add(time.Hour)}, five...),
+			from(Rejoin{[]federation.RejoinRequest{federation.NewRejoinRequest(fed.Federation, secretKey(1), federation.Ticket{})}}, 2)),
+		slices.Concat(from(Opened{3, [32]byte{4}}, 1, 2), from(VoidVote{3}, 2, 6)),
 	}
 }
 
@@ -114,7 +114,7 @@ func TestStatementsSurviveTheLog(t *testing.T) {
 	}
 	largest := []Signed{
 		{1, Holdings{1 << 60, members(1, MaxHoldings, 0)}},
-		{2, Vote{2, all}},
+		{2, VerdictVote{2, all}},
 		{3, SealingKey{1, make([]byte, MaxSealingKey)}},
 		{4, Enrol{slices.Repeat([]federation.Enrolment{fed.Invite(1).Enrol(secretKey(1))}, MaxEnrolments)}},
 	}
@@ -146,11 +146,11 @@ func TestInvalidStatements(t *testing.T) {
 	fed := newWorld(t, federationtest.Options{}).fed
 	for _, e := range []Statement{
 		Holdings{2, members(1, MaxHoldings+1, 0)},
-		Vote{2, record.Verdict{}}, Vote{2, record.Verdict{Outcome: record.Opening}}, Vote{2, record.Verdict{Outcome: record.GaveUp}},
+		VerdictVote{2, record.Verdict{}}, VerdictVote{2, record.Verdict{Outcome: record.Opening}}, VerdictVote{2, record.Verdict{Outcome: record.GaveUp}},
 		SealingKey{1, nil}, SealingKey{1, make([]byte, MaxSealingKey+1)},
-		Motion{Newsroom: clientKey(1)[:31], Name: "Short key"},
-		Motion{Newsroom: clientKey(1), Name: "\x1b[2J"},
-		Motion{Newsroom: clientKey(1), Name: "Greedy", Quota: federation.MaxQuota + 1},
+		NewsroomVote{Newsroom: clientKey(1)[:31], Name: "Short key"},
+		NewsroomVote{Newsroom: clientKey(1), Name: "\x1b[2J"},
+		NewsroomVote{Newsroom: clientKey(1), Name: "Greedy", Quota: federation.MaxQuota + 1},
 	} {
 		if _, err := Parse(fed.Federation, Sign(fed.Federation, fed.Key(1), e)); err == nil {
 			t.Errorf("an invalid %T was accepted", e)
@@ -174,15 +174,15 @@ func randomStatement(w *world, r *rand.Rand) Statement {
 		return SealingKey{w.servers[r.IntN(7)].keySerial + 1, []byte{byte(id)}}
 	case 4:
 		n := w.newsrooms[0]
-		return Motion{n.Key, n.Name, n.Quota, r.IntN(4) == 0, n.Version + 1, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
+		return NewsroomVote{n.Key, n.Name, n.Quota, r.IntN(4) == 0, n.Version + 1, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 5, 6:
-		return Vote{round, verdict}
+		return VerdictVote{round, verdict}
 	case 7:
 		return CommitTags{round, [32]byte{byte(id)}}
 	case 8, 9:
-		return CommitTexts{round, Vote{round, verdict}.Ballot(w.fed.Federation), [32]byte{byte(id)}}
+		return CommitTexts{round, VerdictVote{round, verdict}.Ballot(w.fed.Federation), [32]byte{byte(id)}}
 	case 11:
-		return Remove{[32]byte(w.newsrooms[0].Key), id, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
+		return RemovalVote{[32]byte(w.newsrooms[0].Key), id, w.clock.Add(time.Duration(r.IntN(60)) * time.Second)}
 	case 10:
 		return Holdings{round, contributions(r.IntN(8), 8, byte(r.IntN(2)))}
 	}
@@ -267,7 +267,7 @@ func FuzzParse(f *testing.F) {
 		}
 	}
 	amend, _ := w.amendment(1)
-	for _, e := range []Statement{amend, Endorse{}} {
+	for _, e := range []Statement{amend, SuccessionSignature{}} {
 		raw := Sign(fed, key, e)
 		f.Add(raw[:len(raw)-ed25519.SignatureSize])
 	}

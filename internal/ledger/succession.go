@@ -24,28 +24,28 @@ const (
 	muster = 5 * time.Second
 )
 
-// Amend is a vote for a change to the federation. Five that are alike, Expires aside, carry.
-type Amend struct {
+// ChangeVote is a vote for a change to the federation. Five that are alike, Expires aside, carry.
+type ChangeVote struct {
 	federation.Change
 	Expires time.Time // when this vote lapses
 }
 
-// Endorse is a server's signature on the succession. It says that the server has the
+// SuccessionSignature is a server's signature on the succession. It says that the server has the
 // bequest, and every round of the era, on disk.
-type Endorse struct {
+type SuccessionSignature struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
-func (Amend) kind() uint8   { return 20 }
-func (Endorse) kind() uint8 { return 21 }
+func (ChangeVote) kind() uint8          { return 20 }
+func (SuccessionSignature) kind() uint8 { return 21 }
 
-func (e Amend) walk(c *coder.Coder) Statement {
+func (e ChangeVote) walk(c *coder.Coder) Statement {
 	walkChange(c, &e.Change)
 	c.Time(&e.Expires)
 	return e
 }
 
-func (e Endorse) walk(c *coder.Coder) Statement { c.Fixed(e.Signature[:]); return e }
+func (e SuccessionSignature) walk(c *coder.Coder) Statement { c.Fixed(e.Signature[:]); return e }
 
 func walkChange(c *coder.Coder, change *federation.Change) {
 	ms := change.Period.Milliseconds()
@@ -68,7 +68,7 @@ func walkChange(c *coder.Coder, change *federation.Change) {
 type handover struct {
 	quorate    time.Time // when five servers first had sealing keys
 	capacity   int       // of the last table before a change, which the first after it keeps
-	amendments [federation.Size][]Amend
+	amendments [federation.Size][]ChangeVote
 	// succession is nil until a change carries. It has its bequest once the ledger is frozen.
 	succession *federation.Succession
 }
@@ -77,8 +77,8 @@ func (h *handover) walk(c *coder.Coder, fed *federation.Federation) {
 	c.Time(&h.quorate)
 	coder.Number(c, &h.capacity, 2)
 	for i := range h.amendments {
-		coder.List(c, &h.amendments[i], maxAmendments, 1, func(p *Amend) {
-			if a := p.walk(c).(Amend); c.Reading() {
+		coder.List(c, &h.amendments[i], maxAmendments, 1, func(p *ChangeVote) {
+			if a := p.walk(c).(ChangeVote); c.Reading() {
 				*p = a
 			}
 		})
@@ -94,7 +94,7 @@ func (h *handover) walk(c *coder.Coder, fed *federation.Federation) {
 	walkChange(c, &s.Change)
 	c.Require(!c.Reading() || fed.Allows(s.Change) == nil)
 	c.Uint64(&s.First)
-	c.Fixed(s.Bequest[:])
+	c.Fixed(s.SnapshotHash[:])
 	for i := range s.Signatures {
 		c.Bytes(&s.Signatures[i], ed25519.SignatureSize)
 	}
@@ -102,7 +102,7 @@ func (h *handover) walk(c *coder.Coder, fed *federation.Federation) {
 
 // A server may back several changes. If a later vote replaced an earlier one, a
 // proposer could undo it by replaying the earlier.
-func (e Amend) check(l *Ledger, from int) error {
+func (e ChangeVote) check(l *Ledger, from int) error {
 	switch own := l.amendments[from-1]; {
 	case l.succession != nil:
 		return errors.New("another change has carried: vote again once `lanternwall status` shows the next era")
@@ -118,18 +118,18 @@ func (e Amend) check(l *Ledger, from int) error {
 	return l.fed.Allows(e.Change)
 }
 
-func (e Amend) alike(o Amend) bool { return e.Alike(o.Change) }
+func (e ChangeVote) alike(o ChangeVote) bool { return e.Alike(o.Change) }
 
-func (e Amend) apply(l *Ledger, from int) {
+func (e ChangeVote) apply(l *Ledger, from int) {
 	l.amendments[from-1] = append(l.amendments[from-1], e)
 	if len(l.amenders(e)) >= federation.Quorum {
-		l.amendments = [federation.Size][]Amend{}
+		l.amendments = [federation.Size][]ChangeVote{}
 		l.capacity = l.rounds[len(l.rounds)-1].terms.Capacity
 		l.succession = &federation.Succession{Change: e.Change, First: l.first + uint64(len(l.rounds))}
 	}
 }
 
-func (l *Ledger) amenders(e Amend) (servers []int) {
+func (l *Ledger) amenders(e ChangeVote) (servers []int) {
 	for i, own := range l.amendments {
 		if slices.ContainsFunc(own, e.alike) {
 			servers = append(servers, i+1)
@@ -140,7 +140,7 @@ func (l *Ledger) amenders(e Amend) (servers []int) {
 
 func (l *Ledger) dropLapsedAmendments() {
 	for i, own := range l.amendments {
-		l.amendments[i] = slices.DeleteFunc(own, func(e Amend) bool { return !e.Expires.After(l.now) })
+		l.amendments[i] = slices.DeleteFunc(own, func(e ChangeVote) bool { return !e.Expires.After(l.now) })
 	}
 }
 
@@ -172,7 +172,7 @@ func (l *Ledger) Frozen() bool { return l.beyond(l.first + uint64(l.decided())) 
 // allows is the check of a statement, with the rule for a frozen ledger before it.
 func (l *Ledger) allows(s Signed) error {
 	switch s.Statement.(type) {
-	case CommitTexts, Opened, Void, Published, Endorse, Amend: // the last says why it is refused
+	case CommitTexts, Opened, VoidVote, Published, SuccessionSignature, ChangeVote: // the last says why it is refused
 	default:
 		if l.Frozen() {
 			return errors.New("the federation is changing: try again in a minute")
@@ -183,15 +183,15 @@ func (l *Ledger) allows(s Signed) error {
 
 // bequeath completes the succession, at the end of the block that froze the ledger.
 func (l *Ledger) bequeath() {
-	if l.Frozen() && l.succession.Bequest == [32]byte{} {
-		l.succession.Bequest = sha256.Sum256(l.Bequest())
+	if l.Frozen() && l.succession.SnapshotHash == [32]byte{} {
+		l.succession.SnapshotHash = sha256.Sum256(l.NextEraSnapshot())
 	}
 }
 
-// Bequest returns the first snapshot of the next era's ledger. This one must be frozen.
+// NextEraSnapshot returns the first snapshot of the next era's ledger. This one must be frozen.
 // It has the newsrooms, the members, the table's size, and the moves of the servers that
 // stay. It has no sealing key, so every seed is dealt afresh.
-func (l *Ledger) Bequest() []byte {
+func (l *Ledger) NextEraSnapshot() []byte {
 	next := &Ledger{fed: l.fed, now: l.now, first: l.succession.First, sizer: l.sizer, register: l.register}
 	next.capacity = l.capacity
 	for i, s := range l.servers {
@@ -202,9 +202,9 @@ func (l *Ledger) Bequest() []byte {
 	return next.Snapshot()
 }
 
-// Inherit returns the ledger before the first block of a later era than the founding one.
-func Inherit(fed *federation.Federation, bequest []byte) (*Ledger, error) {
-	if sha256.Sum256(bequest) != fed.Began().Bequest {
+// NewEra returns the ledger before the first block of a later era than the founding one.
+func NewEra(fed *federation.Federation, bequest []byte) (*Ledger, error) {
+	if sha256.Sum256(bequest) != fed.LastSuccession().SnapshotHash {
 		return nil, errors.New("that is not the bequest that the succession names")
 	}
 	return Restore(fed, bequest)
@@ -218,11 +218,13 @@ func (l *Ledger) mustered(keyed set) bool {
 	return l.fed.Era() == 0 || keyed.size() == federation.Size || l.now.Sub(l.quorate) >= max(muster, l.fed.Period)
 }
 
-func (e Endorse) check(l *Ledger, from int) error {
-	return effectIf(l.Frozen() && l.succession.Signatures[from-1] == nil && l.fed.Endorsed(from, *l.succession, e.Signature[:]))
+func (e SuccessionSignature) check(l *Ledger, from int) error {
+	return effectIf(l.Frozen() && l.succession.Signatures[from-1] == nil && l.fed.VerifySuccession(from, *l.succession, e.Signature[:]))
 }
 
-func (e Endorse) apply(l *Ledger, from int) { l.succession.Signatures[from-1] = e.Signature[:] }
+func (e SuccessionSignature) apply(l *Ledger, from int) {
+	l.succession.Signatures[from-1] = e.Signature[:]
+}
 
 // Succession returns the change that has carried, if any, with the signatures that it has so far.
 func (l *Ledger) Succession() (s federation.Succession, carried bool) {

@@ -14,14 +14,14 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-func (w *world) amendment(seat int) (Amend, *federation.ServerKey) {
+func (w *world) amendment(seat int) (ChangeVote, *federation.ServerKey) {
 	key, change := w.fed.Newcomer(seat, federationtest.Addresses{})
-	return Amend{change, w.clock.Add(time.Hour)}, key
+	return ChangeVote{change, w.clock.Add(time.Hour)}, key
 }
 
-func (w *world) endorsement(server int) Endorse {
+func (w *world) endorsement(server int) SuccessionSignature {
 	s, _ := w.Succession()
-	return Endorse{[64]byte(w.fed.Endorse(w.fed.Key(server), s))}
+	return SuccessionSignature{[64]byte(w.fed.SignSuccession(w.fed.Key(server), s))}
 }
 
 // reload has the world go on from its own snapshot.
@@ -38,15 +38,15 @@ func (w *world) heir(key *federation.ServerKey) *world {
 	s, _ := w.Succession()
 	s.Signatures = [federation.Size][]byte{}
 	fed := w.fed.Succeeded(s, key)
-	return &world{must.Get(Inherit(fed.Federation, w.Bequest())), w.t, fed, w.clock}
+	return &world{must.Get(NewEra(fed.Federation, w.NextEraSnapshot())), w.t, fed, w.clock}
 }
 
 func TestOnlyOneOfTwoChangesCarries(t *testing.T) {
-	newWorld(t, factored).refuses(nil, Amend{federation.Change{Period: time.Second, MinCrowd: 1}, epoch.Add(time.Hour)}, 1) // no rounds yet
+	newWorld(t, factored).refuses(nil, ChangeVote{federation.Change{Period: time.Second, MinCrowd: 1}, epoch.Add(time.Hour)}, 1) // no rounds yet
 	w := opened(t, factored, 3)
 	a, _ := w.amendment(1)
 	b, _ := w.amendment(2)
-	for _, e := range []Amend{a, {federation.Change{Period: time.Hour, MinCrowd: 9}, a.Expires}} {
+	for _, e := range []ChangeVote{a, {federation.Change{Period: time.Hour, MinCrowd: 9}, a.Expires}} {
 		if signed, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), e)); !reflect.DeepEqual(signed.Statement, e) {
 			t.Errorf("it was read back as %+v: %v", signed.Statement, err)
 		}
@@ -54,7 +54,7 @@ func TestOnlyOneOfTwoChangesCarries(t *testing.T) {
 	w.say(a, 1, 2, 3, 4, 4)
 	w.say(b, 3, 4, 5, 6)
 	w.reload()
-	w.refuses(errNoEffect, Amend{a.Change, a.Expires.Add(time.Second)}, 1)
+	w.refuses(errNoEffect, ChangeVote{a.Change, a.Expires.Add(time.Second)}, 1)
 	if p := w.Proposals(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 2, 3, 4}) || !slices.Equal(p[1].Servers, []int{3, 4, 5, 6}) {
 		t.Fatalf("pending: %+v", p)
 	}
@@ -98,21 +98,21 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 		w.reload()
 		w.refuses(errNoEffect, w.endorsement(1), 1) // the rounds are not over
 
-		if r := w.finish(2, published); !r.Next.None() || !w.round(4).Beyond() || w.Frozen() {
+		if r := w.finish(2, published); !r.Next.None() || !w.round(4).InNextEra() || w.Frozen() {
 			t.Fatalf("round 2 is %+v", r)
 		}
 		w.refuses(errNoEffect, Close{4}, 1)
 		w.refuses(errNoEffect, Holdings{4, members(1, 1, 'a')}, 1)
 		verdict := record.Verdict{Outcome: record.Published, Participants: 2, Convicted: []uint32{3}}
 		w.say(Close{3}, five...)
-		w.say(Vote{3, verdict}, five...)
+		w.say(VerdictVote{3, verdict}, five...)
 		w.reload()
 
 		// Nothing that would be lost is taken now, but the last round can still be published.
 		w.clock = w.clock.Add(time.Hour)
 		w.refuses(nil, Enrol{[]federation.Enrolment{w.fed.Invite(9).Enrol(secretKey(9))}}, 1)
 		w.refuses(nil, SealingKey{2, []byte("key")}, 1)
-		if w.say(CommitTexts{Round: 3, Ballot: Vote{3, verdict}.Ballot(w.fed.Federation)}, 6); w.factored() && len(w.round(3).Texts) != 1 {
+		if w.say(CommitTexts{Round: 3, Ballot: VerdictVote{3, verdict}.Ballot(w.fed.Federation)}, 6); w.factored() && len(w.round(3).Texts) != 1 {
 			t.Error("the last round's texts cannot be checked")
 		}
 		w.say(Published{3}, five...)
@@ -123,12 +123,12 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 		}
 		w.refuses(errNoEffect, w.endorsement(1), 1)
 		s, _ := w.Succession()
-		if _, err := w.fed.Succeed(s); err != nil || s.Bequest != sha256.Sum256(w.Bequest()) {
+		if _, err := w.fed.NextEra(s); err != nil || s.SnapshotHash != sha256.Sum256(w.NextEraSnapshot()) {
 			t.Fatalf("%v, or the bequest has changed", err)
 		}
 
 		next := w.heir(key)
-		if _, err := Inherit(next.fed.Federation, New(w.fed.Federation).Snapshot()); err == nil {
+		if _, err := NewEra(next.fed.Federation, New(w.fed.Federation).Snapshot()); err == nil {
 			t.Error("inherited another ledger than the succession names")
 		}
 		if _, err := Parse(next.fed.Federation, Sign(w.fed.Federation, w.fed.Key(2), SealingKey{1, []byte{2}})); err == nil {

@@ -20,7 +20,7 @@ func posted(count, participants int) record.Verdict {
 func (w *world) step(v record.Verdict) int {
 	w.t.Helper()
 	n := w.first + uint64(w.decided())
-	var end Statement = Vote{n, v}
+	var end Statement = VerdictVote{n, v}
 	if v.Outcome == record.GaveUp {
 		end = GiveUp{n}
 	}
@@ -123,7 +123,7 @@ func TestTrapLargestRoundSurvivesLogAndSnapshot(t *testing.T) {
 	for id := range uint32(crowd) {
 		v.Convicted = append(v.Convicted, MaxClients-crowd+id+1)
 	}
-	vote, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), Vote{2, v}))
+	vote, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), VerdictVote{2, v}))
 	if err != nil {
 		t.Fatal(err)
 	}

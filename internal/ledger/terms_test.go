@@ -16,7 +16,7 @@ func TestDeadlines(t *testing.T) {
 		deadline := w.round(2).Terms.Deadline
 		w.clock = deadline.Add(c.verdict)
 		w.say(Close{2}, five...)
-		w.say(Vote{2, published}, five...)
+		w.say(VerdictVote{2, published}, five...)
 		if got := w.round(2).Next.Deadline.Sub(deadline); got != c.want {
 			t.Errorf("a verdict after %v gives a deadline after %v, want %v", c.verdict, got, c.want)
 		}

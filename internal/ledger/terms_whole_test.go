@@ -196,7 +196,7 @@ func TestTermsReport(t *testing.T) {
 	} {
 		p, words := c.load.play(t, 1), 0
 		for _, r := range p.rounds[:len(c.load.Posts)] {
-			words += table.ShapeFor(r.Terms.Capacity).Words()
+			words += table.ShapeFor(r.Terms.Capacity).Len()
 		}
 		t.Logf("%s: mean table %d KB, %d aborted, capacities %v", c.name, 8*words/len(c.load.Posts)/1000, p.aborted, p.capacities()[:min(len(p.rounds), 40)])
 	}

@@ -19,12 +19,12 @@ type Opened struct {
 	Hash  [32]byte // the SHA-256 of [record.Record.Marshal]
 }
 
-// Void is an operator's vote to end a round without its posts. A server never casts it
+// VoidVote is an operator's vote to end a round without its posts. A server never casts it
 // by itself.
-type Void struct{ Round uint64 }
+type VoidVote struct{ Round uint64 }
 
-func (Opened) kind() uint8 { return 13 }
-func (Void) kind() uint8   { return 14 }
+func (Opened) kind() uint8   { return 13 }
+func (VoidVote) kind() uint8 { return 14 }
 
 func (e Opened) walk(c *coder.Coder) Statement {
 	c.Uint64(&e.Round)
@@ -33,7 +33,7 @@ func (e Opened) walk(c *coder.Coder) Statement {
 	return e
 }
 
-func (e Void) walk(c *coder.Coder) Statement { c.Uint64(&e.Round); return e }
+func (e VoidVote) walk(c *coder.Coder) Statement { c.Uint64(&e.Round); return e }
 
 // endVotes are the votes on how a round with a verdict to publish ends. Votes are refused
 // once either kind has five, so the first to reach five is final.
@@ -69,12 +69,12 @@ func (e Opened) check(l *Ledger, from int) error {
 
 func (e Opened) apply(l *Ledger, from int) { l.opening(e.Round).opened[from-1] = e.Hash }
 
-func (e Void) check(l *Ledger, from int) error {
+func (e VoidVote) check(l *Ledger, from int) error {
 	r := l.opening(e.Round)
 	return effectIf(r != nil && !r.void.has(from))
 }
 
-func (e Void) apply(l *Ledger, from int) { l.opening(e.Round).void |= only(from) }
+func (e VoidVote) apply(l *Ledger, from int) { l.opening(e.Round).void |= only(from) }
 
 // walkEndVotes moves the last part of a snapshot. That part is left out if it has no votes,
 // so snapshots from before these votes existed are still valid.

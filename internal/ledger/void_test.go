@@ -18,21 +18,21 @@ var withPosts = record.Verdict{Outcome: record.Published, Participants: 2, Count
 func decidedWorld(t *testing.T) *world {
 	w := opened(t, factored, 3)
 	w.say(Close{2}, five...)
-	w.say(Vote{2, withPosts}, five...)
+	w.say(VerdictVote{2, withPosts}, five...)
 	return w
 }
 
 func TestTrapFourOperatorsCannotVoidARound(t *testing.T) {
 	w := decidedWorld(t)
 	before := w.round(2).Record()
-	w.say(Void{2}, 1, 2, 3, 7, 7)
-	w.refuses(errNoEffect, Void{2}, 1)
+	w.say(VoidVote{2}, 1, 2, 3, 7, 7)
+	w.refuses(errNoEffect, VoidVote{2}, 1)
 	w.clock = w.clock.Add(1000 * time.Hour) // nor can a timer
 	if w.say(GiveUp{2}, seven...); w.round(2).Aborted() {
 		t.Fatal("four votes voided the round")
 	}
 
-	w.say(Void{2}, 4)
+	w.say(VoidVote{2}, 4)
 	want := before
 	want.Outcome, want.Unrecovered = record.Voided, 2
 	if got := w.round(2).Record(); !reflect.DeepEqual(got, want) {
@@ -41,7 +41,7 @@ func TestTrapFourOperatorsCannotVoidARound(t *testing.T) {
 }
 
 func TestTrapARoundIsConfirmedOrVoidedAndNeverBoth(t *testing.T) {
-	confirm, void := from(Opened{2, [32]byte{1}}, five...), from(Void{2}, five...)
+	confirm, void := from(Opened{2, [32]byte{1}}, five...), from(VoidVote{2}, five...)
 	for name, test := range map[string]struct {
 		block     []Signed
 		confirmed bool
@@ -52,7 +52,7 @@ func TestTrapARoundIsConfirmedOrVoidedAndNeverBoth(t *testing.T) {
 		w := decidedWorld(t)
 		w.Apply(w.clock, test.block)
 		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
-		w.refuses(errNoEffect, Void{2}, 6)
+		w.refuses(errNoEffect, VoidVote{2}, 6)
 		w.refuses(errNoEffect, Opened{2, [32]byte{1}}, 6)
 		if r := w.round(2); r.Confirmed() != test.confirmed || r.Voided() == test.confirmed {
 			t.Errorf("%s: confirmed is %v, and voided is %v", name, r.Confirmed(), r.Voided())
@@ -81,10 +81,10 @@ func TestOnlyARoundWithAVerdictToPublishCanBeConfirmedOrVoided(t *testing.T) {
 	w := decidedWorld(t)
 	w.say(Close{3}, five...)
 	for _, round := range []uint64{1, 3, 4, 9} { // aborted, closed, open and unknown
-		w.refuses(errNoEffect, Void{round}, 1)
+		w.refuses(errNoEffect, VoidVote{round}, 1)
 		w.refuses(errNoEffect, Opened{round, [32]byte{1}}, 1)
 	}
-	vote := Vote{3, record.Verdict{Outcome: record.Voided}}
+	vote := VerdictVote{3, record.Verdict{Outcome: record.Voided}}
 	if _, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), vote)); err == nil {
 		t.Error("an audit's vote for a void round was parsed")
 	}
@@ -92,15 +92,15 @@ func TestOnlyARoundWithAVerdictToPublishCanBeConfirmedOrVoided(t *testing.T) {
 
 func TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided(t *testing.T) {
 	w := decidedWorld(t)
-	w.say(Amend{federation.Change{Period: time.Minute, MinCrowd: 1}, epoch.Add(time.Hour)}, five...)
+	w.say(ChangeVote{federation.Change{Period: time.Minute, MinCrowd: 1}, epoch.Add(time.Hour)}, five...)
 	for _, round := range []uint64{3, 4} {
 		w.say(Close{round}, five...)
-		w.say(Vote{round, withPosts}, five...)
+		w.say(VerdictVote{round, withPosts}, five...)
 	}
-	bequest := w.Bequest()
+	bequest := w.NextEraSnapshot()
 	w.say(Opened{3, [32]byte{1}}, five...)
-	w.say(Void{4}, five...)
-	if !w.Frozen() || !w.round(3).Confirmed() || !w.round(4).Voided() || !bytes.Equal(bequest, w.Bequest()) {
+	w.say(VoidVote{4}, five...)
+	if !w.Frozen() || !w.round(3).Confirmed() || !w.round(4).Voided() || !bytes.Equal(bequest, w.NextEraSnapshot()) {
 		t.Errorf("frozen is %v, with the rounds %+v", w.Frozen(), w.Rounds())
 	}
 }
@@ -108,7 +108,7 @@ func TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided(t *testing.T) {
 func TestASnapshotLeavesOutAnEmptyListOfEndVotes(t *testing.T) {
 	w := decidedWorld(t)
 	without := w.Snapshot()
-	w.say(Void{2}, 1)
+	w.say(VoidVote{2}, 1)
 	with := w.Snapshot()
 	clear(with[len(without):])
 	if _, err := Restore(w.fed.Federation, with); err == nil || !bytes.HasPrefix(with, without) {

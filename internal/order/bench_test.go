@@ -41,7 +41,7 @@ func benchmarkCommit(b *testing.B, roundTrip time.Duration, dead int, load bool)
 		for _, s := range live {
 			n := c.node(s)
 			wg.Go(func() {
-				for wait.For(b.Context(), time.Duration(50+rand.N(100))*time.Millisecond) {
+				for wait.Sleep(b.Context(), time.Duration(50+rand.N(100))*time.Millisecond) {
 					n.Submit(c.newStatement("", 14<<10))
 				}
 			})

@@ -115,7 +115,7 @@ func TestAPeersStatementsAreCheckedSlowly(t *testing.T) {
 }
 
 func TestALongCommitIsRefusedUnparsed(t *testing.T) {
-	emptySignatures := bytes.Repeat([]byte{4<<3 | 2, 0}, MaxAnswer/4)
+	emptySignatures := bytes.Repeat([]byte{4<<3 | 2, 0}, MaxReply/4)
 	if size := allocated(func() { parseCommit(emptySignatures) }); size > 1<<20 {
 		t.Errorf("refusing it took %d MB", size>>20)
 	}
@@ -129,11 +129,11 @@ func TestTheLongestReportFitsItsLimit(t *testing.T) {
 		commit.Signatures[i].Timestamp = time.Unix(-1, 999_999_999) // the longest encoding
 	}
 	longest := report{commit: commit, offers: []offer{{height: 1}, {height: 2}, {height: 3}, {height: 4}}}
-	limit := AnswerLimit(request{kind: askReport}.bytes())
+	limit := ReplyLimit(request{kind: askReport}.bytes())
 	if _, err := parseReport(longest.bytes()); err != nil || len(longest.bytes()) > limit || limit > 4<<10 {
 		t.Errorf("a report of %d bytes has a limit of %d: %v", len(longest.bytes()), limit, err)
 	}
-	if AnswerLimit(request{kind: askBlocks}.bytes()) != MaxAnswer {
+	if ReplyLimit(request{kind: askBlocks}.bytes()) != MaxReply {
 		t.Error("blocks have the limit of a report")
 	}
 }

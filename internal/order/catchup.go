@@ -28,9 +28,9 @@ const (
 	holdLimit     = 2 * time.Second // see awaitTurn
 )
 
-// Answer serves a peer's Config.Ask. It may be called concurrently, and at any
+// HandleRequest serves a peer's Config.Request. It may be called concurrently, and at any
 // time, though it has no report to give until Run has read the disk.
-func (l *Log) Answer(from int, raw []byte) ([]byte, error) {
+func (l *Log) HandleRequest(from int, raw []byte) ([]byte, error) {
 	r, err := parseRequest(raw)
 	head := l.prefix.head()
 	switch {
@@ -47,18 +47,18 @@ func (l *Log) Answer(from int, raw []byte) ([]byte, error) {
 	return own.bytes(), nil
 }
 
-// AnswerLimit returns the size of the largest answer to a request that is passed to Config.Ask.
-func AnswerLimit(request []byte) int {
+// ReplyLimit returns the size of the largest answer to a request that is passed to Config.Request.
+func ReplyLimit(request []byte) int {
 	if r, _ := parseRequest(request); r.kind == askReport {
 		return 2 * maxCommit
 	}
-	return MaxAnswer
+	return MaxReply
 }
 
 func (l *Log) ask(ctx context.Context, peer int, r request, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return l.cfg.Ask(ctx, peer, r.bytes())
+	return l.cfg.Request(ctx, peer, r.bytes())
 }
 
 // A heard is a peer's report, with its height proved if it is above ours.
@@ -71,7 +71,7 @@ type heard struct {
 // poll keeps one peer's report fresh, and more so while we have no new blocks.
 func (l *Log) poll(ctx context.Context, peer int) {
 	var asked time.Time
-	for ; ctx.Err() == nil; wait.For(ctx, 2*tick) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, 2*tick) {
 		if l.currentEngine() != nil && time.Since(asked) < stallAfter {
 			continue
 		}
@@ -117,13 +117,13 @@ func highest(reports []heard) (tip int64) {
 // to the one being decided now, and forgotten. We let the others commit that one
 // too, unless they cannot without us. See "Coming back".
 func (l *Log) awaitTurn(ctx context.Context) {
-	for len(l.freshReports()) < quorum-1 && wait.For(ctx, tick) {
+	for len(l.freshReports()) < quorum-1 && wait.Sleep(ctx, tick) {
 	}
 	// The first four may be two liars and two that lag.
-	for since := time.Now(); len(l.freshReports()) < servers-1 && time.Since(since) < hedgeAfter && wait.For(ctx, tick); {
+	for since := time.Now(); len(l.freshReports()) < servers-1 && time.Since(since) < hedgeAfter && wait.Sleep(ctx, tick); {
 	}
 	tip := highest(l.freshReports())
-	for since := time.Now(); ctx.Err() == nil; wait.For(ctx, tick) {
+	for since := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, tick) {
 		err := l.catchUp(ctx)
 		height, reports := l.prefix.head().height, l.freshReports()
 		// Honest servers hold the parent of any proved block, even if a liar
@@ -162,7 +162,7 @@ func (l *Log) catchUp(ctx context.Context) error {
 // running engine has missed. Nothing short of those lets a peer stop it.
 func (l *Log) watch(e *engine) *missed {
 	ctx, started, probed := e.ctx, time.Now(), time.Now()
-	for wait.For(ctx, retryInterval) {
+	for wait.Sleep(ctx, retryInterval) {
 		rescueRolledWALs(l.cfg.Dir) // a disk that cannot rename soon stops the engine
 		head, tip := l.prefix.head(), highest(l.freshReports())
 		stalled := min(time.Since(head.at), time.Since(started)) > 2*stallAfter

@@ -156,7 +156,7 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 	for i := range c.configs {
 		cfg := Config{Dir: filepath.Join(dir, fmt.Sprint(i+1)), Listen: peers[i].Address, Self: i + 1, Key: testKey(i + 1),
 			Peers: peers, SnapshotEvery: 5, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", i+1)}
-		cfg.Ask = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.ask(ctx, i+1, peer, raw) }
+		cfg.Request = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.ask(ctx, i+1, peer, raw) }
 		cfg.Lied = func(peer int) {
 			if c.lies.Add(1); peer > 2 || c.lie.Load() == nil {
 				t.Errorf("server %d took server %d for a liar", i+1, peer)
@@ -173,11 +173,11 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 
 func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, error) {
 	n := c.node(to)
-	if n == nil || c.cut[from-1].Load() || c.cut[to-1].Load() || !wait.For(ctx, c.roundTrip) {
+	if n == nil || c.cut[from-1].Load() || c.cut[to-1].Load() || !wait.Sleep(ctx, c.roundTrip) {
 		return nil, errors.New("unreachable")
 	}
-	answer, err := n.Answer(from, raw)
-	if len(raw) > MaxRequest || len(answer) > MaxAnswer {
+	answer, err := n.HandleRequest(from, raw)
+	if len(raw) > MaxRequest || len(answer) > MaxReply {
 		c.t.Errorf("a request of %d bytes got an answer of %d", len(raw), len(answer))
 	}
 	if lie := c.lie.Load(); lie != nil && (err == nil || err == errNotHeld) {
@@ -330,7 +330,7 @@ func (c *cluster) commit(servers ...int) {
 	statement := c.newStatement("!", 0)
 	c.node(servers[0]).Submit(statement)
 	for _, s := range servers {
-		c.await(fmt.Sprintf("statement %q at server %d", statement, s), func() bool { return c.node(s).app.has(statement) && c.node(s).Status().Level })
+		c.await(fmt.Sprintf("statement %q at server %d", statement, s), func() bool { return c.node(s).app.has(statement) && c.node(s).Status().CaughtUp })
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 const (
 	keptSegments = 4
 	// snapshotChunk leaves room in an answer for the commit.
-	snapshotChunk = MaxAnswer - 4096
+	snapshotChunk = MaxReply - 4096
 )
 
 // A disk holds the prefix as segment files. A segment is a sequence of [spool] records:
@@ -218,7 +218,7 @@ func (d *disk) blocksAfter(height int64) ([]byte, error) {
 		var b cryptobyte.Builder
 		for size := 0; ; {
 			record, ok := s.Next()
-			if size += 3 + len(record); !ok || size > MaxAnswer {
+			if size += 3 + len(record); !ok || size > MaxReply {
 				return b.Bytes()
 			}
 			addField(&b, record)

@@ -196,7 +196,7 @@ const (
 	askSnapshot        // -> a field with the commit, then the body from offset on
 )
 
-// A request is what one server asks another through Config.Ask.
+// A request is what one server asks another through Config.Request.
 type request struct {
 	kind   uint8
 	height int64

@@ -41,7 +41,7 @@ func TestFullDisk(t *testing.T) {
 		time.Sleep(time.Duration(i) * 15 * time.Millisecond)
 		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: room.Max})
 		c.await("all to say so", func() bool {
-			return !slices.ContainsFunc(all, func(s int) bool { return c.node(s).Status().Err == nil || c.node(s).Status().Level })
+			return !slices.ContainsFunc(all, func(s int) bool { return c.node(s).Status().Err == nil || c.node(s).Status().CaughtUp })
 		})
 		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &room)
 		c.commit(all...)

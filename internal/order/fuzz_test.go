@@ -74,8 +74,8 @@ func TestVectors(t *testing.T) {
 	vectors := map[string]string{"chain_id": s.log.prefix.id}
 	for name, b := range map[string][]byte{
 		"request":     request{askSnapshot, 200, 7}.bytes(),
-		"report":      must.Get(s.log.Answer(1, request{}.bytes())),
-		"blocks":      must.Get(s.log.Answer(1, request{kind: askBlocks}.bytes())),
+		"report":      must.Get(s.log.HandleRequest(1, request{}.bytes())),
+		"blocks":      must.Get(s.log.HandleRequest(1, request{kind: askBlocks}.bytes())),
 		"snapshot":    s.snapshot.body(),
 		"entry_frame": statementFrame(1, []byte("entry")),
 		"vote_frame":  s.voteFrame(),
@@ -97,7 +97,7 @@ func FuzzAnswer(f *testing.F) {
 		f.Add(request{kind: kind}.bytes())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if _, err := s.log.Answer(1, b); err == nil && !bytes.Equal(must.Get(parseRequest(b)).bytes(), b) {
+		if _, err := s.log.HandleRequest(1, b); err == nil && !bytes.Equal(must.Get(parseRequest(b)).bytes(), b) {
 			t.Error("the request has two encodings")
 		}
 	})
@@ -105,7 +105,7 @@ func FuzzAnswer(f *testing.F) {
 
 func FuzzReport(f *testing.F) {
 	s := newSample(f)
-	f.Add(must.Get(s.log.Answer(1, request{}.bytes())))
+	f.Add(must.Get(s.log.HandleRequest(1, request{}.bytes())))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r, err := parseReport(b)
 		if err != nil {
@@ -156,11 +156,11 @@ func FuzzCatchUp(f *testing.F) {
 	var chunk cryptobyte.Builder
 	addField(&chunk, commitBytes(s.block.commit))
 	chunk.AddBytes(body)
-	f.Add(must.Get(s.log.Answer(1, request{kind: askBlocks}.bytes())))
+	f.Add(must.Get(s.log.HandleRequest(1, request{kind: askBlocks}.bytes())))
 	f.Add(chunk.BytesOrPanic())
 	offered := offer{height: 1, size: uint32(len(body)), hash: sha256.Sum256(body)}
 	f.Fuzz(func(t *testing.T, answer []byte) {
-		s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return answer, nil }
+		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return answer, nil }
 		if m, err := s.log.fetchBlocks(t.Context(), 1, 0, time.Minute); err == nil &&
 			(len(m.blocks) != 1 || !m.blocks[0].block.HashesTo(s.block.block.Hash())) {
 			t.Error("took other blocks")

@@ -49,7 +49,7 @@ type told struct {
 // remind runs until the engine stops. It works from the engine's state and not
 // from its events, so that a new link or a restart needs no case of its own.
 func (e *engine) remind() {
-	for wait.For(e.ctx, gossipInterval) {
+	for wait.Sleep(e.ctx, gossipInterval) {
 		now := e.state.GetRoundState()
 		for _, l := range e.network.live() {
 			peer := l.state.GetRoundState()

@@ -16,7 +16,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -88,8 +88,8 @@ func (cfg *Config) server(key []byte) int {
 
 // accept hands connections to the engine of the moment.
 func (l *Log) accept(ctx context.Context, listener net.Listener) {
-	limits := lobby.Limits{Strangers: maxHandshakes, Total: 2 * maxHandshakes, Patience: dialTimeout, Rate: 200}
-	lobby.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
+	limits := connlimit.Limits{Unauthenticated: maxHandshakes, Total: 2 * maxHandshakes, Timeout: dialTimeout, Rate: 200}
+	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
 		if e := l.currentEngine(); e != nil {
 			if conn, err := wire.Handshake(ctx, e.network.cfg.Meter(conn), e.network.tls, tls.Server); err == nil {
 				known()
@@ -102,7 +102,7 @@ func (l *Log) accept(ctx context.Context, listener net.Listener) {
 func (n *network) dialAll() {
 	for server := n.cfg.Self + 1; server <= servers; server++ {
 		go func() {
-			for ; n.ctx.Err() == nil; wait.For(n.ctx, redialInterval) {
+			for ; n.ctx.Err() == nil; wait.Sleep(n.ctx, redialInterval) {
 				n.dial(server)
 			}
 		}()

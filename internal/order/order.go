@@ -33,9 +33,9 @@ const (
 	MaxStatement = 64 << 10
 	// MaxStatements is the most statements in a block, whoever proposes it.
 	MaxStatements = 512
-	// MaxAnswer is the size of the largest result of [Log.Answer].
-	MaxAnswer = 4 << 20
-	// MaxRequest is the size of the largest request passed to Config.Ask.
+	// MaxReply is the size of the largest result of [Log.HandleRequest].
+	MaxReply = 4 << 20
+	// MaxRequest is the size of the largest request passed to Config.Request.
 	MaxRequest = 32
 
 	maxBlock = 1 << 20
@@ -84,9 +84,9 @@ type Config struct {
 	Logger *slog.Logger     // default: slog.Default
 	Now    func() time.Time // stamps votes; default: time.Now
 
-	// Ask carries a request to that peer's [Log.Answer], over an authenticated
+	// Request carries a request to that peer's [Log.HandleRequest], over an authenticated
 	// channel. It is called concurrently, and must return when ctx ends.
-	Ask func(ctx context.Context, peer int, request []byte) ([]byte, error)
+	Request func(ctx context.Context, peer int, request []byte) ([]byte, error)
 
 	// Locate, if set, returns where to dial a peer now, in place of its Address.
 	Locate func(peer int) string
@@ -114,12 +114,12 @@ type Config struct {
 
 // Status is a server's view of the log.
 type Status struct {
-	Height int64 // the last block applied
-	Tip    int64 // the highest block known to be committed
-	Queued int   // bytes of this server's own statements that wait for a block, urgent ones aside
-	Level  bool  // taking part, and within a few blocks of the tip
-	Peers  [servers]PeerStatus
-	Err    error // why this server cannot take part; it keeps trying
+	Height   int64 // the last block applied
+	Tip      int64 // the highest block known to be committed
+	Queued   int   // bytes of this server's own statements that wait for a block, urgent ones aside
+	CaughtUp bool  // taking part, and within a few blocks of the tip
+	Peers    [servers]PeerStatus
+	Err      error // why this server cannot take part; it keeps trying
 }
 
 // PeerStatus is what a peer says of itself.
@@ -214,7 +214,7 @@ func (l *Log) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := l.takePart(ctx); err != nil && ctx.Err() == nil {
 			l.setErr(err)
-			wait.For(ctx, retryInterval)
+			wait.Sleep(ctx, retryInterval)
 		}
 	}
 	return nil
@@ -260,7 +260,7 @@ func (l *Log) Status() Status {
 	defer l.mu.Unlock()
 	s := Status{Height: head.height, Tip: tip, Queued: queued, Err: l.err}
 	if l.engine != nil {
-		s.Level = tip <= head.height+maxLag
+		s.CaughtUp = tip <= head.height+maxLag
 		s.Peers = l.engine.network.status()
 	}
 	s.Peers[l.cfg.Self-1] = PeerStatus{Connected: true, Height: head.height}

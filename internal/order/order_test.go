@@ -25,7 +25,7 @@ func TestFiveCommitAndFourDoNot(t *testing.T) {
 		c.start(s)
 	}
 	time.Sleep(idleInterval)
-	if s := c.node(7).Status(); s.Height != 0 || s.Level || s.Err != nil {
+	if s := c.node(7).Status(); s.Height != 0 || s.CaughtUp || s.Err != nil {
 		t.Fatalf("with four servers: %+v", s)
 	}
 	c.start(4)
@@ -46,7 +46,7 @@ func TestFiveCommitAndFourDoNot(t *testing.T) {
 func TestBulk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)
-	c.padding = MaxAnswer + 1000
+	c.padding = MaxReply + 1000
 	for i := range c.configs {
 		c.configs[i].SnapshotEvery = 8
 	}
@@ -139,7 +139,7 @@ func TestChaos(t *testing.T) {
 	c.start(live...)
 	c.commit(live...)
 	go func() {
-		for wait.For(t.Context(), 30*time.Millisecond) {
+		for wait.Sleep(t.Context(), 30*time.Millisecond) {
 			if n := c.node(1 + rand.N(servers)); n != nil {
 				n.Submit(c.newStatement("", rand.N(20000)))
 			}

@@ -97,13 +97,13 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 	if _, err := c.verifyBlocks(good, 1); err == nil {
 		t.Error("a block of another height was taken")
 	}
-	s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return nil, nil }
+	s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return nil, nil }
 	if _, err := s.log.fetchBlocks(t.Context(), 3, 0, time.Minute); err == nil {
 		t.Error("no blocks were taken for some")
 	}
 	liar := 0
 	s.log.cfg.Lied = func(peer int) { liar = peer }
-	s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return good[:len(good)-1], nil }
+	s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return good[:len(good)-1], nil }
 	if _, err := s.log.fetchBlocks(t.Context(), 3, 0, time.Minute); err == nil || liar != 3 {
 		t.Errorf("for blocks that are cut short, server %d is named: %v", liar, err)
 	}
@@ -136,7 +136,7 @@ func TestFalseSnapshotsAreNotTaken(t *testing.T) {
 	s := newSample(t)
 	body, commit := s.snapshot.body(), commitBytes(s.block.commit)
 	fetch := func(body, commit []byte, size int) error {
-		s.log.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { return fieldThen(commit, body), nil }
+		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return fieldThen(commit, body), nil }
 		_, err := s.log.fetchSnapshot(t.Context(), 1, offer{height: 1, size: uint32(size), hash: sha256.Sum256(body)})
 		return err
 	}
@@ -184,11 +184,11 @@ func TestMalformedRequestsAndReports(t *testing.T) {
 		"a huge height":   request{height: 1 << 62}.bytes(),
 		"a byte more":     append(slices.Clone(good), 0),
 	} {
-		if _, err := s.log.Answer(1, b); err == nil {
+		if _, err := s.log.HandleRequest(1, b); err == nil {
 			t.Errorf("%s: the request was answered", name)
 		}
 	}
-	if _, err := sampleLog(t, t.TempDir()).Answer(1, good); err == nil {
+	if _, err := sampleLog(t, t.TempDir()).HandleRequest(1, good); err == nil {
 		t.Error("a server reported height 0 before it had read its disk")
 	}
 
@@ -306,7 +306,7 @@ func TestAReportedHeightMustBeProved(t *testing.T) {
 	} {
 		l := sampleLog(t, t.TempDir())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		l.cfg.Ask = func(context.Context, int, []byte) ([]byte, error) { cancel(); return answer, nil }
+		l.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { cancel(); return answer, nil }
 		if l.poll(ctx, 1); l.reports[0].at.IsZero() == (name == "true") {
 			t.Errorf("%s: the report is %+v", name, l.reports[0])
 		}

@@ -68,7 +68,7 @@ func TestTrapForgedSnapshot(t *testing.T) {
 			honest[len(honest)-1] ^= 1
 			time.AfterFunc(idleInterval, func() { served.Store(true) })
 		}
-		for r.kind == askSnapshot && peer > 2 && !served.Load() && wait.For(t.Context(), tick) {
+		for r.kind == askSnapshot && peer > 2 && !served.Load() && wait.Sleep(t.Context(), tick) {
 		}
 		return honest
 	})

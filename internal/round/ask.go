@@ -13,10 +13,10 @@ import (
 // No wait may depend on any two peers. These are the two ways to ask several.
 
 const (
-	// Hedge is the least time that peers get before they count as slow.
-	Hedge = 500 * time.Millisecond
-	// Patience is how long a canvass goes on without getting anywhere.
-	Patience = 5 * time.Second
+	// HedgeDelay is the least time that peers get before they count as slow.
+	HedgeDelay = 500 * time.Millisecond
+	// ProgressTimeout is how long a canvass goes on without getting anywhere.
+	ProgressTimeout = 5 * time.Second
 )
 
 var (
@@ -24,9 +24,9 @@ var (
 	errLied       = errors.New("the peer lied")
 )
 
-// Caught names a lying server to the operator, and returns an error. Nothing else
+// ReportLie names a lying server to the operator, and returns an error. Nothing else
 // follows: whom to trust is for people to decide.
-func (h *Host) Caught(server int, about Lie, round uint64) error {
+func (h *Host) ReportLie(server int, about Lie, round uint64) error {
 	h.Monitor.Lied(server, about, round)
 	return errLied
 }
@@ -37,16 +37,16 @@ func Call[M wire.Message](ctx context.Context, h *Host, to int, request wire.Mes
 		return h.Peers.Call(ctx, to, request, limit, func(m wire.Message) error {
 			err := errUnexpected
 			if reply, ok := m.(M); ok {
-				h.Do(func() { err = handle(reply) })
+				h.Locked(func() { err = handle(reply) })
 			}
 			return err
 		})
 	})
 }
 
-// pester has a task for each peer call ask, again and again, until ctx ends. Unless
+// retryEachPeer has a task for each peer call ask, again and again, until ctx ends. Unless
 // ask reports that it got somewhere, there is a pause.
-func (h *Host) pester(ctx context.Context, group *task.Group, pause time.Duration, ask func(from int) bool) {
+func (h *Host) retryEachPeer(ctx context.Context, group *task.Group, pause time.Duration, ask func(from int) bool) {
 	for _, from := range h.Others {
 		h.Start(group, func() {
 			for ctx.Err() == nil {
@@ -58,8 +58,8 @@ func (h *Host) pester(ctx context.Context, group *task.Group, pause time.Duratio
 	}
 }
 
-// A Canvass is one attempt to get something that takes answers from several peers.
-type Canvass struct {
+// A HedgedRequest is one attempt to get something that takes answers from several peers.
+type HedgedRequest struct {
 	Peers  []int // all six, in the order in which to ask them
 	First  int   // how many to ask at once
 	Linger time.Duration
@@ -69,24 +69,24 @@ type Canvass struct {
 	Done func() bool
 }
 
-// Canvass asks the first peers, and then another whenever one falls short or is
+// Hedge asks the first peers, and then another whenever one falls short or is
 // slow. Slow means slower than the first to finish. When all are slow, the cause is
 // this server's own link, and asking more would make it worse.
 //
 // The last two peers may be liars, who could keep the attempt alive with a trickle.
 // So they get as long again as four took, or Linger if that is more.
-func (h *Host) Canvass(ctx context.Context, c Canvass) {
+func (h *Host) Hedge(ctx context.Context, c HedgedRequest) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer h.After(Hedge, cancel) // not at once: a finished call leaves its connection warm
-	var changed task.Bell
+	defer h.After(HedgeDelay, cancel) // not at once: a finished call leaves its connection warm
+	var changed task.Signal
 	began, moved := h.Now(), h.Now()
 	asked, finished, wanted := 0, 0, c.First
 	var hedge time.Duration
 	var nextHedge, cutOff time.Time
 	ask := func(from int) {
-		enough := c.Ask(ctx, from, func() { moved = h.Now(); changed.Ring() })
+		enough := c.Ask(ctx, from, func() { moved = h.Now(); changed.Broadcast() })
 		if finished++; finished == 1 {
-			hedge = max(h.Since(began), Hedge)
+			hedge = max(h.Since(began), HedgeDelay)
 			nextHedge = h.Now().Add(hedge)
 		}
 		if finished == len(c.Peers)-federation.Faulty {
@@ -95,10 +95,10 @@ func (h *Host) Canvass(ctx context.Context, c Canvass) {
 		if !enough || finished == wanted {
 			wanted++
 		}
-		changed.Ring()
+		changed.Broadcast()
 	}
 	for ctx.Err() == nil && !c.Done() && finished < len(c.Peers) {
-		left := Patience - h.Since(moved)
+		left := ProgressTimeout - h.Since(moved)
 		if !cutOff.IsZero() {
 			left = min(left, -h.Since(cutOff))
 		}

@@ -25,7 +25,7 @@ func TestCanvass(t *testing.T) {
 		"one falls short":             {[]peer{empty, quick, quick, quick, quick, quick}, []time.Duration{0, 0, 0, 10 * ms}, 20 * ms},
 		"two are mute":                {[]peer{mute, mute, quick, quick, quick, quick}, []time.Duration{0, 0, 0, 510 * ms, 1010 * ms}, 1020 * ms},
 		"its own link is slow":        {[]peer{slow, slow, slow, quick, quick, quick}, []time.Duration{0, 0, 0}, 3 * time.Second},
-		"the first three are mute":    {[]peer{mute, mute, mute, quick, quick, quick}, []time.Duration{0, 0, 0}, Patience},
+		"the first three are mute":    {[]peer{mute, mute, mute, quick, quick, quick}, []time.Duration{0, 0, 0}, ProgressTimeout},
 		"nobody has it":               {[]peer{empty, empty, empty, empty, empty, empty}, []time.Duration{0, 0, 0, 10 * ms, 10 * ms, 10 * ms}, 20 * ms},
 		"two liars keep up a trickle": {[]peer{empty, empty, empty, empty, trickle, trickle}, []time.Duration{0, 0, 0, 10 * ms, 10 * ms, 10 * ms}, 20*ms + 7*time.Second},
 	} {
@@ -46,12 +46,12 @@ func TestCanvass(t *testing.T) {
 					}
 					return p.helps
 				}
-				h.Do(func() {
-					h.Canvass(t.Context(), Canvass{Peers: h.Others, First: 3, Linger: 7 * time.Second, Ask: ask, Done: func() bool { return helped >= 3 }})
+				h.Locked(func() {
+					h.Hedge(t.Context(), HedgedRequest{Peers: h.Others, First: 3, Linger: 7 * time.Second, Ask: ask, Done: func() bool { return helped >= 3 }})
 					if took := h.Since(start); took != test.took || !slices.Equal(asked, test.asked) {
 						t.Errorf("it asked at %v and took %v, want %v and %v", asked, took, test.asked, test.took)
 					}
-					if h.Sleep(t.Context(), Hedge+ms); running > 0 {
+					if h.Sleep(t.Context(), HedgeDelay+ms); running > 0 {
 						t.Errorf("%d calls outlive it", running)
 					}
 				})

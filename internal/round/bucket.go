@@ -29,12 +29,12 @@ func (p place) member() receipt.Member { return p.bucket.Members[p.position] }
 func (r *Round) admit() {
 	for r.Await(r.Alive, func() bool { return len(r.buckets) < len(r.Buckets) }) == nil {
 		b := &Bucket{Index: len(r.buckets), Members: r.Buckets[len(r.buckets)]}
-		r.Aside(func() { b.tree = receipt.NewTree(r.Federation, r.Number, b.Index, b.Members) })
+		r.Unlocked(func() { b.tree = receipt.NewTree(r.Federation, r.Number, b.Index, b.Members) })
 		r.buckets = append(r.buckets, b)
 		for i, m := range b.Members {
 			r.admitted[m.Client] = place{b, i}
 		}
-		r.Changed.Ring()
+		r.Changed.Broadcast()
 		r.Spawn(func() { r.sign(b) })
 	}
 }
@@ -47,19 +47,19 @@ func (r *Round) sign(b *Bucket) {
 		return
 	}
 	var signature []byte
-	r.Aside(func() { signature = b.tree.Sign(r.Key) })
-	r.say(&wire.Endorsement{Bucket: uint32(b.Index), Signature: signature})
+	r.Unlocked(func() { signature = b.tree.Sign(r.Key) })
+	r.say(&wire.BucketSignature{Bucket: uint32(b.Index), Signature: signature})
 	r.endorse(b, r.Self, signature)
 }
 
-func (r *Round) hearEndorsement(from int, m *wire.Endorsement) {
+func (r *Round) hearEndorsement(from int, m *wire.BucketSignature) {
 	// The peer may have seen the bucket's block a moment before this server.
 	if r.Await(r.Alive, func() bool { return uint64(m.Bucket) < uint64(len(r.buckets)) }) != nil {
 		return
 	}
 	b, valid := r.buckets[m.Bucket], false
-	if r.Aside(func() { valid = b.tree.Verify(from, m.Signature) }); !valid {
-		r.Caught(from, LieReceipt, r.Number)
+	if r.Unlocked(func() { valid = b.tree.Verify(from, m.Signature) }); !valid {
+		r.ReportLie(from, LieReceipt, r.Number)
 		return
 	}
 	r.endorse(b, from, m.Signature)
@@ -88,7 +88,7 @@ func (r *Round) sendReceipt(client uint32) {
 	delete(r.waiting, client)
 	signatures := p.bucket.signatures
 	r.Go(func() { // a client that does not read must delay nobody
-		r.Aside(func() {
+		r.Unlocked(func() {
 			conn.Send(&wire.Receipt{Round: r.Number, Bytes: p.bucket.tree.Receipt(p.position, signatures).Bytes()})
 		})
 	})

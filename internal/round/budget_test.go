@@ -27,8 +27,8 @@ func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
 		for range 10 {
 			long := s.forward(draw(2, 'a')) // and that takes no check at all
 			long.Piece = append(long.Piece, 0)
-			s.Receive(2, s.spoilt(draw(1, 'a')))
-			s.Receive(2, long)
+			s.HandleForward(2, s.spoilt(draw(1, 'a')))
+			s.HandleForward(2, long)
 		}
 		if checks != 2 {
 			s.t.Errorf("it made %d checks", checks)
@@ -38,10 +38,10 @@ func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
 		checks := 0
 		s.unsealing = func() {
 			if checks++; checks <= 2 {
-				s.Receive(2, s.spoilt(draw(1, 'a')))
+				s.HandleForward(2, s.spoilt(draw(1, 'a')))
 			}
 		}
-		if s.Receive(2, s.spoilt(draw(1, 'a'))); checks != 2 {
+		if s.HandleForward(2, s.spoilt(draw(1, 'a'))); checks != 2 {
 			s.t.Errorf("it made %d checks", checks)
 		}
 	})
@@ -59,10 +59,10 @@ func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
 		m, forged := s.forward(draw(1, 'a')), draw(1, 'b').Header
 		for forged.Client = 2; forged.Client <= clients; forged.Client++ {
 			s.unsealing = func() { checks[2]++ }
-			s.Receive(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Piece: m.Piece})
+			s.HandleForward(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Piece: m.Piece})
 			// Clients that sign truly and send junk cannot do the same to an honest entry.
 			s.unsealing = func() { checks[3]++ }
-			s.Receive(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Piece: m.Piece})
+			s.HandleForward(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Piece: m.Piece})
 		}
 		if checks[2] != 1000 || checks[3] != clients-1 {
 			s.t.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
@@ -74,10 +74,10 @@ func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		honest := draw(1, 'a')
 		for range 100 {
-			s.Receive(2, s.spoilt(honest))
-			s.Receive(3, s.spoilt(honest))
+			s.HandleForward(2, s.spoilt(honest))
+			s.HandleForward(3, s.spoilt(honest))
 		}
-		if s.Receive(4, s.forward(honest)); s.holding(honest, true) == nil {
+		if s.HandleForward(4, s.forward(honest)); s.holding(honest, true) == nil {
 			s.t.Error("its part is not held, though it came through an honest entry")
 		}
 	})
@@ -87,10 +87,10 @@ func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
 func TestTrapAHostileClientCannotLockAnEntryOut(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		for range 100 {
-			s.Receive(2, s.spoilt(draw(2, 'a')))
+			s.HandleForward(2, s.spoilt(draw(2, 'a')))
 		}
 		honest, began := draw(1, 'a'), time.Now()
-		if s.Receive(2, s.forward(honest)); s.holding(honest, true) == nil || time.Since(began) > 0 {
+		if s.HandleForward(2, s.forward(honest)); s.holding(honest, true) == nil || time.Since(began) > 0 {
 			s.t.Error("the entry's next client is not held at once")
 		}
 	})
@@ -99,11 +99,11 @@ func TestTrapAHostileClientCannotLockAnEntryOut(t *testing.T) {
 func TestALongForwardCountsAsSeveral(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		m := s.forward(draw(1, 'a'))
-		if s.Weight(m) != 1 || s.Weight(&wire.Forward{}) != 1 {
+		if s.ForwardCost(m) != 1 || s.ForwardCost(&wire.Forward{}) != 1 {
 			s.t.Error("an honest forward, or an empty one, does not count as one")
 		}
-		if m.Piece = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.Weight(m) < 4 {
-			s.t.Errorf("one five times as long counts as %d", s.Weight(m))
+		if m.Piece = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.ForwardCost(m) < 4 {
+			s.t.Errorf("one five times as long counts as %d", s.ForwardCost(m))
 		}
 	})
 }
@@ -111,7 +111,7 @@ func TestALongForwardCountsAsSeveral(t *testing.T) {
 func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		p := draw(1, 'a')
-		s.Receive(2, s.forward(p))
+		s.HandleForward(2, s.forward(p))
 		s.admit(p)
 		request, lent := &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, 0
 		for began := time.Now(); time.Since(began) < time.Second && lent < 10_000; {
@@ -122,7 +122,7 @@ func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
 		}
 		var other inbox
 		began := time.Now()
-		if s.Answer(s.t.Context(), 3, request, &other); len(other.messages) != 250 || time.Since(began) > 0 {
+		if s.HandleRequest(s.t.Context(), 3, request, &other); len(other.messages) != 250 || time.Since(began) > 0 {
 			s.t.Error("another peer was kept waiting")
 		}
 	})
@@ -143,13 +143,13 @@ func (c *counter) Send(wire.Message) error {
 
 func TestAFeedIsSentAgainOnlySlowly(t *testing.T) {
 	onStand(t, "", func(s *stand) {
-		s.round.Do(func() { s.round.Give(0, make([]byte, 1<<20)) })
+		s.round.Locked(func() { s.round.ReleaseShare(0, make([]byte, 1<<20)) })
 		var sent, other counter
 		for range 200 {
-			go s.Answer(s.t.Context(), 2, &wire.Subscribe{Round: number}, &sent)
+			go s.HandleRequest(s.t.Context(), 2, &wire.Subscribe{Round: number}, &sent)
 			time.Sleep(10 * time.Millisecond)
 		}
-		go s.Answer(s.t.Context(), 3, &wire.Subscribe{Round: number}, &other)
+		go s.HandleRequest(s.t.Context(), 3, &wire.Subscribe{Round: number}, &other)
 		if time.Sleep(time.Millisecond); sent.Load() > 45 || other.Load() != 1 {
 			s.t.Errorf("in 2 s a megabyte went to one peer %d times, and to another %d", sent.Load(), other.Load())
 		}
@@ -160,7 +160,7 @@ func TestFewRoundsWaitForASubscriberThatDoesNotRead(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		sent := counter{deafUntil: s.t.Context()}
 		for range 50 {
-			go s.Answer(s.t.Context(), 2, &wire.Subscribe{Round: 1}, &sent)
+			go s.HandleRequest(s.t.Context(), 2, &wire.Subscribe{Round: 1}, &sent)
 		}
 		if s.settle(); sent.Load() != 4 {
 			s.t.Errorf("%d copies are waiting", sent.Load())
@@ -244,11 +244,11 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		p := draw(1, 'a')
-		s.Receive(2, s.forward(p))
+		s.HandleForward(2, s.forward(p))
 		s.admit(p)
 		var lent counter
 		for range 50 {
-			go s.Answer(s.t.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &lent)
+			go s.HandleRequest(s.t.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &lent)
 		}
 		result := s.aborted()
 		s.archive.Append(s.bulletin.Sign(result))

@@ -21,7 +21,7 @@ type Client struct {
 	Key  ed25519.PublicKey
 	Conn Conn
 
-	repeats submission.Repeats
+	repeats submission.PacketCache
 }
 
 var standings = map[ledger.Standing]wire.Standing{
@@ -35,18 +35,18 @@ func Standing(l *ledger.Ledger, key ed25519.PublicKey) (id uint32, standing wire
 	return id, standings[known]
 }
 
-// Take answers a client's header, and takes the rest if the round needs it. After an
+// HandleOffer answers a client's header, and takes the rest if the round needs it. After an
 // error the connection must be closed.
-func (s *Series) Take(c *Client, m *wire.Offer, stalled bool) error {
+func (s *Manager) HandleOffer(c *Client, m *wire.Offer, stalled bool) error {
 	header, err := submission.ParseHeader(m.Header)
 	if err != nil {
 		return err
 	}
 	reply, body := wire.Stalled, 0
 	if !stalled {
-		reply, body = s.Offer(c.Key, header, m.Again)
+		reply, body = s.CheckOffer(c.Key, header, m.Again)
 	}
-	if err := c.Conn.Send(&wire.Answer{Round: header.Round, Reply: reply}); err != nil {
+	if err := c.Conn.Send(&wire.OfferReply{Round: header.Round, Reply: reply}); err != nil {
 		return err
 	}
 	if reply == wire.Send {

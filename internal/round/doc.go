@@ -14,7 +14,7 @@
 //	texts.go    between the last two, the texts are opened and the log confirms them
 //	publish.go  the record joins the archive
 //
-// A [Series] starts and erases the rounds, and is all that a server calls. What a
+// A [Manager] starts and erases the rounds, and is all that a server calls. What a
 // round needs of a kind of table is in table.go. Shares leave only through feed.go.
 // The rules for sealing keys are in keys.go.
 //

@@ -13,7 +13,7 @@ import (
 // consider decides what to say to an authentic header.
 func (r *Round) consider(header *submission.Header, hash [32]byte, standing ledger.Standing, again bool) wire.Reply {
 	p, admitted := r.admitted[header.Client]
-	switch welcome := r.table.Welcome(again); {
+	switch welcome := r.table.AcceptUpload(again); {
 	case welcome == wire.Early:
 		return welcome
 	case admitted && p.member().Header == hash:
@@ -44,14 +44,14 @@ func (r *Round) forward(sub *submission.Submission) error {
 	for _, to := range r.Others {
 		queued := r.Peers.Push(to, func(conn wire.Sender) error {
 			var send bool
-			if r.Do(func() { r.table.Depart(); send = r.stillNeeds(to, m) }); !send {
+			if r.Locked(func() { r.table.WaitToForward(); send = r.stillNeeds(to, m) }); !send {
 				return nil
 			}
 			part := &wire.Forward{Header: header, Packet: sub.Packets[to-1], Piece: cut(to)}
 			defer wire.Recycle(part.Piece)
-			r.Do(func() {
+			r.Locked(func() {
 				part.Delay = uint32((r.Since(taken) + r.Peers.RoundTrip(to)).Milliseconds())
-				send = r.table.Pace(to, part.Piece)
+				send = r.table.WaitToSend(to, part.Piece)
 			})
 			if !send {
 				return nil
@@ -64,7 +64,7 @@ func (r *Round) forward(sub *submission.Submission) error {
 	}
 	if r.wants(m) {
 		var piece []byte
-		if r.Aside(func() { piece = cut(r.Self) }); r.hold(sub.Header, m.Header, sub.Packets[r.Self-1], piece) != nil {
+		if r.Unlocked(func() { piece = cut(r.Self) }); r.hold(sub.Header, m.Header, sub.Packets[r.Self-1], piece) != nil {
 			r.Monitor.Count(Rejected)
 		}
 	}
@@ -108,7 +108,7 @@ func (r *Round) contribute() {
 	sub := parseContribution(r.read(file))
 	if sub == nil {
 		sender := submission.Sender{Federation: r.id, Key: r.Key.Identity}
-		r.Aside(func() { sub, _ = sender.Build(r.Number, me, blank(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
+		r.Unlocked(func() { sub, _ = sender.Build(r.Number, me, blank(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
 		sender.Dealer.Erase()
 		if r.write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
 			return

@@ -36,25 +36,25 @@ const freeFeeds = 3
 // Shares has what each server gave in one step, or nil.
 type Shares [federation.Size][]byte
 
-// A Judge reports whether a share is the one that its server should have given.
+// A ShareVerifier reports whether a share is the one that its server should have given.
 // It is called without the turn.
-type Judge func(server int, share []byte) bool
+type ShareVerifier func(server int, share []byte) bool
 
 type step struct {
 	given  bool
 	shares Shares
-	judge  Judge // once the step is over
+	judge  ShareVerifier // once the step is over
 }
 
 // say adds a message to the feed.
 func (r *Round) say(m wire.Message) {
 	r.feed = append(r.feed, m)
-	r.Changed.Ring()
+	r.Changed.Broadcast()
 }
 
-// Give gives the peers this server's share of a step, unless it has. It is the only
+// ReleaseShare gives the peers this server's share of a step, unless it has. It is the only
 // way that a share leaves the server.
-func (r *Round) Give(step int, mine []byte) {
+func (r *Round) ReleaseShare(step int, mine []byte) {
 	if s := &r.steps[step]; !s.given {
 		s.given, s.shares[r.Self-1] = true, mine
 		r.say(&wire.Share{Step: uint8(step), Bytes: mine})
@@ -65,17 +65,17 @@ func (r *Round) Give(step int, mine []byte) {
 // and may be replaced by another.
 func (r *Round) Shares(step int) Shares { return r.steps[step].shares }
 
-// Open gives this server's share of a step, and calls open, without the turn, whenever
+// OpenShares gives this server's share of a step, and calls open, without the turn, whenever
 // more have come, until it returns a judge. That one then sees every share, late ones too.
-func (r *Round) Open(ctx context.Context, step int, mine []byte, open func(Shares) Judge) error {
+func (r *Round) OpenShares(ctx context.Context, step int, mine []byte, open func(Shares) ShareVerifier) error {
 	s := &r.steps[step]
-	r.Mark(r.layout.Steps[step] + "_work")
-	defer r.Mark(r.layout.Steps[step] + "_open")
-	r.Give(step, mine)
-	var judge Judge
+	r.MarkStage(r.layout.Steps[step] + "_work")
+	defer r.MarkStage(r.layout.Steps[step] + "_open")
+	r.ReleaseShare(step, mine)
+	var judge ShareVerifier
 	if err := r.Await(ctx, func() bool {
 		shares := s.shares
-		r.Aside(func() { judge = open(shares) })
+		r.Unlocked(func() { judge = open(shares) })
 		return judge != nil
 	}); err != nil {
 		return err
@@ -90,10 +90,10 @@ func (r *Round) Open(ctx context.Context, step int, mine []byte, open func(Share
 	return nil
 }
 
-func (r *Round) judge(judge Judge, from int, share []byte) {
+func (r *Round) judge(judge ShareVerifier, from int, share []byte) {
 	right := true
-	if r.Aside(func() { right = share == nil || judge(from, share) }); !right {
-		r.Caught(from, LieShare, r.Number)
+	if r.Unlocked(func() { right = share == nil || judge(from, share) }); !right {
+		r.ReportLie(from, LieShare, r.Number)
 	}
 }
 
@@ -144,7 +144,7 @@ func (r *Round) listen(from int) bool {
 	said := map[topic]bool{}
 	err := Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit+wire.Small, func(m wire.Message) error {
 		if said[topicOf(m)] {
-			return r.Caught(from, LieRequest, r.Number)
+			return r.ReportLie(from, LieRequest, r.Number)
 		}
 		said[topicOf(m)] = true
 		return r.hear(from, m)
@@ -153,7 +153,7 @@ func (r *Round) listen(from int) bool {
 	// has nothing to say, costs nothing and must be heard as soon as it is back.
 	if peer := &r.heard[from-1]; len(said) > 0 || errors.Is(err, wire.ErrBadMessage) {
 		if peer.feeds++; peer.feeds >= freeFeeds {
-			r.Sleep(r.Alive, min(time.Duration(peer.feeds)*Hedge, r.Federation.Period/4))
+			r.Sleep(r.Alive, min(time.Duration(peer.feeds)*HedgeDelay, r.Federation.Period/4))
 		}
 	}
 	return false
@@ -168,7 +168,7 @@ type topic struct {
 
 func topicOf(m wire.Message) topic {
 	switch m := m.(type) {
-	case *wire.Endorsement:
+	case *wire.BucketSignature:
 		return topic{"bucket", m.Bucket}
 	case *wire.Share:
 		return topic{"step", uint32(m.Step)}
@@ -184,7 +184,7 @@ func (r *Round) hear(from int, m wire.Message) error {
 		return nil
 	}
 	switch m := m.(type) {
-	case *wire.Endorsement:
+	case *wire.BucketSignature:
 		r.hearEndorsement(from, m)
 	case *wire.Share:
 		if int(m.Step) >= len(r.steps) || len(m.Bytes) > r.layout.Share(int(m.Step), r.enrolled()) {
@@ -194,11 +194,11 @@ func (r *Round) hear(from int, m wire.Message) error {
 			r.judge(s.judge, from, m.Bytes)
 		} else {
 			s.shares[from-1] = m.Bytes
-			r.Changed.Ring()
+			r.Changed.Broadcast()
 		}
 	case *wire.Cosignature:
 		r.heard[from-1].cosignature = m.Lines
-		r.Changed.Ring()
+		r.Changed.Broadcast()
 	case *wire.Round:
 		return r.adopt(r.Alive, from, m)
 	default:

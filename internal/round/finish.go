@@ -19,7 +19,7 @@ func (r *Round) finish() {
 	if r.Await(r.Alive, func() bool { return r.closed() && len(r.buckets) == len(r.Buckets) }) != nil {
 		return
 	}
-	r.Mark("closed")
+	r.MarkStage("closed")
 	if !r.Agreed {
 		r.failed("audit", r.audit())
 	}
@@ -29,13 +29,13 @@ func (r *Round) finish() {
 	if r.Await(r.Alive, func() bool { return r.Verdict != nil }) != nil {
 		return
 	}
-	r.Mark("verdict")
+	r.MarkStage("verdict")
 	defer r.checkVotes()
 	result, err := r.finalRecord()
 	if r.failed("find the record", err) {
 		return
 	}
-	r.Mark("confirm")
+	r.MarkStage("confirm")
 	r.failed("co-sign", r.cosign(*result))
 }
 
@@ -58,8 +58,8 @@ func (r *Round) audit() error {
 	if err != nil {
 		return err
 	}
-	r.Mark("audit")
-	r.Post(ledger.Vote{Round: r.Number, Verdict: verdict})
+	r.MarkStage("audit")
+	r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict})
 	return nil
 }
 
@@ -92,10 +92,10 @@ func (r *Round) fetch(ctx context.Context, file string, request wire.Message, li
 	defer stop()
 	var askers task.Group
 	var found []byte
-	r.pester(asking, &askers, 2*Tick, func(from int) bool {
+	r.retryEachPeer(asking, &askers, 2*Tick, func(from int) bool {
 		Call(asking, r.Host, from, request, wire.Small+limit, func(m *wire.Data) error {
 			if !check(m.Bytes) {
-				return r.Caught(from, lie, r.Number)
+				return r.ReportLie(from, lie, r.Number)
 			}
 			found = m.Bytes
 			stop()
@@ -145,7 +145,7 @@ func (r *Round) cosign(result record.Record) error {
 				continue
 			}
 			if r.try(func() error { return record.VerifyCosignature(r.Federation, from, body, offered) }) != nil {
-				r.Caught(from, LieCosignature, r.Number)
+				r.ReportLie(from, LieCosignature, r.Number)
 				continue
 			}
 			lines[from-1] = offered

@@ -71,9 +71,9 @@ type forwarded struct {
 
 // receive checks a part that an entry forwarded.
 func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *wire.Forward) error {
-	r.table.Arrive(from, time.Duration(m.Delay)*time.Millisecond)
+	r.table.WaitToCheck(from, time.Duration(m.Delay)*time.Millisecond)
 	checking := &r.peers[from-1].checking
-	if !r.Take(r.Alive, checking) {
+	if !r.Acquire(r.Alive, checking) {
 		return nil
 	}
 	defer checking.Release()
@@ -196,7 +196,7 @@ func (r *Round) announce() {
 			}
 		}
 		for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
-			r.Post(ledger.Holdings{Round: r.Number, Members: chunk})
+			r.Submit(ledger.Holdings{Round: r.Number, Members: chunk})
 		}
 	}
 }
@@ -207,7 +207,7 @@ func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
 		return nil
 	}
 	var records [][]byte
-	r.Aside(func() {
+	r.Unlocked(func() {
 		for _, h := range batch {
 			records = append(records, append(h.Seeds.Bytes(), h.Header.Bytes()...))
 		}
@@ -218,9 +218,9 @@ func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
 // loadHeld reads them back. A later record of a client replaces an earlier one. A
 // holding promises the piece too, so it is announced again only if it needs none.
 func (r *Round) loadHeld() error {
-	records, err := r.Load(heldFile, submission.SeedsSize+submission.BareHeader+r.layout.Claim)
+	records, err := r.Load(heldFile, submission.SeedsSize+submission.BaseHeaderSize+r.layout.Claim)
 	var held []*Holding
-	r.Aside(func() {
+	r.Unlocked(func() {
 		for _, record := range records {
 			if header, err := submission.ParseHeader(record[submission.SeedsSize:]); err == nil && r.soundClaim(header) {
 				seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record))

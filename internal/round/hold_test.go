@@ -23,7 +23,7 @@ func (emptyLog) View(f func(*ledger.Ledger)) { f(ledger.New(testFed.Federation))
 
 // bareHost is server 7, with no peers, disk or archive.
 func bareHost() *Host {
-	return newHost(Config{Federation: testFed.Federation, Scheduler: new(wait.Turns), Log: emptyLog{}}, 7)
+	return newHost(Config{Federation: testFed.Federation, Scheduler: new(wait.Scheduler), Log: emptyLog{}}, 7)
 }
 
 func TestKeepJoinsPartsOfOneSubmissionOnly(t *testing.T) {
@@ -48,14 +48,14 @@ func TestKeepJoinsPartsOfOneSubmissionOnly(t *testing.T) {
 
 func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Series{h: bareHost(), rounds: map[uint64]*Round{}}
+		s := &Manager{h: bareHost(), rounds: map[uint64]*Round{}}
 		for n := uint64(5); n <= 6; n++ {
 			s.rounds[n] = &Round{Host: s.h, Number: n, Alive: t.Context(), Undecided: t.Context()}
 		}
 		r, next := s.rounds[5], s.rounds[6]
 		// Nobody is enrolled here, so 0 is the only number in range.
 		held, stranger := receipt.Member{Client: 0, Header: [32]byte{1}}, receipt.Member{Client: 1, Header: [32]byte{1}}
-		s.Block([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, stranger}}}})
+		s.BlockApplied([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, stranger}}}})
 		if r.stillNeeds(1, held) {
 			t.Error("the peer is sent what it holds")
 		}
@@ -73,8 +73,8 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 }
 
 func TestWhileNoRoundRunsAnyForwardCountsAsOne(t *testing.T) {
-	s := &Series{h: bareHost()}
-	if weight := s.Weight(&wire.Forward{Piece: make([]byte, 1<<20)}); weight != 1 {
+	s := &Manager{h: bareHost()}
+	if weight := s.ForwardCost(&wire.Forward{Piece: make([]byte, 1<<20)}); weight != 1 {
 		t.Errorf("it counts as %d", weight)
 	}
 }

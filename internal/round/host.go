@@ -49,8 +49,8 @@ type Log interface {
 	// Submit repeats a signed statement until it is committed or has lost its point.
 	// It is called without the turn.
 	Submit(statement []byte)
-	// Level reports whether this server has caught up with its peers' logs.
-	Level() bool
+	// CaughtUp reports whether this server has caught up with its peers' logs.
+	CaughtUp() bool
 	// Queued returns how many bytes of statements are waiting for a block.
 	Queued() int
 }
@@ -144,34 +144,34 @@ type Host struct {
 	Self   int
 	Others []int
 	// Repairs has a slot for each batch that may be under repair at once.
-	Repairs task.Slots
+	Repairs task.Semaphore
 
 	id    [32]byte // the federation's
 	peers [federation.Size]peer
 	// news rings after each block, and when a round starts or is published.
-	news      task.Bell
+	news      task.Signal
 	lastBlock time.Time
 	// From wellSince to wellUntil the server was able to take uploads, with no long break.
 	wellSince, wellUntil time.Time
-	appending            task.Slots
+	appending            task.Semaphore
 	running              func(n uint64) *Round // or nil
 }
 
 // peer is what a server keeps about another, across rounds. The limits are far above
 // what an honest peer needs, and far below what would do harm.
 type peer struct {
-	checking  task.Slots    // for its forwards
-	sending   task.Slots    // for the rounds that end its subscriptions, until it has read them
-	lending   *rate.Limiter // of the pieces given to it for repair
-	resending *rate.Limiter // of what it has had before
-	failures  int           // repairs in a row that it did not help with
+	checking  task.Semaphore // for its forwards
+	sending   task.Semaphore // for the rounds that end its subscriptions, until it has read them
+	lending   *rate.Limiter  // of the pieces given to it for repair
+	resending *rate.Limiter  // of what it has had before
+	failures  int            // repairs in a row that it did not help with
 }
 
 func newHost(config Config, self int) *Host {
 	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self, id: config.Federation.ID()}
 	h.Repairs.Free, h.appending.Free = 20, 1
 	for i := range h.peers {
-		h.peers[i] = peer{checking: task.Slots{Free: 4}, sending: task.Slots{Free: 4},
+		h.peers[i] = peer{checking: task.Semaphore{Free: 4}, sending: task.Semaphore{Free: 4},
 			lending: rate.NewLimiter(3000, 6000), resending: rate.NewLimiter(resendRate, resendBurst)}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
@@ -180,9 +180,9 @@ func newHost(config Config, self int) *Host {
 	return h
 }
 
-// Post signs a statement and sends it to the log.
-func (h *Host) Post(statement ledger.Statement) {
-	h.Aside(func() { h.Log.Submit(ledger.Sign(h.Federation, h.Key, statement)) })
+// Submit signs a statement and sends it to the log.
+func (h *Host) Submit(statement ledger.Statement) {
+	h.Unlocked(func() { h.Log.Submit(ledger.Sign(h.Federation, h.Key, statement)) })
 }
 
 // views returns the rounds that the ledger has not dropped, oldest first.
@@ -223,13 +223,15 @@ func (h *Host) noteBlock(level bool) {
 	h.wellUntil = h.lastBlock
 }
 
-// LogSilent reports whether the log has stalled. A lesser sign would not do: under
+// LogStalled reports whether the log has stalled. A lesser sign would not do: under
 // load, two absent proposers make gaps of some seconds.
-func (h *Host) LogSilent() bool { return h.Since(h.lastBlock) > max(stallAfter, h.Federation.Period/6) }
+func (h *Host) LogStalled() bool {
+	return h.Since(h.lastBlock) > max(stallAfter, h.Federation.Period/6)
+}
 
 // AwaitLog waits while the log is silent.
 func (h *Host) AwaitLog(ctx context.Context) {
-	h.Until(ctx, &h.news, func() bool { return !h.LogSilent() })
+	h.Until(ctx, &h.news, func() bool { return !h.LogStalled() })
 }
 
 // What a peer has had before is sent at resendRate messages a second. A long one counts
@@ -250,7 +252,7 @@ func (h *Host) resend(ctx context.Context, to, size int) bool {
 
 // try runs something that may block, without the turn.
 func (h *Host) try(f func() error) (err error) {
-	h.Aside(func() { err = f() })
+	h.Unlocked(func() { err = f() })
 	return err
 }
 

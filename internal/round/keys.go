@@ -24,8 +24,8 @@ func keyTurn(round uint64) uint64 { return round / KeyRounds }
 
 // RotateKeys keeps a usable, young sealing key in the log, and erases each old one as soon
 // as no unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.
-func (s *Series) RotateKeys(ctx context.Context, keys Keyring) {
-	s.h.Do(func() { s.h.rotateKeys(ctx, keys) })
+func (s *Manager) RotateKeys(ctx context.Context, keys Keyring) {
+	s.h.Locked(func() { s.h.rotateKeys(ctx, keys) })
 }
 
 func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
@@ -33,19 +33,19 @@ func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
 	type attempt struct{ serial, round uint64 }
 	var posted attempt
 	h.Until(ctx, &h.news, func() bool {
-		if !h.Log.Level() {
+		if !h.Log.CaughtUp() {
 			return false
 		}
 		k := h.ownKeys()
 		next := attempt{k.serial + 1, k.round}
 		if lost := h.Secret(k.newest) == nil; (k.old || lost) && posted != next {
 			var key []byte
-			if h.Aside(func() { key, _ = keys.Public(ctx, next.serial) }); key != nil {
-				h.Post(ledger.SealingKey{Serial: next.serial, Key: key})
+			if h.Unlocked(func() { key, _ = keys.Public(ctx, next.serial) }); key != nil {
+				h.Submit(ledger.SealingKey{Serial: next.serial, Key: key})
 				posted = next
 			}
 		}
-		h.Aside(func() { keys.Erase(ctx, k.serial, k.named) })
+		h.Unlocked(func() { keys.Erase(ctx, k.serial, k.named) })
 		return false
 	})
 }

@@ -24,7 +24,7 @@ var errNotNext = errors.New("not the round that the archive needs next")
 
 // publish appends a co-signed round to the archive, unless it is there already.
 func (h *Host) publish(ctx context.Context, round *record.Round) error {
-	if !h.Take(ctx, &h.appending) {
+	if !h.Acquire(ctx, &h.appending) {
 		return ctx.Err()
 	}
 	defer h.appending.Release()
@@ -36,10 +36,10 @@ func (h *Host) publish(ctx context.Context, round *record.Round) error {
 		return err
 	}
 	if r != nil {
-		r.Mark("cosign")
+		r.MarkStage("cosign")
 		h.Monitor.Finished(round, r.stages)
 	}
-	h.news.Ring()
+	h.news.Broadcast()
 	return nil
 }
 
@@ -53,7 +53,7 @@ func (h *Host) adopt(ctx context.Context, from int, m *wire.Round) error {
 		}
 		return err
 	}) != nil {
-		return h.Caught(from, LieRound, next)
+		return h.ReportLie(from, LieRound, next)
 	}
 	if round.Number != next {
 		return errNotNext

@@ -20,7 +20,7 @@ import (
 // check stands in its way.
 
 func (s *stand) offer(p part) wire.Reply {
-	reply, _ := s.Offer(keyOf(1).Public().(ed25519.PublicKey), p.Header, false)
+	reply, _ := s.CheckOffer(keyOf(1).Public().(ed25519.PublicKey), p.Header, false)
 	return reply
 }
 
@@ -66,7 +66,7 @@ func TestHalfAnOfferEndsTheConnection(t *testing.T) {
 	for name, header := range map[string][]byte{"no header": nil, "no upload": draw(1, 'a').Header.Bytes()} {
 		onStand(t, name, func(s *stand) {
 			c := &round.Client{Key: keyOf(1).Public().(ed25519.PublicKey), Conn: new(quitter)}
-			if s.Take(c, &wire.Offer{Header: header}, false) == nil {
+			if s.HandleOffer(c, &wire.Offer{Header: header}, false) == nil {
 				s.t.Error("it was taken")
 			}
 		})
@@ -102,9 +102,9 @@ func TestFalseForwardsAreRejected(t *testing.T) {
 		},
 	} {
 		onStand(t, name, func(s *stand) {
-			s.Receive(2, forge(s))
+			s.HandleForward(2, forge(s))
 			p := draw(1, 'a') // and the client has not lost its one place
-			if s.Receive(2, s.forward(p)); s.rejected != 1 || s.holding(p, true) == nil {
+			if s.HandleForward(2, s.forward(p)); s.rejected != 1 || s.holding(p, true) == nil {
 				s.t.Errorf("%d parts were rejected, and it holds %+v", s.rejected, s.holding(p, true))
 			}
 		})
@@ -119,15 +119,15 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 		"sound":                    {true, func(*stand, part) {}},
 		"suspended":                {false, func(s *stand, _ part) { s.suspendAll() }},
 		"admitted, then suspended": {true, func(s *stand, p part) { s.admit(p); s.suspendAll() }},
-		"a second header":          {false, func(s *stand, _ part) { s.Receive(2, s.forward(draw(1, 'b'))) }},
+		"a second header":          {false, func(s *stand, _ part) { s.HandleForward(2, s.forward(draw(1, 'b'))) }},
 		"another is admitted":      {false, func(s *stand, _ part) { s.admit(draw(1, 'b')) }},
-		"admitted over another":    {true, func(s *stand, p part) { s.Receive(2, s.forward(draw(1, 'b'))); s.admit(p) }},
+		"admitted over another":    {true, func(s *stand, p part) { s.HandleForward(2, s.forward(draw(1, 'b'))); s.admit(p) }},
 		"after the verdict":        {false, func(s *stand, _ part) { s.decide(toPublish) }},
 	} {
 		onStand(t, name, func(s *stand) {
 			p := draw(1, 'a')
 			test.before(s, p)
-			s.Receive(2, s.forward(p))
+			s.HandleForward(2, s.forward(p))
 			h := s.holding(p, true)
 			if (h != nil) != test.held || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Piece, p.piece(1))) {
 				s.t.Errorf("it holds %+v", h)
@@ -136,17 +136,17 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 	}
 	onStand(t, "a repeat is not even checked", func(s *stand) {
 		p := draw(1, 'a')
-		s.Receive(2, s.forward(p))
+		s.HandleForward(2, s.forward(p))
 		repeat := s.forward(p)
 		repeat.Piece[0]++
-		if s.Receive(2, repeat); s.rejected > 0 {
+		if s.HandleForward(2, repeat); s.rejected > 0 {
 			s.t.Error("it was checked")
 		}
 	})
 	onStand(t, "two headers at once", func(s *stand) {
 		first, second := draw(1, 'a'), draw(1, 'b')
-		s.unsealing = func() { s.unsealing = nil; s.Receive(3, s.forward(first)) }
-		if s.Receive(2, s.forward(second)); s.holding(first, true) == nil {
+		s.unsealing = func() { s.unsealing = nil; s.HandleForward(3, s.forward(first)) }
+		if s.HandleForward(2, s.forward(second)); s.holding(first, true) == nil {
 			s.t.Error("the one that was checked last replaced the other")
 		}
 	})
@@ -185,12 +185,12 @@ func TestAReceiptNeedsFiveServersTrueSignatures(t *testing.T) {
 		s.SendReceipt(p.Header, &early)
 		s.admit(p, draw(2, 'a'))
 		tree := receipt.NewTree(fed.Federation, number, 0, s.ledger.Rounds()[number].Buckets[0])
-		signed := func(by int) wire.Message { return &wire.Endorsement{Signature: tree.Sign(fed.Key(by))} }
+		signed := func(by int) wire.Message { return &wire.BucketSignature{Signature: tree.Sign(fed.Key(by))} }
 		s.hear(2, signed(2), nil, signed(2))
 		s.hear(3, signed(3))
 		s.hear(4, signed(4))
 		s.hear(5, signed(6))
-		s.hear(7, &wire.Endorsement{Bucket: 1})
+		s.hear(7, &wire.BucketSignature{Bucket: 1})
 		s.wantLies("5 receipt")
 		s.SendReceipt(p.Header, &late)
 		if s.settle(); len(early.messages)+len(late.messages) > 0 {
@@ -225,7 +225,7 @@ func TestASubscriberIsSentOnlyWhatHasBeenSaid(t *testing.T) {
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 		defer cancel()
 		var feed inbox
-		if s.Answer(ctx, 2, &wire.Subscribe{Round: number}, &feed); len(feed.messages) != 1 {
+		if s.HandleRequest(ctx, 2, &wire.Subscribe{Round: number}, &feed); len(feed.messages) != 1 {
 			s.t.Errorf("it sent %v", feed.messages)
 		}
 	})
@@ -249,8 +249,8 @@ func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
 		right, wrong := &wire.Share{Bytes: []byte("right")}, &wire.Share{Bytes: []byte("wrong")}
 		s.hear(2, wrong)
 		s.hear(3, right)
-		s.round.Do(func() {
-			s.round.Open(s.t.Context(), 0, right.Bytes, func(round.Shares) round.Judge {
+		s.round.Locked(func() {
+			s.round.OpenShares(s.t.Context(), 0, right.Bytes, func(round.Shares) round.ShareVerifier {
 				return func(_ int, share []byte) bool { return string(share) == "right" }
 			})
 		})
@@ -266,17 +266,17 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 		lent   int
 		before func(*stand, part, *wire.WantHeld)
 	}{
-		"admitted":            {1, func(s *stand, p part, _ *wire.WantHeld) { s.Receive(2, s.forward(p)); s.admit(p) }},
-		"not admitted":        {0, func(s *stand, p part, _ *wire.WantHeld) { s.Receive(2, s.forward(p)) }},
+		"admitted":            {1, func(s *stand, p part, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)); s.admit(p) }},
+		"not admitted":        {0, func(s *stand, p part, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)) }},
 		"not held":            {0, func(s *stand, p part, _ *wire.WantHeld) { s.admit(p) }},
-		"another is admitted": {0, func(s *stand, p part, _ *wire.WantHeld) { s.Receive(2, s.forward(p)); s.admit(draw(1, 'b')) }},
+		"another is admitted": {0, func(s *stand, p part, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)); s.admit(draw(1, 'b')) }},
 		"held without seeds": {0, func(s *stand, p part, _ *wire.WantHeld) {
 			s.do(func() { s.secret = nil })
-			s.Receive(2, s.forward(p))
+			s.HandleForward(2, s.forward(p))
 			s.admit(p)
 		}},
 		"too many at once": {0, func(s *stand, p part, m *wire.WantHeld) {
-			s.Receive(2, s.forward(p))
+			s.HandleForward(2, s.forward(p))
 			s.admit(p)
 			m.Clients = slices.Repeat(m.Clients, 33)
 		}},
@@ -331,7 +331,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 						return nil
 					}
 				})
-				s.round.Do(func() { s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, true, func() bool { return true }) })
+				s.round.Locked(func() { s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, true, func() bool { return true }) })
 				h := s.holding(p, true)
 				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Piece, p.piece(1))) {
 					s.t.Errorf("with %d honest lenders it holds %+v", honest, h)
@@ -355,7 +355,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 					return []wire.Message{m}
 				}
 			})
-			s.round.Do(func() {
+			s.round.Locked(func() {
 				s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
 			})
 			if s.repaired > 0 {
@@ -375,7 +375,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 				return []wire.Message{p.lent(from)}
 			}
 		})
-		s.round.Do(func() {
+		s.round.Locked(func() {
 			s.round.Repair(s.t.Context(), []receipt.Member{p.member(), lost.member()}, true, func() bool { return true })
 		})
 		if s.wantLies(); s.repaired != 1 {
@@ -390,7 +390,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 				return []wire.Message{p.lent(from)}[:max(0, min(1, 4-from))]
 			}
 		})
-		s.round.Do(func() {
+		s.round.Locked(func() {
 			s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
 		})
 		if s.repaired > 0 {
@@ -402,11 +402,11 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 // Four peers get all the time that they need. The last two may be liars.
 func TestTwoPeersCannotDrawOutACanvass(t *testing.T) {
 	onStand(t, "", func(s *stand) {
-		const honest = 4 * round.Patience
+		const honest = 4 * round.ProgressTimeout
 		began, looks := time.Now(), 0
-		s.round.Do(func() {
-			s.round.Canvass(s.t.Context(), round.Canvass{
-				Peers: s.round.Others, First: 6, Linger: round.Patience,
+		s.round.Locked(func() {
+			s.round.Hedge(s.t.Context(), round.HedgedRequest{
+				Peers: s.round.Others, First: 6, Linger: round.ProgressTimeout,
 				Done: func() bool { looks++; return looks > 10_000 },
 				Ask: func(ctx context.Context, from int, progress func()) bool {
 					for from > 2 && (from > 5 || time.Since(began) < honest) && s.round.Sleep(ctx, time.Second) {
@@ -488,7 +488,7 @@ func (s *stand) aborted() record.Record {
 
 func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {
 	onStand(t, "", func(s *stand) {
-		s.log(ledger.Vote{Round: number, Verdict: toPublish}, 7)
+		s.log(ledger.VerdictVote{Round: number, Verdict: toPublish}, 7)
 		result := s.aborted()
 		body, _, _ := s.archive.Draft(&result)
 		signed := func(by int) wire.Message {
@@ -540,7 +540,7 @@ func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
 		}
 		// Nor may the next round be signed before this one: the stand would be told of a failure.
 		s.log(ledger.Close{Round: number + 1}, five...)
-		s.log(ledger.Vote{Round: number + 1, Verdict: record.Verdict{Outcome: record.TooFew}}, five...)
+		s.log(ledger.VerdictVote{Round: number + 1, Verdict: record.Verdict{Outcome: record.TooFew}}, five...)
 	})
 }
 
@@ -555,7 +555,7 @@ func TestNoVoteToCloseWhileTheLogIsSilent(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 		defer cancel()
-		if s.round.Do(func() { s.round.AwaitLog(ctx) }); ctx.Err() == nil {
+		if s.round.Locked(func() { s.round.AwaitLog(ctx) }); ctx.Err() == nil {
 			s.t.Error("it did not wait for the log")
 		}
 	})

@@ -25,9 +25,9 @@ func repairBatch(pieces bool) int {
 	return receipt.MaxMembers
 }
 
-// Obtain returns the holdings of admitted members, in order, having repaired
+// GetOrRepair returns the holdings of admitted members, in order, having repaired
 // those whose pieces, or else whose seeds, the server lacks.
-func (r *Round) Obtain(ctx context.Context, members []receipt.Member, pieces bool) ([]*Holding, error) {
+func (r *Round) GetOrRepair(ctx context.Context, members []receipt.Member, pieces bool) ([]*Holding, error) {
 	for first := true; ; first = false {
 		held, missing := r.Lookup(members, pieces)
 		if len(missing) == 0 {
@@ -44,7 +44,7 @@ func (r *Round) Obtain(ctx context.Context, members []receipt.Member, pieces boo
 func (r *Round) Repair(ctx context.Context, missing []receipt.Member, pieces bool, worthwhile func() bool) {
 	var batches task.Group
 	for batch := range slices.Chunk(missing, repairBatch(pieces)) {
-		if r.Take(ctx, &r.Repairs) {
+		if r.Acquire(ctx, &r.Repairs) {
 			r.Start(&batches, func() {
 				defer r.Repairs.Release()
 				if worthwhile() {
@@ -59,7 +59,7 @@ func (r *Round) Repair(ctx context.Context, missing []receipt.Member, pieces boo
 // A wreck is the checked parts of one submission so far.
 type wreck struct {
 	hash   [32]byte
-	seeds  submission.Borrowed
+	seeds  submission.SeedCollector
 	pieces map[int][]byte // by lender
 }
 
@@ -72,8 +72,8 @@ func (r *Round) repair(ctx context.Context, batch []receipt.Member, pieces bool)
 	if len(wrecks) == 0 {
 		return
 	}
-	r.Canvass(ctx, Canvass{
-		Peers: r.helpfulFirst(), First: lenders, Linger: Patience,
+	r.Hedge(ctx, HedgedRequest{
+		Peers: r.helpfulFirst(), First: lenders, Linger: ProgressTimeout,
 		Done: func() bool { return len(wrecks) == 0 },
 		Ask: func(ctx context.Context, from int, progress func()) bool {
 			gave, err := r.borrow(ctx, from, wrecks, pieces, progress)
@@ -115,8 +115,8 @@ func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, 
 	}
 	err = Call(ctx, r.Host, from, request, wire.Small+r.layout.Claim+r.layout.Piece, func(m *wire.Held) error {
 		var header *submission.Header
-		if r.Aside(func() { header = r.checkLent(from, m, asked) }); header == nil {
-			return r.Caught(from, LieRepair, r.Number)
+		if r.Unlocked(func() { header = r.checkLent(from, m, asked) }); header == nil {
+			return r.ReportLie(from, LieRepair, r.Number)
 		}
 		if len(m.Piece) > 0 || !pieces {
 			gave++
@@ -135,7 +135,7 @@ func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, 
 		if pieces {
 			// It is right because the three are. It must not be checked against the
 			// header, in which a hostile client may have put any hash for it.
-			r.Aside(func() { h.Piece = r.table.Rebuild(w.pieces, r.Self) })
+			r.Unlocked(func() { h.Piece = r.table.Rebuild(w.pieces, r.Self) })
 			r.Seen.Rebuild = r.Now()
 		}
 		if wrecks[header.Client] != nil {
@@ -157,7 +157,7 @@ func (r *Round) checkLent(from int, m *wire.Held, asked map[[32]byte]bool) *subm
 		return nil
 	}
 	hash := header.Hash()
-	if !asked[hash] || !r.soundClaim(header) || !header.CheckLent(m.Seeds, from, r.Self) || len(m.Piece) > 0 && r.check(header, from, m.Piece) != nil {
+	if !asked[hash] || !r.soundClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) || len(m.Piece) > 0 && r.check(header, from, m.Piece) != nil {
 		return nil
 	}
 	delete(asked, hash)
@@ -182,13 +182,13 @@ func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 		if m.Pieces && r.peers[to-1].lending.AllowN(r.Now(), 1) {
 			reply.Piece = slices.Clone(h.Piece) // the round may end, and reuse its memory
 		}
-		r.Aside(func() {
+		r.Unlocked(func() {
 			reply.Header, reply.Seeds = h.Header.Bytes(), h.Seeds.For(r.Self, to)
 			if h.rebuilt && r.check(h.Header, r.Self, reply.Piece) != nil {
 				reply.Piece = nil
 			}
 		})
-		if !r.table.Pace(to, reply.Piece) {
+		if !r.table.WaitToSend(to, reply.Piece) {
 			return nil
 		}
 		if err := r.Send(conn, reply); err != nil {

@@ -22,7 +22,7 @@ type Round struct {
 	Alive     context.Context // ends when the round is published, or the server stops
 	Undecided context.Context // ends at the verdict too
 	// Changed rings when the log's word, the buckets or what any server said has changed.
-	Changed task.Bell
+	Changed task.Signal
 	// Seen says when this server saw the close, and last saw a forward come after
 	// its admission, or a piece rebuilt.
 	Seen struct{ Close, Straggler, Rebuild time.Time }
@@ -69,7 +69,7 @@ func newRound(ctx context.Context, h *Host, view ledger.View, before *Round) *Ro
 	r.Undecided, r.decide = context.WithCancel(r.Alive)
 	r.unvoided, r.void = context.WithCancel(r.Alive)
 	r.bucketsAtStart, r.closedAtStart = len(view.Buckets), r.closed()
-	r.table = h.Kind.Open(r)
+	r.table = h.Kind.NewTable(r)
 	r.layout = r.table.Layout()
 	r.steps = make([]step, len(r.layout.Steps))
 	return r
@@ -81,12 +81,12 @@ func (r *Round) run() {
 		return
 	}
 	r.loaded = true
-	r.Changed.Ring()
+	r.Changed.Broadcast()
 	for _, f := range []func(){r.announce, r.admit, r.contribute, r.voteToClose, r.voteToGiveUp, r.finish} {
 		r.Spawn(f)
 	}
 	// These write none of the round's files, so erasing them need not wait.
-	r.pester(r.Alive, new(task.Group), 2*Tick, r.listen)
+	r.retryEachPeer(r.Alive, new(task.Group), 2*Tick, r.listen)
 }
 
 // end stops the round's tasks, and gives its pieces' memory to the next.
@@ -110,7 +110,7 @@ func (r *Round) update(view ledger.View) {
 	if view.Voided() {
 		r.void()
 	}
-	r.Changed.Ring()
+	r.Changed.Broadcast()
 }
 
 // closed reports whether the round admits no more.
@@ -124,8 +124,8 @@ func (r *Round) Await(ctx context.Context, done func() bool) error {
 	return r.Until(ctx, &r.Changed, done)
 }
 
-// Before returns the table of the round before, or nil if that one is over.
-func (r *Round) Before() Table {
+// PreviousTable returns the table of the round before, or nil if that one is over.
+func (r *Round) PreviousTable() Table {
 	if r.before == nil || r.before.Alive.Err() != nil {
 		return nil
 	}
@@ -134,7 +134,7 @@ func (r *Round) Before() Table {
 
 // Load returns the records of one of the round's files, each of size bytes.
 func (r *Round) Load(file string, size int) (records [][]byte, err error) {
-	r.Aside(func() { records, err = r.Disk.Load(r.Alive, r.Number, file, size) })
+	r.Unlocked(func() { records, err = r.Disk.Load(r.Alive, r.Number, file, size) })
 	return records, err
 }
 
@@ -144,7 +144,7 @@ func (r *Round) Save(ctx context.Context, file string, records ...[]byte) error 
 }
 
 func (r *Round) read(file string) (data []byte) {
-	r.Aside(func() { data = r.Disk.Read(r.Number, file) })
+	r.Unlocked(func() { data = r.Disk.Read(r.Number, file) })
 	return data
 }
 
@@ -152,8 +152,8 @@ func (r *Round) write(file string, data []byte) error {
 	return r.try(func() error { return r.Disk.Write(r.Alive, r.Number, file, data) })
 }
 
-// Mark notes that the round has reached a stage, for its one line in the operator's log.
-func (r *Round) Mark(stage string) {
+// MarkStage notes that the round has reached a stage, for its one line in the operator's log.
+func (r *Round) MarkStage(stage string) {
 	if !r.marked.IsZero() {
 		r.stages = append(r.stages, Stage{stage, r.Since(r.marked)})
 	}

@@ -39,7 +39,7 @@ var (
 // A stand is server 1 alone, in virtual time, with a real ledger and archive. The test
 // speaks for the log, the six peers and the clients, so it can say exactly one wrong thing.
 type stand struct {
-	*round.Series
+	*round.Manager
 	round.Monitor // nil: for what no test here causes
 	t             *testing.T
 	archive       *archive.Archive
@@ -84,8 +84,8 @@ func onStandAfter(t *testing.T, name string, before, test func(*stand)) {
 			for i := range s.feeds {
 				s.feeds[i] = make(chan wire.Message, 8)
 			}
-			s.Series = must.Get(round.New(round.Config{
-				Federation: fed.Federation, Key: fed.Key(1), Kind: s, Scheduler: new(wait.Turns), Clock: time.Now,
+			s.Manager = must.Get(round.New(round.Config{
+				Federation: fed.Federation, Key: fed.Key(1), Kind: s, Scheduler: new(wait.Scheduler), Clock: time.Now,
 				Secret: s.sealingSecret, Log: s, Peers: s, Disk: s, Archive: shelf{s.archive}, Monitor: s,
 			}))
 			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5)
@@ -128,7 +128,7 @@ func (s *stand) log(e ledger.Statement, servers ...int) {
 		block = append(block, ledger.Signed{From: n, Statement: e})
 	}
 	s.do(func() { s.ledger.Apply(time.Now(), block) })
-	s.Block(block)
+	s.BlockApplied(block)
 	s.settle()
 }
 
@@ -138,7 +138,7 @@ func (s *stand) enrol(client uint32) {
 
 func (s *stand) suspendAll() {
 	n := fed.Newsrooms[0]
-	s.log(ledger.Motion{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: true, Version: 1, Expires: time.Now().Add(time.Hour)}, five...)
+	s.log(ledger.NewsroomVote{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: true, Version: 1, Expires: time.Now().Add(time.Hour)}, five...)
 }
 
 func (s *stand) admit(parts ...part) {
@@ -153,7 +153,7 @@ func (s *stand) close() { s.log(ledger.Close{Round: number}, five...) }
 
 func (s *stand) decide(v record.Verdict) {
 	s.close()
-	s.log(ledger.Vote{Round: number, Verdict: v}, five...)
+	s.log(ledger.VerdictVote{Round: number, Verdict: v}, five...)
 }
 
 // hear puts messages in a peer's feed.
@@ -167,13 +167,13 @@ func (s *stand) hear(from int, messages ...wire.Message) {
 // ask returns the server's replies to a request of server 2.
 func (s *stand) ask(request wire.Message) []wire.Message {
 	var replies inbox
-	s.Answer(s.t.Context(), 2, request, &replies)
+	s.HandleRequest(s.t.Context(), 2, request, &replies)
 	return replies.messages
 }
 
 // holding returns what the server has of a submission, if it has its piece, or else its seeds.
 func (s *stand) holding(p part, piece bool) (h *round.Holding) {
-	s.round.Do(func() {
+	s.round.Locked(func() {
 		if held, _ := s.round.Lookup([]receipt.Member{p.member()}, piece); len(held) > 0 {
 			h = held[0]
 		}
@@ -206,7 +206,7 @@ func draw(client uint32, claim byte) part {
 }
 
 func drawFor(federation [32]byte, round uint64, client uint32, claim ...byte) part {
-	d := submission.Draw(federation, round, client)
+	d := submission.NewDraft(federation, round, client)
 	d.Header.Claim = claim
 	d.Header.Sign(keyOf(client))
 	return part{d}
@@ -236,7 +236,7 @@ type letter struct {
 
 func (s *stand) MaxPiece() int { return 1 }
 
-func (s *stand) Open(r *round.Round) round.Table {
+func (s *stand) NewTable(r *round.Round) round.Table {
 	if r.Number == number {
 		s.do(func() { s.round = r })
 	}
@@ -269,14 +269,14 @@ func (letter) Rebuild(three map[int][]byte, server int) []byte {
 	return []byte{byte(sum/3 + server)}
 }
 
-func (l letter) OnItsWay() (backlog bool) {
+func (l letter) UploadsInFlight() (backlog bool) {
 	l.s.do(func() { backlog = l.s.backlog })
 	return backlog
 }
 
 func (l letter) Prepare(b *round.Bucket) bool {
 	if l.s.repairs {
-		l.r.Obtain(l.r.Alive, b.Members, false)
+		l.r.GetOrRepair(l.r.Alive, b.Members, false)
 	}
 	return true
 }
@@ -285,7 +285,7 @@ func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err er
 	if l.r.Closed.IsZero() {
 		l.s.t.Errorf("round %d was audited before its close", l.r.Number)
 	}
-	l.r.Aside(func() {
+	l.r.Unlocked(func() {
 		select {
 		case v = <-l.s.audit:
 			sum = trueSum
@@ -314,7 +314,7 @@ func (s *stand) sealingSecret([]byte) (secret *submission.SealingSecret) {
 // The log.
 
 func (s *stand) View(f func(*ledger.Ledger)) { s.do(func() { f(s.ledger) }) }
-func (s *stand) Level() bool                 { return true }
+func (s *stand) CaughtUp() bool              { return true }
 func (s *stand) Queued() int                 { return 0 }
 
 func (s *stand) Submit(entry []byte) {

@@ -11,8 +11,8 @@ import (
 
 // A Kind is a kind of table, at one server.
 type Kind interface {
-	// Open returns a round's table. It may start tasks, but not wait.
-	Open(*Round) Table
+	// NewTable returns a round's table. It may start tasks, but not wait.
+	NewTable(*Round) Table
 	// MaxPiece returns the most that Layout.Piece can be.
 	MaxPiece() int
 }
@@ -62,30 +62,30 @@ type Bodies interface {
 	Split(body []byte) (cut func(server int) []byte, err error)
 	// Rebuild returns a server's piece, from those of three others.
 	Rebuild(three map[int][]byte, server int) []byte
-	// Lend sends a peer the sum of this server's pieces of a bucket, if it has that.
-	Lend(to int, bucket uint32, conn wire.Sender) error
+	// SendBucketSum sends a peer the sum of this server's pieces of a bucket, if it has that.
+	SendBucketSum(to int, bucket uint32, conn wire.Sender) error
 
-	// Welcome says whether an upload may come now: Send, Early or Stalled.
-	Welcome(again bool) wire.Reply
-	// Depart waits until a forward may be made.
-	Depart()
-	// Pace waits until a piece may go to a peer, and reports whether it still should.
-	Pace(to int, piece []byte) bool
-	// Arrive waits until a forward, which took so long to come, may be looked at.
-	Arrive(from int, delay time.Duration)
-	// OnItsWay reports whether uploads that came in time have yet to reach the log.
-	OnItsWay() bool
+	// AcceptUpload says whether an upload may come now: Send, Early or Stalled.
+	AcceptUpload(again bool) wire.Reply
+	// WaitToForward waits until a forward may be made.
+	WaitToForward()
+	// WaitToSend waits until a piece may go to a peer, and reports whether it still should.
+	WaitToSend(to int, piece []byte) bool
+	// WaitToCheck waits until a forward, which took so long to come, may be looked at.
+	WaitToCheck(from int, delay time.Duration)
+	// UploadsInFlight reports whether uploads that came in time have yet to reach the log.
+	UploadsInFlight() bool
 }
 
 // NoBodies are the rules for a table that fits in its headers: nothing is held
 // back, and nothing is refused.
 type NoBodies struct{}
 
-func (NoBodies) Split([]byte) (func(int) []byte, error) { return func(int) []byte { return nil }, nil }
-func (NoBodies) Rebuild(map[int][]byte, int) []byte     { return nil }
-func (NoBodies) Lend(int, uint32, wire.Sender) error    { return nil }
-func (NoBodies) Welcome(bool) wire.Reply                { return wire.Send }
-func (NoBodies) Depart()                                {}
-func (NoBodies) Pace(int, []byte) bool                  { return true }
-func (NoBodies) Arrive(int, time.Duration)              {}
-func (NoBodies) OnItsWay() bool                         { return false }
+func (NoBodies) Split([]byte) (func(int) []byte, error)       { return func(int) []byte { return nil }, nil }
+func (NoBodies) Rebuild(map[int][]byte, int) []byte           { return nil }
+func (NoBodies) SendBucketSum(int, uint32, wire.Sender) error { return nil }
+func (NoBodies) AcceptUpload(bool) wire.Reply                 { return wire.Send }
+func (NoBodies) WaitToForward()                               {}
+func (NoBodies) WaitToSend(int, []byte) bool                  { return true }
+func (NoBodies) WaitToCheck(int, time.Duration)               {}
+func (NoBodies) UploadsInFlight() bool                        { return false }

@@ -47,26 +47,26 @@ func (r *Round) openTexts(ctx context.Context) error {
 	if err := r.table.Texts(ctx, &result); err != nil {
 		return err
 	}
-	r.Mark("texts")
+	r.MarkStage("texts")
 	var encoded []byte
 	var hash [32]byte
-	r.Aside(func() { encoded = result.Marshal(); hash = sha256.Sum256(encoded) })
+	r.Unlocked(func() { encoded = result.Marshal(); hash = sha256.Sum256(encoded) })
 	if err := r.saveRecord(encoded, hash); err != nil {
 		return err
 	}
-	r.Post(ledger.Opened{Round: r.Number, Hash: hash})
+	r.Submit(ledger.Opened{Round: r.Number, Hash: hash})
 	return nil
 }
 
 // fetchRecord gets the confirmed record from disk or from a peer. A server that is only a
 // little slower than the others opens the texts itself first, and fetches nothing.
 func (r *Round) fetchRecord(ctx context.Context) {
-	if !r.Sleep(ctx, Hedge) {
+	if !r.Sleep(ctx, HedgeDelay) {
 		return
 	}
 	hash := r.RecordHash
 	encoded := r.fetch(ctx, recordFile, &wire.WantRecord{Round: r.Number}, record.MaxRound, LieRound, func(b []byte) (right bool) {
-		r.Aside(func() { right = sha256.Sum256(b) == hash })
+		r.Unlocked(func() { right = sha256.Sum256(b) == hash })
 		return right
 	})
 	if encoded != nil {
@@ -80,7 +80,7 @@ func (r *Round) saveRecord(encoded []byte, hash [32]byte) error {
 		return nil
 	}
 	r.record, r.recordHash = encoded, hash
-	r.Changed.Ring()
+	r.Changed.Broadcast()
 	return r.write(recordFile, encoded)
 }
 

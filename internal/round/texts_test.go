@@ -51,7 +51,7 @@ func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
 func TestAServerThatHasOpenedTheTextsStillSignsAVoidRound(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		result := s.open()
-		s.log(ledger.Void{Round: number}, five...)
+		s.log(ledger.VoidVote{Round: number}, five...)
 		if result.Outcome = record.Voided; !s.signs(result) {
 			s.t.Error("it did not sign the void record")
 		}
@@ -61,7 +61,7 @@ func TestAServerThatHasOpenedTheTextsStillSignsAVoidRound(t *testing.T) {
 func TestTrapTheTextsOfAVoidRoundAreNotOpened(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		s.decide(toPublish) // it has no sum, so it cannot begin
-		s.log(ledger.Void{Round: number}, five...)
+		s.log(ledger.VoidVote{Round: number}, five...)
 		s.do(func() {
 			s.answer = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Data{Bytes: trueSum}} }
 		})
@@ -104,7 +104,7 @@ func TestOnlyTheConfirmedRecordIsFetchedAndSigned(t *testing.T) {
 			}
 		})
 		s.confirm(confirmed)
-		time.Sleep(round.Hedge)
+		time.Sleep(round.HedgeDelay)
 		if s.signs(confirmed) {
 			s.t.Fatal("it signed a record that it does not have")
 		}
@@ -130,7 +130,7 @@ func TestAFetchedRecordIsNotReplacedByALateOneOfItsOwn(t *testing.T) {
 				return []wire.Message{&wire.Data{Bytes: confirmed.Marshal()}}
 			}
 		})
-		time.Sleep(round.Hedge)
+		time.Sleep(round.HedgeDelay)
 		s.do(func() {
 			s.answer = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Data{Bytes: trueSum}} }
 		})

@@ -29,7 +29,7 @@ func (r *Round) voteToClose() {
 	if termsInTime && r.timeLeft()+r.Since(r.wellSince) >= period*3/4 {
 		// What came in time and is still on its way gets a little longer.
 		r.sleepUntilLeft(0)
-		for start := r.Now(); r.table.OnItsWay() && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick); {
+		for start := r.Now(); r.table.UploadsInFlight() && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick); {
 		}
 	} else {
 		// The trouble may have been this server's alone, so the others' votes go first.
@@ -37,7 +37,7 @@ func (r *Round) voteToClose() {
 		vote = ledger.Stall{Round: r.Number}
 	}
 	if r.Undecided.Err() == nil {
-		r.Post(vote)
+		r.Submit(vote)
 	}
 }
 
@@ -62,7 +62,7 @@ func (r *Round) voteToGiveUp() {
 		return
 	}
 	r.Monitor.GivingUp(r.Number)
-	r.Post(ledger.GiveUp{Round: r.Number})
+	r.Submit(ledger.GiveUp{Round: r.Number})
 }
 
 // nextToDecide reports whether the round is closed, and the oldest without a verdict.
@@ -80,7 +80,7 @@ func (r *Round) nextToDecide() bool {
 func (r *Round) checkVotes() {
 	for i, h := range r.heard {
 		if h.vote != nil && r.Verdict.Outcome != record.GaveUp && !sameVerdict(*h.vote, *r.Verdict) {
-			r.Caught(i+1, LieVerdict, r.Number)
+			r.ReportLie(i+1, LieVerdict, r.Number)
 		}
 	}
 }

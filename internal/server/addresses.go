@@ -37,7 +37,7 @@ func (s *server) announceMove(ctx context.Context) {
 	s.replica.changed.Await(ctx, func() bool {
 		var round uint64
 		s.replica.view(func(l *ledger.Ledger) { round = l.NextToClose() })
-		if own, due := s.unannounced(); due && round >= again && s.log.Status().Level {
+		if own, due := s.unannounced(); due && round >= again && s.log.Status().CaughtUp {
 			s.logger.Info("announcing this server's new addresses", "clients", own.ClientAddress, "version", own.Version)
 			s.post(ledger.Move{To: own})
 			again = round + 1
@@ -49,7 +49,7 @@ func (s *server) announceMove(ctx context.Context) {
 // introduce tells a peer where this server has moved to, for as long as the log
 // cannot. The log may need this very link before it can decide anything.
 func (s *server) introduce(ctx context.Context, to int) {
-	for ; ctx.Err() == nil; wait.For(ctx, introduceEvery) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, introduceEvery) {
 		own, due := s.unannounced()
 		if due || own.Version > federation.FirstVersion && !s.log.Status().Peers[to-1].Connected {
 			ctx, cancel := context.WithTimeout(ctx, introduceWait)

@@ -39,7 +39,7 @@ func TestAPeersDownloadsArePaced(t *testing.T) {
 	s := withOldRound(t, 6000) // 1 MB
 	s.data = t.TempDir()
 	os.WriteFile(s.bequestFile(0), make([]byte, 1<<20), 0o600)
-	for _, request := range []wire.Message{&wire.WantTexts{}, &wire.WantBequest{}} {
+	for _, request := range []wire.Message{&wire.WantTexts{}, &wire.WantEraSnapshot{}} {
 		synctest.Test(t, func(t *testing.T) {
 			s.peers[1].init()
 			s.peers[2].init()
@@ -75,10 +75,10 @@ func TestAClientsDownloadsArePacedAcrossConnections(t *testing.T) {
 func newcomer(t *testing.T, send func(conn wire.Conn, bequest []byte) error) (*server, []byte) {
 	founded := federationtest.New(federationtest.Options{})
 	bequest := ledger.New(founded.Federation).Snapshot()
-	succession := federation.Succession{First: 10, Bequest: sha256.Sum256(bequest),
+	succession := federation.Succession{First: 10, SnapshotHash: sha256.Sum256(bequest),
 		Change: federation.Change{Period: 2 * founded.Period, MinCrowd: founded.MinCrowd}}
 	for n := 1; n <= federation.Quorum; n++ {
-		succession.Signatures[n-1] = founded.Endorse(founded.Key(n), succession)
+		succession.Signatures[n-1] = founded.SignSuccession(founded.Key(n), succession)
 	}
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	links := func(self int) *peer.Links {
@@ -96,7 +96,7 @@ func newcomer(t *testing.T, send func(conn wire.Conn, bequest []byte) error) (*s
 		}
 		return conn.Send(&wire.Done{})
 	})
-	return &server{fed: must.Get(founded.Succeed(succession)), links: links(1)}, bequest
+	return &server{fed: must.Get(founded.NextEra(succession)), links: links(1)}, bequest
 }
 
 func TestAFalseBequestIsNotHeld(t *testing.T) {

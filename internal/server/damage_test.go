@@ -134,7 +134,9 @@ func testDamagedSumIsFetchedAgain(t *testing.T, g *rig) {
 		g.delay = isVote // so that the verdict overtakes nobody's audit
 	})
 	number := g.close()
-	g.until("all have saved the sum", func() bool { return len(submitted(g, func(v ledger.Vote) bool { return v.Round == number })) == 7 })
+	g.until("all have saved the sum", func() bool {
+		return len(submitted(g, func(v ledger.VerdictVote) bool { return v.Round == number })) == 7
+	})
 	g.set(func() { g.delay = nil })
 	g.until("the verdict", func() bool {
 		return slices.ContainsFunc(g.status(1).Rounds, func(r server.RoundStatus) bool { return r.Number == number && r.Stage == "decided" })

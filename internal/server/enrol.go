@@ -32,8 +32,8 @@ func (c *session) enrol(ctx context.Context, m *wire.Enrol) error {
 }
 
 var reasons = map[error]wire.Reason{
-	ledger.ErrUsed: wire.Used, ledger.ErrCancelled: wire.Cancelled, ledger.ErrSuspended: wire.Withdrawn,
-	ledger.ErrFull: wire.NoRoom, ledger.ErrScattered: wire.Scattered,
+	ledger.ErrUsed: wire.Used, ledger.ErrCancelled: wire.Cancelled, ledger.ErrSuspended: wire.NewsroomSuspended,
+	ledger.ErrFull: wire.NoRoom, ledger.ErrTooManyRanges: wire.TooManyRanges,
 }
 
 // refuse passes on a refusal of the ledger's.
@@ -55,7 +55,7 @@ func (s *server) propose(ctx context.Context, ask func(*ledger.Ledger) (needed b
 		if !needed && refusal == nil {
 			return true
 		}
-		if !s.log.Status().Level {
+		if !s.log.Status().CaughtUp {
 			return false // an old ledger may not know the newsroom, or the client
 		}
 		if refusal == nil && !queued {
@@ -87,16 +87,16 @@ func drain[T any](queue chan T, limit int) []T {
 
 // postRequests posts what sessions have checked, at a pace that leaves the log to the rounds.
 func (s *server) postRequests(ctx context.Context) {
-	for wait.For(ctx, tick) {
+	for wait.Sleep(ctx, tick) {
 		if batch := drain(s.enrolments, ledger.MaxEnrolments); len(batch) > 0 {
 			s.post(ledger.Enrol{Enrolments: batch})
 			// Each costs the log three signature checks, one after another. A whole crowd
 			// that joined at once would stall it, so seven servers leave it half of its time.
-			wait.For(ctx, time.Duration(len(batch))*2*time.Millisecond)
+			wait.Sleep(ctx, time.Duration(len(batch))*2*time.Millisecond)
 		}
-		if batch := drain(s.returns, ledger.MaxReturns); len(batch) > 0 {
-			s.post(ledger.Rejoin{Returns: batch})
-			wait.For(ctx, time.Duration(len(batch))*time.Millisecond) // one check each
+		if batch := drain(s.returns, ledger.MaxRejoins); len(batch) > 0 {
+			s.post(ledger.Rejoin{Requests: batch})
+			wait.Sleep(ctx, time.Duration(len(batch))*time.Millisecond) // one check each
 		}
 		for _, c := range drain(s.cancellations, 1) {
 			s.post(ledger.Cancel{Cancellation: c})

@@ -70,8 +70,8 @@ func Run(ctx context.Context, config Config) error {
 		if err := known.Merge(next); err != nil {
 			return err
 		}
-		config.Logger.Info("the federation has changed", "era", next.Era(), "first_round", next.Began().First, "era_fingerprint", next.EraFingerprint())
-		if seat := next.Began().Seat; slices.ContainsFunc(config.Settings.Routes, func(r Route) bool { return r.Server == seat }) {
+		config.Logger.Info("the federation has changed", "era", next.Era(), "first_round", next.LastSuccession().First, "era_fingerprint", next.EraFingerprint())
+		if seat := next.LastSuccession().Seat; slices.ContainsFunc(config.Settings.Routes, func(r Route) bool { return r.Server == seat }) {
 			config.Logger.Warn("a route in "+SettingsFile+" may still lead to the departed server: correct it, and restart this one", "route", seat)
 		}
 		// The data folder will have it too, so a home folder that is read-only loses little.
@@ -97,14 +97,14 @@ func askAround(ctx context.Context, end context.CancelCauseFunc, known func() *f
 	var asking sync.WaitGroup
 	for n := 1; n <= federation.Size; n++ {
 		asking.Go(func() {
-			for ; ctx.Err() == nil; wait.For(ctx, every) {
+			for ; ctx.Err() == nil; wait.Sleep(ctx, every) {
 				if fed := known(); due() {
 					call, cancel := context.WithTimeout(ctx, askWait)
-					next, err := wire.AskEra(call, new(net.Dialer).DialContext, fed.Server(n).ClientAddress, fed)
+					next, err := wire.FetchEra(call, new(net.Dialer).DialContext, fed.Server(n).ClientAddress, fed)
 					if cancel(); err == nil {
 						end(succeeded{next})
 					} else if errors.Is(err, wire.ErrFalseFile) {
-						wait.For(ctx, afterFalseFile)
+						wait.Sleep(ctx, afterFalseFile)
 					}
 				}
 			}
@@ -136,7 +136,7 @@ func (s *server) handOver(ctx context.Context, end context.CancelCauseFunc) {
 	if s.replica.changed.Await(ctx, func() bool {
 		s.replica.view(func(l *ledger.Ledger) {
 			if l.Frozen() {
-				bequest = l.Bequest()
+				bequest = l.NextEraSnapshot()
 			}
 		})
 		return bequest != nil
@@ -147,11 +147,11 @@ func (s *server) handOver(ctx context.Context, end context.CancelCauseFunc) {
 	s.replica.changed.Await(ctx, func() bool {
 		var succession federation.Succession
 		s.replica.view(func(l *ledger.Ledger) { succession, _ = l.Succession() })
-		if next, err := s.directory.Federation().Succeed(succession); err == nil {
+		if next, err := s.directory.Federation().NextEra(succession); err == nil {
 			end(succeeded{next})
 		} else if !signed && s.archive.Next() >= succession.First {
 			signed = true
-			s.post(ledger.Endorse{Signature: [64]byte(s.fed.Endorse(s.Key, succession))})
+			s.post(ledger.SuccessionSignature{Signature: [64]byte(s.fed.SignSuccession(s.Key, succession))})
 		}
 		return false
 	})
@@ -202,7 +202,7 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 	}
 	path := s.bequestFile(s.fed.Era())
 	saved, _ := os.ReadFile(path) // unreadable is as good as absent
-	if first, err := ledger.Inherit(s.fed, saved); err == nil {
+	if first, err := ledger.NewEra(s.fed, saved); err == nil {
 		s.replica.ledger = first
 		return nil, nil
 	}
@@ -212,7 +212,7 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 	for i, from := range s.links.Others() {
 		fetching.Go(func() {
 			budget := newBulkLimiter()
-			for pause := time.Duration(i) * askEvery / 2; wait.For(ctx, pause); pause = askEvery {
+			for pause := time.Duration(i) * askEvery / 2; wait.Sleep(ctx, pause); pause = askEvery {
 				if first, bequest := s.fetchBequest(ctx, from, budget); first != nil {
 					once.Do(func() {
 						s.persist(ctx, func() error { return durable.WriteFile(path, bequest) })
@@ -234,12 +234,12 @@ func (s *server) inherit(ctx context.Context) (next *federation.Federation, err 
 func (s *server) fetchBequest(ctx context.Context, from int, budget *rate.Limiter) (*ledger.Ledger, []byte) {
 	hash := sha256.New()
 	size := s.readBequest(ctx, from, budget, hash, maxBequest)
-	if [sha256.Size]byte(hash.Sum(nil)) != s.fed.Began().Bequest {
+	if [sha256.Size]byte(hash.Sum(nil)) != s.fed.LastSuccession().SnapshotHash {
 		return nil, nil
 	}
 	kept := bytes.NewBuffer(make([]byte, 0, size))
 	s.readBequest(ctx, from, budget, kept, size)
-	first, _ := ledger.Inherit(s.fed, kept.Bytes()) // nil if it is false
+	first, _ := ledger.NewEra(s.fed, kept.Bytes()) // nil if it is false
 	return first, kept.Bytes()
 }
 
@@ -247,7 +247,7 @@ func (s *server) fetchBequest(ctx context.Context, from int, budget *rate.Limite
 func (s *server) readBequest(ctx context.Context, from int, budget *rate.Limiter, to io.Writer, limit int) (size int) {
 	ctx, cancel := context.WithTimeout(ctx, bequestWait)
 	defer cancel()
-	s.links.Call(ctx, from, &wire.WantBequest{}, bequestChunk+wire.Small, func(m wire.Message) error {
+	s.links.Call(ctx, from, &wire.WantEraSnapshot{}, bequestChunk+wire.Small, func(m wire.Message) error {
 		data, ok := m.(*wire.Data)
 		if !ok || size+len(data.Bytes) > limit {
 			return errUnexpected

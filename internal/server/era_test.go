@@ -46,7 +46,7 @@ func TestASeatChangesHands(t *testing.T) {
 			return func(raw []byte) {
 				signed, _ := ledger.Parse(g.Federation, raw)
 				switch signed.Statement.(type) {
-				case ledger.Endorse:
+				case ledger.SuccessionSignature:
 					endorsed.Add(1)
 				case ledger.Close, ledger.Stall:
 					if paused.Load() {
@@ -127,25 +127,25 @@ func TestASeatChangesHands(t *testing.T) {
 	g.fed = fed
 	g.published(began+3, 1)
 
-	if bequest := must.Get(os.ReadFile(filepath.Join(home, server.DataDir, "bequest-1"))); sha256.Sum256(bequest) != fed.Began().Bequest {
+	if bequest := must.Get(os.ReadFile(filepath.Join(home, server.DataDir, "bequest-1"))); sha256.Sum256(bequest) != fed.LastSuccession().SnapshotHash {
 		t.Error("the newcomer took a false bequest")
 	}
 	if _, err := os.Stat(leftover); err == nil || slices.ContainsFunc(g.sealingSecrets(2), func(key string) bool { return slices.Contains(sleepersKeys, key) }) {
 		t.Error("the sleeper has kept secrets of the old era")
 	}
-	if key := must.Get(server.Load(g.Home(1))).Key; fed.HasSeated(key) || len(g.sealingSecrets(1)) > 0 {
+	if key := must.Get(server.Load(g.Home(1))).Key; fed.EverHadSeat(key) || len(g.sealingSecrets(1)) > 0 {
 		t.Error("the departed server has kept its keys")
 	}
 	// It can be restarted, although its keys are gone.
 	g.stop(1)
 	g.start(1)
 	g.until("it hands out the file again", func() bool {
-		next, err := wire.AskEra(t.Context(), new(net.Dialer).DialContext, g.Federation.Server(1).ClientAddress, g.Federation)
+		next, err := wire.FetchEra(t.Context(), new(net.Dialer).DialContext, g.Federation.Server(1).ClientAddress, g.Federation)
 		return err == nil && next.EraID() == fed.EraID()
 	})
 	// What each key can get from server 3, if it is let in at all.
 	replies := func(era int, key *federation.ServerKey, request wire.Message) (n int, admitted bool) {
-		conn, err := wire.Between(era).Dial(t.Context(), nil, fed.Server(3).PeerAddress, key.Identity, fed.Server(3).Identity)
+		conn, err := wire.PeerProtocol(era).Dial(t.Context(), nil, fed.Server(3).PeerAddress, key.Identity, fed.Server(3).Identity)
 		if err != nil {
 			return 0, false
 		}

@@ -95,7 +95,7 @@ func (g *factoredRig) commitFalsely(liar int, number uint64, p tally.Payload, ch
 	var point []byte
 	var ballot [32]byte
 	g.until("the liar has its point", func() bool {
-		g.set(func() { point = slices.Clone(g.given[given{liar, p.PointStep()}]) })
+		g.set(func() { point = slices.Clone(g.given[given{liar, p.ProductShareStep()}]) })
 		return point != nil && (p == tally.Tags || len(submitted(g.rig, func(e ledger.CommitTexts) bool { ballot = e.Ballot; return true })) > 0)
 	})
 	change(point)
@@ -173,8 +173,8 @@ func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
 func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
 	g := newFactoredRig(t)
 	g.submitMalformed()
-	if round := g.finish(); round.Outcome != record.TooFew || len(g.givers(tally.Tags.PointStep())) > 0 {
-		t.Errorf("the round is %v, and %v gave their points", round.Outcome, g.givers(tally.Tags.PointStep()))
+	if round := g.finish(); round.Outcome != record.TooFew || len(g.givers(tally.Tags.ProductShareStep())) > 0 {
+		t.Errorf("the round is %v, and %v gave their points", round.Outcome, g.givers(tally.Tags.ProductShareStep()))
 	}
 }
 
@@ -197,7 +197,7 @@ func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
 	steps := []int{tally.StepCoin, tally.StepClaims, tally.StepTests}
 	for _, p := range payloads {
 		coin, blinded, truth := p.CheckSteps(5)
-		steps = append(steps, p.PointStep(), coin, blinded, truth)
+		steps = append(steps, p.ProductShareStep(), coin, blinded, truth)
 	}
 	var number uint64
 	for i, stuck := range steps {
@@ -263,14 +263,14 @@ func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
 			allow(4)
 			g.set(func() {
 				g.lie = func(from, _, step int, share []byte) []byte {
-					if step == p.PointStep() {
+					if step == p.ProductShareStep() {
 						return nil // nobody ever gets the table
 					}
 					return share
 				}
 			})
 			number := g.close()
-			g.until("all have their points", func() bool { return len(g.givers(p.PointStep())) == 7 })
+			g.until("all have their points", func() bool { return len(g.givers(p.ProductShareStep())) == 7 })
 			for _, liar := range hostile {
 				for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
 					coin, _, _ := p.CheckSteps(k)
@@ -298,7 +298,7 @@ func TestTrapACheckJudgesOnlyCommittedPoints(t *testing.T) {
 	g.set(func() {
 		g.delay = func(e ledger.Signed) bool { return commitment(e, tally.Tags) && (e.From == 4 || e.From == 5) }
 		g.lie = func(from, _, step int, share []byte) []byte {
-			if step == tally.Tags.PointStep() && from >= 6 && g.given[given{1, truthStep}] == nil {
+			if step == tally.Tags.ProductShareStep() && from >= 6 && g.given[given{1, truthStep}] == nil {
 				return nil
 			}
 			return share
@@ -314,14 +314,14 @@ func TestTrapACheckJudgesOnlyCommittedPoints(t *testing.T) {
 			subtle.XORBytes(coin[:], coin[:], g.given[given{n, coinStep}])
 		}
 		for _, liar := range hostile {
-			points[liar] = slices.Clone(g.given[given{liar, tally.Tags.PointStep()}])
+			points[liar] = slices.Clone(g.given[given{liar, tally.Tags.ProductShareStep()}])
 		}
 	})
 	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: width}
 	check := r.Audit(claim.Coin{}).Table(tally.Tags, width, nil).Check(5, coin)
 	for _, liar := range hostile {
 		subtle.XORBytes(points[liar], points[liar], blindTo(check.R[liar*16:], liar*16))
-		g.inject(liar, number, tally.Tags.PointStep(), points[liar])
+		g.inject(liar, number, tally.Tags.ProductShareStep(), points[liar])
 	}
 	g.blocks(1, 4)
 	g.set(func() { g.delay = nil })
@@ -330,9 +330,9 @@ func TestTrapACheckJudgesOnlyCommittedPoints(t *testing.T) {
 }
 
 // blindTo returns some zeros, and then bytes, not all zero, whose inner product with r is zero.
-func blindTo(r []gf.Word, zeros int) []byte {
+func blindTo(r []gf.Element, zeros int) []byte {
 	type row struct {
-		value gf.Word
+		value gf.Element
 		bytes [9]byte
 	}
 	var basis []row
@@ -362,7 +362,7 @@ func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
 		// The hashes come late, so that server 1 has no need of any check.
 		g.delay = func(e ledger.Signed) bool { return commitment(e, tally.Texts) }
 		g.lie = func(from, to, step int, share []byte) []byte {
-			if from >= 6 && step >= tally.Texts.PointStep() && (to != 1 || step != tally.Texts.PointStep()) {
+			if from >= 6 && step >= tally.Texts.ProductShareStep() && (to != 1 || step != tally.Texts.ProductShareStep()) {
 				return nil
 			}
 			return share
@@ -377,7 +377,7 @@ func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
 		}
 	})
 	number := g.close()
-	g.until("all have sent their points", func() bool { return len(g.givers(tally.Texts.PointStep())) == 7 })
+	g.until("all have sent their points", func() bool { return len(g.givers(tally.Texts.ProductShareStep())) == 7 })
 	g.blocks(1, 3)
 	g.set(func() { g.delay = nil })
 	wantPosts(t, g.published(number, 2), "helped")
@@ -396,7 +396,7 @@ func TestFalsePointsAreOutvoted(t *testing.T) {
 					return slices.ContainsFunc(payloads, func(p tally.Payload) bool { return commitment(e, p) && (e.From >= 6 || !released[p]) })
 				}
 				g.lie = func(from, to, step int, share []byte) []byte {
-					if from < 6 || step != tally.Tags.PointStep() && step != tally.Texts.PointStep() {
+					if from < 6 || step != tally.Tags.ProductShareStep() && step != tally.Texts.ProductShareStep() {
 						return share
 					} else if to == 5 {
 						return nil
@@ -458,21 +458,21 @@ func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
 	g.stop(4, 5)
 	g.set(func() {
 		g.lie = func(_, _, step int, share []byte) []byte {
-			if step >= tally.Texts.PointStep() {
+			if step >= tally.Texts.ProductShareStep() {
 				return nil
 			}
 			return share
 		}
 	})
 	number := g.close()
-	g.until("the verdict is in", func() bool { return len(g.givers(tally.Texts.PointStep())) == 5 })
+	g.until("the verdict is in", func() bool { return len(g.givers(tally.Texts.ProductShareStep())) == 5 })
 	g.stop(everyone...)
 	if err := os.Remove(filepath.Join(g.data(1), "rounds", fmt.Sprint(number), "sum")); err != nil {
 		t.Fatal(err)
 	}
 	g.set(func() {
 		g.lie = func(_, _, step int, share []byte) []byte {
-			if step < tally.Texts.PointStep() {
+			if step < tally.Texts.ProductShareStep() {
 				return nil
 			}
 			return share

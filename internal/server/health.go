@@ -49,7 +49,7 @@ func (s *server) persist(ctx context.Context, write func() error) error {
 	s.disk.note(err)
 	s.disk.repeating.Add(1)
 	defer s.disk.repeating.Add(-1)
-	for wait.For(ctx, diskRetry) {
+	for wait.Sleep(ctx, diskRetry) {
 		if err = write(); err == nil {
 			return nil
 		}
@@ -80,7 +80,7 @@ func (s *server) state() (State, error) {
 		return DiskFailing, disk
 	case log.Err != nil:
 		return DiskFailing, log.Err
-	case !log.Level || behind:
+	case !log.CaughtUp || behind:
 		return CatchingUp, nil
 	case silent:
 		return LogStalled, nil
@@ -92,14 +92,14 @@ func (s *server) state() (State, error) {
 
 // watchHealth tells the operator and the clients when the state changes.
 func (s *server) watchHealth(ctx context.Context) {
-	for last := CatchingUp; wait.For(ctx, tick); {
+	for last := CatchingUp; wait.Sleep(ctx, tick); {
 		state, err := s.state()
 		if state == last {
 			continue
 		}
 		last = state
 		s.stalled.Store(!state.TakesPart())
-		s.news.Ring()
+		s.news.Broadcast()
 		s.rounds.Recheck()
 		switch state {
 		case Serving:

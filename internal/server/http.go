@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
@@ -54,14 +54,14 @@ func (s *server) takeMotion(w http.ResponseWriter, req *http.Request) {
 
 func castByOperator(statement ledger.Statement) bool {
 	switch statement.(type) {
-	case ledger.Motion, ledger.Amend, ledger.Remove, ledger.Void:
+	case ledger.NewsroomVote, ledger.ChangeVote, ledger.RemovalVote, ledger.VoidVote:
 		return true
 	}
 	return false
 }
 
-func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *lobby.Door) {
-	lobby.LimitUnsent(l)
+func (s *server) serveWeb(ctx context.Context, l net.Listener, tunnels *connlimit.ChanListener) {
+	connlimit.LimitUnsent(l)
 	site := web.WithRemovals(web.Handler(s.directory.Federation, s.archive, s.siteOptions()), s.removals)
 	s.servePublic(ctx, meteredListener{l, s.metrics}, web.WithTunnels(s.WrapWeb(site), tunnels))
 }
@@ -71,8 +71,8 @@ func (s *server) siteOptions() web.Options {
 }
 
 // newTunnels returns the listener for clients that come by the web port.
-func (c Config) newTunnels() *lobby.Door {
-	tunnels := lobby.NewDoor()
+func (c Config) newTunnels() *connlimit.ChanListener {
+	tunnels := connlimit.NewChanListener()
 	if c.https != nil {
 		tunnels.Weight = 8 // with TLS inside TLS, 1,000 strangers could take over 100 MB
 	}

@@ -122,9 +122,9 @@ func TestAServerThatIsBehindRefusesNoEnrolment(t *testing.T) {
 		c := &session{s: s, conn: conn, key: key.Public().(ed25519.PublicKey)}
 		for _, err := range []error{
 			c.enrol(aMinute(), &wire.Enrol{Enrolment: federation.Invite(fed.Federation, key, 1).Enrol(key).Bytes()}),
-			c.rejoin(aMinute(), &wire.Rejoin{Return: federation.NewReturn(fed.Federation, key, federation.Ticket{})}),
+			c.rejoin(aMinute(), &wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(fed.Federation, key, federation.Ticket{})}),
 			c.cancel(aMinute(), &wire.Cancel{Cancellation: federation.NewCancellation(fed.Federation, key, 1, 1)}),
-			c.sendFates(aMinute(), &wire.WantFates{}),
+			c.sendFates(aMinute(), &wire.WantInvitationStates{}),
 		} {
 			if err == nil || len(conn.heard) > 0 {
 				t.Errorf("it said %+v, and ended with %v", conn.heard, err)
@@ -140,7 +140,7 @@ func TestAForgedRequestIsRefusedAtOnce(t *testing.T) {
 	cancel()
 	conn := new(script)
 	c := &session{s: s, conn: conn}
-	c.rejoin(ctx, &wire.Rejoin{Return: federation.Return{Client: [32]byte(s.fed.Newsrooms[0].Key)}})
+	c.rejoin(ctx, &wire.Rejoin{RejoinRequest: federation.RejoinRequest{Client: [32]byte(s.fed.Newsrooms[0].Key)}})
 	c.cancel(ctx, &wire.Cancel{Cancellation: federation.Cancellation{Newsroom: [32]byte(s.fed.Newsrooms[0].Key), First: 1, Last: 1}})
 	if len(conn.heard) != 2 {
 		t.Errorf("it said %+v", conn.heard)
@@ -158,7 +158,7 @@ func TestAMotionIsNotReadWithoutEnd(t *testing.T) {
 func TestTheLogsQuestionsGetOneAnswerOrNone(t *testing.T) {
 	s, fed := idle(t)
 	conn := new(script)
-	if s.reply(t.Context(), 2, &wire.Ask{Question: []byte("junk")}, conn); len(conn.heard) > 0 {
+	if s.reply(t.Context(), 2, &wire.LogRequest{Bytes: []byte("junk")}, conn); len(conn.heard) > 0 {
 		t.Errorf("a malformed question got %+v", conn.heard[0])
 	}
 
@@ -175,7 +175,7 @@ func TestTheLogsQuestionsGetOneAnswerOrNone(t *testing.T) {
 	data := &wire.Data{Bytes: []byte("answer")}
 	replies := map[string][]wire.Message{"one": {data}, "none": {}, "two": {data, data}, "another kind": {&wire.Share{}}}
 	go links(2).Run(t.Context(), listener, func(_ context.Context, _ int, m wire.Message, conn wire.Conn) error {
-		for _, reply := range replies[string(m.(*wire.Ask).Question)] {
+		for _, reply := range replies[string(m.(*wire.LogRequest).Bytes)] {
 			conn.Send(reply)
 		}
 		return conn.Send(&wire.Done{})

@@ -15,8 +15,8 @@ func (c *session) rejoin(ctx context.Context, m *wire.Rejoin) error {
 	if !m.Verify(c.s.fed) {
 		return c.conn.Send(&wire.Refusal{Reason: wire.Invalid})
 	}
-	refusal, err := c.s.propose(ctx, func(l *ledger.Ledger) (bool, error) { return true, l.CanRejoin(m.Return) },
-		func() bool { return offer(c.s.returns, m.Return) })
+	refusal, err := c.s.propose(ctx, func(l *ledger.Ledger) (bool, error) { return true, l.CanRejoin(m.RejoinRequest) },
+		func() bool { return offer(c.s.returns, m.RejoinRequest) })
 	switch {
 	case err != nil:
 		return err
@@ -43,14 +43,14 @@ func (c *session) cancel(ctx context.Context, m *wire.Cancel) error {
 }
 
 // sendFates answers only the newsroom itself: when an invitation was used is not public.
-func (c *session) sendFates(ctx context.Context, m *wire.WantFates) error {
-	if err := c.s.replica.changed.Await(ctx, func() bool { return c.s.log.Status().Level }); err != nil {
+func (c *session) sendFates(ctx context.Context, m *wire.WantInvitationStates) error {
+	if err := c.s.replica.changed.Await(ctx, func() bool { return c.s.log.Status().CaughtUp }); err != nil {
 		return err
 	}
 	var reply wire.Message = &wire.Refusal{Reason: wire.NoQuota}
 	c.s.replica.view(func(l *ledger.Ledger) {
-		if n, fates, known := l.Fates(c.key, m.First, m.Count); known {
-			reply = &wire.Fates{Quota: n.Quota, Suspended: n.Suspended, Fates: fates}
+		if n, fates, known := l.InvitationStates(c.key, m.First, m.Count); known {
+			reply = &wire.InvitationStates{Quota: n.Quota, Suspended: n.Suspended, States: fates}
 		}
 	})
 	return c.conn.Send(reply)

@@ -38,6 +38,6 @@ func TestARemovedMembersAdmittedPostComesOut(t *testing.T) {
 	}
 
 	conn := g.dial(1, s.key)
-	conn.Send(&wire.WantFates{First: 1, Count: 1})
+	conn.Send(&wire.WantInvitationStates{First: 1, Count: 1})
 	expect[*wire.Refusal](t, conn) // only the newsroom is told
 }

@@ -38,7 +38,7 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 			synctest.Wait()
 			return clients.sent.Swap(0)
 		}
-		stall := func(stalled bool) { s.stalled.Store(stalled); s.news.Ring() }
+		stall := func(stalled bool) { s.stalled.Store(stalled); s.news.Broadcast() }
 		toldIn(0) // the greetings
 
 		stall(true)

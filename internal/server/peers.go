@@ -77,14 +77,14 @@ func (s *server) answerPeer(ctx context.Context, from int, request wire.Message,
 		if err := s.paceForwards(ctx, p, m); err != nil {
 			return err
 		}
-		s.rounds.Receive(from, m)
+		s.rounds.HandleForward(from, m)
 		return nil
 	}
 	if err := wait.Tokens(ctx, p.requests, 1); err != nil {
 		return err
 	}
 	switch request.(type) {
-	case *wire.WantSum, *wire.WantRecord, *wire.WantRounds, *wire.WantTexts, *wire.WantBequest, *wire.Ask:
+	case *wire.WantSum, *wire.WantRecord, *wire.WantRounds, *wire.WantTexts, *wire.WantEraSnapshot, *wire.LogRequest:
 		p.replying <- struct{}{}
 		defer func() { <-p.replying }()
 	}
@@ -99,18 +99,18 @@ func (s *server) reply(ctx context.Context, from int, request wire.Message, conn
 	switch m := request.(type) {
 	case *wire.Moved:
 		err = s.hearMove(from, m)
-	case *wire.WantBequest:
+	case *wire.WantEraSnapshot:
 		err = s.sendBequest(conn)
 	case *wire.WantTexts:
 		err = s.sendTexts(conn, m)
 	case *wire.WantGaps:
 		err = s.sendGaps(conn)
-	case *wire.Ask:
-		if answer, none := s.log.Answer(from, m.Question); none == nil {
+	case *wire.LogRequest:
+		if answer, none := s.log.HandleRequest(from, m.Bytes); none == nil {
 			err = conn.Send(&wire.Data{Bytes: answer})
 		}
 	default:
-		err = s.rounds.Answer(ctx, from, request, conn)
+		err = s.rounds.HandleRequest(ctx, from, request, conn)
 	}
 	return err
 }
@@ -128,12 +128,12 @@ func (s *server) paceForwards(ctx context.Context, p *peerState, m *wire.Forward
 		p.forwards.SetBurst(most)
 		p.forwards.SetLimit(rate.Limit(float64(most) / s.fed.Period.Seconds()))
 	}
-	return wait.Tokens(ctx, p.forwards, min(s.rounds.Weight(m), spareForwards))
+	return wait.Tokens(ctx, p.forwards, min(s.rounds.ForwardCost(m), spareForwards))
 }
 
 // ask carries a question from this server's log to a peer's.
 func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, error) {
-	data, err := callOnce[*wire.Data](ctx, s, to, &wire.Ask{Question: question}, order.AnswerLimit(question))
+	data, err := callOnce[*wire.Data](ctx, s, to, &wire.LogRequest{Bytes: question}, order.ReplyLimit(question))
 	if err != nil {
 		return nil, err
 	}

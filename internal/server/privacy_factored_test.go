@@ -67,12 +67,12 @@ func summandsOf(u *sent, seeds map[submission.Pair]submission.Seed) claim.Summan
 // out here, from who was admitted and who cheated.
 type factoredTruth struct {
 	number uint64
-	named  map[int]*share.Points
-	texts  share.Points // named only if the round was published
+	named  map[int]*share.Shares
+	texts  share.Shares // named only if the round was published
 }
 
 func (s factoredPlay) truth(p *played) truth {
-	f, width := &factoredTruth{number: p.record.Number, named: map[int]*share.Points{}}, table.Width(p.terms.Capacity)
+	f, width := &factoredTruth{number: p.record.Number, named: map[int]*share.Shares{}}, table.Width(p.terms.Capacity)
 	clients := p.admitted()
 	contributions, ok := s.contributors(f.number, clients, width)
 	if !ok || len(clients) == 0 {
@@ -80,7 +80,7 @@ func (s factoredPlay) truth(p *played) truth {
 	}
 	// open names every server's share of a step, and returns the secret.
 	open := func(step int, at func(i int) []byte) []byte {
-		points := new(share.Points)
+		points := new(share.Shares)
 		for i := range points {
 			points[i] = at(i)
 		}
@@ -117,16 +117,16 @@ func (s factoredPlay) truth(p *played) truth {
 			coinStep, blindedStep, truthStep := payload.CheckSteps(k)
 			coin := claim.Coin(open(coinStep, func(i int) []byte { return of(i).Coin(k) }))
 			blinded := open(blindedStep, func(i int) []byte { return of(i).Check(k, coin).Blinded() })
-			open(truthStep, func(i int) []byte { return of(i).Check(k, coin).Truth(blinded) })
+			open(truthStep, func(i int) []byte { return of(i).Check(k, coin).SketchShare(blinded) })
 		}
-		return open(payload.PointStep(), func(i int) []byte { return of(i).Point() })
+		return open(payload.ProductShareStep(), func(i int) []byte { return of(i).ProductShare() })
 	}
 	sum, _ := rounds[0].NewSum(coin, reveal(tally.Tags, width))
 	if p.record.Outcome == record.Published {
 		reveal(tally.Texts, sum.Plan.Width)
 	}
 	for _, n := range hostile {
-		f.texts[n-1] = audits[n-1].Table(tally.Texts, sum.Plan.Width, cheats).Point()
+		f.texts[n-1] = audits[n-1].Table(tally.Texts, sum.Plan.Width, cheats).ProductShare()
 	}
 	return f
 }

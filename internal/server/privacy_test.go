@@ -289,7 +289,7 @@ func (s *stage) conclude(terms record.Terms, buckets [][]*sent, result *record.R
 
 func (s *stage) awaitVotes(round uint64, servers ...int) {
 	s.until("the audit is over", func() bool {
-		voters := submitted(s.rig, func(v ledger.Vote) bool { return v.Round == round })
+		voters := submitted(s.rig, func(v ledger.VerdictVote) bool { return v.Round == round })
 		return !slices.ContainsFunc(servers, func(n int) bool { return !slices.Contains(voters, n) })
 	})
 }

@@ -21,10 +21,10 @@ type points = [share.Servers]field.Vector
 // wholePlay is the part of [TestPrivacy] that is special to whole tables.
 type wholePlay struct {
 	*stage
-	slips map[*sent]table.Slip // of accomplices
+	slips map[*sent]table.Item // of accomplices
 }
 
-func newWholePlay(s *stage) play { return wholePlay{s, map[*sent]table.Slip{}} }
+func newWholePlay(s *stage) play { return wholePlay{s, map[*sent]table.Item{}} }
 
 func (w wholePlay) steps() int { return int(tally.Steps) }
 
@@ -47,14 +47,14 @@ func (w wholePlay) scheme(round uint64, terms record.Terms) upload.Scheme {
 	return upload.Scheme{Federation: w.id, Round: round, Shape: table.ShapeFor(terms.Capacity)}
 }
 
-func (w wholePlay) spam() table.Slip {
-	return table.ShapeFor(w.terms().Capacity).NewSlip(record.Post{Text: rand.Text()}, true, rand.Reader)
+func (w wholePlay) spam() table.Item {
+	return table.ShapeFor(w.terms().Capacity).NewItem(record.Post{Text: rand.Text()}, true, rand.Reader)
 }
 
 func (w wholePlay) attack(by *source, malformed bool) { w.submit(by, w.spam(), malformed) }
 
-func (w wholePlay) submit(by *source, e table.Slip, malformed bool) {
-	d := w.scheme(w.round, w.terms()).Draw(by.id)
+func (w wholePlay) submit(by *source, e table.Item, malformed bool) {
+	d := w.scheme(w.round, w.terms()).NewDraft(by.id)
 	d.Claim(e)
 	d.Encrypt(e)
 	if d.Commit(); malformed {
@@ -90,23 +90,23 @@ func decrypt(scheme upload.Scheme, u *sent, seeds map[submission.Pair]submission
 	for pair, seed := range seeds {
 		d.Seeds[pair] = seed
 	}
-	d.Encrypt(table.Slip{})
-	plain := slices.Clone(field.Words(u.Body))
+	d.Encrypt(table.Item{})
+	plain := slices.Clone(field.Elements(u.Body))
 	plain.Sub(d.Ciphertext)
-	scheme.Shape.Add(plain, table.Slip{})
+	scheme.Shape.Add(plain, table.Item{})
 	return plain
 }
 
 func decode(shape table.Shape, plain field.Vector, participants int) []record.Post {
-	return table.Posts(shape.Peel(shape.TagWords(plain), participants).Solve(plain))
+	return table.Posts(shape.Peel(shape.TagElements(plain), participants).Solve(plain))
 }
 
 // cells returns where an upload's post lies, if it has one.
-func (r *recording) cells(scheme upload.Scheme, u *sent) (cells [table.Lanes]field.Word, posted bool) {
+func (r *recording) cells(scheme upload.Scheme, u *sent) (cells [table.Lanes]field.Element, posted bool) {
 	plain := decrypt(scheme, u, r.unseal(u))
 	for lane := range cells {
 		for p := 1; p <= scheme.Shape.Width; p++ {
-			cells[lane] += field.Word(p) * plain[scheme.Shape.Cell(lane, p)]
+			cells[lane] += field.Element(p) * plain[scheme.Shape.Cell(lane, p)]
 		}
 	}
 	return cells, cells[0] != 0
@@ -120,7 +120,7 @@ type wholeTruth struct {
 	named  [tally.Steps]points
 
 	// What the traitors know: their own points, and what is public or theirs.
-	slips      map[*sent]table.Slip
+	slips      map[*sent]table.Item
 	ciphertext field.Vector
 	pads       points
 	plan       *table.Plan
@@ -131,7 +131,7 @@ func (p *wholeTruth) searched(step tally.Step) bool {
 }
 
 func (p *wholeTruth) names(s heardShare) bool {
-	return p.searched(tally.Step(s.Step)) && slices.Equal(field.Words(s.Bytes), p.named[s.Step][s.from-1])
+	return p.searched(tally.Step(s.Step)) && slices.Equal(field.Elements(s.Bytes), p.named[s.Step][s.from-1])
 }
 
 func eachServer(point func(n int) field.Vector) (p points) {
@@ -158,9 +158,9 @@ func heldBy(n int, uploads []*sent) (held []submission.Held) {
 }
 
 func (p *wholeTruth) sum(uploads []*sent) field.Vector {
-	sum := make(field.Vector, p.scheme.Shape.Words())
+	sum := make(field.Vector, p.scheme.Shape.Len())
 	for _, u := range uploads {
-		sum.Add(field.Words(u.Body))
+		sum.Add(field.Elements(u.Body))
 	}
 	return sum
 }
@@ -180,10 +180,10 @@ func (w wholePlay) truth(round *played) truth {
 
 	p.ciphertext = p.sum(p.participants)
 	p.pads = eachServer(func(n int) field.Vector { return scheme.Pads().Pad(scheme.KeyShare(n, heldBy(n, p.participants))) })
-	p.plan = shape.Peel(shape.TagWords(p.less(secretOf(p.pads))), len(p.participants))
+	p.plan = shape.Peel(shape.TagElements(p.less(secretOf(p.pads))), len(p.participants))
 	if len(p.participants) >= w.fed.MinCrowd {
 		p.named[tally.Tags] = eachServer(func(n int) field.Vector {
-			return append(p.fragment(n, p.participants), shape.TagWords(p.pads[n-1])...)
+			return append(p.fragment(n, p.participants), shape.TagElements(p.pads[n-1])...)
 		})
 	}
 	if p.record.Outcome == record.Published {
@@ -209,7 +209,7 @@ func (p *wholeTruth) nameAudit() {
 	}
 	all := slices.Concat(p.buckets...)
 	p.named[tally.Coin] = eachServer(func(n int) field.Vector {
-		coin := make(field.Vector, upload.CoinWords)
+		coin := make(field.Vector, upload.CoinElements)
 		audit.AddCoins(coin, claims(n, all))
 		return coin
 	})
@@ -221,7 +221,7 @@ func (p *wholeTruth) nameAudit() {
 	}
 	challenge := audit.NewChallenge(p.scheme, secretOf(p.named[tally.Coin]), members)
 	p.named[tally.Claims] = eachServer(func(n int) field.Vector {
-		blinded := make(field.Vector, len(all)*audit.BlindedWords)
+		blinded := make(field.Vector, len(all)*audit.BlindedElements)
 		challenge.Blind(blinded, claims(n, all))
 		return blinded
 	})
@@ -236,7 +236,7 @@ func (p *wholeTruth) nameAudit() {
 				terms[bucket[i]][n-1] = term
 			}
 		}
-		opened = opened[len(bucket)*audit.BlindedWords:]
+		opened = opened[len(bucket)*audit.BlindedElements:]
 	}
 	groups := p.buckets
 	for step := tally.Buckets; len(groups) > 0; step++ {
@@ -246,7 +246,7 @@ func (p *wholeTruth) nameAudit() {
 				for _, u := range group {
 					own = append(own, terms[u][n-1])
 				}
-				test := make(field.Vector, audit.TestWords)
+				test := make(field.Vector, audit.TestElements)
 				challenge.Test(test, own, p.scheme.KeyShare(n, heldBy(n, group)), p.fragment(n, group))
 				tests = append(tests, test...)
 			}
@@ -273,7 +273,7 @@ func (p *wholeTruth) reconstruct(heard []heardShare) (posts []record.Post) {
 // share and their own two. It ignores which step the share claims to be of, and
 // tries its last words as each thing that would give texts away.
 func (p *wholeTruth) fromOne(s heardShare) (posts []record.Post) {
-	shape, words := p.scheme.Shape, field.Words(s.Bytes)
+	shape, words := p.scheme.Shape, field.Elements(s.Bytes)
 	open := func(point func(pad field.Vector) field.Vector) field.Vector {
 		a, b := point(p.pads[hostile[0]-1]), point(p.pads[hostile[1]-1])
 		if len(a) == 0 || len(words) < len(a) {
@@ -287,7 +287,7 @@ func (p *wholeTruth) fromOne(s heardShare) (posts []record.Post) {
 		return posts
 	}
 	// With the whole table, they can take out the entries that they jammed it with.
-	own, others := make(field.Vector, shape.Words()), 0
+	own, others := make(field.Vector, shape.Len()), 0
 	for _, u := range p.participants {
 		if u.accomplice {
 			shape.Add(own, p.slips[u])

@@ -19,6 +19,6 @@ func (s shelf) Publish(ctx context.Context, round *record.Round) error {
 	if err := s.persist(ctx, func() error { return s.archive.Append(round) }); err != nil {
 		return err
 	}
-	s.news.Ring()
+	s.news.Broadcast()
 	return nil
 }

@@ -90,7 +90,7 @@ func (r *recording) tap(n int, config server.Config) server.Config {
 	config.WrapPeer = inner
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
 		var header []byte
-		var repeats submission.Repeats
+		var repeats submission.PacketCache
 		return tapped{conn, func(m wire.Message) {
 			if _, ok := r.accomplices.Load(string(key)); ok {
 				r.hear(0, n, nil, m)
@@ -199,7 +199,7 @@ func (r *recording) keep(b []byte) {
 // watch notes what an honest client uploads.
 func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Conn {
 	var sub *submission.Submission
-	var repeats submission.Repeats
+	var repeats submission.PacketCache
 	return tapped{conn, func(m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Offer:
@@ -213,7 +213,7 @@ func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Co
 	}, func(wire.Message) {}}
 }
 
-func restore(repeats *submission.Repeats, m *wire.Packets) (whole [][]byte) {
+func restore(repeats *submission.PacketCache, m *wire.Packets) (whole [][]byte) {
 	for i, sent := range m.Sealed {
 		whole = append(whole, repeats.Restore(i+1, sent))
 	}

@@ -35,8 +35,8 @@ func (g *rig) dialAs(peer, n int) wire.Conn {
 func partFor(n int, sub *submission.Submission) *wire.Forward {
 	part := &wire.Forward{Header: sub.Header.Bytes(), Packet: sub.Packets[n-1]}
 	if len(sub.Body) > 0 {
-		fragment := make(field.Vector, share.FragmentLen(len(field.Words(sub.Body))))
-		share.Fragment(fragment, field.Words(sub.Body), n)
+		fragment := make(field.Vector, share.FragmentLen(len(field.Elements(sub.Body))))
+		share.Fragment(fragment, field.Elements(sub.Body), n)
 		part.Piece = fragment.Bytes()
 	}
 	return part
@@ -107,7 +107,7 @@ func is[M wire.Message](m wire.Message) bool { _, ok := m.(M); return ok }
 
 func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
 	g := newRig(t, federation.DefaultTables)
-	motion := ledger.Motion{Newsroom: federation.NewNewsroomKey().Public().(ed25519.PublicKey), Name: "The Courier",
+	motion := ledger.NewsroomVote{Newsroom: federation.NewNewsroomKey().Public().(ed25519.PublicKey), Name: "The Courier",
 		Quota: 1, Version: 1, Expires: time.Now().Add(time.Hour)}
 	lapsed := motion
 	lapsed.Expires = time.Now().Add(-time.Hour)

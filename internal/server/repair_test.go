@@ -92,7 +92,7 @@ func isCostly(m wire.Message) bool {
 type endorsements [8]map[uint32]bool
 
 func (e *endorsements) note(from int, m wire.Message) {
-	if m, ok := m.(*wire.Endorsement); ok {
+	if m, ok := m.(*wire.BucketSignature); ok {
 		if e[from] == nil {
 			e[from] = map[uint32]bool{}
 		}
@@ -155,7 +155,7 @@ func TestSlowServerTurnsFromRepairToBorrowing(t *testing.T) {
 	repairing, began := context.WithCancel(t.Context())
 	defer began()
 	g := slowRig(t, func(ctx context.Context, _ int, m wire.Message) {
-		if _, ok := m.(*wire.Endorsement); ok {
+		if _, ok := m.(*wire.BucketSignature); ok {
 			await(ctx, repairing)
 		}
 	})
@@ -189,7 +189,7 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 	const submissions = 24
 	g := slowRig(t, func(ctx context.Context, from int, m wire.Message) {
 		if held, ok := m.(*wire.Held); ok && from <= 2 && len(held.Header) > 0 {
-			wait.For(ctx, 4*time.Second)
+			wait.Sleep(ctx, 4*time.Second)
 		}
 	})
 	var endorsed endorsements
@@ -203,7 +203,7 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 				if to >= 6 {
 					return nil
 				}
-			case *wire.Endorsement:
+			case *wire.BucketSignature:
 				if from <= 2 {
 					return nil
 				}

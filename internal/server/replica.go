@@ -14,8 +14,8 @@ import (
 // rest of the server reads.
 type replica struct {
 	fed     *federation.Federation
-	series  *round.Series // is told of each change
-	changed wait.Bell     // rings after every block
+	series  *round.Manager // is told of each change
+	changed wait.Signal    // rings after every block
 
 	mu     sync.RWMutex
 	ledger *ledger.Ledger
@@ -58,8 +58,8 @@ func (c *replica) Apply(block order.Block) {
 	c.mu.Lock()
 	c.ledger.Apply(block.Time, statements)
 	c.mu.Unlock()
-	c.series.Block(statements)
-	c.changed.Ring()
+	c.series.BlockApplied(statements)
+	c.changed.Broadcast()
 }
 
 // Snapshot implements [order.App].
@@ -78,7 +78,7 @@ func (c *replica) Restore(snapshot []byte) error {
 	c.ledger = restored
 	c.mu.Unlock()
 	c.series.Restored()
-	c.changed.Ring()
+	c.changed.Broadcast()
 	return nil
 }
 
@@ -89,8 +89,8 @@ func (l commonLog) View(f func(*ledger.Ledger)) { l.replica.view(f) }
 func (l commonLog) Submit(statement []byte)     { l.submit(statement) }
 func (l commonLog) Queued() int                 { return l.log.Status().Queued }
 
-func (l commonLog) Level() bool {
-	level := l.log.Status().Level
+func (l commonLog) CaughtUp() bool {
+	level := l.log.Status().CaughtUp
 	if level {
 		l.damage.checked.Do(l.checkAgainstLedger)
 	}

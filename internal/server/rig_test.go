@@ -140,7 +140,7 @@ func layOutWith(t *testing.T, rules federation.Federation) *rig {
 // countLostTime adds up by how much short sleeps are too long, where that is by much.
 func (g *rig) countLostTime() {
 	const nap = 50 * time.Millisecond
-	for began := time.Now(); wait.For(g.t.Context(), nap); began = time.Now() {
+	for began := time.Now(); wait.Sleep(g.t.Context(), nap); began = time.Now() {
 		if late := time.Since(began) - nap; late > nap {
 			g.lost.Add(int64(late))
 		}

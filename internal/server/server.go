@@ -27,7 +27,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -53,17 +53,17 @@ type server struct {
 	keys    *keyring.Keyring
 	metrics *metrics
 	peers   [federation.Size]peerState
-	rounds  *round.Series
+	rounds  *round.Manager
 
 	seats         int
 	clients       clients
 	enrolments    chan federation.Enrolment
-	returns       chan federation.Return
+	returns       chan federation.RejoinRequest
 	cancellations chan federation.Cancellation
 
 	// news rings when a round is published, and when the server
 	// stalls or recovers.
-	news    wait.Bell
+	news    wait.Signal
 	stalled atomic.Bool
 	disk    diskHealth
 	damage  damage
@@ -86,7 +86,7 @@ func runSeated(ctx context.Context, config Config) (*federation.Federation, erro
 		seats:         seatsFor(openFiles()),
 		clients:       clients{byNumber: map[uint32]*clientState{}},
 		enrolments:    make(chan federation.Enrolment, maxStrangers),
-		returns:       make(chan federation.Return, maxStrangers),
+		returns:       make(chan federation.RejoinRequest, maxStrangers),
 		cancellations: make(chan federation.Cancellation, 16),
 	}
 	s.directory, s.file = federation.NewDirectory(s.fed), sync.OnceValue(s.fed.Marshal)
@@ -159,7 +159,7 @@ func (s *server) connect() (err error) {
 		Logger:  s.logger,
 		Now:     s.Now,
 		Locate:  func(n int) string { return s.route(n).Order },
-		Ask:     s.ask,
+		Request: s.ask,
 		Meter:   s.metrics.meter,
 		Lied:    func(server int) { s.caught(server, lieLog, s.archive.Next()) },
 		Damaged: func(what string) { s.warnOfDamage("log", what, refetchLog) },
@@ -178,7 +178,7 @@ func (s *server) connect() (err error) {
 	}
 	s.submit = s.WrapSubmit(s.log.Submit)
 	s.rounds, err = round.New(round.Config{
-		Federation: s.fed, Key: s.Key, Kind: kind, Scheduler: new(wait.Turns), Clock: s.Now, Secret: s.keys.Secret,
+		Federation: s.fed, Key: s.Key, Kind: kind, Scheduler: new(wait.Scheduler), Clock: s.Now, Secret: s.keys.Secret,
 		Log: commonLog{s}, Peers: s.links, Disk: &roundFiles{s: s}, Archive: shelf{s}, Monitor: monitor{s},
 	})
 	s.replica.series = s.rounds
@@ -206,7 +206,7 @@ func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
 	tasks.Go(func() { s.serveClients(ctx, clients, tunnels, door) })
 	tasks.Go(func() { s.serveWeb(ctx, web, tunnels) })
 	tasks.Go(func() { s.servePrivate(ctx, private) })
-	tasks.Go(func() { lobby.TuneGC(ctx, s.gcPercent) })
+	tasks.Go(func() { connlimit.TuneGC(ctx, s.gcPercent) })
 	tasks.Go(func() { s.rounds.Run(ctx) })
 	tasks.Go(func() { s.watchHealth(ctx) })
 	tasks.Go(func() { s.rounds.RotateKeys(ctx, keyFiles{s}) })

@@ -46,13 +46,13 @@ func spoil(d *upload.Draft) {
 	d.Commit()
 }
 
-func isVote(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Vote); return ok }
+func isVote(e ledger.Signed) bool { _, ok := e.Statement.(ledger.VerdictVote); return ok }
 
 // isTexts reports whether a message is a share that would show the texts.
 func (g *rig) isTexts(m wire.Message) bool {
 	s, ok := m.(*wire.Share)
 	if g.fed.Tables == federation.Factored {
-		return ok && int(s.Step) == factored.Texts.PointStep()
+		return ok && int(s.Step) == factored.Texts.ProductShareStep()
 	}
 	return ok && s.Step == uint8(tally.Texts)
 }
@@ -182,7 +182,7 @@ func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
 	})
 	number := g.close()
 	g.until("all have audited", func() bool {
-		return len(submitted(g, func(v ledger.Vote) bool { return v.Round == number })) == 7
+		return len(submitted(g, func(v ledger.VerdictVote) bool { return v.Round == number })) == 7
 	})
 	g.blocks(1, 5)
 	g.set(func() { g.giveUp = true })
@@ -302,8 +302,8 @@ func testLiarIsNamed(t *testing.T, g *rig) {
 	g.stop(6, 7) // so that nothing is finished without hearing the liar out
 	g.set(func() {
 		g.bend = func(from, to int, m wire.Message) wire.Message {
-			if e, ok := m.(*wire.Endorsement); ok && from == 3 && to == 1 {
-				return &wire.Endorsement{Bucket: e.Bucket, Signature: make([]byte, len(e.Signature))}
+			if e, ok := m.(*wire.BucketSignature); ok && from == 3 && to == 1 {
+				return &wire.BucketSignature{Bucket: e.Bucket, Signature: make([]byte, len(e.Signature))}
 			}
 			if s, ok := m.(*wire.Share); ok && from == 3 && to == 1 {
 				return &wire.Share{Step: s.Step, Bytes: make([]byte, len(s.Bytes))}
@@ -408,7 +408,7 @@ func testEntryTakesNothingFromTheUnruly(t *testing.T, g *rig) {
 	}
 	short := *sub
 	if len(sub.Body) > 0 {
-		short.Body = sub.Body[field.WordSize:]
+		short.Body = sub.Body[field.ElementSize:]
 	} else {
 		short.Packets[6] = sub.Packets[6][1:]
 	}

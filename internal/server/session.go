@@ -13,7 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -31,11 +31,11 @@ func anyKey(ed25519.PublicKey) bool { return true }
 // serveClients never learns more of a connection's failure than that it failed:
 // network errors name addresses.
 func (s *server) serveClients(ctx context.Context, l, tunnels net.Listener, door *wire.Acceptor) {
-	limits := lobby.Limits{Strangers: min(maxStrangers, s.seats/2), Total: s.seats, Patience: patience}
+	limits := connlimit.Limits{Unauthenticated: min(maxStrangers, s.seats/2), Total: s.seats, Timeout: patience}
 	// A connection's first message does not wait for this, so a flood delays no enrolment.
-	strangers := lobby.NewThrottle(strangerRate)
-	lobby.Serve(ctx, meteredListener{l, s.metrics}, limits, func(ctx context.Context, raw net.Conn, known func()) {
-		conn, key, trust, err := door.AcceptStranger(ctx, raw, strangerBytes)
+	strangers := connlimit.NewThrottle(strangerRate)
+	connlimit.Serve(ctx, meteredListener{l, s.metrics}, limits, func(ctx context.Context, raw net.Conn, known func()) {
+		conn, key, trust, err := door.AcceptUnauthenticated(ctx, raw, strangerBytes)
 		if err != nil {
 			return
 		}
@@ -101,10 +101,10 @@ func (c *session) listen(ctx context.Context) {
 			err = c.rejoin(ctx, m)
 		case *wire.Cancel:
 			err = c.cancel(ctx, m)
-		case *wire.WantFates:
+		case *wire.WantInvitationStates:
 			err = c.sendFates(ctx, m)
 		case *wire.Offer:
-			err = c.s.rounds.Take(uploader, m, c.s.stalled.Load())
+			err = c.s.rounds.HandleOffer(uploader, m, c.s.stalled.Load())
 		case *wire.WantFederation:
 			sendFederation(c.conn, m, c.s.fed.Era(), c.s.file)
 			return // one file for one handshake

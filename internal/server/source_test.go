@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -83,8 +83,8 @@ func (g *rig) enrol() *source {
 
 // draft begins an honest submission to the filling round.
 func (s *source) draft(text string) *submission.Draft {
-	d, post := submission.Draw(s.g.fed.ID(), s.g.round, s.id), record.Pad(record.Post{Text: text})
-	form.For(s.g.fed, s.g.round, s.g.terms()).Fill(d, &post)
+	d, post := submission.NewDraft(s.g.fed.ID(), s.g.round, s.id), record.Pad(record.Post{Text: text})
+	encoder.For(s.g.fed, s.g.round, s.g.terms()).Fill(d, &post)
 	return d
 }
 
@@ -111,8 +111,8 @@ func (s *source) build(text string, tamper func(*upload.Draft)) *submission.Subm
 	}
 	terms := s.g.terms()
 	scheme := upload.Scheme{Federation: s.g.fed.ID(), Round: s.g.round, Shape: table.ShapeFor(terms.Capacity)}
-	slip := scheme.Shape.NewSlip(record.Post{Text: text}, text != "", rand.Reader)
-	d := scheme.Draw(s.id)
+	slip := scheme.Shape.NewItem(record.Post{Text: text}, text != "", rand.Reader)
+	d := scheme.NewDraft(s.id)
 	d.Claim(slip)
 	d.Encrypt(slip)
 	d.Commit()
@@ -125,7 +125,7 @@ func (s *source) build(text string, tamper func(*upload.Draft)) *submission.Subm
 func (s *source) ask(n int, sub *submission.Submission) (wire.Conn, wire.Reply) {
 	conn := s.g.dial(n, s.key)
 	conn.Send(&wire.Offer{Header: sub.Header.Bytes()})
-	return conn, expect[*wire.Answer](s.g.t, conn).Reply
+	return conn, expect[*wire.OfferReply](s.g.t, conn).Reply
 }
 
 // askUnstalled asks again while the server says that it is stalled, as any may

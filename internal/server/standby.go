@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -39,7 +39,7 @@ const retiredAskEvery = time.Minute
 
 // mayRun reports whether a home's key has a seat, has had one, or is known to be without.
 func (c Config) mayRun() bool {
-	return c.Federation.HasSeated(c.Key) || !missing(filepath.Join(c.Home, WaitingFile)) || !missing(filepath.Join(c.Home, RetiredFile))
+	return c.Federation.EverHadSeat(c.Key) || !missing(filepath.Join(c.Home, WaitingFile)) || !missing(filepath.Join(c.Home, RetiredFile))
 }
 
 // runUnseated stands by until ctx ends, or there is a later era.
@@ -48,7 +48,7 @@ func runUnseated(ctx context.Context, c Config) (*federation.Federation, error) 
 		_, err := c.Federation.Number(c.Key)
 		return nil, err
 	}
-	if !c.Federation.HasSeated(c.Key) && missing(filepath.Join(c.Home, RetiredFile)) {
+	if !c.Federation.EverHadSeat(c.Key) && missing(filepath.Join(c.Home, RetiredFile)) {
 		return standBy(ctx, c, waitingForSeat, askEvery)
 	}
 	if err := retire(c); err != nil {
@@ -62,7 +62,7 @@ func runUnseated(ctx context.Context, c Config) (*federation.Federation, error) 
 func retire(c Config) error {
 	data, path := filepath.Join(c.Home, DataDir), filepath.Join(c.Home, KeyFile)
 	erased := eraseEras(data, federation.MaxEras+1)
-	if !c.Federation.HasSeated(c.Key) {
+	if !c.Federation.EverHadSeat(c.Key) {
 		return erased
 	}
 	err := durable.WriteFile(filepath.Join(c.Home, RetiredFile), nil)
@@ -94,8 +94,8 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		room := min(maxStrangers, seatsFor(openFiles()))
-		lobby.Serve(ctx, clients, lobby.Limits{Strangers: room, Total: room, Patience: patience}, func(ctx context.Context, raw net.Conn, _ func()) {
-			if conn, _, _, err := door.AcceptStranger(ctx, raw, strangerBytes); err == nil {
+		connlimit.Serve(ctx, clients, connlimit.Limits{Unauthenticated: room, Total: room, Timeout: patience}, func(ctx context.Context, raw net.Conn, _ func()) {
+			if conn, _, _, err := door.AcceptUnauthenticated(ctx, raw, strangerBytes); err == nil {
 				m, _ := conn.Receive(wire.Small)
 				if m, ok := m.(*wire.WantFederation); ok {
 					sendFederation(conn, m, fed.Era(), file)
@@ -103,8 +103,8 @@ func standBy(ctx context.Context, c Config, why string, every time.Duration) (*f
 			}
 		}, tunnels)
 	})
-	tasks.Go(func() { lobby.TuneGC(ctx, 100) })
-	tasks.Go(func() { c.servePublic(ctx, public, web.WithTunnels(web.Signpost(file), tunnels)) })
+	tasks.Go(func() { connlimit.TuneGC(ctx, 100) })
+	tasks.Go(func() { c.servePublic(ctx, public, web.WithTunnels(web.StandbyHandler(file), tunnels)) })
 	tasks.Go(func() {
 		web.Serve(ctx, private, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, why, http.StatusConflict) }))
 	})

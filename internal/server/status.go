@@ -173,10 +173,10 @@ func (s *server) status() Status {
 		if rounds := l.Rounds(); len(rounds) > 0 {
 			status.Shared = rounds[0].Number
 		}
-		status.Away, status.Removals, status.Removed = l.Away(), l.PendingRemovals(), l.Removals()
+		status.Away, status.Removals, status.Removed = l.ExpiredClients(), l.PendingRemovals(), l.Removals()
 	})
 	for _, view := range s.replica.rounds() {
-		if view.Number < status.NextRound || view.Beyond() {
+		if view.Number < status.NextRound || view.InNextEra() {
 			continue
 		}
 		r := RoundStatus{

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -42,12 +42,12 @@ func TestStrangersShareOneLimitOnMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, fed := idle(t)
 		s.seats, s.WrapClient = 1000, func(_ ed25519.PublicKey, c wire.Conn) wire.Conn { return c }
-		port, key, began := lobby.NewDoor(), federation.NewNewsroomKey(), time.Now()
-		go s.serveClients(t.Context(), port, lobby.NewDoor(), must.Get(wire.NewAcceptor(s.Key.Identity, anyKey)))
+		port, key, began := connlimit.NewChanListener(), federation.NewNewsroomKey(), time.Now()
+		go s.serveClients(t.Context(), port, connlimit.NewChanListener(), must.Get(wire.NewAcceptor(s.Key.Identity, anyKey)))
 		t.Cleanup(func() { time.Sleep(time.Second) }) // for serveClients to end
 		dial := func(context.Context, string, string) (net.Conn, error) {
 			near, far := net.Pipe() // has no buffer, so a message is sent when it is read
-			port.Hand(far)
+			port.Deliver(far)
 			return near, nil
 		}
 		const each = 100

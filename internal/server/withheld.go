@@ -44,7 +44,7 @@ func (s *server) obeyList(ctx context.Context) (stop func(), err error) {
 
 // seekTexts keeps asking one peer for the texts that the archive lacks.
 func (s *server) seekTexts(ctx context.Context, from int) {
-	withhold.Seek(ctx, s.archive, func(ctx context.Context, n uint64) (*record.Round, error) {
+	withhold.FetchMissing(ctx, s.archive, func(ctx context.Context, n uint64) (*record.Round, error) {
 		ctx, cancel := context.WithTimeout(ctx, textsWait)
 		defer cancel()
 		m, err := callOnce[*wire.Round](ctx, s, from, &wire.WantTexts{Round: n}, record.MaxRound)
@@ -57,7 +57,7 @@ func (s *server) seekTexts(ctx context.Context, from int) {
 
 // watchGaps asks one peer, each period, which texts it lacks and which build it runs.
 func (s *server) watchGaps(ctx context.Context, from int) {
-	for wait.For(ctx, s.fed.Period) {
+	for wait.Sleep(ctx, s.fed.Period) {
 		ctx, cancel := context.WithTimeout(ctx, askWait)
 		m, err := callOnce[*wire.Gaps](ctx, s, from, &wire.WantGaps{}, maxGaps)
 		if cancel(); err == nil {

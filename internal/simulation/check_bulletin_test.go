@@ -78,7 +78,7 @@ func (w *world) sent(c *client, round uint64) *upload {
 }
 
 // checkBuilt checks an honest client's submission.
-func (w *world) checkBuilt(u *upload, form submission.Form) {
+func (w *world) checkBuilt(u *upload, form submission.Encoder) {
 	claim, body := form.Sizes()
 	w.require(len(u.Header.Claim) == claim && len(u.Body) == body &&
 		!slices.ContainsFunc(u.Packets[:], func(p []byte) bool { return len(p) != submission.PacketSize }),

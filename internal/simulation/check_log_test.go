@@ -118,9 +118,9 @@ func (w *world) checkBlock(b block) {
 			w.round(e.Round).count("give up", s.From)
 		case ledger.Opened:
 			w.round(e.Round).count(e.Hash, s.From)
-		case ledger.Void:
+		case ledger.VoidVote:
 			w.round(e.Round).count("void", s.From)
-		case ledger.Vote:
+		case ledger.VerdictVote:
 			w.round(e.Round).count(fmt.Sprint(e.Verdict), s.From)
 		}
 	}

@@ -37,14 +37,14 @@ func (w *world) checkStatement(s *server, statement ledger.Statement) {
 		w.checkClose(s, e.Round)
 	case ledger.Stall:
 		w.checkClose(s, e.Round)
-	case ledger.Vote:
+	case ledger.VerdictVote:
 		w.checkVerdict(s.number, e.Round, e.Verdict)
 		w.require(e.Verdict.Outcome != record.Published || s.disk.files[fileName{e.Round, "sum"}] != nil,
 			"voting: server %d votes to publish round %d before its sum is on disk", s.number, e.Round)
 	case ledger.Opened:
 		saved := sha256.Sum256(slices.Concat(s.disk.files[fileName{e.Round, "record"}]...))
 		w.require(saved == e.Hash || w.rounds[e.Round].Confirmed(), "voting: server %d confirms round %d before its record is on disk", s.number, e.Round)
-	case ledger.Void:
+	case ledger.VoidVote:
 		w.require(false, "voting: server %d votes to void round %d by itself", s.number, e.Round)
 	case ledger.GiveUp:
 		t := w.round(e.Round)
@@ -69,7 +69,7 @@ func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step str
 		if w.checkShare(r, request.(*wire.Subscribe).Round, int(m.Step), m.Bytes) {
 			return w.stepName(int(m.Step))
 		}
-	case *wire.Endorsement:
+	case *wire.BucketSignature:
 		round := request.(*wire.Subscribe).Round
 		w.require(int(m.Bucket) < len(w.rounds[round].Buckets), "invariant 4: server %d signs a bucket that the log does not have", r.number)
 		if round >= r.erased {

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/client/session"
-	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -66,7 +66,7 @@ type source struct {
 }
 
 func (c *client) join() {
-	c.reads, c.skew, c.image = c.w.chance(0.3), oneOf(c.w, 0, 0, 0, -time.Minute, 7*time.Second), new(outbox.Outbox).Image()
+	c.reads, c.skew, c.image = c.w.chance(0.3), oneOf(c.w, 0, 0, 0, -time.Minute, 7*time.Second), new(outbox.Outbox).Snapshot()
 	c.start()
 }
 
@@ -78,7 +78,7 @@ func (c *client) start() {
 		Seed: [32]byte(w.bytes(32)), Network: s, Queue: s,
 	}, s.time())
 	c.run = s
-	s.step(session.Arrival{})
+	s.step(session.Event{})
 }
 
 func (c *client) restart(down time.Duration) {
@@ -93,17 +93,17 @@ func (c *client) restart(down time.Duration) {
 
 func (c *client) time() session.Time {
 	now := c.w.now.Add(c.skew)
-	return session.Time{Steady: now, Wall: now}
+	return session.Time{Monotonic: now, Wall: now}
 }
 
-func (s *source) step(a session.Arrival) {
+func (s *source) step(a session.Event) {
 	_, wake := s.session.Step(s.time(), a)
 	if wake = wake.Add(-s.skew); !wake.Equal(s.wake) {
 		s.wake = wake
 		s.w.at(wake, func() {
 			if s.run == s && s.wake.Equal(wake) {
 				s.wake = time.Time{}
-				s.step(session.Arrival{})
+				s.step(session.Event{})
 			}
 		})
 	}
@@ -113,10 +113,10 @@ func (s *source) Dial(l *session.Link, server int) session.Socket {
 	conn := s.dial(s.w.servers[server-1])
 	conn.arrived = func() {
 		m, err := conn.take(update.Limit(s.reads))
-		s.step(session.Arrival{Link: l, Message: m, Err: err})
+		s.step(session.Event{Link: l, Message: m, Err: err})
 	}
 	s.conns = append(s.conns, conn)
-	return &socket{conn, s.client, s.time().Steady}
+	return &socket{conn, s.client, s.time().Monotonic}
 }
 
 type socket struct {
@@ -132,35 +132,35 @@ func (s *socket) Send(messages ...wire.Message) {
 	for _, m := range messages {
 		s.conn.Send(m)
 	}
-	s.moved = s.client.time().Steady
+	s.moved = s.client.time().Monotonic
 }
 
 func (s *source) Unused() uint64 { return s.outbox.Unused() }
 
 // A spy is a form that notes the roots and seeds, which a client overwrites.
 type spy struct {
-	submission.Form
+	submission.Encoder
 	*upload
 }
 
 func (s spy) Fill(d *submission.Draft, post *record.Padded) {
-	s.Form.Fill(d, post)
+	s.Encoder.Fill(d, post)
 	s.roots, s.seeds = d.Roots, d.Seeds
 }
 
 func (s *source) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
-	w, table := s.w, form.For(s.w.fed.Federation, round, terms)
+	w, table := s.w, encoder.For(s.w.fed.Federation, round, terms)
 	if w.chance(s.keen) {
 		text := fmt.Sprintf("from client %d, before round %d", number, round)
 		must.Get(0, s.outbox.Add(w.Uint64()|1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, cutOff.Add(-time.Second)))
 		s.queued = append(s.queued, text)
 	}
-	post := s.outbox.Take(outbox.Turn{
+	post := s.outbox.Take(outbox.NextRound{
 		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Draw: uint16(w.Uint32()), Nonce: w.Uint64() & table.MaxNonce(),
 	})
 	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}
 	u.Submission = must.Get(s.sender.Build(round, number, spy{table, u}, terms.SealingKeys, &post.Padded))
-	s.image = s.outbox.Image()
+	s.image = s.outbox.Snapshot()
 	w.kind.learn(u, terms)
 	w.checkBuilt(u, table)
 	return u.Submission, nil

@@ -177,6 +177,6 @@ func (s shelf) Publish(ctx context.Context, round *record.Round) error {
 		s.disk.archive = append(s.disk.archive, archived{round, source})
 		w.checkPublished(s.server, &round.Record)
 	})
-	s.news.Ring()
+	s.news.Broadcast()
 	return err
 }

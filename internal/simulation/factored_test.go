@@ -53,7 +53,7 @@ func newFactoredTables(w *world) kind {
 }
 
 func (*factoredTables) steps() []string             { return factoredSteps }
-func (*factoredTables) opensTexts(step int) bool    { return step >= tally.Texts.PointStep() }
+func (*factoredTables) opensTexts(step int) bool    { return step >= tally.Texts.ProductShareStep() }
 func (*factoredTables) learn(*upload, record.Terms) {}
 
 // checkEndorsement has nothing to check: there are no sums, and admission has put the
@@ -61,13 +61,13 @@ func (*factoredTables) learn(*upload, record.Terms) {}
 func (*factoredTables) checkEndorsement(*run, uint64, uint32) {}
 
 func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
-	d := submission.Draw(k.fed.ID(), round, u.client.number)
+	d := submission.NewDraft(k.fed.ID(), round, u.client.number)
 	var text table.Text
 	if u.counts {
 		text = table.TextOf(u.post)
 	}
 	// Colluders take one tag, which the shifts must undo.
-	d.Header.Claim = claim.New(claim.OfDraft(d), table.Width(terms.Capacity), oneOf(k.world, 1, gf.Word(k.Uint64())), &text)
+	d.Header.Claim = claim.New(claim.OfDraft(d), table.Width(terms.Capacity), oneOf(k.world, 1, gf.Element(k.Uint64())), &text)
 	picks, stated := claim.Split(d.Header.Claim)
 	var part []byte
 	switch oneOf(k.world, "picks", "proof", "copy", "rubbish", "", "") {
@@ -111,7 +111,7 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 		return e
 	}
 	if len(clients) > 0 {
-		allow(0, tally.Tags.PointStep(), len(clients))
+		allow(0, tally.Tags.ProductShareStep(), len(clients))
 	}
 	for _, u := range clients {
 		if u.broken {
@@ -133,8 +133,8 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 		}
 	}
 	record.Sort(e.posts)
-	if allow(tally.Tags.PointStep(), tally.Texts.PointStep(), v.Participants); v.Count > 0 {
-		allow(tally.Texts.PointStep()+1, len(steps), v.Participants) // the point's size follows from the tags
+	if allow(tally.Tags.ProductShareStep(), tally.Texts.ProductShareStep(), v.Participants); v.Count > 0 {
+		allow(tally.Texts.ProductShareStep()+1, len(steps), v.Participants) // the point's size follows from the tags
 	}
 	return e
 }
@@ -142,7 +142,7 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 func (k *factoredTables) checkShare(r *run, round uint64, step int, mine []byte) {
 	t, degree := k.round(round), 2
 	for payload, hashes := range [][]ledger.Commitment{tally.Tags: r.view(round).Tags, tally.Texts: r.view(round).Texts} {
-		if step == tally.Payload(payload).PointStep() {
+		if step == tally.Payload(payload).ProductShareStep() {
 			degree = 4
 		}
 		for check := tally.FirstCheck; check <= tally.LastCheck; check++ {
@@ -151,7 +151,7 @@ func (k *factoredTables) checkShare(r *run, round uint64, step int, mine []byte)
 				"invariant 5: server %d gives a share of the %s of round %d, with %d hashes in its log", r.number, factoredSteps[step], round, len(hashes))
 		}
 	}
-	points := (*share.Points)(t.shares[step])
+	points := (*share.Shares)(t.shares[step])
 	others := slices.DeleteFunc(points.Senders(len(mine)), func(server int) bool { return server == r.number })
 	if len(others) > degree {
 		k.require(points.Fits([]int{r.number}, others[:degree+1]),
@@ -161,7 +161,7 @@ func (k *factoredTables) checkShare(r *run, round uint64, step int, mine []byte)
 		return
 	}
 	revealed := points.At(append(others, r.number), 0)
-	if step == tally.Texts.PointStep() {
+	if step == tally.Texts.ProductShareStep() {
 		posts, complete := k.plans[round].Texts(revealed)
 		k.require(complete && slices.Equal(posts, t.posts), "invariant 1: the table of texts of round %d has more or less than the posts", round)
 		return
@@ -169,8 +169,8 @@ func (k *factoredTables) checkShare(r *run, round uint64, step int, mine []byte)
 	width := table.Width(k.rounds[round].Terms.Capacity)
 	tags, peeled := table.Peel(width, revealed)
 	k.require(peeled && len(tags) == t.verdict.Count, "invariant 1: the table of tags of round %d is not that of the participants", round)
-	if k.plans[round], _ = table.Fold(tags, width); len(tags) > 0 {
-		t.sizes[tally.Texts.PointStep()] = table.TextSize * k.plans[round].Width.Cells()
+	if k.plans[round], _ = table.NarrowestPlan(tags, width); len(tags) > 0 {
+		t.sizes[tally.Texts.ProductShareStep()] = table.TextSize * k.plans[round].Width.Cells()
 	}
 }
 
@@ -241,7 +241,7 @@ func (k *factoredTables) commit(r *run, u *ruse, hash [32]byte) {
 // plot returns a liar's point, which may be false, or nil. Two liars' false points lie on
 // one quartic with those of four honest servers.
 func (k *factoredTables) plot(r *run, to *server, round uint64, m *wire.Share) *wire.Share {
-	payload := slices.Index([]int{tally.Tags.PointStep(), tally.Texts.PointStep()}, int(m.Step))
+	payload := slices.Index([]int{tally.Tags.ProductShareStep(), tally.Texts.ProductShareStep()}, int(m.Step))
 	if payload < 0 {
 		return m
 	}

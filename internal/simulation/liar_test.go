@@ -51,8 +51,8 @@ func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
 			b = w.kind.addQuadratic(b, r.number, to.number, other)
 		}
 		m = &wire.Share{Step: truth.Step, Bytes: b}
-	case *wire.Endorsement:
-		m = &wire.Endorsement{Bucket: truth.Bucket, Signature: w.spoil(truth.Signature)}
+	case *wire.BucketSignature:
+		m = &wire.BucketSignature{Bucket: truth.Bucket, Signature: w.spoil(truth.Signature)}
 	case *wire.Cosignature:
 		m = &wire.Cosignature{Lines: w.spoil(truth.Lines)}
 	case *wire.Forward:
@@ -95,8 +95,8 @@ func (r *run) mislead() func(wire.Message) []wire.Message {
 		switch truth := m.(type) {
 		case *wire.Status:
 			m = &wire.Status{Standing: wire.Enrolled, Client: truth.Client, Next: truth.Next + oneOf[uint64](w, 0, 0, 9), Now: truth.Now + oneOf[uint64](w, 0, 20_000)}
-		case *wire.Answer:
-			m = &wire.Answer{Round: truth.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
+		case *wire.OfferReply:
+			m = &wire.OfferReply{Round: truth.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
 		case *wire.Receipt:
 			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: truth.Round, Bytes: w.spoil(truth.Bytes)})
 		case *wire.Update:
@@ -145,7 +145,7 @@ func (r *run) bendStatement(e ledger.Statement) bool {
 	if !w.kind.letsThrough(r, e) {
 		return false
 	}
-	if vote, ok := e.(ledger.Vote); ok && !w.chance(w.helpful) {
+	if vote, ok := e.(ledger.VerdictVote); ok && !w.chance(w.helpful) {
 		r.post(w.falseVote(vote))
 		return false
 	}
@@ -154,7 +154,7 @@ func (r *run) bendStatement(e ledger.Statement) bool {
 }
 
 // falseVote changes one thing. Liars tell the same lies, so as to add up.
-func (w *world) falseVote(vote ledger.Vote) ledger.Vote {
+func (w *world) falseVote(vote ledger.VerdictVote) ledger.VerdictVote {
 	switch v := &vote.Verdict; vote.Round % 3 {
 	case 0:
 		v.Convicted = []uint32{w.clients[vote.Round%uint64(len(w.clients))].number}
@@ -184,20 +184,20 @@ func (r *run) meddle() {
 		case "close":
 			r.post([]ledger.Statement{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
 		case "vote":
-			r.post(w.falseVote(ledger.Vote{Round: n, Verdict: w.round(real).vote}))
+			r.post(w.falseVote(ledger.VerdictVote{Round: n, Verdict: w.round(real).vote}))
 		case "give up":
 			r.post(ledger.GiveUp{Round: n})
 		case "opened":
 			r.post(ledger.Opened{Round: n, Hash: [32]byte{1}})
 		case "void":
-			r.post(ledger.Void{Round: n})
+			r.post(ledger.VoidVote{Round: n})
 		case "published":
 			r.post(ledger.Published{Round: n})
 		case "key":
 			_, serial, _ := r.ledger.SealingKey(r.number)
 			r.post(ledger.SealingKey{Serial: serial + 1, Key: w.bytes(3)})
 		case "motion":
-			r.post(ledger.Motion{Newsroom: w.fed.NewsroomKey.Public().(ed25519.PublicKey), Name: "Silenced", Quota: 1,
+			r.post(ledger.NewsroomVote{Newsroom: w.fed.NewsroomKey.Public().(ed25519.PublicKey), Name: "Silenced", Quota: 1,
 				Suspended: true, Version: 1, Expires: w.now.Add(period).Truncate(time.Second)})
 		}
 	}

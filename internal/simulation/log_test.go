@@ -69,7 +69,7 @@ func (w *world) order() {
 		r, tip := s.run, len(w.blocks)
 		w.at(w.healed(&s.node, &proposer.node).Add(w.latency()), func() {
 			r.tip = max(r.tip, tip)
-			r.committed.Ring()
+			r.committed.Broadcast()
 			r.stir()
 		})
 	}
@@ -93,7 +93,7 @@ func (w *world) parse(raw []byte) ledger.Signed {
 type replica struct {
 	ledger      *ledger.Ledger
 	height, tip int // the blocks that it has applied, and that it knows of
-	committed   task.Bell
+	committed   task.Signal
 	pool        [][]byte // its entries that wait for a block
 	untold      *block   // applied, without the rounds having heard of it
 	replayed    bool     // it has read the blocks on its disk
@@ -101,15 +101,15 @@ type replica struct {
 
 func (r *replica) Queued() int { return 0 }
 
-// Level is true on an old disk too, until the server hears of a newer block.
-func (r *replica) Level() bool { return r.replayed && r.tip <= r.height+2 }
+// CaughtUp is true on an old disk too, until the server hears of a newer block.
+func (r *replica) CaughtUp() bool { return r.replayed && r.tip <= r.height+2 }
 
 // View may find the ledger a block further on, as when the log's goroutine runs meanwhile.
 func (r *run) View(f func(*ledger.Ledger)) {
 	w := r.w
 	if r.replayed && r.untold == nil && r.height == len(w.blocks)-1 && w.now.After(w.partitionEnds) && w.chance(0.05) {
 		r.apply()
-		r.committed.Ring()
+		r.committed.Broadcast()
 	}
 	f(r.ledger)
 }
@@ -157,7 +157,7 @@ func (r *run) followLog() {
 		case r.untold != nil:
 			r.dawdle()
 			w.noteApplied()
-			r.series.Block(r.untold.statements)
+			r.series.BlockApplied(r.untold.statements)
 			r.untold = nil
 		case r.height == r.tip:
 			r.block(context.Background(), r.committed.Next(), task.Forever)

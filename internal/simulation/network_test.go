@@ -53,7 +53,7 @@ type end struct {
 	arrived func()   // is called for each message, and for the end
 
 	inbox    [][]byte
-	bell     task.Bell
+	bell     task.Signal
 	deadline time.Time
 	last     time.Time // when all that it has sent will have arrived
 	cut      bool      // nothing more that it sends will arrive
@@ -85,7 +85,7 @@ func (e *end) carry(at time.Time, f func(other *end)) {
 	e.w.at(e.last, func() {
 		if o := e.other; !o.closed && !o.ended {
 			f(o)
-			if o.bell.Ring(); o.process != nil {
+			if o.bell.Broadcast(); o.process != nil {
 				o.process.stir()
 			} else if o.arrived != nil {
 				o.arrived()
@@ -103,7 +103,7 @@ func (e *end) hangUp(d time.Duration) {
 func (e *end) Close() error {
 	if !e.closed {
 		e.closed = true
-		e.bell.Ring()
+		e.bell.Broadcast()
 		e.hangUp(e.w.latency())
 	}
 	return nil

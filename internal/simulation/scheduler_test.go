@@ -256,15 +256,15 @@ func (p *process) dawdle() {
 var _ task.Scheduler = (*process)(nil)
 
 func (p *process) Now() time.Time { return p.now }
-func (p *process) Go(f func())    { p.spawn(func() { p.Do(f) }) }
+func (p *process) Go(f func())    { p.spawn(func() { p.Locked(f) }) }
 
-func (p *process) Do(f func()) {
+func (p *process) Locked(f func()) {
 	p.setTurn(true)
 	f()
 	p.setTurn(false)
 }
 
-func (p *process) Aside(f func()) {
+func (p *process) Unlocked(f func()) {
 	p.setTurn(false)
 	p.dawdle()
 	f()

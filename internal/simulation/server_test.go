@@ -42,19 +42,19 @@ type server struct {
 	run       *run   // the latest, which may be dead
 }
 
-// A run is a server from one start to the next crash. It does for a real [round.Series]
+// A run is a server from one start to the next crash. It does for a real [round.Manager]
 // what package server does: it plugs it in.
 type run struct {
 	*server
 	*process
 	replica
-	series *round.Series
+	series *round.Manager
 
 	conns   []*end
 	stalled bool
-	news    task.Bell // rings when a round is published, and when stalled changes
-	erased  uint64    // the rounds before this
-	drafted uint64    // the last round that it has offered to sign
+	news    task.Signal // rings when a round is published, and when stalled changes
+	erased  uint64      // the rounds before this
+	drafted uint64      // the last round that it has offered to sign
 }
 
 func (s *server) clock() time.Time { return s.w.now.Add(s.skew) }
@@ -117,7 +117,7 @@ func (s *server) forget() {
 // voteToVoid is the operator's command.
 func (s *server) voteToVoid(round uint64) {
 	if !s.run.dead {
-		s.run.post(ledger.Void{Round: round})
+		s.run.post(ledger.VoidVote{Round: round})
 	}
 }
 
@@ -162,7 +162,7 @@ func (r *run) speak(to *server, request wire.Message) func(wire.Message) []wire.
 func (r *run) servePeer(from *server, conn *end) {
 	request, err := conn.Receive(record.MaxRound)
 	if m, ok := request.(*wire.Forward); ok {
-		r.series.Receive(from.number, m)
+		r.series.HandleForward(from.number, m)
 		return
 	}
 	if _, repair := request.(*wire.WantHeld); err != nil || repair && r.chance(r.w.unhelpful) {
@@ -172,7 +172,7 @@ func (r *run) servePeer(from *server, conn *end) {
 	if m, ok := request.(*wire.Subscribe); ok && r.fault == lies {
 		r.blurt(conn, m.Round)
 	}
-	if r.series.Answer(context.Background(), from.number, request, conn) == nil {
+	if r.series.HandleRequest(context.Background(), from.number, request, conn) == nil {
 		conn.Send(&wire.Done{})
 	}
 }
@@ -180,10 +180,10 @@ func (r *run) servePeer(from *server, conn *end) {
 func (r *run) watchHealth() {
 	for ; ; r.sleep(time.Second / 2) {
 		behind, silent := r.series.Health()
-		if stalled := r.failing() || !r.Level() || behind || silent; stalled != r.stalled {
+		if stalled := r.failing() || !r.CaughtUp() || behind || silent; stalled != r.stalled {
 			r.stalled = stalled
 			r.series.Recheck()
-			r.news.Ring()
+			r.news.Broadcast()
 		}
 	}
 }
@@ -221,9 +221,9 @@ func (r *run) serveClient(c *client, conn *end) {
 		switch m, _ := conn.Receive(wire.Small + submission.MaxClaim); m := m.(type) {
 		case *wire.Follow:
 			follower = &update.Follower{Follow: *m}
-			r.news.Ring()
+			r.news.Broadcast()
 		case *wire.Offer:
-			if r.series.Take(uploader, m, r.stalled) != nil {
+			if r.series.HandleOffer(uploader, m, r.stalled) != nil {
 				return
 			}
 		case *wire.Enrol: // a server that has yet to read its log has called it unknown

@@ -49,7 +49,7 @@ var landmarks = []string{
 
 func init() {
 	// Servers must be restarted at every step of a reveal.
-	for _, step := range new(factoredTables).steps()[tally.Tags.PointStep():] {
+	for _, step := range new(factoredTables).steps()[tally.Tags.ProductShareStep():] {
 		landmarks = append(landmarks, "restarted at factored "+step+":")
 	}
 }

@@ -33,7 +33,7 @@ func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 			for _, s := range w.servers[:3] {
 				s.rebuild()
 				w.runUntil(w.now.Add(period / 3))
-				w.require(s.run.Level() && s.repairing(), "server %d is level without its seeds, and is not repairing", s.number)
+				w.require(s.run.CaughtUp() && s.repairing(), "server %d is level without its seeds, and is not repairing", s.number)
 			}
 			w.heal()
 			w.void(stuck, 7, 1, 4, 2, 6)

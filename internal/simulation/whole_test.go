@@ -26,7 +26,7 @@ type wholeTables struct {
 
 // A wholeUpload is what is inside one.
 type wholeUpload struct {
-	slip   table.Slip
+	slip   table.Item
 	excess field.Vector // its table less that of its entry, or nil
 }
 
@@ -42,10 +42,10 @@ func newWholeTables(w *world) kind { return wholeTables{w, map[uint64]*wholeSum{
 func inside(u *upload) *wholeUpload { return u.inside.(*wholeUpload) }
 
 func words(b []byte) field.Vector {
-	return must.Get(field.Parse(slices.Clone(b), len(b)/field.WordSize))
+	return must.Get(field.Parse(slices.Clone(b), len(b)/field.ElementSize))
 }
 
-func (k wholeTables) word() field.Word { return field.Word(1 + k.Uint64N(field.Q-1)) }
+func (k wholeTables) word() field.Element { return field.Element(1 + k.Uint64N(field.Q-1)) }
 
 func (wholeTables) steps() (names []string) {
 	for step := range tally.Steps {
@@ -64,14 +64,14 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 	}
 	s := whole.For(k.fed.ID(), u.Header.Round, terms)
 	empty := &whole.Draft{Draft: &submission.Draft{Header: u.Header, Seeds: u.seeds}, Scheme: s}
-	empty.Encrypt(table.Slip{})
+	empty.Encrypt(table.Item{})
 	plain := words(u.Body)
 	plain.Sub(empty.Ciphertext)
-	in.slip = s.Shape.NewSlip(u.post, true, rand.Reader)
+	in.slip = s.Shape.NewItem(u.post, true, rand.Reader)
 	for lane := range table.Lanes {
 		for p := 1; p <= s.Shape.Width; p++ {
 			if plain[s.Shape.Cell(lane, p)] == 1 {
-				in.slip.Cells[lane] = field.Word(p)
+				in.slip.Cells[lane] = field.Element(p)
 			}
 		}
 	}
@@ -81,7 +81,7 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 // at honest posts.
 func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
 	s := whole.For(k.fed.ID(), round, terms)
-	d, in := s.Draw(u.client.number), &wholeUpload{slip: s.Shape.NewSlip(u.post, u.counts, rand.Reader)}
+	d, in := s.NewDraft(u.client.number), &wholeUpload{slip: s.Shape.NewItem(u.post, u.counts, rand.Reader)}
 	if u.inside = in; malicious {
 		k.deform(u, s, k.round(round).uploads)
 	}
@@ -101,7 +101,7 @@ func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, maliciou
 }
 
 func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
-	in, excess := inside(u), make(field.Vector, s.Shape.Words())
+	in, excess := inside(u), make(field.Vector, s.Shape.Len())
 	// It cancels a colluder's excess if there is one, more often than not.
 	if i := slices.IndexFunc(earlier, func(e *upload) bool { return inside(e).excess != nil }); i >= 0 && k.chance(0.6) {
 		excess.Sub(inside(earlier[i]).excess)
@@ -113,7 +113,7 @@ func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
 		excess[oneOf(k.world, k.IntN(len(excess)), s.Shape.Idle(k.IntN(table.Lanes)), s.Shape.Cell(0, 1))] = k.word()
 		in.excess = excess
 	case "stuffing":
-		s.Shape.Add(excess, s.Shape.NewSlip(record.Post{Text: "stuffed"}, true, rand.Reader))
+		s.Shape.Add(excess, s.Shape.NewItem(record.Post{Text: "stuffed"}, true, rand.Reader))
 		in.excess = excess
 	case "broken":
 		u.broken = true
@@ -123,7 +123,7 @@ func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
 		}
 	case "rubbish":
 		if u.counts {
-			in.slip.Text[k.IntN(table.TextWords)], u.post = 1<<63, record.Post{}
+			in.slip.Text[k.IntN(table.TextElements)], u.post = 1<<63, record.Post{}
 		}
 	}
 }
@@ -133,16 +133,16 @@ func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 	k.sums[r.Number] = sum
 	shape, v := sum.scheme.Shape, &e.verdict
 	for _, bucket := range buckets {
-		e.sizes[int(tally.Coin)] = field.WordSize * whole.CoinWords
-		e.sizes[int(tally.Claims)] += field.WordSize * len(bucket) * audit.BlindedWords
+		e.sizes[int(tally.Coin)] = field.ElementSize * whole.CoinElements
+		e.sizes[int(tally.Claims)] += field.ElementSize * len(bucket) * audit.BlindedElements
 		search(e, shape, tally.Buckets, bucket)
 	}
 	if v.Outcome, v.Participants = record.TooFew, len(e.participants); v.Participants < k.fed.MinCrowd {
 		return e
 	}
 
-	e.sizes[int(tally.Tags)] = field.WordSize * (sum.scheme.FragmentLen() + shape.TagLen())
-	sum.plain, sum.ciphertext = make(field.Vector, shape.Words()), make(field.Vector, shape.Words())
+	e.sizes[int(tally.Tags)] = field.ElementSize * (sum.scheme.FragmentLen() + shape.TagLen())
+	sum.plain, sum.ciphertext = make(field.Vector, shape.Len()), make(field.Vector, shape.Len())
 	for _, u := range e.participants {
 		shape.Add(sum.plain, inside(u).slip)
 		if sum.ciphertext.Add(words(u.Body)); u.counts {
@@ -152,22 +152,22 @@ func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 			k.tell("cancelled: the excess of client %d in round %d", u.client.number, r.Number)
 		}
 	}
-	plan := shape.Peel(shape.TagWords(sum.plain), v.Participants)
+	plan := shape.Peel(shape.TagElements(sum.plain), v.Participants)
 	if v.Outcome, v.Unrecovered = record.Overfull, plan.Unrecovered; v.Unrecovered > 0 && v.Count > shape.Limit {
 		return e
 	}
 	if v.Unrecovered > 0 {
 		k.tell("unrecovered: %d in round %d", v.Unrecovered, r.Number)
 	}
-	v.Outcome, e.sizes[int(tally.Texts)] = record.Published, field.WordSize*(v.Count-v.Unrecovered)*table.TextWords
+	v.Outcome, e.sizes[int(tally.Texts)] = record.Published, field.ElementSize*(v.Count-v.Unrecovered)*table.TextElements
 	e.posts = table.Posts(plan.Solve(sum.plain))
 	return e
 }
 
 // search sorts a group into participants and convicted.
 func search(e *expectation, shape table.Shape, step tally.Step, group []*upload) {
-	e.sizes[int(step)] += field.WordSize * audit.TestWords
-	excess, broken := make(field.Vector, shape.Words()), false
+	e.sizes[int(step)] += field.ElementSize * audit.TestElements
+	excess, broken := make(field.Vector, shape.Len()), false
 	for _, u := range group {
 		if broken = broken || u.broken; inside(u).excess != nil {
 			excess.Add(inside(u).excess)
@@ -196,14 +196,14 @@ func (k wholeTables) checkShare(r *run, round uint64, at int, mine []byte) {
 	case opened == nil:
 	case step == tally.Tags:
 		n, c, shape := sum.scheme.FragmentLen(), opened.Coefficients, sum.scheme.Shape
-		ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Words()]
-		tags := shape.TagWords(ciphertext)
+		ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Len()]
+		tags := shape.TagElements(ciphertext)
 		tags.Sub(c[0][n:])
-		k.require(slices.Equal(ciphertext, sum.ciphertext) && slices.Equal(tags, shape.TagWords(sum.plain)),
+		k.require(slices.Equal(ciphertext, sum.ciphertext) && slices.Equal(tags, shape.TagElements(sum.plain)),
 			"invariant 1: the tags of round %d are not those of the sum over the participants", round)
 	case step == tally.Texts:
 		// All that is opened is whole texts of single participants, and every honest one is published.
-		for text := range slices.Chunk(opened.Secret(), table.TextWords) {
+		for text := range slices.Chunk(opened.Secret(), table.TextElements) {
 			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).slip.Text[:], text) })
 			k.require(i >= 0, "invariant 1: round %d has opened words that are not one client's text", round)
 			u := t.participants[i]
@@ -239,8 +239,8 @@ func (k wholeTables) checkEndorsement(r *run, round uint64, bucket uint32) {
 }
 
 func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
-	x, v := field.Word(server), words(b)
-	shift := field.Mul(field.Sub(x, field.Word(zero)), field.Sub(x, field.Word(other)))
+	x, v := field.Element(server), words(b)
+	shift := field.Mul(field.Sub(x, field.Element(zero)), field.Sub(x, field.Element(other)))
 	for i := range v {
 		v[i] = field.Add(v[i], shift)
 	}

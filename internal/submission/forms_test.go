@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -50,14 +50,14 @@ func (c *client) next(text string) *submission.Submission {
 	c.round++
 	post := record.Padded{Length: uint8(len(text))}
 	copy(post.Text[:], text)
-	return must.Get(c.Build(c.round, 1, form.For(c.fed, c.round, c.terms), c.terms.SealingKeys, &post))
+	return must.Get(c.Build(c.round, 1, encoder.For(c.fed, c.round, c.terms), c.terms.SealingKeys, &post))
 }
 
 func TestUploadIsTheSameSizeAndUnder300KB(t *testing.T) {
 	forEachKind(t, 1000, func(t *testing.T, c *client) {
 		size := func(text string) int {
 			sub := c.next(text)
-			if claim, body := form.For(c.fed, c.round, c.terms).Sizes(); len(sub.Header.Claim) != claim || len(sub.Body) != body || claim > submission.MaxClaim {
+			if claim, body := encoder.For(c.fed, c.round, c.terms).Sizes(); len(sub.Header.Claim) != claim || len(sub.Body) != body || claim > submission.MaxClaim {
 				t.Errorf("a claim of %d bytes and a body of %d, want %d and %d", len(sub.Header.Claim), len(sub.Body), claim, body)
 			}
 			return len(sub.Header.Bytes()) + len(sub.Body) + len(bytes.Join(sub.Packets[:], nil))

@@ -27,8 +27,8 @@ const (
 	version  = 1
 	saltSize = 16
 
-	// BareHeader is the length of a header's encoding, less its claim.
-	BareHeader = 1 + 32 + 8 + 4 + 1 + saltSize + Pairs*sha256.Size + ed25519.SignatureSize
+	// BaseHeaderSize is the length of a header's encoding, less its claim.
+	BaseHeaderSize = 1 + 32 + 8 + 4 + 1 + saltSize + Pairs*sha256.Size + ed25519.SignatureSize
 	// MaxClaim is more than any table's claim: a bit for each of the most cells, and a post.
 	MaxClaim = 17 << 10
 )
@@ -42,7 +42,7 @@ type Header struct {
 	Step       uint8          // how many submissions the client has made since it dealt its roots
 	Salt       [saltSize]byte // fresh, so that a copy of a client makes other seeds of the same roots
 	SeedHashes [Pairs][32]byte
-	Claim      []byte // what the client says of its table, masked; see [Form]
+	Claim      []byte // what the client says of its table, masked; see [Encoder]
 	Signature  [ed25519.SignatureSize]byte
 }
 
@@ -50,7 +50,7 @@ type Header struct {
 func (h *Header) Bytes() []byte { return h.encode(nil, "", true) }
 
 func (h *Header) encode(b []byte, label string, signed bool) []byte {
-	b = append(slices.Grow(b, len(label)+BareHeader+len(h.Claim)), label...)
+	b = append(slices.Grow(b, len(label)+BaseHeaderSize+len(h.Claim)), label...)
 	b = append(append(b, version), h.Federation[:]...)
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, h.Round), h.Client)
 	b = append(append(b, h.Step), h.Salt[:]...)
@@ -65,8 +65,8 @@ func (h *Header) encode(b []byte, label string, signed bool) []byte {
 
 // ParseHeader decodes a header. It checks neither the signature nor the claim.
 func ParseHeader(b []byte) (*Header, error) {
-	if len(b) < BareHeader || len(b) > BareHeader+MaxClaim || b[0] != version {
-		return nil, fmt.Errorf("a header must be of version %d and %d to %d bytes long", version, BareHeader, BareHeader+MaxClaim)
+	if len(b) < BaseHeaderSize || len(b) > BaseHeaderSize+MaxClaim || b[0] != version {
+		return nil, fmt.Errorf("a header must be of version %d and %d to %d bytes long", version, BaseHeaderSize, BaseHeaderSize+MaxClaim)
 	}
 	h := &Header{Federation: [32]byte(b[1:]), Round: binary.BigEndian.Uint64(b[33:]), Client: binary.BigEndian.Uint32(b[41:])}
 	h.Step, h.Salt = b[45], [saltSize]byte(b[46:])

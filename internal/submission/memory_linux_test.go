@@ -35,7 +35,7 @@ func searchSuspect(t *testing.T, f *client) {
 		return
 	}
 	suspect := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+submission.Erasing)
+	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+submission.EraseGODEBUG)
 	in, _ := suspect.StdinPipe()
 	out, _ := suspect.StdoutPipe()
 	if err := suspect.Start(); err != nil {

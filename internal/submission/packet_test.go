@@ -251,7 +251,7 @@ func TestStepsAndMemoryAreBounded(t *testing.T) {
 
 func TestRepeats(t *testing.T) {
 	f := newFixture(t)
-	var client, entry Repeats
+	var client, entry PacketCache
 	const rekeyed = maxSteps + 2 // server 1's key changes then
 	for i := range rekeyed + 2 {
 		if i == rekeyed {
@@ -265,7 +265,7 @@ func TestRepeats(t *testing.T) {
 				want = PacketSize - encapsulationSize
 			}
 			sent := client.Shorten(j+1, packet)
-			if len(sent) != want || (want == PacketSize) != (new(Repeats).Restore(j+1, sent) != nil) || entry.Restore(j+1, []byte{1}) != nil {
+			if len(sent) != want || (want == PacketSize) != (new(PacketCache).Restore(j+1, sent) != nil) || entry.Restore(j+1, []byte{1}) != nil {
 				t.Errorf("round %d: %d bytes, want %d", i, len(sent), want)
 			}
 			if !bytes.Equal(entry.Restore(j+1, sent), packet) {
@@ -279,7 +279,7 @@ func FuzzRepeats(f *testing.F) {
 	f.Add(make([]byte, PacketSize), make([]byte, PacketSize-encapsulationSize))
 	f.Add(make([]byte, PacketSize), make([]byte, stampSize))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
-		var in, out, again Repeats
+		var in, out, again PacketCache
 		for _, sent := range [][]byte{a, b} {
 			packet := in.Restore(1, sent)
 			if packet != nil && (len(packet) != PacketSize || !bytes.Equal(again.Restore(1, out.Shorten(1, packet)), packet)) {

@@ -8,14 +8,14 @@ import (
 // repeatable has the lengths of the starts of a packet that need not be sent again, the longest first.
 var repeatable = [...]int{dealtSize, encapsulationSize}
 
-// Repeats keeps a client from uploading its roots, or an encapsulation, twice on one
+// PacketCache keeps a client from uploading its roots, or an encapsulation, twice on one
 // connection (docs/protocol.md, "Short packets"). Each end has one, which lasts as long
 // as the connection, and holds the latest packet for each server. Nothing in it is
 // secret, and the other servers still get whole packets. Packets must not be changed.
-type Repeats [Servers][]byte
+type PacketCache [Servers][]byte
 
 // Shorten returns what a client sends for a server's packet.
-func (r *Repeats) Shorten(server int, packet []byte) []byte {
+func (r *PacketCache) Shorten(server int, packet []byte) []byte {
 	last := r[server-1]
 	r[server-1] = packet
 	for _, n := range repeatable {
@@ -27,7 +27,7 @@ func (r *Repeats) Shorten(server int, packet []byte) []byte {
 }
 
 // Restore is the inverse of Shorten. It returns nil if sent stands for no packet.
-func (r *Repeats) Restore(server int, sent []byte) []byte {
+func (r *PacketCache) Restore(server int, sent []byte) []byte {
 	last, repeated := r[server-1], PacketSize-len(sent)
 	if repeated != 0 && (last == nil || !slices.Contains(repeatable[:], repeated)) {
 		return nil

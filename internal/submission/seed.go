@@ -83,8 +83,8 @@ func (s *Seeds) For(from, to int) (lent []byte) {
 	return lent
 }
 
-// CheckLent reports whether lent is what [Seeds.For] gives for this header.
-func (h *Header) CheckLent(lent []byte, from, to int) bool {
+// CheckRepairSeeds reports whether lent is what [Seeds.For] gives for this header.
+func (h *Header) CheckRepairSeeds(lent []byte, from, to int) bool {
 	pairs, indices := PairsOf(to), shared(to, from)
 	if len(lent) != len(indices)*len(Seed{}) {
 		return false
@@ -97,22 +97,22 @@ func (h *Header) CheckLent(lent []byte, from, to int) bool {
 	return true
 }
 
-// Borrowed gathers a server's seeds from what others lend it. Any three lenders
+// SeedCollector gathers a server's seeds from what others lend it. Any three lenders
 // are enough. The zero value is empty.
-type Borrowed struct {
+type SeedCollector struct {
 	seeds Seeds
 	known [len(Seeds{})]bool
 }
 
-// Add takes in seeds that have passed [Header.CheckLent].
-func (b *Borrowed) Add(lent []byte, from, to int) {
+// Add takes in seeds that have passed [Header.CheckRepairSeeds].
+func (b *SeedCollector) Add(lent []byte, from, to int) {
 	for k, i := range shared(to, from) {
 		b.seeds[i], b.known[i] = Seed(lent[k*len(Seed{}):]), true
 	}
 }
 
 // Seeds returns the server's seeds, or nil while any is missing.
-func (b *Borrowed) Seeds() *Seeds {
+func (b *SeedCollector) Seeds() *Seeds {
 	if slices.Contains(b.known[:], false) {
 		return nil
 	}

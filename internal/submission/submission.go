@@ -17,8 +17,8 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A Form is one round's table, as a client fills it in.
-type Form interface {
+// A Encoder is one round's table, as a client fills it in.
+type Encoder interface {
 	// Fill sets the draft's claim, and its body if the table has one. No branch
 	// and no memory access may depend on the post, and no secret may outlive the
 	// call but on the stack.
@@ -44,7 +44,7 @@ type Sender struct {
 }
 
 // Build makes the submission of a post, or of none, and overwrites its seeds.
-func (s *Sender) Build(round uint64, client uint32, form Form, sealingKeys [Servers][]byte, post *record.Padded) (*Submission, error) {
+func (s *Sender) Build(round uint64, client uint32, form Encoder, sealingKeys [Servers][]byte, post *record.Padded) (*Submission, error) {
 	if len(s.Key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("the client's key has %d bytes, not %d", len(s.Key), ed25519.PrivateKeySize)
 	}
@@ -55,7 +55,7 @@ func (s *Sender) Build(round uint64, client uint32, form Form, sealingKeys [Serv
 }
 
 //go:noinline
-func (s *Sender) build(round uint64, client uint32, form Form, sealingKeys [Servers][]byte, post *record.Padded) *Submission {
+func (s *Sender) build(round uint64, client uint32, form Encoder, sealingKeys [Servers][]byte, post *record.Padded) *Submission {
 	d := s.Dealer.draw(s.Federation, round, client, sealingKeys)
 	defer d.Erase()
 	form.Fill(d, post)
@@ -63,11 +63,11 @@ func (s *Sender) build(round uint64, client uint32, form Form, sealingKeys [Serv
 	return s.Dealer.finish(d)
 }
 
-// Erasing is the GODEBUG under which the runtime leaves no copy of what Build
+// EraseGODEBUG is the GODEBUG under which the runtime leaves no copy of what Build
 // overwrites. It overwrites freed memory; it does not move a stack to shrink it,
 // which abandons the old one; and it does not interrupt a goroutine by a signal,
 // which saves the registers.
-const Erasing = "clobberfree=1,gcshrinkstackoff=1,asyncpreemptoff=1"
+const EraseGODEBUG = "clobberfree=1,gcshrinkstackoff=1,asyncpreemptoff=1"
 
 // clearStack overwrites the stack below its caller, deeper than build reaches.
 //
@@ -89,8 +89,8 @@ type Draft struct {
 	Body   []byte
 }
 
-// Draw starts a draft with roots of its own, which [Draft.Seal] deals.
-func Draw(federation [32]byte, round uint64, client uint32) *Draft {
+// NewDraft starts a draft with roots of its own, which [Draft.Seal] deals.
+func NewDraft(federation [32]byte, round uint64, client uint32) *Draft {
 	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}}
 	d.Roots.draw()
 	d.Redraw()
@@ -146,7 +146,7 @@ func (d *Draft) Seal(sealingKeys [Servers][]byte) *Submission {
 }
 
 // Erase overwrites the roots and seeds. The keys inside crypto/aes and crypto/hpke are out
-// of reach: they last until their memory is reused, or, under [Erasing],
+// of reach: they last until their memory is reused, or, under [EraseGODEBUG],
 // until the next collection.
 func (d *Draft) Erase() {
 	clear(d.Roots[:])

@@ -34,7 +34,7 @@ func newFixture(testing.TB) *fixture {
 }
 
 // plain is a form whose claim is always the same.
-type plain struct{ Form }
+type plain struct{ Encoder }
 
 func (plain) Fill(d *Draft, _ *record.Padded) { d.Header.Claim = []byte("a claim") }
 
@@ -43,14 +43,14 @@ func (f *fixture) build(_ testing.TB, client uint32) *Submission {
 }
 
 func (f *fixture) draft(client uint32) *Draft {
-	d := Draw(f.Federation, f.Round, client)
+	d := NewDraft(f.Federation, f.Round, client)
 	plain{}.Fill(d, nil)
 	return d
 }
 
 // fixedDraft is the same in every process, so that a fuzzer's inputs can be kept.
 func fixedDraft() *Draft {
-	d := Draw([32]byte{}, 0, 1)
+	d := NewDraft([32]byte{}, 0, 1)
 	d.Roots, d.Header.Salt = Roots{}, [saltSize]byte{}
 	d.DeriveSeeds()
 	return d
@@ -198,9 +198,9 @@ func TestAnyThreeLendersSuffice(t *testing.T) {
 			if set>>(to-1)&1 == 1 {
 				continue
 			}
-			var borrowed Borrowed
+			var borrowed SeedCollector
 			for from := 1; from <= Servers; from++ {
-				if lent := d.Held(from).Seeds.For(from, to); set>>(from-1)&1 == 1 && d.Header.CheckLent(lent, from, to) {
+				if lent := d.Held(from).Seeds.For(from, to); set>>(from-1)&1 == 1 && d.Header.CheckRepairSeeds(lent, from, to) {
 					borrowed.Add(lent, from, to)
 				}
 			}
@@ -233,7 +233,7 @@ func FuzzCheckLent(f *testing.F) {
 	f.Add(append(slices.Clone(right), 0))
 	f.Add(append(slices.Clone(right[:len(right)-1]), 1))
 	f.Fuzz(func(t *testing.T, lent []byte) {
-		if d.Header.CheckLent(lent, 2, 5) != bytes.Equal(lent, right) {
+		if d.Header.CheckRepairSeeds(lent, 2, 5) != bytes.Equal(lent, right) {
 			t.Error("false seeds passed, or true ones did not")
 		}
 	})
@@ -242,7 +242,7 @@ func FuzzCheckLent(f *testing.F) {
 func TestLengthsAreChecked(t *testing.T) {
 	header := fixedDraft().Header
 	header.Claim = make([]byte, MaxClaim+1)
-	for _, b := range [][]byte{header.Bytes(), header.Bytes()[:BareHeader-1]} {
+	for _, b := range [][]byte{header.Bytes(), header.Bytes()[:BaseHeaderSize-1]} {
 		if _, err := ParseHeader(b); err == nil {
 			t.Errorf("a header of %d bytes parses", len(b))
 		}

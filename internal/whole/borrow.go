@@ -23,13 +23,13 @@ import (
 // signed the bucket, nor soon after a failure: the others may be waiting for this
 // server's repair.
 func (s *sums) mayBorrow(b *round.Bucket) bool {
-	return b.Signed >= federation.Quorum && s.Since(s.borrowFailed) >= round.Patience
+	return b.Signed >= federation.Quorum && s.Since(s.borrowFailed) >= round.ProgressTimeout
 }
 
 // borrowSum returns this server's fragment sum of a bucket from those of five
 // peers, or nil.
 func (s *sums) borrowSum(b *round.Bucket) (own field.Vector) {
-	if !s.Take(s.Undecided, &s.Repairs) {
+	if !s.Acquire(s.Undecided, &s.Repairs) {
 		return nil
 	}
 	defer s.Repairs.Release()
@@ -38,11 +38,11 @@ func (s *sums) borrowSum(b *round.Bucket) (own field.Vector) {
 	}
 	var lent round.Shares
 	size, request := s.scheme.FragmentLen(), &wire.WantBucket{Round: s.Number, Bucket: uint32(b.Index)}
-	s.Canvass(s.Undecided, round.Canvass{
-		Peers: s.Others, First: len(s.Others), Linger: round.Hedge,
+	s.Hedge(s.Undecided, round.HedgedRequest{
+		Peers: s.Others, First: len(s.Others), Linger: round.HedgeDelay,
 		Done: func() bool { return own != nil },
 		Ask: func(ctx context.Context, from int, _ func()) bool {
-			round.Call(ctx, s.Host, from, request, wire.Small+field.WordSize*size, func(m *wire.Held) error {
+			round.Call(ctx, s.Host, from, request, wire.Small+field.ElementSize*size, func(m *wire.Held) error {
 				if lent[from-1] != nil {
 					return errors.New("a second sum")
 				}
@@ -66,7 +66,7 @@ func (s *sums) borrowSum(b *round.Bucket) (own field.Vector) {
 // ownSum returns the fragment sum that follows from five of the peers', or nil.
 func (s *sums) ownSum(lent round.Shares) (own field.Vector) {
 	var liars []int
-	s.Aside(func() {
+	s.Unlocked(func() {
 		opened, agrees := open(lent, s.scheme.FragmentLen())
 		if opened == nil {
 			return
@@ -80,14 +80,14 @@ func (s *sums) ownSum(lent round.Shares) (own field.Vector) {
 		share.Fragment(own, slices.Concat(opened.Coefficients[:]...), s.Self)
 	})
 	for _, liar := range liars {
-		s.Caught(liar, round.LieRepair, s.Number)
+		s.ReportLie(liar, round.LieRepair, s.Number)
 	}
 	return own
 }
 
-func (s *sums) Lend(to int, index uint32, conn wire.Sender) error {
+func (s *sums) SendBucketSum(to int, index uint32, conn wire.Sender) error {
 	b := s.buckets[int(index)]
-	if b == nil || !s.Pace(to, b.fragment.Bytes()) {
+	if b == nil || !s.WaitToSend(to, b.fragment.Bytes()) {
 		return nil
 	}
 	return s.Send(conn, &wire.Held{Piece: b.fragment.Bytes()})

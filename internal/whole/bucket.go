@@ -32,10 +32,10 @@ type bucket struct {
 
 // Split cuts a ciphertext into fragments.
 func (s *sums) Split(body []byte) (func(server int) []byte, error) {
-	ciphertext, err := field.Parse(body, s.scheme.Shape.Words())
+	ciphertext, err := field.Parse(body, s.scheme.Shape.Len())
 	var cuts atomic.Int32
 	return func(server int) []byte {
-		fragment := field.Words(wire.NewBuffer(field.WordSize * s.scheme.FragmentLen()))
+		fragment := field.Elements(wire.NewBuffer(field.ElementSize * s.scheme.FragmentLen()))
 		share.Fragment(fragment, ciphertext, server)
 		if cuts.Add(1) == share.Servers { // whoever cuts the seventh is the last to need it
 			wire.Recycle(body)
@@ -47,7 +47,7 @@ func (s *sums) Split(body []byte) (func(server int) []byte, error) {
 func (s *sums) Rebuild(three map[int][]byte, server int) []byte {
 	fragments := map[int]field.Vector{}
 	for from, piece := range three {
-		fragments[from] = field.Words(piece)
+		fragments[from] = field.Elements(piece)
 	}
 	return share.Rebuild(fragments, server).Bytes()
 }
@@ -63,11 +63,11 @@ func (s *sums) Prepare(admitted *round.Bucket) bool {
 	if !saved {
 		b.fragment = s.fragmentSum(admitted)
 	}
-	held, err := s.Obtain(s.Alive, admitted.Members, false)
+	held, err := s.GetOrRepair(s.Alive, admitted.Members, false)
 	if err != nil {
 		return false
 	}
-	s.Aside(func() {
+	s.Unlocked(func() {
 		b.key = s.addKeys(held)
 		b.claims = make([]audit.ClaimShare, len(held))
 		for i, h := range held {
@@ -75,7 +75,7 @@ func (s *sums) Prepare(admitted *round.Bucket) bool {
 		}
 	})
 	s.buckets[admitted.Index] = b
-	s.Changed.Ring()
+	s.Changed.Broadcast()
 	if saved || b.fragment == nil {
 		return saved
 	}
@@ -83,7 +83,7 @@ func (s *sums) Prepare(admitted *round.Bucket) bool {
 }
 
 func (s *sums) load() {
-	size := field.WordSize * s.scheme.FragmentLen()
+	size := field.ElementSize * s.scheme.FragmentLen()
 	records, err := s.Load(sumsFile, size+4)
 	if err != nil {
 		return
@@ -94,7 +94,7 @@ func (s *sums) load() {
 			s.saved[int(binary.BigEndian.Uint32(record[size:]))] = sum
 		}
 	}
-	s.Changed.Ring()
+	s.Changed.Broadcast()
 }
 
 // fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
@@ -109,7 +109,7 @@ func (s *sums) fragmentSum(b *round.Bucket) (sum field.Vector) {
 		repair := func() bool { return !borrow() && !s.forwardsComing(began) && !s.yields() }
 		switch {
 		case len(missing) == 0:
-			s.Aside(func() { sum = s.addFragments(held) })
+			s.Unlocked(func() { sum = s.addFragments(held) })
 			return sum
 		case s.Since(began) < repairGrace || s.yields():
 		case repair():
@@ -128,7 +128,7 @@ func (s *sums) fragmentSum(b *round.Bucket) (sum field.Vector) {
 func (s *sums) addFragments(held []*round.Holding) field.Vector {
 	sum := make(field.Vector, s.scheme.FragmentLen())
 	for _, h := range held {
-		sum.Add(field.Words(h.Piece))
+		sum.Add(field.Elements(h.Piece))
 	}
 	return sum
 }

@@ -34,7 +34,7 @@ func lending(lend func(from int) *wire.Held) func(*stand) {
 	}
 }
 
-func spoil(piece []byte) { field.Words(piece)[1] = field.Add(field.Words(piece)[1], 1) }
+func spoil(piece []byte) { field.Elements(piece)[1] = field.Add(field.Elements(piece)[1], 1) }
 
 func TestServerWithoutItsKeyStillChecksFragments(t *testing.T) {
 	onStand(t, func(s *stand) {
@@ -42,11 +42,11 @@ func TestServerWithoutItsKeyStillChecksFragments(t *testing.T) {
 		spoiled, empty := p.forward(), p.forward()
 		spoil(spoiled.Piece)
 		empty.Piece = nil
-		s.Receive(1, spoiled)
-		if s.Receive(1, empty); s.rejected != 2 || s.holding(p, true) != nil {
+		s.HandleForward(1, spoiled)
+		if s.HandleForward(1, empty); s.rejected != 2 || s.holding(p, true) != nil {
 			s.t.Fatal("a spoiled fragment was kept")
 		}
-		if s.Receive(1, p.forward()); s.holding(p, true) == nil {
+		if s.HandleForward(1, p.forward()); s.holding(p, true) == nil {
 			t.Error("a sound fragment was not kept")
 		}
 	})
@@ -58,10 +58,10 @@ func TestNothingIsLentWithoutItsSeeds(t *testing.T) {
 	onStand(t, func(s *stand) {
 		lends := func() (lent bool) {
 			request := &wire.WantHeld{Round: s.older.Number, Pieces: true, Clients: []uint32{1}}
-			s.Answer(s.t.Context(), 1, request, sendFunc(func(wire.Message) { lent = true }))
+			s.HandleRequest(s.t.Context(), 1, request, sendFunc(func(wire.Message) { lent = true }))
 			return lent
 		}
-		s.Receive(1, p.forward())
+		s.HandleForward(1, p.forward())
 		if s.admit(s.older, p.member()); s.holding(p, true) == nil || lends() {
 			t.Error("a holding without seeds was lent")
 		}
@@ -87,7 +87,7 @@ func TestRepairSavesNothingWithoutItsSeeds(t *testing.T) {
 		if n := s.records("held"); n > 0 {
 			t.Errorf("%d holdings were saved", n)
 		}
-	}, func(s *stand) { lending(func(int) *wire.Held { s.Receive(1, p.forward()); return nil })(s) })
+	}, func(s *stand) { lending(func(int) *wire.Held { s.HandleForward(1, p.forward()); return nil })(s) })
 }
 
 // After a restart the seeds are on disk already, and attempts may fail many times a second.
@@ -163,7 +163,7 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 		"too few seeds":      func(m *wire.Held) { m.Seeds = m.Seeds[1:] },
 		"a seed too many":    func(m *wire.Held) { m.Seeds = append(m.Seeds, m.Seeds[:len(submission.Seed{})]...) },
 		"a wrong fragment":   func(m *wire.Held) { spoil(m.Piece) },
-		"a short fragment":   func(m *wire.Held) { m.Piece = m.Piece[field.WordSize:] },
+		"a short fragment":   func(m *wire.Held) { m.Piece = m.Piece[field.ElementSize:] },
 		"another's fragment": func(m *wire.Held) { m.Piece = p.piece(3) },
 	} {
 		m := p.lent(1, self)
@@ -180,7 +180,7 @@ func TestAFragmentMustFitTheRound(t *testing.T) {
 	p := deal(larger, 1)
 	for _, pieces := range []bool{true, false} {
 		onStand(t, func(s *stand) {
-			s.older.Do(func() {
+			s.older.Locked(func() {
 				s.older.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
 			})
 			if taken := s.holding(p, false) != nil; taken == pieces {
@@ -223,7 +223,7 @@ func FuzzRoundFiles(f *testing.F) {
 		onStand(t, func(s *stand) {
 			var held []*round.Holding
 			if header, err := submission.ParseHeader(record[min(submission.SeedsSize, len(record)):]); err == nil {
-				s.older.Do(func() {
+				s.older.Locked(func() {
 					held, _ = s.older.Lookup([]receipt.Member{{Client: header.Client, Header: header.Hash()}}, false)
 				})
 			}
@@ -252,7 +252,7 @@ func TestAHeaderOfAnotherRoundOrFederationIsNotHeld(t *testing.T) {
 	for name, scheme := range map[string]upload.Scheme{"an earlier round": earlier, "the next round": later, "another federation": foreign} {
 		onStand(t, func(s *stand) {
 			p := deal(scheme, 1)
-			if s.Receive(1, p.forward()); s.holding(p, true) != nil {
+			if s.HandleForward(1, p.forward()); s.holding(p, true) != nil {
 				t.Errorf("it took a replay from %s", name)
 			}
 		})

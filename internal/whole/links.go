@@ -98,18 +98,18 @@ func (s *sums) seen() *intake {
 // is published. Otherwise that one's last few submissions, and then its shares, would
 // get a small part of the link, and it might be given up for want of them.
 func (s *sums) yields() bool {
-	before, running := s.Before().(*sums)
+	before, running := s.PreviousTable().(*sums)
 	return running && before.seen().overdue(s.Now(), s.Federation.Period)
 }
 
 // forwardsComing reports whether submissions that were admitted at some time may
 // still come by themselves.
 func (s *sums) forwardsComing(admitted time.Time) bool {
-	return s.seen().coming(admitted, s.Now(), s.Federation.Period) || s.LogSilent() // see Depart
+	return s.seen().coming(admitted, s.Now(), s.Federation.Period) || s.LogStalled() // see Depart
 }
 
-// Arrive holds up a peer's stream for as long as the round yields.
-func (s *sums) Arrive(from int, delay time.Duration) {
+// WaitToCheck holds up a peer's stream for as long as the round yields.
+func (s *sums) WaitToCheck(from int, delay time.Duration) {
 	for yields := true; yields; {
 		if yields = s.yields() && s.Sleep(s.Undecided, round.Tick); yields {
 			delay = max(delay+round.Tick, lateAfter)
@@ -118,11 +118,11 @@ func (s *sums) Arrive(from int, delay time.Duration) {
 	}
 }
 
-// Welcome declines a body that would only add to a jam on the links: it could not be
+// AcceptUpload declines a body that would only add to a jam on the links: it could not be
 // forwarded before the deadline, or it is a second copy. When the links are full,
 // receipts are late for everyone, and if everyone then uploaded again nobody would
 // be admitted at all.
-func (s *sums) Welcome(again bool) wire.Reply {
+func (s *sums) AcceptUpload(again bool) wire.Reply {
 	switch {
 	case s.premature():
 		return wire.Early
@@ -135,7 +135,7 @@ func (s *sums) Welcome(again bool) wire.Reply {
 // premature reports whether it is still the turn of the round before. Forwards must
 // queue in the order of their rounds, because a peer may stop reading at the newer.
 func (s *sums) premature() bool {
-	before, running := s.Before().(*sums)
+	before, running := s.PreviousTable().(*sums)
 	return running && before.Seen.Close.IsZero() && s.Clock().Before(before.Terms.Deadline)
 }
 
@@ -147,4 +147,4 @@ func (s *sums) behind() bool {
 	return jammed || s.Peers.Backlog() > maxBacklog || s.Log.Queued() > maxQueued
 }
 
-func (s *sums) OnItsWay() bool { return s.behind() || s.intake.delayedBy(lateAfter, s.Now()) }
+func (s *sums) UploadsInFlight() bool { return s.behind() || s.intake.delayedBy(lateAfter, s.Now()) }

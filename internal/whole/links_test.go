@@ -18,8 +18,8 @@ var absent = receipt.Member{Client: 1}
 func (s *stand) lag(r *sums, d time.Duration, peers ...int) {
 	for _, from := range peers {
 		go func() {
-			for start := time.Now(); time.Since(start) < d && r.Alive.Err() == nil; wait.For(r.Alive, tick) {
-				r.Do(func() { r.Arrive(from, lateAfter) })
+			for start := time.Now(); time.Since(start) < d && r.Alive.Err() == nil; wait.Sleep(r.Alive, tick) {
+				r.Locked(func() { r.WaitToCheck(from, lateAfter) })
 			}
 		}()
 	}
@@ -29,7 +29,7 @@ func (s *stand) lag(r *sums, d time.Duration, peers ...int) {
 func (s *stand) delayed(r *sums, delay time.Duration, peers ...int) {
 	m := &wire.Forward{Header: (&submission.Header{Round: r.Number}).Bytes(), Delay: uint32(delay.Milliseconds())}
 	for _, from := range peers {
-		s.Receive(from, m)
+		s.HandleForward(from, m)
 	}
 }
 
@@ -45,7 +45,7 @@ func (s *stand) timeToRepair(r *sums) time.Duration {
 func yields(r *sums) bool { return inTurn(r, r.yields) }
 
 func welcome(r *sums, again bool) wire.Reply {
-	return inTurn(r, func() wire.Reply { return r.Welcome(again) })
+	return inTurn(r, func() wire.Reply { return r.AcceptUpload(again) })
 }
 
 func delayedBy(r *sums, d time.Duration) bool {
@@ -160,7 +160,7 @@ func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
 				time.AfterFunc(5*time.Second, func() { test.end(s) })
 				forward := make(chan time.Duration, 1)
 				go func(start time.Time) {
-					s.newer.Do(func() { s.newer.Arrive(4, 0) })
+					s.newer.Locked(func() { s.newer.WaitToCheck(4, 0) })
 					forward <- time.Since(start).Truncate(time.Second)
 				}(time.Now())
 				s.admit(s.newer, absent)
@@ -225,7 +225,7 @@ func TestLaterBlocksDoNotProlongAYield(t *testing.T) {
 		s.lag(s.older, testPeriod, 1, 2, 3, 4)
 		s.closeOlder()
 		time.Sleep(testPeriod / 2)
-		s.Block(nil)
+		s.BlockApplied(nil)
 		if synctest.Wait(); yields(s.newer) {
 			t.Error("the round yields again")
 		}
@@ -236,7 +236,7 @@ func TestLaterBlocksDoNotProlongAYield(t *testing.T) {
 func TestRepairWaitsForASilentLog(t *testing.T) {
 	onStand(t, func(s *stand) {
 		s.admit(s.older, absent)
-		time.AfterFunc(4*time.Second, func() { s.Block(nil) })
+		time.AfterFunc(4*time.Second, func() { s.BlockApplied(nil) })
 		if got := s.timeToRepair(s.older); got != 4*time.Second {
 			t.Errorf("repair began after %v, and the log spoke after 4s", got)
 		}

@@ -35,8 +35,8 @@ func TestAPieceMustBeTheNamedFragmentInWordsBelowQ(t *testing.T) {
 		"a word of q": {beyond, beyond},
 		"none":        {field.Vector{}, field.Vector{}},
 	} {
-		d := smallest.Draw(1)
-		d.Ciphertext = make(field.Vector, smallest.Shape.Words())
+		d := smallest.NewDraft(1)
+		d.Ciphertext = make(field.Vector, smallest.Shape.Len())
 		d.Declaration.FragmentHashes[0] = upload.HashFragment(d.Header, 1, test.named)
 		d.Sign(federation.NewNewsroomKey())
 		if err := s.Check(d.Header, 1, test.sent.Bytes()); (err == nil) != (name == "") {
@@ -66,7 +66,7 @@ func (l *lenders) Call(_ context.Context, to int, _ wire.Message, _ int, reply f
 }
 
 func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
-	ciphertext := make(field.Vector, smallest.Shape.Words())
+	ciphertext := make(field.Vector, smallest.Shape.Len())
 	field.NewStream([32]byte{}).Fill(ciphertext)
 	of := func(server int) field.Vector {
 		sum := make(field.Vector, smallest.FragmentLen())
@@ -76,11 +76,11 @@ func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for the calls to end
 		peers := &lenders{sums: map[int][]field.Vector{2: {of(1)}, 3: {of(3), of(1)}, 4: {of(4)}, 5: {of(5)}, 6: {of(6)}, 7: {of(7)}}}
-		host := &round.Host{Config: round.Config{Peers: peers, Monitor: peers}, Tasks: task.Tasks{Scheduler: new(wait.Turns)},
-			Self: 1, Others: []int{2, 3, 4, 5, 6, 7}, Repairs: task.Slots{Free: 1}}
+		host := &round.Host{Config: round.Config{Peers: peers, Monitor: peers}, Tasks: task.Tasks{Scheduler: new(wait.Scheduler)},
+			Self: 1, Others: []int{2, 3, 4, 5, 6, 7}, Repairs: task.Semaphore{Free: 1}}
 		s := &sums{Round: &round.Round{Host: host, Undecided: t.Context()}, scheme: smallest}
 		borrow := func(signed int) (own field.Vector) {
-			s.Do(func() { own = s.borrowSum(&round.Bucket{Signed: signed}) })
+			s.Locked(func() { own = s.borrowSum(&round.Bucket{Signed: signed}) })
 			return own
 		}
 		if borrow(4) != nil {
@@ -98,7 +98,7 @@ func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
 
 func TestTheAuditWaitsForABucketsSums(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Turns)}}}}
+		s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		if (store{s, make([][]receipt.Member, 1)}).Await(ctx, []tally.Span{{}}, false) == nil {
@@ -120,21 +120,21 @@ func TestNothingIsMadeOfTooLittle(t *testing.T) {
 	if opened, judge := open(round.Shares{zero, zero, zero, zero}, 1); opened != nil || judge != nil {
 		t.Error("four shares were opened")
 	}
-	if new(sums).Lend(2, 0, nil) != nil {
+	if new(sums).SendBucketSum(2, 0, nil) != nil {
 		t.Error("a request for an unknown bucket is a fault")
 	}
 }
 
 func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
-	s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Turns)}}}, scheme: smallest}
+	s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}, scheme: smallest}
 	sumOf := func(first byte) *tally.Sum {
-		b := make([]byte, 1+field.WordSize*(smallest.Shape.Words()+smallest.Shape.TagLen()))
+		b := make([]byte, 1+field.ElementSize*(smallest.Shape.Len()+smallest.Shape.TagLen()))
 		b[0], b[1] = 1, first
 		return must.Get(tally.ParseSum(smallest, b))
 	}
 	named, other := sumOf(1), sumOf(2)
 	s.sum = other // as if from its own audit
-	s.Do(func() {
+	s.Locked(func() {
 		if v := (record.Verdict{Sum: named.Hash()}); s.Adopt(v, other.Bytes()) || !s.Adopt(v, named.Bytes()) || s.sum.Hash() != v.Sum {
 			t.Error("want the named sum, and no other")
 		}

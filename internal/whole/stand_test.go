@@ -45,7 +45,7 @@ func fedWith(period time.Duration) *federationtest.Federation {
 // A stand is server 7 alone, with two open rounds and three enrolled clients. It has
 // lost its sealing key. The log runs, but commits only what the test says.
 type stand struct {
-	*round.Series
+	*round.Manager
 	round.Kind
 	round.Archive // nil: no test here signs a round
 	older, newer  *sums
@@ -84,17 +84,17 @@ func (s *stand) start() (stop func()) {
 	for client := uint32(1); client <= 3; client++ {
 		s.apply(ledger.Enrol{Enrolments: []federation.Enrolment{s.fed.Invite(client).Enrol(keyOf(client))}}, five[:1])
 	}
-	s.Series = must.Get(round.New(round.Config{
-		Federation: s.fed.Federation, Key: s.fed.Key(self), Kind: s, Scheduler: new(wait.Turns), Clock: time.Now,
+	s.Manager = must.Get(round.New(round.Config{
+		Federation: s.fed.Federation, Key: s.fed.Key(self), Kind: s, Scheduler: new(wait.Scheduler), Clock: time.Now,
 		Secret: func([]byte) *submission.SealingSecret { return nil }, Log: s, Peers: s.peers, Disk: s, Archive: s, Monitor: s,
 	}))
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
 	if !s.silent {
-		s.Block(nil)
+		s.BlockApplied(nil)
 		running.Go(func() {
-			for wait.For(ctx, time.Second) {
-				s.Block(nil)
+			for wait.Sleep(ctx, time.Second) {
+				s.BlockApplied(nil)
 			}
 		})
 	}
@@ -127,7 +127,7 @@ func (s *stand) do(f func()) { locked(s, func() any { f(); return nil }) }
 
 // inTurn is for looking at a round.
 func inTurn[T any](r *sums, f func() T) (result T) {
-	r.Do(func() { result = f() })
+	r.Locked(func() { result = f() })
 	return result
 }
 
@@ -192,11 +192,11 @@ var testScheme = upload.Scheme{Federation: testFed.ID(), Round: 2, Shape: table.
 // deal returns a submission that is the same in every process. Its ciphertext starts
 // with a zero in each third, so every fragment does.
 func deal(scheme upload.Scheme, client uint32) part {
-	d := scheme.Draw(client)
+	d := scheme.NewDraft(client)
 	d.Roots = submission.Roots{}
 	clear(d.Header.Salt[:])
 	d.DeriveSeeds()
-	d.Encrypt(table.Slip{})
+	d.Encrypt(table.Item{})
 	for _, third := range share.Thirds(d.Ciphertext) {
 		third[0] = 0
 	}
@@ -232,8 +232,8 @@ type sendFunc func(wire.Message)
 
 func (f sendFunc) Send(m wire.Message) error { f(m); return nil }
 
-func (s *stand) Open(r *round.Round) round.Table {
-	table := s.Kind.Open(r)
+func (s *stand) NewTable(r *round.Round) round.Table {
+	table := s.Kind.NewTable(r)
 	s.opened <- table.(*sums)
 	return table
 }
@@ -242,7 +242,7 @@ func (s *stand) Open(r *round.Round) round.Table {
 
 func (s *stand) View(f func(*ledger.Ledger)) { s.do(func() { f(s.ledger) }) }
 func (s *stand) Submit([]byte)               {}
-func (s *stand) Level() bool                 { return true }
+func (s *stand) CaughtUp() bool              { return true }
 func (s *stand) Queued() int                 { return 0 }
 func (s *stand) Next() uint64                { return locked(s, func() uint64 { return s.next }) }
 

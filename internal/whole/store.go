@@ -27,7 +27,7 @@ func (c store) part(span tally.Span) []receipt.Member {
 }
 
 func (c store) Await(ctx context.Context, spans []tally.Span, fragments bool) (err error) {
-	c.s.Do(func() {
+	c.s.Locked(func() {
 		var parts []receipt.Member
 		for _, span := range spans {
 			if err = c.s.Await(ctx, func() bool { return c.s.buckets[span.Bucket] != nil }); err != nil {
@@ -39,14 +39,14 @@ func (c store) Await(ctx context.Context, spans []tally.Span, fragments bool) (e
 			}
 			parts = append(parts, c.part(span)...)
 		}
-		_, err = c.s.Obtain(ctx, parts, fragments)
+		_, err = c.s.GetOrRepair(ctx, parts, fragments)
 	})
 	return err
 }
 
 // find returns a span's bucket and, if it is only a part of that, its holdings.
 func (c store) find(span tally.Span, fragments bool) (b *bucket, held []*round.Holding) {
-	c.s.Do(func() {
+	c.s.Locked(func() {
 		b = c.s.buckets[span.Bucket]
 		held, _ = c.s.Lookup(c.part(span), fragments)
 	})
@@ -75,8 +75,8 @@ func (c store) Fragment(span tally.Span) field.Vector {
 }
 
 func (c store) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
-	c.s.Do(func() {
-		err = c.s.Open(ctx, int(step), mine.Bytes(), func(shares round.Shares) (judge round.Judge) {
+	c.s.Locked(func() {
+		err = c.s.OpenShares(ctx, int(step), mine.Bytes(), func(shares round.Shares) (judge round.ShareVerifier) {
 			opened, judge = open(shares, len(mine))
 			return judge
 		})
@@ -85,7 +85,7 @@ func (c store) Open(ctx context.Context, step tally.Step, mine field.Vector) (op
 }
 
 // open opens vectors of n words, if five agree.
-func open(shares round.Shares, n int) (*share.Opened, round.Judge) {
+func open(shares round.Shares, n int) (*share.Opened, round.ShareVerifier) {
 	var points [share.Servers]field.Vector
 	for i, b := range shares {
 		if b != nil {

@@ -23,8 +23,8 @@ const (
 // An uplink paces the fragments that a server sends, by the byte.
 type uplink struct {
 	pace    *rate.Limiter
-	most    rate.Limit                  // as the operator has set it
-	waiting [federation.Size]task.Slots // for the fragments to each peer
+	most    rate.Limit                      // as the operator has set it
+	waiting [federation.Size]task.Semaphore // for the fragments to each peer
 
 	steered time.Time
 	sent    int        // since then
@@ -61,19 +61,19 @@ func (u *uplink) steer(now time.Time, logSilent bool) {
 func (s *sums) steerUplink() {
 	for s.Sleep(s.Alive, round.Tick) {
 		if s.Since(s.uplink.steered) >= round.Tick {
-			s.uplink.steer(s.Now(), s.LogSilent())
+			s.uplink.steer(s.Now(), s.LogStalled())
 		}
 	}
 }
 
-// Depart waits while the log is silent.
-func (s *sums) Depart() { s.AwaitLog(s.Undecided) }
+// WaitToForward waits while the log is silent.
+func (s *sums) WaitToForward() { s.AwaitLog(s.Undecided) }
 
-// Pace keeps fragments within the uplink's pace. No peer has more than its part of
+// WaitToSend keeps fragments within the uplink's pace. No peer has more than its part of
 // that, however many requests it makes.
-func (s *sums) Pace(to int, fragment []byte) bool {
+func (s *sums) WaitToSend(to int, fragment []byte) bool {
 	u := s.uplink
-	if !s.Take(s.Alive, &u.waiting[to-1]) {
+	if !s.Acquire(s.Alive, &u.waiting[to-1]) {
 		return false
 	}
 	defer u.waiting[to-1].Release()

@@ -49,8 +49,8 @@ func TestUplinkSlowsOnlyWhenItStarvesTheLog(t *testing.T) {
 func TestGapFromAbsentProposersIsNoSilence(t *testing.T) {
 	for gap, want := range map[time.Duration]bool{3 * time.Minute: false, 6 * time.Minute: true} {
 		onStand(t, func(s *stand) {
-			s.Block(nil)
-			if time.Sleep(gap); inTurn(s.older, s.older.LogSilent) != want {
+			s.BlockApplied(nil)
+			if time.Sleep(gap); inTurn(s.older, s.older.LogStalled) != want {
 				t.Errorf("after %v without a block, silent is %v", gap, !want)
 			}
 		}, func(s *stand) { s.fed, s.silent = fedWith(30*time.Minute), true })
@@ -72,7 +72,7 @@ func TestTheUplinkIsSteeredOnceATick(t *testing.T) {
 func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 	onStand(t, func(s *stand) {
 		r := s.older
-		r.Do(func() {
+		r.Locked(func() {
 			r.uplink.most = slowestPace
 			r.uplink.pace.SetLimit(slowestPace)
 			r.buckets[0] = &bucket{fragment: make(field.Vector, 10_000)}
@@ -81,7 +81,7 @@ func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 			requests = new(sync.WaitGroup)
 			for range fragments {
 				requests.Go(func() {
-					s.Answer(s.t.Context(), peer, &wire.WantBucket{Round: r.Number}, sendFunc(func(wire.Message) { sent.Add(1) }))
+					s.HandleRequest(s.t.Context(), peer, &wire.WantBucket{Round: r.Number}, sendFunc(func(wire.Message) { sent.Add(1) }))
 				})
 			}
 			synctest.Wait()

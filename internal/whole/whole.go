@@ -38,7 +38,7 @@ func New(fed *federation.Federation, uplinkMbit int) round.Kind {
 }
 
 func (k *kind) MaxPiece() int {
-	return field.WordSize * share.FragmentLen(table.ShapeFor(k.ceiling).Words())
+	return field.ElementSize * share.FragmentLen(table.ShapeFor(k.ceiling).Len())
 }
 
 // sums are one round's table at one server: a [round.Table].
@@ -55,7 +55,7 @@ type sums struct {
 	sum *tally.Sum
 }
 
-func (k *kind) Open(r *round.Round) round.Table {
+func (k *kind) NewTable(r *round.Round) round.Table {
 	s := &sums{Round: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms), uplink: k.uplink, buckets: map[int]*bucket{}}
 	r.Spawn(s.load)
 	r.Spawn(s.steerUplink)
@@ -65,9 +65,9 @@ func (k *kind) Open(r *round.Round) round.Table {
 func (s *sums) Layout() round.Layout {
 	shape := s.scheme.Shape
 	l := round.Layout{
-		Piece: field.WordSize * s.scheme.FragmentLen(),
-		Sum:   2 * field.WordSize * shape.Words(),
-		Share: func(_, clients int) int { return field.WordSize * tally.MaxShare(shape, clients) },
+		Piece: field.ElementSize * s.scheme.FragmentLen(),
+		Sum:   2 * field.ElementSize * shape.Len(),
+		Share: func(_, clients int) int { return field.ElementSize * tally.MaxShare(shape, clients) },
 	}
 	l.Claim, l.Body = s.scheme.Sizes()
 	for step := range tally.Steps {
@@ -97,7 +97,7 @@ func (s *sums) steps() *tally.Round {
 func (s *sums) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
 	steps := s.steps()
 	var sum *tally.Sum
-	s.Aside(func() {
+	s.Unlocked(func() {
 		if v, sum, err = steps.Audit(ctx); sum != nil {
 			encoded = sum.Bytes()
 		}
@@ -109,7 +109,7 @@ func (s *sums) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err
 func (s *sums) Adopt(v record.Verdict, encoded []byte) (right bool) {
 	var sum *tally.Sum
 	own := s.sum
-	s.Aside(func() {
+	s.Unlocked(func() {
 		var err error
 		sum, err = tally.ParseSum(s.scheme, encoded)
 		if right = err == nil && sum.Hash() == v.Sum; right && own != nil && own.Hash() == v.Sum {
@@ -124,6 +124,6 @@ func (s *sums) Adopt(v record.Verdict, encoded []byte) (right bool) {
 
 func (s *sums) Texts(ctx context.Context, result *record.Record) (err error) {
 	steps, sum := s.steps(), s.sum
-	s.Aside(func() { result.Posts, err = steps.Texts(ctx, result.Verdict, sum) })
+	s.Unlocked(func() { result.Posts, err = steps.Texts(ctx, result.Verdict, sum) })
 	return err
 }

@@ -23,7 +23,7 @@ import (
 
 // withQ returns a copy of b whose first word is q.
 func withQ(b []byte) []byte {
-	return append(binary.LittleEndian.AppendUint64(nil, uint64(field.Q)), b[field.WordSize:]...)
+	return append(binary.LittleEndian.AppendUint64(nil, uint64(field.Q)), b[field.ElementSize:]...)
 }
 
 // namingQ returns a submission whose header names a fragment with q in place of a
@@ -31,8 +31,8 @@ func withQ(b []byte) []byte {
 func namingQ(t *testing.T, server int) (part, []byte) {
 	p := deal(testScheme, 1)
 	piece := withQ(p.piece(server))
-	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Words(piece))
-	if p.Sign(keyOf(1)); upload.Check(p.Header, server, field.Words(piece)) != nil {
+	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Elements(piece))
+	if p.Sign(keyOf(1)); upload.Check(p.Header, server, field.Elements(piece)) != nil {
 		t.Fatal("something else is wrong with the fragment")
 	}
 	return p, piece
@@ -49,7 +49,7 @@ func claimingQ() part {
 func TestTrapWordOfQInABody(t *testing.T) {
 	onStand(t, func(s *stand) {
 		p := deal(testScheme, 1)
-		for _, body := range [][]byte{withQ(p.Body), p.Body[field.WordSize:], nil} {
+		for _, body := range [][]byte{withQ(p.Body), p.Body[field.ElementSize:], nil} {
 			if s.Upload(&submission.Submission{Header: p.Header, Body: body}) == nil || s.pushes > 0 {
 				t.Error("a malformed body was forwarded")
 			}
@@ -64,7 +64,7 @@ func TestTrapWordOfQInAForward(t *testing.T) {
 	p, piece := namingQ(t, self)
 	for name, m := range map[string]*wire.Forward{"piece": {Header: p.Header.Bytes(), Piece: piece}, "header": claimingQ().forward()} {
 		onStand(t, func(s *stand) {
-			if s.Receive(1, m); s.rejected != 1 {
+			if s.HandleForward(1, m); s.rejected != 1 {
 				t.Errorf("it passed in the %s", name)
 			}
 		})
@@ -82,7 +82,7 @@ func TestTrapWordOfQInALentPiece(t *testing.T) {
 func TestTrapWordOfQInALentHeader(t *testing.T) {
 	p := claimingQ()
 	onStand(t, func(s *stand) {
-		s.older.Do(func() {
+		s.older.Locked(func() {
 			s.older.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
 		})
 		if s.holding(p, false) != nil {
@@ -122,7 +122,7 @@ func TestTrapWordOfQInABorrowedSum(t *testing.T) {
 }
 
 func TestTrapWordOfQInAShare(t *testing.T) {
-	zero := make([]byte, field.WordSize)
+	zero := make([]byte, field.ElementSize)
 	shares := round.Shares{withQ(zero), zero, zero, zero, zero}
 	if opened, _ := open(shares, 1); opened != nil {
 		t.Error("it counted as one of five")
@@ -135,7 +135,7 @@ func TestTrapWordOfQInAShare(t *testing.T) {
 
 func TestTrapWordOfQInASum(t *testing.T) {
 	shape := testScheme.Shape
-	sound := append([]byte{1}, make([]byte, field.WordSize*(shape.Words()+shape.TagLen()))...)
+	sound := append([]byte{1}, make([]byte, field.ElementSize*(shape.Len()+shape.TagLen()))...)
 	sum, err := tally.ParseSum(testScheme, sound)
 	if err != nil {
 		t.Fatal(err)

@@ -100,16 +100,16 @@ func (p Protocol) NewAcceptor(own ed25519.PrivateKey, allowed func(ed25519.Publi
 // Accept runs the handshake on a new connection, and returns the key that the
 // other side proved it holds. On failure it closes raw.
 func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, ed25519.PublicKey, error) {
-	c, key, trust, err := a.AcceptStranger(ctx, raw, 0)
+	c, key, trust, err := a.AcceptUnauthenticated(ctx, raw, 0)
 	if err == nil {
 		trust()
 	}
 	return c, key, err
 }
 
-// AcceptStranger is [Acceptor.Accept] for a port that lets in any key. Until the function
+// AcceptUnauthenticated is [Acceptor.Accept] for a port that lets in any key. Until the function
 // that it returns is called, the other side may send only allowance bytes more in all.
-func (a *Acceptor) AcceptStranger(ctx context.Context, raw net.Conn, allowance int) (
+func (a *Acceptor) AcceptUnauthenticated(ctx context.Context, raw net.Conn, allowance int) (
 	Conn, ed25519.PublicKey, func(), error,
 ) {
 	c, key, err := handshake(ctx, raw, a.config, tls.Server)

@@ -16,8 +16,8 @@ import (
 // A Protocol is the name that both sides must give in the TLS handshake.
 type Protocol string
 
-// Between returns the protocol of the servers of one era. Those of two eras never speak.
-func Between(era int) Protocol {
+// PeerProtocol returns the protocol of the servers of one era. Those of two eras never speak.
+func PeerProtocol(era int) Protocol {
 	if era == 0 {
 		return protocol
 	}
@@ -37,25 +37,25 @@ type WantFederation struct{ Era uint32 }
 func (*WantFederation) kind() kind            { return 21 }
 func (m *WantFederation) walk(c *coder.Coder) { c.Uint32(&m.Era) }
 
-// WantBequest asks a peer for the first ledger of this era. The replies are Data, to be joined.
-type WantBequest struct{}
+// WantEraSnapshot asks a peer for the first ledger of this era. The replies are Data, to be joined.
+type WantEraSnapshot struct{}
 
-func (*WantBequest) kind() kind        { return 50 }
-func (*WantBequest) walk(*coder.Coder) {}
+func (*WantEraSnapshot) kind() kind        { return 50 }
+func (*WantEraSnapshot) walk(*coder.Coder) {}
 
 // greeting is more messages than an honest server sends before it reads any.
 const greeting = 2 * federation.Size
 
 var errNoNews = errors.New("no later era is known there")
 
-// ErrFalseFile is wrapped in the error of [AskEra] if a file came that proves no later era.
+// ErrFalseFile is wrapped in the error of [FetchEra] if a file came that proves no later era.
 // No honest server sends one.
 var ErrFalseFile = errors.New("a false federation file")
 
-// AskEra returns the federation in a later era than known's, if whoever answers at that
+// FetchEra returns the federation in a later era than known's, if whoever answers at that
 // client address can prove one. The file proves itself, so neither side shows a key
 // that means anything.
-func AskEra(ctx context.Context, dial DialFunc, address string, known *federation.Federation) (*federation.Federation, error) {
+func FetchEra(ctx context.Context, dial DialFunc, address string, known *federation.Federation) (*federation.Federation, error) {
 	_, key, _ := ed25519.GenerateKey(nil) // it never fails
 	dial = LimitReads(dial, 2*federation.MaxFile)
 	conn, err := protocol.dial(ctx, dial, address, key, func(crypto.PublicKey) bool { return true })

@@ -37,7 +37,7 @@ func TestOnlyALaterEraIsNews(t *testing.T) {
 	founded := federationtest.New(federationtest.Options{})
 	known := founded.Replaced(1, 10)
 	later := &Data{known.Replaced(2, 20).Marshal()}
-	if next, err := AskEra(t.Context(), answering(t, &Era{2}, &Moved{Server: 1}, &Status{}, later), "", known.Federation); err != nil || next.Era() != 2 {
+	if next, err := FetchEra(t.Context(), answering(t, &Era{2}, &Moved{Server: 1}, &Status{}, later), "", known.Federation); err != nil || next.Era() != 2 {
 		t.Fatal(err)
 	}
 	for name, test := range map[string]struct {
@@ -54,7 +54,7 @@ func TestOnlyALaterEraIsNews(t *testing.T) {
 		"no news":             {[]Message{&Done{}, later}, errNoNews},
 		"an endless greeting": {append(slices.Repeat([]Message{&Status{}}, greeting), later), errNoNews},
 	} {
-		if _, err := AskEra(t.Context(), answering(t, test.replies...), "", known.Federation); err == nil || test.want != nil && !errors.Is(err, test.want) {
+		if _, err := FetchEra(t.Context(), answering(t, test.replies...), "", known.Federation); err == nil || test.want != nil && !errors.Is(err, test.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -81,7 +81,7 @@ func TestAFileInTinyRecordsIsNotReadToItsEnd(t *testing.T) {
 		}()
 		return near, nil
 	}
-	if _, err := AskEra(t.Context(), dial, "", known.Federation); !errors.Is(err, errReadLimit) {
+	if _, err := FetchEra(t.Context(), dial, "", known.Federation); !errors.Is(err, errReadLimit) {
 		t.Error(err)
 	}
 }

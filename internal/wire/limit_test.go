@@ -63,7 +63,7 @@ func meet(t *testing.T, config *tls.Config, say func(*tls.Conn)) (Conn, func(), 
 	go say(tls.Client(near, config))
 	// The lower limiter stands for that of HTTPS, under a WebSocket.
 	door := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
-	conn, _, trust, err := door.AcceptStranger(t.Context(), LimitRecords(far, 20<<10), 1000)
+	conn, _, trust, err := door.AcceptUnauthenticated(t.Context(), LimitRecords(far, 20<<10), 1000)
 	return conn, trust, err
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Rejoin asks a server to put an expired member's return in the log. The reply is a
 // Status once it is there, or a Refusal if there is no number to be had.
-type Rejoin struct{ federation.Return }
+type Rejoin struct{ federation.RejoinRequest }
 
 func (*Rejoin) kind() kind            { return 22 }
 func (m *Rejoin) walk(c *coder.Coder) { m.Walk(c) }
@@ -21,30 +21,30 @@ type Cancel struct{ federation.Cancellation }
 func (*Cancel) kind() kind            { return 23 }
 func (m *Cancel) walk(c *coder.Coder) { m.Walk(c) }
 
-// MaxFates is how many invitations one message can tell of.
-const MaxFates = 10_000
+// MaxInvitationStates is how many invitations one message can tell of.
+const MaxInvitationStates = 10_000
 
-// WantFates asks what has become of some invitations of the newsroom whose key made
+// WantInvitationStates asks what has become of some invitations of the newsroom whose key made
 // the connection. The reply is Fates, or a Refusal.
-type WantFates struct{ First, Count int }
+type WantInvitationStates struct{ First, Count int }
 
-func (*WantFates) kind() kind { return 24 }
-func (m *WantFates) walk(c *coder.Coder) {
+func (*WantInvitationStates) kind() kind { return 24 }
+func (m *WantInvitationStates) walk(c *coder.Coder) {
 	coder.Number(c, &m.First, 4)
 	coder.Number(c, &m.Count, 2)
-	c.Require(m.Count <= MaxFates)
+	c.Require(m.Count <= MaxInvitationStates)
 }
 
-// Fates answers WantFates.
-type Fates struct {
+// InvitationStates answers WantFates.
+type InvitationStates struct {
 	Quota     int
 	Suspended bool
-	Fates     []federation.Fate
+	States    []federation.InvitationState
 }
 
-func (*Fates) kind() kind { return 25 }
-func (m *Fates) walk(c *coder.Coder) {
+func (*InvitationStates) kind() kind { return 25 }
+func (m *InvitationStates) walk(c *coder.Coder) {
 	coder.Number(c, &m.Quota, 4)
 	c.Bool(&m.Suspended)
-	coder.List(c, &m.Fates, MaxFates, 1, func(f *federation.Fate) { coder.Enum(c, f, federation.Removed) })
+	coder.List(c, &m.States, MaxInvitationStates, 1, func(f *federation.InvitationState) { coder.Enum(c, f, federation.Removed) })
 }

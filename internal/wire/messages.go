@@ -31,7 +31,7 @@ func init() {
 	register[Update]()
 	register[Round]()
 	register[Offer]()
-	register[Answer]()
+	register[OfferReply]()
 	register[Body]()
 	register[Packets]()
 	register[Receipt]()
@@ -39,13 +39,13 @@ func init() {
 	register[Era]()
 	register[Rejoin]()
 	register[Cancel]()
-	register[WantFates]()
-	register[Fates]()
+	register[WantInvitationStates]()
+	register[InvitationStates]()
 	register[WantFederation]()
-	register[WantBequest]()
+	register[WantEraSnapshot]()
 	register[Forward]()
 	register[Subscribe]()
-	register[Endorsement]()
+	register[BucketSignature]()
 	register[Share]()
 	register[Cosignature]()
 	register[WantHeld]()
@@ -53,7 +53,7 @@ func init() {
 	register[WantSum]()
 	register[WantRecord]()
 	register[WantRounds]()
-	register[Ask]()
+	register[LogRequest]()
 	register[Data]()
 	register[Done]()
 	register[WantBucket]()
@@ -118,20 +118,20 @@ func (m *Enrol) walk(c *coder.Coder) { walkBytes(c, &m.Enrolment) }
 type Reason uint8
 
 const (
-	Invalid   Reason = iota // malformed, wrongly signed, or for another key
-	Used                    // the invitation has enrolled another client
-	NoQuota                 // the newsroom is unknown, or the serial is beyond its quota
-	Withdrawn               // the newsroom is suspended
-	Cancelled               // its newsroom, or a lowered quota, has cancelled the invitation
-	NoRoom                  // every number is taken
-	Scattered               // the newsroom has cancelled too many separate ranges
+	Invalid           Reason = iota // malformed, wrongly signed, or for another key
+	Used                            // the invitation has enrolled another client
+	NoQuota                         // the newsroom is unknown, or the serial is beyond its quota
+	NewsroomSuspended               // the newsroom is suspended
+	Cancelled                       // its newsroom, or a lowered quota, has cancelled the invitation
+	NoRoom                          // every number is taken
+	TooManyRanges                   // the newsroom has cancelled too many separate ranges
 )
 
 // Refusal is the reply to an Enrol, or a newsroom's request, that cannot succeed.
 type Refusal struct{ Reason Reason }
 
 func (*Refusal) kind() kind            { return 3 }
-func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, Scattered) }
+func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, TooManyRanges) }
 
 // Detail says what a client is sent of a round, beside its brief.
 type Detail uint8
@@ -210,14 +210,14 @@ const (
 	Refused               // a bad header, a client not in good standing, or too many uploads
 )
 
-// Answer is the reply to an Offer.
-type Answer struct {
+// OfferReply is the reply to an Offer.
+type OfferReply struct {
 	Round uint64
 	Reply Reply
 }
 
-func (*Answer) kind() kind { return 7 }
-func (m *Answer) walk(c *coder.Coder) {
+func (*OfferReply) kind() kind { return 7 }
+func (m *OfferReply) walk(c *coder.Coder) {
 	c.Uint64(&m.Round)
 	coder.Enum(c, &m.Reply, Refused)
 }
@@ -295,14 +295,14 @@ type Subscribe struct{ Round uint64 }
 func (*Subscribe) kind() kind            { return 33 }
 func (m *Subscribe) walk(c *coder.Coder) { c.Uint64(&m.Round) }
 
-// Endorsement is a server's signature on a bucket, from which receipts are made.
-type Endorsement struct {
+// BucketSignature is a server's signature on a bucket, from which receipts are made.
+type BucketSignature struct {
 	Bucket    uint32
 	Signature []byte
 }
 
-func (*Endorsement) kind() kind { return 34 }
-func (m *Endorsement) walk(c *coder.Coder) {
+func (*BucketSignature) kind() kind { return 34 }
+func (m *BucketSignature) walk(c *coder.Coder) {
 	c.Uint32(&m.Bucket)
 	walkBytes(c, &m.Signature)
 }
@@ -388,12 +388,12 @@ type WantRounds struct{ From uint64 }
 func (*WantRounds) kind() kind            { return 40 }
 func (m *WantRounds) walk(c *coder.Coder) { c.Uint64(&m.From) }
 
-// Ask carries a question from one server's log to another's. The reply is a
+// LogRequest carries a question from one server's log to another's. The reply is a
 // Data, unless the log has no answer.
-type Ask struct{ Question []byte }
+type LogRequest struct{ Bytes []byte }
 
-func (*Ask) kind() kind            { return 41 }
-func (m *Ask) walk(c *coder.Coder) { walkBytes(c, &m.Question) }
+func (*LogRequest) kind() kind            { return 41 }
+func (m *LogRequest) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
 
 // Data is the reply to a WantSum, a WantRecord or an Ask.
 type Data struct{ Bytes []byte }

@@ -28,14 +28,14 @@ var vectors = []struct {
 	{&Update{3, true, []byte{7}, Digests, []byte{8}}, "0b" + "0000000000000003" + "01" + "0000000107" + "01" + "0000000108"},
 	{&Round{[]byte{1}}, "05" + "0000000101"},
 	{&Offer{[]byte{1, 2}, true}, "06" + "000000020102" + "01"},
-	{&Answer{3, Closed}, "07" + "0000000000000003" + "03"},
+	{&OfferReply{3, Closed}, "07" + "0000000000000003" + "03"},
 	{&Body{[]byte{1, 2}}, "08" + "000000020102"},
 	{&Packets{[][]byte{{9}}}, "09" + "00000001" + "0000000109"},
 	{&Receipt{3, []byte{9}}, "0a" + "0000000000000003" + "0000000109"},
 	{&Moved{7, []byte{9}}, "0c" + "07" + "0000000109"},
 	{&Forward{[]byte{1}, []byte{2}, []byte{3}, 4}, "20" + "0000000101" + "0000000102" + "00000004" + "0000000103"},
 	{&Subscribe{3}, "21" + "0000000000000003"},
-	{&Endorsement{4, []byte{5}}, "22" + "00000004" + "0000000105"},
+	{&BucketSignature{4, []byte{5}}, "22" + "00000004" + "0000000105"},
 	{&Share{6, []byte{}}, "23" + "06" + "00000000"},
 	{&Cosignature{[]byte{1}}, "24" + "0000000101"},
 	{&WantHeld{3, true, []uint32{1, 2}}, "25" + "0000000000000003" + "01" + "000000020000000100000002"},
@@ -43,20 +43,20 @@ var vectors = []struct {
 	{&WantSum{3}, "27" + "0000000000000003"},
 	{&WantRecord{3}, "2f" + "0000000000000003"},
 	{&WantRounds{3}, "28" + "0000000000000003"},
-	{&Ask{[]byte{1}}, "29" + "0000000101"},
+	{&LogRequest{[]byte{1}}, "29" + "0000000101"},
 	{&Data{[]byte{1}}, "2a" + "0000000101"},
 	{&Done{}, "2b"},
 	{&WantBucket{3, 4}, "2c" + "0000000000000003" + "00000004"},
 	{&Era{2}, "14" + "00000002"},
 	{&WantFederation{2}, "15" + "00000002"},
-	{&WantBequest{}, "32"},
+	{&WantEraSnapshot{}, "32"},
 	{&WantTexts{3}, "3c" + "0000000000000003"},
 	{&WantGaps{}, "3d"},
 	{&Gaps{[]byte("v1"), 9, []Gap{{3, 1, []byte("a")}}}, "3e" + "000000027631" + "00000009" + "00000001" + "0000000000000003" + "00000001" + "0000000161"},
-	{&Rejoin{federation.Return{Client: [32]byte{1}, Ticket: federation.Ticket{2}, Signature: [64]byte{3}}}, "16" + "01" + zeros(31) + "02" + zeros(15) + "03" + zeros(63)},
+	{&Rejoin{federation.RejoinRequest{Client: [32]byte{1}, Ticket: federation.Ticket{2}, Signature: [64]byte{3}}}, "16" + "01" + zeros(31) + "02" + zeros(15) + "03" + zeros(63)},
 	{&Cancel{federation.Cancellation{Newsroom: [32]byte{1}, First: 2, Last: 3, Signature: [64]byte{4}}}, "17" + "01" + zeros(31) + "00000002" + "00000003" + "04" + zeros(63)},
-	{&WantFates{1, 2}, "18" + "00000001" + "0002"},
-	{&Fates{9, true, []federation.Fate{federation.Used, federation.Cancelled}}, "19" + "00000009" + "01" + "000000020201"},
+	{&WantInvitationStates{1, 2}, "18" + "00000001" + "0002"},
+	{&InvitationStates{9, true, []federation.InvitationState{federation.Used, federation.Cancelled}}, "19" + "00000009" + "01" + "000000020201"},
 }
 
 func zeros(n int) string { return hex.EncodeToString(make([]byte, n)) }
@@ -70,7 +70,7 @@ func TestOnlyAnExpiredClientIsSentATicket(t *testing.T) {
 }
 
 func TestFatesComeInPages(t *testing.T) {
-	for _, m := range []Message{&WantFates{1, MaxFates + 1}, &Fates{Fates: make([]federation.Fate, MaxFates+1)}, &Fates{Fates: []federation.Fate{federation.Removed + 1}}} {
+	for _, m := range []Message{&WantInvitationStates{1, MaxInvitationStates + 1}, &InvitationStates{States: make([]federation.InvitationState, MaxInvitationStates+1)}, &InvitationStates{States: []federation.InvitationState{federation.Removed + 1}}} {
 		if _, err := Read(bytes.NewReader(encode(t, m)), 1<<20); err == nil {
 			t.Errorf("a %T passes", m)
 		}

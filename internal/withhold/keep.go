@@ -34,7 +34,7 @@ func Apply(a *archive.Archive, path string) (archive.Withheld, error) {
 
 // Watch applies the list whenever it differs from the one applied, until ctx ends.
 func Watch(ctx context.Context, a *archive.Archive, path string, applied archive.Withheld, log *slog.Logger) {
-	for failing := false; wait.For(ctx, look); {
+	for failing := false; wait.Sleep(ctx, look); {
 		if list, err := Load(path); err == nil && !failing && maps.Equal(list, applied) {
 			continue
 		}
@@ -48,16 +48,16 @@ func Watch(ctx context.Context, a *archive.Archive, path string, applied archive
 	}
 }
 
-// Seek asks one source for the rounds that lack a text which is not withheld here, until
+// FetchMissing asks one source for the rounds that lack a text which is not withheld here, until
 // ctx ends. No answer is final. Each source needs a Seek of its own, so that a slow
 // one holds up no other.
-func Seek(ctx context.Context, a *archive.Archive, fetch func(context.Context, uint64) (*record.Round, error)) {
+func FetchMissing(ctx context.Context, a *archive.Archive, fetch func(context.Context, uint64) (*record.Round, error)) {
 	type attempt struct {
 		next time.Time
 		rest time.Duration
 	}
 	var attempts map[uint64]attempt
-	for wait.For(ctx, look) {
+	for wait.Sleep(ctx, look) {
 		earlier := attempts
 		attempts = map[uint64]attempt{}
 		for _, n := range a.Wanted() {

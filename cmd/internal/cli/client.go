@@ -49,7 +49,7 @@ func clientCommand() *cobra.Command {
 // would open a seized client's earlier packets (journal/sealing.md). Where that
 // cannot be done, as on Windows, the client runs as it is.
 func overwriteFreedMemory() {
-	const setting = submission.Erasing
+	const setting = submission.EraseGODEBUG
 	old := os.Getenv("GODEBUG")
 	program, err := os.Executable()
 	if err == nil && !strings.HasSuffix(old, setting) && os.Setenv("GODEBUG", strings.TrimPrefix(old+","+setting, ",")) == nil {

@@ -19,7 +19,7 @@ func TestClientRunsWithFreedMemoryOverwritten(t *testing.T) {
 		client.SetArgs([]string{"--home", home})
 		client.Execute() // which fails, for nobody has joined
 		given := strings.Split(string(must.Get(os.ReadFile("/proc/self/environ"))), "\x00")
-		if !slices.Contains(given, "GODEBUG=madvdontneed=1,"+submission.Erasing) {
+		if !slices.Contains(given, "GODEBUG=madvdontneed=1,"+submission.EraseGODEBUG) {
 			t.Fatal("the client did not start itself again with the setting")
 		}
 		return

@@ -166,7 +166,7 @@ func (o *Obstructor) Relink(ctx context.Context, peer int, address string) {
 		link.Handshake()
 		for round := range int32(25) {
 			link.Write(at(old, round))
-			wait.For(ctx, time.Millisecond)
+			wait.Sleep(ctx, time.Millisecond)
 		}
 	}
 }

@@ -160,7 +160,7 @@ const (
 // SealState encrypts s under a key that only the identity yields. The result
 // has one size, and none of it repeats from one call to the next.
 func (id *Identity) SealState(s *State) []byte {
-	plain := make([]byte, outboxAt, outboxAt+outbox.ImageSize)
+	plain := make([]byte, outboxAt, outboxAt+outbox.SnapshotSize)
 	if s.Confirmed {
 		plain[0] = 1
 		binary.BigEndian.PutUint32(plain[1:], s.Number)
@@ -171,7 +171,7 @@ func (id *Identity) SealState(s *State) []byte {
 		slot[8] = uint8(copy(slot[9:], m.Address))
 		slot[urlAt] = uint8(copy(slot[urlAt+1:], m.URL))
 	}
-	plain = append(plain, s.Outbox.Image()...)
+	plain = append(plain, s.Outbox.Snapshot()...)
 	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
 }
 

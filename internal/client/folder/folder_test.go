@@ -72,7 +72,7 @@ func FuzzState(f *testing.F) {
 	size := len(id.SealState(new(State)))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		got, err := id.OpenState(file)
-		if err == nil && (len(file) != size || got.Number != 7 || got.Moves != s.Moves || !bytes.Equal(got.Outbox.Image(), s.Outbox.Image())) {
+		if err == nil && (len(file) != size || got.Number != 7 || got.Moves != s.Moves || !bytes.Equal(got.Outbox.Snapshot(), s.Outbox.Snapshot())) {
 			t.Errorf("opened %+v", got)
 		}
 	})

@@ -22,7 +22,7 @@ func TestEachLevelIsExact(t *testing.T) {
 		for _, crowd := range []int{max(least-1, 0), least, 1 << 16} {
 			var box Outbox
 			box.Add(1, "x", Guards{Crowd: level}, written)
-			restarted, _ := Parse(box.Image())
+			restarted, _ := Parse(box.Snapshot())
 			settle(restarted, 3, crowd)
 			if sent := restarted.Take(turn(5, 0)).ID != 0; sent != (crowd >= least) {
 				t.Errorf("waiting for %d in a crowd of %d: sent %v", least, crowd, sent)
@@ -94,7 +94,7 @@ func TestTrapCancellingEndsAtTheCutOffAndNotAtTheTurn(t *testing.T) {
 		box.Add(1, "x", unguarded, written)
 		box.Cancel(1, later.Add(after))       // an hour after the turn means that the clock has been set back
 		box.Cancel(1, later.Add(time.Second)) // a second try changes nothing
-		restarted, _ := Parse(box.Image())
+		restarted, _ := Parse(box.Snapshot())
 		late := turn(5, 0)
 		late.Now = later.Add(9 * time.Second)
 		if taken, swept := restarted.Take(late), restarted.Sweep(); (taken.ID == 1) != sent || (swept[0] == 1) == sent {
@@ -134,7 +134,7 @@ func TestSweepingLeavesNoTrace(t *testing.T) {
 			}
 		}
 		swept := box.Sweep()
-		if got := slices.DeleteFunc(swept[:], func(id uint64) bool { return id == 0 }); !slices.Equal(got, want) || !bytes.Equal(box.Image(), never.Image()) {
+		if got := slices.DeleteFunc(swept[:], func(id uint64) bool { return id == 0 }); !slices.Equal(got, want) || !bytes.Equal(box.Snapshot(), never.Snapshot()) {
 			t.Fatalf("swept %v, want %v; left %v", got, want, box.Posts())
 		}
 	})

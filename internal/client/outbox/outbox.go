@@ -115,8 +115,8 @@ func (o *Outbox) Add(id uint64, text string, g Guards, now time.Time) error {
 
 func milliseconds(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
 
-// A Turn is a round in which the client is about to take part.
-type Turn struct {
+// A NextRound is a round in which the client is about to take part.
+type NextRound struct {
 	Round       uint64 // not before [Outbox.Unused]
 	Chance      uint32 // from that round's own terms
 	CutOff, Now time.Time
@@ -130,7 +130,7 @@ type Turn struct {
 // Only a post written before the cut-off may go, however late the turn comes.
 // Otherwise whoever saw or delayed a client's upload would know which posts it
 // could have held.
-func (o *Outbox) Take(t Turn) (taken Post) {
+func (o *Outbox) Take(t NextRound) (taken Post) {
 	if t.Round < o.unused {
 		panic("outbox: a second header for one round")
 	}
@@ -208,8 +208,8 @@ func among(hash [32]byte, digests record.Digests) (listed int) {
 const (
 	slotSize = 8 + 1 + 8 + 8 + 8 + 2 + 1 + 8 + 1 + record.MaxText
 
-	// ImageSize is the length of every image.
-	ImageSize = 8 + Slots*slotSize
+	// SnapshotSize is the length of every image.
+	SnapshotSize = 8 + Slots*slotSize
 )
 
 var errMalformed = errors.New("malformed outbox")
@@ -244,9 +244,9 @@ func (p *Post) decode(s *cryptobyte.String) bool {
 	return true
 }
 
-// Image encodes the outbox. An unused slot is all zeros.
-func (o *Outbox) Image() []byte {
-	b := cryptobyte.NewFixedBuilder(make([]byte, 0, ImageSize))
+// Snapshot encodes the outbox. An unused slot is all zeros.
+func (o *Outbox) Snapshot() []byte {
+	b := cryptobyte.NewFixedBuilder(make([]byte, 0, SnapshotSize))
 	b.AddUint64(o.unused)
 	for i := range o.slots {
 		o.slots[i].encode(b)
@@ -274,7 +274,7 @@ func Parse(image []byte) (*Outbox, error) {
 		}
 		o.slots[i] = p
 	}
-	if !slices.Equal(o.Image(), image) {
+	if !slices.Equal(o.Snapshot(), image) {
 		return nil, errMalformed
 	}
 	return o, nil

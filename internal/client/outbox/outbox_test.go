@@ -19,8 +19,8 @@ var (
 )
 
 // turn is a round in which any waiting post may go.
-func turn(round, nonce uint64) Turn {
-	return Turn{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonce: nonce}
+func turn(round, nonce uint64) NextRound {
+	return NextRound{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonce: nonce}
 }
 
 // byDigests is the evidence of a record that came in time.
@@ -33,7 +33,7 @@ func byDigests(r *record.Record) Evidence {
 func TestExactlyOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		box, want := new(Outbox), uint64(0)
-		image := box.Image()
+		image := box.Snapshot()
 		records := []record.Record{{Number: 0}, {Number: 1}}
 		published, queued := map[string]int{}, map[string]bool{}
 
@@ -43,8 +43,8 @@ func TestExactlyOnce(t *testing.T) {
 			for ; want+2 <= r.Number || prompt && want < r.Number; want++ {
 				box.Settle(&records[want], byDigests(&records[want]))
 			}
-			p := box.Take(Turn{Round: r.Number, Chance: chance, CutOff: later, Now: later, Draw: 1 << 15, Nonce: r.Number})
-			image = box.Image()
+			p := box.Take(NextRound{Round: r.Number, Chance: chance, CutOff: later, Now: later, Draw: 1 << 15, Nonce: r.Number})
+			image = box.Snapshot()
 			for _, p := range box.Posts() {
 				queued[p.Post().Text] = true
 			}
@@ -65,7 +65,7 @@ func TestExactlyOnce(t *testing.T) {
 			"absent": func(*rapid.T) { records = append(records, record.Record{Number: uint64(len(records))}) },
 			"crash": func(t *rapid.T) {
 				var err error
-				if box, err = Parse(image); err != nil || len(image) != ImageSize {
+				if box, err = Parse(image); err != nil || len(image) != SnapshotSize {
 					t.Fatal(err, len(image))
 				}
 				want = box.Resume()
@@ -90,7 +90,7 @@ func TestChanceIsExact(t *testing.T) {
 			for draw := range record.Certain {
 				var box Outbox
 				box.Add(1, "x", unguarded, written)
-				if box.Take(Turn{Round: 2, Chance: chance, CutOff: later, Now: later, Draw: uint16(draw)}).ID != 0 {
+				if box.Take(NextRound{Round: 2, Chance: chance, CutOff: later, Now: later, Draw: uint16(draw)}).ID != 0 {
 					sent++
 				}
 			}
@@ -103,13 +103,13 @@ func TestChanceIsExact(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	var box Outbox
-	f.Add(box.Image())
+	f.Add(box.Snapshot())
 	box.Add(1, "first", unguarded, written)
 	box.Add(2, "второй", unguarded, written)
 	box.Take(turn(9, 5))
-	f.Add(box.Image())
+	f.Add(box.Snapshot())
 	f.Fuzz(func(t *testing.T, image []byte) {
-		if box, err := Parse(image); err == nil && !bytes.Equal(box.Image(), image) {
+		if box, err := Parse(image); err == nil && !bytes.Equal(box.Snapshot(), image) {
 			t.Error("the image does not encode back to itself")
 		}
 	})

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/kinds/form"
+	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -45,10 +45,10 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		p := box.Take(turn(5, 9))
 		for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
 			fed := &federation.Federation{Tables: tables}
-			form.For(fed, 5, record.Terms{Capacity: federation.MinWidth}).Fill(submission.Draw(fed.ID(), 5, 1), &p.Padded)
+			encoder.For(fed, 5, record.Terms{Capacity: federation.MinWidth}).Fill(submission.NewDraft(fed.ID(), 5, 1), &p.Padded)
 		}
 		box.Sweep()
-		box.Image()
+		box.Snapshot()
 		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: long, Nonce: 9}}
 		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
 		box.Settle(r, byDigests(r))

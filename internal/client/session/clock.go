@@ -10,8 +10,8 @@ import (
 
 // A Time is one reading of the machine's two clocks.
 type Time struct {
-	Steady time.Time // monotonic: it cannot be set, and may stop while the machine sleeps
-	Wall   time.Time // the date and time, with no monotonic reading
+	Monotonic time.Time // monotonic: it cannot be set, and may stop while the machine sleeps
+	Wall      time.Time // the date and time, with no monotonic reading
 }
 
 // A clock turns the federation's times into this machine's (docs/protocol.md,
@@ -36,7 +36,7 @@ type sample struct {
 // tick takes in the time. If the machine has slept or its clock has been set, the
 // links are probably dead and the offset may be wrong, so it starts afresh.
 func (s *Session) tick(t Time) {
-	now, wall := t.Steady, t.Wall
+	now, wall := t.Monotonic, t.Wall
 	jumped := (wall.Sub(s.wall) - now.Sub(s.now)).Abs() > s.patience
 	if jumped || now.Sub(s.wake) > s.patience {
 		s.woke = now
@@ -67,14 +67,14 @@ func (s *Session) compareClocks(l *Link, m *wire.Status) {
 
 	ahead, behind := s.disagreements()
 	switch {
-	case len(ahead) >= Believed:
+	case len(ahead) >= MinAgreeing:
 		s.offset = slices.Min(ahead)
-	case len(behind) >= Believed:
+	case len(behind) >= MinAgreeing:
 		s.offset = slices.Max(behind)
 	case len(ahead)+len(behind) > 0 && s.due(s.surveyAt):
 		s.survey()
 	}
-	if answered, agreeing := s.witnesses(); answered >= federation.Quorum || agreeing >= Believed {
+	if answered, agreeing := s.witnesses(); answered >= federation.Quorum || agreeing >= MinAgreeing {
 		s.unheard = false
 	}
 }
@@ -103,7 +103,7 @@ func (s *Session) disagreements() (ahead, behind []time.Duration) {
 // with it, and for a prompt at most. A wrong one would move the round's cut-off.
 func (s *Session) trustsClock() bool {
 	_, agreeing := s.witnesses()
-	return agreeing >= Believed || s.due(s.doubted.Add(s.prompt))
+	return agreeing >= MinAgreeing || s.due(s.doubted.Add(s.prompt))
 }
 
 // witnesses counts the fresh samples, and those that agree with the present offset.

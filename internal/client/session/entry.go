@@ -11,8 +11,8 @@ import (
 
 // This file chooses whom to talk to (docs/protocol.md, "Choosing an entry").
 
-// Believed is how many servers must say a thing for one of them to be honest.
-const Believed = federation.Faulty + 1
+// MinAgreeing is how many servers must say a thing for one of them to be honest.
+const MinAgreeing = federation.Faulty + 1
 
 // chooseEntry makes the entry the first server in the client's order that is
 // fit. A client so returns to its own first choice when that has recovered.
@@ -69,7 +69,7 @@ func (s *Session) onStatus(l *Link, m *wire.Status) {
 	}
 	l.status, l.askedBack = m, false
 	s.countNumber(l)
-	if err := Complaint(m); err != nil {
+	if err := StatusError(m); err != nil {
 		s.blame(l.peer, err)
 	} else if m.Standing == wire.Enrolled {
 		l.peer.trouble = nil

@@ -44,7 +44,7 @@ func hurry(first, second, asked int) *hurried {
 func (h *hurried) tell(p *peer) {
 	now := uint64(h.time.Wall.UnixMilli())
 	status := &wire.Status{Standing: wire.Enrolled, Next: h.want, Stalled: h.stalled[p], Now: now}
-	h.step(Arrival{Link: p.link, Message: status})
+	h.step(Event{Link: p.link, Message: status})
 }
 
 // tock lets a moment pass, in which every server that was dialled greets the client.
@@ -80,7 +80,7 @@ func TestTrapLiarsCannotEndAHurry(t *testing.T) {
 					break
 				}
 				if liar := h.liars[random.IntN(2)]; random.IntN(10) == 0 {
-					h.step(Arrival{Link: liar.link, Err: io.EOF})
+					h.step(Event{Link: liar.link, Err: io.EOF})
 				} else {
 					h.stalled[liar] = !h.stalled[liar]
 					h.tell(liar)
@@ -101,7 +101,7 @@ func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 		if p == nil {
 			t.Fatalf("after losing %d honest servers, the client follows only the liars", lost)
 		}
-		h.step(Arrival{Link: p.link, Err: io.EOF})
+		h.step(Event{Link: p.link, Err: io.EOF})
 	}
 	dials := h.dials
 	if h.tock(); h.dials != dials || h.honestFollowed() != nil {
@@ -141,7 +141,7 @@ func TestTrapALateRecordIsAskedOfServersThatWereUnreachable(t *testing.T) {
 	for _, p := range s.peers[1:] {
 		p.trouble, p.retry = ErrUnreachable, s.now.Add(2*period)
 	}
-	for end := s.now.Add(period + period*3/4 + time.Second); s.count((*peer).isHelper) < Believed; s.pass(time.Second) {
+	for end := s.now.Add(period + period*3/4 + time.Second); s.count((*peer).isHelper) < MinAgreeing; s.pass(time.Second) {
 		if s.now.After(end) {
 			t.Fatal("the record is late, and the client has asked only its entry")
 		}

@@ -54,7 +54,7 @@ type Link struct {
 	exchange  exchange
 	offeredAt time.Time     // when the last offer was sent
 	took      time.Duration // to answer it
-	repeats   submission.Repeats
+	repeats   submission.PacketCache
 
 	// For records.go.
 	helper bool         // it has been asked for a late record
@@ -94,7 +94,7 @@ func (l *Link) callsUs(standing wire.Standing) bool {
 }
 
 // working reports whether the server is connected, and has no complaint.
-func (l *Link) working() bool { return l.open() && l.greeted() && Complaint(l.status) == nil }
+func (l *Link) working() bool { return l.open() && l.greeted() && StatusError(l.status) == nil }
 
 // owesReply reports whether the server has yet to greet, or to answer an offer.
 func (l *Link) owesReply() bool { return l != nil && (!l.greeted() || l.exchange == owesAnswer) }
@@ -107,7 +107,7 @@ func (l *Link) invitesBody() bool { return l != nil && l.exchange == wantsBody }
 // that went round the servers would bury them in handshakes.
 func (s *Session) mayDial(p *peer) bool {
 	busy := s.count(func(q *peer) bool { return !s.due(q.busy) || q.link.owesReply() })
-	return s.entry == nil || s.due(p.busy) && busy <= Believed
+	return s.entry == nil || s.due(p.busy) && busy <= MinAgreeing
 }
 
 // connect starts a link to p.
@@ -139,7 +139,7 @@ func (s *Session) dead(l *Link) bool {
 
 // drop ends a link that has failed.
 func (s *Session) drop(l *Link) {
-	saidWhy := l.greeted() && (Complaint(l.status) != nil || l.refusal != nil)
+	saidWhy := l.greeted() && (StatusError(l.status) != nil || l.refusal != nil)
 	if !saidWhy {
 		s.blame(l.peer, ErrUnreachable)
 	}

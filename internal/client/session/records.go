@@ -137,7 +137,7 @@ func (s *Session) excuseCopy(briefSize int, brief *record.Brief) {
 // learnTerms starts a round. Its moment is drawn before anything is known of its
 // post. If the terms come after the moment, the client sends as soon as it has built.
 func (s *Session) learnTerms(number uint64, terms record.Terms) {
-	if terms.None() || number < s.fed.Began().First {
+	if terms.None() || number < s.fed.LastSuccession().First {
 		s.rounds[number%2] = nil // its era is yet to open, or over
 		return
 	}
@@ -179,7 +179,7 @@ func (s *Session) askForLateRecord() {
 	} else if !hurry {
 		return
 	}
-	for tried := 0; tried < len(s.peers) && s.count((*peer).isHelper) < Believed; tried++ {
+	for tried := 0; tried < len(s.peers) && s.count((*peer).isHelper) < MinAgreeing; tried++ {
 		s.asked = (s.asked + 1) % len(s.peers)
 		if p := s.peers[s.asked]; !p.asked {
 			s.addHelper(p)

@@ -58,7 +58,7 @@ func TestNothingIsTakenOutOfTurn(t *testing.T) {
 	if s.say(signed(1, 2, 3, 4, 5)); r.saved {
 		t.Error("a receipt was taken before any offer")
 	}
-	if s.say(&wire.Answer{Round: r.number, Reply: wire.Admitted}); slices.Contains(r.admitted[:], true) {
+	if s.say(&wire.OfferReply{Round: r.number, Reply: wire.Admitted}); slices.Contains(r.admitted[:], true) {
 		t.Error("an answer was taken before any offer")
 	}
 	r.first = s.peers[0]
@@ -68,7 +68,7 @@ func TestNothingIsTakenOutOfTurn(t *testing.T) {
 		t.Error("a receipt was taken under the number of another round")
 	}
 	s.connect(s.peers[1])
-	if s.step(Arrival{Link: s.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.saved {
+	if s.step(Event{Link: s.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.saved {
 		t.Error("a server was heard before it had greeted")
 	}
 }

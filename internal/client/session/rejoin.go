@@ -13,7 +13,7 @@ import (
 func (s *Session) rejoin(l *Link) {
 	if l.callsUs(wire.Expired) && !l.askedBack && l.exchange == idle {
 		l.askedBack = true
-		l.socket.Send(&wire.Rejoin{Return: federation.NewReturn(s.fed, s.key, l.status.Ticket)})
+		l.socket.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(s.fed, s.key, l.status.Ticket)})
 	}
 }
 
@@ -37,7 +37,7 @@ func (s *Session) countNumber(l *Link) {
 	}
 	number := l.status.Client
 	l.peer.number = &number
-	if s.count(func(p *peer) bool { return p.number != nil && *p.number == number }) >= Believed {
+	if s.count(func(p *peer) bool { return p.number != nil && *p.number == number }) >= MinAgreeing {
 		s.number = number
 		for _, p := range s.peers {
 			p.number = nil

@@ -16,7 +16,7 @@ import (
 type absentee struct {
 	*script
 	silence
-	returns []federation.Return
+	returns []federation.RejoinRequest
 	built   []uint32
 }
 
@@ -24,7 +24,7 @@ func (a *absentee) Dial(*Link, int) Socket { return a }
 
 func (a *absentee) Send(messages ...wire.Message) {
 	if m, ok := messages[0].(*wire.Rejoin); ok {
-		a.returns = append(a.returns, m.Return)
+		a.returns = append(a.returns, m.RejoinRequest)
 	}
 }
 
@@ -49,13 +49,13 @@ func (a *absentee) hear(place int, m wire.Status) {
 		a.connect(p)
 	}
 	m.Now = uint64(a.time.Wall.UnixMilli())
-	a.step(Arrival{Link: p.link, Message: &m})
+	a.step(Event{Link: p.link, Message: &m})
 }
 
 func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 	a := absent()
 	a.hear(1, wire.Status{Standing: wire.Expired})
-	if a.step(Arrival{}); len(a.returns) != 2 || a.returns[0].Ticket[0] != 7 || !a.returns[0].Verify(a.fed) || a.peers[1].link == nil {
+	if a.step(Event{}); len(a.returns) != 2 || a.returns[0].Ticket[0] != 7 || !a.returns[0].Verify(a.fed) || a.peers[1].link == nil {
 		t.Fatalf("it sent %d returns, or hung up on one", len(a.returns))
 	}
 	a.hear(0, wire.Status{Standing: wire.Enrolled, Client: 9})
@@ -68,7 +68,7 @@ func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 		t.Fatalf("its number is %d, and it built with %v", a.number, a.built)
 	}
 	a.hear(5, wire.Status{Standing: wire.Enrolled, Client: 9})
-	if a.step(Arrival{}); !slices.Equal(a.built, []uint32{9}) {
+	if a.step(Event{}); !slices.Equal(a.built, []uint32{9}) {
 		t.Errorf("it built with %v", a.built)
 	}
 }
@@ -101,7 +101,7 @@ func TestARemovedClientIsToldSo(t *testing.T) {
 	if a.entry.working() {
 		t.Error("a server that calls the client expired would be offered a header")
 	}
-	for place := range Believed {
+	for place := range MinAgreeing {
 		a.hear(place, wire.Status{Standing: wire.Removed})
 	}
 	if a.shown.Problem != ErrRemoved {

@@ -34,7 +34,7 @@ import (
 // A Network reaches the servers. Neither it nor its sockets ever block.
 type Network interface {
 	// Dial starts a connection. Each message from it, each [Chunk] of bytes and the
-	// error that ends it is to come back as an [Arrival] for l.
+	// error that ends it is to come back as an [Event] for l.
 	Dial(l *Link, server int) Socket
 }
 
@@ -47,9 +47,9 @@ type Socket interface {
 	Close()
 }
 
-// An Arrival is a message from a link, or the error that ended it. With neither,
+// An Event is a message from a link, or the error that ended it. With neither,
 // it says that one more [Chunk] has been read from the link.
-type Arrival struct {
+type Event struct {
 	Link    *Link
 	Message wire.Message
 	Err     error
@@ -135,7 +135,7 @@ func New(cfg Config, now Time) *Session {
 		fed: cfg.Federation, enrolment: cfg.Enrolment, key: cfg.Key, network: cfg.Network, queue: cfg.Queue, filled: cfg.Filled,
 		number: cfg.Number, confirmed: cfg.Confirmed, enrolled: cfg.Confirmed, want: cfg.Resume, reads: cfg.Reads,
 		rand: rand.New(rand.NewChaCha8(cfg.Seed)), timing: timingFor(cfg.Federation.Period, cfg.Federation.Tables),
-		now: now.Steady, wake: now.Steady, clock: clock{wall: now.Wall},
+		now: now.Monotonic, wake: now.Monotonic, clock: clock{wall: now.Wall},
 	}
 	for _, i := range s.rand.Perm(federation.Size) {
 		s.peers = append(s.peers, &peer{server: i + 1})
@@ -155,7 +155,7 @@ func New(cfg Config, now Time) *Session {
 
 // Step takes in an arrival, unless that is zero, and applies every rule once. The
 // next step is due at the next arrival, or at wake on the steady clock.
-func (s *Session) Step(now Time, a Arrival) (status Status, wake time.Time) {
+func (s *Session) Step(now Time, a Event) (status Status, wake time.Time) {
 	s.tick(now)
 	s.receive(a)
 	s.wake = s.now.Add(s.period)
@@ -209,7 +209,7 @@ func (s *Session) between(low, high time.Duration) time.Duration {
 	return low + time.Duration(s.rand.Int64N(int64(high-low)+1))
 }
 
-func (s *Session) receive(a Arrival) {
+func (s *Session) receive(a Event) {
 	switch l := a.Link; {
 	case !l.open(): // none, or closed since
 	case a.Err != nil:
@@ -258,7 +258,7 @@ func (s *Session) handle(l *Link, m wire.Message) error {
 		s.blame(l.peer, l.refusal)
 	case *wire.Update:
 		return errors.Join(s.onTexts(l, m), s.onUpdate(l, m)) // no update is for both
-	case *wire.Answer:
+	case *wire.OfferReply:
 		s.onAnswer(l, m)
 	case *wire.Receipt:
 		return s.onReceipt(l, m)

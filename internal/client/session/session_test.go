@@ -52,15 +52,15 @@ func start() *script {
 	fed, now := federationtest.New(federationtest.Options{Period: period, Tables: federation.Whole}), time.Unix(1_800_000_000, 0)
 	s := &script{log: recordtest.New(fed), time: Time{now, now}}
 	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Reads: true, Network: s, Queue: s}, s.time)
-	s.step(Arrival{})
+	s.step(Event{})
 	s.greet()
 	s.say(s.publish(period))
 	s.say(s.publish(2 * period))
 	return s
 }
 
-func (s *script) step(a Arrival)     { s.shown, _ = s.Step(s.time, a) }
-func (s *script) say(m wire.Message) { s.step(Arrival{Link: s.peers[0].link, Message: m}) }
+func (s *script) step(a Event)       { s.shown, _ = s.Step(s.time, a) }
+func (s *script) say(m wire.Message) { s.step(Event{Link: s.peers[0].link, Message: m}) }
 func (s *script) greet() {
 	s.say(&wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
 }
@@ -74,9 +74,9 @@ func (s *script) publish(in time.Duration) *wire.Update {
 
 // pass lets time go by, with every step that the session asks for.
 func (s *script) pass(d time.Duration) {
-	for end := s.time.Steady.Add(d); s.time.Steady.Before(end); s.step(Arrival{}) {
-		by := min(s.wake.Sub(s.time.Steady), end.Sub(s.time.Steady))
-		s.time = Time{s.time.Steady.Add(by), s.time.Wall.Add(by)}
+	for end := s.time.Monotonic.Add(d); s.time.Monotonic.Before(end); s.step(Event{}) {
+		by := min(s.wake.Sub(s.time.Monotonic), end.Sub(s.time.Monotonic))
+		s.time = Time{s.time.Monotonic.Add(by), s.time.Wall.Add(by)}
 	}
 }
 
@@ -84,8 +84,8 @@ func TestWakingIsNotAStall(t *testing.T) {
 	for name, steady := range map[string]time.Duration{"frozen": time.Hour, "asleep": 0} {
 		s := start()
 		s.pass(2*period + time.Second)
-		s.time = Time{s.time.Steady.Add(steady), s.time.Wall.Add(time.Hour)}
-		s.step(Arrival{})
+		s.time = Time{s.time.Monotonic.Add(steady), s.time.Wall.Add(time.Hour)}
+		s.step(Event{})
 		s.greet()
 		if s.shown.Entry == 0 || s.shown.Stalled {
 			t.Errorf("%s: on waking, %+v", name, s.shown)
@@ -151,7 +151,7 @@ func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 		if i%2 == 0 {
 			s.connect(liar)
 			liar.link.status = entry.link.status
-			s.step(Arrival{Link: liar.link, Message: m})
+			s.step(Event{Link: liar.link, Message: m})
 		}
 		read(len(m.Brief) + len(m.Details) + Chunk)
 		if s.say(m); s.peers[0] != entry || s.want != r.Number+1 {
@@ -176,7 +176,7 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 				if p == liar {
 					status.Next = 1 << 40
 				}
-				s.step(Arrival{Link: p.link, Message: status})
+				s.step(Event{Link: p.link, Message: status})
 			}
 		}
 	}
@@ -188,9 +188,9 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 	for range 12 {
 		greetAll()
 		m := s.publish(deadline.Add(2 * period).Sub(s.time.Wall))
-		s.step(Arrival{Link: liar.link, Message: m})
+		s.step(Event{Link: liar.link, Message: m})
 		greetAll()
-		s.step(Arrival{Link: s.entry, Message: m}) // a moment later
+		s.step(Event{Link: s.entry, Message: m}) // a moment later
 		deadline = deadline.Add(period)
 		s.pass(deadline.Add(time.Second).Sub(s.time.Wall))
 	}
@@ -216,11 +216,11 @@ func TestTheCrowdComesToANewEraOneByOne(t *testing.T) {
 	s, starts := start(), map[time.Time]bool{}
 	for seed := range byte(20) {
 		s.Session = New(Config{Federation: s.fed, Confirmed: true, NewEra: true, Seed: [32]byte{seed}, Network: s, Queue: s}, s.time)
-		_, wake := s.Step(s.time, Arrival{})
-		if wait := wake.Sub(s.time.Steady); s.peers[0].link != nil || wait < period/10 || wait > period/4 {
+		_, wake := s.Step(s.time, Event{})
+		if wait := wake.Sub(s.time.Monotonic); s.peers[0].link != nil || wait < period/10 || wait > period/4 {
 			t.Fatalf("it dialled at once, or waits %v", wait)
 		}
-		if s.Step(Time{wake, wake}, Arrival{}); s.peers[0].link == nil {
+		if s.Step(Time{wake, wake}, Event{}); s.peers[0].link == nil {
 			t.Fatal("it did not dial after its wait")
 		}
 		starts[wake] = true

@@ -25,13 +25,13 @@ var (
 
 	// Refusals are the reasons for which a server may refuse an enrolment.
 	Refusals = map[wire.Reason]error{
-		wire.Invalid: ErrInvalid, wire.Used: ErrUsed, wire.NoQuota: ErrInvalid, wire.Withdrawn: ErrSuspended, wire.Cancelled: ErrCancelled,
-		wire.NoRoom: ErrNoRoom, wire.Scattered: ErrInvalid,
+		wire.Invalid: ErrInvalid, wire.Used: ErrUsed, wire.NoQuota: ErrInvalid, wire.NewsroomSuspended: ErrSuspended, wire.Cancelled: ErrCancelled,
+		wire.NoRoom: ErrNoRoom, wire.TooManyRanges: ErrInvalid,
 	}
 )
 
-// Complaint returns why a server says that it cannot serve the client, or nil.
-func Complaint(m *wire.Status) error {
+// StatusError returns why a server says that it cannot serve the client, or nil.
+func StatusError(m *wire.Status) error {
 	switch {
 	case m.Standing == wire.Excluded:
 		return ErrExcluded
@@ -55,11 +55,11 @@ type Status struct {
 	Problem           error
 	Round             uint64
 	Terms             record.Terms
-	Moment, CutOff    time.Time
+	UploadAt, CutOff  time.Time
 	ClockError        time.Duration
 
-	// TurnCutOff is not public. It is what the queue will be given to build the round of Moment.
-	TurnCutOff time.Time
+	// BuildCutOff is not public. It is what the queue will be given to build the round of Moment.
+	BuildCutOff time.Time
 }
 
 func (s *Session) status() Status {
@@ -77,7 +77,7 @@ func (s *Session) status() Status {
 		if r != nil && !s.due(s.deadline(r)) {
 			next.Round, next.Terms = r.number, r.terms
 			if s.unbuilt(r) {
-				next.Moment, next.TurnCutOff = r.moment, s.cutOffOf(r)
+				next.UploadAt, next.BuildCutOff = r.moment, s.cutOffOf(r)
 			}
 		}
 	}
@@ -95,9 +95,9 @@ func (s *Session) diagnose() (stalled bool, problem error) {
 	}
 	problem = s.diskErr
 	if !s.fit(s.entry) {
-		stalled = count[errStalled] > 0 && count[errStalled]+count[ErrUnreachable] >= Believed
+		stalled = count[errStalled] > 0 && count[errStalled]+count[ErrUnreachable] >= MinAgreeing
 		for _, err := range []error{ErrNoRoom, ErrInvalid, ErrCancelled, ErrUsed, ErrSuspended, ErrExcluded, ErrRemoved} {
-			if count[err] >= Believed {
+			if count[err] >= MinAgreeing {
 				problem = err
 			}
 		}

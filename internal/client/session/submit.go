@@ -193,7 +193,7 @@ func (s *Session) startPass(r *awaited) {
 }
 
 // onAnswer never ends the attempt, for any answer may be a lie.
-func (s *Session) onAnswer(l *Link, m *wire.Answer) {
+func (s *Session) onAnswer(l *Link, m *wire.OfferReply) {
 	if l.exchange != owesAnswer {
 		return
 	}

@@ -42,7 +42,7 @@ func (s *script) withheld() (n *texters, filled *[]*record.Record, whole, less *
 func (s *script) greetAll() {
 	for _, p := range slices.Clone(s.peers) {
 		if p.link != nil && !p.link.greeted() {
-			s.step(Arrival{Link: p.link, Message: &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
+			s.step(Event{Link: p.link, Message: &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
 		}
 	}
 }
@@ -62,14 +62,14 @@ func TestANoticeDelaysNothingAndTheTextIsFound(t *testing.T) {
 	s.greetAll()
 	forged := *whole
 	forged.Detail, forged.Details = wire.Posts, (&record.Record{Posts: []record.Post{{Text: "forged"}}}).PostBytes()
-	if s.step(Arrival{Link: n.asked[1], Message: &forged}); n.asked[1].open() {
+	if s.step(Event{Link: n.asked[1], Message: &forged}); n.asked[1].open() {
 		t.Error("a forgery cost nothing")
 	}
 	s.pass(s.prompt)
 	s.greetAll()
-	s.step(Arrival{Link: n.asked[2], Message: less})
+	s.step(Event{Link: n.asked[2], Message: less})
 	s.greetAll()
-	s.step(Arrival{Link: n.asked[3], Message: whole})
+	s.step(Event{Link: n.asked[3], Message: whole})
 	if len(*filled) != 1 || !(*filled)[0].Complete() || len(n.asked) != 4 || s.peers[6] != liar {
 		t.Fatalf("it asked %d, and found %v", len(n.asked), *filled)
 	}

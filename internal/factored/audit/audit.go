@@ -16,41 +16,41 @@ import (
 
 // ClaimsSize is the length of what is opened of each client's claim: a word for each
 // lane, and one for each product.
-const ClaimsSize = (table.Lanes + claim.Products) * gf.WordSize
+const ClaimsSize = (table.Lanes + claim.Products) * gf.ElementSize
 
 // A Challenge is what the audit's coin gives.
 type Challenge struct {
-	Alpha  gf.Word // never a cell's number
-	Lambda [table.Lanes]gf.Word
-	Tau    [claim.Products]gf.Word
-	Shifts []gf.Word // δ for each client, in the order of admission
+	Alpha  gf.Element // never a cell's number
+	Lambda [table.Lanes]gf.Element
+	Tau    [claim.Products]gf.Element
+	Shifts []gf.Element // δ for each client, in the order of admission
 
-	inverses []gf.Word // 1/(α + p) for each cell p of a lane
+	inverses []gf.Element // 1/(α + p) for each cell p of a lane
 }
 
 // NewChallenge returns the challenge that a key gives, for some number of clients.
 func NewChallenge(key [32]byte, w table.Width, clients int) *Challenge {
 	words := gf.Uniform(key, 1+table.Lanes+claim.Products+clients)
-	c := &Challenge{Alpha: words[0] | 1<<63, inverses: make([]gf.Word, w)}
+	c := &Challenge{Alpha: words[0] | 1<<63, inverses: make([]gf.Element, w)}
 	words = words[1:]
 	words = words[copy(c.Lambda[:], words):]
 	c.Shifts = words[copy(c.Tau[:], words):]
 
 	// Invert the product of them all, and take that apart again.
-	product := gf.Word(1)
+	product := gf.Element(1)
 	for p := range c.inverses {
-		c.inverses[p], product = product, product.Mul(c.Alpha^gf.Word(p))
+		c.inverses[p], product = product, product.Mul(c.Alpha^gf.Element(p))
 	}
 	product = product.Inv()
 	for p := len(c.inverses) - 1; p >= 0; p-- {
-		c.inverses[p], product = c.inverses[p].Mul(product), product.Mul(c.Alpha^gf.Word(p))
+		c.inverses[p], product = c.inverses[p].Mul(product), product.Mul(c.Alpha^gf.Element(p))
 	}
 	return c
 }
 
 // Claims appends to b the share of a client's D_l and E_k, given the share of its picks
 // before any shift. It also returns the share of Σ λ_l·(α·A_l + s), which stays secret.
-func (c *Challenge) Claims(b []byte, s *share.Share, picks []byte) (_ []byte, lanes gf.Word) {
+func (c *Challenge) Claims(b []byte, s *share.Share, picks []byte) (_ []byte, lanes gf.Element) {
 	w := len(c.inverses)
 	parity := sum(picks[:w])
 	for lane, lambda := range c.Lambda {
@@ -67,7 +67,7 @@ func (c *Challenge) Claims(b []byte, s *share.Share, picks []byte) (_ []byte, la
 
 // Test returns the share of a word that is zero for an honest client, given its opened
 // claims and what [Challenge.Claims] kept secret.
-func (c *Challenge) Test(s *share.Share, claims []byte, lanes gf.Word) gf.Word {
+func (c *Challenge) Test(s *share.Share, claims []byte, lanes gf.Element) gf.Element {
 	test := lanes ^ s.K
 	for lane, cell := range s.Cells {
 		test ^= gf.At(claims, lane).Mul(cell)
@@ -82,7 +82,7 @@ func (c *Challenge) Test(s *share.Share, claims []byte, lanes gf.Word) gf.Word {
 // Tag appends to b the share of a client's shifted tag, and of its cube. The shift is
 // added to all 64 bits. Otherwise colluders could make two tags equal, which would
 // cancel and leave their texts in other people's cells.
-func Tag(b []byte, s *share.Share, shift gf.Word) []byte {
+func Tag(b []byte, s *share.Share, shift gf.Element) []byte {
 	// (x + δ)³ = x³ + δ·(x² + δ·(x + δ))
 	tag := s.X ^ shift
 	return gf.Append(b, tag, s.Cube^shift.Mul(s.Square^shift.Mul(tag)))
@@ -90,7 +90,7 @@ func Tag(b []byte, s *share.Share, shift gf.Word) []byte {
 
 // product returns the shares of the factors of a product, and of what the client says
 // that it comes to.
-func product(s *share.Share, k int) (u, v, w gf.Word) {
+func product(s *share.Share, k int) (u, v, w gf.Element) {
 	if k == 0 {
 		return s.X, s.Square, s.Cube
 	}
@@ -99,8 +99,8 @@ func product(s *share.Share, k int) (u, v, w gf.Word) {
 
 // sum adds up a whole number of words' bytes.
 func sum(b []byte) byte {
-	var w gf.Word
-	for i := range len(b) / gf.WordSize {
+	var w gf.Element
+	for i := range len(b) / gf.ElementSize {
 		w ^= gf.At(b, i)
 	}
 	w ^= w >> 32

@@ -46,17 +46,17 @@ func AddBits(dst, bits []byte, c byte) {
 }
 
 // Dot returns Σ words[i]·bytes[i].
-func Dot(words []gf.Word, bytes []byte) (sum gf.Word) {
+func Dot(words []gf.Element, bytes []byte) (sum gf.Element) {
 	if len(words) != len(bytes) {
 		panic("bulk: lists of different lengths")
 	}
 	// Add up the words that meet the same byte, and multiply only those sums.
-	var sums [256]gf.Word
+	var sums [256]gf.Element
 	for i, b := range bytes {
 		sums[b] ^= words[i]
 	}
 	for bit := 128; bit > 0; bit /= 2 {
-		var with gf.Word
+		var with gf.Element
 		for b, s := range sums[bit : 2*bit] {
 			with ^= s
 			sums[b] ^= s

@@ -21,10 +21,10 @@ func TestAgainstTheSlowTwins(t *testing.T) {
 	for n := range 300 {
 		c, src, words := byte(n), noise(n), gf.Uniform([32]byte{byte(n)}, n)
 		scaled, spread := noise(n), noise(8*n)
-		wantScaled, wantSpread, wantDot := slices.Clone(scaled), slices.Clone(spread), gf.Word(0)
+		wantScaled, wantSpread, wantDot := slices.Clone(scaled), slices.Clone(spread), gf.Element(0)
 		for i, b := range src {
 			wantScaled[i] ^= gf.Mul(b, c)
-			wantDot ^= words[i].Mul(gf.Word(b))
+			wantDot ^= words[i].Mul(gf.Element(b))
 			for bit := range 8 {
 				wantSpread[8*i+bit] ^= gf.Mul(b>>bit&1, c)
 			}

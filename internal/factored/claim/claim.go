@@ -2,7 +2,7 @@
 // cells that it picks, its text, and a proof that the picks are one post's or
 // none, all masked by its seeds (docs/protocol.md, "The factors").
 //
-// A client needs a [Form]. That is all of factored tables that its program needs.
+// A client needs a [Encoder]. That is all of factored tables that its program needs.
 package claim
 
 import (
@@ -23,33 +23,33 @@ const (
 	// Coins is the number of coins: one for the audit, and one for each check.
 	Coins = 1 + Triples
 
-	// StatedSize is the length of the values that a client states. They follow the
+	// MaskedSize is the length of the values that a client states. They follow the
 	// picks in its claim.
-	StatedSize = table.TextSize + (2+Triples+1)*gf.WordSize
+	MaskedSize = table.TextSize + (2+Triples+1)*gf.ElementSize
 	// ValuesSize is the length of the encoding of [Values].
-	ValuesSize = StatedSize + (2*Triples+Products+table.Lanes)*gf.WordSize + Coins*len(Coin{})
+	ValuesSize = MaskedSize + (2*Triples+Products+table.Lanes)*gf.ElementSize + Coins*len(Coin{})
 )
 
 // Split returns the two parts of a claim, without copying.
 func Split(claim []byte) (picks, stated []byte) {
-	return claim[:len(claim)-StatedSize], claim[len(claim)-StatedSize:]
+	return claim[:len(claim)-MaskedSize], claim[len(claim)-MaskedSize:]
 }
 
 // A Coin is four words that nobody knows until the servers open them.
-type Coin [4 * gf.WordSize]byte
+type Coin [4 * gf.ElementSize]byte
 
 // Values are all of a client's secrets but its picks; or a share of them.
 type Values struct {
 	// The client states these, and may lie.
 	Text    table.Text
-	X, Cube gf.Word          // its tag x, and x³
-	C       [Triples]gf.Word // a·b
-	K       gf.Word          // Σ p·n + Σ u·m
+	X, Cube gf.Element          // its tag x, and x³
+	C       [Triples]gf.Element // a·b
+	K       gf.Element          // Σ p·n + Σ u·m
 
 	// These are the sums of what the seeds give.
-	A, B  [Triples]gf.Word
-	M     [Products]gf.Word    // hides the factor v of a product
-	N     [table.Lanes]gf.Word // hides a lane's picks
+	A, B  [Triples]gf.Element
+	M     [Products]gf.Element    // hides the factor v of a product
+	N     [table.Lanes]gf.Element // hides a lane's picks
 	Coins [Coins]Coin
 }
 
@@ -57,8 +57,8 @@ type Values struct {
 func (v *Values) Read(b []byte) {
 	b = b[copy(v.Text[:], b):]
 	v.X, v.Cube = gf.At(b, 0), gf.At(b, 1)
-	b = gf.Read(v.C[:], b[2*gf.WordSize:])
-	v.K, b = gf.At(b, 0), b[gf.WordSize:]
+	b = gf.Read(v.C[:], b[2*gf.ElementSize:])
+	v.K, b = gf.At(b, 0), b[gf.ElementSize:]
 	b = gf.Read(v.N[:], gf.Read(v.M[:], gf.Read(v.B[:], gf.Read(v.A[:], b))))
 	for i := range v.Coins {
 		b = b[copy(v.Coins[i][:], b):]
@@ -69,8 +69,8 @@ func (v *Values) Read(b []byte) {
 type Part string
 
 const (
-	// PartPicks is the summand of the picks.
-	PartPicks Part = "lanternwall/v1 factored picks\x00"
+	// PartSelectors is the summand of the picks.
+	PartSelectors Part = "lanternwall/v1 factored picks\x00"
 	// PartValues is the summand of the [Values], and then a veil key.
 	PartValues Part = "lanternwall/v1 factored values\x00"
 )
@@ -94,22 +94,22 @@ func OfDraft(d *submission.Draft) Summands {
 	return Expand(d.Header, func(pair submission.Pair) *submission.Seed { return &d.Seeds[pair] })
 }
 
-// A Form is a round's table, as a client fills it in.
-type Form struct{ Width table.Width }
+// A Encoder is a round's table, as a client fills it in.
+type Encoder struct{ Width table.Width }
 
 // Sizes returns the lengths of the claim, and of the body: there is none.
-func (f Form) Sizes() (claim, body int) { return f.Width.PicksSize() + StatedSize, 0 }
+func (f Encoder) Sizes() (claim, body int) { return f.Width.SelectorsSize() + MaskedSize, 0 }
 
 // MaxNonce returns the largest nonce that the table has room for.
-func (Form) MaxNonce() uint64 { return record.MaxNonce }
+func (Encoder) MaxNonce() uint64 { return record.MaxNonce }
 
 // Fill sets a draft's claim to that of a post, or of none, under a fresh tag. No branch
 // and no address depends on the post or the tag.
 //
 // The tag is overwritten, and must never be kept: the servers see the shifted tags
 // and know every shift, so it would name the post.
-func (f Form) Fill(d *submission.Draft, post *record.Padded) {
-	var tag [gf.WordSize]byte
+func (f Encoder) Fill(d *submission.Draft, post *record.Padded) {
+	var tag [gf.ElementSize]byte
 	defer clear(tag[:])
 	rand.Read(tag[:])
 	text := table.NewText(post.Length, &post.Text, post.Nonce)
@@ -117,15 +117,15 @@ func (f Form) Fill(d *submission.Draft, post *record.Padded) {
 }
 
 // New returns the claim of a text under the tag x.
-func New(summands Summands, w table.Width, x gf.Word, text *table.Text) []byte {
-	claim, sum := make([]byte, w.PicksSize()+StatedSize), make([]byte, ValuesSize)
+func New(summands Summands, w table.Width, x gf.Element, text *table.Text) []byte {
+	claim, sum := make([]byte, w.SelectorsSize()+MaskedSize), make([]byte, ValuesSize)
 	defer clear(sum)
 	picks, stated := Split(claim)
 	for pair := range submission.Pair(submission.Pairs) {
-		summands(picks, PartPicks, pair)
+		summands(picks, PartSelectors, pair)
 		summands(sum, PartValues, pair)
 	}
-	w.Pick(picks, x, byte(1^subtle.ConstantTimeByteEq(text[0], 0)))
+	w.Select(picks, x, byte(1^subtle.ConstantTimeByteEq(text[0], 0)))
 
 	var v Values
 	defer func() { v = Values{} }()
@@ -136,7 +136,7 @@ func New(summands Summands, w table.Width, x gf.Word, text *table.Text) []byte {
 		v.K ^= v.A[k].Mul(v.M[1+k])
 	}
 	for lane := range table.Lanes {
-		v.K ^= gf.Word(w.Cell(x, lane)).Mul(v.N[lane])
+		v.K ^= gf.Element(w.Cell(x, lane)).Mul(v.N[lane])
 	}
 	gf.Append(gf.Append(gf.Append(append(stated[:0], text[:]...), x, x.Cube()), v.C[:]...), v.K)
 	subtle.XORBytes(stated, stated, sum)

@@ -26,7 +26,7 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	if os.Getenv("LANTERNWALL_SUSPECT") != "" {
 		gob.NewDecoder(os.Stdin).Decode(&keys)
 		sender, post := submission.Sender{Key: ed25519.NewKeyFromSeed(make([]byte, 32))}, record.Pad(record.Post{Text: "a post"})
-		sub, _ := sender.Build(2, 3, Form{2048}, keys, &post)
+		sub, _ := sender.Build(2, 3, Encoder{2048}, keys, &post)
 		runtime.GC()
 		gob.NewEncoder(os.Stdout).Encode(sub)
 		io.Copy(io.Discard, os.Stdin)
@@ -38,7 +38,7 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 		keys[i] = public
 	}
 	suspect := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+submission.Erasing)
+	suspect.Env = append(os.Environ(), "LANTERNWALL_SUSPECT=1", "GODEBUG="+submission.EraseGODEBUG)
 	in, _ := suspect.StdinPipe()
 	out, _ := suspect.StdoutPipe()
 	if err := suspect.Start(); err != nil {
@@ -75,7 +75,7 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	if post, _ := v.Text.Post(); post.Text != "a post" || !bytes.Contains(memory, gf.Append(nil, v.X^mask.X)) {
 		t.Fatal("the search does not find even what is there")
 	}
-	for name, word := range map[string]gf.Word{"tag": v.X, "square": v.X.Square(), "cube": v.Cube, "mask": mask.X, "cube's mask": mask.Cube} {
+	for name, word := range map[string]gf.Element{"tag": v.X, "square": v.X.Square(), "cube": v.Cube, "mask": mask.X, "cube's mask": mask.Cube} {
 		if bytes.Contains(memory, gf.Append(nil, word)) {
 			t.Errorf("the %s is still in memory", name)
 		}

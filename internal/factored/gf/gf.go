@@ -1,5 +1,5 @@
 // Package gf is the arithmetic of factored tables (docs/protocol.md, "Bytes and
-// words"). A byte is an element of GF(2⁸), and a [Word] one of GF(2⁶⁴). In both,
+// words"). A byte is an element of GF(2⁸), and a [Element] one of GF(2⁶⁴). In both,
 // addition is XOR.
 //
 // Nothing here branches on a value or uses one as an address, so a client may use
@@ -8,15 +8,15 @@ package gf
 
 import "encoding/binary"
 
-// WordSize is the length of a word's encoding.
-const WordSize = 8
+// ElementSize is the length of a word's encoding.
+const ElementSize = 8
 
-// A Word is eight bytes, lowest first: a polynomial in Y whose coefficients are
+// A Element is eight bytes, lowest first: a polynomial in Y whose coefficients are
 // bytes, modulo Y⁸ + Y³ + Y + 9. A word below 256 is the byte of that value.
-type Word uint64
+type Element uint64
 
 // Mul returns the product of two bytes, modulo x⁸ + x⁴ + x³ + x² + 1.
-func Mul(a, b byte) byte { return byte(Word(a).Scale(b)) }
+func Mul(a, b byte) byte { return byte(Element(a).Scale(b)) }
 
 // Inv returns the inverse of a byte, or zero for zero.
 func Inv(a byte) byte {
@@ -29,24 +29,24 @@ func Inv(a byte) byte {
 }
 
 // double multiplies each of the eight bytes by x.
-func (a Word) double() Word {
+func (a Element) double() Element {
 	const top = 0x8080808080808080
 	return (a&^top)<<1 ^ (a&top)>>7*0x1d
 }
 
 // Scale returns the product of a word and a byte.
-func (a Word) Scale(c byte) (product Word) {
+func (a Element) Scale(c byte) (product Element) {
 	for bit := range 8 {
-		product ^= a & -Word(c>>bit&1)
+		product ^= a & -Element(c>>bit&1)
 		a = a.double()
 	}
 	return product
 }
 
 // Mul returns the product of two words.
-func (a Word) Mul(b Word) Word {
+func (a Element) Mul(b Element) Element {
 	// The product has degree 14 in Y. Bit i of b's byte k adds a·xⁱ·Yᵏ to it.
-	var low, high Word
+	var low, high Element
 	for range 8 {
 		a0, a1, a2, a3 := a&-(b&1), a&-(b>>8&1), a&-(b>>16&1), a&-(b>>24&1)
 		a4, a5, a6, a7 := a&-(b>>32&1), a&-(b>>40&1), a&-(b>>48&1), a&-(b>>56&1)
@@ -61,14 +61,14 @@ func (a Word) Mul(b Word) Word {
 }
 
 // Square returns a². Squaring is linear over bits: (a + b)² = a² + b².
-func (a Word) Square() Word { return a.Mul(a) }
+func (a Element) Square() Element { return a.Mul(a) }
 
 // Cube returns a³.
-func (a Word) Cube() Word { return a.Mul(a).Mul(a) }
+func (a Element) Cube() Element { return a.Mul(a).Mul(a) }
 
 // Inv returns the inverse of a word, or zero for zero.
-func (a Word) Inv() Word {
-	inverse := Word(1)
+func (a Element) Inv() Element {
+	inverse := Element(1)
 	for range 63 {
 		a = a.Square()
 		inverse = inverse.Mul(a)
@@ -77,7 +77,7 @@ func (a Word) Inv() Word {
 }
 
 // Append appends the encodings of some words to b.
-func Append(b []byte, words ...Word) []byte {
+func Append(b []byte, words ...Element) []byte {
 	for _, w := range words {
 		b = binary.LittleEndian.AppendUint64(b, uint64(w))
 	}
@@ -85,12 +85,12 @@ func Append(b []byte, words ...Word) []byte {
 }
 
 // At returns word i of an encoded list.
-func At(b []byte, i int) Word { return Word(binary.LittleEndian.Uint64(b[i*WordSize:])) }
+func At(b []byte, i int) Element { return Element(binary.LittleEndian.Uint64(b[i*ElementSize:])) }
 
 // Read fills words from the start of b, and returns the rest of b.
-func Read(words []Word, b []byte) []byte {
+func Read(words []Element, b []byte) []byte {
 	for i := range words {
 		words[i] = At(b, i)
 	}
-	return b[len(words)*WordSize:]
+	return b[len(words)*ElementSize:]
 }

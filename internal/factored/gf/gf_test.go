@@ -23,7 +23,7 @@ func slowMul(a, b byte) byte {
 }
 
 // slowWordMul does the same with polynomials of bytes.
-func slowWordMul(a, b Word) Word {
+func slowWordMul(a, b Element) Element {
 	var product [15]byte
 	for i := range 8 {
 		for j := range 8 {
@@ -54,9 +54,9 @@ func TestEveryByte(t *testing.T) {
 
 func TestWordsAgainstTheSlowTwin(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	words := []Word{0, 1, 255, 256, 1 << 63, 0xff << 56, ^Word(0)}
+	words := []Element{0, 1, 255, 256, 1 << 63, 0xff << 56, ^Element(0)}
 	for range 150 {
-		words = append(words, Word(random.Uint64()))
+		words = append(words, Element(random.Uint64()))
 	}
 	for _, a := range words {
 		for _, b := range words {
@@ -73,7 +73,7 @@ func TestWordsAgainstTheSlowTwin(t *testing.T) {
 // If Y^(256⁸) = Y, the modulus has no repeated factor, and each factor's degree divides
 // 8. If it had more than one, each degree would divide 4, and Y^(256⁴) would be Y.
 func TestTheModulusIsIrreducible(t *testing.T) {
-	const y = Word(256)
+	const y = Element(256)
 	power := y
 	for squarings := 1; squarings <= 64; squarings++ {
 		if power = slowWordMul(power, power); (power == y) != (squarings == 64) {
@@ -92,7 +92,7 @@ func TestStream(t *testing.T) {
 }
 
 func BenchmarkMul(b *testing.B) {
-	for w := Word(0x123456789abcdef1); b.Loop(); {
+	for w := Element(0x123456789abcdef1); b.Loop(); {
 		w = w.Mul(w)
 	}
 }

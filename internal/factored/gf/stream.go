@@ -21,8 +21,8 @@ func AddStream(dst []byte, key *[32]byte) {
 }
 
 // Uniform returns the first n words of a key's stream.
-func Uniform(key [32]byte, n int) []Word {
-	b, words := make([]byte, n*WordSize), make([]Word, n)
+func Uniform(key [32]byte, n int) []Element {
+	b, words := make([]byte, n*ElementSize), make([]Element, n)
 	AddStream(b, &key)
 	Read(words, b)
 	return words

@@ -20,13 +20,13 @@ import (
 // enough is the number of points that fix a polynomial of degree four.
 const enough = 5
 
-// Veil adds one pair's veil, f_T(j)·(j·g + j²·h), to a server's point. Streams is g and
+// AddZeroShare adds one pair's veil, f_T(j)·(j·g + j²·h), to a server's point. Streams is g and
 // then h, each as long as the point.
 //
 // The two servers of a pair know their own points and the table, which leaves two
 // unknowns in a polynomial of degree four. Those would link posts to their senders,
 // and so it takes two streams to hide them.
-func Veil(point, streams []byte, pair submission.Pair, server int) {
+func AddZeroShare(point, streams []byte, pair submission.Pair, server int) {
 	factor := share.Weight(pair, server)
 	for stream := range slices.Chunk(streams, len(point)) {
 		factor = gf.Mul(factor, byte(server))
@@ -37,7 +37,7 @@ func Veil(point, streams []byte, pair submission.Pair, server int) {
 // Unanimous returns the table, of n bytes, if all seven points lie on one quartic.
 // Five of them are honest, so it is right. Six are not enough: two liars can put a
 // wrong quartic through four honest points.
-func Unanimous(points *share.Points, n int) (table []byte, ok bool) {
+func Unanimous(points *share.Shares, n int) (table []byte, ok bool) {
 	servers := points.Senders(n)
 	if len(servers) < submission.Servers || !points.Fits(servers[enough:], servers[:enough]) {
 		return nil, false
@@ -51,7 +51,7 @@ func Unanimous(points *share.Points, n int) (table []byte, ok bool) {
 // so a point that is off the quartic which gave the table may well be honest. A
 // server is named only if six others lie on a quartic that gives the table, or if all
 // seven points are here and it is in no five that give it.
-func Liars(points *share.Points, table []byte) (liars []int) {
+func Liars(points *share.Shares, table []byte) (liars []int) {
 	servers := points.Senders(len(table))
 	if len(servers) < submission.Servers {
 		return nil

@@ -14,8 +14,8 @@ const cells, rows = 32, 16
 var all = []int{1, 2, 3, 4, 5, 6, 7}
 
 // honest returns a table, and seven points on quartics that give it.
-func honest() (table []byte, points *share.Points) {
-	coefficients, points := make([]byte, 5*cells*rows), new(share.Points)
+func honest() (table []byte, points *share.Shares) {
+	coefficients, points := make([]byte, 5*cells*rows), new(share.Shares)
 	gf.AddStream(coefficients, &[32]byte{1})
 	for i := range points {
 		points[i] = make([]byte, cells*rows)
@@ -29,7 +29,7 @@ func honest() (table []byte, points *share.Points) {
 }
 
 // bend moves the liars' points to a quartic that meets the true one only at four roots.
-func bend(points *share.Points, liars, roots []int) {
+func bend(points *share.Shares, liars, roots []int) {
 	for _, liar := range liars {
 		error := byte(1)
 		for _, root := range roots {
@@ -59,14 +59,14 @@ func TestTrapSixThatAgreeCanBeWrong(t *testing.T) {
 				t.Fatalf("liars %v were believed", liars)
 			}
 			check := NewCheck([32]byte{2}, cells, rows)
-			if got, ok := check.Accept(points, check.Fingerprint(table)); !ok || !bytes.Equal(got, table) {
+			if got, ok := check.Accept(points, check.Sketch(table)); !ok || !bytes.Equal(got, table) {
 				t.Fatalf("the check did not find the table beside liars %v", liars)
 			}
 			points[others(append(four, liars...))[0]-1] = nil // the last honest point is late
 			if _, ok := Unanimous(points, len(table)); ok {
 				t.Fatalf("liars %v were believed, with %v", liars, four)
 			}
-			if got, ok := check.Accept(points, check.Fingerprint(table)); ok && !bytes.Equal(got, table) {
+			if got, ok := check.Accept(points, check.Sketch(table)); ok && !bytes.Equal(got, table) {
 				t.Fatalf("the check passed a false table from liars %v", liars)
 			}
 		}
@@ -108,11 +108,11 @@ func TestPlainLiarsAreNamed(t *testing.T) {
 
 func TestFingerprintAgainstTheSlowTwin(t *testing.T) {
 	table, _ := honest()
-	check, want := NewCheck([32]byte{3}, cells, rows), gf.Word(0)
+	check, want := NewCheck([32]byte{3}, cells, rows), gf.Element(0)
 	for at, b := range table {
-		want ^= check.R[at%cells].Mul(gf.Word(b)).Mul(check.Gamma[at/cells])
+		want ^= check.R[at%cells].Mul(gf.Element(b)).Mul(check.Gamma[at/cells])
 	}
-	if check.Fingerprint(table) != want {
+	if check.Sketch(table) != want {
 		t.Fatal("it is not rᵀ·table·γ")
 	}
 }

@@ -14,12 +14,12 @@ import (
 // three points fix a quadratic.
 const Quorum = 5
 
-// Points are a list of bytes from each server, or nil. The bytes at one place in the
+// Shares are a list of bytes from each server, or nil. The bytes at one place in the
 // lists are points on a polynomial.
-type Points [submission.Servers][]byte
+type Shares [submission.Servers][]byte
 
 // Senders returns the servers whose lists are n bytes long.
-func (p *Points) Senders(n int) (servers []int) {
+func (p *Shares) Senders(n int) (servers []int) {
 	for i, list := range p {
 		if list != nil && len(list) == n {
 			servers = append(servers, i+1)
@@ -30,7 +30,7 @@ func (p *Points) Senders(n int) (servers []int) {
 
 // At returns the values at x of the polynomials of least degree through some servers'
 // lists, which have one length.
-func (p *Points) At(through []int, x int) []byte {
+func (p *Shares) At(through []int, x int) []byte {
 	values := make([]byte, len(p[through[0]-1]))
 	p.add(values, 0, through, Lagrange(through, x))
 	return values
@@ -38,7 +38,7 @@ func (p *Points) At(through []int, x int) []byte {
 
 // Fits reports whether each of some servers' lists lies on the polynomials through
 // some others'. All the lists have one length.
-func (p *Points) Fits(servers, through []int) bool {
+func (p *Shares) Fits(servers, through []int) bool {
 	block := make([]byte, 16<<10) // few enough bytes to stay in cache
 	for _, server := range servers {
 		factors, list := Lagrange(through, server), p[server-1]
@@ -54,7 +54,7 @@ func (p *Points) Fits(servers, through []int) bool {
 	return true
 }
 
-func (p *Points) add(dst []byte, from int, servers []int, factors []byte) {
+func (p *Shares) add(dst []byte, from int, servers []int, factors []byte) {
 	for i, server := range servers {
 		bulk.AddScaled(dst, p[server-1][from:from+len(dst)], factors[i])
 	}
@@ -64,14 +64,14 @@ func (p *Points) add(dst []byte, from int, servers []int, factors []byte) {
 type Opened struct {
 	Secrets []byte // their values at zero
 
-	points Points
+	points Shares
 	three  []int // of the five
 }
 
 // Open returns the n quadratics on which five servers' lists lie, or false if there are
 // none. Three or four are never enough: two liars can put a wrong quadratic through any
 // two honest points.
-func Open(p Points, n int) (*Opened, bool) {
+func Open(p Shares, n int) (*Opened, bool) {
 	for five := range Choose(p.Senders(n), Quorum) {
 		if p.Fits(five[3:], five[:3]) {
 			o := &Opened{Secrets: p.At(five[:3], 0), three: five[:3]}

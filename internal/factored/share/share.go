@@ -34,20 +34,20 @@ var weights = func() (weights [submission.Pairs][submission.Servers]byte) {
 // vanishes on the pair. The summands that a server lacks have weight zero.
 func Weight(pair submission.Pair, server int) byte { return weights[pair][server-1] }
 
-// VeilKeys are a key for each of a server's pairs, in order.
-type VeilKeys [len(submission.Seeds{})][32]byte
+// ZeroShareKeys are a key for each of a server's pairs, in order.
+type ZeroShareKeys [len(submission.Seeds{})][32]byte
 
 // A Share is one server's share of a client's submission, or of a server's
 // contribution.
 //
 // It does not keep the share of the picks, which is a byte for each cell: 400 MB for
-// a round of 50,000 clients, and 3 GB if they all post. [Share.Picks] expands the
+// a round of 50,000 clients, and 3 GB if they all post. [Share.Selectors] expands the
 // seeds again each time.
 type Share struct {
 	claim.Values
-	Square gf.Word              // of the tag
-	Cells  [table.Lanes]gf.Word // those that the tag names
-	Veils  VeilKeys             // not shares, but the summands themselves
+	Square   gf.Element              // of the tag
+	Cells    [table.Lanes]gf.Element // those that the tag names
+	ZeroKeys ZeroShareKeys           // not shares, but the summands themselves
 
 	server   int
 	masked   []byte // the picks, as the header has them
@@ -68,16 +68,16 @@ func New(masked []byte, summands claim.Summands, server int, w table.Width) *Sha
 	s := &Share{server: server, masked: picks, summands: summands}
 	// The tag's square and its cells are linear over bits but not over bytes. So they
 	// are worked out for each summand, before it is weighed.
-	const derivedSize = (1 + table.Lanes) * gf.WordSize
+	const derivedSize = (1 + table.Lanes) * gf.ElementSize
 	const size = derivedSize + claim.ValuesSize
-	buffer := make([]byte, 2*size+len(s.Veils[0]))
+	buffer := make([]byte, 2*size+len(s.ZeroKeys[0]))
 	defer clear(buffer)
 	sum, term := buffer[:size], buffer[size:]
 	add := func(weight byte) {
 		x := gf.At(term[derivedSize+table.TextSize:], 0)
 		derived := gf.Append(term[:0], x.Square())
 		for lane := range table.Lanes {
-			derived = gf.Append(derived, gf.Word(w.Cell(x, lane)))
+			derived = gf.Append(derived, gf.Element(w.Cell(x, lane)))
 		}
 		bulk.AddScaled(sum, term[:size], weight)
 		clear(term)
@@ -86,18 +86,18 @@ func New(masked []byte, summands claim.Summands, server int, w table.Width) *Sha
 	add(1) // a public value is its own share
 	for i, pair := range submission.PairsOf(server) {
 		summands(term[derivedSize:], claim.PartValues, pair)
-		copy(s.Veils[i][:], term[size:])
+		copy(s.ZeroKeys[i][:], term[size:])
 		add(Weight(pair, server))
 	}
 	s.Square = gf.At(sum, 0)
-	s.Read(gf.Read(s.Cells[:], sum[gf.WordSize:]))
+	s.Read(gf.Read(s.Cells[:], sum[gf.ElementSize:]))
 	return s
 }
 
-// Picks sets dst to the share of the picks, a byte for each cell, after a shift. If
+// Selectors sets dst to the share of the picks, a byte for each cell, after a shift. If
 // dst has fewer cells than the round's table, each lane is folded to fit. Scratch is
 // as long as the round's picks, and is left zero, as it must be found.
-func (s *Share) Picks(dst, scratch []byte, shift gf.Word) {
+func (s *Share) Selectors(dst, scratch []byte, shift gf.Element) {
 	w := table.Width(len(dst) / table.Lanes)
 	clear(dst)
 	add := func(weight byte) {
@@ -107,7 +107,7 @@ func (s *Share) Picks(dst, scratch []byte, shift gf.Word) {
 	copy(scratch, s.masked)
 	add(1)
 	for _, pair := range submission.PairsOf(s.server) {
-		s.summands(scratch, claim.PartPicks, pair)
+		s.summands(scratch, claim.PartSelectors, pair)
 		add(Weight(pair, s.server))
 	}
 	for lane := range table.Lanes {

@@ -16,7 +16,7 @@ import (
 var all = []int{1, 2, 3, 4, 5, 6, 7}
 
 // open returns the secrets, and the servers that sent something else than their shares.
-func open(points Points, n int) (secrets []byte, liars []int, ok bool) {
+func open(points Shares, n int) (secrets []byte, liars []int, ok bool) {
 	o, ok := Open(points, n)
 	if !ok {
 		return nil, nil, false
@@ -32,7 +32,7 @@ func open(points Points, n int) (secrets []byte, liars []int, ok bool) {
 // openAll opens what each server works out.
 func openAll(t *testing.T, of func(server int) []byte) []byte {
 	t.Helper()
-	var points Points
+	var points Shares
 	for i := range points {
 		points[i] = of(i + 1)
 	}
@@ -46,8 +46,8 @@ func openAll(t *testing.T, of func(server int) []byte) []byte {
 func TestSharesOpenToWhatTheClientMeant(t *testing.T) {
 	const w = table.Width(256)
 	random := rand.New(rand.NewPCG(1, 2))
-	x, text := gf.Word(random.Uint64()), table.TextOf(record.Post{Text: "a post", Nonce: 7})
-	d := submission.Draw([32]byte{1}, 2, 3)
+	x, text := gf.Element(random.Uint64()), table.TextOf(record.Post{Text: "a post", Nonce: 7})
+	d := submission.NewDraft([32]byte{1}, 2, 3)
 	d.Header.Claim = claim.New(claim.OfDraft(d), w, x, &text)
 
 	want := gf.Append(text[:], x, x.Square(), x.Cube(), x&255, x>>16&255, x>>32&255, x>>48&255)
@@ -59,15 +59,15 @@ func TestSharesOpenToWhatTheClientMeant(t *testing.T) {
 	}
 
 	for folded := table.MinWidth; folded <= w; folded *= 2 {
-		for low := range gf.Word(8) {
-			shift := gf.Word(random.Uint64())&^7 | low
+		for low := range gf.Element(8) {
+			shift := gf.Element(random.Uint64())&^7 | low
 			want := make([]byte, folded.Cells())
 			for lane := range table.Lanes {
 				want[lane*int(folded)+folded.Cell(x^shift, lane)] = 1
 			}
 			if got := openAll(t, func(server int) []byte {
 				picks := bytes.Repeat([]byte{9}, len(want))
-				Of(d.Held(server), server, w).Picks(picks, make([]byte, w.PicksSize()), shift)
+				Of(d.Held(server), server, w).Selectors(picks, make([]byte, w.SelectorsSize()), shift)
 				return picks
 			}); !bytes.Equal(got, want) {
 				t.Fatalf("at width %d and shift %#x the picks are %x", folded, shift, got)
@@ -90,7 +90,7 @@ func TestWeights(t *testing.T) {
 }
 
 // deal shares secrets on quadratics, term by term.
-func deal(secrets []byte) (points Points) {
+func deal(secrets []byte) (points Shares) {
 	for i := range points {
 		j := byte(i + 1)
 		for k, s := range secrets {

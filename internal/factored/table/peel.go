@@ -10,8 +10,8 @@ import (
 
 // Peel returns the tags in a table of tags, in ascending order. It reports false if
 // something is left in the table. It ends on any input.
-func Peel(w Width, table []byte) (tags []gf.Word, ok bool) {
-	type cell struct{ tag, cube gf.Word }
+func Peel(w Width, table []byte) (tags []gf.Element, ok bool) {
+	type cell struct{ tag, cube gf.Element }
 	cells, queue := make([]cell, w.Cells()), make([]int, w.Cells())
 	for i := range cells {
 		var b [TagSize]byte
@@ -40,8 +40,8 @@ func Peel(w Width, table []byte) (tags []gf.Word, ok bool) {
 }
 
 // ascending reports whether each tag is greater than the one before, and than zero.
-func ascending(tags []gf.Word) bool {
-	var last gf.Word
+func ascending(tags []gf.Element) bool {
+	var last gf.Element
 	for _, tag := range tags {
 		if tag <= last {
 			return false
@@ -67,13 +67,13 @@ type Plan struct {
 
 // A step takes a post from a cell in which it is alone.
 type step struct {
-	tag  gf.Word
+	tag  gf.Element
 	cell int
 }
 
-// Fold returns the plan for the least width, up to most, at which all the tags peel.
+// NarrowestPlan returns the plan for the least width, up to most, at which all the tags peel.
 // It reports false if there is none, or if a tag is zero, repeats or is out of order.
-func Fold(tags []gf.Word, most Width) (*Plan, bool) {
+func NarrowestPlan(tags []gf.Element, most Width) (*Plan, bool) {
 	for w := MinWidth; w <= most && ascending(tags); w *= 2 {
 		if steps := order(w, tags); len(steps) == len(tags) {
 			return &Plan{w, steps}, true
@@ -83,9 +83,9 @@ func Fold(tags []gf.Word, most Width) (*Plan, bool) {
 }
 
 // order peels as many of the tags as it can.
-func order(w Width, tags []gf.Word) (steps []step) {
-	counts, sums, queue := make([]int, w.Cells()), make([]gf.Word, w.Cells()), make([]int, w.Cells())
-	add := func(tag gf.Word, count int) {
+func order(w Width, tags []gf.Element) (steps []step) {
+	counts, sums, queue := make([]int, w.Cells()), make([]gf.Element, w.Cells()), make([]int, w.Cells())
+	add := func(tag gf.Element, count int) {
 		for lane := range Lanes {
 			counts[w.index(tag, lane)] += count
 			sums[w.index(tag, lane)] ^= tag

@@ -20,7 +20,7 @@ const (
 	// Lanes is the number of cells that a post takes.
 	Lanes = 4
 	// TagSize is the length of a cell in a table of tags: a tag and its cube.
-	TagSize = 2 * gf.WordSize
+	TagSize = 2 * gf.ElementSize
 	// TextSize is the length of a cell in a table of texts.
 	TextSize = 1 + record.MaxText + nonceSize
 
@@ -42,19 +42,19 @@ func (w Width) Valid() bool { return MinWidth <= w && w <= MaxWidth && w&(w-1) =
 // Cells returns the number of cells in all lanes.
 func (w Width) Cells() int { return Lanes * int(w) }
 
-// PicksSize returns the length of a list of picks, which has a bit for each cell.
-func (w Width) PicksSize() int { return w.Cells() / 8 }
+// SelectorsSize returns the length of a list of picks, which has a bit for each cell.
+func (w Width) SelectorsSize() int { return w.Cells() / 8 }
 
 // Cell returns the cell that a tag names, counted from the start of its lane. It is
 // linear over bits.
-func (w Width) Cell(tag gf.Word, lane int) int { return int(tag>>(16*lane)) & int(w-1) }
+func (w Width) Cell(tag gf.Element, lane int) int { return int(tag>>(16*lane)) & int(w-1) }
 
 // index is Cell, counted from the start of a row.
-func (w Width) index(tag gf.Word, lane int) int { return lane*int(w) + w.Cell(tag, lane) }
+func (w Width) index(tag gf.Element, lane int) int { return lane*int(w) + w.Cell(tag, lane) }
 
-// Pick adds bit, which is 0 or 1, to the four picks that a tag names. It touches
+// Select adds bit, which is 0 or 1, to the four picks that a tag names. It touches
 // every byte of picks alike, whatever the tag and the bit.
-func (w Width) Pick(picks []byte, tag gf.Word, bit byte) {
+func (w Width) Select(picks []byte, tag gf.Element, bit byte) {
 	for lane := range Lanes {
 		cell, row := w.Cell(tag, lane), picks[lane*int(w)/8:][:w/8]
 		pick := bit << (cell & 7)

@@ -16,7 +16,7 @@ import (
 var trials = flag.Int("trials", 10, "rounds for each size in TestHowOftenDecodingFails")
 
 // add puts a payload in the four cells that a tag names.
-func add(table []byte, w Width, tag gf.Word, payload []byte) {
+func add(table []byte, w Width, tag gf.Element, payload []byte) {
 	for lane := range Lanes {
 		cell := int(uint16(tag>>(16*lane))) % int(w)
 		for row, b := range payload {
@@ -25,7 +25,7 @@ func add(table []byte, w Width, tag gf.Word, payload []byte) {
 	}
 }
 
-func tableOfTags(w Width, tags []gf.Word) []byte {
+func tableOfTags(w Width, tags []gf.Element) []byte {
 	table := make([]byte, TagSize*w.Cells())
 	for _, tag := range tags {
 		add(table, w, tag, gf.Append(nil, tag, tag.Cube()))
@@ -33,9 +33,9 @@ func tableOfTags(w Width, tags []gf.Word) []byte {
 	return table
 }
 
-func draw(random *rand.Rand, n int) (tags []gf.Word) {
+func draw(random *rand.Rand, n int) (tags []gf.Element) {
 	for range n {
-		tags = append(tags, gf.Word(random.Uint64()))
+		tags = append(tags, gf.Element(random.Uint64()))
 	}
 	slices.Sort(tags)
 	return tags
@@ -46,7 +46,7 @@ func TestTagsAndTextsComeBack(t *testing.T) {
 	for n, want := range map[int]Width{0: 8, 1: 8, 1000: 512, 1400: 512, 4000: 2048} {
 		tags := draw(random, n)
 		got, ok := Peel(2048, tableOfTags(2048, tags))
-		plan, folds := Fold(got, 2048)
+		plan, folds := NarrowestPlan(got, 2048)
 		if !ok || !folds || !slices.Equal(got, tags) || plan.Width != want {
 			t.Fatalf("%d tags came back as %d, with the plan %v", n, len(got), plan)
 		}
@@ -92,22 +92,22 @@ func TestHowOftenDecodingFails(t *testing.T) {
 
 func TestPeelRefusesWhatIsNotASetOfTags(t *testing.T) {
 	const tag = 0x0001000200030004
-	short := tableOfTags(8, []gf.Word{tag})
+	short := tableOfTags(8, []gf.Element{tag})
 	short[4], short[8*32+4] = 0, 0 // in one lane it is something else
-	endless := tableOfTags(8, []gf.Word{tag})
+	endless := tableOfTags(8, []gf.Element{tag})
 	for row := range TagSize {
 		endless[row*32+4] = 0 // peeling three cells fills the fourth, and so on for ever
 	}
 	for name, table := range map[string][]byte{
 		"a damaged cell": short, "a missing cell": endless,
-		"two tags in the same cells": tableOfTags(8, []gf.Word{tag, tag | 1<<63}),
+		"two tags in the same cells": tableOfTags(8, []gf.Element{tag, tag | 1<<63}),
 	} {
 		if tags, ok := Peel(8, table); ok {
 			t.Errorf("%s gave %x", name, tags)
 		}
 	}
-	for _, tags := range [][]gf.Word{{0}, {2, 1}, {1, 1}, {tag, tag | 1<<63}} {
-		if _, ok := Fold(tags, MaxWidth); ok {
+	for _, tags := range [][]gf.Element{{0}, {2, 1}, {1, 1}, {tag, tag | 1<<63}} {
+		if _, ok := NarrowestPlan(tags, MaxWidth); ok {
 			t.Errorf("%x folded", tags)
 		}
 	}
@@ -115,11 +115,11 @@ func TestPeelRefusesWhatIsNotASetOfTags(t *testing.T) {
 
 func TestTextsOfEqualTagsAreMissed(t *testing.T) {
 	table := make([]byte, TextSize*MinWidth.Cells())
-	for i, tag := range []gf.Word{0x0001000100010001, 0x0002000200020002, 0x0002000200020002} {
+	for i, tag := range []gf.Element{0x0001000100010001, 0x0002000200020002, 0x0002000200020002} {
 		text := TextOf(record.Post{Text: "abc"[i:]})
 		add(table, MinWidth, tag, text[:])
 	}
-	plan, _ := Fold([]gf.Word{0x0001000100010001}, MinWidth)
+	plan, _ := NarrowestPlan([]gf.Element{0x0001000100010001}, MinWidth)
 	if posts, complete := plan.Texts(table); complete || len(posts) != 1 {
 		t.Fatalf("got %v, complete: %v", posts, complete)
 	}
@@ -128,16 +128,16 @@ func TestTextsOfEqualTagsAreMissed(t *testing.T) {
 func TestPick(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 5))
 	for w := MinWidth; w <= MaxWidth; w *= 2 {
-		for _, tag := range append(draw(random, 20), 0, ^gf.Word(0)) {
-			picks, want := make([]byte, w.PicksSize()), make([]byte, w.PicksSize())
-			if w.Pick(picks, tag, 0); !bytes.Equal(picks, want) {
+		for _, tag := range append(draw(random, 20), 0, ^gf.Element(0)) {
+			picks, want := make([]byte, w.SelectorsSize()), make([]byte, w.SelectorsSize())
+			if w.Select(picks, tag, 0); !bytes.Equal(picks, want) {
 				t.Fatal("no post picked something")
 			}
 			for lane := range Lanes {
 				cell := lane*int(w) + int(uint16(tag>>(16*lane)))%int(w)
 				want[cell/8] |= 1 << (cell % 8)
 			}
-			if w.Pick(picks, tag, 1); !bytes.Equal(picks, want) {
+			if w.Select(picks, tag, 1); !bytes.Equal(picks, want) {
 				t.Fatalf("%#x picked the wrong cells at width %d", tag, w)
 			}
 		}

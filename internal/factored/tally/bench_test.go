@@ -35,12 +35,12 @@ func BenchmarkServer(b *testing.B) {
 			}
 			step("admit", func() { w.round(1) }) // before the close, and here on one core
 			step("audit", func() { _, tests := a.Claims(); tests(claims) })
-			step("open", func() { share.Open(share.Points{claims, claims, claims, claims, claims, claims, claims}, len(claims)) })
-			step("tags", func() { a.Table(Tags, c.width, nil).Point() })
-			step("texts", func() { a.Table(Texts, c.folded, nil).Point() })
+			step("open", func() { share.Open(share.Shares{claims, claims, claims, claims, claims, claims, claims}, len(claims)) })
+			step("tags", func() { a.Table(Tags, c.width, nil).ProductShare() })
+			step("texts", func() { a.Table(Texts, c.folded, nil).ProductShare() })
 			for payload, width := range []table.Width{Tags: c.width, Texts: c.folded} {
 				check := a.Table(Payload(payload), width, nil).Check(FirstCheck, claim.Coin{})
-				step([]string{"check-tags", "check-texts"}[payload], func() { check.Truth(check.Blinded()) })
+				step([]string{"check-tags", "check-texts"}[payload], func() { check.SketchShare(check.Blinded()) })
 			}
 		})
 	}

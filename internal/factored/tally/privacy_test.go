@@ -31,7 +31,7 @@ func inject(summands claim.Summands, pair submission.Pair, by map[claim.Part][]b
 }
 
 // shifted returns a client's picks and payload in a table, in the clear.
-func shifted(t *Table, tag gf.Word, text table.Text) (picks, payload []byte) {
+func shifted(t *Table, tag gf.Element, text table.Text) (picks, payload []byte) {
 	picks = make([]byte, t.Width.Cells())
 	for lane := range table.Lanes {
 		picks[lane*int(t.Width)+t.Width.Cell(tag, lane)] = min(text[0], 1)
@@ -59,25 +59,25 @@ func impersonate(w *world, p *play, place, other int, pair submission.Pair) *mem
 			by.B[k] ^= gf.At(factors, 1)
 		}
 		for lane, lambda := range c.Lambda {
-			by.N[lane] ^= lambda.Mul((c.Alpha ^ gf.Word(w.width.Cell(who.x, lane))).Inv()).Scale(min(who.text[0], 1))
+			by.N[lane] ^= lambda.Mul((c.Alpha ^ gf.Element(w.width.Cell(who.x, lane))).Inv()).Scale(min(who.text[0], 1))
 		}
 		by.M[0] ^= c.Tau[0].Mul(who.x.Square())
 	}
 	for k, b := range by.B {
 		by.M[1+k] = c.Tau[1+k].Mul(b)
 	}
-	values := gf.Append(make([]byte, claim.StatedSize), slices.Concat(by.A[:], by.B[:], by.M[:], by.N[:])...)
+	values := gf.Append(make([]byte, claim.MaskedSize), slices.Concat(by.A[:], by.B[:], by.M[:], by.N[:])...)
 
 	// An honest claim under those masks differs from the header's. The summand takes that up.
 	honest := claim.New(inject(m.summands, pair, map[claim.Part][]byte{claim.PartValues: values}), w.width, twin.x, &twin.text)
 	picks, stated := claim.Split(xor(honest, m.draft.Header.Claim))
 	copy(values, stated)
-	twin.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartPicks: picks, claim.PartValues: values})
+	twin.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartSelectors: picks, claim.PartValues: values})
 	return twin
 }
 
 // veilOf returns the streams under which a pair's veil is exactly the given points, if any do.
-func veilOf(points share.Points, pair submission.Pair) (g, h []byte, ok bool) {
+func veilOf(points share.Shares, pair submission.Pair) (g, h []byte, ok bool) {
 	// Two servers outside the pair give two equations g + j·h = point / (j·f(j)).
 	outside := slices.DeleteFunc([]int{1, 2, 3, 4, 5, 6, 7}, pair.Has)
 	i, j := byte(outside[0]), byte(outside[1])
@@ -90,14 +90,14 @@ func veilOf(points share.Points, pair submission.Pair) (g, h []byte, ok bool) {
 	}
 	for i, point := range points {
 		veil := make([]byte, len(point))
-		if reveal.Veil(veil, slices.Concat(g, h), pair, i+1); !bytes.Equal(veil, point) {
+		if reveal.AddZeroShare(veil, slices.Concat(g, h), pair, i+1); !bytes.Equal(veil, point) {
 			return nil, nil, false
 		}
 	}
 	return g, h, true
 }
 
-func difference(a, b share.Points) share.Points {
+func difference(a, b share.Shares) share.Shares {
 	return seven(func(i int) []byte { return xor(a[i], b[i]) })
 }
 
@@ -139,8 +139,8 @@ func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
 func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
 	w := newWorld(t, 1, 16)
 	w.crowd(3, 2)
-	points := func(payload Payload, width table.Width) share.Points {
-		return seven(func(i int) []byte { return w.round(i+1).Audit(claim.Coin{}).Table(payload, width, nil).Point() })
+	points := func(payload Payload, width table.Width) share.Shares {
+		return seven(func(i int) []byte { return w.round(i+1).Audit(claim.Coin{}).Table(payload, width, nil).ProductShare() })
 	}
 	seen := map[[16]byte]bool{{}: true}
 	for pair := range submission.Pair(submission.Pairs) {
@@ -167,9 +167,9 @@ func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
 func TestTrapNoMaskOrCoinIsOpenedTwice(t *testing.T) {
 	w := newWorld(t, 2, 16)
 	p := w.expect(nil, w.crowd(6, 2))
-	seen := map[gf.Word]bool{}
+	seen := map[gf.Element]bool{}
 	for n, opened := range p.opened {
-		for i := range len(opened) / gf.WordSize {
+		for i := range len(opened) / gf.ElementSize {
 			if word := gf.At(opened, i); seen[word] && n != 2 { // the tests are all zero
 				t.Fatalf("word %d of opening %d was opened before", i, n)
 			}

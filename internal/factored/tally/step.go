@@ -19,12 +19,12 @@ const (
 	auditSteps
 )
 
-// PointStep returns the step at which a server sends its point.
-func (p Payload) PointStep() int { return auditSteps + int(p)*(1+3*Checks) }
+// ProductShareStep returns the step at which a server sends its point.
+func (p Payload) ProductShareStep() int { return auditSteps + int(p)*(1+3*Checks) }
 
 // CheckSteps returns the steps of check k.
 func (p Payload) CheckSteps(k int) (coin, blinded, truth int) {
-	first := p.PointStep() + 1 + 3*(k-FirstCheck)
+	first := p.ProductShareStep() + 1 + 3*(k-FirstCheck)
 	return first, first + 1, first + 2
 }
 
@@ -37,12 +37,12 @@ type Step struct {
 // Steps returns the steps of a round, in order.
 func Steps(w table.Width) []Step {
 	const coin = len(claim.Coin{})
-	steps := []Step{StepCoin: {"coin", coin, 0}, StepClaims: {"claims", 0, audit.ClaimsSize}, StepTests: {"tests", 0, gf.WordSize}}
+	steps := []Step{StepCoin: {"coin", coin, 0}, StepClaims: {"claims", 0, audit.ClaimsSize}, StepTests: {"tests", 0, gf.ElementSize}}
 	for p, name := range []string{Tags: "tags", Texts: "texts"} {
 		steps = append(steps, Step{name, Payload(p).Size() * w.Cells(), 0})
 		for k := FirstCheck; k <= LastCheck; k++ {
 			check := fmt.Sprintf("%s_check%d_", name, k)
-			steps = append(steps, Step{check + "coin", coin, 0}, Step{check + "factors", 0, reveal.FactorsSize}, Step{check + "fingerprint", gf.WordSize, 0})
+			steps = append(steps, Step{check + "coin", coin, 0}, Step{check + "factors", 0, reveal.FactorsSize}, Step{check + "fingerprint", gf.ElementSize, 0})
 		}
 	}
 	return steps

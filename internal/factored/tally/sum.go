@@ -17,14 +17,14 @@ type Sum struct {
 	// Coin is the audit's, which gives the shifts. After the verdict, five shares of it
 	// may never exist again.
 	Coin claim.Coin
-	Tags []gf.Word // ascending
+	Tags []gf.Element // ascending
 	Plan *table.Plan
 }
 
 const sumHeader = len(claim.Coin{}) + 4
 
 // MaxSum returns the length of the longest sum of a round.
-func MaxSum(w table.Width) int { return sumHeader + w.Cells()*gf.WordSize }
+func MaxSum(w table.Width) int { return sumHeader + w.Cells()*gf.ElementSize }
 
 // NewSum peels a round's table of tags. It reports false if the round is overfull.
 func (r *Round) NewSum(coin claim.Coin, tags []byte) (*Sum, bool) {
@@ -32,7 +32,7 @@ func (r *Round) NewSum(coin claim.Coin, tags []byte) (*Sum, bool) {
 	if !ok {
 		return nil, false
 	}
-	plan, ok := table.Fold(peeled, r.Width)
+	plan, ok := table.NarrowestPlan(peeled, r.Width)
 	return &Sum{coin, peeled, plan}, ok
 }
 
@@ -46,12 +46,12 @@ func (r *Round) HashSum(b []byte) [32]byte { return r.hash(labelSum, b) }
 
 // ParseSum is the inverse of [Sum.Bytes].
 func (r *Round) ParseSum(b []byte) (*Sum, error) {
-	if len(b) < sumHeader || len(b) > MaxSum(r.Width) || (len(b)-sumHeader)%gf.WordSize != 0 {
+	if len(b) < sumHeader || len(b) > MaxSum(r.Width) || (len(b)-sumHeader)%gf.ElementSize != 0 {
 		return nil, errors.New("the sum has a length that no sum has")
 	}
-	s := &Sum{Coin: claim.Coin(b), Tags: make([]gf.Word, (len(b)-sumHeader)/gf.WordSize)}
+	s := &Sum{Coin: claim.Coin(b), Tags: make([]gf.Element, (len(b)-sumHeader)/gf.ElementSize)}
 	gf.Read(s.Tags, b[sumHeader:])
-	plan, ok := table.Fold(s.Tags, r.Width)
+	plan, ok := table.NarrowestPlan(s.Tags, r.Width)
 	if !ok || uint32(plan.Width) != binary.BigEndian.Uint32(b[len(s.Coin):]) {
 		return nil, errors.New("the sum's tags do not fold to its width")
 	}

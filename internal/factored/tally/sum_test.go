@@ -12,8 +12,8 @@ import (
 
 func TestASumHasOneOfFewLengths(t *testing.T) {
 	r := &Round{Width: federation.MinWidth}
-	sum, _ := r.NewSum(claim.Coin{}, make([]byte, r.Width.Cells()*2*gf.WordSize))
-	for _, n := range []int{sumHeader - gf.WordSize, sumHeader + 1, MaxSum(r.Width) + gf.WordSize} {
+	sum, _ := r.NewSum(claim.Coin{}, make([]byte, r.Width.Cells()*2*gf.ElementSize))
+	for _, n := range []int{sumHeader - gf.ElementSize, sumHeader + 1, MaxSum(r.Width) + gf.ElementSize} {
 		b := slices.Concat(sum.Bytes(), make([]byte, n))[:n]
 		if _, err := r.ParseSum(b); err == nil || !strings.Contains(err.Error(), "length") {
 			t.Errorf("%d bytes: %v", n, err)

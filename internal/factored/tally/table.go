@@ -46,7 +46,7 @@ type Table struct {
 
 type participant struct {
 	*share.Share
-	shift gf.Word
+	shift gf.Element
 }
 
 // Table returns the table of a payload, without the clients at some places, which are
@@ -77,7 +77,7 @@ func (t *Table) Hash(server int, point []byte) [32]byte { return t.hash(labelPoi
 type factors struct{ picks, payloads, scratch []byte }
 
 func (t *Table) newFactors() *factors {
-	return &factors{make([]byte, batch*t.Width.Cells()), make([]byte, batch*t.Payload.Size()), make([]byte, t.round.Width.PicksSize())}
+	return &factors{make([]byte, batch*t.Width.Cells()), make([]byte, batch*t.Payload.Size()), make([]byte, t.round.Width.SelectorsSize())}
 }
 
 func (f *factors) erase() { clear(f.picks); clear(f.payloads) }
@@ -87,7 +87,7 @@ func (f *factors) erase() { clear(f.picks); clear(f.payloads) }
 func (t *Table) expand(f *factors, run []participant) (picks, payloads []byte) {
 	payloads = f.payloads[:0]
 	for i, p := range run {
-		p.Picks(place(f.picks, i, t.Width.Cells()), f.scratch, p.shift)
+		p.Selectors(place(f.picks, i, t.Width.Cells()), f.scratch, p.shift)
 		if t.Payload == Tags {
 			payloads = audit.Tag(payloads, p.Share, p.shift)
 		} else {
@@ -97,8 +97,8 @@ func (t *Table) expand(f *factors, run []participant) (picks, payloads []byte) {
 	return f.picks[:len(run)*t.Width.Cells()], payloads
 }
 
-// Point returns the server's veiled point.
-func (t *Table) Point() []byte {
+// ProductShare returns the server's veiled point.
+func (t *Table) ProductShare() []byte {
 	point := make([]byte, t.Size())
 	var mu sync.Mutex
 	add := func(part []byte) {
@@ -121,10 +121,10 @@ func (t *Table) Point() []byte {
 		part, streams := make([]byte, len(point)), make([]byte, 2*len(point))
 		for from, to := range mine {
 			for i := from; i < to; i++ {
-				sum := t.round.total(func(s *share.Share) []byte { return s.Veils[i][:] })
+				sum := t.round.total(func(s *share.Share) []byte { return s.ZeroKeys[i][:] })
 				key := t.hash(labelVeil, int(pairs[i]), sum)
 				gf.AddStream(streams, &key)
-				reveal.Veil(part, streams, pairs[i], t.round.Server)
+				reveal.AddZeroShare(part, streams, pairs[i], t.round.Server)
 				clear(streams)
 				clear(sum)
 			}
@@ -176,9 +176,9 @@ func (c *Check) Blinded() []byte {
 	return blinded
 }
 
-// Truth returns the share of the true table's fingerprint, given the opened factors.
-func (c *Check) Truth(blinded []byte) []byte {
-	var sum gf.Word
+// SketchShare returns the share of the true table's fingerprint, given the opened factors.
+func (c *Check) SketchShare(blinded []byte) []byte {
+	var sum gf.Element
 	for i := range c.table.participants {
 		sum ^= c.tripleOf(i).Product(place(blinded, i, reveal.FactorsSize))
 	}

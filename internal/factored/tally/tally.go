@@ -85,25 +85,25 @@ func (r *Round) Audit(coin claim.Coin) *Audit {
 // opened claims into the shares of their tests.
 func (a *Audit) Claims() (claims []byte, tests func(opened []byte) []byte) {
 	r := a.round
-	claims, lanes := make([]byte, len(r.Clients)*audit.ClaimsSize), make([]gf.Word, len(r.Clients))
+	claims, lanes := make([]byte, len(r.Clients)*audit.ClaimsSize), make([]gf.Element, len(r.Clients))
 	spread(len(r.Clients), batch, func(mine runs) {
-		picks, scratch := make([]byte, r.Width.Cells()), make([]byte, r.Width.PicksSize())
+		picks, scratch := make([]byte, r.Width.Cells()), make([]byte, r.Width.SelectorsSize())
 		defer clear(picks)
 		for from, to := range mine {
 			for i := from; i < to; i++ {
-				r.Clients[i].Picks(picks, scratch, 0)
+				r.Clients[i].Selectors(picks, scratch, 0)
 				_, lanes[i] = a.challenge.Claims(place(claims, i, audit.ClaimsSize)[:0], r.Clients[i], picks)
 			}
 		}
 	})
 	return claims, func(opened []byte) []byte {
 		defer clear(lanes)
-		tests := make([]byte, len(r.Clients)*gf.WordSize)
+		tests := make([]byte, len(r.Clients)*gf.ElementSize)
 		spread(len(r.Clients), batch, func(mine runs) {
 			for from, to := range mine {
 				for i := from; i < to; i++ {
 					test := a.challenge.Test(r.Clients[i], place(opened, i, audit.ClaimsSize), lanes[i])
-					gf.Append(place(tests, i, gf.WordSize)[:0], test)
+					gf.Append(place(tests, i, gf.ElementSize)[:0], test)
 				}
 			}
 		})
@@ -114,7 +114,7 @@ func (a *Audit) Claims() (claims []byte, tests func(opened []byte) []byte) {
 // Convicted returns the places, among the round's clients, of those whose opened
 // tests are not zero.
 func Convicted(tests []byte) (places []int) {
-	for i := range len(tests) / gf.WordSize {
+	for i := range len(tests) / gf.ElementSize {
 		if gf.At(tests, i) != 0 {
 			places = append(places, i)
 		}

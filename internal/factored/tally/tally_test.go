@@ -29,9 +29,9 @@ func TestTooManyPostsAreOverfull(t *testing.T) {
 }
 
 // flip adds something to one of the nine words of a masked claim.
-func flip(m *member, word int, by gf.Word) {
+func flip(m *member, word int, by gf.Element) {
 	_, stated := claim.Split(m.draft.Header.Claim)
-	at := stated[table.TextSize+word*gf.WordSize:][:gf.WordSize]
+	at := stated[table.TextSize+word*gf.ElementSize:][:gf.ElementSize]
 	subtle.XORBytes(at, at, gf.Append(nil, by))
 }
 
@@ -39,17 +39,17 @@ func TestMalformedClaimsAreConvicted(t *testing.T) {
 	picks := func(m *member) []byte { picks, _ := claim.Split(m.draft.Header.Claim); return picks }
 	for name, spoil := range map[string]func(*world, *member){
 		"garbage":   func(w *world, m *member) { w.random.Read(m.draft.Header.Claim) },
-		"two posts": func(w *world, m *member) { w.width.Pick(picks(m), w.word(), 1) },
+		"two posts": func(w *world, m *member) { w.width.Select(picks(m), w.word(), 1) },
 		"stuffed": func(w *world, m *member) {
 			for range 5001 {
-				w.width.Pick(picks(m), w.word(), 1)
+				w.width.Select(picks(m), w.word(), 1)
 			}
 		},
 		"other cells than its tag's": func(w *world, m *member) {
-			w.width.Pick(picks(m), m.x, 1)
-			w.width.Pick(picks(m), m.x^1<<32, 1)
+			w.width.Select(picks(m), m.x, 1)
+			w.width.Select(picks(m), m.x^1<<32, 1)
 		},
-		"the first lane only": func(w *world, m *member) { w.width.Pick(picks(m), m.x, 1); picks(m)[m.x&63/8] ^= 1 << (m.x & 7) },
+		"the first lane only": func(w *world, m *member) { w.width.Select(picks(m), m.x, 1); picks(m)[m.x&63/8] ^= 1 << (m.x & 7) },
 		"all but that lane":   func(w *world, m *member) { picks(m)[m.x&63/8] ^= 1 << (m.x & 7) },
 		"other seeds": func(w *world, m *member) {
 			m.draft.Header.Claim = claim.New(w.draw(m.draft.Header.Client).summands, w.width, m.x, &m.text)
@@ -77,7 +77,7 @@ func TestEveryPickAndEveryWordIsAudited(t *testing.T) {
 			w.join(text).draft.Header.Claim[cell/8] ^= 1 << (cell % 8)
 		}
 		for word := range 9 {
-			for _, by := range []gf.Word{1, 1 << 63} {
+			for _, by := range []gf.Element{1, 1 << 63} {
 				convicted = append(convicted, len(w.clients))
 				flip(w.join(text), word, by)
 			}
@@ -118,7 +118,7 @@ func TestTrapColludersCannotChooseTagsOrCells(t *testing.T) {
 		w.joinAs(text, 0)
 		texts = append(texts, text)
 	}
-	var bits gf.Word // those in which some colluder's tag is not zero
+	var bits gf.Element // those in which some colluder's tag is not zero
 	p := w.expect(nil, texts)
 	for _, shift := range p.audit.challenge.Shifts[2:] {
 		if !slices.Contains(p.sum.Tags, shift) {
@@ -143,7 +143,7 @@ func TestTrapCoinsAndVeilsDependOnContributions(t *testing.T) {
 			t.Errorf("coin %d is the clients' alone", n)
 		}
 	}
-	point := func(r *Round) []byte { return r.Audit(claim.Coin{}).Table(Tags, 8, nil).Point() }
+	point := func(r *Round) []byte { return r.Audit(claim.Coin{}).Table(Tags, 8, nil).ProductShare() }
 	if bytes.Equal(point(first), point(second)) {
 		t.Error("the veil is the clients' alone")
 	}
@@ -169,9 +169,9 @@ func TestALaterCheckSeesWhatAnEarlierIsBlindTo(t *testing.T) {
 }
 
 // blindSpot returns bytes, not all zero, whose inner product with r is zero.
-func blindSpot(r []gf.Word) []byte {
+func blindSpot(r []gf.Element) []byte {
 	type row struct {
-		value gf.Word
+		value gf.Element
 		bytes []byte
 	}
 	var basis []row

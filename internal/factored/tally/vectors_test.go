@@ -49,7 +49,7 @@ func TestVectors(t *testing.T) {
 		if seed(m, byte(i+1)); text != "" {
 			m.text = table.TextOf(record.Post{Text: text, Nonce: uint64(i + 1)})
 		}
-		m.draft.Header.Claim = claim.New(m.summands, w.width, gf.Word(i+1)*0x0123456789abcdef, &m.text)
+		m.draft.Header.Claim = claim.New(m.summands, w.width, gf.Element(i+1)*0x0123456789abcdef, &m.text)
 		got += fmt.Sprintf("claim of client %d = %x\n", i+1, m.draft.Header.Claim)
 	}
 	w.clients[3].draft.Header.Claim[0] ^= 1

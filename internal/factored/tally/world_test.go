@@ -19,7 +19,7 @@ import (
 type member struct {
 	draft    *submission.Draft
 	summands claim.Summands
-	x        gf.Word
+	x        gf.Element
 	text     table.Text
 }
 
@@ -39,21 +39,21 @@ func newWorld(t testing.TB, seed byte, w table.Width) *world {
 	return world
 }
 
-func (w *world) word() gf.Word { return gf.Word(w.random.Uint64()) }
+func (w *world) word() gf.Element { return gf.Element(w.random.Uint64()) }
 
 func (w *world) draw(client uint32) *member {
 	d := &submission.Draft{Header: &submission.Header{Federation: [32]byte{1}, Round: 2, Client: client}}
 	for pair := range d.Seeds {
 		w.random.Read(d.Seeds[pair][:])
 	}
-	d.Header.Claim = make([]byte, w.width.PicksSize()+claim.StatedSize)
+	d.Header.Claim = make([]byte, w.width.SelectorsSize()+claim.MaskedSize)
 	return &member{draft: d, summands: claim.OfDraft(d)}
 }
 
 // join adds an honest client, with no post if the text is empty.
 func (w *world) join(text string) *member { return w.joinAs(text, w.word()) }
 
-func (w *world) joinAs(text string, x gf.Word) *member {
+func (w *world) joinAs(text string, x gf.Element) *member {
 	m := w.draw(uint32(len(w.clients) + 1))
 	if m.x = x; text != "" {
 		m.text = table.TextOf(record.Post{Text: text, Nonce: uint64(w.word()) & record.MaxNonce})
@@ -88,13 +88,13 @@ func (w *world) round(server int) *Round {
 // A play is all that seven honest servers send and learn in a round in which every
 // check is run.
 type play struct {
-	opens     []share.Points
+	opens     []share.Shares
 	opened    [][]byte
-	points    [2]share.Points
+	points    [2]share.Shares
 	audit     *Audit // server 1's, like the tables and checks
 	tables    [2]*Table
 	checks    [claim.Triples]*Check
-	truths    [claim.Triples]gf.Word
+	truths    [claim.Triples]gf.Element
 	convicted []int
 	sum       *Sum // nil if the round is overfull
 	posts     []record.Post
@@ -119,7 +119,7 @@ func (w *world) play() *play {
 	w.Helper()
 	p := new(play)
 	open := func(of func(i int) []byte) []byte {
-		shares := share.Points(seven(of))
+		shares := share.Shares(seven(of))
 		o, ok := share.Open(shares, len(shares[0]))
 		if !ok || !shares.Fits([]int{4, 5, 6, 7}, []int{1, 2, 3}) {
 			w.Fatalf("opening %d: honest servers disagree", len(p.opens))
@@ -136,7 +136,7 @@ func (w *world) play() *play {
 
 	revealed := func(payload Payload, width table.Width) []byte {
 		tables := seven(func(i int) *Table { return audits[i].Table(payload, width, p.convicted) })
-		p.tables[payload], p.points[payload] = tables[0], seven(func(i int) []byte { return tables[i].Point() })
+		p.tables[payload], p.points[payload] = tables[0], seven(func(i int) []byte { return tables[i].ProductShare() })
 		result, ok := reveal.Unanimous(&p.points[payload], tables[0].Size())
 		if !ok {
 			w.Fatal("honest points lie on no quartic")
@@ -145,8 +145,8 @@ func (w *world) play() *play {
 			coin := claim.Coin(open(func(i int) []byte { return tables[i].Coin(k) }))
 			checks := seven(func(i int) *Check { return tables[i].Check(k, coin) })
 			blinded := open(func(i int) []byte { return checks[i].Blinded() })
-			truth := gf.At(open(func(i int) []byte { return checks[i].Truth(blinded) }), 0)
-			if checks[0].Fingerprint(result) != truth {
+			truth := gf.At(open(func(i int) []byte { return checks[i].SketchShare(blinded) }), 0)
+			if checks[0].Sketch(result) != truth {
 				w.Fatalf("check %d refuses the true table", k)
 			}
 			n := int(payload)*Checks + k - FirstCheck

@@ -84,7 +84,7 @@ func Open(ctx context.Context, o Operator, rules federation.Federation, timeout 
 	if err == nil {
 		fmt.Fprintln(o.Out, "Installed. Waiting until the others have it too: Ctrl-C stops waiting.")
 	}
-	for len(t.unaware()) > 0 && time.Now().Before(t.deadline.Add(farewell)) && wait.For(ctx, askEvery/5) {
+	for len(t.unaware()) > 0 && time.Now().Before(t.deadline.Add(farewell)) && wait.Sleep(ctx, askEvery/5) {
 	}
 	if names := t.unaware(); err == nil && len(names) > 0 {
 		fmt.Fprintf(o.Out, "No word from %s. If they lack it, send them %s, for `lanternwall federation accept`.\n", strings.Join(names, ", "), filepath.Join(o.Home, server.FederationFile))

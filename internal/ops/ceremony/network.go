@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -60,10 +60,10 @@ func serve(l net.Listener, a Address, t *table) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		limits := lobby.Limits{Strangers: 256, Total: 256, Patience: callWait, Rate: 200}
-		lobby.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, _ func()) {
+		limits := connlimit.Limits{Unauthenticated: 256, Total: 256, Timeout: callWait, Rate: 200}
+		connlimit.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, _ func()) {
 			var r request
-			conn, from, _, err := door.AcceptStranger(ctx, raw, 2*maxRequest)
+			conn, from, _, err := door.AcceptUnauthenticated(ctx, raw, 2*maxRequest)
 			if err == nil && receive(conn, maxRequest, &r) == nil {
 				send(conn, t.handle(from, r, time.Now()))
 			}
@@ -98,7 +98,7 @@ func patient(at string, call caller) caller {
 				return view{}, fmt.Errorf("the ceremony at %s has another code. %s: check for a typing slip, or ask the opener for the new address", at, unchanged)
 			case !answered:
 				return view{}, fmt.Errorf("no ceremony answers at %s: ask the opener whether it is still open, and whether their firewall lets you in", at)
-			case r.Installed || try == retries || !wait.For(ctx, time.Second):
+			case r.Installed || try == retries || !wait.Sleep(ctx, time.Second):
 				return view{}, fmt.Errorf("the opener at %s has stopped answering. %s: run this again if the ceremony is still open, or else hold a new one with the same rules", at, unchanged)
 			}
 		}

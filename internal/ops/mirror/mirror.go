@@ -17,8 +17,8 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/internal/withhold"
@@ -84,17 +84,17 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	if err := reader.Learn(m.archive.Federation()); err != nil {
 		return err
 	}
-	lobby.LimitUnsent(listener)
+	connlimit.LimitUnsent(listener)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, m.Site))
 		return nil
 	})
-	group.Go(func() error { lobby.TuneGC(running, 100); return nil })
+	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
 	group.Go(func() error { return m.copy(running, reader, log) })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
 	group.Go(func() error { withhold.Watch(running, m.archive, m.list, m.withheld, log); return nil })
-	group.Go(func() error { withhold.Seek(running, m.archive, reader.Round); return nil })
+	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (m *Mirror) copy(ctx context.Context, reader *bulletin.Reader, log *slog.Lo
 		// Neither a full disk nor a fork is a reason to stop serving the past.
 		if err := m.store(reader.Federation(), round); err != nil {
 			log.Error("cannot store a round; will try again", "round", round.Number, "error", err)
-			wait.For(ctx, 10*time.Second)
+			wait.Sleep(ctx, 10*time.Second)
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 		latest, err := reader.Latest(ctx)
 		switch have := m.archive.Next(); {
 		case err != nil:
-			wait.For(ctx, 10*time.Second)
+			wait.Sleep(ctx, 10*time.Second)
 		case have > latest.Number:
 			log.Info("the mirror has every round, and will copy new ones as they come", "rounds", have)
 			return

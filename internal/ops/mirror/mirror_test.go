@@ -33,7 +33,7 @@ func TestAMirrorAndItsReaderFollowEveryEra(t *testing.T) {
 	log.Publish("by the founders")
 	for seat := 1; seat <= 7; seat++ {
 		key, change := log.Federation.Newcomer(seat, federationtest.Addresses{URL: "http://" + newcomers.Listener.Addr().String()})
-		s := log.Federation.Began()
+		s := log.Federation.LastSuccession()
 		s.Change, s.First = change, uint64(len(log.Rounds))
 		log.Federation = log.Federation.Succeeded(s, key)
 		log.Publish("by their successors")
@@ -45,7 +45,7 @@ func TestAMirrorAndItsReaderFollowEveryEra(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	founders.Config.Handler, newcomers.Config.Handler = web.Signpost(log.Federation.Marshal), web.Handler(rounds.Federation, rounds, web.Options{})
+	founders.Config.Handler, newcomers.Config.Handler = web.StandbyHandler(log.Federation.Marshal), web.Handler(rounds.Federation, rounds, web.Options{})
 	founders.Start()
 	newcomers.Start()
 	if r, err := bulletin.NewReader(founded.Federation).Latest(t.Context()); err != nil || r.Number != 7 {

@@ -40,7 +40,7 @@ func Apply(out io.Writer, home string, f *federation.Federation, fingerprint str
 	if card, err = server.ReadFile(filepath.Join(home, CardFile), federation.ParseServer, advice); err != nil {
 		return card, err
 	}
-	if !card.Identity.Equal(key.Card().Identity) || f.HasSeated(key) {
+	if !card.Identity.Equal(key.Card().Identity) || f.EverHadSeat(key) {
 		return card, errors.New("this folder's keys have been used already: make fresh ones with `lanternwall init`, in a new folder")
 	}
 	if err := durable.WriteFile(filepath.Join(home, server.WaitingFile), nil); err != nil {
@@ -98,8 +98,8 @@ func Amend(ctx context.Context, home string, a Amendment) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if fed.Began().Alike(change) {
-		return fmt.Sprintf("Nothing to vote on: that change took effect at round %d.", fed.Began().First), nil
+	if fed.LastSuccession().Alike(change) {
+		return fmt.Sprintf("Nothing to vote on: that change took effect at round %d.", fed.LastSuccession().First), nil
 	}
 	if err := fed.Allows(change); err != nil {
 		return "", err
@@ -109,7 +109,7 @@ func Amend(ctx context.Context, home string, a Amendment) (string, error) {
 	}
 	wanted := server.StatusOf(change)
 	if _, in := changeStanding(status, wanted); !in {
-		vote := ledger.Amend{Change: change, Expires: status.Time.Add(voteLasts)}
+		vote := ledger.ChangeVote{Change: change, Expires: status.Time.Add(voteLasts)}
 		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(fed, config.Key, vote)); err != nil {
 			return "", err
 		}
@@ -157,7 +157,7 @@ func describeEras(w io.Writer, f *federation.Federation) {
 	}
 	fmt.Fprint(w, "\nERA\tFROM ROUND\tCHANGE\n")
 	for _, then := range f.Eras()[1:] {
-		fmt.Fprintf(w, "%d\t%d\t%s\n", then.Era(), then.Began().First, describeChange(server.StatusOf(then.Began().Change)))
+		fmt.Fprintf(w, "%d\t%d\t%s\n", then.Era(), then.LastSuccession().First, describeChange(server.StatusOf(then.LastSuccession().Change)))
 	}
 	fmt.Fprintf(w, "Fingerprint of era %d: %s\n", f.Era(), f.EraFingerprint())
 }

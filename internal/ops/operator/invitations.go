@@ -34,9 +34,9 @@ var (
 	errTooFewAnswer = errors.New("too few servers gave the same answer: check the network, and run the same command again; if it lasts, fetch a fresh federation.toml")
 
 	refusals = map[wire.Reason]error{
-		wire.NoQuota:   errors.New("the federation does not know this newsroom: ask its operators whether they have voted it in"),
-		wire.Withdrawn: errors.New("this newsroom is suspended, so none of its invitations can be used or cancelled: ask the operators to resume it"),
-		wire.Scattered: ledger.ErrScattered,
+		wire.NoQuota:           errors.New("the federation does not know this newsroom: ask its operators whether they have voted it in"),
+		wire.NewsroomSuspended: errors.New("this newsroom is suspended, so none of its invitations can be used or cancelled: ask the operators to resume it"),
+		wire.TooManyRanges:     ledger.ErrTooManyRanges,
 	}
 )
 
@@ -94,7 +94,7 @@ func askAll[T any](ctx context.Context, d *Desk, talk func(wire.Conn) (T, error)
 func ask[M wire.Message](conn wire.Conn, request wire.Message) (reply M, err error) {
 	for err = conn.Send(request); err == nil; {
 		var m wire.Message
-		m, err = conn.Receive(wire.Small + wire.MaxFates)
+		m, err = conn.Receive(wire.Small + wire.MaxInvitationStates)
 		switch m := m.(type) {
 		case M:
 			return m, nil
@@ -106,17 +106,17 @@ func ask[M wire.Message](conn wire.Conn, request wire.Message) (reply M, err err
 }
 
 // fates returns what has become of some invitations, and the newsroom's standing.
-func (d *Desk) fates(ctx context.Context, span ledger.Span) (*wire.Fates, error) {
-	answers, err := askAll(ctx, d, func(conn wire.Conn) (*wire.Fates, error) {
-		var all []federation.Fate
-		for first := span.First; ; first += wire.MaxFates {
-			count := min(span.Last+1-first, wire.MaxFates)
-			page, err := ask[*wire.Fates](conn, &wire.WantFates{First: first, Count: count})
-			if err != nil || len(page.Fates) != count {
+func (d *Desk) fates(ctx context.Context, span ledger.Span) (*wire.InvitationStates, error) {
+	answers, err := askAll(ctx, d, func(conn wire.Conn) (*wire.InvitationStates, error) {
+		var all []federation.InvitationState
+		for first := span.First; ; first += wire.MaxInvitationStates {
+			count := min(span.Last+1-first, wire.MaxInvitationStates)
+			page, err := ask[*wire.InvitationStates](conn, &wire.WantInvitationStates{First: first, Count: count})
+			if err != nil || len(page.States) != count {
 				return nil, cmp.Or(err, errTooFewAnswer)
 			}
-			if all = append(all, page.Fates...); first+count > span.Last {
-				page.Fates = all
+			if all = append(all, page.States...); first+count > span.Last {
+				page.States = all
 				return page, nil
 			}
 		}
@@ -129,8 +129,8 @@ func (d *Desk) fates(ctx context.Context, span ledger.Span) (*wire.Fates, error)
 
 // agree returns the standing that three servers give, and for each invitation the furthest
 // fate that three do. An honest server that differs is a moment behind.
-func agree(answers []*wire.Fates) (*wire.Fates, error) {
-	three := func(says func(*wire.Fates) bool) bool {
+func agree(answers []*wire.InvitationStates) (*wire.InvitationStates, error) {
+	three := func(says func(*wire.InvitationStates) bool) bool {
 		n := 0
 		for _, a := range answers {
 			if says(a) {
@@ -139,22 +139,22 @@ func agree(answers []*wire.Fates) (*wire.Fates, error) {
 		}
 		return n >= believed
 	}
-	i := slices.IndexFunc(answers, func(a *wire.Fates) bool {
-		return three(func(b *wire.Fates) bool { return a.Quota == b.Quota && a.Suspended == b.Suspended })
+	i := slices.IndexFunc(answers, func(a *wire.InvitationStates) bool {
+		return three(func(b *wire.InvitationStates) bool { return a.Quota == b.Quota && a.Suspended == b.Suspended })
 	})
 	if i < 0 {
 		return nil, errTooFewAnswer
 	}
-	agreed := &wire.Fates{Quota: answers[i].Quota, Suspended: answers[i].Suspended}
-	furthestFirst := []federation.Fate{federation.Removed, federation.Used, federation.Cancelled, federation.Unused}
-	for k := range answers[i].Fates {
-		f := slices.IndexFunc(furthestFirst, func(f federation.Fate) bool {
-			return three(func(a *wire.Fates) bool { return a.Fates[k] == f })
+	agreed := &wire.InvitationStates{Quota: answers[i].Quota, Suspended: answers[i].Suspended}
+	furthestFirst := []federation.InvitationState{federation.Removed, federation.Used, federation.Cancelled, federation.Unused}
+	for k := range answers[i].States {
+		f := slices.IndexFunc(furthestFirst, func(f federation.InvitationState) bool {
+			return three(func(a *wire.InvitationStates) bool { return a.States[k] == f })
 		})
 		if f < 0 {
 			return nil, errTooFewAnswer
 		}
-		agreed.Fates = append(agreed.Fates, furthestFirst[f])
+		agreed.States = append(agreed.States, furthestFirst[f])
 	}
 	return agreed, nil
 }
@@ -168,7 +168,7 @@ func (d *Desk) List(ctx context.Context, out io.Writer) error {
 	if standing, err = d.fates(ctx, ledger.Span{First: 1, Last: max(standing.Quota, d.printed)}); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "This newsroom has %s.\n", effect(ledger.Motion{Quota: standing.Quota, Suspended: standing.Suspended}))
+	fmt.Fprintf(out, "This newsroom has %s.\n", effect(ledger.NewsroomVote{Quota: standing.Quota, Suspended: standing.Suspended}))
 	return d.print(out, 1, standing)
 }
 
@@ -182,20 +182,20 @@ func (d *Desk) Cancel(ctx context.Context, out io.Writer, span ledger.Span) erro
 	if err != nil {
 		return err
 	}
-	if err := d.print(out, span.First, after); err != nil || span.First != span.Last || after.Fates[0] != federation.Used {
+	if err := d.print(out, span.First, after); err != nil || span.First != span.Last || after.States[0] != federation.Used {
 		return err
 	}
 	return fmt.Errorf("invitation %d was used before it could be cancelled: to remove its member, ask five operators to run `lanternwall vote remove`", span.First)
 }
 
 // print writes a line for each run of invitations that are alike.
-func (d *Desk) print(out io.Writer, first int, f *wire.Fates) error {
+func (d *Desk) print(out io.Writer, first int, f *wire.InvitationStates) error {
 	type run struct {
 		ledger.Span
 		state string
 	}
 	var runs []run
-	for i, fate := range f.Fates {
+	for i, fate := range f.States {
 		serial, state := first+i, fate.String()
 		switch {
 		case fate != federation.Unused:

@@ -9,13 +9,13 @@ import (
 )
 
 func TestTwoLiarsCannotMisleadANewsroom(t *testing.T) {
-	lie := &wire.Fates{Quota: 1, Fates: []federation.Fate{federation.Cancelled, federation.Unused}}
-	behind := &wire.Fates{Quota: 9, Fates: []federation.Fate{federation.Unused, federation.Unused}}
-	truth := &wire.Fates{Quota: 9, Fates: []federation.Fate{federation.Unused, federation.Used}}
-	if got, err := agree([]*wire.Fates{lie, lie, behind, truth, truth, truth}); err != nil || got.Quota != 9 || !slices.Equal(got.Fates, truth.Fates) {
+	lie := &wire.InvitationStates{Quota: 1, States: []federation.InvitationState{federation.Cancelled, federation.Unused}}
+	behind := &wire.InvitationStates{Quota: 9, States: []federation.InvitationState{federation.Unused, federation.Unused}}
+	truth := &wire.InvitationStates{Quota: 9, States: []federation.InvitationState{federation.Unused, federation.Used}}
+	if got, err := agree([]*wire.InvitationStates{lie, lie, behind, truth, truth, truth}); err != nil || got.Quota != 9 || !slices.Equal(got.States, truth.States) {
 		t.Errorf("it believes %+v, %v", got, err)
 	}
-	for _, few := range [][]*wire.Fates{{lie, lie, truth}, {behind, truth, truth}} {
+	for _, few := range [][]*wire.InvitationStates{{lie, lie, truth}, {behind, truth, truth}} {
 		if got, err := agree(few); err == nil {
 			t.Errorf("it believes %+v", got)
 		}

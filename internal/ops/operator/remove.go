@@ -35,7 +35,7 @@ func Remove(ctx context.Context, home, newsroom string, serial uint32) (string, 
 			serial, n.Name, len(s.Removals[i].Servers), federation.Quorum), true
 	}
 	if _, in := standing(status); !in {
-		vote := ledger.Remove{Newsroom: [32]byte(n.Newsroom), Serial: serial, Expires: status.Time.Add(voteLasts)}
+		vote := ledger.RemovalVote{Newsroom: [32]byte(n.Newsroom), Serial: serial, Expires: status.Time.Add(voteLasts)}
 		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(config.Federation, config.Key, vote)); err != nil {
 			return "", err
 		}

@@ -23,7 +23,7 @@ func Void(ctx context.Context, home string, number uint64) (string, error) {
 		if roundOf(status, number).Stage != server.Stuck {
 			return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
 		}
-		vote := ledger.Sign(config.Federation, config.Key, ledger.Void{Round: number})
+		vote := ledger.Sign(config.Federation, config.Key, ledger.VoidVote{Round: number})
 		if _, err := private.call(ctx, http.MethodPost, "/motion", vote); err != nil {
 			return "", err
 		}

@@ -22,7 +22,7 @@ const (
 // Vote casts the vote of the server that runs from home, for a change to the
 // newsroom that has that name, key or card. It waits until the log has the
 // vote, and returns a sentence on where the motion stands.
-func Vote(ctx context.Context, home, newsroom string, change func(*ledger.Motion)) (string, error) {
+func Vote(ctx context.Context, home, newsroom string, change func(*ledger.NewsroomVote)) (string, error) {
 	config, private, status, err := voter(ctx, home)
 	if err != nil {
 		return "", err
@@ -78,12 +78,12 @@ func await(ctx context.Context, private Private, standing func(*server.Status) (
 // draft returns the next motion on a newsroom, with nothing changed. A name is
 // never looked up among pending motions: any one server can put a name there,
 // with a key of its own.
-func draft(known []ledger.Newsroom, which string) (ledger.Motion, error) {
+func draft(known []ledger.Newsroom, which string) (ledger.NewsroomVote, error) {
 	found := slices.DeleteFunc(slices.Clone(known), func(n ledger.Newsroom) bool { return n.Name != which && KeyText(n.Key) != which })
 	if _, err := os.Stat(which); len(found) == 0 && err == nil {
 		card, err := server.ReadFile(which, federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
-			return ledger.Motion{}, err
+			return ledger.NewsroomVote{}, err
 		}
 		found = []ledger.Newsroom{{Newsroom: card}}
 		if i := slices.IndexFunc(known, func(n ledger.Newsroom) bool { return n.Key.Equal(card.Key) }); i >= 0 {
@@ -92,16 +92,16 @@ func draft(known []ledger.Newsroom, which string) (ledger.Motion, error) {
 	}
 	switch len(found) {
 	case 0:
-		return ledger.Motion{}, fmt.Errorf("no newsroom is called %q: give a name from `lanternwall status`, or the path of a new one's card", which)
+		return ledger.NewsroomVote{}, fmt.Errorf("no newsroom is called %q: give a name from `lanternwall status`, or the path of a new one's card", which)
 	case 1:
 		n := found[0]
-		return ledger.Motion{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: n.Suspended, Version: n.Version + 1}, nil
+		return ledger.NewsroomVote{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: n.Suspended, Version: n.Version + 1}, nil
 	}
-	return ledger.Motion{}, fmt.Errorf("%d newsrooms are called %q: give the key or the card of the one you mean", len(found), which)
+	return ledger.NewsroomVote{}, fmt.Errorf("%d newsrooms are called %q: give the key or the card of the one you mean", len(found), which)
 }
 
 // standing reports whether this server's vote is in the log or no longer needed.
-func standing(s *server.Status, m ledger.Motion) (sentence string, in bool) {
+func standing(s *server.Status, m ledger.NewsroomVote) (sentence string, in bool) {
 	var after ledger.Serials // what would be cancelled, once the motion carried
 	for _, n := range s.Newsrooms {
 		if !n.Key.Equal(m.Newsroom) {
@@ -132,7 +132,7 @@ func cancelled(verb string, serials ledger.Serials) string {
 	return fmt.Sprintf(" Its unused invitations numbered %s %s cancelled for good.", serials, verb)
 }
 
-func effect(m ledger.Motion) string {
+func effect(m ledger.NewsroomVote) string {
 	if m.Suspended {
 		return fmt.Sprintf("a quota of %d, suspended", m.Quota)
 	}

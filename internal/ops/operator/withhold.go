@@ -89,7 +89,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 // need whole from it. A stopped server is one that they can do without.
 func (k keeper) othersHave(ctx context.Context, round uint64) error {
 	private, err := PrivateOf(k.home)
-	for end := time.Now().Add(voteWait); err == nil; wait.For(ctx, 100*time.Millisecond) {
+	for end := time.Now().Add(voteWait); err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		var status *server.Status
 		if status, err = private.Status(ctx); err != nil || round < status.Shared {
 			break
@@ -103,7 +103,7 @@ func (k keeper) othersHave(ctx context.Context, round uint64) error {
 
 // erase waits for whoever has the folder to act on the list, or if nobody has, does so.
 func (k keeper) erase(ctx context.Context, place archive.Place, reason string) error {
-	for end := time.Now().Add(eraseWait); time.Now().Before(end) && ctx.Err() == nil; wait.For(ctx, 100*time.Millisecond) {
+	for end := time.Now().Add(eraseWait); time.Now().Before(end) && ctx.Err() == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		if unlock, err := durable.Lock(k.data); err == nil {
 			defer unlock()
 			return k.apply()

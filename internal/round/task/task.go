@@ -22,11 +22,11 @@ type Scheduler interface {
 	Now() time.Time
 	// Go starts a task.
 	Go(func())
-	// Do runs f with the turn. The caller must not have it.
-	Do(f func())
-	// Aside runs f without the turn, which the caller has. It is for whatever
+	// Locked runs f with the turn. The caller must not have it.
+	Locked(f func())
+	// Unlocked runs f without the turn, which the caller has. It is for whatever
 	// blocks or takes long. Other tasks may run meanwhile.
-	Aside(f func())
+	Unlocked(f func())
 	// Wait gives up the turn until ctx ends, wake is closed, or d has passed.
 	Wait(ctx context.Context, wake <-chan struct{}, d time.Duration)
 }
@@ -55,20 +55,20 @@ func (t Tasks) Timeout(ctx context.Context, d time.Duration) (context.Context, c
 	return ctx, cancel
 }
 
-// A Bell wakes whoever is waiting for some state to change. It says nothing of
+// A Signal wakes whoever is waiting for some state to change. It says nothing of
 // what changed: the woken look for themselves, so no event can be missed.
-type Bell struct{ next chan struct{} }
+type Signal struct{ next chan struct{} }
 
 // Next returns a channel that is closed at the next ring.
-func (b *Bell) Next() <-chan struct{} {
+func (b *Signal) Next() <-chan struct{} {
 	if b.next == nil {
 		b.next = make(chan struct{})
 	}
 	return b.next
 }
 
-// Ring wakes everyone who is waiting.
-func (b *Bell) Ring() {
+// Broadcast wakes everyone who is waiting.
+func (b *Signal) Broadcast() {
 	if b.next != nil {
 		close(b.next)
 		b.next = nil
@@ -77,7 +77,7 @@ func (b *Bell) Ring() {
 
 // Until calls done now and after every ring, until it is true or ctx ends. Done
 // may step aside: a ring meanwhile is not missed.
-func (t Tasks) Until(ctx context.Context, b *Bell, done func() bool) error {
+func (t Tasks) Until(ctx context.Context, b *Signal, done func() bool) error {
 	for ctx.Err() == nil {
 		rung := b.Next()
 		if done() {
@@ -91,7 +91,7 @@ func (t Tasks) Until(ctx context.Context, b *Bell, done func() bool) error {
 // A Group is tasks whose end can be awaited.
 type Group struct {
 	running int
-	ended   Bell
+	ended   Signal
 }
 
 // Start starts a task in a group.
@@ -100,7 +100,7 @@ func (t Tasks) Start(g *Group, f func()) {
 	t.Go(func() {
 		f()
 		if g.running--; g.running == 0 {
-			g.ended.Ring()
+			g.ended.Broadcast()
 		}
 	})
 }
@@ -110,15 +110,15 @@ func (t Tasks) Join(g *Group) {
 	t.Until(context.Background(), &g.ended, func() bool { return g.running == 0 })
 }
 
-// Slots let only so many tasks do a thing at once, in the order of their coming.
-type Slots struct {
+// Semaphore let only so many tasks do a thing at once, in the order of their coming.
+type Semaphore struct {
 	Free  int
-	queue []*Bell
+	queue []*Signal
 }
 
-// Take waits for a slot, and reports whether it got one before ctx ended.
-func (t Tasks) Take(ctx context.Context, s *Slots) bool {
-	me := new(Bell)
+// Acquire waits for a slot, and reports whether it got one before ctx ended.
+func (t Tasks) Acquire(ctx context.Context, s *Semaphore) bool {
+	me := new(Signal)
 	s.queue = append(s.queue, me)
 	got := s.Free > 0 && len(s.queue) == 1 || t.Until(ctx, me, func() bool { return s.Free > 0 && s.queue[0] == me }) == nil
 	if got {
@@ -131,13 +131,13 @@ func (t Tasks) Take(ctx context.Context, s *Slots) bool {
 }
 
 // Release gives a slot back.
-func (s *Slots) Release() {
+func (s *Semaphore) Release() {
 	s.Free++
 	s.callNext()
 }
 
-func (s *Slots) callNext() {
+func (s *Semaphore) callNext() {
 	if s.Free > 0 && len(s.queue) > 0 {
-		s.queue[0].Ring()
+		s.queue[0].Broadcast()
 	}
 }

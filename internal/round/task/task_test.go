@@ -15,8 +15,8 @@ import (
 // task is left waiting.
 func run(t *testing.T, test func(ctx context.Context, ts task.Tasks)) {
 	synctest.Test(t, func(t *testing.T) {
-		ts := task.Tasks{Scheduler: new(wait.Turns)}
-		ts.Do(func() { test(t.Context(), ts) })
+		ts := task.Tasks{Scheduler: new(wait.Scheduler)}
+		ts.Locked(func() { test(t.Context(), ts) })
 	})
 }
 
@@ -27,7 +27,7 @@ func TestTasksTakeTurnsAndAreAllJoined(t *testing.T) {
 		start, count := ts.Now(), 0
 		for range 100 {
 			ts.Start(&group, func() {
-				ts.Aside(func() { time.Sleep(time.Second) })
+				ts.Unlocked(func() { time.Sleep(time.Second) })
 				for range 10_000 {
 					count++
 				}
@@ -52,7 +52,7 @@ func TestTimers(t *testing.T) {
 		if ts.Sleep(limited, time.Hour) || ts.Since(start) != 2*time.Second || fired != time.Second {
 			t.Errorf("the sleep ended after %v, and the timer fired after %v", ts.Since(start), fired)
 		}
-		if ts.Until(limited, new(task.Bell), func() bool { return true }) == nil {
+		if ts.Until(limited, new(task.Signal), func() bool { return true }) == nil {
 			t.Error("a wait succeeded after its end")
 		}
 	})
@@ -60,14 +60,14 @@ func TestTimers(t *testing.T) {
 
 func TestARingIsNotMissedWhileLooking(t *testing.T) {
 	run(t, func(ctx context.Context, ts task.Tasks) {
-		var bell task.Bell
+		var bell task.Signal
 		ready := false
-		ts.After(time.Second, func() { ready = true; bell.Ring() })
+		ts.After(time.Second, func() { ready = true; bell.Broadcast() })
 		ctx, cancel := ts.Timeout(ctx, time.Hour)
 		defer cancel()
 		if ts.Until(ctx, &bell, func() bool {
 			seen := ready
-			ts.Aside(func() { time.Sleep(2 * time.Second) })
+			ts.Unlocked(func() { time.Sleep(2 * time.Second) })
 			return seen
 		}) != nil {
 			t.Error("it was missed")
@@ -78,14 +78,14 @@ func TestARingIsNotMissedWhileLooking(t *testing.T) {
 // Six tasks come a millisecond apart, and keep a slot for a second. The third gives up waiting.
 func TestSlotsGoInOrderOfComing(t *testing.T) {
 	run(t, func(ctx context.Context, ts task.Tasks) {
-		slots, start := task.Slots{Free: 2}, ts.Now()
+		slots, start := task.Semaphore{Free: 2}, ts.Now()
 		var group task.Group
 		var got [6]int64
 		for i := range got {
 			ts.Start(&group, func() {
 				ctx, cancel := ts.Timeout(ctx, map[bool]time.Duration{true: time.Second / 2, false: time.Hour}[i == 2])
 				defer cancel()
-				if got[i] = -1; ts.Take(ctx, &slots) {
+				if got[i] = -1; ts.Acquire(ctx, &slots) {
 					got[i] = ts.Since(start).Milliseconds()
 					ts.Sleep(ctx, time.Second)
 					slots.Release()
@@ -101,16 +101,16 @@ func TestSlotsGoInOrderOfComing(t *testing.T) {
 
 func TestSlotsFreedTogetherWakeEnoughAndLetNobodyPushIn(t *testing.T) {
 	run(t, func(ctx context.Context, ts task.Tasks) {
-		var slots task.Slots
+		var slots task.Semaphore
 		var order []int
 		for i := range 2 {
-			ts.Go(func() { ts.Take(ctx, &slots); order = append(order, i) })
+			ts.Go(func() { ts.Acquire(ctx, &slots); order = append(order, i) })
 			ts.Sleep(ctx, time.Millisecond)
 		}
 		for range 3 {
 			slots.Release()
 		}
-		if ts.Take(ctx, &slots); !slices.Equal(order, []int{0, 1}) {
+		if ts.Acquire(ctx, &slots); !slices.Equal(order, []int{0, 1}) {
 			t.Errorf("before the newcomer came %v", order)
 		}
 	})

@@ -166,7 +166,7 @@ func (s *Site) Keep(ctx context.Context) {
 		}
 		// A certificate that is due as soon as it comes means a wrong clock, and another would not help.
 		if err != nil || s.untilRenewal() <= 0 {
-			wait.For(ctx, pause)
+			wait.Sleep(ctx, pause)
 			pause = min(2*pause, longestPause)
 		}
 	}
@@ -174,7 +174,7 @@ func (s *Site) Keep(ctx context.Context) {
 
 // awaitRenewal looks at the clock every hour, since timers stop while a machine is suspended.
 func (s *Site) awaitRenewal(ctx context.Context) bool {
-	for s.untilRenewal() > 0 && wait.For(ctx, min(s.untilRenewal(), time.Hour)) {
+	for s.untilRenewal() > 0 && wait.Sleep(ctx, min(s.untilRenewal(), time.Hour)) {
 	}
 	return ctx.Err() == nil
 }

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -93,7 +93,7 @@ func New(config Config) (*Links, error) {
 		l.peers[i].queue = make(chan queued, maxQueue)
 	}
 	var err error
-	l.acceptor, err = wire.Between(config.Era).NewAcceptor(config.Key, func(k ed25519.PublicKey) bool { return l.number(k) != 0 })
+	l.acceptor, err = wire.PeerProtocol(config.Era).NewAcceptor(config.Key, func(k ed25519.PublicKey) bool { return l.number(k) != 0 })
 	return l, err
 }
 
@@ -128,10 +128,10 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		}
 		senders.Go(func() { l.sweep(ctx, n) })
 	}
-	limits := lobby.Limits{
-		Strangers: 256, Total: 256 + (federation.Size-1)*maxIncoming, Patience: 2 * dialTimeout, Rate: 200,
+	limits := connlimit.Limits{
+		Unauthenticated: 256, Total: 256 + (federation.Size-1)*maxIncoming, Timeout: 2 * dialTimeout, Rate: 200,
 	}
-	lobby.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, known func()) {
+	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, known func()) {
 		if tcp, ok := raw.(*net.TCPConn); ok {
 			tcp.SetKeepAliveConfig(keepAlive)
 		}
@@ -182,7 +182,7 @@ func (l *Links) dial(ctx context.Context, to int, under func(net.Conn) net.Conn)
 		}
 		return under(l.config.Meter(raw)), nil
 	}
-	conn, err := wire.Between(l.config.Era).Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
+	conn, err := wire.PeerProtocol(l.config.Era).Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
 	if err != nil {
 		return nil, err
 	}

@@ -73,7 +73,7 @@ func TestCallsAndPushesOutliveARestart(t *testing.T) {
 	caller := links(t, 5, address)
 	run(t, caller, "127.0.0.1:0", nil)
 	call := func(to int) (seenAs int, err error) {
-		err = callInTime(t, caller, to, &wire.Ask{}, func(m wire.Message) error {
+		err = callInTime(t, caller, to, &wire.LogRequest{}, func(m wire.Message) error {
 			seenAs = int(m.(*wire.Data).Bytes[0])
 			return nil
 		})

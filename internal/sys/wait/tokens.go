@@ -17,6 +17,6 @@ func Tokens(ctx context.Context, l Limiter, n int) error {
 	if l.AllowN(time.Now(), n) {
 		return ctx.Err()
 	}
-	For(ctx, 50*time.Millisecond)
+	Sleep(ctx, 50*time.Millisecond)
 	return l.WaitN(ctx, n)
 }

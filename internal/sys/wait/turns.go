@@ -6,32 +6,32 @@ import (
 	"time"
 )
 
-// Turns is the real scheduler for package task: each task is a goroutine, and the
+// Scheduler is the real scheduler for package task: each task is a goroutine, and the
 // turn is a lock.
-type Turns struct{ turn sync.Mutex }
+type Scheduler struct{ turn sync.Mutex }
 
-func (t *Turns) Now() time.Time { return time.Now() }
+func (t *Scheduler) Now() time.Time { return time.Now() }
 
-func (t *Turns) Go(f func()) { go t.Do(f) }
+func (t *Scheduler) Go(f func()) { go t.Locked(f) }
 
-func (t *Turns) Do(f func()) {
+func (t *Scheduler) Locked(f func()) {
 	t.turn.Lock()
 	defer t.turn.Unlock()
 	f()
 }
 
-func (t *Turns) Aside(f func()) {
+func (t *Scheduler) Unlocked(f func()) {
 	t.turn.Unlock()
 	defer t.turn.Lock()
 	f()
 }
 
-func (t *Turns) Wait(ctx context.Context, wake <-chan struct{}, d time.Duration) {
+func (t *Scheduler) Wait(ctx context.Context, wake <-chan struct{}, d time.Duration) {
 	var timeout <-chan time.Time
 	if d >= 0 {
 		timeout = time.After(d)
 	}
-	t.Aside(func() {
+	t.Unlocked(func() {
 		select {
 		case <-wake:
 		case <-timeout:

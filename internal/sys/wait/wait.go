@@ -8,17 +8,17 @@ import (
 	"time"
 )
 
-// A Bell wakes whoever is waiting for some state to change. It says nothing of
+// A Signal wakes whoever is waiting for some state to change. It says nothing of
 // what changed: the woken look for themselves, so no event can be missed, by a
 // slow goroutine or by a restart. The zero value is ready for use.
-type Bell struct {
+type Signal struct {
 	mu sync.Mutex
 	ch chan struct{}
 }
 
 // Next returns a channel that is closed at the next ring. Call it before
 // looking at the state.
-func (b *Bell) Next() <-chan struct{} {
+func (b *Signal) Next() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.ch == nil {
@@ -27,8 +27,8 @@ func (b *Bell) Next() <-chan struct{} {
 	return b.ch
 }
 
-// Ring wakes everyone who is waiting.
-func (b *Bell) Ring() {
+// Broadcast wakes everyone who is waiting.
+func (b *Signal) Broadcast() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.ch != nil {
@@ -38,7 +38,7 @@ func (b *Bell) Ring() {
 }
 
 // Await calls done now and after every ring, until it is true or ctx ends.
-func (b *Bell) Await(ctx context.Context, done func() bool) error {
+func (b *Signal) Await(ctx context.Context, done func() bool) error {
 	for ctx.Err() == nil {
 		rung := b.Next()
 		if done() {
@@ -52,8 +52,8 @@ func (b *Bell) Await(ctx context.Context, done func() bool) error {
 	return ctx.Err()
 }
 
-// For waits for d, and reports whether ctx is still alive.
-func For(ctx context.Context, d time.Duration) bool {
+// Sleep waits for d, and reports whether ctx is still alive.
+func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():
@@ -61,5 +61,5 @@ func For(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// Until waits until t, and reports whether ctx is still alive.
-func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
+// SleepUntil waits until t, and reports whether ctx is still alive.
+func SleepUntil(ctx context.Context, t time.Time) bool { return Sleep(ctx, time.Until(t)) }

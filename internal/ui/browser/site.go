@@ -74,7 +74,7 @@ func NewSite(p *Program, fed *federation.Federation, newsroom federation.Newsroo
 			"X-Content-Type-Options":       "nosniff",
 		},
 	}
-	blanks := strings.NewReplacer("{{policy}}", inPage, "{{size}}", strconv.Itoa(len(p.Wasm)), "{{erasing}}", submission.Erasing,
+	blanks := strings.NewReplacer("{{policy}}", inPage, "{{size}}", strconv.Itoa(len(p.Wasm)), "{{erasing}}", submission.EraseGODEBUG,
 		"{{federation}}", fmt.Sprintf("%x", fed.ID()), "{{unguarded}}", strconv.FormatBool(o.Unguarded),
 		"{{newsroom}}", fmt.Sprintf("%x", newsroom.Key), "{{name}}", html.EscapeString(newsroom.Name))
 	for _, files := range []fs.FS{page.Assets, must.Get(fs.Sub(assets, "assets"))} {

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
@@ -24,11 +24,11 @@ import (
 
 // pipeTo serves handler in a bubble. Each call of ask sends a request on one connection, and returns the status or 0.
 func pipeTo(t *testing.T, handler http.Handler) (ask func(headers string) int) {
-	door, done := lobby.NewDoor(), make(chan struct{})
+	door, done := connlimit.NewChanListener(), make(chan struct{})
 	go func() { defer close(done); Serve(t.Context(), door, handler) }()
 	near, far := net.Pipe()
 	t.Cleanup(func() { <-done; time.Sleep(time.Second) }) // package http lingers after a refusal
-	door.Hand(far)
+	door.Deliver(far)
 	replies := bufio.NewReader(near)
 	return func(headers string) int {
 		go io.WriteString(near, "GET / HTTP/1.1\r\nHost: a\r\n"+headers+"\r\n")
@@ -107,7 +107,7 @@ func TestReadersOfTheSameReplyShareOneCopy(t *testing.T) {
 
 func TestSmallRepliesThatAreNotReadMakeWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mux, door := http.NewServeMux(), lobby.NewDoor()
+		mux, door := http.NewServeMux(), connlimit.NewChanListener()
 		new(site).lane(mux, plainError)("GET /", func(r *http.Request) (reply, error) {
 			return reply{textType, never, fmt.Appendf(make([]byte, smallReply-8, smallReply), "%8s", r.URL.Path)}, nil
 		})
@@ -116,7 +116,7 @@ func TestSmallRepliesThatAreNotReadMakeWay(t *testing.T) {
 		var readers []net.Conn
 		for i := range maxSendingSmall/smallReply + 1 {
 			near, far := net.Pipe()
-			door.Hand(far)
+			door.Deliver(far)
 			fmt.Fprintf(near, "GET /%d HTTP/1.1\r\nHost: a\r\n\r\n", i)
 			readers = append(readers, near)
 			synctest.Wait()
@@ -140,12 +140,12 @@ func (l *limited) Trust() { l.trusted.Store(true) }
 
 func TestAnEnrolledClientsTunnelIsFreeOfTheLimitsOnStrangers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		port, tunnels, key := lobby.NewDoor(), lobby.NewDoor(), federation.NewNewsroomKey()
+		port, tunnels, key := connlimit.NewChanListener(), connlimit.NewChanListener(), federation.NewNewsroomKey()
 		go Serve(t.Context(), port, WithTunnels(http.NotFoundHandler(), tunnels))
 		t.Cleanup(func() { time.Sleep(time.Second) }) // for Serve to end
 		near, far := net.Pipe()
 		bottom := &limited{Conn: far}
-		port.Hand(bottom)
+		port.Deliver(bottom)
 		upload := &wire.Data{Bytes: make([]byte, 11*ioRate*readUnit)} // the burst, and a second's worth
 		go func() {
 			conn := must.Get(wire.Dial(t.Context(), func(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -156,7 +156,7 @@ func TestAnEnrolledClientsTunnelIsFreeOfTheLimitsOnStrangers(t *testing.T) {
 			conn.Close()
 		}()
 		acceptor := must.Get(wire.NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
-		conn, _, trust, _ := acceptor.AcceptStranger(t.Context(), must.Get(tunnels.Accept()), 0)
+		conn, _, trust, _ := acceptor.AcceptUnauthenticated(t.Context(), must.Get(tunnels.Accept()), 0)
 		defer conn.Close()
 		trust()
 		began := time.Now()

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
@@ -32,13 +32,13 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) {
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, visitKey{}, c) },
 	}
 	defer server.Close()
-	door := lobby.NewDoor()
+	door := connlimit.NewChanListener()
 	go server.Serve(door)
-	limits := lobby.Limits{Strangers: maxConnections, Total: math.MaxInt, Patience: math.MaxInt64}
-	pace := lobby.NewThrottle(ioRate)
-	lobby.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
+	limits := connlimit.Limits{Unauthenticated: maxConnections, Total: math.MaxInt, Timeout: math.MaxInt64}
+	pace := connlimit.NewThrottle(ioRate)
+	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
 		v := &visit{Conn: conn, ctx: ctx, known: known, pace: pace, over: make(chan struct{})}
-		door.Hand(v)
+		door.Deliver(v)
 		select {
 		case <-v.over:
 		case <-ctx.Done():
@@ -67,7 +67,7 @@ type visit struct {
 	closing sync.Once
 
 	ctx      context.Context // ends with the connection
-	pace     *lobby.Throttle
+	pace     *connlimit.Throttle
 	upgraded atomic.Bool // it carries a WebSocket, and no more requests
 	trusted  atomic.Bool // the client inside that WebSocket is enrolled
 
@@ -131,7 +131,7 @@ func (v *visit) Close() error {
 
 // WithTunnels adds the way in by WebSocket to a handler for [Serve]. Each tunnel
 // goes to clients, and from then on counts against its limits, not the readers'.
-func WithTunnels(handler http.Handler, clients *lobby.Door) http.Handler {
+func WithTunnels(handler http.Handler, clients *connlimit.ChanListener) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.HandleFunc("GET "+tunnel.Path, func(w http.ResponseWriter, r *http.Request) {
@@ -139,7 +139,7 @@ func WithTunnels(handler http.Handler, clients *lobby.Door) http.Handler {
 		if conn, err := tunnel.Accept(w, r); err == nil {
 			v := r.Context().Value(visitKey{}).(*visit)
 			v.upgraded.Store(true)
-			clients.Hand(conn)
+			clients.Deliver(conn)
 			v.known()
 		}
 	})

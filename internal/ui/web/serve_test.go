@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/sys/lobby"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
@@ -18,12 +18,12 @@ import (
 // ports serves a web port, and a client port with so many seats that echoes.
 func ports(t *testing.T, seats int) (web, clients string) {
 	w, c := must.Get(net.Listen("tcp", "127.0.0.1:0")), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	door := lobby.NewDoor()
+	door := connlimit.NewChanListener()
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() { Serve(t.Context(), w, WithTunnels(http.NotFoundHandler(), door)) })
 	serving.Go(func() {
-		lobby.Serve(t.Context(), c, lobby.Limits{Strangers: seats, Total: seats, Patience: time.Hour}, func(_ context.Context, conn net.Conn, known func()) {
+		connlimit.Serve(t.Context(), c, connlimit.Limits{Unauthenticated: seats, Total: seats, Timeout: time.Hour}, func(_ context.Context, conn net.Conn, known func()) {
 			known()
 			io.Copy(conn, conn)
 		}, door)

@@ -2,9 +2,9 @@ package web
 
 import "net/http"
 
-// Signpost is the site of a server that has no seat. It serves the federation's file,
+// StandbyHandler is the site of a server that has no seat. It serves the federation's file,
 // and sends readers to that for everything else.
-func Signpost(file func() []byte) http.Handler {
+func StandbyHandler(file func() []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /federation.toml", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", textType)

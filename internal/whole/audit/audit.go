@@ -25,12 +25,12 @@ import (
 const (
 	products = upload.Products
 
-	// BlindedWords is the number of words opened for each client: τ·v + a for
+	// BlindedElements is the number of words opened for each client: τ·v + a for
 	// each product, d for each lane, and Z + c.
-	BlindedWords = products + table.Lanes + 1
-	// TestWords is the number of words opened for each group that is tested: Y,
+	BlindedElements = products + table.Lanes + 1
+	// TestElements is the number of words opened for each group that is tested: Y,
 	// and a word for each third of the ciphertext.
-	TestWords = 1 + 3
+	TestElements = 1 + 3
 )
 
 // A ClaimShare is one server's share of one client's claim. It does not depend
@@ -66,15 +66,15 @@ func (ch *Challenge) Blind(dst field.Vector, claims []ClaimShare) {
 }
 
 // blinded names the parts of client i's blinded words.
-func blinded(v field.Vector, i int) (e, d field.Vector, z *field.Word) {
-	v = v[i*BlindedWords:][:BlindedWords]
-	return v[:products], v[products:][:table.Lanes], &v[BlindedWords-1]
+func blinded(v field.Vector, i int) (e, d field.Vector, z *field.Element) {
+	v = v[i*BlindedElements:][:BlindedElements]
+	return v[:products], v[products:][:table.Lanes], &v[BlindedElements-1]
 }
 
 // A Term is one client's part in the test of any group that includes it.
 type Term struct {
-	share field.Word // of what its table must weigh, if its claim is true
-	void  bool       // it has a zero d, and fails whatever its table holds
+	share field.Element // of what its table must weigh, if its claim is true
+	void  bool          // it has a zero d, and fails whatever its table holds
 }
 
 // Terms returns the terms of a bucket's clients, given their opened blinded words.
@@ -93,12 +93,12 @@ func (ch *Challenge) Terms(bucket int, claims []ClaimShare, opened field.Vector)
 		c := &claims[i]
 		e, _, z := blinded(opened, i)
 		// ρ·(Z + c) − ρ·c over ρ·(α − p) is Z/(α − p).
-		var weights [table.Lanes]field.Word
+		var weights [table.Lanes]field.Element
 		for l := range weights {
 			weights[l] = field.Mul(field.Sub(field.Mul(c.Rho[l], *z), c.RhoC[l]), inverses[i*table.Lanes+l])
 		}
 		// u·(τ·v + a) − u·a − τ·w is zero if both stated products are true.
-		var errors [products]field.Word
+		var errors [products]field.Element
 		u, _ := c.Factors(ch.shape)
 		for k := range errors {
 			errors[k] = field.Sub(field.Mul(u[k], e[k]), field.Add(c.UA[k], field.Mul(ch.tau, c.W[k])))
@@ -122,10 +122,10 @@ func (ch *Challenge) Test(dst field.Vector, terms []Term, key pad.Key, fragment 
 
 // Passes judges group number i of an opened list of tests.
 func Passes(terms []Term, opened *share.Opened, i int) bool {
-	var ciphertext field.Word // ⟨r, ciphertext sum⟩
+	var ciphertext field.Element // ⟨r, ciphertext sum⟩
 	for t, coefficients := range opened.Coefficients {
-		ciphertext = field.Add(ciphertext, coefficients[i*TestWords+1+t])
+		ciphertext = field.Add(ciphertext, coefficients[i*TestElements+1+t])
 	}
 	void := slices.ContainsFunc(terms, func(t Term) bool { return t.void })
-	return !void && opened.Secret()[i*TestWords] == ciphertext
+	return !void && opened.Secret()[i*TestElements] == ciphertext
 }

@@ -19,10 +19,10 @@ import (
 
 var scheme = upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(10)}
 
-func slips() map[string]table.Slip {
-	return map[string]table.Slip{
+func slips() map[string]table.Item {
+	return map[string]table.Item{
 		"empty": {},
-		"real":  scheme.Shape.NewSlip(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader),
+		"real":  scheme.Shape.NewItem(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader),
 	}
 }
 
@@ -41,11 +41,11 @@ func open(t *testing.T, d *upload.Draft, n int, f func(server int, claims []Clai
 }
 
 // weigh is the obvious twin of Dot(ch.r, v): one inversion for each word.
-func (ch *Challenge) weigh(v field.Vector) (sum field.Word) {
+func (ch *Challenge) weigh(v field.Vector) (sum field.Element) {
 	for _, lambda := range ch.lambda {
 		for p := 0; p <= ch.shape.Width; p++ {
-			for m := 0; m < table.CellWords && (p > 0 || m == 0); m++ {
-				weight := field.Mul(field.Mul(lambda, ch.gamma[m]), field.Inv(field.Sub(ch.alpha, field.Word(p))))
+			for m := 0; m < table.CellElements && (p > 0 || m == 0); m++ {
+				weight := field.Mul(field.Mul(lambda, ch.gamma[m]), field.Inv(field.Sub(ch.alpha, field.Element(p))))
 				sum, v = field.Add(sum, field.Mul(weight, v[0])), v[1:]
 			}
 		}
@@ -57,12 +57,12 @@ func (ch *Challenge) weigh(v field.Vector) (sum field.Word) {
 func TestYIsPublic(t *testing.T) {
 	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
 	for name, e := range slips() {
-		d := scheme.Draw(1)
+		d := scheme.NewDraft(1)
 		d.Claim(e)
 		d.Encrypt(e)
-		claims := open(t, d, BlindedWords, func(_ int, c []ClaimShare, dst field.Vector) { ch.Blind(dst, c) })
+		claims := open(t, d, BlindedElements, func(_ int, c []ClaimShare, dst field.Vector) { ch.Blind(dst, c) })
 		var terms []Term
-		test := open(t, d, TestWords, func(server int, c []ClaimShare, dst field.Vector) {
+		test := open(t, d, TestElements, func(server int, c []ClaimShare, dst field.Vector) {
 			fragment := make(field.Vector, scheme.FragmentLen())
 			share.Fragment(fragment, d.Ciphertext, server)
 			terms = ch.Terms(0, c, claims.Secret())
@@ -80,19 +80,19 @@ func TestYIsPublic(t *testing.T) {
 // jointly uniform, whatever the slip. A mask used twice lowers the rank, though
 // each word alone would still look random.
 func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
-	const n = upload.ClaimWords + BlindedWords + upload.CoinWords
+	const n = upload.ClaimElements + BlindedElements + upload.CoinElements
 	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
 	for name, e := range slips() {
 		for _, pair := range []submission.Pair{0, 10, submission.Pairs - 1} {
-			d := scheme.Draw(1)
+			d := scheme.NewDraft(1)
 			views := make([]field.Vector, n+1)
 			for i := range views {
 				rand.Read(d.Seeds[pair][:])
 				d.Claim(e)
 				views[i] = open(t, d, n, func(_ int, c []ClaimShare, dst field.Vector) {
 					ch.Blind(dst, c)
-					AddCoins(dst[BlindedWords:][:upload.CoinWords], c)
-					copy(dst[n-upload.ClaimWords:], d.Declaration.Claim[:])
+					AddCoins(dst[BlindedElements:][:upload.CoinElements], c)
+					copy(dst[n-upload.ClaimElements:], d.Declaration.Claim[:])
 				}).Secret()
 				if i > 0 {
 					views[i].Sub(views[0])
@@ -107,7 +107,7 @@ func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
 
 func rank(rows []field.Vector) (n int) {
 	for i, row := range rows {
-		pivot := slices.IndexFunc(row, func(x field.Word) bool { return x != 0 })
+		pivot := slices.IndexFunc(row, func(x field.Element) bool { return x != 0 })
 		if pivot < 0 {
 			continue
 		}
@@ -126,7 +126,7 @@ func TestChallengeDependsOnEverything(t *testing.T) {
 	next, foreign := scheme, scheme
 	next.Round++
 	foreign.Federation[31]++
-	seen := map[field.Word]bool{}
+	seen := map[field.Element]bool{}
 	for i, ch := range []*Challenge{
 		NewChallenge(scheme, coin, buckets),
 		NewChallenge(next, coin, buckets),

@@ -21,7 +21,7 @@ const (
 type Challenge struct {
 	shape      table.Shape
 	seed       [32]byte
-	alpha, tau field.Word
+	alpha, tau field.Element
 	gamma      field.Vector // a weight for each word of a cell
 	lambda     field.Vector // a weight for each lane
 	r          field.Vector // a weight for each word of the table
@@ -34,14 +34,14 @@ func NewChallenge(s upload.Scheme, coin field.Vector, buckets [][]receipt.Member
 	ch := &Challenge{
 		shape:  s.Shape,
 		seed:   challengeSeed(s, coin, buckets),
-		gamma:  make(field.Vector, table.CellWords),
+		gamma:  make(field.Vector, table.CellElements),
 		lambda: make(field.Vector, table.Lanes),
 	}
 	stream := field.NewStream(ch.seed)
-	for ch.alpha <= field.Word(s.Shape.Width) { // α − p must not be zero
-		ch.alpha = stream.Word()
+	for ch.alpha <= field.Element(s.Shape.Width) { // α − p must not be zero
+		ch.alpha = stream.Element()
 	}
-	ch.tau = stream.Word()
+	ch.tau = stream.Element()
 	// The count's weight is random too. Were it 1, a false ρ·c could stand in
 	// for any count.
 	stream.Fill(ch.gamma)
@@ -70,14 +70,14 @@ func challengeSeed(s upload.Scheme, coin field.Vector, buckets [][]receipt.Membe
 func (ch *Challenge) tableWeights() field.Vector {
 	poles := make(field.Vector, ch.shape.Width+1)
 	for p := range poles {
-		poles[p] = field.Sub(ch.alpha, field.Word(p))
+		poles[p] = field.Sub(ch.alpha, field.Element(p))
 	}
 	field.InvertAll(poles)
-	r := make(field.Vector, ch.shape.Words())
+	r := make(field.Vector, ch.shape.Len())
 	for l, lambda := range ch.lambda {
 		r[ch.shape.Idle(l)] = field.Mul(field.Mul(lambda, poles[0]), ch.gamma[0])
 		for p := 1; p < len(poles); p++ {
-			r[ch.shape.Cell(l, p):][:table.CellWords].AddScaled(ch.gamma, field.Mul(lambda, poles[p]))
+			r[ch.shape.Cell(l, p):][:table.CellElements].AddScaled(ch.gamma, field.Mul(lambda, poles[p]))
 		}
 	}
 	return r

@@ -9,8 +9,8 @@ import (
 	"unsafe"
 )
 
-// WordSize is the length of a word's encoding, which is little-endian.
-const WordSize = 8
+// ElementSize is the length of a word's encoding, which is little-endian.
+const ElementSize = 8
 
 // ErrRange reports an encoded word that is not below Q. Such a word would pass
 // a hash and a fingerprint, and then spoil sums with nobody to convict.
@@ -28,26 +28,26 @@ func (v Vector) Bytes() []byte {
 	return v.memory()
 }
 
-// Parse decodes b, which must be exactly n words. Like [Words], it may share b's memory.
+// Parse decodes b, which must be exactly n words. Like [Elements], it may share b's memory.
 func Parse(b []byte, n int) (Vector, error) {
-	if len(b)%WordSize != 0 || len(b)/WordSize != n {
+	if len(b)%ElementSize != 0 || len(b)/ElementSize != n {
 		return nil, fmt.Errorf("got %d bytes where %d words were expected", len(b), n)
 	}
-	v := Words(b)
+	v := Elements(b)
 	if !v.reduced() {
 		return nil, ErrRange
 	}
 	return v, nil
 }
 
-// Words decodes what has passed [Parse] before. Where it can, it returns b's own
+// Elements decodes what has passed [Parse] before. Where it can, it returns b's own
 // memory, since a server handles six gigabytes of words a round.
-func Words(b []byte) Vector {
+func Elements(b []byte) Vector {
 	start := unsafe.Pointer(unsafe.SliceData(b))
-	if len(b) >= WordSize && !bigEndian && uintptr(start)%WordSize == 0 {
-		return unsafe.Slice((*Word)(start), len(b)/WordSize)
+	if len(b) >= ElementSize && !bigEndian && uintptr(start)%ElementSize == 0 {
+		return unsafe.Slice((*Element)(start), len(b)/ElementSize)
 	}
-	v := make(Vector, len(b)/WordSize)
+	v := make(Vector, len(b)/ElementSize)
 	copy(v.memory(), b)
 	v.swapIfBigEndian()
 	return v
@@ -66,13 +66,13 @@ func (v Vector) reduced() bool {
 
 // memory returns the bytes that v occupies, in the machine's order.
 func (v Vector) memory() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(v))), len(v)*WordSize)
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(v))), len(v)*ElementSize)
 }
 
 func (v Vector) swapIfBigEndian() {
 	if bigEndian {
 		for i, x := range v {
-			v[i] = Word(bits.ReverseBytes64(uint64(x)))
+			v[i] = Element(bits.ReverseBytes64(uint64(x)))
 		}
 	}
 }

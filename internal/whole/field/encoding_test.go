@@ -24,7 +24,7 @@ func TestEncoding(t *testing.T) {
 	if parsed, err := Parse(want, len(v)); err != nil || !slices.Equal(parsed, v) {
 		t.Fatalf("Parse does not undo Bytes: %v", err)
 	}
-	if odd := append([]byte{0}, want...)[1:]; !slices.Equal(Words(odd), v) {
+	if odd := append([]byte{0}, want...)[1:]; !slices.Equal(Elements(odd), v) {
 		t.Fatal("Words does not undo Bytes at an odd address")
 	}
 }
@@ -36,7 +36,7 @@ func TestTrapWordNotBelowQ(t *testing.T) {
 		for i := range n {
 			for _, bad := range []uint64{Q, Q + 1, 1<<64 - 1} {
 				b := slices.Repeat(Vector{Q - 1}, n).Bytes()
-				binary.LittleEndian.PutUint64(b[i*WordSize:], bad)
+				binary.LittleEndian.PutUint64(b[i*ElementSize:], bad)
 				if _, err := Parse(b, n); !errors.Is(err, ErrRange) {
 					t.Fatalf("Parse with %#x as word %d of %d: got %v", bad, i, n, err)
 				}
@@ -58,9 +58,9 @@ func FuzzParse(f *testing.F) {
 	f.Add(Vector{1, Q}.Bytes(), 2)
 	f.Add([]byte{}, -1)
 	f.Fuzz(func(t *testing.T, b []byte, n int) {
-		valid := len(b)%WordSize == 0 && len(b)/WordSize == n
+		valid := len(b)%ElementSize == 0 && len(b)/ElementSize == n
 		for i := 0; valid && i < n; i++ {
-			valid = binary.LittleEndian.Uint64(b[i*WordSize:]) < Q
+			valid = binary.LittleEndian.Uint64(b[i*ElementSize:]) < Q
 		}
 		v, err := Parse(b, n)
 		if (err == nil) != valid || valid && !bytes.Equal(v.Bytes(), b) {
@@ -78,7 +78,7 @@ func TestStreamSkipsLargeWords(t *testing.T) {
 	s := &Stream{script{bytes.NewReader(Vector{Q, 1, Q - 1, 1<<64 - 1, Q, 2, 3, Q, 4}.Bytes())}}
 	got := make(Vector, 4)
 	s.Fill(got)
-	if got = append(got, s.Word()); !slices.Equal(got, Vector{1, Q - 1, 2, 3, 4}) {
+	if got = append(got, s.Element()); !slices.Equal(got, Vector{1, Q - 1, 2, 3, 4}) {
 		t.Errorf("got %#x", got)
 	}
 }
@@ -92,7 +92,7 @@ func TestStreamVectors(t *testing.T) {
 		Key, SHA256  string
 		Words        int
 		First        Vector
-		Point, Value Word
+		Point, Value Element
 	}
 	if err := json.Unmarshal(data, &vectors); err != nil || len(vectors) == 0 {
 		t.Fatal("no vectors:", err)
@@ -100,7 +100,7 @@ func TestStreamVectors(t *testing.T) {
 	for _, want := range vectors {
 		key, _ := hex.DecodeString(want.Key)
 		stream, v := NewStream([32]byte(key)), make(Vector, want.Words)
-		v[0] = stream.Word() // how a stream is read makes no difference
+		v[0] = stream.Element() // how a stream is read makes no difference
 		stream.Fill(v[1:4])
 		stream.Fill(v[4:])
 		sum := sha256.Sum256(v.Bytes())

@@ -11,14 +11,14 @@ import (
 
 var bigQ = new(big.Int).SetUint64(Q)
 
-func slow(op func(z, a, b *big.Int) *big.Int, a, b Word) Word {
+func slow(op func(z, a, b *big.Int) *big.Int, a, b Element) Element {
 	z := op(new(big.Int), new(big.Int).SetUint64(uint64(a)), new(big.Int).SetUint64(uint64(b)))
-	return Word(z.Mod(z, bigQ).Uint64())
+	return Element(z.Mod(z, bigQ).Uint64())
 }
 
-func slowAdd(a, b Word) Word { return slow((*big.Int).Add, a, b) }
-func slowSub(a, b Word) Word { return slow((*big.Int).Sub, a, b) }
-func slowMul(a, b Word) Word { return slow((*big.Int).Mul, a, b) }
+func slowAdd(a, b Element) Element { return slow((*big.Int).Add, a, b) }
+func slowSub(a, b Element) Element { return slow((*big.Int).Sub, a, b) }
+func slowMul(a, b Element) Element { return slow((*big.Int).Mul, a, b) }
 
 // edges are the words at which carries and borrows change. Random words take
 // some of those paths only once in 2^32 tries.
@@ -27,7 +27,7 @@ var edges = func() (v Vector) {
 	for _, hi := range halves {
 		for _, lo := range halves {
 			if x := hi<<32 | lo; x < Q {
-				v = append(v, Word(x))
+				v = append(v, Element(x))
 			}
 		}
 	}
@@ -38,7 +38,7 @@ var edges = func() (v Vector) {
 func sample(rng *rand.Rand, n int) Vector {
 	v := make(Vector, n)
 	for i := range v {
-		if v[i] = Word(rng.Uint64N(Q)); rng.IntN(2) == 0 {
+		if v[i] = Element(rng.Uint64N(Q)); rng.IntN(2) == 0 {
 			v[i] = edges[rng.IntN(len(edges))]
 		}
 	}
@@ -47,7 +47,7 @@ func sample(rng *rand.Rand, n int) Vector {
 
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 
-func checkWords(t *testing.T, a, b Word) {
+func checkWords(t *testing.T, a, b Element) {
 	t.Helper()
 	got := Vector{Add(a, b), Sub(a, b), Mul(a, b), Neg(a), Mul(a, Inv(a))}
 	want := Vector{slowAdd(a, b), slowSub(a, b), slowMul(a, b), slowSub(0, a), min(a, 1)}
@@ -56,7 +56,7 @@ func checkWords(t *testing.T, a, b Word) {
 	}
 }
 
-func checkVectors(t *testing.T, v, w Vector, c Word) {
+func checkVectors(t *testing.T, v, w Vector, c Element) {
 	t.Helper()
 	// A word after each result shows a write past its end.
 	const guard = 12345
@@ -67,7 +67,7 @@ func checkVectors(t *testing.T, v, w Vector, c Word) {
 	difference[:n].Sub(w)
 	scaled[:n].AddScaled(w, c)
 	products[:n].AddProducts(v, w)
-	var dot, value Word
+	var dot, value Element
 	for i := range v {
 		got := Vector{sum[i], difference[i], scaled[i], products[i]}
 		want := Vector{slowAdd(v[i], w[i]), slowSub(v[i], w[i]), slowAdd(v[i], slowMul(w[i], c)), slowAdd(v[i], slowMul(v[i], w[i]))}
@@ -114,7 +114,7 @@ func TestVectors(t *testing.T) {
 		checkVectors(t, sample(rng, n), sample(rng, n), sample(rng, 1)[0])
 	}
 	for _, n := range []int{127, 128, 129, 255, 256, 257, 511, 512, 513, 1024, 11762} {
-		checkVectors(t, sample(rng, n), sample(rng, n), Word(rng.Uint64N(Q)))
+		checkVectors(t, sample(rng, n), sample(rng, n), Element(rng.Uint64N(Q)))
 	}
 	for _, a := range edges {
 		checkVectors(t, slices.Repeat(Vector{a}, len(edges)), edges, a)
@@ -123,7 +123,7 @@ func TestVectors(t *testing.T) {
 
 func TestDotOfLargestWords(t *testing.T) {
 	const n = 600_000
-	for _, x := range []Word{Q - 1, Q - 2, 1<<52 - 1, 1<<63 - 1, Q - 1<<52} {
+	for _, x := range []Element{Q - 1, Q - 2, 1<<52 - 1, 1<<63 - 1, Q - 1<<52} {
 		v := slices.Repeat(Vector{x}, n)
 		if got, want := Dot(v, v), slowMul(slowMul(x, x), n); got != want {
 			t.Errorf("Dot of %d times %#x is %#x, want %#x", n, x, got, want)
@@ -187,7 +187,7 @@ func TestUnequalLengthsPanic(t *testing.T) {
 func FuzzArithmetic(f *testing.F) {
 	f.Add(uint64(Q-1), uint64(1<<32), uint64(1<<48), uint8(19))
 	f.Fuzz(func(t *testing.T, a, b, c uint64, n uint8) {
-		x, y, z := Word(a%Q), Word(b%Q), Word(c%Q)
+		x, y, z := Element(a%Q), Element(b%Q), Element(c%Q)
 		checkWords(t, x, y)
 		checkVectors(t, slices.Repeat(Vector{x, y, z}, int(n%16)), slices.Repeat(Vector{y, y, x}, int(n%16)), z)
 	})

@@ -20,9 +20,9 @@ func NewStream(key [32]byte) *Stream {
 	return &Stream{cipher.NewCTR(block, make([]byte, aes.BlockSize))}
 }
 
-// Word returns the next word. Fill is much cheaper for more than a few.
-func (s *Stream) Word() Word {
-	var v [1]Word
+// Element returns the next word. Fill is much cheaper for more than a few.
+func (s *Stream) Element() Element {
+	var v [1]Element
 	s.Fill(v[:])
 	return v[0]
 }
@@ -37,7 +37,7 @@ func (s *Stream) Fill(v Vector) {
 			return
 		}
 		// One word in 2^32 is rejected. That says nothing of those that stay.
-		kept := slices.DeleteFunc(v, func(x Word) bool { return x >= Q })
+		kept := slices.DeleteFunc(v, func(x Element) bool { return x >= Q })
 		v = v[len(kept):]
 	}
 }

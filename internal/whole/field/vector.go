@@ -4,7 +4,7 @@ import "math/bits"
 
 // A Vector is a list of words. Operations on two vectors panic unless their
 // lengths are equal: lengths from outside are checked by Parse and Read.
-type Vector []Word
+type Vector []Element
 
 // Add adds w to v.
 func (v Vector) Add(w Vector) {
@@ -23,7 +23,7 @@ func (v Vector) Sub(w Vector) {
 }
 
 // AddScaled adds c·w to v.
-func (v Vector) AddScaled(w Vector, c Word) {
+func (v Vector) AddScaled(w Vector, c Element) {
 	sameLength(v, w)
 	for i := addScaledWide(v, w, c); i < len(v); i++ {
 		v[i] = Add(v[i], Mul(w[i], c))
@@ -44,7 +44,7 @@ func (v Vector) AddProducts(a, b Vector) {
 const dotBlock = 1024
 
 // Dot returns the inner product of v and w.
-func Dot(v, w Vector) (sum Word) {
+func Dot(v, w Vector) (sum Element) {
 	sameLength(v, w)
 	for len(v) > 0 {
 		n := min(len(v), dotBlock)
@@ -53,7 +53,7 @@ func Dot(v, w Vector) (sum Word) {
 	return sum
 }
 
-func dotShort(v, w Vector) Word {
+func dotShort(v, w Vector) Element {
 	done, s0, s1, s2 := dotWide(v, w)
 	// The other products are summed as 192-bit integers, and reduced once.
 	var top, hi, lo, carry uint64
@@ -64,15 +64,15 @@ func dotShort(v, w Vector) Word {
 		top, _ = bits.Add64(top, 0, carry)
 	}
 	// The three sums are below 3·2^62, and so are words.
-	wide := Add(Word(s0), Mul(1<<52, Add(Word(s1), Mul(1<<52, Word(s2)))))
+	wide := Add(Element(s0), Mul(1<<52, Add(Element(s1), Mul(1<<52, Element(s2)))))
 	return Add(wide, reduce(uint64(reduce(top, hi)), lo))
 }
 
 // Evaluate returns v[0] + v[1]·x + v[2]·x² + …
-func Evaluate(v Vector, x Word) (sum Word) {
+func Evaluate(v Vector, x Element) (sum Element) {
 	// Horner's rule over blocks, so that nearly all the work is in Dot.
 	const block = 512
-	powers := [block]Word{1}
+	powers := [block]Element{1}
 	for n := 1; n < min(block, len(v)); n *= 2 {
 		Vector(powers[n:2*n]).AddScaled(powers[:n], x)
 		x = Mul(x, x) // ends as x^block, if there is more than one block
@@ -89,7 +89,7 @@ func Evaluate(v Vector, x Word) (sum Word) {
 // inversion and three products a word. Zeros stay zero and spoil no other word.
 func InvertAll(v Vector) {
 	before := make(Vector, len(v)) // the product of the non-zero words before each
-	product := Word(1)
+	product := Element(1)
 	for i, x := range v {
 		before[i], product = product, Mul(product, x|isZero(x))
 	}

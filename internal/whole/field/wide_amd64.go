@@ -19,7 +19,7 @@ func addWide(v, w Vector) (done int)
 func subWide(v, w Vector) (done int)
 
 //go:noescape
-func addScaledWide(v, w Vector, c Word) (done int)
+func addScaledWide(v, w Vector, c Element) (done int)
 
 //go:noescape
 func addProductsWide(v, a, b Vector) (done int)
@@ -31,7 +31,7 @@ func addProductsWide(v, a, b Vector) (done int)
 func dotWide(v, w Vector) (done int, s0, s1, s2 uint64)
 
 //go:noescape
-func maxWide(v Vector) (done int, largest Word)
+func maxWide(v Vector) (done int, largest Element)
 
 //go:noescape
 func butterfliesWide(low, high, pairs, roots Vector) (done int)

@@ -45,7 +45,7 @@ func (k Key) Sub(other Key) {
 }
 
 // Dot returns the inner product of two keys. See Params.Transpose.
-func (k Key) Dot(other Key) field.Word {
+func (k Key) Dot(other Key) field.Element {
 	return field.Add(field.Dot(k.S, other.S), field.Dot(k.E, other.E))
 }
 

@@ -36,7 +36,7 @@ func smallKey(words int, streamKey [32]byte) Key {
 
 // slowPadWord is the twin of Pad: one word of a schoolbook product, in which
 // X^Degree is −1.
-func slowPadWord(a field.Vector, k Key, word int) field.Word {
+func slowPadWord(a field.Vector, k Key, word int) field.Element {
 	a, n, sum := a[word/Degree*Degree:], word%Degree, k.E[word]
 	for i, s := range k.S {
 		if i <= n {
@@ -95,7 +95,7 @@ func TestTranspose(t *testing.T) {
 // perfectly. So look at every byte of every word, over many small keys.
 func TestEveryByteOfThePadVaries(t *testing.T) {
 	const keys = 16
-	p, seen := For(federation, fullWords), map[field.Word]bool{}
+	p, seen := For(federation, fullWords), map[field.Element]bool{}
 	var pads [keys][]byte
 	for k := range pads {
 		pad := p.Pad(smallKey(fullWords, [32]byte{byte(k)}))
@@ -107,12 +107,12 @@ func TestEveryByteOfThePadVaries(t *testing.T) {
 			seen[pad[i]>>8] = true
 		}
 	}
-	var counts [field.WordSize][256]float64
+	var counts [field.ElementSize][256]float64
 	for i := range pads[0] {
 		var values [keys]byte
 		for k := range pads {
 			values[k] = pads[k][i]
-			counts[i%field.WordSize][values[k]]++
+			counts[i%field.ElementSize][values[k]]++
 		}
 		slices.Sort(values[:])
 		if len(slices.Compact(values[:])) < keys/2 {

@@ -8,13 +8,13 @@ import (
 )
 
 // A polynomial is an element of the ring, lowest coefficient first.
-type polynomial [Degree]field.Word
+type polynomial [Degree]field.Element
 
 // A spectrum is a polynomial's values at the roots of X^Degree + 1, where a
 // product is taken word by word. Word i is the value at ψ^(2·rev(i)+1), for a
 // primitive root ψ of order 2·Degree and rev reversing 12 bits. Spectra never leave
 // this package, so neither ψ nor the order is part of the protocol.
-type spectrum [Degree]field.Word
+type spectrum [Degree]field.Element
 
 // The transform is Cooley and Tukey's, in Pease's arrangement: every stage pairs
 // word i with word i + Degree/2 and interleaves the results, so that all stages
@@ -24,8 +24,8 @@ const stages = 12
 
 var roots, inverseRoots = func() (roots, inverses [stages]field.Vector) {
 	psi := field.Pow(7, (field.Q-1)/(2*Degree)) // 7 generates the field's units
-	var powers [Degree]field.Word               // ψ^rev(i)
-	for i, power := uint16(0), field.Word(1); i < Degree; i++ {
+	var powers [Degree]field.Element            // ψ^rev(i)
+	for i, power := uint16(0), field.Element(1); i < Degree; i++ {
 		powers[bits.Reverse16(i)>>(16-stages)], power = power, field.Mul(power, psi)
 	}
 	inversePowers := powers
@@ -39,7 +39,7 @@ var roots, inverseRoots = func() (roots, inverses [stages]field.Vector) {
 
 // transform turns p into its spectrum, in place.
 func (p *polynomial) transform() *spectrum {
-	var scratch [Degree]field.Word
+	var scratch [Degree]field.Element
 	defer clear(scratch[:])
 	for k := 0; k < stages; k += 2 {
 		field.Butterflies(scratch[:], p[:], roots[k])
@@ -50,7 +50,7 @@ func (p *polynomial) transform() *spectrum {
 
 // invert turns s into Degree times its polynomial, in place.
 func (s *spectrum) invert() *polynomial {
-	var scratch [Degree]field.Word
+	var scratch [Degree]field.Element
 	defer clear(scratch[:])
 	for k := stages - 1; k > 0; k -= 2 {
 		field.UndoButterflies(scratch[:], s[:], inverseRoots[k])

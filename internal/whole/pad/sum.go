@@ -67,11 +67,11 @@ func expandPlain(tiles []tile, key *[32]byte) {
 
 // AddTo adds weight times the sum to key. It erases the sum, which is then empty
 // and ready for use again.
-func (s *Sum) AddTo(key Key, weight field.Word) {
+func (s *Sum) AddTo(key Key, weight field.Element) {
 	if len(key.S) != Degree || len(key.E) != s.words {
 		panic("pad: key for another size of table")
 	}
-	var counts [tileSize]field.Word
+	var counts [tileSize]field.Element
 	defer clear(counts[:])
 	tiles := s.tiles
 	for _, v := range []field.Vector{key.S, key.E} {
@@ -85,11 +85,11 @@ func (s *Sum) AddTo(key Key, weight field.Word) {
 	s.terms = 0
 }
 
-func (t *tile) unpack(counts *[tileSize]field.Word) {
+func (t *tile) unpack(counts *[tileSize]field.Element) {
 	for i := range t[0] {
-		c := (*[16]field.Word)(counts[16*i:])
+		c := (*[16]field.Element)(counts[16*i:])
 		for j := range t {
-			x := field.Word(t[j][i])
+			x := field.Element(t[j][i])
 			c[j], c[j+4], c[j+8], c[j+12] = x&0xffff, x>>16&0xffff, x>>32&0xffff, x>>48
 		}
 	}

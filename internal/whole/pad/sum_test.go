@@ -17,13 +17,13 @@ func slowExpand(words int, streamKey [32]byte) (coefficients field.Vector) {
 		binary.BigEndian.PutUint64(block[8:], counter)
 		cipher.Encrypt(block[:], block[:])
 		for _, b := range block {
-			coefficients = append(coefficients, field.Word(b%16), field.Word(b/16))
+			coefficients = append(coefficients, field.Element(b%16), field.Element(b/16))
 		}
 	}
 	return coefficients[:Degree+words]
 }
 
-func checkSum(t *testing.T, sum *Sum, words, terms int, seed [32]byte, weight field.Word) {
+func checkSum(t *testing.T, sum *Sum, words, terms int, seed [32]byte, weight field.Element) {
 	t.Helper()
 	k := randomKey(words)
 	want := slices.Concat(k.S, k.E)
@@ -42,7 +42,7 @@ func TestSumAgainstSlowExpansion(t *testing.T) {
 	for _, words := range []int{0, 1, 15, 16, 17, 125, 511, 512, 513, 1024, 1025} {
 		sum := NewSum(words) // reused: AddTo must leave it empty
 		for _, terms := range []int{1, 0, 16, 17, 18, 21, 35} {
-			checkSum(t, sum, words, terms, [32]byte(randomKey(4).E.Bytes()), stream.Word())
+			checkSum(t, sum, words, terms, [32]byte(randomKey(4).E.Bytes()), stream.Element())
 		}
 	}
 	// The largest table has over 8,000 blocks of keystream.
@@ -81,7 +81,7 @@ func FuzzSum(f *testing.F) {
 		var seed [32]byte
 		copy(seed[:], key)
 		n := int(words % 2048)
-		checkSum(t, NewSum(n), n, int(terms%40), seed, field.Word(weight%field.Q))
+		checkSum(t, NewSum(n), n, int(terms%40), seed, field.Element(weight%field.Q))
 	})
 }
 

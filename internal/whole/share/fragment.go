@@ -29,7 +29,7 @@ func Fragment(dst, ciphertext field.Vector, server int) {
 
 // evaluate sets dst to the values at a server of the quadratics with coefficients c.
 func evaluate(dst field.Vector, c [3]field.Vector, server int) {
-	j := field.Word(server)
+	j := field.Element(server)
 	copy(dst, c[0])
 	dst[:len(c[1])].AddScaled(c[1], j)
 	dst[:len(c[2])].AddScaled(c[2], j*j)
@@ -52,7 +52,7 @@ func Rebuild(three map[int]field.Vector, server int) field.Vector {
 
 // lagrange returns, for each of the first three servers, the quadratic that is
 // 1 there and 0 at the other two.
-func lagrange(servers []int) [3][3]field.Word {
+func lagrange(servers []int) [3][3]field.Element {
 	a, b, c := servers[0], servers[1], servers[2]
-	return [3][3]field.Word{basis(a, b, c), basis(b, a, c), basis(c, a, b)}
+	return [3][3]field.Element{basis(a, b, c), basis(b, a, c), basis(c, a, b)}
 }

@@ -56,7 +56,7 @@ func Open(points [Servers]field.Vector, n int) (*Opened, bool) {
 // are not all on one quadratic, or n if there is none.
 func firstDispute(points *[Servers]field.Vector, servers []int, start, n int) int {
 	quadratics := lagrange(servers)
-	var buffer [block]field.Word
+	var buffer [block]field.Element
 	for ; start < n; start += block {
 		end := min(start+block, n)
 		first := n
@@ -87,7 +87,7 @@ func quorumAt(points *[Servers]field.Vector, servers []int, i int) []int {
 	for p := range submission.Pair(submission.Pairs) {
 		// Guess that the liars are in p, and let three others fix the quadratic.
 		others := slices.DeleteFunc(slices.Clone(servers), p.Has)
-		var guess [3]field.Word
+		var guess [3]field.Element
 		for k, quadratic := range lagrange(others) {
 			field.Vector(guess[:]).AddScaled(quadratic[:], points[others[k]-1][i])
 		}

@@ -24,19 +24,19 @@ func only(points [Servers]field.Vector, set uint) [Servers]field.Vector {
 // slowOpen is the twin of Open: it tries every five servers, and solves for each
 // word by divided differences.
 func slowOpen(points [Servers]field.Vector, n int) (c [3]field.Vector, ok bool) {
-	slope := func(y1, y0, x1, x0 field.Word) field.Word {
+	slope := func(y1, y0, x1, x0 field.Element) field.Element {
 		return field.Mul(field.Sub(y1, y0), field.Inv(field.Sub(x1, x0)))
 	}
 	for set := range uint(1 << Servers) {
 		var x field.Vector
 		for j, v := range only(points, set) {
 			if v != nil && len(v) == n {
-				x = append(x, field.Word(j+1))
+				x = append(x, field.Element(j+1))
 			}
 		}
 		c, ok = [3]field.Vector{}, len(x) == 5
 		for i := 0; ok && i < n; i++ {
-			y := func(k int) field.Word { return points[x[k]-1][i] }
+			y := func(k int) field.Element { return points[x[k]-1][i] }
 			d := slope(y(1), y(0), x[1], x[0])
 			c2 := slope(slope(y(2), y(1), x[2], x[1]), d, x[2], x[0])
 			c1 := field.Sub(d, field.Mul(c2, x[0]+x[1]))

@@ -23,7 +23,7 @@ const (
 	Quorum = federation.Quorum
 )
 
-var weights = func() (weights [submission.Pairs][Servers]field.Word) {
+var weights = func() (weights [submission.Pairs][Servers]field.Element) {
 	for p := range submission.Pair(submission.Pairs) {
 		a, b := p.Servers()
 		for j := 1; j <= Servers; j++ {
@@ -36,17 +36,17 @@ var weights = func() (weights [submission.Pairs][Servers]field.Word) {
 // Weight returns the value at server of the quadratic that is 1 at zero and
 // vanishes on the pair. A server's point for the secret Σ v_p is
 // Σ Weight(p, server)·v_p, in which the summands that it lacks have weight zero.
-func Weight(p submission.Pair, server int) field.Word { return weights[p][server-1] }
+func Weight(p submission.Pair, server int) field.Element { return weights[p][server-1] }
 
 // basis returns the coefficients of the quadratic that is 1 at x, and 0 at a and b.
-func basis(x, a, b int) [3]field.Word {
-	X, A, B := field.Word(x), field.Word(a), field.Word(b)
+func basis(x, a, b int) [3]field.Element {
+	X, A, B := field.Element(x), field.Element(a), field.Element(b)
 	scale := field.Inv(field.Mul(field.Sub(X, A), field.Sub(X, B)))
-	return [3]field.Word{field.Mul(scale, A*B), field.Mul(scale, field.Neg(A+B)), scale}
+	return [3]field.Element{field.Mul(scale, A*B), field.Mul(scale, field.Neg(A+B)), scale}
 }
 
 // at returns the value of a quadratic at a server.
-func at(quadratic [3]field.Word, server int) field.Word {
-	j := field.Word(server)
+func at(quadratic [3]field.Element, server int) field.Element {
+	j := field.Element(server)
 	return field.Add(quadratic[0], field.Mul(j, field.Add(quadratic[1], field.Mul(j, quadratic[2]))))
 }

@@ -24,7 +24,7 @@ func deal(n int) (c [3]field.Vector, points [Servers]field.Vector) {
 	for j := range points {
 		points[j] = make(field.Vector, n)
 		for i := range n {
-			points[j][i] = field.Evaluate(field.Vector{c[0][i], c[1][i], c[2][i]}, field.Word(j+1))
+			points[j][i] = field.Evaluate(field.Vector{c[0][i], c[1][i], c[2][i]}, field.Element(j+1))
 		}
 	}
 	return c, points
@@ -114,7 +114,7 @@ func TestVectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	var want struct {
-		Weights    [submission.Pairs][Servers]field.Word
+		Weights    [submission.Pairs][Servers]field.Element
 		Ciphertext field.Vector
 		Fragments  [Servers]field.Vector
 	}

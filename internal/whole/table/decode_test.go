@@ -12,11 +12,11 @@ import (
 
 // anywhere returns a slip among the first width cells of each lane, with a
 // text that is unlike any other but not a valid post.
-func anywhere(width int, r random) (e Slip) {
+func anywhere(width int, r random) (e Item) {
 	for lane := range e.Cells {
-		e.Cells[lane] = field.Word(1 + r.IntN(width))
+		e.Cells[lane] = field.Element(1 + r.IntN(width))
 	}
-	e.Text[0], e.Text[TextWords-1] = r.word(), 1<<63
+	e.Text[0], e.Text[TextElements-1] = r.word(), 1<<63
 	return e
 }
 
@@ -25,7 +25,7 @@ func TestLimitIsCarried(t *testing.T) {
 		s := ShapeFor(capacity)
 		for _, n := range []int{0, 1, capacity, s.Limit} {
 			slips, want := honest(s, n, newRandom(uint64(n)))
-			plan, got := decode(s, append(slips, make([]Slip, 99)...))
+			plan, got := decode(s, append(slips, make([]Item, 99)...))
 			if plan.Count != n || plan.Unrecovered != 0 || !slices.Equal(got, want) {
 				t.Errorf("%+v: of %d posts, counted %d, lost %d, returned %d", s, n, plan.Count, plan.Unrecovered, len(got))
 			}
@@ -47,25 +47,25 @@ func TestMoreThanTheCellsOpensNothing(t *testing.T) {
 // own slips from, and so read a post that is not published and will be retried.
 func TestTrapJammedTextsStayClosed(t *testing.T) {
 	victim, bystander := at("victim", 1, 1, 1, 1, 1), at("bystander", 1, 2, 9, 9, 9)
-	for name, colluders := range map[string][]Slip{
+	for name, colluders := range map[string][]Item{
 		"a twin":      {at("a", 1, 1, 1, 1, 1)},
 		"triplets":    {at("a", 1, 1, 1, 1, 1), at("b", 1, 1, 1, 1, 1)},
 		"a rectangle": {at("a", 1, 1, 2, 2, 2), at("b", 2, 2, 1, 1, 1), at("c", 2, 2, 2, 2, 2)},
 	} {
 		s, slips := ShapeFor(10), append(colluders, victim, bystander)
 		table := sum(s, slips)
-		plan := s.Peel(s.TagWords(table), len(slips))
+		plan := s.Peel(s.TagElements(table), len(slips))
 		if got := plan.Solve(table); !slices.Equal(got, bystander.Text[:]) || plan.Unrecovered != len(slips)-1 {
-			t.Errorf("%s: opened %d texts, with %d unrecovered", name, len(got)/TextWords, plan.Unrecovered)
+			t.Errorf("%s: opened %d texts, with %d unrecovered", name, len(got)/TextElements, plan.Unrecovered)
 		}
 	}
 }
 
 // crowded returns slips for a tiny table, where twins, jams and dependent
 // equations are the rule.
-func crowded(r random) (Shape, []Slip) {
+func crowded(r random) (Shape, []Item) {
 	s := Shape{Width: 2 + r.IntN(9)}
-	slips := make([]Slip, r.IntN(Lanes*s.Width+1))
+	slips := make([]Item, r.IntN(Lanes*s.Width+1))
 	for i := range slips {
 		slips[i] = anywhere(s.Width, r)
 		if i > 0 && r.IntN(8) == 0 {
@@ -95,17 +95,17 @@ func FuzzDecoderAgainstTwin(f *testing.F) {
 func checkAgainstTwin(t *testing.T, r random) *Plan {
 	s, slips := crowded(r)
 	table, want := sum(s, slips), slowDecode(s, slips)
-	plan := s.Peel(s.TagWords(table), len(slips))
-	if got := plan.Solve(table); !slices.Equal(got, want) || plan.Unrecovered != len(slips)-len(want)/TextWords {
-		t.Fatalf("width %d: got %d texts, want %d, from %v", s.Width, len(got)/TextWords, len(want)/TextWords, slips)
+	plan := s.Peel(s.TagElements(table), len(slips))
+	if got := plan.Solve(table); !slices.Equal(got, want) || plan.Unrecovered != len(slips)-len(want)/TextElements {
+		t.Fatalf("width %d: got %d texts, want %d, from %v", s.Width, len(got)/TextElements, len(want)/TextElements, slips)
 	}
 	return plan
 }
 
 // slowDecode returns the texts that the rules determine. It is told the slips.
-func slowDecode(s Shape, slips []Slip) (texts field.Vector) {
-	holds := func(c int) func(Slip) bool {
-		return func(e Slip) bool { return e.Cells[c/s.Width] == field.Word(c%s.Width+1) }
+func slowDecode(s Shape, slips []Item) (texts field.Vector) {
+	holds := func(c int) func(Item) bool {
+		return func(e Item) bool { return e.Cells[c/s.Width] == field.Element(c%s.Width+1) }
 	}
 	stuck := slices.Clone(slips)
 	for range slips {
@@ -115,7 +115,7 @@ func slowDecode(s Shape, slips []Slip) (texts field.Vector) {
 			}
 		}
 	}
-	slices.SortFunc(slips, func(a, b Slip) int { return cmp.Compare(s.Tag(a), s.Tag(b)) })
+	slices.SortFunc(slips, func(a, b Item) int { return cmp.Compare(s.Tag(a), s.Tag(b)) })
 	var rows []field.Vector
 	for c := range Lanes * s.Width {
 		if slices.ContainsFunc(stuck, holds(c)) {
@@ -157,7 +157,7 @@ func TestSolveIsLinear(t *testing.T) {
 	s, r := ShapeFor(200), newRandom(1)
 	slips, _ := honest(s, s.Limit, r)
 	plan, _ := decode(s, slips)
-	a, b, c := r.vector(s.Words()), r.vector(s.Words()), r.word()
+	a, b, c := r.vector(s.Len()), r.vector(s.Len()), r.word()
 	want := plan.Solve(a)
 	want.AddScaled(plan.Solve(b), c)
 	a.AddScaled(b, c)
@@ -188,11 +188,11 @@ func FuzzPeel(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64, extra int, edits []byte) {
 		s, slips := crowded(newRandom(seed))
 		table := sum(s, slips)
-		tags := s.TagWords(table)
+		tags := s.TagElements(table)
 		for ; len(edits) >= 9; edits = edits[9:] {
-			var amount field.Word
+			var amount field.Element
 			for _, b := range edits[2:9] {
-				amount = amount<<8 | field.Word(b)
+				amount = amount<<8 | field.Element(b)
 			}
 			from, to := &tags[int(edits[0])%len(tags)], &tags[int(edits[1])%len(tags)]
 			*from = field.Sub(*from, amount)
@@ -201,7 +201,7 @@ func FuzzPeel(f *testing.F) {
 		participants := len(slips) + extra
 		plan := s.Peel(tags[len(edits)/8:], participants)
 		solved := plan.Solve(table)
-		if len(solved) != (plan.Count-plan.Unrecovered)*TextWords ||
+		if len(solved) != (plan.Count-plan.Unrecovered)*TextElements ||
 			participants >= 0 && (plan.Unrecovered < 0 || plan.Count > participants) {
 			t.Errorf("%d participants, %d posts, %d unrecovered, %d words", participants, plan.Count, plan.Unrecovered, len(solved))
 		}
@@ -211,29 +211,29 @@ func FuzzPeel(f *testing.F) {
 // pairs is the costliest table that we know how to make with as many posts
 // as cells. Half the cells hold a pair each, and the others are so full that
 // nearly every pair leaves an inactive unknown.
-func pairs(s Shape, r random) (slips []Slip) {
+func pairs(s Shape, r random) (slips []Item) {
 	for i := range Lanes * s.Width {
 		// Each lane in turn gives every cell of its first half two new posts. Its
 		// second half takes the posts of the other lanes' turns.
 		turn, half := i/s.Width, s.Width/2
 		e := anywhere(half, r)
 		for lane := range e.Cells {
-			e.Cells[lane] += field.Word(s.Width - half)
+			e.Cells[lane] += field.Element(s.Width - half)
 		}
-		e.Cells[turn] = field.Word(1 + i%s.Width/2)
+		e.Cells[turn] = field.Element(1 + i%s.Width/2)
 		slips = append(slips, e)
 	}
 	return slips
 }
 
 func BenchmarkDecode(b *testing.B) {
-	run := func(name string, s Shape, slips []Slip) {
+	run := func(name string, s Shape, slips []Item) {
 		table := sum(s, slips)
 		b.Run(fmt.Sprintf("%s/capacity=%d/posts=%d", name, s.Capacity, len(slips)), func(b *testing.B) {
 			var plan *Plan
 			var posts []record.Post
 			for b.Loop() {
-				plan = s.Peel(s.TagWords(table), len(slips))
+				plan = s.Peel(s.TagElements(table), len(slips))
 				posts = Posts(plan.Solve(table))
 			}
 			b.ReportMetric(float64(len(posts)), "posts")

@@ -63,13 +63,13 @@ func (s Shape) Peel(tagWords field.Vector, participants int) *Plan {
 // only on the tags: given a share of the table, it returns a share of the texts.
 // It returns nothing for a table of the wrong length.
 func (p *Plan) Solve(table field.Vector) field.Vector {
-	texts := make(field.Vector, 0, len(p.determined)*TextWords)
-	if len(p.determined) == 0 || len(table) != p.shape.Words() {
+	texts := make(field.Vector, 0, len(p.determined)*TextElements)
+	if len(p.determined) == 0 || len(table) != p.shape.Len() {
 		return texts
 	}
-	values := matrix(p.system.unknowns, TextWords)
+	values := matrix(p.system.unknowns, TextElements)
 	p.system.solve(values, func(c int) field.Vector {
-		return table[p.shape.Cell(c/p.shape.Width, c%p.shape.Width+1):][tagWords:CellWords]
+		return table[p.shape.Cell(c/p.shape.Width, c%p.shape.Width+1):][tagWords:CellElements]
 	})
 	for _, unknown := range p.determined {
 		texts = append(texts, values[unknown]...)
@@ -79,17 +79,17 @@ func (p *Plan) Solve(table field.Vector) field.Vector {
 
 // A tagCell is the first three words of a cell. The decoder numbers cells from
 // 0, lane by lane, leaving out the idle ones.
-type tagCell struct{ count, sum, squares field.Word }
+type tagCell struct{ count, sum, squares field.Element }
 
 // readTags returns the cells and the number of posts in them, provided that
 // every lane accounts for every participant and agrees on how many were idle.
 func (s Shape) readTags(words field.Vector, participants int) (cells []tagCell, count int, ok bool) {
-	if len(words) != s.TagLen() || participants < 0 || words[0] > field.Word(participants) {
+	if len(words) != s.TagLen() || participants < 0 || words[0] > field.Element(participants) {
 		return nil, 0, false
 	}
 	idle := words[0]
 	for lane := range slices.Chunk(words, len(words)/Lanes) {
-		left := field.Word(participants) - idle
+		left := field.Element(participants) - idle
 		for cell := range slices.Chunk(lane[1:], tagWords) {
 			if cell[0] > left {
 				return nil, 0, false
@@ -106,8 +106,8 @@ func (s Shape) readTags(words field.Vector, participants int) (cells []tagCell, 
 
 // peelTags takes tags out of the cells for as long as a cell holds just one or
 // two, and returns how many times it found each.
-func (s Shape) peelTags(cells []tagCell) map[field.Word]int {
-	found := make(map[field.Word]int)
+func (s Shape) peelTags(cells []tagCell) map[field.Element]int {
+	found := make(map[field.Element]int)
 	queue := make([]int, len(cells))
 	for c := range queue {
 		queue[c] = c
@@ -135,7 +135,7 @@ func (s Shape) peelTags(cells []tagCell) map[field.Word]int {
 }
 
 // tag returns the tag in a cell that holds one, or the smaller if it holds two.
-func (c tagCell) tag() (x field.Word, ok bool) {
+func (c tagCell) tag() (x field.Element, ok bool) {
 	switch c.count {
 	case 1:
 		return c.sum, field.Mul(c.sum, c.sum) == c.squares
@@ -150,8 +150,8 @@ func (c tagCell) tag() (x field.Word, ok bool) {
 }
 
 // places returns the cells that a tag names, if it is the tag of a post.
-func (s Shape) places(tag field.Word) (cells [Lanes]int, ok bool) {
-	base := field.Word(s.Width + 1)
+func (s Shape) places(tag field.Element) (cells [Lanes]int, ok bool) {
+	base := field.Element(s.Width + 1)
 	for lane := range cells {
 		p := int(tag % base)
 		if p == 0 {
@@ -165,9 +165,9 @@ func (s Shape) places(tag field.Word) (cells [Lanes]int, ok bool) {
 
 // squareRoot returns a square root of a, if it has one, by the method of
 // Tonelli and Shanks. Its input is public.
-func squareRoot(a field.Word) (root field.Word, ok bool) {
+func squareRoot(a field.Element) (root field.Element, ok bool) {
 	// q − 1 = 2³²·t with t = 2³² − 1, and 7ᵗ has order 2³².
-	order, unity := 32, field.Word(1753635133440165772)
+	order, unity := 32, field.Element(1753635133440165772)
 	power := a
 	for range 30 {
 		power = field.Mul(field.Mul(power, power), a) // ends as a^((t−1)/2)

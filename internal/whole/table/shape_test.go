@@ -11,8 +11,8 @@ var trials = flag.Int("trials", 40, "tables decoded for each point of TestFailur
 func TestShapes(t *testing.T) {
 	const overhead = 13_000 // a header, seven packets, and TLS
 	for capacity, most := range map[int]int{10: 50_000, 1000: 300_000} {
-		if s := ShapeFor(capacity); 8*s.Words()+overhead > most {
-			t.Errorf("%+v takes %d bytes", s, 8*s.Words())
+		if s := ShapeFor(capacity); 8*s.Len()+overhead > most {
+			t.Errorf("%+v takes %d bytes", s, 8*s.Len())
 		}
 	}
 	if ShapeFor(-1) != ShapeFor(1) || ShapeFor(math.MaxInt) != ShapeFor(MaxCapacity) {
@@ -52,11 +52,11 @@ func TestFailureRates(t *testing.T) {
 		s, r := Shape{Width: p.width}, newRandom(uint64(p.posts))
 		failures := 0.0
 		for range *trials {
-			slips := make([]Slip, p.posts)
+			slips := make([]Item, p.posts)
 			for i := range slips {
 				slips[i] = anywhere(s.Width, r)
 			}
-			if s.Peel(s.TagWords(sum(s, slips)), p.posts).Unrecovered > 0 {
+			if s.Peel(s.TagElements(sum(s, slips)), p.posts).Unrecovered > 0 {
 				failures++
 			}
 		}

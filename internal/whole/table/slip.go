@@ -9,16 +9,16 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A Slip is one client's contribution to a table. The zero Slip is the
+// A Item is one client's contribution to a table. The zero Slip is the
 // empty contribution.
-type Slip struct {
-	Cells [Lanes]field.Word // in each lane, 1 to Width
-	Text  [TextWords]field.Word
+type Item struct {
+	Cells [Lanes]field.Element // in each lane, 1 to Width
+	Text  [TextElements]field.Element
 }
 
-// NewSlip is [Shape.Place] for a post or, if real is false, for none. It is for
+// NewItem is [Shape.Place] for a post or, if real is false, for none. It is for
 // those who need not hide which.
-func (s Shape) NewSlip(post record.Post, real bool, rand io.Reader) Slip {
+func (s Shape) NewItem(post record.Post, real bool, rand io.Reader) Item {
 	if !real {
 		post = record.Post{}
 	}
@@ -29,21 +29,21 @@ func (s Shape) NewSlip(post record.Post, real bool, rand io.Reader) Slip {
 // Place returns a slip that carries post in cells drawn from rand or, for no
 // post, the empty slip. It does the same work in both cases, and erases the
 // result with a mask. It panics if rand fails, which crypto/rand never does.
-func (s Shape) Place(post *record.Padded, rand io.Reader) Slip {
+func (s Shape) Place(post *record.Padded, rand io.Reader) Item {
 	var random [8 * Lanes]byte
 	defer clear(random[:])
 	if _, err := io.ReadFull(rand, random[:]); err != nil {
 		panic("table: no randomness: " + err.Error())
 	}
-	mask := ^maskIfEqual(field.Word(post.Length), 0)
-	e := Slip{Text: packPadded(post)}
+	mask := ^maskIfEqual(field.Element(post.Length), 0)
+	e := Item{Text: packPadded(post)}
 	for i := range e.Text {
 		e.Text[i] &= mask
 	}
 	for lane := range e.Cells {
 		// Scaling 64 bits down to a width under 2¹² is uniform to within 2⁻⁵².
 		p, _ := bits.Mul64(binary.LittleEndian.Uint64(random[8*lane:]), uint64(s.Width))
-		e.Cells[lane] = field.Word(p+1) & mask
+		e.Cells[lane] = field.Element(p+1) & mask
 	}
 	return e
 }
@@ -52,8 +52,8 @@ func (s Shape) Place(post *record.Padded, rand io.Reader) Slip {
 // every text that is not the one encoding of a valid post.
 func Posts(solved field.Vector) []record.Post {
 	var posts []record.Post
-	for ; len(solved) >= TextWords; solved = solved[TextWords:] {
-		if post, ok := unpack([TextWords]field.Word(solved)); ok {
+	for ; len(solved) >= TextElements; solved = solved[TextElements:] {
+		if post, ok := unpack([TextElements]field.Element(solved)); ok {
 			posts = append(posts, post)
 		}
 	}
@@ -69,29 +69,29 @@ const (
 	packedBytes = nonceOffset + 4
 )
 
-func pack(post record.Post) [TextWords]field.Word {
+func pack(post record.Post) [TextElements]field.Element {
 	padded := record.Pad(post)
 	return packPadded(&padded)
 }
 
 // packPadded takes the same steps whatever the text and its length. There is room
 // for only the low 32 bits of the nonce.
-func packPadded(p *record.Padded) (words [TextWords]field.Word) {
+func packPadded(p *record.Padded) (words [TextElements]field.Element) {
 	b := [packedBytes]byte{p.Length}
 	copy(b[1:], p.Text[:])
 	binary.BigEndian.PutUint32(b[nonceOffset:], uint32(p.Nonce))
 	for i, octet := range b {
 		word, shift := 8*i/wordBits, 8*i%wordBits
-		words[word] |= field.Word(octet) << shift & (1<<wordBits - 1)
+		words[word] |= field.Element(octet) << shift & (1<<wordBits - 1)
 		if shift+8 > wordBits {
-			words[word+1] = field.Word(octet) >> (wordBits - shift)
+			words[word+1] = field.Element(octet) >> (wordBits - shift)
 		}
 	}
 	return words
 }
 
 // unpack accepts only what pack returns for a valid post.
-func unpack(words [TextWords]field.Word) (post record.Post, ok bool) {
+func unpack(words [TextElements]field.Element) (post record.Post, ok bool) {
 	var b [packedBytes]byte
 	for i := range b {
 		word, shift := 8*i/wordBits, 8*i%wordBits

@@ -33,7 +33,7 @@ type link struct{ equation, unknown int }
 // are 1 at column, and 0 before it and at the column of every earlier row.
 type denseRow struct {
 	equation, column int
-	scale            field.Word
+	scale            field.Element
 	factors          field.Vector
 	coefficients     field.Vector
 }
@@ -197,10 +197,10 @@ func matrix(rows, columns int) []field.Vector {
 	return m
 }
 
-func multiply(v field.Vector, by field.Word) {
+func multiply(v field.Vector, by field.Element) {
 	for i := range v {
 		v[i] = field.Mul(v[i], by)
 	}
 }
 
-func nonzero(w field.Word) bool { return w != 0 }
+func nonzero(w field.Element) bool { return w != 0 }

@@ -1,7 +1,7 @@
 // Package table is the invertible Bloom lookup table that carries a round's
 // posts (docs/protocol.md, "The table").
 //
-// A client turns its post, or the lack of one, into a [Slip] and adds that to
+// A client turns its post, or the lack of one, into a [Item] and adds that to
 // a table of zeros. Tables add up word by word. The sum is decoded in two
 // steps, so that servers can decide what to publish before any text is
 // readable: [Shape.Peel] finds where the posts lie from the tag words alone,
@@ -17,46 +17,46 @@ import (
 const (
 	// Lanes is the number of cells that a post is added to, one in each lane.
 	Lanes = 5
-	// TextWords is the number of words that carry a post.
-	TextWords = 21
-	// CellWords is the size of a cell: a count, a sum of tags, a sum of their
+	// TextElements is the number of words that carry a post.
+	TextElements = 21
+	// CellElements is the size of a cell: a count, a sum of tags, a sum of their
 	// squares, and a sum of texts.
-	CellWords = tagWords + TextWords
+	CellElements = tagWords + TextElements
 
 	tagWords = 3
 )
 
-// Words returns the length of a table.
-func (s Shape) Words() int { return Lanes * (1 + s.Width*CellWords) }
+// Len returns the length of a table.
+func (s Shape) Len() int { return Lanes * (1 + s.Width*CellElements) }
 
 // Idle returns the offset of the idle cell of a lane, 0 to 4: one word, which
 // counts the empty slips.
-func (s Shape) Idle(lane int) int { return lane * (1 + s.Width*CellWords) }
+func (s Shape) Idle(lane int) int { return lane * (1 + s.Width*CellElements) }
 
 // Cell returns the offset of the first word of cell p, 1 to Width, of a lane.
-func (s Shape) Cell(lane, p int) int { return s.Idle(lane) + 1 + (p-1)*CellWords }
+func (s Shape) Cell(lane, p int) int { return s.Idle(lane) + 1 + (p-1)*CellElements }
 
 // Tag returns the slip's cells read as a number in base Width+1, lane 0 lowest.
-func (s Shape) Tag(e Slip) field.Word {
-	var x field.Word
+func (s Shape) Tag(e Item) field.Element {
+	var x field.Element
 	for lane := Lanes - 1; lane >= 0; lane-- {
-		x = field.Add(field.Mul(x, field.Word(s.Width+1)), e.Cells[lane])
+		x = field.Add(field.Mul(x, field.Element(s.Width+1)), e.Cells[lane])
 	}
 	return x
 }
 
 // Add adds a slip to a table. It reads and writes every word of the table,
 // so neither its time nor its memory accesses depend on the slip.
-func (s Shape) Add(table field.Vector, e Slip) {
+func (s Shape) Add(table field.Vector, e Item) {
 	x := s.Tag(e)
-	content := [CellWords]field.Word{1, x, field.Mul(x, x)}
+	content := [CellElements]field.Element{1, x, field.Mul(x, x)}
 	copy(content[tagWords:], e.Text[:])
 	for lane, chosen := range e.Cells {
 		idle := &table[s.Idle(lane)]
 		*idle = field.Add(*idle, 1&maskIfEqual(chosen, 0))
 		for p := 1; p <= s.Width; p++ {
 			mask := maskIfEqual(chosen, p)
-			cell := table[s.Cell(lane, p):][:CellWords]
+			cell := table[s.Cell(lane, p):][:CellElements]
 			for i := range cell {
 				cell[i] = field.Add(cell[i], content[i]&mask)
 			}
@@ -65,16 +65,16 @@ func (s Shape) Add(table field.Vector, e Slip) {
 }
 
 // maskIfEqual returns all ones if two cell numbers are equal, and zero if not.
-func maskIfEqual(chosen field.Word, p int) field.Word {
-	return -field.Word(subtle.ConstantTimeEq(int32(chosen), int32(p)))
+func maskIfEqual(chosen field.Element, p int) field.Element {
+	return -field.Element(subtle.ConstantTimeEq(int32(chosen), int32(p)))
 }
 
-// TagLen returns the length of the result of [Shape.TagWords].
+// TagLen returns the length of the result of [Shape.TagElements].
 func (s Shape) TagLen() int { return Lanes * (1 + s.Width*tagWords) }
 
-// TagWords returns, in the table's order, the idle cells and the first three
+// TagElements returns, in the table's order, the idle cells and the first three
 // words of every other cell: all that is opened before the verdict.
-func (s Shape) TagWords(table field.Vector) field.Vector {
+func (s Shape) TagElements(table field.Vector) field.Vector {
 	tags := make(field.Vector, 0, s.TagLen())
 	for lane := range Lanes {
 		tags = append(tags, table[s.Idle(lane)])

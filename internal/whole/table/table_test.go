@@ -25,7 +25,7 @@ func newRandom(seed uint64) random {
 	return random{rand.New(source), source}
 }
 
-func (r random) word() field.Word { return field.Word(r.Uint64N(field.Q)) }
+func (r random) word() field.Element { return field.Element(r.Uint64N(field.Q)) }
 
 func (r random) vector(n int) field.Vector {
 	v := make(field.Vector, n)
@@ -36,23 +36,23 @@ func (r random) vector(n int) field.Vector {
 }
 
 // honest returns n slips and their posts, the posts sorted.
-func honest(s Shape, n int, r random) (slips []Slip, posts []record.Post) {
+func honest(s Shape, n int, r random) (slips []Item, posts []record.Post) {
 	for i := range n {
 		post := record.Post{Text: fmt.Sprint(i, strings.Repeat("é", r.IntN(78))), Nonce: uint64(r.Uint32())}
-		slips, posts = append(slips, s.NewSlip(post, true, r)), append(posts, post)
+		slips, posts = append(slips, s.NewItem(post, true, r)), append(posts, post)
 	}
 	record.Sort(posts)
 	return slips, posts
 }
 
 // at returns a slip in chosen cells.
-func at(text string, cells ...field.Word) Slip {
-	return Slip{Cells: [Lanes]field.Word(cells), Text: pack(record.Post{Text: text})}
+func at(text string, cells ...field.Element) Item {
+	return Item{Cells: [Lanes]field.Element(cells), Text: pack(record.Post{Text: text})}
 }
 
 // sum is the obvious twin of Add.
-func sum(s Shape, slips []Slip) field.Vector {
-	table := make(field.Vector, s.Words())
+func sum(s Shape, slips []Item) field.Vector {
+	table := make(field.Vector, s.Len())
 	for _, e := range slips {
 		x := s.Tag(e)
 		content := append(field.Vector{1, x, field.Mul(x, x)}, e.Text[:]...)
@@ -60,25 +60,25 @@ func sum(s Shape, slips []Slip) field.Vector {
 			if p == 0 {
 				table[s.Idle(lane)]++
 			} else {
-				table[s.Cell(lane, int(p)):][:CellWords].Add(content)
+				table[s.Cell(lane, int(p)):][:CellElements].Add(content)
 			}
 		}
 	}
 	return table
 }
 
-func decode(s Shape, slips []Slip) (*Plan, []record.Post) {
+func decode(s Shape, slips []Item) (*Plan, []record.Post) {
 	table := sum(s, slips)
-	plan := s.Peel(s.TagWords(table), len(slips))
+	plan := s.Peel(s.TagElements(table), len(slips))
 	return plan, Posts(plan.Solve(table))
 }
 
 func TestAddAgainstTwin(t *testing.T) {
 	s := ShapeFor(10)
 	slips, _ := honest(s, 50, newRandom(1))
-	w := field.Word(s.Width)
-	slips = append(slips, Slip{}, Slip{}, at("first", 1, 1, 1, 1, 1), at("last", w, w, w, w, w))
-	table := make(field.Vector, s.Words())
+	w := field.Element(s.Width)
+	slips = append(slips, Item{}, Item{}, at("first", 1, 1, 1, 1, 1), at("last", w, w, w, w, w))
+	table := make(field.Vector, s.Len())
 	for _, e := range slips {
 		s.Add(table, e)
 	}
@@ -90,8 +90,8 @@ func TestAddAgainstTwin(t *testing.T) {
 func TestEmptySlipUsesTheSameRandomness(t *testing.T) {
 	s, post := ShapeFor(10), record.Post{Text: "secret", Nonce: 7}
 	forReal, forEmpty := newRandom(1), newRandom(1)
-	s.NewSlip(post, true, forReal)
-	if e := s.NewSlip(post, false, forEmpty); e != (Slip{}) {
+	s.NewItem(post, true, forReal)
+	if e := s.NewItem(post, false, forEmpty); e != (Item{}) {
 		t.Errorf("the empty slip is %v", e)
 	}
 	if forReal.word() != forEmpty.word() {
@@ -104,7 +104,7 @@ func TestCellsAreUniform(t *testing.T) {
 	const each = 200
 	seen := make([]float64, Lanes*s.Width)
 	for range each * s.Width {
-		places, ok := s.places(s.Tag(s.NewSlip(record.Post{Text: "x"}, true, r)))
+		places, ok := s.places(s.Tag(s.NewItem(record.Post{Text: "x"}, true, r)))
 		if !ok {
 			t.Fatal("drew a cell outside the table")
 		}
@@ -133,18 +133,18 @@ func TestEveryLengthSurvives(t *testing.T) {
 }
 
 func TestInvalidTextsAreLeftOut(t *testing.T) {
-	flip := func(word int, bits field.Word) [TextWords]field.Word {
+	flip := func(word int, bits field.Element) [TextElements]field.Element {
 		words := pack(record.Post{Text: "hello"})
 		words[word] ^= bits
 		return words
 	}
-	for name, words := range map[string][TextWords]field.Word{
+	for name, words := range map[string][TextElements]field.Element{
 		"empty":         pack(record.Post{Nonce: 1}),
 		"broken UTF-8":  pack(record.Post{Text: "\xc3"}),
 		"161 bytes":     flip(0, 5^161),
 		"dirty padding": flip(10, 1),
 		"a 64th bit":    flip(3, 1<<63),
-		"a spare bit":   flip(TextWords-1, 1<<62),
+		"a spare bit":   flip(TextElements-1, 1<<62),
 	} {
 		if posts := Posts(words[:]); len(posts) != 0 {
 			t.Errorf("%s: got %v", name, posts)
@@ -158,7 +158,7 @@ func FuzzPosts(f *testing.F) {
 		f.Add(field.Vector(words[:]).Bytes())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		words, err := field.Parse(b, TextWords)
+		words, err := field.Parse(b, TextElements)
 		if err != nil {
 			return
 		}
@@ -172,11 +172,11 @@ func FuzzPosts(f *testing.F) {
 
 func BenchmarkAdd(b *testing.B) {
 	s, r := ShapeFor(1000), newRandom(1)
-	table := make(field.Vector, s.Words())
+	table := make(field.Vector, s.Len())
 	for _, real := range []bool{true, false} {
 		b.Run(fmt.Sprint("real=", real), func(b *testing.B) {
 			for b.Loop() {
-				s.Add(table, s.NewSlip(record.Post{Text: "hello"}, real, r))
+				s.Add(table, s.NewItem(record.Post{Text: "hello"}, real, r))
 			}
 		})
 	}

@@ -23,19 +23,19 @@ type decodeVector struct {
 
 func newDecodeVector(width, posts, empty int) decodeVector {
 	s, stream := Shape{Width: width}, field.NewStream([32]byte{})
-	slips := make([]Slip, posts+empty)
+	slips := make([]Item, posts+empty)
 	for i := range posts {
 		slips[i].Text = pack(record.Post{Text: fmt.Sprint("post ", i), Nonce: uint64(i)})
 		for lane := range Lanes {
-			slips[i].Cells[lane] = 1 + stream.Word()%field.Word(width)
+			slips[i].Cells[lane] = 1 + stream.Element()%field.Element(width)
 		}
 	}
-	table, share := sum(s, slips), make(field.Vector, s.Words())
+	table, share := sum(s, slips), make(field.Vector, s.Len())
 	stream.Fill(share)
-	plan := s.Peel(s.TagWords(table), len(slips))
+	plan := s.Peel(s.TagElements(table), len(slips))
 	hash := func(v field.Vector) string { return fmt.Sprintf("%x", sha256.Sum256(v.Bytes())) }
 	return decodeVector{width, posts, empty, plan.Unrecovered,
-		hash(table), hash(s.TagWords(table)), hash(plan.Solve(table)), hash(plan.Solve(share))}
+		hash(table), hash(s.TagElements(table)), hash(plan.Solve(table)), hash(plan.Solve(share))}
 }
 
 func TestVectors(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 
 // Where the parts of the claim begin in a header.
 const (
-	statedP    = table.TextWords
+	statedP    = table.TextElements
 	statedW    = statedP + table.Lanes
 	statedUA   = statedW + upload.Products
 	statedRhoC = statedUA + upload.Products
@@ -26,37 +26,37 @@ const (
 const minusOne = field.Q - 1
 
 // change adds to a word of the client's table.
-func (c *client) change(word int, by field.Word) {
+func (c *client) change(word int, by field.Element) {
 	c.Ciphertext[word] = field.Add(c.Ciphertext[word], by)
 }
 
 // changeCells adds to word m of all the cells of the client's post.
-func (c *client) changeCells(m int, by field.Word) {
+func (c *client) changeCells(m int, by field.Element) {
 	for lane := range table.Lanes {
 		c.change(c.cell(lane)+m, by)
 	}
 }
 
 // misstate adds to a word of the client's claim.
-func (c *client) misstate(word int, by field.Word) {
+func (c *client) misstate(word int, by field.Element) {
 	c.Declaration.Claim[word] = field.Add(c.Declaration.Claim[word], by)
 }
 
 func (c *client) cell(lane int) int { return c.Scheme.Shape.Cell(lane, int(c.slip.Cells[lane])) }
 
 // table returns the plain table of a slip.
-func (c *client) table(e table.Slip) field.Vector {
-	v := make(field.Vector, c.Scheme.Shape.Words())
+func (c *client) table(e table.Item) field.Vector {
+	v := make(field.Vector, c.Scheme.Shape.Len())
 	c.Scheme.Shape.Add(v, e)
 	return v
 }
 
-func (c *client) another() table.Slip {
-	return c.Scheme.Shape.NewSlip(record.Post{Text: "smuggled"}, true, rand.Reader)
+func (c *client) another() table.Item {
+	return c.Scheme.Shape.NewItem(record.Post{Text: "smuggled"}, true, rand.Reader)
 }
 
 // rho returns a ρ, which a client knows.
-func (c *client) rho(lane int) field.Word {
+func (c *client) rho(lane int) field.Element {
 	var points [share.Servers]field.Vector
 	for i := range points {
 		points[i] = field.Vector{upload.ClaimShare(i+1, c.Held(i+1)).Rho[lane]}
@@ -79,7 +79,7 @@ var malformations = map[string]func(*client){
 	"one word":  func(c *client) { c.change(len(c.Ciphertext)-1, 1) },
 	"two posts": func(c *client) { c.Ciphertext.Add(c.table(c.another())) },
 	"twice":     func(c *client) { c.Ciphertext.Add(c.table(c.slip)) },
-	"also idle": func(c *client) { c.Ciphertext.Add(c.table(table.Slip{})) },
+	"also idle": func(c *client) { c.Ciphertext.Add(c.table(table.Item{})) },
 	"nothing":   func(c *client) { c.Ciphertext.Sub(c.table(c.slip)) },
 	"negative":  func(c *client) { c.Ciphertext.AddScaled(c.table(c.slip), field.Q-2) },
 	"stuffing": func(c *client) {
@@ -92,18 +92,18 @@ var malformations = map[string]func(*client){
 		c.Ciphertext.Sub(c.table(c.another()))
 	},
 	"wrong key": func(c *client) {
-		other := c.Scheme.Draw(c.Header.Client)
+		other := c.Scheme.NewDraft(c.Header.Client)
 		other.Encrypt(c.slip)
 		c.Ciphertext = other.Ciphertext
 	},
 	"another post than claimed": func(c *client) { c.Encrypt(c.another()) },
-	"claims to be empty":        func(c *client) { c.Claim(table.Slip{}) },
-	"empty but claims a post":   func(c *client) { c.Encrypt(table.Slip{}) },
-	"idle with a text":          func(c *client) { c.slip.Cells = [table.Lanes]field.Word{}; c.build() },
+	"claims to be empty":        func(c *client) { c.Claim(table.Item{}) },
+	"empty but claims a post":   func(c *client) { c.Encrypt(table.Item{}) },
+	"idle with a text":          func(c *client) { c.slip.Cells = [table.Lanes]field.Element{}; c.build() },
 	"idle in one lane":          func(c *client) { c.slip.Cells[2] = 0; c.build() },
-	"a cell past the end":       func(c *client) { c.slip.Cells[4] = field.Word(c.Scheme.Shape.Width + 1); c.build() },
+	"a cell past the end":       func(c *client) { c.slip.Cells[4] = field.Element(c.Scheme.Shape.Width + 1); c.build() },
 	"a tag that wraps to zero": func(c *client) {
-		c.slip = table.Slip{Cells: [table.Lanes]field.Word{field.Neg(field.Word(c.Scheme.Shape.Width + 1)), 1}}
+		c.slip = table.Item{Cells: [table.Lanes]field.Element{field.Neg(field.Element(c.Scheme.Shape.Width + 1)), 1}}
 		c.build()
 	},
 }
@@ -125,7 +125,7 @@ func TestEveryWordOfTheClaim(t *testing.T) {
 		w := newWorld(t, small)
 		w.crowd(4, 3)
 		var culprits []*client
-		for word := range upload.ClaimWords {
+		for word := range upload.ClaimElements {
 			c := w.honest(text)
 			c.misstate(word, 1)
 			culprits = append(culprits, c)
@@ -153,7 +153,7 @@ func TestEveryKindOfWordInTheTable(t *testing.T) {
 		shape := w.scheme.Shape
 		for lane := range table.Lanes {
 			add(shape.Idle(lane))
-			for m := range table.CellWords {
+			for m := range table.CellElements {
 				if !testing.Short() || m%table.Lanes == lane {
 					add(shape.Cell(lane, 1) + m)
 					add(shape.Cell(lane, shape.Width) + m)
@@ -198,7 +198,7 @@ func TestTrapFalseProductsDoNotCancel(t *testing.T) {
 func TestTrapTwoClientsProductsDoNotCancel(t *testing.T) {
 	w := newWorld(t, small)
 	pair := w.crowd(4, 3)[:2]
-	for i, by := range []field.Word{1, minusOne} {
+	for i, by := range []field.Element{1, minusOne} {
 		pair[i].changeCells(2, by)
 		pair[i].misstate(statedW+table.Lanes, by)
 	}
@@ -208,9 +208,9 @@ func TestTrapTwoClientsProductsDoNotCancel(t *testing.T) {
 // The cell that belongs in lane 1 is put in lane 0.
 func TestTrapLanesHaveRandomWeights(t *testing.T) {
 	convicts(t, func(c *client) {
-		cell := c.table(c.slip)[c.cell(1):][:table.CellWords]
-		c.Ciphertext[c.cell(1):][:table.CellWords].Sub(cell)
-		c.Ciphertext[c.Scheme.Shape.Cell(0, int(c.slip.Cells[1])):][:table.CellWords].Add(cell)
+		cell := c.table(c.slip)[c.cell(1):][:table.CellElements]
+		c.Ciphertext[c.cell(1):][:table.CellElements].Sub(cell)
+		c.Ciphertext[c.Scheme.Shape.Cell(0, int(c.slip.Cells[1])):][:table.CellElements].Add(cell)
 	})
 }
 
@@ -219,7 +219,7 @@ func TestTrapLanesHaveRandomWeights(t *testing.T) {
 func TestTrapZeroDenominatorFails(t *testing.T) {
 	convicts(t, func(c *client) {
 		c.bend = func(s *audit.ClaimShare) { s.Rho[0], s.W[0], s.UA[0], s.RhoC[0] = 0, 0, 0, 0 }
-		c.Ciphertext[c.cell(0):][:table.CellWords].Sub(c.table(c.slip)[c.cell(0):][:table.CellWords])
+		c.Ciphertext[c.cell(0):][:table.CellElements].Sub(c.table(c.slip)[c.cell(0):][:table.CellElements])
 	})
 }
 
@@ -281,7 +281,7 @@ func TestCancellingPair(t *testing.T) {
 
 // An entry server sees ciphertexts and headers, and can pass them to a client.
 func TestCopyingAnHonestClient(t *testing.T) {
-	for _, sign := range []field.Word{1, minusOne} {
+	for _, sign := range []field.Element{1, minusOne} {
 		w := newWorld(t, small)
 		bucket := w.crowd(4, 2)
 		victim, thief := bucket[0], bucket[3]
@@ -379,8 +379,8 @@ func FuzzMalformed(f *testing.F) {
 		bucket := w.crowd(4, 1)
 		c := w.honest(map[bool]string{true: "a post"}[post])
 		w.buckets[0] = slices.Insert(bucket, int(position)%5, c)
-		c.change(int(word)%len(c.Ciphertext), field.Word(by%field.Q))
-		c.misstate(int(stated)%upload.ClaimWords, field.Word(statedBy%field.Q))
+		c.change(int(word)%len(c.Ciphertext), field.Element(by%field.Q))
+		c.misstate(int(stated)%upload.ClaimElements, field.Element(statedBy%field.Q))
 		if by%field.Q == 0 && statedBy%field.Q == 0 {
 			w.run().expect()
 		} else {

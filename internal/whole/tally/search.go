@@ -39,13 +39,13 @@ func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
 	if err := r.Store.Await(ctx, r.whole(), false); err != nil {
 		return nil, err
 	}
-	coin := make(field.Vector, upload.CoinWords)
+	coin := make(field.Vector, upload.CoinElements)
 	claims := make([][]audit.ClaimShare, len(r.Buckets))
 	starts := make([]int, len(r.Buckets)+1) // of each bucket's blinded words
 	for b := range claims {
 		claims[b] = r.Store.Claims(b)
 		audit.AddCoins(coin, claims[b])
-		starts[b+1] = starts[b] + len(claims[b])*audit.BlindedWords
+		starts[b+1] = starts[b] + len(claims[b])*audit.BlindedElements
 	}
 	opened, err := r.Peers.Open(ctx, Coin, coin)
 	if err != nil {
@@ -96,10 +96,10 @@ func (a *auditor) test(ctx context.Context, step Step, spans []Span) (failed []S
 	if err := a.Store.Await(ctx, spans, true); err != nil {
 		return nil, err
 	}
-	mine := make(field.Vector, len(spans)*audit.TestWords)
+	mine := make(field.Vector, len(spans)*audit.TestElements)
 	if err := each(ctx, len(spans), func(i int) {
 		s := spans[i]
-		a.challenge.Test(mine[i*audit.TestWords:], a.terms[s.Bucket][s.From:s.To], a.Store.Key(s), a.Store.Fragment(s))
+		a.challenge.Test(mine[i*audit.TestElements:], a.terms[s.Bucket][s.From:s.To], a.Store.Key(s), a.Store.Fragment(s))
 	}); err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ var clientKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // A client is a submission in the making. Tests change it before they run a round.
 type client struct {
 	*upload.Draft
-	slip table.Slip
+	slip table.Item
 	post *record.Post            // nil if it has none
 	bend func(*audit.ClaimShare) // applied to every server's share, if not nil
 }
@@ -54,10 +54,10 @@ func newWorld(tb testing.TB, capacity int) *world {
 // Numbers go down, so that the order of admission is not theirs.
 func (w *world) honest(text string) *client {
 	w.clients++
-	c := &client{Draft: w.scheme.Draw(1_000_000 - w.clients)}
+	c := &client{Draft: w.scheme.NewDraft(1_000_000 - w.clients)}
 	if text != "" {
 		c.post = &record.Post{Text: text, Nonce: uint64(w.clients)}
-		c.slip = w.scheme.Shape.NewSlip(*c.post, true, rand.Reader)
+		c.slip = w.scheme.Shape.NewItem(*c.post, true, rand.Reader)
 	}
 	c.build()
 	return c

@@ -35,7 +35,7 @@ func ParseSum(scheme upload.Scheme, b []byte) (*Sum, error) {
 	if len(b) == 0 || b[0] != sumVersion {
 		return nil, fmt.Errorf("a round's sum must be of version %d", sumVersion)
 	}
-	n := scheme.Shape.Words()
+	n := scheme.Shape.Len()
 	words, err := field.Parse(b[1:], n+scheme.Shape.TagLen())
 	if err != nil {
 		return nil, fmt.Errorf("reading a round's sum: %w", err)

@@ -52,9 +52,9 @@ func (s Step) String() string {
 
 // MaxShare returns the most words that a server sends in any step of a round.
 func MaxShare(shape table.Shape, admitted int) int {
-	tags := share.FragmentLen(shape.Words()) + shape.TagLen()
-	texts := table.TextWords * table.Lanes * shape.Width // each text needs a cell
-	return max(admitted*audit.BlindedWords, tags, texts)
+	tags := share.FragmentLen(shape.Len()) + shape.TagLen()
+	texts := table.TextElements * table.Lanes * shape.Width // each text needs a cell
+	return max(admitted*audit.BlindedElements, tags, texts)
 }
 
 // A Span is the members of a bucket from position From up to, but without, To.
@@ -139,14 +139,14 @@ func (r *Round) openTags(ctx context.Context, convicted []Span) (*Sum, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened, err := r.Peers.Open(ctx, Tags, append(fragment, shape.TagWords(pads)...))
+	opened, err := r.Peers.Open(ctx, Tags, append(fragment, shape.TagElements(pads)...))
 	if err != nil {
 		return nil, err
 	}
 	// Words past the table's end, which only fill the last third, are dropped.
 	c := opened.Coefficients
-	ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Words()]
-	tags := shape.TagWords(ciphertext)
+	ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Len()]
+	tags := shape.TagElements(ciphertext)
 	tags.Sub(opened.Secret()[n:])
 	return &Sum{scheme: r.Scheme, ciphertext: ciphertext, tags: tags}, nil
 }
@@ -192,7 +192,7 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 
 // padShare returns this server's share of the sum of the participants' pads.
 func (r *Round) padShare(ctx context.Context, convicted []Span) (field.Vector, error) {
-	key := pad.NewKey(r.Scheme.Shape.Words())
+	key := pad.NewKey(r.Scheme.Shape.Len())
 	if err := total(ctx, r.whole(), convicted, r.Store.Key, key); err != nil {
 		return nil, err
 	}

@@ -96,14 +96,14 @@ func TestOverLimitButDecodable(t *testing.T) {
 		t.Fatal("this test needs a cell for each post")
 	}
 	for i, c := range w.crowd(n, n) {
-		c.place(field.Word(i + 1))
+		c.place(field.Element(i + 1))
 	}
 	w.run().expect()
 }
 
 // place moves a client's post to cell p of every lane.
-func (c *client) place(p field.Word) {
-	c.slip.Cells = [table.Lanes]field.Word{p, p, p, p, p}
+func (c *client) place(p field.Element) {
+	c.slip.Cells = [table.Lanes]field.Element{p, p, p, p, p}
 	c.build()
 }
 
@@ -144,7 +144,7 @@ func TestTrapJammedTextStaysClosed(t *testing.T) {
 	if res.readable(victim) {
 		t.Error("a text that was not published can be read")
 	}
-	if n := len(res.opened[Texts].Secret()); n != table.TextWords {
+	if n := len(res.opened[Texts].Secret()); n != table.TextElements {
 		t.Errorf("%d words were opened for one text", n)
 	}
 }
@@ -293,7 +293,7 @@ func TestEveryBucketSplitsDownToSingles(t *testing.T) {
 
 func FuzzParseSum(f *testing.F) {
 	scheme := upload.Scheme{Shape: table.Shape{Width: 1}}
-	valid := append([]byte{sumVersion}, noise(scheme.Shape.Words()+scheme.Shape.TagLen()).Bytes()...)
+	valid := append([]byte{sumVersion}, noise(scheme.Shape.Len()+scheme.Shape.TagLen()).Bytes()...)
 	f.Add(valid)
 	f.Add(valid[1:])
 	f.Add([]byte{})

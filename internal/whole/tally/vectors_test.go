@@ -38,7 +38,7 @@ func TestVectors(t *testing.T) {
 	}}
 	clients := make([]*client, 19)
 	for i := range clients {
-		c := &client{Draft: w.scheme.Draw(uint32(i))}
+		c := &client{Draft: w.scheme.NewDraft(uint32(i))}
 		for pair := range c.Seeds {
 			c.Seeds[pair] = submission.Seed(bytes.Repeat([]byte{byte(pair)}, 32))
 		}
@@ -47,9 +47,9 @@ func TestVectors(t *testing.T) {
 		c.build()
 		if i < 3 {
 			for m := range c.slip.Text {
-				c.slip.Text[m] = field.Word(i + 101)
+				c.slip.Text[m] = field.Element(i + 101)
 			}
-			c.place(field.Word(i + 1))
+			c.place(field.Element(i + 1))
 		}
 		clients[i] = c
 	}

@@ -15,8 +15,8 @@ func BenchmarkClient(b *testing.B) {
 	f := newFixture(b, 1000)
 	d := f.draft(1)
 	bench(b, "Build real", func() { f.build(b, 1, f.slip) })
-	bench(b, "Build empty", func() { f.build(b, 1, table.Slip{}) })
-	bench(b, "Draw and Claim", func() { f.Draw(1).Claim(f.slip) })
+	bench(b, "Build empty", func() { f.build(b, 1, table.Item{}) })
+	bench(b, "Draw and Claim", func() { f.NewDraft(1).Claim(f.slip) })
 	bench(b, "Encrypt", func() { d.Encrypt(f.slip) })
 	bench(b, "Commit", d.Commit)
 	bench(b, "Sign", func() { d.Sign(clientKey) })
@@ -27,7 +27,7 @@ func BenchmarkClient(b *testing.B) {
 func BenchmarkServer(b *testing.B) {
 	f := newFixture(b, 1000)
 	sub := f.build(b, 1, f.slip)
-	h, mine := sub.Header, fragment(field.Words(sub.Body), 1)
+	h, mine := sub.Header, fragment(field.Elements(sub.Body), 1)
 	seeds, err := f.secrets[0].Unseal(h, 1, sub.Packets[0])
 	if err != nil {
 		b.Fatal(err)

@@ -10,14 +10,14 @@ import (
 const (
 	// Products is the number of products in a claim: one a lane, and x·x.
 	Products = table.Lanes + 1
-	// CoinWords is the length of a client's part of the coin.
-	CoinWords = 4
-	// ClaimWords is the number of words that a client states, masked, in its header.
-	ClaimWords = table.TextWords + table.Lanes + 2*Products + table.Lanes
+	// CoinElements is the length of a client's part of the coin.
+	CoinElements = 4
+	// ClaimElements is the number of words that a client states, masked, in its header.
+	ClaimElements = table.TextElements + table.Lanes + 2*Products + table.Lanes
 
 	// A seed gives freeWords words that are used as they are, then the masks.
-	freeWords = table.Lanes + Products + 1 + CoinWords
-	seedWords = freeWords + ClaimWords
+	freeWords = table.Lanes + Products + 1 + CoinElements
+	seedWords = freeWords + ClaimElements
 )
 
 // A Claim is a client's declaration of what its table holds, with the random
@@ -25,25 +25,25 @@ const (
 // The names are those of docs/protocol.md, "The claim".
 type Claim struct {
 	// These come from the seeds.
-	Rho  [table.Lanes]field.Word // hides a cell; not zero
-	A    [Products]field.Word    // hides the factor v of a product
-	C    field.Word              // hides the contents of a cell
-	Coin [CoinWords]field.Word
+	Rho  [table.Lanes]field.Element // hides a cell; not zero
+	A    [Products]field.Element    // hides the factor v of a product
+	C    field.Element              // hides the contents of a cell
+	Coin [CoinElements]field.Element
 
 	// These are stated by the client, and may be false.
-	Text [table.TextWords]field.Word
-	P    [table.Lanes]field.Word // the cells
-	W    [Products]field.Word    // u·v
-	UA   [Products]field.Word    // u·a
-	RhoC [table.Lanes]field.Word // ρ·c
+	Text [table.TextElements]field.Element
+	P    [table.Lanes]field.Element // the cells
+	W    [Products]field.Element    // u·v
+	UA   [Products]field.Element    // u·a
+	RhoC [table.Lanes]field.Element // ρ·c
 }
 
 // Factors returns the factors of the six products: (ρ, p) for each lane, and
 // then (x, x) for the tag. They are linear in the claim, so shares give shares.
-func (c *Claim) Factors(shape table.Shape) (u, v [Products]field.Word) {
+func (c *Claim) Factors(shape table.Shape) (u, v [Products]field.Element) {
 	copy(u[:], c.Rho[:])
 	copy(v[:], c.P[:])
-	x := field.Evaluate(c.P[:], field.Word(shape.Width+1))
+	x := field.Evaluate(c.P[:], field.Element(shape.Width+1))
 	u[table.Lanes], v[table.Lanes] = x, x
 	return u, v
 }
@@ -53,13 +53,13 @@ func (c *Claim) set(v field.Vector) {
 	v = v[copy(c.Rho[:], v):]
 	v = v[copy(c.A[:], v):]
 	c.C, v = v[0], v[1:]
-	for _, part := range [][]field.Word{c.Coin[:], c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
+	for _, part := range [][]field.Element{c.Coin[:], c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
 		v = v[copy(part, v):]
 	}
 }
 
 // Claim states the masked claim that the table holds e.
-func (d *Draft) Claim(e table.Slip) {
+func (d *Draft) Claim(e table.Item) {
 	var c Claim
 	words := d.words()
 	c.set(words)
@@ -72,7 +72,7 @@ func (d *Draft) Claim(e table.Slip) {
 		c.RhoC[l] = field.Mul(c.Rho[l], c.C)
 	}
 	stated := field.Vector(d.Declaration.Claim[:0])
-	for _, part := range [][]field.Word{c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
+	for _, part := range [][]field.Element{c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
 		stated = append(stated, part...)
 	}
 	stated.Sub(words[freeWords:])
@@ -82,7 +82,7 @@ func (d *Draft) Claim(e table.Slip) {
 // ClaimShare returns a server's share of the claim in a header that has passed [Check].
 func ClaimShare(server int, h submission.Held) (c Claim) {
 	sum, words := make(field.Vector, seedWords), make(field.Vector, seedWords)
-	copy(sum[freeWords:], field.Words(h.Header.Claim[hashesSize:committedSize])) // a public word is its own share
+	copy(sum[freeWords:], field.Elements(h.Header.Claim[hashesSize:committedSize])) // a public word is its own share
 	for i, pair := range submission.PairsOf(server) {
 		field.NewStream(h.Header.Derive(labelWords, pair, &h.Seeds[i])).Fill(words)
 		sum.AddScaled(words, share.Weight(pair, server))

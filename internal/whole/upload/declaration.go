@@ -16,16 +16,16 @@ const (
 	points = 2 // at which a fingerprint is taken
 
 	hashesSize    = share.Servers * sha256.Size
-	committedSize = hashesSize + ClaimWords*field.WordSize
+	committedSize = hashesSize + ClaimElements*field.ElementSize
 	// DeclarationSize is the length of a declaration's encoding.
-	DeclarationSize = committedSize + points*3*field.WordSize
+	DeclarationSize = committedSize + points*3*field.ElementSize
 )
 
 // A Declaration is what a header says of a whole table, as its Claim.
 type Declaration struct {
 	FragmentHashes [share.Servers][32]byte
-	Claim          [ClaimWords]field.Word // masked
-	Fingerprints   [points][3]field.Word  // each third of the ciphertext, at each point
+	Claim          [ClaimElements]field.Element // masked
+	Sketches       [points][3]field.Element     // each third of the ciphertext, at each point
 }
 
 // Bytes returns the declaration's encoding.
@@ -35,8 +35,8 @@ func (s *Declaration) Bytes() []byte {
 		b = append(b, s.FragmentHashes[i][:]...)
 	}
 	b = append(b, field.Vector(s.Claim[:]).Bytes()...)
-	for i := range s.Fingerprints {
-		b = append(b, field.Vector(s.Fingerprints[i][:]).Bytes()...)
+	for i := range s.Sketches {
+		b = append(b, field.Vector(s.Sketches[i][:]).Bytes()...)
 	}
 	return b
 }
@@ -46,13 +46,13 @@ func ParseDeclaration(b []byte) (s Declaration, err error) {
 	for i := range s.FragmentHashes {
 		b = b[copy(s.FragmentHashes[i][:], b):]
 	}
-	words, err := field.Parse(b, ClaimWords+points*3)
+	words, err := field.Parse(b, ClaimElements+points*3)
 	if err != nil {
 		return s, err
 	}
 	words = words[copy(s.Claim[:], words):]
-	for i := range s.Fingerprints {
-		words = words[copy(s.Fingerprints[i][:], words):]
+	for i := range s.Sketches {
+		words = words[copy(s.Sketches[i][:], words):]
 	}
 	return s, nil
 }
@@ -81,7 +81,7 @@ func Check(h *submission.Header, server int, fragment field.Vector) error {
 		return errors.New("the fragment is not the one that its header names")
 	}
 	for i, point := range Points(h) {
-		if field.Evaluate(fragment, point) != field.Evaluate(s.Fingerprints[i][:], field.Word(server)) {
+		if field.Evaluate(fragment, point) != field.Evaluate(s.Sketches[i][:], field.Element(server)) {
 			return errors.New("the fragment does not match its header's fingerprints")
 		}
 	}
@@ -91,7 +91,7 @@ func Check(h *submission.Header, server int, fragment field.Vector) error {
 // Points returns where a header's fingerprints are taken. They depend on all that
 // comes before the fingerprints, so no fragment can be chosen to suit them.
 func Points(h *submission.Header) field.Vector {
-	committed := h.Bytes()[:submission.BareHeader-ed25519.SignatureSize+committedSize]
+	committed := h.Bytes()[:submission.BaseHeaderSize-ed25519.SignatureSize+committedSize]
 	at := make(field.Vector, points)
 	field.NewStream(sha256.Sum256(append([]byte(labelPoints), committed...))).Fill(at)
 	return at

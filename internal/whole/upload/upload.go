@@ -3,7 +3,7 @@
 // "Submissions").
 //
 // A client's seeds give the key that encrypts its table, and the masks of its claim
-// about what the table holds. A client uses a Scheme as its [submission.Form]. A
+// about what the table holds. A client uses a Scheme as its [submission.Encoder]. A
 // server calls Check, and later Scheme.KeyShare and ClaimShare.
 package upload
 
@@ -41,14 +41,14 @@ func For(federation [32]byte, round uint64, terms record.Terms) Scheme {
 }
 
 // FragmentLen returns the number of words in a fragment.
-func (s Scheme) FragmentLen() int { return share.FragmentLen(s.Shape.Words()) }
+func (s Scheme) FragmentLen() int { return share.FragmentLen(s.Shape.Len()) }
 
 // Pads returns the public parameters of the round's pads.
-func (s Scheme) Pads() *pad.Params { return pad.For(s.Federation, s.Shape.Words()) }
+func (s Scheme) Pads() *pad.Params { return pad.For(s.Federation, s.Shape.Len()) }
 
 // KeyShare returns a server's share of the sum of the keys of up to 256 clients.
 func (s Scheme) KeyShare(server int, held []submission.Held) pad.Key {
-	words := s.Shape.Words()
+	words := s.Shape.Len()
 	sum, key := pad.NewSum(words), pad.NewKey(words)
 	// The weights are the same for every client, so each is applied only once.
 	for i, pair := range submission.PairsOf(server) {
@@ -60,13 +60,13 @@ func (s Scheme) KeyShare(server int, held []submission.Held) pad.Key {
 	return key
 }
 
-// Sizes implements [submission.Form].
-func (s Scheme) Sizes() (claim, body int) { return DeclarationSize, field.WordSize * s.Shape.Words() }
+// Sizes implements [submission.Encoder].
+func (s Scheme) Sizes() (claim, body int) { return DeclarationSize, field.ElementSize * s.Shape.Len() }
 
-// MaxNonce implements [submission.Form].
+// MaxNonce implements [submission.Encoder].
 func (s Scheme) MaxNonce() uint64 { return 1<<32 - 1 }
 
-// Fill implements [submission.Form]. The table never exists without its pad.
+// Fill implements [submission.Encoder]. The table never exists without its pad.
 func (s Scheme) Fill(draft *submission.Draft, post *record.Padded) {
 	d, e := s.start(draft), s.Shape.Place(post, rand.Reader)
 	d.Claim(e)
@@ -84,9 +84,9 @@ type Draft struct {
 	Ciphertext  field.Vector
 }
 
-// Draw starts a draft with fresh seeds.
-func (s Scheme) Draw(client uint32) *Draft {
-	return s.start(submission.Draw(s.Federation, s.Round, client))
+// NewDraft starts a draft with fresh seeds.
+func (s Scheme) NewDraft(client uint32) *Draft {
+	return s.start(submission.NewDraft(s.Federation, s.Round, client))
 }
 
 func (s Scheme) start(draft *submission.Draft) *Draft {
@@ -102,8 +102,8 @@ func (s Scheme) start(draft *submission.Draft) *Draft {
 }
 
 // Encrypt sets the ciphertext to the pad of the seeds' key plus the table of e.
-func (d *Draft) Encrypt(e table.Slip) {
-	words := d.Scheme.Shape.Words()
+func (d *Draft) Encrypt(e table.Item) {
+	words := d.Scheme.Shape.Len()
 	sum, key := pad.NewSum(words), pad.NewKey(words)
 	for pair := range d.Seeds {
 		sum.Add(d.Header.Derive(labelKey, submission.Pair(pair), &d.Seeds[pair]))
@@ -129,7 +129,7 @@ func (d *Draft) finish() {
 	d.Header.Claim = d.Declaration.Bytes()
 	for i, point := range Points(d.Header) {
 		for t, third := range share.Thirds(d.Ciphertext) {
-			d.Declaration.Fingerprints[i][t] = field.Evaluate(third, point)
+			d.Declaration.Sketches[i][t] = field.Evaluate(third, point)
 		}
 	}
 	d.Header.Claim, d.Body = d.Declaration.Bytes(), d.Ciphertext.Bytes()

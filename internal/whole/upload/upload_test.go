@@ -24,12 +24,12 @@ type fixture struct {
 	Scheme
 	secrets [share.Servers]*submission.SealingSecret
 	keys    [share.Servers][]byte
-	slip    table.Slip
+	slip    table.Item
 }
 
 func newFixture(tb testing.TB, capacity int) *fixture {
 	f := &fixture{Scheme: Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
-	f.slip = f.Shape.NewSlip(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader)
+	f.slip = f.Shape.NewItem(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader)
 	for i := range f.keys {
 		secret, public := submission.GenerateSealingKey()
 		parsed, err := submission.ParseSealingSecret(secret)
@@ -41,8 +41,8 @@ func newFixture(tb testing.TB, capacity int) *fixture {
 	return f
 }
 
-func (f *fixture) build(tb testing.TB, client uint32, e table.Slip) *submission.Submission {
-	d := f.Draw(client)
+func (f *fixture) build(tb testing.TB, client uint32, e table.Item) *submission.Submission {
+	d := f.NewDraft(client)
 	d.Claim(e)
 	d.Encrypt(e)
 	d.Commit()
@@ -52,7 +52,7 @@ func (f *fixture) build(tb testing.TB, client uint32, e table.Slip) *submission.
 
 // draft returns a draft that is ready to be signed.
 func (f *fixture) draft(client uint32) *Draft {
-	d := f.Draw(client)
+	d := f.NewDraft(client)
 	d.Claim(f.slip)
 	d.Encrypt(f.slip)
 	d.Commit()
@@ -67,12 +67,12 @@ func fragment(ciphertext field.Vector, server int) field.Vector {
 
 func TestServersCanCheckAndDecryptASum(t *testing.T) {
 	f := newFixture(t, 10)
-	want, sum := make(field.Vector, f.Shape.Words()), make(field.Vector, f.Shape.Words())
+	want, sum := make(field.Vector, f.Shape.Len()), make(field.Vector, f.Shape.Len())
 	var held [share.Servers][]submission.Held
-	for client, e := range []table.Slip{f.slip, {}, f.slip} {
+	for client, e := range []table.Item{f.slip, {}, f.slip} {
 		sub := f.build(t, uint32(client), e)
 		f.Shape.Add(want, e)
-		sum.Add(field.Words(sub.Body))
+		sum.Add(field.Elements(sub.Body))
 		h, err := submission.ParseHeader(sub.Header.Bytes())
 		if err != nil || h.Hash() != sub.Header.Hash() || !h.Verify(clientPublic) {
 			t.Fatalf("the header did not survive: %v", err)
@@ -82,7 +82,7 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if err := Check(h, i+1, fragment(field.Words(sub.Body), i+1)); err != nil {
+			if err := Check(h, i+1, fragment(field.Elements(sub.Body), i+1)); err != nil {
 				t.Fatal(err)
 			}
 			held[i] = append(held[i], submission.Held{Header: h, Seeds: seeds})
@@ -102,12 +102,12 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 }
 
 func TestTrapHeaderWordOutOfRange(t *testing.T) {
-	for i := range ClaimWords + points*3 {
+	for i := range ClaimElements + points*3 {
 		var h Declaration
-		if i < ClaimWords {
+		if i < ClaimElements {
 			h.Claim[i] = field.Q
 		} else {
-			h.Fingerprints[i%2][i%3] = field.Q
+			h.Sketches[i%2][i%3] = field.Q
 		}
 		if _, err := ParseDeclaration(h.Bytes()); err == nil {
 			t.Errorf("word %d may be Q", i)
@@ -117,9 +117,9 @@ func TestTrapHeaderWordOutOfRange(t *testing.T) {
 
 // The fragment of an all-zero ciphertext fits fingerprints that were never read.
 func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
-	for word, sound := range map[field.Word]bool{field.Q - 1: true, field.Q: false} {
-		d := Scheme{Shape: table.ShapeFor(1)}.Draw(1)
-		d.Ciphertext, d.Declaration.Claim[0] = make(field.Vector, d.Scheme.Shape.Words()), word
+	for word, sound := range map[field.Element]bool{field.Q - 1: true, field.Q: false} {
+		d := Scheme{Shape: table.ShapeFor(1)}.NewDraft(1)
+		d.Ciphertext, d.Declaration.Claim[0] = make(field.Vector, d.Scheme.Shape.Len()), word
 		d.Commit()
 		d.finish()
 		if err := Check(d.Header, 1, make(field.Vector, d.Scheme.FragmentLen())); (err == nil) != sound {
@@ -131,8 +131,8 @@ func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
 // An entry that could change a fragment unnoticed could get a client convicted.
 // The fingerprint is no defence here: by now its points are public.
 func TestTrapEntryChangesAFragment(t *testing.T) {
-	sub := newFixture(t, 2).build(t, 1, table.Slip{})
-	if Check(sub.Header, 3, unnoticed(fragment(field.Words(sub.Body), 3), Points(sub.Header))) == nil {
+	sub := newFixture(t, 2).build(t, 1, table.Item{})
+	if Check(sub.Header, 3, unnoticed(fragment(field.Elements(sub.Body), 3), Points(sub.Header))) == nil {
 		t.Error("a changed fragment passed")
 	}
 }

@@ -38,7 +38,7 @@ const (
 
 // vectorDealing returns a draft with the roots as they were dealt.
 func vectorDealing() *Draft {
-	d := Scheme{[32]byte(bytes.Repeat([]byte{1}, 32)), 7, table.Shape{Width: 40}}.Draw(9)
+	d := Scheme{[32]byte(bytes.Repeat([]byte{1}, 32)), 7, table.Shape{Width: 40}}.NewDraft(9)
 	for pair := range d.Roots {
 		d.Roots[pair] = [32]byte(bytes.Repeat([]byte{byte(pair)}, 32))
 	}
@@ -54,9 +54,9 @@ func vectorDraft() *Draft {
 		}
 	}
 	d.DeriveSeeds()
-	e := table.Slip{Cells: [table.Lanes]field.Word{1, 2, 3, 4, 40}}
+	e := table.Item{Cells: [table.Lanes]field.Element{1, 2, 3, 4, 40}}
 	for i := range e.Text {
-		e.Text[i] = field.Word(101 + i)
+		e.Text[i] = field.Element(101 + i)
 	}
 	d.Claim(e)
 	d.Encrypt(e)
@@ -119,7 +119,7 @@ func TestVectors(t *testing.T) {
 	}
 	held := submission.Held{Header: d.Header, Seeds: seeds}
 	key, c := d.Scheme.KeyShare(vectorServer, []submission.Held{held}), ClaimShare(vectorServer, held)
-	claim := field.Vector(slices.Concat(c.Rho[:], c.A[:], []field.Word{c.C}, c.Coin[:], c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]))
+	claim := field.Vector(slices.Concat(c.Rho[:], c.A[:], []field.Element{c.C}, c.Coin[:], c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]))
 
 	got := vectorAbout + "\n"
 	got += fmt.Sprintf("seed of pair 0 = %x\n", d.Seeds[0])

@@ -40,7 +40,7 @@ type View struct {
 
 	mu      sync.Mutex
 	version uint64
-	changed wait.Bell
+	changed wait.Signal
 	posts   []*Post
 	next    uint64  // the round after the newest
 	crowd   *int    // of the newest round that counted one
@@ -98,7 +98,7 @@ func (v *View) change(f func()) {
 	defer v.mu.Unlock()
 	f()
 	v.version++
-	v.changed.Ring()
+	v.changed.Broadcast()
 }
 
 func (v *View) advance(e client.Event) {

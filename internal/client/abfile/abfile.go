@@ -1,10 +1,10 @@
-// Package twin keeps a file in a browser's private file system, which can
+// Package abfile keeps a file in a browser's private file system, which can
 // overwrite but cannot rename (docs/protocol.md, "The folder in a browser").
 //
 // A file is kept in one of two halves. A new version goes into the other, and the
 // old one is then overwritten with zeros: it would say which texts this client
 // published. A database would keep it in its logs, for a time that we cannot choose.
-package twin
+package abfile
 
 import (
 	"crypto/sha256"

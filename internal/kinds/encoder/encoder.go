@@ -1,5 +1,5 @@
-// Package form names the kinds of table, for a client.
-package form
+// Package encoder names the kinds of table, for a client.
+package encoder
 
 import (
 	"github.com/lanternwall/lanternwall/federation"
@@ -11,10 +11,10 @@ import (
 )
 
 // For returns the form of a round's table.
-func For(fed *federation.Federation, round uint64, terms record.Terms) submission.Form {
+func For(fed *federation.Federation, round uint64, terms record.Terms) submission.Encoder {
 	switch fed.Tables {
 	case federation.Factored:
-		return claim.Form{Width: table.Width(terms.Capacity)}
+		return claim.Encoder{Width: table.Width(terms.Capacity)}
 	case federation.Whole:
 		return upload.For(fed.ID(), round, terms)
 	}

@@ -1,4 +1,4 @@
-package lobby
+package connlimit
 
 import (
 	"context"
@@ -49,7 +49,7 @@ func dropped(conn net.Conn) bool {
 }
 
 func TestSilentStrangersKeepNobodyOut(t *testing.T) {
-	dial := start(t, Limits{Strangers: 3, Total: 100, Patience: time.Hour})
+	dial := start(t, Limits{Unauthenticated: 3, Total: 100, Timeout: time.Hour})
 	early := dial()
 	if !answers(early) {
 		t.Fatal("no answer")
@@ -69,7 +69,7 @@ func TestSilentStrangersKeepNobodyOut(t *testing.T) {
 }
 
 func TestTotal(t *testing.T) {
-	dial := start(t, Limits{Strangers: 2, Total: 2, Patience: time.Hour})
+	dial := start(t, Limits{Unauthenticated: 2, Total: 2, Timeout: time.Hour})
 	first, second := dial(), dial()
 	if !answers(first) || !answers(second) || answers(dial()) || !dropped(dial()) || !answers(first) {
 		t.Error("want the first two served and the third refused")
@@ -77,14 +77,14 @@ func TestTotal(t *testing.T) {
 }
 
 func TestPatience(t *testing.T) {
-	if dial := start(t, Limits{Strangers: 2, Total: 2, Patience: time.Millisecond}); !dropped(dial()) {
+	if dial := start(t, Limits{Unauthenticated: 2, Total: 2, Timeout: time.Millisecond}); !dropped(dial()) {
 		t.Error("a silent stranger stayed")
 	}
 }
 
 // A handshake takes two round trips, in which a flood can fill any lobby.
 func TestAFloodPushesOutOnlyItsOwn(t *testing.T) {
-	dial := start(t, Limits{Strangers: 3, Total: 100, Patience: time.Hour})
+	dial := start(t, Limits{Unauthenticated: 3, Total: 100, Timeout: time.Hour})
 	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	slow, err := elsewhere.Dial("tcp", dial().RemoteAddr().String())
 	if err != nil {
@@ -100,7 +100,7 @@ func TestAFloodPushesOutOnlyItsOwn(t *testing.T) {
 }
 
 func TestARoomFullOfKnownPartiesLetsNobodyIn(t *testing.T) {
-	if full := (room{limits: Limits{Strangers: 1, Total: 1}, total: 1}); full.enter(new(stranger)) {
+	if full := (room{limits: Limits{Unauthenticated: 1, Total: 1}, total: 1}); full.enter(new(stranger)) {
 		t.Error("a stranger got in")
 	}
 }

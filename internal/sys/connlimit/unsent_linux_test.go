@@ -1,4 +1,4 @@
-package lobby
+package connlimit
 
 import (
 	"net"

@@ -1,4 +1,4 @@
-package lobby
+package connlimit
 
 import (
 	"context"
@@ -33,7 +33,7 @@ func TuneGC(ctx context.Context, usual int) {
 	}
 	debug.SetGCPercent(usual)
 	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
-	for current, seen := usual, uint64(0); wait.For(ctx, 50*time.Millisecond); seen = cycles[0].Value.Uint64() {
+	for current, seen := usual, uint64(0); wait.Sleep(ctx, 50*time.Millisecond); seen = cycles[0].Value.Uint64() {
 		most := current
 		if metrics.Read(cycles); cycles[0].Value.Uint64() > seen {
 			most += gcStep

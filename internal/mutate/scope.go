@@ -33,7 +33,7 @@ var scopes = []scope{
 	{dir: "internal/server/peer"},
 	{dir: "internal/submission"},
 	{dir: "internal/sys/coder", testedIn: []string{"internal/wire", "internal/ledger"}},
-	{dir: "internal/sys/lobby"},
+	{dir: "internal/sys/connlimit"},
 	{dir: "internal/ui/page"},
 	{dir: "internal/ui/page/view"},
 	{dir: "internal/ui/web"},
@@ -54,7 +54,7 @@ var leftOut = map[string]string{
 	"record/recordtest":         "for tests",
 	"internal":                  "for tests",
 	"internal/client/...":       "they read the client's own folder",
-	"internal/guards/...":       "for tests",
+	"internal/mutate/...":       "for tests",
 	"internal/kinds/...":        "it only names the kinds of table",
 	"internal/round/task":       "it takes no input from outside",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
@@ -73,9 +73,9 @@ var leftOut = map[string]string{
 // outsideTypes are what arrives from others, besides the messages of package
 // wire and the statements of the ledger.
 var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender)|internal/ledger\.Signed|` +
-	`internal/round\.Shares|internal/factored/share\.Points|internal/ledger\.Commitment|` +
+	`internal/round\.Shares|internal/factored/share\.Shares|internal/ledger\.Commitment|` +
 	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 
 // reporters are the functions and values that make an error, or tell someone of one.
-var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?([cC]aught|fail|refuse|Lied|.*_REJECT))$`)
+var reporters = regexp.MustCompile(`^(errors\.New|fmt\.Errorf|http\.(Error|NotFound)|(.*\.)?([cC]aught|[rR]eportLie|fail|refuse|Lied|.*_REJECT))$`)

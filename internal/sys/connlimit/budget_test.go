@@ -1,4 +1,4 @@
-package lobby
+package connlimit
 
 import (
 	"context"
@@ -24,9 +24,9 @@ func (caller) Close() error           { return nil }
 // counting serves a door in a bubble. It counts the connections that have been handled and are
 // still there. Those of network 0 become known.
 func counting(t *testing.T, limits Limits, weight int) (call func(network byte, times int), open *[256]atomic.Int64) {
-	door := NewDoor()
+	door := NewChanListener()
 	door.Weight, open = weight, new([256]atomic.Int64)
-	limits.Total, limits.Patience = 1e6, time.Hour
+	limits.Total, limits.Timeout = 1e6, time.Hour
 	done := make(chan struct{})
 	t.Cleanup(func() { <-done })
 	go func() {
@@ -43,7 +43,7 @@ func counting(t *testing.T, limits Limits, weight int) (call func(network byte, 
 	}()
 	return func(network byte, times int) {
 		for range times {
-			door.Hand(caller{network: network})
+			door.Deliver(caller{network: network})
 			synctest.Wait()
 		}
 	}, open
@@ -52,7 +52,7 @@ func counting(t *testing.T, limits Limits, weight int) (call func(network byte, 
 func TestConnectionsUseUpTheRateEvenIfTheyBecomeKnown(t *testing.T) {
 	for network, name := range []string{"known", "unknown"} {
 		synctest.Test(t, func(t *testing.T) {
-			call, open := counting(t, Limits{Strangers: 1000, Rate: 2}, 1)
+			call, open := counting(t, Limits{Unauthenticated: 1000, Rate: 2}, 1)
 			call(byte(network), 100)
 			time.Sleep(5*time.Second + time.Millisecond)
 			if handled := open[network].Load(); handled != 20+5*2 {
@@ -64,7 +64,7 @@ func TestConnectionsUseUpTheRateEvenIfTheyBecomeKnown(t *testing.T) {
 
 func TestAFloodDelaysAnotherNetworkByOneTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		call, open := counting(t, Limits{Strangers: 1000, Rate: 1}, 1)
+		call, open := counting(t, Limits{Unauthenticated: 1000, Rate: 1}, 1)
 		call(1, 500)
 		call(2, 1)
 		if time.Sleep(2*time.Second + time.Millisecond); open[2].Load() != 1 {
@@ -75,7 +75,7 @@ func TestAFloodDelaysAnotherNetworkByOneTurn(t *testing.T) {
 
 func TestStrangersThatWereDroppedLeaveNoQueueBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		call, open := counting(t, Limits{Strangers: 4, Rate: 1}, 1)
+		call, open := counting(t, Limits{Unauthenticated: 4, Rate: 1}, 1)
 		for network := range byte(200) {
 			call(1+network, 1)
 		}
@@ -88,7 +88,7 @@ func TestStrangersThatWereDroppedLeaveNoQueueBehind(t *testing.T) {
 
 func TestHeavyConnectionsFillALobbySooner(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		call, open := counting(t, Limits{Strangers: 80}, 8)
+		call, open := counting(t, Limits{Unauthenticated: 80}, 8)
 		if call(1, 50); open[1].Load() != 10 {
 			t.Errorf("%d are open", open[1].Load())
 		}

@@ -6,7 +6,7 @@
 // check, and requires a test to fail. Each package lists its checks, with the
 // test for each, in testdata/checks.tsv. Run it at the top of the repository:
 //
-//	go run ./internal/guards [flags] [folder ...]
+//	go run ./internal/mutate [flags] [folder ...]
 //
 // "Checks" in CONTRIBUTING.md says how to use it, and what it cannot find.
 package main
@@ -68,7 +68,7 @@ func main() {
 		fmt.Println(err)
 		os.Exit(2)
 	} else if len(problems) > 0 {
-		fmt.Println(`Write a test for each such check, and run "go run ./internal/guards -update FOLDER".`)
+		fmt.Println(`Write a test for each such check, and run "go run ./internal/mutate -update FOLDER".`)
 		os.Exit(1)
 	}
 }
@@ -90,7 +90,7 @@ func guard(ctx context.Context, o options, dirs []string) (problems []string, er
 		return len(dirs) > 0 && !slices.ContainsFunc(dirs, func(dir string) bool { return covers(filepath.Clean(dir), p.dir) })
 	})
 	if len(chosen) == 0 {
-		return nil, errors.New("no such package has its checks listed: see internal/guards/scope.go")
+		return nil, errors.New("no such package has its checks listed: see internal/mutate/scope.go")
 	}
 	var checks, toRun []*check
 	for _, p := range chosen {
@@ -151,7 +151,7 @@ func load() (pkgs []*pkg, err error) {
 			p.dir = dir
 			pkgs, paths = append(pkgs, p), append(paths, l.PkgPath)
 		} else if !slices.ContainsFunc(slices.Collect(maps.Keys(leftOut)), func(pattern string) bool { return covers(pattern, dir) }) {
-			return nil, fmt.Errorf("say in internal/guards/scope.go whether %s takes anything from outside", dir)
+			return nil, fmt.Errorf("say in internal/mutate/scope.go whether %s takes anything from outside", dir)
 		}
 	}
 	if found, err = packages.Load(&packages.Config{Mode: packages.LoadSyntax}, paths...); err != nil {

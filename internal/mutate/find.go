@@ -181,7 +181,7 @@ func (f *finder) callee(fn *function, call *ast.CallExpr) *function {
 
 var (
 	judging  = regexp.MustCompile(`(?i)^(parse|verify|valid|check|decode|unmarshal|unseal|inflate|split|atoi|sscan|new.*key$|.*fromproto$)`)
-	counting = regexp.MustCompile(`(?i)\b(quorum|faulty|believed|enough\w*|mincrowd)\b`)
+	counting = regexp.MustCompile(`(?i)\b(quorum|faulty|minagreeing|enough\w*|mincrowd)\b`)
 	checking = regexp.MustCompile(`(?i)^(verify|valid|check)`)
 )
 

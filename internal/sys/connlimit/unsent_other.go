@@ -1,6 +1,6 @@
 //go:build !linux
 
-package lobby
+package connlimit
 
 import "net"
 

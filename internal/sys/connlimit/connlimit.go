@@ -1,4 +1,4 @@
-// Package lobby accepts connections from strangers without letting them use up
+// Package connlimit accepts connections from strangers without letting them use up
 // a server's files or keep anyone else out.
 //
 // A new connection waits in the lobby until its handler has found out who it
@@ -9,7 +9,7 @@
 // Handshakes cost CPU time, so connections are handled only at a set rate. When more
 // come, they wait, and their networks take turns. Those that become known count too, or
 // anyone with a key could reconnect without limit.
-package lobby
+package connlimit
 
 import (
 	"cmp"
@@ -23,10 +23,10 @@ import (
 
 // Limits bound a listener's connections.
 type Limits struct {
-	Strangers int           // connections in the lobby
-	Total     int           // those in it and those past it
-	Patience  time.Duration // how long one may stay in it
-	Rate      int           // connections a second that are handled; 2,000 if zero
+	Unauthenticated int           // connections in the lobby
+	Total           int           // those in it and those past it
+	Timeout         time.Duration // how long one may stay in it
+	Rate            int           // connections a second that are handled; 2,000 if zero
 }
 
 // A Handler serves one connection, and calls known to take it out of the
@@ -49,7 +49,7 @@ func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handle
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	weight := 1
-	if door, ok := l.(*Door); ok {
+	if door, ok := l.(*ChanListener); ok {
 		weight = door.Weight
 	}
 	for ctx.Err() == nil {
@@ -67,7 +67,7 @@ func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handle
 			continue
 		}
 		handlers.Go(func() {
-			timer := time.AfterFunc(r.limits.Patience, drop)
+			timer := time.AfterFunc(r.limits.Timeout, drop)
 			pass := func() { timer.Stop(); r.pass(place) }
 			if ctx := context.WithValue(ctx, networkKey{}, place.turn); r.starts.Wait(ctx) == nil {
 				handle(ctx, conn, pass)
@@ -112,7 +112,7 @@ func (r *room) enter(s *stranger) bool {
 	if r.total >= r.limits.Total && !r.evict() {
 		return false
 	}
-	for r.strangers+s.weight > r.limits.Strangers && r.evict() {
+	for r.strangers+s.weight > r.limits.Unauthenticated && r.evict() {
 	}
 	if others := r.waiting[s.from]; others != nil {
 		s.turn = others[0].turn
