@@ -40,10 +40,10 @@ const cutShort = "the input is cut short"
 type kind string
 
 const (
-	refuses  kind = "guardRefuses"  // a condition that refuses when true
-	requires kind = "guardRequires" // a condition that refuses when false
-	fails    kind = "guardFails"    // an error that is passed on unseen
-	limits   kind = "guardLimits"   // the most that will be read
+	refuses  kind = "mutateRefuses"  // a condition that refuses when true
+	requires kind = "mutateRequires" // a condition that refuses when false
+	fails    kind = "mutateFails"    // an error that is passed on unseen
+	limits   kind = "mutateLimits"   // the most that will be read
 )
 
 // A function is a declared one, with the function literals inside it.

@@ -1,14 +1,16 @@
 //go:build unix
 
-// Guards shows that every check has a test that misses it.
-//
-// It finds each place where something from outside is refused, removes that one
-// check, and requires a test to fail. Each package lists its checks, with the
-// test for each, in testdata/checks.tsv. Run it at the top of the repository:
+// Mutate takes each defence out of the code in turn, and requires a test to fail.
+// Run it at the top of the repository:
 //
 //	go run ./internal/mutate [flags] [folder ...]
+//	go run ./internal/mutate -defences PATTERN
 //
-// "Checks" in CONTRIBUTING.md says how to use it, and what it cannot find.
+// The first form finds every check: a condition under which input from outside is
+// refused. Each package lists its checks, with the test for each, in testdata/checks.tsv.
+// The second form applies the mutations in defences.go, which are written by hand.
+//
+// "Checks" in CONTRIBUTING.md says how to use both, and what the search cannot find.
 package main
 
 import (
@@ -40,10 +42,10 @@ type pkg struct {
 }
 
 type options struct {
-	update, onlyNew, list bool
-	checks, tests         string
-	jobs                  int
-	budget                time.Duration
+	update, onlyNew, list, intact bool
+	checks, tests, defences       string
+	jobs                          int
+	budget                        time.Duration
 }
 
 func main() {
@@ -53,13 +55,21 @@ func main() {
 	flag.BoolVar(&o.list, "list", false, "run nothing: only compare the lists with the code")
 	flag.StringVar(&o.checks, "checks", "", "remove only the checks whose file, function or text matches this `pattern`")
 	flag.StringVar(&o.tests, "tests", ".", "look only among the tests that match this `pattern`")
+	flag.StringVar(&o.defences, "defences", "", "take out, in place of checks, the defences whose names match this `pattern`")
+	flag.BoolVar(&o.intact, "intact", false, "with -defences: take nothing out, and require each trial to pass")
 	flag.IntVar(&o.jobs, "j", runtime.GOMAXPROCS(0), "how many tests to run at once")
 	flag.DurationVar(&o.budget, "budget", time.Minute, "how long to look for each check's test")
 	flag.Parse()
 	o.update = o.update || o.onlyNew
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	problems, err := guard(ctx, o, flag.Args())
+	var problems []string
+	var err error
+	if o.defences != "" {
+		problems, err = mutateDefences(ctx, o, defences)
+	} else if problems, err = mutateChecks(ctx, o, flag.Args()); len(problems) > 0 {
+		problems = append(problems, `Write a test for each such check, and run "go run ./internal/mutate -update FOLDER".`)
+	}
 	stop()
 	for _, problem := range problems {
 		fmt.Println(problem)
@@ -68,13 +78,12 @@ func main() {
 		fmt.Println(err)
 		os.Exit(2)
 	} else if len(problems) > 0 {
-		fmt.Println(`Write a test for each such check, and run "go run ./internal/mutate -update FOLDER".`)
 		os.Exit(1)
 	}
 }
 
-// guard returns what is wrong with the checks in these folders, or in all.
-func guard(ctx context.Context, o options, dirs []string) (problems []string, err error) {
+// mutateChecks returns what is wrong with the checks in these folders, or in all.
+func mutateChecks(ctx context.Context, o options, dirs []string) (problems []string, err error) {
 	match, err := regexp.Compile(o.checks)
 	if err != nil {
 		return nil, err
@@ -173,12 +182,16 @@ func load() (pkgs []*pkg, err error) {
 // remove tries each check's test without the check. With o.update it then looks
 // for other tests where that is needed, and changes the checks' answers.
 func remove(ctx context.Context, o options, all []*pkg, checks []*check) (problems []string, err error) {
-	temp, err := os.MkdirTemp("", "guards")
+	temp, err := os.MkdirTemp("", "mutate")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(temp)
-	overlay, err := writeOverlay(temp, all)
+	files, err := instrument(all)
+	if err != nil {
+		return nil, err
+	}
+	overlay, err := writeOverlay(temp, files)
 	if err != nil {
 		return nil, err
 	}

@@ -64,19 +64,19 @@ func write(t *testing.T, name, text string) {
 
 func problems(t *testing.T, o options) string {
 	o.jobs, o.budget = 2, time.Minute
-	list, err := guard(t.Context(), o, nil)
+	list, err := mutateChecks(t.Context(), o, nil)
 	if err != nil {
 		return err.Error()
 	}
 	return strings.Join(list, "\n")
 }
 
-func TestOnlyATestThatMissesTheCheckCounts(t *testing.T) {
+func TestOnlyATestThatFailsWithoutTheCheckCounts(t *testing.T) {
 	for _, test := range []struct{ name, list, file, text, want string }{
 		{name: "all is well", list: settled},
 		{name: "a new check", list: length, want: "b[0] != 1: no test"},
 		{name: "a check that has gone", list: settled + "Parse\tb[1] != 0\tTestLength\n", want: "no longer in the code"},
-		{name: "a test that does not miss it", list: length + version + "TestLength\n", want: "does not fail without"},
+		{name: "a test that passes without it", list: length + version + "TestLength\n", want: "does not fail without"},
 		{name: "a test that fails anyway", list: length + version + "TestBroken\n", want: "fails with every check in place"},
 		{name: "a test that is skipped", list: length + version + "TestSkipped\n", want: "is skipped"},
 		{name: "an exemption with no reason", list: length + version + exempt + "\n", want: "is missing"},
@@ -113,3 +113,47 @@ func TestUpdateFindsTestsAndFollowsMoves(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestEveryDefenceIsStillInTheCode(t *testing.T) {
+	t.Chdir("../..")
+	for _, d := range defences {
+		if _, err := d.mutated(); err != nil {
+			t.Errorf("%s: %v", d.name, err)
+		}
+	}
+}
+
+func TestOnlyATrialThatShowsTheHarmCounts(t *testing.T) {
+	repository(t, settled)
+	write(t, "record/harm_test.go", harmTest)
+	length := []edit{{"record/parse.go", "len(b) != 2 || ", ""}}
+	version := []edit{{"record/parse.go", " || b[0] != 1", ""}}
+	for _, test := range []struct {
+		name, run, harm string
+		edits           []edit
+		intact, counts  bool
+	}{
+		{name: "the harm follows", edits: length, run: "Harm", harm: "too long", counts: true},
+		{name: "another harm follows", edits: length, run: "Harm", harm: "too short"},
+		{name: "the trial passes", edits: version, run: "Harm", harm: "too long"},
+		{name: "the code has changed", edits: []edit{{"record/parse.go", "gone", ""}}, run: "Harm", harm: "too long"},
+		{name: "intact", edits: length, run: "Harm", intact: true, counts: true},
+		{name: "intact, and failing", edits: length, run: "Broken", intact: true},
+	} {
+		d := defence{test.name, test.edits, trial{test: []string{"./record", "-run", test.run}}, test.harm}
+		if _, err := d.try(t.Context(), test.intact); (err == nil) != test.counts {
+			t.Errorf("%s: %v", test.name, err)
+		}
+	}
+}
+
+const harmTest = `package record
+
+import "testing"
+
+func TestHarm(t *testing.T) {
+	if Parse([]byte{1, 2, 3}) == nil {
+		t.Error("accepted what is too long")
+	}
+}
+`

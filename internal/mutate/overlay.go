@@ -11,46 +11,46 @@ import (
 	"slices"
 )
 
-// switches is added to each package, in the overlay only. GUARD_REMOVE names the
-// check to remove. GUARD_NOTES names a file in which each check notes that it
+// switches is added to each package, in the overlay only. MUTATE_REMOVE names the
+// check to remove. MUTATE_NOTES names a file in which each check notes that it
 // has refused something.
 const switches = `package %s
 
 import (
-	guardos "os"
-	guardsync "sync"
+	mutateos "os"
+	mutatesync "sync"
 )
 
 var (
-	guardRemoved = guardos.Getenv("GUARD_REMOVE")
-	guardNoted   guardsync.Map
+	mutateRemoved = mutateos.Getenv("MUTATE_REMOVE")
+	mutateNoted   mutatesync.Map
 )
 
-func guardRefuses(id string, refuses bool) bool {
+func mutateRefuses(id string, refuses bool) bool {
 	if !refuses {
 		return false
 	}
-	if _, noted := guardNoted.Load(id); !noted {
-		if f, err := guardos.OpenFile(guardos.Getenv("GUARD_NOTES"), guardos.O_WRONLY|guardos.O_APPEND, 0); err == nil {
+	if _, noted := mutateNoted.Load(id); !noted {
+		if f, err := mutateos.OpenFile(mutateos.Getenv("MUTATE_NOTES"), mutateos.O_WRONLY|mutateos.O_APPEND, 0); err == nil {
 			f.WriteString(id + "\n")
 			f.Close()
 		}
-		guardNoted.Store(id, true)
+		mutateNoted.Store(id, true)
 	}
-	return id != guardRemoved
+	return id != mutateRemoved
 }
 
-func guardRequires(id string, ok bool) bool { return !guardRefuses(id, !ok) }
+func mutateRequires(id string, ok bool) bool { return !mutateRefuses(id, !ok) }
 
-func guardFails(id string, err error) error {
-	if guardRefuses(id, err != nil) {
+func mutateFails(id string, err error) error {
+	if mutateRefuses(id, err != nil) {
 		return err
 	}
 	return nil
 }
 
-func guardLimits(id string, limit int64) int64 {
-	if guardRefuses(id, true) {
+func mutateLimits(id string, limit int64) int64 {
+	if mutateRefuses(id, true) {
 		return limit
 	}
 	return 1 << 60
@@ -63,9 +63,8 @@ func (c *check) id() string {
 	return fmt.Sprintf("%s/%s:%d-%d", c.pkg.dir, filepath.Base(s.from.Filename), s.from.Offset, s.to.Offset)
 }
 
-// writeOverlay writes, in dir, a copy of the code in which any one check can be
-// switched off. It returns the file to give to go build's -overlay.
-func writeOverlay(dir string, pkgs []*pkg) (string, error) {
+// instrument returns, by path, the files of a copy of the code in which any one check can be switched off.
+func instrument(pkgs []*pkg) (map[string][]byte, error) {
 	type insertion struct {
 		at, other int // offsets: its own, and that of the check's other end
 		text      string
@@ -83,7 +82,7 @@ func writeOverlay(dir string, pkgs []*pkg) (string, error) {
 		for name, list := range insertions {
 			code, err := os.ReadFile(name)
 			if err != nil {
-				return "", err
+				return nil, err
 			}
 			// From the end, and of two checks that start together the inner first.
 			slices.SortFunc(list, func(a, b insertion) int { return cmp.Or(b.at-a.at, a.other-b.other) })
@@ -91,9 +90,14 @@ func writeOverlay(dir string, pkgs []*pkg) (string, error) {
 				code = slices.Insert(code, i.at, []byte(i.text)...)
 			}
 			files[name] = code
-			files[filepath.Join(filepath.Dir(name), "guard_switches.go")] = fmt.Appendf(nil, switches, p.name)
+			files[filepath.Join(filepath.Dir(name), "mutate_switches.go")] = fmt.Appendf(nil, switches, p.name)
 		}
 	}
+	return files, nil
+}
+
+// writeOverlay writes files to dir, and returns the file to give to go build's -overlay.
+func writeOverlay(dir string, files map[string][]byte) (string, error) {
 	var overlay struct{ Replace map[string]string }
 	overlay.Replace = map[string]string{}
 	for name, code := range files {

@@ -63,7 +63,8 @@ func (r *runner) build(overlay string, dirs []string) error {
 		wg.Go(func() {
 			r.slots <- struct{}{}
 			defer func() { <-r.slots }()
-			build := exec.CommandContext(r.ctx, "go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", overlay, "-o", binary, "./"+dir)
+			build := exec.CommandContext(r.ctx, "go", "test", "-c", "-tags=slow", "-vet=off", "-ldflags=-w",
+				"-overlay", overlay, "-o", binary, "./"+dir)
 			if out, err := build.CombinedOutput(); err != nil {
 				errs[i] = fmt.Errorf("building the tests of %s: %v\n%s", dir, err, out)
 			}
@@ -126,7 +127,7 @@ func (r *runner) run(t test, remove string, limit time.Duration) result {
 		r.binaries[t.dir], "-test.v", "-test.failfast", "-test.run", pattern)
 	cmd.Dir = t.dir
 	// A fixed seed, or a property test could catch a removal today and miss it tomorrow.
-	cmd.Env = append(os.Environ(), "GUARD_REMOVE="+remove, "GUARD_NOTES="+notes, "TMPDIR="+temp, "GOMAXPROCS=4",
+	cmd.Env = append(os.Environ(), "MUTATE_REMOVE="+remove, "MUTATE_NOTES="+notes, "TMPDIR="+temp, "GOMAXPROCS=4",
 		"RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.WaitDelay = time.Second
@@ -148,7 +149,7 @@ func (r *runner) run(t test, remove string, limit time.Duration) result {
 
 var failedSubtest = regexp.MustCompile(`(?m)^    --- FAIL: (\S+)`)
 
-// search returns a test that misses the check, every time in three. It tries only
+// search returns a test that fails without the check, three times in three. It tries only
 // tests in which the check refuses something, quickest first, for about budget.
 func (r *runner) search(c *check, tests []test, budget time.Duration) (test, bool) {
 	tests = slices.DeleteFunc(slices.Clone(tests), func(t test) bool { return !r.baseline(t).refused[c.id()] })

@@ -10,7 +10,7 @@
 //	go test ./internal/simulation                                         a few schedules
 //	go test ./internal/simulation -timeout 0 -run Schedules -schedules 11600   as in CI
 //	go test ./internal/simulation -run Schedules -v -seed 1234            replay one, with its story
-//	go test ./internal/simulation -run Planted -planted -v                plant faults in the product
+//	go run ./internal/mutate -defences simulation/                        see the checks fail
 //
 // Packages round, ledger, submission, update, session and outbox are the real ones, and
 // so are the tables. These files stand for the rest:

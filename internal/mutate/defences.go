@@ -1,0 +1,198 @@
+//go:build unix
+
+package main
+
+import (
+	"fmt"
+	"strings"
+)
+
+// defences are the mutations that are written by hand. Those whose names begin with
+// "simulation/" are tried in virtual time. The others start real servers, and need free cores.
+var defences = []defence{
+	{"simulation/holding", []edit{
+		{"internal/round/hold.go",
+			"if r.saveHeld(r.Alive, batch) != nil {",
+			"if r.Spawn(func() { r.saveHeld(r.Alive, batch) }); false {"},
+	}, schedules, "holding: .* before it is on disk"},
+	{"simulation/repair", []edit{
+		{"internal/round/repair.go", "h.Seeds.For(r.Self, to)", "h.Seeds.For(r.Self, max(to, 2))"},
+	}, schedules, "repair: .* a seed that is not its own"},
+	{"simulation/voting", []edit{
+		{"internal/round/finish.go",
+			"r.sum, err = sum, r.write(sumFile, sum)",
+			"r.sum = sum; r.Spawn(func() { r.write(sumFile, sum) })"},
+	}, schedules, "voting: .* before its sum is on disk"},
+	{"simulation/erasure", []edit{
+		{"internal/round/series.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor+1)"},
+	}, schedules, "erasure: .* before it is published"},
+	{"simulation/texts", []edit{
+		{"internal/round/finish.go",
+			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict})",
+			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict}); if sum != nil && r.table.Adopt(verdict, sum) { r.table.Texts(r.Undecided, &record.Record{Verdict: verdict}) }"},
+	}, schedules, "share of the texts .* before its log has a verdict"},
+	{"simulation/record", []edit{
+		{"internal/round/texts.go",
+			"return r.write(recordFile, encoded)",
+			"r.Spawn(func() { r.write(recordFile, encoded) }); return nil"},
+	}, schedules, "voting: .* before its record is on disk"},
+	{"simulation/no-erasure", []edit{
+		{"internal/round/series.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor-1)"},
+	}, schedules, "erasure: .* keeps files"},
+	{"simulation/keys", []edit{
+		{"internal/round/keys.go", "keys.Erase(ctx, k.serial, k.named)", "keys.Erase(ctx, k.serial, nil)"},
+	}, schedules, "erasure: .* still needed"},
+	{"simulation/giving-up", []edit{
+		{"internal/round/vote.go", "r.wellUntil.Sub(since) >= period && ", "r.wellUntil.After(since) && "},
+	}, schedules, "voting: .* within a period"},
+	{"simulation/stall", []edit{
+		{"internal/round/vote.go", "if termsInTime && ", "if true || termsInTime && "},
+	}, schedules, "stall: "},
+	{"simulation/early-check", []edit{
+		{"internal/factored/reveal.go", "if hashes < k {", "if hashes < tally.FirstCheck {"},
+	}, schedules, "with [56] hashes in its log"},
+	{"simulation/six-points", []edit{
+		{"internal/factored/reveal/reveal.go",
+			"len(servers) < submission.Servers ||",
+			"len(servers) < submission.Servers-1 ||"},
+	}, schedules, "invariant [25]: server"},
+	{"simulation/four-votes", []edit{
+		{"internal/ledger/ledger.go", "s.size() >= federation.Quorum", "s.size() >= federation.Quorum-1"},
+	}, schedules, "invariant [45]: "},
+	{"simulation/small-crowd", []edit{
+		{"internal/whole/tally/tally.go", "v.Participants < max(r.MinCrowd, 1)", "v.Participants < 1"},
+	}, schedules, "share of the tags .* is not of the length"},
+
+	{"drill/garbage", noAudit, drill(attack("garbage", 1)), overfull},
+	{"drill/one-word", noAudit, drill(attack("one-word", 1)), overfull},
+	{"drill/wrong-key", noAudit, drill(attack("wrong-key", 1)), overfull},
+	{"drill/stuff", selectorsUntested, drill(attack("stuff", 1)), overfull},
+	{"drill/two-posts", selectorsUntested, drill(attack("two-posts", 1)), overfull},
+	{"drill/negative", productsUntested, drill(attack("negative", 1)), overfull},
+	{"drill/cancel", noShift, drill(attack("cancel", 2)), "unrecovered"},
+	{"drill/collide", noShift, drill(attack("collide", 3)), overfull},
+	{"drill/blanket", noShift, drill(attack("blanket", 3)), overfull},
+	{"drill/bad-shares", []edit{
+		{"internal/submission/unseal.go", "if !h.CheckSeed(pair, seeds[i]) {", "if _, _ = pair, i; false {"},
+	}, drill(attack("bad-shares", 2)), halted + "|" + falselyAccused},
+	{"drill/split", []edit{
+		{"internal/round/hold.go", "h != nil && h.hash == m.Header && (pieces", "h != nil && (pieces"},
+		{"internal/round/hold.go", "return p.member() == m //", "return p.member() == m && have == nil //"},
+	}, drill(attack("split", 2)), halted + "|" + falselyAccused},
+	{"drill/replay", []edit{
+		{"internal/submission/seed.go", "AppendUint64(b, h.Round)", "AppendUint64(b, 0)"},
+		{"internal/submission/seed.go", "AppendUint32(b, h.Client)", "AppendUint32(b, 0)"},
+		{"internal/submission/packet.go", "AppendUint32(b, h.Client)", "AppendUint32(b, 0)"},
+		{"internal/submission/packet.go", "header[:]...)", "header[:0]...)"},
+	}, drill(attack("replay", 1), posts(40, 9)), "doubled or invented"},
+	{"drill/flood", []edit{
+		{"internal/round/client.go",
+			"sub, err := c.readUpload(header, body, s.h.Now().Add(s.h.Federation.Period))",
+			`var sub *submission.Submission
+		s.h.Locked(func() { sub, err = c.readUpload(header, body, s.h.Now().Add(s.h.Federation.Period)) })`},
+	}, drill(attack("flood", 1)), "progress:"},
+	{"drill/dropout", []edit{
+		{"internal/round/client.go", "len(packets.Sealed) != submission.Servers", "false"},
+		{"internal/ledger/admission.go", "only(from); holders.quorum() {", "only(from); holders.size() > 0 {"},
+	}, drill(`"dropout": 0.3`, `"drain": 25`), halted},
+	{"drill/kill", []edit{
+		{"internal/round/hold.go", "return r.Save(ctx, heldFile, records...)", "return nil"},
+	}, trial{test: []string{"./drill", "-run=TestWorkloads"}, env: []string{"LANTERNWALL_DRILLS=restart"}}, "submissions again"},
+	{"drill/lie-shares", []edit{
+		{"internal/factored/share/open.go", "Choose(p.Senders(n), Quorum)", "Choose(p.Senders(n), 4)"},
+	}, drill(hostileServers("lie")), halted + "|" + falselyAccused},
+	{"drill/lie-first", onlyCheck5, drill(hostileServers("lie")), halted},
+	{"drill/lie-six-agree", []edit{
+		{"internal/factored/reveal/reveal.go",
+			"\tif len(servers) < submission.Servers || !points",
+			`	for six := range share.Choose(servers, 6) {
+		if points.Fits(six[enough:], six[:enough]) {
+			return points.At(six[:enough], 0), true
+		}
+	}
+	if len(servers) < submission.Servers || !points`},
+	}, drill(hostileServers("lie"), posts(20, 8)), wrongTable + "|" + halted},
+	{"drill/lie-committed", []edit{
+		{"internal/factored/reveal/check.go", "if got == fingerprint {", "if true {"},
+	}, drill(hostileServers("lie")), wrongTable + "|" + halted},
+	{"drill/lie-last", []edit{
+		{"internal/factored/reveal.go",
+			"j.check.Accept(&judged, j.fingerprint)",
+			"j.check.Accept(&e.points, j.fingerprint)"},
+	}, drill(hostileServers("lie"), posts(20, 8)), wrongTable + "|" + halted},
+	{"drill/lie-right-table", []edit{
+		{"internal/factored/reveal/reveal.go", "if len(off) <= 1 {", "if len(off) <= 2 {"},
+	}, drill(hostileServers("lie")), falselyAccused},
+	{"drill/equivocate", []edit{
+		{"record/round.go", "if len(signers) < federation.Quorum {", "if len(signers) == 0 {"},
+	}, drill(hostileServers("equivocate")), "differ on round|signed only by"},
+	{"drill/withhold-parts", []edit{
+		{"internal/round/repair.go", "if worthwhile() {", "if false {"},
+	}, drill(hostileServers("withhold")), halted},
+	{"drill/withhold-points", onlyCheck5, drill(hostileServers("withhold")), halted},
+	{"drill/censor", []edit{
+		{"internal/client/session/submit.go",
+			"case r.offered.has(p) || !s.mayOffer(r, p):",
+			"case r.offered.has(p) || !s.mayOffer(r, p) || r.first != nil && r.first != p:"},
+		{"internal/client/session/entry.go",
+			"func (s *Session) shun(p *peer) {",
+			`func (s *Session) shun(p *peer) {
+	if p != nil {
+		return
+	}`},
+	}, drill(hostileServers("censor"), `"clients": 200`, posts(20, 6)), "four rounds in a row"},
+	{"drill/frame", []edit{
+		{"internal/round/hold.go", "!known && !r.signed(header, key)", "!known && key == nil"},
+	}, drill(hostileServers("frame")), "convicted client .* which was honest"},
+	{"drill/pry", []edit{
+		{"internal/factored/reveal.go", "if hashes < k {", "if false {"},
+		{"internal/factored/reveal.go", "v.committed()[:k]", "v.committed()[:min(k, len(v.committed()))]"},
+	}, trial{test: []string{"./internal/server", "-run=TestPrivacy/factored"}}, "that the rules do not name"},
+}
+
+var (
+	noAudit           = []edit{{"internal/factored/tally/tally.go", "if gf.At(tests, i) != 0 {", "if false {"}}
+	selectorsUntested = []edit{
+		{"internal/factored/audit/audit.go",
+			"\tc.Shifts = words[",
+			`	c.Lambda = [table.Lanes]gf.Element{}
+	c.Shifts = words[`},
+	}
+	productsUntested = []edit{
+		{"internal/factored/audit/audit.go",
+			"\tproduct := gf.Element(1)",
+			`	c.Tau = [claim.Products]gf.Element{}
+	product := gf.Element(1)`},
+	}
+	noShift = []edit{
+		{"internal/factored/audit/audit.go",
+			"\tproduct := gf.Element(1)",
+			`	clear(c.Shifts)
+	product := gf.Element(1)`},
+	}
+	onlyCheck5 = []edit{{"internal/factored/reveal.go", "k <= tally.LastCheck", "k <= tally.FirstCheck"}}
+)
+
+// That a cheat went unconvicted is not harm enough. These are things that honest people suffer.
+const (
+	overfull       = `aborted \(overfull\)`
+	halted         = `aborted \(gave_up\)|no round came out`
+	wrongTable     = overfull + "|unrecovered|doubled or invented"
+	falselyAccused = "which was honest"
+)
+
+var schedules = trial{test: []string{"./internal/simulation", "-run=^TestSchedules$", "-v", "-stride=1", "-schedules=100"}}
+
+func drill(fields ...string) trial { return trial{workload: strings.Join(fields, ", ")} }
+
+func attack(kind string, clients int) string {
+	return fmt.Sprintf(`"attacks": [{"period": 1, "clients": %d, "kind": %q}]`, clients, kind)
+}
+
+func hostileServers(kind string) string {
+	return fmt.Sprintf(`"faults": [{"period": 1, "at": 0, "servers": [1, 2], "kind": %q}]`, kind)
+}
+
+func posts(each, periods int) string {
+	return fmt.Sprintf(`"posts": [%s%d]`, strings.Repeat(fmt.Sprint(each, ", "), periods-1), each)
+}
