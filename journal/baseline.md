@@ -1,6 +1,19 @@
 # The baseline
 
-Later versions are measured against commit **22d7d86**, the first on which `workloads/bench.json` was run, and the first at
+**Later versions are measured against commit 22d7d86,** by playing `bench` on both in turn, three times each, on an idle machine.
+With factored tables, at 4e1ca2a, a client sends and receives 4.9 KB a round, against the baseline's 381 KB. A server needs half the CPU and a quarter of the memory.
+
+Two things got worse. A round takes 0.45 s longer to co-sign, and 0.1 s more since [the budgets and confirmed rounds](budgets.md#what-it-costs-an-honest-federation). With whole tables, the slowest 1% of waits rose from 56 s to 79 s.
+
+- [The first run that passed](#the-first-run-that-passed)
+- [The fair comparison: 22d7d86 against 7faf25c](#the-fair-comparison-22d7d86-against-7faf25c)
+- [Again: 22d7d86 against 7a43b5f](#again-22d7d86-against-7a43b5f)
+- [Once more: 22d7d86 against 6530046](#once-more-22d7d86-against-6530046)
+- [With factored tables: 22d7d86 against 4e1ca2a](#with-factored-tables-22d7d86-against-4e1ca2a)
+
+## The first run that passed
+
+Commit 22d7d86 is the first on which `workloads/bench.json` was run, and the first at
 which it passed. The commits between the drill's arrival (0acb9c7) and it were not tried; at least one does not build.
 
     git worktree add /tmp/baseline 22d7d86 && cd /tmp/baseline
@@ -29,7 +42,7 @@ on a machine that does nothing else.
 The longest waits come from the workload: its busiest writers have several posts queued and send one a round, and one
 client in ten drops out of each round.
 
-## It failed twice before it passed
+### It failed twice before it passed
 
 The same program had two earlier runs, with the machine's load average above 200.
 
@@ -40,7 +53,7 @@ The same program had two earlier runs, with the machine's load average above 200
 
 Nothing was changed for the third but the other load. In the first, the rounds admitted 94% or more of the uploads that the
 swarms finished, and every round of both finalized within 2 s of its close: the clients had not been given the CPU to send.
-See [drill.md](drill.md). No post was lost or doubled in either. The 5 GB of the second run is real, though, and was not looked
+[The drill met that more than once](testing.md#what-it-found-and-where-it-was-wrong). No post was lost or doubled in either. The 5 GB of the second run is real, though, and was not looked
 into: a server's memory depends on how busy its machine is.
 
 ## The fair comparison: 22d7d86 against 7faf25c
@@ -132,9 +145,9 @@ As before, and these six are all the runs made. None had a violation, an aborted
 This time we split the median wait. Rounds come out no later; all of the loss is in getting a round to 10,000 clients at once. Inflating it costs each 0.9 ms, which is 0.3 s when
 they share 32 cores, so it is probably the drill's doing and no real client would see it.
 
-## With factored tables: 22d7d86 against 4e1ca2a
+Later changes to whole tables [may cost 3% more CPU](full-links.md#the-link-was-full-of-copies).
 
-A client sends and receives 4.9 KB a round, against 381 KB. A server needs half the CPU and a quarter of the memory. **A round takes 0.45 s longer to co-sign.**
+## With factored tables: 22d7d86 against 4e1ca2a
 
 The same kind of idle machine ran the two commits alternately, the baseline first, with no warm-up run. The workload is the same file in both. The baseline has whole tables, and 4e1ca2a
 has factored ones. These six are all the runs made. None had a violation, an aborted round or a missed submission.
@@ -165,7 +178,7 @@ The figures are from `report.json` in that folder.
 | server: out a round (MB) | 915 / 932 / 914 | 44.7 / 45.5 / 46.0 | -95% |
 | server: written to disk a round (MB) | 34.4 / 34.1 / 34.3 | 31.2 / 31.2 / 31.2 | -9% |
 
-The two downloads do not buy the same thing. The baseline's clients fetch every round's posts. Those of 4e1ca2a [do so only if they read](download.md), and `bench` has no readers among them.
+The two downloads do not buy the same thing. The baseline's clients fetch every round's posts. Those of 4e1ca2a [do so only if they read](outbox.md#what-a-client-receives), and `bench` has no readers among them.
 A client's CPU is still that of the swarms, the drill's own work included.
 
 **With whole tables, waits have become longer than the baseline's.** At 71e74f7 they were 23.1 s at the median and 79.1 s for the slowest 1%, [in a separate comparison](round.md#was-it-slower).

@@ -1,9 +1,22 @@
 # The client in a browser
 
-Most sources have only a phone, and most readers will only keep a tab open. The rules that hide a post had to stay in one
-implementation, and a first load had to fit in 2 MB. The result is the Go client as WebAssembly, in a worker, at 1.9 MB.
+**The Go client runs in a browser as WebAssembly, in a worker, and its first load is 1.9 MB.** Its uploads leave on time in a hidden tab, 3 ms late at the median.
+The page does nothing until a button is pressed, and joins only its own newsroom's federation. We have measured Chromium, and no real phone.
 
-## Size
+Most sources have only a phone, and most readers will only keep a tab open. The rules that hide a post had to stay in one
+implementation, and a first load had to fit in 2 MB. [The outbox](outbox.md) has those rules, and what the page says.
+
+- [Fitting into 2 MB](#fitting-into-2-mb)
+- [Keeping time in a hidden tab](#keeping-time-in-a-hidden-tab)
+- [The folder, and the passphrase](#the-folder-and-the-passphrase)
+- [The way in to a server](#the-way-in-to-a-server)
+- [The content security policy](#the-content-security-policy)
+- [A link to another federation](#a-link-to-another-federation)
+- [The button](#the-button)
+- [What Chromium keeps](#what-chromium-keeps)
+- [Not checked](#not-checked)
+
+## Fitting into 2 MB
 
 A probe with only the cryptography and a WebSocket had come to 1.1 MB, so we expected room to spare. The real client did not fit.
 
@@ -25,13 +38,13 @@ Gzip cannot reach 2 MB, so a host must serve the `.br` file. What is left is mos
 
 We did not build a client in JavaScript. Its primitives are 24 KB, but it would be a second copy of every rule about timing and resending.
 
-## Timers
+## Keeping time in a hidden tab
 
 Browsers slow the timers of hidden tabs, and someone who is writing has the tab in front. A client that ran in the page would therefore show who is writing.
 In Chromium a hidden page's timer was 766 ms late at the median, and 59 s late at worst. The worker's uploads were 3 ms late at the median, hidden or not
 ([the figures](../docs/browser.md#what-the-network-sees)). Automated browsers turn this slowing off by default. So the measurement turns it back on, and runs a timer in the page to show that it is on.
 
-## The folder
+## The folder, and the passphrase
 
 IndexedDB is in more browsers, and in private windows. We did not use it, because a database keeps old versions in its logs, and an old outbox says which text
 a client sent. The private file system overwrites in place. It has no safe rename, so each file is two halves. A browser without it is turned away before the link is used. That is no
@@ -44,7 +57,7 @@ strength: its word lists would have to cover five languages, and fit in the firs
 **The first version failed its test of two tabs.** The first tab went to another page, and the second still waited for the lock. The browser can keep a page that was left, frozen, for the back button, and
 with it the worker and its lock. The page now ends its worker when it is left, and the test passes.
 
-## The way in
+## The way in to a server
 
 A WebSocket arrives on the web port, where 2,000 readers could fill the listener and make every newcomer wait. Letting a tunnel give its place back would not have been enough: it still has to get in.
 So the web port is now a lobby, like the client port. The oldest reader from the busiest network is dropped, and a tunnel moves on to the client port's own limits.
@@ -53,10 +66,24 @@ WebSocket frames that carry nothing never reach the limits on messages. So a tun
 
 The guide's nginx passes on no address. That keeps addresses from the server, and has a price: the lobby cannot tell a flood of handshakes from honest ones behind the proxy.
 
-## The policy
+[A new user](testing.md#following-the-guides-as-a-newcomer) found at 7c67781 that after the guide's `umask 077`, nginx could not read the page, and no log said so. The files took the umask's mode. nginx's error log names visitors, so it stays off.
+The files and their folders are now always public, and so are cards, which were private. The guide's nginx says in its reply what is wrong.
+
+## The content security policy
 
 The content security policy names the seven servers' URLs. `connect-src wss: https:` would have let a browser follow a server that moves. It would also have let a link
 from any other federation run under a newsroom's name. We chose the list, so a newsroom must write its files again after a move.
+
+## A link to another federation
+
+[The reading of the newest code](testing.md#the-newest-code) showed that the policy was not enough. One lying server, with any site that the source visits, could have a newsroom's page join another federation.
+The page is now written for one federation's ID (`TestInBrowsers`, "a link to another federation").
+
+A link's invitation names its federation, and the page joined it without a click. The page's policy allows only the seven servers' URLs. But one of those may
+be a liar's, and it can serve a federation whose seven keys are all its own. A source who later opened the true link would be told that the browser had already joined.
+
+The test shows that the page joined a federation that it was not written for. We did not build the liar that plays seven servers at one URL.
+The program is different: there the source pastes an invitation, and must trust whoever gave it.
 
 ## The button
 

@@ -1,12 +1,115 @@
 # A budget for every input
 
-[The threat model](../docs/threat-model.md#what-each-input-can-cost) has the budgets. This file says how each was found and chosen.
+**What a stranger, a member or a lying server can cost is now limited, and we have measured the worst attacks that we know.**
+
+| who attacks | before | now |
+| --- | --- | --- |
+| strangers, against a server | 100 connections took 2.4 GB | 1,000 take 87 MB |
+| two lying servers, against a third | 8.2 times the CPU of a quiet round, and 8.8 times the memory | 2.6 and 1.2 times |
+| a server, with a false federation file | 190 ms and 121 MB, or a browser's client stopped for good | 20 ms and 8 MB |
+| two servers, wasting a client's data | up to 5,561 MiB in 20 rounds | 32.5 MiB |
+
+An honest federation pays about 6% more CPU. [The threat model](../docs/threat-model.md#what-each-input-can-cost) has the budgets. This file says how each was found and chosen.
+
+- [The first limits came one at a time](#the-first-limits-came-one-at-a-time)
+- [Strangers](#strangers)
+- [Lying servers and hostile members](#lying-servers-and-hostile-members)
+- [What a client takes from a server](#what-a-client-takes-from-a-server)
+- [What it costs an honest federation](#what-it-costs-an-honest-federation)
+
+## The first limits came one at a time
+
+Hostile readings and [the drill's traitors](testing.md#what-broke) each found an input without a limit. The sections after this one went through all the inputs.
+
+### Seats and lobbies
+
+[The reading of the protocol code](testing.md#the-protocol-code) found the first three of these, and [that of the log](testing.md#the-log-and-the-ledger) the fourth.
+
+**Exclusion gave nothing back.** Excluded and suspended clients kept their connections, counted against the 15,000, for good. And a
+hostile entry could make every server hold 94 KB for each of them, every round. They now wait with the strangers, and are not held for
+unless already admitted. `TestAnExcludedClientGetsNoSeatAndNoRoom`.
+
+**Each client could take four seats.** So 1,250 hostile clients filled what 10,000 honest ones leave of a server. Spare seats are now
+512 in all. `TestFewClientsCannotTakeManySeats`: 2,000 clients had 8,000.
+
+**One address could empty a lobby.** Dropping the oldest stranger stops silent sockets, but at the peer port 256 connections within
+one handshake's time push out every honest peer that is dialling, and a firewall lets the two hostile servers through. The address with
+the most strangers now loses its oldest. `TestAFloodPushesOutOnlyItsOwn`.
+
+**One address could push peers' handshakes off the ordering port.** It had its own oldest-first rule, the one that the
+first review broke at the other ports. It now uses the same lobby. `TestAFloodSparesAPeersHandshake`.
+
+### Old rounds
+
+[The reading of factored tables](testing.md#factored-tables) found three ways to misuse [what a server sends to clients](outbox.md#what-a-client-receives). Each test failed before its fix.
+
+| What an attacker could do | Why | The fix | Test |
+| --- | --- | --- | --- |
+| Fill a server's memory, with no invitation | An old round was copied for each connection, and stayed until that was read. A round of 50,000 posts is 8 MiB, and 34 connections held 272 MiB. A server takes 15,000 | At most 256 MiB may wait. The server hangs up on the largest copy, so readers go before sources | `TestClientsThatDoNotReadCannotFillTheMemory` |
+| Keep returning clients waiting, with no invitation | A client that has been away must settle its last two rounds. Old rounds are prepared in turn, and 4,096 strangers could queue first | Only clients in good standing get old rounds | `TestOnlyClientsInGoodStandingAreSentOldRounds` |
+| As a server, hold 128 copies of an old round | Subscribe went round the limit of four large replies | It gives nothing for a round that the ledger has dropped | `TestASubscriberIsNotSentARoundThatTheLedgerHasDropped` |
+
+**Enrolled clients can still queue for old rounds.** Keeping every round's brief and digests on disk would end that.
+
+### A file that is slow to refuse
+
+[The reading of the newest code](testing.md#the-newest-code) found that one lying server, or anyone on the path, could send a federation file that took half a minute to refuse.
+Unknown keys are now refused before the decoder runs (`TestStrangeKeysNeverReachTheDecoder`).
+
+The TOML decoder's work grows with the square of the number of keys. A file may be 1 MB, and its signatures can be checked only after it is decoded.
+
+| 1 MB of | before | after |
+| --- | ---: | ---: |
+| different keys | 36 s | 0.18 s |
+| different tables | 38 s | 0.18 s |
+| the worst of 18 hostile shapes | | 0.25 s |
+| (the longest line of true successions) | | 0.13 s |
+
+A server asks every peer for that file while it is stalled or changing era, and waits for those calls before it enters the next. A client asks whenever a server names a later era,
+or shows the wrong key. A reader asks whenever a round does not verify. So one liar could have held up every change of servers for half a minute,
+and frozen a browser's only thread. We timed the parser, and did not play this against running servers. The file had a fuzz test, but fuzzing makes short inputs and does not watch the clock.
+
+### Where outside bytes come in
+
+The same reading listed every place. The bounds are those of that time.
+
+| into | from | what | bound | fuzzed |
+| --- | --- | --- | --- | --- |
+| server | anyone | TLS handshake | 4,096 strangers, 30 s each | Go's own code |
+| server | client, newsroom | messages | 21 KB; 20 a second | `FuzzRead`, `FuzzParseHeader`, `FuzzParseEnrolment` |
+| server | client | packets, a whole table | exact sizes; three uploads a round | `FuzzRepeats`, `FuzzUnseal`, `FuzzMalformed` |
+| server | anyone | HTTP requests | 8 KB of headers; 2,000 connections | `FuzzRequest` |
+| server | anyone | WebSocket frames | framing may exceed data by 256 KB | **no**; a library's code |
+| server | peer | forwards and requests | one part; paced; four large replies at once | `FuzzRead`, and those for packets |
+| server | peer | sums, shares, lent seeds | the round's sizes | `FuzzParseSum`, `FuzzOpen`, `FuzzCheckLent`, `FuzzLent` |
+| server | peer | the log's frames, statements and snapshots | 64 KB a statement, 1 MB a block, 4 MB an answer | `FuzzFrames`, `FuzzParse`, `FuzzCatchUp`, `FuzzRestore` |
+| server | peer | rounds and texts | 24.5 MB | `FuzzParseRound` |
+| server | peer | the bequest | 467 MB; hashed before it is read | `FuzzRestore` |
+| server | its operator | a vote on the private port | 64 KB; signed | `FuzzParse` |
+| server | certificate authority | ACME replies | five minutes; **no size of ours** | **no**; a library's code |
+| server, client, reader | any server | the federation's file | 1 MB, and now its keys | `FuzzFiles` |
+| client | server | messages, updates, receipts | 24.5 MB for a reader; 12 MB of waste; 512 between records | `FuzzRead`, `FuzzDetails`, `FuzzParseBrief`, `FuzzParse` |
+| client | server | a new address | 28 at once, then one a period; signed | `FuzzParseAddresses` |
+| client | newsroom, link | an invitation | seven URLs | `FuzzParseInvitation` |
+| client | other pages | requests to the local page | 4 KB | `FuzzRequest`, `FuzzAnswer` |
+| browser | server | WebSocket messages | 32 MB unread | **no** |
+| reader, mirror | server | rounds | 24.5 MB | `FuzzParseRound`, `FuzzRoundJSON` |
+| operator | opener, guests | the ceremony | 8 KB a request, 2 MB a view | `FuzzMessages` |
+| newsroom | server | the fates of invitations | 10,000 a message | `FuzzRead` |
+
+Seven of these fuzz tests were run for 20 to 30 s each, and found nothing. The others were only seen to exist. Each feeds one parser. None feeds a running server a sequence of messages.
+
+It left three things. The first two have since been limited: see [Parsers](#parsers) and [the bequest](#five-steps-to-the-budget).
+
+- A hostile file still costs up to a quarter of a second, and about 100 MB for a moment. A stalled server asks each peer twice a second, so each liar can take a part of one core. A phone was not measured.
+- A liar can send a newcomer a false bequest of the full 467 MB, and try again until an honest peer has supplied the true one.
+- All newsrooms share one queue for cancellations at each server, so a hostile one can delay the others'.
 
 ## Strangers
 
 What somebody without a key can cost a server.
 
-**Result.** 1,000 connections of the worst kind that we know grow a server by 87 MB. Before, 100 connections grew it by 2.4 GB.
+1,000 connections of the worst kind that we know grow a server by 87 MB. Before, 100 connections grew it by 2.4 GB.
 The margin is thin where TLS runs inside TLS, and the figures are measurements, not proofs.
 
     go test ./drill/attack -run Thousand -v      # add -program PATH to measure another build
@@ -47,7 +150,7 @@ The certificate was one case of a wider fault. Go's libraries take long inputs, 
 - Error pages were drawn outside the lanes, and repeated the whole query once for each language. 1,000 connections took 18 s of CPU time, and now take 0.6 s.
 - By reading: each lane let slow readers hold 64 MB of large replies, and any number of small ones. Any key could ask for the posts of the newest rounds, twenty times a second.
 
-### What was built
+### The limits on strangers
 
 - **One limiter under every TLS connection** (`wire.RecordLimiter`). It counts a record when its header arrives. It ends when a peer has proved its key, or a client is seen to be enrolled.
   A certificate may have no extensions, because even 2 KB of them would parse to 160 KB.
@@ -78,7 +181,7 @@ One version refused a WebSocket whose first frame had reached the web server's b
 
 The first limiter read each record's header and body separately. A test of clients, on a network where every read takes two seconds, then ran out of time. The limiter now reads ahead.
 
-### What is left
+### What strangers can still do
 
 - The lobbies hold more than 1,000. By proportion, 4,096 strangers on the client port take 200 to 300 MB, and 2,000 readers up to 160 MB more.
 - Making one reply takes memory in proportion to its round, in each of three lanes. We measured rounds of 5,000 posts. The largest round is 24.5 MB, and more as a page, so it alone can exceed the budget.
@@ -97,7 +200,7 @@ The mean meets it, and so does every server's mean. The worst single round does 
 With all the budgets together, on slower machines with twice the cores, the mean was 2.3 times and the worst round 2.7. A quiet round costs more there, which flatters the ratio.
 [The benchmarks](../docs/benchmarks.md#what-two-liars-cost-the-others) have the table.
 
-### The problem
+### What a peer could ask for
 
 Two faults were known. A new link of the log queued 32 MB before the limit on sending applied. And a forward with a true header and a junk packet cost
 a decapsulation, 30,000 times a period. We then read every message of both peer ports, in both directions, and found more:
@@ -110,7 +213,7 @@ a decapsulation, 30,000 times a period. We then read every message of both peer 
 
 We taught the drill all of these first, as `exhaust` and `bloat`. With 300 clients they grew a server from about 100 MB to 5.6 GB.
 
-### What we tried
+### Five steps to the budget
 
 | step | CPU a round under attack, where a quiet one took about 6 s | |
 | --- | --- | --- |
@@ -137,7 +240,7 @@ nothing. Now only repeated messages wait, by their size. That came after the run
 **Honest servers do not meet the limits.** A build that printed each wait for a peer's rate of frames, statements, forwards, requests, downloads or repairs printed none in `full`, with 50,000 clients, or with whole tables and 10,000.
 We did not run 100,000.
 
-### What is left
+### What liars can still do
 
 - Handshakes come before a key is known, so a liar can spend on them whatever a stranger can. The figures include only about 60 a second.
   The 200 a second that each port for peers allows would add about 6 s a round, and break the aim. One budget for all that a peer does, in place of one for each kind of message, is what we would try next.
@@ -211,7 +314,56 @@ They now count bytes below TLS, as a running client always did.
 The widest false brief takes 7 ms and 30 MB, or 63 ms in WebAssembly. The widest false posts take 25 MB, beside the 22 MB of their message. The widest false round takes a reader 114 MB and 80 to 170 ms.
 These follow from the largest true round, so we left them. A server that owed an answer could have one true brief checked 512 times, and now cannot.
 
-### What is left
+### Padded rounds
+
+This fault and the next are older than the three parts above.
+[The second check from outside](outside.md#again-after-the-last-fixes) found the first, by reading [the change that compressed rounds](records.md#compressing-the-newest-round). This is the tester's account.
+
+A client bounded what a compressed round inflates to, but not the work. A valid round behind 4 MB of empty
+DEFLATE blocks took 0.5 to 0.8 s to inflate, on the goroutine that also sends. I made two of the drill's servers send four such rounds a period, to 21 clients at 30 s.
+Nobody missed a round, and within three rounds the clients had moved to other servers, but until then the mean client spent up to 880 ms a round, against 7.
+
+I proposed bounding the compressed length, and 6595b4e does; its test fails with either half taken out. **That did less than I expected.** A message now
+costs 35 ms, and the receipts' p99 in my drill fell from 5.3 to 1.3 s. But 60 such messages fit in a link's allowance, so the total is the same: about 2.6 s
+of CPU a round for each client of a hostile entry. And since nothing is late any more, those clients stay. Again nobody missed a round. It went among
+[the limits](../docs/threat-model.md#limits-of-progress). The padding servers were a private change to the drill, and were not kept.
+
+**It was worse than that:** the allowance is a link's, and a server that hangs up just short of it gets five links in a period. Comparing a stream's length with what it yields would not do, because each costly block
+can yield a few hundred bytes. But an honest server deflates only the newest round. So a server may now send three deflated rounds between
+new records, on all its links together, and is shunned at the fourth. CPU in the session for one period, without TLS; one run before and two after:
+
+| a hostile entry sends | before | after |
+| --- | --- | --- |
+| 256 KiB of empty blocks, each with its own codes | 2.65 s | 0.10 to 0.11 s |
+| the same, and hangs up to be dialled again | 12.3 s | 0.11 to 0.12 s |
+| the same, before a round of 3.3 MB | 1.23 s | 0.16 to 0.18 s |
+| plain rounds of 3.3 MB, hanging up likewise | 0.15 s | 0.17 to 0.22 s |
+
+The last row is about 80 MB, and was [mended only later](#wasted-bytes). Counting all messages by server, not by link, would have mended it. But in a long stall honest servers' greetings
+would then add up until they were shunned, and the crowd would go to the quiet liars.
+
+### Wasted bytes
+
+The 80 MB above was too low. Only a Round was charged its length, so a receipt of 4 MiB for some other round cost a 512th of the allowance, and a message
+that never ended cost nothing. That also ruled out our first idea, to leave an entry whose rounds are unasked for or do not advance. So the client now counts
+what it reads, below TLS, against the server. It counts whole chunks of 16 KiB, which a greeting never fills: a long stall adds nothing up.
+
+Each new record lets *every* server off one copy. With only its sender let off, a liar who came first had the honest entry shunned; with every count set
+back to zero at each record, the liars wasted as much as before on unfinished messages. The tests fail either way. The limit stayed at 16 MiB, which an honest server that
+is streaming old records may need when the client skips.
+
+What a client received in 20 simulated rounds, with its first two choices hostile (honest service is 0.2 MiB); one run before and 30 after:
+
+| the two send, and then hang up | before | after |
+| --- | --- | --- |
+| plain rounds of 2 MB, 15 MiB a connection | 521 MiB | 32.4 MiB at most |
+| stray receipts of 1 MiB, 100 MiB a connection | 5,561 MiB | 32.3 MiB |
+| 3 MiB of a message that never ends | 106 MiB | 32.5 MiB at most |
+
+Our first build failed its test once, at 34.1 MiB: the reader went on after the session had hung up, until the closing caught up with it. It now stops at once.
+[The threat model](../docs/threat-model.md) lists what is still not counted.
+
+### What a server can still cost a client
 
 - A browser takes in a whole WebSocket message before the page sees it, and has no setting for its size. We did not try what a message of gigabytes does.
 - A reader counts bytes above TLS. A liar can keep it decrypting padding for the 30 s of each request.

@@ -1,12 +1,12 @@
 # What we would do next
 
 **Nothing on this page is built.** The costs are arithmetic, for 50,000 clients and rounds of 30 s. They start from what we measured
-[with factored tables](ratchet.md): a client sends 4.7 KB a round and receives 3.1 KB, and a server spends 20 core-seconds. Each idea changes what
+[with factored tables](sealing.md#step-3-dealing-seeds-once-for-ten-rounds): a client sends 4.7 KB a round and receives 3.1 KB, and a server spends 20 core-seconds. Each idea changes what
 an attacker can see, so each needs a hostile review before any code.
 
-An earlier version of this page asked for smaller uploads, and for cells that colluders cannot choose. [Factored tables](factored-arithmetic.md) gave both.
+An earlier version of this page asked for smaller uploads, and for cells that colluders cannot choose. [Factored tables](factored-tables.md) gave both.
 
-Three things come before any new feature: an outside review, legal advice on [a patent](factored-arithmetic.md), and mending
+Three things come before any new feature: an outside review, legal advice on [a patent](factored-tables.md), and mending
 [the collapse of a federation that is short of CPU](../docs/threat-model.md#limits-of-progress). Our [report to CometBFT](cometbft-report.md) is also still unsent.
 
 ## Replies to a source
@@ -83,7 +83,7 @@ Suppose that each member is present at random, for some part of the time. The su
 
 An attacker who controls the network need not wait for chance. It can block half of the suspects each time, and needs about 16 posts.
 
-**First we would measure it.** [The drill](drill.md) could play this attack against its own clients, and report how many suspects are left.
+**First we would measure it.** [The drill](testing.md#a-drill-with-no-coordinator) could play this attack against its own clients, and report how many suspects are left.
 
 **Then we would warn.** Each record would commit to the list of its participants, at one bit a member: 6.25 KB for 50,000. A client could then say "these posts
 leave 40 people who could have written them all". But every client must fetch the list, or fetching it would mark a source. That would triple a client's download. The count would include fake members, and the client would have to remember its own posts.

@@ -1,10 +1,28 @@
-# Checking it from outside
+# Checking the promises from outside
 
-**The problem.** The drill's checker was written by those who wrote the drill, and the public workloads are the ones that the code was
+**Testers who had written none of the code checked the system against its documents, six times here, with a second checker, harder workloads and a black box.** No fault that they found lost a post, or published one twice.
+[The list of promises](../docs/promises.md) has the last runs. All these testers were inside the project.
+
+They found five faults in the product, which are mended: a record dated before its posts, padded rounds that cost a client its CPU, a restart that counted as a fault after a change of operator, a server that did not recover from a full disk, and a stranded reader.
+They also caught several changed tests that had become weaker.
+
+Some failures are not mended. With whole tables, censors can cost a client its round if its uplink or the servers' links are thin. With either kind, periods of a few seconds leave clients out.
+Each section is its tester's own account, and "I" is that tester.
+
+- [The first time](#the-first-time)
+- [Again, after the last fixes](#again-after-the-last-fixes)
+- [A third time, after the work on overload](#a-third-time-after-the-work-on-overload)
+- [A fourth time, with real links and real cuts](#a-fourth-time-with-real-links-and-real-cuts)
+- [A fifth time, with thin uplinks](#a-fifth-time-with-thin-uplinks)
+- [A sixth time, with factored tables](#a-sixth-time-with-factored-tables)
+
+## The first time
+
+The drill's checker was written by those who wrote the drill, and the public workloads are the ones that the code was
 tuned on. A mistake that they share would pass. So someone who had written none of it listed the promises from the documents, and wrote
-a second checker before reading the first: [`outside/`](../drill/outside). [The list](../docs/promises.md) has the result.
+a second checker before reading the first: [`outside/`](../drill/outside).
 
-## Choices
+### How the second checker differs
 
 - **Count texts; do not look them up.** When all posts are equal, finding a text in a round proves nothing. So a round's texts must be
   exactly those that senders saw in it, plus at most one of each attacker that it let pass. That catches a doubled post, a lost one and a false retry alike.
@@ -18,7 +36,7 @@ a second checker before reading the first: [`outside/`](../drill/outside). [The 
 Each of the checker's rules fails on a doctored history (`check_test.py`). The black box was run against a client changed to
 forget, at a restart, that it had sent a post: it reported 31 breaches, posts out twice among them.
 
-## What it found
+### What it found
 
 **A signed record could be dated before its posts were written.** In *cabal*, round 5 had a `closed` 3.9 s before its deadline, and 2 s
 before one of its posts existed; in *fifth* one was 6.1 s early. A block has the time at which the one before it was voted, so the first block
@@ -37,14 +55,14 @@ other than Linux on amd64.
 
 None of the five promises was broken in any run.
 
-## Where I was wrong
+### Where I was wrong
 
 - *jam* never caught an honest post: 24 colluders are too few. *brink* never overfilled a round: the table for 10 decoded 79 posts, though its limit
   is 31. Both passed while testing less than they said. I kept them as they were, and added *deep-jam* and *stampede*. The checker prints
   how many rounds were timed, aborted and retried, which is how this showed.
 - My first broken client only made its outbox unreadable, so the black box failed for the wrong reason, and I made another.
 
-## The runs
+### The runs
 
 One machine of 32 cores, three drills at a time, shared with other work. *Load* is the load average at the run's end. *Slowest* is from
 the deadline, among the rounds that had five good servers. Every run was judged by both checkers.
@@ -77,7 +95,7 @@ once, through 50 crashes of clients, 33 stops and 15 freezes.
 
 In *blackouts*, *fifth*, *amnesia* and *away* the aborted rounds are those beyond the budget. *brink* aborts because its own dropouts thin the crowd.
 
-## Changes to tests, checked for their authors
+### Changes to tests, checked for their authors
 
 | change | as strict as before? | how I know |
 | --- | --- | --- |
@@ -86,7 +104,7 @@ In *blackouts*, *fifth*, *amnesia* and *away* the aborted rounds are those beyon
 | 3c4624c: `TestChaos` tears and damages files at any depth | Yes. The engine's file had moved into a folder, and would have been spared | In 40 steps the helpers reached it 46 times, and the segments 164 times |
 | 1c22a04: the drill excuses a server's exit only on a full disk, until 1 s after that ends | Stricter for every other fault. Looser by that one second, which is the case that had failed; it is fair, since the keeper sees an exit only after it | Read, with its four broken histories. Before and after, it would excuse a *running* server that dies of a full disk, which the guide rules out. So `run.sh` allows no exit at all |
 
-## Not done
+### Not done
 
 Nothing above had over 400 honest clients, or more than one machine, and a kill loses no unsynced write. `wide.json` is for that. The hostile
 servers are the drill's, so they try only what their authors thought of, and none bends the log's own consensus messages.
@@ -97,7 +115,7 @@ A second tester, who had also written none of the code, repeated the check, with
 workloads and the black box passed at f33d994, and again after the fix below, at 6595b4e, where `go test ./...` passed too. They ran five at a time,
 at loads of 15 to 112. Nearest to its limit was *cabal*, at 2.4 of 8 s.
 
-**Histories with 50,000 clients,** recorded on separate machines for [the benchmarks](full-size.md), all passed `check.py`. None had an aborted round.
+**Histories with 50,000 clients,** recorded on separate machines for [the benchmarks](full-links.md#the-first-runs-at-full-size), all passed `check.py`. None had an aborted round.
 
 | workload | commit | rounds (timed) | slowest, of 60 s | posts | retries | convicted |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -116,15 +134,7 @@ Read round by round, they show less than their workloads suggest:
   and could not tell. They retried safely.
 - The times of the power cuts were written into the histories by hand. In *wide* at f33d994 one machine of clients ran 2.2 s late.
 
-**One weakness, from reading the changes.** A client bounded what a compressed round inflates to, but not the work. A valid round behind 4 MB of empty
-DEFLATE blocks took 0.5 to 0.8 s to inflate, on the goroutine that also sends. I made two of the drill's servers send four such rounds a period, to 21 clients at 30 s.
-Nobody missed a round, and within three rounds the clients had moved to other servers, but until then the mean client spent up to 880 ms a round, against 7.
-
-I proposed bounding the compressed length, and 6595b4e does; its test fails with either half taken out. **That did less than I expected.** A message now
-costs 35 ms, and the receipts' p99 in my drill fell from 5.3 to 1.3 s. But 60 such messages fit in a link's allowance, so the total is the same: about 2.6 s
-of CPU a round for each client of a hostile entry. And since nothing is late any more, those clients stay. Again nobody missed a round. It is now among
-[the limits](../docs/threat-model.md#limits-of-progress). The padding servers were a private change to the drill, and were not kept.
-It was [bounded later](structure.md#four-small-faults).
+Reading the changes also showed one weakness: [padded rounds](budgets.md#padded-rounds) could cost a client 2.6 s of CPU a round.
 
 ## A third time, after the work on overload
 
@@ -200,7 +210,7 @@ commit's two figures put back, and two more rules for overload taken out, all th
 
 ## A fourth time, with real links and real cuts
 
-Another tester who had written none of the code checked [the rules for a full link](late-or-missing.md), with both checkers unchanged. There was only one machine, of 32 cores, so the crowd was 10,000.
+Another tester who had written none of the code checked [the rules for a full link](full-links.md#three-slow-links-late-or-missing), with both checkers unchanged. There was only one machine, of 32 cores, so the crowd was 10,000.
 
 **Cutting the power without a second machine.** A kill loses no write that the kernel has taken. [`power.py`](../drill/benchmarks/power.py) gives each server an ext4 image, and shuts that down without flushing its journal.
 In a first trial a synced file survived, an unsynced one vanished, and an unsynced append was dropped. The script now leaves an unsynced file before each cut, and stops if that survives.
@@ -230,9 +240,9 @@ Each cell is one run: its verdict, and the submissions that missed their round. 
 At 6530046 the cores were 93% to 98% busy at peak ingest, which may have made that column worse. In every column some swarm's timers ran 1 to 5 s late; where I looked, that was mostly just after a round was published.
 `run.sh` and the soak were begun at 6530046, and stopped within three minutes because the code had changed.
 
-### What it found
+### Censors, thin links and cuts
 
-**Two censors can cost a client a round, on links as fast as the guide asks. This is not mended.** It happened in all three versions, and at 2dcd052, which left out 16. It was always in the one round in which they also spoil forwards,
+**Two censors can cost a client a round, on links as fast as the guide asks. This was not mended then;** [the fifth time](#a-fifth-time-with-thin-uplinks), it did not happen. It happened in all three versions, and at 2dcd052, which left out 16. It was always in the one round in which they also spoil forwards,
 so that the others must repair them. Few receipts then come until the last nine seconds. Censors who only withhold cost nobody a round at that speed, in *backwash* or in *squeeze*.
 
 **On thinner links the fixes did not help, and may have hurt.** At 520 the first version was much the best of the three. That is one run each, but the first and the last had cores to spare.
@@ -251,7 +261,7 @@ A cut after the uploads had ended cost no round, and every saved post came out i
 ***cabal* needs free cores.** It had failed three times on eight cores shared with other work, twice at 57d4786 and once at 08ab344. There an honest server got 0.22 to 0.25 of a core. On 24 free cores, at bb851d8, it passed with a slowest round of 2.1 s;
 an honest server then used 0.42, and each of the two flooders 7. So want of CPU is the likely cause. That does not show that a flood is harmless to a server that is short of it.
 
-### Where I was wrong
+### Two wrong guesses
 
 - I took 23 s into a period for peak ingest, as the run at full size had. The times of the receipts showed that uploads come from 3 to 18 s. I played the cut again at 12 s, with another outcome, and moved *squeeze*'s pause from 18 s to 10.5 s after its first run.
 - I guessed that the new wait before repair had left the four clients out. The old code did worse.
@@ -299,7 +309,7 @@ The fault is not new: played once more side by side, 071a2c1 had 9 misses and 67
 
 **In the soak,** servers 5 to 7 had a median of 81 to 86 MB and 299 to 314 open files in every tenth of the run, and their folders ended at 12 MB. In *wide* a swarm's timers once ran 8 s late.
 
-### The tests that were changed
+### Tests that were changed to bear a stalling machine
 
 Several fault tests had been made to bear a stalling machine. I read each change, and broke the code in ten ways. The rig's patience was cut to a minute for this.
 
@@ -315,7 +325,7 @@ Several fault tests had been made to bear a stalling machine. I read each change
 d414e83 makes the test of a silent log start afresh after a stall. Someone else checked that: the dropped forwards now fail it with the stop too.
 
 9d08eba had also made `TestTwoDawdlingCensorsCostNoRound` harder, with a third server that takes 2.5 s, and ede8215 took that back along with the code.
-So the test is as it was at edd6748. The harder form fails at 4ef7de3, as [the 1.7 s](late-or-missing.md#what-lost) says that it must.
+So the test is as it was at edd6748. The harder form fails at 4ef7de3, as [the 1.7 s](full-links.md#what-lost) says that it must.
 
 **Not done:** anything at full size or on separate machines; *squeeze*; the cut of all seven at peak ingest.
 
@@ -328,12 +338,12 @@ A tester who had written none of the code checked factored tables, the lean down
 
 `nobody_shut_out` used to count the crowd only if nobody dropped out, stopped or was slow. That left out nearly every workload. Now it judges every published round, also beyond the budget.
 It takes from the drill's report how many clients were made to drop out, and demands all the others. Clients that stop and start are bounded by chance, so there it can miss a few.
-Given old records, it failed the run of [the later cut-off](holdings.md), in which two rounds lacked 10 clients.
+Given old records, it failed the run of [the later cut-off](uploading.md#a-later-cut-off-and-smaller-holdings), in which two rounds lacked 10 clients.
 
 Seven workloads are new: *gauntlet* and *pincer* at full size; *brownout*, *swell* and *handover* at 30 s with thousands of clients; and *unveiling* and *hearsay*.
 The drill cannot move a server, withhold a post or expire a member. [`upkeep.py`](../drill/outside/upkeep.py) does those with the real commands.
 
-### What it found
+### Three faults, and short periods
 
 **A restart at a change of operator counted as a fault for two rounds.** In *handover* one server was down for 15 s as an era ended. The new era waited 5 s for its sealing key, and then began without it.
 Fifteen seconds after it was back, another server was paused. That made a censor the fifth, and a round came out without 29 of 3,000 clients. An era now waits a period.
@@ -348,7 +358,7 @@ Two of *upkeep*'s seven readers therefore stopped when the seventh server moved.
 **Short periods leave clients out.** At 4 s, *cabal*'s two liars kept 41 clients out of 25 rounds with factored tables, and 4 with whole ones. I set the rule's allowance of a quarter, for periods under 30 s,
 before seeing that. It is the drill's own figure. *undertow* fails with whole tables, as it did before. Neither is mended.
 
-### The tests that had been changed
+### Tests that were changed for factored tables
 
 | change | as strict as before? |
 | --- | --- |
@@ -374,7 +384,15 @@ comes 2 s before the deadline. If the honest servers then say *stalled* for a se
 I changed one fault test myself. `TestAClientThatDoesNotReadIsSentLittle` failed about one time in four, because its simulated network decided whether a server was dead as a dial began,
 at the very instant at which the test killed it. It now decides when the call arrives. The limits are the same, and it passed 72 times of 72.
 
-### Where I was wrong
+### Two more, from a hostile reading
+
+[The reading of the newest code](testing.md#the-newest-code) checked two other changed tests.
+
+- `blackbox.py` now posts with the guards off. **It is as strict as it was.** Its 16 clients could never meet the default crowd of 100, and its seed, timing and checks are the same. So it does not try the guards under faults.
+- `replace.txtar` posts with the guards off, for the same reason. It had also begun to retry its first `join` for three minutes, because that raced the servers' start. **That was weaker:**
+  it would have hidden a join that failed among working servers. It now waits until a server is serving, and joins once.
+
+### Workloads that missed their aim
 
 - *swell* first had 3,000 clients, and overfilled nothing: the narrowest factored table carried all 3,060 posts. It now has 7,500.
 - *gauntlet*'s burst of 9,000 was meant to overfill a round. It spreads over two, and the larger carried 5,730.

@@ -1,10 +1,21 @@
 # Making the tree easy to audit
 
-The parts were written side by side, and worked. This is what a first reading of them together found, following one post from
-`lanternwall post` to a reader. No format, limit or wait was changed. [A second pass](#the-second-pass) did two things that the
-first had left. [The architecture](../docs/architecture.md) shows the result.
+**A source runs a small program of its own, and the rules that decide when a client speaks are a pure package that cannot name a post.** When that program was split off it had 9,396 lines of our Go and 11 other modules,
+against 26,396 and 110 before. There is one coder and one file format, in place of two and three. [The architecture](../docs/architecture.md) shows the result.
 
-## What a source must trust
+None of the tidying made the code shorter, though we expected it to. What an auditor saves is a second and third set of rules. Each rewriting of the client was compared with the one before, to the nanosecond.
+
+- [The first pass](#the-first-pass)
+- [The second pass: a program for sources, and a pure session](#the-second-pass-a-program-for-sources-and-a-pure-session)
+- [Merging what was written several times](#merging-what-was-written-several-times)
+
+## The first pass
+
+The parts were written side by side, and worked. This is what a first reading of them together found, following one post from
+`lanternwall post` to a reader. No format, limit or wait was changed. [A second pass](#the-second-pass-a-program-for-sources-and-a-pure-session) did two things that the
+first had left.
+
+### What a source must trust
 
 That is `internal/ui/page` and all that it imports from this module (`go list -deps ./internal/ui/page`), without tests.
 
@@ -17,10 +28,10 @@ That is `internal/ui/page` and all that it imports from this module (`go list -d
 | the same in `internal/server` | 7, the worst 20 | 5, the worst 15 |
 
 Add about 350 lines of commands, and 399 of assembly that the `purego` tag leaves out. age has about 6,900 lines and wireguard-go
-14,000. **It grew.** About 100 of the new lines are the [review of the cryptography](review-cryptography.md), done at the same time. The
+14,000. **It grew.** About 100 of the new lines are the [review of the cryptography](testing.md#the-cryptography), done at the same time. The
 rest are mostly names for conditions that had none. The trouble with the client was never its length.
 
-## The client
+### The client
 
 Its rules were right, but could not be held against the protocol. A link's `owed` was both a time and a state, `invited` was a second
 flag that could never be set with it, and one function chose a server, declined others, began a new pass and sent the header.
@@ -45,14 +56,14 @@ that same trace. The three strays were in three scenarios, and each happened onc
 in virtual time. But they must see how far an upload has got, and must sync the outbox before they send. As inputs and outputs those
 would be one more layer to audit. We did not build it to find out.
 
-## The server
+### The server
 
 - Which seeds a server may give a peer is the one rule of repair that privacy rests on, and it sat among timers and hedged calls. It is
   now the pure package `repair`, 103 lines, tested for every set of helpers.
 - Files that had two or three subjects were split: sealing keys were in `vote.go`, and enrolment and seats in `session.go`.
 - Five callbacks that each checked a reply's type became `call` and `callOnce`.
 
-## Written more than once
+### Written more than once
 
 | what | copies | now |
 | --- | --- | --- |
@@ -70,16 +81,16 @@ Two imports pointed upwards: `order` into `server/lobby`, and `internal/client/p
 now `internal/sys/lobby` and `internal/ui/page`. `deadcode` found nothing but helpers for tests. Reading found a little more: a field of the
 log's status that nothing read, two methods that only tests called, a wrapper, and 13 names exported for nobody.
 
-## Left as it is
+### Left as it is
 
 - **The coders of `wire` and `ledger`** look alike. One works on a stream within a budget, so that vectors are never copied. The other
-  works on bytes, with a limit for each list. One coder would have to be both.
+  works on bytes, with a limit for each list. One coder would have to be both. We [merged them later](#two-coders) all the same.
 - **`share` has its own 7 and 5.** Its quadratics are right for no others, and array types tie its 7 to `federation.Size`.
 - **Hash labels stay beside their hashes,** where an auditor looks for them. Some end in a zero byte and some do not; that is a format.
 - **`localnet` imports `federationtest`,** because the demo needs all seven keys in one place. Neither `client` nor `server` imports
   anything of ours meant for tests or drills, except the 37 lines of hooks in `client/trace`.
 
-## The second pass
+## The second pass: a program for sources, and a pure session
 
 | | before (3c43dfe) | after |
 | --- | --- | --- |
@@ -92,7 +103,7 @@ log's status that nothing read, two methods that only tests called, a wrapper, a
 | `internal/ui/page` and its imports, as counted above | 8,291 | 8,451 |
 | `client` | 2,037 | 1,017, and 1,167 in `session` |
 
-**A program for sources.** The count at the top was not the whole truth: a source's binary also held the server and the drill, and ran the initialisers
+**A program for sources.** The count of the first pass was not the whole truth: a source's binary also held the server and the drill, and ran the initialisers
 of CometBFT. The small program has `join`, `client`, `post`, `lock`, `read`, `verify` and `version`, from the same code as the full one. One test lists
 what it may link, and another plays the sources' guide with it. It calls itself `lanternwall`, so that every message and guide is true of both.
 
@@ -105,46 +116,76 @@ We compared the two clients as before, in 400 new scenarios with about 145,000 d
 In 393 all six runs were the same to the nanosecond. In the other seven the old client does not always match itself, so each client ran those 60 times
 more: every trace of the new one was also a trace of the old. One wait made wrong on purpose changed 20 scenarios, against 2 to 5 between any other run and the old client's first.
 
-## Four small faults
+### Three small faults
 
-These came after that comparison, and each has a test.
-
-**Padded rounds** [cost a client 2.6 s a round](outside.md#again-after-the-last-fixes). It was worse than we had written: the allowance is a link's, and a server that
-hangs up just short of it gets five links in a period. Comparing a stream's length with what it yields would not do, because each costly block
-can yield a few hundred bytes. But an honest server deflates only the newest round. So a server may now send three deflated rounds between
-new records, on all its links together, and is shunned at the fourth. CPU in the session for one period, without TLS; one run before and two after:
-
-| a hostile entry sends | before | after |
-| --- | --- | --- |
-| 256 KiB of empty blocks, each with its own codes | 2.65 s | 0.10 to 0.11 s |
-| the same, and hangs up to be dialled again | 12.3 s | 0.11 to 0.12 s |
-| the same, before a round of 3.3 MB | 1.23 s | 0.16 to 0.18 s |
-| plain rounds of 3.3 MB, hanging up likewise | 0.15 s | 0.17 to 0.22 s |
-
-The last row is about 80 MB, and was [mended only later](#wasted-bytes). Counting all messages by server, not by link, would have mended it. But in a long stall honest servers' greetings
-would then add up until they were shunned, and the crowd would go to the quiet liars.
+[A new user](testing.md#following-the-guides-as-a-newcomer) had met these. They were mended after that comparison, as were [padded rounds](budgets.md#padded-rounds), and each has a test.
 
 **A client that woke** reported a stall, because a record was two periods overdue: it had not been there to take it. It now waits a period
 after waking, unless the servers themselves say so. **`status`** now says when the newest round was aborted for too small a crowd. **A post of only
 spaces** is refused by `post` and by the page; the protocol and the package `client` still allow one.
 
-## Wasted bytes
+## Merging what was written several times
 
-The 80 MB above was too low. Only a Round was charged its length, so a receipt of 4 MiB for some other round cost a 512th of the allowance, and a message
-that never ended cost nothing. That also ruled out our first idea, to leave an entry whose rounds are unasked for or do not advance. So the client now counts
-what it reads, below TLS, against the server. It counts whole chunks of 16 KiB, which a greeting never fills: a long stall adds nothing up.
+A reader met two coders, three checksummed file formats and several loops that ask peers, and the operators' program linked the drill's
+attackers. Now there is one coder and one file format. We expected the merges to save lines, and they did not: each shared package
+needs what all its users needed, and comments for strangers.
 
-Each new record lets *every* server off one copy. With only its sender let off, a liar who came first had the honest entry shunned; with every count set
-back to zero at each record, the liars wasted as much as before on unfinished messages. The tests fail either way. The limit stayed at 16 MiB, which an honest server that
-is streaming old records may need when the client skips.
+Lines are of Go, with comments and without tests.
 
-What a client received in 20 simulated rounds, with its first two choices hostile (honest service is 0.2 MiB); one run before and 30 after:
-
-| the two send, and then hang up | before | after |
+| | before | after |
 | --- | --- | --- |
-| plain rounds of 2 MB, 15 MiB a connection | 521 MiB | 32.4 MiB at most |
-| stray receipts of 1 MiB, 100 MiB a connection | 5,561 MiB | 32.3 MiB |
-| 3 MiB of a message that never ends | 106 MiB | 32.5 MiB at most |
+| our code in `lanternwall`, when the drill became [a program of its own](../drill/README.md) | 27,399 | 22,471 |
+| `ledger`, `wire` and `sys/coder`, when the coders became one | 2,089 | 2,097 |
+| `internal/` and `cmd/`, when the file formats became one | 19,825 | 19,861 |
 
-Our first build failed its test once, at 34.1 MiB: the reader went on after the session had hung up, until the closing caught up with it. It now stops at once.
-[The threat model](../docs/threat-model.md) lists what is still not counted.
+### Two coders
+
+The ledger's coder worked on a slice, and that of `wire` on a stream. [`coder`](../internal/sys/coder/coder.go) works on a stream, so that a table is
+still never copied. No byte changed. Parsing and applying a round's holdings took 78 to 83 ms before and 75 to 87 ms after, in three
+alternate runs on a busy machine.
+
+One difference nearly slipped through, with the tests of both packages passing. The ledger reads an empty list as nil, and `wire` does not. A
+server takes nil to mean that a peer has not spoken, so a peer that sent an empty share would not have been named as a liar. `wire` keeps its rule.
+
+`record` and `order` keep their own encodings. They use lengths of one, two and three bytes, `record` cuts all its texts from one copy,
+and most of `order`'s is checks on protocol buffers.
+
+### Three file formats
+
+The spools had a length and a CRC-32C, the log's segments a length and SHA-256, and the archive a CRC-32 in its index. All now use
+[one record](../internal/sys/spool/record.go), and the first two one way to append. Each keeps [its own rule](round.md#a-damaged-disk-or-only-a-power-cut) for telling a torn write from damage. The log's
+checksum went from 256 bits to 32. It guards against a failing disk and not an attacker, and what peers send is checked by hash and signature as before.
+
+The hard part was that a spool must now take records of any length. One bad byte must still lose only its own record, and bytes that
+a client chose must never pass for a record. Only the last of these ways was built.
+
+| to find the record after a damaged one | |
+| --- | --- |
+| look only at multiples of one size, as before | needs one size |
+| write each length twice | a bad sector takes both, and with them the rest of the file |
+| cut records into cells of one size, each with a mark | copies and pads everything, and the log reads snapshots by offset |
+| search byte by byte, with a secret in the checksums | **chosen** |
+
+The checksums start from 32 bits of a hash of the server's key, which a client cannot know. Each place that a client prepares passes
+once in four billion times, and is looked at only if that very record is torn or damaged. The length has a checksum of its own, so a false start is cheap:
+the search takes 11 ms for each MiB of rubbish. The archive puts a round's number where the secret goes, since its index no longer has the round's checksum.
+
+### What was not merged
+
+The loops outside the server look alike, but each stops by another rule, and that rule is its defence.
+
+| loop | asks | stops at |
+| --- | --- | --- |
+| `order`, for blocks | one more whenever one fails or is slow | the first that verifies |
+| `bulletin`, for a round | the same, but it rests and asks again | the first that verifies, or five that have none |
+| `bulletin`, for the newest | all | five answers, and takes the highest |
+| `client`, for the federation file | all | all answers, since the quick ones may be hostile |
+| `client`, to enrol | all | three that agree |
+
+A search for runs of six like lines found 57 pairs. Nearly all were lists of imports, command definitions, tests or unrolled assembly, and none was worth a function.
+
+### One meaning for each word
+
+"Entry" had three meanings, "chain" four, and nine types were called round. Now an *entry* is the server that a client uploads to. What a
+server says in the log is a *statement*, and one client's part of a whole table is a *slip*. A *chain* is the one that seals. A *round* is the
+bulletin's, and what CometBFT calls a round is an *attempt*. Older pages of this journal, and two labels inside hashes, keep the old words.

@@ -4,10 +4,22 @@ A *trap* is a place where the obvious way to build Lanternwall breaks a promise,
 nothing until it has been seen to fail. So for each row the author of the code took the defence out, once, ran the test, and wrote
 down what happened. That was done as each part was written, and has not been repeated on the finished tree.
 
-Every check on input from outside is now removed in this way at each run of CI: see [checks.md](checks.md).
+Every check on input from outside is now removed in this way [at each run of CI](testing.md#removing-every-check-in-turn).
 
 The tests run with all the others; `go test -run Trap ./...` runs those that are named for it. The simulation was checked in the same
-way, and has [its own list](simulation.md#can-the-checks-fail).
+way, and has [its own list](round.md#can-the-checks-fail).
+
+- [The seven traps of the design](#the-seven-traps-of-the-design)
+- [Ordering](#ordering)
+- [Shares and the audit](#shares-and-the-audit)
+- [Submissions](#submissions)
+- [The ledger, receipts and invitations](#the-ledger-receipts-and-invitations)
+- [The server and the client](#the-server-and-the-client)
+- [What a peer or a member can cost](#what-a-peer-or-a-member-can-cost)
+- [What a client receives, and when it sends](#what-a-client-receives-and-when-it-sends)
+- [Strangers](#strangers)
+- [Factored tables](#factored-tables)
+- [Voiding a round](#voiding-a-round)
 
 ## The seven traps of the design
 
@@ -71,7 +83,7 @@ for the retries.
 ## Ordering
 
 These come from trials of the stock CometBFT node, and from reading its source. Three of the tests at first passed with their defence
-out; [ordering.md](ordering.md#what-went-wrong) says why.
+out; [the account of ordering](ordering.md#what-went-wrong) says why.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
@@ -179,7 +191,7 @@ out; [ordering.md](ordering.md#what-went-wrong) says why.
 
 ## What a client receives, and when it sends
 
-See [download.md](download.md). The tests are in `client` unless it says otherwise.
+[The outbox](outbox.md#what-a-client-receives) has the decisions. The tests are in `client` unless it says otherwise.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |

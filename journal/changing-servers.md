@@ -1,9 +1,83 @@
-# Replacing a server without starting a new bulletin
+# Moving a server, and replacing one
+
+**Each server signs its own addresses, with a version.** The log carries a move to every server, and each server passes it on to its clients. So a server can move, and nobody else can say where it is.
+The rules are in the protocol, under [Addresses](../docs/protocol.md#addresses) and [Moving](../docs/protocol.md#moving).
+
+**Five operators can replace a server without starting a new bulletin.** The servers finish every round, sign the change, and start a new *era* with the same members and archive.
+That usually costs one idle period, and each client about 11 KB up and 32 KB down. Retired keys can still forge a future for someone who knows no later era, so they are overwritten.
+
+- [Signed addresses](#signed-addresses)
+- [Replacing a server](#replacing-a-server)
+
+## Signed addresses
+
+### Two half fixes came first
+
+The federation's ID leaves out addresses, so the server that `join` fetches the file from could send a source only to itself. A majority
+of the invitation's three copies would not stop two liars, so at first the client kept the addresses of all three. If the one honest server
+was down during the join, the liars' addresses were all that it had.
+
+[The reading of the log and the ledger](testing.md#the-log-and-the-ledger) found a hole in that.
+**Two quick liars could give a joining client all its addresses.** The client waited three seconds after the first copy of the federation
+file, which an honest server over Tor can miss. The liars could then relay, and so cut, every connection that it ever made. We made it wait
+for all three, up to 45 s. `TestJoinKeepsTheHonestAddressesAndItsKey`. That was half a fix: the client still tried a false address first,
+and kept it while it worked. The whole fix is for each server to state its own address over its authenticated link, which would also
+let a server move. We built that only after the next finding. The wait has since [been shortened](budgets.md#joining).
+
+### A newsroom could watch its members
+
+Addresses were left out of the federation's ID, so that a server could move. We reasoned that false addresses give no more power than
+the network has. That was wrong: a newsroom is not the network. A review named its own URL in an invitation, and served the true file with its own
+relays for addresses. `join` printed the right fingerprint. The newsroom then saw whenever that member was present, and could switch them
+off to test who writes a series of posts. One server could do the same to an honest invitation, by filling the web ports of the other two that it named.
+
+### Who may say where a server is
+
+Only the last was built. The others were judged on paper.
+
+| option | why not |
+| --- | --- |
+| Put addresses in the ID | No server could ever move |
+| Have `join` insist on three copies of the file | The newsroom chooses all three URLs |
+| Have five servers sign each new file | Every move would need five operators, to vouch for what only one of them knows |
+| Put the versions in each co-signed record | No entry could hide a move. But every client would pay in every round, for something that happens once in years |
+| **Each server signs its own, and anyone passes them on** | Chosen. The one thing left to an attacker is to withhold the news |
+
+### What each attacker can still do
+
+- **Hand out an old file.** It is rightly signed, and the attacker may own the old host names by now. So a server sends its news of moves
+  *before* it says that a client is enrolled. `join` needs three to say that, and one of them is honest.
+- **Keep quiet, as a client's entry.** A client that is well served talks to nobody else. So it greets all seven once in 1,000 rounds.
+  Asking around whenever a dial fails would be quicker, but then every crash would bring 50,000 clients to the other six.
+- **Move all the time.** Every client downloads each move: about 170 bytes with ordinary names, and 1,102 at most. The ledger allows three at once, and then one in 1,000 rounds.
+- **Sign an honest server's address as its own.** This found an older fault. The log's dialler finished its handshake with any of the six, and only
+  then checked which had answered. By then the honest server had taken the connection as a new link, in place of the real one. A liar could
+  have done the same with its own DNS record. The dialler now refuses within the handshake.
+
+### Smaller decisions
+
+**The log alone cannot carry a move.** In the log the lower-numbered server dials the higher, so a server 7 that has moved has no links at all.
+With two others down, the log needs that server in order to decide anything. So a server that has moved also tells each peer directly.
+
+**The version is a date.** With a count, a server restored from its first backup would sign a second version 2, which nobody would take.
+
+**A client keeps moves in its outbox file.** That is written once a round anyway, so a move causes no write. It grew by 1,848 bytes, and still has one size.
+
+**The ledger ignores the addresses in the federation file,** because servers may have different copies of it. It also checks addresses against
+a grammar of our own, since what Go's `net/url` accepts can change between releases.
+
+### A fault that was mended with it
+
+**Cancelled invitations came back** when a quota was raised again, because the ledger kept only the number. It now keeps the cancelled spans too. We thought of
+letting a quota count only the serials that are not cancelled. But a newsroom that had used all of 500 would then gain 400 more by being lowered to 100 and raised to 500.
+So a quota is still the highest serial that works.
+
+## Replacing a server
 
 A federation's ID covered its seven cards, and every hash was bound to that ID. So one operator who left, or one leaked key,
 meant a new bulletin: a new archive, and a new invitation for every source.
 
-## The options
+### Three ways to change the cards
 
 | Option | Why not, or why |
 | --- | --- |
@@ -11,7 +85,7 @@ meant a new bulletin: a new archive, and a new invitation for every source.
 | Sign the new file by hand, outside the log | Two changes started at once can each get five signatures. Nor can anyone name the round, or the members, in advance |
 | **A clean break: finish every round, sign, start afresh** | Chosen. Within one *era* nothing changes, so the rounds and the log run as they always have. It costs a pause |
 
-## The design
+### The clean break, step by step
 
 An *era* is a run of rounds with one set of cards and rules.
 
@@ -40,7 +114,7 @@ Five keys of one era, however long retired, can forge a future for someone who k
 trusted third party avoids that. Keys are overwritten on retiring, a retired key can never return, and a client that is joining
 refuses two files that disagree.
 
-## The review
+### What two reviews found
 
 The design above was attacked on paper, in a separate review, while it was being built. The clean break stood. These were the findings.
 
@@ -53,14 +127,17 @@ The design above was attacked on paper, in a separate review, while it was being
 | One retired key is enough while two honest servers are kept in the old era | No fix keeps the bulletin going. It is an assumption in the threat model, and the guide says to destroy backups |
 | Votes must lapse, and should be replaceable | They lapse after a week, and die with the era. They cannot be replaced, because a proposer could replay the earlier one |
 | The ledger must refuse whatever the file would | Both call one function. A test writes the longest possible file and reads it back |
-| A new era could open with five sealing keys, and with a small table just as a burst arrives | It waits for all seven ([at first 5 s, now a period](outside.md)), and keeps the table's size |
+| A new era could open with five sealing keys, and with a small table just as a burst arrives | It waits for all seven ([at first 5 s, now a period](outside.md#a-sixth-time-with-factored-tables)), and keeps the table's size |
 | Only two servers that stay are sure to have the bequest | It is kept for the whole era. A server that is fetching it still hands out the file, so that those two hear of the era |
 | Erasing must survive a crash, and never hit the new era | The data folder records its era after the erasing, and before the new log starts |
 | A newcomer is faulty until it has the archive, and might not be there at all | It can mirror the archive first. The vote does not check that it answers: one that reuses its predecessor's ports cannot |
 | Asking for the file must be bounded, and a lower minimum crowd should be shown to sources | One request for each connection, within the usual back-off and waste. The client's page does not show the rule yet |
 | After all seven have gone, a client knows no address | Retired servers go on handing out the file. Otherwise its owner must |
 
-## What it costs
+[The reading of the newest code](testing.md#the-newest-code) came once it was built. It tried votes and signatures replayed in another era, a bequest that changes after the freeze, a retired key coming back,
+and an old holder's address outranking a newcomer's. None worked. But it found that successions [let one founder take over a federation](founding.md#one-fingerprint-for-seven-federations).
+
+### What a change costs
 
 The drill `succession` replaces all seven in 40 periods of 4 s, with 150 clients and 2,000 posts. Server 7 lies throughout and goes last.
 Two changes are proposed at once, and two servers are killed during changes. With either kind of table, every post came out once.
