@@ -184,7 +184,7 @@ func TestOnlyACleanlyCarriedBurstIsIgnored(t *testing.T) {
 	}
 }
 
-// TestTermsReport prints the figures of journal/terms.md.
+// TestTermsReport prints the figures on a table's size in journal/whole-tables.md.
 func TestTermsReport(t *testing.T) {
 	for _, c := range []struct {
 		name string
