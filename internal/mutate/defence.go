@@ -92,7 +92,7 @@ func (d defence) try(ctx context.Context, intact bool) (string, error) {
 	// In GOFLAGS, the overlay also reaches the programs that a test builds.
 	cmd.Env = slices.Concat(os.Environ(), d.trial.env, []string{"GOFLAGS=-overlay=" + overlay})
 	out, failure := cmd.CombinedOutput()
-	harm := regexp.MustCompile(`(VIOLATION|_test\.go|"Failure").*(` + d.harm + `).*`).Find(out)
+	harm := regexp.MustCompile(`(VIOLATION|_test\.go).*(` + d.harm + `).*`).Find(out)
 	switch {
 	case intact && failure == nil:
 		return "no harm", nil

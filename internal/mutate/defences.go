@@ -181,7 +181,7 @@ const (
 	falselyAccused = "which was honest"
 )
 
-var schedules = trial{test: []string{"./internal/simulation", "-run=^TestSchedules$", "-v", "-stride=1", "-schedules=100"}}
+var schedules = trial{test: []string{"./internal/simulation", "-run=^TestSchedules$", "-schedules=100", "-cpu=2"}}
 
 func drill(fields ...string) trial { return trial{workload: strings.Join(fields, ", ")} }
 
