@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -182,9 +183,9 @@ func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
 	t.Parallel()
 	bad := favourites(t, 1)
 	for name, lie := range map[string]func(*wire.Status){
-		"excluded":        func(s *wire.Status) { s.Standing = wire.Excluded },
-		"suspended":       func(s *wire.Status) { s.Standing = wire.Suspended },
-		"used invitation": func(s *wire.Status) { s.Standing = wire.Unknown },
+		"excluded":        func(s *wire.Status) { s.Standing = federation.Excluded },
+		"suspended":       func(s *wire.Status) { s.Standing = federation.Suspended },
+		"used invitation": func(s *wire.Status) { s.Standing = federation.Unknown },
 		"stalled":         func(s *wire.Status) { s.Stalled = true },
 		"wrong number":    func(s *wire.Status) { s.Client++ },
 		"far ahead":       func(s *wire.Status) { s.Next = 1<<64 - 1 },
@@ -207,7 +208,7 @@ func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
 func TestThreeServersAreBelievedButNotForGood(t *testing.T) {
 	t.Parallel()
 	simulateBoth(t, period, 1, func(w *world) {
-		w.set(manner{status: func(s *wire.Status) { s.Standing = wire.Suspended }}, everyone...)
+		w.set(manner{status: func(s *wire.Status) { s.Standing = federation.Suspended }}, everyone...)
 		w.run()
 		w.post("later")
 		w.until(4, 0.05)
@@ -391,7 +392,7 @@ func TestAClientThatNobodyWillServeAsksSeldom(t *testing.T) {
 	t.Parallel()
 	for name, m := range map[string]manner{
 		"stalled":   {stalled: true},
-		"suspended": {status: func(s *wire.Status) { s.Standing = wire.Suspended }, reply: new(wire.Refused)},
+		"suspended": {status: func(s *wire.Status) { s.Standing = federation.Suspended }, reply: new(wire.Refused)},
 	} {
 		simulateBoth(t, period, 1, func(w *world) {
 			w.run()

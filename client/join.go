@@ -306,11 +306,11 @@ func (c *Client) enrolAt(ctx context.Context, server int) claim {
 		case *wire.Refusal:
 			return claim{err: session.Refusals[m.Reason]}
 		case *wire.Status:
-			if m.Standing == wire.Enrolled {
+			if m.Standing == federation.Enrolled {
 				return claim{number: m.Client}
-			} else if m.Standing == wire.Expired { // an earlier try got through, long ago
+			} else if m.Standing == federation.Expired { // an earlier try got through, long ago
 				err = conn.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(c.fed, c.id.Key, m.Ticket)})
-			} else if m.Standing != wire.Unknown {
+			} else if m.Standing != federation.Unknown {
 				return claim{err: session.StatusError(m)}
 			} else if !asked {
 				asked, err = true, conn.Send(&wire.Enrol{Enrolment: c.id.Enrolment})

@@ -105,7 +105,7 @@ func (j *joining) enrol(conn wire.Conn) {
 	case *wire.WantFederation:
 		conn.Send(&wire.Data{Bytes: j.now.Marshal()})
 	case *wire.Enrol:
-		conn.Send(&wire.Status{Standing: wire.Enrolled, Client: clientNumber})
+		conn.Send(&wire.Status{Standing: federation.Enrolled, Client: clientNumber})
 	}
 }
 
@@ -216,7 +216,7 @@ func TestLiarsWhoKeepMovingCountOnceAndAreFollowedSlowly(t *testing.T) {
 				if dials.Add(1) < 1000 {
 					conn.Send(wire.NewMoved(other, must.Get(j.founded.Key(other).Sign(a))))
 				}
-				conn.Send(&wire.Status{Standing: wire.Enrolled, Client: 666})
+				conn.Send(&wire.Status{Standing: federation.Enrolled, Client: 666})
 			})
 			j.at[j.port(liar)], j.at[address(liar, 0)], j.at[address(liar, 1)] = serve, serve, serve
 		}
@@ -236,7 +236,7 @@ func TestAJoiningClientReadsLittleFromAServer(t *testing.T) {
 	simulateJoining(t, func(j *joining) {
 		replies := 0
 		j.at[j.port(1)] = j.speaks(1, func(conn wire.Conn) {
-			for ; replies < 2000 && conn.Send(&wire.Status{Standing: wire.Expired}) == nil; replies++ {
+			for ; replies < 2000 && conn.Send(&wire.Status{Standing: federation.Expired}) == nil; replies++ {
 				conn.Receive(wire.Small)
 			}
 		})

@@ -519,7 +519,7 @@ func (s *server) say() (m wire.Message) {
 		s.toldMoves++
 		return manner.moves[s.toldMoves-1]
 	case s.told == nil || s.told.Stalled != manner.stalled:
-		s.told = &wire.Status{Standing: wire.Enrolled, Client: clientNumber, Next: next, Stalled: manner.stalled, Now: uint64(time.Now().UnixMilli())}
+		s.told = &wire.Status{Standing: federation.Enrolled, Client: clientNumber, Next: next, Stalled: manner.stalled, Now: uint64(time.Now().UnixMilli())}
 		status := *s.told
 		if manner.status != nil {
 			manner.status(&status)

@@ -19,6 +19,19 @@ const DefaultAbsence = 90 * 24 * time.Hour
 // MaxAbsence returns how long a member may be away before its number is taken back.
 func (f *Federation) MaxAbsence() time.Duration { return cmp.Or(f.Absence, DefaultAbsence) }
 
+// Standing is what the ledger says of a client's key. Only an Enrolled client is admitted to a round.
+// The values are sent on the wire.
+type Standing uint8
+
+const (
+	Unknown Standing = iota // not enrolled, as far as this server has heard
+	Enrolled
+	Suspended // with its newsroom, until five servers vote otherwise
+	Excluded  // convicted, for good
+	Removed   // by five votes, for good
+	Expired   // absent too long: it has no number until it rejoins
+)
+
 // A Ticket is a value that the ledger replaces whenever it expires members, and that
 // nobody can foresee. So a signature on it cannot be saved for a later absence.
 type Ticket [16]byte
@@ -93,10 +106,10 @@ func (c *Cancellation) Walk(w *coder.Coder) {
 type InvitationState uint8
 
 const (
-	Unused    InvitationState = iota
-	Cancelled                 // before it was used
-	Used
-	Removed // by five operators' votes, after it was used
+	InvitationUnused    InvitationState = iota
+	InvitationCancelled                 // before it was used
+	InvitationUsed
+	InvitationRemoved // by five operators' votes, after it was used
 )
 
 func (f InvitationState) String() string {

@@ -83,7 +83,7 @@ func TestMembersComeAndGo(t *testing.T) {
 				liars.Store(server, heard.Add(1) <= federation.Faulty)
 			}
 			if lies, _ := liars.Load(server); lies == true {
-				s.Standing, s.Client = wire.Enrolled, stale
+				s.Standing, s.Client = federation.Enrolled, stale
 			}
 		}
 	}

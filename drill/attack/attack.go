@@ -126,7 +126,7 @@ func (a *attacker) enrol(ctx context.Context, server int) error {
 	for err == nil {
 		var message wire.Message
 		message, err = conn.Receive(wire.Small)
-		if status, ok := message.(*wire.Status); ok && status.Standing == wire.Enrolled {
+		if status, ok := message.(*wire.Status); ok && status.Standing == federation.Enrolled {
 			a.number = status.Client
 			return nil
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -71,7 +72,7 @@ func (c *clientConn) Send(m wire.Message) error {
 		m = c.mislead(m)
 	case c.t.On(Frame) && client%2 == 0 && isStatus:
 		excluded := *status
-		excluded.Standing = wire.Excluded
+		excluded.Standing = federation.Excluded
 		m = &excluded
 	}
 	return c.Conn.Send(m)

@@ -52,7 +52,7 @@ func (l *Ledger) counts(r *round, from int, id uint32) bool {
 		return false
 	}
 	c := l.client(id)
-	return c != nil && l.standing(c, id) == Enrolled
+	return c != nil && l.standing(c, id) == federation.Enrolled
 }
 
 func (e Holdings) check(l *Ledger, from int) error {

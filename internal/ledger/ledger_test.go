@@ -216,7 +216,7 @@ func TestVerdictNeedsFiveAlike(t *testing.T) {
 		t.Fatal("decided on four votes")
 	}
 	w.Apply(w.clock, []Signed{{5, GiveUp{2}}, {5, VerdictVote{2, published}}})
-	if c, _ := w.Client(1); !reflect.DeepEqual(*w.round(2).Verdict, published) || c.Standing != Enrolled {
+	if c, _ := w.Client(1); !reflect.DeepEqual(*w.round(2).Verdict, published) || c.Standing != federation.Enrolled {
 		t.Errorf("verdict %+v, client %v", w.round(2).Verdict, c.Standing)
 	}
 }
@@ -250,7 +250,7 @@ func TestExclusion(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c, _ := restored.Client(2); c.Standing != Excluded {
+	if c, _ := restored.Client(2); c.Standing != federation.Excluded {
 		t.Error("the exclusion did not last")
 	}
 }
@@ -399,7 +399,7 @@ func TestMotions(t *testing.T) {
 	}
 	suspend.Expires = epoch.Add(2 * time.Hour)
 	w.say(suspend, 5)
-	if c, _ := w.Client(1); c.Standing != Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
+	if c, _ := w.Client(1); c.Standing != federation.Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
 		t.Fatal("not suspended")
 	}
 	w.refuses(errNoEffect, Holdings{2, members(1, 1, 0)}, 1)
@@ -414,7 +414,7 @@ func TestMotions(t *testing.T) {
 	}
 	w.say(resume, 1, 2, 3, 4)
 	w.refuses(nil, suspend, 1) // a replay cannot bring it back
-	if c, _ := w.Client(1); c.Standing != Enrolled || w.Newsrooms()[0].Used != 1 {
+	if c, _ := w.Client(1); c.Standing != federation.Enrolled || w.Newsrooms()[0].Used != 1 {
 		t.Error("not resumed")
 	}
 }

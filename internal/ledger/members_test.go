@@ -24,11 +24,11 @@ func forgetful(t *testing.T, count uint32) *world {
 	return w
 }
 
-func (w *world) member(n uint32) (uint32, Standing) {
+func (w *world) member(n uint32) (uint32, federation.Standing) {
 	return w.Lookup(secretKey(n).Public().(ed25519.PublicKey))
 }
 
-func (w *world) stands(n uint32, want Standing) {
+func (w *world) stands(n uint32, want federation.Standing) {
 	w.t.Helper()
 	if _, got := w.member(n); got != want {
 		w.t.Fatalf("in round %d member %d has standing %d, want %d", w.NextToClose(), n, got, want)
@@ -75,7 +75,7 @@ func TestOnlyPublishedRoundsMakeAnAbsence(t *testing.T) {
 			t.Fatalf("after %d rounds, %d are away", played, w.ExpiredClients())
 		}
 	}
-	if c, _ := w.Client(1); c.Standing != Enrolled {
+	if c, _ := w.Client(1); c.Standing != federation.Enrolled {
 		t.Error("the member who took part has expired")
 	}
 	w.refuses(errNoEffect, Holdings{w.NextToClose(), members(2, 2, 0)}, 1)
@@ -86,9 +86,9 @@ func TestAMemberRejoinsWithItsKeyAlone(t *testing.T) {
 	early := w.returning(2)
 	w.refuses(errNoEffect, early, 7)
 	w.pass(sweeps+1, 1)
-	w.stands(2, Expired)
+	w.stands(2, federation.Expired)
 	w.refuses(errNoEffect, early, 7)
-	w.stands(3, Unknown)
+	w.stands(3, federation.Unknown)
 	w.refuses(errNoEffect, w.returning(3), 7)
 	w.refuses(errNoEffect, enrol(w.fed.Invite(2).Enrol(secretKey(2))), 7) // a replay
 	if err := w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(3))); err != ErrUsed {
@@ -104,13 +104,13 @@ func TestAMemberRejoinsWithItsKeyAlone(t *testing.T) {
 	if w.say(back, 1); w.Clients() != 2 || w.newsrooms[0].Used != 2 {
 		t.Errorf("%d members have used %d invitations", w.Clients(), w.newsrooms[0].Used)
 	}
-	w.stands(2, Enrolled)
+	w.stands(2, federation.Enrolled)
 	w.refuses(errNoEffect, Holdings{w.NextToClose(), members(2, 2, 0)}, 1) // one number, so one header a round
 
 	// Two liars who could bring everyone back would use up the numbers.
 	w.pass(sweeps+1, 1)
 	w.refuses(errNoEffect, back, 7)
-	w.stands(2, Expired)
+	w.stands(2, federation.Expired)
 }
 
 func TestTheTicketDependsOnEveryHeader(t *testing.T) {
@@ -136,7 +136,7 @@ func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 	w.say(SealingKey{2, []byte("never replaced")}, 1) // as late as can be, for a server that is behind to use it
 	w.say(VerdictVote{last, published}, five...)
 	w.say(VerdictVote{last + 1, published}, five...)
-	w.stands(2, Expired)
+	w.stands(2, federation.Expired)
 	for serial := uint32(3); ; serial++ {
 		w.say(enrol(w.fed.Invite(serial).Enrol(secretKey(serial))), 1)
 		if id, _ := w.member(serial); id == 2 {
@@ -153,7 +153,7 @@ func TestTrapANumberOutlivesEveryKeyThatKnewItsMember(t *testing.T) {
 	}
 	// A conviction falls on whoever has the number now.
 	w.finish(w.NextToClose(), record.Verdict{Outcome: record.TooFew, Convicted: []uint32{2}})
-	w.stands(2, Expired)
+	w.stands(2, federation.Expired)
 }
 
 func TestAFullFederationGetsItsNumbersBack(t *testing.T) {
@@ -170,7 +170,7 @@ func TestAFullFederationGetsItsNumbersBack(t *testing.T) {
 	if w.say(w.returning(2), 1); len(w.leases) != MaxClients {
 		t.Errorf("%d numbers", len(w.leases))
 	}
-	w.stands(2, Enrolled)
+	w.stands(2, federation.Enrolled)
 }
 
 func TestExpiryLiftsNoBar(t *testing.T) {
@@ -188,7 +188,7 @@ func TestExpiryLiftsNoBar(t *testing.T) {
 	w.refuses(errNoEffect, w.returning(4), 1)
 	w.suspend(false, 1)
 	w.suspend(false, 9000)
-	for n, bar := range map[uint32]Standing{2: Excluded, 3: Removed} {
+	for n, bar := range map[uint32]federation.Standing{2: federation.Excluded, 3: federation.Removed} {
 		w.stands(n, bar)
 		w.refuses(errNoEffect, w.returning(n), 1)
 		w.refuses(errNoEffect, enrol(w.fed.Invite(n).Enrol(secretKey(9))), 1)
@@ -198,7 +198,7 @@ func TestExpiryLiftsNoBar(t *testing.T) {
 	w.suspend(false, 1)
 	w.refuses(errNoEffect, enrol(w.fed.Invite(1).Enrol(secretKey(9))), 1)
 	w.say(w.returning(4), 1)
-	w.stands(4, Enrolled)
+	w.stands(4, federation.Enrolled)
 }
 
 func TestTrapARemovalTakesFiveAndAltersNoRound(t *testing.T) {
@@ -216,13 +216,13 @@ func TestTrapARemovalTakesFiveAndAltersNoRound(t *testing.T) {
 	w.refuses(nil, w.removal(4), 1)
 	w.refuses(errNoEffect, w.removal(1), 7)
 	w.reload()
-	if w.stands(1, Enrolled); len(w.PendingRemovals()) != 2 {
+	if w.stands(1, federation.Enrolled); len(w.PendingRemovals()) != 2 {
 		t.Errorf("pending: %+v", w.PendingRemovals())
 	}
 
 	w.say(w.removal(1), 1)
 	w.reload()
-	w.stands(1, Removed)
+	w.stands(1, federation.Removed)
 	w.refuses(errNoEffect, Holdings{3, members(1, 1, 0)}, 5)
 	if c, _ := w.Client(1); c.Key == nil || !slices.Equal(w.admitted(2), members(1, 2, 0)) || !slices.Equal(w.admitted(3), []receipt.Member{}) {
 		t.Errorf("admitted %v, then %v", w.admitted(2), w.admitted(3))
@@ -256,8 +256,8 @@ func TestOnlyItsNewsroomCancelsAnInvitation(t *testing.T) {
 	w.refuses(errNoEffect, cancel(3, 4), 1)
 	w.say(w.removal(1), five...)
 	w.reload()
-	w.stands(2, Enrolled)
-	want := []federation.InvitationState{federation.Removed, federation.Used, federation.Cancelled, federation.Cancelled, federation.Unused}
+	w.stands(2, federation.Enrolled)
+	want := []federation.InvitationState{federation.InvitationRemoved, federation.InvitationUsed, federation.InvitationCancelled, federation.InvitationCancelled, federation.InvitationUnused}
 	if _, fates, _ := w.InvitationStates(w.newsrooms[0].Key, 1, 5); !slices.Equal(fates, want) || w.CanEnrol(w.fed.Invite(3).Enrol(secretKey(3))) != ErrCancelled {
 		t.Errorf("the invitations are %v", fates)
 	}

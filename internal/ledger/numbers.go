@@ -141,7 +141,7 @@ func (e Rejoin) walk(c *coder.Coder) Statement {
 // The newsroom's quota plays no part: lowering it removes nobody, and expiry gives nothing back to it.
 func (l *Ledger) CanRejoin(r federation.RejoinRequest) error {
 	switch _, standing := l.Lookup(r.Client[:]); {
-	case standing != Expired:
+	case standing != federation.Expired:
 		return errors.New("this key is not that of an expired member")
 	case r.Ticket != l.ticket:
 		return errors.New("the ticket is out of date")

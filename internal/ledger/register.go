@@ -23,22 +23,10 @@ var (
 // maxMotions is how many votes of one server can be pending.
 const maxMotions = 64
 
-// Standing says whether a client may be admitted.
-type Standing uint8
-
-const (
-	Unknown Standing = iota
-	Enrolled
-	Suspended // with its newsroom, until five servers vote otherwise
-	Excluded  // convicted, for good
-	Removed   // by five votes, for good
-	Expired   // it has been away, and has no number until it rejoins
-)
-
 // A Client is the member that has a number, or was the last to have it.
 type Client struct {
 	Key      ed25519.PublicKey
-	Standing Standing
+	Standing federation.Standing
 }
 
 // A Newsroom is one that five servers have voted on, or a founding one.
@@ -65,8 +53,8 @@ type register struct {
 type client struct {
 	key [32]byte
 	invitation
-	barred Standing // Excluded, Removed or zero
-	number uint32   // zero once it has expired
+	barred federation.Standing // Excluded, Removed or zero
+	number uint32              // zero once it has expired
 }
 
 type invitation struct {
@@ -95,16 +83,16 @@ func (r *register) client(id uint32) *client {
 }
 
 // standing returns that of a member, as the holder of a number.
-func (r *register) standing(c *client, id uint32) Standing {
+func (r *register) standing(c *client, id uint32) federation.Standing {
 	switch {
 	case c.barred != 0:
 		return c.barred
 	case r.newsrooms[c.newsroom].Suspended:
-		return Suspended
+		return federation.Suspended
 	case id == 0 || c.number != id:
-		return Expired
+		return federation.Expired
 	}
-	return Enrolled
+	return federation.Enrolled
 }
 
 func (l *Ledger) addClient(c client) { l.lend(l.list(c)) }
@@ -139,10 +127,10 @@ func (l *Ledger) Client(id uint32) (Client, bool) {
 }
 
 // Lookup returns the standing of a key, and its number if it has one.
-func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, Standing) {
+func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, federation.Standing) {
 	i, ok := lookup(l.clientByKey, key)
 	if !ok {
-		return 0, Unknown
+		return 0, federation.Unknown
 	}
 	c := &l.clients[i]
 	return c.number, l.standing(c, c.number)

@@ -62,14 +62,14 @@ func (l *Ledger) InvitationStates(newsroom ed25519.PublicKey, first, count int) 
 	}
 	n = l.newsrooms[i]
 	for serial := first; serial < first+count; serial++ {
-		fate := federation.Unused
+		fate := federation.InvitationUnused
 		switch member, used := l.used[invitation{i, uint32(serial)}]; {
-		case used && l.clients[member].barred == Removed:
-			fate = federation.Removed
+		case used && l.clients[member].barred == federation.Removed:
+			fate = federation.InvitationRemoved
 		case used:
-			fate = federation.Used
+			fate = federation.InvitationUsed
 		case n.Cancelled.has(serial):
-			fate = federation.Cancelled
+			fate = federation.InvitationCancelled
 		}
 		fates = append(fates, fate)
 	}
@@ -130,7 +130,7 @@ func (e RemovalVote) apply(l *Ledger, from int) {
 	s.spent.motions++
 	if len(l.removers(e)) >= federation.Quorum {
 		member, _ := l.target(e)
-		l.clients[member].barred = Removed
+		l.clients[member].barred = federation.Removed
 		l.removed = append(l.removed, removal{member, l.NextToClose()})
 		l.dropRemovals(e.alike)
 	}

@@ -217,7 +217,7 @@ func (l *Ledger) decide(r *round, v record.Verdict) {
 		commitments: l.settle(r.commitments, l.first+uint64(l.decided()), v)}
 	for _, id := range v.Convicted {
 		if c := l.client(id); c != nil {
-			c.barred = cmp.Or(c.barred, Excluded)
+			c.barred = cmp.Or(c.barred, federation.Excluded)
 		}
 	}
 	if v.Outcome == record.Published {

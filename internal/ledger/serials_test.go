@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -41,7 +42,7 @@ func TestCancellingIsFinal(t *testing.T) {
 					t.Fatalf("seed %d, quota %d, serial %d: %v, want %v", seed, quota, e.Serial, err, want)
 				}
 			}
-			if c, _ := w.Client(1); c.Standing != Enrolled {
+			if c, _ := w.Client(1); c.Standing != federation.Enrolled {
 				t.Fatalf("seed %d: a quota of %d removed a client", seed, quota)
 			}
 		}

@@ -51,9 +51,9 @@ func (l *Ledger) walk(c *coder.Coder) {
 		c.Fixed(k.key[:])
 		coder.Number(c, &k.newsroom, 2)
 		coder.Number(c, &k.serial, 4)
-		excluded := k.barred == Excluded
+		excluded := k.barred == federation.Excluded
 		if c.Bool(&excluded); excluded && c.Reading() {
-			k.barred = Excluded
+			k.barred = federation.Excluded
 		}
 		c.Require(int(k.newsroom) < len(l.newsrooms))
 	})
@@ -194,7 +194,7 @@ func (l *Ledger) reindex() bool {
 		l.list(c)
 	}
 	for _, r := range removed {
-		l.clients[r.member].barred = Removed
+		l.clients[r.member].barred = federation.Removed
 	}
 	return len(l.clientByKey) == len(clients) && len(l.used) == len(clients) && l.reindexNumbers()
 }

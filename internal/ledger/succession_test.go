@@ -134,7 +134,7 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 		if _, err := Parse(next.fed.Federation, Sign(w.fed.Federation, w.fed.Key(2), SealingKey{1, []byte{2}})); err == nil {
 			t.Error("an old sealing key can be replayed")
 		}
-		if c, _ := next.Client(3); next.Clients() != 3 || c.Standing != Excluded || next.CanEnrol(w.fed.Invite(1).Enrol(secretKey(9))) != ErrUsed {
+		if c, _ := next.Client(3); next.Clients() != 3 || c.Standing != federation.Excluded || next.CanEnrol(w.fed.Invite(1).Enrol(secretKey(9))) != ErrUsed {
 			t.Error("the members did not carry on")
 		}
 		if moves := next.Moves(); moves[0].Version != 0 || moves[1].Version != 2 {

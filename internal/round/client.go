@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -22,17 +21,6 @@ type Client struct {
 	Conn Conn
 
 	repeats submission.PacketCache
-}
-
-var standings = map[ledger.Standing]wire.Standing{
-	ledger.Enrolled: wire.Enrolled, ledger.Suspended: wire.Suspended, ledger.Excluded: wire.Excluded,
-	ledger.Removed: wire.Removed, ledger.Expired: wire.Expired, ledger.Unknown: wire.Unknown,
-}
-
-// Standing returns what a client is told of its key.
-func Standing(l *ledger.Ledger, key ed25519.PublicKey) (id uint32, standing wire.Standing) {
-	id, known := l.Lookup(key)
-	return id, standings[known]
 }
 
 // HandleOffer answers a client's header, and takes the rest if the round needs it. After an

@@ -3,6 +3,7 @@ package round
 import (
 	"slices"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -11,7 +12,7 @@ import (
 )
 
 // consider decides what to say to an authentic header.
-func (r *Round) consider(header *submission.Header, hash [32]byte, standing ledger.Standing, again bool) wire.Reply {
+func (r *Round) consider(header *submission.Header, hash [32]byte, standing federation.Standing, again bool) wire.Reply {
 	p, admitted := r.admitted[header.Client]
 	switch welcome := r.table.AcceptUpload(again); {
 	case welcome == wire.Early:
@@ -20,7 +21,7 @@ func (r *Round) consider(header *submission.Header, hash [32]byte, standing ledg
 		return wire.Admitted
 	case r.closed():
 		return wire.Closed
-	case admitted || standing != ledger.Enrolled || r.uploads[header.Client] >= wire.MaxUploads || len(header.Claim) != r.layout.Claim:
+	case admitted || standing != federation.Enrolled || r.uploads[header.Client] >= wire.MaxUploads || len(header.Claim) != r.layout.Claim:
 		return wire.Refused
 	case welcome != wire.Send:
 		return welcome

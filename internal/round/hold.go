@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -57,7 +58,7 @@ func (h *Host) signed(header *submission.Header, key ed25519.PublicKey) bool {
 // sender returns the key and standing of a client, or of a server as a contributor.
 func (r *Round) sender(number uint32) (client ledger.Client) {
 	if server, ok := receipt.ContributorOf(number); ok && r.layout.Contributions {
-		return ledger.Client{Key: r.Federation.Server(server).Identity, Standing: ledger.Enrolled}
+		return ledger.Client{Key: r.Federation.Server(server).Identity, Standing: federation.Enrolled}
 	}
 	r.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(number) })
 	return client
@@ -86,7 +87,7 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	}
 	// Holding for those whom the ledger will not admit would let a hostile entry spend
 	// this server's memory in the name of everyone who was ever excluded or suspended.
-	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != ledger.Enrolled {
+	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != federation.Enrolled {
 		return nil
 	}
 	by, entry := forwarded{from, header.Client}, &r.heard[from-1]

@@ -17,7 +17,7 @@ func (c *session) enrol(ctx context.Context, m *wire.Enrol) error {
 		return c.conn.Send(&wire.Refusal{Reason: wire.Invalid})
 	}
 	refusal, err := c.s.propose(ctx, func(l *ledger.Ledger) (bool, error) {
-		if _, standing := l.Lookup(e.Client); standing != ledger.Unknown {
+		if _, standing := l.Lookup(e.Client); standing != federation.Unknown {
 			return false, nil
 		}
 		return true, l.CanEnrol(e)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -22,7 +23,7 @@ func (c *session) sendNext(ctx context.Context, f *update.Follower) error {
 	c.mu.Lock()
 	seated := c.client != nil
 	client := c.client
-	unknown := !seated && (c.told == nil || c.told.Standing == wire.Unknown)
+	unknown := !seated && (c.told == nil || c.told.Standing == federation.Unknown)
 	c.mu.Unlock()
 	if unknown && f.Detail != wire.NoDetail {
 		return errNoSeat // a few bytes would buy megabytes

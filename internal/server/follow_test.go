@@ -26,7 +26,7 @@ func TestFollowersGetWhatTheyAskFor(t *testing.T) {
 	g.invited++
 	late.Send(&wire.Follow{})
 	late.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
-	for expect[*wire.Status](t, late).Standing != wire.Enrolled {
+	for expect[*wire.Status](t, late).Standing != federation.Enrolled {
 	}
 	newest = g.published(g.close(), 1).Number
 	if m := expect[*wire.Update](t, late); m.Round != 0 {

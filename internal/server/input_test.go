@@ -95,7 +95,7 @@ func TestAClientWhoseNumberChangesLosesItsSeat(t *testing.T) {
 	s, fed := idle(t)
 	e := fed.Invite(1).Enrol(federation.NewNewsroomKey())
 	s.replica.ledger.Apply(time.Now(), []ledger.Signed{{From: 1, Statement: ledger.Enrol{Enrolments: []federation.Enrolment{e}}}})
-	c := &session{s: s, conn: new(script), key: e.Client, client: new(clientState), told: &wire.Status{Standing: wire.Enrolled, Client: 9}}
+	c := &session{s: s, conn: new(script), key: e.Client, client: new(clientState), told: &wire.Status{Standing: federation.Enrolled, Client: 9}}
 	if err := c.sendStatus(); err != errUnseated {
 		t.Errorf("the session goes on: %v", err)
 	}

@@ -287,7 +287,7 @@ func testWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T, g *rig) {
 	g.start(1, 2, 3, 4, 5, 6)
 	g.serving(1, 2, 3, 4, 5, 6)
 	for n := 1; n <= 6; n++ {
-		for s, want := range map[*source]wire.Standing{good: wire.Enrolled, bad: wire.Excluded} {
+		for s, want := range map[*source]federation.Standing{good: federation.Enrolled, bad: federation.Excluded} {
 			if got := expect[*wire.Status](t, g.dial(n, s.key)).Standing; got != want {
 				t.Errorf("server %d gives client %d the standing %d, want %d", n, s.id, got, want)
 			}
@@ -504,7 +504,7 @@ func testAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T, g *rig) {
 		height = max(height, g.status(n).Height)
 	}
 	g.until("server 2 is level", func() bool { return g.status(2).Height >= height })
-	if status := expect[*wire.Status](t, g.dial(2, bad.key)); status.Standing != wire.Excluded {
+	if status := expect[*wire.Status](t, g.dial(2, bad.key)); status.Standing != federation.Excluded {
 		t.Fatalf("its standing is %d", status.Standing)
 	}
 	g.until("neither its old connection nor its new one has a seat", func() bool { return g.status(2).Connections == 0 })

@@ -176,7 +176,7 @@ func (c *session) sendStatus() error {
 	defer c.mu.Unlock()
 	status := &wire.Status{Next: s.archive.Next(), Stalled: s.stalled.Load(), Now: uint64(s.Now().UnixMilli())}
 	s.replica.view(func(l *ledger.Ledger) {
-		if status.Client, status.Standing = round.Standing(l, c.key); status.Standing == wire.Expired {
+		if status.Client, status.Standing = l.Lookup(c.key); status.Standing == federation.Expired {
 			status.Ticket = l.Ticket()
 		}
 	})
@@ -188,8 +188,8 @@ func (c *session) sendStatus() error {
 	if c.told != nil && c.told.Standing == status.Standing && c.told.Stalled == status.Stalled && c.told.Client == status.Client && c.told.Ticket == status.Ticket {
 		return nil
 	}
-	unseated := c.client != nil && (status.Standing != wire.Enrolled || status.Client != c.told.Client)
-	if status.Standing == wire.Enrolled && c.client == nil {
+	unseated := c.client != nil && (status.Standing != federation.Enrolled || status.Client != c.told.Client)
+	if status.Standing == federation.Enrolled && c.client == nil {
 		c.client = s.clients.join(status.Client, c)
 		c.limiter = c.client.limiter
 		c.known()

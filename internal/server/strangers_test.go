@@ -22,12 +22,12 @@ func TestAnUnknownKeyIsSentNoPostsOrDigests(t *testing.T) {
 	ctx, hungUp := context.WithCancel(t.Context())
 	hungUp()
 	for _, c := range []struct {
-		standing wire.Standing
+		standing federation.Standing
 		detail   wire.Detail
 		want     int
 	}{
-		{wire.Unknown, wire.Posts, 0}, {wire.Unknown, wire.Digests, 0},
-		{wire.Unknown, wire.NoDetail, 1}, {wire.Expired, wire.Posts, 1},
+		{federation.Unknown, wire.Posts, 0}, {federation.Unknown, wire.Digests, 0},
+		{federation.Unknown, wire.NoDetail, 1}, {federation.Expired, wire.Posts, 1},
 	} {
 		taken := make(chan int, 1)
 		session := &session{s: s, conn: deaf{ctx: ctx, taken: taken}, told: &wire.Status{Standing: c.standing}}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -94,7 +95,7 @@ func (r *run) mislead() func(wire.Message) []wire.Message {
 		}
 		switch truth := m.(type) {
 		case *wire.Status:
-			m = &wire.Status{Standing: wire.Enrolled, Client: truth.Client, Next: truth.Next + oneOf[uint64](w, 0, 0, 9), Now: truth.Now + oneOf[uint64](w, 0, 20_000)}
+			m = &wire.Status{Standing: federation.Enrolled, Client: truth.Client, Next: truth.Next + oneOf[uint64](w, 0, 0, 9), Now: truth.Now + oneOf[uint64](w, 0, 20_000)}
 		case *wire.OfferReply:
 			m = &wire.OfferReply{Round: truth.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
 		case *wire.Receipt:

@@ -190,7 +190,7 @@ func (r *run) watchHealth() {
 
 func (r *run) status(c *client) *wire.Status {
 	status := &wire.Status{Next: uint64(len(r.disk.archive)), Stalled: r.stalled, Now: uint64(r.clock().UnixMilli())}
-	status.Client, status.Standing = round.Standing(r.ledger, c.public())
+	status.Client, status.Standing = r.ledger.Lookup(c.public())
 	return status
 }
 

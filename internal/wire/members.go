@@ -46,5 +46,5 @@ func (*InvitationStates) kind() kind { return 25 }
 func (m *InvitationStates) walk(c *coder.Coder) {
 	coder.Number(c, &m.Quota, 4)
 	c.Bool(&m.Suspended)
-	coder.List(c, &m.States, MaxInvitationStates, 1, func(f *federation.InvitationState) { coder.Enum(c, f, federation.Removed) })
+	coder.List(c, &m.States, MaxInvitationStates, 1, func(f *federation.InvitationState) { coder.Enum(c, f, federation.InvitationRemoved) })
 }

@@ -71,22 +71,10 @@ func register[T any, M interface {
 
 // Between a client and a server.
 
-// Standing is what the ledger says of a client's key.
-type Standing uint8
-
-const (
-	Unknown Standing = iota // not enrolled, as far as this server has heard
-	Enrolled
-	Suspended
-	Excluded
-	Removed
-	Expired // it must Rejoin
-)
-
 // Status is a server's first message, and is sent again whenever Standing or
 // Stalled changes.
 type Status struct {
-	Standing Standing
+	Standing federation.Standing
 	Client   uint32 // the client's number, if it has one
 	Next     uint64 // the first round that this server has not published
 	Stalled  bool   // the server's log is not advancing, or it cannot write
@@ -97,12 +85,12 @@ type Status struct {
 
 func (*Status) kind() kind { return 1 }
 func (m *Status) walk(c *coder.Coder) {
-	coder.Enum(c, &m.Standing, Expired)
+	coder.Enum(c, &m.Standing, federation.Expired)
 	c.Uint32(&m.Client)
 	c.Uint64(&m.Next)
 	c.Bool(&m.Stalled)
 	c.Uint64(&m.Now)
-	if m.Standing == Expired {
+	if m.Standing == federation.Expired {
 		c.Fixed(m.Ticket[:])
 	}
 }

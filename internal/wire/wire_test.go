@@ -21,7 +21,7 @@ var vectors = []struct {
 	message Message
 	hex     string
 }{
-	{&Status{Enrolled, 7, 9, true, 1000, federation.Ticket{}}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8"},
+	{&Status{federation.Enrolled, 7, 9, true, 1000, federation.Ticket{}}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8"},
 	{&Enrol{[]byte{1}}, "02" + "0000000101"},
 	{&Refusal{Used}, "0301"},
 	{&Follow{258, true, Posts}, "04" + "0000000000000102" + "01" + "02"},
@@ -56,13 +56,13 @@ var vectors = []struct {
 	{&Rejoin{federation.RejoinRequest{Client: [32]byte{1}, Ticket: federation.Ticket{2}, Signature: [64]byte{3}}}, "16" + "01" + zeros(31) + "02" + zeros(15) + "03" + zeros(63)},
 	{&Cancel{federation.Cancellation{Newsroom: [32]byte{1}, First: 2, Last: 3, Signature: [64]byte{4}}}, "17" + "01" + zeros(31) + "00000002" + "00000003" + "04" + zeros(63)},
 	{&WantInvitationStates{1, 2}, "18" + "00000001" + "0002"},
-	{&InvitationStates{9, true, []federation.InvitationState{federation.Used, federation.Cancelled}}, "19" + "00000009" + "01" + "000000020201"},
+	{&InvitationStates{9, true, []federation.InvitationState{federation.InvitationUsed, federation.InvitationCancelled}}, "19" + "00000009" + "01" + "000000020201"},
 }
 
 func zeros(n int) string { return hex.EncodeToString(make([]byte, n)) }
 
 func TestOnlyAnExpiredClientIsSentATicket(t *testing.T) {
-	m := &Status{Standing: Expired, Ticket: federation.Ticket{7}}
+	m := &Status{Standing: federation.Expired, Ticket: federation.Ticket{7}}
 	b := encode(t, m)
 	if got, _ := Read(bytes.NewReader(b), Small); !reflect.DeepEqual(got, m) || len(b) != len(encode(t, new(Status)))+len(m.Ticket) {
 		t.Errorf("%x decodes as %+v", b, got)
@@ -70,7 +70,7 @@ func TestOnlyAnExpiredClientIsSentATicket(t *testing.T) {
 }
 
 func TestFatesComeInPages(t *testing.T) {
-	for _, m := range []Message{&WantInvitationStates{1, MaxInvitationStates + 1}, &InvitationStates{States: make([]federation.InvitationState, MaxInvitationStates+1)}, &InvitationStates{States: []federation.InvitationState{federation.Removed + 1}}} {
+	for _, m := range []Message{&WantInvitationStates{1, MaxInvitationStates + 1}, &InvitationStates{States: make([]federation.InvitationState, MaxInvitationStates+1)}, &InvitationStates{States: []federation.InvitationState{federation.InvitationRemoved + 1}}} {
 		if _, err := Read(bytes.NewReader(encode(t, m)), 1<<20); err == nil {
 			t.Errorf("a %T passes", m)
 		}

@@ -41,7 +41,7 @@ func (s *Session) chooseEntry() {
 
 // fit reports whether a link can be the entry.
 func (s *Session) fit(l *Link) bool {
-	if !l.callsUs(wire.Enrolled) || l.status.Stalled || s.disputes(l) {
+	if !l.callsUs(federation.Enrolled) || l.status.Stalled || s.disputes(l) {
 		return false
 	}
 	late := l.exchange == owesAnswer && s.due(l.offeredAt.Add(s.prompt))
@@ -56,14 +56,14 @@ func (s *Session) pending(l *Link) bool {
 	case !l.greeted():
 		return !s.due(l.opened.Add(s.prompt))
 	}
-	enrolling := l.callsUs(wire.Unknown) && !s.confirmed && l.refusal == nil && !l.status.Stalled
+	enrolling := l.callsUs(federation.Unknown) && !s.confirmed && l.refusal == nil && !l.status.Stalled
 	return enrolling && !s.due(l.opened.Add(3*s.patience))
 }
 
 func (s *Session) onStatus(l *Link, m *wire.Status) {
 	if !l.greeted() {
 		s.compareClocks(l, m)
-		if m.Standing == wire.Unknown && l.exchange == idle {
+		if m.Standing == federation.Unknown && l.exchange == idle {
 			l.socket.Send(&wire.Enrol{Enrolment: s.enrolment})
 		}
 	}
@@ -71,7 +71,7 @@ func (s *Session) onStatus(l *Link, m *wire.Status) {
 	s.countNumber(l)
 	if err := StatusError(m); err != nil {
 		s.blame(l.peer, err)
-	} else if m.Standing == wire.Enrolled {
+	} else if m.Standing == federation.Enrolled {
 		l.peer.trouble = nil
 	}
 }

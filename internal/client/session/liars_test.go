@@ -43,7 +43,7 @@ func hurry(first, second, asked int) *hurried {
 // tell takes in a server's status, if the server is connected.
 func (h *hurried) tell(p *peer) {
 	now := uint64(h.time.Wall.UnixMilli())
-	status := &wire.Status{Standing: wire.Enrolled, Next: h.want, Stalled: h.stalled[p], Now: now}
+	status := &wire.Status{Standing: federation.Enrolled, Next: h.want, Stalled: h.stalled[p], Now: now}
 	h.step(Event{Link: p.link, Message: status})
 }
 
@@ -112,7 +112,7 @@ func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 // Zero once stood for "has named no other number", so the six silent servers agreed with the liar.
 func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 	a := absent()
-	if a.hear(0, wire.Status{Standing: wire.Enrolled, Client: 0}); a.number != 1 || a.fit(a.peers[0].link) {
+	if a.hear(0, wire.Status{Standing: federation.Enrolled, Client: 0}); a.number != 1 || a.fit(a.peers[0].link) {
 		t.Errorf("the client's number is %d, and the liar is fit: %v", a.number, a.fit(a.peers[0].link))
 	}
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -89,7 +90,7 @@ func (l *Link) open() bool { return l != nil && l.peer.link == l }
 func (l *Link) greeted() bool { return l != nil && l.status != nil }
 
 // callsUs reports whether the server last gave the client that standing.
-func (l *Link) callsUs(standing wire.Standing) bool {
+func (l *Link) callsUs(standing federation.Standing) bool {
 	return l.greeted() && l.status.Standing == standing
 }
 
@@ -149,7 +150,7 @@ func (s *Session) drop(l *Link) {
 // hangUp ends a link.
 func (s *Session) hangUp(l *Link) {
 	p := l.peer
-	unhelpful := l.exchange == owesAnswer || l.callsUs(wire.Unknown) || s.disputes(l)
+	unhelpful := l.exchange == owesAnswer || l.callsUs(federation.Unknown) || s.disputes(l)
 	if unhelpful && !p.backedOff(s.now) {
 		s.blame(p, p.trouble) // or it would be dialled again at once
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -41,7 +42,7 @@ func (s *Session) maySkip() bool { return !s.mayHaveUsed(s.want) }
 // follow asks a link for the records that the client needs. After an absence,
 // those are the last two, which carry the terms of the rounds to come.
 func (s *Session) follow(l *Link) {
-	if l.callsUs(wire.Unknown) || l.exchange != idle {
+	if l.callsUs(federation.Unknown) || l.exchange != idle {
 		return // nothing may come between an offer and its body
 	}
 	from := s.want

@@ -62,7 +62,7 @@ func start() *script {
 func (s *script) step(a Event)       { s.shown, _ = s.Step(s.time, a) }
 func (s *script) say(m wire.Message) { s.step(Event{Link: s.peers[0].link, Message: m}) }
 func (s *script) greet() {
-	s.say(&wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
+	s.say(&wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
 }
 
 // publish returns the next record, whose terms have a deadline that far away.
@@ -125,7 +125,7 @@ func TestAnUpdateChainedToAnUnknownRoundIsNoFault(t *testing.T) {
 	for range 6 {
 		s.publish(period)
 	}
-	s.say(&wire.Status{Standing: wire.Enrolled, Next: 8})
+	s.say(&wire.Status{Standing: federation.Enrolled, Next: 8})
 	source := update.NewSource(s.fed, s.log.Rounds[6], false)
 	if s.say(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts)); !entry.open() || s.want != 2 {
 		t.Fatalf("connected: %v, and wants round %d", entry.open(), s.want)
@@ -172,7 +172,7 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 	greetAll := func() {
 		for _, p := range slices.Clone(s.peers) {
 			if p.link != nil && !p.link.greeted() {
-				status := &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
+				status := &wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
 				if p == liar {
 					status.Next = 1 << 40
 				}

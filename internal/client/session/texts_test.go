@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -42,7 +43,7 @@ func (s *script) withheld() (n *texters, filled *[]*record.Record, whole, less *
 func (s *script) greetAll() {
 	for _, p := range slices.Clone(s.peers) {
 		if p.link != nil && !p.link.greeted() {
-			s.step(Event{Link: p.link, Message: &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
+			s.step(Event{Link: p.link, Message: &wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
 		}
 	}
 }

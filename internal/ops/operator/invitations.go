@@ -146,7 +146,7 @@ func agree(answers []*wire.InvitationStates) (*wire.InvitationStates, error) {
 		return nil, errTooFewAnswer
 	}
 	agreed := &wire.InvitationStates{Quota: answers[i].Quota, Suspended: answers[i].Suspended}
-	furthestFirst := []federation.InvitationState{federation.Removed, federation.Used, federation.Cancelled, federation.Unused}
+	furthestFirst := []federation.InvitationState{federation.InvitationRemoved, federation.InvitationUsed, federation.InvitationCancelled, federation.InvitationUnused}
 	for k := range answers[i].States {
 		f := slices.IndexFunc(furthestFirst, func(f federation.InvitationState) bool {
 			return three(func(a *wire.InvitationStates) bool { return a.States[k] == f })
@@ -182,7 +182,7 @@ func (d *Desk) Cancel(ctx context.Context, out io.Writer, span ledger.Span) erro
 	if err != nil {
 		return err
 	}
-	if err := d.print(out, span.First, after); err != nil || span.First != span.Last || after.States[0] != federation.Used {
+	if err := d.print(out, span.First, after); err != nil || span.First != span.Last || after.States[0] != federation.InvitationUsed {
 		return err
 	}
 	return fmt.Errorf("invitation %d was used before it could be cancelled: to remove its member, ask five operators to run `lanternwall vote remove`", span.First)
@@ -198,7 +198,7 @@ func (d *Desk) print(out io.Writer, first int, f *wire.InvitationStates) error {
 	for i, fate := range f.States {
 		serial, state := first+i, fate.String()
 		switch {
-		case fate != federation.Unused:
+		case fate != federation.InvitationUnused:
 		case serial > d.printed:
 			state = "not printed"
 		case serial > f.Quota:

@@ -9,9 +9,9 @@ import (
 )
 
 func TestTwoLiarsCannotMisleadANewsroom(t *testing.T) {
-	lie := &wire.InvitationStates{Quota: 1, States: []federation.InvitationState{federation.Cancelled, federation.Unused}}
-	behind := &wire.InvitationStates{Quota: 9, States: []federation.InvitationState{federation.Unused, federation.Unused}}
-	truth := &wire.InvitationStates{Quota: 9, States: []federation.InvitationState{federation.Unused, federation.Used}}
+	lie := &wire.InvitationStates{Quota: 1, States: []federation.InvitationState{federation.InvitationCancelled, federation.InvitationUnused}}
+	behind := &wire.InvitationStates{Quota: 9, States: []federation.InvitationState{federation.InvitationUnused, federation.InvitationUnused}}
+	truth := &wire.InvitationStates{Quota: 9, States: []federation.InvitationState{federation.InvitationUnused, federation.InvitationUsed}}
 	if got, err := agree([]*wire.InvitationStates{lie, lie, behind, truth, truth, truth}); err != nil || got.Quota != 9 || !slices.Equal(got.States, truth.States) {
 		t.Errorf("it believes %+v, %v", got, err)
 	}
