@@ -53,6 +53,10 @@ type Ledger struct {
 	sizer  sizer
 
 	servers [federation.Size]server
+
+	newsroomVotes pendingVotes[NewsroomVote]
+	removalVotes  pendingVotes[RemovalVote]
+
 	register
 	handover
 }
@@ -60,10 +64,8 @@ type Ledger struct {
 type server struct {
 	key       []byte // its newest sealing key
 	keySerial uint64
-	keyRound  uint64         // the round that was next to close when the key was posted
-	published uint64         // how many rounds it says it has published
-	motions   []NewsroomVote // its votes that have not carried or lapsed
-	removals  []RemovalVote  // likewise
+	keyRound  uint64 // the round that was next to close when the key was posted
+	published uint64 // how many rounds it says it has published
 	spent     spent
 
 	whereabouts whereabouts
@@ -130,9 +132,9 @@ func (l *Ledger) Apply(blockTime time.Time, statements []Signed) {
 	if t := time.UnixMilli(blockTime.UnixMilli()).UTC(); t.After(l.now) && !l.Frozen() {
 		l.now = t
 	}
-	l.dropMotions(func(m NewsroomVote) bool { return !m.Expires.After(l.now) })
-	l.dropRemovals(func(e RemovalVote) bool { return !e.Expires.After(l.now) })
-	l.dropLapsedAmendments()
+	l.newsroomVotes.expire(l.now)
+	l.removalVotes.expire(l.now)
+	l.changeVotes.expire(l.now)
 	for _, s := range statements {
 		if l.allows(s) == nil {
 			s.Statement.apply(l, s.From)

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 )
@@ -198,64 +199,40 @@ func (m NewsroomVote) newsroom() Newsroom {
 		Suspended: m.Suspended, Version: m.Version}
 }
 
-// Alike reports whether votes for m and o count together.
-func (m NewsroomVote) Alike(o NewsroomVote) bool {
+// SameMotion reports whether votes for m and o count together.
+func (m NewsroomVote) SameMotion(o NewsroomVote) bool {
 	return m.Newsroom.Equal(o.Newsroom) && m.Name == o.Name && m.Quota == o.Quota &&
 		m.Suspended == o.Suspended && m.Version == o.Version
 }
 
-// A server may back several motions on one newsroom. If a later vote replaced
-// an earlier one, a proposer could undo it by replaying the earlier.
+func (m NewsroomVote) expiry() time.Time { return m.Expires }
+
 func (m NewsroomVote) check(l *Ledger, from int) error {
 	var current uint64
 	i, known := lookup(l.newsroomByKey, m.Newsroom)
 	if known {
 		current = l.newsrooms[i].Version
 	}
-	switch s := &l.servers[from-1]; {
+	switch err := l.newsroomVotes.check(m, from, l.now); {
 	case m.Version != current+1:
 		return errors.New("another motion on this newsroom has carried meanwhile; look at the newsrooms and vote again")
-	case !m.Expires.After(l.now):
-		return errors.New("the vote has already lapsed; check this machine's clock")
-	case slices.ContainsFunc(s.motions, m.Alike):
-		return errNoEffect
+	case err != nil:
+		return err
 	case !known && len(l.newsrooms) >= federation.MaxNewsrooms:
 		return errors.New("the federation has as many newsrooms as it can")
-	case len(s.motions) >= maxMotions:
+	case len(l.newsroomVotes[from-1]) >= maxMotions:
 		return errors.New("this server has too many votes pending; wait until some carry or lapse")
-	case s.spent.motions >= motionsPerRound:
+	case l.servers[from-1].spent.motions >= motionsPerRound:
 		return errQuota
 	}
 	return nil
 }
 
 func (m NewsroomVote) apply(l *Ledger, from int) {
-	s := &l.servers[from-1]
-	s.motions = append(s.motions, m)
-	s.spent.motions++
-	if len(l.backers(m)) >= federation.Quorum {
+	l.servers[from-1].spent.motions++
+	if l.newsroomVotes.cast(m, from).quorum() {
 		l.setNewsroom(m.newsroom())
-		l.dropMotions(func(o NewsroomVote) bool { return o.Newsroom.Equal(m.Newsroom) })
-	}
-}
-
-func (l *Ledger) backers(m NewsroomVote) []int {
-	return l.serversThat(func(s *server) bool { return slices.ContainsFunc(s.motions, m.Alike) })
-}
-
-// serversThat returns the numbers of the servers that voted so, ascending.
-func (l *Ledger) serversThat(voted func(*server) bool) (servers []int) {
-	for i := range l.servers {
-		if voted(&l.servers[i]) {
-			servers = append(servers, i+1)
-		}
-	}
-	return servers
-}
-
-func (l *Ledger) dropMotions(drop func(NewsroomVote) bool) {
-	for i := range l.servers {
-		l.servers[i].motions = slices.DeleteFunc(l.servers[i].motions, drop)
+		l.newsroomVotes.deleteFunc(func(o NewsroomVote) bool { return o.Newsroom.Equal(m.Newsroom) })
 	}
 }
 
@@ -267,12 +244,8 @@ type Pending struct {
 
 // Motions returns the motions that are pending.
 func (l *Ledger) Motions() (pending []Pending) {
-	for i, s := range l.servers {
-		for _, m := range s.motions {
-			if servers := l.backers(m); servers[0] == i+1 {
-				pending = append(pending, Pending{m, servers})
-			}
-		}
+	for vote, servers := range l.newsroomVotes.motions() {
+		pending = append(pending, Pending{vote, servers})
 	}
 	return pending
 }

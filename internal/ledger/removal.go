@@ -93,9 +93,12 @@ func (e RemovalVote) walk(c *coder.Coder) Statement {
 	return e
 }
 
-func (e RemovalVote) alike(o RemovalVote) bool {
+// SameMotion reports whether two votes count together.
+func (e RemovalVote) SameMotion(o RemovalVote) bool {
 	return e.Newsroom == o.Newsroom && e.Serial == o.Serial
 }
+
+func (e RemovalVote) expiry() time.Time { return e.Expires }
 
 // target returns the index of the member that a vote is about.
 func (l *Ledger) target(e RemovalVote) (uint32, bool) {
@@ -106,18 +109,16 @@ func (l *Ledger) target(e RemovalVote) (uint32, bool) {
 
 func (e RemovalVote) check(l *Ledger, from int) error {
 	member, exists := l.target(e)
-	switch s := &l.servers[from-1]; {
+	switch err := l.removalVotes.check(e, from, l.now); {
 	case !exists:
 		return errors.New("nobody has joined with that invitation: check its number with the newsroom, which can cancel an unused one by itself")
 	case l.clients[member].barred != 0:
 		return errors.New("that member is out for good already, so there is nothing more to do")
-	case !e.Expires.After(l.now):
-		return errors.New("the vote has already lapsed; check this machine's clock")
-	case slices.ContainsFunc(s.removals, e.alike):
-		return errNoEffect
-	case len(s.removals) >= maxMotions:
+	case err != nil:
+		return err
+	case len(l.removalVotes[from-1]) >= maxMotions:
 		return errors.New("this server has too many votes for removals pending; wait until some carry or lapse")
-	case s.spent.motions >= motionsPerRound:
+	case l.servers[from-1].spent.motions >= motionsPerRound:
 		return errQuota
 	}
 	return nil
@@ -125,24 +126,12 @@ func (e RemovalVote) check(l *Ledger, from int) error {
 
 // apply touches no round: only a holding that is yet to come looks at the standing.
 func (e RemovalVote) apply(l *Ledger, from int) {
-	s := &l.servers[from-1]
-	s.removals = append(s.removals, e)
-	s.spent.motions++
-	if len(l.removers(e)) >= federation.Quorum {
+	l.servers[from-1].spent.motions++
+	if l.removalVotes.cast(e, from).quorum() {
 		member, _ := l.target(e)
 		l.clients[member].barred = federation.Removed
 		l.removed = append(l.removed, removal{member, l.NextToClose()})
-		l.dropRemovals(e.alike)
-	}
-}
-
-func (l *Ledger) removers(e RemovalVote) []int {
-	return l.serversThat(func(s *server) bool { return slices.ContainsFunc(s.removals, e.alike) })
-}
-
-func (l *Ledger) dropRemovals(drop func(RemovalVote) bool) {
-	for i := range l.servers {
-		l.servers[i].removals = slices.DeleteFunc(l.servers[i].removals, drop)
+		l.removalVotes.deleteFunc(e.SameMotion)
 	}
 }
 
@@ -177,11 +166,9 @@ func (l *Ledger) Removals() []Removal {
 
 // PendingRemovals returns those that have votes.
 func (l *Ledger) PendingRemovals() (pending []Removal) {
-	for i, s := range l.servers {
-		for _, e := range s.removals {
-			if member, exists := l.target(e); exists && l.removers(e)[0] == i+1 {
-				pending = append(pending, l.removalOf(member, 0, l.removers(e)))
-			}
+	for vote, servers := range l.removalVotes.motions() {
+		if member, exists := l.target(vote); exists {
+			pending = append(pending, l.removalOf(member, 0, servers))
 		}
 	}
 	return pending

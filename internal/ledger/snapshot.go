@@ -35,8 +35,8 @@ func (l *Ledger) walk(c *coder.Coder) {
 	c.Fixed(id[:])
 	c.Require(v == version && id == l.fed.ID())
 	c.Time(&l.now)
-	for i := range l.servers {
-		l.servers[i].walk(c)
+	for n := 1; n <= federation.Size; n++ {
+		l.walkServer(c, n)
 	}
 	coder.List(c, &l.newsrooms, federation.MaxNewsrooms, 1, func(n *Newsroom) {
 		c.Bytes((*[]byte)(&n.Key), ed25519.PublicKeySize)
@@ -69,21 +69,14 @@ func (l *Ledger) walk(c *coder.Coder) {
 	l.walkEndVotes(c)
 }
 
-func (s *server) walk(c *coder.Coder) {
+func (l *Ledger) walkServer(c *coder.Coder, n int) {
+	s := &l.servers[n-1]
 	c.Bytes(&s.key, MaxSealingKey)
 	coder.Number(c, &s.keySerial, 8)
 	coder.Number(c, &s.keyRound, 8)
 	coder.Number(c, &s.published, 8)
-	coder.List(c, &s.motions, maxMotions, 1, func(p *NewsroomVote) {
-		if m := p.walk(c).(NewsroomVote); c.Reading() {
-			*p = m
-		}
-	})
-	coder.List(c, &s.removals, maxMotions, 1, func(p *RemovalVote) {
-		if e := p.walk(c).(RemovalVote); c.Reading() {
-			*p = e
-		}
-	})
+	l.newsroomVotes.walk(c, n, maxMotions)
+	l.removalVotes.walk(c, n, maxMotions)
 	coder.Number(c, &s.spent.keys, 1)
 	coder.Number(c, &s.spent.motions, 1)
 	c.Bool(&s.spent.forged)

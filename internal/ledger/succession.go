@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -66,9 +65,9 @@ func walkChange(c *coder.Coder, change *federation.Change) {
 
 // handover is the ledger's part in changes of era.
 type handover struct {
-	quorate    time.Time // when five servers first had sealing keys
-	capacity   int       // of the last table before a change, which the first after it keeps
-	amendments [federation.Size][]ChangeVote
+	quorate     time.Time // when five servers first had sealing keys
+	capacity    int       // of the last table before a change, which the first after it keeps
+	changeVotes pendingVotes[ChangeVote]
 	// succession is nil until a change carries. It has its bequest once the ledger is frozen.
 	succession *federation.Succession
 }
@@ -76,12 +75,8 @@ type handover struct {
 func (h *handover) walk(c *coder.Coder, fed *federation.Federation) {
 	c.Time(&h.quorate)
 	coder.Number(c, &h.capacity, 2)
-	for i := range h.amendments {
-		coder.List(c, &h.amendments[i], maxAmendments, 1, func(p *ChangeVote) {
-			if a := p.walk(c).(ChangeVote); c.Reading() {
-				*p = a
-			}
-		})
+	for n := 1; n <= federation.Size; n++ {
+		h.changeVotes.walk(c, n, maxAmendments)
 	}
 	carried := h.succession != nil
 	if c.Bool(&carried); !carried {
@@ -100,47 +95,30 @@ func (h *handover) walk(c *coder.Coder, fed *federation.Federation) {
 	}
 }
 
-// A server may back several changes. If a later vote replaced an earlier one, a
-// proposer could undo it by replaying the earlier.
 func (e ChangeVote) check(l *Ledger, from int) error {
-	switch own := l.amendments[from-1]; {
+	switch err := l.changeVotes.check(e, from, l.now); {
 	case l.succession != nil:
 		return errors.New("another change has carried: vote again once `lanternwall status` shows the next era")
 	case len(l.rounds) == 0:
 		return errors.New("the rounds have not begun: vote again once `lanternwall status` shows one")
-	case !e.Expires.After(l.now):
-		return errors.New("the vote has already lapsed; check this machine's clock")
-	case slices.ContainsFunc(own, e.alike):
-		return errNoEffect
-	case len(own) >= maxAmendments:
+	case err != nil:
+		return err
+	case len(l.changeVotes[from-1]) >= maxAmendments:
 		return errors.New("this server has too many votes for changes pending; wait until one carries or lapses")
 	}
 	return l.fed.Allows(e.Change)
 }
 
-func (e ChangeVote) alike(o ChangeVote) bool { return e.Alike(o.Change) }
+// SameMotion reports whether two votes count together.
+func (e ChangeVote) SameMotion(o ChangeVote) bool { return e.Alike(o.Change) }
+
+func (e ChangeVote) expiry() time.Time { return e.Expires }
 
 func (e ChangeVote) apply(l *Ledger, from int) {
-	l.amendments[from-1] = append(l.amendments[from-1], e)
-	if len(l.amenders(e)) >= federation.Quorum {
-		l.amendments = [federation.Size][]ChangeVote{}
+	if l.changeVotes.cast(e, from).quorum() {
+		l.changeVotes = pendingVotes[ChangeVote]{}
 		l.capacity = l.rounds[len(l.rounds)-1].terms.Capacity
 		l.succession = &federation.Succession{Change: e.Change, First: l.first + uint64(len(l.rounds))}
-	}
-}
-
-func (l *Ledger) amenders(e ChangeVote) (servers []int) {
-	for i, own := range l.amendments {
-		if slices.ContainsFunc(own, e.alike) {
-			servers = append(servers, i+1)
-		}
-	}
-	return servers
-}
-
-func (l *Ledger) dropLapsedAmendments() {
-	for i, own := range l.amendments {
-		l.amendments[i] = slices.DeleteFunc(own, func(e ChangeVote) bool { return !e.Expires.After(l.now) })
 	}
 }
 
@@ -152,12 +130,8 @@ type Proposal struct {
 
 // Proposals returns the changes that are pending.
 func (l *Ledger) Proposals() (pending []Proposal) {
-	for i, own := range l.amendments {
-		for _, e := range own {
-			if servers := l.amenders(e); servers[0] == i+1 {
-				pending = append(pending, Proposal{e.Change, servers})
-			}
-		}
+	for vote, servers := range l.changeVotes.motions() {
+		pending = append(pending, Proposal{vote.Change, servers})
 	}
 	return pending
 }

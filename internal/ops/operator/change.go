@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -78,20 +77,12 @@ func (a Amendment) change(fed *federation.Federation) (c federation.Change, err 
 // Amend casts the vote of the server that runs from home for a change of servers or rules.
 // It waits until the log has the vote, and returns a sentence on where the change stands.
 func Amend(ctx context.Context, home string, a Amendment) (string, error) {
-	config, err := server.Load(home)
+	v, err := findVoter(ctx, home)
 	if err != nil {
 		return "", err
 	}
-	private, err := PrivateOf(home)
-	if err != nil {
-		return "", err
-	}
-	status, err := private.Status(ctx)
-	if err != nil {
-		return "", err
-	}
-	fed := config.Federation
-	if status.EraFingerprint != fed.EraFingerprint() {
+	fed := v.config.Federation
+	if v.status.EraFingerprint != fed.EraFingerprint() {
 		return "", errors.New("the server is in another era than its federation.toml: vote again in a minute, and if this lasts, replace that file with the one that the server publishes")
 	}
 	change, err := a.change(fed)
@@ -101,29 +92,11 @@ func Amend(ctx context.Context, home string, a Amendment) (string, error) {
 	if fed.LastSuccession().Alike(change) {
 		return fmt.Sprintf("Nothing to vote on: that change took effect at round %d.", fed.LastSuccession().First), nil
 	}
-	if err := fed.Allows(change); err != nil {
+	if err := cmp.Or(fed.Allows(change), v.checkReady()); err != nil {
 		return "", err
 	}
-	if !status.State.TakesPart() {
-		return "", fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
-	}
-	wanted := server.StatusOf(change)
-	if _, in := changeStanding(status, wanted); !in {
-		vote := ledger.ChangeVote{Change: change, Expires: status.Time.Add(voteLasts)}
-		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(fed, config.Key, vote)); err != nil {
-			return "", err
-		}
-	}
-	for end := time.Now().Add(voteWait); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		now, err := private.Status(ctx)
-		if err != nil || now.Era != status.Era {
-			break
-		}
-		if sentence, in := changeStanding(now, wanted); in {
-			return sentence, nil
-		}
-	}
-	return "", errors.New("the vote was sent, but was not seen in the log: see `lanternwall status`; voting again does no harm")
+	vote, wanted := ledger.ChangeVote{Change: change, Expires: v.expiry()}, server.StatusOf(change)
+	return v.cast(ctx, vote, func(s *server.Status) (string, bool) { return changeStanding(s, wanted) })
 }
 
 // changeStanding reports whether this server's vote is in the log or no longer needed.

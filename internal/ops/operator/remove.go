@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -14,11 +13,11 @@ import (
 // Remove casts the vote of the server that runs from home, to remove the member who joined with
 // one of a newsroom's invitations. It waits until the log has the vote, and says where it stands.
 func Remove(ctx context.Context, home, newsroom string, serial uint32) (string, error) {
-	config, private, status, err := voter(ctx, home)
+	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err
 	}
-	n, err := draft(status.Newsrooms, newsroom)
+	n, err := draft(v.status.Newsrooms, newsroom)
 	if err != nil {
 		return "", err
 	}
@@ -34,11 +33,6 @@ func Remove(ctx context.Context, home, newsroom string, serial uint32) (string, 
 		return fmt.Sprintf("Voted to remove the member who joined with invitation %d of %s: %d of the %d votes it needs. Each lasts a week.",
 			serial, n.Name, len(s.Removals[i].Servers), federation.Quorum), true
 	}
-	if _, in := standing(status); !in {
-		vote := ledger.RemovalVote{Newsroom: [32]byte(n.Newsroom), Serial: serial, Expires: status.Time.Add(voteLasts)}
-		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(config.Federation, config.Key, vote)); err != nil {
-			return "", err
-		}
-	}
-	return await(ctx, private, standing)
+	vote := ledger.RemovalVote{Newsroom: [32]byte(n.Newsroom), Serial: serial, Expires: v.expiry()}
+	return v.cast(ctx, vote, standing)
 }

@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -14,21 +13,15 @@ import (
 // Void casts the vote of the server that runs from home, to end a stuck round without its
 // posts. It waits until the log has the vote, and says where it stands.
 func Void(ctx context.Context, home string, number uint64) (string, error) {
-	config, private, status, err := voter(ctx, home)
+	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err
 	}
 	standing := func(s *server.Status) (sentence string, in bool) { return voidStanding(s, number) }
-	if _, in := standing(status); !in {
-		if roundOf(status, number).Stage != server.Stuck {
-			return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
-		}
-		vote := ledger.Sign(config.Federation, config.Key, ledger.VoidVote{Round: number})
-		if _, err := private.call(ctx, http.MethodPost, "/motion", vote); err != nil {
-			return "", err
-		}
+	if _, in := standing(v.status); !in && roundOf(v.status, number).Stage != server.Stuck {
+		return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
 	}
-	return await(ctx, private, standing)
+	return v.cast(ctx, ledger.VoidVote{Round: number}, standing)
 }
 
 // voidStanding reports whether this server's vote is in the log, or no longer needed.

@@ -2,32 +2,24 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server"
 )
 
-const (
-	voteLasts = 7 * 24 * time.Hour
-	voteWait  = 30 * time.Second // for the log to commit it
-)
-
 // Vote casts the vote of the server that runs from home, for a change to the
 // newsroom that has that name, key or card. It waits until the log has the
 // vote, and returns a sentence on where the motion stands.
 func Vote(ctx context.Context, home, newsroom string, change func(*ledger.NewsroomVote)) (string, error) {
-	config, private, status, err := voter(ctx, home)
+	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err
 	}
-	motion, err := draft(status.Newsrooms, newsroom)
+	motion, err := draft(v.status.Newsrooms, newsroom)
 	if err != nil {
 		return "", err
 	}
@@ -35,44 +27,11 @@ func Vote(ctx context.Context, home, newsroom string, change func(*ledger.Newsro
 	if change(&motion); motion.Quota < 0 || motion.Quota > federation.MaxQuota {
 		return "", fmt.Errorf("the quota must be from 0 to %d", federation.MaxQuota)
 	}
-	if motion.Alike(before) {
+	if motion.SameMotion(before) {
 		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, effect(motion)), nil
 	}
-	motion.Expires = status.Time.Add(voteLasts)
-	if _, in := standing(status, motion); !in {
-		if _, err := private.call(ctx, http.MethodPost, "/motion", ledger.Sign(config.Federation, config.Key, motion)); err != nil {
-			return "", err
-		}
-	}
-	return await(ctx, private, func(s *server.Status) (string, bool) { return standing(s, motion) })
-}
-
-// voter finds the server that runs from home, if it is fit to vote.
-func voter(ctx context.Context, home string) (config server.Config, private Private, status *server.Status, err error) {
-	if config, err = server.Load(home); err == nil {
-		private, err = PrivateOf(home)
-	}
-	if err == nil {
-		status, err = private.Status(ctx)
-	}
-	if err == nil && !status.State.TakesPart() {
-		err = fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving", status.State)
-	}
-	return config, private, status, err
-}
-
-// await returns where a vote stands, once the log has it.
-func await(ctx context.Context, private Private, standing func(*server.Status) (sentence string, in bool)) (string, error) {
-	for end := time.Now().Add(voteWait); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		status, err := private.Status(ctx)
-		if err != nil {
-			break
-		}
-		if sentence, in := standing(status); in {
-			return sentence, nil
-		}
-	}
-	return "", errors.New("the vote was sent but is not in the log yet: see `lanternwall status`; voting again does no harm")
+	motion.Expires = v.expiry()
+	return v.cast(ctx, motion, func(s *server.Status) (string, bool) { return standing(s, motion) })
 }
 
 // draft returns the next motion on a newsroom, with nothing changed. A name is
@@ -117,7 +76,7 @@ func standing(s *server.Status, m ledger.NewsroomVote) (sentence string, in bool
 		return fmt.Sprintf("Carried: %s has %s.%s", m.Name, effect(m), cancelled("are", n.Cancelled)), true
 	}
 	for _, p := range s.Motions {
-		if p.Alike(m) && slices.Contains(p.Servers, s.Server) {
+		if p.SameMotion(m) && slices.Contains(p.Servers, s.Server) {
 			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.%s",
 				m.Name, KeyText(m.Newsroom), effect(m), len(p.Servers), federation.Quorum, cancelled("would be", after)), true
 		}

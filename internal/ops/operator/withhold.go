@@ -22,6 +22,9 @@ import (
 // eraseWait is how long a running server or mirror gets to act on its list.
 const eraseWait = 30 * time.Second
 
+// publishTimeout is how long to wait for five servers to have published a round.
+const publishTimeout = 30 * time.Second
+
 // A keeper is the folder of a server or of a mirror.
 type keeper struct{ home, data string }
 
@@ -89,7 +92,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 // need whole from it. A stopped server is one that they can do without.
 func (k keeper) othersHave(ctx context.Context, round uint64) error {
 	private, err := PrivateOf(k.home)
-	for end := time.Now().Add(voteWait); err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
+	for end := time.Now().Add(publishTimeout); err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		var status *server.Status
 		if status, err = private.Status(ctx); err != nil || round < status.Shared {
 			break

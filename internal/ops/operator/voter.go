@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server"
+)
+
+const (
+	voteLifetime = 7 * 24 * time.Hour
+	voteTimeout  = 30 * time.Second // for the log to commit a vote
+)
+
+// A voter is the running server through which an operator casts every kind of vote.
+type voter struct {
+	config  server.Config
+	private Private
+	status  *server.Status // from before the vote
+}
+
+// findVoter finds the server that runs from home, whatever its state.
+func findVoter(ctx context.Context, home string) (v voter, err error) {
+	if v.config, err = server.Load(home); err != nil {
+		return v, err
+	}
+	if v.private, err = PrivateOf(home); err != nil {
+		return v, err
+	}
+	v.status, err = v.private.Status(ctx)
+	return v, err
+}
+
+// findReadyVoter finds the server that runs from home, and requires that it can vote.
+func findReadyVoter(ctx context.Context, home string) (voter, error) {
+	v, err := findVoter(ctx, home)
+	if err != nil {
+		return v, err
+	}
+	return v, v.checkReady()
+}
+
+func (v voter) checkReady() error {
+	if v.status.State.TakesPart() {
+		return nil
+	}
+	return fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving",
+		v.status.State)
+}
+
+// expiry returns when a vote that is cast now should expire.
+func (v voter) expiry() time.Time { return v.status.Time.Add(voteLifetime) }
+
+// A progressFunc reads a server's status. Once that server's vote is in the log, or is no longer
+// needed, it returns true and a sentence on where the motion stands.
+type progressFunc func(*server.Status) (sentence string, done bool)
+
+// cast submits a vote, unless progress is done already. It waits until progress is done, and
+// returns its sentence.
+func (v voter) cast(ctx context.Context, vote ledger.Statement, progress progressFunc) (string, error) {
+	if _, done := progress(v.status); !done {
+		signed := ledger.Sign(v.config.Federation, v.config.Key, vote)
+		if _, err := v.private.call(ctx, http.MethodPost, "/motion", signed); err != nil {
+			return "", err
+		}
+	}
+	_, isChange := vote.(ledger.ChangeVote) // the status of the next era no longer shows it
+	for deadline := time.Now().Add(voteTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		status, err := v.private.Status(ctx)
+		if err != nil || isChange && status.Era != v.status.Era {
+			break
+		}
+		if sentence, done := progress(status); done {
+			return sentence, nil
+		}
+	}
+	problem := "the vote was sent but is not in the log yet"
+	if isChange {
+		problem = "the vote was sent, but was not seen in the log"
+	}
+	return "", errors.New(problem + ": see `lanternwall status`; voting again does no harm")
+}
