@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// FirstVersion is that of the addresses on a new card.
+	// FirstVersion is the version of the addresses on a new card.
 	FirstVersion = 1
 	// MaxAddress is the longest address or URL, in bytes.
 	MaxAddress = 255
@@ -21,11 +21,11 @@ const (
 	MaxAddresses = 8 + 4*(1+MaxAddress) + ed25519.SignatureSize
 )
 
-// Addresses are where one server is reached, in its own signed words. They are
+// Addresses are where one server is reached, signed by that server. They are
 // outside the federation's ID, so that a server can move. Whoever passes them on
-// can withhold them, or pass on older ones, but cannot change them.
+// can withhold them, or pass on an older version, but cannot change them.
 type Addresses struct {
-	Version uint64 // of two, the higher holds
+	Version uint64 // the highest version wins
 
 	ClientAddress string // host:port that sources connect to
 	PeerAddress   string // host:port for the links between servers
@@ -43,7 +43,7 @@ func (k *ServerKey) Sign(a Addresses) (Addresses, error) {
 	if err := a.check(); err != nil {
 		return Addresses{}, err
 	}
-	copy(a.Signature[:], ed25519.Sign(k.Identity, a.signed()))
+	copy(a.Signature[:], ed25519.Sign(k.Identity, a.signedMessage()))
 	return a, nil
 }
 
@@ -52,14 +52,16 @@ func (s Server) VerifyAddresses(a Addresses) error {
 	if err := a.check(); err != nil {
 		return err
 	}
-	if !ed25519.Verify(s.Identity, a.signed(), a.Signature[:]) {
+	if !ed25519.Verify(s.Identity, a.signedMessage(), a.Signature[:]) {
 		return ErrUnsigned
 	}
 	return nil
 }
 
-// signed has no federation ID, because a card is made before its federation.
-func (a Addresses) signed() []byte { return append([]byte("lanternwall/v1 addresses"), a.body()...) }
+// signedMessage has no federation ID, because a card is made before its federation.
+func (a Addresses) signedMessage() []byte {
+	return append([]byte("lanternwall/v1 addresses"), a.body()...)
+}
 
 func (a Addresses) body() []byte {
 	var b cryptobyte.Builder
@@ -97,7 +99,8 @@ var (
 	urlPattern     = regexp.MustCompile(`^https?://` + hostPattern + `(?::([1-9][0-9]{0,4}))?(?:/[A-Za-z0-9._~-]+)*$`)
 )
 
-// matches takes a pattern whose one group is a port, if there is one.
+// matches reports whether s matches pattern, and has a valid port or none. The pattern's only
+// group is the port.
 func matches(pattern *regexp.Regexp, s string) bool {
 	if len(s) > MaxAddress {
 		return false
@@ -129,7 +132,7 @@ func (a Addresses) check() error {
 	return checkURL(a.URL)
 }
 
-// A Directory is a federation with the newest addresses, and in the newest era, that have been heard of.
+// A Directory is a federation with the newest addresses and the newest era that are known.
 // Its methods may be called concurrently.
 type Directory struct{ current atomic.Pointer[Federation] }
 
@@ -181,7 +184,7 @@ func (d *Directory) Merge(other *Federation) error {
 		}
 		merged := NewDirectory(longer)
 		for i, s := range shorter.Servers {
-			merged.Learn(i+1, s.Addresses) // those of a seat's earlier holder do not verify
+			merged.Learn(i+1, s.Addresses) // addresses of a seat's earlier holder do not verify
 		}
 		if d.current.CompareAndSwap(known, merged.Federation()) {
 			return nil

@@ -68,7 +68,8 @@ func TestADirectoryMovesOnlyForwardAndOnTheServersOwnWord(t *testing.T) {
 		t.Errorf("server 3 signed for server 4: %v", err)
 	}
 	for _, f := range []*federationtest.Federation{third, second, first, rival} {
-		if d.Merge(f.Federation); !bytes.Equal(d.Federation().Marshal(), third.Marshal()) {
+		d.Merge(f.Federation)
+		if !bytes.Equal(d.Federation().Marshal(), third.Marshal()) {
 			t.Errorf("after hearing of %s it has %s", f.Server(3).ClientAddress, d.Federation().Server(3).ClientAddress)
 		}
 	}

@@ -27,8 +27,8 @@ import (
 const (
 	// Size is the number of servers.
 	Size = 7
-	// Faulty is how many of them may be down, behind or lying. Of any Faulty+1,
-	// one is honest.
+	// Faulty is how many of them may be down, behind or lying. Of any Faulty+1
+	// servers, at least one is honest.
 	Faulty = 2
 	// Quorum is the number of servers that every decision needs.
 	Quorum = Size - Faulty
@@ -58,7 +58,7 @@ type Federation struct {
 	Absence time.Duration
 
 	Servers   [Size]Server // server n is at n-1
-	Newsrooms []Newsroom   // those that have a quota from the start
+	Newsrooms []Newsroom   // the newsrooms that have a quota from the start
 
 	era *era // nil until the federation has changed; see [Federation.NextEra]
 }
@@ -85,11 +85,11 @@ type Newsroom struct {
 func (f *Federation) Server(n int) Server { return f.Servers[n-1] }
 
 // ID identifies a valid federation. It covers everything but the servers'
-// [Addresses], which each server signs for itself. It stays that of the founding
-// cards and rules, however they change later.
+// [Addresses], which each server signs for itself. The ID is that of the founding
+// cards and rules, and does not change with them.
 func (f *Federation) ID() [32]byte {
 	if f.era != nil {
-		return f.era.first
+		return f.era.foundingID
 	}
 	b := cryptobyte.NewBuilder(make([]byte, 0, 2048))
 	b.AddBytes([]byte("lanternwall/v1 federation"))
@@ -154,7 +154,7 @@ func (f *Federation) Validate() error {
 	if f.Absence < 0 || f.Absence > 100*DefaultAbsence || f.Absence%time.Millisecond != 0 {
 		return errors.New("the absence must be whole milliseconds, up to 216000h")
 	}
-	return cmp.Or(validateRules(f.Period, f.MinCrowd), f.Tables.Validate(), f.validateTables(), f.validateMembers())
+	return cmp.Or(validateRules(f.Period, f.MinCrowd), f.Tables.Validate(), f.validateTables(), f.validateCards())
 }
 
 func validateRules(period time.Duration, minCrowd int) error {
@@ -167,11 +167,11 @@ func validateRules(period time.Duration, minCrowd int) error {
 	return nil
 }
 
-// validateMembers refuses a key that appears twice, which would let one
+// validateCards refuses a key that appears twice, which would let one
 // organisation count as two of the five.
-func (f *Federation) validateMembers() error {
+func (f *Federation) validateCards() error {
 	owners := make(map[string]string)
-	claim := func(owner string, keys ...ed25519.PublicKey) error {
+	addKeys := func(owner string, keys ...ed25519.PublicKey) error {
 		for _, key := range keys {
 			if other, ok := owners[string(key)]; ok {
 				return fmt.Errorf("%s repeats a key of %s; each must make its own keys", owner, other)
@@ -185,7 +185,7 @@ func (f *Federation) validateMembers() error {
 		if err := s.Validate(); err != nil {
 			return fmt.Errorf("%s: %w", owner, err)
 		}
-		if err := claim(owner, s.keys()...); err != nil {
+		if err := addKeys(owner, s.keys()...); err != nil {
 			return err
 		}
 	}
@@ -194,7 +194,7 @@ func (f *Federation) validateMembers() error {
 		if err := n.Validate(); err != nil {
 			return fmt.Errorf("%s: %w", owner, err)
 		}
-		if err := claim(owner, n.Key); err != nil {
+		if err := addKeys(owner, n.Key); err != nil {
 			return err
 		}
 	}

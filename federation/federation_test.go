@@ -60,7 +60,8 @@ func TestIDCoversAllButAddresses(t *testing.T) {
 	visit = func(name string, v reflect.Value) {
 		if a, ok := v.Addr().Interface().(*federation.Addresses); ok {
 			old := *a
-			if *a = (federation.Addresses{}); f.ID() != id {
+			*a = (federation.Addresses{})
+			if f.ID() != id {
 				t.Error("addresses change the ID")
 			}
 			*a = old
@@ -164,7 +165,8 @@ func TestInvitations(t *testing.T) {
 	}
 	for i := range text {
 		typo := []byte(text)
-		if typo[i] = 'a'; text[i] == 'a' {
+		typo[i] = 'a'
+		if text[i] == 'a' {
 			typo[i] = 'b'
 		}
 		for _, bad := range []string{text[:i], string(typo)} {
@@ -180,11 +182,13 @@ func TestTrapEntryCannotStealAnInvitation(t *testing.T) {
 	e := f.Invite(1).Enrol(client)
 	for i := range federation.EnrolmentSize {
 		b := e.Bytes()
-		if b[i] ^= 1; must.Get(federation.ParseEnrolment(b)).Verify(f.Federation) == nil {
+		b[i] ^= 1
+		if must.Get(federation.ParseEnrolment(b)).Verify(f.Federation) == nil {
 			t.Fatalf("accepted with byte %d changed", i)
 		}
 	}
-	if f.Name = "Another"; e.Verify(f.Federation) == nil {
+	f.Name = "Another"
+	if e.Verify(f.Federation) == nil {
 		t.Error("accepted in another federation")
 	}
 }

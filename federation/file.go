@@ -46,43 +46,43 @@ type federationFile struct {
 }
 
 type serverFile struct {
-	Name          string `toml:"name"`
-	ClientAddress string `toml:"client_address"`
-	PeerAddress   string `toml:"peer_address"`
-	OrderAddress  string `toml:"order_address"`
-	URL           string `toml:"url"`
-	Version       uint64 `toml:"address_version"`
-	Signature     string `toml:"address_signature"`
-	Identity      key32  `toml:"identity_key"`
-	Order         key32  `toml:"order_key"`
-	Log           key32  `toml:"log_key"`
-	Witness       key32  `toml:"witness_key"`
+	Name          string    `toml:"name"`
+	ClientAddress string    `toml:"client_address"`
+	PeerAddress   string    `toml:"peer_address"`
+	OrderAddress  string    `toml:"order_address"`
+	URL           string    `toml:"url"`
+	Version       uint64    `toml:"address_version"`
+	Signature     string    `toml:"address_signature"`
+	Identity      base64Key `toml:"identity_key"`
+	Order         base64Key `toml:"order_key"`
+	Log           base64Key `toml:"log_key"`
+	Witness       base64Key `toml:"witness_key"`
 }
 
 type newsroomFile struct {
-	Name  string `toml:"name"`
-	Key   key32  `toml:"key"`
-	Quota int    `toml:"quota,omitempty"`
+	Name  string    `toml:"name"`
+	Key   base64Key `toml:"key"`
+	Quota int       `toml:"quota,omitempty"`
 }
 
 type serverKeyFile struct {
-	Identity key32 `toml:"identity_secret"`
-	Order    key32 `toml:"order_secret"`
-	Log      key32 `toml:"log_secret"`
-	Witness  key32 `toml:"witness_secret"`
+	Identity base64Key `toml:"identity_secret"`
+	Order    base64Key `toml:"order_secret"`
+	Log      base64Key `toml:"log_secret"`
+	Witness  base64Key `toml:"witness_secret"`
 }
 
 type newsroomKeyFile struct {
-	Secret key32 `toml:"secret"`
+	Secret base64Key `toml:"secret"`
 }
 
-// A key32 is a public key or a private key's seed, in base64.
-type key32 string
+// A base64Key is a public key or a private key's seed, in base64.
+type base64Key string
 
-func encodeKey(key []byte) key32 { return key32(base64.StdEncoding.EncodeToString(key)) }
+func encodeKey(key []byte) base64Key { return base64Key(base64.StdEncoding.EncodeToString(key)) }
 
-// bytes returns nil unless k is the one encoding of 32 bytes.
-func (k key32) bytes() []byte {
+// bytes returns nil unless k is the canonical encoding of 32 bytes.
+func (k base64Key) bytes() []byte {
 	key, _ := base64.StdEncoding.DecodeString(string(k))
 	if len(key) != 32 || encodeKey(key) != k {
 		return nil
@@ -97,9 +97,11 @@ func (s Server) file() serverFile {
 }
 
 func (s serverFile) server() Server {
-	// A version or signature that is left out, or cut short, fails as a wrong one does.
-	a := Addresses{Version: max(s.Version, FirstVersion), ClientAddress: s.ClientAddress, PeerAddress: s.PeerAddress, OrderAddress: s.OrderAddress, URL: s.URL}
-	if signature, err := strictBase64.DecodeString(s.Signature); err == nil && len(signature) == len(a.Signature) && s.Version != 0 {
+	// A version or signature that is left out, or cut short, fails as a wrong value does.
+	a := Addresses{Version: max(s.Version, FirstVersion), ClientAddress: s.ClientAddress,
+		PeerAddress: s.PeerAddress, OrderAddress: s.OrderAddress, URL: s.URL}
+	signature, err := strictBase64.DecodeString(s.Signature)
+	if err == nil && len(signature) == len(a.Signature) && s.Version != 0 {
 		a.Signature = [ed25519.SignatureSize]byte(signature)
 	}
 	return Server{s.Name, a, s.Identity.bytes(), s.Order.bytes(), s.Log.bytes(), s.Witness.bytes()}
@@ -113,7 +115,8 @@ func Load(path string) (*Federation, error) {
 	}
 	f, err := Parse(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a valid federation file (%w); get a fresh copy from one of its operators", path, err)
+		return nil, fmt.Errorf("%s is not a valid federation file (%w); get a fresh copy from one of its operators",
+			path, err)
 	}
 	return f, nil
 }
@@ -126,8 +129,9 @@ func Parse(data []byte) (*Federation, error) { return parse(data, nil) }
 var ErrOtherFederation = errors.New("it is the file of another federation")
 
 // ParseCopy is [Parse] for a file that must be of the federation with that ID. Anyone
-// can invent a federation with a long history. ParseCopy refuses one before it checks
-// that history, so a false file takes no more signature checks than the true one, and one succession.
+// can invent a federation with a long history. ParseCopy refuses such a file before checking
+// its history. So a false file costs the signature checks of the true file, and at most those
+// of one more succession.
 func ParseCopy(data []byte, id [32]byte) (*Federation, error) { return parse(data, &id) }
 
 func parse(data []byte, id *[32]byte) (*Federation, error) {
@@ -165,7 +169,7 @@ func parse(data []byte, id *[32]byte) (*Federation, error) {
 		return nil, ErrOtherFederation
 	}
 	for i, s := range file.Successions {
-		if f, err = s.follow(f); err != nil {
+		if f, err = s.nextEra(f); err != nil {
 			return nil, fmt.Errorf("succession %d: %w", i+1, err)
 		}
 	}
@@ -177,12 +181,13 @@ func parse(data []byte, id *[32]byte) (*Federation, error) {
 func (f *Federation) Marshal() []byte {
 	founded := f.At(0)
 	file := federationFile{Name: f.Name, Period: founded.Period.String(), Tables: f.Tables, Capacity: f.Capacity,
-		QuietCapacity: f.QuietCapacity, Ceiling: f.Ceiling, MinCrowd: founded.MinCrowd, Successions: f.successionFiles()}
+		QuietCapacity: f.QuietCapacity, Ceiling: f.Ceiling, MinCrowd: founded.MinCrowd,
+		Successions: f.successionFiles()}
 	if f.Absence != 0 {
 		file.Absence = f.Absence.String()
 	}
 	for i, s := range founded.Servers {
-		file.Servers = append(file.Servers, f.newest(i+1, s).file())
+		file.Servers = append(file.Servers, f.currentCard(i+1, s).file())
 	}
 	for _, n := range f.Newsrooms {
 		file.Newsrooms = append(file.Newsrooms, newsroomFile{n.Name, encodeKey(n.Key), n.Quota})
@@ -190,7 +195,8 @@ func (f *Federation) Marshal() []byte {
 	// The fingerprint is left out on purpose: a copy in a comment would be
 	// compared in place of the real one, and anyone can edit a comment.
 	return encode("A Lanternwall federation. Servers are numbered 1 to 7 in this order.\n"+
-		"# Do not edit it: each server signs its addresses, and the fingerprint covers the rest.", federationFormat, file)
+		"# Do not edit it: each server signs its addresses, and the fingerprint covers the rest.",
+		federationFormat, file)
 }
 
 // Marshal returns the server's public card, as a file.
@@ -262,7 +268,7 @@ func ParseNewsroomKey(data []byte) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
-func (k key32) private() ed25519.PrivateKey {
+func (k base64Key) private() ed25519.PrivateKey {
 	seed := k.bytes()
 	if seed == nil {
 		return nil
@@ -286,7 +292,7 @@ func decode(data []byte, format string, file any) error {
 	if err := checkLimits(data); err != nil {
 		return err
 	}
-	found, unknown, err := outline(data, reflect.TypeOf(file).Elem())
+	found, unknown, err := scanKeys(data, reflect.TypeOf(file).Elem())
 	switch {
 	case err != nil:
 		return err
@@ -295,7 +301,7 @@ func decode(data []byte, format string, file any) error {
 	case unknown != nil:
 		return fmt.Errorf("it has an unknown field, %.64q", unknown)
 	}
-	return describe(toml.Unmarshal(data, file))
+	return redactTOMLError(toml.Unmarshal(data, file))
 }
 
 const (
@@ -341,10 +347,10 @@ func checkLimits(data []byte) error {
 	return nil
 }
 
-// outline returns a file's format, and the first key that has no place in a struct of type
-// root. Its work grows only with the file's length. The decoder's grows with the square of
-// the number of keys, to half a minute for a file that a lying server can send.
-func outline(data []byte, root reflect.Type) (format string, unknown []byte, err error) {
+// scanKeys returns a file's format, and the first key that has no place in a struct of type
+// root. Its work grows only with the file's length. The decoder's work grows with the
+// square of the number of keys, to half a minute for a file that a lying server can send.
+func scanKeys(data []byte, root reflect.Type) (format string, unknown []byte, err error) {
 	var p unstable.Parser
 	p.Reset(data)
 	for table := root; p.NextExpression(); {
@@ -400,8 +406,8 @@ func hasKeys(value *unstable.Node) bool {
 	return has
 }
 
-// describe gives the line at fault but not its text, which may be a secret.
-func describe(err error) error {
+// redactTOMLError gives the line at fault but not its text, which may be a secret.
+func redactTOMLError(err error) error {
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
 		return fmt.Errorf("line %d is malformed", line)

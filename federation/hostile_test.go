@@ -58,7 +58,8 @@ func TestHostileInputCostsLittle(t *testing.T) {
 		var err error
 		began := time.Now()
 		bytes := allocated(func() { _, err = federation.ParseCopy(file, fed.ID()) })
-		if t.Logf("%s: %d bytes took %v and %d KB", name, len(file), time.Since(began), bytes>>10); err == nil {
+		t.Logf("%s: %d bytes took %v and %d KB", name, len(file), time.Since(began), bytes>>10)
+		if err == nil {
 			t.Errorf("%s was accepted", name)
 		} else if bytes > 12<<20 || len(err.Error()) > 4<<10 {
 			t.Errorf("%s took %d MB, and its error has %d bytes", name, bytes>>20, len(err.Error()))

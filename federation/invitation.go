@@ -16,7 +16,7 @@ import (
 // It pins the federation, so it is all that a source needs to be given.
 type Invitation struct {
 	Federation [32]byte // the ID that the federation file must have
-	Era        [32]byte // the ID of an era that it must have too, or zero before the first change
+	Era        [32]byte // the ID of an era that the file must have too, or zero before the first change
 	URLs       []string // servers to fetch URL/federation.toml from
 	Newsroom   ed25519.PublicKey
 	Serial     uint32
@@ -37,19 +37,19 @@ var invitationEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").
 // Invite makes the newsroom's invitation with the given serial number, from 1
 // to its quota. Of two invitations with one serial, only one can be used.
 func Invite(f *Federation, newsroom ed25519.PrivateKey, serial uint32) *Invitation {
-	i := &Invitation{Federation: f.ID(), Newsroom: public(newsroom), Serial: serial, key: newKey()}
+	i := &Invitation{Federation: f.ID(), Newsroom: publicKey(newsroom), Serial: serial, key: newKey()}
 	if f.Era() > 0 {
 		i.Era = f.EraID()
 	}
 	for k := range uint32(invitationURLs) {
 		i.URLs = append(i.URLs, f.Servers[(serial+k)%Size].URL)
 	}
-	copy(i.certificate[:], ed25519.Sign(newsroom, i.enrolment().certified(i.Federation)))
+	copy(i.certificate[:], ed25519.Sign(newsroom, i.enrolment().certificateMessage(i.Federation)))
 	return i
 }
 
 // Pins reports whether f is the invitation's federation, in the invitation's era or a later
-// one. Keys that had retired by then cannot lead its holder astray.
+// era. So keys that were retired by then cannot mislead the invitation's holder.
 func (i *Invitation) Pins(f *Federation) bool {
 	return f.ID() == i.Federation &&
 		(i.Era == [32]byte{} || slices.ContainsFunc(f.Eras(), func(f *Federation) bool { return f.EraID() == i.Era }))
@@ -76,7 +76,7 @@ func (i *Invitation) String() string {
 }
 
 // Link returns the invitation as a link to page, where a newsroom hosts the client
-// for browsers. It is in the fragment, which a browser sends to no server.
+// for browsers. The invitation is in the URL's fragment, which a browser sends to no server.
 func (i *Invitation) Link(page string) string { return page + "#" + i.String() }
 
 // ParseInvitation reads what [Invitation.String] or [Invitation.Link] wrote. It
@@ -111,7 +111,7 @@ func ParseInvitation(text string) (*Invitation, error) {
 	if s.Skip(1) {
 		s.CopyBytes(i.Era[:])
 	}
-	// Encoding it again checks the checksum, and that there is one spelling.
+	// Encoding it again checks the checksum, and that the encoding is canonical.
 	if len(i.URLs) == 0 || len(i.URLs) > Size || i.String() != text {
 		return nil, damaged
 	}
@@ -119,19 +119,20 @@ func ParseInvitation(text string) (*Invitation, error) {
 }
 
 // Enrol spends the invitation on a client's key. The invitation's secret stays
-// with the client, so a server that sees the result cannot use it for another.
-// The client signs too, or a server that saw its key could enrol it first, under
-// a hostile newsroom that could then not be suspended without it.
+// with the client, so a server that sees the result cannot use it for another key.
+// The client signs too. Otherwise a server that saw the client's key could enrol that key first,
+// under a hostile newsroom, and suspending the newsroom would then suspend the client.
 func (i *Invitation) Enrol(client ed25519.PrivateKey) Enrolment {
 	e := i.enrolment()
 	e.Client = client.Public().(ed25519.PublicKey)
-	copy(e.signature[:], ed25519.Sign(i.key, e.signed(i.Federation)))
-	copy(e.consent[:], ed25519.Sign(client, e.consented(i.Federation)))
+	copy(e.signature[:], ed25519.Sign(i.key, e.signedMessage(i.Federation)))
+	copy(e.consent[:], ed25519.Sign(client, e.consentMessage(i.Federation)))
 	return e
 }
 
 func (i *Invitation) enrolment() Enrolment {
-	return Enrolment{Newsroom: i.Newsroom, Serial: i.Serial, once: [32]byte(public(i.key)), certificate: i.certificate}
+	return Enrolment{Newsroom: i.Newsroom, Serial: i.Serial,
+		oneTimeKey: [32]byte(publicKey(i.key)), certificate: i.certificate}
 }
 
 // An Enrolment asks the ledger to spend an invitation on a client's key.
@@ -140,38 +141,41 @@ type Enrolment struct {
 	Serial   uint32
 	Client   ed25519.PublicKey
 
-	once        [ed25519.PublicKeySize]byte
-	certificate [ed25519.SignatureSize]byte // by Newsroom, of Serial and once
-	signature   [ed25519.SignatureSize]byte // by once, of Client
+	oneTimeKey  [ed25519.PublicKeySize]byte
+	certificate [ed25519.SignatureSize]byte // by Newsroom, of Serial and oneTimeKey
+	signature   [ed25519.SignatureSize]byte // by oneTimeKey, of Client
 	consent     [ed25519.SignatureSize]byte // by Client, of the invitation
 }
 
 // EnrolmentSize is the length of [Enrolment.Bytes].
 const EnrolmentSize = 3*ed25519.PublicKeySize + 4 + 3*ed25519.SignatureSize
 
-func (e Enrolment) certified(id [32]byte) []byte { return e.message("lanternwall/v1 invitation", id) }
+func (e Enrolment) certificateMessage(id [32]byte) []byte {
+	return e.message("lanternwall/v1 invitation", id)
+}
 
-func (e Enrolment) signed(id [32]byte) []byte {
+func (e Enrolment) signedMessage(id [32]byte) []byte {
 	return append(e.message("lanternwall/v1 enrolment", id), e.Client...)
 }
 
-func (e Enrolment) consented(id [32]byte) []byte { return e.message("lanternwall/v1 consent", id) }
+func (e Enrolment) consentMessage(id [32]byte) []byte { return e.message("lanternwall/v1 consent", id) }
 
 func (e Enrolment) message(label string, id [32]byte) []byte {
-	return slices.Concat([]byte(label), id[:], e.Newsroom, binary.BigEndian.AppendUint32(nil, e.Serial), e.once[:])
+	serial := binary.BigEndian.AppendUint32(nil, e.Serial)
+	return slices.Concat([]byte(label), id[:], e.Newsroom, serial, e.oneTimeKey[:])
 }
 
 // Bytes encodes the enrolment.
 func (e Enrolment) Bytes() []byte {
 	return slices.Concat(e.Newsroom, binary.BigEndian.AppendUint32(nil, e.Serial),
-		e.once[:], e.certificate[:], e.Client, e.signature[:], e.consent[:])
+		e.oneTimeKey[:], e.certificate[:], e.Client, e.signature[:], e.consent[:])
 }
 
 // ParseEnrolment decodes an enrolment without verifying it.
 func ParseEnrolment(b []byte) (Enrolment, error) {
 	e := Enrolment{Newsroom: make([]byte, ed25519.PublicKeySize), Client: make([]byte, ed25519.PublicKeySize)}
 	s := cryptobyte.String(b)
-	if !s.CopyBytes(e.Newsroom) || !s.ReadUint32(&e.Serial) || !s.CopyBytes(e.once[:]) ||
+	if !s.CopyBytes(e.Newsroom) || !s.ReadUint32(&e.Serial) || !s.CopyBytes(e.oneTimeKey[:]) ||
 		!s.CopyBytes(e.certificate[:]) || !s.CopyBytes(e.Client) || !s.CopyBytes(e.signature[:]) ||
 		!s.CopyBytes(e.consent[:]) || !s.Empty() {
 		return Enrolment{}, errors.New("malformed enrolment")
@@ -184,9 +188,9 @@ func ParseEnrolment(b []byte) (Enrolment, error) {
 func (e Enrolment) Verify(f *Federation) error {
 	id := f.ID()
 	if len(e.Newsroom) != ed25519.PublicKeySize || len(e.Client) != ed25519.PublicKeySize ||
-		!ed25519.Verify(e.Newsroom, e.certified(id), e.certificate[:]) ||
-		!ed25519.Verify(e.once[:], e.signed(id), e.signature[:]) ||
-		!ed25519.Verify(e.Client, e.consented(id), e.consent[:]) {
+		!ed25519.Verify(e.Newsroom, e.certificateMessage(id), e.certificate[:]) ||
+		!ed25519.Verify(e.oneTimeKey[:], e.signedMessage(id), e.signature[:]) ||
+		!ed25519.Verify(e.Client, e.consentMessage(id), e.consent[:]) {
 		return errors.New("the invitation is not valid in this federation; ask your newsroom for another")
 	}
 	return nil

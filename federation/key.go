@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// A ServerKey is the secret half of a [Server]'s card. Each use has a key of
-// its own, because three of them sign formats that are not ours to label.
+// A ServerKey is the secret half of a [Server]'s card. Each use has a key of its own, because
+// three of the keys sign other projects' formats, to which we can add no domain separator.
 type ServerKey struct {
 	Identity, Order, Log, Witness ed25519.PrivateKey
 }
@@ -27,11 +27,14 @@ func newKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed)
 }
 
-func public(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
+func publicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 // Card returns a card with k's public keys, and no name or addresses yet.
 func (k *ServerKey) Card() Server {
-	return Server{Identity: public(k.Identity), Order: public(k.Order), Log: public(k.Log), Witness: public(k.Witness)}
+	return Server{
+		Identity: publicKey(k.Identity), Order: publicKey(k.Order),
+		Log: publicKey(k.Log), Witness: publicKey(k.Witness),
+	}
 }
 
 // Number returns the number of the server whose card has all of key's keys.

@@ -33,7 +33,7 @@ const (
 )
 
 // A Ticket is a value that the ledger replaces whenever it expires members, and that
-// nobody can foresee. So a signature on it cannot be saved for a later absence.
+// nobody can predict. So a signature on a ticket cannot be saved for a later absence.
 type Ticket [16]byte
 
 // A RejoinRequest asks the ledger for a new number for a member that has expired.
@@ -43,24 +43,24 @@ type RejoinRequest struct {
 	Signature [ed25519.SignatureSize]byte
 }
 
-// NewRejoinRequest signs a return with the member's key.
+// NewRejoinRequest signs a rejoin request with the member's key.
 func NewRejoinRequest(f *Federation, client ed25519.PrivateKey, ticket Ticket) RejoinRequest {
-	r := RejoinRequest{Client: [32]byte(public(client)), Ticket: ticket}
-	copy(r.Signature[:], ed25519.Sign(client, r.signed(f)))
+	r := RejoinRequest{Client: [32]byte(publicKey(client)), Ticket: ticket}
+	copy(r.Signature[:], ed25519.Sign(client, r.signedMessage(f)))
 	return r
 }
 
-func (r RejoinRequest) signed(f *Federation) []byte {
+func (r RejoinRequest) signedMessage(f *Federation) []byte {
 	id := f.ID()
 	return slices.Concat([]byte("lanternwall/v1 return"), id[:], r.Ticket[:])
 }
 
 // Verify reports whether the member signed it.
 func (r RejoinRequest) Verify(f *Federation) bool {
-	return ed25519.Verify(r.Client[:], r.signed(f), r.Signature[:])
+	return ed25519.Verify(r.Client[:], r.signedMessage(f), r.Signature[:])
 }
 
-// Walk writes the return, or reads it.
+// Walk writes the request, or reads it.
 func (r *RejoinRequest) Walk(c *coder.Coder) {
 	c.Fixed(r.Client[:])
 	c.Fixed(r.Ticket[:])
@@ -76,12 +76,12 @@ type Cancellation struct {
 
 // NewCancellation signs a cancellation with the newsroom's key.
 func NewCancellation(f *Federation, newsroom ed25519.PrivateKey, first, last int) Cancellation {
-	c := Cancellation{Newsroom: [32]byte(public(newsroom)), First: first, Last: last}
-	copy(c.Signature[:], ed25519.Sign(newsroom, c.signed(f)))
+	c := Cancellation{Newsroom: [32]byte(publicKey(newsroom)), First: first, Last: last}
+	copy(c.Signature[:], ed25519.Sign(newsroom, c.signedMessage(f)))
 	return c
 }
 
-func (c Cancellation) signed(f *Federation) []byte {
+func (c Cancellation) signedMessage(f *Federation) []byte {
 	id := f.ID()
 	b := slices.Concat([]byte("lanternwall/v1 cancellation"), id[:])
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(c.First)), uint32(c.Last))
@@ -89,7 +89,7 @@ func (c Cancellation) signed(f *Federation) []byte {
 
 // Verify reports whether the newsroom signed it.
 func (c Cancellation) Verify(f *Federation) bool {
-	return ed25519.Verify(c.Newsroom[:], c.signed(f), c.Signature[:])
+	return ed25519.Verify(c.Newsroom[:], c.signedMessage(f), c.Signature[:])
 }
 
 // Walk writes the cancellation, or reads it.
@@ -101,7 +101,7 @@ func (c *Cancellation) Walk(w *coder.Coder) {
 	w.Require(1 <= c.First && c.First <= c.Last && c.Last <= MaxQuota)
 }
 
-// A InvitationState is what has become of an invitation. It only ever moves down this list.
+// An InvitationState is what has become of an invitation. It only ever moves down this list.
 // It does not show whether a member is taking part.
 type InvitationState uint8
 
@@ -112,6 +112,6 @@ const (
 	InvitationRemoved // by five operators' votes, after it was used
 )
 
-func (f InvitationState) String() string {
-	return [...]string{"unused", "cancelled", "used", "removed"}[f]
+func (s InvitationState) String() string {
+	return [...]string{"unused", "cancelled", "used", "removed"}[s]
 }

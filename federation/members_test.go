@@ -40,14 +40,15 @@ func TestACancellationNamesSerialsThatCanBe(t *testing.T) {
 	}
 }
 
-func TestAReturnAndACancellationAreForOneFederation(t *testing.T) {
+func TestARejoinRequestAndACancellationAreForOneFederation(t *testing.T) {
 	ours, other := federationtest.New(federationtest.Options{}), federationtest.New(federationtest.Options{})
 	r := federation.NewRejoinRequest(ours.Federation, ours.NewsroomKey, federation.Ticket{1})
 	c := federation.NewCancellation(ours.Federation, ours.NewsroomKey, 1, 1)
 	if !r.Verify(ours.Federation) || !c.Verify(ours.Federation) || r.Verify(other.Federation) || c.Verify(other.Federation) {
 		t.Error("they verify in the wrong federation")
 	}
-	if r.Ticket[0]++; r.Verify(ours.Federation) {
+	r.Ticket[0]++
+	if r.Verify(ours.Federation) {
 		t.Error("a return verifies with another ticket")
 	}
 }

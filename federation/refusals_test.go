@@ -45,7 +45,8 @@ func TestValidateRefuses(t *testing.T) {
 		},
 	} {
 		f := federationtest.New(federationtest.Options{Tables: federation.Whole}).Federation
-		if spoil(f); f.Validate() == nil {
+		spoil(f)
+		if f.Validate() == nil {
 			t.Errorf("%s: valid", name)
 		}
 	}

@@ -31,7 +31,7 @@ type Change struct {
 type Succession struct {
 	Change
 	First        uint64   // the new era's first round
-	SnapshotHash [32]byte // the hash of its first ledger
+	SnapshotHash [32]byte // the hash of the new era's first ledger snapshot
 
 	// Signatures are by the identity keys of the era that ends. They are indexed by
 	// server-1, and nil where absent.
@@ -41,9 +41,9 @@ type Succession struct {
 // An era is what a federation knows of itself once it has changed.
 type era struct {
 	Succession
-	before    *Federation
-	number    int
-	id, first [32]byte // its own ID, and the founding era's
+	previous       *Federation
+	number         int
+	id, foundingID [32]byte // this era's ID, and the founding era's
 }
 
 // Era returns how many times f has changed.
@@ -78,7 +78,7 @@ func (f *Federation) LastSuccession() Succession {
 // from its era's first on.
 func (f *Federation) At(round uint64) *Federation {
 	for round < f.LastSuccession().First {
-		f = f.era.before
+		f = f.era.previous
 	}
 	return f
 }
@@ -88,7 +88,7 @@ func (f *Federation) Eras() []*Federation {
 	if f.era == nil {
 		return []*Federation{f}
 	}
-	return append(f.era.before.Eras(), f)
+	return append(f.era.previous.Eras(), f)
 }
 
 // Extends reports whether f is in the same era as earlier, or in one that follows from it.
@@ -116,13 +116,14 @@ func (c Change) ID() [32]byte {
 	return sha256.Sum256(b.BytesOrPanic())
 }
 
-// Alike reports whether votes for c and o count together.
-func (c Change) Alike(o Change) bool { return c.ID() == o.ID() }
+// Equal reports whether c and o are the same change, so that votes for them count together.
+func (c Change) Equal(o Change) bool { return c.ID() == o.ID() }
 
 func (c Change) addTo(b *cryptobyte.Builder) {
 	b.AddUint64(uint64(c.Period.Milliseconds()))
 	b.AddUint32(uint32(c.MinCrowd))
-	if b.AddUint8(uint8(c.Seat)); c.Seat != 0 {
+	b.AddUint8(uint8(c.Seat))
+	if c.Seat != 0 {
 		c.Card.addTo(b)
 	}
 }
@@ -137,15 +138,15 @@ func (f *Federation) Allows(c Change) error {
 	case c.Seat == 0 && c.Period == f.Period && c.MinCrowd == f.MinCrowd:
 		return errors.New("that would change nothing: name a new card, period or minimum crowd")
 	case c.Seat != 0:
-		if err := f.admits(c.Card); err != nil {
+		if err := f.checkNewCard(c.Card); err != nil {
 			return err
 		}
 	}
 	return validateRules(c.Period, c.MinCrowd)
 }
 
-// admits refuses a key that the federation has ever had. A retired one may have leaked.
-func (f *Federation) admits(card Server) error {
+// checkNewCard refuses a key that the federation has ever had. A retired key may have leaked.
+func (f *Federation) checkNewCard(card Server) error {
 	if err := card.Validate(); err != nil {
 		return fmt.Errorf("the new card is not valid (%w): ask for the card.toml that `lanternwall init` made", err)
 	}
@@ -153,7 +154,7 @@ func (f *Federation) admits(card Server) error {
 	for _, n := range f.Newsrooms {
 		known = append(known, n.Key)
 	}
-	for ; f.era != nil; f = f.era.before {
+	for ; f.era != nil; f = f.era.previous {
 		known = append(known, f.era.Card.keys()...)
 	}
 	for _, s := range f.Servers {
@@ -168,7 +169,8 @@ func (f *Federation) admits(card Server) error {
 	return nil
 }
 
-// nextID returns the ID of the era that s would begin. Like the first, it leaves out addresses.
+// nextID returns the ID of the era that s would begin. Like [Federation.ID], it leaves out
+// addresses.
 func (f *Federation) nextID(s Succession) [32]byte {
 	b, id := cryptobyte.NewBuilder([]byte("lanternwall/v1 era")), f.EraID()
 	b.AddBytes(id[:])
@@ -178,20 +180,20 @@ func (f *Federation) nextID(s Succession) [32]byte {
 	return sha256.Sum256(b.BytesOrPanic())
 }
 
-func (f *Federation) endorsed(s Succession) []byte {
+func (f *Federation) successionMessage(s Succession) []byte {
 	id := f.nextID(s)
 	return append([]byte("lanternwall/v1 succession"), id[:]...)
 }
 
 // SignSuccession returns a server's signature on a succession to f. A server must sign
-// only the one that its log has fixed.
+// only the succession that its log has fixed.
 func (f *Federation) SignSuccession(key *ServerKey, s Succession) []byte {
-	return ed25519.Sign(key.Identity, f.endorsed(s))
+	return ed25519.Sign(key.Identity, f.successionMessage(s))
 }
 
 // VerifySuccession reports whether signature is that server's, on a succession to f.
 func (f *Federation) VerifySuccession(server int, s Succession, signature []byte) bool {
-	return ed25519.Verify(f.Server(server).Identity, f.endorsed(s), signature)
+	return ed25519.Verify(f.Server(server).Identity, f.successionMessage(s), signature)
 }
 
 // NextEra returns the federation in its next era, if five of f's servers have signed s.
@@ -207,7 +209,8 @@ func (f *Federation) NextEra(s Succession) (*Federation, error) {
 		if signature == nil {
 			continue
 		}
-		if signers++; !f.VerifySuccession(i+1, s, signature) {
+		signers++
+		if !f.VerifySuccession(i+1, s, signature) {
 			return nil, fmt.Errorf("the signature of server %d is false", i+1)
 		}
 	}
@@ -216,58 +219,61 @@ func (f *Federation) NextEra(s Succession) (*Federation, error) {
 	}
 	next := *f
 	next.Period, next.MinCrowd = s.Period, s.MinCrowd
-	next.era = &era{Succession: s, before: f, number: f.Era() + 1, id: f.nextID(s), first: f.ID()}
+	next.era = &era{Succession: s, previous: f, number: f.Era() + 1, id: f.nextID(s), foundingID: f.ID()}
 	if s.Seat != 0 {
 		next.Servers[s.Seat-1] = s.Card
 	}
 	return &next, nil
 }
 
-// newest returns a card of any era, with its present addresses if it still has its seat.
-func (f *Federation) newest(seat int, card Server) Server {
-	if now := f.Server(seat); now.Identity.Equal(card.Identity) {
-		return now
+// currentCard returns a card of any era, with its present addresses if it still has its seat.
+func (f *Federation) currentCard(seat int, card Server) Server {
+	if current := f.Server(seat); current.Identity.Equal(card.Identity) {
+		return current
 	}
 	return card
 }
 
 type successionFile struct {
-	First      uint64      `toml:"first_round"`
-	Period     string      `toml:"period"`
-	MinCrowd   int         `toml:"min_crowd"`
-	Bequest    key32       `toml:"bequest"`
-	Signatures []string    `toml:"signatures,multiline"`
-	Seat       int         `toml:"seat,omitempty"`
-	Card       *serverFile `toml:"server,omitempty"`
+	First        uint64      `toml:"first_round"`
+	Period       string      `toml:"period"`
+	MinCrowd     int         `toml:"min_crowd"`
+	SnapshotHash base64Key   `toml:"bequest"`
+	Signatures   []string    `toml:"signatures,multiline"`
+	Seat         int         `toml:"seat,omitempty"`
+	Card         *serverFile `toml:"server,omitempty"`
 }
 
 func (f *Federation) successionFiles() (files []successionFile) {
-	for _, then := range f.Eras()[1:] {
-		s := then.LastSuccession()
-		file := successionFile{First: s.First, Period: s.Period.String(), MinCrowd: s.MinCrowd, Bequest: encodeKey(s.SnapshotHash[:]), Seat: s.Seat}
+	for _, inEra := range f.Eras()[1:] {
+		s := inEra.LastSuccession()
+		file := successionFile{First: s.First, Period: s.Period.String(), MinCrowd: s.MinCrowd,
+			SnapshotHash: encodeKey(s.SnapshotHash[:]), Seat: s.Seat}
 		for _, signature := range s.Signatures {
 			file.Signatures = append(file.Signatures, strictBase64.EncodeToString(signature))
 		}
 		if s.Seat != 0 {
-			file.Card = new(f.newest(s.Seat, s.Card).file())
+			file.Card = new(f.currentCard(s.Seat, s.Card).file())
 		}
 		files = append(files, file)
 	}
 	return files
 }
 
-func (file successionFile) follow(f *Federation) (*Federation, error) {
+func (file successionFile) nextEra(f *Federation) (*Federation, error) {
 	period, err := time.ParseDuration(file.Period)
-	if err != nil || file.Bequest.bytes() == nil || len(file.Signatures) != Size || (file.Seat == 0) != (file.Card == nil) {
+	if err != nil || file.SnapshotHash.bytes() == nil || len(file.Signatures) != Size ||
+		(file.Seat == 0) != (file.Card == nil) {
 		return nil, errors.New("it is malformed")
 	}
-	s := Succession{Change: Change{Seat: file.Seat, Period: period, MinCrowd: file.MinCrowd}, First: file.First, SnapshotHash: [32]byte(file.Bequest.bytes())}
+	s := Succession{Change: Change{Seat: file.Seat, Period: period, MinCrowd: file.MinCrowd},
+		First: file.First, SnapshotHash: [32]byte(file.SnapshotHash.bytes())}
 	if file.Card != nil {
 		s.Card = file.Card.server()
 	}
 	for i, text := range file.Signatures {
 		if text != "" {
-			s.Signatures[i], _ = strictBase64.DecodeString(text) // a malformed one fails as a false one does
+			s.Signatures[i], _ = strictBase64.DecodeString(text) // if malformed, it fails to verify
 		}
 	}
 	return f.NextEra(s)

@@ -14,7 +14,7 @@ const (
 	// Whole tables are sent cell by cell.
 	Whole Tables = "whole"
 
-	// DefaultTables is the kind that a new federation gets unless it asks for one.
+	// DefaultTables is the kind that a new federation gets unless it asks for a kind.
 	DefaultTables = Factored
 )
 
@@ -52,27 +52,27 @@ func (f *Federation) SetDefaults() {
 	}
 	if f.Ceiling == 0 {
 		// The links that the guide asks for carry a full crowd's tables at a capacity of 1,000.
-		// Past that, a table that grew would push clients out, so posts take turns instead.
+		// Past that capacity, a table that grew would push clients out, so posts take turns instead.
 		f.Ceiling = max(f.Capacity, min(2*f.Capacity, 1000))
 	}
 }
 
 func (f *Federation) validateTables() error {
-	most := MaxCapacity
+	maxCapacity := MaxCapacity
 	if f.Tables == Factored {
-		most = MaxWidth
+		maxCapacity = MaxWidth
 	}
 	switch {
-	case f.Capacity < 1 || f.Capacity > most:
-		return fmt.Errorf("the capacity must be from 1 to %d", most)
+	case f.Capacity < 1 || f.Capacity > maxCapacity:
+		return fmt.Errorf("the capacity must be from 1 to %d", maxCapacity)
 	case f.Tables != Whole:
 		if f.QuietCapacity != 0 || f.Ceiling != 0 {
 			return errors.New("only whole tables have a quiet capacity and a ceiling: leave them out")
 		}
 	case f.QuietCapacity < 1 || f.QuietCapacity > f.Capacity:
 		return errors.New("the quiet capacity must be from 1 to the capacity")
-	case f.Ceiling < f.Capacity || f.Ceiling > most:
-		return fmt.Errorf("the ceiling must be from the capacity to %d", most)
+	case f.Ceiling < f.Capacity || f.Ceiling > maxCapacity:
+		return fmt.Errorf("the ceiling must be from the capacity to %d", maxCapacity)
 	}
 	return nil
 }

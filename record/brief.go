@@ -20,35 +20,36 @@ type Brief struct {
 	Record Record // with no Posts
 	Listed int    // how many posts the round has
 
-	posts, digests [32]byte // the leaf's hashes of those two lists
-	proof          Proof
-	cosignatures   [servers][]byte // indexed by server-1, and nil where absent
+	postsHash, digestsHash [32]byte // the leaf's hashes of the posts and of their digests
+	proof                  Proof
+	cosignatures           [numServers][]byte // indexed by server-1, and nil where absent
 }
 
 // Brief returns the round's brief, with no more cosignatures than it needs.
 func (r *Round) Brief(fed *federation.Federation) *Brief {
-	b := r.unsigned(fed)
+	b := r.unsignedBrief(fed)
 	b.proof = r.Proof
-	_, lines, _ := split(r.Checkpoint) // if it is malformed, the brief does not verify either
-	signers := present(lines)
+	_, lines, _ := splitCheckpoint(r.Checkpoint) // if it is malformed, the brief does not verify either
+	signers := signersOf(lines)
 	for _, server := range signers[:min(len(signers), federation.Quorum)] {
 		b.cosignatures[server-1] = witnessSignature(fed.At(r.Number), server, lines[server-1])
 	}
 	return b
 }
 
-// unsigned returns the part of a brief that its leaf is made of.
-func (r *Record) unsigned(fed *federation.Federation) *Brief {
+// unsignedBrief returns the part of a brief that its leaf is made of.
+func (r *Record) unsignedBrief(fed *federation.Federation) *Brief {
 	hashes := r.postHashes(fed)
 	b := &Brief{Record: *r, Listed: len(r.Posts),
-		posts: hashBytes(postsLabel, fed.ID(), hashes), digests: hashBytes(digestsLabel, fed.ID(), digestsOf(hashes))}
+		postsHash:   hashBytes(postsLabel, fed.ID(), hashes),
+		digestsHash: hashBytes(digestsLabel, fed.ID(), digestsOf(hashes))}
 	b.Record.Posts = nil
 	return b
 }
 
 // Verify checks that five or more servers co-signed the round that b stands for.
 func (b *Brief) Verify(fed *federation.Federation) error {
-	signers := present(b.cosignatures)
+	signers := signersOf(b.cosignatures)
 	if len(signers) < federation.Quorum {
 		return fmt.Errorf("round %d has %d co-signers, and needs %d", b.Record.Number, len(signers), federation.Quorum)
 	}
@@ -65,7 +66,7 @@ func (b *Brief) leafHash(fed *federation.Federation) tlog.Hash { return tlog.Rec
 
 // CheckDigests returns an error unless digests are exactly the round's.
 func (b *Brief) CheckDigests(fed *federation.Federation, digests Digests) error {
-	if len(digests) != DigestSize*b.Listed || hashBytes(digestsLabel, fed.ID(), digests) != b.digests {
+	if len(digests) != DigestSize*b.Listed || hashBytes(digestsLabel, fed.ID(), digests) != b.digestsHash {
 		return fmt.Errorf("these are not the digests of round %d", b.Record.Number)
 	}
 	return nil
@@ -92,7 +93,7 @@ func (b *Brief) WithPosts(fed *federation.Federation, encoded []byte) (*Record, 
 		return nil, nil, err
 	}
 	hashes := r.postHashes(fed)
-	if hashBytes(postsLabel, fed.ID(), hashes) != b.posts {
+	if hashBytes(postsLabel, fed.ID(), hashes) != b.postsHash {
 		return nil, nil, fmt.Errorf("these are not the posts of round %d", r.Number)
 	}
 	return &r, digestsOf(hashes), nil
@@ -106,11 +107,11 @@ func (b *Brief) Bytes(previous *Brief) []byte {
 	b.Record.addNumbers(&out)
 	b.Record.addConvicted(&out)
 	out.AddUint32(uint32(b.Listed))
-	out.AddBytes(b.posts[:])
-	out.AddBytes(b.digests[:])
+	out.AddBytes(b.postsHash[:])
+	out.AddBytes(b.digestsHash[:])
 
 	keys, known := b.Record.Next.SealingKeys, previous.sealingKeys()
-	changed := setOf(func(i int) bool { return !bytes.Equal(keys[i], known[i]) })
+	changed := serverBitmap(func(i int) bool { return !bytes.Equal(keys[i], known[i]) })
 	out.AddUint8(changed)
 	for i, key := range keys {
 		if changed>>i&1 == 1 {
@@ -121,7 +122,7 @@ func (b *Brief) Bytes(previous *Brief) []byte {
 	if previous == nil {
 		addProof(&out, b.proof)
 	}
-	out.AddUint8(setOf(func(i int) bool { return b.cosignatures[i] != nil }))
+	out.AddUint8(serverBitmap(func(i int) bool { return b.cosignatures[i] != nil }))
 	for _, signature := range b.cosignatures {
 		out.AddBytes(signature)
 	}
@@ -134,10 +135,10 @@ func ParseBrief(fed *federation.Federation, encoded []byte, previous *Brief) (*B
 	b, s := new(Brief), cryptobyte.String(encoded)
 	r := &b.Record
 	ok := len(encoded) <= MaxBrief && r.readNumbers(&s) && r.readConvicted(&s) && readInt(&s, &b.Listed) &&
-		s.CopyBytes(b.posts[:]) && s.CopyBytes(b.digests[:])
+		s.CopyBytes(b.postsHash[:]) && s.CopyBytes(b.digestsHash[:])
 
 	r.Next.SealingKeys = previous.sealingKeys()
-	ok = ok && readSet(&s, func(i int) bool {
+	ok = ok && readServerBitmap(&s, func(i int) bool {
 		r.Next.SealingKeys[i] = nil
 		return readBytes(&s, &r.Next.SealingKeys[i])
 	})
@@ -147,13 +148,14 @@ func ParseBrief(fed *federation.Federation, encoded []byte, previous *Brief) (*B
 		ok = ok && r.Number == previous.Record.Number+1
 		b.proof = nextProof(previous.Record.Number, previous.leafHash(fed), previous.proof)
 	}
-	ok = ok && readSet(&s, func(i int) bool {
+	ok = ok && readServerBitmap(&s, func(i int) bool {
 		b.cosignatures[i] = make([]byte, cosignatureSize)
 		return s.CopyBytes(b.cosignatures[i])
 	})
 
 	// Encoding it again refuses trailing bytes, and a key that was sent needlessly.
-	if !ok || len(b.proof) != bits.OnesCount64(r.Number) || b.Listed > MaxPosts || !bytes.Equal(b.Bytes(previous), encoded) {
+	if !ok || len(b.proof) != bits.OnesCount64(r.Number) || b.Listed > MaxPosts ||
+		!bytes.Equal(b.Bytes(previous), encoded) {
 		return nil, errors.New("the brief is cut short or malformed")
 	}
 	if err := r.check(); err != nil {
@@ -163,28 +165,28 @@ func ParseBrief(fed *federation.Federation, encoded []byte, previous *Brief) (*B
 }
 
 // sealingKeys returns the keys in b's terms, or none if b is nil.
-func (b *Brief) sealingKeys() (keys [servers][]byte) {
+func (b *Brief) sealingKeys() (keys [numServers][]byte) {
 	if b != nil {
 		keys = b.Record.Next.SealingKeys
 	}
 	return keys
 }
 
-// setOf returns a byte whose bit i says whether server i+1 is a member.
-func setOf(member func(i int) bool) (set uint8) {
-	for i := range servers {
-		if member(i) {
+// serverBitmap returns a byte whose bit i is isSet(i). Bit i stands for server i+1.
+func serverBitmap(isSet func(i int) bool) (set uint8) {
+	for i := range numServers {
+		if isSet(i) {
 			set |= 1 << i
 		}
 	}
 	return set
 }
 
-// readSet reads what setOf made, and calls read for each member in turn.
-func readSet(s *cryptobyte.String, read func(i int) bool) bool {
+// readServerBitmap reads what serverBitmap made, and calls read for each set bit in turn.
+func readServerBitmap(s *cryptobyte.String, read func(i int) bool) bool {
 	var set uint8
 	ok := s.ReadUint8(&set)
-	for i := range servers {
+	for i := range numServers {
 		ok = ok && (set>>i&1 == 0 || read(i))
 	}
 	return ok

@@ -25,7 +25,8 @@ func TestBriefsChainFromRoundToRound(t *testing.T) {
 		sent := log.Add(r, 1, 2, 4, 5, 6, 7).Brief(fed)
 		encoded := sent.Bytes(previous)
 		got, err := record.ParseBrief(fed, encoded, previous)
-		if r.Posts = nil; err != nil || got.Verify(fed) != nil || !reflect.DeepEqual(got.Record, r) || got.Listed != 2 {
+		r.Posts = nil
+		if err != nil || got.Verify(fed) != nil || !reflect.DeepEqual(got.Record, r) || got.Listed != 2 {
 			t.Fatalf("round %d: %+v, %v", n, got, err)
 		}
 		if rest := len(encoded) - len(keys[n%7]); rest > 513 {

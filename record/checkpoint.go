@@ -18,8 +18,8 @@ import (
 // A checkpoint is a C2SP signed note to which each co-signer adds two lines: a
 // log signature, named after the origin, and a tlog-cosignature. Generic note
 // libraries skip lines they do not know and read the clock to sign. We accept
-// one spelling only and take the time as an argument, so the few lines are
-// written here, and the tests hold them against those libraries.
+// only one encoding and take the time as an argument, so the few lines are
+// written here, and the tests compare them with those libraries.
 
 // Signature types of c2sp.org/signed-note.
 const (
@@ -50,7 +50,8 @@ func (k noteKey) id() []byte {
 
 // String returns the key as a note verifier key.
 func (k noteKey) String() string {
-	return fmt.Sprintf("%s+%x+%s", k.name, k.id(), base64.StdEncoding.EncodeToString(append([]byte{k.kind}, k.public...)))
+	key := base64.StdEncoding.EncodeToString(append([]byte{k.kind}, k.public...))
+	return fmt.Sprintf("%s+%x+%s", k.name, k.id(), key)
 }
 
 func (k noteKey) line(signature []byte) []byte {
@@ -66,7 +67,7 @@ func (k noteKey) signature(line []byte, size int) ([]byte, bool) {
 	return b[4:], bytes.Equal(line, k.line(b[4:]))
 }
 
-func cosigned(seconds uint64, body []byte) []byte {
+func cosignedMessage(seconds uint64, body []byte) []byte {
 	return fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", seconds, body)
 }
 
@@ -81,14 +82,15 @@ func Cosign(fed *federation.Federation, key *federation.ServerKey, body []byte, 
 		return nil, ErrOtherFederation
 	}
 	seconds := uint64(max(now.Unix(), 1))
-	cosignature := append(binary.BigEndian.AppendUint64(nil, seconds), ed25519.Sign(key.Witness, cosigned(seconds, body))...)
+	signature := ed25519.Sign(key.Witness, cosignedMessage(seconds, body))
+	cosignature := append(binary.BigEndian.AppendUint64(nil, seconds), signature...)
 	log, witness := noteKeys(fed, origin(body), server)
 	return append(log.line(ed25519.Sign(key.Log, body)), witness.line(cosignature)...), nil
 }
 
 // VerifyCosignature checks that lines are what [Cosign] gave that server for body.
 func VerifyCosignature(fed *federation.Federation, server int, body, lines []byte) error {
-	if server < 1 || server > servers {
+	if server < 1 || server > numServers {
 		return fmt.Errorf("there is no server %d", server)
 	}
 	if origin(body) != fed.Origin() {
@@ -99,7 +101,8 @@ func VerifyCosignature(fed *federation.Federation, server int, body, lines []byt
 	}
 	key, _ := noteKeys(fed, origin(body), server)
 	line, _ := cutLine(lines)
-	if signature, ok := key.signature(line, ed25519.SignatureSize); !ok || !ed25519.Verify(key.public, body, signature) {
+	signature, ok := key.signature(line, ed25519.SignatureSize)
+	if !ok || !ed25519.Verify(key.public, body, signature) {
 		return fmt.Errorf("the log signature of server %d is false", server)
 	}
 	return nil
@@ -130,7 +133,8 @@ func verifyWitness(fed *federation.Federation, server int, body, signature []byt
 	if signature != nil {
 		// C2SP caps the time at 2^63-1; a liar must not get a line in that others refuse.
 		seconds := binary.BigEndian.Uint64(signature)
-		if 0 < seconds && seconds < 1<<63 && ed25519.Verify(fed.Server(server).Witness, cosigned(seconds, body), signature[8:]) {
+		if 0 < seconds && seconds < 1<<63 &&
+			ed25519.Verify(fed.Server(server).Witness, cosignedMessage(seconds, body), signature[8:]) {
 			return nil
 		}
 	}
@@ -139,12 +143,12 @@ func verifyWitness(fed *federation.Federation, server int, body, signature []byt
 
 // Assemble returns the checkpoint made of body and the servers' lines, indexed
 // by server-1 and nil where absent.
-func Assemble(body []byte, lines [servers][]byte) []byte {
+func Assemble(body []byte, lines [numServers][]byte) []byte {
 	return slices.Concat(body, []byte("\n"), bytes.Join(lines[:], nil))
 }
 
-// split is the inverse of Assemble. Each server appears at most once, in order.
-func split(checkpoint []byte) (body []byte, lines [servers][]byte, err error) {
+// splitCheckpoint is the inverse of Assemble. Each server appears at most once, in order.
+func splitCheckpoint(checkpoint []byte) (body []byte, lines [numServers][]byte, err error) {
 	end := bytes.Index(checkpoint, []byte("\n\n"))
 	if end < 0 {
 		return nil, lines, errors.New("the round's checkpoint is not signed")
@@ -163,7 +167,7 @@ func split(checkpoint []byte) (body []byte, lines [servers][]byte, err error) {
 	return body, lines, nil
 }
 
-func present(lines [servers][]byte) (signers []int) {
+func signersOf(lines [numServers][]byte) (signers []int) {
 	for i := range lines {
 		if lines[i] != nil {
 			signers = append(signers, i+1)
@@ -187,12 +191,13 @@ func origin(body []byte) string {
 // signature, and five of the seven cosignatures.
 func Policy(fed *federation.Federation) []byte {
 	var logs, witnesses, names strings.Builder
-	for n := 1; n <= servers; n++ {
+	for n := 1; n <= numServers; n++ {
 		url := fed.Server(n).URL
 		log, witness := noteKeys(fed, fed.Origin(), n)
 		fmt.Fprintf(&logs, "log %s %s\n", log, url)
 		fmt.Fprintf(&witnesses, "witness server-%d %s %s\n", n, witness, url)
 		fmt.Fprintf(&names, " server-%d", n)
 	}
-	return fmt.Appendf(nil, "%s\n%s\ngroup federation %d%s\nquorum federation\n", &logs, &witnesses, federation.Quorum, &names)
+	return fmt.Appendf(nil, "%s\n%s\ngroup federation %d%s\nquorum federation\n",
+		&logs, &witnesses, federation.Quorum, &names)
 }

@@ -30,7 +30,7 @@ const (
 
 	maxFixed    = 256 // numbers, lengths and hashes
 	maxPost     = 1 + MaxText + 7
-	maxKeys     = servers * (2 + math.MaxUint16)
+	maxKeys     = numServers * (2 + math.MaxUint16)
 	maxEvidence = 1 + 64*tlog.HashSize + 2 + math.MaxUint16 // a proof and a checkpoint
 
 	// MaxBrief bounds an encoded brief, and a round without its posts: 2.5 MB.
@@ -42,7 +42,7 @@ const (
 // MaxSize bounds an encoded round of so many participants, each of whom has one post at most.
 func MaxSize(participants int) int { return MaxBrief + min(participants, MaxPosts)*maxPost }
 
-// Marshal returns the record's one binary encoding, with which that of its round begins.
+// Marshal returns the record's canonical binary encoding, which is a prefix of [Round.Bytes].
 func (r *Record) Marshal() []byte {
 	var b cryptobyte.Builder
 	b.AddUint8(version)
@@ -72,7 +72,7 @@ func ParseRecord(b []byte) (*Record, error) {
 	return r, nil
 }
 
-// Bytes returns the round's one binary encoding.
+// Bytes returns the round's canonical binary encoding.
 func (r *Round) Bytes() []byte {
 	b := cryptobyte.NewBuilder(r.Marshal())
 	addProof(b, r.Proof)
@@ -99,7 +99,7 @@ func ParseRound(b []byte) (*Round, error) {
 }
 
 // check enforces the rules that make the encoding unambiguous: a value that
-// passes survives Bytes and ParseRound unchanged, so no other has its leaf.
+// passes survives Bytes and ParseRound unchanged, so no other value has the same leaf.
 func (r *Round) check() error {
 	if len(r.Proof) != bits.OnesCount64(r.Number) || len(r.Checkpoint) > math.MaxUint16 {
 		return errors.New("the round's proof or checkpoint has the wrong length")
@@ -138,7 +138,8 @@ func (r *Record) check() error {
 }
 
 func badNotice(p Post) bool {
-	return isNotice(p) && (p != Post{Withheld: p.Withheld} || p.Withheld.Reason != "" && CheckReason(p.Withheld.Reason) != nil)
+	return isNotice(p) &&
+		(p != Post{Withheld: p.Withheld} || p.Withheld.Reason != "" && CheckReason(p.Withheld.Reason) != nil)
 }
 
 var errText = fmt.Errorf("one of the round's posts is not 1 to %d bytes of UTF-8", MaxText)
@@ -238,7 +239,8 @@ func (r *Record) readPosts(s *cryptobyte.String) bool {
 		if bytes.HasPrefix(*s, []byte{0}) {
 			var notice Notice
 			var reason cryptobyte.String
-			if s.Skip(1); !s.CopyBytes(notice.Hash[:]) || !s.ReadUint8LengthPrefixed(&reason) {
+			s.Skip(1)
+			if !s.CopyBytes(notice.Hash[:]) || !s.ReadUint8LengthPrefixed(&reason) {
 				return false
 			}
 			notice.Reason = string(reason)
@@ -292,7 +294,7 @@ func readTime(s *cryptobyte.String, out *time.Time) bool {
 	return ok
 }
 
-// readBytes copies a string with a two-byte length. An empty one is left nil.
+// readBytes copies a string with a two-byte length. An empty string is left nil.
 func readBytes(s *cryptobyte.String, out *[]byte) bool {
 	var b cryptobyte.String
 	ok := s.ReadUint16LengthPrefixed(&b)

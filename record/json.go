@@ -30,10 +30,10 @@ type jsonRound struct {
 	Nonces       []string     `json:"nonces"`
 	Sum          []byte       `json:"sum"`
 	Next         struct {
-		Deadline    time.Time       `json:"deadline"`
-		Capacity    int             `json:"capacity"`
-		Chance      uint32          `json:"chance"`
-		SealingKeys [servers][]byte `json:"sealing_keys"`
+		Deadline    time.Time          `json:"deadline"`
+		Capacity    int                `json:"capacity"`
+		Chance      uint32             `json:"chance"`
+		SealingKeys [numServers][]byte `json:"sealing_keys"`
 	} `json:"next"`
 	Proof      Proof  `json:"proof"`
 	Checkpoint string `json:"checkpoint"`
@@ -99,7 +99,7 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	}}
 	copy(round.Sum[:], j.Sum)
 	for i, text := range j.Posts {
-		nonce, _ := strconv.ParseUint(j.Nonces[i], 16, 56) // a bad one does not encode back
+		nonce, _ := strconv.ParseUint(j.Nonces[i], 16, 56) // a bad nonce does not encode back
 		round.Posts = append(round.Posts, Post{Text: text, Nonce: nonce})
 	}
 	for _, n := range j.Withheld {

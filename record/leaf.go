@@ -25,7 +25,7 @@ const numbersSize = 8 + 1 + 3*4 + 32 + 8 + 8 + 4 + 4
 
 // Leaf returns the record's entry in the transparency log. Hashes stand for its
 // lists: the convicted, the sealing keys, the posts' own hashes, and their digests.
-func (r *Record) Leaf(fed *federation.Federation) []byte { return r.unsigned(fed).leaf(fed) }
+func (r *Record) Leaf(fed *federation.Federation) []byte { return r.unsignedBrief(fed).leaf(fed) }
 
 func (brief *Brief) leaf(fed *federation.Federation) []byte {
 	id, r := fed.ID(), &brief.Record
@@ -38,9 +38,9 @@ func (brief *Brief) leaf(fed *federation.Federation) []byte {
 	for _, hash := range [][32]byte{
 		hashList("lanternwall/v1 record convicted\x00", id, r.addConvicted),
 		// Five keys may be the same in two eras. This keeps a round from verifying for
-		// someone who would take its terms by the rules of an earlier one.
+		// someone who would read its terms by the rules of an earlier era.
 		hashList("lanternwall/v1 record sealing keys\x00", fed.At(r.Number).EraID(), r.addSealingKeys),
-		brief.posts, brief.digests,
+		brief.postsHash, brief.digestsHash,
 	} {
 		b.AddBytes(hash[:])
 	}

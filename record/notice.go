@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-// MaxReason is the length of a notice's longest reason, in bytes. With it a
+// MaxReason is the length of a notice's longest reason, in bytes. With such a reason a
 // notice takes no more room than the longest post.
 const MaxReason = 128
 
@@ -18,9 +18,9 @@ const MaxReason = 128
 type Notice struct {
 	Hash [32]byte // the post's, which the co-signatures cover
 
-	// Reason is why the copy's keeper withholds the text, or empty if they would
-	// show it and have not found it. Nobody has signed it: it is that keeper's word,
-	// and may hold whatever a post may.
+	// Reason is why the copy's operator withholds the text. It is empty if the operator
+	// would show the text, but has not found it. Nobody has signed the reason, and like a
+	// post it may hold hostile text.
 	Reason string
 }
 
@@ -30,7 +30,8 @@ func CheckReason(reason string) error {
 	case reason == "":
 		return errors.New("the reason is empty: say why the post is withheld, in words for its readers")
 	case len(reason) > MaxReason:
-		return fmt.Errorf("the reason is %d bytes long: shorten it to %d or fewer, perhaps with the address of a page that says more", len(reason), MaxReason)
+		return fmt.Errorf("the reason is %d bytes long: shorten it to %d or fewer, perhaps with the address of a page that says more",
+			len(reason), MaxReason)
 	case !utf8.ValidString(reason):
 		return errors.New("the reason is not valid UTF-8: retype it")
 	}

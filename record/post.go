@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-// A Padded is a post in a form of one size, which can be handled without looking
+// A Padded is a post in a fixed-size form, which can be handled without looking
 // at its length. With a Length of zero it is no post.
 type Padded struct {
 	Length uint8
@@ -16,7 +16,7 @@ type Padded struct {
 	Nonce  uint64
 }
 
-// Pad pads a post that has passed [CheckText]. Its time shows the length.
+// Pad pads a post that has passed [CheckText]. Its running time depends on the length.
 func Pad(post Post) Padded {
 	p := Padded{Length: uint8(len(post.Text)), Nonce: post.Nonce}
 	copy(p.Text[:], post.Text)

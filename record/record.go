@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	servers = federation.Size
+	numServers = federation.Size
 
 	// MaxText is the length of the longest post, in bytes.
 	MaxText = 160
@@ -51,7 +51,7 @@ type Post struct {
 }
 
 // CheckText returns an error unless text is 1 to [MaxText] bytes of UTF-8.
-// This one rule holds at the sender, the decoder and the reader.
+// The same rule holds at the sender, the decoder and the reader.
 func CheckText(text string) error {
 	switch {
 	case text == "":
@@ -74,10 +74,10 @@ func comparePosts(a, b Post) int {
 
 // Terms are what a client must know to take part in a round.
 type Terms struct {
-	Deadline    time.Time       // when the round stops taking submissions
-	Capacity    int             // the posts its table is made for; a factored table's width
-	Chance      uint32          // out of Certain: how likely a waiting post is to be sent
-	SealingKeys [servers][]byte // indexed by server-1; nil if the server has none
+	Deadline    time.Time          // when the round stops taking submissions
+	Capacity    int                // the posts its table is made for; a factored table's width
+	Chance      uint32             // out of Certain: how likely a waiting post is to be sent
+	SealingKeys [numServers][]byte // indexed by server-1; nil if the server has none
 }
 
 // None reports whether the round takes no submissions. It is then one of the two that
@@ -100,8 +100,8 @@ const (
 )
 
 var outcomeNames = [...]string{
-	Published: "published", Opening: "opening", TooFew: "too_few", Overfull: "overfull", GaveUp: "gave_up", Stalled: "stalled",
-	Voided: "voided",
+	Published: "published", Opening: "opening", TooFew: "too_few", Overfull: "overfull",
+	GaveUp: "gave_up", Stalled: "stalled", Voided: "voided",
 }
 
 // Valid reports whether o is one of the outcomes.

@@ -315,7 +315,7 @@ func FuzzParseRecord(f *testing.F) {
 	})
 }
 
-func TestOnlyASoundRecordIsParsed(t *testing.T) {
+func TestOnlyAValidRecordIsParsed(t *testing.T) {
 	_, round := sample()
 	sound, unsorted, notText := round.Marshal(), round.Record, round.Record
 	bare := (&record.Record{Verdict: round.Verdict}).Marshal()

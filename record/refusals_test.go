@@ -90,7 +90,8 @@ func TestAClaimOfManyPostsCostsNoMemory(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := record.ParseRound(b)
-	if runtime.ReadMemStats(&after); err == nil || after.TotalAlloc-before.TotalAlloc > 1<<24 {
+	runtime.ReadMemStats(&after)
+	if err == nil || after.TotalAlloc-before.TotalAlloc > 1<<24 {
 		t.Errorf("%d bytes were allocated: %v", after.TotalAlloc-before.TotalAlloc, err)
 	}
 }

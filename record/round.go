@@ -39,7 +39,7 @@ func Draft(fed *federation.Federation, previous *Round, r *Record) (body []byte,
 	if err := cmp.Or(r.check(), r.checkTexts()); err != nil {
 		return nil, nil, err
 	}
-	return r.body(fed, proof), proof, nil
+	return r.checkpointBody(fed, proof), proof, nil
 }
 
 // Verify checks that five or more of the federation's servers co-signed
@@ -55,21 +55,25 @@ func (r *Round) VerifyForLog(fed *federation.Federation) (signers []int, err err
 	return r.verify(fed, VerifyCosignature)
 }
 
-func (r *Round) verify(fed *federation.Federation, check func(*federation.Federation, int, []byte, []byte) error) ([]int, error) {
+// A linesVerifier checks one server's signature lines on a checkpoint's body.
+type linesVerifier func(fed *federation.Federation, server int, body, lines []byte) error
+
+func (r *Round) verify(fed *federation.Federation, check linesVerifier) ([]int, error) {
 	if err := r.check(); err != nil {
 		return nil, err
 	}
-	body, lines, err := split(r.Checkpoint)
+	body, lines, err := splitCheckpoint(r.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	if origin(body) != fed.Origin() {
 		return nil, ErrOtherFederation
 	}
-	if !slices.Equal(body, r.body(fed, r.Proof)) {
-		return nil, fmt.Errorf("round %d is not the one that its checkpoint covers; if the federation has changed, use a newer copy of its file", r.Number)
+	if !slices.Equal(body, r.checkpointBody(fed, r.Proof)) {
+		return nil, fmt.Errorf("round %d is not the one that its checkpoint covers; if the federation has changed, use a newer copy of its file",
+			r.Number)
 	}
-	signers := present(lines)
+	signers := signersOf(lines)
 	if len(signers) < federation.Quorum {
 		return nil, fmt.Errorf("round %d has %d co-signers, and needs %d", r.Number, len(signers), federation.Quorum)
 	}
@@ -87,11 +91,11 @@ var ErrOtherFederation = errors.New("the round belongs to another federation")
 // Signers returns the servers that the checkpoint names as its co-signers.
 // Verify fails unless every one of them really is.
 func (r *Round) Signers() []int {
-	_, lines, err := split(r.Checkpoint)
+	_, lines, err := splitCheckpoint(r.Checkpoint)
 	if err != nil {
 		return nil
 	}
-	return present(lines)
+	return signersOf(lines)
 }
 
 // Follows reports whether r's tree is previous's tree with one more leaf. For
@@ -103,7 +107,7 @@ func (r *Round) Follows(fed *federation.Federation, previous *Round) bool {
 // Subtree returns the hash of the 2^height leaves that end with this round's.
 // The round must be verified, and Number+1 a multiple of 2^height.
 func (r *Round) Subtree(fed *federation.Federation, height int) tlog.Hash {
-	return fold(r.leafHash(fed), r.Proof[:height])
+	return rootHash(r.leafHash(fed), r.Proof[:height])
 }
 
 func (r *Round) nextProof(fed *federation.Federation) Proof {
@@ -114,22 +118,23 @@ func (r *Round) nextProof(fed *federation.Federation) Proof {
 // of equal size as a binary counter carries.
 func nextProof(number uint64, leaf tlog.Hash, proof Proof) Proof {
 	carries := bits.TrailingZeros64(number + 1)
-	return append(Proof{fold(leaf, proof[:carries])}, proof[carries:]...)
+	return append(Proof{rootHash(leaf, proof[:carries])}, proof[carries:]...)
 }
 
-func (r *Record) body(fed *federation.Federation, proof Proof) []byte {
+func (r *Record) checkpointBody(fed *federation.Federation, proof Proof) []byte {
 	return checkpointBody(fed, r.Number, r.leafHash(fed), proof)
 }
 
 func checkpointBody(fed *federation.Federation, number uint64, leaf tlog.Hash, proof Proof) []byte {
-	return fmt.Appendf(nil, "%s\n%d\n%s\n", fed.Origin(), number+1, fold(leaf, proof))
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", fed.Origin(), number+1, rootHash(leaf, proof))
 }
 
 func (r *Record) leafHash(fed *federation.Federation) tlog.Hash {
 	return tlog.RecordHash(r.Leaf(fed))
 }
 
-func fold(hash tlog.Hash, left Proof) tlog.Hash {
+// rootHash returns the Merkle root above a node, given the node's left siblings from the bottom up.
+func rootHash(hash tlog.Hash, left Proof) tlog.Hash {
 	for _, sibling := range left {
 		hash = tlog.NodeHash(sibling, hash)
 	}

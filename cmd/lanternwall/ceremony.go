@@ -11,12 +11,12 @@ import (
 )
 
 func ceremonyCommand() *cobra.Command {
-	return parent("ceremony", "Found a federation over the network, with six other operators",
+	return groupCommand("ceremony", "Found a federation over the network, with six other operators",
 		openCommand(), joinCeremonyCommand(),
-		atAddress("status ADDRESS", "Show who has joined a ceremony, and who has confirmed", func(cmd *cobra.Command, address ceremony.Address) error {
+		addressCommand("status ADDRESS", "Show who has joined a ceremony, and who has confirmed", func(cmd *cobra.Command, address ceremony.Address) error {
 			return ceremony.Status(cmd.Context(), cmd.OutOrStdout(), address)
 		}),
-		atAddress("abort ADDRESS", "End a ceremony for everyone", func(cmd *cobra.Command, address ceremony.Address) error {
+		addressCommand("abort ADDRESS", "End a ceremony for everyone", func(cmd *cobra.Command, address ceremony.Address) error {
 			if err := ceremony.Abort(cmd.Context(), address); err != nil {
 				return err
 			}
@@ -46,27 +46,27 @@ Ctrl-C ends the ceremony for everyone.`,
 		if err != nil {
 			return err
 		}
-		return ceremony.Open(cmd.Context(), atTerminal(cmd, *home), rules, *timeout)
+		return ceremony.Open(cmd.Context(), terminalOperator(cmd, *home), rules, *timeout)
 	}
 	return cmd
 }
 
 func joinCeremonyCommand() *cobra.Command {
 	var home *string
-	cmd := atAddress("join ADDRESS --home DIR", "Take a seat in the ceremony that another operator has opened", func(cmd *cobra.Command, address ceremony.Address) error {
-		return ceremony.Join(cmd.Context(), atTerminal(cmd, *home), address)
+	cmd := addressCommand("join ADDRESS --home DIR", "Take a seat in the ceremony that another operator has opened", func(cmd *cobra.Command, address ceremony.Address) error {
+		return ceremony.Join(cmd.Context(), terminalOperator(cmd, *home), address)
 	})
 	home = folderFlag(cmd, "the server's")
 	return cmd
 }
 
-func atTerminal(cmd *cobra.Command, home string) ceremony.Operator {
+func terminalOperator(cmd *cobra.Command, home string) ceremony.Operator {
 	return ceremony.Operator{Home: home, In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}
 }
 
-// atAddress returns a command whose one argument is a ceremony's address.
-func atAddress(use, short string, run func(*cobra.Command, ceremony.Address) error) *cobra.Command {
-	return &cobra.Command{Use: use, Short: short, Args: needs(1), RunE: func(cmd *cobra.Command, args []string) error {
+// addressCommand returns a command whose one argument is a ceremony's address.
+func addressCommand(use, short string, run func(*cobra.Command, ceremony.Address) error) *cobra.Command {
+	return &cobra.Command{Use: use, Short: short, Args: exactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
 		address, err := ceremony.ParseAddress(args[0])
 		if err != nil {
 			return err

@@ -16,8 +16,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// A call is seven operators, each with a folder that init has made, and a terminal.
-type call struct {
+// A ceremonyTest is seven operators, each with a folder that init has made, and a terminal.
+type ceremonyTest struct {
 	terminal
 	addresses localnet.Addresses
 	jobs      [federation.Size + 1]job // by operator, from 1
@@ -29,14 +29,14 @@ var seven = []int{1, 2, 3, 4, 5, 6, 7}
 
 func home(n int) string { return fmt.Sprint("s", n) }
 
-func newCall(t *testing.T) *call {
+func newCeremonyTest(t *testing.T) *ceremonyTest {
 	t.Parallel()
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
-	c := &call{terminal: terminal{t, t.TempDir()}, addresses: addresses}
+	c := &ceremonyTest{terminal: terminal{t, t.TempDir()}, addresses: addresses}
 	for _, n := range seven {
 		c.run(true, "ceremony open", "init", "--home", home(n), "--name", fmt.Sprint("Group ", n), "--host", "127.0.0.1", "--port", fmt.Sprint(addresses.Number(n, localnet.Clients)))
 	}
@@ -46,21 +46,21 @@ func newCall(t *testing.T) *call {
 }
 
 // folders returns all that is in the seven folders.
-func (c *call) folders() (all string) {
+func (c *ceremonyTest) folders() (all string) {
 	for _, path := range must.Get(filepath.Glob(c.path("s?/*"))) {
 		all += path + string(must.Get(os.ReadFile(path)))
 	}
 	return all
 }
 
-func (c *call) untouched() {
+func (c *ceremonyTest) untouched() {
 	c.t.Helper()
 	if c.folders() != c.before {
 		c.t.Fatal("a folder has changed")
 	}
 }
 
-func (c *call) ceremony(n int, args ...string) {
+func (c *ceremonyTest) ceremony(n int, args ...string) {
 	in, keyboard, err := os.Pipe()
 	if err != nil {
 		c.t.Fatal(err)
@@ -70,12 +70,12 @@ func (c *call) ceremony(n int, args ...string) {
 	c.jobs[n], c.keyboards[n] = c.startWith(in, append([]string{"lanternwall", "ceremony", "--home", home(n)}, args...)...), keyboard
 }
 
-func (c *call) open(n int, flags ...string) (address string) {
+func (c *ceremonyTest) open(n int, flags ...string) (address string) {
 	c.ceremony(n, append([]string{"open", "--name", "Wall", "--min-crowd", "1", "--period", "3s", "--newsroom", "gazette/card.toml=5"}, flags...)...)
 	return c.await(c.jobs[n], `ceremony join (\S+)\n`)[1]
 }
 
-func (c *call) join(address string, operators ...int) {
+func (c *ceremonyTest) join(address string, operators ...int) {
 	for _, n := range operators {
 		c.ceremony(n, "join", address)
 	}
@@ -85,7 +85,7 @@ func (c *call) join(address string, operators ...int) {
 }
 
 // compare returns the fingerprint that all seven are shown.
-func (c *call) compare() string {
+func (c *ceremonyTest) compare() string {
 	var shown []string
 	for _, n := range seven {
 		shown = append(shown, c.await(c.jobs[n], `Fingerprint: (.*)\n(?s:.*)yes or no`)[1])
@@ -96,13 +96,13 @@ func (c *call) compare() string {
 	return shown[0]
 }
 
-func (c *call) say(word string, operators ...int) {
+func (c *ceremonyTest) typeAnswer(word string, operators ...int) {
 	for _, n := range operators {
 		fmt.Fprintln(c.keyboards[n], word)
 	}
 }
 
-func (c *call) end(succeed bool, pattern string, operators ...int) {
+func (c *ceremonyTest) end(succeed bool, pattern string, operators ...int) {
 	c.t.Helper()
 	for _, n := range operators {
 		if err := c.jobs[n].Wait(); (err == nil) != succeed || !regexp.MustCompile(pattern).MatchString(c.jobs[n].printed()) {
@@ -111,7 +111,7 @@ func (c *call) end(succeed bool, pattern string, operators ...int) {
 	}
 }
 
-func (c *call) crash(n int) {
+func (c *ceremonyTest) crash(n int) {
 	c.jobs[n].Process.Kill()
 	c.jobs[n].Wait()
 }
@@ -121,16 +121,16 @@ func TestACeremonyWithoutFiles(t *testing.T) {
 	if testing.Short() {
 		t.Skip("skipped: runs seven servers")
 	}
-	c := newCall(t)
+	c := newCeremonyTest(t)
 	address := c.open(4)
 	c.join(address, 1, 2, 3, 5, 6)
 	c.run(true, `Group 6 +\S+ +joined(?s:.*)Waiting for 1 more`, "ceremony", "status", address)
 	c.join(address, 7)
 	fingerprint := c.compare()
-	c.say("yes", 1, 2, 3, 4, 5, 6)
+	c.typeAnswer("yes", 1, 2, 3, 4, 5, 6)
 	c.await(c.jobs[7], `(?s)(has confirmed.*){6}`)
 	c.untouched()
-	c.say("yes", 7)
+	c.typeAnswer("yes", 7)
 	c.end(true, "All seven have confirmed. This is server", seven...)
 	t.Log(c.jobs[4].printed())
 
@@ -148,11 +148,11 @@ func TestACeremonyWithoutFiles(t *testing.T) {
 }
 
 func TestACeremonyCutShortByCrashes(t *testing.T) {
-	c := newCall(t)
+	c := newCeremonyTest(t)
 	first := c.open(1)
 	c.join(first, 2, 3, 4, 5, 6, 7)
 	fingerprint := c.compare()
-	c.say("yes", 1, 2, 3)
+	c.typeAnswer("yes", 1, 2, 3)
 	c.await(c.jobs[7], `(?s)(has confirmed.*){3}`)
 	c.crash(1)
 	second := c.open(1)
@@ -161,10 +161,10 @@ func TestACeremonyCutShortByCrashes(t *testing.T) {
 
 	// One who crashes after confirming is waited for, and comes back to the same seat.
 	c.join(second, 2, 3, 4, 5, 6, 7)
-	c.say("yes", 2)
+	c.typeAnswer("yes", 2)
 	c.await(c.jobs[1], `Group 2 \S+ has confirmed`)
 	c.crash(2)
-	c.say("yes", 1, 3, 4, 5, 6, 7)
+	c.typeAnswer("yes", 1, 3, 4, 5, 6, 7)
 	c.end(true, "This is server", 3, 4, 5, 6, 7)
 	c.run(false, "too late", "ceremony", "abort", second)
 	c.join(second, 2)
@@ -177,13 +177,13 @@ func TestACeremonyCutShortByCrashes(t *testing.T) {
 	if again := c.compare(); again != fingerprint {
 		t.Errorf("the same cards and rules gave %s, and then %s", fingerprint, again)
 	}
-	c.say("yes", seven...)
+	c.typeAnswer("yes", seven...)
 	c.end(true, "This is server", seven...)
 	c.run(true, fingerprint, "federation", "show", "s2/federation.toml")
 }
 
 func TestTwoCeremoniesAtOnce(t *testing.T) {
-	c := newCall(t)
+	c := newCeremonyTest(t)
 	one, other := c.open(1), c.open(2)
 	c.join(one, 3, 4, 5)
 	c.join(other, 6, 7)
@@ -193,12 +193,12 @@ func TestTwoCeremoniesAtOnce(t *testing.T) {
 	c.end(false, "aborted by Group 2. Nothing here has changed", 2, 6, 7)
 	c.join(one, 2, 6, 7)
 	c.compare()
-	c.say("yes", seven...)
+	c.typeAnswer("yes", seven...)
 	c.end(true, "This is server", seven...)
 }
 
 func TestWaysToEndACeremony(t *testing.T) {
-	c := newCall(t)
+	c := newCeremonyTest(t)
 	c.run(false, "minimum crowd must be", "ceremony", "open", "--home", home(1), "--name", "Wall", "--min-crowd", "0")
 	c.run(false, "run `lanternwall init` first", "ceremony", "open", "--name", "Wall", "--min-crowd", "1")
 	address := c.open(1, "--timeout", "1s")
@@ -218,7 +218,7 @@ func TestWaysToEndACeremony(t *testing.T) {
 	c.run(false, "another code", "ceremony", "join", at+"/"+strings.Repeat("a", 26), "--home", "stranger")
 	c.run(false, "no keyboard", "ceremony", "join", address, "--home", "stranger")
 	c.run(false, "someone has yours: tell the others", "ceremony", "join", address, "--home", home(7))
-	c.say("no", 3)
+	c.typeAnswer("no", 3)
 	c.end(false, "you did not confirm", 3)
 	c.end(false, "aborted by Group 3", 1, 2, 4, 5, 6)
 	c.untouched()

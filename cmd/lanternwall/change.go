@@ -19,7 +19,7 @@ func applyCommand() *cobra.Command {
 waits for a seat, and takes it by itself once five operators have voted for its card.
 
 Have an operator read you the fingerprint of the present era, from "lanternwall status".`,
-		Args: needs(1),
+		Args: exactArgs(1),
 	}
 	home := folderFlag(cmd, "the new server's")
 	fingerprint := cmd.Flags().String("fingerprint", "", "the 64 `DIGITS` of the present era")
@@ -50,7 +50,7 @@ func replaceCommand() *cobra.Command {
 	var a operator.Amendment
 	cmd := changeCommand("replace SEAT CARD --fingerprint DIGITS", "Give one of the seven seats to another server, or to new keys", &a)
 	cmd.Example = `  lanternwall vote replace 4 newcomer.toml --fingerprint "1f0c 77a2 ..."`
-	cmd.Args = needs(2)
+	cmd.Args = exactArgs(2)
 	cmd.Flags().StringVar(&a.Fingerprint, "fingerprint", "", "the card's 64 `DIGITS`, as the newcomer has read them to you")
 	cmd.MarkFlagRequired("fingerprint")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {

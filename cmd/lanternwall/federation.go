@@ -11,7 +11,7 @@ import (
 )
 
 func federationCommand() *cobra.Command {
-	return parent("federation", "Assemble, check and accept a federation's file, or move a server",
+	return groupCommand("federation", "Assemble, check and accept a federation's file, or move a server",
 		assembleCommand(), showCommand(), acceptCommand(), applyCommand(), moveCommand())
 }
 
@@ -72,7 +72,7 @@ func showCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show FILE",
 		Short: "Print a federation's rules, members, addresses and fingerprint",
-		Args:  needs(1),
+		Args:  exactArgs(1),
 	}
 	since := cmd.Flags().String("since", "", "also print what has changed since this earlier `FILE`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -97,7 +97,7 @@ func acceptCommand() *cobra.Command {
 that the other six operators have read out to you. Do not take the fingerprint
 from the message that brought the file. It prints every address, and any that
 differ from the file already installed. Of two versions it keeps the newer.`,
-		Args: needs(1),
+		Args: exactArgs(1),
 	}
 	home := folderFlag(cmd, "the server's")
 	fingerprint := cmd.Flags().String("fingerprint", "", "the 64 `DIGITS` that all seven have compared")

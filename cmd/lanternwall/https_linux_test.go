@@ -32,7 +32,7 @@ type authority struct {
 }
 
 // authority starts one that checks names on the given port, and whose certificates last that long.
-func (c *call) authority(port, seconds int) *authority {
+func (c *ceremonyTest) authority(port, seconds int) *authority {
 	if _, err := exec.LookPath("pebble"); err != nil {
 		browsertest.Missing(c.t, "pebble")
 	}
@@ -73,25 +73,25 @@ func (a *authority) get(url string) (string, *tls.ConnectionState) {
 }
 
 // trusting starts a lanternwall command that trusts the authority.
-func (c *call) trusting(a *authority, args ...string) job {
+func (c *ceremonyTest) trusting(a *authority, args ...string) job {
 	return c.start(append([]string{"env", "SSL_CERT_FILE=" + a.rootsFile, "lanternwall"}, args...)...)
 }
 
 // secureFirst founds a federation in which server 1 has HTTPS, and returns its URL.
-func (c *call) secureFirst(a *authority) string {
+func (c *ceremonyTest) secureFirst(a *authority) string {
 	url := fmt.Sprint("https://localhost:", c.addresses.Number(1, localnet.Web))
 	must.Get(0, os.RemoveAll(c.path(home(1))))
 	c.run(true, "", "init", "--home", home(1), "--name", "Group 1", "--host", "127.0.0.1", "--port", fmt.Sprint(c.addresses.Number(1, localnet.Clients)),
 		"--https", "--url", url, "--authority", a.directory)
 	c.join(c.open(1), seven[1:]...)
 	c.compare()
-	c.say("yes", seven...)
+	c.typeAnswer("yes", seven...)
 	c.end(true, "This is server", seven...)
 	return url
 }
 
 // serial waits for a certificate that verifies, and returns its number.
-func (c *call) serial(a *authority, url string) (serial string) {
+func (c *ceremonyTest) serial(a *authority, url string) (serial string) {
 	c.until("a certificate", func() bool {
 		_, state := a.get(url)
 		if state != nil {
@@ -106,7 +106,7 @@ func TestHTTPSServesReadersAndKeepsNothingOfThem(t *testing.T) {
 	if testing.Short() {
 		t.Skip("skipped: runs seven servers")
 	}
-	c := newCall(t)
+	c := newCeremonyTest(t)
 	a := c.authority(c.addresses.Number(1, localnet.Web), 90*24*3600)
 	url := c.secureFirst(a)
 	for _, n := range seven {
@@ -185,7 +185,7 @@ func TestHTTPSServesReadersAndKeepsNothingOfThem(t *testing.T) {
 }
 
 func TestHTTPSRenewsByItself(t *testing.T) {
-	c := newCall(t)
+	c := newCeremonyTest(t)
 	a := c.authority(c.addresses.Number(1, localnet.Web), 15)
 	url := c.secureFirst(a)
 	c.await(c.trusting(a, "server", "--home", home(1)), "new certificate|cannot get")
@@ -194,7 +194,7 @@ func TestHTTPSRenewsByItself(t *testing.T) {
 }
 
 func TestHTTPSSaysWhatToDoWithoutACertificate(t *testing.T) {
-	c := newCall(t)
+	c := newCeremonyTest(t)
 	c.run(false, "needs a host name.*point one at this machine", "init", "--home", "bad", "--name", "Bad", "--host", "192.0.2.1", "--https")
 	c.run(false, "add --https", "init", "--home", "bad", "--name", "Bad", "--host", "wall.example.org", "--authority", "https://ca.example")
 	c.run(true, "", "init", "--home", "usual", "--name", "Usual", "--host", "wall.example.org", "--https")

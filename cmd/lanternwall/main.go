@@ -24,16 +24,16 @@ func folderFlag(cmd *cobra.Command, whose string) *string {
 	return home
 }
 
-// parent groups commands. Unlike cobra's default, it fails on a mistyped one.
-func parent(use, short string, commands ...*cobra.Command) *cobra.Command {
+// groupCommand groups commands. Unlike cobra's default, it fails on a mistyped one.
+func groupCommand(use, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
 	cmd.AddCommand(commands...)
 	return cmd
 }
 
-// needs checks the number of arguments, and shows the usage if it is wrong.
-func needs(n int) cobra.PositionalArgs {
+// exactArgs checks the number of arguments, and shows the usage if it is wrong.
+func exactArgs(n int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) != n {
 			return fmt.Errorf("write it as: %s", cmd.UseLine())

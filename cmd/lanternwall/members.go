@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 )
 
-// withDesk gives a newsroom's command its flags, and runs it.
-func withDesk(cmd *cobra.Command, run func(desk *operator.Desk, args []string) error) *cobra.Command {
+// withNewsroomClient gives a newsroom's command its flags, and runs it.
+func withNewsroomClient(cmd *cobra.Command, run func(newsroom *operator.Desk, args []string) error) *cobra.Command {
 	home := folderFlag(cmd, "the newsroom's")
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -19,11 +19,11 @@ func withDesk(cmd *cobra.Command, run func(desk *operator.Desk, args []string) e
 		if err != nil {
 			return err
 		}
-		desk, err := operator.OpenDesk(*home, fed)
+		newsroom, err := operator.OpenDesk(*home, fed)
 		if err != nil {
 			return err
 		}
-		return run(desk, args)
+		return run(newsroom, args)
 	}
 	return cmd
 }
@@ -35,7 +35,9 @@ func listCommand() *cobra.Command {
 		Long:  "List asks all seven servers, and shows what three agree on. It does not show who is taking part.",
 		Args:  cobra.NoArgs,
 	}
-	return withDesk(cmd, func(desk *operator.Desk, _ []string) error { return desk.List(cmd.Context(), cmd.OutOrStdout()) })
+	return withNewsroomClient(cmd, func(newsroom *operator.Desk, _ []string) error {
+		return newsroom.List(cmd.Context(), cmd.OutOrStdout())
+	})
 }
 
 func cancelCommand() *cobra.Command {
@@ -44,14 +46,14 @@ func cancelCommand() *cobra.Command {
 		Short: "Cancel an unused invitation for good",
 		Long: `INVITATION is its number, a range like 20-29, or the invitation itself.
 It needs no vote. A member who has already joined is not affected.`,
-		Args: needs(1),
+		Args: exactArgs(1),
 	}
-	return withDesk(cmd, func(desk *operator.Desk, args []string) error {
-		span, err := desk.ParseSpan(args[0])
+	return withNewsroomClient(cmd, func(newsroom *operator.Desk, args []string) error {
+		span, err := newsroom.ParseSpan(args[0])
 		if err != nil {
 			return err
 		}
-		return desk.Cancel(cmd.Context(), cmd.OutOrStdout(), span)
+		return newsroom.Cancel(cmd.Context(), cmd.OutOrStdout(), span)
 	})
 }
 
@@ -63,7 +65,7 @@ func removeCommand() *cobra.Command {
 
 It takes effect once five servers have cast the same vote within a week. It is
 public, and cannot be undone. A round that has admitted the member keeps its post.`,
-		Args: needs(2),
+		Args: exactArgs(2),
 	}
 	home := folderFlag(cmd, "the server's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

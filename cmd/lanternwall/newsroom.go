@@ -11,7 +11,7 @@ import (
 )
 
 func newsroomCommand() *cobra.Command {
-	return parent("newsroom", "Make a newsroom's key, its invitations, and the client for browsers", newsroomInitCommand(), inviteCommand(), listCommand(), cancelCommand(), pageCommand())
+	return groupCommand("newsroom", "Make a newsroom's key, its invitations, and the client for browsers", newsroomInitCommand(), inviteCommand(), listCommand(), cancelCommand(), pageCommand())
 }
 
 func newsroomInitCommand() *cobra.Command {

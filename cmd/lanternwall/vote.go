@@ -12,7 +12,7 @@ import (
 )
 
 func voteCommand() *cobra.Command {
-	return parent("vote", "Vote on a newsroom, a member, a server's seat, the rules or a stuck round",
+	return groupCommand("vote", "Vote on a newsroom, a member, a server's seat, the rules or a stuck round",
 		replaceCommand(), rulesCommand(), removeCommand(), voidCommand(),
 		motionCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
 		motionCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),
@@ -33,7 +33,7 @@ func motionCommand(use, short string, args int, suspended *bool) *cobra.Command 
 It takes effect once five servers have cast the same vote within a week. NEWSROOM
 is a name or key from "lanternwall status", or the path of a newsroom's card.
 The server must be running: the vote is signed with its key, and sent through it.`,
-		Args: needs(args),
+		Args: exactArgs(args),
 	}
 	home := folderFlag(cmd, "the server's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -66,7 +66,7 @@ round look stuck. So vote only when you know, from the operators concerned, that
 server's key or one of the round's seeds is lost for good.
 
 It takes effect once five servers have cast the same vote, and cannot be taken back.`,
-		Args: needs(1),
+		Args: exactArgs(1),
 	}
 	home := folderFlag(cmd, "the server's")
 	lost := cmd.Flags().Bool("lost-for-good", false, "say that you know a key or a seed to be lost for good")

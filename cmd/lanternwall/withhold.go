@@ -22,7 +22,7 @@ server that has it. The server or mirror may be running or stopped.
 ROUND and POST are the numbers in the post's address, /round/ROUND/post/POST.`,
 		Example: `  lanternwall withhold --home /var/lib/lanternwall --reason "Order 27/114 of the Hamburg Regional Court" 4200 3
   lanternwall withhold --home /var/lib/lanternwall --undo 4200 3`,
-		Args: needs(2),
+		Args: exactArgs(2),
 	}
 	home := folderFlag(cmd, "the server's or the mirror's")
 	reason := cmd.Flags().String("reason", "", "the `TEXT` that everyone will see in the post's place")

@@ -12,12 +12,13 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-// Options describes a federation. Every field has a default.
+// Options describes a federation. Every field has a default. Factored tables ignore
+// QuietCapacity and Ceiling.
 type Options struct {
 	Name                             string
 	Period                           time.Duration     // 30 s
 	Tables                           federation.Tables // as for a new federation
-	Capacity, QuietCapacity, Ceiling int               // 1,000, and the federation's defaults; factored tables use only the first
+	Capacity, QuietCapacity, Ceiling int               // 1,000, and as in SetDefaults
 	MinCrowd                         int               // 1
 	Absence                          time.Duration     // 90 days
 
@@ -51,8 +52,9 @@ func New(o Options) *Federation {
 // Make is [New] for options that come from a person.
 func Make(o Options) (*Federation, error) {
 	f := &Federation{NewsroomKey: o.key("newsroom", 1), Federation: &federation.Federation{
-		Name: cmp.Or(o.Name, "Test federation"), Period: cmp.Or(o.Period, 30*time.Second), Capacity: cmp.Or(o.Capacity, 1000),
-		Tables: cmp.Or(o.Tables, federation.DefaultTables), MinCrowd: cmp.Or(o.MinCrowd, 1), Absence: o.Absence,
+		Name: cmp.Or(o.Name, "Test federation"), Period: cmp.Or(o.Period, 30*time.Second),
+		Capacity: cmp.Or(o.Capacity, 1000),
+		Tables:   cmp.Or(o.Tables, federation.DefaultTables), MinCrowd: cmp.Or(o.MinCrowd, 1), Absence: o.Absence,
 	}}
 	if f.Tables == federation.Whole {
 		f.QuietCapacity, f.Ceiling = o.QuietCapacity, o.Ceiling
@@ -64,7 +66,8 @@ func Make(o Options) (*Federation, error) {
 	for i, a := range o.Addresses {
 		n := i + 1
 		f.Keys[i] = &federation.ServerKey{
-			Identity: o.key("identity", n), Order: o.key("order", n), Log: o.key("log", n), Witness: o.key("witness", n),
+			Identity: o.key("identity", n), Order: o.key("order", n),
+			Log: o.key("log", n), Witness: o.key("witness", n),
 		}
 		s := f.Keys[i].Card()
 		s.Name = fmt.Sprintf("Server %d", n)
@@ -99,13 +102,16 @@ func (f *Federation) Invite(serial uint32) *federation.Invitation {
 	return federation.Invite(f.Federation, f.NewsroomKey, serial)
 }
 
-// Moved returns a copy of f in which server n has signed new addresses, one version
-// on. Those that are left empty stay as they were.
+// Moved returns a copy of f in which server n has signed new addresses, with the next
+// version. Addresses that are left empty stay as they were.
 func (f *Federation) Moved(n int, to Addresses) *Federation {
 	old := f.Server(n)
 	a, err := f.Key(n).Sign(federation.Addresses{
-		Version: old.Version + 1, ClientAddress: cmp.Or(to.Client, old.ClientAddress), PeerAddress: cmp.Or(to.Peer, old.PeerAddress),
-		OrderAddress: cmp.Or(to.Order, old.OrderAddress), URL: cmp.Or(to.URL, old.URL),
+		Version:       old.Version + 1,
+		ClientAddress: cmp.Or(to.Client, old.ClientAddress),
+		PeerAddress:   cmp.Or(to.Peer, old.PeerAddress),
+		OrderAddress:  cmp.Or(to.Order, old.OrderAddress),
+		URL:           cmp.Or(to.URL, old.URL),
 	})
 	if err != nil {
 		panic(err)
@@ -116,15 +122,18 @@ func (f *Federation) Moved(n int, to Addresses) *Federation {
 }
 
 // Newcomer returns fresh keys, and a change that seats them at these addresses.
-// Those that are left empty are the seat's present ones.
+// Addresses that are left empty stay as the seat has them.
 func (f *Federation) Newcomer(seat int, at Addresses) (*federation.ServerKey, federation.Change) {
 	key, old := federation.NewServerKey(), f.Server(seat)
 	card := key.Card()
 	card.Name = fmt.Sprintf("Server %d of era %d", seat, f.Era()+1)
 	var err error
 	if card.Addresses, err = key.Sign(federation.Addresses{
-		Version: federation.FirstVersion, ClientAddress: cmp.Or(at.Client, old.ClientAddress), PeerAddress: cmp.Or(at.Peer, old.PeerAddress),
-		OrderAddress: cmp.Or(at.Order, old.OrderAddress), URL: cmp.Or(at.URL, old.URL),
+		Version:       federation.FirstVersion,
+		ClientAddress: cmp.Or(at.Client, old.ClientAddress),
+		PeerAddress:   cmp.Or(at.Peer, old.PeerAddress),
+		OrderAddress:  cmp.Or(at.Order, old.OrderAddress),
+		URL:           cmp.Or(at.URL, old.URL),
 	}); err != nil {
 		panic(err)
 	}

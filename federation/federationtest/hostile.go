@@ -16,7 +16,7 @@ func HostileFiles(f *federation.Federation) map[string][]byte {
 	nested := func(open, close string) string {
 		return "name = " + strings.Repeat(open, 9999) + "1" + strings.Repeat(close, 9999)
 	}
-	const most = 16_000 // items that the parser is allowed to see
+	const maxItems = 16_000 // items that the parser is allowed to see
 	files := make(map[string][]byte)
 	for name, text := range map[string]string{
 		"nested lists":            head + nested("[", "]"),
@@ -24,12 +24,13 @@ func HostileFiles(f *federation.Federation) map[string][]byte {
 		"a long list":             head + "name = [" + full("1,") + "]",
 		"a long key":              head + full("a.") + "a = 1",
 		"many tables":             head + full("[[server]]\n"),
-		"the longest list":        head + "[[succession]]\nsignatures = [" + strings.Repeat("'',", most) + "]",
-		"the most tables":         head + strings.Repeat("[[server]]\n", most/2),
-		"the most tables, nested": head + strings.Repeat("[[succession]]\n[succession.server]\n", most/4),
-		"a long address":          strings.Replace(honest, "client_address = '", "client_address = '"+full("\u200b"), 1),
-		"a long period":           strings.Replace(honest, "period = '", "period = '"+full("\u200b"), 1),
-		"many escapes":            head + `name = "` + full(`\t`) + `"`,
+		"the longest list":        head + "[[succession]]\nsignatures = [" + strings.Repeat("'',", maxItems) + "]",
+		"the most tables":         head + strings.Repeat("[[server]]\n", maxItems/2),
+		"the most tables, nested": head + strings.Repeat("[[succession]]\n[succession.server]\n", maxItems/4),
+		"a long address": strings.Replace(honest, "client_address = '",
+			"client_address = '"+full("\u200b"), 1),
+		"a long period": strings.Replace(honest, "period = '", "period = '"+full("\u200b"), 1),
+		"many escapes":  head + `name = "` + full(`\t`) + `"`,
 	} {
 		files[name] = []byte(text)
 	}

@@ -13,9 +13,9 @@ func contributions(first, last int, header byte) []receipt.Member {
 }
 
 func TestContributionIsAdmittedAsAClientIs(t *testing.T) {
-	w := opened(t, factored, 2)
-	w.say(Holdings{2, slices.Concat(contributions(7, 7, 'a'), members(1, 1, 0))}, 1, 2, 3, 4)
-	w.say(Holdings{2, contributions(7, 7, 'b')}, 7)
+	w := openedLedger(t, factored, 2)
+	w.submit(Holdings{2, slices.Concat(contributions(7, 7, 'a'), members(1, 1, 0))}, 1, 2, 3, 4)
+	w.submit(Holdings{2, contributions(7, 7, 'b')}, 7)
 	w.restore()
 	w.refuses(errNoEffect, Holdings{2, contributions(7, 7, 'b')}, 4) // one header from each
 	w.refuses(errNoEffect, Holdings{2, contributions(0, 0, 'a')}, 5)
@@ -24,27 +24,28 @@ func TestContributionIsAdmittedAsAClientIs(t *testing.T) {
 		t.Fatalf("four holdings admitted %v", got)
 	}
 	want := slices.Concat(members(1, 1, 0), contributions(7, 7, 'a'))
-	w.say(Holdings{2, want}, 5)
+	w.submit(Holdings{2, want}, 5)
 	w.restore()
 	w.refuses(errNoEffect, Holdings{2, contributions(7, 7, 'a')}, 6) // admitted already
 	if got := w.admitted(2); !slices.Equal(got, want) {
 		t.Errorf("admitted %v", got)
 	}
 
-	w = opened(t, whole, 2)
+	w = openedLedger(t, whole, 2)
 	w.refuses(errNoEffect, Holdings{2, contributions(1, 7, 0)}, 1)
 }
 
 // With only hostile clients and the two liars' contributions, the liars know every coin.
 func TestTrapRoundNeedsThreeServersContributions(t *testing.T) {
-	w := opened(t, factored, 10)
-	w.say(Holdings{2, slices.Concat(members(1, 10, 0), contributions(6, 7, 'a'))}, five...)
-	w.say(Holdings{2, contributions(6, 7, 'b')}, seven...)
-	w.say(Holdings{2, contributions(1, 1, 0)}, 1, 2, 3, 4)
+	w := openedLedger(t, factored, 10)
+	w.submit(Holdings{2, slices.Concat(members(1, 10, 0), contributions(6, 7, 'a'))}, five...)
+	w.submit(Holdings{2, contributions(6, 7, 'b')}, seven...)
+	w.submit(Holdings{2, contributions(1, 1, 0)}, 1, 2, 3, 4)
 	if w.round(2).EnoughContributions() {
 		t.Errorf("%v are enough", w.admitted(2))
 	}
-	if w.say(Holdings{2, contributions(1, 1, 0)}, 5); !w.round(2).EnoughContributions() {
+	w.submit(Holdings{2, contributions(1, 1, 0)}, 5)
+	if !w.round(2).EnoughContributions() {
 		t.Error("three are not enough")
 	}
 }
@@ -53,13 +54,13 @@ func TestContributorIsNoClient(t *testing.T) {
 	if first := receipt.Contributor(1); first/8 <= MaxClients/8+1 {
 		t.Errorf("a vote's bitmap reaches the number %d", first)
 	}
-	w := opened(t, factored, 0)
+	w := openedLedger(t, factored, 0)
 	// No such vote parses. The ledger would pay it no heed if one did.
 	w.decide(w.rounds[2], record.Verdict{Outcome: record.TooFew, Convicted: []uint32{receipt.Contributor(1)}})
-	w.closed++
+	w.numClosed++
 	// With no clients the quota is at its least, and this is the dearest way to spend it.
 	for n := range 7 {
-		w.say(Holdings{3, contributions(n+1, n+1, 0)}, five...)
+		w.submit(Holdings{3, contributions(n+1, n+1, 0)}, five...)
 	}
 	if _, enrolled := w.Client(receipt.Contributor(1)); enrolled || !slices.Equal(w.admitted(3), contributions(1, 7, 0)) {
 		t.Errorf("admitted %v", w.admitted(3))

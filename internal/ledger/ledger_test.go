@@ -23,26 +23,26 @@ var (
 	epoch = time.Date(2027, 1, 1, 0, 0, 7, 0, time.UTC)
 )
 
-// A world is a ledger and the time of its next block.
-type world struct {
+// A testLedger is a ledger and the time of its next block.
+type testLedger struct {
 	*Ledger
 	t     testing.TB
 	fed   *federationtest.Federation
 	clock time.Time
 }
 
-func newWorld(t testing.TB, o federationtest.Options) *world {
+func newTestLedger(t testing.TB, o federationtest.Options) *testLedger {
 	o.Seed = "ledger"
 	fed := federationtest.New(o)
-	return &world{New(fed.Federation), t, fed, epoch}
+	return &testLedger{New(fed.Federation), t, fed, epoch}
 }
 
-// opened returns a world in which round 2 is filling. Its clients are put
+// openedLedger returns a world in which round 2 is filling. Its clients are put
 // straight into the register, since their signatures would take seconds.
-func opened(t testing.TB, o federationtest.Options, clients int) *world {
-	w := newWorld(t, o)
+func openedLedger(t testing.TB, o federationtest.Options, clients int) *testLedger {
+	w := newTestLedger(t, o)
 	for _, n := range seven {
-		w.say(SealingKey{1, []byte{byte(n)}}, n)
+		w.submit(SealingKey{1, []byte{byte(n)}}, n)
 	}
 	for i := range uint32(clients) {
 		w.addClient(client{key: [32]byte(clientKey(i + 1)), invitation: invitation{0, i + 1}})
@@ -65,10 +65,10 @@ func from(e Statement, servers ...int) (block []Signed) {
 	return block
 }
 
-// say applies a block in which each of the servers says e.
-func (w *world) say(e Statement, servers ...int) { w.Apply(w.clock, from(e, servers...)) }
+// submit applies a block in which each of the servers says e.
+func (w *testLedger) submit(e Statement, servers ...int) { w.Apply(w.clock, from(e, servers...)) }
 
-func (w *world) round(n uint64) View {
+func (w *testLedger) round(n uint64) View {
 	w.t.Helper()
 	for _, r := range w.Rounds() {
 		if r.Number == n {
@@ -79,29 +79,30 @@ func (w *world) round(n uint64) View {
 	return View{}
 }
 
-func (w *world) admitted(n uint64) []receipt.Member { return slices.Concat(w.round(n).Buckets...) }
+func (w *testLedger) admitted(n uint64) []receipt.Member { return slices.Concat(w.round(n).Buckets...) }
 
 // finish closes round n on time, and decides it a second later.
-func (w *world) finish(n uint64, v record.Verdict) View {
+func (w *testLedger) finish(n uint64, v record.Verdict) View {
 	w.clock = w.round(n).Terms.Deadline
-	w.say(Close{n}, five...)
+	w.submit(Close{n}, five...)
 	w.clock = w.clock.Add(time.Second)
-	w.say(VerdictVote{n, v}, five...)
+	w.submit(VerdictVote{n, v}, five...)
 	r := w.round(n)
-	w.say(Published{n}, five...)
+	w.submit(Published{n}, five...)
 	return r
 }
 
 // refuses checks that Check gives that error, and that a proposer who includes
 // the statement all the same changes nothing.
-func (w *world) refuses(want error, e Statement, server int) {
+func (w *testLedger) refuses(want error, e Statement, server int) {
 	w.t.Helper()
 	w.Apply(w.clock, nil)
 	before := w.Snapshot()
 	if _, err := w.Check(Signed{server, e}); err == nil || want != nil && !errors.Is(err, want) {
 		w.t.Errorf("Check(%T from %d) = %v, want %v", e, server, err, want)
 	}
-	if w.say(e, server); !bytes.Equal(before, w.Snapshot()) {
+	w.submit(e, server)
+	if !bytes.Equal(before, w.Snapshot()) {
 		w.t.Errorf("%T from %d changed the ledger", e, server)
 	}
 }
@@ -116,13 +117,13 @@ func members(first, last uint32, header byte) (m []receipt.Member) {
 var published = record.Verdict{Outcome: record.Published, Participants: 3}
 
 func TestOpening(t *testing.T) {
-	w := newWorld(t, federationtest.Options{Tables: federation.Whole, QuietCapacity: 10})
-	w.say(SealingKey{1, []byte("key")}, 1, 2, 3, 4)
+	w := newTestLedger(t, federationtest.Options{Tables: federation.Whole, QuietCapacity: 10})
+	w.submit(SealingKey{1, []byte("key")}, 1, 2, 3, 4)
 	w.refuses(errNoEffect, Close{0}, 1)
 	if len(w.Rounds()) != 0 {
 		t.Fatal("opened with four sealing keys")
 	}
-	w.say(SealingKey{1, []byte("key")}, 7)
+	w.submit(SealingKey{1, []byte("key")}, 7)
 	for n := range uint64(2) {
 		r := w.round(n)
 		deadline := epoch.Truncate(time.Minute).Add(time.Minute + time.Duration(n)*30*time.Second)
@@ -135,18 +136,18 @@ func TestOpening(t *testing.T) {
 }
 
 func TestTrapAdmissionNeedsFiveHoldingsOfOneHeader(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 3)
-	w.say(Holdings{2, members(1, 1, 'a')}, 1, 2, 3, 4, 4)
-	w.say(Holdings{2, members(1, 1, 'b')}, 5, 6, 7)
+	w := openedLedger(t, federationtest.Options{}, 3)
+	w.submit(Holdings{2, members(1, 1, 'a')}, 1, 2, 3, 4, 4)
+	w.submit(Holdings{2, members(1, 1, 'b')}, 5, 6, 7)
 	w.refuses(errNoEffect, Holdings{2, members(1, 1, 'a')}, 7) // one header a client from each
 	w.refuses(errNoEffect, Holdings{2, members(4, 4, 'a')}, 1) // not enrolled
 	w.refuses(errNoEffect, Holdings{2, members(0, 0, 'a')}, 1)
 	w.refuses(errNoEffect, Holdings{4, members(2, 2, 'a')}, 1) // no terms yet
 
-	w.say(Holdings{2, members(2, 3, 'a')}, 1, 2, 3, 4)
-	w.say(Holdings{2, members(2, 2, 'a')}, 7)
+	w.submit(Holdings{2, members(2, 3, 'a')}, 1, 2, 3, 4)
+	w.submit(Holdings{2, members(2, 2, 'a')}, 7)
 	w.refuses(errNoEffect, Holdings{2, members(2, 2, 'a')}, 6) // admitted already
-	w.say(Close{2}, five...)
+	w.submit(Close{2}, five...)
 	w.refuses(errNoEffect, Holdings{2, members(3, 3, 'a')}, 5) // too late
 	if got := w.admitted(2); !slices.Equal(got, members(2, 2, 'a')) {
 		t.Errorf("admitted %v, want only client 2", got)
@@ -154,8 +155,8 @@ func TestTrapAdmissionNeedsFiveHoldingsOfOneHeader(t *testing.T) {
 }
 
 func TestBucketsAreOfOneBlock(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 610)
-	w.say(Holdings{3, members(1, 600, 0)}, seven...)
+	w := openedLedger(t, federationtest.Options{}, 610)
+	w.submit(Holdings{3, members(1, 600, 0)}, seven...)
 	before := w.round(3)
 	// The block that closes a round still admits to it, whatever its order.
 	w.Apply(w.clock, slices.Concat(from(Close{3}, five...), from(Close{2}, five...), from(Holdings{3, members(590, 610, 0)}, five...)))
@@ -169,22 +170,22 @@ func TestBucketsAreOfOneBlock(t *testing.T) {
 }
 
 func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	w.refuses(errNoEffect, VerdictVote{2, published}, 1)
 	w.refuses(errNoEffect, GiveUp{2}, 1)
-	w.say(Close{3}, five...)
-	w.say(Close{2}, 1, 2, 3, 4, 4)
+	w.submit(Close{3}, five...)
+	w.submit(Close{2}, 1, 2, 3, 4, 4)
 	if !w.round(2).Closed.IsZero() || !w.round(3).Closed.IsZero() {
 		t.Fatal("closed early")
 	}
 	w.clock = w.clock.Add(time.Minute)
-	w.say(Close{2}, 7)
-	w.say(VerdictVote{3, published}, five...)
+	w.submit(Close{2}, 7)
+	w.submit(VerdictVote{3, published}, five...)
 	if r := w.round(3); !r.Closed.Equal(w.clock) || r.Verdict != nil {
 		t.Fatalf("round 3 is %+v", r)
 	}
 	w.clock = epoch // a block's time never takes the ledger's back
-	w.say(GiveUp{2}, five...)
+	w.submit(GiveUp{2}, five...)
 	if a, b := w.round(2), w.round(3); a.Verdict.Outcome != record.GaveUp || b.Verdict.Outcome != record.Published || b.Decided.Before(b.Closed) {
 		t.Errorf("rounds are %+v and %+v", a, b)
 	}
@@ -192,11 +193,11 @@ func TestRoundsCloseAndAreDecidedInOrder(t *testing.T) {
 
 func TestRecordIsNeverDatedBeforeItsDeadline(t *testing.T) {
 	for _, late := range []time.Duration{-6 * time.Second, time.Second} {
-		w := opened(t, federationtest.Options{}, 0)
+		w := openedLedger(t, federationtest.Options{}, 0)
 		deadline := w.round(2).Terms.Deadline
 		w.clock = deadline.Add(late)
-		w.say(Close{2}, five...)
-		w.say(VerdictVote{2, published}, five...)
+		w.submit(Close{2}, five...)
+		w.submit(VerdictVote{2, published}, five...)
 		if got := w.round(2).Record().Closed.Sub(deadline); got != max(late, 0) {
 			t.Errorf("a close %v after the deadline is recorded as %v after it", late, got)
 		}
@@ -204,13 +205,13 @@ func TestRecordIsNeverDatedBeforeItsDeadline(t *testing.T) {
 }
 
 func TestVerdictNeedsFiveAlike(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 3)
-	w.say(Close{2}, five...)
+	w := openedLedger(t, federationtest.Options{}, 3)
+	w.submit(Close{2}, five...)
 	framed := published
 	framed.Convicted = []uint32{1}
-	w.say(VerdictVote{2, framed}, 6, 7)
-	w.say(VerdictVote{2, published}, 1, 2, 3, 4)
-	w.say(GiveUp{2}, 1, 2, 6, 7)
+	w.submit(VerdictVote{2, framed}, 6, 7)
+	w.submit(VerdictVote{2, published}, 1, 2, 3, 4)
+	w.submit(GiveUp{2}, 1, 2, 6, 7)
 	w.refuses(errNoEffect, VerdictVote{2, published}, 7)
 	if w.round(2).Verdict != nil {
 		t.Fatal("decided on four votes")
@@ -224,10 +225,10 @@ func TestVerdictNeedsFiveAlike(t *testing.T) {
 // Shares of texts leave a server once it sees the verdict. If the round could
 // still abort, two liars would read the texts, stall, and watch the retries.
 func TestTrapDecidedRoundNeverAborts(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
-	w.say(Close{2}, five...)
-	w.say(GiveUp{2}, 1, 2, 6, 7)
-	w.say(VerdictVote{2, published}, five...)
+	w := openedLedger(t, federationtest.Options{}, 0)
+	w.submit(Close{2}, five...)
+	w.submit(GiveUp{2}, 1, 2, 6, 7)
+	w.submit(VerdictVote{2, published}, five...)
 	for _, n := range seven {
 		w.refuses(errNoEffect, GiveUp{2}, n)
 	}
@@ -237,12 +238,12 @@ func TestTrapDecidedRoundNeverAborts(t *testing.T) {
 }
 
 func TestExclusion(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 3)
-	w.say(Holdings{3, members(1, 1, 0)}, five...)
-	w.say(Holdings{3, members(2, 3, 0)}, 1, 2, 3, 4)
+	w := openedLedger(t, federationtest.Options{}, 3)
+	w.submit(Holdings{3, members(1, 1, 0)}, five...)
+	w.submit(Holdings{3, members(2, 3, 0)}, 1, 2, 3, 4)
 	w.finish(2, record.Verdict{Outcome: record.TooFew, Convicted: []uint32{1, 2}})
-	w.say(Holdings{3, members(2, 3, 0)}, 5)
-	w.say(Holdings{4, members(1, 3, 0)}, five...)
+	w.submit(Holdings{3, members(2, 3, 0)}, 5)
+	w.submit(Holdings{4, members(1, 3, 0)}, five...)
 	if !slices.Equal(w.admitted(3), slices.Concat(members(1, 1, 0), members(3, 3, 0))) || !slices.Equal(w.admitted(4), members(3, 3, 0)) {
 		t.Errorf("admitted %v, then %v", w.admitted(3), w.admitted(4))
 	}
@@ -256,18 +257,19 @@ func TestExclusion(t *testing.T) {
 }
 
 func TestPublishedRoundsAreDropped(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	w.refuses(errNoEffect, Published{2}, 1)
-	w.say(Published{1}, 1, 2, 3, 4)
+	w.submit(Published{1}, 1, 2, 3, 4)
 	w.refuses(errNoEffect, Published{0}, 1)
 	if w.Rounds()[0].Number != 0 {
 		t.Fatal("dropped on four votes")
 	}
-	w.say(Published{0}, 5)
+	w.submit(Published{0}, 5)
 	if w.Rounds()[0].Number != 1 || w.PublishedBy(1) != 2 {
 		t.Fatal("round 0 alone should be dropped")
 	}
-	if w.say(Published{0}, 6); w.PublishedBy(6) != 1 {
+	w.submit(Published{0}, 6)
+	if w.PublishedBy(6) != 1 {
 		t.Error("the sixth to publish seems not to have")
 	}
 	for n := range uint64(maxUnpublished) {
@@ -277,33 +279,33 @@ func TestPublishedRoundsAreDropped(t *testing.T) {
 }
 
 func TestClosesWaitForPublishing(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	for n := uint64(2); n < 100; n++ {
-		w.say(Close{n}, five...)
-		w.say(GiveUp{n}, five...)
+		w.submit(Close{n}, five...)
+		w.submit(GiveUp{n}, five...)
 	}
 	if len(w.Rounds()) != maxUnpublished+2 {
 		t.Fatalf("%d rounds are kept", len(w.Rounds()))
 	}
-	w.say(Published{0}, five...)
+	w.submit(Published{0}, five...)
 	if w.round(maxUnpublished).Closed.IsZero() {
 		t.Error("the votes to close were lost")
 	}
 }
 
 func TestSealingKeys(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	w.refuses(errNoEffect, SealingKey{1, []byte("old")}, 1)
 	w.refuses(errNoEffect, SealingKey{3, []byte("early")}, 1)
 	for serial := uint64(2); serial <= keysPerRound; serial++ {
-		w.say(SealingKey{serial, []byte("new")}, 1)
+		w.submit(SealingKey{serial, []byte("new")}, 1)
 	}
 	next := SealingKey{keysPerRound + 1, []byte("newest")}
-	w.refuses(errQuota, next, 1)
+	w.refuses(errRateLimited, next, 1)
 	if r := w.finish(2, published); r.Terms.SealingKeys[0][0] != 1 || string(r.Next.SealingKeys[0]) != "new" {
 		t.Errorf("keys %q, then %q", r.Terms.SealingKeys[0], r.Next.SealingKeys[0])
 	}
-	w.say(next, 1)
+	w.submit(next, 1)
 	if key, serial, round := w.SealingKey(1); string(key) != "newest" || serial != next.Serial || round != 3 {
 		t.Errorf("key %q, serial %d, round %d", key, serial, round)
 	}
@@ -311,7 +313,7 @@ func TestSealingKeys(t *testing.T) {
 
 func TestTrapPaddedHoldingsRunOut(t *testing.T) {
 	const clients = 5000
-	w := opened(t, federationtest.Options{}, clients)
+	w := openedLedger(t, federationtest.Options{}, clients)
 	padded := 0
 	for id := uint32(1); id <= clients; id++ {
 		m := members(id, id, 0)
@@ -328,10 +330,10 @@ func TestTrapPaddedHoldingsRunOut(t *testing.T) {
 }
 
 func TestUrgency(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	for kind, want := range []bool{false, true, true, true, true, true, false, false, true, true} {
-		if urgent, _ := w.Check(Signed{1, kinds[kind+1]}); urgent != want {
-			t.Errorf("%T: urgent is %v", kinds[kind+1], urgent)
+		if urgent, _ := w.Check(Signed{1, statementKinds[kind+1]}); urgent != want {
+			t.Errorf("%T: urgent is %v", statementKinds[kind+1], urgent)
 		}
 	}
 }
@@ -339,9 +341,9 @@ func TestUrgency(t *testing.T) {
 func enrol(e ...federation.Enrolment) Enrol { return Enrol{e} }
 
 func TestEnrolment(t *testing.T) {
-	w := newWorld(t, federationtest.Options{})
+	w := newTestLedger(t, federationtest.Options{})
 	invitation := w.fed.Invite(7)
-	w.say(enrol(invitation.Enrol(secretKey(1)), invitation.Enrol(secretKey(2))), 3)
+	w.submit(enrol(invitation.Enrol(secretKey(1)), invitation.Enrol(secretKey(2))), 3)
 	id, _ := w.Lookup(secretKey(1).Public().(ed25519.PublicKey))
 	if c, _ := w.Client(id); id != 1 || !c.Key.Equal(secretKey(1).Public()) || w.Clients() != 1 || w.Newsrooms()[0].Used != 1 {
 		t.Fatalf("client %d of %d is %+v", id, w.Clients(), c)
@@ -366,53 +368,55 @@ func TestEnrolment(t *testing.T) {
 }
 
 func TestTrapTwoServersCannotMintClients(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	own := federation.NewNewsroomKey()
-	w.say(NewsroomVote{own.Public().(ed25519.PublicKey), "Ours", 10, false, 1, epoch.Add(time.Hour)}, 6, 7, 6, 7, 6)
-	w.say(enrol(federation.Invite(w.fed.Federation, own, 1).Enrol(secretKey(1))), 6)
+	w.submit(NewsroomVote{own.Public().(ed25519.PublicKey), "Ours", 10, false, 1, epoch.Add(time.Hour)}, 6, 7, 6, 7, 6)
+	w.submit(enrol(federation.Invite(w.fed.Federation, own, 1).Enrol(secretKey(1))), 6)
 
 	honest := w.fed.Invite(1).Enrol(secretKey(2))
 	stolen := honest
 	stolen.Client = clientKey(3)
-	w.say(enrol(stolen), 7)
+	w.submit(enrol(stolen), 7)
 	if w.Clients() != 0 {
 		t.Fatal("two servers enrolled a client of their own")
 	}
-	w.refuses(errQuota, enrol(honest), 7) // barred, but only until the close
-	w.say(Close{2}, five...)
-	if w.say(enrol(honest), 7); w.Clients() != 1 {
+	w.refuses(errRateLimited, enrol(honest), 7) // barred, but only until the close
+	w.submit(Close{2}, five...)
+	w.submit(enrol(honest), 7)
+	if w.Clients() != 1 {
 		t.Error("the invitation was lost")
 	}
 }
 
 func TestMotions(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 1)
+	w := openedLedger(t, federationtest.Options{}, 1)
 	n := w.fed.Newsrooms[0]
 	suspend := NewsroomVote{n.Key, n.Name, 5, true, 1, epoch.Add(time.Hour)}
 	other := suspend
 	other.Quota = 6
-	w.say(other, 1, 7)
-	w.say(suspend, 1, 2, 3, 4)
+	w.submit(other, 1, 7)
+	w.submit(suspend, 1, 2, 3, 4)
 	w.refuses(errNoEffect, other, 1)
 	if p := w.Motions(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 7}) || len(p[1].Servers) != 4 || w.Newsrooms()[0].Suspended {
 		t.Fatalf("pending: %+v", p)
 	}
 	suspend.Expires = epoch.Add(2 * time.Hour)
-	w.say(suspend, 5)
+	w.submit(suspend, 5)
 	if c, _ := w.Client(1); c.Standing != federation.Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
 		t.Fatal("not suspended")
 	}
 	w.refuses(errNoEffect, Holdings{2, members(1, 1, 0)}, 1)
 
 	resume := NewsroomVote{n.Key, n.Name, 5, false, 2, epoch.Add(time.Hour)}
-	w.say(resume, 1, 2, 3, 4)
+	w.submit(resume, 1, 2, 3, 4)
 	w.clock = resume.Expires
 	w.refuses(nil, resume, 1)
 	resume.Expires = epoch.Add(2 * time.Hour)
-	if w.say(resume, 5); !w.Newsrooms()[0].Suspended {
+	w.submit(resume, 5)
+	if !w.Newsrooms()[0].Suspended {
 		t.Fatal("lapsed votes counted")
 	}
-	w.say(resume, 1, 2, 3, 4)
+	w.submit(resume, 1, 2, 3, 4)
 	w.refuses(nil, suspend, 1) // a replay cannot bring it back
 	if c, _ := w.Client(1); c.Standing != federation.Enrolled || w.Newsrooms()[0].Used != 1 {
 		t.Error("not resumed")
@@ -420,12 +424,12 @@ func TestMotions(t *testing.T) {
 }
 
 func TestMotionsAreBounded(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	for round := range uint32(3) {
 		for i := range uint32(100) {
-			w.say(NewsroomVote{clientKey(100*round + i), "Spam", 1, false, 1, epoch.Add(time.Hour)}, 7)
+			w.submit(NewsroomVote{clientKey(100*round + i), "Spam", 1, false, 1, epoch.Add(time.Hour)}, 7)
 		}
-		if got, want := len(w.Motions()), min(int(round+1)*motionsPerRound, maxMotions); got != want {
+		if got, want := len(w.Motions()), min(int(round+1)*votesPerRound, maxPendingVotes); got != want {
 			t.Errorf("%d motions pending, want %d", got, want)
 		}
 		w.finish(uint64(round)+2, published)
@@ -434,18 +438,18 @@ func TestMotionsAreBounded(t *testing.T) {
 
 func TestARoundIsOpenedOnlyIfThreeVouchForIt(t *testing.T) {
 	for vouchers := range 6 {
-		w := opened(t, federationtest.Options{}, 0)
-		w.say(Close{3}, five[:vouchers]...)
-		w.say(Stall{3}, five[vouchers:]...)
+		w := openedLedger(t, federationtest.Options{}, 0)
+		w.submit(Close{3}, five[:vouchers]...)
+		w.submit(Stall{3}, five[vouchers:]...)
 		w.refuses(errNoEffect, Close{3}, five[4])
 		w.refuses(errNoEffect, Stall{3}, five[0])
-		w.say(Close{2}, five...)
+		w.submit(Close{2}, five...)
 		stalled := vouchers < 3
 		if r := w.round(3); r.Closed.IsZero() || r.Agreed != stalled || r.Verdict != nil {
 			t.Fatalf("with %d vouchers, round 3 is %+v while round 2 is audited", vouchers, r)
 		}
-		w.say(VerdictVote{3, published}, five...)
-		w.say(VerdictVote{2, published}, five...)
+		w.submit(VerdictVote{3, published}, five...)
+		w.submit(VerdictVote{2, published}, five...)
 		if got := w.round(3).Verdict.Outcome; (got == record.Stalled) != stalled {
 			t.Errorf("with %d vouchers, the round is %v", vouchers, got)
 		}

@@ -9,18 +9,18 @@ import (
 // so that any server can pass them on to clients.
 type Move struct{ To federation.Addresses }
 
-// Every client downloads every move, so a server may make few: movesAtOnce, to
-// allow for a typing slip, and then one in every roundsPerMove.
+// Every client downloads every move, so moves are limited by a token bucket. A server may make
+// moveBurst moves at once, to allow for typing mistakes, and then one every roundsPerMove rounds.
 const (
-	movesAtOnce   = 3
+	moveBurst     = 3
 	roundsPerMove = 1000
 )
 
-// whereabouts is what the log has said of a server's addresses. Those in the
-// federation file play no part, because the servers' copies of it may differ.
-type whereabouts struct {
-	addresses federation.Addresses // zero until it first moves
-	paidUpAt  uint64               // the round by which it has earned all its moves
+// moveState is what the log has said of a server's addresses. The addresses in the
+// federation file play no part, because the servers' copies of that file may differ.
+type moveState struct {
+	addresses       federation.Addresses // zero until the server first moves
+	refilledAtRound uint64               // the round in which its token bucket is full again
 }
 
 func (Move) kind() uint8 { return 11 }
@@ -29,44 +29,46 @@ func (e Move) walk(c *coder.Coder) Statement { walkAddresses(c, &e.To); return e
 
 func walkAddresses(c *coder.Coder, a *federation.Addresses) {
 	b := a.Bytes()
-	if c.Bytes(&b, federation.MaxAddresses); c.Reading() {
+	c.Bytes(&b, federation.MaxAddresses)
+	if c.Reading() {
 		var err error
 		*a, err = federation.ParseAddresses(b)
 		c.Require(err == nil)
 	}
 }
 
-func (w *whereabouts) walk(c *coder.Coder) {
+func (w *moveState) walk(c *coder.Coder) {
 	moved := w.addresses.Version != 0
-	if c.Bool(&moved); moved {
+	c.Bool(&moved)
+	if moved {
 		walkAddresses(c, &w.addresses)
-		c.Uint64(&w.paidUpAt)
+		c.Uint64(&w.refilledAtRound)
 	}
 }
 
 func (e Move) check(l *Ledger, from int) error {
-	switch w := &l.servers[from-1].whereabouts; {
+	switch w := &l.servers[from-1].moves; {
 	case e.To.Version <= max(w.addresses.Version, federation.FirstVersion):
 		return errNoEffect
-	case w.paidUpAt > l.NextToClose()+(movesAtOnce-1)*roundsPerMove:
-		return errQuota
+	case w.refilledAtRound > l.NextToClose()+(moveBurst-1)*roundsPerMove:
+		return errRateLimited
 	}
 	return l.fed.Server(from).VerifyAddresses(e.To)
 }
 
 func (e Move) apply(l *Ledger, from int) {
-	w := &l.servers[from-1].whereabouts
-	w.addresses, w.paidUpAt = e.To, max(w.paidUpAt, l.NextToClose())+roundsPerMove
+	w := &l.servers[from-1].moves
+	w.addresses, w.refilledAtRound = e.To, max(w.refilledAtRound, l.NextToClose())+roundsPerMove
 }
 
-// NextToClose returns the number of the oldest open round, or 0 before the opening.
-func (l *Ledger) NextToClose() uint64 { return l.first + uint64(l.closed) }
+// NextToClose returns the number of the oldest open round, or 0 before the founding era opens.
+func (l *Ledger) NextToClose() uint64 { return l.firstRound + uint64(l.numClosed) }
 
 // Moves returns the newest addresses that each server has announced. They are
 // zero for a server that has never moved.
 func (l *Ledger) Moves() (moves [federation.Size]federation.Addresses) {
 	for i := range l.servers {
-		moves[i] = l.servers[i].whereabouts.addresses
+		moves[i] = l.servers[i].moves.addresses
 	}
 	return moves
 }

@@ -17,14 +17,14 @@ func move(fed *federationtest.Federation, server int, version uint64) Move {
 }
 
 func TestOnlyAServerMovesItselfAndOnlyForward(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	w.refuses(errNoEffect, Move{w.fed.Server(3).Addresses}, 3)
 	w.refuses(federation.ErrUnsigned, move(w.fed, 3, 5), 4)
 	altered := move(w.fed, 3, 5)
 	altered.To.URL = "http://elsewhere.example.org"
 	w.refuses(federation.ErrUnsigned, altered, 3) // clients would hang up on whoever passed it on
 
-	w.say(move(w.fed, 3, 5), 3)
+	w.submit(move(w.fed, 3, 5), 3)
 	w.refuses(errNoEffect, move(w.fed, 3, 5), 3)
 	w.refuses(errNoEffect, move(w.fed, 3, 4), 3)
 	want := [federation.Size]federation.Addresses{2: move(w.fed, 3, 5).To}
@@ -35,31 +35,33 @@ func TestOnlyAServerMovesItselfAndOnlyForward(t *testing.T) {
 
 // One server has accepted a newer file than another. Their ledgers must not differ.
 func TestTheAddressesInTheFileDoNotCount(t *testing.T) {
-	w := newWorld(t, federationtest.Options{})
+	w := newTestLedger(t, federationtest.Options{})
 	moved := w.fed.Moved(3, federationtest.Addresses{Client: "new.example.org:7401"})
 	other := New(moved.Federation)
 	for _, block := range [][]Signed{nil, from(Move{moved.Server(3).Addresses}, 3)} {
 		w.Apply(w.clock, block)
-		if other.Apply(w.clock, block); snapshotHash(other) != snapshotHash(w.Ledger) {
+		other.Apply(w.clock, block)
+		if snapshotHash(other) != snapshotHash(w.Ledger) {
 			t.Fatal("the ledgers differ")
 		}
 	}
 }
 
 func TestAServerMovesSeldom(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	version := uint64(federation.FirstVersion)
 	for _, c := range []struct{ rounds, moves uint64 }{
-		{0, movesAtOnce}, {roundsPerMove - 1, 0}, {1, 1}, {100 * roundsPerMove, movesAtOnce},
+		{0, moveBurst}, {roundsPerMove - 1, 0}, {1, 1}, {100 * roundsPerMove, moveBurst},
 	} {
-		w.first += c.rounds
+		w.firstRound += c.rounds
 		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
 		for range c.moves {
 			version++
-			if w.say(move(w.fed, 7, version), 7, 7); w.Moves()[6].Version != version {
+			w.submit(move(w.fed, 7, version), 7, 7)
+			if w.Moves()[6].Version != version {
 				t.Fatalf("version %d was refused", version)
 			}
 		}
-		w.refuses(errQuota, move(w.fed, 7, version+1), 7)
+		w.refuses(errRateLimited, move(w.fed, 7, version+1), 7)
 	}
 }

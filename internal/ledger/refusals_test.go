@@ -19,7 +19,7 @@ import (
 
 // A hostile server signs whatever bytes it likes.
 func TestSignedButMalformedStatements(t *testing.T) {
-	fed := newWorld(t, federationtest.Options{}).fed
+	fed := newTestLedger(t, federationtest.Options{}).fed
 	body := func(e Statement) []byte {
 		raw := Sign(fed.Federation, fed.Key(1), e)
 		return raw[:len(raw)-ed25519.SignatureSize]
@@ -35,7 +35,7 @@ func TestSignedButMalformedStatements(t *testing.T) {
 	for name, body := range map[string][]byte{
 		"another version":        with(body(Close{2}), 0, version+1),
 		"kind zero":              with(body(Close{2}), 2, 0),
-		"an unknown kind":        with(body(Close{2}), 2, byte(len(kinds))),
+		"an unknown kind":        with(body(Close{2}), 2, byte(len(statementKinds))),
 		"a move to nowhere":      body(Move{federation.Addresses{Version: 2}}),
 		"a vote that it stalled": body(VerdictVote{2, record.Verdict{Outcome: record.Stalled}}),
 		"a byte more":            append(body(Close{2}), 0),
@@ -52,19 +52,19 @@ func TestSignedButMalformedStatements(t *testing.T) {
 
 // The log would otherwise carry a liar's repeats, which are urgent, without end.
 func TestEachVoteIsTakenOnce(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
-	w.say(Close{2}, 1)
+	w := openedLedger(t, federationtest.Options{}, 0)
+	w.submit(Close{2}, 1)
 	w.refuses(errNoEffect, Close{2}, 1)
-	w.say(Close{2}, five...)
-	w.say(Close{3}, five...)
-	w.say(GiveUp{2}, 1)
+	w.submit(Close{2}, five...)
+	w.submit(Close{3}, five...)
+	w.submit(GiveUp{2}, 1)
 	w.refuses(errNoEffect, GiveUp{2}, 1)
-	w.say(VerdictVote{3, published}, five...) // agreed, and waiting for round 2
+	w.submit(VerdictVote{3, published}, five...) // agreed, and waiting for round 2
 	w.refuses(errNoEffect, VerdictVote{3, published}, 6)
 }
 
-func TestTheRegisterIsBounded(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+func TestTheRegistryIsBounded(t *testing.T) {
+	w := openedLedger(t, federationtest.Options{}, 0)
 	if _, ok := w.Client(1); ok {
 		t.Error("there is a client before any has enrolled")
 	}
@@ -86,7 +86,7 @@ func TestTheRegisterIsBounded(t *testing.T) {
 func TestImpossibleSnapshots(t *testing.T) {
 	for name, test := range map[string]struct {
 		options federationtest.Options
-		spoil   func(*Ledger)
+		corrupt func(*Ledger)
 	}{
 		"a nameless newsroom":       {whole, func(l *Ledger) { l.newsrooms[0].Name = "" }},
 		"a newsroom twice":          {whole, func(l *Ledger) { l.newsrooms = append(l.newsrooms, l.newsrooms[0]) }},
@@ -95,31 +95,31 @@ func TestImpossibleSnapshots(t *testing.T) {
 		"an invitation twice":       {whole, func(l *Ledger) { l.clients[0].serial = l.clients[1].serial }},
 		"a number of no member":     {whole, func(l *Ledger) { l.leases[0].member = 2 }},
 		"a member with two numbers": {whole, func(l *Ledger) { l.leases[0].member = 1 }},
-		"a lease that ended twice":  {whole, func(l *Ledger) { l.leases[0].idle = sweeps + 2 }},
-		"a removal of no member":    {whole, func(l *Ledger) { l.removed = []removal{{member: 2}} }},
-		"a round number too high":   {whole, func(l *Ledger) { l.first = 1 << 63 }},
-		"a single round":            {whole, func(l *Ledger) { l.rounds, l.closed = l.rounds[3:], 0 }},
-		"decided, yet not closed":   {whole, func(l *Ledger) { l.closed = 1 }},
-		"more closed than are":      {whole, func(l *Ledger) { l.closed = 5 }},
+		"a lease that ended twice":  {whole, func(l *Ledger) { l.leases[0].idleSweeps = sweepsPerAbsence + 2 }},
+		"a removal of no member":    {whole, func(l *Ledger) { l.removals = []carriedRemoval{{member: 2}} }},
+		"a round number too high":   {whole, func(l *Ledger) { l.firstRound = 1 << 63 }},
+		"a single round":            {whole, func(l *Ledger) { l.rounds, l.numClosed = l.rounds[3:], 0 }},
+		"decided, yet not closed":   {whole, func(l *Ledger) { l.numClosed = 1 }},
+		"more closed than are":      {whole, func(l *Ledger) { l.numClosed = 5 }},
 		"decided with no verdict":   {whole, func(l *Ledger) { l.rounds[0].verdict = nil }},
 		"an empty bucket":           {whole, func(l *Ledger) { l.rounds[2].buckets = [][]receipt.Member{nil} }},
 		"too much demand":           {whole, func(l *Ledger) { l.sizer.(*wholeSizer).demand = MaxClients + 1 }},
-		"too long a stay":           {factored, func(l *Ledger) { l.sizer.(*factoredSizer).stay = stayRounds + 1 }},
-		"too long a quiet":          {factored, func(l *Ledger) { l.sizer.(*factoredSizer).quiet = quietRounds + 1 }},
+		"too long a stay":           {factored, func(l *Ledger) { l.sizer.(*factoredSizer).wideRoundsLeft = minWideRounds + 1 }},
+		"too long a quiet":          {factored, func(l *Ledger) { l.sizer.(*factoredSizer).quietStreak = quietRounds + 1 }},
 		"a hash of server 8":        {factored, func(l *Ledger) { l.rounds[0].tags = []Commitment{{Server: 8}} }},
 		"another federation's log":  {whole, func(l *Ledger) { other := *l.fed; other.MinCrowd++; l.fed = &other }},
 	} {
-		w := opened(t, test.options, 2)
+		w := openedLedger(t, test.options, 2)
 		w.restore()
-		test.spoil(w.Ledger)
+		test.corrupt(w.Ledger)
 		if _, err := Restore(w.fed.Federation, w.Snapshot()); err == nil {
 			t.Errorf("%s: restored", name)
 		}
 	}
 
-	w := opened(t, factored, 2)
+	w := openedLedger(t, factored, 2)
 	w.rounds[0].tags = []Commitment{{1, [32]byte{'t', 'a', 'g'}}}
-	w.say(Holdings{2, members(1, 2, 'a')}, 1)
+	w.submit(Holdings{2, members(1, 2, 'a')}, 1)
 	good := w.Snapshot()
 	must.Get(Restore(w.fed.Federation, good))
 	first, second := []byte{0, 0, 0, 1, 'a', 1}, []byte{0, 0, 0, 2, 'a', 2}

@@ -10,13 +10,13 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
-// This file takes back an invitation: by its newsroom's word while it is unused, and by
-// five votes after that (docs/protocol.md, "Members").
+// This file revokes invitations. A newsroom can cancel an unused invitation. After use, it takes
+// five votes to remove the member (docs/protocol.md, "Members").
 
-// maxSpans is into how many separate spans a newsroom may cut its cancelled serials.
-const maxSpans = 4096
+// maxRanges is how many separate ranges a newsroom's cancelled serials may form.
+const maxRanges = 4096
 
-// ErrTooManyRanges refuses a cancellation that would make one span too many.
+// ErrTooManyRanges refuses a cancellation that would make one range too many.
 var ErrTooManyRanges = errors.New("this newsroom has cancelled too many separate ranges; cancel a range that reaches an earlier one, which does not harm the used invitations in it")
 
 // Cancel passes on a newsroom's cancellation.
@@ -26,7 +26,8 @@ func (Cancel) kind() uint8 { return 23 }
 
 func (e Cancel) walk(c *coder.Coder) Statement { e.Walk(c); return e }
 
-// CanCancel reports whether c is still to be done, or why it is refused. It does not check c's signature.
+// CanCancel reports whether c is still to be done, or why c is refused. It does not check
+// c's signature.
 func (l *Ledger) CanCancel(c federation.Cancellation) (needed bool, err error) {
 	i, known := l.newsroomByKey[c.Newsroom]
 	if !known {
@@ -38,7 +39,7 @@ func (l *Ledger) CanCancel(c federation.Cancellation) (needed bool, err error) {
 		return false, nil
 	case n.Suspended: // its key may be a thief's, and nothing undoes a cancellation
 		return false, ErrSuspended
-	case len(after) > max(len(n.Cancelled), maxSpans):
+	case len(after) > max(len(n.Cancelled), maxRanges):
 		return false, ErrTooManyRanges
 	}
 	return true, nil
@@ -54,34 +55,38 @@ func (e Cancel) apply(l *Ledger, _ int) {
 	n.Cancelled = n.Cancelled.With(Span{e.First, e.Last})
 }
 
-// InvitationStates returns the newsroom that has that key, and what has become of count of its invitations.
-func (l *Ledger) InvitationStates(newsroom ed25519.PublicKey, first, count int) (n Newsroom, fates []federation.InvitationState, known bool) {
-	i, known := lookup(l.newsroomByKey, newsroom)
+// InvitationStates returns the newsroom that has that key, and the states of count of its
+// invitations, from serial number first on.
+func (l *Ledger) InvitationStates(
+	newsroom ed25519.PublicKey, first, count int,
+) (n Newsroom, states []federation.InvitationState, known bool) {
+	i, known := indexOfKey(l.newsroomByKey, newsroom)
 	if !known {
 		return n, nil, false
 	}
 	n = l.newsrooms[i]
 	for serial := first; serial < first+count; serial++ {
-		fate := federation.InvitationUnused
-		switch member, used := l.used[invitation{i, uint32(serial)}]; {
-		case used && l.clients[member].barred == federation.Removed:
-			fate = federation.InvitationRemoved
+		state := federation.InvitationUnused
+		switch member, used := l.clientByInvitation[invitation{i, uint32(serial)}]; {
+		case used && l.clients[member].ban == federation.Removed:
+			state = federation.InvitationRemoved
 		case used:
-			fate = federation.InvitationUsed
+			state = federation.InvitationUsed
 		case n.Cancelled.has(serial):
-			fate = federation.InvitationCancelled
+			state = federation.InvitationCancelled
 		}
-		fates = append(fates, fate)
+		states = append(states, state)
 	}
-	return n, fates, true
+	return n, states, true
 }
 
-// RemovalVote is a vote to remove the member who used an invitation. Five that are alike,
-// Expires aside, carry. A number would not do: it may change hands between two votes.
+// RemovalVote is a vote to remove the member who used an invitation. Five votes that are
+// equal but for Expires carry. The vote does not name the member's number, which may be
+// reassigned between two votes.
 type RemovalVote struct {
 	Newsroom [ed25519.PublicKeySize]byte
 	Serial   uint32
-	Expires  time.Time // when this vote lapses
+	Expires  time.Time // when this vote stops counting
 }
 
 func (RemovalVote) kind() uint8 { return 24 }
@@ -100,53 +105,53 @@ func (e RemovalVote) SameMotion(o RemovalVote) bool {
 
 func (e RemovalVote) expiry() time.Time { return e.Expires }
 
-// target returns the index of the member that a vote is about.
-func (l *Ledger) target(e RemovalVote) (uint32, bool) {
+// removalTarget returns the index of the member that a vote is about.
+func (l *Ledger) removalTarget(e RemovalVote) (uint32, bool) {
 	newsroom, known := l.newsroomByKey[e.Newsroom]
-	member, used := l.used[invitation{newsroom, e.Serial}]
+	member, used := l.clientByInvitation[invitation{newsroom, e.Serial}]
 	return member, known && used
 }
 
 func (e RemovalVote) check(l *Ledger, from int) error {
-	member, exists := l.target(e)
+	member, exists := l.removalTarget(e)
 	switch err := l.removalVotes.check(e, from, l.now); {
 	case !exists:
 		return errors.New("nobody has joined with that invitation: check its number with the newsroom, which can cancel an unused one by itself")
-	case l.clients[member].barred != 0:
+	case l.clients[member].ban != 0:
 		return errors.New("that member is out for good already, so there is nothing more to do")
 	case err != nil:
 		return err
-	case len(l.removalVotes[from-1]) >= maxMotions:
+	case len(l.removalVotes[from-1]) >= maxPendingVotes:
 		return errors.New("this server has too many votes for removals pending; wait until some carry or lapse")
-	case l.servers[from-1].spent.motions >= motionsPerRound:
-		return errQuota
+	case l.servers[from-1].spent.votes >= votesPerRound:
+		return errRateLimited
 	}
 	return nil
 }
 
-// apply touches no round: only a holding that is yet to come looks at the standing.
+// apply changes no round: a removed member stays in the rounds that have admitted it.
 func (e RemovalVote) apply(l *Ledger, from int) {
-	l.servers[from-1].spent.motions++
+	l.servers[from-1].spent.votes++
 	if l.removalVotes.cast(e, from).quorum() {
-		member, _ := l.target(e)
-		l.clients[member].barred = federation.Removed
-		l.removed = append(l.removed, removal{member, l.NextToClose()})
+		member, _ := l.removalTarget(e)
+		l.clients[member].ban = federation.Removed
+		l.removals = append(l.removals, carriedRemoval{member, l.NextToClose()})
 		l.removalVotes.deleteFunc(e.SameMotion)
 	}
 }
 
-type removal struct {
-	member uint32 // index
-	round  uint64 // the oldest that was open
+type carriedRemoval struct {
+	member uint32 // index into clients
+	round  uint64 // the oldest round that was open
 }
 
-// A Removal has carried, or has fewer than five votes so far.
+// A Removal is a motion to remove a member. It has carried, or has fewer than five votes so far.
 type Removal struct {
 	Name     string            `json:"newsroom"`
 	Newsroom ed25519.PublicKey `json:"newsroom_key"`
 	Serial   uint32            `json:"invitation"`
-	Round    uint64            `json:"round,omitempty"`   // the oldest that was open when it carried
-	Servers  []int             `json:"servers,omitempty"` // that have voted for it, until then
+	Round    uint64            `json:"round,omitempty"`   // the oldest open round when it carried
+	Servers  []int             `json:"servers,omitempty"` // its voters, until it carries
 }
 
 func (l *Ledger) removalOf(member uint32, round uint64, servers []int) Removal {
@@ -157,17 +162,17 @@ func (l *Ledger) removalOf(member uint32, round uint64, servers []int) Removal {
 
 // Removals returns every removal that has carried, oldest first.
 func (l *Ledger) Removals() []Removal {
-	all := make([]Removal, len(l.removed))
-	for i, r := range l.removed {
+	all := make([]Removal, len(l.removals))
+	for i, r := range l.removals {
 		all[i] = l.removalOf(r.member, r.round, nil)
 	}
 	return all
 }
 
-// PendingRemovals returns those that have votes.
+// PendingRemovals returns the removals that have fewer than five votes so far.
 func (l *Ledger) PendingRemovals() (pending []Removal) {
 	for vote, servers := range l.removalVotes.motions() {
-		if member, exists := l.target(vote); exists {
+		if member, exists := l.removalTarget(vote); exists {
 			pending = append(pending, l.removalOf(member, 0, servers))
 		}
 	}

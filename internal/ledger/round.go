@@ -20,15 +20,15 @@ const maxUnpublished = 16
 // its verdict are shared with the ledger, which never changes them.
 type View struct {
 	Number  uint64
-	Terms   record.Terms       // none for the two that open an era, this one or the next
+	Terms   record.Terms       // none for the two rounds that open this era or the next
 	Buckets [][]receipt.Member // who is admitted; only ever appended to, until the close
 	Closed  time.Time          // zero until it closes
-	Agreed  bool               // its verdict is known, though it may wait for that of the round before
+	Agreed  bool               // its verdict is known, but may still wait for the previous round's verdict
 	Verdict *record.Verdict    // nil until it is decided
 	Decided time.Time
 	Next    record.Terms // of round Number+2, once decided
 
-	// With factored tables, the servers' hashes of their points, in log order.
+	// With factored tables, the servers' hashes of their product shares, in log order.
 	// Both are only ever appended to. Texts is empty until a verdict to publish.
 	Tags, Texts []Commitment
 
@@ -48,9 +48,9 @@ func (r View) Aborted() bool {
 	return r.Verdict != nil && r.Verdict.Outcome != record.Published || r.Voided()
 }
 
-// EnoughContributions reports whether an honest server is sure to be among
-// those whose contributions are admitted. If none is, the liars may know every
-// coin of a round of factored tables, so it must abort before any is opened.
+// EnoughContributions reports whether an honest server's contribution is sure to be
+// admitted. Without one, the liars may know every
+// coin of a round of factored tables, so the round must abort before any coin is opened.
 func (r View) EnoughContributions() bool {
 	n := 0
 	for _, bucket := range r.Buckets {
@@ -68,9 +68,9 @@ func (r View) InNextEra() bool { return r.Terms.None() && r.Verdict == nil }
 
 // Record returns the record of a decided round, without its posts.
 //
-// A block has the time at which the one before it was voted, so after a stall
-// the log's time of a close can be earlier than posts in the round were written.
-// The record never says less than the deadline, which three honest clocks had passed.
+// A block has the time at which the previous block was voted on, so after a stall
+// the log's time of a close can be earlier than the writing of posts in the round.
+// The record's time is never before the deadline, which three honest clocks had passed.
 func (r View) Record() record.Record {
 	closed := r.Closed
 	if closed.Before(r.Terms.Deadline) {
@@ -90,48 +90,53 @@ type round struct {
 	verdict   *record.Verdict
 	decidedAt time.Time
 
-	admission // until the close
-	closes    set
-	vouched   set // those of closes that were taking uploads
+	admission  // until the close
+	closeVotes serverSet
+	vouchers   serverSet // the voters who were taking uploads: they sent Close, not Stall
 
 	commitments // from the close on
 	endVotes    // from the verdict on
 
 	// From the close to the verdict.
-	giveUps set
-	ballots [federation.Size][32]byte // the hash of each server's verdict, or zero
-	agreed  *record.Verdict           // the one that has five votes
+	giveUpVotes   serverSet
+	ballots       [federation.Size][32]byte // the hash of each server's verdict, or zero
+	agreedVerdict *record.Verdict           // the verdict that has five votes
 }
 
 // Rounds returns the rounds whose terms are known and that five servers have
-// not yet published, oldest first. It is empty until the opening.
+// not yet published, oldest first. It is empty until the era opens.
 func (l *Ledger) Rounds() []View {
 	rounds := make([]View, len(l.rounds))
 	for i, r := range l.rounds {
-		rounds[i] = View{Number: l.first + uint64(i), Terms: r.terms, Buckets: slices.Clip(r.buckets),
-			Closed: r.closedAt, Agreed: r.agreed != nil || r.verdict != nil, Verdict: r.verdict, Decided: r.decidedAt, Tags: slices.Clip(r.tags), Texts: slices.Clip(r.texts)}
+		rounds[i] = View{Number: l.firstRound + uint64(i), Terms: r.terms, Buckets: slices.Clip(r.buckets),
+			Closed: r.closedAt, Agreed: r.agreedVerdict != nil || r.verdict != nil,
+			Verdict: r.verdict, Decided: r.decidedAt, Tags: slices.Clip(r.tags), Texts: slices.Clip(r.texts)}
 		if r.verdict != nil {
 			rounds[i].Next = l.rounds[i+2].terms
-			rounds[i].RecordHash, rounds[i].VoidVotes = r.confirmed(), r.void.servers()
+			rounds[i].RecordHash, rounds[i].VoidVotes = r.confirmedHash(), r.voidVotes.servers()
 		}
 	}
 	return rounds
 }
 
-// decided returns how many of l.rounds have a verdict.
-func (l *Ledger) decided() int { return max(len(l.rounds)-2, 0) }
+// numDecided returns how many of l.rounds have a verdict.
+func (l *Ledger) numDecided() int { return max(len(l.rounds)-2, 0) }
 
-// find returns round n if it is in l.rounds[from:to].
-func (l *Ledger) find(n uint64, from, to int) *round {
-	if n < l.first+uint64(from) || n >= l.first+uint64(to) || l.beyond(n) {
+// findRound returns round n if it is in l.rounds[from:to].
+func (l *Ledger) findRound(n uint64, from, to int) *round {
+	if n < l.firstRound+uint64(from) || n >= l.firstRound+uint64(to) || l.inNextEra(n) {
 		return nil
 	}
-	return l.rounds[n-l.first]
+	return l.rounds[n-l.firstRound]
 }
 
-func (l *Ledger) filling(n uint64) *round  { return l.find(n, l.closed, len(l.rounds)) }
-func (l *Ledger) auditing(n uint64) *round { return l.find(n, l.decided(), l.closed) }
+// unclosedRound returns round n if it has terms and has not closed.
+func (l *Ledger) unclosedRound(n uint64) *round { return l.findRound(n, l.numClosed, len(l.rounds)) }
 
+// undecidedRound returns round n if it has closed and has no verdict.
+func (l *Ledger) undecidedRound(n uint64) *round { return l.findRound(n, l.numDecided(), l.numClosed) }
+
+// effectIf returns errNoEffect unless ok.
 func effectIf(ok bool) error {
 	if !ok {
 		return errNoEffect
@@ -140,70 +145,71 @@ func effectIf(ok bool) error {
 }
 
 func (e Close) check(l *Ledger, from int) error {
-	r := l.filling(e.Round)
-	return effectIf(r != nil && !r.closes.has(from))
+	r := l.unclosedRound(e.Round)
+	return effectIf(r != nil && !r.closeVotes.has(from))
 }
 
 func (e Close) apply(l *Ledger, from int) {
-	r := l.filling(e.Round)
-	r.closes |= only(from)
-	r.vouched |= only(from)
+	r := l.unclosedRound(e.Round)
+	r.closeVotes |= setOf(from)
+	r.vouchers |= setOf(from)
 }
 
 func (e Stall) check(l *Ledger, from int) error { return Close(e).check(l, from) }
 
-func (e Stall) apply(l *Ledger, from int) { l.filling(e.Round).closes |= only(from) }
+func (e Stall) apply(l *Ledger, from int) { l.unclosedRound(e.Round).closeVotes |= setOf(from) }
 
-// closeRounds closes, in order, the rounds that have five votes. Unless three of them,
-// and so an honest one, vouch that clients could get in, the round is aborted unopened.
+// closeRounds closes, in order, the rounds that have five votes. Unless three voters,
+// and so an honest voter, vouch that clients could get in, the round is aborted unopened.
 func (l *Ledger) closeRounds() {
-	for l.closed < min(len(l.rounds), maxUnpublished) && l.rounds[l.closed].closes.quorum() {
-		r := l.rounds[l.closed]
-		if r.vouched.size() <= federation.Faulty {
-			r.agreed = &record.Verdict{Outcome: record.Stalled}
+	for l.numClosed < min(len(l.rounds), maxUnpublished) && l.rounds[l.numClosed].closeVotes.quorum() {
+		r := l.rounds[l.numClosed]
+		if r.vouchers.size() <= federation.Faulty {
+			r.agreedVerdict = &record.Verdict{Outcome: record.Stalled}
 		}
-		r.closedAt, r.closes, r.vouched, r.admission = l.now, 0, 0, admission{}
-		l.closed++
+		r.closedAt, r.closeVotes, r.vouchers, r.admission = l.now, 0, 0, admission{}
+		l.numClosed++
 		for i := range l.servers {
-			l.servers[i].spent = spent{}
+			l.servers[i].spent = usage{}
 		}
 	}
 }
 
 func (e GiveUp) check(l *Ledger, from int) error {
-	r := l.auditing(e.Round)
-	return effectIf(r != nil && !r.giveUps.has(from))
+	r := l.undecidedRound(e.Round)
+	return effectIf(r != nil && !r.giveUpVotes.has(from))
 }
 
-func (e GiveUp) apply(l *Ledger, from int) { l.auditing(e.Round).giveUps |= only(from) }
+func (e GiveUp) apply(l *Ledger, from int) { l.undecidedRound(e.Round).giveUpVotes |= setOf(from) }
 
 func (e VerdictVote) check(l *Ledger, from int) error {
-	r := l.auditing(e.Round)
-	return effectIf(r != nil && r.agreed == nil && r.ballots[from-1] == [32]byte{})
+	r := l.undecidedRound(e.Round)
+	return effectIf(r != nil && r.agreedVerdict == nil && r.ballots[from-1] == [32]byte{})
 }
 
 // Ballot returns the hash by which votes are compared.
 func (e VerdictVote) Ballot(fed *federation.Federation) [32]byte {
 	id := fed.ID()
-	return sha256.Sum256(coder.Append(append([]byte("lanternwall/v1 ledger ballot"), id[:]...), func(c *coder.Coder) { e.walk(c) }))
+	prefix := append([]byte("lanternwall/v1 ledger ballot"), id[:]...)
+	return sha256.Sum256(coder.Append(prefix, func(c *coder.Coder) { e.walk(c) }))
 }
 
 func (e VerdictVote) apply(l *Ledger, from int) {
-	r := l.auditing(e.Round)
+	r := l.undecidedRound(e.Round)
 	r.ballots[from-1] = e.Ballot(l.fed)
 	if votersFor(r.ballots, r.ballots[from-1]).quorum() {
-		r.agreed = &e.Verdict
+		r.agreedVerdict = &e.Verdict
 	}
 }
 
 // decideRounds gives verdicts in order. A round that has both five votes and
 // five give-ups at the end of a block keeps its posts.
 func (l *Ledger) decideRounds() {
-	for l.decided() < l.closed {
-		switch r := l.rounds[l.decided()]; {
-		case r.agreed != nil:
-			l.decide(r, *r.agreed)
-		case r.giveUps.quorum():
+	for l.numDecided() < l.numClosed {
+		switch r := l.rounds[l.numDecided()]; {
+		case r.agreedVerdict != nil:
+			l.decide(r, *r.agreedVerdict)
+		case r.giveUpVotes.quorum():
 			l.decide(r, record.Verdict{Outcome: record.GaveUp})
 		default:
 			return
@@ -214,42 +220,42 @@ func (l *Ledger) decideRounds() {
 // decide ends r, the oldest round without a verdict, and adds the round two after it.
 func (l *Ledger) decide(r *round, v record.Verdict) {
 	*r = round{terms: r.terms, buckets: r.buckets, closedAt: r.closedAt, verdict: &v, decidedAt: l.now,
-		commitments: l.settle(r.commitments, l.first+uint64(l.decided()), v)}
+		commitments: l.commitmentsAfterVerdict(r.commitments, l.firstRound+uint64(l.numDecided()), v)}
 	for _, id := range v.Convicted {
 		if c := l.client(id); c != nil {
-			c.barred = cmp.Or(c.barred, federation.Excluded)
+			c.ban = cmp.Or(c.ban, federation.Excluded)
 		}
 	}
 	if v.Outcome == record.Published {
-		l.age(r, l.first+uint64(l.decided()))
+		l.advanceAbsence(r, l.firstRound+uint64(l.numDecided()))
 	}
 	l.rounds = append(l.rounds, &round{terms: l.nextTerms(r)})
 }
 
-// A round that was dropped lately may still be named, or the two servers that
+// A round that was dropped recently may still be named, or the two servers that
 // are always last would seem to be ever further behind.
 func (e Published) check(l *Ledger, from int) error {
-	recent := e.Round < l.first+uint64(l.decided()) && e.Round+maxUnpublished >= l.first
-	return effectIf(recent && e.Round >= l.servers[from-1].published)
+	recent := e.Round < l.firstRound+uint64(l.numDecided()) && e.Round+maxUnpublished >= l.firstRound
+	return effectIf(recent && e.Round >= l.servers[from-1].numPublished)
 }
 
-func (e Published) apply(l *Ledger, from int) { l.servers[from-1].published = e.Round + 1 }
+func (e Published) apply(l *Ledger, from int) { l.servers[from-1].numPublished = e.Round + 1 }
 
 // dropPublished forgets the rounds that five servers have published. Three of
 // them are honest, so whoever still lacks such a round can fetch it.
 func (l *Ledger) dropPublished() {
-	for l.decided() > 0 {
-		var have set
+	for l.numDecided() > 0 {
+		var have serverSet
 		for i, s := range l.servers {
-			if s.published > l.first {
-				have |= only(i + 1)
+			if s.numPublished > l.firstRound {
+				have |= setOf(i + 1)
 			}
 		}
 		if !have.quorum() {
 			return
 		}
 		l.rounds = slices.Delete(l.rounds, 0, 1)
-		l.first++
-		l.closed--
+		l.firstRound++
+		l.numClosed--
 	}
 }

@@ -16,11 +16,11 @@ type Span struct {
 	Last  int `json:"last"`
 }
 
-// Serials is a set of invitations' serial numbers: ascending spans, none of them
-// empty, with a gap between any two. It is never changed in place.
+// Serials is a set of invitations' serial numbers: ascending ranges, none of them
+// empty, with a gap between any two. A Serials is never changed in place.
 type Serials []Span
 
-// With returns the set with a span added.
+// With returns the set with a range added.
 func (s Serials) With(added Span) (union Serials) {
 	if added.First > added.Last {
 		return s
@@ -38,7 +38,9 @@ func (s Serials) With(added Span) (union Serials) {
 }
 
 func (s Serials) has(serial int) bool {
-	i, _ := slices.BinarySearchFunc(s, serial, func(span Span, serial int) int { return cmp.Compare(span.Last, serial) })
+	i, _ := slices.BinarySearchFunc(s, serial, func(span Span, serial int) int {
+		return cmp.Compare(span.Last, serial)
+	})
 	return i < len(s) && s[i].First <= serial
 }
 

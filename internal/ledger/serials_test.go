@@ -15,9 +15,9 @@ func TestCancellingIsFinal(t *testing.T) {
 	const serials = 40
 	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 1))
-		w := newWorld(t, federationtest.Options{})
+		w := newTestLedger(t, federationtest.Options{})
 		w.newsrooms[0].Quota = 3
-		w.say(enrol(w.fed.Invite(2).Enrol(secretKey(1))), 1)
+		w.submit(enrol(w.fed.Invite(2).Enrol(secretKey(1))), 1)
 		var cancelled [serials + 1]bool
 		for version := range uint64(12) {
 			n := w.newsrooms[0]
@@ -25,7 +25,7 @@ func TestCancellingIsFinal(t *testing.T) {
 			for serial := quota + 1; serial <= n.Quota; serial++ {
 				cancelled[serial] = true
 			}
-			w.say(NewsroomVote{n.Key, n.Name, quota, false, version + 1, epoch.Add(time.Hour)}, five...)
+			w.submit(NewsroomVote{n.Key, n.Name, quota, false, version + 1, epoch.Add(time.Hour)}, five...)
 			w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
 			e := w.fed.Invite(1).Enrol(secretKey(2))
 			for e.Serial = 1; e.Serial <= serials; e.Serial++ {

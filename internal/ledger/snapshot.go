@@ -20,7 +20,7 @@ func (l *Ledger) Snapshot() []byte {
 }
 
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
-// crash the ledger, but cannot tell a false one: that takes three servers' word.
+// crash the ledger, but cannot detect a false state: for that, three servers must vouch for it.
 func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
 	l := &Ledger{fed: fed, sizer: newSizer(fed)}
 	if !coder.Parse(snapshot, l.walk) || !l.reindex() {
@@ -47,25 +47,26 @@ func (l *Ledger) walk(c *coder.Coder) {
 		n.Cancelled.walk(c)
 		c.Require(n.Validate() == nil)
 	})
-	coder.List(c, &l.clients, MaxEnrolled, 1, func(k *client) {
-		c.Fixed(k.key[:])
-		coder.Number(c, &k.newsroom, 2)
-		coder.Number(c, &k.serial, 4)
-		excluded := k.barred == federation.Excluded
-		if c.Bool(&excluded); excluded && c.Reading() {
-			k.barred = federation.Excluded
+	coder.List(c, &l.clients, MaxEnrolled, 1, func(member *client) {
+		c.Fixed(member.key[:])
+		coder.Number(c, &member.newsroom, 2)
+		coder.Number(c, &member.serial, 4)
+		excluded := member.ban == federation.Excluded
+		c.Bool(&excluded)
+		if excluded && c.Reading() {
+			member.ban = federation.Excluded
 		}
-		c.Require(int(k.newsroom) < len(l.newsrooms))
+		c.Require(int(member.newsroom) < len(l.newsrooms))
 	})
-	coder.List(c, &l.removed, len(l.clients), 1, func(r *removal) {
+	coder.List(c, &l.removals, len(l.clients), 1, func(r *carriedRemoval) {
 		c.Uint32(&r.member)
 		c.Uint64(&r.round)
 		c.Require(int64(r.member) < int64(len(l.clients)))
 	})
-	l.numbers.walk(c, len(l.clients))
+	l.numberPool.walk(c, len(l.clients))
 	l.sizer.walk(c)
 	l.walkRounds(c)
-	l.handover.walk(c, l.fed)
+	l.eraChange.walk(c, l.fed)
 	l.walkEndVotes(c)
 }
 
@@ -74,20 +75,21 @@ func (l *Ledger) walkServer(c *coder.Coder, n int) {
 	c.Bytes(&s.key, MaxSealingKey)
 	coder.Number(c, &s.keySerial, 8)
 	coder.Number(c, &s.keyRound, 8)
-	coder.Number(c, &s.published, 8)
-	l.newsroomVotes.walk(c, n, maxMotions)
-	l.removalVotes.walk(c, n, maxMotions)
+	coder.Number(c, &s.numPublished, 8)
+	l.newsroomVotes.walk(c, n, maxPendingVotes)
+	l.removalVotes.walk(c, n, maxPendingVotes)
 	coder.Number(c, &s.spent.keys, 1)
-	coder.Number(c, &s.spent.motions, 1)
-	c.Bool(&s.spent.forged)
-	s.whereabouts.walk(c)
+	coder.Number(c, &s.spent.votes, 1)
+	c.Bool(&s.spent.relayedForgery)
+	s.moves.walk(c)
 }
 
 func (l *Ledger) walkRounds(c *coder.Coder) {
-	coder.Number(c, &l.first, 8)
-	coder.Number(c, &l.closed, 1)
+	coder.Number(c, &l.firstRound, 8)
+	coder.Number(c, &l.numClosed, 1)
 	coder.Length(c, &l.rounds, maxUnpublished+2, 1)
-	c.Require(l.first < 1<<63 && len(l.rounds) != 1 && l.decided() <= l.closed && l.closed <= min(len(l.rounds), maxUnpublished))
+	c.Require(l.firstRound < 1<<63 && len(l.rounds) != 1 &&
+		l.numDecided() <= l.numClosed && l.numClosed <= min(len(l.rounds), maxUnpublished))
 	for i := range l.rounds {
 		if c.Reading() {
 			l.rounds[i] = new(round)
@@ -99,23 +101,23 @@ func (l *Ledger) walkRounds(c *coder.Coder) {
 			c.Require(len(*b) > 0)
 		})
 		switch {
-		case i < l.decided():
+		case i < l.numDecided():
 			c.Time(&r.closedAt)
 			c.Time(&r.decidedAt)
 			walkOptionalVerdict(c, &r.verdict)
 			c.Require(r.verdict != nil)
 			r.commitments.walk(c, true)
-		case i < l.closed:
+		case i < l.numClosed:
 			c.Time(&r.closedAt)
-			coder.Number(c, &r.giveUps, 1)
+			coder.Number(c, &r.giveUpVotes, 1)
 			for k := range r.ballots {
 				c.Fixed(r.ballots[k][:])
 			}
-			walkOptionalVerdict(c, &r.agreed)
+			walkOptionalVerdict(c, &r.agreedVerdict)
 			r.commitments.walk(c, false)
 		default:
-			coder.Number(c, &r.closes, 1)
-			coder.Number(c, &r.vouched, 1)
+			coder.Number(c, &r.closeVotes, 1)
+			coder.Number(c, &r.vouchers, 1)
 			r.admission.walk(c)
 		}
 	}
@@ -132,7 +134,8 @@ func walkTerms(c *coder.Coder, t *record.Terms) {
 
 func walkOptionalVerdict(c *coder.Coder, p **record.Verdict) {
 	present := *p != nil
-	if c.Bool(&present); !present {
+	c.Bool(&present)
+	if !present {
 		return
 	}
 	if c.Reading() {
@@ -145,20 +148,22 @@ func (a *admission) walk(c *coder.Coder) {
 	for i := range a.cost {
 		coder.Number(c, &a.cost[i], 4)
 	}
-	for i := range a.contributions {
-		coder.Number(c, &a.contributions[i], 1)
+	for i := range a.countedContributions {
+		coder.Number(c, &a.countedContributions[i], 1)
 	}
-	coder.List(c, &a.heard, MaxClients+1, 1, func(s *set) { coder.Number(c, s, 1) })
+	coder.List(c, &a.counted, MaxClients+1, 1, func(s *serverSet) { coder.Number(c, s, 1) })
 
 	members := slices.SortedFunc(maps.Keys(a.holders), compareMembers)
-	if coder.Length(c, &members, federation.Size*maxMembers, 1); c.Reading() {
-		a.holders = make(map[receipt.Member]set)
+	coder.Length(c, &members, federation.Size*maxMembers, 1)
+	if c.Reading() {
+		a.holders = make(map[receipt.Member]serverSet)
 	}
 	for i := 0; i < len(members) && !c.Failed(); i++ {
 		walkMember(c, &members[i])
 		c.Require(i == 0 || compareMembers(members[i-1], members[i]) < 0)
 		holders := a.holders[members[i]]
-		if coder.Number(c, &holders, 1); c.Reading() {
+		coder.Number(c, &holders, 1)
+		if c.Reading() {
 			a.holders[members[i]] = holders
 		}
 	}
@@ -174,9 +179,9 @@ func compareMembers(a, b receipt.Member) int {
 // reindex rebuilds what a snapshot leaves out, and reports whether every key
 // and invitation appears once.
 func (l *Ledger) reindex() bool {
-	newsrooms, clients, removed, numbers := l.newsrooms, l.clients, l.removed, l.numbers
-	l.register = newRegister()
-	l.removed, l.numbers = removed, numbers
+	newsrooms, clients, removed, numbers := l.newsrooms, l.clients, l.removals, l.numberPool
+	l.registry = newRegistry()
+	l.removals, l.numberPool = removed, numbers
 	for _, n := range newsrooms {
 		l.setNewsroom(n)
 	}
@@ -184,10 +189,10 @@ func (l *Ledger) reindex() bool {
 		return false
 	}
 	for _, c := range clients {
-		l.list(c)
+		l.addUnnumbered(c)
 	}
 	for _, r := range removed {
-		l.clients[r.member].barred = federation.Removed
+		l.clients[r.member].ban = federation.Removed
 	}
-	return len(l.clientByKey) == len(clients) && len(l.used) == len(clients) && l.reindexNumbers()
+	return len(l.clientByKey) == len(clients) && len(l.clientByInvitation) == len(clients) && l.reindexNumbers()
 }

@@ -19,17 +19,17 @@ const (
 	MaxHoldings   = 1800    // members in one [Holdings]
 	MaxEnrolments = 224     // enrolments in one [Enrol]
 	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
-	MaxClients    = 500_000 // numbers: one bit each in a [VerdictVote]
+	MaxClients    = 500_000 // client numbers: one bit each in a [VerdictVote]
 )
 
 // MaxEnrolled is how many invitations can ever be used. A snapshot has 39 bytes for each.
 const MaxEnrolled = 10_000_000
 
 // A Statement is something that one server says to all, through the log. It is a
-// value of one of the types in kinds, not a pointer to one.
+// value of one of the types in statementKinds, never a pointer.
 type Statement interface {
 	kind() uint8
-	// walk writes the statement, or reads one of its type, and returns it.
+	// walk writes the statement, or reads a statement of the same type, and returns it.
 	walk(*coder.Coder) Statement
 	// check returns an error unless the statement would change the ledger. It
 	// changes nothing itself.
@@ -49,7 +49,8 @@ type Holdings struct {
 // the server was taking uploads while clients were sending them.
 type Close struct{ Round uint64 }
 
-// Stall is a vote to close by a server that was not taking uploads for all that time.
+// Stall is a vote to close by a server that was not taking uploads for all the time that
+// clients were sending them.
 type Stall struct{ Round uint64 }
 
 // VerdictVote gives the result of the server's audit of a round.
@@ -72,20 +73,25 @@ type SealingKey struct {
 }
 
 // Enrol passes on clients' enrolments. The server must have verified each:
-// one that fails bars it from enrolling anyone until the next close.
+// an invalid enrolment bars the server from enrolling anyone until the next close.
 type Enrol struct{ Enrolments []federation.Enrolment }
 
-// A NewsroomVote is a vote on a newsroom. Five that are alike, Expires aside, carry.
+// A NewsroomVote is a vote on a newsroom. Five votes that are equal but for Expires carry.
 type NewsroomVote struct {
 	Newsroom  ed25519.PublicKey `json:"newsroom"`
 	Name      string            `json:"name"`
 	Quota     int               `json:"quota"`
 	Suspended bool              `json:"suspended"`
-	Version   uint64            `json:"version"` // one more than the newsroom's; 1 for a new one
-	Expires   time.Time         `json:"expires"` // when this vote lapses
+	Version   uint64            `json:"version"` // one more than the newsroom's; 1 for a new newsroom
+	Expires   time.Time         `json:"expires"` // when this vote stops counting
 }
 
-var kinds = []Statement{1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{}, CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, 20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{}}
+// statementKinds has a zero value of each type of statement, at the index of its kind.
+var statementKinds = []Statement{
+	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
+	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{},
+	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
+}
 
 func (Holdings) kind() uint8     { return 1 }
 func (Close) kind() uint8        { return 2 }
@@ -113,7 +119,7 @@ func (e Holdings) walk(c *coder.Coder) Statement {
 func (e VerdictVote) walk(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	walkVerdict(c, &e.Verdict)
-	c.Require(!byDefault(e.Verdict.Outcome))
+	c.Require(!decidedByLedger(e.Verdict.Outcome))
 	return e
 }
 
@@ -202,7 +208,7 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 		return Signed{}, errMalformed
 	}
 	from, kind := int(raw[1]), int(raw[2])
-	if from < 1 || from > federation.Size || kind >= len(kinds) || kinds[kind] == nil {
+	if from < 1 || from > federation.Size || kind >= len(statementKinds) || statementKinds[kind] == nil {
 		return Signed{}, errMalformed
 	}
 	body, signature := raw[:len(raw)-ed25519.SignatureSize], raw[len(raw)-ed25519.SignatureSize:]
@@ -210,13 +216,13 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 		return Signed{}, errors.New("the statement is not signed by a server of this federation")
 	}
 	var e Statement
-	if !coder.Parse(body[3:], func(c *coder.Coder) { e = kinds[kind].walk(c) }) {
+	if !coder.Parse(body[3:], func(c *coder.Coder) { e = statementKinds[kind].walk(c) }) {
 		return Signed{}, errMalformed
 	}
 	return Signed{from, e}, nil
 }
 
-// byDefault reports whether an outcome is the ledger's own, and not an audit's.
-func byDefault(o record.Outcome) bool {
+// decidedByLedger reports whether an outcome comes from the ledger's own rules, and not from an audit.
+func decidedByLedger(o record.Outcome) bool {
 	return o == record.Opening || o == record.GaveUp || o == record.Stalled || o == record.Voided
 }

@@ -22,9 +22,9 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the test vectors")
 
-// story is a list of blocks that uses every kind of statement, and leaves a round
+// vectorBlocks is a list of blocks that uses every kind of statement, and leaves a round
 // at every stage. With whole tables, the contributions and hashes have no effect.
-func story(fed *federationtest.Federation) [][]Signed {
+func vectorBlocks(fed *federationtest.Federation) [][]Signed {
 	n := fed.Newsrooms[0]
 	verdict := record.Verdict{Outcome: record.Overfull, Participants: 5000, Count: 3000, Unrecovered: 2990, Convicted: []uint32{2}, Sum: [32]byte{9}}
 	ballot := VerdictVote{3, published}.Ballot(fed.Federation)
@@ -72,9 +72,9 @@ func TestVectors(t *testing.T) {
 
 func checkVectors(t *testing.T, path string, o federationtest.Options) {
 	if *update {
-		w := newWorld(t, o)
+		w := newTestLedger(t, o)
 		v := vectors{Federation: string(w.fed.Marshal())}
-		for i, statements := range story(w.fed) {
+		for i, statements := range vectorBlocks(w.fed) {
 			w.Apply(epoch.Add(time.Duration(i)*20*time.Second), statements)
 			b := block{Time: w.now.UnixMilli(), Snapshot: snapshotHash(w.Ledger)}
 			for _, s := range statements {
@@ -97,7 +97,8 @@ func checkVectors(t *testing.T, path string, o federationtest.Options) {
 		for _, raw := range b.Statements {
 			statements = append(statements, must.Get(Parse(fed, must.Get(hex.DecodeString(raw)))))
 		}
-		if l.Apply(time.UnixMilli(b.Time), statements); snapshotHash(l) != b.Snapshot {
+		l.Apply(time.UnixMilli(b.Time), statements)
+		if snapshotHash(l) != b.Snapshot {
 			t.Fatalf("%s: the state differs after block %d", path, i)
 		}
 	}
@@ -107,7 +108,7 @@ func checkVectors(t *testing.T, path string, o federationtest.Options) {
 }
 
 func TestStatementsSurviveTheLog(t *testing.T) {
-	fed := newWorld(t, federationtest.Options{}).fed
+	fed := newTestLedger(t, federationtest.Options{}).fed
 	all := record.Verdict{Outcome: record.TooFew}
 	for id := range uint32(MaxClients) {
 		all.Convicted = append(all.Convicted, id+1)
@@ -118,7 +119,7 @@ func TestStatementsSurviveTheLog(t *testing.T) {
 		{3, SealingKey{1, make([]byte, MaxSealingKey)}},
 		{4, Enrol{slices.Repeat([]federation.Enrolment{fed.Invite(1).Enrol(secretKey(1))}, MaxEnrolments)}},
 	}
-	for _, s := range append(slices.Concat(story(fed)...), largest...) {
+	for _, s := range append(slices.Concat(vectorBlocks(fed)...), largest...) {
 		got, err := Parse(fed.Federation, Sign(fed.Federation, fed.Key(s.From), s.Statement))
 		if err != nil || !reflect.DeepEqual(got, s) {
 			t.Errorf("%T came back changed: %v", s.Statement, err)
@@ -127,7 +128,7 @@ func TestStatementsSurviveTheLog(t *testing.T) {
 }
 
 func TestTrapProposerCannotForgeStatements(t *testing.T) {
-	fed := newWorld(t, federationtest.Options{}).fed
+	fed := newTestLedger(t, federationtest.Options{}).fed
 	raw := Sign(fed.Federation, fed.Key(1), Close{2})
 	for bit := range 8 * len(raw) {
 		bent := bytes.Clone(raw)
@@ -136,14 +137,14 @@ func TestTrapProposerCannotForgeStatements(t *testing.T) {
 			t.Fatalf("accepted with bit %d flipped", bit)
 		}
 	}
-	sameKeys := newWorld(t, federationtest.Options{Name: "Another"}).fed
+	sameKeys := newTestLedger(t, federationtest.Options{Name: "Another"}).fed
 	if _, err := Parse(sameKeys.Federation, raw); err == nil {
 		t.Error("accepted in another federation")
 	}
 }
 
 func TestInvalidStatements(t *testing.T) {
-	fed := newWorld(t, federationtest.Options{}).fed
+	fed := newTestLedger(t, federationtest.Options{}).fed
 	for _, e := range []Statement{
 		Holdings{2, members(1, MaxHoldings+1, 0)},
 		VerdictVote{2, record.Verdict{}}, VerdictVote{2, record.Verdict{Outcome: record.Opening}}, VerdictVote{2, record.Verdict{Outcome: record.GaveUp}},
@@ -159,8 +160,8 @@ func TestInvalidStatements(t *testing.T) {
 }
 
 // randomStatement is near enough to the ledger's state to have an effect, often.
-func randomStatement(w *world, r *rand.Rand) Statement {
-	round := w.first + r.Uint64N(uint64(len(w.rounds))+1)
+func randomStatement(w *testLedger, r *rand.Rand) Statement {
+	round := w.firstRound + r.Uint64N(uint64(len(w.rounds))+1)
 	id := r.Uint32N(uint32(len(w.leases)) + 2)
 	verdict := record.Verdict{Outcome: record.Published, Participants: 9000, Count: r.IntN(2) * 4000, Convicted: []uint32{uint32(round)}}
 	switch r.IntN(16) {
@@ -201,7 +202,7 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		o := []federationtest.Options{factored, whole}[seed%2]
 		o.Absence = time.Duration(seed%3) * time.Minute
-		w := opened(t, o, 60)
+		w := openedLedger(t, o, 60)
 		for range 540 {
 			w.clock = w.clock.Add(time.Duration(r.IntN(4000)-1000) * time.Millisecond)
 			var block, doubled []Signed
@@ -212,17 +213,18 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 			}
 			before, twin := w.Rounds(), must.Get(Restore(w.fed.Federation, w.Snapshot()))
 			w.Apply(w.clock, block)
-			if twin.Apply(w.clock, doubled); !bytes.Equal(w.Snapshot(), twin.Snapshot()) || !reflect.DeepEqual(w.Rounds(), twin.Rounds()) {
+			twin.Apply(w.clock, doubled)
+			if !bytes.Equal(w.Snapshot(), twin.Snapshot()) || !reflect.DeepEqual(w.Rounds(), twin.Rounds()) {
 				t.Fatalf("seed %d: the ledgers differ", seed)
 			}
 			for _, old := range before {
-				if old.Number >= w.first && !extends(w.round(old.Number), old) {
+				if old.Number >= w.firstRound && !extends(w.round(old.Number), old) {
 					t.Fatalf("seed %d: %+v became %+v", seed, old, w.round(old.Number))
 				}
 			}
 		}
-		if w.first < 3 {
-			t.Errorf("seed %d: only %d rounds were played", seed, w.first)
+		if w.firstRound < 3 {
+			t.Errorf("seed %d: only %d rounds were played", seed, w.firstRound)
 		}
 	}
 }
@@ -257,16 +259,16 @@ func extends(now, old View) bool {
 
 // FuzzParse plays a hostile server: the fuzzer's bytes are properly signed.
 func FuzzParse(f *testing.F) {
-	w := newWorld(f, factored)
+	w := newTestLedger(f, factored)
 	fed, key := w.fed.Federation, w.fed.Key(7)
-	for _, block := range story(w.fed) {
+	for _, block := range vectorBlocks(w.fed) {
 		w.Apply(epoch, block)
 		for _, s := range block {
 			raw := Sign(fed, key, s.Statement)
 			f.Add(raw[:len(raw)-ed25519.SignatureSize])
 		}
 	}
-	amend, _ := w.amendment(1)
+	amend, _ := w.changeVote(1)
 	for _, e := range []Statement{amend, SuccessionSignature{}} {
 		raw := Sign(fed, key, e)
 		f.Add(raw[:len(raw)-ed25519.SignatureSize])
@@ -288,10 +290,10 @@ func FuzzParse(f *testing.F) {
 }
 
 func FuzzRestore(f *testing.F) {
-	worlds := []*world{newWorld(f, whole), newWorld(f, factored)}
+	worlds := []*testLedger{newTestLedger(f, whole), newTestLedger(f, factored)}
 	stories := make([][][]Signed, len(worlds))
 	for i, w := range worlds {
-		stories[i] = story(w.fed)
+		stories[i] = vectorBlocks(w.fed)
 		f.Add(w.Snapshot())
 		for _, block := range stories[i] {
 			w.Apply(epoch, block)
@@ -333,7 +335,7 @@ func holdings(liars bool) (blocks [][]Signed) {
 func BenchmarkRound(b *testing.B) {
 	for name, liars := range map[string]bool{"honest": false, "liars": true} {
 		b.Run(name, func(b *testing.B) {
-			w := opened(b, federationtest.Options{}, crowd)
+			w := openedLedger(b, federationtest.Options{}, crowd)
 			var raw [][]byte
 			for _, s := range slices.Concat(holdings(liars)...) {
 				raw = append(raw, Sign(w.fed.Federation, w.fed.Key(s.From), s.Statement))
@@ -351,7 +353,7 @@ func BenchmarkRound(b *testing.B) {
 func BenchmarkSnapshot(b *testing.B) {
 	for name, liars := range map[string]bool{"honest": false, "liars": true} {
 		b.Run(name, func(b *testing.B) {
-			w := opened(b, federationtest.Options{}, crowd)
+			w := openedLedger(b, federationtest.Options{}, crowd)
 			for _, block := range holdings(liars) {
 				w.Apply(epoch, block)
 			}
@@ -363,7 +365,7 @@ func BenchmarkSnapshot(b *testing.B) {
 }
 
 func BenchmarkEnrol(b *testing.B) {
-	w := newWorld(b, federationtest.Options{})
+	w := newTestLedger(b, federationtest.Options{})
 	var e Enrol
 	for i := range uint32(MaxEnrolments) {
 		e.Enrolments = append(e.Enrolments, w.fed.Invite(i+1).Enrol(secretKey(i)))

@@ -15,22 +15,23 @@ import (
 // signatures on the succession close the era.
 
 const (
-	// maxAmendments is how many votes for changes one server can have pending.
-	maxAmendments = 8
-	// muster is the least that a later era waits for the last two sealing keys. It waits a
-	// period, so that a restart has time: a server whose key is not in the first terms
-	// holds nothing for two rounds.
-	muster = 5 * time.Second
+	// maxPendingChanges is how many votes for changes one server can have pending.
+	maxPendingChanges = 8
+	// minKeyWait is the shortest time that a later era waits for the last two sealing keys. The
+	// era waits a period if that is longer, so that a server has time to restart: a server
+	// whose key is not in the first terms holds nothing for two rounds.
+	minKeyWait = 5 * time.Second
 )
 
-// ChangeVote is a vote for a change to the federation. Five that are alike, Expires aside, carry.
+// ChangeVote is a vote for a change to the federation. Five votes that are equal but for
+// Expires carry.
 type ChangeVote struct {
 	federation.Change
-	Expires time.Time // when this vote lapses
+	Expires time.Time // when this vote stops counting
 }
 
-// SuccessionSignature is a server's signature on the succession. It says that the server has the
-// bequest, and every round of the era, on disk.
+// SuccessionSignature is a server's signature on the succession. It says that the server has
+// the next era's snapshot, and every round of this era, on disk.
 type SuccessionSignature struct {
 	Signature [ed25519.SignatureSize]byte
 }
@@ -48,11 +49,13 @@ func (e SuccessionSignature) walk(c *coder.Coder) Statement { c.Fixed(e.Signatur
 
 func walkChange(c *coder.Coder, change *federation.Change) {
 	ms := change.Period.Milliseconds()
-	if coder.Number(c, &ms, 4); c.Reading() {
+	coder.Number(c, &ms, 4)
+	if c.Reading() {
 		change.Period = time.Duration(ms) * time.Millisecond
 	}
 	coder.Number(c, &change.MinCrowd, 4)
-	if coder.Number(c, &change.Seat, 1); change.Seat == 0 {
+	coder.Number(c, &change.Seat, 1)
+	if change.Seat == 0 {
 		return
 	}
 	card := &change.Card
@@ -63,23 +66,24 @@ func walkChange(c *coder.Coder, change *federation.Change) {
 	walkAddresses(c, &card.Addresses)
 }
 
-// handover is the ledger's part in changes of era.
-type handover struct {
-	quorate     time.Time // when five servers first had sealing keys
-	capacity    int       // of the last table before a change, which the first after it keeps
-	changeVotes pendingVotes[ChangeVote]
-	// succession is nil until a change carries. It has its bequest once the ledger is frozen.
+// eraChange is the ledger's part in changes of era.
+type eraChange struct {
+	keyQuorumAt  time.Time // when five servers first had sealing keys
+	lastCapacity int       // of the last table before a change; the first table after it is no smaller
+	changeVotes  pendingVotes[ChangeVote]
+	// succession is nil until a change carries. Its SnapshotHash is set once the ledger is frozen.
 	succession *federation.Succession
 }
 
-func (h *handover) walk(c *coder.Coder, fed *federation.Federation) {
-	c.Time(&h.quorate)
-	coder.Number(c, &h.capacity, 2)
+func (h *eraChange) walk(c *coder.Coder, fed *federation.Federation) {
+	c.Time(&h.keyQuorumAt)
+	coder.Number(c, &h.lastCapacity, 2)
 	for n := 1; n <= federation.Size; n++ {
-		h.changeVotes.walk(c, n, maxAmendments)
+		h.changeVotes.walk(c, n, maxPendingChanges)
 	}
 	carried := h.succession != nil
-	if c.Bool(&carried); !carried {
+	c.Bool(&carried)
+	if !carried {
 		return
 	}
 	if c.Reading() {
@@ -103,22 +107,22 @@ func (e ChangeVote) check(l *Ledger, from int) error {
 		return errors.New("the rounds have not begun: vote again once `lanternwall status` shows one")
 	case err != nil:
 		return err
-	case len(l.changeVotes[from-1]) >= maxAmendments:
+	case len(l.changeVotes[from-1]) >= maxPendingChanges:
 		return errors.New("this server has too many votes for changes pending; wait until one carries or lapses")
 	}
 	return l.fed.Allows(e.Change)
 }
 
 // SameMotion reports whether two votes count together.
-func (e ChangeVote) SameMotion(o ChangeVote) bool { return e.Alike(o.Change) }
+func (e ChangeVote) SameMotion(o ChangeVote) bool { return e.Equal(o.Change) }
 
 func (e ChangeVote) expiry() time.Time { return e.Expires }
 
 func (e ChangeVote) apply(l *Ledger, from int) {
 	if l.changeVotes.cast(e, from).quorum() {
 		l.changeVotes = pendingVotes[ChangeVote]{}
-		l.capacity = l.rounds[len(l.rounds)-1].terms.Capacity
-		l.succession = &federation.Succession{Change: e.Change, First: l.first + uint64(len(l.rounds))}
+		l.lastCapacity = l.rounds[len(l.rounds)-1].terms.Capacity
+		l.succession = &federation.Succession{Change: e.Change, First: l.firstRound + uint64(len(l.rounds))}
 	}
 }
 
@@ -136,17 +140,20 @@ func (l *Ledger) Proposals() (pending []Proposal) {
 	return pending
 }
 
-// beyond reports whether a round belongs to the next era. It gets no terms, and takes no statement.
-func (l *Ledger) beyond(round uint64) bool { return l.succession != nil && round >= l.succession.First }
+// inNextEra reports whether a round belongs to the next era. It gets no terms, and takes no statement.
+func (l *Ledger) inNextEra(round uint64) bool {
+	return l.succession != nil && round >= l.succession.First
+}
 
-// Frozen reports whether the era's last round is decided. From then on the bequest is
-// fixed, and only the statements that publish a decided round, or end the era, have any effect.
-func (l *Ledger) Frozen() bool { return l.beyond(l.first + uint64(l.decided())) }
+// Frozen reports whether the era's last round is decided. From then on the next era's snapshot
+// is fixed, and only statements that publish a decided round, or end the era, have any effect.
+func (l *Ledger) Frozen() bool { return l.inNextEra(l.firstRound + uint64(l.numDecided())) }
 
-// allows is the check of a statement, with the rule for a frozen ledger before it.
-func (l *Ledger) allows(s Signed) error {
+// checkStatement applies the rule for a frozen ledger, and then the statement's own check.
+func (l *Ledger) checkStatement(s Signed) error {
 	switch s.Statement.(type) {
-	case CommitTexts, Opened, VoidVote, Published, SuccessionSignature, ChangeVote: // the last says why it is refused
+	case CommitTexts, Opened, VoidVote, Published, SuccessionSignature, ChangeVote:
+		// A ChangeVote is refused too, but its own check gives a better reason.
 	default:
 		if l.Frozen() {
 			return errors.New("the federation is changing: try again in a minute")
@@ -155,45 +162,47 @@ func (l *Ledger) allows(s Signed) error {
 	return s.Statement.check(l, s.From)
 }
 
-// bequeath completes the succession, at the end of the block that froze the ledger.
-func (l *Ledger) bequeath() {
+// setSnapshotHash completes the succession, at the end of the block that froze the ledger.
+func (l *Ledger) setSnapshotHash() {
 	if l.Frozen() && l.succession.SnapshotHash == [32]byte{} {
 		l.succession.SnapshotHash = sha256.Sum256(l.NextEraSnapshot())
 	}
 }
 
-// NextEraSnapshot returns the first snapshot of the next era's ledger. This one must be frozen.
-// It has the newsrooms, the members, the table's size, and the moves of the servers that
-// stay. It has no sealing key, so every seed is dealt afresh.
+// NextEraSnapshot returns the first snapshot of the next era's ledger. l must be frozen.
+// The snapshot has the newsrooms, the members, the table's size, and the moves of the
+// servers that stay. It has no sealing key, so every seed is dealt afresh.
 func (l *Ledger) NextEraSnapshot() []byte {
-	next := &Ledger{fed: l.fed, now: l.now, first: l.succession.First, sizer: l.sizer, register: l.register}
-	next.capacity = l.capacity
+	next := &Ledger{fed: l.fed, now: l.now, firstRound: l.succession.First, sizer: l.sizer, registry: l.registry}
+	next.lastCapacity = l.lastCapacity
 	for i, s := range l.servers {
 		if i+1 != l.succession.Seat {
-			next.servers[i].whereabouts = s.whereabouts
+			next.servers[i].moves = s.moves
 		}
 	}
 	return next.Snapshot()
 }
 
-// NewEra returns the ledger before the first block of a later era than the founding one.
-func NewEra(fed *federation.Federation, bequest []byte) (*Ledger, error) {
-	if sha256.Sum256(bequest) != fed.LastSuccession().SnapshotHash {
+// NewEra returns the ledger before the first block of any era but the founding era.
+func NewEra(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
+	if sha256.Sum256(snapshot) != fed.LastSuccession().SnapshotHash {
 		return nil, errors.New("that is not the bequest that the succession names")
 	}
-	return Restore(fed, bequest)
+	return Restore(fed, snapshot)
 }
 
-// mustered reports whether the era should open, given that five servers have sealing keys.
-func (l *Ledger) mustered(keyed set) bool {
-	if l.quorate.IsZero() {
-		l.quorate = l.now
+// readyToOpen reports whether the era should open, given that five servers have sealing keys.
+func (l *Ledger) readyToOpen(haveKeys serverSet) bool {
+	if l.keyQuorumAt.IsZero() {
+		l.keyQuorumAt = l.now
 	}
-	return l.fed.Era() == 0 || keyed.size() == federation.Size || l.now.Sub(l.quorate) >= max(muster, l.fed.Period)
+	return l.fed.Era() == 0 || haveKeys.size() == federation.Size ||
+		l.now.Sub(l.keyQuorumAt) >= max(minKeyWait, l.fed.Period)
 }
 
 func (e SuccessionSignature) check(l *Ledger, from int) error {
-	return effectIf(l.Frozen() && l.succession.Signatures[from-1] == nil && l.fed.VerifySuccession(from, *l.succession, e.Signature[:]))
+	return effectIf(l.Frozen() && l.succession.Signatures[from-1] == nil &&
+		l.fed.VerifySuccession(from, *l.succession, e.Signature[:]))
 }
 
 func (e SuccessionSignature) apply(l *Ledger, from int) {

@@ -14,69 +14,71 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-func (w *world) amendment(seat int) (ChangeVote, *federation.ServerKey) {
+func (w *testLedger) changeVote(seat int) (ChangeVote, *federation.ServerKey) {
 	key, change := w.fed.Newcomer(seat, federationtest.Addresses{})
 	return ChangeVote{change, w.clock.Add(time.Hour)}, key
 }
 
-func (w *world) endorsement(server int) SuccessionSignature {
+func (w *testLedger) successionSignature(server int) SuccessionSignature {
 	s, _ := w.Succession()
 	return SuccessionSignature{[64]byte(w.fed.SignSuccession(w.fed.Key(server), s))}
 }
 
 // reload has the world go on from its own snapshot.
-func (w *world) reload() {
+func (w *testLedger) reload() {
 	w.t.Helper()
 	before := w.Snapshot()
-	if w.Ledger = must.Get(Restore(w.fed.Federation, before)); !bytes.Equal(w.Snapshot(), before) {
+	w.Ledger = must.Get(Restore(w.fed.Federation, before))
+	if !bytes.Equal(w.Snapshot(), before) {
 		w.t.Fatal("the snapshot changed")
 	}
 }
 
-// heir returns the world of the next era, before its first block.
-func (w *world) heir(key *federation.ServerKey) *world {
+// nextEra returns the world of the next era, before its first block.
+func (w *testLedger) nextEra(key *federation.ServerKey) *testLedger {
 	s, _ := w.Succession()
 	s.Signatures = [federation.Size][]byte{}
 	fed := w.fed.Succeeded(s, key)
-	return &world{must.Get(NewEra(fed.Federation, w.NextEraSnapshot())), w.t, fed, w.clock}
+	return &testLedger{must.Get(NewEra(fed.Federation, w.NextEraSnapshot())), w.t, fed, w.clock}
 }
 
 func TestOnlyOneOfTwoChangesCarries(t *testing.T) {
-	newWorld(t, factored).refuses(nil, ChangeVote{federation.Change{Period: time.Second, MinCrowd: 1}, epoch.Add(time.Hour)}, 1) // no rounds yet
-	w := opened(t, factored, 3)
-	a, _ := w.amendment(1)
-	b, _ := w.amendment(2)
+	newTestLedger(t, factored).refuses(nil, ChangeVote{federation.Change{Period: time.Second, MinCrowd: 1}, epoch.Add(time.Hour)}, 1) // no rounds yet
+	w := openedLedger(t, factored, 3)
+	a, _ := w.changeVote(1)
+	b, _ := w.changeVote(2)
 	for _, e := range []ChangeVote{a, {federation.Change{Period: time.Hour, MinCrowd: 9}, a.Expires}} {
 		if signed, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), e)); !reflect.DeepEqual(signed.Statement, e) {
 			t.Errorf("it was read back as %+v: %v", signed.Statement, err)
 		}
 	}
-	w.say(a, 1, 2, 3, 4, 4)
-	w.say(b, 3, 4, 5, 6)
+	w.submit(a, 1, 2, 3, 4, 4)
+	w.submit(b, 3, 4, 5, 6)
 	w.reload()
 	w.refuses(errNoEffect, ChangeVote{a.Change, a.Expires.Add(time.Second)}, 1)
 	if p := w.Proposals(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 2, 3, 4}) || !slices.Equal(p[1].Servers, []int{3, 4, 5, 6}) {
 		t.Fatalf("pending: %+v", p)
 	}
 	w.Apply(w.clock, slices.Concat(from(b, 7), from(a, seven...)))
-	if s, _ := w.Succession(); !s.Alike(b.Change) || s.First != 4 || len(w.Proposals()) > 0 {
+	if s, _ := w.Succession(); !s.Equal(b.Change) || s.First != 4 || len(w.Proposals()) > 0 {
 		t.Errorf("carried: %+v", s)
 	}
 }
 
 func TestVotesForChangesLapseAndAreFew(t *testing.T) {
-	w := opened(t, factored, 0)
-	a, _ := w.amendment(1)
-	w.say(a, 1, 2, 3)
+	w := openedLedger(t, factored, 0)
+	a, _ := w.changeVote(1)
+	w.submit(a, 1, 2, 3)
 	w.clock = a.Expires
 	w.refuses(nil, a, 1)
 	a.Expires = w.clock.Add(time.Hour)
-	if w.say(a, 6, 7); len(w.Proposals()) != 1 || len(w.Proposals()[0].Servers) != 2 {
+	w.submit(a, 6, 7)
+	if len(w.Proposals()) != 1 || len(w.Proposals()[0].Servers) != 2 {
 		t.Errorf("two liars revived old votes: %+v", w.Proposals())
 	}
-	for range maxAmendments - 1 {
+	for range maxPendingChanges - 1 {
 		a.MinCrowd++
-		w.say(a, 7)
+		w.submit(a, 7)
 	}
 	a.MinCrowd++
 	w.refuses(nil, a, 7)
@@ -84,19 +86,19 @@ func TestVotesForChangesLapseAndAreFew(t *testing.T) {
 	w.refuses(nil, a, 1) // the federation would not take it
 }
 
-func TestAnEraEndsAndTheNextInherits(t *testing.T) {
+func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 	for _, o := range []federationtest.Options{factored, whole} {
-		w := opened(t, o, 3)
+		w := openedLedger(t, o, 3)
 		for n := 1; n <= 2; n++ {
-			w.say(Move{w.fed.Moved(n, federationtest.Addresses{Client: "new.example:1"}).Server(n).Addresses}, n)
+			w.submit(Move{w.fed.Moved(n, federationtest.Addresses{Client: "new.example:1"}).Server(n).Addresses}, n)
 		}
 		w.rounds[3].terms.Capacity *= 2 // as demand would have left it
 		size := w.round(3).Terms.Capacity
-		a, key := w.amendment(1)
+		a, key := w.changeVote(1)
 		a.Period = time.Minute
-		w.say(a, five...)
+		w.submit(a, five...)
 		w.reload()
-		w.refuses(errNoEffect, w.endorsement(1), 1) // the rounds are not over
+		w.refuses(errNoEffect, w.successionSignature(1), 1) // the rounds are not over
 
 		if r := w.finish(2, published); !r.Next.None() || !w.round(4).InNextEra() || w.Frozen() {
 			t.Fatalf("round 2 is %+v", r)
@@ -104,30 +106,31 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 		w.refuses(errNoEffect, Close{4}, 1)
 		w.refuses(errNoEffect, Holdings{4, members(1, 1, 'a')}, 1)
 		verdict := record.Verdict{Outcome: record.Published, Participants: 2, Convicted: []uint32{3}}
-		w.say(Close{3}, five...)
-		w.say(VerdictVote{3, verdict}, five...)
+		w.submit(Close{3}, five...)
+		w.submit(VerdictVote{3, verdict}, five...)
 		w.reload()
 
 		// Nothing that would be lost is taken now, but the last round can still be published.
 		w.clock = w.clock.Add(time.Hour)
 		w.refuses(nil, Enrol{[]federation.Enrolment{w.fed.Invite(9).Enrol(secretKey(9))}}, 1)
 		w.refuses(nil, SealingKey{2, []byte("key")}, 1)
-		if w.say(CommitTexts{Round: 3, Ballot: VerdictVote{3, verdict}.Ballot(w.fed.Federation)}, 6); w.factored() && len(w.round(3).Texts) != 1 {
+		w.submit(CommitTexts{Round: 3, Ballot: VerdictVote{3, verdict}.Ballot(w.fed.Federation)}, 6)
+		if w.factored() && len(w.round(3).Texts) != 1 {
 			t.Error("the last round's texts cannot be checked")
 		}
-		w.say(Published{3}, five...)
-		w.refuses(errNoEffect, w.endorsement(2), 1)
+		w.submit(Published{3}, five...)
+		w.refuses(errNoEffect, w.successionSignature(2), 1)
 		for _, n := range five {
-			w.say(w.endorsement(n), n)
+			w.submit(w.successionSignature(n), n)
 			w.reload()
 		}
-		w.refuses(errNoEffect, w.endorsement(1), 1)
+		w.refuses(errNoEffect, w.successionSignature(1), 1)
 		s, _ := w.Succession()
 		if _, err := w.fed.NextEra(s); err != nil || s.SnapshotHash != sha256.Sum256(w.NextEraSnapshot()) {
 			t.Fatalf("%v, or the bequest has changed", err)
 		}
 
-		next := w.heir(key)
+		next := w.nextEra(key)
 		if _, err := NewEra(next.fed.Federation, New(w.fed.Federation).Snapshot()); err == nil {
 			t.Error("inherited another ledger than the succession names")
 		}
@@ -140,9 +143,10 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 		if moves := next.Moves(); moves[0].Version != 0 || moves[1].Version != 2 {
 			t.Errorf("moves: %+v", moves)
 		}
-		next.say(SealingKey{1, []byte("fresh")}, 1, 2, 3, 4, 5, 6)
+		next.submit(SealingKey{1, []byte("fresh")}, 1, 2, 3, 4, 5, 6)
 		next.reload()
-		if next.Apply(next.clock.Add(time.Minute/2), nil); len(next.Rounds()) > 0 {
+		next.Apply(next.clock.Add(time.Minute/2), nil)
+		if len(next.Rounds()) > 0 {
 			t.Fatal("it did not wait a period for the seventh key")
 		}
 		next.clock = next.clock.Add(time.Minute)
@@ -152,15 +156,16 @@ func TestAnEraEndsAndTheNextInherits(t *testing.T) {
 			string(four.Next.SealingKeys[1]) != "fresh" || four.Next.SealingKeys[6] != nil {
 			t.Errorf("it opened with %+v and %+v", four, five)
 		}
-		all := w.heir(key)
-		if all.say(SealingKey{1, []byte("fresh")}, seven...); len(all.Rounds()) == 0 {
+		all := w.nextEra(key)
+		all.submit(SealingKey{1, []byte("fresh")}, seven...)
+		if len(all.Rounds()) == 0 {
 			t.Error("it waits although it has seven keys")
 		}
 	}
 }
 
 func TestASnapshotWithAnImpossibleChange(t *testing.T) {
-	w := opened(t, factored, 0)
+	w := openedLedger(t, factored, 0)
 	w.succession = &federation.Succession{First: 4}
 	if _, err := Restore(w.fed.Federation, w.Snapshot()); err == nil {
 		t.Error("restored")

@@ -9,22 +9,22 @@ import (
 )
 
 // maxKeyAge is for how many rounds the terms may name a sealing key. A working
-// server replaces its key in ten. One that is down cannot, nor erase it, and its
-// disk must not come to open every round of a long outage.
+// server replaces its key within ten rounds. A server that is down can neither replace nor erase
+// its key, and the key on its disk must not decrypt every round of a long outage.
 const maxKeyAge = 30
 
-// A sizer is the part of the terms that depends on the kind of table.
-type sizer interface {
-	// next is called once for each verdict, in order, with the terms of that
-	// round and of the one after it. It sizes the round after those.
+// A tableSizer is the part of the terms that depends on the kind of table.
+type tableSizer interface {
+	// next is called once for each verdict, in order, with the terms of the decided
+	// round N (own) and of round N+1 (newest). It sizes round N+2.
 	next(v *record.Verdict, own, newest record.Terms) (capacity int, chance uint32)
-	// walk moves what the sizer remembers into or out of a snapshot.
+	// walk writes the sizer's state to a snapshot, or reads it.
 	walk(*coder.Coder)
 }
 
-func newSizer(fed *federation.Federation) sizer {
+func newSizer(fed *federation.Federation) tableSizer {
 	if fed.Tables == federation.Factored {
-		return &factoredSizer{least: fed.LeastWidth()}
+		return &factoredSizer{minWidth: fed.LeastWidth()}
 	}
 	return &wholeSizer{fed: fed}
 }
@@ -32,15 +32,15 @@ func newSizer(fed *federation.Federation) sizer {
 // nextTerms returns the terms of the round two after r, which has just been
 // decided (docs/protocol.md, "Terms").
 func (l *Ledger) nextTerms(r *round) record.Terms {
-	round := l.first + uint64(len(l.rounds))
-	if l.beyond(round) {
+	round := l.firstRound + uint64(len(l.rounds))
+	if l.inNextEra(round) {
 		return record.Terms{}
 	}
 	newest := l.rounds[len(l.rounds)-1].terms // of the round after r
 	t := record.Terms{Deadline: l.deadline(newest.Deadline)}
 	t.Capacity, t.Chance = l.sizer.next(r.verdict, r.terms, newest)
 	if r.verdict.Outcome == record.Opening {
-		t.Capacity = max(t.Capacity, l.capacity)
+		t.Capacity = max(t.Capacity, l.lastCapacity)
 	}
 	for i, s := range l.servers {
 		if round <= s.keyRound+maxKeyAge {

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// stayRounds is for how many rounds a table stays wide after an overfull one.
-	// Without it, whoever can overfill the narrow table aborts rounds at will.
-	stayRounds = 120
+	// minWideRounds is for how many rounds a table stays wide after an overfull round.
+	// Without that delay, whoever can overfill the narrow table aborts rounds at will.
+	minWideRounds = 120
 	// quietRounds is how many rounds in a row must be quiet for the table to halve.
 	quietRounds = 10
 )
@@ -17,40 +17,42 @@ const (
 // factoredSizer sizes factored tables. Their capacity is their width, and every
 // waiting post is sent.
 type factoredSizer struct {
-	least int
-	stay  int // rounds until the table may shrink
-	quiet int // rounds in a row under a quarter of the limit, up to quietRounds
+	minWidth       int
+	wideRoundsLeft int // rounds until the table may shrink
+	quietStreak    int // rounds in a row under a quarter of the limit, up to quietRounds
 }
 
-func limit(width int) int { return federation.PostsPerWidth * width }
+// postLimit returns the most posts that a table of that width is sure to carry.
+func postLimit(width int) int { return federation.PostsPerWidth * width }
 
 func (s *factoredSizer) next(v *record.Verdict, own, newest record.Terms) (capacity int, chance uint32) {
 	width := newest.Capacity
-	// A wider table than this has room for posts that nobody could send. It only
-	// stops growth: a crowd that is thin for one round must not narrow the table.
-	most := federation.WidthFor(v.Participants)
-	s.stay = max(s.stay-1, 0)
+	// A table wider than usefulWidth has room for posts that nobody could send. That bound
+	// only stops growth: a crowd that is thin for one round must not narrow the table.
+	usefulWidth := federation.WidthFor(v.Participants)
+	s.wideRoundsLeft = max(s.wideRoundsLeft-1, 0)
 	switch v.Outcome {
 	case record.Overfull: // there is no count to go by
-		width, s.stay, s.quiet = max(width, most), stayRounds, 0
+		width, s.wideRoundsLeft, s.quietStreak = max(width, usefulWidth), minWideRounds, 0
 	case record.GaveUp, record.TooFew: // the width itself may be what was too much
-		width, s.stay, s.quiet = width/2, 0, 0
+		width, s.wideRoundsLeft, s.quietStreak = width/2, 0, 0
 	case record.Published:
-		if s.quiet = min(s.quiet+1, quietRounds); v.Count >= limit(width)/4 {
-			s.quiet = 0
+		s.quietStreak = min(s.quietStreak+1, quietRounds)
+		if v.Count >= postLimit(width)/4 {
+			s.quietStreak = 0
 		}
-		if s.quiet == quietRounds && s.stay == 0 {
-			width, s.quiet = width/2, 0
+		if s.quietStreak == quietRounds && s.wideRoundsLeft == 0 {
+			width, s.quietStreak = width/2, 0
 		}
-		if v.Count > limit(own.Capacity)/2 {
-			width = max(width, min(2*own.Capacity, most))
+		if v.Count > postLimit(own.Capacity)/2 {
+			width = max(width, min(2*own.Capacity, usefulWidth))
 		}
 	}
-	return max(width, s.least), record.Certain
+	return max(width, s.minWidth), record.Certain
 }
 
 func (s *factoredSizer) walk(c *coder.Coder) {
-	coder.Number(c, &s.stay, 1)
-	coder.Number(c, &s.quiet, 1)
-	c.Require(s.stay <= stayRounds && s.quiet <= quietRounds)
+	coder.Number(c, &s.wideRoundsLeft, 1)
+	coder.Number(c, &s.quietStreak, 1)
+	c.Require(s.wideRoundsLeft <= minWideRounds && s.quietStreak <= quietRounds)
 }

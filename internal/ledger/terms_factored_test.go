@@ -17,17 +17,17 @@ func posted(count, participants int) record.Verdict {
 
 // step ends the oldest open round with v, and returns the width that follows
 // from it. All that the rule remembers must come through a snapshot.
-func (w *world) step(v record.Verdict) int {
+func (w *testLedger) step(v record.Verdict) int {
 	w.t.Helper()
-	n := w.first + uint64(w.decided())
+	n := w.firstRound + uint64(w.numDecided())
 	var end Statement = VerdictVote{n, v}
 	if v.Outcome == record.GaveUp {
 		end = GiveUp{n}
 	}
-	w.say(Close{n}, five...)
-	w.say(end, five...)
+	w.submit(Close{n}, five...)
+	w.submit(end, five...)
 	next := w.round(n).Next
-	w.say(Published{n}, five...)
+	w.submit(Published{n}, five...)
 	w.restore()
 	if next.Chance != record.Certain {
 		w.t.Errorf("round %d has a chance of %d", n+2, next.Chance)
@@ -61,7 +61,7 @@ func TestWidths(t *testing.T) {
 		"so does too few":                           {{1, overfull, 32768}, {1, tooFew, 16384}, {9, idle, 16384}, {1, idle, 8192}, {1, tooFew, 4096}, {3, tooFew, 2048}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := opened(t, factored, 0)
+			w := openedLedger(t, factored, 0)
 			for i, r := range runs {
 				for k := range r.rounds {
 					if got := w.step(r.verdict); got != r.width {
@@ -74,7 +74,7 @@ func TestWidths(t *testing.T) {
 }
 
 func TestLeastWidthFollowsTheCapacity(t *testing.T) {
-	w := opened(t, federationtest.Options{Tables: federation.Factored, Capacity: 5000}, 0)
+	w := openedLedger(t, federationtest.Options{Tables: federation.Factored, Capacity: 5000}, 0)
 	got := []int{w.round(2).Terms.Capacity, w.round(3).Terms.Capacity,
 		w.step(record.Verdict{Outcome: record.GaveUp}), w.step(record.Verdict{Outcome: record.Overfull, Participants: 10})}
 	if !slices.Equal(got, repeat(8192, 4)) {
@@ -97,14 +97,14 @@ func TestFactoredBursts(t *testing.T) {
 		{"overfull", 5000, 0, []int{900, 1400, 0, 0, 4000, 0}, 0, 2048},
 		{"tide", crowd, 0, []int{900, 900, 2000, 3000, 2000, 900, 900, 900, 900, 900}, 0, 2048},
 	} {
-		w := opened(t, factored, 0)
+		w := openedLedger(t, factored, 0)
 		ready := append(slices.Clone(c.posts), make([]int, 12)...)
 		aborted, widest := 0, 0
 		for i := range len(ready) - 2 {
 			width, sent := w.round(uint64(i)+2).Terms.Capacity, min(ready[i], c.clients)
 			ready[i+1] += ready[i] - sent
 			v := posted(sent+c.colluders, c.clients+c.colluders)
-			if v.Count > limit(width) {
+			if v.Count > postLimit(width) {
 				v.Outcome, v.Count = record.Overfull, 0
 				ready[i+2] += sent
 				aborted++
@@ -118,8 +118,8 @@ func TestFactoredBursts(t *testing.T) {
 }
 
 func TestTrapLargestRoundSurvivesLogAndSnapshot(t *testing.T) {
-	w := opened(t, federationtest.Options{Tables: federation.Factored, Capacity: federation.MaxWidth}, 0)
-	v := posted(limit(federation.MaxWidth), MaxClients-crowd)
+	w := openedLedger(t, federationtest.Options{Tables: federation.Factored, Capacity: federation.MaxWidth}, 0)
+	v := posted(postLimit(federation.MaxWidth), MaxClients-crowd)
 	for id := range uint32(crowd) {
 		v.Convicted = append(v.Convicted, MaxClients-crowd+id+1)
 	}
@@ -127,8 +127,8 @@ func TestTrapLargestRoundSurvivesLogAndSnapshot(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.say(Close{2}, five...)
-	w.say(vote.Statement, five...)
+	w.submit(Close{2}, five...)
+	w.submit(vote.Statement, five...)
 	w.restore()
 	if r := w.round(2); r.Verdict.Count != 98_304 || !slices.Equal(r.Verdict.Convicted, v.Convicted) || r.Next.Capacity != federation.MaxWidth {
 		t.Errorf("%d posts, %d convicted, width %d", r.Verdict.Count, len(r.Verdict.Convicted), r.Next.Capacity)

@@ -12,11 +12,11 @@ func TestDeadlines(t *testing.T) {
 	for _, c := range []struct{ verdict, want time.Duration }{ // both after round 2's deadline
 		{0, 2 * period}, {period, 2 * period}, {period + time.Millisecond, 3 * period}, {100 * period, 101 * period},
 	} {
-		w := opened(t, federationtest.Options{}, 0)
+		w := openedLedger(t, federationtest.Options{}, 0)
 		deadline := w.round(2).Terms.Deadline
 		w.clock = deadline.Add(c.verdict)
-		w.say(Close{2}, five...)
-		w.say(VerdictVote{2, published}, five...)
+		w.submit(Close{2}, five...)
+		w.submit(VerdictVote{2, published}, five...)
 		if got := w.round(2).Next.Deadline.Sub(deadline); got != c.want {
 			t.Errorf("a verdict after %v gives a deadline after %v, want %v", c.verdict, got, c.want)
 		}
@@ -27,16 +27,16 @@ func TestDeadlines(t *testing.T) {
 // nor erases it. If clients went on sealing to that key, whoever took its disk,
 // however much later, would open every round of the outage.
 func TestTrapAbsentServersKeyIsUsedForEver(t *testing.T) {
-	w := opened(t, federationtest.Options{}, 0)
+	w := openedLedger(t, federationtest.Options{}, 0)
 	_, _, posted := w.SealingKey(7)
 	for n := uint64(2); n < 50; n++ {
-		w.say(SealingKey{n, []byte("young")}, 1, 2, 3, 4, 5, 6)
+		w.submit(SealingKey{n, []byte("young")}, 1, 2, 3, 4, 5, 6)
 		keys := w.finish(n, published).Next.SealingKeys
 		if named := keys[6] != nil; named != (n+2 <= posted+30) || keys[0] == nil {
 			t.Fatalf("the terms of round %d name the keys %q", n+2, keys)
 		}
 	}
-	w.say(SealingKey{2, []byte("back")}, 7)
+	w.submit(SealingKey{2, []byte("back")}, 7)
 	if keys := w.finish(50, published).Next.SealingKeys; string(keys[6]) != "back" {
 		t.Errorf("after its return the terms name %q", keys[6])
 	}

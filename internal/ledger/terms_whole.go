@@ -6,7 +6,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// wholeSizer sizes whole tables. Demand that the largest cannot carry lowers the chance.
+// wholeSizer sizes whole tables. Demand that the largest table cannot carry lowers the chance.
 type wholeSizer struct {
 	fed    *federation.Federation
 	demand int // in the latest round that had a count
@@ -15,7 +15,7 @@ type wholeSizer struct {
 func (s *wholeSizer) next(v *record.Verdict, own, newest record.Terms) (capacity int, chance uint32) {
 	before := s.demand
 	if v.Outcome == record.Published || v.Outcome == record.Overfull {
-		s.demand = demand(v, own.Chance)
+		s.demand = estimateDemand(v, own.Chance)
 	}
 	wanted := max(before, s.demand)
 	// Every table decodes 1.4 times its capacity. A lone burst within that is
@@ -34,12 +34,12 @@ func (s *wholeSizer) next(v *record.Verdict, own, newest record.Terms) (capacity
 	return capacity, chance
 }
 
-// demand estimates how many clients had a post, from how many sent one.
+// estimateDemand estimates how many clients had a post, from how many sent one.
 //
-// It cannot be more than all of them. Without that bound, spammers who ignore
-// the chance would be scaled up by it round after round, until it was nil and
+// The estimate is at most the participants. Without that bound, spammers who ignore
+// the chance would be scaled up round after round, until the chance was nil and
 // only they could post.
-func demand(v *record.Verdict, chance uint32) int {
+func estimateDemand(v *record.Verdict, chance uint32) int {
 	return int(min(int64(v.Count)*record.Certain/int64(max(chance, 1)), int64(v.Participants), MaxClients))
 }
 
@@ -48,8 +48,8 @@ func demand(v *record.Verdict, chance uint32) int {
 func overflows(posts, capacity int) bool { return 5*posts > 6*capacity }
 
 // capacity grows at once and shrinks by a quarter a round. Above the
-// federation's own capacity it follows the need down: every client pays for
-// the table in every round, and one burst must not leave it large for good.
+// federation's own capacity the table follows the need down: every client pays for
+// the table in every round, and one burst must not leave the table large for good.
 func (s *wholeSizer) capacity(now, needed int) int {
 	switch {
 	case overflows(needed, now):

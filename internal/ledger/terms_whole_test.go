@@ -49,7 +49,7 @@ type played struct {
 // play runs the ledger against a model of the clients. The model's table is
 // the worst there can be: one post over its limit, and nothing decodes.
 func (l load) play(t *testing.T, seed uint64) (p played) {
-	w := opened(t, federationtest.Options{Tables: federation.Whole, Capacity: l.Capacity, QuietCapacity: l.QuietCapacity, Ceiling: l.ceiling}, 0)
+	w := openedLedger(t, federationtest.Options{Tables: federation.Whole, Capacity: l.Capacity, QuietCapacity: l.QuietCapacity, Ceiling: l.ceiling}, 0)
 	random := rand.New(rand.NewPCG(seed, 0))
 	some := func(n int, chance float64) (k int) {
 		for range n {
@@ -158,7 +158,7 @@ func TestTrapSpammersCannotDriveTheChanceToNothing(t *testing.T) {
 }
 
 func TestRoundWithoutACountRepeatsTheDemand(t *testing.T) {
-	w := opened(t, growing, 0)
+	w := openedLedger(t, growing, 0)
 	w.finish(2, record.Verdict{Outcome: record.Overfull, Participants: 9000, Count: 8000, Unrecovered: 8000})
 	for n := uint64(3); n < 8; n++ {
 		if next := w.finish(n, record.Verdict{Outcome: record.TooFew}).Next; next.Capacity != 2000 || next.Chance != record.Certain/4 {
@@ -168,7 +168,7 @@ func TestRoundWithoutACountRepeatsTheDemand(t *testing.T) {
 }
 
 func TestJamGrowsTheTable(t *testing.T) {
-	w := opened(t, growing, 0)
+	w := openedLedger(t, growing, 0)
 	if next := w.finish(2, record.Verdict{Outcome: record.Published, Participants: 9000, Count: 1000, Unrecovered: 600}).Next; next.Capacity != 1600 {
 		t.Errorf("capacity %d", next.Capacity)
 	}
@@ -176,7 +176,7 @@ func TestJamGrowsTheTable(t *testing.T) {
 
 func TestOnlyACleanlyCarriedBurstIsIgnored(t *testing.T) {
 	for _, c := range []struct{ count, unrecovered, want int }{{1400, 0, 1000}, {1401, 0, 1401}, {1300, 50, 1350}} {
-		w := opened(t, growing, 0)
+		w := openedLedger(t, growing, 0)
 		v := record.Verdict{Outcome: record.Published, Participants: 9000, Count: c.count, Unrecovered: c.unrecovered}
 		if got := w.finish(2, v).Next.Capacity; got != c.want {
 			t.Errorf("%d posts, %d unrecovered: capacity %d, want %d", c.count, c.unrecovered, got, c.want)

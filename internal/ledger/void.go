@@ -8,8 +8,8 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A round with a verdict to publish ends in one of two records: the one with its posts, or
-// a void one. The ledger chooses, and no server signs either before that. So the two can
+// A round with a verdict to publish ends in one of two records: a record with its posts, or
+// a void record. The ledger chooses, and no server signs either before that. So the two can
 // never both be co-signed, however many servers lose their disks in turn.
 // See "Confirming or voiding a round" in docs/protocol.md.
 
@@ -38,56 +38,56 @@ func (e VoidVote) walk(c *coder.Coder) Statement { c.Uint64(&e.Round); return e 
 // endVotes are the votes on how a round with a verdict to publish ends. Votes are refused
 // once either kind has five, so the first to reach five is final.
 type endVotes struct {
-	opened [federation.Size][32]byte // each server's hash, or zero
-	void   set
+	openedHashes [federation.Size][32]byte // each server's hash, or zero
+	voidVotes    serverSet
 }
 
-// confirmed returns the hash that five servers have given, or zero. Five servers that have
-// given none also agree on zero.
-func (v *endVotes) confirmed() [32]byte {
-	for _, hash := range v.opened {
-		if votersFor(v.opened, hash).quorum() {
+// confirmedHash returns the hash that five servers have given, or zero. (If five servers have
+// given no hash, they agree on zero, which means the same.)
+func (v *endVotes) confirmedHash() [32]byte {
+	for _, hash := range v.openedHashes {
+		if votersFor(v.openedHashes, hash).quorum() {
 			return hash
 		}
 	}
 	return [32]byte{}
 }
 
-// opening returns round n if it has a verdict to publish, and is neither confirmed nor void.
-func (l *Ledger) opening(n uint64) *round {
-	r := l.find(n, 0, l.decided())
-	if r == nil || r.verdict.Outcome != record.Published || r.confirmed() != [32]byte{} || r.void.quorum() {
+// unconfirmedRound returns round n if it has a verdict to publish, and is neither confirmed nor void.
+func (l *Ledger) unconfirmedRound(n uint64) *round {
+	r := l.findRound(n, 0, l.numDecided())
+	if r == nil || r.verdict.Outcome != record.Published || r.confirmedHash() != [32]byte{} || r.voidVotes.quorum() {
 		return nil
 	}
 	return r
 }
 
 func (e Opened) check(l *Ledger, from int) error {
-	r := l.opening(e.Round)
-	return effectIf(r != nil && r.opened[from-1] == [32]byte{})
+	r := l.unconfirmedRound(e.Round)
+	return effectIf(r != nil && r.openedHashes[from-1] == [32]byte{})
 }
 
-func (e Opened) apply(l *Ledger, from int) { l.opening(e.Round).opened[from-1] = e.Hash }
+func (e Opened) apply(l *Ledger, from int) { l.unconfirmedRound(e.Round).openedHashes[from-1] = e.Hash }
 
 func (e VoidVote) check(l *Ledger, from int) error {
-	r := l.opening(e.Round)
-	return effectIf(r != nil && !r.void.has(from))
+	r := l.unconfirmedRound(e.Round)
+	return effectIf(r != nil && !r.voidVotes.has(from))
 }
 
-func (e VoidVote) apply(l *Ledger, from int) { l.opening(e.Round).void |= only(from) }
+func (e VoidVote) apply(l *Ledger, from int) { l.unconfirmedRound(e.Round).voidVotes |= setOf(from) }
 
-// walkEndVotes moves the last part of a snapshot. That part is left out if it has no votes,
+// walkEndVotes writes or reads the last part of a snapshot. That part is left out if it has no votes,
 // so snapshots from before these votes existed are still valid.
 func (l *Ledger) walkEndVotes(c *coder.Coder) {
 	voted := func(r *round) bool { return r.endVotes != endVotes{} }
 	if c.Failed() || !c.More(slices.ContainsFunc(l.rounds, voted)) {
 		return
 	}
-	for _, r := range l.rounds[:l.decided()] {
-		for i := range r.opened {
-			c.Fixed(r.opened[i][:])
+	for _, r := range l.rounds[:l.numDecided()] {
+		for i := range r.openedHashes {
+			c.Fixed(r.openedHashes[i][:])
 		}
-		coder.Number(c, &r.void, 1)
+		coder.Number(c, &r.voidVotes, 1)
 	}
 	c.Require(slices.ContainsFunc(l.rounds, voted))
 }

@@ -14,25 +14,26 @@ import (
 
 var withPosts = record.Verdict{Outcome: record.Published, Participants: 2, Count: 2, Convicted: []uint32{3}, Sum: [32]byte{7}}
 
-// decidedWorld returns a world in which round 2 has a verdict to publish.
-func decidedWorld(t *testing.T) *world {
-	w := opened(t, factored, 3)
-	w.say(Close{2}, five...)
-	w.say(VerdictVote{2, withPosts}, five...)
+// decidedLedger returns a world in which round 2 has a verdict to publish.
+func decidedLedger(t *testing.T) *testLedger {
+	w := openedLedger(t, factored, 3)
+	w.submit(Close{2}, five...)
+	w.submit(VerdictVote{2, withPosts}, five...)
 	return w
 }
 
 func TestTrapFourOperatorsCannotVoidARound(t *testing.T) {
-	w := decidedWorld(t)
+	w := decidedLedger(t)
 	before := w.round(2).Record()
-	w.say(VoidVote{2}, 1, 2, 3, 7, 7)
+	w.submit(VoidVote{2}, 1, 2, 3, 7, 7)
 	w.refuses(errNoEffect, VoidVote{2}, 1)
 	w.clock = w.clock.Add(1000 * time.Hour) // nor can a timer
-	if w.say(GiveUp{2}, seven...); w.round(2).Aborted() {
+	w.submit(GiveUp{2}, seven...)
+	if w.round(2).Aborted() {
 		t.Fatal("four votes voided the round")
 	}
 
-	w.say(VoidVote{2}, 4)
+	w.submit(VoidVote{2}, 4)
 	want := before
 	want.Outcome, want.Unrecovered = record.Voided, 2
 	if got := w.round(2).Record(); !reflect.DeepEqual(got, want) {
@@ -49,7 +50,7 @@ func TestTrapARoundIsConfirmedOrVoidedAndNeverBoth(t *testing.T) {
 		"confirmed first": {slices.Concat(void[:4], confirm, void[4:]), true},
 		"voided first":    {slices.Concat(confirm[:4], void, confirm[4:]), false},
 	} {
-		w := decidedWorld(t)
+		w := decidedLedger(t)
 		w.Apply(w.clock, test.block)
 		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
 		w.refuses(errNoEffect, VoidVote{2}, 6)
@@ -61,14 +62,15 @@ func TestTrapARoundIsConfirmedOrVoidedAndNeverBoth(t *testing.T) {
 }
 
 func TestARoundIsConfirmedByFiveEqualHashes(t *testing.T) {
-	w := decidedWorld(t)
-	w.say(Opened{2, [32]byte{1}}, 1, 2)
-	w.say(Opened{2, [32]byte{2}}, 3, 4, 5, 6)
+	w := decidedLedger(t)
+	w.submit(Opened{2, [32]byte{1}}, 1, 2)
+	w.submit(Opened{2, [32]byte{2}}, 3, 4, 5, 6)
 	w.refuses(errNoEffect, Opened{2, [32]byte{2}}, 1)
 	if w.round(2).Confirmed() {
 		t.Fatal("four equal hashes confirmed the round")
 	}
-	if w.say(Opened{2, [32]byte{2}}, 7); w.round(2).RecordHash != [32]byte{2} {
+	w.submit(Opened{2, [32]byte{2}}, 7)
+	if w.round(2).RecordHash != [32]byte{2} {
 		t.Errorf("the hash is %x", w.round(2).RecordHash)
 	}
 
@@ -78,8 +80,8 @@ func TestARoundIsConfirmedByFiveEqualHashes(t *testing.T) {
 }
 
 func TestOnlyARoundWithAVerdictToPublishCanBeConfirmedOrVoided(t *testing.T) {
-	w := decidedWorld(t)
-	w.say(Close{3}, five...)
+	w := decidedLedger(t)
+	w.submit(Close{3}, five...)
 	for _, round := range []uint64{1, 3, 4, 9} { // aborted, closed, open and unknown
 		w.refuses(errNoEffect, VoidVote{round}, 1)
 		w.refuses(errNoEffect, Opened{round, [32]byte{1}}, 1)
@@ -91,24 +93,24 @@ func TestOnlyARoundWithAVerdictToPublishCanBeConfirmedOrVoided(t *testing.T) {
 }
 
 func TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided(t *testing.T) {
-	w := decidedWorld(t)
-	w.say(ChangeVote{federation.Change{Period: time.Minute, MinCrowd: 1}, epoch.Add(time.Hour)}, five...)
+	w := decidedLedger(t)
+	w.submit(ChangeVote{federation.Change{Period: time.Minute, MinCrowd: 1}, epoch.Add(time.Hour)}, five...)
 	for _, round := range []uint64{3, 4} {
-		w.say(Close{round}, five...)
-		w.say(VerdictVote{round, withPosts}, five...)
+		w.submit(Close{round}, five...)
+		w.submit(VerdictVote{round, withPosts}, five...)
 	}
-	bequest := w.NextEraSnapshot()
-	w.say(Opened{3, [32]byte{1}}, five...)
-	w.say(VoidVote{4}, five...)
-	if !w.Frozen() || !w.round(3).Confirmed() || !w.round(4).Voided() || !bytes.Equal(bequest, w.NextEraSnapshot()) {
+	snapshot := w.NextEraSnapshot()
+	w.submit(Opened{3, [32]byte{1}}, five...)
+	w.submit(VoidVote{4}, five...)
+	if !w.Frozen() || !w.round(3).Confirmed() || !w.round(4).Voided() || !bytes.Equal(snapshot, w.NextEraSnapshot()) {
 		t.Errorf("frozen is %v, with the rounds %+v", w.Frozen(), w.Rounds())
 	}
 }
 
 func TestASnapshotLeavesOutAnEmptyListOfEndVotes(t *testing.T) {
-	w := decidedWorld(t)
+	w := decidedLedger(t)
 	without := w.Snapshot()
-	w.say(VoidVote{2}, 1)
+	w.submit(VoidVote{2}, 1)
 	with := w.Snapshot()
 	clear(with[len(without):])
 	if _, err := Restore(w.fed.Federation, with); err == nil || !bytes.HasPrefix(with, without) {

@@ -36,16 +36,16 @@ func (p *pendingVotes[V]) check(vote V, from int, now time.Time) error {
 }
 
 // cast adds a vote, and returns the servers that now back its motion.
-func (p *pendingVotes[V]) cast(vote V, from int) set {
+func (p *pendingVotes[V]) cast(vote V, from int) serverSet {
 	p[from-1] = append(p[from-1], vote)
 	return p.voters(vote)
 }
 
 // voters returns the servers that back a vote's motion.
-func (p *pendingVotes[V]) voters(vote V) (voters set) {
+func (p *pendingVotes[V]) voters(vote V) (voters serverSet) {
 	for i, votes := range p {
 		if slices.ContainsFunc(votes, vote.SameMotion) {
-			voters |= only(i + 1)
+			voters |= setOf(i + 1)
 		}
 	}
 	return voters

@@ -93,7 +93,7 @@ var defences = []defence{
 	}, drill(attack("flood", 1)), "progress:"},
 	{"drill/dropout", []edit{
 		{"internal/round/client.go", "len(packets.Sealed) != submission.Servers", "false"},
-		{"internal/ledger/admission.go", "only(from); holders.quorum() {", "only(from); holders.size() > 0 {"},
+		{"internal/ledger/admission.go", "setOf(from); holders.quorum() {", "setOf(from); holders.size() > 0 {"},
 	}, drill(`"dropout": 0.3`, `"drain": 25`), halted},
 	{"drill/kill", []edit{
 		{"internal/round/hold.go", "return r.Save(ctx, heldFile, records...)", "return nil"},

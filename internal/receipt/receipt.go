@@ -38,51 +38,52 @@ type Member struct {
 	Header [32]byte
 }
 
-// A place is the bucket that a hash or signature belongs to.
-type place struct {
+// A bucketID names the bucket that a hash or signature belongs to.
+type bucketID struct {
 	federation [32]byte
 	round      uint64
 	bucket     uint32
 }
 
-func (p place) message(label string, a, b []byte) []byte {
+func (p bucketID) message(label string, a, b []byte) []byte {
 	m := append(append(make([]byte, 0, 160), label...), p.federation[:]...)
 	m = binary.BigEndian.AppendUint64(m, p.round)
 	m = binary.BigEndian.AppendUint32(m, p.bucket)
 	return append(append(m, a...), b...)
 }
 
-func (p place) leaf(m Member) [32]byte {
-	return sha256.Sum256(p.message("lanternwall/v1 receipt leaf", binary.BigEndian.AppendUint32(nil, m.Client), m.Header[:]))
+func (p bucketID) leaf(m Member) [32]byte {
+	client := binary.BigEndian.AppendUint32(nil, m.Client)
+	return sha256.Sum256(p.message("lanternwall/v1 receipt leaf", client, m.Header[:]))
 }
 
-func (p place) node(left, right [32]byte) [32]byte {
+func (p bucketID) node(left, right [32]byte) [32]byte {
 	return sha256.Sum256(p.message("lanternwall/v1 receipt node", left[:], right[:]))
 }
 
-func (p place) signed(root [32]byte) []byte {
+func (p bucketID) signedMessage(root [32]byte) []byte {
 	return p.message("lanternwall/v1 receipt root", root[:], nil)
 }
 
 // A Tree is the Merkle tree of one bucket. It is safe for concurrent use.
 type Tree struct {
 	fed    *federation.Federation
-	place  place
+	id     bucketID
 	levels [][][32]byte // the leaves, padded with zero hashes to a power of two, up to the root
 }
 
 // NewTree hashes a bucket of 1 to [MaxMembers] members.
 func NewTree(fed *federation.Federation, round uint64, bucket int, members []Member) *Tree {
-	t := &Tree{fed: fed, place: place{fed.ID(), round, uint32(bucket)}}
+	t := &Tree{fed: fed, id: bucketID{fed.ID(), round, uint32(bucket)}}
 	level := make([][32]byte, 1<<bits.Len(uint(len(members)-1)))
 	for i, m := range members {
-		level[i] = t.place.leaf(m)
+		level[i] = t.id.leaf(m)
 	}
 	t.levels = append(t.levels, level)
 	for len(level) > 1 {
 		above := make([][32]byte, len(level)/2)
 		for i := range above {
-			above[i] = t.place.node(level[2*i], level[2*i+1])
+			above[i] = t.id.node(level[2*i], level[2*i+1])
 		}
 		level = above
 		t.levels = append(t.levels, level)
@@ -90,20 +91,22 @@ func NewTree(fed *federation.Federation, round uint64, bucket int, members []Mem
 	return t
 }
 
-func (t *Tree) signed() []byte { return t.place.signed(t.levels[len(t.levels)-1][0]) }
+func (t *Tree) signedMessage() []byte { return t.id.signedMessage(t.levels[len(t.levels)-1][0]) }
 
 // Sign returns a server's signature of the root.
-func (t *Tree) Sign(key *federation.ServerKey) []byte { return ed25519.Sign(key.Identity, t.signed()) }
+func (t *Tree) Sign(key *federation.ServerKey) []byte {
+	return ed25519.Sign(key.Identity, t.signedMessage())
+}
 
 // Verify reports whether sig is that server's signature of the root.
 func (t *Tree) Verify(server int, sig []byte) bool {
-	return ed25519.Verify(t.fed.Server(server).Identity, t.signed(), sig)
+	return ed25519.Verify(t.fed.Server(server).Identity, t.signedMessage(), sig)
 }
 
 // Receipt returns the receipt of the member at that position in the bucket.
 // Each of sigs is nil, or has passed [Tree.Verify].
 func (t *Tree) Receipt(position int, sigs [federation.Size][]byte) *Receipt {
-	r := &Receipt{bucket: t.place.bucket, position: uint8(position), signatures: sigs}
+	r := &Receipt{bucket: t.id.bucket, position: uint8(position), signatures: sigs}
 	for depth, level := range t.levels[:len(t.levels)-1] {
 		r.path = append(r.path, level[position>>depth^1])
 	}
@@ -111,7 +114,7 @@ func (t *Tree) Receipt(position int, sigs [federation.Size][]byte) *Receipt {
 }
 
 // A Receipt is a member's path to a signed root. It names neither the round
-// nor the member: the client that checks it knows what it sent.
+// nor the member: the client that checks a receipt knows its own submission.
 type Receipt struct {
 	bucket     uint32
 	position   uint8
@@ -120,10 +123,10 @@ type Receipt struct {
 }
 
 // Verify checks that five or more servers vouch for m being in that round, and
-// returns them in ascending order. A bad signature beside five good ones is
+// returns them in ascending order. A bad signature beside five good signatures is
 // ignored: the five are still proof.
 func (r *Receipt) Verify(fed *federation.Federation, round uint64, m Member) (servers []int, err error) {
-	p := place{fed.ID(), round, r.bucket}
+	p := bucketID{fed.ID(), round, r.bucket}
 	hash := p.leaf(m)
 	for depth, sibling := range r.path {
 		if r.position>>depth&1 == 0 {
@@ -132,7 +135,7 @@ func (r *Receipt) Verify(fed *federation.Federation, round uint64, m Member) (se
 			hash = p.node(sibling, hash)
 		}
 	}
-	signed := p.signed(hash)
+	signed := p.signedMessage(hash)
 	for i, sig := range r.signatures {
 		if sig != nil && ed25519.Verify(fed.Servers[i].Identity, signed, sig) {
 			servers = append(servers, i+1)

@@ -80,7 +80,8 @@ func TestTrapEntryCannotForgeAReceipt(t *testing.T) {
 	}
 	for i := range good {
 		bent := bytes.Clone(good)
-		if bent[i] ^= 4; verify(fed.Federation, bent, round, m) != nil {
+		bent[i] ^= 4
+		if verify(fed.Federation, bent, round, m) != nil {
 			t.Errorf("accepted with byte %d changed", i)
 		}
 	}

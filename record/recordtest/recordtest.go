@@ -67,7 +67,8 @@ func (l *Log) Sign(r record.Record, signers ...int) *record.Round {
 	}
 	var lines [federation.Size][]byte
 	for _, server := range signers {
-		if lines[server-1], err = record.Cosign(l.Federation.Federation, l.Federation.Key(server), body, r.Closed); err != nil {
+		lines[server-1], err = record.Cosign(l.Federation.Federation, l.Federation.Key(server), body, r.Closed)
+		if err != nil {
 			panic(err)
 		}
 	}
@@ -77,10 +78,10 @@ func (l *Log) Sign(r record.Record, signers ...int) *record.Round {
 // Without returns a copy of a round that has notices, with that reason, in the place of
 // those posts. They count from 1.
 func (l *Log) Without(r *record.Round, reason string, posts ...int) *record.Round {
-	less := *r
-	less.Posts = slices.Clone(r.Posts)
+	redacted := *r
+	redacted.Posts = slices.Clone(r.Posts)
 	for _, i := range posts {
-		less.Posts[i-1] = r.Notice(l.Federation.Federation, i-1, reason)
+		redacted.Posts[i-1] = r.Notice(l.Federation.Federation, i-1, reason)
 	}
-	return &less
+	return &redacted
 }

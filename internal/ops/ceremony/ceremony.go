@@ -6,9 +6,9 @@
 // that all compare its fingerprint aloud. Nothing is written until all have confirmed
 // it, so a ceremony that is cut short can simply be held again.
 //
-//	table.go    the opener's record of a ceremony, and its legal moves
-//	part.go     what each of the seven does, the opener too
-//	network.go  how the six reach the opener
+//	coordinator.go  the opener's state of a ceremony, and its legal transitions
+//	participant.go  what each of the seven does, the opener too
+//	network.go      how the six reach the opener
 //
 // See docs/protocol.md, "The ceremony".
 package ceremony
@@ -36,8 +36,8 @@ import (
 )
 
 const (
-	askEvery = 500 * time.Millisecond
-	farewell = 10 * time.Second // how long an opener stays, to tell the others why it is over
+	pollInterval  = 500 * time.Millisecond
+	lingerTimeout = 10 * time.Second // how long an opener stays, to tell the others why the ceremony has failed
 )
 
 // An Operator is a person at a terminal, with a folder that [operator.Init] made.
@@ -48,49 +48,52 @@ type Operator struct {
 }
 
 // Open holds a ceremony on the server's port for clients, and takes part in it. The
-// rules are a federation without servers. It returns nil once that is installed.
+// rules are a federation without servers. It returns nil once the federation is installed.
 func Open(ctx context.Context, o Operator, rules federation.Federation, timeout time.Duration) error {
-	p, release, err := o.enter()
+	p, release, err := o.newParticipant()
 	if err != nil {
 		return err
 	}
 	defer release()
-	if _, err := draft(rules, nil); err != nil {
+	if _, err := draftFederation(rules, nil); err != nil {
 		return err
 	}
-	l, err := net.Listen("tcp", p.listen)
+	l, err := net.Listen("tcp", p.listenAddress)
 	if err != nil {
-		return fmt.Errorf("cannot open the port for clients (%w): stop what is using it, or let another operator open the ceremony", err)
+		return fmt.Errorf("cannot open the port for clients (%w): stop what is using it, or let another operator open the ceremony",
+			err)
 	}
 	address := Address{p.card.ClientAddress, strings.ToLower(rand.Text())}
-	t := &table{code: address.code, rules: rules, deadline: time.Now().Add(timeout)}
-	call := func(_ context.Context, r request) (view, error) {
+	t := &coordinator{code: address.code, rules: rules, deadline: time.Now().Add(timeout)}
+	call := func(_ context.Context, r request) (reply, error) {
 		r.Code = address.code
 		return t.handle(p.card.Identity, r, time.Now()), nil
 	}
 	call(ctx, request{Card: string(p.card.Marshal())}) // before anyone else can
 	defer serve(l, address, t)()
 
-	fmt.Fprintf(o.Out, "The ceremony is open for %v. Send this line to the other six operators, and to nobody else:\n\n    lanternwall ceremony join %s\n\n", timeout, address)
-	if err = p.play(ctx, call); err != nil {
+	fmt.Fprintf(o.Out, "The ceremony is open for %v. Send this line to the other six operators, and to nobody else:\n\n    lanternwall ceremony join %s\n\n",
+		timeout, address)
+	if err = p.run(ctx, call); err != nil {
 		v, _ := call(ctx, request{Abort: true})
 		if ctx.Err() != nil && v.Stage == aborted {
-			err = v.ending()
+			err = v.fatalError()
 		}
 		var cancel func()
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), farewell)
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), lingerTimeout)
 		defer cancel()
 	}
 	if err == nil {
 		fmt.Fprintln(o.Out, "Installed. Waiting until the others have it too: Ctrl-C stops waiting.")
 	}
-	for len(t.unaware()) > 0 && time.Now().Before(t.deadline.Add(farewell)) && wait.Sleep(ctx, askEvery/5) {
+	for len(t.uninformed()) > 0 && time.Now().Before(t.deadline.Add(lingerTimeout)) && wait.Sleep(ctx, pollInterval/5) {
 	}
-	if names := t.unaware(); err == nil && len(names) > 0 {
-		fmt.Fprintf(o.Out, "No word from %s. If they lack it, send them %s, for `lanternwall federation accept`.\n", strings.Join(names, ", "), filepath.Join(o.Home, server.FederationFile))
+	if names := t.uninformed(); err == nil && len(names) > 0 {
+		fmt.Fprintf(o.Out, "No word from %s. If they lack it, send them %s, for `lanternwall federation accept`.\n",
+			strings.Join(names, ", "), filepath.Join(o.Home, server.FederationFile))
 	}
 	if err == nil {
-		p.sayNext()
+		p.printNextStep()
 	}
 	return err
 }
@@ -98,47 +101,50 @@ func Open(ctx context.Context, o Operator, rules federation.Federation, timeout 
 // Join takes part in another operator's ceremony. It returns nil once the federation is
 // installed. After an interruption it can be called again, and finds its seat kept.
 func Join(ctx context.Context, o Operator, address Address) error {
-	p, release, err := o.enter()
+	p, release, err := o.newParticipant()
 	if err != nil {
 		return err
 	}
 	defer release()
-	if err := p.play(ctx, address.caller(p.key.Identity)); err != nil {
+	if err := p.run(ctx, address.callAs(p.key.Identity)); err != nil {
 		return err
 	}
-	p.sayNext()
+	p.printNextStep()
 	return nil
 }
 
 // Status writes who has joined a ceremony, and how far each has got.
 func Status(ctx context.Context, out io.Writer, address Address) error {
-	v, err := address.caller(anyone())(ctx, request{})
+	v, err := address.callAs(throwawayKey())(ctx, request{})
 	if err != nil {
 		return err
 	}
 	v.describe(out)
-	return v.ending()
+	return v.fatalError()
 }
 
 // Abort ends a ceremony for everyone.
 func Abort(ctx context.Context, address Address) error {
-	v, err := address.caller(anyone())(ctx, request{Abort: true})
+	v, err := address.callAs(throwawayKey())(ctx, request{Abort: true})
 	if err == nil && v.Stage == founded {
 		err = errors.New("it is too late, because all seven have confirmed: to give that federation up, each removes its federation.toml")
 	}
 	return err
 }
 
-func anyone() ed25519.PrivateKey { return federation.NewServerKey().Identity }
+func throwawayKey() ed25519.PrivateKey { return federation.NewServerKey().Identity }
 
-// enter reads the operator's folder, and keeps it out of any other ceremony until released.
-func (o Operator) enter() (p *part, release func(), err error) {
+// newParticipant reads the operator's folder, and locks it against any other ceremony until
+// release is called.
+func (o Operator) newParticipant() (p *participant, release func(), err error) {
 	const advice = "run `lanternwall init` first, or give its folder with --home"
-	p = &part{Operator: o, lines: bufio.NewScanner(o.In)}
-	if p.key, err = server.ReadFile(filepath.Join(o.Home, server.KeyFile), federation.ParseServerKey, advice); err != nil {
+	p = &participant{Operator: o, input: bufio.NewScanner(o.In)}
+	p.key, err = server.ReadFile(filepath.Join(o.Home, server.KeyFile), federation.ParseServerKey, advice)
+	if err != nil {
 		return nil, nil, err
 	}
-	if p.card, err = server.ReadFile(filepath.Join(o.Home, operator.CardFile), federation.ParseServer, advice); err != nil {
+	p.card, err = server.ReadFile(filepath.Join(o.Home, operator.CardFile), federation.ParseServer, advice)
+	if err != nil {
 		return nil, nil, err
 	}
 	path := filepath.Join(o.Home, server.SettingsFile)
@@ -146,8 +152,8 @@ func (o Operator) enter() (p *part, release func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	p.listen = settings.Listen.Clients
-	lock := flock.New(path, flock.SetFlag(os.O_RDONLY)) // a file of its own would change the folder
+	p.listenAddress = settings.Listen.Clients
+	lock := flock.New(path, flock.SetFlag(os.O_RDONLY)) // a separate lock file would change the folder
 	if ok, err := lock.TryLock(); err != nil {
 		return nil, nil, fmt.Errorf("cannot lock %s (%w): keep the folder on a local disk", path, err)
 	} else if !ok {

@@ -33,19 +33,19 @@ func newCard(name string) federation.Server {
 	return must.Get(operator.Site{Name: name, Host: name + ".example", Port: 7401}.Card(federation.NewServerKey()))
 }
 
-func (t *table) join(card federation.Server) view {
+func (t *coordinator) join(card federation.Server) reply {
 	return t.handle(card.Identity, request{Code: code, Card: string(card.Marshal())}, time.Now())
 }
 
-func newTable(seated int) *table {
-	t := &table{code: code, rules: rules, deadline: time.Now().Add(time.Hour)}
+func newCoordinator(seated int) *coordinator {
+	t := &coordinator{code: code, rules: rules, deadline: time.Now().Add(time.Hour)}
 	for i := range seated {
 		t.join(newCard(fmt.Sprint("s", i)))
 	}
 	return t
 }
 
-func (t *table) confirm(seat int, fingerprint string) view {
+func (t *coordinator) confirm(seat int, fingerprint string) reply {
 	return t.handle(t.seats[seat].card.Identity, request{Code: code, Confirmed: fingerprint}, time.Now())
 }
 
@@ -57,39 +57,39 @@ func wantError(t *testing.T, err error, text string) {
 }
 
 func TestWhoGetsASeat(t *testing.T) {
-	table, card := newTable(6), newCard("last")
+	table, card := newCoordinator(6), newCard("last")
 	refused := func(want refusal, from federation.Server, r request) {
 		t.Helper()
 		seats := len(table.seats)
-		if v := table.handle(from.Identity, r, time.Now()); v.Refusal != want || len(table.seats) != seats || table.over != "" {
+		if v := table.handle(from.Identity, r, time.Now()); v.Refusal != want || len(table.seats) != seats || table.finalStage != "" {
 			t.Errorf("refusal %q, want %q; %d seats, stage %s", v.Refusal, want, len(table.seats), table.stage())
 		}
 	}
 	refused(wrongCode, card, request{Code: "guess", Card: string(card.Marshal()), Abort: true})
 	refused(badCard, newCard("thief"), request{Code: code, Card: string(card.Marshal())})
-	escapes, twin, borrower := card, newCard("s0"), card
-	escapes.Name, borrower.Log = "\x1b[2J", table.seats[0].card.Log
+	escapes, sameName, sameKey := card, newCard("s0"), card
+	escapes.Name, sameKey.Log = "\x1b[2J", table.seats[0].card.Log
 	refused(badCard, card, request{Code: code, Card: string(escapes.Marshal())})
-	refused(clash, twin, request{Code: code, Card: string(twin.Marshal())})
-	refused(clash, card, request{Code: code, Card: string(borrower.Marshal())})
+	refused(duplicateCard, sameName, request{Code: code, Card: string(sameName.Marshal())})
+	refused(duplicateCard, card, request{Code: code, Card: string(sameKey.Marshal())})
 	for range 2 { // coming back finds the seat kept
 		if v := table.join(card); v.Refusal != "" || v.Stage != comparing || len(v.Seats) != federation.Size {
 			t.Fatalf("the seventh got %+v", v)
 		}
 	}
 	eighth := newCard("eighth")
-	refused(full, eighth, request{Code: code, Card: string(eighth.Marshal())})
+	refused(noSeatLeft, eighth, request{Code: code, Card: string(eighth.Marshal())})
 }
 
 func TestItTakesAllSevenAndEndsOnlyOnce(t *testing.T) {
-	sixAgree := func() (*table, string) {
-		table := newTable(7)
+	sixAgree := func() (*coordinator, string) {
+		table := newCoordinator(7)
 		for i := range 6 {
 			table.confirm(i, table.fed.Fingerprint())
 		}
 		return table, table.fed.Fingerprint()
 	}
-	want := func(v view, s stage) {
+	want := func(v reply, s stage) {
 		t.Helper()
 		if v.Stage != s {
 			t.Errorf("the stage is %s, want %s", v.Stage, s)
@@ -113,42 +113,42 @@ func TestItTakesAllSevenAndEndsOnlyOnce(t *testing.T) {
 // An operator, who types the given text, faces an opener that answers as it likes.
 func TestADishonestOpenerInstallsNothing(t *testing.T) {
 	file := func(rules federation.Federation, cards ...federation.Server) string {
-		return string(must.Get(draft(rules, cards)).Marshal())
+		return string(must.Get(draftFederation(rules, cards)).Marshal())
 	}
-	always := func(v view) func(federation.Server) view { return func(federation.Server) view { return v } }
-	honest := func(own federation.Server) view { return view{Stage: founded, Federation: file(rules, own)} }
+	always := func(v reply) func(federation.Server) reply { return func(federation.Server) reply { return v } }
+	honest := func(own federation.Server) reply { return reply{Stage: founded, Federation: file(rules, own)} }
 	hostile := "\x1b[2J\r\u202e\u200b\nFingerprint: 0000"
 	for name, c := range map[string]struct {
-		view        func(own federation.Server) view
+		view        func(own federation.Server) reply
 		typed, want string
 	}{
-		"left out":    {always(view{Stage: founded, Federation: file(rules)}), "yes\n", "does not have your card"},
-		"not a file":  {always(view{Stage: founded, Federation: hostile}), "yes\n", "not valid"},
+		"left out":    {always(reply{Stage: founded, Federation: file(rules)}), "yes\n", "does not have your card"},
+		"not a file":  {always(reply{Stage: founded, Federation: hostile}), "yes\n", "not valid"},
 		"refused":     {honest, "y\nno\n", "you did not confirm"},
 		"no keyboard": {honest, "", "in a terminal"},
-		"aborted":     {always(view{Stage: aborted}), "", "was aborted. Nothing"},
-		"aborted by":  {always(view{Stage: aborted, AbortedBy: hostile, Seats: []seat{{Name: hostile, Address: hostile}}}), "", "aborted by <U+001B>"},
-		"expired":     {always(view{Stage: expired}), "", "ran out of time"},
-		"full":        {always(view{Refusal: full}), "", "someone has yours"},
-		"clash":       {always(view{Refusal: clash}), "", "has your name"},
-		"own words":   {always(view{Refusal: refusal(hostile)}), "", "refuses your card"},
-		"founded by the opener alone": {func(own federation.Server) view {
-			return view{Stage: founded, Federation: string(usurped(own).Marshal())}
+		"aborted":     {always(reply{Stage: aborted}), "", "was aborted. Nothing"},
+		"aborted by":  {always(reply{Stage: aborted, AbortedBy: hostile, Seats: []seat{{Name: hostile, Address: hostile}}}), "", "aborted by <U+001B>"},
+		"expired":     {always(reply{Stage: expired}), "", "ran out of time"},
+		"full":        {always(reply{Refusal: noSeatLeft}), "", "someone has yours"},
+		"clash":       {always(reply{Refusal: duplicateCard}), "", "has your name"},
+		"own words":   {always(reply{Refusal: refusal(hostile)}), "", "refuses your card"},
+		"founded by the opener alone": {func(own federation.Server) reply {
+			return reply{Stage: founded, Federation: string(usurped(own).Marshal())}
 		}, "yes\n", "as a new one cannot have"},
-		"renamed": {func(own federation.Server) view {
+		"renamed": {func(own federation.Server) reply {
 			own.Name += " (spies)"
 			return honest(own)
 		}, "yes\n", "does not have your card"},
-		"invisible name": {func(own federation.Server) view {
+		"invisible name": {func(own federation.Server) reply {
 			other := newCard("other")
 			other.Name = own.Name + "\u200b"
-			return view{Stage: comparing, Federation: file(rules, own, other)}
+			return reply{Stage: comparing, Federation: file(rules, own, other)}
 		}, "no\n", "you did not confirm"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, out := newPart(t, c.typed)
+			p, out := newTestParticipant(t, c.typed)
 			v := c.view(p.card)
-			err := playFor(t, p, func(context.Context, request) (view, error) { return v, nil })
+			err := runFor(t, p, func(context.Context, request) (reply, error) { return v, nil })
 			wantError(t, err, c.want)
 			if _, err := os.Stat(filepath.Join(p.Home, server.FederationFile)); err == nil {
 				t.Error("it was installed")
@@ -161,8 +161,8 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 		})
 	}
 	t.Run("swapped after it was shown", func(t *testing.T) {
-		p, out := newPart(t, "yes\n")
-		if err := playFor(t, p, func(context.Context, request) (view, error) { return honest(p.card), nil }); err != nil {
+		p, out := newTestParticipant(t, "yes\n")
+		if err := runFor(t, p, func(context.Context, request) (reply, error) { return honest(p.card), nil }); err != nil {
 			t.Fatal(err)
 		}
 		installed := must.Get(federation.Load(filepath.Join(p.Home, server.FederationFile)))
@@ -171,7 +171,7 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 		}
 		// Nor is that folder then asked to confirm another.
 		p.fed = nil
-		wantError(t, playFor(t, p, func(context.Context, request) (view, error) { return honest(p.card), nil }), "move it aside")
+		wantError(t, runFor(t, p, func(context.Context, request) (reply, error) { return honest(p.card), nil }), "move it aside")
 	})
 }
 
@@ -184,7 +184,7 @@ func usurped(card federation.Server) *federation.Federation {
 }
 
 func TestTheFoundingFingerprintDoesNotVouchForLaterCards(t *testing.T) {
-	p, _ := newPart(t, "")
+	p, _ := newTestParticipant(t, "")
 	f := usurped(p.card)
 	if f.Fingerprint() != usurped(newCard("another")).Fingerprint() {
 		t.Fatal("two operators would see different fingerprints")
@@ -201,10 +201,10 @@ func TestTheFoundingFingerprintDoesNotVouchForLaterCards(t *testing.T) {
 
 // With spaces to the end of the line, a seat's address would pass for a line of ours.
 func TestAnOpenerWritesNothingBelowTheFingerprint(t *testing.T) {
-	p, out := newPart(t, "yes\n")
-	v := view{Stage: comparing, Federation: string(must.Get(draft(rules, []federation.Server{p.card})).Marshal())}
+	p, out := newTestParticipant(t, "yes\n")
+	v := reply{Stage: comparing, Federation: string(must.Get(draftFederation(rules, []federation.Server{p.card})).Marshal())}
 	forged := strings.Repeat(" ", 75) + "Fingerprint: 0000"
-	err := playFor(t, p, func(context.Context, request) (view, error) {
+	err := runFor(t, p, func(context.Context, request) (reply, error) {
 		sent := v
 		v.Stage, v.Seats = founded, []seat{{Name: "own", Address: forged, Confirmed: true}, {Name: "Fingerprint: 0000", Confirmed: true}}
 		return sent, nil
@@ -214,11 +214,11 @@ func TestAnOpenerWritesNothingBelowTheFingerprint(t *testing.T) {
 	}
 }
 
-func newPart(t *testing.T, typed string) (*part, *bytes.Buffer) {
+func newTestParticipant(t *testing.T, typed string) (*participant, *bytes.Buffer) {
 	o, out := Operator{Home: t.TempDir(), In: strings.NewReader(typed)}, new(bytes.Buffer)
 	o.Out = out
 	must.Get(0, operator.Init(o.Home, operator.Site{Name: "own", Host: "127.0.0.1", Port: 7401}))
-	p, release, err := o.enter()
+	p, release, err := o.newParticipant()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -226,25 +226,25 @@ func newPart(t *testing.T, typed string) (*part, *bytes.Buffer) {
 	return p, out
 }
 
-// playFor plays for a minute at most, on a virtual clock.
-func playFor(t *testing.T, p *part, call caller) (err error) {
+// runFor plays for a minute at most, on a virtual clock.
+func runFor(t *testing.T, p *participant, call callFunc) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		err = p.play(ctx, call)
+		err = p.run(ctx, call)
 	})
 	return err
 }
 
-// opener answers every call at a new address with what reply returns.
-func opener(t *testing.T, reply func() wire.Message) Address {
+// fakeOpener answers every call at a new address with what reply returns.
+func fakeOpener(t *testing.T, reply func() wire.Message) Address {
 	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { l.Close() })
 	a := Address{l.Addr().String(), code}
-	door := must.Get(protocol.NewAcceptor(a.key(), func(ed25519.PublicKey) bool { return true }))
+	acceptor := must.Get(protocol.NewAcceptor(a.key(), func(ed25519.PublicKey) bool { return true }))
 	go func() {
 		for raw, err := l.Accept(); err == nil; raw, err = l.Accept() {
-			if conn, _, err := door.Accept(t.Context(), raw); err == nil {
+			if conn, _, err := acceptor.Accept(t.Context(), raw); err == nil {
 				conn.Receive(maxRequest)
 				conn.Send(reply())
 				conn.Close()
@@ -255,34 +255,34 @@ func opener(t *testing.T, reply func() wire.Message) Address {
 }
 
 func TestAnOpenerCannotFillTheScreen(t *testing.T) {
-	data := func(v view) wire.Message { return &wire.Data{Bytes: must.Get(json.Marshal(v))} }
+	data := func(v reply) wire.Message { return &wire.Data{Bytes: must.Get(json.Marshal(v))} }
 	long := strings.Repeat("a", 300)
 	for i, m := range []wire.Message{
-		data(view{Seats: make([]seat, 7)}), // the one that is right
-		data(view{Seats: make([]seat, 8)}), data(view{AbortedBy: long}), data(view{Seats: []seat{{Name: long}}}), data(view{Seats: []seat{{Address: long}}}),
+		data(reply{Seats: make([]seat, 7)}), // the one that is right
+		data(reply{Seats: make([]seat, 8)}), data(reply{AbortedBy: long}), data(reply{Seats: []seat{{Name: long}}}), data(reply{Seats: []seat{{Address: long}}}),
 		&wire.Data{Bytes: []byte("{")}, &wire.Done{},
 	} {
-		if err := Status(t.Context(), io.Discard, opener(t, func() wire.Message { return m })); (err == nil) != (i == 0) {
+		if err := Status(t.Context(), io.Discard, fakeOpener(t, func() wire.Message { return m })); (err == nil) != (i == 0) {
 			t.Errorf("answer %d: %v", i, err)
 		}
 	}
 }
 
-func TestStrangersNeitherLearnNorBlock(t *testing.T) {
-	l, table := must.Get(net.Listen("tcp", "127.0.0.1:0")), newTable(3)
+func TestCallersWithoutTheCodeNeitherLearnNorBlock(t *testing.T) {
+	l, table := must.Get(net.Listen("tcp", "127.0.0.1:0")), newCoordinator(3)
 	a := Address{l.Addr().String(), code}
 	defer serve(l, a, table)()
 	for range 300 { // more than there is room for
-		defer must.Get(net.Dial("tcp", a.at)).Close()
+		defer must.Get(net.Dial("tcp", a.hostPort)).Close()
 	}
-	wantError(t, Abort(t.Context(), Address{a.at, "guess"}), "another code")
+	wantError(t, Abort(t.Context(), Address{a.hostPort, "guess"}), "another code")
 
 	// The opener's public key is no secret, and one who has it can finish the handshake.
-	ask := func(body string) (v view, err error) {
-		conn := must.Get(protocol.Dial(t.Context(), nil, a.at, anyone(), a.key().Public().(ed25519.PublicKey)))
+	ask := func(body string) (v reply, err error) {
+		conn := must.Get(protocol.Dial(t.Context(), nil, a.hostPort, throwawayKey(), a.key().Public().(ed25519.PublicKey)))
 		defer conn.Close()
 		conn.Send(&wire.Data{Bytes: []byte(body)})
-		return v, receive(conn, maxView, &v)
+		return v, receive(conn, maxReply, &v)
 	}
 	if v, _ := ask(`{"abort":true}`); v.Refusal != wrongCode || v.Seats != nil {
 		t.Errorf("without the code: %+v", v)
@@ -300,13 +300,13 @@ func TestAnOpenerThatFallsSilent(t *testing.T) {
 	// The opener fails that many times, after answering first if it is to.
 	try := func(answers bool, failures int, r request) (err error) {
 		synctest.Test(t, func(t *testing.T) {
-			call := patient("there", func(context.Context, request) (view, error) {
+			call := withRetries("there", func(context.Context, request) (reply, error) {
 				if answers {
 					answers = false
 				} else if failures--; failures >= 0 {
-					return view{}, errors.New("down")
+					return reply{}, errors.New("down")
 				}
-				return view{}, nil
+				return reply{}, nil
 			})
 			if _, err = call(t.Context(), request{}); err == nil {
 				_, err = call(t.Context(), r)
@@ -314,11 +314,11 @@ func TestAnOpenerThatFallsSilent(t *testing.T) {
 		})
 		return err
 	}
-	if err := try(true, retries, request{}); err != nil {
+	if err := try(true, maxRetries, request{}); err != nil {
 		t.Errorf("after a short outage: %v", err)
 	}
 	wantError(t, try(false, 1, request{}), "no ceremony answers")
-	wantError(t, try(true, retries+1, request{}), "stopped answering")
+	wantError(t, try(true, maxRetries+1, request{}), "stopped answering")
 	wantError(t, try(true, 1, request{Installed: true}), "stopped answering")
 }
 
@@ -335,15 +335,15 @@ func TestAddresses(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	card := newCard("fuzz")
 	f.Add(must.Get(json.Marshal(request{Code: code, Card: string(card.Marshal())})))
-	f.Add(must.Get(json.Marshal(newTable(6).join(card))))
+	f.Add(must.Get(json.Marshal(newCoordinator(6).join(card))))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if r := (request{}); json.Unmarshal(b, &r) == nil && newTable(1).handle(card.Identity, r, time.Now()).check() != nil {
+		if r := (request{}); json.Unmarshal(b, &r) == nil && newCoordinator(1).handle(card.Identity, r, time.Now()).check() != nil {
 			t.Error("the opener's own answer is malformed")
 		}
-		if v := (view{}); json.Unmarshal(b, &v) == nil && v.check() == nil {
+		if v := (reply{}); json.Unmarshal(b, &v) == nil && v.check() == nil {
 			var out bytes.Buffer
 			v.describe(&out)
-			if shown := fmt.Sprint(&out, v.ending()); strings.ContainsFunc(shown, func(r rune) bool { return r != '\n' && unicode.IsControl(r) }) {
+			if shown := fmt.Sprint(&out, v.fatalError()); strings.ContainsFunc(shown, func(r rune) bool { return r != '\n' && unicode.IsControl(r) }) {
 				t.Errorf("the terminal got %q", shown)
 			}
 		}

@@ -21,14 +21,14 @@ import (
 const (
 	protocol wire.Protocol = "lanternwall/1 ceremony"
 
-	maxRequest = 8 << 10
-	maxView    = 2 * federation.MaxFile
-	callWait   = 10 * time.Second
-	retries    = 30 // a second apart, before an opener that has answered is taken for gone
+	maxRequest  = 8 << 10
+	maxReply    = 2 * federation.MaxFile
+	callTimeout = 10 * time.Second
+	maxRetries  = 30 // a second apart, before an opener that has answered is taken for gone
 )
 
 // An Address is where a ceremony is held, and the secret code that lets an operator in.
-type Address struct{ at, code string }
+type Address struct{ hostPort, code string }
 
 var addressPattern = regexp.MustCompile(`^([][A-Za-z0-9._:-]+:[0-9]+)/([A-Za-z2-7]{26,64})$`)
 
@@ -41,18 +41,18 @@ func ParseAddress(s string) (Address, error) {
 	return Address{match[1], strings.ToLower(match[2])}, nil
 }
 
-func (a Address) String() string { return a.at + "/" + a.code }
+func (a Address) String() string { return a.hostPort + "/" + a.code }
 
-// key is the opener's in the handshake. It comes from the code, so that the code is
-// sent only to someone who has it already.
+// key returns the opener's TLS key. It is derived from the code, so that the code is
+// sent only to someone who knows the code already.
 func (a Address) key() ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte("lanternwall/v1 ceremony" + a.code))
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // serve answers one request on each connection, until stop is called.
-func serve(l net.Listener, a Address, t *table) (stop func()) {
-	door, err := protocol.NewAcceptor(a.key(), func(ed25519.PublicKey) bool { return true })
+func serve(l net.Listener, a Address, t *coordinator) (stop func()) {
+	acceptor, err := protocol.NewAcceptor(a.key(), func(ed25519.PublicKey) bool { return true })
 	if err != nil {
 		panic(err) // an Ed25519 key can always sign its certificate
 	}
@@ -60,34 +60,35 @@ func serve(l net.Listener, a Address, t *table) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		limits := connlimit.Limits{Unauthenticated: 256, Total: 256, Timeout: callWait, Rate: 200}
+		limits := connlimit.Limits{Unauthenticated: 256, Total: 256, Timeout: callTimeout, Rate: 200}
 		connlimit.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, _ func()) {
 			var r request
-			conn, from, _, err := door.AcceptUnauthenticated(ctx, raw, 2*maxRequest)
+			conn, from, _, err := acceptor.AcceptUnauthenticated(ctx, raw, 2*maxRequest)
 			if err == nil && receive(conn, maxRequest, &r) == nil {
 				send(conn, t.handle(from, r, time.Now()))
 			}
 		})
 	}()
 	return func() {
-		time.Sleep(askEvery) // for the last answer to leave
+		time.Sleep(pollInterval) // for the last answer to leave
 		cancel()
 		<-stopped
 	}
 }
 
-// caller speaks to the opener as the holder of own.
-func (a Address) caller(own ed25519.PrivateKey) caller {
-	return patient(a.at, func(ctx context.Context, r request) (view, error) {
+// callAs returns a callFunc that authenticates to the opener with the key own.
+func (a Address) callAs(own ed25519.PrivateKey) callFunc {
+	return withRetries(a.hostPort, func(ctx context.Context, r request) (reply, error) {
 		r.Code = a.code
 		return a.call(ctx, own, r)
 	})
 }
 
-// patient bears with a short outage of an opener that has answered before, and explains any other failure.
-func patient(at string, call caller) caller {
+// withRetries retries through a short outage of an opener that has answered before, and explains
+// any other failure.
+func withRetries(hostPort string, call callFunc) callFunc {
 	answered := false
-	return func(ctx context.Context, r request) (view, error) {
+	return func(ctx context.Context, r request) (reply, error) {
 		for try := 0; ; try++ {
 			v, err := call(ctx, r)
 			switch {
@@ -95,26 +96,29 @@ func patient(at string, call caller) caller {
 				answered = true
 				return v, nil
 			case errors.Is(err, wire.ErrWrongKey):
-				return view{}, fmt.Errorf("the ceremony at %s has another code. %s: check for a typing slip, or ask the opener for the new address", at, unchanged)
+				return reply{}, fmt.Errorf("the ceremony at %s has another code. %s: check for a typing slip, or ask the opener for the new address",
+					hostPort, nothingChanged)
 			case !answered:
-				return view{}, fmt.Errorf("no ceremony answers at %s: ask the opener whether it is still open, and whether their firewall lets you in", at)
-			case r.Installed || try == retries || !wait.Sleep(ctx, time.Second):
-				return view{}, fmt.Errorf("the opener at %s has stopped answering. %s: run this again if the ceremony is still open, or else hold a new one with the same rules", at, unchanged)
+				return reply{}, fmt.Errorf("no ceremony answers at %s: ask the opener whether it is still open, and whether their firewall lets you in",
+					hostPort)
+			case r.Installed || try == maxRetries || !wait.Sleep(ctx, time.Second):
+				return reply{}, fmt.Errorf("the opener at %s has stopped answering. %s: run this again if the ceremony is still open, or else hold a new one with the same rules",
+					hostPort, nothingChanged)
 			}
 		}
 	}
 }
 
-func (a Address) call(ctx context.Context, own ed25519.PrivateKey, r request) (v view, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callWait)
+func (a Address) call(ctx context.Context, own ed25519.PrivateKey, r request) (v reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	conn, err := protocol.Dial(ctx, nil, a.at, own, a.key().Public().(ed25519.PublicKey))
+	conn, err := protocol.Dial(ctx, nil, a.hostPort, own, a.key().Public().(ed25519.PublicKey))
 	if err != nil {
 		return v, err
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	if err = send(conn, r); err == nil {
-		err = receive(conn, maxView, &v)
+		err = receive(conn, maxReply, &v)
 	}
 	if err == nil {
 		err = v.check()
@@ -124,8 +128,8 @@ func (a Address) call(ctx context.Context, own ed25519.PrivateKey, r request) (v
 
 var errMalformed = errors.New("malformed message")
 
-// check bounds how much a view can put on a screen.
-func (v view) check() error {
+// check bounds how much a reply can put on a screen.
+func (v reply) check() error {
 	if len(v.Seats) > federation.Size || len(v.AbortedBy) > federation.MaxName {
 		return errMalformed
 	}

@@ -11,12 +11,12 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
-// hostPage plays the newsroom that hosts the client for browsers, and returns its
+// hostBrowserClient plays the newsroom that hosts the client for browsers, and returns its
 // address. Building the client can take a minute the first time, so the rest of the
-// demo does not wait for it: a browser does.
-func (d *demo) hostPage(ctx context.Context) (url string, err error) {
+// demo does not wait for the build. A browser's request does.
+func (d *demo) hostBrowserClient(ctx context.Context) (url string, err error) {
 	if _, err := browser.FindSource(ctx); err != nil {
-		return "", nil // which explain mentions
+		return "", nil // printInstructions says so
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -34,7 +34,7 @@ type Options struct {
 
 // What the demo keeps in its folder.
 const (
-	marker         = "is-a-demo"
+	markerFile     = "is-a-demo"
 	serversDir     = "servers"
 	clientDir      = "client"
 	federationFile = "federation.toml"
@@ -44,8 +44,8 @@ const (
 // Small tables keep a round cheap enough for two cores.
 const capacity, minCrowd = 20, 3
 
-// addresses is the content of demo.json.
-type addresses struct {
+// demoURLs is the content of demo.json.
+type demoURLs struct {
 	Bulletin string `json:"bulletin"`
 	Client   string `json:"client"`
 	Metrics  string `json:"metrics"`
@@ -69,7 +69,7 @@ func Run(ctx context.Context, o Options) error {
 	if o.Crowd < minCrowd || o.Crowd > 1000 {
 		return fmt.Errorf("choose a crowd of %d to 1000; lanternwall-drill runs larger ones", minCrowd)
 	}
-	unlock, err := claim(o.Dir)
+	unlock, err := prepareDir(o.Dir)
 	if err != nil {
 		return err
 	}
@@ -82,9 +82,10 @@ func Run(ctx context.Context, o Options) error {
 	defer release()
 
 	d := &demo{Options: o}
-	d.net, err = localnet.Create(filepath.Join(o.Dir, serversDir), localnet.Plan{Addresses: ports, Rules: federation.Federation{
+	rules := federation.Federation{
 		Name: "Lanternwall demo", Period: o.Period, Tables: o.Tables, Capacity: capacity, MinCrowd: minCrowd,
-	}})
+	}
+	d.net, err = localnet.Create(filepath.Join(o.Dir, serversDir), localnet.Plan{Addresses: ports, Rules: rules})
 	if err != nil {
 		return err
 	}
@@ -107,14 +108,15 @@ func Run(ctx context.Context, o Options) error {
 	return context.Cause(running)
 }
 
-// claim locks dir, and clears what an earlier demo left there. It deletes
-// nothing from a folder that it did not mark: that could be a real client's.
-func claim(dir string) (unlock func(), err error) {
+// prepareDir locks dir, and clears what an earlier demo left there. It deletes
+// nothing from a folder that it did not mark: that folder could be a real client's.
+func prepareDir(dir string) (unlock func(), err error) {
 	contents := []string{addressFile, federationFile, clientDir, serversDir}
 	exists := func(name string) bool { _, err := os.Lstat(filepath.Join(dir, name)); return err == nil }
 	for _, name := range contents {
-		if exists(name) && !exists(marker) {
-			return nil, fmt.Errorf("%s was not made by the demo, which would replace it: choose another folder with --dir", filepath.Join(dir, name))
+		if exists(name) && !exists(markerFile) {
+			return nil, fmt.Errorf("%s was not made by the demo, which would replace it: choose another folder with --dir",
+				filepath.Join(dir, name))
 		}
 	}
 	if err := durable.MkdirAll(dir); err != nil {
@@ -125,7 +127,8 @@ func claim(dir string) (unlock func(), err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	err = durable.WriteFile(filepath.Join(dir, marker), []byte("Each run of lanternwall demo replaces the federation and the client in this folder.\n"))
+	err = durable.WriteFile(filepath.Join(dir, markerFile),
+		[]byte("Each run of lanternwall demo replaces the federation and the client in this folder.\n"))
 	for _, name := range contents {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 	}
@@ -139,7 +142,7 @@ func claim(dir string) (unlock func(), err error) {
 // start returns once everything works. Only then do federation.toml and
 // demo.json appear, so a script can wait for either.
 func (d *demo) start(ctx context.Context) error {
-	hosted, err := d.hostPage(ctx)
+	hosted, err := d.hostBrowserClient(ctx)
 	if err != nil {
 		return err
 	}
@@ -147,15 +150,16 @@ func (d *demo) start(ctx context.Context) error {
 		return err
 	}
 	for i := range d.Crowd {
-		if err := d.startCover(ctx, uint32(i+2)); err != nil {
+		if err := d.startCoverClient(ctx, uint32(i+2)); err != nil {
 			return err
 		}
 	}
-	pageURL, err := d.startOwn(ctx)
+	pageURL, err := d.startUserClient(ctx)
 	if err != nil {
 		return err
 	}
-	a := addresses{Bulletin: d.net.Federation.Server(1).URL + "/", Client: pageURL, Metrics: "http://" + d.net.Addresses.Local(1, localnet.Private) + "/metrics"}
+	a := demoURLs{Bulletin: d.net.Federation.Server(1).URL + "/", Client: pageURL,
+		Metrics: "http://" + d.net.Addresses.Local(1, localnet.Private) + "/metrics"}
 	if hosted != "" {
 		a.Invitation = d.net.Invite(uint32(d.Crowd + 2)).Link(hosted)
 	}
@@ -167,7 +171,7 @@ func (d *demo) start(ctx context.Context) error {
 		err = durable.WriteFile(filepath.Join(d.Dir, addressFile), append(b, '\n'))
 	}
 	if err == nil {
-		d.explain(a)
+		d.printInstructions(a)
 	}
 	return err
 }
@@ -191,8 +195,8 @@ func (d *demo) awaitServers(ctx context.Context) error {
 	return nil
 }
 
-// startCover runs a real client that never has anything to say.
-func (d *demo) startCover(ctx context.Context, serial uint32) error {
+// startCoverClient runs a real client that never has anything to say.
+func (d *demo) startCoverClient(ctx context.Context, serial uint32) error {
 	cfg := client.Config{Folder: new(client.Memory)}
 	if err := client.Create(cfg, d.net.Federation, d.net.Invite(serial)); err != nil {
 		return err
@@ -204,8 +208,8 @@ func (d *demo) startCover(ctx context.Context, serial uint32) error {
 	return err
 }
 
-// startOwn runs the person's client, and returns the address of its page.
-func (d *demo) startOwn(ctx context.Context) (string, error) {
+// startUserClient runs the person's client, and returns the address of its page.
+func (d *demo) startUserClient(ctx context.Context) (string, error) {
 	home := filepath.Join(d.Dir, clientDir)
 	folder, err := client.OpenDir(home)
 	if err != nil {
@@ -217,7 +221,8 @@ func (d *demo) startOwn(ctx context.Context) (string, error) {
 	}
 	ready := make(chan string, 1)
 	d.clients.Go(func() {
-		d.fail(page.Run(ctx, home, "127.0.0.1:0", client.Config{Guards: client.Unguarded}, func(url string) { ready <- url }))
+		config := client.Config{Guards: client.Unguarded}
+		d.fail(page.Run(ctx, home, "127.0.0.1:0", config, func(url string) { ready <- url }))
 	})
 	select {
 	case url := <-ready:

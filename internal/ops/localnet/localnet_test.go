@@ -75,7 +75,8 @@ func TestProcessStartsAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 		awaitListening(t, address, true)
-		if end(); p.Running() || p.PID() != 0 || p.Wait() == nil {
+		end()
+		if p.Running() || p.PID() != 0 || p.Wait() == nil {
 			t.Fatal("the process outlived its end")
 		}
 		awaitListening(t, address, false)

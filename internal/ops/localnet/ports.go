@@ -19,9 +19,9 @@ const (
 	// server. It listens on the first five; the others are the caller's.
 	portsPerServer = 32
 
-	blockSize = 8 * portsPerServer // the claim and spare ports, then seven servers
+	blockSize = 8 * portsPerServer // the lock and spare ports, then seven servers
 	firstPort = 40 * blockSize
-	blocks    = 88
+	numBlocks = 88
 )
 
 // A Port names one of a server's ports by its offset.
@@ -72,30 +72,30 @@ func (a Addresses) Number(server int, p Port) int {
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// Reserve finds a block of free loopback ports and claims it until release is
-// called or the process ends. The claim is a listener on the block's first
+// Reserve finds a block of free loopback ports and locks it until release is
+// called or the process ends. The lock is a listener on the block's first
 // port, so the kernel itself keeps two runs from choosing the same block.
 func Reserve() (a Addresses, release func(), err error) {
 	for _, block := range rand.Perm(usableBlocks()) {
 		base := firstPort + block*blockSize
-		claim, err := net.Listen("tcp", loopback(base))
+		lock, err := net.Listen("tcp", loopback(base))
 		if err != nil {
 			continue
 		}
-		if !free(base+1, base+blockSize) {
-			claim.Close()
+		if !portsFree(base+1, base+blockSize) {
+			lock.Close()
 			continue
 		}
 		a.BasePort = base
 		for i := range a.Hosts {
 			a.Hosts[i] = "127.0.0.1"
 		}
-		return a, func() { claim.Close() }, nil
+		return a, func() { lock.Close() }, nil
 	}
 	return a, nil, errors.New("no block of loopback ports is free; stop other demos or drills and try again")
 }
 
-func free(from, to int) bool {
+func portsFree(from, to int) bool {
 	for port := from; port < to; port++ {
 		l, err := net.Listen("tcp", loopback(port))
 		if err != nil {
@@ -110,8 +110,9 @@ func free(from, to int) bool {
 func usableBlocks() int {
 	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
 	var lowest int
-	if fmt.Sscan(string(setting), &lowest); lowest < firstPort+16*blockSize {
-		return blocks // there is no such setting, or no room below it
+	fmt.Sscan(string(setting), &lowest)
+	if lowest < firstPort+16*blockSize {
+		return numBlocks // there is no such setting, or no room below it
 	}
-	return min(blocks, (lowest-firstPort)/blockSize)
+	return min(numBlocks, (lowest-firstPort)/blockSize)
 }

@@ -19,11 +19,12 @@ type Process struct {
 	Args []string
 	Log  string // the file to which its output is appended
 
-	mu  sync.Mutex
-	run *run // the latest, or nil
+	mu      sync.Mutex
+	current *execution // the latest, or nil
 }
 
-type run struct {
+// An execution is one run of the program, from its start to its exit.
+type execution struct {
 	cmd  *exec.Cmd
 	done chan struct{}
 	err  error // set before done is closed
@@ -33,14 +34,14 @@ type run struct {
 func (p *Process) Start() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.run.running() {
+	if p.current.running() {
 		return nil
 	}
 	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	r := &run{cmd: exec.Command(p.Path, p.Args...), done: make(chan struct{})}
+	r := &execution{cmd: exec.Command(p.Path, p.Args...), done: make(chan struct{})}
 	// Output goes through a pipe, as it would to a system's journal, so that
 	// a program that cannot write files can still say so.
 	output := struct{ io.Writer }{log}
@@ -63,11 +64,11 @@ func (p *Process) Start() error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("starting %s: %w", p.Path, err)
 	}
-	p.run = r
+	p.current = r
 	return nil
 }
 
-func (r *run) running() bool {
+func (r *execution) running() bool {
 	if r == nil {
 		return false
 	}
@@ -79,10 +80,10 @@ func (r *run) running() bool {
 	}
 }
 
-func (p *Process) latest() *run {
+func (p *Process) latest() *execution {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.run
+	return p.current
 }
 
 // Running reports whether the program has been started and has not ended.
@@ -103,7 +104,7 @@ func (p *Process) Signal(s os.Signal) {
 	}
 }
 
-// Wait waits for the program to end, and returns how it did.
+// Wait waits for the program to end, and returns its exit error.
 func (p *Process) Wait() error {
 	r := p.latest()
 	if r == nil {

@@ -30,11 +30,11 @@ type Mirror struct {
 	// Site may be set before Run.
 	Site web.Options
 
-	archive  *archive.Archive
-	file     string           // where it keeps the federation's file
-	list     string           // and the list of the posts that it withholds
-	withheld archive.Withheld // as that was at Open
-	unlock   func()
+	archive        *archive.Archive
+	federationPath string           // of the mirror's copy of the federation's file
+	withholdPath   string           // of the list of withheld posts
+	withheld       archive.Withheld // that list, as it was at Open
+	unlock         func()
 }
 
 // Open opens the copy in dir, or starts one.
@@ -49,8 +49,8 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		return nil, err
 	}
 	file, known := filepath.Join(dir, "federation.toml"), federation.NewDirectory(fed)
-	saved, unreadable := federation.Load(file)
-	if unreadable == nil {
+	saved, loadErr := federation.Load(file)
+	if loadErr == nil {
 		if err := known.Merge(saved); err != nil {
 			unlock()
 			return nil, err
@@ -61,8 +61,10 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		unlock()
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
-	m := &Mirror{archive: a, file: file, list: filepath.Join(server.HomeOf(dir), withhold.File), unlock: unlock}
-	if m.withheld, err = withhold.Apply(a, m.list); err == nil && (unreadable != nil || saved.Era() < known.Federation().Era()) {
+	m := &Mirror{archive: a, federationPath: file,
+		withholdPath: filepath.Join(server.HomeOf(dir), withhold.File), unlock: unlock}
+	m.withheld, err = withhold.Apply(a, m.withholdPath)
+	if err == nil && (loadErr != nil || saved.Era() < known.Federation().Era()) {
 		err = durable.WriteFile(file, known.Federation().Marshal()) // `withhold` needs it while the mirror is stopped
 	}
 	if err != nil {
@@ -91,9 +93,9 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 		return nil
 	})
 	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
-	group.Go(func() error { return m.copy(running, reader, log) })
+	group.Go(func() error { return m.copyRounds(running, reader, log) })
 	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
-	group.Go(func() error { withhold.Watch(running, m.archive, m.list, m.withheld, log); return nil })
+	group.Go(func() error { withhold.Watch(running, m.archive, m.withholdPath, m.withheld, log); return nil })
 	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
@@ -101,7 +103,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	return nil
 }
 
-func (m *Mirror) copy(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) error {
+func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) error {
 	for {
 		round, err := reader.Wait(ctx, m.archive.Next())
 		if err != nil {
@@ -132,10 +134,11 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 	}
 }
 
-// store writes the file of a new era before any of its rounds, which could not be read back without it.
+// store writes the file of a new era before any of that era's rounds, which could not be
+// read back without the file.
 func (m *Mirror) store(fed *federation.Federation, round *record.Round) error {
 	if fed.Era() > m.archive.Federation().Era() {
-		if err := durable.WriteFile(m.file, fed.Marshal()); err != nil {
+		if err := durable.WriteFile(m.federationPath, fed.Marshal()); err != nil {
 			return err
 		}
 		if err := m.archive.Learn(fed); err != nil {

@@ -89,7 +89,7 @@ func Amend(ctx context.Context, home string, a Amendment) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if fed.LastSuccession().Alike(change) {
+	if fed.LastSuccession().Equal(change) {
 		return fmt.Sprintf("Nothing to vote on: that change took effect at round %d.", fed.LastSuccession().First), nil
 	}
 	if err := cmp.Or(fed.Allows(change), v.checkReady()); err != nil {

@@ -21,7 +21,8 @@ func Binary(t testing.TB, name string, linkerFlags ...string) string {
 	if runtime.GOOS == "windows" {
 		path += ".exe"
 	}
-	build := exec.Command("go", "build", "-ldflags=-s -w "+strings.Join(linkerFlags, " "), "-o", path, "github.com/lanternwall/lanternwall/cmd/"+name)
+	build := exec.Command("go", "build", "-ldflags=-s -w "+strings.Join(linkerFlags, " "),
+		"-o", path, "github.com/lanternwall/lanternwall/cmd/"+name)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v\n%s", name, err, output)
 	}

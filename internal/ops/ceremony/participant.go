@@ -16,41 +16,41 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
-// A caller puts one request to the opener.
-type caller func(context.Context, request) (view, error)
+// A callFunc sends one request to the opener.
+type callFunc func(context.Context, request) (reply, error)
 
-// A part is one operator's share in a ceremony.
-type part struct {
+// A participant is one operator's side of a ceremony.
+type participant struct {
 	Operator
-	key    *federation.ServerKey
-	card   federation.Server
-	listen string
-	lines  *bufio.Scanner
+	key           *federation.ServerKey
+	card          federation.Server
+	listenAddress string
+	input         *bufio.Scanner
 
-	said   map[string]bool
-	fed    *federation.Federation // what the operator was shown, and all that can be installed
-	number int
+	printed map[string]bool
+	fed     *federation.Federation // what the operator was shown, and all that can be installed
+	number  int
 }
 
-const unchanged = "Nothing here has changed"
+const nothingChanged = "Nothing here has changed"
 
-// play takes a seat, has the operator confirm the federation, and installs it once all have.
-func (p *part) play(ctx context.Context, call caller) error {
+// run takes a seat, has the operator confirm the federation, and installs it once all have.
+func (p *participant) run(ctx context.Context, call callFunc) error {
 	r := request{Card: string(p.card.Marshal())}
 	answer := make(chan string, 1)
 	for {
 		v, err := call(ctx, r)
 		if err == nil {
-			p.tell(v)
-			err = v.ending()
+			p.printProgress(v)
+			err = v.fatalError()
 		}
 		if err == nil && p.fed == nil && v.Federation != "" {
-			if err = p.propose(v.Federation); err == nil {
+			if err = p.showFederation(v.Federation); err == nil {
 				go func() { answer <- p.readAnswer() }()
 			}
 		}
 		if ctx.Err() != nil {
-			return errors.New("interrupted. " + unchanged + ": to go on, run the same command again")
+			return errors.New("interrupted. " + nothingChanged + ": to go on, run the same command again")
 		} else if err != nil {
 			return err
 		}
@@ -59,16 +59,16 @@ func (p *part) play(ctx context.Context, call caller) error {
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(askEvery):
+		case <-time.After(pollInterval):
 		case word := <-answer:
 			switch word {
 			case "yes":
 				r.Confirmed = p.fed.Fingerprint()
 			case "no":
 				call(ctx, request{Abort: true})
-				return errors.New("you did not confirm. " + unchanged + ": find out what differed, and then have another operator open a new ceremony")
+				return errors.New("you did not confirm. " + nothingChanged + ": find out what differed, and then have another operator open a new ceremony")
 			default:
-				return errors.New("there is no keyboard to confirm from. " + unchanged + ": run this in a terminal, or with `docker run -it`")
+				return errors.New("there is no keyboard to confirm from. " + nothingChanged + ": run this in a terminal, or with `docker run -it`")
 			}
 		}
 	}
@@ -77,13 +77,13 @@ func (p *part) play(ctx context.Context, call caller) error {
 		return err
 	}
 	r.Installed = true
-	call(ctx, r) // it only lets the opener go
+	call(ctx, r) // this only lets the opener stop waiting
 	return nil
 }
 
-// propose shows the operator a federation, if it is fit to be confirmed.
-func (p *part) propose(file string) error {
-	const distrust = unchanged + ": tell the other operators, and have another of them open a new ceremony"
+// showFederation shows the operator a federation, if it is fit to be confirmed.
+func (p *participant) showFederation(file string) error {
+	const distrust = nothingChanged + ": tell the other operators, and have another of them open a new ceremony"
 	fed, err := federation.Parse([]byte(file))
 	if err != nil {
 		return errors.New("the opener sent a federation that is not valid. " + distrust)
@@ -109,9 +109,9 @@ func (p *part) propose(file string) error {
 }
 
 // readAnswer returns yes or no, or nothing if the input has ended.
-func (p *part) readAnswer() string {
-	for p.lines.Scan() {
-		if word := strings.ToLower(strings.TrimSpace(p.lines.Text())); word == "yes" || word == "no" {
+func (p *participant) readAnswer() string {
+	for p.input.Scan() {
+		if word := strings.ToLower(strings.TrimSpace(p.input.Text())); word == "yes" || word == "no" {
 			return word
 		}
 		fmt.Fprintln(p.Out, "Type yes or no.")
@@ -119,16 +119,16 @@ func (p *part) readAnswer() string {
 	return ""
 }
 
-// tell writes what is new in v. It says two things of each seat at most, so that an
+// printProgress writes what is new in v. It says two things of each seat at most, so that an
 // opener cannot push the fingerprint off the screen. After the fingerprint it prints no
-// words of the opener's, which could be padded to look like another.
-func (p *part) tell(v view) {
-	if p.said == nil {
-		p.said = make(map[string]bool)
+// words of the opener's, which could be padded to look like another fingerprint.
+func (p *participant) printProgress(v reply) {
+	if p.printed == nil {
+		p.printed = make(map[string]bool)
 	}
 	once := func(key, name, address, what string) {
-		if !p.said[key] {
-			p.said[key] = true
+		if !p.printed[key] {
+			p.printed[key] = true
 			fmt.Fprintf(p.Out, "%s (%s) has %s.\n", plain.Text(name), plain.Text(address), what)
 		}
 	}
@@ -145,13 +145,14 @@ func (p *part) tell(v view) {
 	}
 }
 
-func (p *part) sayNext() {
-	fmt.Fprintf(p.Out, "\nAll seven have confirmed. This is server %d of %s. Start it with: lanternwall server --home %s\n", p.number, plain.Text(p.fed.Name), p.Home)
+func (p *participant) printNextStep() {
+	fmt.Fprintf(p.Out, "\nAll seven have confirmed. This is server %d of %s. Start it with: lanternwall server --home %s\n",
+		p.number, plain.Text(p.fed.Name), p.Home)
 }
 
-// ending returns an error if the ceremony cannot go on for whoever was given v.
-func (v view) ending() error {
-	const again = unchanged + ": to try again, one of you opens a new ceremony, or you join one that is open"
+// fatalError returns an error if the ceremony cannot go on for whoever was given v.
+func (v reply) fatalError() error {
+	const again = nothingChanged + ": to try again, one of you opens a new ceremony, or you join one that is open"
 	switch {
 	case v.Stage == aborted && v.AbortedBy == "":
 		return errors.New("the ceremony was aborted. " + again)
@@ -159,9 +160,9 @@ func (v view) ending() error {
 		return fmt.Errorf("the ceremony was aborted by %s. %s", plain.Text(v.AbortedBy), again)
 	case v.Stage == expired:
 		return errors.New("the ceremony ran out of time. " + again)
-	case v.Refusal == full:
+	case v.Refusal == noSeatLeft:
 		return errors.New("all seven seats are taken, so someone has yours: tell the others not to confirm, and have the opener start again and send the new address privately")
-	case v.Refusal == clash:
+	case v.Refusal == duplicateCard:
 		return errors.New("a card that has joined has your name, an address or a key of yours: run `lanternwall init` in a new folder with others, or if that card should not be there, have the opener start again")
 	case v.Refusal != "":
 		return errors.New("the opener refuses your card: check that you both have the same `lanternwall version`, and that card.toml is as `lanternwall init` made it")
@@ -169,7 +170,7 @@ func (v view) ending() error {
 	return nil
 }
 
-func (v view) describe(out io.Writer) {
+func (v reply) describe(out io.Writer) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer w.Flush()
 	fmt.Fprint(w, "NAME\tADDRESS\tHAS\n")
@@ -184,13 +185,14 @@ func (v view) describe(out io.Writer) {
 	}
 	switch v.Stage {
 	case gathering:
-		fmt.Fprintf(w, "\nWaiting for %d more to join. If they have opened a ceremony of their own, they should stop it, and join this one.\n", federation.Size-len(v.Seats))
+		fmt.Fprintf(w, "\nWaiting for %d more to join. If they have opened a ceremony of their own, they should stop it, and join this one.\n",
+			federation.Size-len(v.Seats))
 	case comparing:
 		fmt.Fprintln(w, "\nWaiting for all seven to compare the fingerprint that their own `open` or `join` shows.")
 	case founded:
 		fmt.Fprintln(w, "\nAll seven have confirmed. Anyone who has not installed it should run the same `join` again.")
 	}
-	if v.Stage.open() {
+	if v.Stage.inProgress() {
 		fmt.Fprintf(w, "The ceremony ends in %v.\n", time.Duration(v.SecondsLeft)*time.Second)
 	}
 }

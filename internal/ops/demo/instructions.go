@@ -6,8 +6,9 @@ import (
 	"strings"
 )
 
-func (d *demo) explain(a addresses) {
-	inBrowser := "Or join from a link, as a source with only a phone would. It works once, and may take a\nminute to load the first time, while the demo builds the client for browsers:\n\n  " + a.Invitation
+func (d *demo) printInstructions(a demoURLs) {
+	inBrowser := "Or join from a link, as a source with only a phone would. It works once, and may take a\n" +
+		"minute to load the first time, while the demo builds the client for browsers:\n\n  " + a.Invitation
 	if a.Invitation == "" {
 		inBrowser = "To try the client in a browser too, run the demo in a copy of the repository, with Go installed."
 	}
@@ -36,12 +37,13 @@ Then try to break it:
 
 All the keys are on this machine, so nothing here is anonymous. Press Ctrl-C to stop.
 `, d.Period, a.Client, a.Bulletin, d.Command,
-		quote(filepath.Join(d.Dir, clientDir)), quote(filepath.Join(d.Dir, federationFile)), quote(d.net.Home(1)),
-		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), quote(d.net.Home(5)), inBrowser)
+		shellQuote(filepath.Join(d.Dir, clientDir)), shellQuote(filepath.Join(d.Dir, federationFile)),
+		shellQuote(d.net.Home(1)),
+		d.net.Server(6).PID(), d.net.Server(7).PID(), d.net.Server(5).PID(), shellQuote(d.net.Home(5)), inBrowser)
 }
 
-// quote makes a path one word for a shell.
-func quote(path string) string {
+// shellQuote makes a path one word for a shell.
+func shellQuote(path string) string {
 	if !strings.ContainsAny(path, " \t'\"$&;()<>|*?`#!") {
 		return path
 	}

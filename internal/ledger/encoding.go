@@ -30,8 +30,8 @@ func walkVerdict(c *coder.Coder, v *record.Verdict) {
 	c.Require(v.Outcome.Valid())
 }
 
-// walkClients moves an ascending set of clients as a bitmap with no zero byte at
-// its end. A list would be shorter for one culprit, but a vote must fit in a
+// walkClients encodes an ascending set of clients as a bitmap with no trailing zero
+// byte. A list would be shorter for one culprit, but a vote must fit in a
 // statement even if every client is convicted.
 func walkClients(c *coder.Coder, p *[]uint32) {
 	var bitmap []byte
@@ -41,7 +41,8 @@ func walkClients(c *coder.Coder, p *[]uint32) {
 			bitmap[id/8] |= 1 << (id % 8)
 		}
 	}
-	if c.Bytes(&bitmap, MaxClients/8+1); !c.Reading() {
+	c.Bytes(&bitmap, MaxClients/8+1)
+	if !c.Reading() {
 		return
 	}
 	c.Require(len(bitmap) == 0 || bitmap[len(bitmap)-1] != 0)

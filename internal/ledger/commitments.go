@@ -8,39 +8,39 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// CommitTags gives the hash of the server's point of a round's table of tags.
-// It is taken from the close to the verdict.
+// CommitTags gives the hash of the server's product share of a round's table of tags.
+// The ledger accepts it from the close to the verdict.
 type CommitTags struct {
 	Round uint64
 	Hash  [32]byte
 }
 
-// CommitTexts gives the hash of the server's point of a round's table of texts.
+// CommitTexts gives the hash of the server's product share of a round's table of texts.
 // That table depends on the verdict, so the statement names a [VerdictVote.Ballot], and
-// counts only if that ballot wins. It may be posted before the verdict or
-// after, whether or not the server's own vote was taken.
+// counts only if that ballot wins. It may be submitted before the verdict or
+// after, whether or not the server's own vote was counted.
 type CommitTexts struct {
 	Round        uint64
 	Ballot, Hash [32]byte
 }
 
-// A Commitment is the first hash of one server that counted.
+// A Commitment is one server's hash: the first from that server that counted.
 type Commitment struct {
 	Server int
 	Hash   [32]byte
 }
 
 // commitments holds a round's hashes in log order, at most one of each server
-// in each list. Check k of a table judges the first k, and its coin is opened
-// once there are k. So nothing may ever be put in front of a hash, or replace it.
+// in each list. Check k of a table verifies the shares behind the first k hashes, and its
+// coin is opened once there are k. So a hash is never replaced, and nothing is inserted before it.
 type commitments struct {
-	tags  []Commitment
-	early []early      // of the texts, until the verdict
-	texts []Commitment // from the verdict on
+	tags       []Commitment
+	earlyTexts []earlyCommitment // until the verdict
+	texts      []Commitment      // from the verdict on
 }
 
-// An early commitment waits to see whether its ballot wins.
-type early struct {
+// An earlyCommitment is a hash of texts that came before the verdict. It counts if its ballot wins.
+type earlyCommitment struct {
 	Commitment
 	ballot [32]byte
 }
@@ -50,29 +50,29 @@ func hasCommitted(list []Commitment, server int) bool {
 }
 
 func (e CommitTags) check(l *Ledger, from int) error {
-	r := l.auditing(e.Round)
+	r := l.undecidedRound(e.Round)
 	return effectIf(l.factored() && r != nil && !hasCommitted(r.tags, from))
 }
 
 func (e CommitTags) apply(l *Ledger, from int) {
-	r := l.auditing(e.Round)
+	r := l.undecidedRound(e.Round)
 	r.tags = append(r.tags, Commitment{from, e.Hash})
 }
 
 func (e CommitTexts) check(l *Ledger, from int) error {
-	switch r := l.find(e.Round, 0, l.closed); {
+	switch r := l.findRound(e.Round, 0, l.numClosed); {
 	case !l.factored() || r == nil:
 		return errNoEffect
 	case r.verdict == nil:
-		return effectIf(!slices.ContainsFunc(r.early, func(c early) bool { return c.Server == from }))
+		return effectIf(!slices.ContainsFunc(r.earlyTexts, func(c earlyCommitment) bool { return c.Server == from }))
 	default:
 		return effectIf(!hasCommitted(r.texts, from) && l.opensTexts(e.Round, *r.verdict, e.Ballot))
 	}
 }
 
 func (e CommitTexts) apply(l *Ledger, from int) {
-	if r, c := l.find(e.Round, 0, l.closed), (Commitment{from, e.Hash}); r.verdict == nil {
-		r.early = append(r.early, early{c, e.Ballot})
+	if r, c := l.findRound(e.Round, 0, l.numClosed), (Commitment{from, e.Hash}); r.verdict == nil {
+		r.earlyTexts = append(r.earlyTexts, earlyCommitment{c, e.Ballot})
 	} else {
 		r.texts = append(r.texts, c)
 	}
@@ -84,11 +84,11 @@ func (l *Ledger) opensTexts(round uint64, verdict record.Verdict, ballot [32]byt
 	return verdict.Outcome == record.Published && ballot == VerdictVote{round, verdict}.Ballot(l.fed)
 }
 
-// settle returns a round's commitments as they are once it has its verdict. A
+// commitmentsAfterVerdict returns a round's commitments as they are once it has its verdict. A
 // server whose ballot lost may commit again, behind all the others.
-func (l *Ledger) settle(c commitments, round uint64, verdict record.Verdict) commitments {
+func (l *Ledger) commitmentsAfterVerdict(c commitments, round uint64, verdict record.Verdict) commitments {
 	settled := commitments{tags: c.tags}
-	for _, e := range c.early {
+	for _, e := range c.earlyTexts {
 		if l.opensTexts(round, verdict, e.ballot) {
 			settled.texts = append(settled.texts, e.Commitment)
 		}
@@ -97,21 +97,23 @@ func (l *Ledger) settle(c commitments, round uint64, verdict record.Verdict) com
 }
 
 func (m *commitments) walk(c *coder.Coder, decided bool) {
-	var seen set
-	one := func(p *Commitment) {
+	var seen serverSet
+	walkOne := func(p *Commitment) {
 		coder.Number(c, &p.Server, 1)
 		c.Fixed(p.Hash[:])
-		if c.Require(1 <= p.Server && p.Server <= federation.Size && !seen.has(p.Server)); !c.Failed() {
-			seen |= only(p.Server)
+		c.Require(1 <= p.Server && p.Server <= federation.Size && !seen.has(p.Server))
+		if !c.Failed() {
+			seen |= setOf(p.Server)
 		}
 	}
-	coder.List(c, &m.tags, federation.Size, 1, one)
-	if seen = 0; decided {
-		coder.List(c, &m.texts, federation.Size, 1, one)
+	coder.List(c, &m.tags, federation.Size, 1, walkOne)
+	seen = 0
+	if decided {
+		coder.List(c, &m.texts, federation.Size, 1, walkOne)
 		return
 	}
-	coder.List(c, &m.early, federation.Size, 1, func(e *early) {
-		one(&e.Commitment)
+	coder.List(c, &m.earlyTexts, federation.Size, 1, func(e *earlyCommitment) {
+		walkOne(&e.Commitment)
 		c.Fixed(e.ballot[:])
 	})
 }

@@ -21,8 +21,9 @@ var (
 	ErrFull            = errors.New("the federation has as many members as it can; tell your newsroom, and try again later")
 )
 
-// maxMotions is how many votes of one server can be pending.
-const maxMotions = 64
+// maxPendingVotes is how many votes on newsrooms one server can have pending, and also how many
+// on removals.
+const maxPendingVotes = 64
 
 // A Client is the member that has a number, or was the last to have it.
 type Client struct {
@@ -30,44 +31,50 @@ type Client struct {
 	Standing federation.Standing
 }
 
-// A Newsroom is one that five servers have voted on, or a founding one.
+// A Newsroom is one that five servers have voted on, or a founding newsroom.
 type Newsroom struct {
 	federation.Newsroom
 	Suspended bool    `json:"suspended"`
 	Version   uint64  `json:"version"`   // how many motions on it have carried
-	Used      int     `json:"used"`      // invitations
+	Used      int     `json:"used"`      // how many invitations
 	Cancelled Serials `json:"cancelled"` // for good, unless they were used first
 }
 
-// register lists newsrooms and clients, in order of arrival, with indexes.
-type register struct {
+// registry lists newsrooms and clients, in order of arrival, with indexes.
+type registry struct {
 	newsrooms []Newsroom
 	clients   []client // everyone who has ever enrolled
-	removed   []removal
-	numbers
+	removals  []carriedRemoval
+	numberPool
 
-	newsroomByKey map[[32]byte]uint32
-	clientByKey   map[[32]byte]uint32   // index
-	used          map[invitation]uint32 // index of the client
+	// The values of these maps are indexes into newsrooms and clients.
+	newsroomByKey      map[[32]byte]uint32
+	clientByKey        map[[32]byte]uint32
+	clientByInvitation map[invitation]uint32
 }
 
+// A client is one member: its key and its invitation, for good.
 type client struct {
 	key [32]byte
 	invitation
-	barred federation.Standing // Excluded, Removed or zero
+	ban    federation.Standing // Excluded, Removed or zero
 	number uint32              // zero once it has expired
 }
 
 type invitation struct {
-	newsroom uint32 // index
+	newsroom uint32 // index into newsrooms
 	serial   uint32
 }
 
-func newRegister() register {
-	return register{newsroomByKey: map[[32]byte]uint32{}, clientByKey: map[[32]byte]uint32{}, used: map[invitation]uint32{}}
+func newRegistry() registry {
+	return registry{
+		newsroomByKey:      map[[32]byte]uint32{},
+		clientByKey:        map[[32]byte]uint32{},
+		clientByInvitation: map[invitation]uint32{},
+	}
 }
 
-func lookup(index map[[32]byte]uint32, key []byte) (uint32, bool) {
+func indexOfKey(index map[[32]byte]uint32, key []byte) (uint32, bool) {
 	if len(key) != ed25519.PublicKeySize {
 		return 0, false
 	}
@@ -76,18 +83,18 @@ func lookup(index map[[32]byte]uint32, key []byte) (uint32, bool) {
 }
 
 // client returns the member that has a number, or had it last.
-func (r *register) client(id uint32) *client {
+func (r *registry) client(id uint32) *client {
 	if id == 0 || id > uint32(len(r.leases)) {
 		return nil
 	}
 	return &r.clients[r.leases[id-1].member]
 }
 
-// standing returns that of a member, as the holder of a number.
-func (r *register) standing(c *client, id uint32) federation.Standing {
+// standing returns the standing of c, as the holder of number id.
+func (r *registry) standing(c *client, id uint32) federation.Standing {
 	switch {
-	case c.barred != 0:
-		return c.barred
+	case c.ban != 0:
+		return c.ban
 	case r.newsrooms[c.newsroom].Suspended:
 		return federation.Suspended
 	case id == 0 || c.number != id:
@@ -96,19 +103,19 @@ func (r *register) standing(c *client, id uint32) federation.Standing {
 	return federation.Enrolled
 }
 
-func (l *Ledger) addClient(c client) { l.lend(l.list(c)) }
+func (l *Ledger) addClient(c client) { l.assignNumber(l.addUnnumbered(c)) }
 
-// list adds a member without a number, and returns its index.
-func (r *register) list(c client) uint32 {
+// addUnnumbered adds a member without a number, and returns its index.
+func (r *registry) addUnnumbered(c client) uint32 {
 	i := uint32(len(r.clients))
 	r.clients = append(r.clients, c)
-	r.clientByKey[c.key], r.used[c.invitation] = i, i
+	r.clientByKey[c.key], r.clientByInvitation[c.invitation] = i, i
 	r.newsrooms[c.newsroom].Used++
 	return i
 }
 
-func (r *register) setNewsroom(n Newsroom) {
-	if i, ok := lookup(r.newsroomByKey, n.Key); ok {
+func (r *registry) setNewsroom(n Newsroom) {
+	if i, ok := indexOfKey(r.newsroomByKey, n.Key); ok {
 		old := r.newsrooms[i]
 		n.Used, n.Cancelled = old.Used, old.Cancelled.With(Span{n.Quota + 1, old.Quota})
 		r.newsrooms[i] = n
@@ -129,7 +136,7 @@ func (l *Ledger) Client(id uint32) (Client, bool) {
 
 // Lookup returns the standing of a key, and its number if it has one.
 func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, federation.Standing) {
-	i, ok := lookup(l.clientByKey, key)
+	i, ok := indexOfKey(l.clientByKey, key)
 	if !ok {
 		return 0, federation.Unknown
 	}
@@ -138,7 +145,7 @@ func (l *Ledger) Lookup(key ed25519.PublicKey) (uint32, federation.Standing) {
 }
 
 // Clients returns how many members have a number.
-func (l *Ledger) Clients() int { return len(l.leases) - len(l.vacant) }
+func (l *Ledger) Clients() int { return len(l.leases) - len(l.freeNumbers) }
 
 // ExpiredClients returns how many members have expired.
 func (l *Ledger) ExpiredClients() int { return len(l.clients) - l.Clients() }
@@ -149,9 +156,9 @@ func (l *Ledger) Newsrooms() []Newsroom { return slices.Clone(l.newsrooms) }
 // CanEnrol says why e would be refused now, if it would. It does not check
 // e's signatures: see [federation.Enrolment.Verify].
 func (l *Ledger) CanEnrol(e federation.Enrolment) error {
-	_, enrolled := lookup(l.clientByKey, e.Client)
-	i, known := lookup(l.newsroomByKey, e.Newsroom)
-	_, used := l.used[invitation{i, e.Serial}]
+	_, enrolled := indexOfKey(l.clientByKey, e.Client)
+	i, known := indexOfKey(l.newsroomByKey, e.Newsroom)
+	_, used := l.clientByInvitation[invitation{i, e.Serial}]
 	switch {
 	case enrolled:
 		return errEnrolled
@@ -172,24 +179,25 @@ func (l *Ledger) CanEnrol(e federation.Enrolment) error {
 }
 
 func (e Enrol) check(l *Ledger, from int) error {
-	if l.servers[from-1].spent.forged {
-		return errQuota
+	if l.servers[from-1].spent.relayedForgery {
+		return errRateLimited
 	}
-	return effectIf(slices.ContainsFunc(e.Enrolments, func(e federation.Enrolment) bool { return l.CanEnrol(e) == nil }))
+	canEnrol := func(e federation.Enrolment) bool { return l.CanEnrol(e) == nil }
+	return effectIf(slices.ContainsFunc(e.Enrolments, canEnrol))
 }
 
 // apply verifies signatures last, so each verification either enrols a client
-// or bars the server: a liar can waste one a round, and a replay none.
+// or bars the server: a liar can waste one verification a round, and a replay wastes none.
 func (e Enrol) apply(l *Ledger, from int) {
 	for _, enrolment := range e.Enrolments {
 		if l.CanEnrol(enrolment) != nil {
 			continue
 		}
 		if enrolment.Verify(l.fed) != nil {
-			l.servers[from-1].spent.forged = true
+			l.servers[from-1].spent.relayedForgery = true
 			return
 		}
-		newsroom, _ := lookup(l.newsroomByKey, enrolment.Newsroom)
+		newsroom, _ := indexOfKey(l.newsroomByKey, enrolment.Newsroom)
 		l.addClient(client{key: [32]byte(enrolment.Client), invitation: invitation{newsroom, enrolment.Serial}})
 	}
 }
@@ -209,7 +217,7 @@ func (m NewsroomVote) expiry() time.Time { return m.Expires }
 
 func (m NewsroomVote) check(l *Ledger, from int) error {
 	var current uint64
-	i, known := lookup(l.newsroomByKey, m.Newsroom)
+	i, known := indexOfKey(l.newsroomByKey, m.Newsroom)
 	if known {
 		current = l.newsrooms[i].Version
 	}
@@ -220,29 +228,29 @@ func (m NewsroomVote) check(l *Ledger, from int) error {
 		return err
 	case !known && len(l.newsrooms) >= federation.MaxNewsrooms:
 		return errors.New("the federation has as many newsrooms as it can")
-	case len(l.newsroomVotes[from-1]) >= maxMotions:
+	case len(l.newsroomVotes[from-1]) >= maxPendingVotes:
 		return errors.New("this server has too many votes pending; wait until some carry or lapse")
-	case l.servers[from-1].spent.motions >= motionsPerRound:
-		return errQuota
+	case l.servers[from-1].spent.votes >= votesPerRound:
+		return errRateLimited
 	}
 	return nil
 }
 
 func (m NewsroomVote) apply(l *Ledger, from int) {
-	l.servers[from-1].spent.motions++
+	l.servers[from-1].spent.votes++
 	if l.newsroomVotes.cast(m, from).quorum() {
 		l.setNewsroom(m.newsroom())
 		l.newsroomVotes.deleteFunc(func(o NewsroomVote) bool { return o.Newsroom.Equal(m.Newsroom) })
 	}
 }
 
-// A Pending motion has fewer than five votes so far.
+// A Pending is a motion on a newsroom that has fewer than five votes so far.
 type Pending struct {
 	NewsroomVote       // as the first of Servers cast it
 	Servers      []int `json:"servers"` // ascending
 }
 
-// Motions returns the motions that are pending.
+// Motions returns the motions on newsrooms that are pending.
 func (l *Ledger) Motions() (pending []Pending) {
 	for vote, servers := range l.newsroomVotes.motions() {
 		pending = append(pending, Pending{vote, servers})
