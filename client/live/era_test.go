@@ -25,7 +25,7 @@ import (
 )
 
 // replace does what docs/operators.md says, with the votes of servers 3 to 7.
-func replace(t *testing.T, n *localnet.Net, a operator.Amendment, port localnet.Port) federation.Server {
+func replace(t *testing.T, n *localnet.Net, a operator.ChangeRequest, port localnet.Port) federation.Server {
 	dir, file := filepath.Join(n.Dir, "newcomer"+strconv.Itoa(a.Seat)), filepath.Join(n.Home(3), home.FederationFile)
 	if err := operator.Init(dir, operator.Site{Name: "Newcomer", Host: "127.0.0.1", Port: n.Addresses.Number(a.Seat, port)}); err != nil {
 		t.Fatal(err)
@@ -39,7 +39,7 @@ func replace(t *testing.T, n *localnet.Net, a operator.Amendment, port localnet.
 	t.Cleanup(p.Stop)
 	a.Card, a.Fingerprint = filepath.Join(dir, operator.CardFile), card.Fingerprint()
 	for voter := 3; voter <= 7; voter++ {
-		eventually(t, "a vote", func() bool { _, err := operator.Amend(t.Context(), n.Home(voter), a); return err == nil })
+		eventually(t, "a vote", func() bool { _, err := operator.VoteForChange(t.Context(), n.Home(voter), a); return err == nil })
 	}
 	eventually(t, "the next era", func() bool { return must.Get(federation.Load(file)).Era() > fed.Era() })
 	return card
@@ -76,9 +76,9 @@ func TestClientsFollowReplacedServers(t *testing.T) {
 
 	// Server 1's keys have leaked. It stops, and comes back in the same place with new ones.
 	n.Server(1).Kill()
-	replace(t, n, operator.Amendment{Seat: 1, Period: 3 * time.Second}, localnet.Clients)
+	replace(t, n, operator.ChangeRequest{Seat: 1, Period: 3 * time.Second}, localnet.Clients)
 	present.publish("after one change")
-	second := replace(t, n, operator.Amendment{Seat: 2}, 2*localnet.Spare)
+	second := replace(t, n, operator.ChangeRequest{Seat: 2}, 2*localnet.Spare)
 	present.publish("after two")
 	if fed := present.Federation(); fed.Era() != 2 || fed.Period != 3*time.Second || fed.ID() != n.Federation.ID() {
 		t.Errorf("the client is in era %d, with a period of %v", fed.Era(), fed.Period)

@@ -29,7 +29,7 @@ func TestMembersComeAndGo(t *testing.T) {
 	t.Parallel()
 	n := localnettest.Start(t, federation.Federation{Period: 2 * time.Second, Capacity: 10, Absence: 16 * time.Second})
 	status := func(server int) (away int, round uint64) {
-		s, err := operator.Private(n.Addresses.Local(server, localnet.Private)).Status(t.Context())
+		s, err := operator.PrivatePort(n.Addresses.Local(server, localnet.Private)).Status(t.Context())
 		if err != nil {
 			return 0, 0
 		}
@@ -55,12 +55,12 @@ func TestMembersComeAndGo(t *testing.T) {
 	}
 	var voting sync.WaitGroup // all at once
 	for _, server := range everyone {
-		voting.Go(func() { operator.Remove(t.Context(), n.Home(server), n.Federation.Newsrooms[0].Name, 3) })
+		voting.Go(func() { operator.VoteToRemove(t.Context(), n.Home(server), n.Federation.Newsrooms[0].Name, 3) })
 	}
 	voting.Wait()
 	for _, server := range everyone {
 		eventually(t, "the removal", func() bool {
-			_, err := operator.Remove(t.Context(), n.Home(server), n.Federation.Newsrooms[0].Name, 3)
+			_, err := operator.VoteToRemove(t.Context(), n.Home(server), n.Federation.Newsrooms[0].Name, 3)
 			return err == nil
 		})
 	}

@@ -47,7 +47,7 @@ that are under way then finish, and the bulletin goes on after a pause of a peri
 or two. The server must be running: the vote is signed with its key, and sent through it.`
 
 func replaceCommand() *cobra.Command {
-	var a operator.Amendment
+	var a operator.ChangeRequest
 	cmd := changeCommand("replace SEAT CARD --fingerprint DIGITS", "Give one of the seven seats to another server, or to new keys", &a)
 	cmd.Example = `  lanternwall vote replace 4 newcomer.toml --fingerprint "1f0c 77a2 ..."`
 	cmd.Args = exactArgs(2)
@@ -64,18 +64,18 @@ func replaceCommand() *cobra.Command {
 }
 
 func rulesCommand() *cobra.Command {
-	cmd := changeCommand("rules [--period TIME] [--min-crowd N]", "Change the period or the minimum crowd", new(operator.Amendment))
+	cmd := changeCommand("rules [--period TIME] [--min-crowd N]", "Change the period or the minimum crowd", new(operator.ChangeRequest))
 	cmd.MarkFlagsOneRequired("period", "min-crowd")
 	return cmd
 }
 
-func changeCommand(use, short string, a *operator.Amendment) *cobra.Command {
+func changeCommand(use, short string, a *operator.ChangeRequest) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + "." + changeHelp, Args: cobra.NoArgs}
 	home := folderFlag(cmd, "the server's")
 	cmd.Flags().DurationVar(&a.Period, "period", 0, "the new time between rounds (default: as before)")
 	cmd.Flags().IntVar(&a.MinCrowd, "min-crowd", 0, "the new least crowd for which a round is opened (default: as before)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		result, err := operator.Amend(cmd.Context(), *home, *a)
+		result, err := operator.VoteForChange(cmd.Context(), *home, *a)
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
 		}

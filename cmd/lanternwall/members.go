@@ -11,7 +11,7 @@ import (
 )
 
 // withNewsroomClient gives a newsroom's command its flags, and runs it.
-func withNewsroomClient(cmd *cobra.Command, run func(newsroom *operator.Desk, args []string) error) *cobra.Command {
+func withNewsroomClient(cmd *cobra.Command, run func(newsroom *operator.NewsroomClient, args []string) error) *cobra.Command {
 	home := folderFlag(cmd, "the newsroom's")
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -19,7 +19,7 @@ func withNewsroomClient(cmd *cobra.Command, run func(newsroom *operator.Desk, ar
 		if err != nil {
 			return err
 		}
-		newsroom, err := operator.OpenDesk(*home, fed)
+		newsroom, err := operator.OpenNewsroomClient(*home, fed)
 		if err != nil {
 			return err
 		}
@@ -35,7 +35,7 @@ func listCommand() *cobra.Command {
 		Long:  "List asks all seven servers, and shows what three agree on. It does not show who is taking part.",
 		Args:  cobra.NoArgs,
 	}
-	return withNewsroomClient(cmd, func(newsroom *operator.Desk, _ []string) error {
+	return withNewsroomClient(cmd, func(newsroom *operator.NewsroomClient, _ []string) error {
 		return newsroom.List(cmd.Context(), cmd.OutOrStdout())
 	})
 }
@@ -48,8 +48,8 @@ func cancelCommand() *cobra.Command {
 It needs no vote. A member who has already joined is not affected.`,
 		Args: exactArgs(1),
 	}
-	return withNewsroomClient(cmd, func(newsroom *operator.Desk, args []string) error {
-		span, err := newsroom.ParseSpan(args[0])
+	return withNewsroomClient(cmd, func(newsroom *operator.NewsroomClient, args []string) error {
+		span, err := newsroom.ParseSerials(args[0])
 		if err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ public, and cannot be undone. A round that has admitted the member keeps its pos
 		if err != nil {
 			return fmt.Errorf("%q is not an invitation's number: give a whole number, as in `lanternwall newsroom list`", args[1])
 		}
-		result, err := operator.Remove(cmd.Context(), *home, args[0], uint32(serial))
+		result, err := operator.VoteToRemove(cmd.Context(), *home, args[0], uint32(serial))
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
 		}

@@ -24,9 +24,9 @@ newsrooms and the motions on them. It exits with 0 only if this server is servin
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
 	cmd.MarkFlagsMutuallyExclusive("home", "address")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		private := operator.Private(*address)
+		private := operator.PrivatePort(*address)
 		if private == "" {
-			if private, err = operator.PrivateOf(*home); err != nil {
+			if private, err = operator.PrivatePortOf(*home); err != nil {
 				return err
 			}
 		}

@@ -45,7 +45,7 @@ The server must be running: the vote is signed with its key, and sent through it
 			}
 			change = func(m *ledger.NewsroomVote) { m.Quota = quota }
 		}
-		result, err := operator.Vote(cmd.Context(), *home, args[0], change)
+		result, err := operator.VoteOnNewsroom(cmd.Context(), *home, args[0], change)
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
 		}
@@ -78,7 +78,7 @@ It takes effect once five servers have cast the same vote, and cannot be taken b
 		if !*lost {
 			return errors.New("voiding a round puts its senders at risk: read `lanternwall vote void --help`, and then add --lost-for-good")
 		}
-		result, err := operator.Void(cmd.Context(), *home, number)
+		result, err := operator.VoteToVoid(cmd.Context(), *home, number)
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
 		}

@@ -54,7 +54,7 @@ func (k *keeper) vote(ctx context.Context, timeline *run.Timeline, r workload.Re
 			return
 		}
 		if home != k.Home(k.number) || len(k.Workload.Befalls(k.number, workload.Hostile...)) == 0 {
-			operator.Amend(ctx, home, operator.Amendment{Seat: r.Server, Card: path, Fingerprint: card.Fingerprint()}) // it may be too early, or down
+			operator.VoteForChange(ctx, home, operator.ChangeRequest{Seat: r.Server, Card: path, Fingerprint: card.Fingerprint()}) // it may be too early, or down
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (k *keeper) sample(ctx context.Context) {
 func (k *keeper) versions(ctx context.Context, private string) (versions []string) {
 	ctx, cancel := context.WithTimeout(ctx, k.SampleEvery()/2)
 	defer cancel()
-	status, err := operator.Private(private).Status(ctx)
+	status, err := operator.PrivatePort(private).Status(ctx)
 	if err != nil {
 		return nil
 	}

@@ -140,7 +140,7 @@ func (f *fixture) until(what string, done func() bool) {
 }
 
 func (f *fixture) status(n int) server.Status {
-	status, err := must.Get(operator.PrivateOf(f.Home(n))).Status(f.t.Context())
+	status, err := must.Get(operator.PrivatePortOf(f.Home(n))).Status(f.t.Context())
 	if err != nil {
 		return server.Status{}
 	}

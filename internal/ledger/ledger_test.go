@@ -397,12 +397,12 @@ func TestMotions(t *testing.T) {
 	w.submit(other, 1, 7)
 	w.submit(suspend, 1, 2, 3, 4)
 	w.refuses(errNoEffect, other, 1)
-	if p := w.Motions(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 7}) || len(p[1].Servers) != 4 || w.Newsrooms()[0].Suspended {
+	if p := w.NewsroomMotions(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 7}) || len(p[1].Servers) != 4 || w.Newsrooms()[0].Suspended {
 		t.Fatalf("pending: %+v", p)
 	}
 	suspend.Expires = epoch.Add(2 * time.Hour)
 	w.submit(suspend, 5)
-	if c, _ := w.Client(1); c.Standing != federation.Suspended || len(w.Motions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
+	if c, _ := w.Client(1); c.Standing != federation.Suspended || len(w.NewsroomMotions()) != 0 || w.CanEnrol(w.fed.Invite(2).Enrol(secretKey(2))) != ErrSuspended {
 		t.Fatal("not suspended")
 	}
 	w.refuses(errNoEffect, Holdings{2, members(1, 1, 0)}, 1)
@@ -429,7 +429,7 @@ func TestMotionsAreBounded(t *testing.T) {
 		for i := range uint32(100) {
 			w.submit(NewsroomVote{clientKey(100*round + i), "Spam", 1, false, 1, epoch.Add(time.Hour)}, 7)
 		}
-		if got, want := len(w.Motions()), min(int(round+1)*votesPerRound, maxPendingVotes); got != want {
+		if got, want := len(w.NewsroomMotions()), min(int(round+1)*votesPerRound, maxPendingVotes); got != want {
 			t.Errorf("%d motions pending, want %d", got, want)
 		}
 		w.finish(uint64(round)+2, published)

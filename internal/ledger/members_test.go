@@ -272,7 +272,7 @@ func TestOnlyItsNewsroomCancelsAnInvitation(t *testing.T) {
 	}
 
 	for i := range maxRanges - 1 {
-		w.newsrooms[0].Cancelled = append(w.newsrooms[0].Cancelled, Span{100 + 2*i, 100 + 2*i})
+		w.newsrooms[0].Cancelled = append(w.newsrooms[0].Cancelled, SerialRange{100 + 2*i, 100 + 2*i})
 	}
 	if _, err := w.CanCancel(cancel(6, 6).Cancellation); !errors.Is(err, ErrTooManyRanges) {
 		t.Errorf("one span too many: %v", err)

@@ -117,7 +117,7 @@ func (r *registry) addUnnumbered(c client) uint32 {
 func (r *registry) setNewsroom(n Newsroom) {
 	if i, ok := indexOfKey(r.newsroomByKey, n.Key); ok {
 		old := r.newsrooms[i]
-		n.Used, n.Cancelled = old.Used, old.Cancelled.With(Span{n.Quota + 1, old.Quota})
+		n.Used, n.Cancelled = old.Used, old.Cancelled.With(SerialRange{n.Quota + 1, old.Quota})
 		r.newsrooms[i] = n
 		return
 	}
@@ -244,16 +244,16 @@ func (m NewsroomVote) apply(l *Ledger, from int) {
 	}
 }
 
-// A Pending is a motion on a newsroom that has fewer than five votes so far.
-type Pending struct {
+// A NewsroomMotion is a motion on a newsroom that has fewer than five votes so far.
+type NewsroomMotion struct {
 	NewsroomVote       // as the first of Servers cast it
 	Servers      []int `json:"servers"` // ascending
 }
 
-// Motions returns the motions on newsrooms that are pending.
-func (l *Ledger) Motions() (pending []Pending) {
+// NewsroomMotions returns the motions on newsrooms that are pending.
+func (l *Ledger) NewsroomMotions() (pending []NewsroomMotion) {
 	for vote, servers := range l.newsroomVotes.motions() {
-		pending = append(pending, Pending{vote, servers})
+		pending = append(pending, NewsroomMotion{vote, servers})
 	}
 	return pending
 }

@@ -34,7 +34,7 @@ func (l *Ledger) CanCancel(c federation.Cancellation) (needed bool, err error) {
 		return false, errUnknownNewsroom
 	}
 	n := l.newsrooms[i]
-	switch after := n.Cancelled.With(Span{c.First, c.Last}); {
+	switch after := n.Cancelled.With(SerialRange{c.First, c.Last}); {
 	case slices.Equal(after, n.Cancelled):
 		return false, nil
 	case n.Suspended: // its key may be a thief's, and nothing undoes a cancellation
@@ -52,7 +52,7 @@ func (e Cancel) check(l *Ledger, _ int) error {
 
 func (e Cancel) apply(l *Ledger, _ int) {
 	n := &l.newsrooms[l.newsroomByKey[e.Newsroom]]
-	n.Cancelled = n.Cancelled.With(Span{e.First, e.Last})
+	n.Cancelled = n.Cancelled.With(SerialRange{e.First, e.Last})
 }
 
 // InvitationStates returns the newsroom that has that key, and the states of count of its

@@ -312,7 +312,7 @@ func FuzzRestore(f *testing.F) {
 			for _, block := range stories[i] {
 				l.Apply(epoch, block)
 				l.Rounds()
-				l.Motions()
+				l.NewsroomMotions()
 			}
 		}
 	})

@@ -126,16 +126,16 @@ func (e ChangeVote) apply(l *Ledger, from int) {
 	}
 }
 
-// A Proposal is a change that has fewer than five votes so far.
-type Proposal struct {
+// A ChangeMotion is a change that has fewer than five votes so far.
+type ChangeMotion struct {
 	federation.Change
 	Servers []int // ascending
 }
 
-// Proposals returns the changes that are pending.
-func (l *Ledger) Proposals() (pending []Proposal) {
+// ChangeMotions returns the changes that are pending.
+func (l *Ledger) ChangeMotions() (pending []ChangeMotion) {
 	for vote, servers := range l.changeVotes.motions() {
-		pending = append(pending, Proposal{vote.Change, servers})
+		pending = append(pending, ChangeMotion{vote.Change, servers})
 	}
 	return pending
 }

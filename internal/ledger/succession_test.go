@@ -56,11 +56,11 @@ func TestOnlyOneOfTwoChangesCarries(t *testing.T) {
 	w.submit(b, 3, 4, 5, 6)
 	w.reload()
 	w.refuses(errNoEffect, ChangeVote{a.Change, a.Expires.Add(time.Second)}, 1)
-	if p := w.Proposals(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 2, 3, 4}) || !slices.Equal(p[1].Servers, []int{3, 4, 5, 6}) {
+	if p := w.ChangeMotions(); len(p) != 2 || !slices.Equal(p[0].Servers, []int{1, 2, 3, 4}) || !slices.Equal(p[1].Servers, []int{3, 4, 5, 6}) {
 		t.Fatalf("pending: %+v", p)
 	}
 	w.Apply(w.clock, slices.Concat(from(b, 7), from(a, seven...)))
-	if s, _ := w.Succession(); !s.Equal(b.Change) || s.First != 4 || len(w.Proposals()) > 0 {
+	if s, _ := w.Succession(); !s.Equal(b.Change) || s.First != 4 || len(w.ChangeMotions()) > 0 {
 		t.Errorf("carried: %+v", s)
 	}
 }
@@ -73,8 +73,8 @@ func TestVotesForChangesLapseAndAreFew(t *testing.T) {
 	w.refuses(nil, a, 1)
 	a.Expires = w.clock.Add(time.Hour)
 	w.submit(a, 6, 7)
-	if len(w.Proposals()) != 1 || len(w.Proposals()[0].Servers) != 2 {
-		t.Errorf("two liars revived old votes: %+v", w.Proposals())
+	if len(w.ChangeMotions()) != 1 || len(w.ChangeMotions()[0].Servers) != 2 {
+		t.Errorf("two liars revived old votes: %+v", w.ChangeMotions())
 	}
 	for range maxPendingChanges - 1 {
 		a.MinCrowd++

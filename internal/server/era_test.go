@@ -80,9 +80,9 @@ func TestASeatChangesHands(t *testing.T) {
 	defer func() { stop(); <-done }()
 
 	paused.Store(true)
-	amendment := operator.Amendment{Seat: 1, Card: filepath.Join(home, operator.CardFile), Fingerprint: card.Fingerprint()}
+	amendment := operator.ChangeRequest{Seat: 1, Card: filepath.Join(home, operator.CardFile), Fingerprint: card.Fingerprint()}
 	for n := 3; n <= 7; n++ {
-		g.until("a vote is cast", func() bool { _, err := operator.Amend(t.Context(), g.Home(n), amendment); return err == nil })
+		g.until("a vote is cast", func() bool { _, err := operator.VoteForChange(t.Context(), g.Home(n), amendment); return err == nil })
 	}
 	g.until("the change has carried", func() bool { c := g.status(3).Changes; return len(c) == 1 && c[0].First != 0 })
 	began := g.status(3).Changes[0].First

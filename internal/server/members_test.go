@@ -27,7 +27,7 @@ func TestARemovedMembersAdmittedPostComesOut(t *testing.T) {
 	s.save(1, s.build("admitted before the vote", nil))
 	for n := 1; n <= federation.Quorum; n++ {
 		g.until("a vote is cast", func() bool {
-			_, err := operator.Remove(t.Context(), g.Home(n), g.fed.Newsrooms[0].Name, g.invited)
+			_, err := operator.VoteToRemove(t.Context(), g.Home(n), g.fed.Newsrooms[0].Name, g.invited)
 			return err == nil
 		})
 	}

@@ -44,12 +44,12 @@ type Status struct {
 
 	Gaps Gaps `json:"gaps,omitzero"`
 
-	Enrolled  int               `json:"enrolled"` // members that have a number
-	Away      int               `json:"away"`     // those that have lost theirs
-	Newsrooms []ledger.Newsroom `json:"newsrooms"`
-	Motions   []ledger.Pending  `json:"motions"`
-	Removals  []ledger.Removal  `json:"removals,omitempty"` // that have votes
-	Removed   []ledger.Removal  `json:"removed,omitempty"`
+	Enrolled  int                     `json:"enrolled"` // members that have a number
+	Away      int                     `json:"away"`     // those that have lost theirs
+	Newsrooms []ledger.Newsroom       `json:"newsrooms"`
+	Motions   []ledger.NewsroomMotion `json:"motions"`
+	Removals  []ledger.Removal        `json:"removals,omitempty"` // that have votes
+	Removed   []ledger.Removal        `json:"removed,omitempty"`
 }
 
 // RoundStatus is an unpublished round.
@@ -119,7 +119,7 @@ func StatusOf(c federation.Change) ChangeStatus {
 }
 
 func changes(l *ledger.Ledger) (all []ChangeStatus) {
-	for _, p := range l.Proposals() {
+	for _, p := range l.ChangeMotions() {
 		all = append(all, StatusOf(p.Change))
 		all[len(all)-1].Servers = p.Servers
 	}
@@ -168,7 +168,7 @@ func (s *server) status() Status {
 		status.TooFew = newest.Outcome == record.TooFew
 	}
 	s.replica.view(func(l *ledger.Ledger) {
-		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.Motions()
+		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.NewsroomMotions()
 		status.Changes = changes(l)
 		if rounds := l.Rounds(); len(rounds) > 0 {
 			status.Shared = rounds[0].Number

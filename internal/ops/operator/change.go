@@ -51,8 +51,8 @@ func Apply(out io.Writer, home string, f *federation.Federation, fingerprint str
 	return card, Describe(out, f, nil)
 }
 
-// An Amendment is a change as an operator asks for it. What is left zero stays as it is.
-type Amendment struct {
+// An ChangeRequest is a change as an operator asks for it. What is left zero stays as it is.
+type ChangeRequest struct {
 	Seat        int
 	Card        string // the path of the newcomer's card
 	Fingerprint string // of that card, as the newcomer has read it out
@@ -60,7 +60,7 @@ type Amendment struct {
 	MinCrowd    int
 }
 
-func (a Amendment) change(fed *federation.Federation) (c federation.Change, err error) {
+func (a ChangeRequest) change(fed *federation.Federation) (c federation.Change, err error) {
 	c = federation.Change{Seat: a.Seat, Period: cmp.Or(a.Period, fed.Period), MinCrowd: cmp.Or(a.MinCrowd, fed.MinCrowd)}
 	if a.Seat == 0 {
 		return c, nil
@@ -74,9 +74,9 @@ func (a Amendment) change(fed *federation.Federation) (c federation.Change, err 
 	return c, nil
 }
 
-// Amend casts the vote of the server that runs from home for a change of servers or rules.
+// VoteForChange casts the vote of the server that runs from home for a change of servers or rules.
 // It waits until the log has the vote, and returns a sentence on where the change stands.
-func Amend(ctx context.Context, home string, a Amendment) (string, error) {
+func VoteForChange(ctx context.Context, home string, a ChangeRequest) (string, error) {
 	v, err := findVoter(ctx, home)
 	if err != nil {
 		return "", err

@@ -40,23 +40,23 @@ var (
 	}
 )
 
-// A Desk is a newsroom's way to a running federation.
-type Desk struct {
+// A NewsroomClient is a newsroom's way to a running federation.
+type NewsroomClient struct {
 	fed     *federation.Federation
 	key     ed25519.PrivateKey
 	printed int // the last serial, as far as the folder knows
 }
 
-// OpenDesk reads the newsroom's folder. It connects to nothing.
-func OpenDesk(home string, f *federation.Federation) (*Desk, error) {
+// OpenNewsroomClient reads the newsroom's folder. It connects to nothing.
+func OpenNewsroomClient(home string, f *federation.Federation) (*NewsroomClient, error) {
 	key, err := readNewsroomKey(home)
 	next, _ := server.ReadFile(filepath.Join(home, serialFile), parseSerial, "") // without it, none counts as printed
-	return &Desk{f, key, max(next-1, 0)}, err
+	return &NewsroomClient{f, key, max(next-1, 0)}, err
 }
 
 // askAll has a conversation with each server. It returns the results of those that got to
 // the end, or the refusal that three gave.
-func askAll[T any](ctx context.Context, d *Desk, talk func(wire.Conn) (T, error)) (results []T, err error) {
+func askAll[T any](ctx context.Context, d *NewsroomClient, talk func(wire.Conn) (T, error)) (results []T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()
 	var mu sync.Mutex
@@ -106,7 +106,7 @@ func ask[M wire.Message](conn wire.Conn, request wire.Message) (reply M, err err
 }
 
 // fates returns what has become of some invitations, and the newsroom's standing.
-func (d *Desk) fates(ctx context.Context, span ledger.Span) (*wire.InvitationStates, error) {
+func (d *NewsroomClient) fates(ctx context.Context, span ledger.SerialRange) (*wire.InvitationStates, error) {
 	answers, err := askAll(ctx, d, func(conn wire.Conn) (*wire.InvitationStates, error) {
 		var all []federation.InvitationState
 		for first := span.First; ; first += wire.MaxInvitationStates {
@@ -160,12 +160,12 @@ func agree(answers []*wire.InvitationStates) (*wire.InvitationStates, error) {
 }
 
 // List prints what has become of every invitation that is printed, or within the quota.
-func (d *Desk) List(ctx context.Context, out io.Writer) error {
-	standing, err := d.fates(ctx, ledger.Span{First: 1})
+func (d *NewsroomClient) List(ctx context.Context, out io.Writer) error {
+	standing, err := d.fates(ctx, ledger.SerialRange{First: 1})
 	if err != nil {
 		return err
 	}
-	if standing, err = d.fates(ctx, ledger.Span{First: 1, Last: max(standing.Quota, d.printed)}); err != nil {
+	if standing, err = d.fates(ctx, ledger.SerialRange{First: 1, Last: max(standing.Quota, d.printed)}); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "This newsroom has %s.\n", effect(ledger.NewsroomVote{Quota: standing.Quota, Suspended: standing.Suspended}))
@@ -173,7 +173,7 @@ func (d *Desk) List(ctx context.Context, out io.Writer) error {
 }
 
 // Cancel withdraws the unused invitations in a span for good, and prints what has become of each.
-func (d *Desk) Cancel(ctx context.Context, out io.Writer, span ledger.Span) error {
+func (d *NewsroomClient) Cancel(ctx context.Context, out io.Writer, span ledger.SerialRange) error {
 	request := &wire.Cancel{Cancellation: federation.NewCancellation(d.fed, d.key, span.First, span.Last)}
 	if _, err := askAll(ctx, d, func(conn wire.Conn) (*wire.Done, error) { return ask[*wire.Done](conn, request) }); err != nil {
 		return err
@@ -189,9 +189,9 @@ func (d *Desk) Cancel(ctx context.Context, out io.Writer, span ledger.Span) erro
 }
 
 // print writes a line for each run of invitations that are alike.
-func (d *Desk) print(out io.Writer, first int, f *wire.InvitationStates) error {
+func (d *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationStates) error {
 	type run struct {
-		ledger.Span
+		ledger.SerialRange
 		state string
 	}
 	var runs []run
@@ -205,7 +205,7 @@ func (d *Desk) print(out io.Writer, first int, f *wire.InvitationStates) error {
 			state = "unused, and beyond the quota"
 		}
 		if n := len(runs); n == 0 || runs[n-1].state != state {
-			runs = append(runs, run{ledger.Span{First: serial}, state})
+			runs = append(runs, run{ledger.SerialRange{First: serial}, state})
 		}
 		runs[len(runs)-1].Last = serial
 	}
@@ -219,11 +219,11 @@ func (d *Desk) print(out io.Writer, first int, f *wire.InvitationStates) error {
 	return w.Flush()
 }
 
-// ParseSpan reads a serial number, a range like 20-29, or one of this newsroom's invitations.
-func (d *Desk) ParseSpan(text string) (ledger.Span, error) {
+// ParseSerials reads a serial number, a range like 20-29, or one of this newsroom's invitations.
+func (d *NewsroomClient) ParseSerials(text string) (ledger.SerialRange, error) {
 	if invitation, err := federation.ParseInvitation(text); err == nil {
 		if !invitation.Newsroom.Equal(d.key.Public()) || invitation.Federation != d.fed.ID() {
-			return ledger.Span{}, errors.New("that invitation is of another newsroom or federation: check --home and --federation")
+			return ledger.SerialRange{}, errors.New("that invitation is of another newsroom or federation: check --home and --federation")
 		}
 		text = strconv.Itoa(int(invitation.Serial))
 	}
@@ -234,7 +234,7 @@ func (d *Desk) ParseSpan(text string) (ledger.Span, error) {
 	first, _ := strconv.Atoi(from)
 	last, _ := strconv.Atoi(to)
 	if first < 1 || last < first || last > federation.MaxQuota {
-		return ledger.Span{}, errors.New("give an invitation's number, a range like 20-29, or the whole invitation")
+		return ledger.SerialRange{}, errors.New("give an invitation's number, a range like 20-29, or the whole invitation")
 	}
-	return ledger.Span{First: first, Last: last}, nil
+	return ledger.SerialRange{First: first, Last: last}, nil
 }

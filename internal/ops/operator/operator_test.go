@@ -61,7 +61,7 @@ func TestAdvice(t *testing.T) {
 		{"Server 4 (Group) is behind", 1, func(s *server.Status) { s.Peers[2].Published = 1 }},
 		{"come back without its disk", 1, func(s *server.Status) { s.Peers[5].Lies = []server.Lie{{About: server.SignedTwice, Count: 1}} }},
 		{"LIED: share ×2, last in round 8", 1, func(s *server.Status) { s.Peers[5].Lies = []server.Lie{{About: "share", Count: 2, Round: 8}} }},
-		{"is open", 1, func(s *server.Status) { s.Motions = []ledger.Pending{{Servers: []int{2}}, {Servers: []int{1}}} }},
+		{"is open", 1, func(s *server.Status) { s.Motions = []ledger.NewsroomMotion{{Servers: []int{2}}, {Servers: []int{1}}} }},
 	} {
 		s := healthy()
 		c.change(s)
@@ -119,7 +119,7 @@ func FuzzParseSerial(f *testing.F) {
 func FuzzStatus(f *testing.F) {
 	s := healthy()
 	s.Peers[0].Lies = []server.Lie{{About: "share", Count: 1, Round: 9}}
-	s.Motions = []ledger.Pending{{Servers: []int{2}}}
+	s.Motions = []ledger.NewsroomMotion{{Servers: []int{2}}}
 	seed, _ := json.Marshal(s)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {

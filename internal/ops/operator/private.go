@@ -18,11 +18,11 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
-// A Private is the host:port of a server's private port.
-type Private string
+// A PrivatePort is the host:port of a server's private port.
+type PrivatePort string
 
-// PrivateOf returns the private port of the server that runs from home.
-func PrivateOf(home string) (Private, error) {
+// PrivatePortOf returns the private port of the server that runs from home.
+func PrivatePortOf(home string) (PrivatePort, error) {
 	settings, err := server.ReadFile(filepath.Join(home, server.SettingsFile), server.ParseSettings, "give the server's folder with --home")
 	if err != nil {
 		return "", err
@@ -31,13 +31,13 @@ func PrivateOf(home string) (Private, error) {
 	if ip, _ := netip.ParseAddr(host); host == "" || ip.IsUnspecified() {
 		host = "localhost"
 	}
-	return Private(net.JoinHostPort(host, port)), nil
+	return PrivatePort(net.JoinHostPort(host, port)), nil
 }
 
 // direct ignores HTTP_PROXY: the private port is not for a proxy to see.
 var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 10 * time.Second}
 
-func (p Private) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+func (p PrivatePort) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, "http://"+string(p)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, fmt.Errorf("%q is not an address: give a host and port, like 127.0.0.1:7405", p)
@@ -59,7 +59,7 @@ func (p Private) call(ctx context.Context, method, path string, body []byte) ([]
 }
 
 // Status asks the server how it is.
-func (p Private) Status(ctx context.Context) (*server.Status, error) {
+func (p PrivatePort) Status(ctx context.Context) (*server.Status, error) {
 	body, err := p.call(ctx, http.MethodGet, "/status", nil)
 	if err != nil {
 		return nil, err

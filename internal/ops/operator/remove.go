@@ -10,9 +10,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 )
 
-// Remove casts the vote of the server that runs from home, to remove the member who joined with
+// VoteToRemove casts the vote of the server that runs from home, to remove the member who joined with
 // one of a newsroom's invitations. It waits until the log has the vote, and says where it stands.
-func Remove(ctx context.Context, home, newsroom string, serial uint32) (string, error) {
+func VoteToRemove(ctx context.Context, home, newsroom string, serial uint32) (string, error) {
 	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err

@@ -163,7 +163,7 @@ func (r *Report) Print(out io.Writer) error {
 		}
 		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s\t%s", n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(n.Cancelled.String(), "none"))
 	})
-	table(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.Pending) string {
+	table(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.NewsroomMotion) string {
 		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, effect(p.NewsroomVote), p.Servers, KeyText(p.Newsroom))
 	})
 	table(w, "REMOVAL FROM\tINVITATION\tVOTES OF\tKEY", slices.Concat(r.Removed[max(len(r.Removed)-latestRemovals, 0):], r.Removals), func(p ledger.Removal) string {

@@ -10,9 +10,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 )
 
-// Void casts the vote of the server that runs from home, to end a stuck round without its
+// VoteToVoid casts the vote of the server that runs from home, to end a stuck round without its
 // posts. It waits until the log has the vote, and says where it stands.
-func Void(ctx context.Context, home string, number uint64) (string, error) {
+func VoteToVoid(ctx context.Context, home string, number uint64) (string, error) {
 	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err

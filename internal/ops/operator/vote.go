@@ -11,10 +11,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 )
 
-// Vote casts the vote of the server that runs from home, for a change to the
+// VoteOnNewsroom casts the vote of the server that runs from home, for a change to the
 // newsroom that has that name, key or card. It waits until the log has the
 // vote, and returns a sentence on where the motion stands.
-func Vote(ctx context.Context, home, newsroom string, change func(*ledger.NewsroomVote)) (string, error) {
+func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*ledger.NewsroomVote)) (string, error) {
 	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err
@@ -67,7 +67,7 @@ func standing(s *server.Status, m ledger.NewsroomVote) (sentence string, in bool
 			continue
 		}
 		if n.Version < m.Version {
-			after = n.Cancelled.With(ledger.Span{First: m.Quota + 1, Last: n.Quota})
+			after = n.Cancelled.With(ledger.SerialRange{First: m.Quota + 1, Last: n.Quota})
 			continue
 		}
 		if n.Quota != m.Quota || n.Suspended != m.Suspended {

@@ -19,7 +19,7 @@ const (
 // A voter is the running server through which an operator casts every kind of vote.
 type voter struct {
 	config  server.Config
-	private Private
+	private PrivatePort
 	status  *server.Status // from before the vote
 }
 
@@ -28,7 +28,7 @@ func findVoter(ctx context.Context, home string) (v voter, err error) {
 	if v.config, err = server.Load(home); err != nil {
 		return v, err
 	}
-	if v.private, err = PrivateOf(home); err != nil {
+	if v.private, err = PrivatePortOf(home); err != nil {
 		return v, err
 	}
 	v.status, err = v.private.Status(ctx)

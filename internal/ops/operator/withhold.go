@@ -91,7 +91,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 // othersHave keeps a running server from withholding a round that its peers may still
 // need whole from it. A stopped server is one that they can do without.
 func (k keeper) othersHave(ctx context.Context, round uint64) error {
-	private, err := PrivateOf(k.home)
+	private, err := PrivatePortOf(k.home)
 	for end := time.Now().Add(publishTimeout); err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		var status *server.Status
 		if status, err = private.Status(ctx); err != nil || round < status.Shared {
