@@ -66,11 +66,13 @@ func terminalOperator(cmd *cobra.Command, home string) ceremony.Operator {
 
 // addressCommand returns a command whose one argument is a ceremony's address.
 func addressCommand(use, short string, run func(*cobra.Command, ceremony.Address) error) *cobra.Command {
-	return &cobra.Command{Use: use, Short: short, Args: exactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
+	cmd := &cobra.Command{Use: use, Short: short, Args: exactArgs(1)}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		address, err := ceremony.ParseAddress(args[0])
 		if err != nil {
 			return err
 		}
 		return run(cmd, address)
-	}}
+	}
+	return cmd
 }

@@ -49,7 +49,8 @@ client's folder is DIR/client.`,
 
 // builtByGoRun recognises the go command's temporary folder and its cache.
 func builtByGoRun(program string) bool {
-	return regexp.MustCompile(`/go-build\d+/b\d+/exe$|/[0-9a-f]{64}-d$`).MatchString(filepath.ToSlash(filepath.Dir(program)))
+	dir := filepath.ToSlash(filepath.Dir(program))
+	return regexp.MustCompile(`/go-build\d+/b\d+/exe$|/[0-9a-f]{64}-d$`).MatchString(dir)
 }
 
 // stopWithParent is needed because "go run" dies of a SIGTERM without passing

@@ -24,7 +24,7 @@ func folderFlag(cmd *cobra.Command, whose string) *string {
 	return home
 }
 
-// groupCommand groups commands. Unlike cobra's default, it fails on a mistyped one.
+// groupCommand groups commands. Unlike cobra's default, it fails on a mistyped subcommand.
 func groupCommand(use, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
@@ -32,7 +32,7 @@ func groupCommand(use, short string, commands ...*cobra.Command) *cobra.Command 
 	return cmd
 }
 
-// exactArgs checks the number of arguments, and shows the usage if it is wrong.
+// exactArgs checks the number of arguments, and shows the usage if that number is wrong.
 func exactArgs(n int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) != n {

@@ -10,8 +10,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 )
 
-// withNewsroomClient gives a newsroom's command its flags, and runs it.
-func withNewsroomClient(cmd *cobra.Command, run func(newsroom *operator.NewsroomClient, args []string) error) *cobra.Command {
+// withNewsroomClient gives a newsroom's command its flags, and makes run its action. run is
+// given the command's arguments.
+func withNewsroomClient(cmd *cobra.Command, run func(*operator.NewsroomClient, []string) error) *cobra.Command {
 	home := folderFlag(cmd, "the newsroom's")
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -49,11 +50,11 @@ It needs no vote. A member who has already joined is not affected.`,
 		Args: exactArgs(1),
 	}
 	return withNewsroomClient(cmd, func(newsroom *operator.NewsroomClient, args []string) error {
-		span, err := newsroom.ParseSerials(args[0])
+		serials, err := newsroom.ParseSerials(args[0])
 		if err != nil {
 			return err
 		}
-		return newsroom.Cancel(cmd.Context(), cmd.OutOrStdout(), span)
+		return newsroom.Cancel(cmd.Context(), cmd.OutOrStdout(), serials)
 	})
 }
 

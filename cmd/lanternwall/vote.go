@@ -14,13 +14,14 @@ import (
 func voteCommand() *cobra.Command {
 	return groupCommand("vote", "Vote on a newsroom, a member, a server's seat, the rules or a stuck round",
 		replaceCommand(), rulesCommand(), removeCommand(), voidCommand(),
-		motionCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
-		motionCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),
-		motionCommand("resume NEWSROOM", "End a newsroom's suspension", 1, new(false)))
+		newsroomVoteCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
+		newsroomVoteCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),
+		newsroomVoteCommand("resume NEWSROOM", "End a newsroom's suspension", 1, new(false)))
 }
 
-// motionCommand sets the suspension if one is given, and otherwise the quota.
-func motionCommand(use, short string, args int, suspended *bool) *cobra.Command {
+// newsroomVoteCommand returns a command that votes on a newsroom's suspension, or on its quota if
+// suspended is nil.
+func newsroomVoteCommand(use, short string, args int, suspended *bool) *cobra.Command {
 	long := short + "."
 	if suspended == nil {
 		long += "\n\nLowering a quota cancels the unused invitations above it for good."

@@ -25,11 +25,11 @@ func (s Serials) With(added SerialRange) (union Serials) {
 	if added.First > added.Last {
 		return s
 	}
-	for _, span := range s {
-		if span.Last+1 < added.First || added.Last+1 < span.First {
-			union = append(union, span)
+	for _, serialRange := range s {
+		if serialRange.Last+1 < added.First || added.Last+1 < serialRange.First {
+			union = append(union, serialRange)
 		} else {
-			added = SerialRange{min(span.First, added.First), max(span.Last, added.Last)}
+			added = SerialRange{min(serialRange.First, added.First), max(serialRange.Last, added.Last)}
 		}
 	}
 	union = append(union, added)
@@ -38,27 +38,27 @@ func (s Serials) With(added SerialRange) (union Serials) {
 }
 
 func (s Serials) has(serial int) bool {
-	i, _ := slices.BinarySearchFunc(s, serial, func(span SerialRange, serial int) int {
-		return cmp.Compare(span.Last, serial)
+	i, _ := slices.BinarySearchFunc(s, serial, func(serialRange SerialRange, serial int) int {
+		return cmp.Compare(serialRange.Last, serial)
 	})
 	return i < len(s) && s[i].First <= serial
 }
 
 // String is like "101 to 500, 601 to 700".
 func (s Serials) String() string {
-	var spans []string
-	for _, span := range s {
-		spans = append(spans, fmt.Sprintf("%d to %d", span.First, span.Last))
+	var ranges []string
+	for _, serialRange := range s {
+		ranges = append(ranges, fmt.Sprintf("%d to %d", serialRange.First, serialRange.Last))
 	}
-	return strings.Join(spans, ", ")
+	return strings.Join(ranges, ", ")
 }
 
 func (s *Serials) walk(c *coder.Coder) {
 	least := 1
-	coder.List(c, (*[]SerialRange)(s), federation.MaxQuota/2, 8, func(span *SerialRange) {
-		coder.Number(c, &span.First, 4)
-		coder.Number(c, &span.Last, 4)
-		c.Require(least <= span.First && span.First <= span.Last && span.Last <= federation.MaxQuota)
-		least = span.Last + 2
+	coder.List(c, (*[]SerialRange)(s), federation.MaxQuota/2, 8, func(serialRange *SerialRange) {
+		coder.Number(c, &serialRange.First, 4)
+		coder.Number(c, &serialRange.Last, 4)
+		c.Require(least <= serialRange.First && serialRange.First <= serialRange.Last && serialRange.Last <= federation.MaxQuota)
+		least = serialRange.Last + 2
 	})
 }

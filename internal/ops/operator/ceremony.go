@@ -38,13 +38,13 @@ type Site struct {
 	URL  string // of the bulletin, if it is not on the fourth port
 
 	HTTPS     bool   // the server itself serves that URL, with a certificate
-	Authority string // from which it gets that, if not from Let's Encrypt
+	Authority string // the ACME directory for that certificate, if not Let's Encrypt
 
 	Contact string // for reports of unlawful posts
 }
 
-// at returns the address of one of the site's five ports.
-func (s Site) at(host string, offset int) string {
+// address returns the address of one of the site's five ports.
+func (s Site) address(host string, offset int) string {
 	return net.JoinHostPort(host, strconv.Itoa(s.Port+offset))
 }
 
@@ -72,8 +72,8 @@ func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addres
 		return federation.Addresses{}, errors.New("the port must be from 1 to 65531: the server uses it and the next four")
 	}
 	return key.Sign(federation.Addresses{
-		Version: version, ClientAddress: s.at(s.Host, 0), PeerAddress: s.at(s.Host, 1), OrderAddress: s.at(s.Host, 2),
-		URL: cmp.Or(strings.TrimSuffix(s.URL, "/"), "http://"+s.at(s.Host, 3)),
+		Version: version, ClientAddress: s.address(s.Host, 0), PeerAddress: s.address(s.Host, 1), OrderAddress: s.address(s.Host, 2),
+		URL: cmp.Or(strings.TrimSuffix(s.URL, "/"), "http://"+s.address(s.Host, 3)),
 	})
 }
 
@@ -102,7 +102,7 @@ func Init(home string, site Site) error {
 		bind = site.Host
 	}
 	settings := server.Settings{Contact: site.Contact, Listen: server.Listen{
-		Clients: site.at(bind, 0), Peers: site.at(bind, 1), Order: site.at(bind, 2), Web: site.at(bind, 3), Private: site.at("127.0.0.1", 4),
+		Clients: site.address(bind, 0), Peers: site.address(bind, 1), Order: site.address(bind, 2), Web: site.address(bind, 3), Private: site.address("127.0.0.1", 4),
 	}}
 	if site.HTTPS {
 		u, err := url.Parse(card.URL)
@@ -117,12 +117,12 @@ func Init(home string, site Site) error {
 	} else if site.Authority != "" {
 		return errors.New("an authority is only for HTTPS: add --https")
 	}
-	return create(home, card.Marshal(), func() error { return server.WriteHome(home, key, settings) })
+	return createHome(home, card.Marshal(), func() error { return server.WriteHome(home, key, settings) })
 }
 
-// create fills a folder that has no key yet. The rest must write the key last,
+// createHome fills a folder that has no key yet. writeRest must write the key last,
 // so that an interrupted attempt can simply be repeated.
-func create(home string, card []byte, rest func() error) error {
+func createHome(home string, card []byte, writeRest func() error) error {
 	for _, name := range []string{server.KeyFile, newsroomKeyFile} {
 		if _, err := os.Lstat(filepath.Join(home, name)); err == nil {
 			return fmt.Errorf("%s already exists, and replacing it would lose it for good: choose another --home", filepath.Join(home, name))
@@ -133,7 +133,7 @@ func create(home string, card []byte, rest func() error) error {
 		err = durable.WritePublicFile(filepath.Join(home, CardFile), card)
 	}
 	if err == nil {
-		err = rest()
+		err = writeRest()
 	}
 	if err != nil {
 		return fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
@@ -223,9 +223,10 @@ func replaceable(path string, f *federation.Federation) error {
 // that the operators compared and the server's card as it was made. It writes
 // every address to out, and what has changed, and returns the server's number.
 func Accept(out io.Writer, home string, f *federation.Federation, fingerprint string) (int, error) {
-	installed, _ := federation.Load(filepath.Join(home, server.FederationFile)) // nil the first time; Save deals with damage
+	// installed is nil the first time, and if the file is corrupt, which Save then reports.
+	installed, _ := federation.Load(filepath.Join(home, server.FederationFile))
 	// The founding fingerprint says nothing of later cards, unless the founders are known to be
-	// the right ones. Whoever assembled the file could have made up all seven.
+	// the right founders. Whoever assembled the file could have made up all seven.
 	if f.Era() > 0 && installed == nil && !sameDigits(fingerprint, f.EraFingerprint()) {
 		return 0, errors.New("this federation has already changed its servers or rules: if you are founding it, tell the other operators and do not use it; " +
 			"if you are restoring a server, give the era's fingerprint from another operator's `lanternwall status`")

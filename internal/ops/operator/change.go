@@ -27,7 +27,7 @@ func sameDigits(a, b string) bool {
 // Apply installs a running federation in a newcomer's home, whose server will then
 // wait for a seat. It returns the newcomer's card.
 func Apply(out io.Writer, home string, f *federation.Federation, fingerprint string) (card federation.Server, err error) {
-	// The founding fingerprint would not do: retired keys could have signed what follows it.
+	// The founding fingerprint would not do: retired keys could have signed later successions.
 	if !sameDigits(fingerprint, f.EraFingerprint()) {
 		return card, errors.New("this file's newest era does not have that fingerprint: ask an operator for the era's fingerprint in `lanternwall status`, and for a fresh federation.toml")
 	}
@@ -51,7 +51,7 @@ func Apply(out io.Writer, home string, f *federation.Federation, fingerprint str
 	return card, Describe(out, f, nil)
 }
 
-// An ChangeRequest is a change as an operator asks for it. What is left zero stays as it is.
+// A ChangeRequest is a change as an operator asks for it. A zero field changes nothing.
 type ChangeRequest struct {
 	Seat        int
 	Card        string // the path of the newcomer's card
@@ -60,15 +60,15 @@ type ChangeRequest struct {
 	MinCrowd    int
 }
 
-func (a ChangeRequest) change(fed *federation.Federation) (c federation.Change, err error) {
-	c = federation.Change{Seat: a.Seat, Period: cmp.Or(a.Period, fed.Period), MinCrowd: cmp.Or(a.MinCrowd, fed.MinCrowd)}
-	if a.Seat == 0 {
+func (req ChangeRequest) change(fed *federation.Federation) (c federation.Change, err error) {
+	c = federation.Change{Seat: req.Seat, Period: cmp.Or(req.Period, fed.Period), MinCrowd: cmp.Or(req.MinCrowd, fed.MinCrowd)}
+	if req.Seat == 0 {
 		return c, nil
 	}
-	if c.Card, err = server.ReadFile(a.Card, federation.ParseServer, "give the card.toml that the newcomer's `lanternwall init` made"); err != nil {
+	if c.Card, err = server.ReadFile(req.Card, federation.ParseServer, "give the card.toml that the newcomer's `lanternwall init` made"); err != nil {
 		return c, err
 	}
-	if !sameDigits(a.Fingerprint, c.Card.Fingerprint()) {
+	if !sameDigits(req.Fingerprint, c.Card.Fingerprint()) {
 		return c, errors.New("this card does not have that fingerprint: check for a typing slip, and if there is none, tell the newcomer and do not vote")
 	}
 	return c, nil
@@ -76,7 +76,7 @@ func (a ChangeRequest) change(fed *federation.Federation) (c federation.Change, 
 
 // VoteForChange casts the vote of the server that runs from home for a change of servers or rules.
 // It waits until the log has the vote, and returns a sentence on where the change stands.
-func VoteForChange(ctx context.Context, home string, a ChangeRequest) (string, error) {
+func VoteForChange(ctx context.Context, home string, req ChangeRequest) (string, error) {
 	v, err := findVoter(ctx, home)
 	if err != nil {
 		return "", err
@@ -85,7 +85,7 @@ func VoteForChange(ctx context.Context, home string, a ChangeRequest) (string, e
 	if v.status.EraFingerprint != fed.EraFingerprint() {
 		return "", errors.New("the server is in another era than its federation.toml: vote again in a minute, and if this lasts, replace that file with the one that the server publishes")
 	}
-	change, err := a.change(fed)
+	change, err := req.change(fed)
 	if err != nil {
 		return "", err
 	}
@@ -96,18 +96,18 @@ func VoteForChange(ctx context.Context, home string, a ChangeRequest) (string, e
 		return "", err
 	}
 	vote, wanted := ledger.ChangeVote{Change: change, Expires: v.expiry()}, server.StatusOf(change)
-	return v.cast(ctx, vote, func(s *server.Status) (string, bool) { return changeStanding(s, wanted) })
+	return v.cast(ctx, vote, func(s *server.Status) (string, bool) { return changeProgress(s, wanted) })
 }
 
-// changeStanding reports whether this server's vote is in the log or no longer needed.
-func changeStanding(s *server.Status, wanted server.ChangeStatus) (sentence string, in bool) {
+// changeProgress is the [progressFunc] of a vote for a change.
+func changeProgress(s *server.Status, wanted server.ChangeStatus) (sentence string, done bool) {
 	for _, c := range s.Changes {
-		switch alike := c.ID == wanted.ID; {
-		case c.First != 0 && alike:
+		switch same := c.ID == wanted.ID; {
+		case c.First != 0 && same:
 			return fmt.Sprintf("Carried: from round %d, %s.", c.First, describeChange(c)), true
 		case c.First != 0:
 			return fmt.Sprintf("Not counted: another change has carried (%s). Vote again once round %d is out.", describeChange(c), c.First), true
-		case alike && slices.Contains(c.Servers, s.Server):
+		case same && slices.Contains(c.Servers, s.Server):
 			return fmt.Sprintf("Voted that %s: %d of the %d votes it needs. Each lasts a week, and cannot be taken back.",
 				describeChange(c), len(c.Servers), federation.Quorum), true
 		}
@@ -129,8 +129,8 @@ func describeEras(w io.Writer, f *federation.Federation) {
 		return
 	}
 	fmt.Fprint(w, "\nERA\tFROM ROUND\tCHANGE\n")
-	for _, then := range f.Eras()[1:] {
-		fmt.Fprintf(w, "%d\t%d\t%s\n", then.Era(), then.LastSuccession().First, describeChange(server.StatusOf(then.LastSuccession().Change)))
+	for _, inEra := range f.Eras()[1:] {
+		fmt.Fprintf(w, "%d\t%d\t%s\n", inEra.Era(), inEra.LastSuccession().First, describeChange(server.StatusOf(inEra.LastSuccession().Change)))
 	}
 	fmt.Fprintf(w, "Fingerprint of era %d: %s\n", f.Era(), f.EraFingerprint())
 }

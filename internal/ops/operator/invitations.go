@@ -26,12 +26,12 @@ import (
 // servers, and believes what three of them say.
 
 const (
-	believed = federation.Faulty + 1
-	askWait  = 25 * time.Second // a server hangs up on a newsroom soon after
+	minAgreeing    = federation.Faulty + 1
+	requestTimeout = 25 * time.Second // a server hangs up on a newsroom soon after
 )
 
 var (
-	errTooFewAnswer = errors.New("too few servers gave the same answer: check the network, and run the same command again; if it lasts, fetch a fresh federation.toml")
+	errNoAgreement = errors.New("too few servers gave the same answer: check the network, and run the same command again; if it lasts, fetch a fresh federation.toml")
 
 	refusals = map[wire.Reason]error{
 		wire.NoQuota:           errors.New("the federation does not know this newsroom: ask its operators whether they have voted it in"),
@@ -40,11 +40,11 @@ var (
 	}
 )
 
-// A NewsroomClient is a newsroom's way to a running federation.
+// A NewsroomClient makes a newsroom's requests to a running federation.
 type NewsroomClient struct {
-	fed     *federation.Federation
-	key     ed25519.PrivateKey
-	printed int // the last serial, as far as the folder knows
+	fed         *federation.Federation
+	key         ed25519.PrivateKey
+	lastPrinted int // the last serial printed, as far as the folder knows
 }
 
 // OpenNewsroomClient reads the newsroom's folder. It connects to nothing.
@@ -54,23 +54,23 @@ func OpenNewsroomClient(home string, f *federation.Federation) (*NewsroomClient,
 	return &NewsroomClient{f, key, max(next-1, 0)}, err
 }
 
-// askAll has a conversation with each server. It returns the results of those that got to
-// the end, or the refusal that three gave.
-func askAll[T any](ctx context.Context, d *NewsroomClient, talk func(wire.Conn) (T, error)) (results []T, err error) {
-	ctx, cancel := context.WithTimeout(ctx, askWait)
+// requestAll runs exchange with each server. It returns the results of the exchanges that
+// succeeded, or the refusal that three servers gave.
+func requestAll[T any](ctx context.Context, c *NewsroomClient, exchange func(wire.Conn) (T, error)) (results []T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var mu sync.Mutex
-	var asking sync.WaitGroup
+	var requests sync.WaitGroup
 	failures := map[error]int{}
-	for _, card := range d.fed.Servers {
-		asking.Go(func() {
-			conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, d.key, card.Identity)
+	for _, card := range c.fed.Servers {
+		requests.Go(func() {
+			conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, c.key, card.Identity)
 			if err != nil {
 				return
 			}
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
-			result, err := talk(conn)
+			result, err := exchange(conn)
 			mu.Lock()
 			defer mu.Unlock()
 			if failures[err]++; err == nil {
@@ -78,44 +78,46 @@ func askAll[T any](ctx context.Context, d *NewsroomClient, talk func(wire.Conn) 
 			}
 		})
 	}
-	asking.Wait()
+	requests.Wait()
 	for _, refusal := range refusals {
-		if failures[refusal] >= believed {
+		if failures[refusal] >= minAgreeing {
 			return nil, refusal
 		}
 	}
-	if len(results) < believed {
-		return nil, errTooFewAnswer
+	if len(results) < minAgreeing {
+		return nil, errNoAgreement
 	}
 	return results, nil
 }
 
-// ask sends a request, and returns the reply. All its errors are errTooFewAnswer, or among the refusals.
-func ask[M wire.Message](conn wire.Conn, request wire.Message) (reply M, err error) {
-	for err = conn.Send(request); err == nil; {
+// request sends a request, and returns the reply. Every error is errNoAgreement, or one of
+// the refusals.
+func request[M wire.Message](conn wire.Conn, message wire.Message) (reply M, err error) {
+	for err = conn.Send(message); err == nil; {
 		var m wire.Message
 		m, err = conn.Receive(wire.Small + wire.MaxInvitationStates)
 		switch m := m.(type) {
 		case M:
 			return m, nil
 		case *wire.Refusal:
-			return reply, cmp.Or(refusals[m.Reason], errTooFewAnswer)
+			return reply, cmp.Or(refusals[m.Reason], errNoAgreement)
 		}
 	}
-	return reply, errTooFewAnswer
+	return reply, errNoAgreement
 }
 
-// fates returns what has become of some invitations, and the newsroom's standing.
-func (d *NewsroomClient) fates(ctx context.Context, span ledger.SerialRange) (*wire.InvitationStates, error) {
-	answers, err := askAll(ctx, d, func(conn wire.Conn) (*wire.InvitationStates, error) {
+// invitationStates returns what has become of some invitations, and the newsroom's quota
+// and suspension.
+func (c *NewsroomClient) invitationStates(ctx context.Context, serials ledger.SerialRange) (*wire.InvitationStates, error) {
+	replies, err := requestAll(ctx, c, func(conn wire.Conn) (*wire.InvitationStates, error) {
 		var all []federation.InvitationState
-		for first := span.First; ; first += wire.MaxInvitationStates {
-			count := min(span.Last+1-first, wire.MaxInvitationStates)
-			page, err := ask[*wire.InvitationStates](conn, &wire.WantInvitationStates{First: first, Count: count})
+		for first := serials.First; ; first += wire.MaxInvitationStates {
+			count := min(serials.Last+1-first, wire.MaxInvitationStates)
+			page, err := request[*wire.InvitationStates](conn, &wire.WantInvitationStates{First: first, Count: count})
 			if err != nil || len(page.States) != count {
-				return nil, cmp.Or(err, errTooFewAnswer)
+				return nil, cmp.Or(err, errNoAgreement)
 			}
-			if all = append(all, page.States...); first+count > span.Last {
+			if all = append(all, page.States...); first+count > serials.Last {
 				page.States = all
 				return page, nil
 			}
@@ -124,35 +126,37 @@ func (d *NewsroomClient) fates(ctx context.Context, span ledger.SerialRange) (*w
 	if err != nil {
 		return nil, err
 	}
-	return agree(answers)
+	return agreedStates(replies)
 }
 
-// agree returns the standing that three servers give, and for each invitation the furthest
-// fate that three do. An honest server that differs is a moment behind.
-func agree(answers []*wire.InvitationStates) (*wire.InvitationStates, error) {
-	three := func(says func(*wire.InvitationStates) bool) bool {
+// agreedStates returns the quota and suspension that three servers give, and for each invitation
+// the furthest state that three servers give. An honest server that differs is a moment behind.
+func agreedStates(replies []*wire.InvitationStates) (*wire.InvitationStates, error) {
+	enoughSay := func(says func(*wire.InvitationStates) bool) bool {
 		n := 0
-		for _, a := range answers {
+		for _, a := range replies {
 			if says(a) {
 				n++
 			}
 		}
-		return n >= believed
+		return n >= minAgreeing
 	}
-	i := slices.IndexFunc(answers, func(a *wire.InvitationStates) bool {
-		return three(func(b *wire.InvitationStates) bool { return a.Quota == b.Quota && a.Suspended == b.Suspended })
+	i := slices.IndexFunc(replies, func(a *wire.InvitationStates) bool {
+		return enoughSay(func(b *wire.InvitationStates) bool { return a.Quota == b.Quota && a.Suspended == b.Suspended })
 	})
 	if i < 0 {
-		return nil, errTooFewAnswer
+		return nil, errNoAgreement
 	}
-	agreed := &wire.InvitationStates{Quota: answers[i].Quota, Suspended: answers[i].Suspended}
-	furthestFirst := []federation.InvitationState{federation.InvitationRemoved, federation.InvitationUsed, federation.InvitationCancelled, federation.InvitationUnused}
-	for k := range answers[i].States {
+	agreed := &wire.InvitationStates{Quota: replies[i].Quota, Suspended: replies[i].Suspended}
+	furthestFirst := []federation.InvitationState{
+		federation.InvitationRemoved, federation.InvitationUsed, federation.InvitationCancelled, federation.InvitationUnused,
+	}
+	for k := range replies[i].States {
 		f := slices.IndexFunc(furthestFirst, func(f federation.InvitationState) bool {
-			return three(func(a *wire.InvitationStates) bool { return a.States[k] == f })
+			return enoughSay(func(a *wire.InvitationStates) bool { return a.States[k] == f })
 		})
 		if f < 0 {
-			return nil, errTooFewAnswer
+			return nil, errNoAgreement
 		}
 		agreed.States = append(agreed.States, furthestFirst[f])
 	}
@@ -160,46 +164,48 @@ func agree(answers []*wire.InvitationStates) (*wire.InvitationStates, error) {
 }
 
 // List prints what has become of every invitation that is printed, or within the quota.
-func (d *NewsroomClient) List(ctx context.Context, out io.Writer) error {
-	standing, err := d.fates(ctx, ledger.SerialRange{First: 1})
+func (c *NewsroomClient) List(ctx context.Context, out io.Writer) error {
+	states, err := c.invitationStates(ctx, ledger.SerialRange{First: 1})
 	if err != nil {
 		return err
 	}
-	if standing, err = d.fates(ctx, ledger.SerialRange{First: 1, Last: max(standing.Quota, d.printed)}); err != nil {
+	if states, err = c.invitationStates(ctx, ledger.SerialRange{First: 1, Last: max(states.Quota, c.lastPrinted)}); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "This newsroom has %s.\n", effect(ledger.NewsroomVote{Quota: standing.Quota, Suspended: standing.Suspended}))
-	return d.print(out, 1, standing)
+	fmt.Fprintf(out, "This newsroom has %s.\n", describeQuota(ledger.NewsroomVote{Quota: states.Quota, Suspended: states.Suspended}))
+	return c.print(out, 1, states)
 }
 
-// Cancel withdraws the unused invitations in a span for good, and prints what has become of each.
-func (d *NewsroomClient) Cancel(ctx context.Context, out io.Writer, span ledger.SerialRange) error {
-	request := &wire.Cancel{Cancellation: federation.NewCancellation(d.fed, d.key, span.First, span.Last)}
-	if _, err := askAll(ctx, d, func(conn wire.Conn) (*wire.Done, error) { return ask[*wire.Done](conn, request) }); err != nil {
+// Cancel withdraws the unused invitations in a range for good, and prints what has become of each.
+func (c *NewsroomClient) Cancel(ctx context.Context, out io.Writer, serials ledger.SerialRange) error {
+	cancel := &wire.Cancel{Cancellation: federation.NewCancellation(c.fed, c.key, serials.First, serials.Last)}
+	exchange := func(conn wire.Conn) (*wire.Done, error) { return request[*wire.Done](conn, cancel) }
+	if _, err := requestAll(ctx, c, exchange); err != nil {
 		return err
 	}
-	after, err := d.fates(ctx, span)
+	after, err := c.invitationStates(ctx, serials)
 	if err != nil {
 		return err
 	}
-	if err := d.print(out, span.First, after); err != nil || span.First != span.Last || after.States[0] != federation.InvitationUsed {
+	err = c.print(out, serials.First, after)
+	if err != nil || serials.First != serials.Last || after.States[0] != federation.InvitationUsed {
 		return err
 	}
-	return fmt.Errorf("invitation %d was used before it could be cancelled: to remove its member, ask five operators to run `lanternwall vote remove`", span.First)
+	return fmt.Errorf("invitation %d was used before it could be cancelled: to remove its member, ask five operators to run `lanternwall vote remove`", serials.First)
 }
 
-// print writes a line for each run of invitations that are alike.
-func (d *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationStates) error {
+// print writes a line for each run of invitations in the same state.
+func (c *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationStates) error {
 	type run struct {
 		ledger.SerialRange
 		state string
 	}
 	var runs []run
-	for i, fate := range f.States {
-		serial, state := first+i, fate.String()
+	for i, invitationState := range f.States {
+		serial, state := first+i, invitationState.String()
 		switch {
-		case fate != federation.InvitationUnused:
-		case serial > d.printed:
+		case invitationState != federation.InvitationUnused:
+		case serial > c.lastPrinted:
 			state = "not printed"
 		case serial > f.Quota:
 			state = "unused, and beyond the quota"
@@ -210,7 +216,7 @@ func (d *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationState
 		runs[len(runs)-1].Last = serial
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	table(w, "INVITATIONS\tSTATE", runs, func(r run) string {
+	printTable(w, "INVITATIONS\tSTATE", runs, func(r run) string {
 		if r.First == r.Last {
 			return fmt.Sprintf("%d\t%s", r.First, r.state)
 		}
@@ -220,9 +226,9 @@ func (d *NewsroomClient) print(out io.Writer, first int, f *wire.InvitationState
 }
 
 // ParseSerials reads a serial number, a range like 20-29, or one of this newsroom's invitations.
-func (d *NewsroomClient) ParseSerials(text string) (ledger.SerialRange, error) {
+func (c *NewsroomClient) ParseSerials(text string) (ledger.SerialRange, error) {
 	if invitation, err := federation.ParseInvitation(text); err == nil {
-		if !invitation.Newsroom.Equal(d.key.Public()) || invitation.Federation != d.fed.ID() {
+		if !invitation.Newsroom.Equal(c.key.Public()) || invitation.Federation != c.fed.ID() {
 			return ledger.SerialRange{}, errors.New("that invitation is of another newsroom or federation: check --home and --federation")
 		}
 		text = strconv.Itoa(int(invitation.Serial))

@@ -15,8 +15,8 @@ import (
 )
 
 // Move signs new addresses for the server in home, puts them in its card and its
-// federation file, and writes what has changed to out. What to leaves out stays
-// as it was. The server announces them when it next starts.
+// federation file, and writes what has changed to out. The zero fields of to
+// change nothing. The server announces the addresses when it next starts.
 func Move(out io.Writer, home string, to Site, now time.Time) error {
 	config, err := server.Load(home)
 	if err != nil {
@@ -49,7 +49,7 @@ func siteOf(a federation.Addresses) (s Site) {
 	var port string
 	s.Host, port, _ = net.SplitHostPort(a.ClientAddress)
 	s.Port, _ = strconv.Atoi(port)
-	if a.URL != "http://"+s.at(s.Host, 3) {
+	if a.URL != "http://"+s.address(s.Host, 3) {
 		s.URL = a.URL
 	}
 	return s

@@ -31,7 +31,7 @@ func InitNewsroom(home, name string) (federation.Newsroom, error) {
 	if err := n.Validate(); err != nil {
 		return n, err
 	}
-	return n, create(home, n.Marshal(), func() error {
+	return n, createHome(home, n.Marshal(), func() error {
 		if err := writeSerial(home, 1); err != nil {
 			return err
 		}

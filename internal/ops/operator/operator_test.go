@@ -75,10 +75,10 @@ func TestAdvice(t *testing.T) {
 
 func TestAmbiguousNameIsRefused(t *testing.T) {
 	known := []ledger.Newsroom{newsroom("Gazette", 1), newsroom("Gazette", 2)}
-	if _, err := draft(known, "Gazette"); err == nil {
+	if _, err := draftNewsroomVote(known, "Gazette"); err == nil {
 		t.Error("picked one of two newsrooms")
 	}
-	if m, err := draft(known, KeyText(known[1].Key)); err != nil || m.Newsroom[0] != 2 || m.Version != 1 {
+	if m, err := draftNewsroomVote(known, KeyText(known[1].Key)); err != nil || m.Newsroom[0] != 2 || m.Version != 1 {
 		t.Errorf("by key: %+v, %v", m, err)
 	}
 }

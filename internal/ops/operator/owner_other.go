@@ -4,4 +4,4 @@ package operator
 
 import "io/fs"
 
-func ours(fs.FileInfo) bool { return true }
+func ownedByUser(fs.FileInfo) bool { return true }

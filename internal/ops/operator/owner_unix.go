@@ -8,5 +8,5 @@ import (
 	"syscall"
 )
 
-// ours reports whether a file belongs to the user who runs this program.
-func ours(info fs.FileInfo) bool { return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }
+// ownedByUser reports whether a file belongs to the user who runs this program.
+func ownedByUser(info fs.FileInfo) bool { return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }

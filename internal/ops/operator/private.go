@@ -34,15 +34,15 @@ func PrivatePortOf(home string) (PrivatePort, error) {
 	return PrivatePort(net.JoinHostPort(host, port)), nil
 }
 
-// direct ignores HTTP_PROXY: the private port is not for a proxy to see.
-var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 10 * time.Second}
+// directClient ignores HTTP_PROXY: the private port is not for a proxy to see.
+var directClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 10 * time.Second}
 
 func (p PrivatePort) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, "http://"+string(p)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, fmt.Errorf("%q is not an address: give a host and port, like 127.0.0.1:7405", p)
 	}
-	resp, err := direct.Do(req)
+	resp, err := directClient.Do(req)
 	if err == nil {
 		defer resp.Body.Close()
 		body, err = io.ReadAll(io.LimitReader(resp.Body, 4<<20))
@@ -58,7 +58,7 @@ func (p PrivatePort) call(ctx context.Context, method, path string, body []byte)
 	return body, nil
 }
 
-// Status asks the server how it is.
+// Status fetches the server's status.
 func (p PrivatePort) Status(ctx context.Context) (*server.Status, error) {
 	body, err := p.call(ctx, http.MethodGet, "/status", nil)
 	if err != nil {

@@ -11,18 +11,18 @@ import (
 )
 
 // VoteToRemove casts the vote of the server that runs from home, to remove the member who joined with
-// one of a newsroom's invitations. It waits until the log has the vote, and says where it stands.
+// one of a newsroom's invitations. It waits until the log has the vote, and says where the motion stands.
 func VoteToRemove(ctx context.Context, home, newsroom string, serial uint32) (string, error) {
 	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err
 	}
-	n, err := draft(v.status.Newsrooms, newsroom)
+	n, err := draftNewsroomVote(v.status.Newsrooms, newsroom)
 	if err != nil {
 		return "", err
 	}
 	same := func(r ledger.Removal) bool { return r.Newsroom.Equal(n.Newsroom) && r.Serial == serial }
-	standing := func(s *server.Status) (sentence string, in bool) {
+	progress := func(s *server.Status) (sentence string, done bool) {
 		if slices.ContainsFunc(s.Removed, same) {
 			return fmt.Sprintf("Carried: the member who joined with invitation %d of %s is removed for good.", serial, n.Name), true
 		}
@@ -34,5 +34,5 @@ func VoteToRemove(ctx context.Context, home, newsroom string, serial uint32) (st
 			serial, n.Name, len(s.Removals[i].Servers), federation.Quorum), true
 	}
 	vote := ledger.RemovalVote{Newsroom: [32]byte(n.Newsroom), Serial: serial, Expires: v.expiry()}
-	return v.cast(ctx, vote, standing)
+	return v.cast(ctx, vote, progress)
 }

@@ -15,18 +15,18 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
-// A peer lags if it is further behind than this. Reports of both are a little
+// A peer lags if it is further behind than this many blocks or rounds. Both reports are a little
 // stale even when all is well.
 const (
 	lagBlocks = 50
 	lagRounds = 2
 )
 
-// latestRemovals is how many that have carried are printed. The JSON has all.
-const latestRemovals = 5
+// maxRemovalsShown is how many removals that have carried are printed. The JSON has them all.
+const maxRemovalsShown = 5
 
-// overdue is how long after its deadline an unpublished round is worth a word.
-const overdue = time.Minute
+// overdueAfter is how long after its deadline an unpublished round gets advice.
+const overdueAfter = time.Minute
 
 // A Report is a server's status, and what its operator should do about it.
 type Report struct {
@@ -90,7 +90,7 @@ func (r *Report) assessSelf() {
 		r.advise("The servers are connected but agree on nothing. Compare `lanternwall status` with the others, and check every clock.")
 	case r.State == server.Repairing:
 		r.advise("This server takes part, but is still repairing rounds that began before it started. Until it is serving, no other should be rebuilt.")
-	case len(r.Rounds) > 0 && r.Rounds[0].Stage != server.Stuck && !r.Rounds[0].Deadline.IsZero() && r.Time.Sub(r.Rounds[0].Deadline) > overdue:
+	case len(r.Rounds) > 0 && r.Rounds[0].Stage != server.Stuck && !r.Rounds[0].Deadline.IsZero() && r.Time.Sub(r.Rounds[0].Deadline) > overdueAfter:
 		r.advise("Round %d is still %s, %v after its deadline. Check this machine's clock, then compare with the others.",
 			r.Rounds[0].Number, r.Rounds[0].Stage, r.Time.Sub(r.Rounds[0].Deadline).Round(time.Second))
 	}
@@ -112,7 +112,7 @@ func (r *Report) assessPeers() {
 		} else if len(p.Lies) > 0 {
 			r.advise("Server %d (%s) has lied. Keep your log, ask the other operators whether they saw it too, then tell its organisation.", p.Server, p.Name)
 		}
-		if r.condition(p) != "ok" {
+		if r.peerCondition(p) != "ok" {
 			faulty++
 		}
 	}
@@ -125,7 +125,7 @@ func (r *Report) lags(p server.PeerStatus) bool {
 	return p.Height+lagBlocks < r.Tip || p.Published+lagRounds < r.NextRound
 }
 
-func (r *Report) condition(p server.PeerStatus) string {
+func (r *Report) peerCondition(p server.PeerStatus) string {
 	var words []string
 	if !p.Connected {
 		words = append(words, "unreachable")
@@ -144,54 +144,56 @@ func (r *Report) condition(p server.PeerStatus) string {
 // Print writes the report for a person.
 func (r *Report) Print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\nVersion: %s\n", r.Server, r.Federation, r.State, r.Fingerprint, build(r.Build))
+	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\nVersion: %s\n", r.Server, r.Federation, r.State, r.Fingerprint, printableVersion(r.Build))
 	if r.Era > 0 {
 		fmt.Fprintf(w, "Fingerprint of era %d: %s\n", r.Era, r.EraFingerprint)
 	}
 	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled, %d expired.\n",
 		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled, r.Away)
-	table(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
-		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d", round.Number, round.Stage, relative(round.Deadline, r.Time), round.Capacity, round.Admitted)
+	printTable(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
+		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d", round.Number, round.Stage, relativeTime(round.Deadline, r.Time), round.Capacity, round.Admitted)
 	})
-	table(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p server.PeerStatus) string {
-		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s", p.Server, p.Name, p.Height, p.Published, r.condition(p), build(p.Build))
+	printTable(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p server.PeerStatus) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s", p.Server, p.Name, p.Height, p.Published, r.peerCondition(p), printableVersion(p.Build))
 	})
-	table(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n ledger.Newsroom) string {
+	printTable(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n ledger.Newsroom) string {
 		standing := "active"
 		if n.Suspended {
 			standing = "suspended"
 		}
 		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s\t%s", n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(n.Cancelled.String(), "none"))
 	})
-	table(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.NewsroomMotion) string {
-		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, effect(p.NewsroomVote), p.Servers, KeyText(p.Newsroom))
+	printTable(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.NewsroomMotion) string {
+		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, describeQuota(p.NewsroomVote), p.Servers, KeyText(p.Newsroom))
 	})
-	table(w, "REMOVAL FROM\tINVITATION\tVOTES OF\tKEY", slices.Concat(r.Removed[max(len(r.Removed)-latestRemovals, 0):], r.Removals), func(p ledger.Removal) string {
+	removals := slices.Concat(r.Removed[max(len(r.Removed)-maxRemovalsShown, 0):], r.Removals)
+	printTable(w, "REMOVAL FROM\tINVITATION\tVOTES OF\tKEY", removals, func(p ledger.Removal) string {
 		votes := fmt.Sprint(p.Servers)
 		if p.Servers == nil {
 			votes = fmt.Sprintf("carried in round %d", p.Round)
 		}
 		return fmt.Sprintf("%s\t%d\t%s\t%s", p.Name, p.Serial, votes, KeyText(p.Newsroom))
 	})
-	table(w, "CHANGE\tVOTES OF\tCARD", r.Changes, func(c server.ChangeStatus) string {
+	printTable(w, "CHANGE\tVOTES OF\tCARD", r.Changes, func(c server.ChangeStatus) string {
 		votes := fmt.Sprint(c.Servers)
 		if c.First != 0 {
 			votes = "carried"
 		}
 		return fmt.Sprintf("%s\t%s\t%s", describeChange(c), votes, cmp.Or(c.Card, "none"))
 	})
-	table(w, "SERVER\tLACKS, OF ROUND\tPOST\tBY ITS OWN WORD", r.gapRows(), func(row string) string { return row })
-	table(w, "WHAT TO DO", r.Advice, func(advice string) string { return "- " + advice })
+	printTable(w, "SERVER\tLACKS, OF ROUND\tPOST\tBY ITS OWN WORD", r.missingTextRows(), func(row string) string { return row })
+	printTable(w, "WHAT TO DO", r.Advice, func(advice string) string { return "- " + advice })
 	if len(r.Advice) == 0 {
 		fmt.Fprint(w, "\nAll is well.\n")
 	}
 	return w.Flush()
 }
 
-// build makes a version safe to print. A peer chooses its own, so it comes last in its row.
-func build(version string) string { return cmp.Or(plain.Text(version), "unknown") }
+// printableVersion makes a version safe to print. A peer chooses its own version string, so that
+// string comes last in its row.
+func printableVersion(version string) string { return cmp.Or(plain.Text(version), "unknown") }
 
-func table[T any](w io.Writer, head string, rows []T, format func(T) string) {
+func printTable[T any](w io.Writer, head string, rows []T, format func(T) string) {
 	if len(rows) > 0 {
 		fmt.Fprintf(w, "\n%s\n", head)
 	}
@@ -200,7 +202,7 @@ func table[T any](w io.Writer, head string, rows []T, format func(T) string) {
 	}
 }
 
-func relative(t, now time.Time) string {
+func relativeTime(t, now time.Time) string {
 	switch {
 	case t.IsZero():
 		return "none"

@@ -11,21 +11,21 @@ import (
 )
 
 // VoteToVoid casts the vote of the server that runs from home, to end a stuck round without its
-// posts. It waits until the log has the vote, and says where it stands.
+// posts. It waits until the log has the vote, and says where the motion stands.
 func VoteToVoid(ctx context.Context, home string, number uint64) (string, error) {
 	v, err := findReadyVoter(ctx, home)
 	if err != nil {
 		return "", err
 	}
-	standing := func(s *server.Status) (sentence string, in bool) { return voidStanding(s, number) }
-	if _, in := standing(v.status); !in && roundOf(v.status, number).Stage != server.Stuck {
+	progress := func(s *server.Status) (sentence string, done bool) { return voidProgress(s, number) }
+	if _, done := progress(v.status); !done && roundOf(v.status, number).Stage != server.Stuck {
 		return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
 	}
-	return v.cast(ctx, ledger.VoidVote{Round: number}, standing)
+	return v.cast(ctx, ledger.VoidVote{Round: number}, progress)
 }
 
-// voidStanding reports whether this server's vote is in the log, or no longer needed.
-func voidStanding(s *server.Status, number uint64) (sentence string, in bool) {
+// voidProgress is the [progressFunc] of a vote to void a round.
+func voidProgress(s *server.Status, number uint64) (sentence string, done bool) {
 	switch round := roundOf(s, number); {
 	case number < s.NextRound:
 		return fmt.Sprintf("Round %d has ended. The bulletin shows whether it was voided or published.", number), true

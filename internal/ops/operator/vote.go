@@ -19,7 +19,7 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 	if err != nil {
 		return "", err
 	}
-	motion, err := draft(v.status.Newsrooms, newsroom)
+	motion, err := draftNewsroomVote(v.status.Newsrooms, newsroom)
 	if err != nil {
 		return "", err
 	}
@@ -28,19 +28,19 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 		return "", fmt.Errorf("the quota must be from 0 to %d", federation.MaxQuota)
 	}
 	if motion.SameMotion(before) {
-		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, effect(motion)), nil
+		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, describeQuota(motion)), nil
 	}
 	motion.Expires = v.expiry()
-	return v.cast(ctx, motion, func(s *server.Status) (string, bool) { return standing(s, motion) })
+	return v.cast(ctx, motion, func(s *server.Status) (string, bool) { return newsroomProgress(s, motion) })
 }
 
-// draft returns the next motion on a newsroom, with nothing changed. A name is
+// draftNewsroomVote returns the next motion on a newsroom, with nothing changed. A name is
 // never looked up among pending motions: any one server can put a name there,
 // with a key of its own.
-func draft(known []ledger.Newsroom, which string) (ledger.NewsroomVote, error) {
-	found := slices.DeleteFunc(slices.Clone(known), func(n ledger.Newsroom) bool { return n.Name != which && KeyText(n.Key) != which })
-	if _, err := os.Stat(which); len(found) == 0 && err == nil {
-		card, err := server.ReadFile(which, federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
+func draftNewsroomVote(known []ledger.Newsroom, nameOrPath string) (ledger.NewsroomVote, error) {
+	found := slices.DeleteFunc(slices.Clone(known), func(n ledger.Newsroom) bool { return n.Name != nameOrPath && KeyText(n.Key) != nameOrPath })
+	if _, err := os.Stat(nameOrPath); len(found) == 0 && err == nil {
+		card, err := server.ReadFile(nameOrPath, federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return ledger.NewsroomVote{}, err
 		}
@@ -51,47 +51,47 @@ func draft(known []ledger.Newsroom, which string) (ledger.NewsroomVote, error) {
 	}
 	switch len(found) {
 	case 0:
-		return ledger.NewsroomVote{}, fmt.Errorf("no newsroom is called %q: give a name from `lanternwall status`, or the path of a new one's card", which)
+		return ledger.NewsroomVote{}, fmt.Errorf("no newsroom is called %q: give a name from `lanternwall status`, or the path of a new one's card", nameOrPath)
 	case 1:
 		n := found[0]
 		return ledger.NewsroomVote{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: n.Suspended, Version: n.Version + 1}, nil
 	}
-	return ledger.NewsroomVote{}, fmt.Errorf("%d newsrooms are called %q: give the key or the card of the one you mean", len(found), which)
+	return ledger.NewsroomVote{}, fmt.Errorf("%d newsrooms are called %q: give the key or the card of the one you mean", len(found), nameOrPath)
 }
 
-// standing reports whether this server's vote is in the log or no longer needed.
-func standing(s *server.Status, m ledger.NewsroomVote) (sentence string, in bool) {
-	var after ledger.Serials // what would be cancelled, once the motion carried
+// newsroomProgress is the [progressFunc] of a vote on a newsroom.
+func newsroomProgress(s *server.Status, m ledger.NewsroomVote) (sentence string, done bool) {
+	var cancelledAfter ledger.Serials // what would be cancelled once the motion carried
 	for _, n := range s.Newsrooms {
 		if !n.Key.Equal(m.Newsroom) {
 			continue
 		}
 		if n.Version < m.Version {
-			after = n.Cancelled.With(ledger.SerialRange{First: m.Quota + 1, Last: n.Quota})
+			cancelledAfter = n.Cancelled.With(ledger.SerialRange{First: m.Quota + 1, Last: n.Quota})
 			continue
 		}
 		if n.Quota != m.Quota || n.Suspended != m.Suspended {
 			return fmt.Sprintf("Another motion on %s carried first: see `lanternwall status`.", m.Name), true
 		}
-		return fmt.Sprintf("Carried: %s has %s.%s", m.Name, effect(m), cancelled("are", n.Cancelled)), true
+		return fmt.Sprintf("Carried: %s has %s.%s", m.Name, describeQuota(m), describeCancelled("are", n.Cancelled)), true
 	}
 	for _, p := range s.Motions {
 		if p.SameMotion(m) && slices.Contains(p.Servers, s.Server) {
 			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.%s",
-				m.Name, KeyText(m.Newsroom), effect(m), len(p.Servers), federation.Quorum, cancelled("would be", after)), true
+				m.Name, KeyText(m.Newsroom), describeQuota(m), len(p.Servers), federation.Quorum, describeCancelled("would be", cancelledAfter)), true
 		}
 	}
 	return "", false
 }
 
-func cancelled(verb string, serials ledger.Serials) string {
+func describeCancelled(verb string, serials ledger.Serials) string {
 	if len(serials) == 0 {
 		return ""
 	}
 	return fmt.Sprintf(" Its unused invitations numbered %s %s cancelled for good.", serials, verb)
 }
 
-func effect(m ledger.NewsroomVote) string {
+func describeQuota(m ledger.NewsroomVote) string {
 	if m.Suspended {
 		return fmt.Sprintf("a quota of %d, suspended", m.Quota)
 	}

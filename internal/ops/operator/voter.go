@@ -68,7 +68,7 @@ func (v voter) cast(ctx context.Context, vote ledger.Statement, progress progres
 			return "", err
 		}
 	}
-	_, isChange := vote.(ledger.ChangeVote) // the status of the next era no longer shows it
+	_, isChange := vote.(ledger.ChangeVote) // the status of the next era no longer shows a change
 	for deadline := time.Now().Add(voteTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		status, err := v.private.Status(ctx)
 		if err != nil || isChange && status.Era != v.status.Era {
