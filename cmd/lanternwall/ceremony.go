@@ -13,16 +13,18 @@ import (
 func ceremonyCommand() *cobra.Command {
 	return groupCommand("ceremony", "Found a federation over the network, with six other operators",
 		openCommand(), joinCeremonyCommand(),
-		addressCommand("status ADDRESS", "Show who has joined a ceremony, and who has confirmed", func(cmd *cobra.Command, address ceremony.Address) error {
-			return ceremony.Status(cmd.Context(), cmd.OutOrStdout(), address)
-		}),
-		addressCommand("abort ADDRESS", "End a ceremony for everyone", func(cmd *cobra.Command, address ceremony.Address) error {
-			if err := ceremony.Abort(cmd.Context(), address); err != nil {
+		addressCommand("status ADDRESS", "Show who has joined a ceremony, and who has confirmed",
+			func(cmd *cobra.Command, address ceremony.Address) error {
+				return ceremony.Status(cmd.Context(), cmd.OutOrStdout(), address)
+			}),
+		addressCommand("abort ADDRESS", "End a ceremony for everyone",
+			func(cmd *cobra.Command, address ceremony.Address) error {
+				if err := ceremony.Abort(cmd.Context(), address); err != nil {
+					return err
+				}
+				_, err := fmt.Fprintln(cmd.OutOrStdout(), "The ceremony is over, and no operator's folder has changed.")
 				return err
-			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), "The ceremony is over, and no operator's folder has changed.")
-			return err
-		}))
+			}))
 }
 
 func openCommand() *cobra.Command {
@@ -53,9 +55,10 @@ Ctrl-C ends the ceremony for everyone.`,
 
 func joinCeremonyCommand() *cobra.Command {
 	var home *string
-	cmd := addressCommand("join ADDRESS --home DIR", "Take a seat in the ceremony that another operator has opened", func(cmd *cobra.Command, address ceremony.Address) error {
-		return ceremony.Join(cmd.Context(), terminalOperator(cmd, *home), address)
-	})
+	cmd := addressCommand("join ADDRESS --home DIR", "Take a seat in the ceremony that another operator has opened",
+		func(cmd *cobra.Command, address ceremony.Address) error {
+			return ceremony.Join(cmd.Context(), terminalOperator(cmd, *home), address)
+		})
 	home = folderFlag(cmd, "the server's")
 	return cmd
 }

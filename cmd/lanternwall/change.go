@@ -48,15 +48,18 @@ or two. The server must be running: the vote is signed with its key, and sent th
 
 func replaceCommand() *cobra.Command {
 	var a operator.ChangeRequest
-	cmd := changeCommand("replace SEAT CARD --fingerprint DIGITS", "Give one of the seven seats to another server, or to new keys", &a)
+	cmd := changeCommand("replace SEAT CARD --fingerprint DIGITS",
+		"Give one of the seven seats to another server, or to new keys", &a)
 	cmd.Example = `  lanternwall vote replace 4 newcomer.toml --fingerprint "1f0c 77a2 ..."`
 	cmd.Args = exactArgs(2)
-	cmd.Flags().StringVar(&a.Fingerprint, "fingerprint", "", "the card's 64 `DIGITS`, as the newcomer has read them to you")
+	cmd.Flags().StringVar(&a.Fingerprint, "fingerprint", "",
+		"the card's 64 `DIGITS`, as the newcomer has read them to you")
 	cmd.MarkFlagRequired("fingerprint")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		a.Card = args[1]
 		if a.Seat, _ = strconv.Atoi(args[0]); a.Seat < 1 || a.Seat > federation.Size {
-			return fmt.Errorf("%q is not a seat: give the departing server's number, from 1 to %d", args[0], federation.Size)
+			return fmt.Errorf("%q is not a seat: give the departing server's number, from 1 to %d",
+				args[0], federation.Size)
 		}
 		return nil
 	}
@@ -64,7 +67,8 @@ func replaceCommand() *cobra.Command {
 }
 
 func rulesCommand() *cobra.Command {
-	cmd := changeCommand("rules [--period TIME] [--min-crowd N]", "Change the period or the minimum crowd", new(operator.ChangeRequest))
+	cmd := changeCommand("rules [--period TIME] [--min-crowd N]", "Change the period or the minimum crowd",
+		new(operator.ChangeRequest))
 	cmd.MarkFlagsOneRequired("period", "min-crowd")
 	return cmd
 }
@@ -73,7 +77,8 @@ func changeCommand(use, short string, a *operator.ChangeRequest) *cobra.Command 
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + "." + changeHelp, Args: cobra.NoArgs}
 	home := folderFlag(cmd, "the server's")
 	cmd.Flags().DurationVar(&a.Period, "period", 0, "the new time between rounds (default: as before)")
-	cmd.Flags().IntVar(&a.MinCrowd, "min-crowd", 0, "the new least crowd for which a round is opened (default: as before)")
+	cmd.Flags().IntVar(&a.MinCrowd, "min-crowd", 0,
+		"the new least crowd for which a round is opened (default: as before)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		result, err := operator.VoteForChange(cmd.Context(), *home, *a)
 		if err == nil {

@@ -30,7 +30,8 @@ client's folder is DIR/client.`,
 	cmd.Flags().StringVar(&o.Dir, "dir", "demo", "keep the demo's files in `DIR`")
 	cmd.Flags().DurationVar(&o.Period, "period", 5*time.Second, "time between rounds")
 	cmd.Flags().IntVar(&o.Crowd, "crowd", 24, "number of cover clients")
-	cmd.Flags().StringVar((*string)(&o.Tables), "tables", string(federation.DefaultTables), "the `KIND` of table that clients send: factored or whole")
+	cmd.Flags().StringVar((*string)(&o.Tables), "tables", string(federation.DefaultTables),
+		"the `KIND` of table that clients send: factored or whole")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.Program, err = os.Executable(); err != nil {
 			return err

@@ -54,11 +54,15 @@ func rulesFlags(cmd *cobra.Command) func() (federation.Federation, error) {
 	flags.StringVar(&rules.Name, "name", "", "the bulletin's `NAME`")
 	flags.IntVar(&rules.MinCrowd, "min-crowd", 0, "the fewest participants for which a round may be opened")
 	flags.DurationVar(&rules.Period, "period", 30*time.Second, "the time between rounds")
-	flags.DurationVar(&rules.Absence, "absence", 0, "how long a member may be away before it expires and must rejoin (default 2160h, 90 days)")
-	flags.StringVar((*string)(&rules.Tables), "tables", string(federation.DefaultTables), "the `KIND` of table that clients send: factored or whole")
+	flags.DurationVar(&rules.Absence, "absence", 0,
+		"how long a member may be away before it expires and must rejoin (default 2160h, 90 days)")
+	flags.StringVar((*string)(&rules.Tables), "tables", string(federation.DefaultTables),
+		"the `KIND` of table that clients send: factored or whole")
 	flags.IntVar(&rules.Capacity, "capacity", 1000, "the posts that a round is sized for")
-	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0, "the least that a whole table shrinks to (default: the capacity)")
-	flags.IntVar(&rules.Ceiling, "ceiling", 0, "the most that a whole table grows to (default: twice the capacity, but not beyond 1000)")
+	flags.IntVar(&rules.QuietCapacity, "quiet-capacity", 0,
+		"the least that a whole table shrinks to (default: the capacity)")
+	flags.IntVar(&rules.Ceiling, "ceiling", 0,
+		"the most that a whole table grows to (default: twice the capacity, but not beyond 1000)")
 	flags.StringArrayVar(&newsrooms, "newsroom", nil, "a founding newsroom, as `CARD=QUOTA`; may be repeated")
 	cmd.MarkFlagRequired("name")
 	cmd.MarkFlagRequired("min-crowd")
@@ -111,7 +115,8 @@ differ from the file already installed. Of two versions it keeps the newer.`,
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nThis is server %d of %s. Start it, or restart it, with: lanternwall server --home %s\n", n, fed.Name, *home)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nThis is server %d of %s. Start it, or restart it, with: lanternwall server --home %s\n",
+			n, fed.Name, *home)
 		return err
 	}
 	return cmd

@@ -28,10 +28,14 @@ With --https the bulletin is on port 443 instead.`,
 	cmd.Flags().StringVar(&site.Name, "name", "", "your `ORGANISATION`, as readers will see it")
 	cmd.Flags().StringVar(&site.Host, "host", "", "the `HOST` name or address at which others reach this server")
 	cmd.Flags().IntVar(&site.Port, "port", 7401, "the first of its five ports")
-	cmd.Flags().StringVar(&site.URL, "url", "", "the bulletin's public `URL`, if a proxy serves it (default http://HOST:PORT+3, or https://HOST)")
-	cmd.Flags().BoolVar(&site.HTTPS, "https", false, "serve the bulletin over HTTPS, and agree to the terms of the authority that certifies it")
-	cmd.Flags().StringVar(&site.Authority, "authority", "", "the `URL` of that authority's ACME directory (default: Let's Encrypt)")
-	cmd.Flags().StringVar(&site.Contact, "contact", "", "the `ADDRESS` at which readers can report an unlawful post (default: your name alone)")
+	cmd.Flags().StringVar(&site.URL, "url", "",
+		"the bulletin's public `URL`, if a proxy serves it (default http://HOST:PORT+3, or https://HOST)")
+	cmd.Flags().BoolVar(&site.HTTPS, "https", false,
+		"serve the bulletin over HTTPS, and agree to the terms of the authority that certifies it")
+	cmd.Flags().StringVar(&site.Authority, "authority", "",
+		"the `URL` of that authority's ACME directory (default: Let's Encrypt)")
+	cmd.Flags().StringVar(&site.Contact, "contact", "",
+		"the `ADDRESS` at which readers can report an unlawful post (default: your name alone)")
 	cmd.MarkFlagRequired("name")
 	cmd.MarkFlagRequired("host")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -13,7 +13,8 @@ import (
 
 func main() {
 	root := cli.Root("To see it work on this machine, run: lanternwall demo", mirrorCommand())
-	cli.Group(root, "For operators and newsrooms:", initCommand(), ceremonyCommand(), federationCommand(), serve.Command(), statusCommand(), voteCommand(), withholdCommand(), newsroomCommand())
+	cli.Group(root, "For operators and newsrooms:", initCommand(), ceremonyCommand(), federationCommand(),
+		serve.Command(), statusCommand(), voteCommand(), withholdCommand(), newsroomCommand())
 	cli.Group(root, "To try it:", demoCommand())
 	cli.Main(root)
 }

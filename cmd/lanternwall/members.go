@@ -72,7 +72,8 @@ public, and cannot be undone. A round that has admitted the member keeps its pos
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		serial, err := strconv.ParseUint(args[1], 10, 32)
 		if err != nil {
-			return fmt.Errorf("%q is not an invitation's number: give a whole number, as in `lanternwall newsroom list`", args[1])
+			return fmt.Errorf("%q is not an invitation's number: give a whole number, as in `lanternwall newsroom list`",
+				args[1])
 		}
 		result, err := operator.VoteToRemove(cmd.Context(), *home, args[0], uint32(serial))
 		if err == nil {

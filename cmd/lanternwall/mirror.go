@@ -45,7 +45,8 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 			return fmt.Errorf("cannot serve the mirror (%w): choose another address with --listen", err)
 		}
 		defer listener.Close()
-		if m.Site = site; site.Contact == "" && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		m.Site = site
+		if site.Contact == "" && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 			return errors.New("a public mirror must say where to report an unlawful post: give an address with --contact")
 		}
 		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))

@@ -11,7 +11,8 @@ import (
 )
 
 func newsroomCommand() *cobra.Command {
-	return groupCommand("newsroom", "Make a newsroom's key, its invitations, and the client for browsers", newsroomInitCommand(), inviteCommand(), listCommand(), cancelCommand(), pageCommand())
+	return groupCommand("newsroom", "Make a newsroom's key, its invitations, and the client for browsers",
+		newsroomInitCommand(), inviteCommand(), listCommand(), cancelCommand(), pageCommand())
 }
 
 func newsroomInitCommand() *cobra.Command {
@@ -28,8 +29,10 @@ func newsroomInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Send %s to the operators and ask them for a quota. Keep the rest of the folder secret.\n"+
-			"They should check this key with you by voice: %s\n", filepath.Join(*home, operator.CardFile), operator.KeyText(n.Key))
+		_, err = fmt.Fprintf(cmd.OutOrStdout(),
+			"Send %s to the operators and ask them for a quota. Keep the rest of the folder secret.\n"+
+				"They should check this key with you by voice: %s\n",
+			filepath.Join(*home, operator.CardFile), operator.KeyText(n.Key))
 		return err
 	}
 	return cmd
@@ -50,7 +53,8 @@ With --page each is a link, which a source can open on a phone with nothing to i
 	home := folderFlag(cmd, "the newsroom's")
 	file := cmd.Flags().String("federation", "federation.toml", "the federation's `FILE`")
 	count := cmd.Flags().Int("count", 1, "how many to print")
-	from := cmd.Flags().Int("from", 0, "skip ahead to this `SERIAL`, after restoring the folder from a backup, or past cancelled ones")
+	from := cmd.Flags().Int("from", 0,
+		"skip ahead to this `SERIAL`, after restoring the folder from a backup, or past cancelled ones")
 	page := cmd.Flags().String("page", "", "print links to this `URL`, where you host the client for browsers")
 	codes := cmd.Flags().String("qr", "", "also write each link as a QR code, into `DIR`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -76,13 +80,15 @@ With --page each is a link, which a source can open on a phone with nothing to i
 				return err
 			}
 			if *codes != "" {
-				if err := operator.WriteQR(filepath.Join(*codes, fmt.Sprintf("%d.png", invitation.Serial)), text); err != nil {
+				path := filepath.Join(*codes, fmt.Sprintf("%d.png", invitation.Serial))
+				if err := operator.WriteQR(path, text); err != nil {
 					return err
 				}
 			}
 		}
 		last := invitations[len(invitations)-1].Serial
-		cmd.PrintErrf("Printed serials %d to %d for %s. They need a quota of at least %d.\n", invitations[0].Serial, last, fed.Name, last)
+		cmd.PrintErrf("Printed serials %d to %d for %s. They need a quota of at least %d.\n",
+			invitations[0].Serial, last, fed.Name, last)
 		return nil
 	}
 	return cmd

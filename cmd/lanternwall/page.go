@@ -44,8 +44,9 @@ See docs/browser.md.`,
 		if err := browser.NewSite(program, fed, newsroom, browser.Options{}).Write(*out); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Serve %s over HTTPS, under a host name of its own, with the headers in %s.\n"+
-			"The files' hashes are in %s.\nWrite it again whenever a server moves or is replaced.\n",
+		_, err = fmt.Fprintf(cmd.OutOrStdout(),
+			"Serve %s over HTTPS, under a host name of its own, with the headers in %s.\n"+
+				"The files' hashes are in %s.\nWrite it again whenever a server moves or is replaced.\n",
 			*out, filepath.Join(*out, browser.NginxFile), filepath.Join(*out, browser.ManifestFile))
 		return err
 	}

@@ -20,7 +20,8 @@ newsrooms and the motions on them. It exits with 0 only if this server is servin
 		Args: cobra.NoArgs,
 	}
 	home := folderFlag(cmd, "the server's")
-	address := cmd.Flags().String("address", "", "ask the private port at `HOST:PORT`, which needs no access to the folder")
+	address := cmd.Flags().String("address", "",
+		"ask the private port at `HOST:PORT`, which needs no access to the folder")
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
 	cmd.MarkFlagsMutuallyExclusive("home", "address")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

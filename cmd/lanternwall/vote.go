@@ -14,7 +14,8 @@ import (
 func voteCommand() *cobra.Command {
 	return groupCommand("vote", "Vote on a newsroom, a member, a server's seat, the rules or a stuck round",
 		replaceCommand(), rulesCommand(), removeCommand(), voidCommand(),
-		newsroomVoteCommand("quota NEWSROOM NUMBER", "Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
+		newsroomVoteCommand("quota NEWSROOM NUMBER",
+			"Let a newsroom use the invitations numbered 1 to NUMBER, unless they were cancelled", 2, nil),
 		newsroomVoteCommand("suspend NEWSROOM", "Admit none of a newsroom's clients, and enrol no more", 1, new(true)),
 		newsroomVoteCommand("resume NEWSROOM", "End a newsroom's suspension", 1, new(false)))
 }

@@ -61,7 +61,8 @@ func checkHost(host string) error {
 			meant = u.Hostname()
 		}
 	}
-	return fmt.Errorf("--host takes only a name or an IP address, not %q: write --host %s, and give any port with --port", host, meant)
+	return fmt.Errorf("--host takes only a name or an IP address, not %q: write --host %s, and give any port with --port",
+		host, meant)
 }
 
 func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addresses, error) {
@@ -72,8 +73,9 @@ func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addres
 		return federation.Addresses{}, errors.New("the port must be from 1 to 65531: the server uses it and the next four")
 	}
 	return key.Sign(federation.Addresses{
-		Version: version, ClientAddress: s.address(s.Host, 0), PeerAddress: s.address(s.Host, 1), OrderAddress: s.address(s.Host, 2),
-		URL: cmp.Or(strings.TrimSuffix(s.URL, "/"), "http://"+s.address(s.Host, 3)),
+		Version: version, ClientAddress: s.address(s.Host, 0), PeerAddress: s.address(s.Host, 1),
+		OrderAddress: s.address(s.Host, 2),
+		URL:          cmp.Or(strings.TrimSuffix(s.URL, "/"), "http://"+s.address(s.Host, 3)),
 	})
 }
 
@@ -102,7 +104,8 @@ func Init(home string, site Site) error {
 		bind = site.Host
 	}
 	settings := server.Settings{Contact: site.Contact, Listen: server.Listen{
-		Clients: site.address(bind, 0), Peers: site.address(bind, 1), Order: site.address(bind, 2), Web: site.address(bind, 3), Private: site.address("127.0.0.1", 4),
+		Clients: site.address(bind, 0), Peers: site.address(bind, 1), Order: site.address(bind, 2),
+		Web: site.address(bind, 3), Private: site.address("127.0.0.1", 4),
 	}}
 	if site.HTTPS {
 		u, err := url.Parse(card.URL)
@@ -125,7 +128,8 @@ func Init(home string, site Site) error {
 func createHome(home string, card []byte, writeRest func() error) error {
 	for _, name := range []string{server.KeyFile, newsroomKeyFile} {
 		if _, err := os.Lstat(filepath.Join(home, name)); err == nil {
-			return fmt.Errorf("%s already exists, and replacing it would lose it for good: choose another --home", filepath.Join(home, name))
+			return fmt.Errorf("%s already exists, and replacing it would lose it for good: choose another --home",
+				filepath.Join(home, name))
 		}
 	}
 	err := durable.MkdirAll(home)
@@ -145,11 +149,13 @@ func createHome(home string, card []byte, writeRest func() error) error {
 func Assemble(rules federation.Federation, paths []string) (*federation.Federation, error) {
 	var cards [federation.Size]federation.Server
 	if len(paths) != len(cards) {
-		return nil, fmt.Errorf("a federation needs the cards of %d servers, and you gave %d: name one card from each organisation", len(cards), len(paths))
+		return nil, fmt.Errorf("a federation needs the cards of %d servers, and you gave %d: name one card from each organisation",
+			len(cards), len(paths))
 	}
 	for i, path := range paths {
 		var err error
-		if cards[i], err = server.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made"); err != nil {
+		cards[i], err = server.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -163,7 +169,8 @@ func Found(rules federation.Federation, cards [federation.Size]federation.Server
 	for _, s := range cards {
 		for _, value := range []string{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL} {
 			if other, ok := seen[value]; ok {
-				return nil, fmt.Errorf("the cards of %q and %q both have %q: give one card from each organisation", other, s.Name, value)
+				return nil, fmt.Errorf("the cards of %q and %q both have %q: give one card from each organisation",
+					other, s.Name, value)
 			}
 			seen[value] = s.Name
 		}
@@ -183,7 +190,8 @@ func Newsrooms(args []string) (newsrooms []federation.Newsroom, err error) {
 		if cut < 0 || err != nil {
 			return nil, fmt.Errorf("%q is not a newsroom's card and quota: write it like gazette.toml=5000", arg)
 		}
-		n, err := server.ReadFile(arg[:cut], federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
+		n, err := server.ReadFile(arg[:cut], federation.ParseNewsroom,
+			"give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return nil, err
 		}
@@ -249,7 +257,8 @@ func Accept(out io.Writer, home string, f *federation.Federation, fingerprint st
 		return 0, err
 	}
 	if card.Name != f.Server(n).Name {
-		return 0, fmt.Errorf("the name of server %d differs from %s: have the file assembled again with that card", n, path)
+		return 0, fmt.Errorf("the name of server %d differs from %s: have the file assembled again with that card",
+			n, path)
 	}
 	if err := Save(filepath.Join(home, server.FederationFile), f); err != nil {
 		return 0, err
@@ -264,16 +273,20 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		return errors.New("the two files are of different federations: compare their fingerprints")
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n", plain.Text(f.Name), f.Period, f.MinCrowd)
+	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n",
+		plain.Text(f.Name), f.Period, f.MinCrowd)
 	fmt.Fprintf(w, "A member that is away for %v expires, and rejoins by itself.\n", f.MaxAbsence())
 	if f.Tables == federation.Whole {
-		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n", f.Capacity, f.QuietCapacity, f.Ceiling)
+		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n",
+			f.Capacity, f.QuietCapacity, f.Ceiling)
 	} else {
-		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with demand.\n", f.Capacity, federation.PostsPerWidth*f.LeastWidth())
+		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with demand.\n",
+			f.Capacity, federation.PostsPerWidth*f.LeastWidth())
 	}
 	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tORDER\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\n", i+1, plain.Text(s.Name), s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL, s.Version)
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\n",
+			i+1, plain.Text(s.Name), s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL, s.Version)
 	}
 	fmt.Fprintln(w, "Each server has signed its addresses.")
 	if earlier != nil {

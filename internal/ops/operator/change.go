@@ -26,7 +26,9 @@ func sameDigits(a, b string) bool {
 
 // Apply installs a running federation in a newcomer's home, whose server will then
 // wait for a seat. It returns the newcomer's card.
-func Apply(out io.Writer, home string, f *federation.Federation, fingerprint string) (card federation.Server, err error) {
+func Apply(
+	out io.Writer, home string, f *federation.Federation, fingerprint string,
+) (card federation.Server, err error) {
 	// The founding fingerprint would not do: retired keys could have signed later successions.
 	if !sameDigits(fingerprint, f.EraFingerprint()) {
 		return card, errors.New("this file's newest era does not have that fingerprint: ask an operator for the era's fingerprint in `lanternwall status`, and for a fresh federation.toml")
@@ -61,11 +63,14 @@ type ChangeRequest struct {
 }
 
 func (req ChangeRequest) change(fed *federation.Federation) (c federation.Change, err error) {
-	c = federation.Change{Seat: req.Seat, Period: cmp.Or(req.Period, fed.Period), MinCrowd: cmp.Or(req.MinCrowd, fed.MinCrowd)}
+	c = federation.Change{Seat: req.Seat, Period: cmp.Or(req.Period, fed.Period),
+		MinCrowd: cmp.Or(req.MinCrowd, fed.MinCrowd)}
 	if req.Seat == 0 {
 		return c, nil
 	}
-	if c.Card, err = server.ReadFile(req.Card, federation.ParseServer, "give the card.toml that the newcomer's `lanternwall init` made"); err != nil {
+	c.Card, err = server.ReadFile(req.Card, federation.ParseServer,
+		"give the card.toml that the newcomer's `lanternwall init` made")
+	if err != nil {
 		return c, err
 	}
 	if !sameDigits(req.Fingerprint, c.Card.Fingerprint()) {
@@ -106,7 +111,8 @@ func changeProgress(s *server.Status, wanted server.ChangeStatus) (sentence stri
 		case c.First != 0 && same:
 			return fmt.Sprintf("Carried: from round %d, %s.", c.First, describeChange(c)), true
 		case c.First != 0:
-			return fmt.Sprintf("Not counted: another change has carried (%s). Vote again once round %d is out.", describeChange(c), c.First), true
+			return fmt.Sprintf("Not counted: another change has carried (%s). Vote again once round %d is out.",
+				describeChange(c), c.First), true
 		case same && slices.Contains(c.Servers, s.Server):
 			return fmt.Sprintf("Voted that %s: %d of the %d votes it needs. Each lasts a week, and cannot be taken back.",
 				describeChange(c), len(c.Servers), federation.Quorum), true
@@ -130,7 +136,8 @@ func describeEras(w io.Writer, f *federation.Federation) {
 	}
 	fmt.Fprint(w, "\nERA\tFROM ROUND\tCHANGE\n")
 	for _, inEra := range f.Eras()[1:] {
-		fmt.Fprintf(w, "%d\t%d\t%s\n", inEra.Era(), inEra.LastSuccession().First, describeChange(server.StatusOf(inEra.LastSuccession().Change)))
+		fmt.Fprintf(w, "%d\t%d\t%s\n",
+			inEra.Era(), inEra.LastSuccession().First, describeChange(server.StatusOf(inEra.LastSuccession().Change)))
 	}
 	fmt.Fprintf(w, "Fingerprint of era %d: %s\n", f.Era(), f.EraFingerprint())
 }
@@ -140,7 +147,8 @@ func (r *Report) assessChanges() {
 		if c.First != 0 {
 			r.advise("A change has carried. Keep this server running: it goes on by itself at round %d.", c.First)
 		} else if !slices.Contains(c.Servers, r.Server) {
-			r.advise("A vote is open that %s. If you agree, and have checked any card with its owner, cast the same `lanternwall vote`.", describeChange(c))
+			r.advise("A vote is open that %s. If you agree, and have checked any card with its owner, cast the same `lanternwall vote`.",
+				describeChange(c))
 		}
 	}
 }

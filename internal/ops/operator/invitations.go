@@ -56,7 +56,9 @@ func OpenNewsroomClient(home string, f *federation.Federation) (*NewsroomClient,
 
 // requestAll runs exchange with each server. It returns the results of the exchanges that
 // succeeded, or the refusal that three servers gave.
-func requestAll[T any](ctx context.Context, c *NewsroomClient, exchange func(wire.Conn) (T, error)) (results []T, err error) {
+func requestAll[T any](
+	ctx context.Context, c *NewsroomClient, exchange func(wire.Conn) (T, error),
+) (results []T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -73,7 +75,8 @@ func requestAll[T any](ctx context.Context, c *NewsroomClient, exchange func(wir
 			result, err := exchange(conn)
 			mu.Lock()
 			defer mu.Unlock()
-			if failures[err]++; err == nil {
+			failures[err]++
+			if err == nil {
 				results = append(results, result)
 			}
 		})
@@ -108,7 +111,9 @@ func request[M wire.Message](conn wire.Conn, message wire.Message) (reply M, err
 
 // invitationStates returns what has become of some invitations, and the newsroom's quota
 // and suspension.
-func (c *NewsroomClient) invitationStates(ctx context.Context, serials ledger.SerialRange) (*wire.InvitationStates, error) {
+func (c *NewsroomClient) invitationStates(
+	ctx context.Context, serials ledger.SerialRange,
+) (*wire.InvitationStates, error) {
 	replies, err := requestAll(ctx, c, func(conn wire.Conn) (*wire.InvitationStates, error) {
 		var all []federation.InvitationState
 		for first := serials.First; ; first += wire.MaxInvitationStates {
@@ -117,7 +122,8 @@ func (c *NewsroomClient) invitationStates(ctx context.Context, serials ledger.Se
 			if err != nil || len(page.States) != count {
 				return nil, cmp.Or(err, errNoAgreement)
 			}
-			if all = append(all, page.States...); first+count > serials.Last {
+			all = append(all, page.States...)
+			if first+count > serials.Last {
 				page.States = all
 				return page, nil
 			}
@@ -142,14 +148,17 @@ func agreedStates(replies []*wire.InvitationStates) (*wire.InvitationStates, err
 		return n >= minAgreeing
 	}
 	i := slices.IndexFunc(replies, func(a *wire.InvitationStates) bool {
-		return enoughSay(func(b *wire.InvitationStates) bool { return a.Quota == b.Quota && a.Suspended == b.Suspended })
+		return enoughSay(func(b *wire.InvitationStates) bool {
+			return a.Quota == b.Quota && a.Suspended == b.Suspended
+		})
 	})
 	if i < 0 {
 		return nil, errNoAgreement
 	}
 	agreed := &wire.InvitationStates{Quota: replies[i].Quota, Suspended: replies[i].Suspended}
 	furthestFirst := []federation.InvitationState{
-		federation.InvitationRemoved, federation.InvitationUsed, federation.InvitationCancelled, federation.InvitationUnused,
+		federation.InvitationRemoved, federation.InvitationUsed,
+		federation.InvitationCancelled, federation.InvitationUnused,
 	}
 	for k := range replies[i].States {
 		f := slices.IndexFunc(furthestFirst, func(f federation.InvitationState) bool {
@@ -169,10 +178,12 @@ func (c *NewsroomClient) List(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if states, err = c.invitationStates(ctx, ledger.SerialRange{First: 1, Last: max(states.Quota, c.lastPrinted)}); err != nil {
+	states, err = c.invitationStates(ctx, ledger.SerialRange{First: 1, Last: max(states.Quota, c.lastPrinted)})
+	if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "This newsroom has %s.\n", describeQuota(ledger.NewsroomVote{Quota: states.Quota, Suspended: states.Suspended}))
+	fmt.Fprintf(out, "This newsroom has %s.\n",
+		describeQuota(ledger.NewsroomVote{Quota: states.Quota, Suspended: states.Suspended}))
 	return c.print(out, 1, states)
 }
 
@@ -191,7 +202,8 @@ func (c *NewsroomClient) Cancel(ctx context.Context, out io.Writer, serials ledg
 	if err != nil || serials.First != serials.Last || after.States[0] != federation.InvitationUsed {
 		return err
 	}
-	return fmt.Errorf("invitation %d was used before it could be cancelled: to remove its member, ask five operators to run `lanternwall vote remove`", serials.First)
+	return fmt.Errorf("invitation %d was used before it could be cancelled: to remove its member, ask five operators to run `lanternwall vote remove`",
+		serials.First)
 }
 
 // print writes a line for each run of invitations in the same state.

@@ -16,11 +16,16 @@ import (
 // Without HTTPS, anyone on the network could change the page and read a post.
 func CheckPage(page string) error {
 	u, err := url.Parse(page)
-	if err != nil || u.Host == "" || strings.ContainsAny(page, "# ") ||
-		u.Scheme != "https" && (u.Scheme != "http" || !slices.Contains([]string{"localhost", "127.0.0.1"}, u.Hostname())) {
+	if err != nil || u.Host == "" || strings.ContainsAny(page, "# ") || !isSecure(u) {
 		return errors.New("give --page as the address where you host the client for browsers, like https://join.example.org/")
 	}
 	return nil
+}
+
+// isSecure reports whether a URL uses HTTPS, or HTTP to this machine.
+func isSecure(u *url.URL) bool {
+	local := slices.Contains([]string{"localhost", "127.0.0.1"}, u.Hostname())
+	return u.Scheme == "https" || u.Scheme == "http" && local
 }
 
 // WriteQR writes a link as a QR code in a PNG file, which is as secret as the link.

@@ -75,7 +75,8 @@ func describeMoves(w io.Writer, before, after *federation.Federation) {
 		case s.Version > old.Version:
 			fmt.Fprintf(w, "\nServer %d (%s) has moved, from version %d to %d:\n", i+1, s.Name, old.Version, s.Version)
 		default:
-			fmt.Fprintf(w, "\nServer %d (%s) has version %d here, which does not replace the version %d that you have:\n", i+1, s.Name, s.Version, old.Version)
+			fmt.Fprintf(w, "\nServer %d (%s) has version %d here, which does not replace the version %d that you have:\n",
+				i+1, s.Name, s.Version, old.Version)
 		}
 		changed = true
 		for _, a := range [][3]string{

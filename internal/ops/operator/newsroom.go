@@ -40,7 +40,8 @@ func InitNewsroom(home, name string) (federation.Newsroom, error) {
 }
 
 func readNewsroomKey(home string) (ed25519.PrivateKey, error) {
-	return server.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey, "give the --home that `lanternwall newsroom init` made")
+	return server.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey,
+		"give the --home that `lanternwall newsroom init` made")
 }
 
 func writeSerial(home string, next int) error {
@@ -69,7 +70,8 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 	}
 	defer unlock()
 
-	next, err := server.ReadFile(filepath.Join(home, serialFile), parseSerial, "say where to go on with --from, above every serial ever printed")
+	next, err := server.ReadFile(filepath.Join(home, serialFile), parseSerial,
+		"say where to go on with --from, above every serial ever printed")
 	switch {
 	case from == 0 && err != nil:
 		return nil, err
@@ -82,7 +84,8 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 		return nil, fmt.Errorf("give a --count of 1 or more that does not go past serial %d", federation.MaxQuota)
 	}
 	if err := writeSerial(home, from+count); err != nil {
-		return nil, fmt.Errorf("cannot record the serials (%w), so none was printed: check the disk and its permissions", err)
+		return nil, fmt.Errorf("cannot record the serials (%w), so none was printed: check the disk and its permissions",
+			err)
 	}
 	invitations := make([]*federation.Invitation, count)
 	for i := range invitations {

@@ -23,7 +23,8 @@ type PrivatePort string
 
 // PrivatePortOf returns the private port of the server that runs from home.
 func PrivatePortOf(home string) (PrivatePort, error) {
-	settings, err := server.ReadFile(filepath.Join(home, server.SettingsFile), server.ParseSettings, "give the server's folder with --home")
+	settings, err := server.ReadFile(filepath.Join(home, server.SettingsFile), server.ParseSettings,
+		"give the server's folder with --home")
 	if err != nil {
 		return "", err
 	}

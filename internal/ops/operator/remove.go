@@ -11,7 +11,8 @@ import (
 )
 
 // VoteToRemove casts the vote of the server that runs from home, to remove the member who joined with
-// one of a newsroom's invitations. It waits until the log has the vote, and says where the motion stands.
+// one of a newsroom's invitations. It waits until the log has the vote, and says where the
+// motion stands.
 func VoteToRemove(ctx context.Context, home, newsroom string, serial uint32) (string, error) {
 	v, err := findReadyVoter(ctx, home)
 	if err != nil {
@@ -24,7 +25,8 @@ func VoteToRemove(ctx context.Context, home, newsroom string, serial uint32) (st
 	same := func(r ledger.Removal) bool { return r.Newsroom.Equal(n.Newsroom) && r.Serial == serial }
 	progress := func(s *server.Status) (sentence string, done bool) {
 		if slices.ContainsFunc(s.Removed, same) {
-			return fmt.Sprintf("Carried: the member who joined with invitation %d of %s is removed for good.", serial, n.Name), true
+			return fmt.Sprintf("Carried: the member who joined with invitation %d of %s is removed for good.",
+				serial, n.Name), true
 		}
 		i := slices.IndexFunc(s.Removals, same)
 		if i < 0 || !slices.Contains(s.Removals[i].Servers, s.Server) {

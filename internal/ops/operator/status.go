@@ -43,25 +43,29 @@ func Assess(s *server.Status) Report {
 		r.advise("Some published rounds are damaged on this disk. Stop the server, delete data/archive and start it: it fetches them again.")
 	}
 	if s.HTTPSProblem != "" {
-		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.", plain.Text(s.HTTPSProblem))
+		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",
+			plain.Text(s.HTTPSProblem))
 	}
 	r.assessPeers()
 	r.assessChanges()
 	for _, p := range s.Motions {
 		if !slices.Contains(p.Servers, s.Server) {
-			r.advise("A motion on %s is open. If you agree, and have checked its key with the newsroom, cast the same `lanternwall vote`.", p.Name)
+			r.advise("A motion on %s is open. If you agree, and have checked its key with the newsroom, cast the same `lanternwall vote`.",
+				p.Name)
 		}
 	}
 	for _, p := range s.Removals {
 		if !slices.Contains(p.Servers, s.Server) {
-			r.advise("A vote to remove member %d of %s is open. If you agree, and have heard why from the newsroom, cast the same `lanternwall vote remove`.", p.Serial, p.Name)
+			r.advise("A vote to remove member %d of %s is open. If you agree, and have heard why from the newsroom, cast the same `lanternwall vote remove`.",
+				p.Serial, p.Name)
 		}
 	}
 	if s.State == server.Serving && len(s.Newsrooms) == 0 {
 		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
 	}
 	if r.TooFew {
-		r.advise("Round %d was aborted because too few took part, and no post comes out until more do. If the clients can reach the servers, ask the newsrooms for more members.", s.NextRound-1)
+		r.advise("Round %d was aborted because too few took part, and no post comes out until more do. If the clients can reach the servers, ask the newsrooms for more members.",
+			s.NextRound-1)
 	}
 	return r
 }
@@ -83,14 +87,16 @@ func (r *Report) assessSelf() {
 	case reached == 1:
 		r.advise("This server reaches no other. Check its network and firewall, and that the others run with this fingerprint.")
 	case reached < federation.Quorum:
-		r.advise("Only %d servers reach each other, and rounds need %d. Nothing is lost: they resume when enough are back.", reached, federation.Quorum)
+		r.advise("Only %d servers reach each other, and rounds need %d. Nothing is lost: they resume when enough are back.",
+			reached, federation.Quorum)
 	case r.State == server.CatchingUp:
 		r.advise("This server is catching up, and needs no help. Until it is serving it counts as faulty: no other should be stopped.")
 	case r.State == server.LogStalled:
 		r.advise("The servers are connected but agree on nothing. Compare `lanternwall status` with the others, and check every clock.")
 	case r.State == server.Repairing:
 		r.advise("This server takes part, but is still repairing rounds that began before it started. Until it is serving, no other should be rebuilt.")
-	case len(r.Rounds) > 0 && r.Rounds[0].Stage != server.Stuck && !r.Rounds[0].Deadline.IsZero() && r.Time.Sub(r.Rounds[0].Deadline) > overdueAfter:
+	case len(r.Rounds) > 0 && r.Rounds[0].Stage != server.Stuck && !r.Rounds[0].Deadline.IsZero() &&
+		r.Time.Sub(r.Rounds[0].Deadline) > overdueAfter:
 		r.advise("Round %d is still %s, %v after its deadline. Check this machine's clock, then compare with the others.",
 			r.Rounds[0].Number, r.Rounds[0].Stage, r.Time.Sub(r.Rounds[0].Deadline).Round(time.Second))
 	}
@@ -105,12 +111,15 @@ func (r *Report) assessPeers() {
 		case !p.Connected:
 			r.advise("Server %d (%s) cannot be reached. Tell its operator.", p.Server, p.Name)
 		case r.lags(p):
-			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.", p.Server, p.Name)
+			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
+				p.Server, p.Name)
 		}
 		if len(p.Lies) == 1 && p.Lies[0].About == server.SignedTwice {
-			r.advise("Server %d (%s) has signed two different votes. Ask its operator whether it has just come back without its disk. If not, it has lied.", p.Server, p.Name)
+			r.advise("Server %d (%s) has signed two different votes. Ask its operator whether it has just come back without its disk. If not, it has lied.",
+				p.Server, p.Name)
 		} else if len(p.Lies) > 0 {
-			r.advise("Server %d (%s) has lied. Keep your log, ask the other operators whether they saw it too, then tell its organisation.", p.Server, p.Name)
+			r.advise("Server %d (%s) has lied. Keep your log, ask the other operators whether they saw it too, then tell its organisation.",
+				p.Server, p.Name)
 		}
 		if r.peerCondition(p) != "ok" {
 			faulty++
@@ -144,24 +153,28 @@ func (r *Report) peerCondition(p server.PeerStatus) string {
 // Print writes the report for a person.
 func (r *Report) Print(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\nVersion: %s\n", r.Server, r.Federation, r.State, r.Fingerprint, printableVersion(r.Build))
+	fmt.Fprintf(w, "Server %d of %s: %s\nFingerprint: %s\nVersion: %s\n",
+		r.Server, r.Federation, r.State, r.Fingerprint, printableVersion(r.Build))
 	if r.Era > 0 {
 		fmt.Fprintf(w, "Fingerprint of era %d: %s\n", r.Era, r.EraFingerprint)
 	}
 	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled, %d expired.\n",
 		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled, r.Away)
 	printTable(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
-		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d", round.Number, round.Stage, relativeTime(round.Deadline, r.Time), round.Capacity, round.Admitted)
+		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d",
+			round.Number, round.Stage, relativeTime(round.Deadline, r.Time), round.Capacity, round.Admitted)
 	})
 	printTable(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p server.PeerStatus) string {
-		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s", p.Server, p.Name, p.Height, p.Published, r.peerCondition(p), printableVersion(p.Build))
+		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s",
+			p.Server, p.Name, p.Height, p.Published, r.peerCondition(p), printableVersion(p.Build))
 	})
 	printTable(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n ledger.Newsroom) string {
 		standing := "active"
 		if n.Suspended {
 			standing = "suspended"
 		}
-		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s\t%s", n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(n.Cancelled.String(), "none"))
+		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s\t%s",
+			n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(n.Cancelled.String(), "none"))
 	})
 	printTable(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.NewsroomMotion) string {
 		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, describeQuota(p.NewsroomVote), p.Servers, KeyText(p.Newsroom))
@@ -181,7 +194,8 @@ func (r *Report) Print(out io.Writer) error {
 		}
 		return fmt.Sprintf("%s\t%s\t%s", describeChange(c), votes, cmp.Or(c.Card, "none"))
 	})
-	printTable(w, "SERVER\tLACKS, OF ROUND\tPOST\tBY ITS OWN WORD", r.missingTextRows(), func(row string) string { return row })
+	printTable(w, "SERVER\tLACKS, OF ROUND\tPOST\tBY ITS OWN WORD", r.missingTextRows(),
+		func(row string) string { return row })
 	printTable(w, "WHAT TO DO", r.Advice, func(advice string) string { return "- " + advice })
 	if len(r.Advice) == 0 {
 		fmt.Fprint(w, "\nAll is well.\n")

@@ -32,9 +32,11 @@ func voidProgress(s *server.Status, number uint64) (sentence string, done bool) 
 	case round.Stage == server.Voided:
 		return fmt.Sprintf("Carried: round %d is voided. Its senders will send their posts again.", number), true
 	case round.Stage == server.Confirmed:
-		return fmt.Sprintf("Nothing to vote on: five servers have opened round %d, so it can only be published.", number), true
+		return fmt.Sprintf("Nothing to vote on: five servers have opened round %d, so it can only be published.",
+			number), true
 	case slices.Contains(round.VoidVotes, s.Server):
-		return fmt.Sprintf("Voted to void round %d: %d of the %d votes it needs.", number, len(round.VoidVotes), federation.Quorum), true
+		return fmt.Sprintf("Voted to void round %d: %d of the %d votes it needs.",
+			number, len(round.VoidVotes), federation.Quorum), true
 	}
 	return "", false
 }
@@ -57,7 +59,8 @@ func (r *Report) assessStuck() {
 		r.advise("Round %d is stuck: its posts cannot be opened, and no later round can come out. "+
 			"First bring back every missing server. A copy of its server.key is enough.", round.Number)
 		if round.LacksSeeds {
-			r.advise("This server lacks a seed of round %d, and no peer has supplied it. Tell the other operators.", round.Number)
+			r.advise("This server lacks a seed of round %d, and no peer has supplied it. Tell the other operators.",
+				round.Number)
 		}
 		if slices.Contains(round.VoidVotes, r.Server) {
 			r.advise("You have voted to void round %d. It has %d of the %d votes it needs. Rebuild no server meanwhile.",

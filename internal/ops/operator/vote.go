@@ -24,7 +24,8 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 		return "", err
 	}
 	before := motion
-	if change(&motion); motion.Quota < 0 || motion.Quota > federation.MaxQuota {
+	change(&motion)
+	if motion.Quota < 0 || motion.Quota > federation.MaxQuota {
 		return "", fmt.Errorf("the quota must be from 0 to %d", federation.MaxQuota)
 	}
 	if motion.SameMotion(before) {
@@ -38,9 +39,11 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 // never looked up among pending motions: any one server can put a name there,
 // with a key of its own.
 func draftNewsroomVote(known []ledger.Newsroom, nameOrPath string) (ledger.NewsroomVote, error) {
-	found := slices.DeleteFunc(slices.Clone(known), func(n ledger.Newsroom) bool { return n.Name != nameOrPath && KeyText(n.Key) != nameOrPath })
+	found := slices.DeleteFunc(slices.Clone(known),
+		func(n ledger.Newsroom) bool { return n.Name != nameOrPath && KeyText(n.Key) != nameOrPath })
 	if _, err := os.Stat(nameOrPath); len(found) == 0 && err == nil {
-		card, err := server.ReadFile(nameOrPath, federation.ParseNewsroom, "give the card.toml that `lanternwall newsroom init` made")
+		card, err := server.ReadFile(nameOrPath, federation.ParseNewsroom,
+			"give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return ledger.NewsroomVote{}, err
 		}
@@ -51,12 +54,15 @@ func draftNewsroomVote(known []ledger.Newsroom, nameOrPath string) (ledger.Newsr
 	}
 	switch len(found) {
 	case 0:
-		return ledger.NewsroomVote{}, fmt.Errorf("no newsroom is called %q: give a name from `lanternwall status`, or the path of a new one's card", nameOrPath)
+		return ledger.NewsroomVote{}, fmt.Errorf("no newsroom is called %q: give a name from `lanternwall status`, or the path of a new one's card",
+			nameOrPath)
 	case 1:
 		n := found[0]
-		return ledger.NewsroomVote{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: n.Suspended, Version: n.Version + 1}, nil
+		return ledger.NewsroomVote{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: n.Suspended,
+			Version: n.Version + 1}, nil
 	}
-	return ledger.NewsroomVote{}, fmt.Errorf("%d newsrooms are called %q: give the key or the card of the one you mean", len(found), nameOrPath)
+	return ledger.NewsroomVote{}, fmt.Errorf("%d newsrooms are called %q: give the key or the card of the one you mean",
+		len(found), nameOrPath)
 }
 
 // newsroomProgress is the [progressFunc] of a vote on a newsroom.
@@ -73,12 +79,14 @@ func newsroomProgress(s *server.Status, m ledger.NewsroomVote) (sentence string,
 		if n.Quota != m.Quota || n.Suspended != m.Suspended {
 			return fmt.Sprintf("Another motion on %s carried first: see `lanternwall status`.", m.Name), true
 		}
-		return fmt.Sprintf("Carried: %s has %s.%s", m.Name, describeQuota(m), describeCancelled("are", n.Cancelled)), true
+		return fmt.Sprintf("Carried: %s has %s.%s",
+			m.Name, describeQuota(m), describeCancelled("are", n.Cancelled)), true
 	}
 	for _, p := range s.Motions {
 		if p.SameMotion(m) && slices.Contains(p.Servers, s.Server) {
 			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.%s",
-				m.Name, KeyText(m.Newsroom), describeQuota(m), len(p.Servers), federation.Quorum, describeCancelled("would be", cancelledAfter)), true
+				m.Name, KeyText(m.Newsroom), describeQuota(m), len(p.Servers), federation.Quorum,
+				describeCancelled("would be", cancelledAfter)), true
 		}
 	}
 	return "", false

@@ -41,12 +41,15 @@ func lockArchiveHome(home string) (h archiveHome, unlock func(), err error) {
 	}
 	info, err := os.Stat(h.archivePath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return h, nil, fmt.Errorf("%s holds no rounds: give --home the folder of a server or a mirror that has run", home)
+		return h, nil, fmt.Errorf("%s holds no rounds: give --home the folder of a server or a mirror that has run",
+			home)
 	} else if err != nil || !ownedByUser(info) { // the server could not read files that another user wrote
-		return h, nil, fmt.Errorf("%s belongs to another user: run this as the one who runs the server or mirror, with sudo -u", home)
+		return h, nil, fmt.Errorf("%s belongs to another user: run this as the one who runs the server or mirror, with sudo -u",
+			home)
 	}
 	if unlock, err = durable.Lock(h.archivePath()); err != nil {
-		return h, nil, fmt.Errorf("cannot lock %s (%w): if another `lanternwall withhold` is running, try again when it has finished", h.archivePath(), err)
+		return h, nil, fmt.Errorf("cannot lock %s (%w): if another `lanternwall withhold` is running, try again when it has finished",
+			h.archivePath(), err)
 	}
 	return h, unlock, nil
 }
@@ -69,11 +72,13 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 	r, _, err := archive.Peek(h.archivePath(), place.Round)
 	switch {
 	case errors.Is(err, archive.ErrNotFound):
-		return "", fmt.Errorf("round %d is not here: check the number in the post's address, /round/ROUND/post/POST; if this copy is still catching up, try again when it has that round", place.Round)
+		return "", fmt.Errorf("round %d is not here: check the number in the post's address, /round/ROUND/post/POST; if this copy is still catching up, try again when it has that round",
+			place.Round)
 	case err != nil:
 		return "", err
 	case place.Post < 1 || place.Post > len(r.Posts):
-		return "", fmt.Errorf("round %d has no post %d (it has %d, counted from 1): check the numbers in the post's address, /round/ROUND/post/POST", place.Round, place.Post, len(r.Posts))
+		return "", fmt.Errorf("round %d has no post %d (it has %d, counted from 1): check the numbers in the post's address, /round/ROUND/post/POST",
+			place.Round, place.Post, len(r.Posts))
 	}
 	if err := h.awaitPublished(ctx, place.Round); err != nil {
 		return "", err
@@ -99,7 +104,8 @@ func (h archiveHome) awaitPublished(ctx context.Context, round uint64) error {
 			break
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("fewer than five servers have round %d so far, and the rest may need it from this one: try again in a minute; if that is too late, stop the server, run this again, and start it", round)
+			return fmt.Errorf("fewer than five servers have round %d so far, and the rest may need it from this one: try again in a minute; if that is too late, stop the server, run this again, and start it",
+				round)
 		}
 	}
 	return ctx.Err()
@@ -108,7 +114,8 @@ func (h archiveHome) awaitPublished(ctx context.Context, round uint64) error {
 // erase waits for the running server or mirror to act on the list. If none is running, erase acts
 // on the list itself.
 func (h archiveHome) erase(ctx context.Context, place archive.Place, reason string) error {
-	for deadline := time.Now().Add(eraseTimeout); time.Now().Before(deadline) && ctx.Err() == nil; wait.Sleep(ctx, 100*time.Millisecond) {
+	deadline := time.Now().Add(eraseTimeout)
+	for ; time.Now().Before(deadline) && ctx.Err() == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		if unlock, err := durable.Lock(h.data); err == nil {
 			defer unlock()
 			return h.applyList()
@@ -133,7 +140,8 @@ func (h archiveHome) applyList() error {
 	}
 	a, err := archive.Open(h.archivePath(), known.Federation())
 	if err != nil {
-		return fmt.Errorf("the post is on the list, but is NOT erased yet (%w): delete that folder, and it will be fetched again without the post", err)
+		return fmt.Errorf("the post is on the list, but is NOT erased yet (%w): delete that folder, and it will be fetched again without the post",
+			err)
 	}
 	defer a.Close()
 	_, err = withhold.Apply(a, h.listPath())
@@ -152,10 +160,12 @@ func Restore(home string, place archive.Place) (string, error) {
 		return "", err
 	}
 	if _, listed := list[place]; !listed {
-		return "", fmt.Errorf("post %d of round %d is not withheld here: %s lists those that are", place.Post, place.Round, h.listPath())
+		return "", fmt.Errorf("post %d of round %d is not withheld here: %s lists those that are",
+			place.Post, place.Round, h.listPath())
 	}
 	delete(list, place)
-	return fmt.Sprintf("Post %d of round %d is off the list. Its text comes back as soon as a server that has it answers.", place.Post, place.Round), withhold.Save(h.listPath(), list)
+	return fmt.Sprintf("Post %d of round %d is off the list. Its text comes back as soon as a server that has it answers.",
+		place.Post, place.Round), withhold.Save(h.listPath(), list)
 }
 
 // missingTextRows lists the texts that this server and its peers say that they lack.
