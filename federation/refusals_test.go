@@ -22,7 +22,7 @@ import (
 func TestValidateRefuses(t *testing.T) {
 	type fed = federation.Federation
 	factored := func(f *fed) { f.Tables, f.QuietCapacity, f.Ceiling = federation.Factored, 0, 0 }
-	for name, spoil := range map[string]func(*fed){
+	for name, corrupt := range map[string]func(*fed){
 		"no name":                func(f *fed) { f.Name = "" },
 		"a long name":            func(f *fed) { f.Name = strings.Repeat("a", federation.MaxName+1) },
 		"a name not in UTF-8":    func(f *fed) { f.Name = "\xff" },
@@ -45,7 +45,7 @@ func TestValidateRefuses(t *testing.T) {
 		},
 	} {
 		f := federationtest.New(federationtest.Options{Tables: federation.Whole}).Federation
-		spoil(f)
+		corrupt(f)
 		if f.Validate() == nil {
 			t.Errorf("%s: valid", name)
 		}

@@ -74,7 +74,7 @@ func TestASuccessionNeedsFiveSignaturesOnAllOfIt(t *testing.T) {
 	if _, err := f.NextEra(good); err != nil {
 		t.Fatal(err)
 	}
-	for name, spoil := range map[string]func(*federation.Succession){
+	for name, corrupt := range map[string]func(*federation.Succession){
 		"four signers":       func(s *federation.Succession) { s.Signatures[6] = nil },
 		"one signer twice":   func(s *federation.Succession) { s.Signatures[6] = s.Signatures[0] },
 		"a retired signer":   func(s *federation.Succession) { s.Signatures[0] = f.SignSuccession(founded.Key(1), blank) },
@@ -85,13 +85,13 @@ func TestASuccessionNeedsFiveSignaturesOnAllOfIt(t *testing.T) {
 		"another period":     func(s *federation.Succession) { s.Period *= 2 },
 		"another crowd":      func(s *federation.Succession) { s.MinCrowd++ },
 		"another round":      func(s *federation.Succession) { s.First++ },
-		"another bequest":    func(s *federation.Succession) { s.SnapshotHash[0]++ },
+		"another snapshot":   func(s *federation.Succession) { s.SnapshotHash[0]++ },
 		"altered addresses":  func(s *federation.Succession) { s.Card.ClientAddress = "hostile.example:1" },
 		"an era of no round": func(s *federation.Succession) { s.First = 10; *s = signedBy(f, *s, 1, 2, 3, 4, 7) },
 		"a round too high":   func(s *federation.Succession) { s.First = 1 << 62; *s = signedBy(f, *s, 1, 2, 3, 4, 7) },
 	} {
 		s := good
-		spoil(&s)
+		corrupt(&s)
 		if _, err := f.NextEra(s); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
@@ -103,7 +103,7 @@ func TestChangesThatAreNotAllowed(t *testing.T) {
 	second := founded.Replaced(1, 10)
 	f := second.Replaced(1, 20)
 	_, good := f.Newcomer(7, federationtest.Addresses{})
-	for name, spoil := range map[string]func(*federation.Change){
+	for name, corrupt := range map[string]func(*federation.Change){
 		"no change":             func(c *federation.Change) { c.Seat = 0 },
 		"seat 8":                func(c *federation.Change) { c.Seat = 8 },
 		"seat -1":               func(c *federation.Change) { c.Seat = -1 },
@@ -119,7 +119,7 @@ func TestChangesThatAreNotAllowed(t *testing.T) {
 		"an unprintable holder": func(c *federation.Change) { c.Card.Name = "\x1b[2J" },
 	} {
 		c := good
-		spoil(&c)
+		corrupt(&c)
 		if f.Allows(c) == nil {
 			t.Errorf("%s: allowed", name)
 		}

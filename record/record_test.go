@@ -201,7 +201,7 @@ func TestTreeAgainstTlog(t *testing.T) {
 
 func TestDraftRefusesBadRecords(t *testing.T) {
 	log, _ := sample()
-	for name, spoil := range map[string]func(*record.Record){
+	for name, corrupt := range map[string]func(*record.Record){
 		"a gap":            func(r *record.Record) { r.Number++ },
 		"no outcome":       func(r *record.Record) { r.Outcome = 0 },
 		"aborted, posts":   func(r *record.Record) { r.Outcome = record.Overfull },
@@ -212,7 +212,7 @@ func TestDraftRefusesBadRecords(t *testing.T) {
 		"beyond certain":   func(r *record.Record) { r.Next.Chance++ },
 	} {
 		r := log.Record("a", "b")
-		spoil(&r)
+		corrupt(&r)
 		if _, _, err := record.Draft(fed, log.Rounds[3], &r); err == nil {
 			t.Errorf("%s: drafted", name)
 		}
@@ -317,16 +317,16 @@ func FuzzParseRecord(f *testing.F) {
 
 func TestOnlyAValidRecordIsParsed(t *testing.T) {
 	_, round := sample()
-	sound, unsorted, notText := round.Marshal(), round.Record, round.Record
+	valid, unsorted, notText := round.Marshal(), round.Record, round.Record
 	bare := (&record.Record{Verdict: round.Verdict}).Marshal()
 	notText.Posts = []record.Post{{Text: "\xff"}}
 	unsorted.Posts = []record.Post{{Text: "b"}, {Text: "a"}}
-	if r, err := record.ParseRecord(sound); err != nil || !bytes.Equal(r.Marshal(), sound) {
-		t.Fatalf("a sound record came back changed: %v", err)
+	if r, err := record.ParseRecord(valid); err != nil || !bytes.Equal(r.Marshal(), valid) {
+		t.Fatalf("a valid record came back changed: %v", err)
 	}
 	for name, b := range map[string][]byte{
-		"empty": nil, "a whole round": round.Bytes(), "another version": append([]byte{2}, sound[1:]...),
-		"only a version": sound[:1], "unsorted": unsorted.Marshal(), "not UTF-8": notText.Marshal(),
+		"empty": nil, "a whole round": round.Bytes(), "another version": append([]byte{2}, valid[1:]...),
+		"only a version": valid[:1], "unsorted": unsorted.Marshal(), "not UTF-8": notText.Marshal(),
 		"no count of posts": bare[:len(bare)-4],
 	} {
 		if _, err := record.ParseRecord(b); err == nil {

@@ -26,8 +26,8 @@ import (
 func TestRoundsOutsideTheRules(t *testing.T) {
 	distant := time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)
 	for name, test := range map[string]struct {
-		want  string
-		spoil func(*record.Round)
+		want    string
+		corrupt func(*record.Round)
 	}{
 		"outcome zero":       {"unknown outcome", func(r *record.Round) { r.Outcome, r.Posts = 0, nil }},
 		"a new outcome":      {"unknown outcome", func(r *record.Round) { r.Outcome, r.Posts = 99, nil }},
@@ -45,7 +45,7 @@ func TestRoundsOutsideTheRules(t *testing.T) {
 		"a stranger's line":  {"unknown, repeated", func(r *record.Round) { r.Checkpoint = append(r.Checkpoint, "— a AAAA\n"...) }},
 	} {
 		_, r := sample()
-		test.spoil(r)
+		test.corrupt(r)
 		if _, err := r.Verify(fed); err == nil || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -56,12 +56,12 @@ func TestRoundsOutsideTheRules(t *testing.T) {
 }
 
 func TestMalformedRounds(t *testing.T) {
-	for name, spoil := range map[string]func(*record.Round){
+	for name, corrupt := range map[string]func(*record.Round){
 		"unsorted posts": func(r *record.Round) { slices.Reverse(r.Posts) },
 		"an empty post":  func(r *record.Round) { r.Posts[0].Text = "" },
 	} {
 		_, r := sample()
-		spoil(r)
+		corrupt(r)
 		if _, err := record.ParseRound(r.Bytes()); err == nil {
 			t.Errorf("%s: the bytes parse", name)
 		}
@@ -155,7 +155,7 @@ func TestMalformedBriefs(t *testing.T) {
 	log, _ := sample()
 	for name, test := range map[string]struct {
 		previous *record.Brief
-		spoil    func(*record.Brief)
+		corrupt  func(*record.Brief)
 		more     []byte
 	}{
 		"a byte more":        {nil, func(*record.Brief) {}, []byte{0}},
@@ -165,7 +165,7 @@ func TestMalformedBriefs(t *testing.T) {
 		"not the next round": {log.Rounds[2].Brief(fed), func(b *record.Brief) { b.Record.Number = 5 }, nil},
 	} {
 		b := log.Rounds[3].Brief(fed)
-		test.spoil(b)
+		test.corrupt(b)
 		if _, err := record.ParseBrief(fed, append(b.Bytes(test.previous), test.more...), test.previous); err == nil {
 			t.Errorf("%s: it parses", name)
 		}
@@ -174,13 +174,13 @@ func TestMalformedBriefs(t *testing.T) {
 
 // Each list here has the hash that its brief names.
 func TestPostsThatDoNotFitTheirBrief(t *testing.T) {
-	for name, spoil := range map[string]func(*record.Round){
+	for name, corrupt := range map[string]func(*record.Round){
 		"unsorted":      func(r *record.Round) { slices.Reverse(r.Posts) },
 		"an empty post": func(r *record.Round) { r.Posts[0].Text = "" },
 		"not UTF-8":     func(r *record.Round) { r.Posts[len(r.Posts)-1].Text += "\xff" },
 	} {
 		_, r := sample()
-		spoil(r)
+		corrupt(r)
 		if _, _, err := r.Brief(fed).WithPosts(fed, r.PostBytes()); err == nil {
 			t.Errorf("%s: accepted", name)
 		}

@@ -36,16 +36,16 @@ func (c *ceremonyTest) authority(port, seconds int) *authority {
 	if _, err := exec.LookPath("pebble"); err != nil {
 		browsertest.Missing(c.t, "pebble")
 	}
-	lender := httptest.NewTLSServer(nil) // of a certificate for 127.0.0.1
-	lender.Close()
-	own := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey))})...)
+	certSource := httptest.NewTLSServer(nil) // only for its certificate for 127.0.0.1
+	certSource.Close()
+	own := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certSource.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(certSource.TLS.Certificates[0].PrivateKey))})...)
 	listen, manage := c.addresses.Of(0, localnet.Spare), c.addresses.Of(0, localnet.Spare+1)
 	must.Get(0, os.WriteFile(c.path("pebble.pem"), own, 0o600))
 	must.Get(0, os.WriteFile(c.path("pebble.json"), fmt.Appendf(nil, `{"pebble": {"listenAddress": %q, "managementListenAddress": %q,
 		"certificate": "pebble.pem", "privateKey": "pebble.pem", "tlsPort": %d, "certificateValidityPeriod": %d}}`, listen, manage, port, seconds), 0o600))
 	a := &authority{c.start("env", "PEBBLE_VA_NOSLEEP=1", "pebble", "-config", "pebble.json"), "https://" + listen + "/dir", x509.NewCertPool(), c.path("roots.pem")}
-	a.roots.AddCert(lender.Certificate())
+	a.roots.AddCert(certSource.Certificate())
 	var root string
 	c.until("pebble", func() bool {
 		root, _ = a.get("https://" + manage + "/roots/0")

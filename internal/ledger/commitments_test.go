@@ -12,7 +12,7 @@ import (
 // restore replaces the ledger with what its snapshot gives.
 func (w *testLedger) restore() { w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot())) }
 
-// closedLedger returns a world of factored tables in which round 2 awaits its verdict.
+// closedLedger returns a ledger of factored tables in which round 2 awaits its verdict.
 func closedLedger(t *testing.T) *testLedger {
 	w := openedLedger(t, factored, 0)
 	w.submit(Close{2}, five...)

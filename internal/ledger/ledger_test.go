@@ -37,8 +37,8 @@ func newTestLedger(t testing.TB, o federationtest.Options) *testLedger {
 	return &testLedger{New(fed.Federation), t, fed, epoch}
 }
 
-// openedLedger returns a world in which round 2 is filling. Its clients are put
-// straight into the register, since their signatures would take seconds.
+// openedLedger returns a ledger in which round 2 is taking holdings. Its clients are put
+// straight into the registry, since their signatures would take seconds.
 func openedLedger(t testing.TB, o federationtest.Options, clients int) *testLedger {
 	w := newTestLedger(t, o)
 	for _, n := range seven {

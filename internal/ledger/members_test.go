@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// withShortAbsence returns a world that sweeps after every published round, and whose
+// withShortAbsence returns a ledger that sweeps after every published round, and whose
 // members have really enrolled: member n with secretKey(n) and invitation n.
 func withShortAbsence(t *testing.T, count uint32) *testLedger {
 	w := openedLedger(t, federationtest.Options{Absence: sweepsPerAbsence * 30 * time.Second}, 0)
@@ -183,7 +183,7 @@ func TestExpiryLiftsNoBar(t *testing.T) {
 	w.suspend(true, 1)
 	w.publishRounds(sweepsPerAbsence + 1 + quarantineRounds)
 	if w.Clients() != 0 {
-		t.Fatalf("%d numbers are still lent", w.Clients())
+		t.Fatalf("%d numbers are still leased", w.Clients())
 	}
 	a, key := w.changeVote(1)
 	w.submit(a, five...)

@@ -211,10 +211,10 @@ func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
 					block, doubled = append(block, s), append(doubled, s, s)
 				}
 			}
-			before, twin := w.Rounds(), must.Get(Restore(w.fed.Federation, w.Snapshot()))
+			before, restored := w.Rounds(), must.Get(Restore(w.fed.Federation, w.Snapshot()))
 			w.Apply(w.clock, block)
-			twin.Apply(w.clock, doubled)
-			if !bytes.Equal(w.Snapshot(), twin.Snapshot()) || !reflect.DeepEqual(w.Rounds(), twin.Rounds()) {
+			restored.Apply(w.clock, doubled)
+			if !bytes.Equal(w.Snapshot(), restored.Snapshot()) || !reflect.DeepEqual(w.Rounds(), restored.Rounds()) {
 				t.Fatalf("seed %d: the ledgers differ", seed)
 			}
 			for _, old := range before {
@@ -268,8 +268,8 @@ func FuzzParse(f *testing.F) {
 			f.Add(raw[:len(raw)-ed25519.SignatureSize])
 		}
 	}
-	amend, _ := w.changeVote(1)
-	for _, e := range []Statement{amend, SuccessionSignature{}} {
+	change, _ := w.changeVote(1)
+	for _, e := range []Statement{change, SuccessionSignature{}} {
 		raw := Sign(fed, key, e)
 		f.Add(raw[:len(raw)-ed25519.SignatureSize])
 	}
@@ -290,18 +290,18 @@ func FuzzParse(f *testing.F) {
 }
 
 func FuzzRestore(f *testing.F) {
-	worlds := []*testLedger{newTestLedger(f, whole), newTestLedger(f, factored)}
-	stories := make([][][]Signed, len(worlds))
-	for i, w := range worlds {
-		stories[i] = vectorBlocks(w.fed)
+	ledgers := []*testLedger{newTestLedger(f, whole), newTestLedger(f, factored)}
+	blocksOf := make([][][]Signed, len(ledgers))
+	for i, w := range ledgers {
+		blocksOf[i] = vectorBlocks(w.fed)
 		f.Add(w.Snapshot())
-		for _, block := range stories[i] {
+		for _, block := range blocksOf[i] {
 			w.Apply(epoch, block)
 			f.Add(w.Snapshot())
 		}
 	}
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		for i, w := range worlds {
+		for i, w := range ledgers {
 			l, err := Restore(w.fed.Federation, snapshot)
 			if err != nil {
 				continue
@@ -309,7 +309,7 @@ func FuzzRestore(f *testing.F) {
 			if !bytes.Equal(l.Snapshot(), snapshot) {
 				t.Fatal("a second encoding")
 			}
-			for _, block := range stories[i] {
+			for _, block := range blocksOf[i] {
 				l.Apply(epoch, block)
 				l.Rounds()
 				l.NewsroomMotions()

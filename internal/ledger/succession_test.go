@@ -24,7 +24,7 @@ func (w *testLedger) successionSignature(server int) SuccessionSignature {
 	return SuccessionSignature{[64]byte(w.fed.SignSuccession(w.fed.Key(server), s))}
 }
 
-// reload has the world go on from its own snapshot.
+// reload has the ledger go on from its own snapshot.
 func (w *testLedger) reload() {
 	w.t.Helper()
 	before := w.Snapshot()
@@ -34,7 +34,7 @@ func (w *testLedger) reload() {
 	}
 }
 
-// nextEra returns the world of the next era, before its first block.
+// nextEra returns the ledger of the next era, before its first block.
 func (w *testLedger) nextEra(key *federation.ServerKey) *testLedger {
 	s, _ := w.Succession()
 	s.Signatures = [federation.Size][]byte{}
@@ -127,12 +127,12 @@ func TestAnEraEndsAndTheNextStartsFromItsSnapshot(t *testing.T) {
 		w.refuses(errNoEffect, w.successionSignature(1), 1)
 		s, _ := w.Succession()
 		if _, err := w.fed.NextEra(s); err != nil || s.SnapshotHash != sha256.Sum256(w.NextEraSnapshot()) {
-			t.Fatalf("%v, or the bequest has changed", err)
+			t.Fatalf("%v, or the snapshot has changed", err)
 		}
 
 		next := w.nextEra(key)
 		if _, err := NewEra(next.fed.Federation, New(w.fed.Federation).Snapshot()); err == nil {
-			t.Error("inherited another ledger than the succession names")
+			t.Error("started from another snapshot than the succession names")
 		}
 		if _, err := Parse(next.fed.Federation, Sign(w.fed.Federation, w.fed.Key(2), SealingKey{1, []byte{2}})); err == nil {
 			t.Error("an old sealing key can be replayed")

@@ -14,7 +14,7 @@ import (
 
 var withPosts = record.Verdict{Outcome: record.Published, Participants: 2, Count: 2, Convicted: []uint32{3}, Sum: [32]byte{7}}
 
-// decidedLedger returns a world in which round 2 has a verdict to publish.
+// decidedLedger returns a ledger in which round 2 has a verdict to publish.
 func decidedLedger(t *testing.T) *testLedger {
 	w := openedLedger(t, factored, 3)
 	w.submit(Close{2}, five...)
