@@ -37,15 +37,15 @@ type sample struct {
 // links are probably dead and the offset may be wrong, so it starts afresh.
 func (s *Session) tick(t Time) {
 	now, wall := t.Monotonic, t.Wall
-	jumped := (wall.Sub(s.wall) - now.Sub(s.now)).Abs() > s.patience
-	if jumped || now.Sub(s.wake) > s.patience {
+	jumped := (wall.Sub(s.wall) - now.Sub(s.now)).Abs() > s.longTimeout
+	if jumped || now.Sub(s.wake) > s.longTimeout {
 		s.woke = now
 	}
 	s.now, s.wall = now, wall
 	if !jumped {
 		return
 	}
-	s.doubted, s.surveyAt, s.askAt = now, now, now.Add(s.patience)
+	s.doubted, s.surveyAt, s.askAt = now, now, now.Add(s.longTimeout)
 	for _, p := range s.peers {
 		if p.link != nil {
 			s.hangUp(p.link)
@@ -63,7 +63,7 @@ func (s *Session) local(t time.Time) time.Time { return s.now.Add(t.Sub(s.wall.A
 // only make it ask the others, now and then.
 func (s *Session) compareClocks(l *Link, m *wire.Status) {
 	low := time.UnixMilli(int64(m.Now)).Sub(s.wall)
-	l.peer.sample = sample{low, max(low, low+s.now.Sub(l.opened)), s.now}
+	l.peer.sample = sample{low, max(low, low+s.now.Sub(l.openedAt)), s.now}
 
 	ahead, behind := s.disagreements()
 	switch {
@@ -80,7 +80,7 @@ func (s *Session) compareClocks(l *Link, m *wire.Status) {
 }
 
 func (s *Session) hasFreshSample(p *peer) bool {
-	return !p.sample.taken.IsZero() && s.now.Sub(p.sample.taken) < 4*s.patience
+	return !p.sample.taken.IsZero() && s.now.Sub(p.sample.taken) < 4*s.longTimeout
 }
 
 // disagreements returns the nearer bound of each fresh sample that misses the
@@ -103,7 +103,7 @@ func (s *Session) disagreements() (ahead, behind []time.Duration) {
 // with it, and for a prompt at most. A wrong one would move the round's cut-off.
 func (s *Session) trustsClock() bool {
 	_, agreeing := s.witnesses()
-	return agreeing >= MinAgreeing || s.due(s.doubted.Add(s.prompt))
+	return agreeing >= MinAgreeing || s.due(s.doubted.Add(s.shortTimeout))
 }
 
 // witnesses counts the fresh samples, and those that agree with the present offset.

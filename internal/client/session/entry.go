@@ -20,7 +20,7 @@ const MinAgreeing = federation.Faulty + 1
 // of the crowd with the liars, who never admit to trouble.
 func (s *Session) chooseEntry() {
 	for _, p := range s.peers {
-		if p.link == nil && s.due(p.retry) && s.mayDial(p) {
+		if p.link == nil && s.due(p.retryAt) && s.mayDial(p) {
 			s.connect(p)
 		}
 		if s.fit(p.link) {
@@ -30,7 +30,7 @@ func (s *Session) chooseEntry() {
 			}
 			return
 		}
-		if s.entry == nil && p.link.greeted() {
+		if s.entry == nil && p.link.hasStatus() {
 			s.entry = p.link // better than none: it will say when it recovers
 		}
 		if s.pending(p.link) {
@@ -41,10 +41,10 @@ func (s *Session) chooseEntry() {
 
 // fit reports whether a link can be the entry.
 func (s *Session) fit(l *Link) bool {
-	if !l.callsUs(federation.Enrolled) || l.status.Stalled || s.disputes(l) {
+	if !l.hasStanding(wire.Enrolled) || l.status.Stalled || s.disputes(l) {
 		return false
 	}
-	late := l.exchange == owesAnswer && s.due(l.offeredAt.Add(s.prompt))
+	late := l.exchange == offerSent && s.due(l.offeredAt.Add(s.shortTimeout))
 	return !late
 }
 
@@ -53,15 +53,15 @@ func (s *Session) pending(l *Link) bool {
 	switch {
 	case l == nil:
 		return false
-	case !l.greeted():
-		return !s.due(l.opened.Add(s.prompt))
+	case !l.hasStatus():
+		return !s.due(l.openedAt.Add(s.shortTimeout))
 	}
-	enrolling := l.callsUs(federation.Unknown) && !s.confirmed && l.refusal == nil && !l.status.Stalled
-	return enrolling && !s.due(l.opened.Add(3*s.patience))
+	enrolling := l.hasStanding(wire.Unknown) && !s.confirmed && l.refusal == nil && !l.status.Stalled
+	return enrolling && !s.due(l.openedAt.Add(3*s.longTimeout))
 }
 
 func (s *Session) onStatus(l *Link, m *wire.Status) {
-	if !l.greeted() {
+	if !l.hasStatus() {
 		s.compareClocks(l, m)
 		if m.Standing == federation.Unknown && l.exchange == idle {
 			l.socket.Send(&wire.Enrol{Enrolment: s.enrolment})
@@ -78,7 +78,7 @@ func (s *Session) onStatus(l *Link, m *wire.Status) {
 
 // blame notes a server's trouble, and backs off from it.
 func (s *Session) blame(p *peer, trouble error) {
-	longest := min(s.prompt<<min(p.failures, 10), 2*s.period)
+	longest := min(s.shortTimeout<<min(p.failures, 10), 2*s.period)
 	wait := s.between(longest/2, longest)
 	if s.entry == nil && trouble == ErrUnreachable {
 		// All such back-offs end together, so that the client tries its first choice
@@ -88,7 +88,7 @@ func (s *Session) blame(p *peer, trouble error) {
 		}
 		wait = s.redial.Sub(s.now)
 	}
-	p.trouble, p.since, p.retry = trouble, s.now, s.now.Add(wait)
+	p.trouble, p.troubleAt, p.retryAt = trouble, s.now, s.now.Add(wait)
 	p.failures++
 }
 
@@ -107,7 +107,7 @@ func (s *Session) offlineWait() time.Duration {
 // trouble does not age: it would have said if that had passed.
 func (s *Session) recentTrouble(p *peer) error {
 	isEntry := s.entry != nil && s.entry == p.link
-	if isEntry || s.now.Sub(p.since) < 3*s.period+4*s.patience {
+	if isEntry || s.now.Sub(p.troubleAt) < 3*s.period+4*s.longTimeout {
 		return p.trouble
 	}
 	return nil
@@ -127,7 +127,7 @@ func (s *Session) judgeEntry(from *Link, r *record.Record) {
 		from.peer.failures = 0
 	}
 	if own := s.round(r.Number); own != nil && own.awaitsReceipt() && r.Outcome == record.Published && !s.wasOffline(own) {
-		s.shun(own.first)
+		s.shun(own.firstServer)
 	}
 	if l := s.entry; l != nil && l != from {
 		if l.outrun++; l.outrun >= 3 {
@@ -138,7 +138,7 @@ func (s *Session) judgeEntry(from *Link, r *record.Record) {
 
 // wasOffline reports whether the client has failed to reach five servers since a
 // round's moment. Two liars cannot bring that about, so the fault was its own.
-func (s *Session) wasOffline(r *awaited) bool {
-	failed := s.count(func(p *peer) bool { return p.trouble == ErrUnreachable && !p.since.Before(s.local(r.moment)) })
+func (s *Session) wasOffline(r *pendingRound) bool {
+	failed := s.count(func(p *peer) bool { return p.trouble == ErrUnreachable && !p.troubleAt.Before(s.local(r.uploadAt)) })
 	return failed >= federation.Quorum
 }

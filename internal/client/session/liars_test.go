@@ -12,53 +12,53 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A hurried is a client that will have no receipt for its next round, among two liars.
-type hurried struct {
-	*script
+// A urgentSession is a client that will have no receipt for its next round, among two liars.
+type urgentSession struct {
+	*testSession
 	liars   []*peer
 	stalled map[*peer]bool
 	cutOff  time.Time // of the round after
 	dials   int
 }
 
-func (h *hurried) Dial(*Link, int) Socket { h.dials++; return silence{} }
+func (h *urgentSession) Dial(*Link, int) Socket { h.dials++; return nopSocket{} }
 
-// hurry returns a client whose hurry has just begun. The liars are at those places in its order, and
+// startUrgent returns a client whose hurry has just begun. The liars are at those places in its order, and
 // have called themselves stalled. The client asks others from the place after asked.
-func hurry(first, second, asked int) *hurried {
-	h := &hurried{script: start()}
+func startUrgent(first, second, asked int) *urgentSession {
+	h := &urgentSession{testSession: start()}
 	h.network, h.timing, h.asked = h, timingFor(period, federation.Factored), asked
 	h.liars = []*peer{h.peers[first], h.peers[second]}
 	h.stalled = map[*peer]bool{h.liars[0]: true, h.liars[1]: true}
 	next := h.round(h.want + 1)
-	next.hurry, h.cutOff = h.patience, h.cutOffOf(next)
-	h.tell(h.peers[0])
-	h.pass(h.cutOff.Sub(h.now) - h.patience - time.Second)
-	for h.now.Before(h.cutOff.Add(-h.patience)) {
-		h.tock()
+	next.urgentWindow, h.cutOff = h.longTimeout, h.cutOffOf(next)
+	h.sendStatus(h.peers[0])
+	h.advance(h.cutOff.Sub(h.now) - h.longTimeout - time.Second)
+	for h.now.Before(h.cutOff.Add(-h.longTimeout)) {
+		h.tick()
 	}
 	return h
 }
 
-// tell takes in a server's status, if the server is connected.
-func (h *hurried) tell(p *peer) {
+// sendStatus takes in a server's status, if the server is connected.
+func (h *urgentSession) sendStatus(p *peer) {
 	now := uint64(h.time.Wall.UnixMilli())
 	status := &wire.Status{Standing: federation.Enrolled, Next: h.want, Stalled: h.stalled[p], Now: now}
 	h.step(Event{Link: p.link, Message: status})
 }
 
-// tock lets a moment pass, in which every server that was dialled greets the client.
-func (h *hurried) tock() {
-	h.pass(100 * time.Millisecond)
+// tick lets a moment pass, in which every server that was dialled greets the client.
+func (h *urgentSession) tick() {
+	h.advance(100 * time.Millisecond)
 	for range h.peers {
-		if i := slices.IndexFunc(h.peers, func(p *peer) bool { return p.link != nil && !p.link.greeted() }); i >= 0 {
-			h.tell(h.peers[i])
+		if i := slices.IndexFunc(h.peers, func(p *peer) bool { return p.link != nil && !p.link.hasStatus() }); i >= 0 {
+			h.sendStatus(h.peers[i])
 		}
 	}
 }
 
 // honestFollowed returns an honest server that has been asked for the record and is still connected, or nil.
-func (h *hurried) honestFollowed() *peer {
+func (h *urgentSession) honestFollowed() *peer {
 	for _, p := range h.peers {
 		if p.link != nil && p.link.follow != nil && !slices.Contains(h.liars, p) {
 			return p
@@ -72,8 +72,8 @@ func (h *hurried) honestFollowed() *peer {
 func TestTrapLiarsCannotEndAHurry(t *testing.T) {
 	for _, places := range [][2]int{{0, 1}, {0, 2}, {0, 6}, {1, 2}} {
 		for asked := range federation.Size {
-			h, random := hurry(places[0], places[1], asked), rand.New(rand.NewPCG(uint64(asked), 0))
-			for ; h.now.Before(h.cutOff); h.tock() {
+			h, random := startUrgent(places[0], places[1], asked), rand.New(rand.NewPCG(uint64(asked), 0))
+			for ; h.now.Before(h.cutOff); h.tick() {
 				if h.honestFollowed() == nil {
 					t.Errorf("liars at %v, asking from %d: only they are followed, %v before the cut-off",
 						places, asked, h.cutOff.Sub(h.now))
@@ -83,7 +83,7 @@ func TestTrapLiarsCannotEndAHurry(t *testing.T) {
 					h.step(Event{Link: liar.link, Err: io.EOF})
 				} else {
 					h.stalled[liar] = !h.stalled[liar]
-					h.tell(liar)
+					h.sendStatus(liar)
 				}
 			}
 		}
@@ -92,11 +92,11 @@ func TestTrapLiarsCannotEndAHurry(t *testing.T) {
 
 // A connection can break with no fault of its server's, as when a liar brings news that the server has moved.
 func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
-	h := hurry(0, 6, 5)
+	h := startUrgent(0, 6, 5)
 	h.stalled[h.liars[0]] = false // so that the client has a fit entry, and looks for no other
-	h.tell(h.liars[0])
+	h.sendStatus(h.liars[0])
 	for lost := range federation.Quorum {
-		h.tock()
+		h.tick()
 		p := h.honestFollowed()
 		if p == nil {
 			t.Fatalf("after losing %d honest servers, the client follows only the liars", lost)
@@ -104,15 +104,15 @@ func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 		h.step(Event{Link: p.link, Err: io.EOF})
 	}
 	dials := h.dials
-	if h.tock(); h.dials != dials || h.honestFollowed() != nil {
+	if h.tick(); h.dials != dials || h.honestFollowed() != nil {
 		t.Error("having lost every honest server, the client asks one again")
 	}
 }
 
 // Zero once stood for "has named no other number", so the six silent servers agreed with the liar.
 func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
-	a := absent()
-	if a.hear(0, wire.Status{Standing: federation.Enrolled, Client: 0}); a.number != 1 || a.fit(a.peers[0].link) {
+	a := startExpired()
+	if a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 0}); a.number != 1 || a.fit(a.peers[0].link) {
 		t.Errorf("the client's number is %d, and the liar is fit: %v", a.number, a.fit(a.peers[0].link))
 	}
 }
@@ -122,14 +122,14 @@ func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 	s := start()
 	s.reads, s.unused = false, s.want+1
-	s.entry.exchange, s.entry.offeredAt = owesAnswer, s.now
+	s.entry.exchange, s.entry.offeredAt = offerSent, s.now
 	s.publish(3 * period)
 	entry, m := s.entry, update.NewSource(s.fed, s.log.Rounds[s.want], false).Message(nil, wire.NoDetail)
-	if s.say(m); !s.unsettled {
+	if s.fromFirst(m); !s.unsettled {
 		t.Fatal("the brief settled the round")
 	}
 	m.Brief = nil // which would cost the server its link, if the client looked
-	if s.say(m); !entry.open() {
+	if s.fromFirst(m); !entry.isOpen() {
 		t.Error("the client checked a second brief")
 	}
 }
@@ -139,9 +139,9 @@ func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 func TestTrapALateRecordIsAskedOfServersThatWereUnreachable(t *testing.T) {
 	s := start()
 	for _, p := range s.peers[1:] {
-		p.trouble, p.retry = ErrUnreachable, s.now.Add(2*period)
+		p.trouble, p.retryAt = ErrUnreachable, s.now.Add(2*period)
 	}
-	for end := s.now.Add(period + period*3/4 + time.Second); s.count((*peer).isHelper) < MinAgreeing; s.pass(time.Second) {
+	for end := s.now.Add(period + period*3/4 + time.Second); s.count((*peer).isHelper) < MinAgreeing; s.advance(time.Second) {
 		if s.now.After(end) {
 			t.Fatal("the record is late, and the client has asked only its entry")
 		}

@@ -16,16 +16,16 @@ type peer struct {
 	number *uint32 // another than the client's own, if that is the last that it gave it
 	asked  bool    // for the record that is late, though that link may be gone
 
-	waste int // bytes that it has sent, less a copy of each record since
+	excessBytes int // bytes that it has sent, less a copy of each record since
 
-	trouble  error     // what went wrong there last, or nil
-	since    time.Time // when it did
-	failures int       // since it last delivered something co-signed
-	busy     time.Time // until then, having declined an offer as stalled, it is dialled only for a late record
-	retry    time.Time // the end of the back-off, during which it is not dialled as an entry
+	trouble   error     // what went wrong there last, or nil
+	troubleAt time.Time // when it did
+	failures  int       // since it last delivered something co-signed
+	busyUntil time.Time // until then, having declined an offer as stalled, it is dialled only for a late record
+	retryAt   time.Time // the end of the back-off, during which it is not dialled as an entry
 }
 
-func (p *peer) backedOff(now time.Time) bool { return p.retry.After(now) }
+func (p *peer) backedOff(now time.Time) bool { return p.retryAt.After(now) }
 
 func (p *peer) isHelper() bool { return p.link != nil && p.link.helper }
 
@@ -42,9 +42,9 @@ func (s *Session) count(is func(*peer) bool) (servers int) {
 
 // A Link is what has been said on one connection to a server.
 type Link struct {
-	socket Socket
-	peer   *peer
-	opened time.Time
+	socket   Socket
+	peer     *peer
+	openedAt time.Time
 
 	status    *wire.Status // the latest; nil until the server has greeted us
 	refusal   error        // its reply to our enrolment
@@ -54,7 +54,7 @@ type Link struct {
 	// For submit.go.
 	exchange  exchange
 	offeredAt time.Time     // when the last offer was sent
-	took      time.Duration // to answer it
+	replyTime time.Duration // to answer it
 	repeats   submission.PacketCache
 
 	// For records.go.
@@ -77,43 +77,43 @@ type exchange int
 
 const (
 	idle exchange = iota
-	owesAnswer
-	wantsBody
+	offerSent
+	bodyRequested
 )
 
 // These six may be asked of a nil link, and are then false.
 
-// open reports whether the client has not hung up on l.
-func (l *Link) open() bool { return l != nil && l.peer.link == l }
+// isOpen reports whether the client has not hung up on l.
+func (l *Link) isOpen() bool { return l != nil && l.peer.link == l }
 
-// greeted reports whether the server has sent a Status.
-func (l *Link) greeted() bool { return l != nil && l.status != nil }
+// hasStatus reports whether the server has sent a Status.
+func (l *Link) hasStatus() bool { return l != nil && l.status != nil }
 
-// callsUs reports whether the server last gave the client that standing.
-func (l *Link) callsUs(standing federation.Standing) bool {
-	return l.greeted() && l.status.Standing == standing
+// hasStanding reports whether the server last gave the client that standing.
+func (l *Link) hasStanding(standing wire.Standing) bool {
+	return l.hasStatus() && l.status.Standing == standing
 }
 
-// working reports whether the server is connected, and has no complaint.
-func (l *Link) working() bool { return l.open() && l.greeted() && StatusError(l.status) == nil }
+// isHealthy reports whether the server is connected, and has no complaint.
+func (l *Link) isHealthy() bool { return l.isOpen() && l.hasStatus() && StatusError(l.status) == nil }
 
-// owesReply reports whether the server has yet to greet, or to answer an offer.
-func (l *Link) owesReply() bool { return l != nil && (!l.greeted() || l.exchange == owesAnswer) }
+// awaitsReply reports whether the server has yet to greet, or to answer an offer.
+func (l *Link) awaitsReply() bool { return l != nil && (!l.hasStatus() || l.exchange == offerSent) }
 
-// invitesBody reports whether the server is waiting for a body.
-func (l *Link) invitesBody() bool { return l != nil && l.exchange == wantsBody }
+// wantsBody reports whether the server is waiting for a body.
+func (l *Link) wantsBody() bool { return l != nil && l.exchange == bodyRequested }
 
 // mayDial reports whether to look for service at one more server. Two liars can
 // send the client on, but when four are busy the trouble is general, and a crowd
 // that went round the servers would bury them in handshakes.
 func (s *Session) mayDial(p *peer) bool {
-	busy := s.count(func(q *peer) bool { return !s.due(q.busy) || q.link.owesReply() })
-	return s.entry == nil || s.due(p.busy) && busy <= MinAgreeing
+	busy := s.count(func(q *peer) bool { return !s.due(q.busyUntil) || q.link.awaitsReply() })
+	return s.entry == nil || s.due(p.busyUntil) && busy <= MinAgreeing
 }
 
 // connect starts a link to p.
 func (s *Session) connect(p *peer) {
-	p.link = &Link{peer: p, opened: s.now}
+	p.link = &Link{peer: p, openedAt: s.now}
 	p.link.socket = s.network.Dial(p.link, p.server)
 }
 
@@ -128,19 +128,19 @@ func (s *Session) dropDead() {
 
 // dead can be generous to slow networks, because others were asked long before.
 func (s *Session) dead(l *Link) bool {
-	if !l.greeted() {
-		return s.due(l.opened.Add(4 * s.patience))
+	if !l.hasStatus() {
+		return s.due(l.openedAt.Add(4 * s.longTimeout))
 	}
-	if l.exchange == owesAnswer && s.due(l.offeredAt.Add(2*s.patience)) {
+	if l.exchange == offerSent && s.due(l.offeredAt.Add(2*s.longTimeout)) {
 		return true
 	}
 	moved, writing := l.socket.Progress()
-	return writing && s.due(moved.Add(2*s.patience))
+	return writing && s.due(moved.Add(2*s.longTimeout))
 }
 
 // drop ends a link that has failed.
 func (s *Session) drop(l *Link) {
-	saidWhy := l.greeted() && (StatusError(l.status) != nil || l.refusal != nil)
+	saidWhy := l.hasStatus() && (StatusError(l.status) != nil || l.refusal != nil)
 	if !saidWhy {
 		s.blame(l.peer, ErrUnreachable)
 	}
@@ -150,7 +150,7 @@ func (s *Session) drop(l *Link) {
 // hangUp ends a link.
 func (s *Session) hangUp(l *Link) {
 	p := l.peer
-	unhelpful := l.exchange == owesAnswer || l.callsUs(federation.Unknown) || s.disputes(l)
+	unhelpful := l.exchange == offerSent || l.hasStanding(wire.Unknown) || s.disputes(l)
 	if unhelpful && !p.backedOff(s.now) {
 		s.blame(p, p.trouble) // or it would be dialled again at once
 	}

@@ -12,20 +12,20 @@ import (
 
 // This file fetches and verifies rounds (docs/protocol.md, "Following the bulletin").
 
-// An awaited is one whose terms are known, and whose record is not.
-type awaited struct {
-	number  uint64
-	terms   record.Terms
-	learned time.Time     // when the terms arrived
-	moment  time.Time     // when to send, by the federation's clock
-	grace   time.Duration // how long after the deadline the record is late
-	hurry   time.Duration // how long before the cut-off the record before is late, if a retry may hang on it
-	hurried bool          // that hurry has begun
+// An pendingRound is one whose terms are known, and whose record is not.
+type pendingRound struct {
+	number       uint64
+	terms        record.Terms
+	learnedAt    time.Time     // when the terms arrived
+	uploadAt     time.Time     // when to send, by the federation's clock
+	grace        time.Duration // how long after the deadline the record is late
+	urgentWindow time.Duration // how long before the cut-off the record before is late, if a retry may hang on it
+	hurried      bool          // that hurry has begun
 	delivery
 }
 
 // round returns the round with that number, or nil.
-func (s *Session) round(number uint64) *awaited {
+func (s *Session) round(number uint64) *pendingRound {
 	if r := s.rounds[number%2]; r != nil && r.number == number {
 		return r
 	}
@@ -33,7 +33,7 @@ func (s *Session) round(number uint64) *awaited {
 }
 
 // deadline returns a round's deadline by this machine's clock.
-func (s *Session) deadline(r *awaited) time.Time { return s.local(r.terms.Deadline) }
+func (s *Session) deadline(r *pendingRound) time.Time { return s.local(r.terms.Deadline) }
 
 // maySkip reports whether the client may pass over records. It may not pass over
 // one for a round in which it made a header, with a post or without.
@@ -42,7 +42,7 @@ func (s *Session) maySkip() bool { return !s.mayHaveUsed(s.want) }
 // follow asks a link for the records that the client needs. After an absence,
 // those are the last two, which carry the terms of the rounds to come.
 func (s *Session) follow(l *Link) {
-	if l.callsUs(federation.Unknown) || l.exchange != idle {
+	if l.hasStanding(wire.Unknown) || l.exchange != idle {
 		return // nothing may come between an offer and its body
 	}
 	from := s.want
@@ -69,10 +69,10 @@ func (s *Session) hasRoundBefore(number uint64) bool {
 	return s.last != nil && s.last.Record.Number+1 == number
 }
 
-// awaited reports whether an update is of the next record, or of the one that the
+// expects reports whether an update is of the next record, or of the one that the
 // client asked to skip to, and in a form that it can use. Others are no fault:
 // they may answer an earlier Follow, or come after another server's copy.
-func (s *Session) awaited(l *Link, m *wire.Update) bool {
+func (s *Session) expects(l *Link, m *wire.Update) bool {
 	skippedTo := s.maySkip() && m.Round > s.want && l.follow != nil && m.Round == l.follow.From
 	needsDigests := l.askedForDigests(m.Round) || s.unsettled
 	return (m.Round == s.want || skippedTo) && (!m.Chained || s.hasRoundBefore(m.Round)) &&
@@ -82,7 +82,7 @@ func (s *Session) awaited(l *Link, m *wire.Update) bool {
 // onUpdate takes in a record, if it can be settled. If not, the client does nothing
 // that depends on it but to ask for the digests, and the record is soon late.
 func (s *Session) onUpdate(l *Link, m *wire.Update) error {
-	if !s.awaited(l, m) {
+	if !s.expects(l, m) {
 		return nil
 	}
 	if hasPosts := m.Detail == wire.Posts || m.Detail == wire.DeflatedPosts; hasPosts != s.reads {
@@ -111,7 +111,7 @@ func (s *Session) onUpdate(l *Link, m *wire.Update) error {
 	// An old record is no reason to trust its sender: a liar could drip the whole
 	// archive, and so keep the client from ever asking anyone else.
 	if current := !s.local(r.Next.Deadline).Before(s.now); current {
-		s.askAt = s.now.Add(s.patience)
+		s.askAt = s.now.Add(s.longTimeout)
 		// A helper may have one more, since two records can be current. If its word
 		// kept it any longer, a liar could stay, and outrun each honest entry in turn.
 		if s.want >= l.status.Next || s.helped {
@@ -131,7 +131,7 @@ func (s *Session) excuseCopy(briefSize int, brief *record.Brief) {
 		details = brief.MaxPostBytes()
 	}
 	for _, p := range s.peers {
-		p.waste = max(p.waste-briefSize-details-Chunk, 0)
+		p.excessBytes = max(p.excessBytes-briefSize-details-Chunk, 0)
 	}
 }
 
@@ -142,13 +142,13 @@ func (s *Session) learnTerms(number uint64, terms record.Terms) {
 		s.rounds[number%2] = nil // its era is yet to open, or over
 		return
 	}
-	r := &awaited{
-		number: number, terms: terms, learned: s.now,
-		moment: terms.Deadline.Add(s.between(0, s.spread) - s.cutOff),
-		grace:  s.between(s.period/2, s.period*3/4),
+	r := &pendingRound{
+		number: number, terms: terms, learnedAt: s.now,
+		uploadAt: terms.Deadline.Add(s.between(0, s.spread) - s.cutOff),
+		grace:    s.between(s.period/2, s.period*3/4),
 	}
-	if s.retriesAtOnce() {
-		r.hurry = s.between(s.patience, s.patience*5/4) // not all at one instant
+	if s.retriesInNextRound() {
+		r.urgentWindow = s.between(s.longTimeout, s.longTimeout*5/4) // not all at one instant
 	}
 	s.rounds[number%2] = r
 	if s.round(s.want) == nil {
@@ -171,7 +171,7 @@ func (s *Session) recordIsLate() bool {
 func (s *Session) askForLateRecord() {
 	hurry, begins := s.mustHurry()
 	if begins || s.recordIsLate() && s.entry != nil {
-		s.askAt = s.now.Add(s.between(s.period/2, s.period) + s.patience)
+		s.askAt = s.now.Add(s.between(s.period/2, s.period) + s.longTimeout)
 		s.dismissHelpers()
 		s.helped = false
 		if s.entry != nil {

@@ -19,7 +19,7 @@ func TestRecordNeedsFiveCosignatures(t *testing.T) {
 	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		s := start()
 		want := s.want
-		s.say(update.NewSource(s.fed, s.log.Sign(s.log.Record(), signers...), false).Message(nil, wire.Posts))
+		s.fromFirst(update.NewSource(s.fed, s.log.Sign(s.log.Record(), signers...), false).Message(nil, wire.Posts))
 		if believed := s.want > want; believed != (len(signers) >= federation.Quorum) {
 			t.Errorf("signed by %v: believed is %v", signers, believed)
 		}
@@ -28,12 +28,12 @@ func TestRecordNeedsFiveCosignatures(t *testing.T) {
 
 // offered returns a script whose session has sent its entry a header, and the
 // receipts that any servers could sign for it.
-func offered() (*script, *awaited, func(signers ...int) *wire.Receipt) {
+func offered() (*testSession, *pendingRound, func(signers ...int) *wire.Receipt) {
 	s := start()
 	r := s.round(s.want)
-	r.member = receipt.Member{Client: 9, Header: [32]byte{1}}
+	r.leaf = receipt.Member{Client: 9, Header: [32]byte{1}}
 	return s, r, func(signers ...int) *wire.Receipt {
-		tree := receipt.NewTree(s.fed, r.number, 0, []receipt.Member{r.member})
+		tree := receipt.NewTree(s.fed, r.number, 0, []receipt.Member{r.leaf})
 		var signatures [federation.Size][]byte
 		for _, n := range signers {
 			signatures[n-1] = tree.Sign(s.log.Federation.Key(n))
@@ -46,29 +46,29 @@ func offered() (*script, *awaited, func(signers ...int) *wire.Receipt) {
 func TestReceiptNeedsFiveSignatures(t *testing.T) {
 	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		s, r, signed := offered()
-		r.first = s.peers[0]
-		if s.say(signed(signers...)); r.saved != (len(signers) >= federation.Quorum) {
-			t.Errorf("signed by %v: saved is %v", signers, r.saved)
+		r.firstServer = s.peers[0]
+		if s.fromFirst(signed(signers...)); r.hasReceipt != (len(signers) >= federation.Quorum) {
+			t.Errorf("signed by %v: saved is %v", signers, r.hasReceipt)
 		}
 	}
 }
 
 func TestNothingIsTakenOutOfTurn(t *testing.T) {
 	s, r, signed := offered()
-	if s.say(signed(1, 2, 3, 4, 5)); r.saved {
+	if s.fromFirst(signed(1, 2, 3, 4, 5)); r.hasReceipt {
 		t.Error("a receipt was taken before any offer")
 	}
-	if s.say(&wire.OfferReply{Round: r.number, Reply: wire.Admitted}); slices.Contains(r.admitted[:], true) {
+	if s.fromFirst(&wire.OfferReply{Round: r.number, Reply: wire.Admitted}); slices.Contains(r.admitted[:], true) {
 		t.Error("an answer was taken before any offer")
 	}
-	r.first = s.peers[0]
+	r.firstServer = s.peers[0]
 	later := signed(1, 2, 3, 4, 5)
 	later.Round += 2
-	if s.say(later); r.saved {
+	if s.fromFirst(later); r.hasReceipt {
 		t.Error("a receipt was taken under the number of another round")
 	}
 	s.connect(s.peers[1])
-	if s.step(Event{Link: s.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.saved {
+	if s.step(Event{Link: s.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.hasReceipt {
 		t.Error("a server was heard before it had greeted")
 	}
 }
@@ -82,8 +82,8 @@ func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
 	} {
 		s, r, _ := offered()
 		link := s.entry
-		r.first = link.peer
-		if s.say(m); link.open() {
+		r.firstServer = link.peer
+		if s.fromFirst(m); link.isOpen() {
 			t.Errorf("%s: the link is still open", name)
 		}
 	}
@@ -93,7 +93,7 @@ func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
 func TestABriefAloneIsNotAwaitedWhenDigestsAre(t *testing.T) {
 	s := start()
 	s.entry.follow = &wire.Follow{From: s.want, Detail: wire.Digests}
-	if s.awaited(s.entry, &wire.Update{Round: s.want}) || !s.awaited(s.entry, &wire.Update{Round: s.want, Detail: wire.Digests}) {
+	if s.expects(s.entry, &wire.Update{Round: s.want}) || !s.expects(s.entry, &wire.Update{Round: s.want, Detail: wire.Digests}) {
 		t.Error("want only the update with digests")
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // rejoin asks a server that calls the client expired to take it back.
 func (s *Session) rejoin(l *Link) {
-	if l.callsUs(federation.Expired) && !l.askedBack && l.exchange == idle {
+	if l.hasStanding(wire.Expired) && !l.askedBack && l.exchange == idle {
 		l.askedBack = true
 		l.socket.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(s.fed, s.key, l.status.Ticket)})
 	}
@@ -20,19 +20,19 @@ func (s *Session) rejoin(l *Link) {
 // rejoining reports whether a link may be about to bring a new number. Unlike a pending
 // link it holds up no other, or a liar could keep the client out of a round.
 func (s *Session) rejoining(l *Link) bool {
-	return l.callsUs(federation.Expired) && l.refusal == nil && !s.due(l.opened.Add(3*s.patience))
+	return l.hasStanding(wire.Expired) && l.refusal == nil && !s.due(l.openedAt.Add(3*s.longTimeout))
 }
 
 // disputes reports whether a server says that the client's number is not, or no longer, its own.
 func (s *Session) disputes(l *Link) bool {
-	return l.callsUs(federation.Expired) || s.confirmed && l.callsUs(federation.Enrolled) && l.status.Client != s.number
+	return l.hasStanding(wire.Expired) || s.confirmed && l.hasStanding(wire.Enrolled) && l.status.Client != s.number
 }
 
 // countNumber takes the number that three servers give the client in place of its own.
 // A server that is behind has no say, for it may name a number that has been taken back.
 func (s *Session) countNumber(l *Link) {
 	l.peer.number = nil
-	if !l.callsUs(federation.Enrolled) || !s.disputes(l) || l.status.Stalled {
+	if !l.hasStanding(wire.Enrolled) || !s.disputes(l) || l.status.Stalled {
 		return
 	}
 	number := l.status.Client

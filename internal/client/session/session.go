@@ -117,14 +117,14 @@ type Session struct {
 	entry  *Link
 	redial time.Time // when a client without an entry next tries the servers that it could not reach
 
-	want      uint64        // the next record
-	last      *record.Brief // of the one before it, unless the client has only just started
-	unsettled bool          // its brief has come, and is of no use without the digests
-	askAt     time.Time     // not before then are others asked for it
-	asked     int           // where in peers to go on asking
-	helped    bool          // a current record has come since others were last asked
-	rounds    [2]*awaited   // those whose terms are known, at their number modulo 2
-	searches  []*search     // for texts, oldest first
+	want      uint64           // the next record
+	last      *record.Brief    // of the one before it, unless the client has only just started
+	unsettled bool             // its brief has come, and is of no use without the digests
+	askAt     time.Time        // not before then are others asked for it
+	asked     int              // where in peers to go on asking
+	helped    bool             // a current record has come since others were last asked
+	rounds    [2]*pendingRound // those whose terms are known, at their number modulo 2
+	searches  []*search        // for texts, oldest first
 	crowd     int
 	diskErr   error
 }
@@ -146,10 +146,10 @@ func New(cfg Config, now Time) *Session {
 		// stalled, and shake hands with all seven.
 		begin = begin.Add(s.between(s.period/10, s.period/4))
 		for _, p := range s.peers {
-			p.retry = begin
+			p.retryAt = begin
 		}
 	}
-	s.askAt = begin.Add(2 * s.patience)
+	s.askAt = begin.Add(2 * s.longTimeout)
 	return s
 }
 
@@ -174,7 +174,7 @@ func (s *Session) Step(now Time, a Event) (status Status, wake time.Time) {
 	}
 	for _, p := range s.peers {
 		switch l := p.link; {
-		case !l.greeted():
+		case !l.hasStatus():
 		case !s.needed(l):
 			s.hangUp(l)
 		case l == s.entry || l.helper:
@@ -211,12 +211,12 @@ func (s *Session) between(low, high time.Duration) time.Duration {
 
 func (s *Session) receive(a Event) {
 	switch l := a.Link; {
-	case !l.open(): // none, or closed since
+	case !l.isOpen(): // none, or closed since
 	case a.Err != nil:
 		s.drop(l)
 	case !s.afford(l, a.Message):
 		// It may yet be the only one that can be reached, so leave room for a record.
-		l.peer.waste = min(l.peer.waste, maxWaste)
+		l.peer.excessBytes = min(l.peer.excessBytes, maxExcessBytes)
 		s.shun(l.peer)
 		s.drop(l)
 	case a.Message != nil && s.handle(l, a.Message) != nil:
@@ -225,10 +225,10 @@ func (s *Session) receive(a Event) {
 }
 
 const (
-	// maxWaste is how many bytes a server may send, on all its links together, beyond
+	// maxExcessBytes is how many bytes a server may send, on all its links together, beyond
 	// one copy of each record and room for the next. An honest one comes near only
 	// after a long absence.
-	maxWaste = 12 << 20
+	maxExcessBytes = 12 << 20
 	// maxMessages is how many a link may carry without a new record.
 	maxMessages = 512
 )
@@ -237,11 +237,11 @@ const (
 // is still within its limits.
 func (s *Session) afford(l *Link, m wire.Message) bool {
 	if m == nil {
-		l.peer.waste += Chunk
+		l.peer.excessBytes += Chunk
 	} else {
 		l.messages++
 	}
-	return l.peer.waste <= maxWaste+update.Limit(s.reads) && l.messages <= maxMessages
+	return l.peer.excessBytes <= maxExcessBytes+update.Limit(s.reads) && l.messages <= maxMessages
 }
 
 func (s *Session) handle(l *Link, m wire.Message) error {
@@ -249,7 +249,7 @@ func (s *Session) handle(l *Link, m wire.Message) error {
 		s.onStatus(l, m)
 		return nil
 	}
-	if !l.greeted() {
+	if !l.hasStatus() {
 		return errors.New("no greeting")
 	}
 	switch m := m.(type) {

@@ -22,58 +22,58 @@ import (
 
 const period = 30 * time.Second
 
-// A script steps a session by hand. It is that session's Network and Queue, and
+// A testSession steps a session by hand. It is that session's Network and Queue, and
 // takes part in no round. The session reads.
-type script struct {
+type testSession struct {
 	*Session
-	log    *recordtest.Log
-	time   Time
-	unused uint64
-	shown  Status
+	log        *recordtest.Log
+	time       Time
+	unused     uint64
+	lastStatus Status
 }
 
-type silence struct{}
+type nopSocket struct{}
 
-func (silence) Send(...wire.Message)        {}
-func (silence) Progress() (time.Time, bool) { return time.Time{}, false }
-func (silence) Close()                      {}
+func (nopSocket) Send(...wire.Message)        {}
+func (nopSocket) Progress() (time.Time, bool) { return time.Time{}, false }
+func (nopSocket) Close()                      {}
 
-func (s *script) Dial(*Link, int) Socket      { return silence{} }
-func (s *script) Unused() uint64              { return s.unused }
-func (s *script) Saved(uint64, uint32, []int) {}
-func (s *script) Settle(Result)               {}
-func (s *script) Build(round uint64, _ record.Terms, _ time.Time, _ uint32) (*submission.Submission, error) {
+func (s *testSession) Dial(*Link, int) Socket      { return nopSocket{} }
+func (s *testSession) Unused() uint64              { return s.unused }
+func (s *testSession) Saved(uint64, uint32, []int) {}
+func (s *testSession) Settle(Result)               {}
+func (s *testSession) Build(round uint64, _ record.Terms, _ time.Time, _ uint32) (*submission.Submission, error) {
 	s.unused = round + 1
 	return nil, errors.New("not in this test")
 }
 
 // start returns a script whose session has an entry, and two rounds open.
-func start() *script {
+func start() *testSession {
 	fed, now := federationtest.New(federationtest.Options{Period: period, Tables: federation.Whole}), time.Unix(1_800_000_000, 0)
-	s := &script{log: recordtest.New(fed), time: Time{now, now}}
+	s := &testSession{log: recordtest.New(fed), time: Time{now, now}}
 	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Reads: true, Network: s, Queue: s}, s.time)
 	s.step(Event{})
-	s.greet()
-	s.say(s.publish(period))
-	s.say(s.publish(2 * period))
+	s.sendFirstStatus()
+	s.fromFirst(s.publish(period))
+	s.fromFirst(s.publish(2 * period))
 	return s
 }
 
-func (s *script) step(a Event)       { s.shown, _ = s.Step(s.time, a) }
-func (s *script) say(m wire.Message) { s.step(Event{Link: s.peers[0].link, Message: m}) }
-func (s *script) greet() {
-	s.say(&wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
+func (s *testSession) step(a Event)             { s.lastStatus, _ = s.Step(s.time, a) }
+func (s *testSession) fromFirst(m wire.Message) { s.step(Event{Link: s.peers[0].link, Message: m}) }
+func (s *testSession) sendFirstStatus() {
+	s.fromFirst(&wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
 }
 
 // publish returns the next record, whose terms have a deadline that far away.
-func (s *script) publish(in time.Duration) *wire.Update {
+func (s *testSession) publish(in time.Duration) *wire.Update {
 	r := s.log.Record(string(bytes.Repeat([]byte("a"), record.MaxText)))
 	r.Next.Deadline = s.time.Wall.Add(in)
 	return update.NewSource(s.fed, s.log.Add(r), true).Message(nil, wire.Posts)
 }
 
-// pass lets time go by, with every step that the session asks for.
-func (s *script) pass(d time.Duration) {
+// advance lets time go by, with every step that the session asks for.
+func (s *testSession) advance(d time.Duration) {
 	for end := s.time.Monotonic.Add(d); s.time.Monotonic.Before(end); s.step(Event{}) {
 		by := min(s.wake.Sub(s.time.Monotonic), end.Sub(s.time.Monotonic))
 		s.time = Time{s.time.Monotonic.Add(by), s.time.Wall.Add(by)}
@@ -83,19 +83,19 @@ func (s *script) pass(d time.Duration) {
 func TestWakingIsNotAStall(t *testing.T) {
 	for name, steady := range map[string]time.Duration{"frozen": time.Hour, "asleep": 0} {
 		s := start()
-		s.pass(2*period + time.Second)
+		s.advance(2*period + time.Second)
 		s.time = Time{s.time.Monotonic.Add(steady), s.time.Wall.Add(time.Hour)}
 		s.step(Event{})
-		s.greet()
-		if s.shown.Entry == 0 || s.shown.Stalled {
-			t.Errorf("%s: on waking, %+v", name, s.shown)
+		s.sendFirstStatus()
+		if s.lastStatus.Entry == 0 || s.lastStatus.Stalled {
+			t.Errorf("%s: on waking, %+v", name, s.lastStatus)
 		}
-		if s.pass(period); !s.shown.Stalled {
-			t.Errorf("%s: a period later, with no record, %+v", name, s.shown)
+		if s.advance(period); !s.lastStatus.Stalled {
+			t.Errorf("%s: a period later, with no record, %+v", name, s.lastStatus)
 		}
 	}
 	s := start()
-	if s.pass(3 * period); !s.shown.Stalled {
+	if s.advance(3 * period); !s.lastStatus.Stalled {
 		t.Error("a client that never slept did not report a record two periods overdue")
 	}
 }
@@ -110,10 +110,10 @@ func TestOnlyAwaitedPostsAreInflated(t *testing.T) {
 	}
 	old := update.NewSource(s.fed, s.log.Rounds[0], true).Message(nil, wire.Posts)
 	old.Details, next.Details = []byte{0xff}, []byte{0xff}
-	if s.say(old); !entry.open() {
+	if s.fromFirst(old); !entry.isOpen() {
 		t.Error("the posts of an old record were inflated")
 	}
-	if s.say(next); entry.open() || !entry.peer.backedOff(s.now) {
+	if s.fromFirst(next); entry.isOpen() || !entry.peer.backedOff(s.now) {
 		t.Error("bad posts cost their sender nothing")
 	}
 }
@@ -125,12 +125,12 @@ func TestAnUpdateChainedToAnUnknownRoundIsNoFault(t *testing.T) {
 	for range 6 {
 		s.publish(period)
 	}
-	s.say(&wire.Status{Standing: federation.Enrolled, Next: 8})
+	s.fromFirst(&wire.Status{Standing: wire.Enrolled, Next: 8})
 	source := update.NewSource(s.fed, s.log.Rounds[6], false)
-	if s.say(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts)); !entry.open() || s.want != 2 {
-		t.Fatalf("connected: %v, and wants round %d", entry.open(), s.want)
+	if s.fromFirst(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts)); !entry.isOpen() || s.want != 2 {
+		t.Fatalf("connected: %v, and wants round %d", entry.isOpen(), s.want)
 	}
-	if s.say(source.Message(nil, wire.Posts)); s.want != 7 {
+	if s.fromFirst(source.Message(nil, wire.Posts)); s.want != 7 {
 		t.Errorf("after the answer to its Follow, the client wants round %d", s.want)
 	}
 }
@@ -141,10 +141,10 @@ func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 	entry, liar := s.peers[0], s.peers[1]
 	read := func(size int) {
 		for range size / Chunk {
-			s.say(nil)
+			s.fromFirst(nil)
 		}
 	}
-	read(maxWaste + update.Limit(true) - 1<<20)
+	read(maxExcessBytes + update.Limit(true) - 1<<20)
 	for i := range 40 {
 		r := s.log.Record(slices.Repeat([]string{strings.Repeat("a", record.MaxText)}, 500)...)
 		m := update.NewSource(s.fed, s.log.Add(r), false).Message(nil, wire.Posts)
@@ -154,7 +154,7 @@ func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 			s.step(Event{Link: liar.link, Message: m})
 		}
 		read(len(m.Brief) + len(m.Details) + Chunk)
-		if s.say(m); s.peers[0] != entry || s.want != r.Number+1 {
+		if s.fromFirst(m); s.peers[0] != entry || s.want != r.Number+1 {
 			t.Fatalf("at record %d the client wants %d, and prefers server %d to %d", r.Number, s.want, s.peers[0].server, entry.server)
 		}
 	}
@@ -171,8 +171,8 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 	first, liar := s.peers[0], s.peers[2]
 	greetAll := func() {
 		for _, p := range slices.Clone(s.peers) {
-			if p.link != nil && !p.link.greeted() {
-				status := &wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
+			if p.link != nil && !p.link.hasStatus() {
+				status := &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
 				if p == liar {
 					status.Next = 1 << 40
 				}
@@ -181,7 +181,7 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 		}
 	}
 	deadline := s.time.Wall.Add(period)
-	s.pass(period + period*3/4) // one record is late, so two others are asked
+	s.advance(period + period*3/4) // one record is late, so two others are asked
 	if liar.link == nil {
 		t.Fatal("the liar was not asked")
 	}
@@ -192,7 +192,7 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 		greetAll()
 		s.step(Event{Link: s.entry, Message: m}) // a moment later
 		deadline = deadline.Add(period)
-		s.pass(deadline.Add(time.Second).Sub(s.time.Wall))
+		s.advance(deadline.Add(time.Second).Sub(s.time.Wall))
 	}
 	if s.entry.peer != first || liar.link != nil {
 		t.Errorf("the entry was server %d and is %d; the liar is %d, and connected: %v",

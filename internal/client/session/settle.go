@@ -29,9 +29,9 @@ func (s *Session) result(v *update.Verified) (res Result, settled bool) {
 	r := v.Record
 	res = Result{Record: r, Digests: v.Digests, Why: s.whyMissing(r)}
 	res.Included = s.hasReceipt(r.Number) && r.Outcome == record.Published && r.Unrecovered == 0 &&
-		!slices.Contains(r.Convicted, s.round(r.Number).member.Client)
+		!slices.Contains(r.Convicted, s.round(r.Number).leaf.Client)
 	if next := s.round(r.Number + 1); next != nil {
-		res.InTime = s.retriesAtOnce() && s.now.Before(s.cutOffOf(next))
+		res.InTime = s.retriesInNextRound() && s.now.Before(s.cutOffOf(next))
 	}
 	return res, !s.mayHaveUsed(r.Number) || res.Included || v.Complete()
 }
@@ -42,27 +42,27 @@ func (s *Session) mayHaveUsed(number uint64) bool { return number < s.queue.Unus
 // hasReceipt reports whether a receipt has come for a round, since the client started.
 func (s *Session) hasReceipt(number uint64) bool {
 	r := s.round(number)
-	return r != nil && r.saved
+	return r != nil && r.hasReceipt
 }
 
 // expectsToNeedDigests reports whether a round will take digests to settle, as
 // far as can be told before its record has come.
 func (s *Session) expectsToNeedDigests(number uint64) bool {
 	r := s.round(number)
-	return s.mayHaveUsed(number) && (r == nil || !r.saved && !s.now.Before(s.deadline(r)))
+	return s.mayHaveUsed(number) && (r == nil || !r.hasReceipt && !s.now.Before(s.deadline(r)))
 }
 
 // cutOffOf returns a round's cut-off by this machine's clock.
-func (s *Session) cutOffOf(r *awaited) time.Time { return s.deadline(r).Add(-s.cutOff) }
+func (s *Session) cutOffOf(r *pendingRound) time.Time { return s.deadline(r).Add(-s.cutOff) }
 
 // mustHurry reports whether the client may have missed the round that it wants, and has
 // just enough time left to settle it for the next. It also reports the first such step.
 func (s *Session) mustHurry() (hurry, begins bool) {
 	next := s.round(s.want + 1)
-	if next == nil || next.hurry == 0 || !s.mayHaveUsed(s.want) || s.hasReceipt(s.want) {
+	if next == nil || next.urgentWindow == 0 || !s.mayHaveUsed(s.want) || s.hasReceipt(s.want) {
 		return false, false
 	}
-	if cutOff := s.cutOffOf(next); !s.due(cutOff.Add(-next.hurry)) || !s.now.Before(cutOff) {
+	if cutOff := s.cutOffOf(next); !s.due(cutOff.Add(-next.urgentWindow)) || !s.now.Before(cutOff) {
 		return false, false
 	}
 	begins, next.hurried = !next.hurried, true
@@ -74,7 +74,7 @@ func (s *Session) whyMissing(r *record.Record) string {
 	switch own := s.round(r.Number); {
 	case r.Outcome != record.Published:
 		return r.Outcome.Reason()
-	case r.Unrecovered > 0 && (own == nil || own.saved):
+	case r.Unrecovered > 0 && (own == nil || own.hasReceipt):
 		return "other posts jammed its cells in the table"
 	}
 	return "it did not reach five servers before the round closed"

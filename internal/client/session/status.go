@@ -70,14 +70,14 @@ func (s *Session) status() Status {
 		next.Entry = s.entry.peer.server
 	}
 	// If both rounds are still open, the earlier one is shown.
-	for _, r := range []*awaited{s.round(s.want + 1), s.round(s.want)} {
+	for _, r := range []*pendingRound{s.round(s.want + 1), s.round(s.want)} {
 		if r != nil && !s.due(s.cutOffOf(r)) {
 			next.CutOff = r.terms.Deadline.Add(-s.cutOff)
 		}
 		if r != nil && !s.due(s.deadline(r)) {
 			next.Round, next.Terms = r.number, r.terms
 			if s.unbuilt(r) {
-				next.UploadAt, next.BuildCutOff = r.moment, s.cutOffOf(r)
+				next.UploadAt, next.BuildCutOff = r.uploadAt, s.cutOffOf(r)
 			}
 		}
 	}
@@ -105,7 +105,7 @@ func (s *Session) diagnose() (stalled bool, problem error) {
 	// An entry that claims to be well cannot hide a stall for long. But a record is
 	// not overdue for the time in which the client was not there to take it.
 	if r := s.round(s.want); r != nil && s.entry != nil && s.due(s.deadline(r).Add(2*s.period)) {
-		stalled = stalled || s.due(r.learned.Add(2*s.period)) && s.due(s.woke.Add(s.period))
+		stalled = stalled || s.due(r.learnedAt.Add(2*s.period)) && s.due(s.woke.Add(s.period))
 	}
 	return stalled, problem
 }

@@ -16,22 +16,22 @@ import (
 
 // A delivery is the client's part in one round.
 type delivery struct {
-	body   *submission.Submission // nil before it is built, and once it is of no use
-	member receipt.Member
-	saved  bool // a receipt has come
+	submission *submission.Submission // nil before it is built, and once it is of no use
+	leaf       receipt.Member
+	hasReceipt bool // a receipt has come
 
 	// Offers go round the servers in passes.
-	first     *peer     // had the round's first offer
-	offered   serverSet // in this pass
-	laterPass bool
-	turn      *Link     // has the latest offer or upload, until it declines
-	next      time.Time // when the next offer is due
+	firstServer *peer     // had the round's first offer
+	offered     serverSet // in this pass
+	laterPass   bool
+	current     *Link     // has the latest offer or upload, until it declines
+	nextOfferAt time.Time // when the next offer is due
 
-	uploads  int
-	uploaded serverSet
-	admitted serverSet // those that say that the submission is in the round
-	upload   *Link     // had the latest upload
-	uploadBy time.Time // when that server's time ends, even if the upload still moves
+	uploadCount int
+	uploaded    serverSet
+	admitted    serverSet // those that say that the submission is in the round
+	lastUpload  *Link     // had the latest upload
+	uploadBy    time.Time // when that server's time ends, even if the upload still moves
 }
 
 type serverSet [federation.Size]bool
@@ -40,10 +40,10 @@ func (set *serverSet) add(p *peer)      { set[p.server-1] = true }
 func (set *serverSet) has(p *peer) bool { return set[p.server-1] }
 
 // awaitsReceipt reports whether the header is out, and no receipt has come.
-func (a *delivery) awaitsReceipt() bool { return a.first != nil && !a.saved }
+func (a *delivery) awaitsReceipt() bool { return a.firstServer != nil && !a.hasReceipt }
 
 // contribute takes a round as far as the time allows.
-func (s *Session) contribute(r *awaited) {
+func (s *Session) contribute(r *pendingRound) {
 	if s.over(r) {
 		s.finish(r)
 		return
@@ -51,7 +51,7 @@ func (s *Session) contribute(r *awaited) {
 	if s.unbuilt(r) && s.timeToBuild(r) {
 		s.build(r)
 	}
-	if r.body == nil || s.waitsForUpload(r) || s.waitsForTurn(r) {
+	if r.submission == nil || s.waitsForUpload(r) || s.waitsForTurn(r) {
 		return
 	}
 	s.wake = s.now // to wait for whatever is started here
@@ -65,33 +65,33 @@ func (s *Session) contribute(r *awaited) {
 }
 
 // over reports whether there is nothing more to send in a round.
-func (s *Session) over(r *awaited) bool {
+func (s *Session) over(r *pendingRound) bool {
 	overtaken := r.number+1 < s.queue.Unused() // a later round has been built
-	return r.saved || overtaken || s.due(s.deadline(r))
+	return r.hasReceipt || overtaken || s.due(s.deadline(r))
 }
 
 // finish frees a submission, and hangs up on servers that still expect it.
-func (s *Session) finish(r *awaited) {
-	if r.body != nil {
+func (s *Session) finish(r *pendingRound) {
+	if r.submission != nil {
 		s.declineInvitations()
 	}
-	r.body = nil
+	r.submission = nil
 }
 
 // Building.
 
-func (s *Session) unbuilt(r *awaited) bool { return r.number >= s.queue.Unused() }
+func (s *Session) unbuilt(r *pendingRound) bool { return r.number >= s.queue.Unused() }
 
 // timeToBuild reports whether the cut-off has passed, the moment is at most a lead
 // away, and the client has a number to put in its header.
-func (s *Session) timeToBuild(r *awaited) bool {
-	return s.due(s.cutOffOf(r)) && s.due(s.local(r.moment).Add(-s.lead)) && s.trustsClock() && (s.confirmed && !s.disputes(s.entry) || s.fit(s.entry))
+func (s *Session) timeToBuild(r *pendingRound) bool {
+	return s.due(s.cutOffOf(r)) && s.due(s.local(r.uploadAt).Add(-s.buildLead)) && s.trustsClock() && (s.confirmed && !s.disputes(s.entry) || s.fit(s.entry))
 }
 
 // timeToSend returns the moment, or later if that leaves under half a lead. It is
 // fixed before the queue is looked at, so how long building takes does not show.
-func (s *Session) timeToSend(r *awaited) time.Time {
-	moment, soonest := s.local(r.moment), s.now.Add(s.lead/2)
+func (s *Session) timeToSend(r *pendingRound) time.Time {
+	moment, soonest := s.local(r.uploadAt), s.now.Add(s.buildLead/2)
 	if soonest.After(moment) {
 		return soonest
 	}
@@ -100,10 +100,10 @@ func (s *Session) timeToSend(r *awaited) time.Time {
 
 // build makes the round's only submission. If the queue cannot make that durable
 // nothing is sent, because a restart would not know of it.
-func (s *Session) build(r *awaited) {
-	r.next = s.timeToSend(r)
-	if r.body, s.diskErr = s.queue.Build(r.number, r.terms, s.cutOffOf(r), s.number); s.diskErr == nil {
-		r.member = receipt.Member{Client: s.number, Header: r.body.Header.Hash()}
+func (s *Session) build(r *pendingRound) {
+	r.nextOfferAt = s.timeToSend(r)
+	if r.submission, s.diskErr = s.queue.Build(r.number, r.terms, s.cutOffOf(r), s.number); s.diskErr == nil {
+		r.leaf = receipt.Member{Client: s.number, Header: r.submission.Header.Hash()}
 	}
 }
 
@@ -111,21 +111,21 @@ func (s *Session) build(r *awaited) {
 
 // waitsForUpload reports whether an upload to a working server moves, or may yet
 // bring receipts. One slow block must not make the whole crowd upload again.
-func (s *Session) waitsForUpload(r *awaited) bool {
-	if !r.upload.working() {
+func (s *Session) waitsForUpload(r *pendingRound) bool {
+	if !r.lastUpload.isHealthy() {
 		return false
 	}
-	moved, _ := r.upload.socket.Progress()
-	return !s.due(moved.Add(s.resend)) && !s.due(r.uploadBy)
+	moved, _ := r.lastUpload.socket.Progress()
+	return !s.due(moved.Add(s.resendAfter)) && !s.due(r.uploadBy)
 }
 
 // waitsForTurn reports whether it is too soon to go on. A server's turn ends
 // early when it hangs up, asks for the body, or has had its time with the body.
-func (s *Session) waitsForTurn(r *awaited) bool {
-	if l := r.turn; l != nil && (!l.open() || l.invitesBody() || l == r.upload) {
+func (s *Session) waitsForTurn(r *pendingRound) bool {
+	if l := r.current; l != nil && (!l.isOpen() || l.wantsBody() || l == r.lastUpload) {
 		return false
 	}
-	return !s.due(r.next)
+	return !s.due(r.nextOfferAt)
 }
 
 // Offering the header.
@@ -133,7 +133,7 @@ func (s *Session) waitsForTurn(r *awaited) bool {
 // nextToOffer returns the first server that is yet to have an offer in this pass,
 // taking last those with recent trouble and those that have had the body. It returns
 // nil at the end of the pass.
-func (s *Session) nextToOffer(r *awaited) (troubled *peer) {
+func (s *Session) nextToOffer(r *pendingRound) (troubled *peer) {
 	for _, p := range s.peers {
 		switch {
 		case r.offered.has(p) || !s.mayOffer(r, p):
@@ -148,9 +148,9 @@ func (s *Session) nextToOffer(r *awaited) (troubled *peer) {
 
 // mayOffer reports whether an offer to p could be of use. The first pass of a
 // round overrides the back-off from troubles that pass by themselves.
-func (s *Session) mayOffer(r *awaited, p *peer) bool {
+func (s *Session) mayOffer(r *pendingRound, p *peer) bool {
 	if l := p.link; l != nil {
-		return l.exchange == idle && (!l.greeted() || l.working()) // or it will say when it recovers
+		return l.exchange == idle && (!l.hasStatus() || l.isHealthy()) // or it will say when it recovers
 	}
 	passing := p.trouble == ErrUnreachable || p.trouble == errStalled
 	return s.mayDial(p) && (!p.backedOff(s.now) || passing && !r.laterPass)
@@ -165,56 +165,56 @@ func (s *Session) promising(p *peer) bool {
 }
 
 // offer sends p the header, and gives it a prompt to answer.
-func (s *Session) offer(r *awaited, p *peer) {
+func (s *Session) offer(r *pendingRound, p *peer) {
 	if p.link == nil {
 		s.connect(p)
 	}
-	if r.first == nil {
-		r.first = p
+	if r.firstServer == nil {
+		r.firstServer = p
 	}
 	l := p.link
-	if l == r.upload {
-		r.upload = nil // its time is up, and this offer must not restart it
+	if l == r.lastUpload {
+		r.lastUpload = nil // its time is up, and this offer must not restart it
 	}
 	r.offered.add(p)
-	r.turn, r.next = l, s.now.Add(s.prompt)
-	l.exchange, l.offeredAt = owesAnswer, s.now
-	l.socket.Send(&wire.Offer{Header: r.body.Header.Bytes(), Again: r.uploads > 0})
+	r.current, r.nextOfferAt = l, s.now.Add(s.shortTimeout)
+	l.exchange, l.offeredAt = offerSent, s.now
+	l.socket.Send(&wire.Offer{Header: r.submission.Header.Bytes(), Again: r.uploadCount > 0})
 }
 
 // startPass goes round the servers again, after a while.
-func (s *Session) startPass(r *awaited) {
+func (s *Session) startPass(r *pendingRound) {
 	r.offered, r.laterPass = serverSet{}, true
-	wait := s.between(s.prompt, s.patience)
-	if r.uploads > 0 {
+	wait := s.between(s.shortTimeout, s.longTimeout)
+	if r.uploadCount > 0 {
 		wait = min(wait, s.halfOfRest(r, s.now))
 	}
-	r.turn, r.next = nil, s.now.Add(wait)
+	r.current, r.nextOfferAt = nil, s.now.Add(wait)
 }
 
 // onAnswer never ends the attempt, for any answer may be a lie.
 func (s *Session) onAnswer(l *Link, m *wire.OfferReply) {
-	if l.exchange != owesAnswer {
+	if l.exchange != offerSent {
 		return
 	}
 	// Capped, so that when every server is slow an upload still gets some time.
-	l.exchange, l.took = idle, min(s.now.Sub(l.offeredAt), s.prompt)
+	l.exchange, l.replyTime = idle, min(s.now.Sub(l.offeredAt), s.shortTimeout)
 	r := s.round(m.Round)
 	switch {
 	case m.Reply == wire.Send && r != nil && r.mayUpload(l.peer):
-		l.exchange = wantsBody
-		if r.uploads == 0 {
-			r.turn = l // the first upload need not wait for a later offer's answer
+		l.exchange = bodyRequested
+		if r.uploadCount == 0 {
+			r.current = l // the first upload need not wait for a later offer's answer
 		}
 		return
 	case m.Reply == wire.Send:
 		s.hangUp(l) // the only way to decline
 	case m.Reply == wire.Stalled:
-		l.peer.busy = s.now.Add(s.restFor(r))
+		l.peer.busyUntil = s.now.Add(s.restFor(r))
 	case m.Reply == wire.Admitted && r != nil:
 		r.admitted.add(l.peer)
 	}
-	if r != nil && r.turn == l {
+	if r != nil && r.current == l {
 		s.endTurn(r, m.Reply)
 	}
 }
@@ -222,45 +222,45 @@ func (s *Session) onAnswer(l *Link, m *wire.OfferReply) {
 // restFor returns how long to leave alone a server that has declined an offer. A
 // second copy is declined for a moment's backlog, and liars can choose that moment
 // to drop the first. So then there must be time to ask again.
-func (s *Session) restFor(r *awaited) time.Duration {
-	if r != nil && r.uploads > 0 {
+func (s *Session) restFor(r *pendingRound) time.Duration {
+	if r != nil && r.uploadCount > 0 {
 		return s.halfOfRest(r, s.now)
 	}
 	return s.period / 2
 }
 
 // halfOfRest returns half of the time from t to the deadline, or a pause if that is more.
-func (s *Session) halfOfRest(r *awaited, t time.Time) time.Duration {
-	return max(s.pause, s.deadline(r).Sub(t)/2)
+func (s *Session) halfOfRest(r *pendingRound, t time.Time) time.Duration {
+	return max(s.minOfferGap, s.deadline(r).Sub(t)/2)
 }
 
 // endTurn makes the next offer due at once, unless receipts may be on their way.
 // Then it is due a resend after the last, or sooner if time is short.
-func (s *Session) endTurn(r *awaited, reply wire.Reply) {
-	passedOn := r.uploads > 0 && reply == wire.Admitted
-	r.next = s.now
-	if r.upload.working() || passedOn {
-		began := s.now.Add(-r.turn.took)
-		r.next = began.Add(min(s.resend, s.halfOfRest(r, began)))
+func (s *Session) endTurn(r *pendingRound, reply wire.Reply) {
+	passedOn := r.uploadCount > 0 && reply == wire.Admitted
+	r.nextOfferAt = s.now
+	if r.lastUpload.isHealthy() || passedOn {
+		began := s.now.Add(-r.current.replyTime)
+		r.nextOfferAt = began.Add(min(s.resendAfter, s.halfOfRest(r, began)))
 	}
-	r.turn = nil
+	r.current = nil
 }
 
 // Uploading the body.
 
 // mayUpload reports whether p may have the body: no server twice, and three at most.
 func (a *delivery) mayUpload(p *peer) bool {
-	return a.body != nil && a.uploads < wire.MaxUploads && !a.uploaded.has(p)
+	return a.submission != nil && a.uploadCount < wire.MaxUploads && !a.uploaded.has(p)
 }
 
 // invitation returns the first link that has asked for the body, or nil. Once
 // the round's uploads are used up, it declines them all instead.
-func (s *Session) invitation(r *awaited) *Link {
-	if r.uploads >= wire.MaxUploads {
+func (s *Session) invitation(r *pendingRound) *Link {
+	if r.uploadCount >= wire.MaxUploads {
 		s.declineInvitations()
 	}
 	for _, p := range s.peers {
-		if p.link.invitesBody() {
+		if p.link.wantsBody() {
 			return p.link
 		}
 	}
@@ -269,31 +269,31 @@ func (s *Session) invitation(r *awaited) *Link {
 
 func (s *Session) declineInvitations() {
 	for _, p := range s.peers {
-		if p.link.invitesBody() {
+		if p.link.wantsBody() {
 			s.hangUp(p.link)
 		}
 	}
 }
 
-func (s *Session) upload(r *awaited, l *Link) {
+func (s *Session) upload(r *pendingRound, l *Link) {
 	var messages []wire.Message
-	if len(r.body.Body) > 0 {
-		messages = append(messages, &wire.Body{Bytes: r.body.Body})
+	if len(r.submission.Body) > 0 {
+		messages = append(messages, &wire.Body{Bytes: r.submission.Body})
 	}
 	packets := new(wire.Packets)
-	for i, packet := range r.body.Packets {
+	for i, packet := range r.submission.Packets {
 		packets.Sealed = append(packets.Sealed, l.repeats.Shorten(i+1, packet))
 	}
 	l.socket.Send(append(messages, packets)...)
 	l.exchange = idle
-	r.turn, r.upload = l, l
+	r.current, r.lastUpload = l, l
 	r.uploaded.add(l.peer)
-	r.uploads++
+	r.uploadCount++
 	// A server that answers and reads just fast enough gets, for that and for its
 	// receipts, half of the time that is left. Two such leave time for a third.
 	// But it gets a resend at least: a thin uplink cannot carry two uploads at once.
-	began := s.now.Add(-l.took)
-	r.uploadBy = began.Add(min(max(s.resend, s.halfOfRest(r, began)), s.longestTurn))
+	began := s.now.Add(-l.replyTime)
+	r.uploadBy = began.Add(min(max(s.resendAfter, s.halfOfRest(r, began)), s.maxUploadTime))
 }
 
 // The receipt.
@@ -307,13 +307,13 @@ func (s *Session) onReceipt(l *Link, m *wire.Receipt) error {
 	if err != nil {
 		return err
 	}
-	servers, err := proof.Verify(s.fed, r.number, r.member)
+	servers, err := proof.Verify(s.fed, r.number, r.leaf)
 	if err != nil {
 		return err
 	}
-	r.saved, l.peer.failures = true, 0
+	r.hasReceipt, l.peer.failures = true, 0
 	if !s.confirmed { // or else the receipt may be from before the client's absence
-		s.number, s.confirmed = r.member.Client, true
+		s.number, s.confirmed = r.leaf.Client, true
 	}
 	s.queue.Saved(r.number, s.number, servers)
 	return nil
@@ -326,8 +326,8 @@ func (s *Session) mayBringReceipt(l *Link) bool {
 		if r == nil || !r.awaitsReceipt() {
 			continue
 		}
-		involved := l == r.turn || l.exchange != idle || r.uploaded.has(l.peer) || r.admitted.has(l.peer)
-		if involved && !s.due(s.deadline(r).Add(s.patience)) {
+		involved := l == r.current || l.exchange != idle || r.uploaded.has(l.peer) || r.admitted.has(l.peer)
+		if involved && !s.due(s.deadline(r).Add(s.longTimeout)) {
 			return true
 		}
 	}

@@ -15,8 +15,8 @@ import (
 
 const (
 	maxSearches = 16
-	// searchLaps is how many times every server is asked, each after twice the rest of the last.
-	searchLaps = 5
+	// searchPasses is how many times every server is asked, each after twice the rest of the last.
+	searchPasses = 5
 )
 
 // A search is for the texts of one round.
@@ -37,7 +37,7 @@ func (s *Session) startSearch(l *Link, r *record.Record) {
 // seekTexts asks one server after another, and does not wait long for any.
 func (s *Session) seekTexts() {
 	s.searches = slices.DeleteFunc(s.searches, func(q *search) bool {
-		return q.record.Complete() || len(q.queue) == 0 && q.laps == searchLaps && s.due(q.next)
+		return q.record.Complete() || len(q.queue) == 0 && q.laps == searchPasses && s.due(q.next)
 	})
 	for _, q := range s.searches {
 		if !s.due(q.next) {
@@ -48,14 +48,14 @@ func (s *Session) seekTexts() {
 			q.laps++
 		}
 		p := q.queue[0]
-		if q.queue, q.next = q.queue[1:], s.now.Add(s.prompt); len(q.queue) == 0 {
+		if q.queue, q.next = q.queue[1:], s.now.Add(s.shortTimeout); len(q.queue) == 0 {
 			q.next = s.now.Add(s.period << q.laps / 2)
 		}
 		s.due(q.next)
 		if p.link == nil {
 			s.connect(p)
 		}
-		p.link.textsToAsk, p.link.textsUntil = append(p.link.textsToAsk, q.record.Number), s.now.Add(s.period+4*s.patience)
+		p.link.textsToAsk, p.link.textsUntil = append(p.link.textsToAsk, q.record.Number), s.now.Add(s.period+4*s.longTimeout)
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *Session) onTexts(l *Link, m *wire.Update) error {
 	if err != nil {
 		return err
 	}
-	l.peer.waste = max(l.peer.waste-v.Brief.MaxPostBytes(), 0)
+	l.peer.excessBytes = max(l.peer.excessBytes-v.Brief.MaxPostBytes(), 0)
 	q := s.searches[i]
 	if fuller := *q.record; fuller.Fill(s.fed, v.Record.Posts) {
 		q.record = &fuller

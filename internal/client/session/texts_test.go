@@ -11,14 +11,14 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A texter is a socket that notes the requests for texts.
-type texter struct {
-	silence
+// A textsSocket is a socket that notes the requests for texts.
+type textsSocket struct {
+	nopSocket
 	link  *Link
 	asked *[]*Link
 }
 
-func (x texter) Send(messages ...wire.Message) {
+func (x textsSocket) Send(messages ...wire.Message) {
 	for _, m := range messages {
 		if _, ok := m.(*wire.WantTexts); ok {
 			*x.asked = append(*x.asked, x.link)
@@ -26,24 +26,24 @@ func (x texter) Send(messages ...wire.Message) {
 	}
 }
 
-type texters struct{ asked []*Link }
+type textsNetwork struct{ asked []*Link }
 
-func (n *texters) Dial(l *Link, _ int) Socket { return texter{link: l, asked: &n.asked} }
+func (n *textsNetwork) Dial(l *Link, _ int) Socket { return textsSocket{link: l, asked: &n.asked} }
 
 // withheld has the entry send the next round less its post, and returns both forms.
-func (s *script) withheld() (n *texters, filled *[]*record.Record, whole, less *wire.Update) {
-	n, filled = new(texters), new([]*record.Record)
+func (s *testSession) withheld() (n *textsNetwork, filled *[]*record.Record, whole, less *wire.Update) {
+	n, filled = new(textsNetwork), new([]*record.Record)
 	s.network, s.filled = n, func(r *record.Record) { *filled = append(*filled, r) }
 	whole = s.publish(3 * period)
 	less = update.NewSource(s.fed, s.log.Without(s.log.Rounds[whole.Round], "why", 1), false).Message(nil, wire.Posts)
-	s.say(less)
+	s.fromFirst(less)
 	return n, filled, whole, less
 }
 
-func (s *script) greetAll() {
+func (s *testSession) sendAllStatuses() {
 	for _, p := range slices.Clone(s.peers) {
-		if p.link != nil && !p.link.greeted() {
-			s.step(Event{Link: p.link, Message: &wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
+		if p.link != nil && !p.link.hasStatus() {
+			s.step(Event{Link: p.link, Message: &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
 		}
 	}
 }
@@ -55,26 +55,26 @@ func TestANoticeDelaysNothingAndTheTextIsFound(t *testing.T) {
 	if s.want != 3 || s.round(4) == nil {
 		t.Fatal("the round was not settled at once")
 	}
-	if s.say(whole); len(*filled) > 0 {
+	if s.fromFirst(whole); len(*filled) > 0 {
 		t.Fatal("a copy that nobody asked for was verified")
 	}
-	s.greetAll()
-	s.pass(s.prompt) // the first that it asks is silent
-	s.greetAll()
+	s.sendAllStatuses()
+	s.advance(s.shortTimeout) // the first that it asks is silent
+	s.sendAllStatuses()
 	forged := *whole
 	forged.Detail, forged.Details = wire.Posts, (&record.Record{Posts: []record.Post{{Text: "forged"}}}).PostBytes()
-	if s.step(Event{Link: n.asked[1], Message: &forged}); n.asked[1].open() {
+	if s.step(Event{Link: n.asked[1], Message: &forged}); n.asked[1].isOpen() {
 		t.Error("a forgery cost nothing")
 	}
-	s.pass(s.prompt)
-	s.greetAll()
+	s.advance(s.shortTimeout)
+	s.sendAllStatuses()
 	s.step(Event{Link: n.asked[2], Message: less})
-	s.greetAll()
+	s.sendAllStatuses()
 	s.step(Event{Link: n.asked[3], Message: whole})
 	if len(*filled) != 1 || !(*filled)[0].Complete() || len(n.asked) != 4 || s.peers[6] != liar {
 		t.Fatalf("it asked %d, and found %v", len(n.asked), *filled)
 	}
-	if len(s.searches) > 0 || n.asked[3].open() {
+	if len(s.searches) > 0 || n.asked[3].isOpen() {
 		t.Error("it goes on searching")
 	}
 }
@@ -83,10 +83,10 @@ func TestSearchesEnd(t *testing.T) {
 	s := start()
 	n, _, _, _ := s.withheld()
 	for range 40 * period / time.Second {
-		s.greetAll()
-		s.pass(time.Second)
+		s.sendAllStatuses()
+		s.advance(time.Second)
 	}
-	if len(s.searches) > 0 || len(n.asked) < 2*6 || len(n.asked) > searchLaps*6 {
+	if len(s.searches) > 0 || len(n.asked) < 2*6 || len(n.asked) > searchPasses*6 {
 		t.Errorf("it has asked %d times, and has %d searches", len(n.asked), len(s.searches))
 	}
 }
@@ -95,7 +95,7 @@ func TestNoRequestForTextsComesBetweenAnOfferAndItsBody(t *testing.T) {
 	s := start()
 	n, _, _, _ := s.withheld()
 	l := s.peers[1].link
-	l.exchange = owesAnswer
+	l.exchange = offerSent
 	if s.askForTexts(l); len(n.asked) > 0 {
 		t.Error("it asked")
 	}
@@ -104,7 +104,7 @@ func TestNoRequestForTextsComesBetweenAnOfferAndItsBody(t *testing.T) {
 func TestALateAnswerAboutTextsIsNoFault(t *testing.T) {
 	s := start()
 	n, filled, whole, _ := s.withheld()
-	s.greetAll()
+	s.sendAllStatuses()
 	l := n.asked[0]
 	chained := update.NewSource(s.fed, s.log.Rounds[2], false).Message(s.log.Rounds[1].Brief(s.fed), wire.Posts)
 	if err := s.onTexts(l, chained); err != nil {
