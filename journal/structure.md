@@ -37,7 +37,7 @@ Its rules were right, but could not be held against the protocol. A link's `owed
 flag that could never be set with it, and one function chose a server, declined others, began a new pass and sent the header.
 
 - An offer on a link is now one of three named states, with its four moves listed ([`link.go`](../internal/client/session/link.go)).
-- `contribute` in [`submit.go`](../internal/client/session/submit.go) reads as the protocol does: over? time to build? still waiting? then upload, offer,
+- `contribute` in [`submit.go`](../internal/client/session/upload.go) reads as the protocol does: over? time to build? still waiting? then upload, offer,
   or start another pass. Each question is a function.
 - All the code that sees a post is in [`queue.go`](../client/queue.go), 146 lines. It was spread over three files, and five more places
   reached into the outbox for a round's number. That traffic cannot depend on the queue can now be checked by reading one file.

@@ -131,12 +131,12 @@ var defences = []defence{
 	}, drill(hostileServers("withhold")), halted},
 	{"drill/withhold-points", onlyCheck5, drill(hostileServers("withhold")), halted},
 	{"drill/censor", []edit{
-		{"internal/client/session/submit.go",
-			"case r.offered.has(p) || !s.mayOffer(r, p):",
-			"case r.offered.has(p) || !s.mayOffer(r, p) || r.first != nil && r.first != p:"},
-		{"internal/client/session/entry.go",
-			"func (s *Session) shun(p *peer) {",
-			`func (s *Session) shun(p *peer) {
+		{"internal/client/session/upload.go",
+			"case *up.offered.of(p) || !u.mayOffer(up, p):",
+			"case *up.offered.of(p) || !u.mayOffer(up, p) || up.firstServer != nil && up.firstServer != p:"},
+		{"internal/client/session/servers.go",
+			"func (s *serverPool) demote(p *peer) {",
+			`func (s *serverPool) demote(p *peer) {
 	if p != nil {
 		return
 	}`},

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A urgentSession is a client that will have no receipt for its next round, among two liars.
+// An urgentSession is a client that will have no receipt for its next round, among two liars.
 type urgentSession struct {
 	*testSession
 	liars   []*peer
@@ -23,18 +23,18 @@ type urgentSession struct {
 
 func (h *urgentSession) Dial(*Link, int) Socket { h.dials++; return nopSocket{} }
 
-// startUrgent returns a client whose hurry has just begun. The liars are at those places in its order, and
+// startUrgent returns a client whose next record has just become urgent. The liars are at those places in its order, and
 // have called themselves stalled. The client asks others from the place after asked.
 func startUrgent(first, second, asked int) *urgentSession {
 	h := &urgentSession{testSession: start()}
-	h.network, h.timing, h.asked = h, timingFor(period, federation.Factored), asked
-	h.liars = []*peer{h.peers[first], h.peers[second]}
+	h.servers.network, *h.timing, h.backups.cursor = h, timingFor(period, federation.Factored), asked
+	h.liars = []*peer{h.servers.peers[first], h.servers.peers[second]}
 	h.stalled = map[*peer]bool{h.liars[0]: true, h.liars[1]: true}
-	next := h.round(h.want + 1)
-	next.urgentWindow, h.cutOff = h.longTimeout, h.cutOffOf(next)
-	h.sendStatus(h.peers[0])
-	h.advance(h.cutOff.Sub(h.now) - h.longTimeout - time.Second)
-	for h.now.Before(h.cutOff.Add(-h.longTimeout)) {
+	next := h.schedule.round(h.schedule.next + 1)
+	next.urgentWindow, h.cutOff = h.longTimeout, h.schedule.cutOffOf(next)
+	h.sendStatus(h.servers.peers[0])
+	h.advance(h.cutOff.Sub(h.clock.now) - h.longTimeout - time.Second)
+	for h.clock.now.Before(h.cutOff.Add(-h.longTimeout)) {
 		h.tick()
 	}
 	return h
@@ -43,24 +43,24 @@ func startUrgent(first, second, asked int) *urgentSession {
 // sendStatus takes in a server's status, if the server is connected.
 func (h *urgentSession) sendStatus(p *peer) {
 	now := uint64(h.time.Wall.UnixMilli())
-	status := &wire.Status{Standing: federation.Enrolled, Next: h.want, Stalled: h.stalled[p], Now: now}
+	status := &wire.Status{Standing: wire.Enrolled, Next: h.schedule.next, Stalled: h.stalled[p], Now: now}
 	h.step(Event{Link: p.link, Message: status})
 }
 
-// tick lets a moment pass, in which every server that was dialled greets the client.
+// tick lets a moment pass, in which every server that was dialled sends a Status.
 func (h *urgentSession) tick() {
 	h.advance(100 * time.Millisecond)
-	for range h.peers {
-		if i := slices.IndexFunc(h.peers, func(p *peer) bool { return p.link != nil && !p.link.hasStatus() }); i >= 0 {
-			h.sendStatus(h.peers[i])
+	for range h.servers.peers {
+		if i := slices.IndexFunc(h.servers.peers, func(p *peer) bool { return p.link != nil && !p.link.hasStatus() }); i >= 0 {
+			h.sendStatus(h.servers.peers[i])
 		}
 	}
 }
 
 // honestFollowed returns an honest server that has been asked for the record and is still connected, or nil.
 func (h *urgentSession) honestFollowed() *peer {
-	for _, p := range h.peers {
-		if p.link != nil && p.link.follow != nil && !slices.Contains(h.liars, p) {
+	for _, p := range h.servers.peers {
+		if p.link != nil && *h.follower.lastFollow.of(p.link) != nil && !slices.Contains(h.liars, p) {
 			return p
 		}
 	}
@@ -73,10 +73,10 @@ func TestTrapLiarsCannotEndAHurry(t *testing.T) {
 	for _, places := range [][2]int{{0, 1}, {0, 2}, {0, 6}, {1, 2}} {
 		for asked := range federation.Size {
 			h, random := startUrgent(places[0], places[1], asked), rand.New(rand.NewPCG(uint64(asked), 0))
-			for ; h.now.Before(h.cutOff); h.tick() {
+			for ; h.clock.now.Before(h.cutOff); h.tick() {
 				if h.honestFollowed() == nil {
 					t.Errorf("liars at %v, asking from %d: only they are followed, %v before the cut-off",
-						places, asked, h.cutOff.Sub(h.now))
+						places, asked, h.cutOff.Sub(h.clock.now))
 					break
 				}
 				if liar := h.liars[random.IntN(2)]; random.IntN(10) == 0 {
@@ -112,8 +112,8 @@ func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 // Zero once stood for "has named no other number", so the six silent servers agreed with the liar.
 func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 	a := startExpired()
-	if a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 0}); a.number != 1 || a.fit(a.peers[0].link) {
-		t.Errorf("the client's number is %d, and the liar is fit: %v", a.number, a.fit(a.peers[0].link))
+	if a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 0}); a.membership.number != 1 || a.entry.isUsable(a.servers.peers[0].link) {
+		t.Errorf("the client's number is %d, and the liar is fit: %v", a.membership.number, a.entry.isUsable(a.servers.peers[0].link))
 	}
 }
 
@@ -121,11 +121,11 @@ func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 // five signatures of one brief again and again.
 func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 	s := start()
-	s.reads, s.unused = false, s.want+1
-	s.entry.exchange, s.entry.offeredAt = offerSent, s.now
+	s.follower.reads, s.servers.reads, s.unused = false, false, s.schedule.next+1
+	s.servers.entry.exchange, s.servers.entry.offeredAt = offerSent, s.clock.now
 	s.publish(3 * period)
-	entry, m := s.entry, update.NewSource(s.fed, s.log.Rounds[s.want], false).Message(nil, wire.NoDetail)
-	if s.fromFirst(m); !s.unsettled {
+	entry, m := s.servers.entry, update.NewSource(s.fed, s.log.Rounds[s.schedule.next], false).Message(nil, wire.NoDetail)
+	if s.fromFirst(m); !s.follower.needsDigests {
 		t.Fatal("the brief settled the round")
 	}
 	m.Brief = nil // which would cost the server its link, if the client looked
@@ -138,11 +138,11 @@ func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 // Its entry is a liar, which says that all is well and sends no record.
 func TestTrapALateRecordIsAskedOfServersThatWereUnreachable(t *testing.T) {
 	s := start()
-	for _, p := range s.peers[1:] {
-		p.trouble, p.retryAt = ErrUnreachable, s.now.Add(2*period)
+	for _, p := range s.servers.peers[1:] {
+		p.trouble, p.retryAt = ErrUnreachable, s.clock.now.Add(2*period)
 	}
-	for end := s.now.Add(period + period*3/4 + time.Second); s.count((*peer).isHelper) < MinAgreeing; s.advance(time.Second) {
-		if s.now.After(end) {
+	for end := s.clock.now.Add(period + period*3/4 + time.Second); s.servers.count(s.backups.has) < MinAgreeing; s.advance(time.Second) {
+		if s.clock.now.After(end) {
 			t.Fatal("the record is late, and the client has asked only its entry")
 		}
 	}

@@ -4,75 +4,78 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A peer is what the client knows of one server.
+// A Network reaches the servers. Neither it nor its sockets ever block.
+type Network interface {
+	// Dial starts a connection. Each message from the connection, each [Chunk] of its bytes
+	// and the error that ends it must come back as an [Event] for l.
+	Dial(l *Link, server int) Socket
+}
+
+// A Socket is one connection.
+type Socket interface {
+	// Send queues messages, even before the connection is up.
+	Send(...wire.Message)
+	// Progress returns when the network last took bytes, and whether more are waiting.
+	Progress() (lastWrite time.Time, writing bool)
+	Close()
+}
+
+// An Event is a message from a link, or the error that ended the link. An Event with
+// neither says that one more [Chunk] has been read from the link.
+type Event struct {
+	Link    *Link
+	Message wire.Message
+	Err     error
+}
+
+// Chunk is the unit in which bytes are counted. They are counted as they are read, below TLS,
+// because a server can pad a message or never finish it. A handshake and a Status are less
+// than a chunk, so that the connections of a long stall do not add up.
+const Chunk = 16 << 10
+
+// MinAgreeing is how many servers must say a thing for one of them to be honest.
+const MinAgreeing = federation.Faulty + 1
+
+// A peer is the client's connection to one server, and its experience of that server.
 type peer struct {
-	server int
+	server int   // 1 to 7
 	link   *Link // or nil
-	sample sample
-	number *uint32 // another than the client's own, if that is the last that it gave it
-	asked  bool    // for the record that is late, though that link may be gone
 
-	excessBytes int // bytes that it has sent, less a copy of each record since
+	excessBytes int // that the server has sent, less one copy of each record since
 
-	trouble   error     // what went wrong there last, or nil
-	troubleAt time.Time // when it did
-	failures  int       // since it last delivered something co-signed
-	busyUntil time.Time // until then, having declined an offer as stalled, it is dialled only for a late record
-	retryAt   time.Time // the end of the back-off, during which it is not dialled as an entry
+	trouble   error     // what last went wrong at the server, or nil
+	troubleAt time.Time // when that was
+	failures  int       // since the server last delivered something co-signed
+	retryAt   time.Time // the end of the back-off, during which the server is not dialled as an entry
+	busyUntil time.Time // having declined an offer as stalled, it is dialled only for a late record until then
 }
 
-func (p *peer) backedOff(now time.Time) bool { return p.retryAt.After(now) }
+func (p *peer) inBackoff(now time.Time) bool { return p.retryAt.After(now) }
 
-func (p *peer) isHelper() bool { return p.link != nil && p.link.helper }
-
-// count returns how many servers something is true of now. Every rule that needs three
-// servers, or five, counts afresh, so that no server counts twice or for a link that is gone.
-func (s *Session) count(is func(*peer) bool) (servers int) {
-	for _, p := range s.peers {
-		if is(p) {
-			servers++
-		}
-	}
-	return servers
-}
-
-// A Link is what has been said on one connection to a server.
+// A Link is the state of one connection to a server.
 type Link struct {
 	socket   Socket
 	peer     *peer
 	openedAt time.Time
 
-	status    *wire.Status // the latest; nil until the server has greeted us
-	refusal   error        // its reply to our enrolment
-	askedBack bool         // a Rejoin has answered that status
-	messages  int          // since it last brought a new record
+	status   *wire.Status // the latest; nil until the server has sent one
+	refusal  error        // the server's reason for refusing to enrol the client, or nil
+	messages int          // received since the link last brought a new record
 
-	// For submit.go.
 	exchange  exchange
 	offeredAt time.Time     // when the last offer was sent
-	replyTime time.Duration // to answer it
-	repeats   submission.PacketCache
-
-	// For records.go.
-	helper bool         // it has been asked for a late record
-	follow *wire.Follow // the last one sent, or nil
-	outrun int          // records that others delivered since it last delivered one
-
-	// For texts.go.
-	textsToAsk, textsAsked []uint64 // rounds
-	textsUntil             time.Time
+	replyTime time.Duration // how long the server took to reply to an offer
 }
 
 // An exchange says how far an offer has got on a link. Its only moves are:
 //
-//	idle        --Offer-->             owesAnswer
-//	owesAnswer  --Answer "send"-->     wantsBody
-//	owesAnswer  --any other Answer-->  idle
-//	wantsBody   --the body-->          idle
+//	idle           --Offer-->                 offerSent
+//	offerSent      --OfferReply "send"-->     bodyRequested
+//	offerSent      --any other OfferReply-->  idle
+//	bodyRequested  --the body-->              idle
 type exchange int
 
 const (
@@ -81,7 +84,7 @@ const (
 	bodyRequested
 )
 
-// These six may be asked of a nil link, and are then false.
+// The next six methods return false for a nil link.
 
 // isOpen reports whether the client has not hung up on l.
 func (l *Link) isOpen() bool { return l != nil && l.peer.link == l }
@@ -89,75 +92,38 @@ func (l *Link) isOpen() bool { return l != nil && l.peer.link == l }
 // hasStatus reports whether the server has sent a Status.
 func (l *Link) hasStatus() bool { return l != nil && l.status != nil }
 
-// hasStanding reports whether the server last gave the client that standing.
+// hasStanding reports whether the server's latest Status gives the client that standing.
 func (l *Link) hasStanding(standing wire.Standing) bool {
 	return l.hasStatus() && l.status.Standing == standing
 }
 
-// isHealthy reports whether the server is connected, and has no complaint.
+// isHealthy reports whether the server is connected, and its Status shows no error.
 func (l *Link) isHealthy() bool { return l.isOpen() && l.hasStatus() && StatusError(l.status) == nil }
 
-// awaitsReply reports whether the server has yet to greet, or to answer an offer.
+// awaitsReply reports whether the server has yet to send a Status, or to reply to an offer.
 func (l *Link) awaitsReply() bool { return l != nil && (!l.hasStatus() || l.exchange == offerSent) }
 
 // wantsBody reports whether the server is waiting for a body.
 func (l *Link) wantsBody() bool { return l != nil && l.exchange == bodyRequested }
 
-// mayDial reports whether to look for service at one more server. Two liars can
-// send the client on, but when four are busy the trouble is general, and a crowd
-// that went round the servers would bury them in handshakes.
-func (s *Session) mayDial(p *peer) bool {
-	busy := s.count(func(q *peer) bool { return !s.due(q.busyUntil) || q.link.awaitsReply() })
-	return s.entry == nil || s.due(p.busyUntil) && busy <= MinAgreeing
+// A perServer holds one value for each server.
+type perServer[T any] [federation.Size]T
+
+func (s *perServer[T]) of(p *peer) *T { return &s[p.server-1] }
+
+// A perLink holds one value for each open link. A new link starts with the zero value, so
+// the part of the session that keeps a perLink need not be told when a link closes.
+type perLink[T any] [federation.Size]struct {
+	link  *Link
+	value T
 }
 
-// connect starts a link to p.
-func (s *Session) connect(p *peer) {
-	p.link = &Link{peer: p, openedAt: s.now}
-	p.link.socket = s.network.Dial(p.link, p.server)
-}
-
-// dropDead ends the links that have kept the client waiting for too long.
-func (s *Session) dropDead() {
-	for _, p := range s.peers {
-		if p.link != nil && s.dead(p.link) {
-			s.drop(p.link)
-		}
+// of returns the value for l, which must be the latest link to its server.
+func (s *perLink[T]) of(l *Link) *T {
+	slot := &s[l.peer.server-1]
+	if slot.link != l {
+		var zero T
+		slot.link, slot.value = l, zero
 	}
-}
-
-// dead can be generous to slow networks, because others were asked long before.
-func (s *Session) dead(l *Link) bool {
-	if !l.hasStatus() {
-		return s.due(l.openedAt.Add(4 * s.longTimeout))
-	}
-	if l.exchange == offerSent && s.due(l.offeredAt.Add(2*s.longTimeout)) {
-		return true
-	}
-	moved, writing := l.socket.Progress()
-	return writing && s.due(moved.Add(2*s.longTimeout))
-}
-
-// drop ends a link that has failed.
-func (s *Session) drop(l *Link) {
-	saidWhy := l.hasStatus() && (StatusError(l.status) != nil || l.refusal != nil)
-	if !saidWhy {
-		s.blame(l.peer, ErrUnreachable)
-	}
-	s.hangUp(l)
-}
-
-// hangUp ends a link.
-func (s *Session) hangUp(l *Link) {
-	p := l.peer
-	unhelpful := l.exchange == offerSent || l.hasStanding(wire.Unknown) || s.disputes(l)
-	if unhelpful && !p.backedOff(s.now) {
-		s.blame(p, p.trouble) // or it would be dialled again at once
-	}
-	l.socket.Close()
-	p.link = nil
-	if s.entry == l {
-		s.entry = nil
-	}
-	s.wake = s.now // the rules that have run in this step may want another link
+	return &slot.value
 }

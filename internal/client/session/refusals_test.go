@@ -18,27 +18,27 @@ import (
 func TestRecordNeedsFiveCosignatures(t *testing.T) {
 	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		s := start()
-		want := s.want
+		want := s.schedule.next
 		s.fromFirst(update.NewSource(s.fed, s.log.Sign(s.log.Record(), signers...), false).Message(nil, wire.Posts))
-		if believed := s.want > want; believed != (len(signers) >= federation.Quorum) {
+		if believed := s.schedule.next > want; believed != (len(signers) >= federation.Quorum) {
 			t.Errorf("signed by %v: believed is %v", signers, believed)
 		}
 	}
 }
 
-// offered returns a script whose session has sent its entry a header, and the
+// offered returns a testSession whose session has sent its entry a header, and the
 // receipts that any servers could sign for it.
-func offered() (*testSession, *pendingRound, func(signers ...int) *wire.Receipt) {
+func offered() (*testSession, *upload, func(signers ...int) *wire.Receipt) {
 	s := start()
-	r := s.round(s.want)
-	r.leaf = receipt.Member{Client: 9, Header: [32]byte{1}}
+	r := s.uploader.uploadTo(s.schedule.next)
+	r.member = receipt.Member{Client: 9, Header: [32]byte{1}}
 	return s, r, func(signers ...int) *wire.Receipt {
-		tree := receipt.NewTree(s.fed, r.number, 0, []receipt.Member{r.leaf})
+		tree := receipt.NewTree(s.fed, r.round.number, 0, []receipt.Member{r.member})
 		var signatures [federation.Size][]byte
 		for _, n := range signers {
 			signatures[n-1] = tree.Sign(s.log.Federation.Key(n))
 		}
-		return &wire.Receipt{Round: r.number, Bytes: tree.Receipt(0, signatures).Bytes()}
+		return &wire.Receipt{Round: r.round.number, Bytes: tree.Receipt(0, signatures).Bytes()}
 	}
 }
 
@@ -46,7 +46,7 @@ func offered() (*testSession, *pendingRound, func(signers ...int) *wire.Receipt)
 func TestReceiptNeedsFiveSignatures(t *testing.T) {
 	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		s, r, signed := offered()
-		r.firstServer = s.peers[0]
+		r.firstServer = s.servers.peers[0]
 		if s.fromFirst(signed(signers...)); r.hasReceipt != (len(signers) >= federation.Quorum) {
 			t.Errorf("signed by %v: saved is %v", signers, r.hasReceipt)
 		}
@@ -58,30 +58,30 @@ func TestNothingIsTakenOutOfTurn(t *testing.T) {
 	if s.fromFirst(signed(1, 2, 3, 4, 5)); r.hasReceipt {
 		t.Error("a receipt was taken before any offer")
 	}
-	if s.fromFirst(&wire.OfferReply{Round: r.number, Reply: wire.Admitted}); slices.Contains(r.admitted[:], true) {
+	if s.fromFirst(&wire.OfferReply{Round: r.round.number, Reply: wire.Admitted}); slices.Contains(r.saysAdmitted[:], true) {
 		t.Error("an answer was taken before any offer")
 	}
-	r.firstServer = s.peers[0]
+	r.firstServer = s.servers.peers[0]
 	later := signed(1, 2, 3, 4, 5)
 	later.Round += 2
 	if s.fromFirst(later); r.hasReceipt {
 		t.Error("a receipt was taken under the number of another round")
 	}
-	s.connect(s.peers[1])
-	if s.step(Event{Link: s.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.hasReceipt {
-		t.Error("a server was heard before it had greeted")
+	s.servers.connect(s.servers.peers[1])
+	if s.step(Event{Link: s.servers.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.hasReceipt {
+		t.Error("a server was heard before it had sent a Status")
 	}
 }
 
 func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
 	_, r, _ := offered()
 	for name, m := range map[string]wire.Message{
-		"a round":   &wire.Update{Round: r.number, Brief: []byte("nonsense"), Detail: wire.Posts},
-		"a receipt": &wire.Receipt{Round: r.number, Bytes: []byte("nonsense")},
+		"a round":   &wire.Update{Round: r.round.number, Brief: []byte("nonsense"), Detail: wire.Posts},
+		"a receipt": &wire.Receipt{Round: r.round.number, Bytes: []byte("nonsense")},
 		"a request": &wire.Follow{},
 	} {
 		s, r, _ := offered()
-		link := s.entry
+		link := s.servers.entry
 		r.firstServer = link.peer
 		if s.fromFirst(m); link.isOpen() {
 			t.Errorf("%s: the link is still open", name)
@@ -92,23 +92,33 @@ func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
 // A server that is asked for digests gains nothing by sending the brief again.
 func TestABriefAloneIsNotAwaitedWhenDigestsAre(t *testing.T) {
 	s := start()
-	s.entry.follow = &wire.Follow{From: s.want, Detail: wire.Digests}
-	if s.expects(s.entry, &wire.Update{Round: s.want}) || !s.expects(s.entry, &wire.Update{Round: s.want, Detail: wire.Digests}) {
+	*s.follower.lastFollow.of(s.servers.entry) = &wire.Follow{From: s.schedule.next, Detail: wire.Digests}
+	if s.follower.expects(s.servers.entry, &wire.Update{Round: s.schedule.next}) || !s.follower.expects(s.servers.entry, &wire.Update{Round: s.schedule.next, Detail: wire.Digests}) {
 		t.Error("want only the update with digests")
 	}
 }
 
 func TestNoPartIsTakenInARoundBetweenErasOrOfAnOldOne(t *testing.T) {
 	s := start()
-	terms := s.round(s.want).terms
-	if s.learnTerms(9, record.Terms{}); s.round(9) != nil {
+	terms := s.schedule.round(s.schedule.next).terms
+	if s.schedule.learnTerms(9, record.Terms{}); s.schedule.round(9) != nil {
 		t.Error("a round was started without terms")
 	}
-	s.fed = s.log.Federation.Replaced(1, 13).Federation
-	if s.learnTerms(11, terms); s.round(11) != nil {
+	s.schedule.fed = s.log.Federation.Replaced(1, 13).Federation
+	if s.schedule.learnTerms(11, terms); s.schedule.round(11) != nil {
 		t.Error("a round of the old era was started")
 	}
-	if s.learnTerms(13, terms); s.round(13) == nil {
+	if s.schedule.learnTerms(13, terms); s.schedule.round(13) == nil {
 		t.Error("a round of the new era was not")
+	}
+}
+
+func TestAServerThatDoesNotKnowTheClientIsNotFollowed(t *testing.T) {
+	s := start()
+	l := s.servers.connect(s.servers.peers[1])
+	l.status = &wire.Status{Standing: wire.Unknown}
+	s.follower.follow(l)
+	if *s.follower.lastFollow.of(l) != nil {
+		t.Error("it was sent a Follow")
 	}
 }

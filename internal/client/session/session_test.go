@@ -26,6 +26,7 @@ const period = 30 * time.Second
 // takes part in no round. The session reads.
 type testSession struct {
 	*Session
+	fed        *federation.Federation
 	log        *recordtest.Log
 	time       Time
 	unused     uint64
@@ -47,10 +48,10 @@ func (s *testSession) Build(round uint64, _ record.Terms, _ time.Time, _ uint32)
 	return nil, errors.New("not in this test")
 }
 
-// start returns a script whose session has an entry, and two rounds open.
+// start returns a testSession whose session has an entry, and two rounds open.
 func start() *testSession {
 	fed, now := federationtest.New(federationtest.Options{Period: period, Tables: federation.Whole}), time.Unix(1_800_000_000, 0)
-	s := &testSession{log: recordtest.New(fed), time: Time{now, now}}
+	s := &testSession{fed: fed.Federation, log: recordtest.New(fed), time: Time{now, now}}
 	s.Session = New(Config{Federation: fed.Federation, Confirmed: true, Reads: true, Network: s, Queue: s}, s.time)
 	s.step(Event{})
 	s.sendFirstStatus()
@@ -59,8 +60,10 @@ func start() *testSession {
 	return s
 }
 
-func (s *testSession) step(a Event)             { s.lastStatus, _ = s.Step(s.time, a) }
-func (s *testSession) fromFirst(m wire.Message) { s.step(Event{Link: s.peers[0].link, Message: m}) }
+func (s *testSession) step(a Event) { s.lastStatus, _ = s.Step(s.time, a) }
+func (s *testSession) fromFirst(m wire.Message) {
+	s.step(Event{Link: s.servers.peers[0].link, Message: m})
+}
 func (s *testSession) sendFirstStatus() {
 	s.fromFirst(&wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
 }
@@ -75,16 +78,16 @@ func (s *testSession) publish(in time.Duration) *wire.Update {
 // advance lets time go by, with every step that the session asks for.
 func (s *testSession) advance(d time.Duration) {
 	for end := s.time.Monotonic.Add(d); s.time.Monotonic.Before(end); s.step(Event{}) {
-		by := min(s.wake.Sub(s.time.Monotonic), end.Sub(s.time.Monotonic))
+		by := min(s.clock.wakeAt.Sub(s.time.Monotonic), end.Sub(s.time.Monotonic))
 		s.time = Time{s.time.Monotonic.Add(by), s.time.Wall.Add(by)}
 	}
 }
 
 func TestWakingIsNotAStall(t *testing.T) {
-	for name, steady := range map[string]time.Duration{"frozen": time.Hour, "asleep": 0} {
+	for name, monotonic := range map[string]time.Duration{"frozen": time.Hour, "asleep": 0} {
 		s := start()
 		s.advance(2*period + time.Second)
-		s.time = Time{s.time.Monotonic.Add(steady), s.time.Wall.Add(time.Hour)}
+		s.time = Time{s.time.Monotonic.Add(monotonic), s.time.Wall.Add(time.Hour)}
 		s.step(Event{})
 		s.sendFirstStatus()
 		if s.lastStatus.Entry == 0 || s.lastStatus.Stalled {
@@ -104,7 +107,7 @@ func TestWakingIsNotAStall(t *testing.T) {
 // record that the client wants are, and bad ones cost the server its link.
 func TestOnlyAwaitedPostsAreInflated(t *testing.T) {
 	s := start()
-	entry, next := s.entry, s.publish(3*period)
+	entry, next := s.servers.entry, s.publish(3*period)
 	if next.Detail != wire.DeflatedPosts {
 		t.Fatal("the posts are not deflated")
 	}
@@ -113,7 +116,7 @@ func TestOnlyAwaitedPostsAreInflated(t *testing.T) {
 	if s.fromFirst(old); !entry.isOpen() {
 		t.Error("the posts of an old record were inflated")
 	}
-	if s.fromFirst(next); entry.isOpen() || !entry.peer.backedOff(s.now) {
+	if s.fromFirst(next); entry.isOpen() || !entry.peer.inBackoff(s.clock.now) {
 		t.Error("bad posts cost their sender nothing")
 	}
 }
@@ -121,24 +124,24 @@ func TestOnlyAwaitedPostsAreInflated(t *testing.T) {
 // A server may stream on, chained, past the point to which the client then asks to skip.
 func TestAnUpdateChainedToAnUnknownRoundIsNoFault(t *testing.T) {
 	s := start()
-	entry := s.entry
+	entry := s.servers.entry
 	for range 6 {
 		s.publish(period)
 	}
 	s.fromFirst(&wire.Status{Standing: wire.Enrolled, Next: 8})
 	source := update.NewSource(s.fed, s.log.Rounds[6], false)
-	if s.fromFirst(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts)); !entry.isOpen() || s.want != 2 {
-		t.Fatalf("connected: %v, and wants round %d", entry.isOpen(), s.want)
+	if s.fromFirst(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts)); !entry.isOpen() || s.schedule.next != 2 {
+		t.Fatalf("connected: %v, and wants round %d", entry.isOpen(), s.schedule.next)
 	}
-	if s.fromFirst(source.Message(nil, wire.Posts)); s.want != 7 {
-		t.Errorf("after the answer to its Follow, the client wants round %d", s.want)
+	if s.fromFirst(source.Message(nil, wire.Posts)); s.schedule.next != 7 {
+		t.Errorf("after the answer to its Follow, the client wants round %d", s.schedule.next)
 	}
 }
 
 // A liar that comes first with a record makes the honest entry's copy useless.
 func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 	s := start()
-	entry, liar := s.peers[0], s.peers[1]
+	entry, liar := s.servers.peers[0], s.servers.peers[1]
 	read := func(size int) {
 		for range size / Chunk {
 			s.fromFirst(nil)
@@ -149,28 +152,28 @@ func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 		r := s.log.Record(slices.Repeat([]string{strings.Repeat("a", record.MaxText)}, 500)...)
 		m := update.NewSource(s.fed, s.log.Add(r), false).Message(nil, wire.Posts)
 		if i%2 == 0 {
-			s.connect(liar)
+			s.servers.connect(liar)
 			liar.link.status = entry.link.status
 			s.step(Event{Link: liar.link, Message: m})
 		}
 		read(len(m.Brief) + len(m.Details) + Chunk)
-		if s.fromFirst(m); s.peers[0] != entry || s.want != r.Number+1 {
-			t.Fatalf("at record %d the client wants %d, and prefers server %d to %d", r.Number, s.want, s.peers[0].server, entry.server)
+		if s.fromFirst(m); s.servers.peers[0] != entry || s.schedule.next != r.Number+1 {
+			t.Fatalf("at record %d the client wants %d, and prefers server %d to %d", r.Number, s.schedule.next, s.servers.peers[0].server, entry.server)
 		}
 	}
-	if read(2 << 20); s.peers[len(s.peers)-1] != entry {
+	if read(2 << 20); s.servers.peers[len(s.servers.peers)-1] != entry {
 		t.Error("bytes that brought nothing were not counted")
 	}
 }
 
 // Two liars can have each record before any honest server, by keeping their own
-// cosignatures back. If one of them could stay a helper by claiming to have more,
+// cosignatures back. If one of them could stay a backup by claiming to have more,
 // it would outrun one honest entry after another, until it was the entry itself.
 func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 	s := start()
-	first, liar := s.peers[0], s.peers[2]
+	first, liar := s.servers.peers[0], s.servers.peers[2]
 	greetAll := func() {
-		for _, p := range slices.Clone(s.peers) {
+		for _, p := range slices.Clone(s.servers.peers) {
 			if p.link != nil && !p.link.hasStatus() {
 				status := &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
 				if p == liar {
@@ -190,13 +193,13 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 		m := s.publish(deadline.Add(2 * period).Sub(s.time.Wall))
 		s.step(Event{Link: liar.link, Message: m})
 		greetAll()
-		s.step(Event{Link: s.entry, Message: m}) // a moment later
+		s.step(Event{Link: s.servers.entry, Message: m}) // a moment later
 		deadline = deadline.Add(period)
 		s.advance(deadline.Add(time.Second).Sub(s.time.Wall))
 	}
-	if s.entry.peer != first || liar.link != nil {
+	if s.servers.entry.peer != first || liar.link != nil {
 		t.Errorf("the entry was server %d and is %d; the liar is %d, and connected: %v",
-			first.server, s.entry.peer.server, liar.server, liar.link != nil)
+			first.server, s.servers.entry.peer.server, liar.server, liar.link != nil)
 	}
 }
 
@@ -204,9 +207,9 @@ func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
 func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
 	for period, want := range map[time.Duration]time.Duration{5 * time.Second: 2 * time.Second, 70 * time.Second: 5 * time.Second} {
 		s := start()
-		s.timing = timingFor(period, federation.Whole)
-		r := s.round(s.want)
-		if got := s.halfOfRest(r, s.deadline(r)); got != want {
+		*s.timing = timingFor(period, federation.Whole)
+		r := s.uploader.uploadTo(s.schedule.next)
+		if got := s.uploader.halfTimeLeft(r, s.schedule.deadlineOf(r.round)); got != want {
 			t.Errorf("at a period of %v they are %v apart, want %v", period, got, want)
 		}
 	}
@@ -217,10 +220,10 @@ func TestTheCrowdComesToANewEraOneByOne(t *testing.T) {
 	for seed := range byte(20) {
 		s.Session = New(Config{Federation: s.fed, Confirmed: true, NewEra: true, Seed: [32]byte{seed}, Network: s, Queue: s}, s.time)
 		_, wake := s.Step(s.time, Event{})
-		if wait := wake.Sub(s.time.Monotonic); s.peers[0].link != nil || wait < period/10 || wait > period/4 {
+		if wait := wake.Sub(s.time.Monotonic); s.servers.peers[0].link != nil || wait < period/10 || wait > period/4 {
 			t.Fatalf("it dialled at once, or waits %v", wait)
 		}
-		if s.Step(Time{wake, wake}, Event{}); s.peers[0].link == nil {
+		if s.Step(Time{wake, wake}, Event{}); s.servers.peers[0].link == nil {
 			t.Fatal("it did not dial after its wait")
 		}
 		starts[wake] = true

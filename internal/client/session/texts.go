@@ -4,100 +4,124 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// This file looks for the texts that a reading client's copy of a round lacked
-// (docs/protocol.md, "Withholding"). The round has been settled by then, so a notice
-// delays nothing. And every such client looks for every such text, its own included.
+// A textFinder looks for the texts that a reading client's copy of a round lacked
+// (docs/protocol.md, "Withholding"). The round has been settled by then, so withholding delays
+// nothing. Every reading client looks for every missing text, its own included.
+type textFinder struct {
+	*timing
+	clock   *clock
+	servers *serverPool
+	fed     *federation.Federation
+	filled  func(*record.Record) // as in Config
+
+	searches []*search // oldest first
+	requests perLink[textRequests]
+}
 
 const (
 	maxSearches = 16
-	// searchPasses is how many times every server is asked, each after twice the rest of the last.
+	// searchPasses is how many times every server is asked. The wait between passes doubles each time.
 	searchPasses = 5
 )
 
 // A search is for the texts of one round.
 type search struct {
-	record *record.Record
-	from   *peer   // whose copy lacked them
-	queue  []*peer // yet to be asked in this lap
-	laps   int
-	next   time.Time // when to ask one more
+	record     *record.Record
+	withholder *peer   // the server whose copy lacked the texts
+	toAsk      []*peer // in this pass
+	passes     int
+	askAt      time.Time // when to ask one more server
 }
 
-func (s *Session) startSearch(l *Link, r *record.Record) {
+// textRequests are the requests for texts on one link.
+type textRequests struct {
+	unsent, sent []uint64  // rounds
+	deadline     time.Time // after which the link is not kept for them
+}
+
+// onRecord starts a search, if a link has brought a record that lacks texts.
+func (t *textFinder) onRecord(sender *Link, r *record.Record) {
 	if !r.Complete() {
-		s.searches = append(s.searches[max(0, len(s.searches)+1-maxSearches):], &search{record: r, from: l.peer})
+		kept := t.searches[max(0, len(t.searches)+1-maxSearches):]
+		t.searches = append(kept, &search{record: r, withholder: sender.peer})
 	}
 }
 
-// seekTexts asks one server after another, and does not wait long for any.
-func (s *Session) seekTexts() {
-	s.searches = slices.DeleteFunc(s.searches, func(q *search) bool {
-		return q.record.Complete() || len(q.queue) == 0 && q.laps == searchPasses && s.due(q.next)
+// advance asks one server after another, and does not wait long for any.
+func (t *textFinder) advance() {
+	t.searches = slices.DeleteFunc(t.searches, func(s *search) bool {
+		return s.record.Complete() || len(s.toAsk) == 0 && s.passes == searchPasses && t.clock.due(s.askAt)
 	})
-	for _, q := range s.searches {
-		if !s.due(q.next) {
+	for _, s := range t.searches {
+		if !t.clock.due(s.askAt) {
 			continue
 		}
-		if len(q.queue) == 0 {
-			q.queue = slices.DeleteFunc(slices.Clone(s.peers), func(p *peer) bool { return p == q.from })
-			q.laps++
+		if len(s.toAsk) == 0 {
+			s.toAsk = slices.DeleteFunc(slices.Clone(t.servers.peers), func(p *peer) bool { return p == s.withholder })
+			s.passes++
 		}
-		p := q.queue[0]
-		if q.queue, q.next = q.queue[1:], s.now.Add(s.shortTimeout); len(q.queue) == 0 {
-			q.next = s.now.Add(s.period << q.laps / 2)
+		p := s.toAsk[0]
+		s.toAsk, s.askAt = s.toAsk[1:], t.clock.after(t.shortTimeout)
+		if len(s.toAsk) == 0 {
+			s.askAt = t.clock.after(t.period << s.passes / 2)
 		}
-		s.due(q.next)
-		if p.link == nil {
-			s.connect(p)
-		}
-		p.link.textsToAsk, p.link.textsUntil = append(p.link.textsToAsk, q.record.Number), s.now.Add(s.period+4*s.longTimeout)
+		t.clock.due(s.askAt) // asks for a step then
+		requests := t.requests.of(t.servers.connect(p))
+		requests.unsent = append(requests.unsent, s.record.Number)
+		requests.deadline = t.clock.after(t.period + 4*t.longTimeout)
 	}
 }
 
-// askForTexts sends the requests that have waited for a link to be ready.
-func (s *Session) askForTexts(l *Link) {
+// sendRequests sends the requests that have waited for a link to be ready.
+func (t *textFinder) sendRequests(l *Link) {
 	if l.exchange != idle {
 		return // nothing may come between an offer and its body
 	}
-	for _, number := range l.textsToAsk {
+	requests := t.requests.of(l)
+	for _, number := range requests.unsent {
 		l.socket.Send(&wire.WantTexts{Round: number})
 	}
-	l.textsAsked, l.textsToAsk = append(l.textsAsked, l.textsToAsk...), nil
+	requests.sent, requests.unsent = append(requests.sent, requests.unsent...), nil
 }
 
 // mayBringTexts reports whether a link is worth keeping for a search.
-func (s *Session) mayBringTexts(l *Link) bool {
-	return len(l.textsToAsk)+len(l.textsAsked) > 0 && len(s.searches) > 0 && !s.due(l.textsUntil)
+func (t *textFinder) mayBringTexts(l *Link) bool {
+	requests := t.requests.of(l)
+	return len(requests.unsent)+len(requests.sent) > 0 && len(t.searches) > 0 && !t.clock.due(requests.deadline)
 }
 
-// onTexts takes in an update, if it answers a request for texts.
-func (s *Session) onTexts(l *Link, m *wire.Update) error {
-	asked := slices.Index(l.textsAsked, m.Round)
-	i := slices.IndexFunc(s.searches, func(q *search) bool { return q.record.Number == m.Round })
+// onUpdate handles an update, if the update is the reply to a request for texts.
+func (t *textFinder) onUpdate(l *Link, m *wire.Update) error {
+	requests := t.requests.of(l)
+	asked := slices.Index(requests.sent, m.Round)
 	if asked < 0 || m.Chained {
 		return nil
 	}
-	if l.textsAsked = slices.Delete(l.textsAsked, asked, asked+1); i < 0 {
+	requests.sent = slices.Delete(requests.sent, asked, asked+1)
+	i := slices.IndexFunc(t.searches, func(s *search) bool { return s.record.Number == m.Round })
+	if i < 0 {
 		return nil
 	}
-	v, err := update.Verify(s.fed, m, nil)
+	v, err := update.Verify(t.fed, m, nil)
 	if err != nil {
 		return err
 	}
-	l.peer.excessBytes = max(l.peer.excessBytes-v.Brief.MaxPostBytes(), 0)
-	q := s.searches[i]
-	if fuller := *q.record; fuller.Fill(s.fed, v.Record.Posts) {
-		q.record = &fuller
-		s.filled(q.record)
-		s.shun(q.from) // or a liar could make the client fetch every round twice
+	t.servers.refund(l.peer, v.Brief.MaxPostBytes())
+	s := t.searches[i]
+	fuller := *s.record
+	if fuller.Fill(t.fed, v.Record.Posts) {
+		s.record = &fuller
+		t.filled(s.record)
+		t.servers.demote(s.withholder) // or a liar could make the client fetch every round twice
 	}
-	if len(q.queue) > 0 {
-		q.next = s.now
+	if len(s.toAsk) > 0 {
+		s.askAt = t.clock.now
 	}
 	return nil
 }

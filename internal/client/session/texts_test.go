@@ -33,7 +33,7 @@ func (n *textsNetwork) Dial(l *Link, _ int) Socket { return textsSocket{link: l,
 // withheld has the entry send the next round less its post, and returns both forms.
 func (s *testSession) withheld() (n *textsNetwork, filled *[]*record.Record, whole, less *wire.Update) {
 	n, filled = new(textsNetwork), new([]*record.Record)
-	s.network, s.filled = n, func(r *record.Record) { *filled = append(*filled, r) }
+	s.servers.network, s.texts.filled = n, func(r *record.Record) { *filled = append(*filled, r) }
 	whole = s.publish(3 * period)
 	less = update.NewSource(s.fed, s.log.Without(s.log.Rounds[whole.Round], "why", 1), false).Message(nil, wire.Posts)
 	s.fromFirst(less)
@@ -41,7 +41,7 @@ func (s *testSession) withheld() (n *textsNetwork, filled *[]*record.Record, who
 }
 
 func (s *testSession) sendAllStatuses() {
-	for _, p := range slices.Clone(s.peers) {
+	for _, p := range slices.Clone(s.servers.peers) {
 		if p.link != nil && !p.link.hasStatus() {
 			s.step(Event{Link: p.link, Message: &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
 		}
@@ -50,9 +50,9 @@ func (s *testSession) sendAllStatuses() {
 
 func TestANoticeDelaysNothingAndTheTextIsFound(t *testing.T) {
 	s := start()
-	liar := s.peers[0]
+	liar := s.servers.peers[0]
 	n, filled, whole, less := s.withheld()
-	if s.want != 3 || s.round(4) == nil {
+	if s.schedule.next != 3 || s.schedule.round(4) == nil {
 		t.Fatal("the round was not settled at once")
 	}
 	if s.fromFirst(whole); len(*filled) > 0 {
@@ -71,10 +71,10 @@ func TestANoticeDelaysNothingAndTheTextIsFound(t *testing.T) {
 	s.step(Event{Link: n.asked[2], Message: less})
 	s.sendAllStatuses()
 	s.step(Event{Link: n.asked[3], Message: whole})
-	if len(*filled) != 1 || !(*filled)[0].Complete() || len(n.asked) != 4 || s.peers[6] != liar {
+	if len(*filled) != 1 || !(*filled)[0].Complete() || len(n.asked) != 4 || s.servers.peers[6] != liar {
 		t.Fatalf("it asked %d, and found %v", len(n.asked), *filled)
 	}
-	if len(s.searches) > 0 || n.asked[3].isOpen() {
+	if len(s.texts.searches) > 0 || n.asked[3].isOpen() {
 		t.Error("it goes on searching")
 	}
 }
@@ -86,17 +86,17 @@ func TestSearchesEnd(t *testing.T) {
 		s.sendAllStatuses()
 		s.advance(time.Second)
 	}
-	if len(s.searches) > 0 || len(n.asked) < 2*6 || len(n.asked) > searchPasses*6 {
-		t.Errorf("it has asked %d times, and has %d searches", len(n.asked), len(s.searches))
+	if len(s.texts.searches) > 0 || len(n.asked) < 2*6 || len(n.asked) > searchPasses*6 {
+		t.Errorf("it has asked %d times, and has %d searches", len(n.asked), len(s.texts.searches))
 	}
 }
 
 func TestNoRequestForTextsComesBetweenAnOfferAndItsBody(t *testing.T) {
 	s := start()
 	n, _, _, _ := s.withheld()
-	l := s.peers[1].link
+	l := s.servers.peers[1].link
 	l.exchange = offerSent
-	if s.askForTexts(l); len(n.asked) > 0 {
+	if s.texts.sendRequests(l); len(n.asked) > 0 {
 		t.Error("it asked")
 	}
 }
@@ -107,10 +107,10 @@ func TestALateAnswerAboutTextsIsNoFault(t *testing.T) {
 	s.sendAllStatuses()
 	l := n.asked[0]
 	chained := update.NewSource(s.fed, s.log.Rounds[2], false).Message(s.log.Rounds[1].Brief(s.fed), wire.Posts)
-	if err := s.onTexts(l, chained); err != nil {
+	if err := s.texts.onUpdate(l, chained); err != nil {
 		t.Errorf("a copy that it was following anyway: %v", err)
 	}
-	if s.searches = nil; s.onTexts(l, whole) != nil || len(*filled) > 0 {
+	if s.texts.searches = nil; s.texts.onUpdate(l, whole) != nil || len(*filled) > 0 {
 		t.Error("an answer after the search was over")
 	}
 }

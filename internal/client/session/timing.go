@@ -1,47 +1,56 @@
 package session
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-// timing is every wait of a client (docs/protocol.md, "The client"). It follows
-// from the period and the kind of table, and no other rule asks which kind that is.
+// timing holds every wait of a client (docs/protocol.md, "The client").
+// The waits follow from the period and the kind of table. No other rule asks which kind that is.
 type timing struct {
 	period       time.Duration
 	longTimeout  time.Duration // for a record that is due, or a receipt after the deadline
-	shortTimeout time.Duration // for a greeting or an answer, before asking another server
-	minOfferGap  time.Duration // the least between offers, once a server has had the body
+	shortTimeout time.Duration // for a first Status or an OfferReply, before asking another server
+	minOfferGap  time.Duration // between offers, once a server has had the body
 	buildLead    time.Duration // to build a submission and sync the outbox
 
 	cutOff time.Duration // before the deadline: a post written later waits for the next round
 	spread time.Duration // after the cut-off, within which the first offer is made
 
-	// A server that has the body gets resend to bring receipts, counted from when
-	// the upload last moved. One that keeps it moving gets longestTurn at most.
+	// A server that has the body gets resendAfter to bring receipts, counted from the upload's
+	// last progress. A server that keeps the upload moving gets maxUploadTime at most.
 	resendAfter, maxUploadTime time.Duration
 }
 
 func timingFor(period time.Duration, tables federation.Tables) timing {
-	const least = 2 * time.Second // that admission may take
-	patience := max(period/7, least)
+	const admissionTime = 2 * time.Second // how long admission may take, however short the period
+	long := max(period/7, admissionTime)
 	t := timing{
-		period: period, longTimeout: patience, shortTimeout: patience / 2, minOfferGap: max(patience/2, least),
+		period: period, longTimeout: long, shortTimeout: long / 2, minOfferGap: max(long/2, admissionTime),
 		buildLead: min(max(period/100, 100*time.Millisecond), period/10),
 	}
 	if tables == federation.Whole {
 		// Large uploads are spread widely and repeated reluctantly, or they flood the links.
-		t.cutOff, t.spread, t.resendAfter, t.maxUploadTime = period*9/10, period/2, patience, period
+		t.cutOff, t.spread, t.resendAfter, t.maxUploadTime = period*9/10, period/2, long, period
 	} else {
-		resend := max(period*7/60, least)
+		resend := max(period*7/60, admissionTime)
 		t.cutOff, t.spread, t.resendAfter, t.maxUploadTime = period*6/10, period*3/10, resend, resend
 	}
 	return t
 }
 
-// retriesInNextRound reports whether a post that missed a round may go in the very
-// next. That takes a patience for the record to come, and another to get it from
-// two more servers, both before the next cut-off. With less time an entry could
-// decide who has the record by then, and so sort its suspects into two rounds.
-func (t timing) retriesInNextRound() bool { return t.period-t.cutOff >= 2*t.longTimeout }
+// retriesInNextRound reports whether a post that missed a round may go in the very next.
+// That takes one longTimeout for the record to come, and a second to fetch the record from
+// two more servers, both before the next cut-off. With less time an entry could decide who
+// has the record by then, and so sort its suspects into two rounds.
+func (t *timing) retriesInNextRound() bool { return t.period-t.cutOff >= 2*t.longTimeout }
+
+// jitter is the session's only source of randomness. All parts share it.
+type jitter struct{ *rand.Rand }
+
+// between returns a random duration from low to high.
+func (j jitter) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(j.Int64N(int64(high-low)+1))
+}

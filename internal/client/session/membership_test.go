@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// An expiredSession is a script that notes its returns, and the numbers that it builds with.
+// An expiredSession is a testSession that notes its rejoin requests, and the numbers that it builds with.
 type expiredSession struct {
 	*testSession
 	nopSocket
@@ -36,17 +36,17 @@ func (a *expiredSession) Build(round uint64, terms record.Terms, cutOff time.Tim
 // startExpired returns a client with the number 1, whose entry has just called it expired.
 func startExpired() *expiredSession {
 	a := &expiredSession{testSession: start()}
-	a.network, a.queue, a.entry.socket = a, a, a
-	a.key, a.number = ed25519.NewKeyFromSeed(make([]byte, 32)), 1
+	a.servers.network, a.uploader.queue, a.servers.entry.socket = a, a, a
+	a.membership.key, a.membership.number = ed25519.NewKeyFromSeed(make([]byte, 32)), 1
 	a.statusFrom(0, wire.Status{Standing: wire.Expired, Ticket: federation.Ticket{7}})
 	return a
 }
 
 // statusFrom takes in a status from the server at that place in the client's order.
 func (a *expiredSession) statusFrom(place int, m wire.Status) {
-	p := a.peers[place]
+	p := a.servers.peers[place]
 	if p.link == nil {
-		a.connect(p)
+		a.servers.connect(p)
 	}
 	m.Now = uint64(a.time.Wall.UnixMilli())
 	a.step(Event{Link: p.link, Message: &m})
@@ -55,8 +55,8 @@ func (a *expiredSession) statusFrom(place int, m wire.Status) {
 func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 	a := startExpired()
 	a.statusFrom(1, wire.Status{Standing: wire.Expired})
-	if a.step(Event{}); len(a.rejoins) != 2 || a.rejoins[0].Ticket[0] != 7 || !a.rejoins[0].Verify(a.fed) || a.peers[1].link == nil {
-		t.Fatalf("it sent %d returns, or hung up on one", len(a.rejoins))
+	if a.step(Event{}); len(a.rejoins) != 2 || a.rejoins[0].Ticket[0] != 7 || !a.rejoins[0].Verify(a.fed) || a.servers.peers[1].link == nil {
+		t.Fatalf("it sent %d rejoin requests, or hung up on one", len(a.rejoins))
 	}
 	a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 9})
 	a.statusFrom(1, wire.Status{Standing: wire.Enrolled, Client: 9})
@@ -64,8 +64,8 @@ func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 	a.statusFrom(2, wire.Status{Standing: wire.Enrolled, Client: 9, Stalled: true})
 	a.statusFrom(3, wire.Status{Standing: wire.Suspended, Client: 9})
 	a.statusFrom(4, wire.Status{Standing: wire.Enrolled, Client: 8})
-	if a.advance(period - time.Second); a.number != 1 || len(a.built) > 0 {
-		t.Fatalf("its number is %d, and it built with %v", a.number, a.built)
+	if a.advance(period - time.Second); a.membership.number != 1 || len(a.built) > 0 {
+		t.Fatalf("its number is %d, and it built with %v", a.membership.number, a.built)
 	}
 	a.statusFrom(5, wire.Status{Standing: wire.Enrolled, Client: 9})
 	if a.step(Event{}); !slices.Equal(a.built, []uint32{9}) {
@@ -78,11 +78,11 @@ func TestTrapTwoLiarsCannotTakeAClientsNumber(t *testing.T) {
 		a := startExpired()
 		a.statusFrom(0, lie)
 		a.statusFrom(1, lie)
-		if a.peers[2].link == nil {
+		if a.servers.peers[2].link == nil {
 			t.Fatalf("%+v: the client waits for the liars", lie)
 		}
 		a.statusFrom(2, wire.Status{Standing: wire.Enrolled, Client: 1})
-		if a.advance(period); !slices.Equal(a.built, []uint32{1}) || a.lastStatus.Entry != a.peers[2].server || a.lastStatus.Problem == ErrRemoved {
+		if a.advance(period); !slices.Equal(a.built, []uint32{1}) || a.lastStatus.Entry != a.servers.peers[2].server || a.lastStatus.Problem == ErrRemoved {
 			t.Errorf("%+v: it built with %v, and shows %+v", lie, a.built, a.lastStatus)
 		}
 	}
@@ -90,15 +90,15 @@ func TestTrapTwoLiarsCannotTakeAClientsNumber(t *testing.T) {
 
 func TestNoReturnComesBetweenAnOfferAndItsBody(t *testing.T) {
 	a := startExpired()
-	a.entry.exchange, a.entry.offeredAt = offerSent, a.now
+	a.servers.entry.exchange, a.servers.entry.offeredAt = offerSent, a.clock.now
 	if a.statusFrom(0, wire.Status{Standing: wire.Expired}); len(a.rejoins) != 1 {
-		t.Errorf("%d returns", len(a.rejoins))
+		t.Errorf("%d rejoin requests", len(a.rejoins))
 	}
 }
 
 func TestARemovedClientIsToldSo(t *testing.T) {
 	a := startExpired()
-	if a.entry.isHealthy() {
+	if a.servers.entry.isHealthy() {
 		t.Error("a server that calls the client expired would be offered a header")
 	}
 	for place := range MinAgreeing {

@@ -1,0 +1,88 @@
+package session
+
+import "time"
+
+// A backupSet chooses the servers that are asked for a record that is late
+// (docs/protocol.md, "Following the bulletin"). It keeps three, so that one of them is honest.
+type backupSet struct {
+	*timing
+	clock    *clock
+	jitter   jitter
+	schedule *schedule
+	servers  *serverPool
+	settler  *settler
+
+	isBackup    perLink[bool]
+	wasAsked    perServer[bool] // since the backups were last released, though the link may be gone
+	cursor      int             // the place in the client's order after which to go on asking
+	notBefore   time.Time       // a late record causes no new choice before then
+	gotRecord   bool            // a current record has come since the last choice
+	urgentRound *pendingRound   // the last round whose cut-off made a record urgent
+}
+
+// has reports whether a server is connected as a backup.
+func (b *backupSet) has(p *peer) bool { return p.link != nil && *b.isBackup.of(p.link) }
+
+// choose picks new backups if the next record is late or urgent. It ignores back-offs, or after
+// an outage a lying entry could be the only server that is asked.
+//
+// A client without an entry needs no backups for a late record, because entryChooser is already
+// trying every server. But entryChooser tries one at a time, and keeps to each back-off. An urgent
+// record leaves no time for that. While a record is urgent, a lost backup is also replaced.
+func (b *backupSet) choose() {
+	urgent, following := b.settler.isUrgent(), b.schedule.round(b.schedule.next+1)
+	becameUrgent := urgent && b.urgentRound != following
+	if becameUrgent {
+		b.urgentRound = following
+	}
+	if becameUrgent || b.recordIsLate() && b.servers.entry != nil {
+		b.notBefore = b.clock.after(b.jitter.between(b.period/2, b.period) + b.longTimeout)
+		b.release()
+		b.gotRecord = false
+		if entry := b.servers.entry; entry != nil {
+			b.add(entry.peer) // so that its link is kept if a liar becomes the entry
+		}
+	} else if !urgent {
+		return
+	}
+	peers := b.servers.peers
+	for tried := 0; tried < len(peers) && b.servers.count(b.has) < MinAgreeing; tried++ {
+		b.cursor = (b.cursor + 1) % len(peers)
+		if p := peers[b.cursor]; !*b.wasAsked.of(p) {
+			b.add(p)
+		}
+	}
+}
+
+// recordIsLate reports whether it is time to ask other servers for the next record.
+func (b *backupSet) recordIsLate() bool {
+	if r := b.schedule.nextRound(); r != nil && !b.clock.due(b.schedule.deadlineOf(r).Add(r.grace)) {
+		return false
+	}
+	return b.clock.due(b.notBefore)
+}
+
+func (b *backupSet) add(p *peer) {
+	l := b.servers.connect(p)
+	*b.wasAsked.of(p), *b.isBackup.of(l) = true, true
+}
+
+// release ends every server's time as a backup.
+func (b *backupSet) release() {
+	clear(b.wasAsked[:])
+	clear(b.isBackup[:])
+}
+
+// postpone leaves the entry a longTimeout to bring the next record.
+func (b *backupSet) postpone() { b.notBefore = b.clock.after(b.longTimeout) }
+
+// onCurrentRecord is called when a link has brought a record whose terms have yet to run out.
+// A backup that claims to have more may bring one more, since two records can be current. If its
+// claim kept it any longer, a liar could stay, and have each honest entry demoted in turn.
+func (b *backupSet) onCurrentRecord(sender *Link) {
+	b.postpone()
+	if b.schedule.next >= sender.status.Next || b.gotRecord {
+		b.release()
+	}
+	b.gotRecord = true
+}

@@ -1,0 +1,110 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A clockSync corrects the clock's offset from the servers' times (docs/protocol.md, "The client's clock").
+type clockSync struct {
+	*timing
+	clock   *clock
+	servers *serverPool
+
+	samples    perServer[clockSample]
+	doubtedAt  time.Time // when the machine's clock last jumped, or a server disputed it
+	nextPollAt time.Time // a dispute causes no poll before then
+	pollFailed bool      // too few servers have replied to the last poll
+}
+
+// A clockSample bounds a server's time less the machine's. The server read its clock between
+// our dialling and the arrival of its first Status, so whoever delays packets can only widen
+// the bounds, not move them.
+type clockSample struct {
+	low, high time.Duration
+	takenAt   time.Time
+}
+
+// reset discards the samples, and doubts the offset.
+func (c *clockSync) reset() {
+	clear(c.samples[:])
+	c.doubtedAt, c.nextPollAt = c.clock.now, c.clock.now
+}
+
+// addSample takes a sample from a link's first Status. The offset moves only when three servers
+// say that it is wrong in the same direction, and only as far as the mildest of them says. So an
+// entry cannot shift one client's upload times. It can only cause a poll, now and then.
+func (c *clockSync) addSample(l *Link, first *wire.Status) {
+	now := c.clock.now
+	low := time.UnixMilli(int64(first.Now)).Sub(c.clock.wall)
+	*c.samples.of(l.peer) = clockSample{low, max(low, low+now.Sub(l.openedAt)), now}
+
+	ahead, behind := c.disagreements()
+	switch {
+	case len(ahead) >= MinAgreeing:
+		c.clock.offset = slices.Min(ahead)
+	case len(behind) >= MinAgreeing:
+		c.clock.offset = slices.Max(behind)
+	case len(ahead)+len(behind) > 0 && c.clock.due(c.nextPollAt):
+		c.poll()
+	}
+	if fresh, agreeing := c.countSamples(); fresh >= federation.Quorum || agreeing >= MinAgreeing {
+		c.pollFailed = false
+	}
+}
+
+func (c *clockSync) hasFreshSample(p *peer) bool {
+	takenAt := c.samples.of(p).takenAt
+	return !takenAt.IsZero() && c.clock.now.Sub(takenAt) < 4*c.longTimeout
+}
+
+// disagreements returns the nearer bound of each fresh sample that misses the present offset,
+// by the side on which the sample lies.
+func (c *clockSync) disagreements() (ahead, behind []time.Duration) {
+	tolerance := max(c.period/30, 250*time.Millisecond)
+	for _, p := range c.servers.peers {
+		switch sample := c.samples.of(p); {
+		case !c.hasFreshSample(p):
+		case sample.low > c.clock.offset+tolerance:
+			ahead = append(ahead, sample.low)
+		case sample.high < c.clock.offset-tolerance:
+			behind = append(behind, sample.high)
+		}
+	}
+	return ahead, behind
+}
+
+// countSamples counts the fresh samples, and those of them that agree with the present offset.
+func (c *clockSync) countSamples() (fresh, agreeing int) {
+	fresh = c.servers.count(c.hasFreshSample)
+	ahead, behind := c.disagreements()
+	return fresh, fresh - len(ahead) - len(behind)
+}
+
+// isTrusted is false while the offset is in doubt: until three servers agree with it, and for
+// a shortTimeout at most. A wrong offset would move the round's cut-off.
+func (c *clockSync) isTrusted() bool {
+	_, agreeing := c.countSamples()
+	return agreeing >= MinAgreeing || c.clock.due(c.doubtedAt.Add(c.shortTimeout))
+}
+
+// retryPoll repeats a failed poll once a period. A client that has an entry dials no other
+// server, so without this it would keep a wrong clock, and miss every round.
+func (c *clockSync) retryPoll() {
+	if c.pollFailed && c.servers.entry != nil && c.clock.due(c.doubtedAt.Add(c.period)) {
+		c.poll()
+	}
+}
+
+// poll dials the servers whose time is not known.
+func (c *clockSync) poll() {
+	c.doubtedAt, c.nextPollAt, c.pollFailed = c.clock.now, c.clock.after(4*c.period), true
+	for _, p := range c.servers.peers {
+		if !c.hasFreshSample(p) {
+			c.servers.connect(p)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package session
+
+import (
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A Queue holds the posts. No result of its methods may show whether it has any.
+type Queue interface {
+	// Unused returns the first round for which no header has been made.
+	Unused() uint64
+	// Build uses up a round, and returns the round's only submission once that is durable.
+	// A post that was not written before the cut-off stays out of the submission.
+	Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error)
+	// Saved says that the listed servers have signed the submission into its round,
+	// which also confirms the client's number.
+	Saved(round uint64, client uint32, servers []int)
+	// Settle hands over the result of each round that the client follows.
+	Settle(Result)
+}
+
+// A Result is a verified record, with what it means for the client's submission.
+type Result struct {
+	Record *record.Record // with its posts only for a client that reads
+
+	// A post that was sent in the round is published if Included, or if the post is
+	// among the Digests. Otherwise it certainly is not.
+	Included bool
+	Digests  record.Digests
+
+	InTime bool   // a missing post may go in the very next round
+	Why    string // why a post would be missing
+}
