@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	askWhereEvery = 10 * time.Minute // the least time between two searches for the same server
-	askWherePause = 5 * time.Second  // servers that fail together share one search
+	refreshInterval = 10 * time.Minute // the least time between two refreshes for the same server
+	refreshMinGap   = 5 * time.Second  // servers that fail together share one refresh
 )
 
 // Federation returns the federation, with the latest era and the newest addresses that the
@@ -28,20 +28,21 @@ func (r *Reader) url(source int) string {
 	return r.Federation().Servers[source].URL
 }
 
-// askWhere fetches every server's federation file in the background, since one
-// that has failed may have moved. Any honest server can say where to, and no other
-// can say anything false. A server fails before it announces its move, so it is often
-// the next one's failure that brings the news.
-func (r *Reader) askWhere(ctx context.Context, failed int) {
+// refreshAddresses fetches every server's federation file in the background, since a server that
+// has failed may have moved. Any honest server can give the new address, and a liar cannot forge
+// one. A server fails before it announces its move, so the Reader often learns of the move only
+// when the next server fails.
+func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.urls != nil || time.Since(r.failedAt[failed]) < askWhereEvery {
+	if r.urls != nil || time.Since(r.failedAt[failed]) < refreshInterval {
 		return
 	}
-	if r.failedAt[failed] = time.Now(); time.Since(r.askedWhere) < askWherePause {
+	r.failedAt[failed] = time.Now()
+	if time.Since(r.lastRefresh) < refreshMinGap {
 		return
 	}
-	r.askedWhere = time.Now()
+	r.lastRefresh = time.Now()
 	for source := range r.sources {
 		go r.learnFrom(ctx, r.url(source))
 	}

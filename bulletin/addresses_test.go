@@ -25,7 +25,7 @@ func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f
 // addresses of its own making, one offers the old ones, and one is honest.
 func TestAReaderFollowsServersThatMove(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 3)
+		w := newTestServers(t, 3)
 		old, now := w.log.Federation, w.log.Federation
 		for n := 1; n <= 4; n++ {
 			now = now.Moved(n, federationtest.Addresses{URL: fmt.Sprintf("http://new%d.example", n)})
@@ -57,7 +57,7 @@ func TestAReaderFollowsServersThatMove(t *testing.T) {
 // nothing, and the reader must look again while it still knows somebody.
 func TestAReaderFollowsServersThatMoveOneAfterAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 3)
+		w := newTestServers(t, 3)
 		files := []*federationtest.Federation{w.log.Federation}
 		for n := 1; n <= federation.Size; n++ {
 			files = append(files, files[n-1].Moved(n, federationtest.Addresses{URL: fmt.Sprintf("http://new%d.example", n)}))

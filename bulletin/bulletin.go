@@ -30,11 +30,11 @@ import (
 var ErrNotPublished = errors.New("not published yet")
 
 const (
-	hedge    = 250 * time.Millisecond // before a silent server's neighbour is asked too
-	rest     = 500 * time.Millisecond // least time between two requests to a failing server
-	longPoll = 10 * time.Second       // how long a server is asked to hold a request
-	patience = 30 * time.Second       // for a request, and for each further stride of its reply
-	stride   = 1 << 20                // bytes
+	hedgeDelay     = 250 * time.Millisecond // before the next server is asked as well
+	retryDelay     = 500 * time.Millisecond // least time between two requests to a failing server
+	longPollWait   = 10 * time.Second       // how long a server is asked to hold a request
+	requestTimeout = 30 * time.Second       // for a request, and for each further progressBytes of its reply
+	progressBytes  = 1 << 20                // bytes
 )
 
 // A Reader fetches and verifies rounds. It is safe for concurrent use once its
@@ -52,25 +52,25 @@ type Reader struct {
 	directory *federation.Directory
 	urls      []string     // nil for the federation's own
 	sources   int          // how many servers or mirrors it reads from
-	spare     int          // how many of them it can do without
-	preferred atomic.Int32 // index of the last one that served a round
+	maxFaulty int          // how many of the sources it can do without
+	preferred atomic.Int32 // index of the last source that served a round
 
-	mu         sync.Mutex
-	askedWhere time.Time
-	failedAt   [federation.Size]time.Time // when each server's failure last counted as news
+	mu          sync.Mutex
+	lastRefresh time.Time
+	failedAt    [federation.Size]time.Time // when each server's failure last asked for a refresh of the addresses
 }
 
 // NewReader returns a Reader of all the federation's servers or, if any are
-// given, of only the servers or mirrors at these base URLs. The first kind
-// follows servers that move, while it waits for rounds. Both follow the federation
-// from era to era: see [Reader.Federation].
+// given, of only the servers or mirrors at these base URLs. Without URLs, the Reader follows
+// servers that move, while it waits for rounds. Either way it follows the federation from era to
+// era: see [Reader.Federation].
 func NewReader(fed *federation.Federation, urls ...string) *Reader {
 	r := &Reader{directory: federation.NewDirectory(fed), sources: len(urls)}
 	for _, url := range urls {
 		r.urls = append(r.urls, strings.TrimSuffix(url, "/"))
 	}
 	if len(urls) == 0 {
-		r.sources, r.spare = federation.Size, federation.Faulty
+		r.sources, r.maxFaulty = federation.Size, federation.Faulty
 	}
 	r.preferred.Store(rand.Int32N(int32(r.sources)))
 	return r
@@ -79,22 +79,22 @@ func NewReader(fed *federation.Federation, urls ...string) *Reader {
 // Latest returns the newest round, or [ErrNotPublished] if there is none.
 //
 // An old round verifies as well as a new one, so Latest asks everyone and takes
-// the highest. Of the whole federation it waits for five answers, and if it
-// cannot have them, insists on three, since two could both be stale.
+// the highest. From the whole federation it waits for five replies. Failing that it insists on
+// three, since two could both be stale.
 func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer, r.sources)
+	results := make(chan result, r.sources)
 	for i := range r.sources {
-		go func() { answers <- r.ask(ctx, i, request{latest: true}) }()
+		go func() { results <- r.query(ctx, i, request{latest: true}) }()
 	}
-	var newest answer
+	var newest result
 	var failure error
 	answered := 0
-	for heard := 0; heard < r.sources && answered < r.sources-r.spare; heard++ {
-		switch a := <-answers; {
+	for replied := 0; replied < r.sources && answered < r.sources-r.maxFaulty; replied++ {
+		switch a := <-results; {
 		case a.err != nil && a.err != ErrNotPublished:
-			failure = telling(failure, a.err)
+			failure = moreUsefulError(failure, a.err)
 		case a.err == nil && (newest.round == nil || a.round.Number > newest.round.Number):
 			newest = a
 			r.preferred.Store(int32(a.source))
@@ -108,23 +108,24 @@ func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 		return nil, ctx.Err()
 	case answered == 0:
 		return nil, failure
-	case answered <= r.spare:
-		return nil, fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w", answered, failure)
+	case answered <= r.maxFaulty:
+		return nil, fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w",
+			answered, failure)
 	case newest.round == nil:
 		return nil, ErrNotPublished
 	}
-	return r.complete(ctx, newest, false)
+	return r.fillTexts(ctx, newest, false)
 }
 
 // Round returns round n, or [ErrNotPublished] if it does not exist yet.
 func (r *Reader) Round(ctx context.Context, n uint64) (*record.Round, error) {
-	return r.race(ctx, request{number: n})
+	return r.hedgedRequest(ctx, request{number: n})
 }
 
 // Wait returns round n as soon as it is published. It keeps trying through
 // outages and false answers, and fails only when ctx ends.
 func (r *Reader) Wait(ctx context.Context, n uint64) (*record.Round, error) {
-	return r.race(ctx, request{number: n, wait: true})
+	return r.hedgedRequest(ctx, request{number: n, wait: true})
 }
 
 // Follow yields every round, starting at from, in order and without a gap,
@@ -136,7 +137,8 @@ func (r *Reader) Follow(ctx context.Context, from uint64) iter.Seq2[*record.Roun
 		for n := from; ; n++ {
 			round, err := r.Wait(ctx, n)
 			if err == nil && previous != nil && !round.Follows(r.Federation(), previous) {
-				round, err = nil, fmt.Errorf("rounds %d and %d are both co-signed, yet contradict each other: the log has forked", n-1, n)
+				round, err = nil, fmt.Errorf("rounds %d and %d are both co-signed, "+
+					"yet contradict each other: the log has forked", n-1, n)
 			}
 			if !yield(round, err) || err != nil {
 				return
@@ -146,31 +148,33 @@ func (r *Reader) Follow(ctx context.Context, from uint64) iter.Seq2[*record.Roun
 	}
 }
 
-// race asks one server after another for a round, moving on when one fails or
+// hedgedRequest asks one server after another for a round, moving on when one fails or
 // is slow, and returns the first that verifies.
-func (r *Reader) race(caller context.Context, req request) (*record.Round, error) {
+func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	var queue []int
 	for i, first := 0, int(r.preferred.Load()); i < r.sources; i++ {
 		queue = append(queue, (first+i)%r.sources)
 	}
-	// A server that withholds looks like one that waits. Of three, one is honest.
-	width := r.sources
+	// A server that withholds looks like a server that is waiting for the round. Of three, one is
+	// honest.
+	maxInFlight := r.sources
 	if req.wait {
-		width = federation.Faulty + 1
+		maxInFlight = federation.Faulty + 1
 	}
-	answers := make(chan answer, r.sources)
-	due := make([]time.Time, r.sources)
+	results := make(chan result, r.sources)
+	retryAt := make([]time.Time, r.sources)
 	var failure error
-	for asking, missing := 0, 0; asking > 0 || len(queue) > 0; {
-		if len(queue) > 0 && asking < width {
-			source, pause := queue[0], max(0, time.Until(due[queue[0]]))
-			queue, asking, due[source] = queue[1:], asking+1, time.Now().Add(pause+rest+rand.N(rest/2))
+	for inFlight, missing := 0, 0; inFlight > 0 || len(queue) > 0; {
+		if len(queue) > 0 && inFlight < maxInFlight {
+			source, pause := queue[0], max(0, time.Until(retryAt[queue[0]]))
+			queue, inFlight = queue[1:], inFlight+1
+			retryAt[source] = time.Now().Add(pause + retryDelay + rand.N(retryDelay/2))
 			go func() {
 				select {
 				case <-time.After(pause):
-					answers <- r.ask(ctx, source, req)
+					results <- r.query(ctx, source, req)
 				case <-ctx.Done():
 				}
 			}()
@@ -178,34 +182,35 @@ func (r *Reader) race(caller context.Context, req request) (*record.Round, error
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-time.After(hedge):
-		case a := <-answers:
-			switch asking--; {
+		case <-time.After(hedgeDelay):
+		case a := <-results:
+			inFlight--
+			switch {
 			case a.err == nil:
 				r.preferred.Store(int32(a.source))
 				cancel()
-				return r.complete(caller, a, req.wait)
+				return r.fillTexts(caller, a, req.wait)
 			case req.wait:
 				queue = append(queue, a.source)
 				if a.err != ErrNotPublished {
-					r.askWhere(caller, a.source)
+					r.refreshAddresses(caller, a.source)
 				}
 			case a.err != ErrNotPublished:
-				failure = telling(failure, a.err)
+				failure = moreUsefulError(failure, a.err)
 			default:
 				missing++
 			}
 		}
-		if missing >= r.sources-r.spare || missing > r.spare && asking+len(queue) == 0 {
+		if missing >= r.sources-r.maxFaulty || missing > r.maxFaulty && inFlight+len(queue) == 0 {
 			return nil, fmt.Errorf("round %d is %w", req.number, ErrNotPublished)
 		}
 	}
 	return nil, failure
 }
 
-// telling picks the more useful of two failures to report: a wrong federation
+// moreUsefulError picks the more useful of two failures to report: a wrong federation
 // file explains more than one server's being down.
-func telling(earlier, later error) error {
+func moreUsefulError(earlier, later error) error {
 	if errors.Is(earlier, record.ErrOtherFederation) {
 		return earlier
 	}

@@ -24,9 +24,9 @@ import (
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
-// A world is seven real web handlers over one archive, reached without sockets
+// A testServers is seven real web handlers over one archive, reached without sockets
 // so that tests run on synctest's clock: their limits on time are exact.
-type world struct {
+type testServers struct {
 	t        *testing.T
 	log      *recordtest.Log
 	archive  *archive.Archive
@@ -35,10 +35,10 @@ type world struct {
 	requests atomic.Int64
 }
 
-type behaviour func(*world, *http.Request) (*http.Response, error)
+type behaviour func(*testServers, *http.Request) (*http.Response, error)
 
-func newWorld(t *testing.T, rounds int) *world {
-	w := &world{t: t, log: recordtest.New(federationtest.New(federationtest.Options{}))}
+func newTestServers(t *testing.T, rounds int) *testServers {
+	w := &testServers{t: t, log: recordtest.New(federationtest.New(federationtest.Options{}))}
 	var err error
 	if w.archive, err = archive.Open(t.TempDir(), w.log.Federation.Federation); err != nil {
 		t.Fatal(err)
@@ -54,13 +54,13 @@ func newWorld(t *testing.T, rounds int) *world {
 	return w
 }
 
-func (w *world) publish() {
+func (w *testServers) publish() {
 	if err := w.archive.Append(w.log.Rounds[w.archive.Next()]); err != nil {
 		w.t.Error(err)
 	}
 }
 
-func (w *world) reader(servers ...int) *bulletin.Reader {
+func (w *testServers) reader(servers ...int) *bulletin.Reader {
 	var urls []string
 	for _, n := range servers {
 		urls = append(urls, w.log.Federation.Server(n).URL+"/")
@@ -70,7 +70,7 @@ func (w *world) reader(servers ...int) *bulletin.Reader {
 	return r
 }
 
-func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+func (w *testServers) RoundTrip(r *http.Request) (*http.Response, error) {
 	w.requests.Add(1)
 	for n := 1; n <= 7; n++ {
 		if w.log.Federation.Server(n).URL == "http://"+r.URL.Host {
@@ -87,7 +87,7 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 // Liars always answer before honest servers do.
 const latency = 50 * time.Millisecond
 
-func honest(w *world, r *http.Request) (*http.Response, error) {
+func honest(w *testServers, r *http.Request) (*http.Response, error) {
 	select {
 	case <-time.After(latency):
 	case <-r.Context().Done():
@@ -98,7 +98,7 @@ func honest(w *world, r *http.Request) (*http.Response, error) {
 	return recorder.Result(), nil
 }
 
-func down(*world, *http.Request) (*http.Response, error) { return nil, errors.New("refused") }
+func down(*testServers, *http.Request) (*http.Response, error) { return nil, errors.New("refused") }
 
 func respond(status int, body io.Reader) (*http.Response, error) {
 	return &http.Response{StatusCode: status, Body: io.NopCloser(body), Header: http.Header{"Location": {"http://elsewhere.example/"}}}, nil
@@ -118,10 +118,10 @@ type endless struct{}
 
 func (endless) Read(b []byte) (int, error) { return len(b), nil }
 
-// dripping gives a megabyte just often enough to be waited for.
-type dripping struct{ context.Context }
+// slowReader gives a megabyte just often enough to be waited for.
+type slowReader struct{ context.Context }
 
-func (d dripping) Read(b []byte) (int, error) {
+func (d slowReader) Read(b []byte) (int, error) {
 	select {
 	case <-time.After(25 * time.Second * time.Duration(len(b)) >> 20):
 		return len(b), nil
@@ -132,16 +132,18 @@ func (d dripping) Read(b []byte) (int, error) {
 
 var behaviours = map[string]behaviour{
 	"down": down,
-	"silent": func(_ *world, r *http.Request) (*http.Response, error) {
+	"silent": func(_ *testServers, r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	},
-	"dripping":   func(_ *world, r *http.Request) (*http.Response, error) { return respond(200, dripping{r.Context()}) },
-	"stale":      func(w *world, _ *http.Request) (*http.Response, error) { return send(w.log.Rounds[0]) },
-	"denying":    func(*world, *http.Request) (*http.Response, error) { return respond(404, strings.NewReader("")) },
-	"redirector": func(*world, *http.Request) (*http.Response, error) { return respond(302, strings.NewReader("")) },
-	"endless":    func(*world, *http.Request) (*http.Response, error) { return respond(200, endless{}) },
-	"forger": func(w *world, r *http.Request) (*http.Response, error) {
+	"dripping": func(_ *testServers, r *http.Request) (*http.Response, error) {
+		return respond(200, slowReader{r.Context()})
+	},
+	"stale":      func(w *testServers, _ *http.Request) (*http.Response, error) { return send(w.log.Rounds[0]) },
+	"denying":    func(*testServers, *http.Request) (*http.Response, error) { return respond(404, strings.NewReader("")) },
+	"redirector": func(*testServers, *http.Request) (*http.Response, error) { return respond(302, strings.NewReader("")) },
+	"endless":    func(*testServers, *http.Request) (*http.Response, error) { return respond(200, endless{}) },
+	"forger": func(w *testServers, r *http.Request) (*http.Response, error) {
 		forged := w.log.Rounds[asked(r)].Record
 		forged.Posts = nil
 		return send(w.log.Sign(forged, 1, 2, 3, 4))
@@ -154,7 +156,7 @@ func TestTwoBadServers(t *testing.T) {
 			// Neighbours, so that some reader starts with both.
 			for first := 1; first <= 7; first++ {
 				synctest.Test(t, func(t *testing.T) {
-					w := newWorld(t, 3)
+					w := newTestServers(t, 3)
 					w.bad = map[int]behaviour{first: bad, first%7 + 1: bad}
 					promptly := func(what string, want uint64, get func() (*record.Round, error)) {
 						t.Helper()
@@ -188,7 +190,7 @@ func TestTwoBadServers(t *testing.T) {
 
 func TestLatestWillNotTakeTheWordOfTwo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 3)
+		w := newTestServers(t, 3)
 		w.bad = map[int]behaviour{1: behaviours["stale"], 2: behaviours["stale"], 3: down, 4: down, 5: down, 6: down, 7: down}
 		if r, err := w.reader().Latest(t.Context()); err == nil {
 			t.Errorf("believed that round %d is the newest", r.Number)
@@ -202,7 +204,7 @@ func TestLatestWillNotTakeTheWordOfTwo(t *testing.T) {
 
 func TestEmptyAndForeignBulletins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 0)
+		w := newTestServers(t, 0)
 		if _, err := w.reader().Latest(t.Context()); !errors.Is(err, bulletin.ErrNotPublished) {
 			t.Errorf("an empty bulletin: %v", err)
 		}
@@ -218,10 +220,10 @@ func TestEmptyAndForeignBulletins(t *testing.T) {
 
 func TestFollowOneServerThroughEverything(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1)
+		w := newTestServers(t, 1)
 		start, phases := time.Now(), []string{"forger", "down", "stale", "silent", "denying"}
 		const phase = 20 * time.Second
-		w.bad = map[int]behaviour{4: func(w *world, r *http.Request) (*http.Response, error) {
+		w.bad = map[int]behaviour{4: func(w *testServers, r *http.Request) (*http.Response, error) {
 			if i := int(time.Since(start) / phase); i < len(phases) {
 				return behaviours[phases[i]](w, r)
 			}
@@ -256,8 +258,8 @@ func TestFollowOneServerThroughEverything(t *testing.T) {
 
 func TestFollowStopsAtAFork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 3)
-		w.bad = map[int]behaviour{1: func(w *world, r *http.Request) (*http.Response, error) {
+		w := newTestServers(t, 3)
+		w.bad = map[int]behaviour{1: func(w *testServers, r *http.Request) (*http.Response, error) {
 			if asked(r) != 0 {
 				return honest(w, r)
 			}
@@ -286,10 +288,10 @@ func (b slowBody) Read(p []byte) (int, error) {
 // No reader can pass over a round, so a large one must get through a slow line.
 func TestALargeRoundMayTakeMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 10)
+		w := newTestServers(t, 10)
 		w.log.Publish(slices.Repeat([]string{strings.Repeat("x", record.MaxText)}, 30_000)...)
 		w.publish()
-		w.bad = map[int]behaviour{1: func(w *world, r *http.Request) (*http.Response, error) {
+		w.bad = map[int]behaviour{1: func(w *testServers, r *http.Request) (*http.Response, error) {
 			reply := httptest.NewRecorder()
 			w.honest.ServeHTTP(reply, r)
 			response := reply.Result()

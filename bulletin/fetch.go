@@ -25,30 +25,31 @@ func (req request) path() string {
 	case req.latest:
 		return "/api/v1/rounds/latest.bin"
 	case req.wait:
-		return fmt.Sprintf("/api/v1/rounds/%d.bin?wait=%d", req.number, int(longPoll.Seconds()))
+		return fmt.Sprintf("/api/v1/rounds/%d.bin?wait=%d", req.number, int(longPollWait.Seconds()))
 	}
 	return fmt.Sprintf("/api/v1/rounds/%d.bin", req.number)
 }
 
-// An answer has a verified round, or an error: ErrNotPublished itself if the
-// server says that it has none.
-type answer struct {
+// A result has a verified round, or an error: ErrNotPublished itself if the server says that it
+// does not have the round.
+type result struct {
 	source int
 	round  *record.Round
 	err    error
 }
 
-// outdated wraps a failure that a later era of the federation would explain.
-type outdated struct{ error }
+// maybeOutdatedError wraps a failure that a later era of the federation would explain.
+type maybeOutdatedError struct{ error }
 
-func (e outdated) Unwrap() error { return e.error }
+func (e maybeOutdatedError) Unwrap() error { return e.error }
 
-func (r *Reader) ask(ctx context.Context, source int, req request) answer {
+func (r *Reader) query(ctx context.Context, source int, req request) result {
 	base, era := r.url(source), r.Federation().Era()
 	round, err := r.fetch(ctx, base, req)
-	if _, ok := errors.AsType[outdated](err); ok {
-		if r.learnFrom(ctx, base); r.Federation().Era() > era {
-			return r.ask(ctx, source, req)
+	if _, ok := errors.AsType[maybeOutdatedError](err); ok {
+		r.learnFrom(ctx, base)
+		if r.Federation().Era() > era {
+			return r.query(ctx, source, req)
 		}
 	}
 	if err != nil && err != ErrNotPublished {
@@ -57,7 +58,7 @@ func (r *Reader) ask(ctx context.Context, source int, req request) answer {
 		}
 		err = fmt.Errorf("%s: %w", base, err)
 	}
-	return answer{source, round, err}
+	return result{source, round, err}
 }
 
 func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.Round, error) {
@@ -74,7 +75,7 @@ func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.R
 	}
 	// A mirror passes these rounds on, so every signature in them must be good.
 	if _, err := round.VerifyForLog(r.Federation()); err != nil {
-		return nil, outdated{err}
+		return nil, maybeOutdatedError{err}
 	}
 	return round, nil
 }
@@ -84,15 +85,16 @@ const maxHeaders = 64 << 10
 
 // defaultTransport is much like [http.DefaultTransport], but for that limit.
 var defaultTransport http.RoundTripper = &http.Transport{
-	Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: patience}).DialContext, ForceAttemptHTTP2: true,
-	TLSHandshakeTimeout: patience, IdleConnTimeout: 3 * patience, MaxResponseHeaderBytes: maxHeaders,
+	Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: requestTimeout}).DialContext,
+	ForceAttemptHTTP2:   true,
+	TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: 3 * requestTimeout, MaxResponseHeaderBytes: maxHeaders,
 }
 
 // get returns the body at address, of which it reads at most one byte over limit.
 func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
@@ -115,28 +117,28 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 	if response.StatusCode != http.StatusOK {
 		limit = maxHeaders // it is read only so that the connection can be used again
 	}
-	b, err := readPatiently(io.LimitReader(response.Body, limit+1), timer)
+	b, err := readWithProgress(io.LimitReader(response.Body, limit+1), timer)
 	switch response.StatusCode {
 	case http.StatusOK:
 		return b, err
 	case http.StatusNotFound:
 		return nil, ErrNotPublished
 	case http.StatusGone:
-		return nil, outdated{errors.New("it has no seat in the federation")}
+		return nil, maybeOutdatedError{errors.New("it has no seat in the federation")}
 	}
 	return nil, fmt.Errorf("answered with HTTP status %d", response.StatusCode)
 }
 
-// readPatiently reads all of r, and starts the timer again after each stride. The
-// largest round takes minutes on a slow line, and no reader can pass over it.
-func readPatiently(r io.Reader, timer *time.Timer) ([]byte, error) {
+// readWithProgress reads all of r, and starts the timer again after every progressBytes. The
+// largest round takes minutes on a slow line, and no reader can skip a round.
+func readWithProgress(r io.Reader, timer *time.Timer) ([]byte, error) {
 	var b bytes.Buffer
 	for {
-		if _, err := io.CopyN(&b, r, stride); err == io.EOF {
+		if _, err := io.CopyN(&b, r, progressBytes); err == io.EOF {
 			return b.Bytes(), nil
 		} else if err != nil {
 			return nil, err
 		}
-		timer.Reset(patience)
+		timer.Reset(requestTimeout)
 	}
 }

@@ -32,7 +32,8 @@ func TestAReaderTakesNeitherLongHeadersNorGzip(t *testing.T) {
 	} {
 		web := httptest.NewServer(handler)
 		_, err := bulletin.NewReader(log.Federation.Federation, web.URL).Round(t.Context(), 0)
-		if web.Close(); (err == nil) != (name == "honest") {
+		web.Close()
+		if (err == nil) != (name == "honest") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -42,7 +43,8 @@ func TestAReaderReadsLittleOfAnErrorPage(t *testing.T) {
 	page := &io.LimitedReader{R: endless{}, N: 10 << 20}
 	r := bulletin.NewReader(federationtest.New(federationtest.Options{}).Federation, "http://liar.example")
 	r.Transport = transport(func(*http.Request) (*http.Response, error) { return respond(http.StatusNotFound, page) })
-	if r.Round(t.Context(), 0); page.N < 9<<20 {
+	r.Round(t.Context(), 0)
+	if page.N < 9<<20 {
 		t.Errorf("it read %d bytes", 10<<20-page.N)
 	}
 }

@@ -15,11 +15,11 @@ import (
 
 func TestWhatItTakesToCallARoundUnpublished(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		silent := func(_ *world, r *http.Request) (*http.Response, error) {
+		silent := func(_ *testServers, r *http.Request) (*http.Response, error) {
 			<-r.Context().Done()
 			return nil, r.Context().Err()
 		}
-		w := newWorld(t, 1)
+		w := newTestServers(t, 1)
 		w.bad = map[int]behaviour{1: silent, 2: silent}
 		began := time.Now()
 		if _, err := w.reader().Round(t.Context(), 5); !errors.Is(err, bulletin.ErrNotPublished) || time.Since(began) > 5*time.Second {
@@ -41,7 +41,7 @@ func TestWhatItTakesToCallARoundUnpublished(t *testing.T) {
 // A failing server must not make every reader fetch seven files, again and again.
 func TestAReaderSeldomAsksWhereServersAre(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 1)
+		w := newTestServers(t, 1)
 		for want, r := range map[int32]*bulletin.Reader{7: w.reader(), 0: w.reader(1)} {
 			var asked atomic.Int32
 			r.Transport = transport(func(r *http.Request) (*http.Response, error) {
@@ -53,7 +53,8 @@ func TestAReaderSeldomAsksWhereServersAre(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			r.Wait(ctx, 0)
 			cancel()
-			if synctest.Wait(); asked.Load() != want {
+			synctest.Wait()
+			if asked.Load() != want {
 				t.Errorf("it asked %d times, want %d", asked.Load(), want)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-func withholding(w *world, r *http.Request) (*http.Response, error) {
+func withholding(w *testServers, r *http.Request) (*http.Response, error) {
 	return send(w.log.Without(w.log.Rounds[asked(r)], "why", 1))
 }
 
@@ -28,7 +28,7 @@ func TestANoticeIsReturnedOnlyIfNobodyHasTheText(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w := newWorld(t, 10)
+				w := newTestServers(t, 10)
 				w.bad = map[int]behaviour{}
 				for i, b := range test.bad {
 					w.bad[i+1] = b
@@ -50,7 +50,7 @@ func TestANoticeIsReturnedOnlyIfNobodyHasTheText(t *testing.T) {
 // The liars have the round a minute before anyone else.
 func TestTwoNoticesDoNotEndAWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 9)
+		w := newTestServers(t, 9)
 		w.bad = map[int]behaviour{1: withholding, 2: withholding}
 		short, cancel := context.WithTimeout(t.Context(), 50*time.Second)
 		defer cancel()

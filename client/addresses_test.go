@@ -12,10 +12,10 @@ import (
 )
 
 // move takes servers to new addresses, and returns the news of it. Nothing answers
-// at the old ones, which the world calls server 0.
-func (w *world) move(servers ...int) (news []wire.Message) {
+// at the old ones, which the test federation calls server 0.
+func (w *testFederation) move(servers ...int) (news []wire.Message) {
 	w.do(func() {
-		w.manner[0].dead = true
+		w.behaviour[0].dead = true
 		for _, n := range servers {
 			w.fed = w.fed.Moved(n, federationtest.Addresses{Client: strings.Repeat("w", 30*n) + ".example:1"})
 			news = append(news, wire.NewMoved(n, w.fed.Server(n).Addresses))
@@ -25,7 +25,7 @@ func (w *world) move(servers ...int) (news []wire.Message) {
 }
 
 // saved returns what the client's folder says of moves.
-func (w *world) saved() [7]folder.Move {
+func (w *testFederation) saved() [7]folder.Move {
 	id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
 	return must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Moves
 }
@@ -34,16 +34,16 @@ func TestAMoveIsRememberedAndShowsNothingOfAPost(t *testing.T) {
 	t.Parallel()
 	var seen [2][]string
 	for posts := range 2 {
-		simulate(t, period, 1, func(w *world) {
+		simulate(t, period, 1, func(w *testFederation) {
 			size := len(must.Get(w.folder.ReadFile(folder.OutboxFile)))
-			w.set(manner{moves: w.move(1, 2, 3, 4, 5, 6)}, 7)
+			w.set(serverBehaviour{moves: w.move(1, 2, 3, 4, 5, 6)}, 7)
 			w.run()
 			if posts > 0 {
 				w.post("a secret")
 			}
 			w.until(4, 0.99)
 			w.crash()
-			w.set(manner{dead: true}, 7) // the only one that knew
+			w.set(serverBehaviour{dead: true}, 7) // the only one that knew
 			w.run()
 			w.until(7, 0.01)
 			if _, _, admitted := w.traffic(6); !admitted {
@@ -52,7 +52,7 @@ func TestAMoveIsRememberedAndShowsNothingOfAPost(t *testing.T) {
 			if url := w.saved()[0].URL; url != w.fed.Server(1).URL {
 				t.Errorf("a client that uses WebSockets would look for server 1 at %q", url)
 			}
-			w.do(func() { seen[posts] = slices.Sorted(slices.Values(w.seen)) })
+			w.do(func() { seen[posts] = slices.Sorted(slices.Values(w.traced)) })
 			if now := len(must.Get(w.folder.ReadFile(folder.OutboxFile))); now != size {
 				t.Errorf("the outbox went from %d bytes to %d", size, now)
 			}
@@ -66,24 +66,26 @@ func TestAMoveIsRememberedAndShowsNothingOfAPost(t *testing.T) {
 // The only server that has not moved serves the client well, and says nothing.
 func TestAnEntryCannotHideAMoveForGood(t *testing.T) {
 	t.Parallel()
-	const seed, looks = 253, 9 // with this seed, the client looks around in this round
-	simulate(t, period, seed, func(w *world) {
+	const seed, looks = 253, 9 // with this seed, the client checks for moves in this round
+	simulate(t, period, seed, func(w *testFederation) {
 		w.run()
 		w.until(3, 0.01)
 		entry := w.client.Status().Entry
 		others := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return n == entry })
-		w.set(manner{moves: w.move(others[1:]...)}, others...)
+		w.set(serverBehaviour{moves: w.move(others[1:]...)}, others...)
 		var before, after int
 		w.do(func() { before = w.dials })
 		w.until(looks-2, 0.01)
-		if w.do(func() { after = w.dials }); after != before || w.saved() != [7]folder.Move{} {
+		w.do(func() { after = w.dials })
+		if after != before || w.saved() != [7]folder.Move{} {
 			t.Errorf("%d connections in ordinary rounds", after-before)
 		}
 		w.until(looks+2, 0.01)
-		if w.do(func() { after = w.dials }); after != before+7 {
+		w.do(func() { after = w.dials })
+		if after != before+7 {
 			t.Errorf("%d connections to look around once", after-before)
 		}
-		w.set(manner{dead: true}, entry, others[0])
+		w.set(serverBehaviour{dead: true}, entry, others[0])
 		w.until(looks+5, 0.01)
 		if _, _, admitted := w.traffic(looks + 4); !admitted {
 			t.Error("five servers are well, but the entry has switched this client off")
@@ -101,15 +103,16 @@ func TestAServerCannotMoveAnotherOrTalkOfMovesForEver(t *testing.T) {
 			return slices.Repeat([]wire.Message{wire.NewMoved(7, fed.Server(7).Addresses)}, 100)
 		},
 	} {
-		simulate(t, period, 1, func(w *world) {
-			w.set(manner{dead: true}, everyone...)
-			w.set(manner{moves: news(w.fed)}, 7)
+		simulate(t, period, 1, func(w *testFederation) {
+			w.set(serverBehaviour{dead: true}, everyone...)
+			w.set(serverBehaviour{moves: news(w.fed)}, 7)
 			w.run()
 			w.until(4, 0.01)
 			if w.client.Status().Entry != 0 {
 				t.Errorf("%s: the client did not hang up", name)
 			}
-			if w.stop(); w.saved() != [7]folder.Move{} {
+			w.stop()
+			if w.saved() != [7]folder.Move{} {
 				t.Errorf("%s: the client believes %v", name, w.saved())
 			}
 		})
@@ -120,13 +123,13 @@ func TestAServerCannotMoveAnotherOrTalkOfMovesForEver(t *testing.T) {
 // one does not answer. So a client that has no entry has left the old.
 func TestAClientLeavesAnAddressThatItsServerHasLeft(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
-		w.set(manner{dead: true}, 0, 1, 2, 3, 4, 5, 6)
+	simulate(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{dead: true}, 0, 1, 2, 3, 4, 5, 6)
 		w.run()
 		w.until(3, 0.9)
 		before := w.client.Status().Entry
 		moved := w.fed.Moved(7, federationtest.Addresses{Client: "new.example:1"})
-		w.set(manner{moves: []wire.Message{wire.NewMoved(7, moved.Server(7).Addresses)}}, 7)
+		w.set(serverBehaviour{moves: []wire.Message{wire.NewMoved(7, moved.Server(7).Addresses)}}, 7)
 		w.until(5, 0.01)
 		if after := w.client.Status().Entry; before != 7 || after != 0 {
 			t.Errorf("its entry was %d, and is %d", before, after)

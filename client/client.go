@@ -17,8 +17,8 @@
 //
 // The rules for when and to whom the client speaks are in internal/client/session,
 // and this package is the I/O around them: the loop in client.go, the sockets in
-// socket.go, and in queue.go and save.go the only code that sees a post. Joining is in
-// join.go, following servers that move in addresses.go, and those that are replaced in era.go.
+// socket.go, and in queue.go and save.go the only code that sees a post. join.go joins,
+// addresses.go follows servers that move, and era.go follows servers that are replaced.
 package client
 
 import (
@@ -45,14 +45,14 @@ type Config struct {
 	Folder     Folder
 	Passphrase string // locks a new folder, if it passes [CheckPassphrase], and opens a locked one
 
-	// Read makes a new client one that is sent every round's posts. Only [Join] and
-	// [Create] look at it, and it cannot be changed later: someone who began to read
-	// just after posting would have shown who posted.
+	// Read asks that a new client be sent every round's posts. Only [Join] and [Create] look at
+	// Read, and the choice cannot be changed later: someone who began to read just after posting
+	// would have shown who posted.
 	Read bool
 
 	// Proxy is a URL like socks5://127.0.0.1:9050. Every connection and name
-	// look-up then goes through it, or fails. The folder remembers it, so that
-	// leaving it out later cannot expose the client; "none" makes it forget.
+	// look-up then goes through it, or fails. The folder remembers the proxy, so that leaving Proxy
+	// empty later cannot expose the client. "none" makes the folder forget.
 	Proxy string
 	// WebSocket reaches the servers through their web ports, for networks on which
 	// only port 443 is open. It is as safe: the client's own TLS goes inside.
@@ -71,8 +71,8 @@ type Config struct {
 	// OnJoin is told, in a sentence, of each step that [Join] begins.
 	OnJoin func(step string)
 
-	// OnEvent is called for each event in turn. It runs apart from the client's
-	// own work, which it cannot delay, and may call the client's methods.
+	// OnEvent is called for each event in turn. It runs on its own goroutine, cannot delay the
+	// client, and may call the client's methods.
 	OnEvent func(Event)
 }
 
@@ -82,27 +82,27 @@ type Client struct {
 	id     *folder.Identity
 	folder Folder
 	dial   wire.DialFunc
-	events events
+	events eventQueue
 	guards Guards
 
-	webSocket, autosave bool
+	webSocket, autosaves bool
 
 	started        atomic.Bool
 	sent, received atomic.Int64
 
-	writing sync.Mutex // is held for a write of the outbox file, and taken before mu
+	writeMu sync.Mutex // is held for a write of the outbox file, and taken before mu
 
-	// mu is never held across I/O. Other goroutines than Run's change nothing in state
-	// but to add, cancel, withdraw and sweep posts, and to note moves.
+	// mu is never held across I/O. Goroutines other than Run's change state only to add, cancel,
+	// withdraw and sweep posts, and to note moves.
 	mu      sync.Mutex
 	state   *folder.State
-	next    *federation.Federation // a later era than fed's, once one is proved
-	unsaved []Event                // to be reported once they are true of the folder
+	nextEra *federation.Federation // a later era than fed's, once one is proved
+	unsaved []Event                // to be reported once the folder shows them to be true
 	stopped bool
 	status  Status
 
-	lastWrite   *outboxWrite // the latest that was begun
-	turnCutOff  time.Time    // of the next round to build; zero if none is known
+	lastWrite   *outboxWrite // the latest write that was begun
+	buildCutOff time.Time    // of the next round that will be built; zero if none is known
 	withdrawn   []uint64     // the posts in the queue that have had their Withdrawn event
 	autosaveErr error
 }
@@ -113,8 +113,10 @@ func Open(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{id: id, folder: cfg.Folder, webSocket: cfg.WebSocket, events: events{deliver: cfg.OnEvent}, guards: cfg.Guards}
-	c.autosave, c.lastWrite = cfg.Autosave, new(outboxWrite)
+	c := &Client{
+		id: id, folder: cfg.Folder, webSocket: cfg.WebSocket, events: eventQueue{deliver: cfg.OnEvent},
+		guards: cfg.Guards, autosaves: cfg.Autosave, lastWrite: new(outboxWrite),
+	}
 	if c.fed, err = readFederation(cfg.Folder, id); err != nil {
 		return nil, err
 	}
@@ -132,7 +134,8 @@ func Open(cfg Config) (*Client, error) {
 			return nil, err
 		}
 	}
-	c.status = Status{Enrolled: c.state.Confirmed, Number: c.state.Number, Reads: id.Reads, Proxied: proxy != "" && proxy != noProxy}
+	proxied := proxy != "" && proxy != noProxy
+	c.status = Status{Enrolled: c.state.Confirmed, Number: c.state.Number, Reads: id.Reads, Proxied: proxied}
 	return c, nil
 }
 
@@ -153,11 +156,11 @@ func (c *Client) Run(ctx context.Context) error {
 		return errors.New("client: Run called twice")
 	}
 	var saving sync.WaitGroup
-	if c.autosave {
-		saving.Go(func() { c.keepSaving(ctx) })
+	if c.autosaves {
+		saving.Go(func() { c.autosaveLoop(ctx) })
 	}
-	for next := c.run(ctx, c.state.Outbox.Resume(), false); c.enterEra(); {
-		next = c.run(ctx, next, true)
+	for next := c.runSession(ctx, c.state.Outbox.Resume(), false); c.enterEra(); {
+		next = c.runSession(ctx, next, true)
 	}
 	saving.Wait()
 	c.mu.Lock()
@@ -168,12 +171,13 @@ func (c *Client) Run(ctx context.Context) error {
 	return err
 }
 
-// run steps a session, at each arrival and at each time that it waits for, until
-// ctx or the era ends. It takes and returns the first round whose record is still needed.
-func (c *Client) run(ctx context.Context, resume uint64, newEra bool) uint64 {
+// runSession steps a session, at each event and at each time that the session asks for, until ctx
+// or the era ends. runSession takes and returns the first round whose record is still needed.
+func (c *Client) runSession(ctx context.Context, resume uint64, newEra bool) uint64 {
 	ctx, hangUp := context.WithCancel(ctx)
 	hooks := trace.From(ctx)
-	n, q := &network{Client: c, ctx: ctx, hooks: hooks, arrivals: make(chan session.Event)}, &queue{Client: c, needs: resume}
+	n := &network{Client: c, ctx: ctx, hooks: hooks, incoming: make(chan session.Event)}
+	q := &queue{Client: c, firstUnsettled: resume}
 	defer n.goroutines.Wait()
 	defer hangUp()
 	q.sender.Federation, q.sender.Key = c.id.Federation, c.id.Key
@@ -188,30 +192,30 @@ func (c *Client) run(ctx context.Context, resume uint64, newEra bool) uint64 {
 	}
 	s, timer := session.New(cfg, now(hooks)), time.NewTimer(0)
 	defer timer.Stop()
-	lookout := newLookout(cfg.Seed)
+	moveChecks := newMoveCheckSchedule(cfg.Seed)
 	for ctx.Err() == nil && !c.eraIsOver() {
-		var a session.Event
+		var e session.Event
 		select {
-		case a = <-n.arrivals:
+		case e = <-n.incoming:
 		case <-timer.C:
 		case <-ctx.Done():
-			return q.needs
+			return q.firstUnsettled
 		}
-		status, wake := s.Step(now(hooks), a)
-		c.report(status)
-		if lookout.due(status.Round) {
-			n.lookAround()
+		status, wake := s.Step(now(hooks), e)
+		c.updateStatus(status)
+		if moveChecks.due(status.Round) {
+			n.checkForMoves()
 		}
 		timer.Reset(time.Until(wake))
 	}
-	return q.needs
+	return q.firstUnsettled
 }
 
 func now(hooks trace.Hooks) session.Time {
-	steady := time.Now()
-	wall := steady
+	monotonic := time.Now()
+	wall := monotonic
 	if hooks.Wall != nil {
 		wall = hooks.Wall()
 	}
-	return session.Time{Monotonic: steady, Wall: wall.Round(0)}
+	return session.Time{Monotonic: monotonic, Wall: wall.Round(0)}
 }

@@ -18,8 +18,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
-// sendBuffer keeps the kernel from swallowing a whole upload, which on a thin
-// uplink would look finished seconds before it is.
+// sendBuffer keeps the kernel from buffering a whole upload. On a thin uplink, the upload would
+// then look finished seconds too soon.
 const sendBuffer = 64 << 10
 
 // dialer returns the only way in which a client reaches the network. Given a
@@ -42,14 +42,15 @@ func tcpDialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 		base = new(net.Dialer).DialContext
 	}
 	if proxyURL == "" || proxyURL == noProxy {
-		return direct(base).DialContext, nil
+		return directDialer(base).DialContext, nil
 	}
 	u, err := url.Parse(proxyURL)
-	if err != nil || u.Scheme != "socks5" && u.Scheme != "socks5h" || u.Hostname() == "" || u.Port() == "" || len(proxyURL) > 1024 {
+	if err != nil || u.Scheme != "socks5" && u.Scheme != "socks5h" || u.Hostname() == "" ||
+		u.Port() == "" || len(proxyURL) > 1024 {
 		return nil, errors.New("the proxy must look like socks5://127.0.0.1:9050")
 	}
 	// This dialer hands names to the proxy unresolved, under either scheme.
-	socks, err := proxy.FromURL(u, direct(func(ctx context.Context, network, address string) (net.Conn, error) {
+	socks, err := proxy.FromURL(u, directDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := base(ctx, network, address)
 		if err != nil {
 			return nil, errors.Join(ErrProxy, err)
@@ -62,9 +63,9 @@ func tcpDialer(base wire.DialFunc, proxyURL string) (wire.DialFunc, error) {
 	return socks.(proxy.ContextDialer).DialContext, nil
 }
 
-type direct wire.DialFunc
+type directDialer wire.DialFunc
 
-func (d direct) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+func (d directDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := d(ctx, network, address)
 	if tcp, ok := conn.(interface{ SetWriteBuffer(int) error }); ok && err == nil {
 		tcp.SetWriteBuffer(sendBuffer) // failing that, the kernel's default will do
@@ -72,7 +73,7 @@ func (d direct) DialContext(ctx context.Context, network, address string) (net.C
 	return conn, err
 }
 
-func (d direct) Dial(network, address string) (net.Conn, error) {
+func (d directDialer) Dial(network, address string) (net.Conn, error) {
 	return d.DialContext(context.Background(), network, address)
 }
 
@@ -85,7 +86,7 @@ func fetch(ctx context.Context, dial wire.DialFunc, url string) []byte {
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	defer web.CloseIdleConnections() // and any whose handshake hangs
+	defer web.CloseIdleConnections() // including any whose handshake hangs
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil

@@ -28,7 +28,8 @@ func fetch(ctx context.Context, _ wire.DialFunc, url string) []byte {
 	defer abort.Call("abort")
 	defer context.AfterFunc(ctx, func() { abort.Call("abort") })()
 	response, err := promise.Await(js.Global().Call("fetch", url, map[string]any{
-		"signal": abort.Get("signal"), "credentials": "omit", "redirect": "error", "cache": "no-store", "referrerPolicy": "no-referrer",
+		"signal": abort.Get("signal"), "credentials": "omit", "redirect": "error", "cache": "no-store",
+		"referrerPolicy": "no-referrer",
 	}))
 	if err != nil || response.Get("body").IsNull() {
 		return nil

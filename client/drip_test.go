@@ -11,10 +11,10 @@ import (
 // then hand over its true records, each just soon enough to look like progress.
 func TestDrippingOldRecordsKeepsNobodyOut(t *testing.T) {
 	t.Parallel()
-	bad := favourites(t, 1)
+	bad := firstChoices(t, 1)
 	for _, drip := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
-		simulate(t, period, 1, func(w *world) {
-			w.set(manner{drip: drip, status: func(s *wire.Status) { s.Next = 0 }}, bad...)
+		simulate(t, period, 1, func(w *testFederation) {
+			w.set(serverBehaviour{recordDelay: drip, status: func(s *wire.Status) { s.Next = 0 }}, bad...)
 			w.until(300, 0.05)
 			w.run()
 			w.post("heard")

@@ -14,16 +14,17 @@ import (
 
 var errOtherEra = errors.New("the server is of another era")
 
-// askEra asks whoever is at an address for proof of a later era, and keeps that for [Client.enterEra].
-func (c *Client) askEra(ctx context.Context, dial wire.DialFunc, address string) {
+// fetchEra asks whoever is at an address for proof of a later era, and keeps that era for
+// [Client.enterEra].
+func (c *Client) fetchEra(ctx context.Context, dial wire.DialFunc, address string) {
 	next, err := wire.FetchEra(ctx, dial, address, c.fed)
 	if err != nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.next == nil || next.Extends(c.next) {
-		c.next = next
+	if c.nextEra == nil || next.Extends(c.nextEra) {
+		c.nextEra = next
 	}
 }
 
@@ -31,25 +32,25 @@ func (c *Client) askEra(ctx context.Context, dial wire.DialFunc, address string)
 func (c *Client) eraIsOver() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.next != nil
+	return c.nextEra != nil
 }
 
 // enterEra moves on to the later era, if one has been proved. No connection may be open.
 func (c *Client) enterEra() (entered bool) {
 	c.mu.Lock()
-	next := c.next
+	next := c.nextEra
 	if next == nil {
 		c.mu.Unlock()
 		return false
 	}
 	for n := 1; n <= federation.Size; n++ {
 		if !next.Server(n).Identity.Equal(c.fed.Server(n).Identity) {
-			c.state.Moves[n-1] = folder.Move{} // or it would outrank the newcomer's address
+			c.state.Moves[n-1] = folder.Move{} // or the old move would override the new server's address
 		}
 	}
-	c.fed, c.next = next, nil
+	c.fed, c.nextEra = next, nil
 	c.mu.Unlock()
-	// In this order, so that the folder never has an old holder's move with a new card.
+	// In this order, so that the folder never has the old server's move with the new server's card.
 	// If either write fails, the next run learns of the era again.
 	if c.save() == nil {
 		c.folder.WriteFile(folder.FederationFile, next.Marshal())

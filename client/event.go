@@ -10,7 +10,7 @@ import (
 // A Kind says what an [Event] reports.
 type Kind string
 
-// The way of a post. After a crash, the last Published or Retry may be reported
+// The steps of a post, which is "it" below. After a crash, the last Published or Retry may be reported
 // a second time, for the same round.
 const (
 	Accepted  Kind = "accepted"  // it is in the queue, in memory
@@ -27,10 +27,10 @@ const (
 const (
 	Verified Kind = "verified" // Record is the next co-signed round; it has its posts only if the client reads
 	Filled   Kind = "filled"   // Record is a Verified round again, with texts that another server withheld
-	Changed  Kind = "changed"  // Client.Status has news
+	Changed  Kind = "changed"  // Client.Status has changed
 )
 
-// An Event is something that happened to a client. Those about posts tell who
+// An Event is something that happened to a client. Events about posts tell who
 // wrote what: do not log them.
 type Event struct {
 	Kind    Kind
@@ -42,11 +42,11 @@ type Event struct {
 	Record  *record.Record
 }
 
-// events delivers events in order, on a goroutine that lasts while there are
-// any. A callback that ran on the client's own goroutine would make it slower
-// in just those rounds that have a post. So would starting the goroutine: events
-// about no post are therefore queued like the rest, and dropped on delivery.
-type events struct {
+// An eventQueue delivers events in order, on a goroutine that lasts while any are pending. A
+// callback that ran on the client's own goroutine would make the client slower in just those rounds
+// that have a post. So would starting the goroutine. Events about no post are therefore queued like
+// the rest, and dropped on delivery.
+type eventQueue struct {
 	deliver func(Event)
 	running sync.WaitGroup
 
@@ -54,19 +54,20 @@ type events struct {
 	pending []Event // the first is being delivered
 }
 
-func (q *events) add(e Event) {
+func (q *eventQueue) add(e Event) {
 	if q.deliver == nil {
 		return
 	}
 	e.Time = time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.pending = append(q.pending, e); len(q.pending) == 1 {
+	q.pending = append(q.pending, e)
+	if len(q.pending) == 1 {
 		q.running.Go(q.drain)
 	}
 }
 
-func (q *events) drain() {
+func (q *eventQueue) drain() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for len(q.pending) > 0 {
@@ -81,4 +82,4 @@ func (q *events) drain() {
 	q.pending = nil
 }
 
-func (q *events) wait() { q.running.Wait() }
+func (q *eventQueue) wait() { q.running.Wait() }

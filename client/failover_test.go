@@ -18,14 +18,14 @@ func seeds() byte {
 	return 4
 }
 
-// favourites returns the first two servers in the order of a client with this seed.
-func favourites(t *testing.T, seed byte) (servers []int) {
-	simulate(t, period, seed, func(w *world) {
+// firstChoices returns the first two servers in the order of a client with this seed.
+func firstChoices(t *testing.T, seed byte) (servers []int) {
+	simulate(t, period, seed, func(w *testFederation) {
 		w.run()
 		for range 2 {
 			time.Sleep(time.Second)
 			servers = append(servers, w.client.Status().Entry)
-			w.set(manner{dead: true}, servers...)
+			w.set(serverBehaviour{dead: true}, servers...)
 		}
 	})
 	return servers
@@ -38,14 +38,14 @@ func allBut(servers []int) []int {
 // justInTime is how long a server can take to answer before the client asks another.
 const justInTime = period/14 - 100*time.Millisecond
 
-var faults = map[string]manner{
+var faults = map[string]serverBehaviour{
 	"dead":          {dead: true},
 	"paused":        {paused: true},
 	"stalled":       {stalled: true},
-	"censoring":     {silent: true, hides: true},
-	"hiding":        {hides: true},
+	"censoring":     {ignoresOffers: true, sendsNoRecords: true},
+	"hiding":        {sendsNoRecords: true},
 	"withholding":   {withhold: true},
-	"cutting":       {cuts: true},
+	"cutting":       {hangsUpInBody: true},
 	"says closed":   {reply: new(wire.Closed)},
 	"says refused":  {reply: new(wire.Refused)},
 	"says admitted": {reply: new(wire.Admitted)},
@@ -55,9 +55,9 @@ var faults = map[string]manner{
 func TestTwoBadServersCostNoRound(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds() {
-		bad := favourites(t, seed)
+		bad := firstChoices(t, seed)
 		for name, fault := range faults {
-			simulateBoth(t, period, seed, func(w *world) {
+			simulateBoth(t, period, seed, func(w *testFederation) {
 				w.run()
 				w.until(3, 0.05)
 				w.set(fault, bad...)
@@ -76,18 +76,18 @@ func TestTwoBadServersCostNoRound(t *testing.T) {
 }
 
 // A censor does best to use up every wait to the last moment. That tells only on
-// a client whose moment is late in the window, so this takes many rounds.
+// a client whose upload time is late in the window, so this takes many rounds.
 func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 	t.Parallel()
 	const rounds = 60
-	bad := favourites(t, 0)
-	swallows := manner{withhold: true, dawdle: justInTime}
-	for name, pair := range map[string][2]manner{
+	bad := firstChoices(t, 0)
+	swallows := serverBehaviour{withhold: true, replyDelay: justInTime}
+	for name, pair := range map[string][2]serverBehaviour{
 		"both swallow":       {swallows, swallows},
-		"then says admitted": {swallows, {withhold: true, dawdle: justInTime, reply: new(wire.Admitted)}},
+		"then says admitted": {swallows, {withhold: true, replyDelay: justInTime, reply: new(wire.Admitted)}},
 		"both read slowly":   {{withhold: true, slowRead: 400 * time.Millisecond}, {withhold: true, slowRead: 400 * time.Millisecond}},
 	} {
-		simulateBoth(t, period, 0, func(w *world) {
+		simulateBoth(t, period, 0, func(w *testFederation) {
 			w.run()
 			w.until(3, 0.05)
 			w.set(pair[0], bad[0])
@@ -102,30 +102,30 @@ func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 	}
 }
 
-// Two liars use up most of a late moment's time, and then the honest servers are
+// Two liars use up most of the time after a late upload, and then the honest servers are
 // busy for an instant. There must be time to ask again.
 func TestADeclineNearTheDeadlineCostsNoRound(t *testing.T) {
 	t.Parallel()
 	const rounds = 60
 	for seed := range seeds() {
-		bad := favourites(t, seed)
+		bad := firstChoices(t, seed)
 		honest := allBut(bad)
-		for name, pair := range map[string][2]manner{
+		for name, pair := range map[string][2]serverBehaviour{
 			"both swallow":    {{withhold: true}, {withhold: true}},
-			"the second cuts": {{withhold: true, dawdle: justInTime}, {cuts: true, dawdle: justInTime}},
+			"the second cuts": {{withhold: true, replyDelay: justInTime}, {hangsUpInBody: true, replyDelay: justInTime}},
 		} {
-			simulate(t, period, seed, func(w *world) {
+			simulate(t, period, seed, func(w *testFederation) {
 				w.run()
 				for round := uint64(3); round < rounds; round++ {
 					w.until(round, 0.05)
 					w.set(pair[0], bad[0])
 					w.set(pair[1], bad[1])
-					w.set(manner{reply: new(wire.Stalled)}, honest...)
+					w.set(serverBehaviour{reply: new(wire.Stalled)}, honest...)
 					w.await(w.ctx, func() bool {
 						return slices.ContainsFunc(w.offers[round], func(n int) bool { return slices.Contains(honest, n) })
 					})
 					time.Sleep(time.Second)
-					w.set(manner{}, honest...)
+					w.set(serverBehaviour{}, honest...)
 					w.until(round, 1)
 					if offers, uploads, admitted := w.traffic(round); !admitted {
 						t.Errorf("%s, seed %d: missed round %d, with offers %v and uploads %v", name, seed, round, offers, uploads)
@@ -140,12 +140,12 @@ func TestADeclineNearTheDeadlineCostsNoRound(t *testing.T) {
 func TestAThinUplinkFinishesItsSecondUploadAlone(t *testing.T) {
 	t.Parallel()
 	const rounds = 60
-	order := favourites(t, 0)
-	simulate(t, period, 0, func(w *world) {
+	order := firstChoices(t, 0)
+	simulate(t, period, 0, func(w *testFederation) {
 		w.run()
 		w.until(3, 0.05)
-		w.set(manner{slowRead: 250 * time.Millisecond}, order[1])
-		w.set(manner{withhold: true, dawdle: justInTime}, order[0])
+		w.set(serverBehaviour{slowRead: 250 * time.Millisecond}, order[1])
+		w.set(serverBehaviour{withhold: true, replyDelay: justInTime}, order[0])
 		w.until(rounds, 0.05)
 		for round := uint64(3); round < rounds; round++ {
 			if _, uploads, admitted := w.traffic(round); !admitted || len(uploads) > 2 {
@@ -158,9 +158,9 @@ func TestAThinUplinkFinishesItsSecondUploadAlone(t *testing.T) {
 func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds() {
-		bad := favourites(t, seed)
+		bad := firstChoices(t, seed)
 		for name, fault := range faults {
-			simulateBoth(t, 5*time.Second, seed, func(w *world) {
+			simulateBoth(t, 5*time.Second, seed, func(w *testFederation) {
 				w.run()
 				w.until(3, 0.05)
 				w.set(fault, bad...)
@@ -171,7 +171,7 @@ func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
 						missed = append(missed, round)
 					}
 				}
-				if len(missed) > 2 || len(missed) > 0 && (fault.dead || fault.stalled || fault.cuts || fault.reply != nil) {
+				if len(missed) > 2 || len(missed) > 0 && (fault.dead || fault.stalled || fault.hangsUpInBody || fault.reply != nil) {
 					t.Errorf("%s, seed %d: missed rounds %v", name, seed, missed)
 				}
 			})
@@ -179,9 +179,9 @@ func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
 	}
 }
 
-func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
+func TestLiesInAStatusStopNobodyForLong(t *testing.T) {
 	t.Parallel()
-	bad := favourites(t, 1)
+	bad := firstChoices(t, 1)
 	for name, lie := range map[string]func(*wire.Status){
 		"excluded":        func(s *wire.Status) { s.Standing = federation.Excluded },
 		"suspended":       func(s *wire.Status) { s.Standing = federation.Suspended },
@@ -192,8 +192,8 @@ func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
 		"far behind":      func(s *wire.Status) { s.Next = 0 },
 		"end of time":     func(s *wire.Status) { s.Now = 1<<63 - 1 },
 	} {
-		simulateBoth(t, period, 1, func(w *world) {
-			w.set(manner{status: lie}, bad...)
+		simulateBoth(t, period, 1, func(w *testFederation) {
+			w.set(serverBehaviour{status: lie}, bad...)
 			w.until(12, 0.05)
 			w.run()
 			w.post("heard")
@@ -207,48 +207,48 @@ func TestLiesInAGreetingStopNobodyForLong(t *testing.T) {
 
 func TestThreeServersAreBelievedButNotForGood(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
-		w.set(manner{status: func(s *wire.Status) { s.Standing = federation.Suspended }}, everyone...)
+	simulateBoth(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{status: func(s *wire.Status) { s.Standing = wire.Suspended }}, everyone...)
 		w.run()
 		w.post("later")
 		w.until(4, 0.05)
 		if got := w.client.Status().Problem; got != client.ErrSuspended {
 			t.Errorf("problem: %v", got)
 		}
-		w.set(manner{}, everyone...)
+		w.set(serverBehaviour{}, everyone...)
 		w.until(8, 0.05)
 		if len(w.published("later")) != 1 || w.client.Status().Problem != nil {
-			t.Errorf("after the suspension:%s, %v", w.story(), w.client.Status().Problem)
+			t.Errorf("after the suspension:%s, %v", w.eventLog(), w.client.Status().Problem)
 		}
 	})
 }
 
 func TestTrapOneSlowBlockCausesNoSecondUpload(t *testing.T) {
 	t.Parallel()
-	check := func(w *world, name string, offers int) {
+	check := func(w *testFederation, name string, offers int) {
 		w.until(4, 0.05)
 		if got, uploads, admitted := w.traffic(3); len(got) > offers || len(uploads) != 1 || !admitted {
 			t.Errorf("%s: offers %v, uploads %v, admitted %v", name, got, uploads, admitted)
 		}
 	}
-	simulate(t, period, 1, func(w *world) {
+	simulate(t, period, 1, func(w *testFederation) {
 		w.do(func() { w.admitIn = 4 * time.Second })
 		w.run()
 		check(w, "a block of four seconds", 1)
 	})
-	simulate(t, period, 1, func(w *world) {
+	simulate(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.until(3, 0.05)
 		entry := w.client.Status().Entry
-		w.set(manner{stalled: true}, everyone...)
-		w.set(manner{}, entry)
+		w.set(serverBehaviour{stalled: true}, everyone...)
+		w.set(serverBehaviour{}, entry)
 		w.do(func() { w.admitIn = 10 * time.Second })
 		check(w, "the others say that the log stands", 3)
 	})
-	simulate(t, period, 1, func(w *world) {
+	simulate(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.until(3, 0.05)
-		w.set(manner{slowRead: 400 * time.Millisecond}, w.client.Status().Entry)
+		w.set(serverBehaviour{slowRead: 400 * time.Millisecond}, w.client.Status().Entry)
 		check(w, "a thin uplink", 1)
 	})
 }
@@ -256,18 +256,18 @@ func TestTrapOneSlowBlockCausesNoSecondUpload(t *testing.T) {
 func TestTrapAStallDoesNotHerdClientsToLiars(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds() {
-		simulateBoth(t, period, seed, func(w *world) {
+		simulateBoth(t, period, seed, func(w *testFederation) {
 			w.run()
 			w.until(3, 0.7)
 			home := w.client.Status().Entry
 			liars := []int{home%7 + 1, (home+1)%7 + 1}
-			w.set(manner{stalled: true}, everyone...)
-			w.set(manner{}, liars...)
+			w.set(serverBehaviour{stalled: true}, everyone...)
+			w.set(serverBehaviour{}, liars...)
 			w.until(3, 0.9)
 			if entry := w.client.Status().Entry; !slices.Contains(liars, entry) {
 				t.Errorf("seed %d: stayed with the stalled server %d", seed, entry)
 			}
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 			w.until(6, 0.05)
 			if entry := w.client.Status().Entry; entry != home {
 				t.Errorf("seed %d: the entry was %d before the stall, and is %d after it", seed, home, entry)
@@ -276,18 +276,18 @@ func TestTrapAStallDoesNotHerdClientsToLiars(t *testing.T) {
 	}
 }
 
-func TestAnEntryIsShunnedOnlyForAMissedRound(t *testing.T) {
+func TestAnEntryIsDemotedOnlyForAMissedRound(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.until(3, 0.05)
 		home := w.client.Status().Entry
-		w.set(manner{withhold: true}, home)
+		w.set(serverBehaviour{withhold: true}, home)
 		w.until(5, 0.05)
 		if entry := w.client.Status().Entry; entry != home {
 			t.Errorf("left server %d for %d without missing a round", home, entry)
 		}
-		w.set(manner{withhold: true}, everyone...)
+		w.set(serverBehaviour{withhold: true}, everyone...)
 		w.until(6, 0.05)
 		if _, uploads, _ := w.traffic(5); w.client.Status().Entry == home || len(uploads) != 3 {
 			t.Errorf("after missing a round, with uploads %v, the entry is %d", uploads, w.client.Status().Entry)
@@ -298,12 +298,12 @@ func TestAnEntryIsShunnedOnlyForAMissedRound(t *testing.T) {
 func TestAnOutageIsReportedAndCheapAndEnds(t *testing.T) {
 	t.Parallel()
 	for name, dead := range map[string][]int{"three down": {2, 4, 6}, "all down": everyone} {
-		simulateBoth(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *testFederation) {
 			w.run()
 			w.until(3, 0.05)
 			w.do(func() { w.halted = true })
-			w.set(manner{stalled: true}, everyone...)
-			w.set(manner{dead: true}, dead...)
+			w.set(serverBehaviour{stalled: true}, everyone...)
+			w.set(serverBehaviour{dead: true}, dead...)
 			w.post("after")
 			for _, round := range []uint64{3, 10, 23} {
 				w.until(round, 0.09)
@@ -312,15 +312,16 @@ func TestAnOutageIsReportedAndCheapAndEnds(t *testing.T) {
 				}
 			}
 			w.do(func() {
-				if w.halted = false; w.handshakes > 4*(20+10) {
+				w.halted = false
+				if w.handshakes > 4*(20+10) {
 					t.Errorf("%s: the four working servers shook hands %d times in 20 periods", name, w.handshakes)
 				}
 				t.Logf("%s: %d dials and %d handshakes in 20 periods", name, w.dials, w.handshakes)
 			})
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 			w.until(26, 0.05)
 			if s := w.client.Status(); len(w.published("after")) != 1 || s.Stalled || s.Problem != nil {
-				t.Errorf("%s, afterwards:%s; stalled %v, problem %v", name, w.story(), s.Stalled, s.Problem)
+				t.Errorf("%s, afterwards:%s; stalled %v, problem %v", name, w.eventLog(), s.Stalled, s.Problem)
 			}
 		})
 	}
@@ -329,11 +330,11 @@ func TestAnOutageIsReportedAndCheapAndEnds(t *testing.T) {
 func TestAWrongClockIsCorrected(t *testing.T) {
 	t.Parallel()
 	for _, wrong := range []time.Duration{-50 * 365 * 24 * time.Hour, -time.Hour, -20 * time.Second, 20 * time.Second, 9 * time.Hour} {
-		simulateBoth(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *testFederation) {
 			var by atomic.Int64
 			by.Store(int64(wrong))
 			w.hooks.Wall = func() time.Time { return time.Now().Add(time.Duration(by.Load())) }
-			w.set(manner{dead: true}, 1, 2)
+			w.set(serverBehaviour{dead: true}, 1, 2)
 			w.run()
 			w.post("wrong")
 			w.until(3, 0.9)
@@ -346,17 +347,17 @@ func TestAWrongClockIsCorrected(t *testing.T) {
 	}
 }
 
-// The client stays with its first choice, so nothing else would make it greet the others.
+// The client stays with its first choice, so nothing else would make it dial the others.
 func TestAWrongClockIsCorrectedThoughFewServersAnsweredAtFirst(t *testing.T) {
 	t.Parallel()
-	entry := favourites(t, 1)[0]
+	entry := firstChoices(t, 1)[0]
 	others := slices.DeleteFunc(slices.Clone(everyone), func(n int) bool { return n == entry })
-	simulateBoth(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *testFederation) {
 		w.hooks.Wall = func() time.Time { return time.Now().Add(-time.Hour) }
-		w.set(manner{dead: true}, others...)
+		w.set(serverBehaviour{dead: true}, others...)
 		w.run()
 		time.Sleep(period / 3)
-		w.set(manner{}, others...)
+		w.set(serverBehaviour{}, others...)
 		w.until(4, 0.05)
 		if got := w.client.Status().ClockError; (got - time.Hour).Abs() > time.Second {
 			t.Errorf("the clock is corrected by %v", got)
@@ -366,10 +367,10 @@ func TestAWrongClockIsCorrectedThoughFewServersAnsweredAtFirst(t *testing.T) {
 
 func TestTwoServersCannotMoveTheClock(t *testing.T) {
 	t.Parallel()
-	bad := favourites(t, 1)
+	bad := firstChoices(t, 1)
 	for _, by := range []int64{-20_000, 20_000} {
-		simulateBoth(t, period, 1, func(w *world) {
-			w.set(manner{status: func(s *wire.Status) { s.Now += uint64(by) }}, bad...)
+		simulateBoth(t, period, 1, func(w *testFederation) {
+			w.set(serverBehaviour{status: func(s *wire.Status) { s.Now += uint64(by) }}, bad...)
 			w.run()
 			w.until(5, 0.05)
 			if got := w.client.Status().ClockError; got != 0 {
@@ -377,8 +378,8 @@ func TestTwoServersCannotMoveTheClock(t *testing.T) {
 			}
 		})
 	}
-	simulateBoth(t, period, 1, func(w *world) {
-		w.set(manner{slowRead: 2 * time.Second}, everyone...)
+	simulateBoth(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{slowRead: 2 * time.Second}, everyone...)
 		w.run()
 		w.until(3, 0.05)
 		if s := w.client.Status(); s.ClockError != 0 || s.Entry == 0 {
@@ -390,11 +391,11 @@ func TestTwoServersCannotMoveTheClock(t *testing.T) {
 // A suspended newsroom may have thousands of clients, and a stall has them all.
 func TestAClientThatNobodyWillServeAsksSeldom(t *testing.T) {
 	t.Parallel()
-	for name, m := range map[string]manner{
+	for name, m := range map[string]serverBehaviour{
 		"stalled":   {stalled: true},
 		"suspended": {status: func(s *wire.Status) { s.Standing = federation.Suspended }, reply: new(wire.Refused)},
 	} {
-		simulateBoth(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *testFederation) {
 			w.run()
 			w.until(3, 0.05)
 			w.stop()
@@ -402,7 +403,8 @@ func TestAClientThatNobodyWillServeAsksSeldom(t *testing.T) {
 			w.run()
 			w.until(13, 0.05)
 			w.stop()
-			if t.Logf("%s: %d handshakes in 10 periods", name, w.handshakes); w.handshakes > 7*(10+5) {
+			t.Logf("%s: %d handshakes in 10 periods", name, w.handshakes)
+			if w.handshakes > 7*(10+5) {
 				t.Errorf("%s: that is more than one a server and period", name)
 			}
 		})
@@ -411,11 +413,11 @@ func TestAClientThatNobodyWillServeAsksSeldom(t *testing.T) {
 
 func TestAChattyEntryIsLeft(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.until(3, 0.05)
 		home := w.client.Status().Entry
-		w.set(manner{chatty: true}, home)
+		w.set(serverBehaviour{repeatsOldRecord: true}, home)
 		w.until(6, 0.05)
 		if _, _, admitted := w.traffic(5); w.client.Status().Entry == home || !admitted {
 			t.Errorf("the entry is %d, was %d; admitted: %v", w.client.Status().Entry, home, admitted)
@@ -427,14 +429,14 @@ func TestAChattyEntryIsLeft(t *testing.T) {
 func TestADropoutRetriesInTheVeryNextRound(t *testing.T) {
 	t.Parallel()
 	for seed := range 5 * seeds() {
-		factored.simulate(t, period, seed, func(w *world) {
-			w.set(manner{cuts: true}, everyone...)
+		factored.simulate(t, period, seed, func(w *testFederation) {
+			w.set(serverBehaviour{hangsUpInBody: true}, everyone...)
 			w.run()
 			w.post("again")
 			w.await(w.ctx, func() bool { return len(w.uploads[2]) > 0 })
-			w.set(manner{dead: true}, everyone...)
+			w.set(serverBehaviour{dead: true}, everyone...)
 			w.until(3, 0)
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 			w.until(5, 0.05)
 			w.wantPublished("again", 3)
 		})
@@ -446,12 +448,12 @@ func TestADropoutRetriesInTheVeryNextRound(t *testing.T) {
 func TestOverloadedServersAreNotBuriedInHandshakes(t *testing.T) {
 	t.Parallel()
 	const rounds = 6
-	for name, overloaded := range map[string]manner{
+	for name, overloaded := range map[string]serverBehaviour{
 		"declining":       {reply: new(wire.Stalled)},
-		"slow to decline": {reply: new(wire.Stalled), dawdle: period / 10},
+		"slow to decline": {reply: new(wire.Stalled), replyDelay: period / 10},
 	} {
 		for seed := range seeds() {
-			simulateBoth(t, period, seed, func(w *world) {
+			simulateBoth(t, period, seed, func(w *testFederation) {
 				w.run()
 				w.until(3, 0.05)
 				w.set(overloaded, everyone...)
@@ -462,7 +464,7 @@ func TestOverloadedServersAreNotBuriedInHandshakes(t *testing.T) {
 						t.Errorf("%s, seed %d: %d handshakes in %d rounds", name, seed, w.handshakes, rounds)
 					}
 				})
-				w.set(manner{}, everyone...)
+				w.set(serverBehaviour{}, everyone...)
 				w.until(4+rounds, 0.05)
 				if _, _, admitted := w.traffic(3 + rounds); !admitted {
 					t.Errorf("%s, seed %d: missed the first round after the overload", name, seed)
@@ -477,17 +479,17 @@ func TestOverloadedServersAreNotBuriedInHandshakes(t *testing.T) {
 func TestLiarsCannotTurnAMomentsBacklogIntoAMissedRound(t *testing.T) {
 	t.Parallel()
 	for seed := range 5 * seeds() {
-		bad := favourites(t, seed)
+		bad := firstChoices(t, seed)
 		honest := allBut(bad)
-		simulateBoth(t, period, seed, func(w *world) {
+		simulateBoth(t, period, seed, func(w *testFederation) {
 			w.run()
 			w.until(3, 0.05)
-			w.set(manner{cuts: true}, bad[0])
-			w.set(manner{reply: new(wire.Stalled)}, bad[1])
+			w.set(serverBehaviour{hangsUpInBody: true}, bad[0])
+			w.set(serverBehaviour{reply: new(wire.Stalled)}, bad[1])
 			w.await(w.ctx, func() bool { return len(w.uploads[3]) > 0 })
-			w.set(manner{reply: new(wire.Stalled)}, honest...)
+			w.set(serverBehaviour{reply: new(wire.Stalled)}, honest...)
 			time.Sleep(time.Second)
-			w.set(manner{}, honest...)
+			w.set(serverBehaviour{}, honest...)
 			w.until(4, 0.05)
 			if offers, uploads, admitted := w.traffic(3); !admitted {
 				t.Errorf("seed %d: missed the round, with offers %v and uploads %v", seed, offers, uploads)

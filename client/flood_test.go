@@ -27,17 +27,17 @@ func largest(r *record.Record) {
 func TestHostileEntriesWasteFewBytes(t *testing.T) {
 	t.Parallel()
 	const rounds = 20
-	bad := favourites(t, 1)
+	bad := firstChoices(t, 1)
 	log := recordtest.New(federationtest.New(federationtest.Options{}))
 	first := log.Record()
 	largest(&first)
 	old := update.NewSource(log.Federation.Federation, log.Add(first), false).Message(nil, wire.Posts)
-	for name, flood := range map[string]manner{
+	for name, flood := range map[string]serverBehaviour{
 		"plain rounds":        {floods: old, hangsUpAfter: 15 << 20},
 		"stray receipts":      {floods: &wire.Receipt{Bytes: make([]byte, 1<<20)}, hangsUpAfter: 100 << 20},
 		"unfinished messages": {floods: &wire.Update{Details: make([]byte, update.Limit(false)-wire.Small)}, hangsUpAfter: 3 << 20},
 	} {
-		simulate(t, period, 1, func(w *world) {
+		simulate(t, period, 1, func(w *testFederation) {
 			w.set(flood, bad...)
 			w.run()
 			w.until(2+rounds, 0.05)
@@ -56,9 +56,9 @@ func TestHostileEntriesWasteFewBytes(t *testing.T) {
 // The entry has far more to send than any server may waste.
 func TestCatchingUpOnLargeRecordsIsNoWaste(t *testing.T) {
 	t.Parallel()
-	reading.simulate(t, period, 1, func(w *world) {
+	reading.simulate(t, period, 1, func(w *testFederation) {
 		w.do(func() { w.edit = largest })
-		w.set(manner{status: func(s *wire.Status) { s.Next = 0 }}, everyone...) // so that it skips none
+		w.set(serverBehaviour{status: func(s *wire.Status) { s.Next = 0 }}, everyone...) // so that it skips none
 		w.until(28, 0.05)
 		w.run()
 		time.Sleep(2 * time.Second)

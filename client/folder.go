@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
-// A Folder is where a client keeps its key and its queue. Only one client may
-// use it at a time, though it may write several files at once. It must never go back to an
+// A Folder is where a client keeps its key and its queue. Only one client may use a folder at a
+// time, though that client may write several files at once. A folder must never go back to an
 // earlier state: a client restored from an old copy would publish the posts in that copy again.
 type Folder interface {
 	// ReadFile returns an error that matches fs.ErrNotExist for a missing file.
@@ -94,7 +94,7 @@ var (
 const minPassphrase = 15
 
 // CheckPassphrase returns [ErrShortPassphrase] unless a new passphrase has 15 characters
-// or more, or is empty, which means none. A folder that has a shorter one still opens.
+// or more, or is empty, which means none. A folder that already has a shorter passphrase still opens.
 func CheckPassphrase(passphrase string) error {
 	if passphrase != "" && utf8.RuneCountInString(passphrase) < minPassphrase {
 		return ErrShortPassphrase
@@ -102,8 +102,7 @@ func CheckPassphrase(passphrase string) error {
 	return nil
 }
 
-// SetPassphrase locks a folder with a new passphrase, or unlocks it for good if
-// that is empty.
+// SetPassphrase locks a folder with a new passphrase, or unlocks the folder for good if next is empty.
 func SetPassphrase(f Folder, current, next string) error {
 	if err := CheckPassphrase(next); err != nil {
 		return err
@@ -128,7 +127,7 @@ func readIdentity(f Folder, passphrase string) (*folder.Identity, error) {
 func readState(f Folder, id *folder.Identity) (*folder.State, error) {
 	file, err := f.ReadFile(folder.OutboxFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return new(folder.State), nil // deleting it is the way out of damage
+		return new(folder.State), nil // deleting the file is how a user recovers from corruption
 	} else if err != nil {
 		return nil, err
 	}
@@ -151,5 +150,6 @@ func readFederation(f Folder, id *folder.Identity) (*federation.Federation, erro
 			return fed, nil
 		}
 	}
-	return nil, errors.New("the folder's " + folder.FederationFile + " is damaged, or not of the federation it joined: replace it with the copy that any of the servers publishes")
+	return nil, errors.New("the folder's " + folder.FederationFile + " is damaged, " +
+		"or not of the federation it joined: replace it with the copy that any of the servers publishes")
 }

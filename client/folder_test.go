@@ -28,7 +28,7 @@ func TestAFolderKeepsNoTraceOfAPublishedPost(t *testing.T) {
 	t.Parallel()
 	var images [][]byte
 	for _, posts := range []int{0, 3} {
-		simulate(t, period, 1, func(w *world) {
+		simulate(t, period, 1, func(w *testFederation) {
 			w.run()
 			for range posts {
 				w.post("a secret")
@@ -109,7 +109,7 @@ func TestAShortPassphraseOpensAFolderButLocksNone(t *testing.T) {
 	must.Get(0, client.SetPassphrase(cfg.Folder, "a", strings.Repeat("я", 15)))
 }
 
-func TestDamageIsNamedAndLosesNothing(t *testing.T) {
+func TestCorruptionIsNamedAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	path, cfg := newFolder(t, client.Config{})
 	queue(t, cfg, "kept")
@@ -200,7 +200,8 @@ func TestJoinUsesTheNewestSignedAddressesAndKeepsItsKey(t *testing.T) {
 	newest := fed.Moved(5, federationtest.Addresses{Client: "moved.example:5"})
 	var dialled sync.Map
 	cfg := client.Config{Folder: new(client.Memory), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if dialled.Store(address, true); strings.Contains(address, ".example") {
+		dialled.Store(address, true)
+		if strings.Contains(address, ".example") {
 			return nil, errors.New("unreachable")
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)

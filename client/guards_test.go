@@ -20,11 +20,12 @@ import (
 // With factored tables a round's cut-off comes at this share of its window.
 const cutOff = 0.4
 
-// grows makes the crowd 99 before that round, and 100 from then on.
-func (w *world) grows(round uint64) {
+// growCrowdAt makes the crowd 99 before that round, and 100 from then on.
+func (w *testFederation) growCrowdAt(round uint64) {
 	w.do(func() {
 		w.edit = func(r *record.Record) {
-			if r.Participants = 99; r.Number >= round {
+			r.Participants = 99
+			if r.Number >= round {
 				r.Participants = 100
 			}
 		}
@@ -33,18 +34,18 @@ func (w *world) grows(round uint64) {
 
 func TestCancelledIsSaidOnlyOnceItIsOnDisk(t *testing.T) {
 	t.Parallel()
-	factored.simulate(t, period, 1, func(w *world) {
-		w.grows(10)
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.growCrowdAt(10)
 		w.run()
 		id := must.Get(w.client.PostWith("second thoughts", client.Guards{NoWait: true}))
 		w.until(3, 0.05)
 		w.client.Cancel(id)
 		w.do(func() { w.folder.refuse, w.folder.lose = true, true })
 		w.until(4, 0.05)
-		w.wantStory(" accepted queued")
+		w.wantEvents(" accepted queued")
 		w.do(func() { w.folder.refuse, w.folder.lose = false, false })
 		w.until(4, 0.9)
-		w.wantStory(" accepted queued cancelled")
+		w.wantEvents(" accepted queued cancelled")
 		w.crash()
 		w.run()
 		w.until(15, 0.05)
@@ -54,29 +55,30 @@ func TestCancelledIsSaidOnlyOnceItIsOnDisk(t *testing.T) {
 
 func TestCancellingAndStoppingLeavesNoText(t *testing.T) {
 	t.Parallel()
-	factored.simulate(t, period, 1, func(w *world) {
+	factored.simulate(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.until(2, 0.9)
 		id := w.post("gone")
 		w.client.Cancel(id)
 		w.stop()
-		w.wantStory(" accepted queued cancelled")
+		w.wantEvents(" accepted queued cancelled")
 		if err := w.client.Cancel(id); err != client.ErrStopped {
 			t.Errorf("Cancel after Run: %v", err)
 		}
-		if w.run(); len(w.client.Waiting()) > 0 {
+		w.run()
+		if len(w.client.Waiting()) > 0 {
 			t.Error("the folder still has it")
 		}
 	})
 }
 
-// Each seed gives the client another moment for its upload.
+// Each seed gives the client another time for its upload.
 func TestTrapCancellingDoesNotShowWhenTheClientSent(t *testing.T) {
 	t.Parallel()
 	for seed := range byte(4) {
 		for share, want := range map[float64][]uint64{cutOff - 0.001: nil, cutOff + 0.001: {3}} {
-			for _, s := range []setting{factored, paged} {
-				s.simulate(t, period, seed, func(w *world) {
+			for _, s := range []testConfig{factored, withPage} {
+				s.simulate(t, period, seed, func(w *testFederation) {
 					w.run()
 					w.until(3, 0.05)
 					id := w.post("perhaps")
@@ -92,8 +94,8 @@ func TestTrapCancellingDoesNotShowWhenTheClientSent(t *testing.T) {
 
 func TestAPostWaitsForTheCrowdAcrossARestart(t *testing.T) {
 	t.Parallel()
-	factored.simulate(t, period, 1, func(w *world) {
-		w.grows(6)
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.growCrowdAt(6)
 		w.run()
 		w.client.PostWith("hundred", client.Guards{NoWait: true})
 		w.client.PostWith("thousand", client.Guards{Crowd: client.Thousand, NoWait: true})
@@ -108,14 +110,14 @@ func TestAPostWaitsForTheCrowdAcrossARestart(t *testing.T) {
 
 func TestALostConnectionDoesNotRestartTheNewcomersWait(t *testing.T) {
 	t.Parallel()
-	factored.simulate(t, period, 1, func(w *world) {
+	factored.simulate(t, period, 1, func(w *testFederation) {
 		w.run()
 		wait := uint64(w.client.Status().Newcomer)
 		w.client.PostWith("new here", client.Guards{Crowd: client.AnyCrowd})
 		w.until(3, 0.9)
-		w.set(manner{dead: true}, everyone...)
+		w.set(serverBehaviour{dead: true}, everyone...)
 		w.until(7, 0.9)
-		w.set(manner{}, everyone...)
+		w.set(serverBehaviour{}, everyone...)
 		w.until(wait+5, 0.05)
 		w.wantPublished("new here", 2+wait)
 	})
@@ -128,7 +130,8 @@ func TestTheGuardsAreOnByDefaultAndTheWaitIsRandom(t *testing.T) {
 		c := must.Get(client.Open(cfg))
 		c.Post("x")
 		wait := c.Status().Newcomer
-		if waits[wait] = true; wait < outbox.MinWait || wait > outbox.MaxWait || c.Waiting()[0].Guards != (client.Guards{Crowd: client.Hundred}) {
+		waits[wait] = true
+		if wait < outbox.MinWait || wait > outbox.MaxWait || c.Waiting()[0].Guards != (client.Guards{Crowd: client.Hundred}) {
 			t.Fatalf("a wait of %d rounds, and %+v", wait, c.Waiting())
 		}
 	}
@@ -141,15 +144,17 @@ func TestTheGuardsAreOnByDefaultAndTheWaitIsRandom(t *testing.T) {
 // size and time, whatever a post waits for and whenever it is cancelled.
 func TestTrapGuardsAndCancellingShowNowhere(t *testing.T) {
 	t.Parallel()
-	with := func(g client.Guards) func(*world) { return func(w *world) { w.client.PostWith("text", g) } }
-	cancelAt := func(share float64) func(*world) {
-		return func(w *world) { id := w.post("text"); w.until(3, share); w.client.Cancel(id) }
+	with := func(g client.Guards) func(*testFederation) {
+		return func(w *testFederation) { w.client.PostWith("text", g) }
+	}
+	cancelAt := func(share float64) func(*testFederation) {
+		return func(w *testFederation) { id := w.post("text"); w.until(3, share); w.client.Cancel(id) }
 	}
 	cases := []struct {
-		do    func(*world)
+		do    func(*testFederation)
 		story string // a part of it, to be sure that the case is what it says
 	}{
-		{func(*world) {}, ""},
+		{func(*testFederation) {}, ""},
 		{with(client.Guards{NoWait: true}), "queued sent7"},
 		{with(client.Guards{Crowd: client.TenThousand, NoWait: true}), "queued."},
 		{with(client.Guards{Crowd: client.AnyCrowd}), "queued."},
@@ -157,23 +162,23 @@ func TestTrapGuardsAndCancellingShowNowhere(t *testing.T) {
 		{cancelAt(cutOff + 0.001), "sent3"},
 		{cancelAt(0.9), "sent3"},
 	}
-	for name, trouble := range map[string]func(*world){
-		"all well": func(*world) {},
-		"lost": func(w *world) {
-			w.set(manner{withhold: true}, everyone...)
+	for name, trouble := range map[string]func(*testFederation){
+		"all well": func(*testFederation) {},
+		"lost": func(w *testFederation) {
+			w.set(serverBehaviour{withhold: true}, everyone...)
 			w.until(3, 0.99)
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 		},
-		"restart": func(w *world) { w.stop(); w.run() },
+		"restart": func(w *testFederation) { w.stop(); w.run() },
 	} {
-		for _, s := range []setting{whole, factored, reading, paged} {
+		for _, s := range []testConfig{whole, factored, reading, withPage} {
 			t.Run(fmt.Sprint(name, s), func(t *testing.T) {
 				t.Parallel()
 				var first []string
 				for i, c := range cases {
-					s.simulate(t, period, 2, func(w *world) {
-						w.crowded(3)
-						w.grows(5)
+					s.simulate(t, period, 2, func(w *testFederation) {
+						w.addOtherPosts(3)
+						w.growCrowdAt(5)
 						w.run()
 						w.until(2, 0.95)
 						c.do(w)
@@ -181,15 +186,15 @@ func TestTrapGuardsAndCancellingShowNowhere(t *testing.T) {
 						trouble(w)
 						w.until(10, 0.05)
 						w.stop()
-						story := w.story()
+						story := w.eventLog()
 						if s.autosaves {
 							story = strings.Replace(story, " withdrawn", "", 1)
 						}
 						if s != whole && !strings.Contains(story+".", c.story) {
-							t.Errorf("case %d:%s", i, w.story())
+							t.Errorf("case %d:%s", i, w.eventLog())
 						}
 						w.do(func() {
-							if trace := slices.Sorted(slices.Values(w.seen)); i == 0 {
+							if trace := slices.Sorted(slices.Values(w.traced)); i == 0 {
 								first = trace
 							} else if !slices.Equal(trace, first) {
 								t.Errorf("case %d differs from a client with no post:\n%.2000q\n%.2000q", i, trace, first)
@@ -208,8 +213,8 @@ func TestTrapAReaderKeepsNoSignOfItsOwnPosts(t *testing.T) {
 	var folders [][][]byte
 	var traces [][]string
 	for _, author := range []bool{true, false} {
-		reading.simulate(t, period, 1, func(w *world) {
-			w.keeps = true
+		reading.simulate(t, period, 1, func(w *testFederation) {
+			w.keepsRecent = true
 			w.do(func() {
 				w.edit = func(r *record.Record) {
 					if r.Number == 3 && !author {
@@ -218,18 +223,20 @@ func TestTrapAReaderKeepsNoSignOfItsOwnPosts(t *testing.T) {
 				}
 			})
 			w.run()
-			if w.until(3, 0.05); author {
+			w.until(3, 0.05)
+			if author {
 				w.post("mine")
 			}
 			w.until(6, 0.05)
 			w.stop()
-			w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.seen))) })
+			w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.traced))) })
 
 			id := must.Get(folder.OpenIdentity(must.Get(w.folder.ReadFile(folder.IdentityFile)), ""))
 			files := [][]byte{must.Get(id.OpenState(must.Get(w.folder.ReadFile(folder.OutboxFile)))).Outbox.Snapshot()}
 			for i := range recent.Pages {
 				sealed := must.Get(w.folder.ReadFile(folder.RecentFile(i)))
-				if files = append(files, must.Get(id.OpenRecent(sealed))); bytes.Contains(sealed, []byte("mine\x00\x00\x00")) {
+				files = append(files, must.Get(id.OpenRecent(sealed)))
+				if bytes.Contains(sealed, []byte("mine\x00\x00\x00")) {
 					t.Error("a page is not encrypted")
 				}
 			}

@@ -21,10 +21,10 @@ import (
 const (
 	fetchTimeout = 45 * time.Second // allows for Tor
 	enrolTimeout = 90 * time.Second
-	// lastCopyWait is how long the last of an invitation's URLs gets after all the others.
-	lastCopyWait = 10 * time.Second
-	// redialPause comes before a joining client follows a move, since a liar can move without end.
-	redialPause = time.Second
+	// lastCopyTimeout is how long the last of an invitation's URLs gets after all the others.
+	lastCopyTimeout = 10 * time.Second
+	// redialDelay comes before a joining client follows a move, since a liar can move without end.
+	redialDelay = time.Second
 )
 
 // ErrProxy is returned by [Join] when not even the proxy can be reached.
@@ -47,17 +47,17 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	if err != nil {
 		return err
 	}
-	err = join(ctx, cfg, inv, id, dial, lastCopyWait)
+	err = join(ctx, cfg, inv, id, dial, lastCopyTimeout)
 	if errors.Is(err, errLastCopy) {
 		err = join(ctx, cfg, inv, id, dial, fetchTimeout)
 	}
 	return err
 }
 
-// errLastCopy means that a copy of the file which was not waited for may have had better addresses.
+// errLastCopy means that join gave up on one copy of the file, which may have had newer addresses.
 var errLastCopy = errors.New("one copy of the federation file did not come")
 
-// join is one try at [Join], which gives the last copy of the file that long.
+// join is one attempt at [Join]. It waits lastWait for the last copy of the federation file.
 func join(
 	ctx context.Context, cfg Config, inv *federation.Invitation, id *folder.Identity,
 	dial wire.DialFunc, lastWait time.Duration,
@@ -68,15 +68,15 @@ func join(
 		}
 	}
 	progress("looking for the servers")
-	var pastProxy atomic.Bool
+	var reachedProxy atomic.Bool
 	fed, cutShort, err := fetchFederation(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if !errors.Is(err, ErrProxy) {
-			pastProxy.Store(true)
+			reachedProxy.Store(true)
 		}
 		return conn, err
 	}, inv, lastWait)
-	if err == ErrUnreachable && cmp.Or(id.Proxy, noProxy) != noProxy && !pastProxy.Load() {
+	if err == ErrUnreachable && cmp.Or(id.Proxy, noProxy) != noProxy && !reachedProxy.Load() {
 		err = ErrProxy
 	}
 	if err != nil {
@@ -143,7 +143,8 @@ func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, erro
 	return id, nil
 }
 
-// create writes a folder. The identity comes last, and makes it a client's.
+// create writes a folder. The identity file comes last, because a folder counts as a client's once
+// it has that file.
 func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 	state, err := readState(cfg.Folder, id)
 	if err != nil {
@@ -159,9 +160,9 @@ func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 }
 
 // fetchFederation returns the federation that has the invitation's ID, with the latest era
-// and the newest addresses in any copy of its file. It waits for all the copies, because the
-// quick ones may be old. But once it has a true copy and only one is still to come, it waits
-// for no more than lastWait, and reports whether it so cut the wait short.
+// and the newest addresses in any copy of its file. It waits for all the copies, because the quick
+// copies may be old. But once it has a valid copy and only one copy is still to come, it waits no
+// more than lastWait. cutShort reports whether that time ran out.
 func fetchFederation(
 	ctx context.Context, dial wire.DialFunc, inv *federation.Invitation, lastWait time.Duration,
 ) (_ *federation.Federation, cutShort bool, _ error) {
@@ -181,21 +182,22 @@ func fetchFederation(
 	var newest *federation.Directory
 	failure := ErrUnreachable
 	for left := len(inv.URLs); left > 0 && ctx.Err() == nil; left-- {
-		var impatient <-chan time.Time
+		var lastCopyExpired <-chan time.Time
 		if left == 1 && newest != nil {
-			impatient = time.After(lastWait)
+			lastCopyExpired = time.After(lastWait)
 		}
 		var a answer
 		select {
 		case a = <-answers:
 		case <-ctx.Done():
 			continue
-		case <-impatient:
+		case <-lastCopyExpired:
 			return newest.Federation(), true, nil
 		}
 		switch {
 		case errors.Is(a.err, federation.ErrUnsigned):
-			failure = fmt.Errorf("the invitation leads to a false federation file (%w): do not go on, and ask for another invitation", a.err)
+			failure = fmt.Errorf("the invitation leads to a false federation file (%w): "+
+				"do not go on, and ask for another invitation", a.err)
 		case errors.Is(a.err, federation.ErrOtherFederation), a.err == nil && !inv.Pins(a.fed):
 			failure = errors.New("the servers show another federation than the invitation names: do not go on, and tell your newsroom")
 		case a.err != nil:
@@ -213,33 +215,33 @@ func fetchFederation(
 	return newest.Federation(), false, nil
 }
 
-// A claim is what one server says of an enrolment.
-type claim struct {
+// An enrolResult is what one server says of an enrolment.
+type enrolResult struct {
 	number uint32
 	err    error
 }
 
 var errTooFew = errors.New("too few servers answered to finish joining: run the same command again later; the invitation is not lost")
 
-// enrol asks every server to enrol the client, and returns what three agree on. It waits
-// for no server before it acts on another's news. A server that has moved is asked again
-// at its new address, and proof of a later era ends the try.
+// enrol asks every server to enrol the client, and returns what three servers agree on. A slow
+// server never delays acting on another server's Moved or Era message. A server that has moved is
+// asked again at its new address, and proof of a later era ends the try.
 func (c *Client) enrol(ctx context.Context) (uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, enrolTimeout)
-	var asking sync.WaitGroup
-	defer asking.Wait()
+	var requests sync.WaitGroup
+	defer requests.Wait()
 	defer cancel()
 
 	type answer struct {
 		server int
-		claim
+		enrolResult
 	}
 	var servers [federation.Size]struct {
 		address string // that was last dialled
 		hangUp  context.CancelFunc
 	}
 	answers, pending := make(chan answer), 0
-	claims := make(map[int]claim) // by server, so that none counts twice
+	results := make(map[int]enrolResult) // by server, so that none counts twice
 	for !c.eraIsOver() {
 		for i := range servers {
 			s, address, pause := &servers[i], c.address(i+1), time.Duration(0)
@@ -247,18 +249,18 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 				continue
 			} else if s.hangUp != nil {
 				s.hangUp()
-				pause = redialPause
+				pause = redialDelay
 			}
 			try, hangUp := context.WithCancel(ctx)
 			s.address, s.hangUp = address, hangUp
 			pending++
-			asking.Go(func() {
-				said := claim{err: ErrUnreachable}
+			requests.Go(func() {
+				result := enrolResult{err: ErrUnreachable}
 				if wait.Sleep(try, pause) {
-					said = c.enrolAt(try, i+1)
+					result = c.enrolAt(try, i+1)
 				}
 				select {
-				case answers <- answer{i + 1, said}:
+				case answers <- answer{i + 1, result}:
 				case <-ctx.Done():
 				}
 			})
@@ -270,11 +272,12 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 		case <-ctx.Done():
 			return 0, errTooFew
 		case a := <-answers:
-			if pending--; a.err == ErrUnreachable {
+			pending--
+			if a.err == ErrUnreachable {
 				continue
 			}
-			claims[a.server] = a.claim
-			if agreeing(claims, a.claim) >= session.MinAgreeing {
+			results[a.server] = a.enrolResult
+			if countAgreeing(results, a.enrolResult) >= session.MinAgreeing {
 				return a.number, a.err
 			}
 		}
@@ -282,9 +285,9 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 	return 0, errTooFew
 }
 
-func agreeing(claims map[int]claim, with claim) (servers int) {
-	for _, said := range claims {
-		if said == with {
+func countAgreeing(results map[int]enrolResult, with enrolResult) (servers int) {
+	for _, result := range results {
+		if result == with {
 			servers++
 		}
 	}
@@ -292,10 +295,10 @@ func agreeing(claims map[int]claim, with claim) (servers int) {
 }
 
 // enrolAt returns what one server says.
-func (c *Client) enrolAt(ctx context.Context, server int) claim {
-	conn, err := c.reach(ctx, c.dial, c.id.Key, server, maxGreeting)
+func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
+	conn, err := c.dialServer(ctx, c.dial, c.id.Key, server, maxHandshakeBytes)
 	if err != nil {
-		return claim{err: ErrUnreachable}
+		return enrolResult{err: ErrUnreachable}
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
@@ -304,18 +307,18 @@ func (c *Client) enrolAt(ctx context.Context, server int) claim {
 		m, err = conn.Receive(wire.Small)
 		switch m := m.(type) {
 		case *wire.Refusal:
-			return claim{err: session.Refusals[m.Reason]}
+			return enrolResult{err: session.Refusals[m.Reason]}
 		case *wire.Status:
-			if m.Standing == federation.Enrolled {
-				return claim{number: m.Client}
-			} else if m.Standing == federation.Expired { // an earlier try got through, long ago
+			if m.Standing == wire.Enrolled {
+				return enrolResult{number: m.Client}
+			} else if m.Standing == wire.Expired { // an earlier try got through, long ago
 				err = conn.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(c.fed, c.id.Key, m.Ticket)})
-			} else if m.Standing != federation.Unknown {
-				return claim{err: session.StatusError(m)}
+			} else if m.Standing != wire.Unknown {
+				return enrolResult{err: session.StatusError(m)}
 			} else if !asked {
 				asked, err = true, conn.Send(&wire.Enrol{Enrolment: c.id.Enrolment})
 			}
 		}
 	}
-	return claim{err: ErrUnreachable}
+	return enrolResult{err: ErrUnreachable}
 }

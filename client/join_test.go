@@ -24,9 +24,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A joining is the servers that a new client meets, in virtual time. Its invitation names the URLs
+// A joinNetwork is the servers that a new client meets, in virtual time. Its invitation names the URLs
 // of servers 2, 3 and 4. A server is honest unless the test puts something else at its address.
-type joining struct {
+type joinNetwork struct {
 	ctx     context.Context
 	founded *federationtest.Federation // as the invitation has it
 	now     *federationtest.Federation // as the honest servers have it
@@ -35,31 +35,31 @@ type joining struct {
 	running sync.WaitGroup
 }
 
-func simulateJoining(t *testing.T, test func(*joining)) {
+func simulateJoining(t *testing.T, test func(*joinNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		fed := federationtest.New(federationtest.Options{})
-		j := &joining{ctx: ctx, founded: fed, now: fed, file: fed.Marshal(), at: map[string]func(net.Conn){}}
+		j := &joinNetwork{ctx: ctx, founded: fed, now: fed, file: fed.Marshal(), at: map[string]func(net.Conn){}}
 		defer j.running.Wait()
 		defer cancel()
 		test(j)
 	})
 }
 
-func (j *joining) web(server int) string {
+func (j *joinNetwork) web(server int) string {
 	return strings.TrimPrefix(j.founded.Server(server).URL, "http://")
 }
 
-func (j *joining) port(server int) string { return j.founded.Server(server).ClientAddress }
+func (j *joinNetwork) port(server int) string { return j.founded.Server(server).ClientAddress }
 
-func (j *joining) dial(ctx context.Context, _, address string) (net.Conn, error) {
+func (j *joinNetwork) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	serve := j.at[address]
 	for n := 1; n <= federation.Size && serve == nil; n++ {
 		switch address {
 		case j.web(n):
 			serve = publishes("", j.file)
 		case j.now.Server(n).ClientAddress:
-			serve = j.speaks(n, j.enrol)
+			serve = j.serveAs(n, j.enrol)
 		}
 	}
 	if j.at[address] == nil {
@@ -82,18 +82,18 @@ func publishes(headers string, file []byte) func(net.Conn) {
 	}
 }
 
-// speaks shakes hands as a server.
-func (j *joining) speaks(server int, talk func(wire.Conn)) func(net.Conn) {
+// serveAs shakes hands as a server.
+func (j *joinNetwork) serveAs(server int, talk func(wire.Conn)) func(net.Conn) {
 	return func(c net.Conn) {
-		door := must.Get(wire.NewAcceptor(j.now.Key(server).Identity, func(ed25519.PublicKey) bool { return true }))
-		if conn, _, err := door.Accept(j.ctx, c); err == nil {
+		acceptor := must.Get(wire.NewAcceptor(j.now.Key(server).Identity, func(ed25519.PublicKey) bool { return true }))
+		if conn, _, err := acceptor.Accept(j.ctx, c); err == nil {
 			talk(conn)
 		}
 	}
 }
 
 // enrol is an honest server's side of a connection.
-func (j *joining) enrol(conn wire.Conn) {
+func (j *joinNetwork) enrol(conn wire.Conn) {
 	j.running.Go(func() {
 		conn.Send(&wire.Era{Number: uint32(j.now.Era())})
 		for n := 1; n <= federation.Size; n++ {
@@ -109,13 +109,13 @@ func (j *joining) enrol(conn wire.Conn) {
 	}
 }
 
-func (j *joining) move(servers ...int) {
+func (j *joinNetwork) move(servers ...int) {
 	for _, n := range servers {
 		j.now = j.now.Moved(n, federationtest.Addresses{Client: fmt.Sprintf("moved.example:%d", n)})
 	}
 }
 
-func (j *joining) join() (took time.Duration, err error) {
+func (j *joinNetwork) join() (took time.Duration, err error) {
 	began := time.Now()
 	err = client.Join(j.ctx, client.Config{Folder: new(client.Memory), Dial: j.dial}, j.founded.Invite(1).String())
 	return time.Since(began), err
@@ -125,9 +125,9 @@ func hangs(c net.Conn) { io.Copy(io.Discard, c) }
 
 func TestTrapNoServerHoldsUpAJoin(t *testing.T) {
 	t.Parallel()
-	liars := map[string]func(*joining) (web, port func(net.Conn)){
-		"hangs": func(*joining) (_, _ func(net.Conn)) { return hangs, hangs },
-		"drips": func(j *joining) (_, _ func(net.Conn)) {
+	liars := map[string]func(*joinNetwork) (web, port func(net.Conn)){
+		"hangs": func(*joinNetwork) (_, _ func(net.Conn)) { return hangs, hangs },
+		"drips": func(j *joinNetwork) (_, _ func(net.Conn)) {
 			drip := func(send func() error) {
 				for send() == nil && sleep(j.ctx, time.Second) {
 				}
@@ -135,26 +135,26 @@ func TestTrapNoServerHoldsUpAJoin(t *testing.T) {
 			return func(c net.Conn) {
 					publishes("", nil)(c)
 					drip(func() error { _, err := c.Write([]byte("\n")); return err })
-				}, j.speaks(2, func(conn wire.Conn) {
+				}, j.serveAs(2, func(conn wire.Conn) {
 					j.running.Go(func() { conn.Receive(wire.Small) })
 					drip(func() error { return conn.Send(&wire.Status{}) })
 				})
 		},
-		"sends the deepest file": func(j *joining) (_, _ func(net.Conn)) {
+		"sends the deepest file": func(j *joinNetwork) (_, _ func(net.Conn)) {
 			file := federationtest.HostileFiles(j.founded.Federation)["nested lists"]
-			return publishes("", file), j.speaks(1, func(conn wire.Conn) { // the wrong key makes a client ask
+			return publishes("", file), j.serveAs(1, func(conn wire.Conn) { // the wrong key makes a client ask
 				conn.Receive(wire.Small)
 				conn.Send(&wire.Data{Bytes: file})
 			})
 		},
 	}
-	for news, happen := range map[string]func(*joining){
-		"no news":         func(*joining) {},
-		"five have moved": func(j *joining) { j.move(3, 4, 5, 6, 7) },
-		"a later era":     func(j *joining) { j.now = j.now.Replaced(7, 10) },
+	for news, happen := range map[string]func(*joinNetwork){
+		"no news":         func(*joinNetwork) {},
+		"five have moved": func(j *joinNetwork) { j.move(3, 4, 5, 6, 7) },
+		"a later era":     func(j *joinNetwork) { j.now = j.now.Replaced(7, 10) },
 	} {
 		for name, liar := range liars {
-			simulateJoining(t, func(j *joining) {
+			simulateJoining(t, func(j *joinNetwork) {
 				happen(j)
 				j.at[j.web(2)], j.at[j.port(2)] = liar(j)
 				if took, err := j.join(); err != nil || took > 12*time.Second {
@@ -168,7 +168,7 @@ func TestTrapNoServerHoldsUpAJoin(t *testing.T) {
 // Every server has moved, and the only copy of the file that says so is slow.
 func TestAJoinThatFailsWaitsForTheLastCopy(t *testing.T) {
 	t.Parallel()
-	simulateJoining(t, func(j *joining) {
+	simulateJoining(t, func(j *joinNetwork) {
 		j.move(everyone...)
 		j.at[j.web(4)] = func(c net.Conn) {
 			sleep(j.ctx, 40*time.Second)
@@ -180,11 +180,12 @@ func TestAJoinThatFailsWaitsForTheLastCopy(t *testing.T) {
 	})
 }
 
-// A liar's quick copy must not cut short the wait for two honest ones, nor two false copies the wait for a true one.
+// A liar's quick copy must not cut short the wait for two honest ones, nor two false copies the
+// wait for a true one.
 func TestAJoinWaitsForTwoCopiesAndATrueOne(t *testing.T) {
 	t.Parallel()
 	for _, quick := range [][]int{{2}, {2, 3}} {
-		simulateJoining(t, func(j *joining) {
+		simulateJoining(t, func(j *joinNetwork) {
 			for _, n := range []int{2, 3, 4} {
 				j.at[j.web(n)] = func(c net.Conn) {
 					sleep(j.ctx, 30*time.Second)
@@ -204,12 +205,12 @@ func TestAJoinWaitsForTwoCopiesAndATrueOne(t *testing.T) {
 // Two liars vouch for one number at every address, and move each other for as long as the client follows.
 func TestLiarsWhoKeepMovingCountOnceAndAreFollowedSlowly(t *testing.T) {
 	t.Parallel()
-	simulateJoining(t, func(j *joining) {
+	simulateJoining(t, func(j *joinNetwork) {
 		var dials atomic.Int64
 		for _, liar := range []int{1, 2} {
 			address := func(n int, version uint64) string { return fmt.Sprintf("liar%d.example:%d", n, 1+version%2) }
 			var version atomic.Uint64
-			serve := j.speaks(liar, func(conn wire.Conn) {
+			serve := j.serveAs(liar, func(conn wire.Conn) {
 				other, a := 3-liar, j.founded.Server(3-liar).Addresses
 				a.Version += version.Add(1)
 				a.ClientAddress = address(other, a.Version)
@@ -224,7 +225,8 @@ func TestLiarsWhoKeepMovingCountOnceAndAreFollowedSlowly(t *testing.T) {
 			j.at[j.port(n)] = hangs
 		}
 		_, err := j.join()
-		if wantError(t, "Join", err, "too few"); dials.Load() < 3 || dials.Load() > 2*91 {
+		wantError(t, "Join", err, "too few")
+		if dials.Load() < 3 || dials.Load() > 2*91 {
 			t.Errorf("%d connections to the liars in 90 s", dials.Load())
 		}
 	})
@@ -233,15 +235,16 @@ func TestLiarsWhoKeepMovingCountOnceAndAreFollowedSlowly(t *testing.T) {
 // The client signs a reply to each of these.
 func TestAJoiningClientReadsLittleFromAServer(t *testing.T) {
 	t.Parallel()
-	simulateJoining(t, func(j *joining) {
+	simulateJoining(t, func(j *joinNetwork) {
 		replies := 0
-		j.at[j.port(1)] = j.speaks(1, func(conn wire.Conn) {
-			for ; replies < 2000 && conn.Send(&wire.Status{Standing: federation.Expired}) == nil; replies++ {
+		j.at[j.port(1)] = j.serveAs(1, func(conn wire.Conn) {
+			for ; replies < 2000 && conn.Send(&wire.Status{Standing: wire.Expired}) == nil; replies++ {
 				conn.Receive(wire.Small)
 			}
 		})
 		_, err := j.join()
-		if synctest.Wait(); err != nil || replies == 0 || replies > 600 {
+		synctest.Wait()
+		if err != nil || replies == 0 || replies > 600 {
 			t.Errorf("%v, after %d replies", err, replies)
 		}
 	})
@@ -250,7 +253,7 @@ func TestAJoiningClientReadsLittleFromAServer(t *testing.T) {
 // Each response holds the true file, so only the limit can make the client refuse it.
 func TestAJoiningClientTakesNeitherLongHeadersNorGzip(t *testing.T) {
 	t.Parallel()
-	simulateJoining(t, func(j *joining) {
+	simulateJoining(t, func(j *joinNetwork) {
 		var zipped bytes.Buffer
 		w := gzip.NewWriter(&zipped)
 		w.Write(j.file)

@@ -22,17 +22,18 @@ func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
 	t.Parallel()
 	const posts = 4 * federation.MaxWidth // one in every cell: more than the table's limit of 98,304
 	var log *recordtest.Log
-	for _, s := range []setting{factored, reading} {
-		s.simulate(t, period, 1, func(w *world) {
-			w.set(manner{noReceipt: true}, everyone...) // so that it needs the digests
+	for _, s := range []testConfig{factored, reading} {
+		s.simulate(t, period, 1, func(w *testFederation) {
+			w.set(serverBehaviour{noReceipt: true}, everyone...) // so that it needs the digests
 			w.run()
 			w.post("one of many")
 			w.until(2, 0.9)
-			w.crowded(posts - 1)
+			w.addOtherPosts(posts - 1)
 			w.until(3, 0.2)
-			w.wantStory(" accepted queued sent2 published2")
+			w.wantEvents(" accepted queued sent2 published2")
 			w.stop()
-			if log = w.log; s.reads && len(w.read) != posts {
+			log = w.log
+			if s.reads && len(w.read) != posts {
 				t.Errorf("the client read %d posts", len(w.read))
 			}
 		})
@@ -57,7 +58,8 @@ func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
 	}
 	for _, path := range []string{"/", "/feed.atom", "/round/2", "/api/v1/rounds/2.json"} {
 		reply := httptest.NewRecorder()
-		if site.ServeHTTP(reply, httptest.NewRequest("GET", path, nil)); reply.Code != http.StatusOK {
+		site.ServeHTTP(reply, httptest.NewRequest("GET", path, nil))
+		if reply.Code != http.StatusOK {
 			t.Errorf("%s: status %d", path, reply.Code)
 		}
 		var r record.Round

@@ -16,11 +16,11 @@ const period = 30 * time.Second
 
 func TestPostsGoOneARoundInOrder(t *testing.T) {
 	t.Parallel()
-	simulate(t, period, 1, func(w *world) {
+	simulate(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.post("one")
 		w.until(3, 0.05)
-		w.wantStory(" accepted queued sent2 saved2 published2")
+		w.wantEvents(" accepted queued sent2 saved2 published2")
 		w.post("same")
 		w.post("same")
 		w.until(7, 0.05)
@@ -41,13 +41,13 @@ func TestPostsGoOneARoundInOrder(t *testing.T) {
 func TestRetries(t *testing.T) {
 	t.Parallel()
 	for outcome, want := range map[record.Outcome]uint64{record.TooFew: 4, record.GaveUp: 4, record.Published: 4, record.Overfull: 4} {
-		simulateBoth(t, period, 1, func(w *world) {
+		simulateBoth(t, period, 1, func(w *testFederation) {
 			w.abort(2, outcome)
 			w.run()
 			w.post("again")
 			w.until(7, 0.05)
 			w.wantPublished("again", want)
-			if story := w.story(); !strings.Contains(story, "saved2 retry2 sent") {
+			if story := w.eventLog(); !strings.Contains(story, "saved2 retry2 sent") {
 				t.Errorf("%v:%s", outcome, story)
 			}
 			if w.decrypt(w.admitted[2])[0] == w.decrypt(w.admitted[want])[0] {
@@ -58,7 +58,7 @@ func TestRetries(t *testing.T) {
 }
 
 // retryOf returns the round in which a post goes that merely missed this one.
-func (w *world) retryOf(round uint64) uint64 {
+func (w *testFederation) retryOf(round uint64) uint64 {
 	if w.fed.Tables == federation.Whole {
 		return round + 2
 	}
@@ -67,8 +67,8 @@ func (w *world) retryOf(round uint64) uint64 {
 
 func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
-		w.set(manner{noReceipt: true}, everyone...)
+	simulateBoth(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{noReceipt: true}, everyone...)
 		w.do(func() {
 			w.edit = func(r *record.Record) {
 				if r.Number == 2 {
@@ -87,20 +87,20 @@ func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 // conclude that the post was lost.
 func TestTrapNoTimeoutCausesAResend(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.post("once")
 		w.until(2, 0.05)
-		w.set(manner{hides: true}, everyone...)
+		w.set(serverBehaviour{sendsNoRecords: true}, everyone...)
 		w.until(9, 0.05)
-		w.set(manner{}, everyone...)
+		w.set(serverBehaviour{}, everyone...)
 		w.until(14, 0.05)
 		w.wantPublished("once", 2)
 		if _, _, admitted := w.traffic(3); !admitted {
 			t.Error("the client left out round 3, whose terms it had")
 		}
-		if !strings.HasSuffix(w.story(), "saved2 published2") {
-			t.Errorf("events:%s", w.story())
+		if !strings.HasSuffix(w.eventLog(), "saved2 published2") {
+			t.Errorf("events:%s", w.eventLog())
 		}
 	})
 }
@@ -109,7 +109,7 @@ func TestTrapNoTimeoutCausesAResend(t *testing.T) {
 // client has are those of round 5, and while 5 fills, those of 6.
 func TestTrapChanceIsThatRoundsOwn(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *testFederation) {
 		w.do(func() {
 			w.edit = func(r *record.Record) {
 				if r.Number+2 != 5 {
@@ -127,7 +127,7 @@ func TestTrapChanceIsThatRoundsOwn(t *testing.T) {
 // simulate checks that no round has two headers.
 func TestOneHeaderARoundAcrossCrashes(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *testFederation) {
 		for share := 0.0; share < 3; share += 0.13 {
 			w.run()
 			w.until(2, share+0.13)
@@ -143,7 +143,7 @@ func TestACrashNeitherLosesNorRepeatsAQueuedPost(t *testing.T) {
 	t.Parallel()
 	for _, crash := range []float64{0.65, 1.02, 1.08, 1.65, 2.65} {
 		for _, away := range []uint64{0, 1, 40} {
-			simulateBoth(t, period, 1, func(w *world) {
+			simulateBoth(t, period, 1, func(w *testFederation) {
 				w.run()
 				ids := []client.PostID{w.post("a"), w.post("b"), w.post("c")}
 				w.until(2, crash)
@@ -154,7 +154,7 @@ func TestACrashNeitherLosesNorRepeatsAQueuedPost(t *testing.T) {
 				for i, text := range []string{"a", "b", "c"} {
 					told := slices.ContainsFunc(w.events, func(e client.Event) bool { return e.Post == ids[i] && e.Kind == client.Published })
 					if rounds := w.published(text); len(rounds) != 1 || !told {
-						t.Errorf("crash at %v for %d rounds: %q is in %v:%s", crash, away, text, rounds, w.story())
+						t.Errorf("crash at %v for %d rounds: %q is in %v:%s", crash, away, text, rounds, w.eventLog())
 					}
 				}
 			})
@@ -164,7 +164,7 @@ func TestACrashNeitherLosesNorRepeatsAQueuedPost(t *testing.T) {
 
 func TestStoppingKeepsAnAcceptedPost(t *testing.T) {
 	t.Parallel()
-	simulateBoth(t, period, 1, func(w *world) {
+	simulateBoth(t, period, 1, func(w *testFederation) {
 		w.run()
 		w.until(2, 0.9)
 		w.post("kept")
@@ -182,7 +182,7 @@ func TestAFailedWriteSendsNothing(t *testing.T) {
 	t.Parallel()
 	for _, lose := range []bool{true, false} {
 		for _, crash := range []bool{true, false} {
-			simulateBoth(t, period, 1, func(w *world) {
+			simulateBoth(t, period, 1, func(w *testFederation) {
 				w.run()
 				w.post("first")
 				w.post("second")
@@ -200,7 +200,7 @@ func TestAFailedWriteSendsNothing(t *testing.T) {
 				}
 				w.until(7, 0.05)
 				w.wantPublished("first", 2)
-				if crash && lose { // nothing says that it ever had a turn
+				if crash && lose { // nothing says that it ever built a submission
 					w.wantPublished("second", 4)
 				} else {
 					w.wantPublished("second", w.retryOf(3))
@@ -214,43 +214,47 @@ func TestAFailedWriteSendsNothing(t *testing.T) {
 // things at the same nanosecond, whatever happens to them.
 func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
 	t.Parallel()
-	restart := func(stop func(*world), away uint64) func(*world) {
-		return func(w *world) { w.until(3, 0.9); stop(w); w.until(3+away, 0.95); w.run() }
+	restart := func(stop func(*testFederation), away uint64) func(*testFederation) {
+		return func(w *testFederation) { w.until(3, 0.9); stop(w); w.until(3+away, 0.95); w.run() }
 	}
-	entry := func(m manner) func(*world) {
-		return func(w *world) { w.set(m, w.client.Status().Entry) }
+	entry := func(m serverBehaviour) func(*testFederation) {
+		return func(w *testFederation) { w.set(m, w.client.Status().Entry) }
 	}
-	for name, trouble := range map[string]func(*world){
-		"all well":      func(*world) {},
-		"overfull":      func(w *world) { w.abort(3, record.Overfull) },
-		"gave up":       func(w *world) { w.abort(3, record.GaveUp) },
-		"entry dead":    entry(manner{dead: true}),
-		"entry paused":  entry(manner{paused: true}),
-		"entry censors": entry(manner{silent: true, hides: true}),
-		"withheld": func(w *world) {
-			w.set(manner{withhold: true}, everyone...)
+	for name, trouble := range map[string]func(*testFederation){
+		"all well":      func(*testFederation) {},
+		"overfull":      func(w *testFederation) { w.abort(3, record.Overfull) },
+		"gave up":       func(w *testFederation) { w.abort(3, record.GaveUp) },
+		"entry dead":    entry(serverBehaviour{dead: true}),
+		"entry paused":  entry(serverBehaviour{paused: true}),
+		"entry censors": entry(serverBehaviour{ignoresOffers: true, sendsNoRecords: true}),
+		"withheld": func(w *testFederation) {
+			w.set(serverBehaviour{withhold: true}, everyone...)
 			w.until(5, 0)
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 		},
-		"terms late":  func(w *world) { w.set(manner{hides: true}, everyone...); w.until(5, 0.7); w.set(manner{}, everyone...) },
-		"no receipts": func(w *world) { w.set(manner{noReceipt: true}, everyone...) },
-		"digests withheld": func(w *world) {
-			w.set(manner{noReceipt: true, stingy: true}, everyone...)
+		"terms late": func(w *testFederation) {
+			w.set(serverBehaviour{sendsNoRecords: true}, everyone...)
 			w.until(5, 0.7)
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 		},
-		"entry withholds all": func(w *world) {
-			w.set(manner{withhold: true}, everyone...)
-			entry(manner{withhold: true, stingy: true})(w)
+		"no receipts": func(w *testFederation) { w.set(serverBehaviour{noReceipt: true}, everyone...) },
+		"digests withheld": func(w *testFederation) {
+			w.set(serverBehaviour{noReceipt: true, sendsNoDetails: true}, everyone...)
+			w.until(5, 0.7)
+			w.set(serverBehaviour{}, everyone...)
+		},
+		"entry withholds all": func(w *testFederation) {
+			w.set(serverBehaviour{withhold: true}, everyone...)
+			entry(serverBehaviour{withhold: true, sendsNoDetails: true})(w)
 			w.until(5, 0)
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 		},
-		"jammed":      func(w *world) { w.abort(3, record.Published) },
-		"short stop":  restart(func(w *world) { w.stop() }, 0),
-		"short crash": restart((*world).crash, 1),
-		"long crash":  restart((*world).crash, 20),
+		"jammed":      func(w *testFederation) { w.abort(3, record.Published) },
+		"short stop":  restart(func(w *testFederation) { w.stop() }, 0),
+		"short crash": restart((*testFederation).crash, 1),
+		"long crash":  restart((*testFederation).crash, 20),
 	} {
-		for _, s := range []setting{whole, factored, reading, paged} {
+		for _, s := range []testConfig{whole, factored, reading, withPage} {
 			t.Run(fmt.Sprint(name, s), func(t *testing.T) {
 				t.Parallel()
 				s.compareTraces(t, trouble)
@@ -259,11 +263,11 @@ func TestTracesAreTheSameWithAndWithoutPosts(t *testing.T) {
 	}
 }
 
-func (s setting) compareTraces(t *testing.T, trouble func(*world)) {
+func (s testConfig) compareTraces(t *testing.T, trouble func(*testFederation)) {
 	var traces [][]string
 	for _, posts := range []int{0, 1, 5} {
-		s.simulate(t, period, 2, func(w *world) {
-			w.crowded(3)
+		s.simulate(t, period, 2, func(w *testFederation) {
+			w.addOtherPosts(3)
 			w.run()
 			w.until(3, 0.05)
 			for i := range posts {
@@ -273,9 +277,9 @@ func (s setting) compareTraces(t *testing.T, trouble func(*world)) {
 			time.Sleep(9 * period)
 			w.stop()
 			if len(w.client.Waiting()) > 0 {
-				t.Errorf("posts are still waiting:%s", w.story())
+				t.Errorf("posts are still waiting:%s", w.eventLog())
 			}
-			w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.seen))) })
+			w.do(func() { traces = append(traces, slices.Sorted(slices.Values(w.traced))) })
 		})
 	}
 	for _, other := range traces[1:] {

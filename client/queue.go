@@ -15,7 +15,7 @@ import (
 
 // This file and save.go are all the code that sees the queue (docs/protocol.md, "The outbox").
 // The session learns nothing about posts from any function here, which is why the
-// client's traffic cannot depend on one.
+// client's traffic cannot depend on a post.
 
 var (
 	// ErrFull is returned by [Client.Post] when 64 posts are waiting.
@@ -125,19 +125,25 @@ func random() uint64 {
 // A queue is the client's [session.Queue]. Only Run's goroutine uses it.
 type queue struct {
 	*Client
-	sender submission.Sender
-	needs  uint64    // the first round that is not settled
-	posts  [2]PostID // for events only: those of the last rounds built, at their number modulo 2
+	sender         submission.Sender
+	firstUnsettled uint64    // the first round that is not settled
+	posts          [2]PostID // for events only: the posts of the last rounds built, by round modulo 2
 }
 
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
 
-func (q *queue) Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error) {
+func (q *queue) Build(
+	round uint64, terms record.Terms, cutOff time.Time, client uint32,
+) (*submission.Submission, error) {
 	table := encoder.For(q.fed, round, terms)
-	// With a nonce that the table cuts short, the client would never find its post, and send it again.
-	turn := outbox.NextRound{Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(), Draw: uint16(random()), Nonce: random() & table.MaxNonce()}
+	// If the table truncated the nonce, the client would not recognise its post, and would send it
+	// again.
+	next := outbox.NextRound{
+		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: time.Now(),
+		Random: uint16(random()), Nonce: random() & table.MaxNonce(),
+	}
 	q.mu.Lock()
-	post := q.state.Outbox.Take(turn)
+	post := q.state.Outbox.Take(next)
 	q.mu.Unlock()
 
 	body, err := q.sender.Build(round, client, table, terms.SealingKeys, &post.Padded)
@@ -162,7 +168,7 @@ func (q *queue) Saved(round uint64, client uint32, servers []int) {
 // Settle is the only way in which a post is ever sent again.
 func (q *queue) Settle(res session.Result) {
 	r := res.Record
-	q.needs = r.Number + 1
+	q.firstUnsettled = r.Number + 1
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})

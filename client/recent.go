@@ -22,14 +22,14 @@ type Recent struct {
 }
 
 // Recent opens the posts kept in the folder. Call it once. A file that is missing
-// or damaged is made anew, so the folder has its full size from the start.
+// or corrupt is made anew, so the folder has its full size from the start.
 func (c *Client) Recent() (*Recent, error) {
 	r := &Recent{client: c}
 	var lost []int
 	for i := range recent.Pages {
 		file, _ := c.folder.ReadFile(folder.RecentFile(i))
-		if image, err := c.id.OpenRecent(file); err == nil {
-			r.ring.Load(i, image)
+		if snapshot, err := c.id.OpenRecent(file); err == nil {
+			r.ring.Load(i, snapshot)
 		} else {
 			lost = append(lost, i)
 		}
@@ -53,12 +53,13 @@ func (r *Recent) Fill(round *record.Record) error {
 
 func (r *Recent) write(pages []int) (err error) {
 	for _, i := range pages {
-		err = errors.Join(err, r.client.folder.WriteFile(folder.RecentFile(i), r.client.id.SealRecent(r.ring.Image(i))))
+		file := r.client.id.SealRecent(r.ring.Snapshot(i))
+		err = errors.Join(err, r.client.folder.WriteFile(folder.RecentFile(i), file))
 	}
 	return err
 }
 
-// Since returns the rounds with posts from that one on, oldest first.
+// Since returns the rounds that have posts, oldest first, starting at round from.
 func (r *Recent) Since(from uint64) []KeptRound {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -91,9 +91,9 @@ func TestJoinBelievesThreeServersAndNotTwo(t *testing.T) {
 				return nil, net.ErrClosed
 			}
 			ours, theirs := net.Pipe()
-			door := must.Get(wire.NewAcceptor(fed.Key(n).Identity, func(ed25519.PublicKey) bool { return true }))
+			acceptor := must.Get(wire.NewAcceptor(fed.Key(n).Identity, func(ed25519.PublicKey) bool { return true }))
 			go func() {
-				if conn, _, err := door.Accept(ctx, theirs); err == nil {
+				if conn, _, err := acceptor.Accept(ctx, theirs); err == nil {
 					conn.Send(&wire.Refusal{Reason: wire.Used})
 				}
 			}()

@@ -15,19 +15,19 @@ import (
 // rounds"). No post decides whether a write is made, when, or of what size.
 
 const (
-	autosaveEvery = 3 * time.Second
+	autosaveInterval = 3 * time.Second
 
-	// uploadTime is left free of writes after a round's write, since the upload comes
+	// quietAfterWrite is left free of writes after a round's write, since the upload comes
 	// next. In a browser a write holds up the client's only thread.
-	uploadTime = time.Second
+	quietAfterWrite = time.Second
 )
 
 // An outboxWrite is one write of the outbox file, and what has happened since. Client.mu guards it.
 type outboxWrite struct {
-	began time.Time
-	file  []byte // kept only for autosaving; nil unless the write has succeeded
+	startedAt time.Time
+	file      []byte // kept only for autosaving; nil unless the write has succeeded
 
-	added int // posts since then
+	added int // posts added since the write began
 }
 
 func (c *Client) write(name string, file []byte) error {
@@ -37,11 +37,11 @@ func (c *Client) write(name string, file []byte) error {
 	return nil
 }
 
-// save writes an image of the whole queue, less the posts that are cancelled.
-// That includes all earlier changes, and voids their file.
+// save writes a snapshot of the whole queue, less the posts that are cancelled. The snapshot
+// includes all earlier changes, and makes the changes file obsolete.
 func (c *Client) save() error {
-	c.writing.Lock()
-	defer c.writing.Unlock()
+	c.writeMu.Lock()
+	defer c.writeMu.Unlock()
 
 	c.mu.Lock()
 	for _, id := range c.state.Outbox.Sweep() {
@@ -50,7 +50,7 @@ func (c *Client) save() error {
 		}
 	}
 	file, included := c.id.SealState(c.state), len(c.unsaved)
-	c.lastWrite = &outboxWrite{began: time.Now()}
+	c.lastWrite = &outboxWrite{startedAt: time.Now()}
 	c.mu.Unlock()
 
 	if err := c.write(folder.OutboxFile, file); err != nil {
@@ -63,28 +63,28 @@ func (c *Client) save() error {
 		c.events.add(e)
 	}
 	c.unsaved = c.unsaved[included:]
-	if c.autosave {
+	if c.autosaves {
 		c.lastWrite.file = file
 	}
 	return nil
 }
 
-// keepSaving saves the queue's changes at a fixed interval, until ctx ends.
-func (c *Client) keepSaving(ctx context.Context) {
-	ticker := time.NewTicker(autosaveEvery)
+// autosaveLoop saves the queue's changes at a fixed interval, until ctx ends.
+func (c *Client) autosaveLoop(ctx context.Context) {
+	ticker := time.NewTicker(autosaveInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		c.mu.Lock()
-		age, known, period := time.Since(c.lastWrite.began), c.lastWrite.file != nil, c.fed.Period
+		age, known, period := time.Since(c.lastWrite.startedAt), c.lastWrite.file != nil, c.fed.Period
 		c.mu.Unlock()
-		if age >= uploadTime {
+		if age >= quietAfterWrite {
 			var err error
 			// After a failed write nobody knows which outbox the folder has. And a client
 			// that is in no rounds must still erase cancelled posts, and make room for new ones.
 			if !known || age >= 2*period {
 				err = c.save()
 			}
-			c.noteAutosave(cmp.Or(err, c.saveChanges()))
+			c.setAutosaveErr(cmp.Or(err, c.saveChanges()))
 		}
 		select {
 		case <-ticker.C:
@@ -94,7 +94,7 @@ func (c *Client) keepSaving(ctx context.Context) {
 }
 
 // saveChanges writes what has changed since the outbox file was written. A round's
-// write does not wait for this one, and may overtake it.
+// write does not wait for this write, and may overtake it.
 func (c *Client) saveChanges() error {
 	c.mu.Lock()
 	base, now := c.lastWrite, time.Now()
@@ -102,7 +102,7 @@ func (c *Client) saveChanges() error {
 		c.mu.Unlock()
 		return nil
 	}
-	withdrawn := c.state.Outbox.Withdraw(cmp.Or(c.turnCutOff, now.Add(time.Millisecond)), now)
+	withdrawn := c.state.Outbox.Withdraw(cmp.Or(c.buildCutOff, now.Add(time.Millisecond)), now)
 	changes, queued := c.state.Outbox.Changes(base.added)
 	c.mu.Unlock()
 
@@ -118,7 +118,7 @@ func (c *Client) saveChanges() error {
 	return nil
 }
 
-// reportChanges reports the posts that are newly saved, and those newly withdrawn.
+// reportChanges reports the posts that are newly saved, and the posts that are newly withdrawn.
 func (c *Client) reportChanges(queued [outbox.NewSlots]uint64, withdrawn [outbox.Slots]uint64) {
 	for len(c.unsaved) > 0 && slices.Contains(queued[:], uint64(c.unsaved[0].Post)) {
 		c.events.add(c.unsaved[0])
@@ -132,7 +132,7 @@ func (c *Client) reportChanges(queued [outbox.NewSlots]uint64, withdrawn [outbox
 	c.withdrawn = withdrawn[:]
 }
 
-func (c *Client) noteAutosave(err error) {
+func (c *Client) setAutosaveErr(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if (err == nil) != (c.autosaveErr == nil) {

@@ -14,15 +14,16 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-const autosaveEvery = 3 * time.Second
+const autosaveInterval = 3 * time.Second
 
 // writes returns the times at which a file was written, and how many bytes that came to.
-func (w *world) writes(file string) (times []time.Duration, bytes int) {
+func (w *testFederation) writes(file string) (times []time.Duration, bytes int) {
 	w.do(func() {
-		for _, line := range w.seen {
+		for _, line := range w.traced {
 			var at, size int
 			var name string
-			if fmt.Sscanf(line, "%d sync %d bytes to %s", &at, &size, &name); name == file {
+			fmt.Sscanf(line, "%d sync %d bytes to %s", &at, &size, &name)
+			if name == file {
 				times, bytes = append(times, time.Duration(at)), bytes+size
 			}
 		}
@@ -31,18 +32,18 @@ func (w *world) writes(file string) (times []time.Duration, bytes int) {
 }
 
 // failWrites makes the writes of one file fail, or of all. They land, or they do not.
-func (w *world) failWrites(only string, fail, lose bool) {
+func (w *testFederation) failWrites(only string, fail, lose bool) {
 	w.do(func() { w.folder.only, w.folder.refuse, w.folder.lose = only, fail, fail && lose })
 }
 
 // kill is a crash in which the client hears of no write that did not land.
-func (w *world) kill() {
+func (w *testFederation) kill() {
 	w.failWrites("", true, true)
 	w.stop()
 	w.failWrites("", false, false)
 }
 
-func (w *world) told(kind client.Kind, id client.PostID) (times int) {
+func (w *testFederation) eventCount(kind client.Kind, id client.PostID) (times int) {
 	w.do(func() {
 		for _, e := range w.events {
 			if e.Kind == kind && e.Post == id {
@@ -55,21 +56,22 @@ func (w *world) told(kind client.Kind, id client.PostID) (times int) {
 
 func TestAutosavingKeepsTimeWhateverTheNetworkDoes(t *testing.T) {
 	t.Parallel()
-	manners := map[string]manner{"well": {}, "dead": {dead: true}, "stalled": {stalled: true}, "paused": {paused: true}}
+	manners := map[string]serverBehaviour{"well": {}, "dead": {dead: true}, "stalled": {stalled: true}, "paused": {paused: true}}
 	for name, m := range manners {
-		paged.simulate(t, period, 1, func(w *world) {
+		withPage.simulate(t, period, 1, func(w *testFederation) {
 			w.set(m, everyone...)
 			w.run()
 			for i := range 10 {
 				time.Sleep(period + 371*time.Millisecond)
 				id := w.post(fmt.Sprint(i))
-				if time.Sleep(autosaveEvery + 1100*time.Millisecond); w.told(client.Queued, id) != 1 {
-					t.Errorf("%s: post %d was not saved once:%s", name, i, w.story())
+				time.Sleep(autosaveInterval + 1100*time.Millisecond)
+				if w.eventCount(client.Queued, id) != 1 {
+					t.Errorf("%s: post %d was not saved once:%s", name, i, w.eventLog())
 				}
 			}
 			times, bytes := w.writes(folder.ChangesFile)
 			whole, _ := w.writes(folder.OutboxFile)
-			for at := times[0]; at < time.Since(w.start); at += autosaveEvery {
+			for at := times[0]; at < time.Since(w.start); at += autosaveInterval {
 				standsIn := slices.ContainsFunc(whole, func(then time.Duration) bool {
 					return then < at && at < then+time.Second
 				})
@@ -78,7 +80,7 @@ func TestAutosavingKeepsTimeWhateverTheNetworkDoes(t *testing.T) {
 				}
 			}
 			offBeat := slices.ContainsFunc(times, func(at time.Duration) bool {
-				return (at-times[0])%autosaveEvery != 0
+				return (at-times[0])%autosaveInterval != 0
 			})
 			if offBeat || bytes > 4096*len(times) || len(whole) > 14 {
 				t.Errorf("%s: %d bytes of changes at %v, and the outbox at %v", name, bytes, times, whole)
@@ -91,9 +93,9 @@ func TestAutosavingKeepsTimeWhateverTheNetworkDoes(t *testing.T) {
 func TestAutosavingDoesNotShowOnTheNetwork(t *testing.T) {
 	t.Parallel()
 	var traffic [][]string
-	for _, s := range []setting{reading, paged} {
-		s.simulate(t, period, 1, func(w *world) {
-			w.folder.slow = autosaveEvery - time.Millisecond
+	for _, s := range []testConfig{reading, withPage} {
+		s.simulate(t, period, 1, func(w *testFederation) {
+			w.folder.slow = autosaveInterval - time.Millisecond
 			if !s.autosaves {
 				time.Sleep(7 * time.Nanosecond) // the other starts so much later
 			}
@@ -104,7 +106,7 @@ func TestAutosavingDoesNotShowOnTheNetwork(t *testing.T) {
 				t.Errorf("%v: %d writes of the changes", s, len(times))
 			}
 			w.do(func() {
-				seen := slices.Sorted(slices.Values(w.seen))
+				seen := slices.Sorted(slices.Values(w.traced))
 				traffic = append(traffic, slices.DeleteFunc(seen, func(line string) bool {
 					return strings.Contains(line, " sync ")
 				}))
@@ -118,8 +120,8 @@ func TestAutosavingDoesNotShowOnTheNetwork(t *testing.T) {
 
 func TestAFailedAutosaveIsReportedAndPromisesNothing(t *testing.T) {
 	t.Parallel()
-	paged.simulate(t, period, 1, func(w *world) {
-		w.set(manner{dead: true}, everyone...)
+	withPage.simulate(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{dead: true}, everyone...)
 		w.run()
 		id := w.post("old")
 		time.Sleep(time.Second)
@@ -127,13 +129,13 @@ func TestAFailedAutosaveIsReportedAndPromisesNothing(t *testing.T) {
 		w.client.Cancel(id)
 		w.post("new")
 		time.Sleep(3 * period)
-		w.wantStory(" accepted queued accepted")
+		w.wantEvents(" accepted queued accepted")
 		if problem := w.client.Status().Problem; !strings.Contains(fmt.Sprint(problem), "cannot write") {
 			t.Errorf("the problem is %v", problem)
 		}
 		w.failWrites("", false, false)
-		time.Sleep(autosaveEvery)
-		w.wantStory(" accepted queued accepted queued cancelled")
+		time.Sleep(autosaveInterval)
+		w.wantEvents(" accepted queued accepted queued cancelled")
 		if problem := w.client.Status().Problem; problem != client.ErrUnreachable {
 			t.Errorf("the problem is still %v", problem)
 		}
@@ -142,8 +144,8 @@ func TestAFailedAutosaveIsReportedAndPromisesNothing(t *testing.T) {
 
 func TestWithNoNetworkEveryPostIsSavedAndACancelledOneIsErased(t *testing.T) {
 	t.Parallel()
-	paged.simulate(t, period, 1, func(w *world) {
-		w.set(manner{dead: true}, everyone...)
+	withPage.simulate(t, period, 1, func(w *testFederation) {
+		w.set(serverBehaviour{dead: true}, everyone...)
 		w.run()
 		time.Sleep(time.Second)
 		var ids []client.PostID
@@ -151,17 +153,18 @@ func TestWithNoNetworkEveryPostIsSavedAndACancelledOneIsErased(t *testing.T) {
 			ids = append(ids, w.post("text"))
 		}
 		w.client.Cancel(ids[0])
-		time.Sleep(autosaveEvery)
-		story := w.story()
-		if strings.Count(story, "queued") != outbox.NewSlots || w.told(client.Withdrawn, ids[0]) != 1 {
+		time.Sleep(autosaveInterval)
+		story := w.eventLog()
+		if strings.Count(story, "queued") != outbox.NewSlots || w.eventCount(client.Withdrawn, ids[0]) != 1 {
 			t.Errorf("after one save:%s", story)
 		}
 		time.Sleep(2 * period)
-		if story := w.story(); strings.Count(story, "queued") != outbox.Slots || !strings.HasSuffix(story, "cancelled") {
+		if story := w.eventLog(); strings.Count(story, "queued") != outbox.Slots || !strings.HasSuffix(story, "cancelled") {
 			t.Errorf("after two periods:%s", story)
 		}
 		w.kill()
-		if w.run(); len(w.client.Waiting()) != outbox.Slots-1 {
+		w.run()
+		if len(w.client.Waiting()) != outbox.Slots-1 {
 			t.Errorf("%d posts are left", len(w.client.Waiting()))
 		}
 	})
@@ -170,14 +173,14 @@ func TestWithNoNetworkEveryPostIsSavedAndACancelledOneIsErased(t *testing.T) {
 // The outbox file is full, one of its posts is published, and a new one takes that slot.
 func TestANewPostTakesTheSlotOfAPublishedOne(t *testing.T) {
 	t.Parallel()
-	paged.simulate(t, period, 1, func(w *world) {
+	withPage.simulate(t, period, 1, func(w *testFederation) {
 		w.run()
 		for range outbox.Slots {
 			w.post("old")
 		}
 		w.until(3, 0.05)
 		w.post("new")
-		time.Sleep(autosaveEvery)
+		time.Sleep(autosaveInterval)
 		w.kill()
 		w.run()
 		if queue := w.client.Waiting(); len(queue) != outbox.Slots || queue[outbox.Slots-1].Text != "new" {
@@ -192,7 +195,7 @@ func TestANewPostTakesTheSlotOfAPublishedOne(t *testing.T) {
 func TestTrapACrashUndoesNothingThatWasReported(t *testing.T) {
 	t.Parallel()
 	for seed := range byte(12) {
-		paged.simulate(t, period, seed, func(w *world) {
+		withPage.simulate(t, period, seed, func(w *testFederation) {
 			dice := rand.New(rand.NewPCG(uint64(seed), 0))
 			w.abort(4, record.GaveUp)
 			w.folder.slow = time.Duration(seed%2) * 2 * time.Second // so that a round's write overtakes
@@ -203,7 +206,7 @@ func TestTrapACrashUndoesNothingThatWasReported(t *testing.T) {
 				time.Sleep(time.Duration(dice.Int64N(int64(5 * time.Second))))
 				queue := w.client.Waiting()
 				for _, p := range queue {
-					never[p.ID] = never[p.ID] || w.told(client.Withdrawn, p.ID) > 0 && !p.Sent
+					never[p.ID] = never[p.ID] || w.eventCount(client.Withdrawn, p.ID) > 0 && !p.Sent
 				}
 				switch n := dice.IntN(10); {
 				case n < 3 && len(queue) < 4:
@@ -226,8 +229,8 @@ func TestTrapACrashUndoesNothingThatWasReported(t *testing.T) {
 			time.Sleep(8 * period)
 			for i, id := range ids {
 				times := len(w.published(fmt.Sprint("post ", i)))
-				owed, never := w.told(client.Queued, id) > 0 && !asked[id], never[id] || w.told(client.Cancelled, id) > 0
-				if times > 1 || owed && times == 0 || never && times > 0 || w.told(client.Queued, id) > 1 {
+				owed, never := w.eventCount(client.Queued, id) > 0 && !asked[id], never[id] || w.eventCount(client.Cancelled, id) > 0
+				if times > 1 || owed && times == 0 || never && times > 0 || w.eventCount(client.Queued, id) > 1 {
 					t.Errorf("seed %d: post %d came out %d times (owed %t, never %t)", seed, i, times, owed, never)
 				}
 			}

@@ -12,10 +12,10 @@ import (
 )
 
 // wantDigests checks the rounds whose digests the client has been sent.
-func (w *world) wantDigests(want ...uint64) {
+func (w *testFederation) wantDigests(want ...uint64) {
 	w.t.Helper()
 	w.do(func() {
-		if got := slices.Compact(slices.Sorted(slices.Values(w.digested))); !slices.Equal(got, want) {
+		if got := slices.Compact(slices.Sorted(slices.Values(w.digestsSent))); !slices.Equal(got, want) {
 			w.t.Errorf("the client was sent the digests of rounds %v, want %v", got, want)
 		}
 	})
@@ -23,8 +23,8 @@ func (w *world) wantDigests(want ...uint64) {
 
 func TestWhatSettlesARound(t *testing.T) {
 	t.Parallel()
-	edit := func(change func(*record.Record)) func(*world) {
-		return func(w *world) {
+	edit := func(change func(*record.Record)) func(*testFederation) {
+		return func(w *testFederation) {
 			w.do(func() {
 				w.edit = func(r *record.Record) {
 					if r.Number == 2 {
@@ -35,28 +35,29 @@ func TestWhatSettlesARound(t *testing.T) {
 		}
 	}
 	for name, c := range map[string]struct {
-		scene   func(*world)
+		scene   func(*testFederation)
 		story   string
 		digests []uint64
 	}{
-		"a receipt":                {func(*world) {}, "saved2 published2", nil},
+		"a receipt":                {func(*testFederation) {}, "saved2 published2", nil},
 		"another is convicted":     {edit(func(r *record.Record) { r.Convicted = []uint32{clientNumber + 1} }), "saved2 published2", nil},
 		"another is unrecovered":   {edit(func(r *record.Record) { r.Unrecovered = 1 }), "saved2 published2", []uint64{2}},
 		"its own is unrecovered":   {edit(func(r *record.Record) { r.Unrecovered, r.Posts = 1, r.Posts[1:] }), "saved2 retry2", []uint64{2}},
 		"it is convicted":          {edit(func(r *record.Record) { r.Convicted, r.Posts = []uint32{clientNumber}, r.Posts[1:] }), "saved2 retry2", []uint64{2}},
-		"the round aborts":         {func(w *world) { w.abort(2, record.GaveUp) }, "saved2 retry2", nil},
-		"admitted with no receipt": {func(w *world) { w.set(manner{noReceipt: true}, everyone...) }, "published2", []uint64{2}},
-		"not admitted":             {func(w *world) { w.set(manner{withhold: true}, everyone...) }, "retry2", []uint64{2}},
+		"the round aborts":         {func(w *testFederation) { w.abort(2, record.GaveUp) }, "saved2 retry2", nil},
+		"admitted with no receipt": {func(w *testFederation) { w.set(serverBehaviour{noReceipt: true}, everyone...) }, "published2", []uint64{2}},
+		"not admitted":             {func(w *testFederation) { w.set(serverBehaviour{withhold: true}, everyone...) }, "retry2", []uint64{2}},
 	} {
-		for _, s := range []setting{whole, factored, reading} {
+		for _, s := range []testConfig{whole, factored, reading} {
 			t.Run(fmt.Sprint(name, s), func(t *testing.T) {
-				s.simulate(t, period, 1, func(w *world) {
-					w.crowded(3)
+				s.simulate(t, period, 1, func(w *testFederation) {
+					w.addOtherPosts(3)
 					c.scene(w)
 					w.run()
 					w.post("mine")
 					w.until(3, 0.09)
-					if w.wantStory(" accepted queued sent2 " + c.story); s.reads {
+					w.wantEvents(" accepted queued sent2 " + c.story)
+					if s.reads {
 						w.wantDigests()
 					} else {
 						w.wantDigests(c.digests...)
@@ -71,8 +72,8 @@ func TestWhatSettlesARound(t *testing.T) {
 // two rounds that it used, though here it has had no post in either.
 func TestARestartFetchesTheDigestsOfTwoRounds(t *testing.T) {
 	t.Parallel()
-	factored.simulate(t, period, 1, func(w *world) {
-		w.crowded(3)
+	factored.simulate(t, period, 1, func(w *testFederation) {
+		w.addOtherPosts(3)
 		w.run()
 		w.until(5, 0.9)
 		w.crash()
@@ -88,17 +89,18 @@ func TestARestartFetchesTheDigestsOfTwoRounds(t *testing.T) {
 func TestTrapAnUnsettledRoundIsNotTaken(t *testing.T) {
 	t.Parallel()
 	for _, posts := range []bool{true, false} {
-		factored.simulate(t, period, 1, func(w *world) {
-			w.crowded(3)
-			w.set(manner{noReceipt: true, stingy: true}, everyone...)
-			if w.run(); posts {
+		factored.simulate(t, period, 1, func(w *testFederation) {
+			w.addOtherPosts(3)
+			w.set(serverBehaviour{noReceipt: true, sendsNoDetails: true}, everyone...)
+			w.run()
+			if posts {
 				w.post("once")
 			}
 			w.until(5, 0.05)
 			if offers, _, _ := w.traffic(4); len(offers) > 0 || w.handshakes < 3 {
 				t.Errorf("with a post %v: offers %v in round 4, whose terms are in round 2, and %d handshakes", posts, offers, w.handshakes)
 			}
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 			w.until(9, 0.05)
 			if _, _, admitted := w.traffic(8); !admitted {
 				t.Errorf("with a post %v: the client never came back", posts)
@@ -112,16 +114,17 @@ func TestTrapAnUnsettledRoundIsNotTaken(t *testing.T) {
 
 func TestTrapReadingCannotBeTurnedOn(t *testing.T) {
 	t.Parallel()
-	for _, s := range []setting{factored, reading} {
-		s.simulate(t, period, 1, func(w *world) {
-			w.crowded(3)
+	for _, s := range []testConfig{factored, reading} {
+		s.simulate(t, period, 1, func(w *testFederation) {
+			w.addOtherPosts(3)
 			if c := must.Get(client.Open(client.Config{Folder: w.folder, Read: !s.reads})); c.Status().Reads != s.reads {
 				t.Errorf("a client that joined with %+v was changed", s)
 			}
 			w.run()
 			w.post("mine")
 			w.until(4, 0.1)
-			if w.stop(); slices.Contains(w.read, "mine") != s.reads {
+			w.stop()
+			if slices.Contains(w.read, "mine") != s.reads {
 				t.Errorf("with %+v the client read %d posts", s, len(w.read))
 			}
 		})
@@ -132,23 +135,25 @@ func TestTrapReadingCannotBeTurnedOn(t *testing.T) {
 // restarted, the round takes just the posts written before the cut-off.
 func TestTrapOneCutOffForAll(t *testing.T) {
 	t.Parallel()
-	for s, cutOff := range map[setting]float64{whole: 0.1, factored: 0.4} {
+	for s, cutOff := range map[testConfig]float64{whole: 0.1, factored: 0.4} {
 		for seed := range 2 * seeds() {
 			for _, delay := range []string{"none", "late terms", "restart"} {
 				for written, want := range map[float64]uint64{cutOff - 0.001: 4, cutOff + 0.001: 5} {
-					s.simulate(t, period, seed, func(w *world) {
+					s.simulate(t, period, seed, func(w *testFederation) {
 						w.run()
-						if w.until(2, 0.05); delay == "late terms" {
-							w.set(manner{hides: true}, everyone...)
+						w.until(2, 0.05)
+						if delay == "late terms" {
+							w.set(serverBehaviour{sendsNoRecords: true}, everyone...)
 						}
 						w.until(4, written)
-						if w.post("timed"); delay == "restart" {
+						w.post("timed")
+						if delay == "restart" {
 							w.stop()
 							w.until(4, 0.8)
 							w.run()
 						}
 						w.until(4, 0.8)
-						w.set(manner{}, everyone...)
+						w.set(serverBehaviour{}, everyone...)
 						w.until(7, 0.05)
 						if _, _, admitted := w.traffic(4); admitted && !slices.Equal(w.published("timed"), []uint64{want}) || !admitted && delay != "restart" {
 							t.Errorf("%v, seed %d, delay %s: written at %v, and published in %v", s, seed, delay, written, w.published("timed"))
@@ -163,13 +168,13 @@ func TestTrapOneCutOffForAll(t *testing.T) {
 // Each kind of table has its own times, and whole ones must not fail over eagerly.
 func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 	t.Parallel()
-	for s, want := range map[setting]struct{ first, last, again time.Duration }{
+	for s, want := range map[testConfig]struct{ first, last, again time.Duration }{
 		whole:    {3 * time.Second, 18 * time.Second, period / 7},
 		factored: {12 * time.Second, 21 * time.Second, 3500 * time.Millisecond},
 	} {
-		s.simulate(t, period, 1, func(w *world) {
+		s.simulate(t, period, 1, func(w *testFederation) {
 			const slack = 300 * time.Millisecond
-			w.set(manner{withhold: true}, everyone...)
+			w.set(serverBehaviour{withhold: true}, everyone...)
 			w.run()
 			w.until(40, 0)
 			w.stop()
@@ -196,26 +201,26 @@ func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 func TestTrapAnEntryCannotChooseTheRoundOfARetry(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		setting
+		testConfig
 		period time.Duration
 		want   uint64
 	}{
 		{factored, period, 4}, {reading, period, 4}, {factored, 15 * time.Second, 4}, {factored, 10 * time.Second, 4},
 		{factored, 4 * time.Second, 5}, {whole, period, 5},
 	} {
-		for name, liar := range map[string]manner{"prompt": {}, "hides": {hides: true}, "stingy": {stingy: true}} {
+		for name, liar := range map[string]serverBehaviour{"prompt": {}, "hides": {sendsNoRecords: true}, "stingy": {sendsNoDetails: true}} {
 			for _, second := range everyone {
-				c.simulate(t, c.period, 1, func(w *world) {
-					w.crowded(3)
+				c.simulate(t, c.period, 1, func(w *testFederation) {
+					w.addOtherPosts(3)
 					w.run()
 					w.until(3, 0.05)
 					w.post("again")
-					w.set(manner{withhold: true}, everyone...)
+					w.set(serverBehaviour{withhold: true}, everyone...)
 					w.until(3, 0.9999)
-					w.set(manner{}, everyone...)
+					w.set(serverBehaviour{}, everyone...)
 					w.set(liar, w.client.Status().Entry, second)
 					w.until(4, 0.9)
-					w.set(manner{}, everyone...)
+					w.set(serverBehaviour{}, everyone...)
 					w.until(7, 0.05)
 					if got := w.published("again"); !slices.Equal(got, []uint64{c.want}) {
 						t.Errorf("%+v, %s with server %d: published in %v", c, name, second, got)
@@ -227,19 +232,19 @@ func TestTrapAnEntryCannotChooseTheRoundOfARetry(t *testing.T) {
 }
 
 // If round 3 is settled after the cut-off of round 4, it must not matter whether
-// that is before the client's own moment. Nor may settling it late put off round 5.
+// that is before the client's own upload time. Nor may settling it late put off round 5.
 func TestTrapARetryNeedsTheRecordByTheCutOff(t *testing.T) {
 	t.Parallel()
 	for _, late := range []float64{0.401, 0.9, 1.9} {
-		factored.simulate(t, period, 1, func(w *world) {
+		factored.simulate(t, period, 1, func(w *testFederation) {
 			w.run()
 			w.until(3, 0.05)
 			w.post("again")
-			w.set(manner{withhold: true}, everyone...)
+			w.set(serverBehaviour{withhold: true}, everyone...)
 			w.until(3, 0.9999)
-			w.set(manner{hides: true}, everyone...)
+			w.set(serverBehaviour{sendsNoRecords: true}, everyone...)
 			w.until(4, late)
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 			w.until(7, 0.05)
 			w.wantPublished("again", 5)
 		})
@@ -251,23 +256,24 @@ func TestTrapARetryNeedsTheRecordByTheCutOff(t *testing.T) {
 func TestAClientThatDoesNotReadIsSentLittle(t *testing.T) {
 	t.Parallel()
 	const rounds = 100
-	factored.simulate(t, 15*time.Second, 1, func(w *world) {
-		w.crowded(1000)
+	factored.simulate(t, 15*time.Second, 1, func(w *testFederation) {
+		w.addOtherPosts(1000)
 		w.do(func() { w.rotates = true })
 		w.run()
 		w.until(10, 0.2)
 		before, handshakes := w.client.Status(), w.handshakes
 		for round := uint64(10); round < 10+rounds; round += 10 {
 			w.until(round, 0.2)
-			w.set(manner{cuts: true}, everyone...)
+			w.set(serverBehaviour{hangsUpInBody: true}, everyone...)
 			w.await(w.ctx, func() bool { return len(w.uploads[round]) > 0 })
-			w.set(manner{dead: true}, everyone...)
+			w.set(serverBehaviour{dead: true}, everyone...)
 			w.until(round, 1)
-			w.set(manner{}, everyone...)
+			w.set(serverBehaviour{}, everyone...)
 		}
 		w.until(10+rounds, 0.2)
 		received := (w.client.Status().Received - before.Received) / rounds
-		if t.Logf("%d bytes a round, and %d handshakes for %d dropouts", received, w.handshakes-handshakes, rounds/10); received > 2900 || w.handshakes-handshakes > rounds/10 {
+		t.Logf("%d bytes a round, and %d handshakes for %d dropouts", received, w.handshakes-handshakes, rounds/10)
+		if received > 2900 || w.handshakes-handshakes > rounds/10 {
 			t.Error("that is too many")
 		}
 	})

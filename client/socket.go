@@ -18,7 +18,7 @@ type network struct {
 	*Client
 	ctx        context.Context
 	hooks      trace.Hooks
-	arrivals   chan session.Event
+	incoming   chan session.Event
 	goroutines sync.WaitGroup
 }
 
@@ -29,10 +29,10 @@ type socket struct {
 	writers *sync.WaitGroup
 	deliver func(wire.Message, error) (more bool)
 
-	mu    sync.Mutex
-	conn  wire.Conn      // nil while dialling
-	queue []wire.Message // the first is being written
-	moved time.Time      // when the network last took bytes
+	mu        sync.Mutex
+	conn      wire.Conn      // nil while dialling
+	queue     []wire.Message // the first is being written
+	lastWrite time.Time      // when the network last took bytes
 }
 
 func (n *network) Dial(l *session.Link, server int) session.Socket {
@@ -40,7 +40,7 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 	k := &socket{close: cancel, writers: &n.goroutines}
 	k.deliver = func(m wire.Message, err error) (more bool) {
 		select {
-		case n.arrivals <- session.Event{Link: l, Message: m, Err: err}:
+		case n.incoming <- session.Event{Link: l, Message: m, Err: err}:
 			return err == nil
 		case <-ctx.Done():
 			return false
@@ -65,9 +65,9 @@ func (n *network) Dial(l *session.Link, server int) session.Socket {
 func (n *network) connect(ctx context.Context, k *socket, server int) (wire.Conn, error) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := n.dial(ctx, network, address)
-		return &meter{Conn: conn, client: n.Client, socket: k}, err
+		return &meteredConn{Conn: conn, client: n.Client, socket: k}, err
 	}
-	conn, err := n.reach(ctx, dial, n.id.Key, server, math.MaxInt64) // the session keeps count, through the meter
+	conn, err := n.dialServer(ctx, dial, n.id.Key, server, math.MaxInt64) // the session keeps count, through the meter
 	if err == nil && n.hooks.Conn != nil {
 		conn = n.hooks.Conn(server, n.id.Key, conn)
 	}
@@ -77,7 +77,8 @@ func (n *network) connect(ctx context.Context, k *socket, server int) (wire.Conn
 func (k *socket) start(conn wire.Conn) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.conn = conn; len(k.queue) > 0 {
+	k.conn = conn
+	if len(k.queue) > 0 {
 		k.writers.Go(k.write)
 	}
 }
@@ -88,7 +89,7 @@ func (k *socket) Send(messages ...wire.Message) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.queue) == 0 && k.conn != nil {
-		k.moved = time.Now()
+		k.lastWrite = time.Now()
 		k.writers.Go(k.write)
 	}
 	k.queue = append(k.queue, messages...)
@@ -102,7 +103,8 @@ func (k *socket) write() {
 		k.mu.Unlock()
 		err := k.conn.Send(m)
 		k.mu.Lock()
-		if k.queue = k.queue[1:]; err != nil {
+		k.queue = k.queue[1:]
+		if err != nil {
 			k.conn.Close() // the reader reports it
 			break
 		}
@@ -113,29 +115,29 @@ func (k *socket) write() {
 func (k *socket) Progress() (moved time.Time, writing bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.moved, len(k.queue) > 0
+	return k.lastWrite, len(k.queue) > 0
 }
 
-// A meter counts a socket's bytes, and notes that its upload is moving.
-type meter struct {
+// A meteredConn counts a socket's bytes, and notes that its upload is moving.
+type meteredConn struct {
 	net.Conn
-	client *Client
-	socket *socket
-	untold int // bytes read that the session has not heard of
+	client     *Client
+	socket     *socket
+	unreported int // bytes read that have not been reported to the session
 }
 
-func (m *meter) Read(p []byte) (int, error) {
+func (m *meteredConn) Read(p []byte) (int, error) {
 	n, err := m.Conn.Read(p)
 	m.client.received.Add(int64(n))
-	for m.untold += n; m.untold >= session.Chunk; m.untold -= session.Chunk {
+	for m.unreported += n; m.unreported >= session.Chunk; m.unreported -= session.Chunk {
 		if !m.socket.deliver(nil, nil) {
-			return n, net.ErrClosed // now, and not when the closing has caught up
+			return n, net.ErrClosed // at once, without waiting for the connection to be closed
 		}
 	}
 	return n, err
 }
 
-func (m *meter) Write(p []byte) (written int, err error) {
+func (m *meteredConn) Write(p []byte) (written int, err error) {
 	const step = 32 << 10 // half a second of a thin uplink
 	for written < len(p) && err == nil {
 		var n int
@@ -143,7 +145,7 @@ func (m *meter) Write(p []byte) (written int, err error) {
 		written += n
 		m.client.sent.Add(int64(n))
 		m.socket.mu.Lock()
-		m.socket.moved = time.Now()
+		m.socket.lastWrite = time.Now()
 		m.socket.mu.Unlock()
 	}
 	return written, err

@@ -33,16 +33,16 @@ type Status struct {
 	// Problem is anything else that keeps the client out of rounds, or from saving. It keeps trying.
 	Problem error
 
-	// Round is the one now filling, if Terms has a deadline. The next table leaves
-	// at Moment, if that is known.
+	// Round is the round that is now filling, if Terms has a deadline. The next table leaves at
+	// UploadAt, if that time is known.
 	Round    uint64
 	Terms    record.Terms
 	UploadAt time.Time
-	// CutOff, if it is known, is the next one. A round takes only posts that were
+	// CutOff, if it is known, is the next cut-off. A round takes only posts that were
 	// accepted before its cut-off, which is the same for every client.
 	CutOff time.Time
 
-	// Guards are those of [Client.Post]. Newcomer is how many more rounds a post with
+	// Guards are the guards that [Client.Post] uses. Newcomer is how many more rounds a post with
 	// the newcomer's wait is held for.
 	Guards   Guards
 	Newcomer int
@@ -63,23 +63,26 @@ func (c *Client) Status() Status {
 	return s
 }
 
-// report brings the public Status up to date.
-func (c *Client) report(s session.Status) {
+// updateStatus brings the public Status up to date.
+func (c *Client) updateStatus(s session.Status) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old := c.status
 	c.status = Status{
-		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads, Stalled: s.Stalled, Problem: s.Problem,
-		Round: s.Round, Terms: s.Terms, UploadAt: s.UploadAt, CutOff: s.CutOff, Crowd: s.Crowd, ClockError: s.ClockError,
+		Enrolled: s.Enrolled, Number: s.Number, Entry: s.Entry, Proxied: old.Proxied, Reads: old.Reads,
+		Stalled: s.Stalled, Problem: s.Problem,
+		Round: s.Round, Terms: s.Terms, UploadAt: s.UploadAt, CutOff: s.CutOff,
+		Crowd: s.Crowd, ClockError: s.ClockError,
 	}
-	c.turnCutOff = s.BuildCutOff
-	if c.status.isNews(old) {
+	c.buildCutOff = s.BuildCutOff
+	if c.status.differsFrom(old) {
 		c.events.add(Event{Kind: Changed})
 	}
 }
 
-// isNews reports whether s differs enough from old for a [Changed] event.
-func (s Status) isNews(old Status) bool {
+// differsFrom reports whether s differs enough from old for a [Changed] event.
+func (s Status) differsFrom(old Status) bool {
 	return s.Enrolled != old.Enrolled || s.Entry != old.Entry || s.Stalled != old.Stalled || s.Problem != old.Problem ||
-		s.Round != old.Round || !s.UploadAt.Equal(old.UploadAt) || !s.CutOff.Equal(old.CutOff) || s.ClockError != old.ClockError
+		s.Round != old.Round || !s.UploadAt.Equal(old.UploadAt) || !s.CutOff.Equal(old.CutOff) ||
+		s.ClockError != old.ClockError
 }

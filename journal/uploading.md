@@ -105,7 +105,7 @@ people need not pay double. A federation that cannot get such links should look 
 
 The entry is trusted with nothing, so a client must get round two bad ones within a round. But whatever one client does when a server is
 slow, 50,000 do in the same second. Every figure here is from the real client against scripted servers in virtual time
-(`client/world_test.go`), with whole tables at a period of 30 s, unless it says otherwise.
+(`client/federation_test.go`), with whole tables at a period of 30 s, unless it says otherwise.
 
 ### An order of preference, not a current entry
 

@@ -51,14 +51,14 @@ func (s *source) WriteFile(name string, data []byte) error {
 	return s.Memory.WriteFile(name, data)
 }
 
-type tap struct {
+type recordingConn struct {
 	wire.Conn
 	s        *source
 	server   int
 	uploaded uint64 // the last round whose packets went this way
 }
 
-func (c *tap) Receive(limit int) (wire.Message, error) {
+func (c *recordingConn) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
 	if c.s.bend != nil {
 		c.s.bend(c.server, m)
@@ -66,7 +66,7 @@ func (c *tap) Receive(limit int) (wire.Message, error) {
 	return m, err
 }
 
-func (c *tap) Send(m wire.Message) error {
+func (c *recordingConn) Send(m wire.Message) error {
 	var encoded bytes.Buffer
 	wire.Write(&encoded, m)
 	c.s.mu.Lock()
@@ -104,7 +104,7 @@ func (s *source) run(cfg client.Config) {
 	s.Client = must.Get(client.Open(cfg))
 	ctx, cancel := context.WithCancel(trace.With(context.Background(), &trace.Hooks{
 		Conn: func(server int, _ ed25519.PrivateKey, c wire.Conn) wire.Conn {
-			return &tap{Conn: c, s: s, server: server}
+			return &recordingConn{Conn: c, s: s, server: server}
 		},
 	}))
 	done := make(chan error)

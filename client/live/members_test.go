@@ -106,7 +106,8 @@ func TestMembersComeAndGo(t *testing.T) {
 	eventually(t, "the old numbers free", func() bool { _, round := status(1); return round > expired+36 })
 	newcomer := join(t, client.Config{}, n.Invite(4))
 	newcomer.run(client.Config{})
-	if newcomer.publish("under an old number"); newcomer.Status().Number > 4 {
+	newcomer.publish("under an old number")
+	if newcomer.Status().Number > 4 {
 		t.Errorf("the newcomer has the number %d", newcomer.Status().Number)
 	}
 }

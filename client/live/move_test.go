@@ -25,20 +25,20 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// A middleman relays connections to the true servers, until it cuts them all.
-type middleman struct {
+// A relayProxy relays connections to the true servers, until it cuts them all.
+type relayProxy struct {
 	ctx     context.Context
 	cut     context.CancelFunc
 	relayed atomic.Int64
 }
 
-func newMiddleman(t *testing.T) *middleman {
-	m := new(middleman)
+func newRelayProxy(t *testing.T) *relayProxy {
+	m := new(relayProxy)
 	m.ctx, m.cut = context.WithCancel(t.Context())
 	return m
 }
 
-func (m *middleman) relay(from, to string) (address string) {
+func (m *relayProxy) relay(from, to string) (address string) {
 	l := must.Get(net.Listen("tcp", from))
 	context.AfterFunc(m.ctx, func() { l.Close() })
 	go func() {
@@ -77,7 +77,7 @@ func startServers(t *testing.T, tables federation.Tables) *localnet.Net {
 // The attacker serves the true federation, with its own relays for addresses. A
 // client that took them could be watched, and switched off, by it alone.
 func TestTrapNobodyBecomesAClientsOnlyWayIn(t *testing.T) {
-	n, m := startServers(t, federation.DefaultTables), newMiddleman(t)
+	n, m := startServers(t, federation.DefaultTables), newRelayProxy(t)
 	forged := *n.Federation
 	for i, s := range forged.Servers {
 		forged.Servers[i].ClientAddress = m.relay("127.0.0.1:0", s.ClientAddress)
@@ -95,7 +95,8 @@ func TestTrapNobodyBecomesAClientsOnlyWayIn(t *testing.T) {
 	invitation.URLs = []string{front, honest, flooded}
 	s := join(t, cfg, invitation) // it was only delayed
 	s.run(client.Config{})
-	if s.publish("not through the attacker"); m.relayed.Load() > 0 {
+	s.publish("not through the attacker")
+	if m.relayed.Load() > 0 {
 		t.Errorf("%d connections went through the attacker", m.relayed.Load())
 	}
 }
@@ -166,7 +167,7 @@ func TestEveryServerMovesUnderARunningClient(t *testing.T) {
 
 	// The founding file is still rightly signed. A hostile newsroom takes over the
 	// addresses in it, and hands it out.
-	m := newMiddleman(t)
+	m := newRelayProxy(t)
 	for i, old := range n.Federation.Servers {
 		m.relay(old.ClientAddress, want.Servers[i].ClientAddress)
 	}

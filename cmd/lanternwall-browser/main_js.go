@@ -2,8 +2,8 @@
 // worker. "lanternwall newsroom page" builds it, and internal/ui/browser has the
 // scripts around it.
 //
-// The tab sends it requests as messages, and each gets one reply. Its own are "start",
-// "lock" and "status". The rest are those of the page that both clients share.
+// The tab sends it requests as messages, and each gets one reply. This program handles "start",
+// "lock" and "status". It passes the rest to package view, which both clients share.
 package main
 
 import (
@@ -24,7 +24,8 @@ func main() {
 	js.Global().Set("onmessage", js.FuncOf(func(_ js.Value, args []js.Value) any {
 		m := args[0].Get("data")
 		go func() {
-			status, reply := p.answer(m.Get("method").String(), m.Get("target").String(), []byte(m.Get("body").String()))
+			method, target, body := m.Get("method").String(), m.Get("target").String(), m.Get("body").String()
+			status, reply := p.answer(method, target, []byte(body))
 			js.Global().Call("postMessage", map[string]any{"id": m.Get("id"), "status": status, "reply": string(reply)})
 		}()
 		return nil
@@ -33,7 +34,8 @@ func main() {
 	select {}
 }
 
-// A program needs no lock: the tab sends nothing else while a start or a lock is unanswered.
+// A program needs no mutex: the tab sends nothing else while a "start" or a "lock" request is
+// unanswered.
 type program struct {
 	folder     abfile.Folder
 	passphrase string
@@ -43,8 +45,8 @@ type program struct {
 }
 
 type request struct {
-	Federation string // the ID of the one that the site was written for
-	Newsroom   string // and the key of its newsroom
+	Federation string // the ID of the federation that the site was written for
+	Newsroom   string // the key of the site's newsroom
 	Invitation string
 	Passphrase string
 	Read       bool
@@ -55,7 +57,7 @@ type request struct {
 type outcome struct {
 	Problem string `json:"problem"`
 	Detail  string `json:"detail"`
-	Unspent bool   `json:"unspent"` // the browser was a member already
+	Unspent bool   `json:"unspent"` // the invitation was not used: the browser was a member already
 }
 
 func (p *program) answer(method, target string, body []byte) (status int, reply []byte) {
@@ -77,7 +79,7 @@ func (p *program) answer(method, target string, body []byte) (status int, reply 
 		err = p.lock(r.Passphrase)
 	}
 	if err != nil {
-		o.Problem, o.Detail = name(err), err.Error()
+		o.Problem, o.Detail = problemName(err), err.Error()
 	}
 	reply, _ = json.Marshal(o)
 	return 200, reply
@@ -97,8 +99,8 @@ var (
 )
 
 // checkInvitation refuses a link that is not the site's own. Any site can send a visitor
-// here with any link, and the policy lets the page reach a lying server. That could play
-// all seven servers of a federation of its own.
+// here with any link, and the policy lets the page reach a lying server. That server could play all
+// seven servers of a federation of its own.
 func (r request) checkInvitation() error {
 	inv, err := federation.ParseInvitation(r.Invitation)
 	if err != nil {
@@ -112,7 +114,7 @@ func (r request) checkInvitation() error {
 
 // start joins if need be, and runs the client.
 func (p *program) start(r request) (unspent bool, err error) {
-	if r.Invitation != "" { // before the folder is read, so that a member's browser refuses it too
+	if r.Invitation != "" { // before the folder is read, so that a member's browser refuses a bad link too
 		if err := r.checkInvitation(); err != nil {
 			return false, err
 		}
@@ -144,11 +146,13 @@ func (p *program) start(r request) (unspent bool, err error) {
 	return unspent, nil
 }
 
-func name(err error) string {
+// problemName returns the name of the sentence in loader-words.js that explains err.
+func problemName(err error) string {
 	for known, name := range map[error]string{
 		errLink: "damaged", errForeign: "foreign",
 		client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
-		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused", client.ErrSuspended: "refused",
+		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused",
+		client.ErrSuspended:   "refused",
 		client.ErrUnreachable: "unreachable", abfile.ErrStorage: "storage", client.ErrShortPassphrase: "short",
 	} {
 		if errors.Is(err, known) {

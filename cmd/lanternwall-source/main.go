@@ -7,5 +7,6 @@ package main
 import "github.com/lanternwall/lanternwall/cmd/internal/cli"
 
 func main() {
-	cli.Main(cli.Root("This is the small program, for sources and readers. Servers, mirrors and the demo need the full one."))
+	cli.Main(cli.Root("This is the small program, for sources and readers. " +
+		"Servers, mirrors and the demo need the full one."))
 }

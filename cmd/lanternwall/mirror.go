@@ -50,9 +50,7 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 			return errors.New("a public mirror must say where to report an unlawful post: give an address with --contact")
 		}
 		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-		reader.OnError = cli.Seldom(func(url string, err error) {
-			log.Warn("a server failed; still trying", "server", url, "error", err)
-		})
+		reader.OnError = cli.RateLimitErrors(func(url string, err error) { log.Warn("a server failed; still trying", "server", url, "error", err) })
 		fmt.Fprintf(cmd.OutOrStdout(), "Mirroring %q at http://%s/\n", fed.Name, listener.Addr())
 		return m.Run(cmd.Context(), reader, listener, log)
 	}

@@ -156,7 +156,7 @@ func (s *source) Build(round uint64, terms record.Terms, cutOff time.Time, numbe
 		s.queued = append(s.queued, text)
 	}
 	post := s.outbox.Take(outbox.NextRound{
-		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Draw: uint16(w.Uint32()), Nonce: w.Uint64() & table.MaxNonce(),
+		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Random: uint16(w.Uint32()), Nonce: w.Uint64() & table.MaxNonce(),
 	})
 	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}
 	u.Submission = must.Get(s.sender.Build(round, number, spy{table, u}, terms.SealingKeys, &post.Padded))

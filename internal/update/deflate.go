@@ -13,8 +13,8 @@ const maxDeflated = 256 << 10
 
 var errTooLarge = errors.New("the deflated posts are too long")
 
-// deflate compresses a round's posts, or returns nil if that is of no use. They
-// are public and the same for all, so the compressed length tells nothing.
+// deflate compresses a round's posts, or returns nil if compression does not pay. The posts are
+// public and the same for all, so the compressed length tells nothing.
 func deflate(posts []byte) []byte {
 	if len(posts) > 8*maxDeflated {
 		return nil // text does not shrink that far

@@ -7,12 +7,12 @@ import (
 
 // A Follower is where one connection has got to in the bulletin.
 type Follower struct {
-	wire.Follow               // for the next round to send
+	wire.Follow               // From is the next round to send
 	previous    *record.Brief // of the round just sent, if any since the client's Follow
 }
 
 // Next returns the update of the follower's next round, which must be published, and
-// moves on. The function given finds a published round.
+// moves on. find returns a published round.
 func (f *Follower) Next(find func(round uint64) (*Source, error)) (*wire.Update, error) {
 	if f.Chained && f.previous == nil && f.From > 0 {
 		before, err := find(f.From - 1)

@@ -23,7 +23,8 @@ func TestABombIsNotInflated(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := inflate(bomb.Bytes(), 1<<10)
-	if runtime.ReadMemStats(&after); err == nil || after.TotalAlloc-before.TotalAlloc > 16<<20 {
+	runtime.ReadMemStats(&after)
+	if err == nil || after.TotalAlloc-before.TotalAlloc > 16<<20 {
 		t.Errorf("%d bytes were allocated: %v", after.TotalAlloc-before.TotalAlloc, err)
 	}
 }
@@ -57,7 +58,8 @@ func TestHostileInputCostsNoMoreThanItsBudget(t *testing.T) {
 		_, err := Verify(fed, test.update, nil)
 		runtime.ReadMemStats(&after)
 		took := (after.TotalAlloc - before.TotalAlloc) >> 20
-		if t.Logf("%s: %v and %d MB", name, time.Since(began), took); err == nil || took > test.most {
+		t.Logf("%s: %v and %d MB", name, time.Since(began), took)
+		if err == nil || took > test.most {
 			t.Errorf("%s took %d MB: %v", name, took, err)
 		}
 	}

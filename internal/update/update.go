@@ -1,7 +1,7 @@
 // Package update makes and checks the message in which a client is sent a round
 // (docs/protocol.md, "What a client is sent").
 //
-// Every update has the round's brief. A client that cannot tell from that whether
+// Every update has the round's brief. A client that cannot tell from the brief whether
 // it was in the round also gets the digests. A client that reads gets the posts.
 package update
 
@@ -31,10 +31,10 @@ type Source struct {
 
 // NewSource prepares a round. Deflating its posts is slow, and worth it only for
 // a round that goes to many readers.
-func NewSource(fed *federation.Federation, r *record.Round, deflates bool) *Source {
+func NewSource(fed *federation.Federation, r *record.Round, shouldDeflate bool) *Source {
 	s := &Source{Brief: r.Brief(fed), digests: r.Digests(fed), posts: sync.OnceValue(r.PostBytes)}
 	s.deflated = sync.OnceValue(func() []byte {
-		if !deflates {
+		if !shouldDeflate {
 			return nil
 		}
 		return deflate(s.posts())
@@ -45,7 +45,9 @@ func NewSource(fed *federation.Federation, r *record.Round, deflates bool) *Sour
 // Message returns the update for a client that has the brief of the round
 // before, or, if previous is nil, for any client.
 func (s *Source) Message(previous *record.Brief, detail wire.Detail) *wire.Update {
-	m := &wire.Update{Round: s.Brief.Record.Number, Chained: previous != nil, Brief: s.Brief.Bytes(previous), Detail: detail}
+	m := &wire.Update{
+		Round: s.Brief.Record.Number, Chained: previous != nil, Brief: s.Brief.Bytes(previous), Detail: detail,
+	}
 	switch {
 	case detail == wire.Digests:
 		m.Details = s.digests
@@ -61,13 +63,13 @@ func (s *Source) Message(previous *record.Brief, detail wire.Detail) *wire.Updat
 type Verified struct {
 	Brief   *record.Brief
 	Record  *record.Record // with its posts only if the update had them
-	Digests record.Digests // empty if it had neither them nor the posts
+	Digests record.Digests // empty if the update had neither the digests nor the posts
 }
 
 // Complete reports whether v has the digest of every post in the round.
 func (v *Verified) Complete() bool { return len(v.Digests) == v.Brief.Listed*record.DigestSize }
 
-// Verify checks all of an update. If that is chained, previous must be the
+// Verify checks all of an update. If the update is chained, previous must be the
 // verified brief of the round before.
 func Verify(fed *federation.Federation, m *wire.Update, previous *record.Brief) (*Verified, error) {
 	if !m.Chained {

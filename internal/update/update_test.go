@@ -75,7 +75,8 @@ func TestTheLimitsAllowForEveryClientsConviction(t *testing.T) {
 
 func TestDeflateNeverCostsBytesAndInflateIsBounded(t *testing.T) {
 	text, noise := bytes.Repeat([]byte("the same words again "), 1000), make([]byte, 9000)
-	if rand.Read(noise); deflate(noise) != nil {
+	rand.Read(noise)
+	if deflate(noise) != nil {
 		t.Error("random bytes were deflated")
 	}
 	short := deflate(text)
@@ -96,7 +97,8 @@ func TestLongStreamsAreNeitherSentNorInflated(t *testing.T) {
 		}
 	}
 	large := make([]byte, 4*maxDeflated)
-	if rand.Read(large[:2*maxDeflated]); deflate(large) != nil {
+	rand.Read(large[:2*maxDeflated])
+	if deflate(large) != nil {
 		t.Error("a stream that no client would inflate was made")
 	}
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Root returns a program with those commands. More for readers may be given.
+// Root returns a program with the commands for sources and readers. forReaders adds to the readers'
+// commands.
 func Root(about string, forReaders ...*cobra.Command) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "lanternwall",
@@ -39,11 +40,11 @@ func Main(root *cobra.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	root.SilenceUsage, root.SilenceErrors = true, true
-	understood := false
-	onRun(root, func() { understood = true })
+	argsAccepted := false
+	onRun(root, func() { argsAccepted = true })
 	if cmd, err := root.ExecuteContextC(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, root.Name()+":", err)
-		if !understood { // cobra's own refusals do not say what to do
+		if !argsAccepted { // cobra's own refusals do not say what to do
 			fmt.Fprintf(os.Stderr, "To see how to write it, run: %s --help\n", cmd.CommandPath())
 		}
 		os.Exit(1)

@@ -32,27 +32,31 @@ func clientCommand() *cobra.Command {
 			overwriteFreedMemory()
 			out := cmd.OutOrStdout()
 			ready := func(url string) { fmt.Fprintf(out, "Read and post at %s\nKeep that address to yourself.\n", url) }
-			news := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
+			onChange := func(s string) { fmt.Fprintln(out, time.Now().Format(time.TimeOnly), s) }
 			return flags.unlock(cmd, func(passphrase string) error {
 				cfg := client.Config{Passphrase: passphrase, Proxy: flags.proxy, WebSocket: flags.webSocket}
-				return page.RunWatched(cmd.Context(), flags.home, listen, cfg, ready, news)
+				return page.RunWatched(cmd.Context(), flags.home, listen, cfg, ready, onChange)
 			})
 		},
 	}
 	flags.add(cmd)
-	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "loopback `address` of the page; port 0 takes any that is free")
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0",
+		"loopback `address` of the page; port 0 takes any that is free")
 	return cmd
 }
 
 // overwriteFreedMemory starts the program again, in place, with the runtime told
-// to overwrite what it frees. Otherwise the standard library's copies of old keys
+// to overwrite freed memory. Otherwise the standard library's copies of old keys
 // would open a seized client's earlier packets (journal/sealing.md). Where that
 // cannot be done, as on Windows, the client runs as it is.
 func overwriteFreedMemory() {
 	const setting = submission.EraseGODEBUG
 	old := os.Getenv("GODEBUG")
 	program, err := os.Executable()
-	if err == nil && !strings.HasSuffix(old, setting) && os.Setenv("GODEBUG", strings.TrimPrefix(old+","+setting, ",")) == nil {
+	if err != nil || strings.HasSuffix(old, setting) {
+		return
+	}
+	if os.Setenv("GODEBUG", strings.TrimPrefix(old+","+setting, ",")) == nil {
 		syscall.Exec(program, os.Args, os.Environ())
 	}
 }
@@ -107,8 +111,10 @@ func (f *clientFlags) addHome(cmd *cobra.Command) {
 
 func (f *clientFlags) add(cmd *cobra.Command) {
 	f.addHome(cmd)
-	cmd.Flags().StringVar(&f.proxy, "proxy", "", "send everything through this `URL`, such as socks5://127.0.0.1:9050 for Tor; remembered until it is set to none")
-	cmd.Flags().BoolVar(&f.webSocket, "websocket", false, "reach the servers through their web ports, where only port 443 is open")
+	cmd.Flags().StringVar(&f.proxy, "proxy", "",
+		"send everything through this `URL`, such as socks5://127.0.0.1:9050 for Tor; remembered until it is set to none")
+	cmd.Flags().BoolVar(&f.webSocket, "websocket", false,
+		"reach the servers through their web ports, where only port 443 is open")
 	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "read the folder's passphrase from this `file`")
 }
 
@@ -150,7 +156,7 @@ func readPassphrase(cmd *cobra.Command, file, prompt string) (string, error) {
 		return "", errors.New("a passphrase is needed: run this in a terminal, or give a file that holds it (see --help)")
 	} else {
 		defer term.Restore(terminal, saved)
-		typed, err = ask(cmd, prompt, func() ([]byte, error) { return term.ReadPassword(terminal) })
+		typed, err = promptAndRead(cmd, prompt, func() ([]byte, error) { return term.ReadPassword(terminal) })
 		fmt.Fprintln(cmd.ErrOrStderr())
 	}
 	if err != nil {
@@ -174,12 +180,12 @@ func argumentOrInput(cmd *cobra.Command, args []string, prompt string) (string, 
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		prompt, read = "", func() ([]byte, error) { return io.ReadAll(input) }
 	}
-	text, err := ask(cmd, prompt, read)
+	text, err := promptAndRead(cmd, prompt, read)
 	return strings.TrimRight(string(text), "\r\n"), err
 }
 
-// ask prompts and reads, but gives up when the command is interrupted.
-func ask(cmd *cobra.Command, prompt string, read func() ([]byte, error)) ([]byte, error) {
+// promptAndRead prompts and reads, but gives up when the command is interrupted.
+func promptAndRead(cmd *cobra.Command, prompt string, read func() ([]byte, error)) ([]byte, error) {
 	fmt.Fprint(cmd.ErrOrStderr(), prompt)
 	var answer []byte
 	done := make(chan error, 1)

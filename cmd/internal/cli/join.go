@@ -47,14 +47,16 @@ func joinCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Joined %s.\nIts fingerprint is %s\n\n"+
-				"Now start the client, and leave it running whether or not you have anything to post:\n  lanternwall client --home %s\n",
+				"Now start the client, and leave it running whether or not you have anything to post:\n"+
+				"  lanternwall client --home %s\n",
 				c.Federation().Name, c.Federation().Fingerprint(), flags.home)
 			return nil
 		},
 	}
 	flags.add(cmd)
 	cmd.Flags().BoolVar(&lock, "passphrase", false, "ask for a passphrase to lock the folder with")
-	cmd.Flags().BoolVar(&read, "read", false, "also fetch every round's posts, which takes more data; this cannot be changed later")
+	cmd.Flags().BoolVar(&read, "read", false,
+		"also fetch every round's posts, which takes more data; this cannot be changed later")
 	return cmd
 }
 

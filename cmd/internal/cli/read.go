@@ -46,7 +46,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		}
 		// OnError is set before the first request, because Latest leaves some running.
 		var following atomic.Bool
-		warn := Seldom(func(url string, err error) {
+		warn := RateLimitErrors(func(url string, err error) {
 			cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, plain.Text(err.Error()))
 		})
 		reader.OnError = func(url string, err error) {
@@ -107,7 +107,7 @@ func followRounds(ctx context.Context, reader *bulletin.Reader, from uint64, sho
 	return nil
 }
 
-// explain neutralises err, parts of which a server may have chosen.
+// explain turns err into advice that is safe to print. A server may have chosen parts of err.
 func (s *BulletinFlags) explain(err error) error {
 	switch {
 	case errors.Is(err, record.ErrOtherFederation):
@@ -115,13 +115,15 @@ func (s *BulletinFlags) explain(err error) error {
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted before the newest round")
 	case len(s.servers) > 0:
-		return fmt.Errorf("cannot read the bulletin there (%s): name another server, or leave out --server to ask all seven", plain.Text(err.Error()))
+		return fmt.Errorf("cannot read the bulletin there (%s): "+
+			"name another server, or leave out --server to ask all seven", plain.Text(err.Error()))
 	}
-	return fmt.Errorf("cannot read the bulletin (%s): check your connection, or name a server or mirror with --server", plain.Text(err.Error()))
+	return fmt.Errorf("cannot read the bulletin (%s): "+
+		"check your connection, or name a server or mirror with --server", plain.Text(err.Error()))
 }
 
-// Seldom passes on at most one error every five minutes for each server.
-func Seldom(report func(url string, err error)) func(string, error) {
+// RateLimitErrors passes on at most one error every five minutes for each server.
+func RateLimitErrors(report func(url string, err error)) func(string, error) {
 	var mu sync.Mutex
 	reported := make(map[string]time.Time)
 	return func(url string, err error) {
@@ -166,7 +168,8 @@ func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 		case notice.Reason == "":
 			fmt.Fprintf(&b, "  ! Post %d is missing from this copy. Another server or mirror may have it.\n", i+1)
 		default:
-			fmt.Fprintf(&b, "  ! Post %d is withheld. Another server or mirror may have it. The reason given, which nobody has signed: %s\n", i+1, plain.Text(notice.Reason))
+			fmt.Fprintf(&b, "  ! Post %d is withheld. Another server or mirror may have it. "+
+				"The reason given, which nobody has signed: %s\n", i+1, plain.Text(notice.Reason))
 		}
 	}
 	_, err := w.Write(b.Bytes())
@@ -182,7 +185,8 @@ type BulletinFlags struct {
 // Add gives cmd the flags.
 func (s *BulletinFlags) Add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.federation, "federation", "federation.toml", "the federation's `FILE`")
-	cmd.Flags().StringArrayVar(&s.servers, "server", nil, "ask only this server or mirror, by `NUMBER or URL`; may be repeated")
+	cmd.Flags().StringArrayVar(&s.servers, "server", nil,
+		"ask only this server or mirror, by `NUMBER or URL`; may be repeated")
 }
 
 // Open returns the federation and a reader of its bulletin.
@@ -197,7 +201,8 @@ func (s *BulletinFlags) Open() (*federation.Federation, *bulletin.Reader, error)
 			server = fed.Server(n).URL
 		}
 		if u, err := url.Parse(server); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, nil, fmt.Errorf("%q is not a server: give a number from 1 to 7, or a URL like https://wall.example.org", server)
+			return nil, nil, fmt.Errorf("%q is not a server: "+
+				"give a number from 1 to 7, or a URL like https://wall.example.org", server)
 		}
 		urls = append(urls, server)
 	}

@@ -37,7 +37,8 @@ from "read --json" or a server's page, or one round in binary. "-" is standard i
 				return err
 			}
 			if previous != nil && r.Number == previous.Number+1 && !r.Follows(fed, previous) {
-				return fmt.Errorf("rounds %d and %d are both co-signed, yet contradict each other", previous.Number, r.Number)
+				return fmt.Errorf("rounds %d and %d are both co-signed, yet contradict each other",
+					previous.Number, r.Number)
 			}
 			previous = r
 			return printRound(cmd.OutOrStdout(), r, false)
@@ -47,10 +48,12 @@ from "read --json" or a server's page, or one round in binary. "-" is standard i
 			if _, unreadable := errors.AsType[*os.PathError](err); unreadable {
 				return err
 			} else if err != nil {
-				return fmt.Errorf("%s does NOT verify (%s): do not rely on it; check the federation file, or save the round again", file, plain.Text(err.Error()))
+				return fmt.Errorf("%s does NOT verify (%s): do not rely on it; "+
+					"check the federation file, or save the round again", file, plain.Text(err.Error()))
 			}
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nVerified for %q, whose fingerprint is\n%s\n", fed.Name, fed.Fingerprint())
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nVerified for %q, whose fingerprint is\n%s\n",
+			fed.Name, fed.Fingerprint())
 		return err
 	}
 	return cmd

@@ -1,9 +1,9 @@
 // Package abfile keeps a file in a browser's private file system, which can
 // overwrite but cannot rename (docs/protocol.md, "The folder in a browser").
 //
-// A file is kept in one of two halves. A new version goes into the other, and the
-// old one is then overwritten with zeros: it would say which texts this client
-// published. A database would keep it in its logs, for a time that we cannot choose.
+// It is an A/B file: the data is in one of two halves. A new version goes into the other half. The
+// old version is then overwritten with zeros, because it would say which texts this client
+// published. A database would keep old versions in its logs, for a time that we cannot choose.
 package abfile
 
 import (
@@ -13,11 +13,11 @@ import (
 	"slices"
 )
 
-// A Half is one file of the browser's.
+// A Half is one file in the browser's file system.
 type Half interface {
 	Read() ([]byte, error)
 	// Overwrite writes from the start, in place. It is durable on return, and
-	// a crash may leave any part of it.
+	// a crash may leave any part of the data written.
 	Overwrite([]byte) error
 }
 
@@ -25,11 +25,11 @@ type Half interface {
 type File [2]Half
 
 const (
-	block = 4 << 10 // a half's size is a multiple of this
-	head  = sha256.Size + 8 + 4
+	blockSize  = 4 << 10 // a half's size is a multiple of this
+	headerSize = sha256.Size + 8 + 4
 )
 
-// A version is what a half holds. One with the number 0 is empty or torn.
+// A version is what a half holds. The number 0 means that the half is empty, or its write was torn.
 type version struct {
 	number uint64
 	data   []byte
@@ -37,24 +37,25 @@ type version struct {
 }
 
 func parse(half []byte) version {
-	if len(half) < head || [sha256.Size]byte(half) != sha256.Sum256(half[sha256.Size:]) {
+	if len(half) < headerSize || [sha256.Size]byte(half) != sha256.Sum256(half[sha256.Size:]) {
 		return version{size: len(half)}
 	}
-	length := min(int(binary.BigEndian.Uint32(half[sha256.Size+8:])), len(half)-head)
-	return version{binary.BigEndian.Uint64(half[sha256.Size:]), half[head:][:length], len(half)}
+	length := min(int(binary.BigEndian.Uint32(half[sha256.Size+8:])), len(half)-headerSize)
+	return version{binary.BigEndian.Uint64(half[sha256.Size:]), half[headerSize:][:length], len(half)}
 }
 
 func (v version) bytes() []byte {
 	half := make([]byte, v.size)
 	binary.BigEndian.PutUint64(half[sha256.Size:], v.number)
 	binary.BigEndian.PutUint32(half[sha256.Size+8:], uint32(len(v.data)))
-	copy(half[head:], v.data)
+	copy(half[headerSize:], v.data)
 	sum := sha256.Sum256(half[sha256.Size:])
 	copy(half, sum[:])
 	return half
 }
 
-// newest returns the latest whole version with the larger half's size, and which half has it.
+// newest returns the latest intact version, and the index of its half. v.size is the larger half's
+// size.
 func (f File) newest() (v version, at int, err error) {
 	size := 0
 	for i, half := range f {
@@ -62,8 +63,8 @@ func (f File) newest() (v version, at int, err error) {
 		if err != nil {
 			return v, 0, err
 		}
-		if held := parse(content); held.number > v.number {
-			v, at = held, i
+		if stored := parse(content); stored.number > v.number {
+			v, at = stored, i
 		}
 		size = max(size, len(content))
 	}
@@ -86,7 +87,7 @@ func (f File) Write(data []byte) error {
 	if err != nil {
 		return err
 	}
-	size := max(old.size, (head+len(data)+block-1)/block*block)
+	size := max(old.size, (headerSize+len(data)+blockSize-1)/blockSize*blockSize)
 	if err := f[1-at].Overwrite(version{old.number + 1, data, size}.bytes()); err != nil {
 		return err
 	}

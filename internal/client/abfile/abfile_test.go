@@ -41,8 +41,8 @@ func TestACrashLeavesTheOldVersionOrTheNew(t *testing.T) {
 		file := File{a, b}
 		var kept []byte
 		for i := range byte(8) {
-			next := bytes.Repeat([]byte{'a' + i}, rapid.SampledFrom([]int{100, 100, block}).Draw(t, "size"))
-			budget = rapid.IntRange(0, 5*block).Draw(t, "budget")
+			next := bytes.Repeat([]byte{'a' + i}, rapid.SampledFrom([]int{100, 100, blockSize}).Draw(t, "size"))
+			budget = rapid.IntRange(0, 5*blockSize).Draw(t, "budget")
 			failure := file.Write(next)
 			got, err := file.Read()
 			switch {

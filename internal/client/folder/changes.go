@@ -6,9 +6,10 @@ import (
 	"slices"
 )
 
-// The changes belong to one version of the outbox file, of which no two are alike.
-// They begin with its last bytes, and their key depends on all of it. So writing the
-// outbox voids earlier changes, and overwriting the old outbox erases them too.
+// A changes file belongs to one version of the outbox file, and no two versions are alike. The
+// changes file begins with that version's GCM tag, and its key depends on the whole version. So
+// writing the outbox makes earlier changes obsolete, and overwriting the old outbox erases them
+// too.
 
 const outboxTagSize = 16
 

@@ -39,9 +39,11 @@ var (
 	// ErrPassphrase means that the passphrase does not open the folder.
 	ErrPassphrase = errors.New("that is not the folder's passphrase: try again")
 
-	errIdentity = errors.New("the file " + IdentityFile + " is damaged, or from a newer Lanternwall: restore it from a copy, upgrade, or join in a new folder")
-	errOutbox   = errors.New("the file " + OutboxFile + " is damaged: delete it to go on without any posts that were waiting in it")
-	errChanges  = errors.New("the file " + ChangesFile + " is damaged: " +
+	errIdentity = errors.New("the file " + IdentityFile + " is damaged, or from a newer Lanternwall: " +
+		"restore it from a copy, upgrade, or join in a new folder")
+	errOutbox = errors.New("the file " + OutboxFile + " is damaged: " +
+		"delete it to go on without any posts that were waiting in it")
+	errChanges = errors.New("the file " + ChangesFile + " is damaged: " +
 		"delete it to go on, which undoes your newest posts and cancellations")
 )
 
@@ -50,12 +52,12 @@ type Identity struct {
 	Federation [32]byte
 	Key        ed25519.PrivateKey
 	Enrolment  []byte // federation.EnrolmentSize bytes
-	Reads      bool   // it is sent every round's posts
+	Reads      bool   // the client is sent every round's posts
 	Proxy      string
 }
 
-// Seal encrypts the identity under a passphrase. With an empty one, the
-// encryption only detects damage.
+// Seal encrypts the identity under a passphrase. With an empty passphrase, the encryption only
+// detects corruption.
 func (id *Identity) Seal(passphrase string) []byte {
 	var b cryptobyte.Builder
 	b.AddBytes(id.Federation[:])
@@ -67,10 +69,10 @@ func (id *Identity) Seal(passphrase string) []byte {
 	}
 	b.AddUint8(reads)
 	addString(&b, id.Proxy)
-	head := make([]byte, 2+saltSize)
-	head[0], head[1] = version, uint8(min(len(passphrase), 1))
-	rand.Read(head[2:])
-	return identityCipher(head, passphrase).Seal(slices.Clone(head), nil, b.BytesOrPanic(), head)
+	header := make([]byte, 2+saltSize)
+	header[0], header[1] = version, uint8(min(len(passphrase), 1))
+	rand.Read(header[2:])
+	return identityCipher(header, passphrase).Seal(slices.Clone(header), nil, b.BytesOrPanic(), header)
 }
 
 func addString(b *cryptobyte.Builder, s string) {
@@ -82,14 +84,14 @@ func OpenIdentity(file []byte, passphrase string) (*Identity, error) {
 	if len(file) < 2+saltSize || file[0] != version || file[1] > 1 {
 		return nil, errIdentity
 	}
-	head, locked := file[:2+saltSize], file[1] == 1
+	header, locked := file[:2+saltSize], file[1] == 1
 	if locked && passphrase == "" {
 		return nil, ErrLocked
 	}
 	if !locked && passphrase != "" {
 		return nil, errors.New("the folder has no passphrase: leave it out, or set one with lanternwall lock")
 	}
-	plain, err := identityCipher(head, passphrase).Open(nil, nil, file[len(head):], head)
+	plain, err := identityCipher(header, passphrase).Open(nil, nil, file[len(header):], header)
 	if err != nil && locked {
 		return nil, ErrPassphrase
 	} else if err != nil {
@@ -112,13 +114,13 @@ func parseIdentity(s cryptobyte.String) (*Identity, error) {
 	return id, nil
 }
 
-func identityCipher(head []byte, passphrase string) cipher.AEAD {
+func identityCipher(header []byte, passphrase string) cipher.AEAD {
 	var stretched []byte
 	if passphrase != "" {
 		// The second recommendation of RFC 9106: three passes over 64 MiB.
-		stretched = argon2.IDKey([]byte(passphrase), head[2:], 3, 64<<10, 4, 32)
+		stretched = argon2.IDKey([]byte(passphrase), header[2:], 3, 64<<10, 4, 32)
 	}
-	return newCipher([]byte("lanternwall/v1 identity file\x00"), head, stretched)
+	return newCipher([]byte("lanternwall/v1 identity file\x00"), header, stretched)
 }
 
 // newCipher returns AES-256-GCM with random nonces, keyed by a hash of parts.
@@ -151,25 +153,25 @@ type Move struct {
 }
 
 const (
-	urlAt    = 8 + 1 + federation.MaxAddress // in a move: each address is padded
-	moveSize = urlAt + 1 + federation.MaxAddress
-	movesAt  = 5
-	outboxAt = movesAt + federation.Size*moveSize
+	urlOffset    = 8 + 1 + federation.MaxAddress // in a move: each address is padded
+	moveSize     = urlOffset + 1 + federation.MaxAddress
+	movesOffset  = 5
+	outboxOffset = movesOffset + federation.Size*moveSize
 )
 
 // SealState encrypts s under a key that only the identity yields. The result
 // has one size, and none of it repeats from one call to the next.
 func (id *Identity) SealState(s *State) []byte {
-	plain := make([]byte, outboxAt, outboxAt+outbox.SnapshotSize)
+	plain := make([]byte, outboxOffset, outboxOffset+outbox.SnapshotSize)
 	if s.Confirmed {
 		plain[0] = 1
 		binary.BigEndian.PutUint32(plain[1:], s.Number)
 	}
 	for i, m := range s.Moves {
-		slot := plain[movesAt+i*moveSize:][:moveSize]
+		slot := plain[movesOffset+i*moveSize:][:moveSize]
 		binary.BigEndian.PutUint64(slot, m.Version)
 		slot[8] = uint8(copy(slot[9:], m.Address))
-		slot[urlAt] = uint8(copy(slot[urlAt+1:], m.URL))
+		slot[urlOffset] = uint8(copy(slot[urlOffset+1:], m.URL))
 	}
 	plain = append(plain, s.Outbox.Snapshot()...)
 	return id.outboxCipher().Seal([]byte{version}, nil, plain, []byte{version})
@@ -181,17 +183,18 @@ func (id *Identity) OpenState(file []byte) (*State, error) {
 		return nil, errOutbox
 	}
 	plain, err := id.outboxCipher().Open(nil, nil, file[1:], file[:1])
-	if err != nil || len(plain) < outboxAt {
+	if err != nil || len(plain) < outboxOffset {
 		return nil, errOutbox
 	}
-	box, err := outbox.Parse(plain[outboxAt:])
+	box, err := outbox.Parse(plain[outboxOffset:])
 	if err != nil {
 		return nil, errOutbox
 	}
 	s := &State{Confirmed: plain[0] == 1, Number: binary.BigEndian.Uint32(plain[1:]), Outbox: *box}
 	for i := range s.Moves {
-		slot := plain[movesAt+i*moveSize:][:moveSize]
-		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(slot[9:][:slot[8]]), string(slot[urlAt+1:][:slot[urlAt]])}
+		slot := plain[movesOffset+i*moveSize:][:moveSize]
+		address, url := slot[9:][:slot[8]], slot[urlOffset+1:][:slot[urlOffset]]
+		s.Moves[i] = Move{binary.BigEndian.Uint64(slot), string(address), string(url)}
 	}
 	return s, nil
 }

@@ -19,8 +19,8 @@ func example() *Identity {
 // FuzzIdentity tries its input as the file, and as what the file encrypts.
 func FuzzIdentity(f *testing.F) {
 	file := example().Seal("")
-	head := file[:2+saltSize]
-	plain, _ := identityCipher(head, "").Open(nil, nil, file[len(head):], head)
+	header := file[:2+saltSize]
+	plain, _ := identityCipher(header, "").Open(nil, nil, file[len(header):], header)
 	f.Add(file)
 	f.Add(plain)
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -12,9 +12,9 @@ func (id *Identity) recentCipher() cipher.AEAD {
 	return newCipher([]byte("lanternwall/v1 recent file\x00"), id.Federation[:], id.Key.Seed())
 }
 
-// SealRecent encrypts such a page. The posts are public, but they show when the client ran.
-func (id *Identity) SealRecent(image []byte) []byte {
-	return id.recentCipher().Seal(nil, nil, image, nil)
+// SealRecent encrypts a page of recent posts. The posts are public, but they show when the client ran.
+func (id *Identity) SealRecent(snapshot []byte) []byte {
+	return id.recentCipher().Seal(nil, nil, snapshot, nil)
 }
 
 // OpenRecent undoes [Identity.SealRecent].

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// This file encodes what has changed since the last image, which is small enough
+// This file encodes what has changed since the last snapshot. The changes are small enough
 // to write every few seconds (docs/protocol.md, "Saving between rounds").
 
 const (
@@ -18,28 +18,28 @@ const (
 	ChangesSize = NewSlots*slotSize + Slots*(8+8)
 )
 
-// Withdraw keeps each post that was cancelled before cutOff out of every later
-// turn, and returns the IDs of those posts among zeros. cutOff is that of the
-// client's next turn, which must still take a post that was cancelled after it.
+// Withdraw keeps each post that was cancelled before cutOff out of every later round. It returns
+// the IDs of those posts, with zeros for the other slots. cutOff is the cut-off of the client's
+// next round, which must still take a post that was cancelled after cutOff.
 func (o *Outbox) Withdraw(cutOff, now time.Time) (ids [Slots]uint64) {
 	for i := range o.slots {
 		p := &o.slots[i]
-		mask := -uint64(p.withdrawn(milliseconds(cutOff), milliseconds(now)))
-		p.cancelled ^= (p.cancelled ^ 1) & mask // before every cut-off
+		mask := -uint64(p.cancelledBefore(milliseconds(cutOff), milliseconds(now)))
+		p.cancelledAt ^= (p.cancelledAt ^ 1) & mask // before every cut-off
 		ids[i] = p.ID & mask
 	}
 	return ids
 }
 
-// Changes encodes what [Outbox.Apply] needs to bring the last image up to date.
-// added is how many posts have come since that image, which must be later than the
-// last Sweep. Only the oldest NewSlots of them fit, and ids has theirs among zeros.
+// Changes encodes what [Outbox.Apply] needs to bring the last snapshot up to date. added is how
+// many posts have come since that snapshot, which must be later than the last Sweep. Only the
+// oldest NewSlots of those posts fit. ids has their IDs, padded with zeros.
 //
-// The changes never say that a post was sent. Only an image does.
+// The changes never say that a post was sent. Only a snapshot does.
 func (o *Outbox) Changes(added int) (changes []byte, ids [NewSlots]uint64) {
 	first := -added
 	for i := range o.slots {
-		first += atMost(1, o.slots[i].ID)
+		first += lessOrEqual(1, o.slots[i].ID)
 	}
 	b := cryptobyte.NewFixedBuilder(make([]byte, 0, ChangesSize))
 	for n := range ids {
@@ -52,13 +52,13 @@ func (o *Outbox) Changes(added int) (changes []byte, ids [NewSlots]uint64) {
 	}
 	for i := range o.slots {
 		b.AddUint64(o.slots[i].ID)
-		b.AddUint64(o.slots[i].cancelled)
+		b.AddUint64(o.slots[i].cancelledAt)
 	}
 	return b.BytesOrPanic(), ids
 }
 
-// Apply brings an outbox that was parsed from an image up to date, with changes
-// made since that very image. A post that they no longer list was published.
+// Apply brings an outbox that was parsed from a snapshot up to date, with changes made since that
+// very snapshot. A post that the changes no longer list was published.
 func (o *Outbox) Apply(changes []byte) error {
 	if len(changes) != ChangesSize {
 		return errMalformed
@@ -74,9 +74,9 @@ func (o *Outbox) Apply(changes []byte) error {
 	var slots [Slots]Post
 	queue := slots[:0]
 	for id, cancelled := uint64(0), uint64(0); s.ReadUint64(&id) && s.ReadUint64(&cancelled) && id != 0; {
-		// A new post that did not fit is unknown, and was never called saved.
+		// A new post that did not fit is unknown, and was never reported as saved.
 		if i := slices.IndexFunc(known, func(p Post) bool { return p.ID == id }); i >= 0 {
-			known[i].cancelled = cancelled
+			known[i].cancelledAt = cancelled
 			queue = append(queue, known[i])
 		}
 	}

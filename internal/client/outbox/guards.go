@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// This file has the ways in which a post is held back or called back
+// This file has the ways in which a post is held back or cancelled
 // (docs/protocol.md, "Holding and cancelling a post"). They change only which
 // post Take returns, so none of them can show on the wire.
 
@@ -15,7 +15,7 @@ import (
 // because a number of one's own would mark every post that waited for it.
 type Level uint8
 
-// The levels. The zero one is the default.
+// The levels. The zero Level is the default.
 const (
 	Hundred Level = iota
 	Thousand
@@ -23,14 +23,14 @@ const (
 	AnyCrowd
 )
 
-var least = []uint16{Hundred: 100, Thousand: 1000, TenThousand: 10000, AnyCrowd: 0}
+var minCrowds = []uint16{Hundred: 100, Thousand: 1000, TenThousand: 10000, AnyCrowd: 0}
 
 // Least returns the number of members that a level asks for.
-func (l Level) Least() int { return int(least[l]) }
+func (l Level) Least() int { return int(minCrowds[l]) }
 
 // LevelOf returns the level that asks for that many members.
 func LevelOf(members int) (Level, error) {
-	for l, n := range least {
+	for l, n := range minCrowds {
 		if int(n) == members {
 			return Level(l), nil
 		}
@@ -48,31 +48,31 @@ type Guards struct {
 
 // Guards returns what the post waits for.
 func (p *Post) Guards() Guards {
-	level, _ := LevelOf(int(p.least)) // Add and Parse take no other number
-	return Guards{level, p.waits == 0}
+	level, _ := LevelOf(int(p.minCrowd)) // Add and Parse take no other number
+	return Guards{level, p.hasNewcomerWait == 0}
 }
 
 // A newcomer waits for this many rounds, at least and at most.
 const MinWait, MaxWait = 10, 120
 
 // Start draws the newcomer's wait from 64 random bits. It is called once, when
-// the client starts. The wait is counted in round numbers from the first turn
-// after that, so no lost connection can stretch it or begin it again.
+// the client starts. The wait is counted in round numbers from the first call of Take after that,
+// so no lost connection can stretch the wait or restart it.
 func (o *Outbox) Start(random uint64) {
-	o.wait, o.first = MinWait+random%(MaxWait-MinWait+1), 0
+	o.newcomerWait, o.firstRound = MinWait+random%(MaxWait-MinWait+1), 0
 }
 
 // Wait returns how many more rounds the newcomer's wait lasts.
 func (o *Outbox) Wait() int {
-	if o.first == 0 {
-		return int(o.wait)
+	if o.firstRound == 0 {
+		return int(o.newcomerWait)
 	}
-	return int(max(o.first+o.wait, o.unused) - o.unused)
+	return int(max(o.firstRound+o.newcomerWait, o.unused) - o.unused)
 }
 
-// A forecast is the crowd to expect in a round: that of the record that carried
-// its terms. Everyone who takes part has that record. Whether they have a newer
-// one is for their entry to decide, which could so sort its suspects into two rounds.
+// A forecast is the crowd to expect in a round. It is the crowd in the record that carried the
+// round's terms, because everyone who takes part has that record. A client's entry decides whether
+// the client has a newer record, and could use that to sort its suspects into two rounds.
 type forecast struct{ round, crowd uint64 }
 
 func (o *Outbox) forecast(round uint64) uint64 {
@@ -84,7 +84,8 @@ func (o *Outbox) forecast(round uint64) uint64 {
 
 // held returns 1 if a guard keeps p out of a round.
 func (o *Outbox) held(p *Post, round uint64) int {
-	return atMost(o.forecast(round)+1, uint64(p.least)) | int(p.waits)&atMost(round+1, o.first+o.wait)
+	return lessOrEqual(o.forecast(round)+1, uint64(p.minCrowd)) |
+		int(p.hasNewcomerWait)&lessOrEqual(round+1, o.firstRound+o.newcomerWait)
 }
 
 // Errors of [Outbox.Cancel].
@@ -94,16 +95,16 @@ var (
 )
 
 // Cancel keeps a post out of every round whose cut-off is after now. A round
-// whose cut-off has passed takes it all the same, even if the client's turn is
-// still to come. Otherwise the moment of an upload would show whose post it was.
+// whose cut-off has passed takes the post all the same, even if the client has yet to build its
+// submission. Otherwise the time of an upload would show whose post it was.
 func (o *Outbox) Cancel(id uint64, now time.Time) error {
 	for i := range o.length() {
 		if p := &o.slots[i]; p.ID == id {
 			if p.sent == 1 {
-				p.cancelled = 1 // before every cut-off, however late its round is settled
+				p.cancelledAt = 1 // before every cut-off, however late its round is settled
 				return ErrTooLate
 			}
-			p.cancelled = cmp.Or(p.cancelled, max(milliseconds(now), 1))
+			p.cancelledAt = cmp.Or(p.cancelledAt, max(milliseconds(now), 1))
 			return nil
 		}
 	}
@@ -114,27 +115,27 @@ func (o *Outbox) Cancel(id uint64, now time.Time) error {
 func (p *Post) Sent() bool { return p.sent == 1 }
 
 // Cancelling reports whether [Outbox.Cancel] has been called for the post.
-func (p *Post) Cancelling() bool { return p.cancelled != 0 }
+func (p *Post) Cancelling() bool { return p.cancelledAt != 0 }
 
-// withdrawn returns 1 if p was cancelled before the cut-off. A time still to come
+// cancelledBefore returns 1 if p was cancelled before the cut-off. A time still to come
 // counts too, for then the clock has been set back.
-func (p *Post) withdrawn(cutOff, now uint64) int {
-	return atMost(1, p.cancelled) &^ (atMost(cutOff, p.cancelled) & atMost(p.cancelled, now))
+func (p *Post) cancelledBefore(cutOff, now uint64) int {
+	return lessOrEqual(1, p.cancelledAt) &^ (lessOrEqual(cutOff, p.cancelledAt) & lessOrEqual(p.cancelledAt, now))
 }
 
-// Sweep overwrites the cancelled posts that are in no round, and returns their IDs
-// among zeros. They are gone for good once the next image is on disk.
+// Sweep overwrites the cancelled posts that are in no round, and returns their IDs, with zeros for
+// the other slots. The posts are gone for good once the next snapshot is on disk.
 func (o *Outbox) Sweep() (ids [Slots]uint64) {
 	var none Post
 	var gaps [Slots]int // how far each post must move up
-	gone := 0
+	removed := 0
 	for i := range o.slots {
 		p := &o.slots[i]
-		this := atMost(1, p.cancelled) &^ int(p.sent)
-		ids[i] = p.ID & -uint64(this)
-		p.setIf(this, &none)
-		gaps[i] = gone & -atMost(1, p.ID)
-		gone += this
+		selected := lessOrEqual(1, p.cancelledAt) &^ int(p.sent)
+		ids[i] = p.ID & -uint64(selected)
+		p.setIf(selected, &none)
+		gaps[i] = removed & -lessOrEqual(1, p.ID)
+		removed += selected
 	}
 	// Each post moves by one bit of its gap at a time, the lowest first. Two posts
 	// never meet, because their gaps differ by less than their places do.

@@ -24,7 +24,7 @@ func TestEachLevelIsExact(t *testing.T) {
 			box.Add(1, "x", Guards{Crowd: level}, written)
 			restarted, _ := Parse(box.Snapshot())
 			settle(restarted, 3, crowd)
-			if sent := restarted.Take(turn(5, 0)).ID != 0; sent != (crowd >= least) {
+			if sent := restarted.Take(anyRound(5, 0)).ID != 0; sent != (crowd >= least) {
 				t.Errorf("waiting for %d in a crowd of %d: sent %v", least, crowd, sent)
 			}
 		}
@@ -40,17 +40,19 @@ func TestTrapOnlyTheRecordWithTheTermsForecastsTheCrowd(t *testing.T) {
 		for _, hasNewer := range []bool{true, false} {
 			var box Outbox
 			box.Add(1, "x", Guards{}, written)
-			if settle(&box, 3, c.withTerms); hasNewer {
+			settle(&box, 3, c.withTerms)
+			if hasNewer {
 				settle(&box, 4, c.newer)
 			}
-			if sent := box.Take(turn(5, 0)).ID != 0; sent != (c.withTerms >= 100) {
+			if sent := box.Take(anyRound(5, 0)).ID != 0; sent != (c.withTerms >= 100) {
 				t.Errorf("%+v, with the newer record %v: sent %v", c, hasNewer, sent)
 			}
 		}
 	}
 	var box Outbox
 	box.Add(1, "x", Guards{}, written)
-	if settle(&box, 1, 500); box.Take(turn(5, 0)).ID != 0 {
+	settle(&box, 1, 500)
+	if box.Take(anyRound(5, 0)).ID != 0 {
 		t.Error("an older record was believed")
 	}
 }
@@ -68,7 +70,7 @@ func TestTrapTheNewcomersWaitIsCountedFromTheStart(t *testing.T) {
 				if cutOff && round > first && round < want-1 {
 					continue
 				}
-				if sent := box.Take(turn(round, 0)).ID != 0; sent != (round == want) || box.Wait() != max(int(want-round)-1, 0) {
+				if sent := box.Take(anyRound(round, 0)).ID != 0; sent != (round == want) || box.Wait() != max(int(want-round)-1, 0) {
 					t.Fatalf("a wait until %d: in round %d sent %v, with %d rounds left", want, round, sent, box.Wait())
 				}
 			}
@@ -82,20 +84,20 @@ func TestAHeldPostHoldsUpNoOther(t *testing.T) {
 	box.Add(1, "crowd", Guards{NoWait: true}, written)
 	box.Add(2, "newcomer", Guards{Crowd: AnyCrowd}, written)
 	box.Add(3, "free", unguarded, written)
-	if id := box.Take(turn(5, 0)).ID; id != 3 {
+	if id := box.Take(anyRound(5, 0)).ID; id != 3 {
 		t.Errorf("post %d went", id)
 	}
 }
 
-// A client's turn comes at a moment of its own, which its entry sees and can delay.
-func TestTrapCancellingEndsAtTheCutOffAndNotAtTheTurn(t *testing.T) {
+// A client uploads at a time of its own, which its entry sees and can delay.
+func TestTrapCancellingEndsAtTheCutOffAndNotAtTheUpload(t *testing.T) {
 	for after, sent := range map[time.Duration]bool{-time.Millisecond: false, 0: true, 5 * time.Second: true, time.Hour: false} {
 		var box Outbox
 		box.Add(1, "x", unguarded, written)
-		box.Cancel(1, later.Add(after))       // an hour after the turn means that the clock has been set back
+		box.Cancel(1, later.Add(after))       // an hour after Take means that the clock has been set back
 		box.Cancel(1, later.Add(time.Second)) // a second try changes nothing
 		restarted, _ := Parse(box.Snapshot())
-		late := turn(5, 0)
+		late := anyRound(5, 0)
 		late.Now = later.Add(9 * time.Second)
 		if taken, swept := restarted.Take(late), restarted.Sweep(); (taken.ID == 1) != sent || (swept[0] == 1) == sent {
 			t.Errorf("cancelled %v after the cut-off: took %d and swept %d", after, taken.ID, swept[0])
@@ -106,13 +108,13 @@ func TestTrapCancellingEndsAtTheCutOffAndNotAtTheTurn(t *testing.T) {
 func TestAPostCancelledTooLateIsNotSentAgain(t *testing.T) {
 	var box Outbox
 	box.Add(1, "x", unguarded, written)
-	box.Take(turn(5, 0))
+	box.Take(anyRound(5, 0))
 	if late, none := box.Cancel(1, later), box.Cancel(2, later); late != ErrTooLate || none != ErrNoSuchPost || box.Sweep()[0] != 0 {
 		t.Errorf("%v; %v; or it was swept from its round", late, none)
 	}
 	settle(&box, 5, 0)
 	// Record 5 was so late that the cut-off of round 7 had already passed.
-	if box.Take(turn(7, 0)).ID != 0 || box.Sweep()[0] != 1 {
+	if box.Take(anyRound(7, 0)).ID != 0 || box.Sweep()[0] != 1 {
 		t.Error("it went again")
 	}
 }
@@ -126,7 +128,8 @@ func TestSweepingLeavesNoTrace(t *testing.T) {
 		settle(&box, 3, 500)
 		for i := range rapid.SampledFrom([]int{1, 7, Slots - 1, Slots}).Draw(t, "posts") {
 			id, g := uint64(i+1), Guards{Level(i % 4), i%3 == 0}
-			if box.Add(id, fmt.Sprint("post ", i), g, written); rapid.Bool().Draw(t, "cancelled") {
+			box.Add(id, fmt.Sprint("post ", i), g, written)
+			if rapid.Bool().Draw(t, "cancelled") {
 				box.Cancel(id, written)
 				want = append(want, id)
 			} else {

@@ -2,7 +2,7 @@
 // be sent (docs/protocol.md, "The outbox"). It has no clock, so no timeout can
 // make it send a post twice: only a round's record moves a post on.
 //
-// What the client does every round (Take, Sweep, Image and Settle) or every few
+// What the client does every round (Take, Sweep, Snapshot and Settle) or every few
 // seconds (Withdraw and Changes) has no branch or address that depends on the queue.
 // A server can time a client's next message after handing it a record.
 package outbox
@@ -30,49 +30,49 @@ var ErrFull = errors.New("64 posts are already waiting: try again when one has b
 type Post struct {
 	ID uint64 // random and not zero: a counter would show that the outbox has been used
 	record.Padded
-	sent    uint8  // 1 if it may be in round, with this nonce
-	round   uint64 // if not sent, the first round that it may go in
-	written uint64 // in Unix milliseconds, by this machine's clock
+	sent      uint8  // 1 if the post may be in round, with this nonce
+	round     uint64 // if not sent, the first round that it may go in
+	writtenAt uint64 // in Unix milliseconds, by this machine's clock
 
-	cancelled uint64 // likewise, or zero
-	least     uint16 // the smallest crowd that it may go in
-	waits     uint8  // 1 if it waits out the newcomer's wait
+	cancelledAt     uint64 // in the same unit, or zero if not cancelled
+	minCrowd        uint16 // the smallest crowd that it may go in
+	hasNewcomerWait uint8  // 1 or 0
 }
 
-// setIf makes p a copy of q if when is 1, and leaves it if when is 0.
+// setIf makes p a copy of q if when is 1, and leaves p alone if when is 0. It takes constant time.
 func (p *Post) setIf(when int, q *Post) {
 	mask := -uint64(when)
 	p.ID ^= (p.ID ^ q.ID) & mask
 	p.round ^= (p.round ^ q.round) & mask
-	p.written ^= (p.written ^ q.written) & mask
+	p.writtenAt ^= (p.writtenAt ^ q.writtenAt) & mask
 	p.sent ^= (p.sent ^ q.sent) & uint8(mask)
 	p.Nonce ^= (p.Nonce ^ q.Nonce) & mask
 	p.Length ^= (p.Length ^ q.Length) & uint8(mask)
-	p.cancelled ^= (p.cancelled ^ q.cancelled) & mask
-	p.least ^= (p.least ^ q.least) & uint16(mask)
-	p.waits ^= (p.waits ^ q.waits) & uint8(mask)
+	p.cancelledAt ^= (p.cancelledAt ^ q.cancelledAt) & mask
+	p.minCrowd ^= (p.minCrowd ^ q.minCrowd) & uint16(mask)
+	p.hasNewcomerWait ^= (p.hasNewcomerWait ^ q.hasNewcomerWait) & uint8(mask)
 	for i := 0; i < record.MaxText; i += 8 {
 		a, b := binary.LittleEndian.Uint64(p.Text[i:]), binary.LittleEndian.Uint64(q.Text[i:])
 		binary.LittleEndian.PutUint64(p.Text[i:], a^(a^b)&mask)
 	}
 }
 
-// atMost returns 1 if a ≤ b, and 0 if not.
-func atMost(a, b uint64) int {
+// lessOrEqual returns 1 if a ≤ b, and 0 if not.
+func lessOrEqual(a, b uint64) int {
 	_, borrow := bits.Sub64(b, a, 0)
 	return 1 - int(borrow)
 }
 
-func equal(a, b uint64) int { return atMost(a^b, 0) }
+func equal(a, b uint64) int { return lessOrEqual(a^b, 0) }
 
 // The zero Outbox is empty, and has used no round.
 type Outbox struct {
 	unused uint64      // no header has been made for this round or a later one
 	slots  [Slots]Post // oldest first, and unused ones last
 
-	// These are in no image.
-	wait, first uint64      // the newcomer's wait, and the round of the first turn, or zero
-	forecasts   [2]forecast // at their round modulo 2
+	// These are in no snapshot.
+	newcomerWait, firstRound uint64      // in rounds; the round of the first Take, or zero
+	forecasts                [2]forecast // at their round modulo 2
 }
 
 // Unused returns the first round for which a header may still be made.
@@ -80,7 +80,7 @@ func (o *Outbox) Unused() uint64 { return o.unused }
 
 // Resume returns the first round to fetch after a restart. A header for round N
 // needs the terms in record N-2, and records are settled in order, so only the
-// last two rounds used can be unsettled. Whether they held a post must not
+// last two rounds used can be unsettled. Whether those rounds held a post must not
 // matter: the entry sees what is fetched.
 func (o *Outbox) Resume() uint64 { return max(o.unused, 2) - 2 }
 
@@ -106,9 +106,10 @@ func (o *Outbox) Add(id uint64, text string, g Guards, now time.Time) error {
 	if n == Slots {
 		return ErrFull
 	}
-	o.slots[n] = Post{ID: id, Padded: record.Pad(record.Post{Text: text}), written: milliseconds(now), least: least[g.Crowd]}
+	padded := record.Pad(record.Post{Text: text})
+	o.slots[n] = Post{ID: id, Padded: padded, writtenAt: milliseconds(now), minCrowd: minCrowds[g.Crowd]}
 	if !g.NoWait {
-		o.slots[n].waits = 1
+		o.slots[n].hasNewcomerWait = 1
 	}
 	return nil
 }
@@ -120,44 +121,44 @@ type NextRound struct {
 	Round       uint64 // not before [Outbox.Unused]
 	Chance      uint32 // from that round's own terms
 	CutOff, Now time.Time
-	Draw        uint16 // fresh and random,
-	Nonce       uint64 // and so is this
+	Random      uint16 // fresh and random; the post goes if Random < Chance
+	Nonce       uint64 // fresh and random
 }
 
 // Take uses up a round, and returns the post to send in it, or the zero Post. The
 // outbox must be on disk again before the header leaves.
 //
-// Only a post written before the cut-off may go, however late the turn comes.
-// Otherwise whoever saw or delayed a client's upload would know which posts it
-// could have held.
+// Only a post written before the cut-off may go, however late Take is called.
+// Otherwise whoever saw or delayed a client's upload would know which posts the upload could have held.
 func (o *Outbox) Take(t NextRound) (taken Post) {
 	if t.Round < o.unused {
 		panic("outbox: a second header for one round")
 	}
-	o.unused, o.first = t.Round+1, cmp.Or(o.first, t.Round)
+	o.unused, o.firstRound = t.Round+1, cmp.Or(o.firstRound, t.Round)
 	cutOff, now := milliseconds(t.CutOff), milliseconds(t.Now)
-	looking := atMost(uint64(t.Draw)+1, uint64(t.Chance))
+	searching := lessOrEqual(uint64(t.Random)+1, uint64(t.Chance))
 	for i := range o.slots {
 		p := &o.slots[i]
-		this := looking & atMost(1, p.ID) & atMost(p.round, t.Round) &^ int(p.sent) &^ atMost(cutOff, p.written)
-		this &^= o.held(p, t.Round) | p.withdrawn(cutOff, now)
-		looking &^= this
-		// If the clock has been set back, a post must not wait for it to catch up.
-		p.written ^= (p.written ^ now) & -uint64(atMost(now, p.written))
+		selected := searching & lessOrEqual(1, p.ID) & lessOrEqual(p.round, t.Round) &^ int(p.sent) &^
+			lessOrEqual(cutOff, p.writtenAt)
+		selected &^= o.held(p, t.Round) | p.cancelledBefore(cutOff, now)
+		searching &^= selected
+		// If the clock has been set back, a post must not wait for the clock to catch up.
+		p.writtenAt ^= (p.writtenAt ^ now) & -uint64(lessOrEqual(now, p.writtenAt))
 		marked := *p
 		marked.sent, marked.round, marked.Nonce = 1, t.Round, t.Nonce
-		p.setIf(this, &marked)
-		taken.setIf(this, &marked)
+		p.setIf(selected, &marked)
+		taken.setIf(selected, &marked)
 	}
 	return taken
 }
 
-// Evidence is what proves the fate of a post that was sent in a round.
+// Evidence shows what became of a post that was sent in a round.
 type Evidence struct {
 	Federation [32]byte
 	Included   bool           // a receipt and the record show that the submission was published,
 	Digests    record.Digests // or else these are all the round's digests
-	InTime     bool           // it came in time for a retry in the very next round
+	InTime     bool           // the record came in time for a retry in the very next round
 }
 
 // Settle applies a verified record. It returns the ID of the post that was sent
@@ -170,34 +171,34 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 		p := &o.slots[i]
 		sent.setIf(int(p.sent)&equal(p.round, r.Number), p)
 	}
-	listed := among(sent.Hash(e.Federation, r.Number), e.Digests)
+	listed := hasDigest(sent.Hash(e.Federation, r.Number), e.Digests)
 	if e.Included {
 		listed = 1
 	}
 	sent.sent, sent.round, sent.Nonce = 0, r.Number+1, 0
 	if !e.InTime || r.Outcome != record.Published || r.Unrecovered > 0 {
 		// A post that comes back in the next round shows that its sender had this record
-		// in time, which its entry must not decide. And the servers may have counted it,
-		// and can watch for its return. Everyone in the round after has the record.
+		// in time, which its entry must not decide. And the servers may have counted the post, and
+		// can watch for its return. Everyone in the round after has the record.
 		sent.round++
 	}
-	closingUp := 0
+	shifting := 0
 	for i := range o.slots {
 		p, next := &o.slots[i], new(Post)
 		if i+1 < Slots {
 			next = &o.slots[i+1]
 		}
-		this := int(p.sent) & equal(p.round, r.Number)
-		closingUp |= this & listed
-		p.setIf(this, &sent)
-		p.setIf(closingUp, next)
+		selected := int(p.sent) & equal(p.round, r.Number)
+		shifting |= selected & listed
+		p.setIf(selected, &sent)
+		p.setIf(shifting, next)
 	}
 	return sent.ID, listed == 1
 }
 
-// among returns 1 if the digest of that hash is one of digests, and 0 if not. It
-// reads them all.
-func among(hash [32]byte, digests record.Digests) (listed int) {
+// hasDigest returns 1 if the digest of hash is among digests, and 0 if not. It always reads every
+// digest.
+func hasDigest(hash [32]byte, digests record.Digests) (listed int) {
 	own := binary.BigEndian.Uint64(hash[:])
 	for digest := range slices.Chunk(digests, record.DigestSize) {
 		listed |= equal(binary.BigEndian.Uint64(digest), own)
@@ -208,7 +209,7 @@ func among(hash [32]byte, digests record.Digests) (listed int) {
 const (
 	slotSize = 8 + 1 + 8 + 8 + 8 + 2 + 1 + 8 + 1 + record.MaxText
 
-	// SnapshotSize is the length of every image.
+	// SnapshotSize is the length of every snapshot.
 	SnapshotSize = 8 + Slots*slotSize
 )
 
@@ -218,10 +219,10 @@ func (p *Post) encode(b *cryptobyte.Builder) {
 	b.AddUint64(p.ID)
 	b.AddUint8(p.sent)
 	b.AddUint64(p.round)
-	b.AddUint64(p.written)
-	b.AddUint64(p.cancelled)
-	b.AddUint16(p.least)
-	b.AddUint8(p.waits)
+	b.AddUint64(p.writtenAt)
+	b.AddUint64(p.cancelledAt)
+	b.AddUint16(p.minCrowd)
+	b.AddUint8(p.hasNewcomerWait)
 	b.AddUint64(p.Nonce)
 	b.AddUint8(p.Length)
 	b.AddBytes(p.Text[:])
@@ -229,15 +230,16 @@ func (p *Post) encode(b *cryptobyte.Builder) {
 
 // decode reads a slot, and reports whether the slot is unused or holds a valid post.
 func (p *Post) decode(s *cryptobyte.String) bool {
-	if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.written) ||
-		!s.ReadUint64(&p.cancelled) || !s.ReadUint16(&p.least) || !s.ReadUint8(&p.waits) ||
+	if !s.ReadUint64(&p.ID) || !s.ReadUint8(&p.sent) || !s.ReadUint64(&p.round) || !s.ReadUint64(&p.writtenAt) ||
+		!s.ReadUint64(&p.cancelledAt) || !s.ReadUint16(&p.minCrowd) || !s.ReadUint8(&p.hasNewcomerWait) ||
 		!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
 		return false
 	}
 	if p.ID == 0 {
 		return true
 	}
-	if !slices.Contains(least, p.least) || p.waits > 1 || p.sent > 1 || record.CheckText(p.Post().Text) != nil {
+	if !slices.Contains(minCrowds, p.minCrowd) || p.hasNewcomerWait > 1 || p.sent > 1 ||
+		record.CheckText(p.Post().Text) != nil {
 		return false
 	}
 	p.Padded = record.Pad(p.Post()) // so that stray padding does not encode back
@@ -254,9 +256,9 @@ func (o *Outbox) Snapshot() []byte {
 	return b.BytesOrPanic()
 }
 
-// Parse decodes an image.
-func Parse(image []byte) (*Outbox, error) {
-	o, s := new(Outbox), cryptobyte.String(image)
+// Parse decodes a snapshot.
+func Parse(snapshot []byte) (*Outbox, error) {
+	o, s := new(Outbox), cryptobyte.String(snapshot)
 	if !s.ReadUint64(&o.unused) {
 		return nil, errMalformed
 	}
@@ -274,7 +276,7 @@ func Parse(image []byte) (*Outbox, error) {
 		}
 		o.slots[i] = p
 	}
-	if !slices.Equal(o.Snapshot(), image) {
+	if !slices.Equal(o.Snapshot(), snapshot) {
 		return nil, errMalformed
 	}
 	return o, nil

@@ -18,8 +18,8 @@ var (
 	written, later = time.Unix(1e9, 0), time.Unix(2e9, 0)
 )
 
-// turn is a round in which any waiting post may go.
-func turn(round, nonce uint64) NextRound {
+// anyRound is a round in which any waiting post may go.
+func anyRound(round, nonce uint64) NextRound {
 	return NextRound{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonce: nonce}
 }
 
@@ -29,11 +29,11 @@ func byDigests(r *record.Record) Evidence {
 }
 
 // Whatever becomes of each round, and wherever the client crashes, every post
-// that reached an image is published exactly once.
+// that reached a snapshot is published exactly once.
 func TestExactlyOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		box, want := new(Outbox), uint64(0)
-		image := box.Snapshot()
+		snapshot := box.Snapshot()
 		records := []record.Record{{Number: 0}, {Number: 1}}
 		published, queued := map[string]int{}, map[string]bool{}
 
@@ -43,8 +43,8 @@ func TestExactlyOnce(t *testing.T) {
 			for ; want+2 <= r.Number || prompt && want < r.Number; want++ {
 				box.Settle(&records[want], byDigests(&records[want]))
 			}
-			p := box.Take(NextRound{Round: r.Number, Chance: chance, CutOff: later, Now: later, Draw: 1 << 15, Nonce: r.Number})
-			image = box.Snapshot()
+			p := box.Take(NextRound{Round: r.Number, Chance: chance, CutOff: later, Now: later, Random: 1 << 15, Nonce: r.Number})
+			snapshot = box.Snapshot()
 			for _, p := range box.Posts() {
 				queued[p.Post().Text] = true
 			}
@@ -65,8 +65,8 @@ func TestExactlyOnce(t *testing.T) {
 			"absent": func(*rapid.T) { records = append(records, record.Record{Number: uint64(len(records))}) },
 			"crash": func(t *rapid.T) {
 				var err error
-				if box, err = Parse(image); err != nil || len(image) != SnapshotSize {
-					t.Fatal(err, len(image))
+				if box, err = Parse(snapshot); err != nil || len(snapshot) != SnapshotSize {
+					t.Fatal(err, len(snapshot))
 				}
 				want = box.Resume()
 			},
@@ -90,7 +90,7 @@ func TestChanceIsExact(t *testing.T) {
 			for draw := range record.Certain {
 				var box Outbox
 				box.Add(1, "x", unguarded, written)
-				if box.Take(NextRound{Round: 2, Chance: chance, CutOff: later, Now: later, Draw: uint16(draw)}).ID != 0 {
+				if box.Take(NextRound{Round: 2, Chance: chance, CutOff: later, Now: later, Random: uint16(draw)}).ID != 0 {
 					sent++
 				}
 			}
@@ -106,10 +106,10 @@ func FuzzParse(f *testing.F) {
 	f.Add(box.Snapshot())
 	box.Add(1, "first", unguarded, written)
 	box.Add(2, "второй", unguarded, written)
-	box.Take(turn(9, 5))
+	box.Take(anyRound(9, 5))
 	f.Add(box.Snapshot())
-	f.Fuzz(func(t *testing.T, image []byte) {
-		if box, err := Parse(image); err == nil && !bytes.Equal(box.Snapshot(), image) {
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		if box, err := Parse(snapshot); err == nil && !bytes.Equal(box.Snapshot(), snapshot) {
 			t.Error("the image does not encode back to itself")
 		}
 	})
@@ -128,14 +128,14 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 		for _, prompt := range []bool{true, false} {
 			var box Outbox
 			box.Add(1, "watched for", unguarded, written)
-			box.Take(turn(5, 0))
+			box.Take(anyRound(5, 0))
 			lost := &record.Record{Number: 5, Verdict: verdict}
 			if prompt {
 				box.Settle(lost, byDigests(lost))
 			}
-			next := box.Take(turn(6, 0))
+			next := box.Take(anyRound(6, 0))
 			box.Settle(lost, byDigests(lost)) // it carries the terms of round 7
-			if after := box.Take(turn(7, 0)); next.ID != 0 || after.ID == 0 {
+			if after := box.Take(anyRound(7, 0)); next.ID != 0 || after.ID == 0 {
 				t.Errorf("%v, record in time %v: sent in round 6 %v, in round 7 %v", verdict.Outcome, prompt, next.ID != 0, after.ID != 0)
 			}
 		}
@@ -146,9 +146,9 @@ func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 func TestAPostFromTheFutureWaitsOneRound(t *testing.T) {
 	var box Outbox
 	box.Add(1, "early", unguarded, later.AddDate(1, 0, 0))
-	next := turn(6, 0)
+	next := anyRound(6, 0)
 	next.CutOff = later.Add(time.Minute)
-	if first, second := box.Take(turn(5, 0)), box.Take(next); first.ID != 0 || second.ID == 0 {
+	if first, second := box.Take(anyRound(5, 0)), box.Take(next); first.ID != 0 || second.ID == 0 {
 		t.Errorf("sent in the first round %v, in the second %v", first.ID != 0, second.ID != 0)
 	}
 }

@@ -28,12 +28,12 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 	queues := map[string][Slots]Post{
 		"empty":          {},
 		"published":      {queued(1, long), queued(2, "b")},
-		"too late":       {{ID: 1, Padded: queued(1, "b").Padded, written: 1 << 60}},
-		"small crowd":    {{ID: 1, Padded: queued(1, "b").Padded, least: 10000}},
-		"large crowd":    {{ID: 1, Padded: queued(1, "b").Padded, least: 100}},
-		"newcomer":       {{ID: 1, Padded: queued(1, "b").Padded, waits: 1}},
-		"cancelled":      {{ID: 1, Padded: queued(1, "b").Padded, cancelled: 1}, queued(2, "c"), {ID: 3, Padded: queued(3, "d").Padded, cancelled: 1}, queued(4, "e")},
-		"cancelled late": {{ID: 1, Padded: queued(1, "b").Padded, cancelled: uint64(later.UnixMilli())}},
+		"too late":       {{ID: 1, Padded: queued(1, "b").Padded, writtenAt: 1 << 60}},
+		"small crowd":    {{ID: 1, Padded: queued(1, "b").Padded, minCrowd: 10000}},
+		"large crowd":    {{ID: 1, Padded: queued(1, "b").Padded, minCrowd: 100}},
+		"newcomer":       {{ID: 1, Padded: queued(1, "b").Padded, hasNewcomerWait: 1}},
+		"cancelled":      {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: 1}, queued(2, "c"), {ID: 3, Padded: queued(3, "d").Padded, cancelledAt: 1}, queued(4, "e")},
+		"cancelled late": {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: uint64(later.UnixMilli())}},
 		"lost":           {queued(1, "b")},
 	}
 	if name := os.Getenv("LANTERNWALL_QUEUE"); name != "" {
@@ -42,7 +42,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		settle(&box, 3, 500)
 		box.Withdraw(later, later)
 		box.Changes(map[string]int{"published": 2, "cancelled": 3, "lost": 1}[name])
-		p := box.Take(turn(5, 9))
+		p := box.Take(anyRound(5, 9))
 		for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
 			fed := &federation.Federation{Tables: tables}
 			encoder.For(fed, 5, record.Terms{Capacity: federation.MinWidth}).Fill(submission.NewDraft(fed.ID(), 5, 1), &p.Padded)
@@ -52,7 +52,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		posts := []record.Post{{Text: "a", Nonce: 9}, {Text: long, Nonce: 9}}
 		r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: posts}
 		box.Settle(r, byDigests(r))
-		box.Take(turn(6, 9))
+		box.Take(anyRound(6, 9))
 		box.Sweep()
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
 		return
@@ -86,7 +86,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 func TestPublishedTextIsOverwritten(t *testing.T) {
 	var box Outbox
 	box.Add(1, "mine", unguarded, written)
-	p := box.Take(turn(5, 9))
+	p := box.Take(anyRound(5, 9))
 	r := &record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Published}, Posts: []record.Post{p.Post()}}
 	box.Settle(r, byDigests(r))
 	if box.slots != [Slots]Post{} {
@@ -99,7 +99,7 @@ func BenchmarkRound(b *testing.B) {
 	var box Outbox
 	evidence := byDigests(r)
 	for ; b.Loop(); r.Number++ {
-		box.Take(turn(r.Number, 0))
+		box.Take(anyRound(r.Number, 0))
 		box.Sweep()
 		box.Settle(r, evidence)
 	}

@@ -29,11 +29,11 @@ type Round struct {
 }
 
 // A page is its serial number, and then each post's round, time, length and text.
-const serialSize, postHead = 8, 8 + 8 + 1
+const serialSize, postHeaderSize = 8, 8 + 8 + 1
 
-// No post begins with either of these bytes. The first stands for a withheld post. The
-// second begins a text that was found later, and that takes the place of one in its round.
-const withheld, found = "\xff", "\xfe"
+// No post begins with either of these bytes. withheldMarker stands for a withheld post. foundMarker
+// begins a text that was found later, which takes the place of a withheld post in its round.
+const withheldMarker, foundMarker = "\xff", "\xfe"
 
 type page struct {
 	serial uint64 // its place in the ring is this modulo Pages
@@ -46,7 +46,7 @@ func (p *page) add(number uint64, closed int64, text string) {
 		p.rounds = append(p.rounds, Round{Number: number, Closed: time.Unix(closed, 0)})
 	}
 	last := &p.rounds[len(p.rounds)-1]
-	last.Texts, p.size = append(last.Texts, text), p.size+postHead+len(text)
+	last.Texts, p.size = append(last.Texts, text), p.size+postHeaderSize+len(text)
 }
 
 // The zero Ring is empty.
@@ -56,48 +56,51 @@ type Ring struct {
 	next   uint64 // the round after the newest with a post
 }
 
-// Add takes in a round, unless it has that or a later one. It returns the pages that have changed.
+// Add stores a round, unless the ring has that round or a later one. Add returns the pages that
+// have changed.
 func (g *Ring) Add(r *record.Record) (changed []int) {
 	if r.Number < g.next {
 		return nil
 	}
 	for _, post := range r.Posts {
-		changed, g.next = g.add(r, cmp.Or(post.Text, withheld), changed), r.Number+1
+		changed, g.next = g.add(r, cmp.Or(post.Text, withheldMarker), changed), r.Number+1
 	}
 	return changed
 }
 
-// Fill takes in the texts that a kept round lacked. It returns the pages that have changed.
+// Fill stores the texts that a kept round lacked. It returns the pages that have changed.
 func (g *Ring) Fill(r *record.Record) (changed []int) {
 	kept := g.Since(r.Number)
 	if len(kept) == 0 || kept[0].Number != r.Number || len(kept[0].Texts) != len(r.Posts) {
-		return nil // it has been overwritten
+		return nil // the round has been overwritten
 	}
 	have := map[string]int{}
 	for _, text := range kept[0].Texts {
 		have[text]++
 	}
 	for _, post := range r.Posts {
-		if have[post.Text]--; have[post.Text] < 0 && post.Withheld == nil {
-			changed = g.add(r, found+post.Text, changed)
+		have[post.Text]--
+		if have[post.Text] < 0 && post.Withheld == nil {
+			changed = g.add(r, foundMarker+post.Text, changed)
 		}
 	}
 	return changed
 }
 
 func (g *Ring) add(r *record.Record, text string, changed []int) []int {
-	if serialSize+g.pages[g.serial%Pages].size+postHead+len(text) > PageSize {
+	if serialSize+g.pages[g.serial%Pages].size+postHeaderSize+len(text) > PageSize {
 		g.serial++
 		g.pages[g.serial%Pages] = page{serial: g.serial}
 	}
 	i := int(g.serial % Pages)
-	if g.pages[i].add(r.Number, r.Closed.Unix(), text); !slices.Contains(changed, i) {
+	g.pages[i].add(r.Number, r.Closed.Unix(), text)
+	if !slices.Contains(changed, i) {
 		changed = append(changed, i)
 	}
 	return changed
 }
 
-// Since returns the rounds from that one on, oldest first.
+// Since returns the kept rounds, oldest first, starting at round from.
 func (g *Ring) Since(from uint64) (rounds []Round) {
 	gaps := map[uint64][][2]int{} // by round: where in rounds its withheld posts are
 	for age := range uint64(Pages) {
@@ -106,7 +109,7 @@ func (g *Ring) Since(from uint64) (rounds []Round) {
 				continue
 			}
 			for _, text := range r.Texts {
-				if text, late := strings.CutPrefix(text, found); late {
+				if text, late := strings.CutPrefix(text, foundMarker); late {
 					if at := gaps[r.Number]; len(at) > 0 {
 						rounds[at[0][0]].Texts[at[0][1]], gaps[r.Number] = text, at[1:]
 					}
@@ -116,7 +119,7 @@ func (g *Ring) Since(from uint64) (rounds []Round) {
 					rounds = append(rounds, Round{Number: r.Number, Closed: r.Closed})
 				}
 				last := len(rounds) - 1
-				if text == withheld {
+				if text == withheldMarker {
 					text, gaps[r.Number] = "", append(gaps[r.Number], [2]int{last, len(rounds[last].Texts)})
 				}
 				rounds[last].Texts = append(rounds[last].Texts, text)
@@ -126,8 +129,8 @@ func (g *Ring) Since(from uint64) (rounds []Round) {
 	return rounds
 }
 
-// Image encodes a page, in PageSize bytes.
-func (g *Ring) Image(i int) []byte {
+// Snapshot encodes a page, in PageSize bytes.
+func (g *Ring) Snapshot(i int) []byte {
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, PageSize), g.pages[i].serial)
 	for _, r := range g.pages[i].rounds {
 		for _, text := range r.Texts {
@@ -140,11 +143,11 @@ func (g *Ring) Image(i int) []byte {
 }
 
 // Load puts a page back, as far as it can be read.
-func (g *Ring) Load(i int, image []byte) {
+func (g *Ring) Load(i int, snapshot []byte) {
 	var p page
 	var number, closed uint64
 	var text cryptobyte.String
-	s := cryptobyte.String(image[:min(len(image), PageSize)])
+	s := cryptobyte.String(snapshot[:min(len(snapshot), PageSize)])
 	if !s.ReadUint64(&p.serial) || p.serial%Pages != uint64(i) {
 		return
 	}

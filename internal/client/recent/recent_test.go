@@ -30,14 +30,15 @@ func TestTheNewestPostsOutliveRestarts(t *testing.T) {
 			all = append(all, p.Text)
 		}
 		for _, i := range ring.Add(r) {
-			if disk[i] = ring.Image(i); len(disk[i]) != PageSize {
+			disk[i] = ring.Snapshot(i)
+			if len(disk[i]) != PageSize {
 				t.Fatalf("a page of %d bytes", len(disk[i]))
 			}
 		}
 		before := ring.Since(0)
 		ring = new(Ring)
-		for i, image := range disk {
-			ring.Load(i, image)
+		for i, snapshot := range disk {
+			ring.Load(i, snapshot)
 		}
 		if ring.Add(r) != nil || !reflect.DeepEqual(ring.Since(0), before) {
 			t.Fatalf("round %d: the restart changed something, or the round was taken twice", number)
@@ -58,11 +59,12 @@ func TestTheNewestPostsOutliveRestarts(t *testing.T) {
 func FuzzLoad(f *testing.F) {
 	var ring Ring
 	ring.Add(round(7, 2))
-	f.Add(ring.Image(0)[:400])
-	f.Fuzz(func(t *testing.T, image []byte) {
+	f.Add(ring.Snapshot(0)[:400])
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		var ring, again Ring
-		ring.Load(0, image)
-		if again.Load(0, ring.Image(0)); !bytes.Equal(again.Image(0), ring.Image(0)) {
+		ring.Load(0, snapshot)
+		again.Load(0, ring.Snapshot(0))
+		if !bytes.Equal(again.Snapshot(0), ring.Snapshot(0)) {
 			t.Error("the page does not encode back to itself")
 		}
 	})

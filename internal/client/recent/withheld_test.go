@@ -17,7 +17,7 @@ func TestALateTextTakesItsNoticesPlace(t *testing.T) {
 		g.Fill(&record.Record{Number: 0, Posts: []record.Post{b, b, b}})
 	}
 	var again Ring
-	again.Load(0, g.Image(0))
+	again.Load(0, g.Snapshot(0))
 	if got := again.Since(0); len(got) != 2 || !slices.Equal(got[0].Texts, []string{"a", "a", ""}) || !slices.Equal(got[1].Texts, []string{"b"}) {
 		t.Error(got)
 	}

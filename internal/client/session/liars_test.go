@@ -23,8 +23,9 @@ type urgentSession struct {
 
 func (h *urgentSession) Dial(*Link, int) Socket { h.dials++; return nopSocket{} }
 
-// startUrgent returns a client whose next record has just become urgent. The liars are at those places in its order, and
-// have called themselves stalled. The client asks others from the place after asked.
+// startUrgent returns a client whose next record has just become urgent. The liars are at those
+// places in its order, and have called themselves stalled. The client asks others from the place
+// after asked.
 func startUrgent(first, second, asked int) *urgentSession {
 	h := &urgentSession{testSession: start()}
 	h.servers.network, *h.timing, h.backups.cursor = h, timingFor(period, federation.Factored), asked
@@ -69,7 +70,7 @@ func (h *urgentSession) honestFollowed() *peer {
 
 // A client that has missed a round follows three servers until the next cut-off, so that no liar decides in
 // which round its post goes again. Here liars come and go, and take the entry's place whenever they can.
-func TestTrapLiarsCannotEndAHurry(t *testing.T) {
+func TestTrapLiarsCannotEndAnUrgentFetch(t *testing.T) {
 	for _, places := range [][2]int{{0, 1}, {0, 2}, {0, 6}, {1, 2}} {
 		for asked := range federation.Size {
 			h, random := startUrgent(places[0], places[1], asked), rand.New(rand.NewPCG(uint64(asked), 0))
@@ -91,7 +92,7 @@ func TestTrapLiarsCannotEndAHurry(t *testing.T) {
 }
 
 // A connection can break with no fault of its server's, as when a liar brings news that the server has moved.
-func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
+func TestAnUrgentFetchReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 	h := startUrgent(0, 6, 5)
 	h.stalled[h.liars[0]] = false // so that the client has a fit entry, and looks for no other
 	h.sendStatus(h.liars[0])
@@ -104,7 +105,8 @@ func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 		h.step(Event{Link: p.link, Err: io.EOF})
 	}
 	dials := h.dials
-	if h.tick(); h.dials != dials || h.honestFollowed() != nil {
+	h.tick()
+	if h.dials != dials || h.honestFollowed() != nil {
 		t.Error("having lost every honest server, the client asks one again")
 	}
 }
@@ -112,7 +114,8 @@ func TestAHurryReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 // Zero once stood for "has named no other number", so the six silent servers agreed with the liar.
 func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 	a := startExpired()
-	if a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 0}); a.membership.number != 1 || a.entry.isUsable(a.servers.peers[0].link) {
+	a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 0})
+	if a.membership.number != 1 || a.entry.isUsable(a.servers.peers[0].link) {
 		t.Errorf("the client's number is %d, and the liar is fit: %v", a.membership.number, a.entry.isUsable(a.servers.peers[0].link))
 	}
 }
@@ -125,11 +128,13 @@ func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 	s.servers.entry.exchange, s.servers.entry.offeredAt = offerSent, s.clock.now
 	s.publish(3 * period)
 	entry, m := s.servers.entry, update.NewSource(s.fed, s.log.Rounds[s.schedule.next], false).Message(nil, wire.NoDetail)
-	if s.fromFirst(m); !s.follower.needsDigests {
+	s.fromFirst(m)
+	if !s.follower.needsDigests {
 		t.Fatal("the brief settled the round")
 	}
 	m.Brief = nil // which would cost the server its link, if the client looked
-	if s.fromFirst(m); !entry.isOpen() {
+	s.fromFirst(m)
+	if !entry.isOpen() {
 		t.Error("the client checked a second brief")
 	}
 }

@@ -55,7 +55,8 @@ func (a *expiredSession) statusFrom(place int, m wire.Status) {
 func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 	a := startExpired()
 	a.statusFrom(1, wire.Status{Standing: wire.Expired})
-	if a.step(Event{}); len(a.rejoins) != 2 || a.rejoins[0].Ticket[0] != 7 || !a.rejoins[0].Verify(a.fed) || a.servers.peers[1].link == nil {
+	a.step(Event{})
+	if len(a.rejoins) != 2 || a.rejoins[0].Ticket[0] != 7 || !a.rejoins[0].Verify(a.fed) || a.servers.peers[1].link == nil {
 		t.Fatalf("it sent %d rejoin requests, or hung up on one", len(a.rejoins))
 	}
 	a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 9})
@@ -64,11 +65,13 @@ func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 	a.statusFrom(2, wire.Status{Standing: wire.Enrolled, Client: 9, Stalled: true})
 	a.statusFrom(3, wire.Status{Standing: wire.Suspended, Client: 9})
 	a.statusFrom(4, wire.Status{Standing: wire.Enrolled, Client: 8})
-	if a.advance(period - time.Second); a.membership.number != 1 || len(a.built) > 0 {
+	a.advance(period - time.Second)
+	if a.membership.number != 1 || len(a.built) > 0 {
 		t.Fatalf("its number is %d, and it built with %v", a.membership.number, a.built)
 	}
 	a.statusFrom(5, wire.Status{Standing: wire.Enrolled, Client: 9})
-	if a.step(Event{}); !slices.Equal(a.built, []uint32{9}) {
+	a.step(Event{})
+	if !slices.Equal(a.built, []uint32{9}) {
 		t.Errorf("it built with %v", a.built)
 	}
 }
@@ -82,16 +85,18 @@ func TestTrapTwoLiarsCannotTakeAClientsNumber(t *testing.T) {
 			t.Fatalf("%+v: the client waits for the liars", lie)
 		}
 		a.statusFrom(2, wire.Status{Standing: wire.Enrolled, Client: 1})
-		if a.advance(period); !slices.Equal(a.built, []uint32{1}) || a.lastStatus.Entry != a.servers.peers[2].server || a.lastStatus.Problem == ErrRemoved {
+		a.advance(period)
+		if !slices.Equal(a.built, []uint32{1}) || a.lastStatus.Entry != a.servers.peers[2].server || a.lastStatus.Problem == ErrRemoved {
 			t.Errorf("%+v: it built with %v, and shows %+v", lie, a.built, a.lastStatus)
 		}
 	}
 }
 
-func TestNoReturnComesBetweenAnOfferAndItsBody(t *testing.T) {
+func TestNoRejoinComesBetweenAnOfferAndItsBody(t *testing.T) {
 	a := startExpired()
 	a.servers.entry.exchange, a.servers.entry.offeredAt = offerSent, a.clock.now
-	if a.statusFrom(0, wire.Status{Standing: wire.Expired}); len(a.rejoins) != 1 {
+	a.statusFrom(0, wire.Status{Standing: wire.Expired})
+	if len(a.rejoins) != 1 {
 		t.Errorf("%d rejoin requests", len(a.rejoins))
 	}
 }

@@ -47,7 +47,8 @@ func TestReceiptNeedsFiveSignatures(t *testing.T) {
 	for _, signers := range [][]int{{1, 2, 3, 4}, {1, 2, 3, 4, 5}} {
 		s, r, signed := offered()
 		r.firstServer = s.servers.peers[0]
-		if s.fromFirst(signed(signers...)); r.hasReceipt != (len(signers) >= federation.Quorum) {
+		s.fromFirst(signed(signers...))
+		if r.hasReceipt != (len(signers) >= federation.Quorum) {
 			t.Errorf("signed by %v: saved is %v", signers, r.hasReceipt)
 		}
 	}
@@ -55,20 +56,24 @@ func TestReceiptNeedsFiveSignatures(t *testing.T) {
 
 func TestNothingIsTakenOutOfTurn(t *testing.T) {
 	s, r, signed := offered()
-	if s.fromFirst(signed(1, 2, 3, 4, 5)); r.hasReceipt {
+	s.fromFirst(signed(1, 2, 3, 4, 5))
+	if r.hasReceipt {
 		t.Error("a receipt was taken before any offer")
 	}
-	if s.fromFirst(&wire.OfferReply{Round: r.round.number, Reply: wire.Admitted}); slices.Contains(r.saysAdmitted[:], true) {
+	s.fromFirst(&wire.OfferReply{Round: r.round.number, Reply: wire.Admitted})
+	if slices.Contains(r.saysAdmitted[:], true) {
 		t.Error("an answer was taken before any offer")
 	}
 	r.firstServer = s.servers.peers[0]
 	later := signed(1, 2, 3, 4, 5)
 	later.Round += 2
-	if s.fromFirst(later); r.hasReceipt {
+	s.fromFirst(later)
+	if r.hasReceipt {
 		t.Error("a receipt was taken under the number of another round")
 	}
 	s.servers.connect(s.servers.peers[1])
-	if s.step(Event{Link: s.servers.peers[1].link, Message: signed(1, 2, 3, 4, 5)}); r.hasReceipt {
+	s.step(Event{Link: s.servers.peers[1].link, Message: signed(1, 2, 3, 4, 5)})
+	if r.hasReceipt {
 		t.Error("a server was heard before it had sent a Status")
 	}
 }
@@ -83,7 +88,8 @@ func TestAServerThatSendsNonsenseIsLeft(t *testing.T) {
 		s, r, _ := offered()
 		link := s.servers.entry
 		r.firstServer = link.peer
-		if s.fromFirst(m); link.isOpen() {
+		s.fromFirst(m)
+		if link.isOpen() {
 			t.Errorf("%s: the link is still open", name)
 		}
 	}
@@ -101,14 +107,17 @@ func TestABriefAloneIsNotAwaitedWhenDigestsAre(t *testing.T) {
 func TestNoPartIsTakenInARoundBetweenErasOrOfAnOldOne(t *testing.T) {
 	s := start()
 	terms := s.schedule.round(s.schedule.next).terms
-	if s.schedule.learnTerms(9, record.Terms{}); s.schedule.round(9) != nil {
+	s.schedule.learnTerms(9, record.Terms{})
+	if s.schedule.round(9) != nil {
 		t.Error("a round was started without terms")
 	}
 	s.schedule.fed = s.log.Federation.Replaced(1, 13).Federation
-	if s.schedule.learnTerms(11, terms); s.schedule.round(11) != nil {
+	s.schedule.learnTerms(11, terms)
+	if s.schedule.round(11) != nil {
 		t.Error("a round of the old era was started")
 	}
-	if s.schedule.learnTerms(13, terms); s.schedule.round(13) == nil {
+	s.schedule.learnTerms(13, terms)
+	if s.schedule.round(13) == nil {
 		t.Error("a round of the new era was not")
 	}
 }

@@ -93,12 +93,14 @@ func TestWakingIsNotAStall(t *testing.T) {
 		if s.lastStatus.Entry == 0 || s.lastStatus.Stalled {
 			t.Errorf("%s: on waking, %+v", name, s.lastStatus)
 		}
-		if s.advance(period); !s.lastStatus.Stalled {
+		s.advance(period)
+		if !s.lastStatus.Stalled {
 			t.Errorf("%s: a period later, with no record, %+v", name, s.lastStatus)
 		}
 	}
 	s := start()
-	if s.advance(3 * period); !s.lastStatus.Stalled {
+	s.advance(3 * period)
+	if !s.lastStatus.Stalled {
 		t.Error("a client that never slept did not report a record two periods overdue")
 	}
 }
@@ -113,10 +115,12 @@ func TestOnlyAwaitedPostsAreInflated(t *testing.T) {
 	}
 	old := update.NewSource(s.fed, s.log.Rounds[0], true).Message(nil, wire.Posts)
 	old.Details, next.Details = []byte{0xff}, []byte{0xff}
-	if s.fromFirst(old); !entry.isOpen() {
+	s.fromFirst(old)
+	if !entry.isOpen() {
 		t.Error("the posts of an old record were inflated")
 	}
-	if s.fromFirst(next); entry.isOpen() || !entry.peer.inBackoff(s.clock.now) {
+	s.fromFirst(next)
+	if entry.isOpen() || !entry.peer.inBackoff(s.clock.now) {
 		t.Error("bad posts cost their sender nothing")
 	}
 }
@@ -130,10 +134,12 @@ func TestAnUpdateChainedToAnUnknownRoundIsNoFault(t *testing.T) {
 	}
 	s.fromFirst(&wire.Status{Standing: wire.Enrolled, Next: 8})
 	source := update.NewSource(s.fed, s.log.Rounds[6], false)
-	if s.fromFirst(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts)); !entry.isOpen() || s.schedule.next != 2 {
+	s.fromFirst(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts))
+	if !entry.isOpen() || s.schedule.next != 2 {
 		t.Fatalf("connected: %v, and wants round %d", entry.isOpen(), s.schedule.next)
 	}
-	if s.fromFirst(source.Message(nil, wire.Posts)); s.schedule.next != 7 {
+	s.fromFirst(source.Message(nil, wire.Posts))
+	if s.schedule.next != 7 {
 		t.Errorf("after the answer to its Follow, the client wants round %d", s.schedule.next)
 	}
 }
@@ -157,11 +163,13 @@ func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 			s.step(Event{Link: liar.link, Message: m})
 		}
 		read(len(m.Brief) + len(m.Details) + Chunk)
-		if s.fromFirst(m); s.servers.peers[0] != entry || s.schedule.next != r.Number+1 {
+		s.fromFirst(m)
+		if s.servers.peers[0] != entry || s.schedule.next != r.Number+1 {
 			t.Fatalf("at record %d the client wants %d, and prefers server %d to %d", r.Number, s.schedule.next, s.servers.peers[0].server, entry.server)
 		}
 	}
-	if read(2 << 20); s.servers.peers[len(s.servers.peers)-1] != entry {
+	read(2 << 20)
+	if s.servers.peers[len(s.servers.peers)-1] != entry {
 		t.Error("bytes that brought nothing were not counted")
 	}
 }
@@ -169,7 +177,7 @@ func TestOneCopyOfEachRecordIsNoWaste(t *testing.T) {
 // Two liars can have each record before any honest server, by keeping their own
 // cosignatures back. If one of them could stay a backup by claiming to have more,
 // it would outrun one honest entry after another, until it was the entry itself.
-func TestAHelperCannotStayToOutrunHonestEntries(t *testing.T) {
+func TestABackupCannotStayToOutrunHonestEntries(t *testing.T) {
 	s := start()
 	first, liar := s.servers.peers[0], s.servers.peers[2]
 	greetAll := func() {
@@ -223,7 +231,8 @@ func TestTheCrowdComesToANewEraOneByOne(t *testing.T) {
 		if wait := wake.Sub(s.time.Monotonic); s.servers.peers[0].link != nil || wait < period/10 || wait > period/4 {
 			t.Fatalf("it dialled at once, or waits %v", wait)
 		}
-		if s.Step(Time{wake, wake}, Event{}); s.servers.peers[0].link == nil {
+		s.Step(Time{wake, wake}, Event{})
+		if s.servers.peers[0].link == nil {
 			t.Fatal("it did not dial after its wait")
 		}
 		starts[wake] = true

@@ -39,7 +39,9 @@ type reporter struct {
 
 func (r *reporter) status() Status {
 	r.enrolled = r.enrolled || r.entry.hasUsable()
-	s := Status{Enrolled: r.enrolled, Number: r.membership.number, Crowd: r.follower.crowd(), ClockError: r.clock.offset}
+	s := Status{
+		Enrolled: r.enrolled, Number: r.membership.number, Crowd: r.follower.crowd(), ClockError: r.clock.offset,
+	}
 	s.Stalled, s.Problem = r.diagnose()
 	if entry := r.servers.entry; entry != nil {
 		s.Entry = entry.peer.server
@@ -72,7 +74,8 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 	problem = r.uploader.buildErr
 	if !r.entry.hasUsable() {
 		stalled = count[errStalled] > 0 && count[errStalled]+count[ErrUnreachable] >= MinAgreeing
-		for _, err := range []error{ErrNoRoom, ErrInvalid, ErrCancelled, ErrUsed, ErrSuspended, ErrExcluded, ErrRemoved} {
+		refusals := []error{ErrNoRoom, ErrInvalid, ErrCancelled, ErrUsed, ErrSuspended, ErrExcluded, ErrRemoved}
+		for _, err := range refusals {
 			if count[err] >= MinAgreeing {
 				problem = err
 			}

@@ -55,7 +55,8 @@ func TestANoticeDelaysNothingAndTheTextIsFound(t *testing.T) {
 	if s.schedule.next != 3 || s.schedule.round(4) == nil {
 		t.Fatal("the round was not settled at once")
 	}
-	if s.fromFirst(whole); len(*filled) > 0 {
+	s.fromFirst(whole)
+	if len(*filled) > 0 {
 		t.Fatal("a copy that nobody asked for was verified")
 	}
 	s.sendAllStatuses()
@@ -63,7 +64,8 @@ func TestANoticeDelaysNothingAndTheTextIsFound(t *testing.T) {
 	s.sendAllStatuses()
 	forged := *whole
 	forged.Detail, forged.Details = wire.Posts, (&record.Record{Posts: []record.Post{{Text: "forged"}}}).PostBytes()
-	if s.step(Event{Link: n.asked[1], Message: &forged}); n.asked[1].isOpen() {
+	s.step(Event{Link: n.asked[1], Message: &forged})
+	if n.asked[1].isOpen() {
 		t.Error("a forgery cost nothing")
 	}
 	s.advance(s.shortTimeout)
@@ -96,7 +98,8 @@ func TestNoRequestForTextsComesBetweenAnOfferAndItsBody(t *testing.T) {
 	n, _, _, _ := s.withheld()
 	l := s.servers.peers[1].link
 	l.exchange = offerSent
-	if s.texts.sendRequests(l); len(n.asked) > 0 {
+	s.texts.sendRequests(l)
+	if len(n.asked) > 0 {
 		t.Error("it asked")
 	}
 }
@@ -110,7 +113,8 @@ func TestALateAnswerAboutTextsIsNoFault(t *testing.T) {
 	if err := s.texts.onUpdate(l, chained); err != nil {
 		t.Errorf("a copy that it was following anyway: %v", err)
 	}
-	if s.texts.searches = nil; s.texts.onUpdate(l, whole) != nil || len(*filled) > 0 {
+	s.texts.searches = nil
+	if s.texts.onUpdate(l, whole) != nil || len(*filled) > 0 {
 		t.Error("an answer after the search was over")
 	}
 }

@@ -1,6 +1,5 @@
-// Package trace lets drills and tests reach into a running client, without
-// those seams being part of its public API. Like net/http/httptrace, it works
-// through the context given to Client.Run.
+// Package trace lets drills and tests reach into a running client, without these hooks being part
+// of its public API. Like net/http/httptrace, it works through the context given to Client.Run.
 package trace
 
 import (
@@ -18,7 +17,7 @@ type Hooks struct {
 	Conn func(server int, key ed25519.PrivateKey, c wire.Conn) wire.Conn
 	// Wall replaces the machine's idea of the date and time.
 	Wall func() time.Time
-	// Seed fixes the client's moments, back-off and order of servers, so that two
+	// Seed fixes the client's upload times, back-off and order of servers, so that two
 	// runs can be compared. Keys, nonces and cells never come from it.
 	Seed *[32]byte
 }

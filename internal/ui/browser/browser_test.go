@@ -30,8 +30,8 @@ const folder = `(async () => {
 
 func TestInBrowsers(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3*time.Second)
-	for name, test := range map[string]func(*testing.T, *rig){
+	r := newTestFederation(t, 3*time.Second)
+	for name, test := range map[string]func(*testing.T, *testFederation){
 		"from the link to the bulletin": fromLinkToBulletin,
 		"a newsroom's page has guards":  guards,
 		"two tabs":                      twoTabs,
@@ -46,7 +46,7 @@ func TestInBrowsers(t *testing.T) {
 	}
 }
 
-func fromLinkToBulletin(t *testing.T, r *rig) {
+func fromLinkToBulletin(t *testing.T, r *testFederation) {
 	p, link := newPhone(t), r.link()
 	p.slow.Lock()
 	arrive := sync.OnceFunc(p.slow.Unlock)
@@ -145,7 +145,7 @@ func fromLinkToBulletin(t *testing.T, r *rig) {
 	p.await(chromium.Connected)
 }
 
-func guards(t *testing.T, r *rig) {
+func guards(t *testing.T, r *testFederation) {
 	site := host(t, r.Federation, r.Federation.Newsrooms[0], browser.Options{})
 	p := newPhone(t)
 	p.open(r.Invite(r.serials.Add(1)).Link(site + "?light"))
@@ -159,7 +159,7 @@ func guards(t *testing.T, r *rig) {
 	}
 }
 
-func twoTabs(t *testing.T, r *rig) {
+func twoTabs(t *testing.T, r *testFederation) {
 	first, link := newPhone(t), r.link()
 	first.open(link)
 	first.await(chromium.Connected)
@@ -182,7 +182,7 @@ func twoTabs(t *testing.T, r *rig) {
 	first.sees("already open in another tab")
 }
 
-func passphrase(t *testing.T, r *rig) {
+func passphrase(t *testing.T, r *testFederation) {
 	p := newPhone(t)
 	p.open(r.link())
 	p.await(chromium.Connected)
@@ -213,7 +213,7 @@ func passphrase(t *testing.T, r *rig) {
 	browsertest.Screenshots(t, p.tab, "browser-page-ar")
 }
 
-func badLinks(t *testing.T, r *rig) {
+func badLinks(t *testing.T, r *testFederation) {
 	p, link := newPhone(t), r.link()
 	p.open(link[:len(link)-5])
 	p.sees("cut short")
@@ -235,7 +235,7 @@ func badLinks(t *testing.T, r *rig) {
 // The page's policy lets it reach the servers. A liar among them must not be able to
 // have it join another federation there. Here the same seven play the other one.
 // Nor may another newsroom's invitation join under this one's name.
-func foreignLink(t *testing.T, r *rig) {
+func foreignLink(t *testing.T, r *testFederation) {
 	own := *r.Federation
 	own.Name = "The newsroom's own"
 	gazette := federation.Newsroom{Name: "<b>The Gazette", Key: federation.NewNewsroomKey().Public().(ed25519.PublicKey)}
@@ -259,7 +259,7 @@ func foreignLink(t *testing.T, r *rig) {
 }
 
 // Another site can send a visitor to the page, or back to it, and have the network or a server watch.
-func nothingBeforeThePress(t *testing.T, r *rig) {
+func nothingBeforeThePress(t *testing.T, r *testFederation) {
 	member, stranger, link := newPhone(t), newPhone(t), r.link()
 	member.open(r.link())
 	member.await(chromium.Connected)
@@ -306,7 +306,7 @@ func nothingBeforeThePress(t *testing.T, r *rig) {
 	stranger.await(chromium.Connected) // nobody has used the link
 }
 
-func unfitBrowsers(t *testing.T, r *rig) {
+func unfitBrowsers(t *testing.T, r *testFederation) {
 	p, link := newPhone(t), r.link()
 	// As Tor Browser's "Safer" level does, and then as a private window of Firefox does.
 	for script, words := range map[string]string{"delete globalThis.WebAssembly": "WebAssembly turned off", "delete StorageManager.prototype.getDirectory": "private window"} {

@@ -34,7 +34,9 @@ func Build(ctx context.Context) (*Program, error) {
 	defer os.RemoveAll(temp)
 	out := filepath.Join(temp, wasmFile)
 	// Inlining would add 300 KB to the first load (journal/browser.md).
-	if _, err := runGo(ctx, source, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-gcflags=all=-l", "-o", out, program); err != nil {
+	_, err = runGo(ctx, source, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=",
+		"-gcflags=all=-l", "-o", out, program)
+	if err != nil {
 		return nil, err
 	}
 	root, err := runGo(ctx, source, "env", "GOROOT")
@@ -61,13 +63,14 @@ func FindSource(ctx context.Context) (string, error) {
 
 func runGo(ctx context.Context, dir string, args ...string) (string, error) {
 	cmd := exec.CommandContext(ctx, "go", args...)
-	var complaint bytes.Buffer
-	cmd.Dir, cmd.Stderr = dir, &complaint
+	var stderr bytes.Buffer
+	cmd.Dir, cmd.Stderr = dir, &stderr
 	// Nothing in the builder's environment may change the result.
-	cmd.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm", "CGO_ENABLED=0", "GOFLAGS=-mod=readonly", "GOEXPERIMENT=", "GOWASM=", "GOFIPS140=off", "GOWORK=off")
+	cmd.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm", "CGO_ENABLED=0", "GOFLAGS=-mod=readonly",
+		"GOEXPERIMENT=", "GOWASM=", "GOFIPS140=off", "GOWORK=off")
 	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &complaint)
+		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &stderr)
 	}
 	return strings.TrimSpace(string(out)), nil
 }

@@ -89,7 +89,7 @@ func (f *firefox) await(expression string) {
 	}
 }
 
-func inFirefox(t *testing.T, r *rig) {
+func inFirefox(t *testing.T, r *testFederation) {
 	f := startFirefox(t)
 	f.call("browsingContext.navigate", object{"context": f.tab, "url": r.link(), "wait": "complete"}, nil)
 	f.eval(`document.getElementById("begin").click()`)

@@ -47,7 +47,8 @@ func TestParsersUnderWebAssembly(t *testing.T) {
 	const ours = `{{if and .Module .Module.Main}}{{.Dir}}{{end}}`
 	var packages []string
 	for dir := range strings.Lines(goJS("list", "-deps", "-f", ours, "../../../cmd/lanternwall-browser")) {
-		if dir = strings.TrimSpace(dir); dir == "" {
+		dir = strings.TrimSpace(dir)
+		if dir == "" {
 			continue
 		}
 		if slices.ContainsFunc(must.Get(filepath.Glob(filepath.Join(dir, "*_test.go"))), func(file string) bool {
@@ -61,7 +62,8 @@ func TestParsersUnderWebAssembly(t *testing.T) {
 	const tests = "^Fuzz|^TestHostileInput"
 	flags := []string{"test", "-trimpath", "-gcflags=all=-l", "-vet=off", "-exec", node, "-run", tests}
 	out := goJS(append(flags, packages...)...)
-	if t.Log(out); !strings.Contains(out, "lanternwall/federation\t") {
+	t.Log(out)
+	if !strings.Contains(out, "lanternwall/federation\t") {
 		t.Error("the parser of the federation's file was not among them")
 	}
 }
@@ -69,7 +71,7 @@ func TestParsersUnderWebAssembly(t *testing.T) {
 // A liar sends its file to whoever fetches it, and to whoever asks about a later era because its key is wrong.
 func TestABrowserJoinsInSpiteOfALiar(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3*time.Second)
+	r := newTestFederation(t, 3*time.Second)
 	invitation := r.Invite(r.serials.Add(1))
 	liar := 1 + int(invitation.Serial%federation.Size) // the first whose URL it names
 	file := federationtest.HostileFiles(r.Federation)["nested lists"]
@@ -95,7 +97,8 @@ func TestABrowserJoinsInSpiteOfALiar(t *testing.T) {
 
 	p := newPhone(t)
 	p.open(invitation.Link(r.page))
-	if p.await(chromium.Connected); !fetched.Load() {
+	p.await(chromium.Connected)
+	if !fetched.Load() {
 		t.Error("the browser never asked the liar")
 	}
 }

@@ -28,7 +28,7 @@ var (
 // write seldom comes to the rescue.
 func TestThePageKeepsItsWordThroughInterruptions(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 30*time.Second)
+	r := newTestFederation(t, 30*time.Second)
 	var browsers sync.WaitGroup
 	for i, how := range []string{"reload", "closed tab", "killed browser"} {
 		browsers.Go(func() {
@@ -38,7 +38,7 @@ func TestThePageKeepsItsWordThroughInterruptions(t *testing.T) {
 	browsers.Wait()
 }
 
-func interrupt(t *testing.T, r *rig, how string, dice *rand.Rand) {
+func interrupt(t *testing.T, r *testFederation, how string, random *rand.Rand) {
 	p, again := interruptible(t, how, r.page)
 	p.open(r.link())
 	p.await(chromium.Connected)
@@ -53,7 +53,7 @@ func interrupt(t *testing.T, r *rig, how string, dice *rand.Rand) {
 		case n%16 == 0:
 			free = append(free, text)
 			p.postFor(text, "0")
-		case held == "" || dice.IntN(3) == 0:
+		case held == "" || random.IntN(3) == 0:
 			p.postFor(text, "100")
 		default:
 			text, promise = held, "cancelled"
@@ -62,7 +62,7 @@ func interrupt(t *testing.T, r *rig, how string, dice *rand.Rand) {
 		}
 
 		// Every other interruption comes at the worst moment: just as the page makes its promise.
-		moment, worst := time.Now().Add(time.Duration(dice.Int64N(int64(4*time.Second)))), n%2 == 0
+		moment, worst := time.Now().Add(time.Duration(random.Int64N(int64(4*time.Second)))), n%2 == 0
 		promised := false
 		for over := false; !over; time.Sleep(2 * time.Millisecond) {
 			step := p.posts()[text]
@@ -89,7 +89,8 @@ func interrupt(t *testing.T, r *rig, how string, dice *rand.Rand) {
 				t.Fatalf("interruption %d brought back %q, which was shown as cancelled: the page has %q", n, text, now)
 			}
 		}
-		if held = ""; now[text] != "" && !slices.Contains(free, text) {
+		held = ""
+		if now[text] != "" && !slices.Contains(free, text) {
 			held, waiting[text] = text, true
 		}
 	}

@@ -2,8 +2,8 @@
 // newsroom hosts (docs/browser.md). The client itself is cmd/lanternwall-browser,
 // and the page that it shows is package page.
 //
-// Whoever serves these files can change them, and so read a post. That is why the
-// seven servers do not.
+// Whoever serves these files can change them, and so read a post. That is why the seven servers do
+// not serve them.
 package browser
 
 import (
@@ -59,14 +59,15 @@ type Options struct {
 	Unguarded bool
 }
 
-// NewSite returns the site of one newsroom in one federation. Only its first page and its policy depend on which.
+// NewSite returns the site of one newsroom in one federation. Only its first page and its policy
+// depend on the newsroom and the federation.
 func NewSite(p *Program, fed *federation.Federation, newsroom federation.Newsroom, o Options) *Site {
-	inPage := policy(fed)
+	pagePolicy := policy(fed)
 	// The small files are never cached: that would show the network who has been here before.
 	s := &Site{
 		Files: map[string][]byte{wasmFile: p.Wasm, "wasm_exec.js": p.Glue},
 		Headers: map[string]string{
-			"Content-Security-Policy":      inPage + "; frame-ancestors 'none'", // which only a header can say
+			"Content-Security-Policy":      pagePolicy + "; frame-ancestors 'none'", // which only a header can say
 			"Cache-Control":                "no-store",
 			"Cross-Origin-Opener-Policy":   "same-origin",
 			"Cross-Origin-Resource-Policy": "same-origin",
@@ -74,12 +75,13 @@ func NewSite(p *Program, fed *federation.Federation, newsroom federation.Newsroo
 			"X-Content-Type-Options":       "nosniff",
 		},
 	}
-	blanks := strings.NewReplacer("{{policy}}", inPage, "{{size}}", strconv.Itoa(len(p.Wasm)), "{{erasing}}", submission.EraseGODEBUG,
+	placeholders := strings.NewReplacer("{{policy}}", pagePolicy, "{{size}}", strconv.Itoa(len(p.Wasm)),
+		"{{godebug}}", submission.EraseGODEBUG,
 		"{{federation}}", fmt.Sprintf("%x", fed.ID()), "{{unguarded}}", strconv.FormatBool(o.Unguarded),
 		"{{newsroom}}", fmt.Sprintf("%x", newsroom.Key), "{{name}}", html.EscapeString(newsroom.Name))
 	for _, files := range []fs.FS{page.Assets, must.Get(fs.Sub(assets, "assets"))} {
 		for _, name := range must.Get(fs.Glob(files, "*")) {
-			s.Files[name] = []byte(blanks.Replace(string(must.Get(fs.ReadFile(files, name)))))
+			s.Files[name] = []byte(placeholders.Replace(string(must.Get(fs.ReadFile(files, name)))))
 		}
 	}
 	s.Files[ManifestFile] = s.manifest()
@@ -95,12 +97,12 @@ func (s *Site) wasmHeaders() map[string]string {
 
 // policy lets the page load only its own files, and reach only two paths of the federation's servers.
 func policy(fed *federation.Federation) string {
-	reach := "'self'"
+	sources := "'self'"
 	for _, server := range fed.Servers {
-		reach += " " + server.URL + "/federation.toml ws" + strings.TrimPrefix(server.URL, "http") + tunnel.Path
+		sources += " " + server.URL + "/federation.toml ws" + strings.TrimPrefix(server.URL, "http") + tunnel.Path
 	}
-	return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; style-src 'self'; img-src 'self'; " +
-		"connect-src " + reach + "; base-uri 'none'; form-action 'none'"
+	return "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; " +
+		"style-src 'self'; img-src 'self'; connect-src " + sources + "; base-uri 'none'; form-action 'none'"
 }
 
 // manifest has the form of WEBCAT's schema 1, unsigned: signing is the newsroom's part.
@@ -184,7 +186,7 @@ location = /client.wasm.br {
 func compress(content []byte) []byte {
 	var b bytes.Buffer
 	w := brotli.NewWriterOptions(&b, brotli.WriterOptions{Quality: 10, LGWin: 24}) // 11 saves 2%, in half as long again
-	w.Write(content)                                                               // a buffer takes all
+	w.Write(content)                                                               // writing to a buffer cannot fail
 	w.Close()
 	return b.Bytes()
 }

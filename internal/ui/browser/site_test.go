@@ -93,7 +93,8 @@ func TestAFirstLoadFromTheGuidesNginx(t *testing.T) {
 			t.Errorf("%s has the policy %q", path, got)
 		}
 	}
-	if t.Logf("a first load is %d bytes", total); total > 2_000_000 || total < 1_000_000 {
+	t.Logf("a first load is %d bytes", total)
+	if total > 2_000_000 || total < 1_000_000 {
 		t.Error("that is too many, or too few to be all")
 	}
 }

@@ -18,7 +18,7 @@ var (
 	wirePeriod = flag.Duration("period", 5*time.Second, "between those rounds")
 )
 
-// An upload is what a browser sent after the moment that its client had chosen.
+// An upload is what a browser sent after the upload time that its client had chosen.
 type upload struct {
 	late time.Duration // was its first byte
 	size int
@@ -30,7 +30,7 @@ func TestOnTheWire(t *testing.T) {
 	if *wireRounds == 0 {
 		t.Skip("give -wire 100 to run this")
 	}
-	r := newRig(t, *wirePeriod)
+	r := newTestFederation(t, *wirePeriod)
 	var browsers sync.WaitGroup
 	var sizes sync.Map // the commonest of each condition
 	for _, c := range []struct {
@@ -49,7 +49,7 @@ func TestOnTheWire(t *testing.T) {
 	}
 }
 
-func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
+func measure(t *testing.T, r *testFederation, hidden, writes bool) (commonest int) {
 	p := newPhone(t)
 	p.open(r.link())
 	p.await(chromium.Connected + `.then((is) => is && document.querySelector("#crowd").textContent > 0)`)
@@ -67,7 +67,8 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 		return setTimeout(() => { lateness.push(performance.now() - due); tick(); }, 1234);
 	})()`)
 
-	// Each moment is asked for well before it comes, so that asking does not wake the client for it.
+	// Each upload time is asked for well before it comes, so that asking does not wake the client
+	// for it.
 	var moments []time.Time
 	saves := p.watchSaves()
 	for last := time.Now(); len(moments) < *wireRounds; time.Sleep(100 * time.Millisecond) {
@@ -78,7 +79,8 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 		moments, last = append(moments, moment), moment
 		if writes && !hidden {
 			for keys := 0; time.Until(moment) > -200*time.Millisecond; time.Sleep(50 * time.Millisecond) {
-				if keys++; keys < 150 {
+				keys++
+				if keys < 150 {
 					p.write("#text", "a")
 				}
 			}
@@ -94,14 +96,15 @@ func measure(t *testing.T, r *rig, hidden, writes bool) (commonest int) {
 	for _, moment := range moments {
 		u := p.uploadAfter(moment)
 		late = append(late, u.late.Round(100*time.Microsecond))
-		if sizes[u.size]++; sizes[u.size] > sizes[commonest] {
+		sizes[u.size]++
+		if sizes[u.size] > sizes[commonest] {
 			commonest = u.size
 		}
 	}
 	slices.Sort(late)
-	inPage := slices.Sorted(slices.Values(eval[[]float64](p, "lateness")))
+	pagePolicy := slices.Sorted(slices.Values(eval[[]float64](p, "lateness")))
 	t.Logf("first byte after the moment: least %v, median %v, 9 in 10 %v, most %v", late[0], late[len(late)/2], late[len(late)*9/10], late[len(late)-1])
-	t.Logf("a timer in the page: median %.0f ms late, most %.0f ms", inPage[len(inPage)/2], inPage[len(inPage)-1])
+	t.Logf("a timer in the page: median %.0f ms late, most %.0f ms", pagePolicy[len(pagePolicy)/2], pagePolicy[len(pagePolicy)-1])
 	for _, size := range slices.Sorted(maps.Keys(sizes)) {
 		t.Logf("%d bytes up in %d rounds", size, sizes[size])
 	}

@@ -45,7 +45,8 @@ func Open(t testing.TB) context.Context {
 		Missing(t, "Chromium")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("hide-scrollbars", true))
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("hide-scrollbars", true))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium will not run as root otherwise
 	}
@@ -78,8 +79,9 @@ func Eval[T any](t testing.TB, ctx context.Context, expression string) T {
 }
 
 // Screenshots shows the tab's page on a desk and on a phone, light and dark,
-// and fails if it ever scrolls sideways, or if axe-core finds a fault. If $LANTERNWALL_SCREENSHOTS names a
-// folder, the four pictures are saved there, for a person to look at.
+// and fails if the page ever scrolls sideways, or if axe-core finds a fault. If
+// $LANTERNWALL_SCREENSHOTS names a folder, the four pictures are saved there, for a person to look
+// at.
 func Screenshots(t testing.TB, ctx context.Context, name string) {
 	t.Helper()
 	for _, screen := range []struct {
@@ -89,7 +91,8 @@ func Screenshots(t testing.TB, ctx context.Context, name string) {
 		for _, scheme := range []string{"dark", "light"} {
 			Do(t, ctx, chromedp.EmulateViewport(screen.width, screen.height))
 			features := []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}
-			if _, err := chromedp.Call(ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: features}); err != nil {
+			media := emulation.SetEmulatedMediaParams{Features: features}
+			if _, err := chromedp.Call(ctx, emulation.SetEmulatedMedia, media); err != nil {
 				t.Fatal(err)
 			}
 			if width := Eval[int64](t, ctx, "document.documentElement.scrollWidth"); width > screen.width {
@@ -118,7 +121,8 @@ func audit(t testing.TB, ctx context.Context, name string) {
 	}
 	Eval[bool](t, ctx, `window.faults = null;
 		axe.run({ preload: false, rules: { "target-size": { enabled: true } } }).then(
-			(result) => faults = result.violations.flatMap((v) => v.nodes.map((n) => v.id + ": " + n.html + " " + n.failureSummary)),
+			(result) => faults = result.violations.flatMap((v) =>
+				v.nodes.map((n) => v.id + ": " + n.html + " " + n.failureSummary)),
 			(error) => faults = [String(error)]), true`)
 	for Eval[bool](t, ctx, "faults === null") { // the tab has a time limit
 		time.Sleep(20 * time.Millisecond)

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
 
-// No request gets past the door without the secret, the right host, and no other origin.
+// No request is served without the secret, the right host, and no other origin.
 func FuzzRequest(f *testing.F) {
 	const host, secret = "127.0.0.1:7400", "SECRET"
 	f.Add("/SECRET/rounds?from=3", host, "")

@@ -38,23 +38,26 @@ var assets = fstest.MapFS{
 	"icon.svg":  {Data: []byte(style.Icon)},
 }
 
-// The machine's own table of types is not to be relied on.
-var types = map[string]string{".html": "text/html", ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml"}
+// The machine's own table of MIME types is not to be relied on.
+var contentTypes = map[string]string{
+	".html": "text/html", ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml",
+}
 
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// handler serves the page to those who know its secret. That is in the path, not
+// handler serves the page to those who know its secret. The secret is in the path, not
 // in a cookie, because browsers give cookies to every port of a host.
 func handler(v *view.View, host, secret string) http.Handler {
 	private := http.NewServeMux()
 	for name, file := range assets {
-		private.HandleFunc("GET /"+strings.Replace(name, "page.html", "{$}", 1), func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Type", types[path.Ext(name)]+"; charset=utf-8")
+		pattern := "GET /" + strings.Replace(name, "page.html", "{$}", 1)
+		private.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", contentTypes[path.Ext(name)]+"; charset=utf-8")
 			w.Write(file.Data)
 		})
 	}
-	private.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { answer(v, w, r) })
+	private.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { serveAPI(v, w, r) })
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
@@ -80,14 +83,14 @@ func handler(v *view.View, host, secret string) http.Handler {
 	})
 }
 
-// proof shows that whoever listens on host knows the secret.
+// proof returns a MAC of the challenge, which shows that whoever listens on host knows the secret.
 func proof(secret, host, challenge string) string {
 	mac := hmac.New(sha256.New, []byte(secret))
 	io.WriteString(mac, "lanternwall/v1 page proof\x00"+host+"\x00"+challenge)
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-func answer(v *view.View, w http.ResponseWriter, r *http.Request) {
+func serveAPI(v *view.View, w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, 4<<10))
 	if err != nil {
 		http.Error(w, "the request was cut short: send it again", http.StatusBadRequest)

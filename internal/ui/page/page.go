@@ -33,14 +33,16 @@ import (
 const addressFile = "page.url"
 
 // Run runs the client in the folder dir, and its page, until ctx ends. It calls
-// ready with the page's address once that works. cfg.Folder and cfg.Autosave are ignored.
+// ready with the page's address once the page is being served. cfg.Folder and cfg.Autosave are ignored.
 func Run(ctx context.Context, dir, listen string, cfg client.Config, ready func(url string)) error {
 	return RunWatched(ctx, dir, listen, cfg, ready, func(string) {})
 }
 
 // RunWatched is Run, and calls news with a sentence whenever the client's
-// condition changes. Those say nothing about posts, and may be logged.
-func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, ready func(url string), news func(string)) error {
+// condition changes. The sentences say nothing about posts, and may be logged.
+func RunWatched(
+	ctx context.Context, dir, listen string, cfg client.Config, ready func(url string), news func(string),
+) error {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return client.ErrNotJoined
 	}
@@ -52,7 +54,8 @@ func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, read
 
 	v, onEvent := view.New(view.Options{News: news}), cfg.OnEvent
 	cfg.Folder, cfg.OnEvent = folder, func(e client.Event) {
-		if v.Apply(e); onEvent != nil {
+		v.Apply(e)
+		if onEvent != nil {
 			onEvent(e)
 		}
 	}
@@ -75,7 +78,9 @@ func RunWatched(ctx context.Context, dir, listen string, cfg client.Config, read
 	}
 	defer os.Remove(filepath.Join(dir, addressFile))
 
-	server := &http.Server{Handler: handler(v, host, secret), ReadHeaderTimeout: 10 * time.Second, ErrorLog: log.New(io.Discard, "", 0)}
+	server := &http.Server{
+		Handler: handler(v, host, secret), ReadHeaderTimeout: 10 * time.Second, ErrorLog: log.New(io.Discard, "", 0),
+	}
 	defer server.Close()
 	go server.Serve(listener)
 	ready(url)
@@ -88,7 +93,8 @@ func listenOnLoopback(address string) (net.Listener, error) {
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("the page cannot listen on %s, which is busy or not allowed: choose another port with --listen", address)
+		return nil, fmt.Errorf("the page cannot listen on %s, which is busy or not allowed: "+
+			"choose another port with --listen", address)
 	}
 	return listener, nil
 }

@@ -6,11 +6,12 @@ const $ = (selector, within = document) => within.querySelector(selector);
 const maxBytes = 160, levels = [100, 1000, 10000, 0], postsAtOnce = 100, keptPosts = 25000;
 
 let state = null, cutOff = 0, stopped = false, sending = false, error = "";
-let rounds = [], unseen = 0, postsShown = postsAtOnce;
+let rounds = [], nextRound = 0, postsShown = postsAtOnce;
 
-// A client in the tab answers by itself. The program is asked over loopback.
-async function ask(target, body) {
-  const reply = await (globalThis.lanternwall?.fetch ?? fetch)(target, body === undefined ? { method: "GET" } : { method: "POST", body });
+// In a browser's client, the worker answers. Otherwise the request goes to the program, over loopback.
+async function callAPI(target, body) {
+  const options = body === undefined ? { method: "GET" } : { method: "POST", body };
+  const reply = await (globalThis.lanternwall?.fetch ?? fetch)(target, options);
   const answer = await reply.json();
   if (!reply.ok) throw answer;
   return answer;
@@ -26,7 +27,7 @@ const number = (n, options) => n.toLocaleString(language.code, options);
 const say = (name, ...values) => language.words[name].replace(/\{(\d)\}/g, (_, i) => values[i]);
 
 // A screen reader speaks a status again whenever it is set.
-function set(element, text) {
+function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
@@ -36,10 +37,10 @@ function element(tag, className, textContent) {
 
 function translate() {
   Object.assign(document.documentElement, { lang: language.code, dir: language.dir });
-  for (const e of document.querySelectorAll("[data-say]")) set(e, say(e.dataset.say));
+  for (const e of document.querySelectorAll("[data-say]")) setText(e, say(e.dataset.say));
   $("#language").ariaLabel = say("language");
   $("#unchecked").hidden = language.checked;
-  levels.forEach((n, i) => set($("#least").options[i], n ? number(n) : say("ask.any")));
+  levels.forEach((n, i) => setText($("#least").options[i], n ? number(n) : say("ask.any")));
   show();
   showRounds();
 }
@@ -54,20 +55,20 @@ function chooseLanguage() {
 
 function showDraft() {
   const text = $("#text").value, bytes = new TextEncoder().encode(text).length;
-  set($("#count"), say(bytes > maxBytes ? "write.long" : "write.room", number(bytes), number(maxBytes)));
+  setText($("#count"), say(bytes > maxBytes ? "write.long" : "write.room", number(bytes), number(maxBytes)));
   $("#count").className = bytes > maxBytes ? "bad small" : "muted small";
   $("#send").disabled = $("#yes").disabled = !state || stopped || sending || !text.trim() || bytes > maxBytes;
-  set($("#error"), error && say(error));
+  setText($("#error"), error && say(error));
   $("#error").hidden = !error;
 }
 
 function showQuestion(asking) {
   $("#compose").hidden = asking;
   $("#ask").hidden = !asking;
-  set($("#draft"), asking ? $("#text").value : "");
+  setText($("#draft"), asking ? $("#text").value : "");
 }
 
-function check(event) {
+function askToConfirm(event) {
   event.preventDefault();
   $("#least").value = state.least;
   $("#wait").checked = state.wait;
@@ -84,7 +85,7 @@ async function publish() {
   sending = true;
   showDraft();
   try {
-    await ask(`posts?crowd=${$("#least").value}&wait=${$("#wait").checked}`, $("#text").value);
+    await callAPI(`posts?crowd=${$("#least").value}&wait=${$("#wait").checked}`, $("#text").value);
     $("#text").value = error = "";
     showQuestion(false);
     $("#mine").hidden = false;
@@ -109,36 +110,38 @@ function showPosts() {
     if (!item) {
       list.prepend(item = $("#post").content.firstElementChild.cloneNode(true));
       item.dataset.id = post.id;
-      $("button", item).addEventListener("click", () => ask("cancel", post.id).catch(() => {}));
+      $("button", item).addEventListener("click", () => callAPI("cancel", post.id).catch(() => {}));
     }
     const step = post.steps.at(-1) ?? "accepted", ended = step === "published" || step === "cancelled";
     const figure = post.hold === "crowd" ? post.least : Math.ceil(state.newcomer / 60000);
     item.dataset.step = post.hold || step;
-    set($(".post", item), post.text);
+    setText($(".post", item), post.text);
     $(".post", item).hidden = !post.text;
     // A post leaves the queue a moment before its last step is known.
-    if (post.text || ended) set($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(`step.${step}`));
-    set($("button", item), say("mine.cancel"));
+    if (post.text || ended) {
+      setText($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(`step.${step}`));
+    }
+    setText($("button", item), say("mine.cancel"));
     $("button", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
   }
   $("#mine").hidden = state.posts.length === 0;
 }
 
-// The bulletin. It is searched here, so the client never hears what for.
+// The bulletin. It is searched here, so the client never learns the search terms.
 
-const folded = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+const foldCase = (text) => text.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
 
 function showRounds() {
-  const words = folded($("#search").value).split(/\s+/).filter(Boolean), sections = [];
+  const words = foldCase($("#search").value).split(/\s+/).filter(Boolean), sections = [];
   let found = 0;
   for (const round of rounds.toReversed()) {
-    const posts = round.posts.filter((_, i) => words.every((word) => round.folded[i].includes(word)));
+    const posts = round.posts.filter((_, i) => words.every((word) => round.searchable[i].includes(word)));
     if (posts.length > 0 && found < postsShown) sections.push(showRound(round, posts.slice(0, postsShown - found)));
     found += posts.length;
   }
   $("#rounds").replaceChildren(...sections);
   $("#more").hidden = found <= postsShown;
-  set($("#found"), words.length > 0 ? say("read.found", number(found)) : found === 0 ? say("read.none") : "");
+  setText($("#found"), words.length > 0 ? say("read.found", number(found)) : found === 0 ? say("read.none") : "");
 }
 
 function showRound(round, posts) {
@@ -147,27 +150,28 @@ function showRound(round, posts) {
   section.append(element("h3", "", `${say("round", round.number)} · ${time}`));
   const list = section.appendChild(element("ul", "posts", ""));
   for (const text of posts) {
-    list.appendChild(element("li", "", "")).append(Object.assign(text ? element("p", "post", text) : element("p", "muted", say("read.withheld")), { dir: "auto" }));
+    const paragraph = text ? element("p", "post", text) : element("p", "muted", say("read.withheld"));
+    list.appendChild(element("li", "", "")).append(Object.assign(paragraph, { dir: "auto" }));
   }
   return section;
 }
 
 async function fetchRounds() {
-  const before = unseen;
-  for (let more; (more = await ask(`rounds?from=${unseen}`)).length > 0; unseen = more.at(-1).number + 1) {
-    rounds.push(...more.map((round) => ({ ...round, folded: round.posts.map(folded) })));
+  const before = nextRound;
+  for (let more; (more = await callAPI(`rounds?from=${nextRound}`)).length > 0; nextRound = more.at(-1).number + 1) {
+    rounds.push(...more.map((round) => ({ ...round, searchable: round.posts.map(foldCase) })));
   }
   for (let all = rounds.reduce((sum, round) => sum + round.posts.length, 0); all > keptPosts && rounds.length > 1;) {
     all -= rounds.shift().posts.length;
   }
-  if (unseen !== before) showRounds();
+  if (nextRound !== before) showRounds();
 }
 
 // How the client is doing. Nothing here ever says that its owner is safe.
 
 function showCountdown() {
   const seconds = Math.max(Math.ceil((cutOff - performance.now()) / 1000), 0);
-  set($("#countdown"), cutOff ? number(seconds, { style: "unit", unit: "second" }) : "–");
+  setText($("#countdown"), cutOff ? number(seconds, { style: "unit", unit: "second" }) : "–");
 }
 
 function show() {
@@ -175,9 +179,10 @@ function show() {
   let condition = state?.condition ?? "connecting";
   if (condition === "connected" && state.proxied) condition = "proxied";
   if (stopped) condition = state?.browser ? "closed" : "stopped";
-  const trouble = !stopped && state?.well === false; // its sentence is too long for the header, and would move the form
-  set($("#condition"), say(trouble ? "is.trouble" : `is.${condition}`));
-  set($("#trouble"), trouble ? say(`is.${condition}`) : "");
+  // A trouble's sentence is too long for the header, and would move the form.
+  const trouble = !stopped && state?.well === false;
+  setText($("#condition"), say(trouble ? "is.trouble" : `is.${condition}`));
+  setText($("#trouble"), trouble ? say(`is.${condition}`) : "");
   $("#trouble").hidden = !trouble;
   $("#condition").className = stopped || trouble ? "bad small" : "muted small";
   $("main").hidden = !state && !stopped;
@@ -189,9 +194,9 @@ function show() {
   $("#warnings").replaceChildren(...warnings.map((text) => element("p", "", text)));
   $("#warnings").hidden = warnings.length === 0;
   $("#waiting").hidden = !state.newcomer;
-  set($("#name"), state.name);
-  set($("#crowd"), state.crowd === null ? "–" : number(state.crowd));
-  set($("#data"), state.perDay ? number(Math.ceil(state.perDay / 1e6), { style: "unit", unit: "megabyte" }) : "–");
+  setText($("#name"), state.name);
+  setText($("#crowd"), state.crowd === null ? "–" : number(state.crowd));
+  setText($("#data"), state.perDay ? number(Math.ceil(state.perDay / 1e6), { style: "unit", unit: "megabyte" }) : "–");
   $("#browser").hidden = $("#host").hidden = !state.browser;
   $("#bulletin").hidden = !state.reads;
   $("#unread").hidden = state.reads;
@@ -199,12 +204,12 @@ function show() {
   showPosts();
 }
 
-async function follow() {
+async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
-    state = await ask(`state?since=${state?.version ?? 0}`);
+    state = await callAPI(`state?since=${state?.version ?? 0}`);
     cutOff = state.cutOffIn && performance.now() + state.cutOffIn;
     show();
-    if (state.filled !== filled) [filled, fetched, unseen, rounds.length] = [state.filled, -1, 0, 0];
+    if (state.filled !== filled) [filled, fetched, nextRound, rounds.length] = [state.filled, -1, 0, 0];
     if (state.reads && state.next !== fetched) {
       fetched = state.next;
       await fetchRounds();
@@ -219,15 +224,16 @@ function stop() {
   show();
 }
 
-$("#language").append(...languages.map((l) => Object.assign(new Option(l.name, l.code, false, l === language), { lang: l.code })));
+$("#language").append(...languages.map((l) =>
+  Object.assign(new Option(l.name, l.code, false, l === language), { lang: l.code })));
 $("#least").append(...levels.map((n) => new Option("", n)));
 $("#language").addEventListener("change", chooseLanguage);
 $("#text").addEventListener("input", showDraft);
-$("#compose").addEventListener("submit", check);
+$("#compose").addEventListener("submit", askToConfirm);
 $("#yes").addEventListener("click", publish);
 $("#no").addEventListener("click", goBack);
 $("#search").addEventListener("input", () => { postsShown = postsAtOnce; showRounds(); });
 $("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
 translate();
 setInterval(showCountdown, 250);
-follow().catch(stop);
+pollState().catch(stop);

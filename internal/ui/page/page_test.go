@@ -87,7 +87,8 @@ func TestOnlyTheOwnerGetsIn(t *testing.T) {
 	} {
 		for path, method := range map[string]string{"": "GET", "state": "GET", "rounds": "GET", "page.js": "GET", "posts": "POST"} {
 			request, _ := http.NewRequest(method, c.base+path, strings.NewReader("text"))
-			if request.Host = c.host; c.origin != "" {
+			request.Host = c.host
+			if c.origin != "" {
 				request.Header.Set("Origin", c.origin)
 			}
 			response, err := http.DefaultClient.Do(request)
@@ -101,7 +102,8 @@ func TestOnlyTheOwnerGetsIn(t *testing.T) {
 	if info, err := os.Stat(filepath.Join(dir, addressFile)); err != nil || runtime.GOOS != "windows" && info.Mode()&0o077 != 0 {
 		t.Errorf("others can read the address: %v, %v", info, err)
 	}
-	if stop(); accepted.Load() != 1 {
+	stop()
+	if accepted.Load() != 1 {
 		t.Errorf("%d posts were accepted", accepted.Load())
 	}
 }
@@ -109,7 +111,7 @@ func TestOnlyTheOwnerGetsIn(t *testing.T) {
 func TestAPostOfOnlySpacesIsRefused(t *testing.T) {
 	_, address, _ := offline(t, client.Config{})
 	for text, refused := range map[string]bool{" ": true, "\t\r\n": true, "\u00a0\u3000": true, " a ": false} {
-		err := (&caller{t.Context(), &http.Transport{DisableKeepAlives: true}, address}).call(http.MethodPost, "posts", text, new(any))
+		err := (&apiClient{t.Context(), &http.Transport{DisableKeepAlives: true}, address}).call(http.MethodPost, "posts", text, new(any))
 		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "only spaces") {
 			t.Errorf("%q: %v", text, err)
 		}

@@ -21,17 +21,18 @@ import (
 // A Request is a text for the client that is running in a folder.
 type Request struct {
 	Dir, Text string
-	Crowd     *int // the smallest to go in; nil leaves that to the client
+	Crowd     *int // the smallest crowd that the post may go in; nil leaves the choice to the client
 	NoWait    bool // skip the newcomer's wait
 
-	Cancel   <-chan struct{} // closing it calls the post back, if there is still time
+	Cancel   <-chan struct{} // closing it cancels the post, if there is still time
 	Progress func(string)    // is told each step, in a sentence
 }
 
-// ErrCancelled is returned by [Post] for a post that was called back in time.
+// ErrCancelled is returned by [Post] for a post that was cancelled in time.
 var ErrCancelled = errors.New("the post was cancelled, and will never be published")
 
-// Post hands over a text, and returns nil once it is published. It talks to nothing but that client.
+// Post hands over a text, and returns nil once the text is published. It talks only to the client
+// in r.Dir.
 func Post(ctx context.Context, r Request) error {
 	if err := view.CheckText(r.Text); err != nil {
 		return err
@@ -67,7 +68,7 @@ func Post(ctx context.Context, r Request) error {
 	return ErrCancelled
 }
 
-// Cancel calls back every post that waits at the client in dir. It returns nil
+// Cancel cancels every post that waits at the client in dir. It returns nil
 // once all are gone for good, and none of them was published.
 func Cancel(ctx context.Context, dir string, progress func(string)) error {
 	c, err := connect(ctx, dir)
@@ -80,8 +81,9 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 		return err
 	}
 	var late error
+	describe := func(_ string, step client.Kind) string { return stepTexts[step] }
 	for _, id := range cancelled.IDs {
-		if end, err := c.watch(id, progress, func(_ string, step client.Kind) string { return steps[step] }); err != nil {
+		if end, err := c.watch(id, progress, describe); err != nil {
 			return err
 		} else if end == client.Published {
 			late = errors.New("too late: a post had already left, and has been published")
@@ -90,7 +92,7 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 	return late
 }
 
-var steps = map[client.Kind]string{
+var stepTexts = map[client.Kind]string{
 	client.Accepted:  "saving: leave the client running until it says queued",
 	client.Sent:      "sending",
 	client.Saved:     "saved by five servers or more",
@@ -100,7 +102,7 @@ var steps = map[client.Kind]string{
 	client.Cancelled: "cancelled",
 }
 
-var holds = map[view.Hold]string{
+var holdTexts = map[view.Hold]string{
 	view.SmallCrowd: "held until the crowd is large enough",
 	view.Newcomer:   "held for a random time, because the client has only just started",
 	view.Offline:    "held for a random number of rounds, which starts only once the client is in one",
@@ -109,18 +111,21 @@ var holds = map[view.Hold]string{
 	view.TooLate:    "too late to cancel: it will be published unless its round fails",
 }
 
-// describe adds a step's round, which the client tells only once.
-func (c *caller) describe(id string, step client.Kind) string {
-	var told view.Reply
-	if c.call(http.MethodPost, "round", id, &told); told.Round != 0 && step != client.Saved {
-		return fmt.Sprint(steps[step], " in round ", told.Round)
+// describe returns a step's text with the step's round, which the client reports only once.
+func (c *apiClient) describe(id string, step client.Kind) string {
+	var reply view.Reply
+	c.call(http.MethodPost, "round", id, &reply)
+	if reply.Round != 0 && step != client.Saved {
+		return fmt.Sprint(stepTexts[step], " in round ", reply.Round)
 	}
-	return steps[step]
+	return stepTexts[step]
 }
 
 // watch reports a post's steps until the last, which it returns.
-func (c *caller) watch(id string, progress func(string), describe func(id string, step client.Kind) string) (client.Kind, error) {
-	told, trouble, hold := 0, "", view.Hold("")
+func (c *apiClient) watch(
+	id string, progress func(string), describe func(id string, step client.Kind) string,
+) (client.Kind, error) {
+	printed, trouble, hold := 0, "", view.Hold("")
 	for version := uint64(0); ; {
 		var s view.State
 		if c.call(http.MethodGet, fmt.Sprint("state?since=", version), "", &s) != nil {
@@ -131,28 +136,29 @@ func (c *caller) watch(id string, progress func(string), describe func(id string
 			if p.ID != id {
 				continue
 			}
-			for ; told < len(p.Steps); told++ {
-				step := p.Steps[told]
-				if progress(describe(id, step)); step == client.Published || step == client.Cancelled {
+			for ; printed < len(p.Steps); printed++ {
+				step := p.Steps[printed]
+				progress(describe(id, step))
+				if step == client.Published || step == client.Cancelled {
 					return step, nil
 				}
 			}
 			if p.Hold != hold && p.Hold != "" {
-				progress(holds[p.Hold])
+				progress(holdTexts[p.Hold])
 			}
 			hold = p.Hold
 		}
-		if !s.Well && s.Sentence != trouble {
+		if !s.Healthy && s.Sentence != trouble {
 			trouble = s.Sentence
 			progress(trouble)
-		} else if s.Well && s.CutOffIn != 0 {
+		} else if s.Healthy && s.CutOffIn != 0 {
 			trouble = "" // rounds are running again
 		}
 	}
 }
 
-// A caller speaks to a running client.
-type caller struct {
+// An apiClient calls the HTTP API of a running client's page.
+type apiClient struct {
 	ctx       context.Context
 	transport *http.Transport
 	base      string
@@ -161,14 +167,14 @@ type caller struct {
 // connect finds the folder's page. A client that crashed leaves its address behind,
 // and another user may have taken the port, so whoever listens must prove that they
 // know the secret before they are sent anything.
-func connect(ctx context.Context, dir string) (*caller, error) {
+func connect(ctx context.Context, dir string) (*apiClient, error) {
 	none := fmt.Errorf("no client is running in %s: start one with lanternwall client, and leave it running", dir)
 	file, _ := os.ReadFile(filepath.Join(dir, addressFile))
 	u, err := url.Parse(strings.TrimSpace(string(file)))
 	if err != nil {
 		return nil, none
 	}
-	c := &caller{ctx, new(http.Transport), u.String()} // which, unlike the default, uses no proxy
+	c := &apiClient{ctx, new(http.Transport), u.String()} // which, unlike the default, uses no proxy
 	challenge := rand.Text()
 	_, answer := c.fetch(http.MethodGet, "http://"+u.Host+"/proof?"+challenge, "")
 	if !hmac.Equal(answer, []byte(proof(strings.Trim(u.Path, "/"), u.Host, challenge))) {
@@ -178,7 +184,7 @@ func connect(ctx context.Context, dir string) (*caller, error) {
 	return c, nil
 }
 
-func (c *caller) call(method, target, body string, into any) error {
+func (c *apiClient) call(method, target, body string, into any) error {
 	status, reply := c.fetch(method, c.base+target, body)
 	if status != http.StatusOK {
 		refusal := view.Reply{Error: "the client does not answer: check that it is still running"}
@@ -189,7 +195,7 @@ func (c *caller) call(method, target, body string, into any) error {
 }
 
 // fetch returns as much as can be had of a reply.
-func (c *caller) fetch(method, url, body string) (status int, reply []byte) {
+func (c *apiClient) fetch(method, url, body string) (status int, reply []byte) {
 	request, err := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		return 0, nil
@@ -198,10 +204,10 @@ func (c *caller) fetch(method, url, body string) (status int, reply []byte) {
 	if err != nil {
 		return 0, nil
 	}
-	return response.StatusCode, readShort(response.Body)
+	return response.StatusCode, readLimited(response.Body)
 }
 
-func readShort(body io.ReadCloser) []byte {
+func readLimited(body io.ReadCloser) []byte {
 	defer body.Close()
 	b, _ := io.ReadAll(io.LimitReader(body, 512<<10))
 	return b

@@ -16,12 +16,13 @@ import (
 // Any user of the machine can be at either end of a connection on loopback.
 func TestBodiesAreNotReadWithoutEnd(t *testing.T) {
 	body := strings.NewReader(strings.Repeat("a", 1<<20))
-	answer(nil, httptest.NewRecorder(), httptest.NewRequest("POST", "/posts", body))
+	serveAPI(nil, httptest.NewRecorder(), httptest.NewRequest("POST", "/posts", body))
 	if body.Len() == 0 {
 		t.Error("a request was read to its end")
 	}
 	body.Seek(0, io.SeekStart)
-	if readShort(io.NopCloser(body)); body.Len() == 0 {
+	readLimited(io.NopCloser(body))
+	if body.Len() == 0 {
 		t.Error("a reply was read to its end")
 	}
 }

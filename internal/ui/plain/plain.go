@@ -26,7 +26,7 @@ func Text(s string) string {
 	for _, r := range s {
 		if unicode.In(r, unicode.Mn, unicode.Me) {
 			marks++
-		} else if !joiner(r) {
+		} else if !isJoiner(r) {
 			marks = 0
 		}
 		switch {
@@ -34,7 +34,7 @@ func Text(s string) string {
 			b.WriteRune('↵')
 		case r == '\t':
 			b.WriteByte(' ')
-		case unsafe(r), marks > maxMarks && !joiner(r):
+		case isUnsafe(r), marks > maxMarks && !isJoiner(r):
 			fmt.Fprintf(&b, "<U+%04X>", r)
 		default:
 			b.WriteRune(r)
@@ -43,12 +43,12 @@ func Text(s string) string {
 	return b.String()
 }
 
-// JSON rewrites compact encoded JSON so that it is safe to print. It means
-// exactly what it did: dangerous characters only become \u escapes.
+// JSON rewrites compact encoded JSON so that it is safe to print. The JSON keeps its meaning:
+// dangerous characters only become \u escapes.
 func JSON(encoded []byte) []byte {
 	out := make([]byte, 0, len(encoded))
 	for _, r := range string(encoded) {
-		if r < 0x7f || !unsafe(r) {
+		if r < 0x7f || !isUnsafe(r) {
 			out = append(out, string(r)...)
 			continue
 		}
@@ -59,13 +59,14 @@ func JSON(encoded []byte) []byte {
 	return out
 }
 
-func unsafe(r rune) bool {
+func isUnsafe(r rune) bool {
 	if r < 0x80 {
 		return r < 0x20 || r == 0x7f
 	}
-	return !joiner(r) && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Noncharacter_Code_Point)
+	return !isJoiner(r) &&
+		unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Noncharacter_Code_Point)
 }
 
 // The two joiners are invisible too, but Persian, the Indic scripts and many
 // emoji cannot be written without them.
-func joiner(r rune) bool { return r == 0x200c || r == 0x200d }
+func isJoiner(r rune) bool { return r == 0x200c || r == 0x200d }

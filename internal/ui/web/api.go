@@ -27,22 +27,22 @@ func parseNumber(s string) (uint64, bool) {
 	return n, err == nil && strconv.FormatUint(n, 10) == s
 }
 
-// await is the long poll: it holds a request for a round that has ?wait=SECONDS
+// longPoll holds a request for a round that has ?wait=SECONDS
 // until the round is published or the time is up.
-func (s *site) await(r *http.Request) error {
+func (s *site) longPoll(r *http.Request) error {
 	name, _, _ := strings.Cut(r.PathValue("round"), ".")
 	n, numbered := parseNumber(name)
 	wait := r.URL.Query().Get("wait")
 	seconds, ok := parseNumber(wait)
 	if !ok && wait != "" {
-		return problem{http.StatusBadRequest, "site.error.wait"}
+		return httpError{http.StatusBadRequest, "site.error.wait"}
 	}
 	if !ok || !numbered || n < s.source.Next() {
 		return nil
 	}
 	select {
-	case s.waiting <- struct{}{}:
-		defer func() { <-s.waiting }()
+	case s.longPolls <- struct{}{}:
+		defer func() { <-s.longPolls }()
 	default:
 		return errBusy
 	}
@@ -65,15 +65,15 @@ func (s *site) latest() (uint64, error) {
 func (s *site) apiRound(r *http.Request) (reply, error) {
 	name, format, _ := strings.Cut(r.PathValue("round"), ".")
 	n, ok := parseNumber(name)
-	cache := awhile
+	cache := cacheFiveMinutes
 	if name == "latest" {
 		var err error
 		if n, err = s.latest(); err != nil {
 			return reply{}, err
 		}
-		cache = briefly
+		cache = cacheOneSecond
 	} else if !ok {
-		return reply{}, errNoSuchThing
+		return reply{}, errNotFound
 	}
 	if format == "bin" {
 		b, err := s.source.Bytes(n)
@@ -92,7 +92,7 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 		}
 		return reply{textType, cache, p.Marshal()}, nil
 	}
-	return reply{}, errNoSuchThing
+	return reply{}, errNotFound
 }
 
 func (s *site) info(*http.Request) (reply, error) {
@@ -105,7 +105,7 @@ func (s *site) info(*http.Request) (reply, error) {
 	for i, card := range s.fed().Servers {
 		servers = append(servers, server{i + 1, card.Name, card.URL})
 	}
-	return jsonReply(briefly, struct {
+	return jsonReply(cacheOneSecond, struct {
 		Version     int      `json:"version"`
 		Name        string   `json:"name"`
 		Fingerprint string   `json:"fingerprint"`
@@ -115,7 +115,10 @@ func (s *site) info(*http.Request) (reply, error) {
 		Quorum      int      `json:"quorum"`
 		Servers     []server `json:"servers"`
 		Rounds      uint64   `json:"rounds"`
-	}{1, s.fed().Name, s.fed().Fingerprint(), s.fed().Origin(), s.fed().Period.Milliseconds(), string(s.fed().Tables), federation.Quorum, servers, s.source.Next()})
+	}{
+		1, s.fed().Name, s.fed().Fingerprint(), s.fed().Origin(), s.fed().Period.Milliseconds(),
+		string(s.fed().Tables), federation.Quorum, servers, s.source.Next(),
+	})
 }
 
 func jsonReply(cache string, value any) (reply, error) {
@@ -124,9 +127,9 @@ func jsonReply(cache string, value any) (reply, error) {
 }
 
 func (s *site) federationFile(*http.Request) (reply, error) {
-	return reply{textType, briefly, s.fed().Marshal()}, nil
+	return reply{textType, cacheOneSecond, s.fed().Marshal()}, nil
 }
 
 func (s *site) policy(*http.Request) (reply, error) {
-	return reply{textType, briefly, record.Policy(s.fed())}, nil
+	return reply{textType, cacheOneSecond, record.Policy(s.fed())}, nil
 }

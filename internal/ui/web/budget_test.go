@@ -22,13 +22,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
-// pipeTo serves handler in a bubble. Each call of ask sends a request on one connection, and returns the status or 0.
+// pipeTo serves handler in a bubble. Each call of ask sends a request on one connection, and
+// returns the status or 0.
 func pipeTo(t *testing.T, handler http.Handler) (ask func(headers string) int) {
-	door, done := connlimit.NewChanListener(), make(chan struct{})
-	go func() { defer close(done); Serve(t.Context(), door, handler) }()
+	accepted, done := connlimit.NewChanListener(), make(chan struct{})
+	go func() { defer close(done); Serve(t.Context(), accepted, handler) }()
 	near, far := net.Pipe()
 	t.Cleanup(func() { <-done; time.Sleep(time.Second) }) // package http lingers after a refusal
-	door.Deliver(far)
+	accepted.Deliver(far)
 	replies := bufio.NewReader(near)
 	return func(headers string) int {
 		go io.WriteString(near, "GET / HTTP/1.1\r\nHost: a\r\n"+headers+"\r\n")
@@ -72,15 +73,16 @@ func TestErrorPagesAreDrawnOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mux := http.NewServeMux()
 		var drawing atomic.Int64
-		new(site).lane(mux, func(r *http.Request, p problem) reply {
+		new(site).routeGroup(mux, func(r *http.Request, p httpError) reply {
 			drawing.Add(1)
 			time.Sleep(time.Minute)
 			return plainError(r, p)
-		})("GET /", func(*http.Request) (reply, error) { return reply{}, errNoSuchThing })
+		})("GET /", func(*http.Request) (reply, error) { return reply{}, errNotFound })
 		for _, path := range []string{"/x", "/y", "/?wait=x"} {
 			go mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", path, nil))
 		}
-		if time.Sleep(time.Hour); drawing.Load() != 1 {
+		time.Sleep(time.Hour)
+		if drawing.Load() != 1 {
 			t.Errorf("%d were drawn", drawing.Load())
 		}
 	})
@@ -98,25 +100,25 @@ func TestALongAddressIsNotRepeatedInEachLanguage(t *testing.T) {
 }
 
 func TestReadersOfTheSameReplyShareOneCopy(t *testing.T) {
-	var s sending
-	first, _, _ := s.hold(make([]byte, maxSendingLarge))
-	if second, _, err := s.hold(make([]byte, maxSendingLarge)); err != nil || second != first {
+	var s bodyPool
+	first, _, _ := s.acquire(make([]byte, maxSendingLarge))
+	if second, _, err := s.acquire(make([]byte, maxSendingLarge)); err != nil || second != first {
 		t.Errorf("another copy, or %v", err)
 	}
 }
 
 func TestSmallRepliesThatAreNotReadMakeWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mux, door := http.NewServeMux(), connlimit.NewChanListener()
-		new(site).lane(mux, plainError)("GET /", func(r *http.Request) (reply, error) {
-			return reply{textType, never, fmt.Appendf(make([]byte, smallReply-8, smallReply), "%8s", r.URL.Path)}, nil
+		mux, accepted := http.NewServeMux(), connlimit.NewChanListener()
+		new(site).routeGroup(mux, plainError)("GET /", func(r *http.Request) (reply, error) {
+			return reply{textType, cacheNever, fmt.Appendf(make([]byte, smallReply-8, smallReply), "%8s", r.URL.Path)}, nil
 		})
-		go Serve(t.Context(), door, mux)
+		go Serve(t.Context(), accepted, mux)
 		t.Cleanup(func() { time.Sleep(time.Second) }) // for Serve to end
 		var readers []net.Conn
 		for i := range maxSendingSmall/smallReply + 1 {
 			near, far := net.Pipe()
-			door.Deliver(far)
+			accepted.Deliver(far)
 			fmt.Fprintf(near, "GET /%d HTTP/1.1\r\nHost: a\r\n\r\n", i)
 			readers = append(readers, near)
 			synctest.Wait()
@@ -130,21 +132,22 @@ func TestSmallRepliesThatAreNotReadMakeWay(t *testing.T) {
 	})
 }
 
-// A limited connection stands for one with HTTPS, whose limit on strangers lies under the web server's.
-type limited struct {
+// A limitedConn stands for a connection with HTTPS, whose limit on unauthenticated peers lies under
+// the web server's.
+type limitedConn struct {
 	net.Conn
 	trusted atomic.Bool
 }
 
-func (l *limited) Trust() { l.trusted.Store(true) }
+func (l *limitedConn) Trust() { l.trusted.Store(true) }
 
-func TestAnEnrolledClientsTunnelIsFreeOfTheLimitsOnStrangers(t *testing.T) {
+func TestAnEnrolledClientsTunnelIsFreeOfTheUnauthenticatedLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		port, tunnels, key := connlimit.NewChanListener(), connlimit.NewChanListener(), federation.NewNewsroomKey()
 		go Serve(t.Context(), port, WithTunnels(http.NotFoundHandler(), tunnels))
 		t.Cleanup(func() { time.Sleep(time.Second) }) // for Serve to end
 		near, far := net.Pipe()
-		bottom := &limited{Conn: far}
+		bottom := &limitedConn{Conn: far}
 		port.Deliver(bottom)
 		upload := &wire.Data{Bytes: make([]byte, 11*ioRate*readUnit)} // the burst, and a second's worth
 		go func() {

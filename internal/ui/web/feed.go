@@ -43,29 +43,29 @@ type atomContent struct {
 	HTML string `xml:",chardata"`
 }
 
-// named returns the RFC 6920 URI of a hash. As an identifier it is the same on
+// hashURI returns the RFC 6920 URI of a hash. As an identifier it is the same on
 // every server, so a subscriber can move without seeing old rounds again.
-func named(hash [32]byte) string {
+func hashURI(hash [32]byte) string {
 	return "ni:///sha-256;" + base64.RawURLEncoding.EncodeToString(hash[:])
 }
 
 func (s *site) feed(*http.Request) (reply, error) {
-	cards, _, err := s.timeline(s.source.Next(), feedReach, everything)
+	items, _, err := s.timeline(s.source.Next(), feedLimits, matchAll)
 	if err != nil {
 		return reply{}, err
 	}
 	feed := atomFeed{
-		ID: named(s.fed().ID()), Title: s.fed().Name, Author: "Anonymous", Updated: time.Unix(0, 0).UTC(),
+		ID: hashURI(s.fed().ID()), Title: s.fed().Name, Author: "Anonymous", Updated: time.Unix(0, 0).UTC(),
 		Links: []atomLink{{"self", "/feed.atom"}, {"alternate", "/"}},
 	}
-	for _, c := range withPosts(cards) {
+	for _, c := range withPosts(items) {
 		var html strings.Builder
-		if err := original.templates.ExecuteTemplate(&html, "entry", c); err != nil {
+		if err := english.templates.ExecuteTemplate(&html, "entry", c); err != nil {
 			return reply{}, err
 		}
 		feed.Entries = append(feed.Entries, atomEntry{
-			ID:      named(tlog.RecordHash(c.Round.Leaf(s.fed()))),
-			Title:   original.Say("round", c.Number) + ": " + original.Say("site.count", original.grouped(c.Posts)),
+			ID:      hashURI(tlog.RecordHash(c.Round.Leaf(s.fed()))),
+			Title:   english.Say("round", c.Number) + ": " + english.Say("site.count", english.formatNumber(c.Posts)),
 			Updated: c.Closed,
 			Link:    atomLink{"alternate", fmt.Sprintf("/round/%d", c.Number)},
 			Content: atomContent{"html", html.String()},

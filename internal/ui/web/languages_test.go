@@ -47,7 +47,7 @@ func TestTheBrowsersLanguageIsTheDefault(t *testing.T) {
 
 func TestEveryOutcomeHasItsSentence(t *testing.T) {
 	for o := range record.Outcome(255) {
-		if got := original.Say(reasons[o]); got != o.Reason() {
+		if got := english.Say(reasons[o]); got != o.Reason() {
 			t.Errorf("outcome %d: %q, want %q", o, got, o.Reason())
 		}
 	}

@@ -135,8 +135,8 @@ func TestFeedParser(t *testing.T) {
 	}
 }
 
-// lively fills the bulletin with a plausible twenty minutes, up to now.
-func lively(f *fixture) {
+// fillPlausibly fills the bulletin with a plausible twenty minutes, up to now.
+func fillPlausibly(f *fixture) {
 	f.abort(record.Opening)
 	f.abort(record.Opening)
 	for n := range 45 {
@@ -168,7 +168,7 @@ func lively(f *fixture) {
 func TestBrowser(t *testing.T) {
 	ctx := browsertest.Open(t)
 	f := newFixture(t)
-	lively(f)
+	fillPlausibly(f)
 	base := f.serve()
 	visit := func(path string) { browsertest.Do(t, ctx, chromedp.Navigate(base+path)) }
 	shown := func(text string) {

@@ -30,47 +30,47 @@ var (
 
 const htmlType = "text/html; charset=utf-8"
 
-// An edition is the site in one language. Nothing about a reader is kept, so a
+// A locale is the site in one language. Nothing about a reader is kept, so a
 // language that they chose is carried along in each link.
-type edition struct {
+type locale struct {
 	*words.Language
 	templates *template.Template
 }
 
-type choice struct {
+type localeKey struct {
 	code     string
-	explicit bool // it is in the address, and not only the browser's preference
+	explicit bool // the language is in the URL, and not only the browser's preference
 }
 
-var editions = func() map[choice]*edition {
-	all := make(map[choice]*edition)
+var locales = func() map[localeKey]*locale {
+	all := make(map[localeKey]*locale)
 	for _, l := range words.Languages {
-		all[choice{l.Code, false}], all[choice{l.Code, true}] = newEdition(l, ""), newEdition(l, l.Code)
+		all[localeKey{l.Code, false}], all[localeKey{l.Code, true}] = newLocale(l, ""), newLocale(l, l.Code)
 	}
 	return all
 }()
 
-// original is the English edition, which also words the feed and the API's errors.
-var original = editions[choice{words.Languages[0].Code, false}]
+// english is the locale of the original text. It is also used for the feed and the API's errors.
+var english = locales[localeKey{words.Languages[0].Code, false}]
 
-func newEdition(l *words.Language, carried string) *edition {
-	e := &edition{Language: l}
+func newLocale(l *words.Language, chosenLanguage string) *locale {
+	e := &locale{Language: l}
 	e.templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"plain":   plain.Text,
-		"say":     l.Say,
-		"number":  e.grouped,
-		"why":     func(o record.Outcome) string { return l.Say(reasons[o]) },
-		"iso":     func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
-		"when":    func(t time.Time) string { return t.UTC().Format(l.Say("site.time")) },
-		"carried": func() string { return carried },
+		"plain":          plain.Text,
+		"say":            l.Say,
+		"number":         e.formatNumber,
+		"why":            func(o record.Outcome) string { return l.Say(reasons[o]) },
+		"iso":            func(t time.Time) string { return t.UTC().Format(time.RFC3339) },
+		"when":           func(t time.Time) string { return t.UTC().Format(l.Say("site.time")) },
+		"chosenLanguage": func() string { return chosenLanguage },
 		// link makes an address from a path, and pairs of names and values.
 		"link": func(path string, pairs ...any) string {
 			query := url.Values{}
 			for pair := range slices.Chunk(pairs, 2) {
 				query.Set(fmt.Sprint(pair[0]), fmt.Sprint(pair[1]))
 			}
-			if carried != "" {
-				query.Set("lang", carried)
+			if chosenLanguage != "" {
+				query.Set("lang", chosenLanguage)
 			}
 			return (&url.URL{Path: path, RawQuery: query.Encode()}).String()
 		},
@@ -83,27 +83,27 @@ var reasons = map[record.Outcome]string{
 	record.GaveUp: "site.why.slow", record.Stalled: "site.why.stalled", record.Voided: "site.why.voided",
 }
 
-// editionFor goes by the address, or else by the browser's list, which is in order of preference.
-func editionFor(r *http.Request) *edition {
-	if e := editions[choice{r.URL.Query().Get("lang"), true}]; e != nil {
+// localeFor goes by the address, or else by the browser's list, which is in order of preference.
+func localeFor(r *http.Request) *locale {
+	if e := locales[localeKey{r.URL.Query().Get("lang"), true}]; e != nil {
 		return e
 	}
 	for tag := range strings.SplitSeq(strings.ToLower(r.Header.Get("Accept-Language")), ",") {
 		tag, _, _ = strings.Cut(strings.TrimSpace(tag), ";")
 		code, _, _ := strings.Cut(tag, "-")
-		if e := editions[choice{code, false}]; e != nil {
+		if e := locales[localeKey{code, false}]; e != nil {
 			return e
 		}
 	}
-	return original
+	return english
 }
 
-// grouped writes n with its thousands set apart.
-func (e *edition) grouped(n int) string {
+// formatNumber writes n with its thousands set apart.
+func (e *locale) formatNumber(n int) string {
 	if n < 1000 {
 		return strconv.Itoa(n)
 	}
-	return e.Say("site.thousands", e.grouped(n/1000), fmt.Sprintf("%03d", n%1000))
+	return e.Say("site.thousands", e.formatNumber(n/1000), fmt.Sprintf("%03d", n%1000))
 }
 
 // A page is what the templates are given. Each uses the fields it needs.
@@ -115,16 +115,16 @@ type page struct {
 	Translations []translation
 
 	// A stretch of the timeline, from Newest back to Oldest.
-	Cards          []card
+	Items          []timelineItem
 	Newest, Oldest uint64
 	Query          string
 	Charts         []chart
 	Summary        record.Summary // of Newest
 	Live, Overdue  bool
-	Next           uint64 // the round after Newest, or after Card's
+	Next           uint64 // the round after Newest, or after Item's
 
 	// One round.
-	Card    card
+	Item    timelineItem
 	Digest  string
 	Servers []signer
 	HasNext bool
@@ -144,7 +144,7 @@ type signer struct {
 }
 
 func (s *site) render(r *http.Request, name, cache string, p page) (reply, error) {
-	e, query := editionFor(r), r.URL.Query()
+	e, query := localeFor(r), r.URL.Query()
 	maps.DeleteFunc(query, func(name string, _ []string) bool { return name != "q" && name != "before" })
 	p.Federation, p.Options, p.Language = s.fed(), s.Options, e.Language
 	for _, l := range words.Languages {
@@ -156,8 +156,9 @@ func (s *site) render(r *http.Request, name, cache string, p page) (reply, error
 	return reply{htmlType, cache, b.Bytes()}, err
 }
 
-func (s *site) errorPage(r *http.Request, p problem) reply {
-	rep, err := s.render(r, "error", never, page{Title: editionFor(r).Say("site.error", p.Status), Message: p.Message})
+func (s *site) errorPage(r *http.Request, p httpError) reply {
+	title := localeFor(r).Say("site.error", p.Status)
+	rep, err := s.render(r, "error", cacheNever, page{Title: title, Message: p.Message})
 	if err != nil {
 		return plainError(r, p)
 	}
@@ -165,7 +166,7 @@ func (s *site) errorPage(r *http.Request, p problem) reply {
 }
 
 func asset(contentType, body string) endpoint {
-	rep := reply{contentType, hourly, []byte(body)}
+	rep := reply{contentType, cacheOneHour, []byte(body)}
 	return func(*http.Request) (reply, error) { return rep, nil }
 }
 
@@ -177,7 +178,7 @@ func (s *site) before(r *http.Request) (uint64, error) {
 	}
 	n, ok := parseNumber(value)
 	if !ok || n == 0 {
-		return 0, errNoSuchThing
+		return 0, errNotFound
 	}
 	return min(n, next), nil
 }
@@ -188,7 +189,7 @@ func (s *site) front(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	p := page{Next: before, Live: !r.URL.Query().Has("before")}
-	if p.Cards, p.Oldest, err = s.timeline(before, frontReach, everything); err != nil {
+	if p.Items, p.Oldest, err = s.timeline(before, frontLimits, matchAll); err != nil {
 		return reply{}, err
 	}
 	recent, err := s.summaries(before, chartRounds)
@@ -203,7 +204,7 @@ func (s *site) front(r *http.Request) (reply, error) {
 			newChart("site.posts", recent, func(s record.Summary) int { return s.Posts }),
 		}
 	}
-	return s.render(r, "front", briefly, p)
+	return s.render(r, "front", cacheOneSecond, p)
 }
 
 // search finds the posts that hold every word of the query, in any case.
@@ -212,13 +213,13 @@ func (s *site) search(r *http.Request) (reply, error) {
 	query := strings.TrimSpace(r.URL.Query().Get("q"))
 	terms := strings.Fields(strings.ToLower(query))
 	if record.CheckText(query) != nil || len(terms) > maxWords {
-		return reply{}, problem{http.StatusBadRequest, "site.error.search"}
+		return reply{}, httpError{http.StatusBadRequest, "site.error.search"}
 	}
 	before, err := s.before(r)
 	if err != nil {
 		return reply{}, err
 	}
-	cards, oldest, err := s.timeline(before, searchReach, func(text string) bool {
+	items, oldest, err := s.timeline(before, searchLimits, func(text string) bool {
 		text = strings.ToLower(text)
 		return !slices.ContainsFunc(terms, func(word string) bool { return !strings.Contains(text, word) })
 	})
@@ -226,20 +227,24 @@ func (s *site) search(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	// What someone looks for is not for shared caches.
-	return s.render(r, "search", never, page{Title: editionFor(r).Say("site.search"), Query: query, Cards: withPosts(cards), Newest: max(before, 1) - 1, Oldest: oldest})
+	return s.render(r, "search", cacheNever, page{
+		Title: localeFor(r).Say("site.search"), Query: query, Items: withPosts(items),
+		Newest: max(before, 1) - 1, Oldest: oldest,
+	})
 }
 
 func (s *site) pageFor(r *http.Request) (page, error) {
 	n, ok := parseNumber(r.PathValue("number"))
 	if !ok {
-		return page{}, errNoSuchThing
+		return page{}, errNotFound
 	}
 	round, err := s.round(n)
 	if err != nil {
 		return page{}, err
 	}
 	p := page{
-		Title: editionFor(r).Say("round", n), Card: newCard(round, everything, len(round.Posts)), Digest: round.Digest(s.fed()),
+		Title: localeFor(r).Say("round", n), Item: newTimelineItem(round, matchAll, len(round.Posts)),
+		Digest: round.Digest(s.fed()),
 		Oldest: max(n, 1) - 1, Next: n + 1, HasNext: n+1 < s.source.Next(),
 	}
 	signers := round.Signers()
@@ -255,9 +260,9 @@ func (s *site) roundPage(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	if !p.HasNext {
-		return s.render(r, "round", briefly, p)
+		return s.render(r, "round", cacheOneSecond, p)
 	}
-	return s.render(r, "round", awhile, p)
+	return s.render(r, "round", cacheFiveMinutes, p)
 }
 
 func (s *site) postPage(r *http.Request) (reply, error) {
@@ -266,9 +271,9 @@ func (s *site) postPage(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	i, ok := parseNumber(r.PathValue("post"))
-	if !ok || i < 1 || i > uint64(len(p.Card.Shown)) {
-		return reply{}, errNoSuchThing
+	if !ok || i < 1 || i > uint64(len(p.Item.Shown)) {
+		return reply{}, errNotFound
 	}
-	p.Title, p.Card.Shown = editionFor(r).Say("site.post", i, p.Card.Number), p.Card.Shown[i-1:i]
-	return s.render(r, "post", awhile, p)
+	p.Title, p.Item.Shown = localeFor(r).Say("site.post", i, p.Item.Number), p.Item.Shown[i-1:i]
+	return s.render(r, "post", cacheFiveMinutes, p)
 }

@@ -32,7 +32,7 @@ func TestOnlyRequestsForFutureRoundsWait(t *testing.T) {
 	f.publish("one")
 	s := &site{fed: f.current, source: f.archive} // with no places
 	mux := http.NewServeMux()
-	s.lane(mux, plainError)("GET /{round}", s.apiRound)
+	s.routeGroup(mux, plainError)("GET /{round}", s.apiRound)
 	f.handler = mux
 	for path, want := range map[string]int{
 		"/1?wait=1": http.StatusServiceUnavailable, "/0?wait=1": http.StatusOK, "/1": http.StatusNotFound, "/01?wait=1": http.StatusNotFound,
@@ -43,15 +43,16 @@ func TestOnlyRequestsForFutureRoundsWait(t *testing.T) {
 	}
 }
 
-// A failing source returns malformed leaves, or fails after some reads.
-type failing struct {
+// A failingSource source returns malformed leaves, or fails after some reads.
+type failingSource struct {
 	Source
 	reads     *int
 	malformed bool
 }
 
-func (s failing) Leaves(from uint64, count int) ([][]byte, error) {
-	if *s.reads--; s.malformed {
+func (s failingSource) Leaves(from uint64, count int) ([][]byte, error) {
+	*s.reads--
+	if s.malformed {
 		return make([][]byte, count), nil
 	} else if *s.reads == -1 {
 		return nil, errors.New("damaged on disk")
@@ -60,7 +61,7 @@ func (s failing) Leaves(from uint64, count int) ([][]byte, error) {
 }
 
 // A page with posts missing would look like a quiet day.
-func TestNoPageIsMadeFromADamagedArchive(t *testing.T) {
+func TestNoPageIsMadeFromACorruptArchive(t *testing.T) {
 	f := newFixture(t)
 	f.publish("one")
 	for _, test := range []struct {
@@ -68,7 +69,7 @@ func TestNoPageIsMadeFromADamagedArchive(t *testing.T) {
 		reads     int
 		malformed bool
 	}{{"/", 0, false}, {"/", 1, false}, {"/", 0, true}, {"/feed.atom", 0, false}, {"/search?q=one", 0, false}} {
-		f.handler = Handler(f.current, failing{f.archive, &test.reads, test.malformed}, Options{})
+		f.handler = Handler(f.current, failingSource{f.archive, &test.reads, test.malformed}, Options{})
 		if w := f.get(test.path); w.Code != http.StatusInternalServerError {
 			t.Errorf("%+v: status %d", test, w.Code)
 		}
@@ -81,16 +82,16 @@ func TestEachLimitOnAReadersWorkHoldsAlone(t *testing.T) {
 		f.publish(slices.Repeat([]string{"post"}, 2)...)
 	}
 	s := &site{fed: f.current, source: f.archive}
-	if c := newCard(f.Rounds[0], everything, 1); len(c.Shown) != 1 {
+	if c := newTimelineItem(f.Rounds[0], matchAll, 1); len(c.Shown) != 1 {
 		t.Errorf("a card for one post shows %d", len(c.Shown))
 	}
-	for _, limit := range []reach{
-		{leaves: 9, opened: 1, posts: 9, shown: 9, each: 9},
-		{leaves: 9, opened: 9, posts: 2, shown: 9, each: 9},
-		{leaves: 9, opened: 9, posts: 9, shown: 2, each: 9},
+	for _, limit := range []scanLimits{
+		{leaves: 9, opened: 1, posts: 9, shown: 9, perRound: 9},
+		{leaves: 9, opened: 9, posts: 2, shown: 9, perRound: 9},
+		{leaves: 9, opened: 9, posts: 9, shown: 2, perRound: 9},
 	} {
-		if cards, _, err := s.timeline(3, limit, everything); err != nil || len(cards) != 1 {
-			t.Errorf("%+v: %d rounds were opened, %v", limit, len(cards), err)
+		if items, _, err := s.timeline(3, limit, matchAll); err != nil || len(items) != 1 {
+			t.Errorf("%+v: %d rounds were opened, %v", limit, len(items), err)
 		}
 	}
 }

@@ -9,9 +9,9 @@ import (
 func WithRemovals(handler http.Handler, removals func() any) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
-	new(site).lane(mux, plainError)("GET /api/v1/removals", func(*http.Request) (reply, error) {
+	new(site).routeGroup(mux, plainError)("GET /api/v1/removals", func(*http.Request) (reply, error) {
 		body, err := json.Marshal(removals())
-		return reply{"application/json", never, append(body, '\n')}, err
+		return reply{"application/json", cacheNever, append(body, '\n')}, err
 	})
 	return mux
 }

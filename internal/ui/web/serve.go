@@ -18,37 +18,39 @@ import (
 
 // Serve answers on listener until ctx ends, with limits fit for the open internet.
 //
-// Readers are strangers in a lobby for as long as they stay. So a newcomer, who
-// may be a client with a table to send, never waits for one of them to leave.
+// A reader's connection counts as unauthenticated for as long as it lasts. So a new connection,
+// which may be from a client with a table to send, never waits for a reader to leave.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) {
 	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       maxWait + 2*maxQueueing,
+		ReadTimeout:       maxWait + 2*maxQueueWait,
 		WriteTimeout:      maxWait + time.Minute,
 		IdleTimeout:       30 * time.Second,
 		MaxHeaderBytes:    4 << 10,                    // package http allows 4 KiB more
 		ErrorLog:          log.New(io.Discard, "", 0), // its messages name readers' addresses
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, visitKey{}, c) },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, c)
+		},
 	}
 	defer server.Close()
-	door := connlimit.NewChanListener()
-	go server.Serve(door)
+	accepted := connlimit.NewChanListener()
+	go server.Serve(accepted)
 	limits := connlimit.Limits{Unauthenticated: maxConnections, Total: math.MaxInt, Timeout: math.MaxInt64}
-	pace := connlimit.NewThrottle(ioRate)
-	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
-		v := &visit{Conn: conn, ctx: ctx, known: known, pace: pace, over: make(chan struct{})}
-		door.Deliver(v)
+	throttle := connlimit.NewThrottle(ioRate)
+	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, release func()) {
+		v := &readerConn{Conn: conn, ctx: ctx, release: release, throttle: throttle, closed: make(chan struct{})}
+		accepted.Deliver(v)
 		select {
-		case <-v.over:
+		case <-v.closed:
 		case <-ctx.Done():
 		}
 	})
 }
 
-// Limits on all of a port's strangers together, and on each request.
+// Limits on all of a port's unauthenticated connections together, and on each request.
 const (
-	// ioRate is in reads and writes a second. It bounds the work that no lane does: parsing
+	// ioRate is in reads and writes a second. It bounds the work that no route group does: parsing
 	// requests, refusing them, and WebSocket frames. Long reads and writes count as several.
 	ioRate    = 10_000
 	readUnit  = 256
@@ -59,15 +61,15 @@ const (
 
 var errHeaderLines = errors.New("the request has too many header lines")
 
-// A visit is a connection that holds its place in the lobby until it is closed or known.
-type visit struct {
+// A readerConn counts as an unauthenticated connection until it is closed, or release is called.
+type readerConn struct {
 	net.Conn
-	known   func()
-	over    chan struct{}
-	closing sync.Once
+	release   func()
+	closed    chan struct{}
+	closeOnce sync.Once
 
 	ctx      context.Context // ends with the connection
-	pace     *connlimit.Throttle
+	throttle *connlimit.Throttle
 	upgraded atomic.Bool // it carries a WebSocket, and no more requests
 	trusted  atomic.Bool // the client inside that WebSocket is enrolled
 
@@ -75,16 +77,16 @@ type visit struct {
 	inLine bool // the current line is not empty
 }
 
-// Trust frees a client that came by WebSocket from the limits on strangers.
-func (v *visit) Trust() { v.trusted.Store(true) }
+// Trust frees a client that came by WebSocket from the limits on unauthenticated connections.
+func (v *readerConn) Trust() { v.trusted.Store(true) }
 
 // NetConn returns the connection underneath.
-func (v *visit) NetConn() net.Conn { return v.Conn }
+func (v *readerConn) NetConn() net.Conn { return v.Conn }
 
-func (v *visit) Read(p []byte) (int, error) {
+func (v *readerConn) Read(p []byte) (int, error) {
 	n, err := v.Conn.Read(p)
 	if n > 0 {
-		v.wait(1 + n/readUnit)
+		v.waitForThrottle(1 + n/readUnit)
 	}
 	if !v.upgraded.Load() {
 		v.countLines(p[:n])
@@ -95,7 +97,7 @@ func (v *visit) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (v *visit) countLines(p []byte) {
+func (v *readerConn) countLines(p []byte) {
 	for _, b := range p {
 		switch {
 		case v.lines > maxHeaderLines, b == '\r':
@@ -109,38 +111,38 @@ func (v *visit) countLines(p []byte) {
 	}
 }
 
-func (v *visit) Write(p []byte) (int, error) {
-	v.wait(1 + len(p)/writeUnit)
+func (v *readerConn) Write(p []byte) (int, error) {
+	v.waitForThrottle(1 + len(p)/writeUnit)
 	return v.Conn.Write(p)
 }
 
-// wait holds up a stranger until the port's rate allows so many reads or writes.
-func (v *visit) wait(units int) {
+// waitForThrottle blocks an untrusted connection until the port's rate allows so many reads or writes.
+func (v *readerConn) waitForThrottle(units int) {
 	if v.trusted.Load() {
 		return
 	}
-	v.pace.WaitN(v.ctx, units) // if the connection has been dropped, its next use fails
+	v.throttle.WaitN(v.ctx, units) // if the connection has been dropped, its next use fails
 }
 
-type visitKey struct{}
+type connKey struct{}
 
-func (v *visit) Close() error {
-	v.closing.Do(func() { close(v.over) })
+func (v *readerConn) Close() error {
+	v.closeOnce.Do(func() { close(v.closed) })
 	return v.Conn.Close()
 }
 
 // WithTunnels adds the way in by WebSocket to a handler for [Serve]. Each tunnel
-// goes to clients, and from then on counts against its limits, not the readers'.
+// goes to clients, and from then on counts against the clients' limits, not the readers'.
 func WithTunnels(handler http.Handler, clients *connlimit.ChanListener) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.HandleFunc("GET "+tunnel.Path, func(w http.ResponseWriter, r *http.Request) {
-		secure(w.Header())
+		setSecurityHeaders(w.Header())
 		if conn, err := tunnel.Accept(w, r); err == nil {
-			v := r.Context().Value(visitKey{}).(*visit)
+			v := r.Context().Value(connKey{}).(*readerConn)
 			v.upgraded.Store(true)
 			clients.Deliver(conn)
-			v.known()
+			v.release()
 		}
 	})
 	return mux

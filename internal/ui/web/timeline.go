@@ -6,41 +6,41 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A reach bounds what one request reads from the archive. Leaves are small and
-// say which rounds have posts, so a quiet day is crossed without opening any.
-type reach struct {
-	leaves int // rounds looked at
-	opened int // rounds read in full
-	posts  int // in those rounds, stopping after the round that reaches this
-	shown  int // of those posts, likewise
-	each   int // posts shown of one round
+// scanLimits bound what one request reads from the archive. Leaves are small and
+// say which rounds have posts, so a quiet day is crossed without reading any round in full.
+type scanLimits struct {
+	leaves   int // rounds looked at
+	opened   int // rounds read in full
+	posts    int // in those rounds, stopping after the round that reaches this
+	shown    int // of those posts, likewise
+	perRound int // posts shown of one round
 }
 
 var (
-	frontReach  = reach{leaves: 480, opened: 12, posts: 15_000, shown: 100, each: 25}
-	feedReach   = reach{leaves: 2880, opened: 100, posts: 5_000, shown: 5_000, each: 2_000}
-	searchReach = reach{leaves: 2880, opened: 500, posts: 50_000, shown: 100, each: 100}
+	frontLimits  = scanLimits{leaves: 480, opened: 12, posts: 15_000, shown: 100, perRound: 25}
+	feedLimits   = scanLimits{leaves: 2880, opened: 100, posts: 5_000, shown: 5_000, perRound: 2_000}
+	searchLimits = scanLimits{leaves: 2880, opened: 500, posts: 50_000, shown: 100, perRound: 100}
 )
 
-// A card is a round with posts, or a run of rounds without that ended alike.
-type card struct {
+// A timelineItem is a round with posts, or a run of rounds that have no posts and the same outcome.
+type timelineItem struct {
 	record.Summary               // of the newest, in a run
 	First          uint64        // the oldest round of a run
 	Round          *record.Round // nil for a run
-	Shown          []numbered
+	Shown          []numberedPost
 	More           int // posts that matched and are not shown
 }
 
-type numbered struct {
+type numberedPost struct {
 	Round uint64
 	Index int // from 1, in the record's order
 	record.Post
 }
 
-func everything(string) bool { return true }
+func matchAll(string) bool { return true }
 
-func newCard(r *record.Round, match func(string) bool, limit int) card {
-	c := card{First: r.Number, Round: r, Summary: record.Summary{
+func newTimelineItem(r *record.Round, match func(string) bool, limit int) timelineItem {
+	c := timelineItem{First: r.Number, Round: r, Summary: record.Summary{
 		Number: r.Number, Outcome: r.Outcome, Closed: r.Closed,
 		Participants: r.Participants, Convicted: len(r.Convicted), Posts: len(r.Posts),
 	}}
@@ -48,7 +48,7 @@ func newCard(r *record.Round, match func(string) bool, limit int) card {
 		switch {
 		case !match(post.Text):
 		case len(c.Shown) < limit:
-			c.Shown = append(c.Shown, numbered{r.Number, i + 1, post})
+			c.Shown = append(c.Shown, numberedPost{r.Number, i + 1, post})
 		default:
 			c.More++
 		}
@@ -74,8 +74,10 @@ func (s *site) summaries(before uint64, count int) ([]record.Summary, error) {
 }
 
 // timeline walks back from the round before the given one, as far as limit
-// allows. It returns the cards, newest first, and the last round it looked at.
-func (s *site) timeline(before uint64, limit reach, match func(string) bool) (cards []card, oldest uint64, err error) {
+// allows. It returns the items, newest first, and the last round it looked at.
+func (s *site) timeline(
+	before uint64, limit scanLimits, match func(string) bool,
+) (items []timelineItem, oldest uint64, err error) {
 	summaries, err := s.summaries(before, limit.leaves)
 	if err != nil {
 		return nil, 0, err
@@ -85,28 +87,28 @@ func (s *site) timeline(before uint64, limit reach, match func(string) bool) (ca
 			break
 		}
 		oldest = summary.Number
-		last := len(cards) - 1
+		last := len(items) - 1
 		switch {
 		case summary.Posts > 0:
 			r, err := s.round(summary.Number)
 			if err != nil {
 				return nil, 0, err
 			}
-			c := newCard(r, match, limit.each)
+			c := newTimelineItem(r, match, limit.perRound)
 			limit.opened, limit.posts, limit.shown = limit.opened-1, limit.posts-c.Posts, limit.shown-len(c.Shown)
-			cards = append(cards, c)
-		case last >= 0 && cards[last].Round == nil && cards[last].Outcome == summary.Outcome:
-			cards[last].First = summary.Number
+			items = append(items, c)
+		case last >= 0 && items[last].Round == nil && items[last].Outcome == summary.Outcome:
+			items[last].First = summary.Number
 		default:
-			cards = append(cards, card{Summary: summary, First: summary.Number})
+			items = append(items, timelineItem{Summary: summary, First: summary.Number})
 		}
 	}
-	return cards, oldest, nil
+	return items, oldest, nil
 }
 
-// withPosts keeps the cards that have something to show.
-func withPosts(cards []card) []card {
-	return slices.DeleteFunc(cards, func(c card) bool { return len(c.Shown) == 0 })
+// withPosts keeps the items that have something to show.
+func withPosts(items []timelineItem) []timelineItem {
+	return slices.DeleteFunc(items, func(c timelineItem) bool { return len(c.Shown) == 0 })
 }
 
 // A chart has a bar for each of the newest rounds, the newest on the right, in

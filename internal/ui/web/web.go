@@ -37,18 +37,18 @@ const (
 	maxConnections = 2000
 	maxWaiting     = 1500 // long polls, so that they never hold every connection
 	maxWait        = 30 * time.Second
-	maxQueueing    = 5 * time.Second // for a turn to work
-	slowest        = 32 << 10        // bytes a second at which a reader can still take the largest round
+	maxQueueWait   = 5 * time.Second // for a route group's semaphore
+	minReadRate    = 32 << 10        // bytes a second at which a reader can still take the largest round
 	maxURL         = 2 << 10         // the longest search takes a quarter of this
 )
 
 // Values of Cache-Control.
 const (
-	forever = "public, max-age=31536000, immutable" // never for what has a post's text in it
-	awhile  = "public, max-age=300"                 // for what has, since the post may be withheld
-	hourly  = "public, max-age=3600"
-	briefly = "public, max-age=1"
-	never   = "no-store"
+	cacheForever     = "public, max-age=31536000, immutable" // never for what has a post's text in it
+	cacheFiveMinutes = "public, max-age=300"                 // for what has a text, since the post may be withheld
+	cacheOneHour     = "public, max-age=3600"
+	cacheOneSecond   = "public, max-age=1"
+	cacheNever       = "no-store"
 )
 
 const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self'; connect-src 'self'; " +
@@ -62,19 +62,19 @@ type Options struct {
 
 type site struct {
 	Options
-	fed     func() *federation.Federation
-	source  Source
-	waiting chan struct{}
+	fed       func() *federation.Federation
+	source    Source
+	longPolls chan struct{}
 }
 
 // Handler serves the rounds of source. It expects to be at the root of its host.
 // It asks fed for the federation each time, because servers move.
 func Handler(fed func() *federation.Federation, source Source, o Options) http.Handler {
-	s := &site{Options: o, fed: fed, source: source, waiting: make(chan struct{}, maxWaiting)}
+	s := &site{Options: o, fed: fed, source: source, longPolls: make(chan struct{}, maxWaiting)}
 	mux := http.NewServeMux()
-	// Three lanes, so that a flood of searches starves neither the pages nor
+	// Three route groups, so that a flood of searches starves neither the pages nor
 	// the programs that follow the log.
-	data := s.lane(mux, plainError)
+	data := s.routeGroup(mux, plainError)
 	data("GET /api/v1/info", s.info)
 	data("GET /api/v1/rounds/{round}", s.apiRound)
 	data("GET /federation.toml", s.federationFile)
@@ -84,14 +84,14 @@ func Handler(fed func() *federation.Federation, source Source, o Options) http.H
 	data("GET /style.css", asset("text/css; charset=utf-8", style.CSS+bulletinCSS))
 	data("GET /live.js", asset("text/javascript; charset=utf-8", liveJS))
 	data("GET /icon.svg", asset("image/svg+xml", style.Icon))
-	pages := s.lane(mux, s.errorPage)
-	pages("GET /{$}", s.remembered(s.front, editionFor))
+	pages := s.routeGroup(mux, s.errorPage)
+	pages("GET /{$}", s.cached(s.front, localeFor))
 	pages("GET /round/{number}", s.roundPage)
 	pages("GET /round/{number}/post/{post}", s.postPage)
-	pages("GET /", func(*http.Request) (reply, error) { return reply{}, errNoSuchThing })
-	scans := s.lane(mux, s.errorPage)
+	pages("GET /", func(*http.Request) (reply, error) { return reply{}, errNotFound })
+	scans := s.routeGroup(mux, s.errorPage)
 	scans("GET /search", s.search)
-	scans("GET /feed.atom", s.remembered(s.feed, func(*http.Request) *edition { return original }))
+	scans("GET /feed.atom", s.cached(s.feed, func(*http.Request) *locale { return english }))
 	return mux
 }
 
@@ -101,47 +101,50 @@ type reply struct {
 	body               []byte
 }
 
-// A problem is an error that the reader is told about.
-type problem struct {
+// An httpError is an error that the reader is told about.
+type httpError struct {
 	Status  int
 	Message string // the name of a sentence in package words
 }
 
-func (p problem) Error() string { return original.Say(p.Message) }
+func (p httpError) Error() string { return english.Say(p.Message) }
 
 var (
-	errNoSuchThing = problem{http.StatusNotFound, "site.error.none"}
-	errBusy        = problem{http.StatusServiceUnavailable, "site.error.busy"}
+	errNotFound = httpError{http.StatusNotFound, "site.error.none"}
+	errBusy     = httpError{http.StatusServiceUnavailable, "site.error.busy"}
 )
 
-func asProblem(err error) problem {
-	if p, ok := errors.AsType[problem](err); ok {
+func asHTTPError(err error) httpError {
+	if p, ok := errors.AsType[httpError](err); ok {
 		return p
 	}
 	if errors.Is(err, archive.ErrNotFound) {
-		return problem{http.StatusNotFound, "site.error.early"}
+		return httpError{http.StatusNotFound, "site.error.early"}
 	}
-	return problem{http.StatusInternalServerError, "site.error.archive"}
+	return httpError{http.StatusInternalServerError, "site.error.archive"}
 }
 
-func plainError(_ *http.Request, p problem) reply {
-	return reply{textType, never, []byte(p.Error() + "\n")}
+func plainError(_ *http.Request, p httpError) reply {
+	return reply{textType, cacheNever, []byte(p.Error() + "\n")}
 }
 
 type endpoint func(*http.Request) (reply, error)
 
-// lane returns a function that adds routes to mux. Their replies, and the pages that explain
-// their errors, are made one at a time. So a lane takes at most one core. They are sent in parallel.
-func (s *site) lane(mux *http.ServeMux, explain func(*http.Request, problem) reply) func(pattern string, e endpoint) {
-	turns := make(chan struct{}, 1)
-	var sending sending
-	// work returns a reply that is held in sending.
+// routeGroup returns a function that adds routes to mux. The routes' replies, and the pages that
+// explain their errors, are made one at a time. So a group takes at most one core. The replies are
+// sent in parallel.
+func (s *site) routeGroup(
+	mux *http.ServeMux, explain func(*http.Request, httpError) reply,
+) func(pattern string, e endpoint) {
+	semaphore := make(chan struct{}, 1)
+	var pool bodyPool
+	// work returns a reply whose body is held in the pool.
 	work := func(r *http.Request, e endpoint) (response, error) {
-		err := s.await(r)
+		err := s.longPoll(r)
 		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-		case <-time.After(maxQueueing):
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
+		case <-time.After(maxQueueWait):
 			return response{}, errBusy
 		case <-r.Context().Done():
 			return response{}, errBusy
@@ -152,23 +155,23 @@ func (s *site) lane(mux *http.ServeMux, explain func(*http.Request, problem) rep
 		}
 		status := http.StatusOK
 		if err != nil {
-			p := asProblem(err)
+			p := asHTTPError(err)
 			rep, status = explain(r, p), p.Status
 		}
-		body, release, err := sending.hold(rep.body)
+		body, release, err := pool.acquire(rep.body)
 		return response{status, rep.contentType, rep.cache, body, release}, err
 	}
 	return func(pattern string, e endpoint) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			secure(w.Header())
+			setSecurityHeaders(w.Header())
 			if !s.Index {
 				w.Header().Set("X-Robots-Tag", "noindex, noarchive")
 			}
-			w.Header().Set("Cache-Control", never)
+			w.Header().Set("Cache-Control", cacheNever)
 			if len(r.URL.Path)+len(r.URL.RawQuery) > maxURL {
 				http.Error(w, http.StatusText(http.StatusRequestURITooLong), http.StatusRequestURITooLong)
 			} else if res, err := work(r, e); err != nil {
-				http.Error(w, editionFor(r).Say(errBusy.Message), errBusy.Status)
+				http.Error(w, localeFor(r).Say(errBusy.Message), errBusy.Status)
 			} else {
 				res.send(w, r)
 			}
@@ -176,34 +179,34 @@ func (s *site) lane(mux *http.ServeMux, explain func(*http.Request, problem) rep
 	}
 }
 
-// remembered repeats e's answer to a request that asks for no more than a language,
+// cached repeats e's answer to a request that asks for no more than a language,
 // for a second or until the next round: every open page asks for the same thing at
-// once. The lane's turn guards what it keeps.
-func (s *site) remembered(e endpoint, choose func(*http.Request) *edition) endpoint {
-	kept := make(map[*edition]reply)
+// once. The route group's semaphore protects the cache.
+func (s *site) cached(e endpoint, choose func(*http.Request) *locale) endpoint {
+	cache := make(map[*locale]reply)
 	var next uint64
-	var made time.Time
+	var cachedAt time.Time
 	return func(r *http.Request) (reply, error) {
 		wanted := choose(r)
 		if query := r.URL.RawQuery; query != "" && query != "lang="+wanted.Code {
 			return e(r)
 		}
-		if now := s.source.Next(); now != next || time.Since(made) > time.Second {
-			clear(kept)
-			next, made = now, time.Now()
+		if now := s.source.Next(); now != next || time.Since(cachedAt) > time.Second {
+			clear(cache)
+			next, cachedAt = now, time.Now()
 		}
-		if rep, ok := kept[wanted]; ok {
+		if rep, ok := cache[wanted]; ok {
 			return rep, nil
 		}
 		rep, err := e(r)
 		if err == nil {
-			kept[wanted] = rep
+			cache[wanted] = rep
 		}
 		return rep, err
 	}
 }
 
-func secure(h http.Header) {
+func setSecurityHeaders(h http.Header) {
 	h.Set("Content-Security-Policy", contentPolicy)
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Referrer-Policy", "no-referrer")
@@ -215,7 +218,7 @@ func secure(h http.Header) {
 type response struct {
 	status             int
 	contentType, cache string
-	body               *body
+	body               *sharedBody
 	release            func()
 }
 
@@ -224,22 +227,24 @@ func (res response) send(w http.ResponseWriter, r *http.Request) {
 	defer res.release()
 	content, control := res.body.bytes, http.NewResponseController(w)
 	// If a deadline cannot be set, the server's own will do.
-	control.SetWriteDeadline(time.Now().Add(time.Minute + time.Duration(len(content)/slowest)*time.Second))
+	control.SetWriteDeadline(time.Now().Add(time.Minute + time.Duration(len(content)/minReadRate)*time.Second))
 	defer context.AfterFunc(res.body.dropped, func() { control.SetWriteDeadline(time.Now()) })()
 	w.Header().Set("Cache-Control", res.cache)
 	if res.contentType == htmlType {
 		w.Header().Set("Vary", "Accept-Language")
 	}
-	if res.status == http.StatusOK && res.cache != forever {
+	if res.status == http.StatusOK && res.cache != cacheForever {
 		tag := fmt.Sprintf(`"%x"`, res.body.sum[:12])
-		if w.Header().Set("ETag", tag); strings.Contains(r.Header.Get("If-None-Match"), tag) {
+		w.Header().Set("ETag", tag)
+		if strings.Contains(r.Header.Get("If-None-Match"), tag) {
 			w.WriteHeader(http.StatusNotModified)
 			return
 		}
 	}
 	w.Header().Set("Content-Type", res.contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
-	if w.WriteHeader(res.status); r.Method != http.MethodHead {
+	w.WriteHeader(res.status)
+	if r.Method != http.MethodHead {
 		w.Write(content)
 	}
 }

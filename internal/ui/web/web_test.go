@@ -97,13 +97,13 @@ func TestStatusAndCaching(t *testing.T) {
 	f.publish("one")
 	f.publish("two")
 	for want, paths := range map[string][]string{
-		"200 " + forever: {"/tile/0/000.p/1", "/tile/entries/000.p/2"},
-		"200 " + awhile:  {"/api/v1/rounds/1", "/api/v1/rounds/1.json", "/api/v1/rounds/0.bin?wait=5", "/api/v1/rounds/0.tlog-proof", "/round/0", "/round/1/post/1"},
-		"200 " + hourly:  {"/style.css", "/live.js", "/icon.svg"},
-		"200 " + briefly: {"/", "/?before=1", "/?before=99", "/round/1", "/checkpoint", "/policy", "/federation.toml", "/api/v1/info", "/api/v1/rounds/latest", "/api/v1/rounds/latest.bin"},
-		"200 " + never:   {"/search?q=one"},
-		"400 " + never:   {"/search", "/search?q=%ff", "/search?q=a+b+c+d+e+f+g+h+i", "/api/v1/rounds/2?wait=soon", "/api/v1/rounds/0?wait=x", "/api/v1/rounds/latest?wait=-1"},
-		"404 " + never: {"/nothing", "/?before=x", "/round/2", "/round/01", "/round/-1", "/round/1/post/0", "/round/1/post/2",
+		"200 " + cacheForever:     {"/tile/0/000.p/1", "/tile/entries/000.p/2"},
+		"200 " + cacheFiveMinutes: {"/api/v1/rounds/1", "/api/v1/rounds/1.json", "/api/v1/rounds/0.bin?wait=5", "/api/v1/rounds/0.tlog-proof", "/round/0", "/round/1/post/1"},
+		"200 " + cacheOneHour:     {"/style.css", "/live.js", "/icon.svg"},
+		"200 " + cacheOneSecond:   {"/", "/?before=1", "/?before=99", "/round/1", "/checkpoint", "/policy", "/federation.toml", "/api/v1/info", "/api/v1/rounds/latest", "/api/v1/rounds/latest.bin"},
+		"200 " + cacheNever:       {"/search?q=one"},
+		"400 " + cacheNever:       {"/search", "/search?q=%ff", "/search?q=a+b+c+d+e+f+g+h+i", "/api/v1/rounds/2?wait=soon", "/api/v1/rounds/0?wait=x", "/api/v1/rounds/latest?wait=-1"},
+		"404 " + cacheNever: {"/nothing", "/?before=x", "/round/2", "/round/01", "/round/-1", "/round/1/post/0", "/round/1/post/2",
 			"/api/v1/rounds/2", "/api/v1/rounds/1.exe", "/api/v1/rounds/18446744073709551615",
 			"/tile/0/000", "/tile/0/000.p/3", "/tile/data/000.p/1", "/tile/1/000.p/1", "/tile/0/x072/x057/x594/x037/x927/936.p/1"},
 	} {
@@ -168,27 +168,27 @@ func TestHostileText(t *testing.T) {
 	}
 }
 
-type counted struct {
+type countingSource struct {
 	Source
 	opened int
 }
 
-func (c *counted) Bytes(n uint64) ([]byte, error) { c.opened++; return c.Source.Bytes(n) }
+func (c *countingSource) Bytes(n uint64) ([]byte, error) { c.opened++; return c.Source.Bytes(n) }
 
 // However much there is, a page reads little, and its links lead to the rest.
 func TestWorkIsBoundedAndNothingIsSkipped(t *testing.T) {
 	f := newFixture(t)
-	rounds := searchReach.opened + 30
+	rounds := searchLimits.opened + 30
 	for n := range rounds {
 		f.publish(fmt.Sprintf("needle %d", n))
 	}
-	source := &counted{Source: f.archive}
+	source := &countingSource{Source: f.archive}
 	f.handler = Handler(federation.NewDirectory(f.Federation.Federation).Federation, source, Options{})
 	onward := regexp.MustCompile(`class="onward" href="([^"]+)"`)
 	for start, want := range map[string]int{"/": rounds, "/search?q=needle": rounds, "/search?q=absent": 0} {
-		found, limit := 0, searchReach.opened
+		found, limit := 0, searchLimits.opened
 		if start == "/" {
-			limit = frontReach.opened
+			limit = frontLimits.opened
 		}
 		for link := []string{"", start}; link != nil; {
 			source.opened = 0
@@ -236,13 +236,13 @@ func TestAReplyOverTheLimitOnMemoryIsStillSent(t *testing.T) {
 	}
 }
 
-// stuck is a reader that stops taking bytes.
-type stuck struct {
+// stuckWriter is a reader that stops taking bytes.
+type stuckWriter struct {
 	*httptest.ResponseRecorder
 	until chan struct{}
 }
 
-func (s stuck) Write(b []byte) (int, error) { <-s.until; return len(b), nil }
+func (s stuckWriter) Write(b []byte) (int, error) { <-s.until; return len(b), nil }
 
 func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -250,7 +250,7 @@ func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 		// Each round changes the feed, so its readers hold one copy after another.
 		f.publish(slices.Repeat([]string{strings.Repeat("x", 160)}, 2000)...)
 		for range maxSendingLarge / f.get("/feed.atom").Body.Len() {
-			go f.handler.ServeHTTP(stuck{httptest.NewRecorder(), release}, httptest.NewRequest("GET", "/feed.atom", nil))
+			go f.handler.ServeHTTP(stuckWriter{httptest.NewRecorder(), release}, httptest.NewRequest("GET", "/feed.atom", nil))
 			synctest.Wait()
 			f.publish("one more")
 		}
@@ -277,7 +277,8 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		w := httptest.NewRecorder()
-		if site.handler.ServeHTTP(w, r); w.Code >= 500 {
+		site.handler.ServeHTTP(w, r)
+		if w.Code >= 500 {
 			t.Fatalf("status %d", w.Code)
 		}
 	})

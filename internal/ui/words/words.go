@@ -18,13 +18,13 @@ var files embed.FS
 // A Language is one translation.
 type Language struct {
 	Code    string            `json:"code"`
-	Name    string            `json:"name"`    // in itself
+	Name    string            `json:"name"`    // in the language itself
 	Dir     string            `json:"dir"`     // ltr or rtl
 	Checked bool              `json:"checked"` // by a native speaker; if not, every page says so
 	Words   map[string]string `json:"words"`
 }
 
-// Languages are all of them. The first is the original.
+// Languages lists every translation. The first is the original.
 var Languages = []*Language{
 	load("en", "English", "ltr", true),
 	load("es", "Español", "ltr", false),
@@ -35,7 +35,7 @@ var Languages = []*Language{
 
 func load(code, name, dir string, checked bool) *Language {
 	l := &Language{code, name, dir, checked, map[string]string{}}
-	file, _ := files.ReadFile(code + ".txt") // the tests miss every sentence if it is not there
+	file, _ := files.ReadFile(code + ".txt") // a missing file fails the tests
 	for line := range strings.Lines(string(file)) {
 		if name, sentence, ok := strings.Cut(strings.TrimSpace(line), " = "); ok {
 			l.Words[name] = sentence

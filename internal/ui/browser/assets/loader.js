@@ -9,7 +9,8 @@
   const $ = (id) => loader.querySelector("#" + id) ?? extras.querySelector("#" + id);
   const root = document.documentElement;
   const query = new URLSearchParams(location.search);
-  const invitation = location.hash.startsWith("#lanternwall") ? location.hash.slice(1) : ""; // which browsers send to no server
+  // Browsers send the fragment to no server.
+  const invitation = location.hash.startsWith("#lanternwall") ? location.hash.slice(1) : "";
 
   const words = globalThis.loaderWords;
   const wanted = [query.get("lang") ?? "", ...navigator.languages].map((tag) => tag.split("-")[0]);
@@ -20,7 +21,7 @@
       for (const e of part.querySelectorAll("[data-word]")) e.textContent = words[root.lang][e.dataset.word];
     }
   }
-  new MutationObserver(translate).observe(root, { attributeFilter: ["lang"] }); // the page may change it
+  new MutationObserver(translate).observe(root, { attributeFilter: ["lang"] }); // page.js may change the language
 
   // show says one sentence, with the progress bar, the passphrase's form or a button.
   function show(word, control, detail) {
@@ -62,21 +63,22 @@
     history.replaceState(null, "");
     location.reload();
   });
-  const unanswered = new Map();
+  const pending = new Map();
   let requests = 0;
-  function ask(method, target, body) {
+  function callWorker(method, target, body) {
     return new Promise((answered) => {
-      unanswered.set(++requests, answered);
+      pending.set(++requests, answered);
       worker.postMessage({ id: requests, method, target, body: String(body ?? "") });
     });
   }
-  const command = async (target, request) => JSON.parse((await ask("POST", target, JSON.stringify(request))).reply);
+  const command = async (target, request) =>
+    JSON.parse((await callWorker("POST", target, JSON.stringify(request))).reply);
 
   worker.onerror = (error) => show("failed", "again", error.message);
   worker.onmessage = ({ data }) => {
     if (data.id) {
-      unanswered.get(data.id)(data);
-      unanswered.delete(data.id);
+      pending.get(data.id)(data);
+      pending.delete(data.id);
     } else if (data.news === "loading") {
       if ($("progress").hidden) show("loading", "progress");
       $("progress").value = data.bytes;
@@ -90,7 +92,8 @@
   async function start(passphrase) {
     showWait(invitation ? "joining" : "starting");
     const { federation, newsroom, unguarded } = loader.dataset;
-    const request = { federation, newsroom, invitation, passphrase, read: !query.has("light"), unguarded: unguarded === "true" };
+    const read = !query.has("light");
+    const request = { federation, newsroom, invitation, passphrase, read, unguarded: unguarded === "true" };
     const { problem, detail, unspent } = await command("start", request);
     if (problem === "locked" || problem === "wrong") {
       show(problem, "unlock");
@@ -113,7 +116,7 @@
   async function showPage() {
     globalThis.lanternwall = {
       async fetch(target, { method = "GET", body } = {}) {
-        const { status, reply } = await ask(method, String(target), body);
+        const { status, reply } = await callWorker(method, String(target), body);
         return new Response(reply || null, { status });
       },
     };
@@ -123,7 +126,8 @@
     document.getElementById("side").append(extras);
     for (const { attributes } of page.scripts) {
       await new Promise((onload, onerror) => {
-        document.head.append(Object.assign(document.createElement("script"), { src: attributes.src.value, onload, onerror }));
+        const script = document.createElement("script");
+        document.head.append(Object.assign(script, { src: attributes.src.value, onload, onerror }));
       });
     }
   }

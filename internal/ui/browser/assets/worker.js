@@ -2,7 +2,7 @@
 "use strict";
 importScripts("wasm_exec.js");
 
-const tell = (news, more) => postMessage({ news, ...more });
+const notifyTab = (news, more) => postMessage({ news, ...more });
 
 async function download() {
   const response = await fetch("client.wasm");
@@ -13,21 +13,21 @@ async function download() {
     const { done, value } = await body.read();
     if (done) return new Blob(parts).arrayBuffer();
     parts.push(value);
-    tell("loading", { bytes: (bytes += value.length) });
+    notifyTab("loading", { bytes: (bytes += value.length) });
   }
 }
 
 async function run() {
   const go = new Go();
-  go.env.GODEBUG = "{{erasing}}";
+  go.env.GODEBUG = "{{godebug}}";
   const { instance } = await WebAssembly.instantiate(await download(), go.importObject);
   await go.run(instance);
 }
 
 // Two clients with one key would send two headers for a round. So the lock is held
 // for as long as this worker lives, and a second tab waits here until then.
-const waiting = setTimeout(() => tell("otherTab"), 1500); // a reload takes less
+const waiting = setTimeout(() => notifyTab("otherTab"), 1500); // a reload takes less
 navigator.locks
   .request("client", () => (clearTimeout(waiting), run()))
-  .then(() => tell("failed"), (error) => tell("failed", { detail: String(error) }))
+  .then(() => notifyTab("failed"), (error) => notifyTab("failed", { detail: String(error) }))
   .finally(() => clearTimeout(waiting));

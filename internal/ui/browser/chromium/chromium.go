@@ -28,9 +28,12 @@ func Start(ctx context.Context, more ...chromedp.ExecAllocatorOption) (tab conte
 	if err != nil {
 		return nil, nil, ErrMissing
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WSURLReadTimeout(2*time.Minute),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("hide-scrollbars", true),
-		chromedp.Flag("disable-background-timer-throttling", false), chromedp.Flag("disable-renderer-backgrounding", false),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.WSURLReadTimeout(2*time.Minute),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("hide-scrollbars", true),
+		chromedp.Flag("disable-background-timer-throttling", false),
+		chromedp.Flag("disable-renderer-backgrounding", false),
 		chromedp.Flag("disable-backgrounding-occluded-windows", false))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium will not run as root otherwise
@@ -38,7 +41,8 @@ func Start(ctx context.Context, more ...chromedp.ExecAllocatorOption) (tab conte
 	browser, stopBrowser := chromedp.NewExecAllocator(ctx, append(options, more...)...)
 	tab, closeTab := chromedp.NewContext(browser)
 	stop = func() { closeTab(); stopBrowser() }
-	if err := chromedp.Do(tab, chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch)); err != nil {
+	phone := chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch)
+	if err := chromedp.Do(tab, phone); err != nil {
 		stop()
 		return nil, nil, err
 	}
@@ -63,11 +67,13 @@ func Begin() chromedp.Action[chromedp.Void] {
 }
 
 // Connected is an expression that holds while the page is drawn, and the client is in touch with a server.
-const Connected = `lanternwall.fetch("state").then((r) => r.json()).then((s) => s.condition === "connected" && !document.querySelector("#browser").hidden)`
+const Connected = `lanternwall.fetch("state").then((r) => r.json())` +
+	`.then((s) => s.condition === "connected" && !document.querySelector("#browser").hidden)`
 
 // Await waits until an expression holds, through any reload. An exception counts as false.
 func Await(tab context.Context, expression string) error {
-	for end := time.Now().Add(3 * time.Minute); time.Now().Before(end) && tab.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	deadline := time.Now().Add(3 * time.Minute)
+	for ; time.Now().Before(deadline) && tab.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if holds, _ := Eval[bool](tab, expression); holds {
 			return nil
 		}

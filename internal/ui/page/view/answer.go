@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	longestPoll = 20 * time.Second
-	// batch is about how many posts one reply has. In a browser, making it holds up the client.
-	batch = 500
+	maxPollWait = 20 * time.Second
+	// postsPerReply is about how many posts one reply has. In a browser, making a reply holds up
+	// the client.
+	postsPerReply = 500
 )
 
 // A Reply answers a request to post or to cancel.
@@ -30,11 +31,11 @@ type Reply struct {
 
 // Answer serves one request, with a status as in HTTP and a reply in JSON.
 //
-//	GET  state?since=VERSION       the [State], once it is another than that, or after a while
+//	GET  state?since=VERSION       the [State], once its version differs, or after a while
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
 //	POST posts?crowd=N&wait=false  posts the body; both guards are optional
 //	POST cancel                    cancels the post whose ID is the body, or all if that is empty
-//	POST round                     tells and forgets the round of that post's next step, if it was made with ?tell
+//	POST round                     returns and forgets the round of that post's next step, if it was made with ?tell
 func (v *View) Answer(ctx context.Context, method, target string, body []byte) (status int, reply []byte) {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	query, _ := url.ParseQuery(rawQuery)
@@ -51,11 +52,12 @@ func (v *View) Answer(ctx context.Context, method, target string, body []byte) (
 	case "POST cancel":
 		result, err = v.cancel(string(body))
 	case "POST round":
-		result = v.tell(string(body))
+		result = v.popRound(string(body))
 	default:
 		return 404, []byte(`{"error":"there is nothing at this address"}`)
 	}
-	if status = 200; err != nil {
+	status = 200
+	if err != nil {
 		status, result = 422, Reply{Error: err.Error(), Full: err == client.ErrFull}
 	}
 	reply, _ = json.Marshal(result) // which cannot fail for these types
@@ -68,15 +70,15 @@ func (v *View) poll(ctx context.Context, since uint64) State {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-		case <-time.After(longestPoll):
+		case <-time.After(maxPollWait):
 		}
 		s, _ = v.state()
 	}
 	return s
 }
 
-// CheckText also refuses a text of only spaces. The protocol allows one, but from
-// a person it is a slip.
+// CheckText also refuses a text of only spaces. The protocol allows such a text, but from a person
+// it is a mistake.
 func CheckText(text string) error {
 	if text != "" && strings.TrimSpace(text) == "" {
 		return errors.New("the post has only spaces: write something first")
@@ -95,7 +97,7 @@ func (v *View) post(text string, query url.Values) (Reply, error) {
 	if query.Has("crowd") {
 		members, err := strconv.Atoi(query.Get("crowd"))
 		if err != nil {
-			members = -1 // a slip must not turn the guard off
+			members = -1 // a typing mistake must not turn the guard off
 		}
 		if guards.Crowd, err = client.LevelOf(members); err != nil {
 			return Reply{}, err
@@ -107,11 +109,11 @@ func (v *View) post(text string, query url.Values) (Reply, error) {
 	if err != nil {
 		return Reply{}, err
 	}
-	v.posts = append(v.posts, &Post{ID: formatID(id), Steps: []client.Kind{}, tell: query.Has("tell")})
+	v.posts = append(v.posts, &Post{ID: formatID(id), Steps: []client.Kind{}, reportsRounds: query.Has("tell")})
 	return Reply{IDs: []string{formatID(id)}}, nil
 }
 
-func (v *View) tell(id string) (r Reply) {
+func (v *View) popRound(id string) (r Reply) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, p := range v.posts {
@@ -123,7 +125,7 @@ func (v *View) tell(id string) (r Reply) {
 }
 
 func (v *View) cancel(id string) (r Reply, err error) {
-	v.change(func() {
+	v.update(func() {
 		for _, w := range v.client.Waiting() {
 			if id == "" || id == formatID(w.ID) {
 				v.client.Cancel(w.ID) // the state says whether it was in time
@@ -153,7 +155,8 @@ func (v *View) rounds(from uint64) []round {
 			r.Texts[i] = plain.Text(text)
 		}
 		rounds = append(rounds, round{r.Number, r.Closed.UnixMilli(), r.Texts})
-		if posts += len(r.Texts); posts >= batch {
+		posts += len(r.Texts)
+		if posts >= postsPerReply {
 			break
 		}
 	}

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	measuredRounds = 20               // over which the use of data is averaged
-	keptEnded      = 10 * time.Minute // for which the page says that a post was published or cancelled
+	measuredRounds  = 20               // over which the use of data is averaged
+	keepFinishedFor = 10 * time.Minute // for which the page says that a post was published or cancelled
 )
 
 // Options describe a view.
@@ -38,15 +38,15 @@ type View struct {
 	client  *client.Client
 	recent  *client.Recent // nil unless the client reads
 
-	mu      sync.Mutex
-	version uint64
-	changed wait.Signal
-	posts   []*Post
-	next    uint64  // the round after the newest
-	crowd   *int    // of the newest round that counted one
-	filled  int     // how many times a withheld text has been found
-	spent   []int64 // the client's bytes so far, as each of the last rounds came
-	said    string  // the last news
+	mu        sync.Mutex
+	version   uint64
+	changed   wait.Signal
+	posts     []*Post
+	next      uint64  // the round after the newest
+	crowd     *int    // of the newest round that counted one
+	filled    int     // how many times a withheld text has been found
+	bytesUsed []int64 // the client's bytes so far, as each of the last rounds came
+	lastNews  string  // the last sentence given to Options.News
 }
 
 // New returns a view that has no client yet.
@@ -65,22 +65,23 @@ func (v *View) Attach(c *client.Client) {
 
 func formatID(id client.PostID) string { return strconv.FormatUint(uint64(id), 16) }
 
-// Apply takes in one of the client's events.
+// Apply handles one of the client's events.
 func (v *View) Apply(e client.Event) {
 	if e.Kind == client.Verified && v.recent != nil {
 		v.recent.Add(e.Record)
 	} else if e.Kind == client.Filled && v.recent != nil {
 		v.recent.Fill(e.Record)
 	}
-	v.change(func() {
+	v.update(func() {
 		switch status := v.client.Status(); e.Kind {
 		case client.Changed:
-			if _, now := condition(status); now != v.said && v.options.News != nil {
-				v.said = now
+			if _, now := condition(status); now != v.lastNews && v.options.News != nil {
+				v.lastNews = now
 				v.options.News(now)
 			}
 		case client.Verified:
-			v.next, v.spent = e.Round+1, append(v.spent[max(len(v.spent)-measuredRounds, 0):], status.Sent+status.Received)
+			kept := v.bytesUsed[max(len(v.bytesUsed)-measuredRounds, 0):]
+			v.next, v.bytesUsed = e.Round+1, append(kept, status.Sent+status.Received)
 			// A round that ended before anyone was counted, such as an era's first two, says nothing of the crowd.
 			if r := e.Record; r.Participants > 0 || r.Outcome == record.TooFew {
 				v.crowd = new(r.Participants)
@@ -88,12 +89,12 @@ func (v *View) Apply(e client.Event) {
 		case client.Filled:
 			v.filled++
 		default:
-			v.advance(e)
+			v.addStep(e)
 		}
 	})
 }
 
-func (v *View) change(f func()) {
+func (v *View) update(f func()) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	f()
@@ -101,9 +102,9 @@ func (v *View) change(f func()) {
 	v.changed.Broadcast()
 }
 
-func (v *View) advance(e client.Event) {
+func (v *View) addStep(e client.Event) {
 	i := slices.IndexFunc(v.posts, func(p *Post) bool { return p.ID == formatID(e.Post) })
-	if i < 0 { // it was not made through this view
+	if i < 0 { // the post was not made through this view
 		i, v.posts = len(v.posts), append(v.posts, &Post{ID: formatID(e.Post)})
 	}
 	p := v.posts[i]
@@ -111,12 +112,13 @@ func (v *View) advance(e client.Event) {
 		p.withdrawn = true
 		return
 	}
-	if p.tell {
+	if p.reportsRounds {
 		p.rounds = append(p.rounds, e.Round)
 	}
-	if p.Steps = append(p.Steps, e.Kind); e.Kind == client.Published || e.Kind == client.Cancelled {
-		time.AfterFunc(keptEnded, func() {
-			v.change(func() { v.posts = slices.DeleteFunc(v.posts, func(q *Post) bool { return q == p }) })
+	p.Steps = append(p.Steps, e.Kind)
+	if e.Kind == client.Published || e.Kind == client.Cancelled {
+		time.AfterFunc(keepFinishedFor, func() {
+			v.update(func() { v.posts = slices.DeleteFunc(v.posts, func(q *Post) bool { return q == p }) })
 		})
 	}
 }
@@ -127,38 +129,38 @@ type State struct {
 	Name      string `json:"name"`
 	Condition string `json:"condition"` // the name of a sentence in package words
 	Sentence  string `json:"sentence"`  // the same for a terminal
-	Well      bool   `json:"well"`
+	Healthy   bool   `json:"well"`
 	Browser   bool   `json:"browser"`
 	Proxied   bool   `json:"proxied"`
 	Reads     bool   `json:"reads"`
 	Next      uint64 `json:"next"`     // the round after the newest; 0 if none has come
-	Filled    int    `json:"filled"`   // it changes when rounds that have been told do
-	Crowd     *int   `json:"crowd"`    // in the newest that counted one; nil if none has come
+	Filled    int    `json:"filled"`   // changes when a round that was already sent gains a text
+	Crowd     *int   `json:"crowd"`    // in the newest round that counted a crowd; nil if none has come
 	CutOffIn  int64  `json:"cutOffIn"` // milliseconds; 0 if unknown
 	Newcomer  int64  `json:"newcomer"` // milliseconds left of the newcomer's wait, roughly
 	PerDay    int64  `json:"perDay"`   // bytes, estimated; 0 if unknown
-	Least     int    `json:"least"`    // the crowd that a new post waits for, unless told otherwise
+	MinCrowd  int    `json:"least"`    // the crowd that a new post waits for, unless told otherwise
 	Wait      bool   `json:"wait"`     // likewise, whether it has the newcomer's wait
 	Posts     []Post `json:"posts"`
 }
 
-// A Post is one of the owner's, on its way.
+// A Post is one of the owner's posts, on its way to the bulletin.
 type Post struct {
 	ID    string        `json:"id"`
 	Steps []client.Kind `json:"steps"`
 
-	// These are empty once it has left the queue.
-	Text  string `json:"text"`
-	Least int    `json:"least"`
-	Hold  Hold   `json:"hold"`
+	// These are empty once the post has left the queue.
+	Text     string `json:"text"`
+	MinCrowd int    `json:"least"`
+	Hold     Hold   `json:"hold"`
 
 	withdrawn bool // its cancellation is in the folder
 
-	tell   bool     // the post command is watching,
-	rounds []uint64 // and has yet to be told these, one for each step
+	reportsRounds bool     // the post command is watching this post
+	rounds        []uint64 // one for each step, until the post command has fetched them
 }
 
-// A Hold is what there is to say of a waiting post besides its last step, if anything.
+// A Hold says why a waiting post is not moving on, or how its cancellation stands. It may be empty.
 type Hold string
 
 // The holds.
@@ -194,7 +196,7 @@ func holdOf(p *Post, w client.Waiting, s client.Status) Hold {
 	return ""
 }
 
-var problems = map[error]string{
+var conditionNames = map[error]string{
 	client.ErrUnreachable: "unreachable", client.ErrExcluded: "excluded", client.ErrSuspended: "suspended",
 	client.ErrUsed: "refused", client.ErrCancelled: "refused", client.ErrInvalid: "refused",
 	client.ErrRemoved: "excluded", client.ErrNoRoom: "full",
@@ -202,8 +204,8 @@ var problems = map[error]string{
 
 func condition(s client.Status) (name, sentence string) {
 	switch {
-	case problems[s.Problem] != "":
-		return problems[s.Problem], s.Problem.Error()
+	case conditionNames[s.Problem] != "":
+		return conditionNames[s.Problem], s.Problem.Error()
 	case s.Problem != nil:
 		return "disk", s.Problem.Error()
 	case s.Stalled:
@@ -216,23 +218,25 @@ func condition(s client.Status) (name, sentence string) {
 	return "connected", "connected through server " + strconv.Itoa(s.Entry)
 }
 
-// state returns the state, and a channel that is closed when it is out of date.
+// state returns the state, and a channel that is closed when the state is out of date.
 func (v *View) state() (State, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	fed, status, queue := v.client.Federation(), v.client.Status(), v.client.Waiting()
 	s := State{
-		Version: v.version, Name: fed.Name, Well: status.Problem == nil && !status.Stalled,
-		Browser: v.options.Browser, Proxied: status.Proxied, Reads: status.Reads, Next: v.next, Filled: v.filled, Crowd: v.crowd,
+		Version: v.version, Name: fed.Name, Healthy: status.Problem == nil && !status.Stalled,
+		Browser: v.options.Browser, Proxied: status.Proxied, Reads: status.Reads,
+		Next: v.next, Filled: v.filled, Crowd: v.crowd,
 		Newcomer: int64(status.Newcomer) * fed.Period.Milliseconds(),
-		Least:    status.Guards.Crowd.Least(), Wait: !status.Guards.NoWait, Posts: []Post{},
+		MinCrowd: status.Guards.Crowd.Least(), Wait: !status.Guards.NoWait, Posts: []Post{},
 	}
 	s.Condition, s.Sentence = condition(status)
 	for _, p := range v.posts {
 		shown := *p
 		for _, w := range queue {
 			if formatID(w.ID) == p.ID {
-				shown.Text, shown.Least, shown.Hold = plain.Text(w.Text), w.Guards.Crowd.Least(), holdOf(p, w, status)
+				shown.Text, shown.MinCrowd = plain.Text(w.Text), w.Guards.Crowd.Least()
+				shown.Hold = holdOf(p, w, status)
 			}
 		}
 		s.Posts = append(s.Posts, shown)
@@ -241,8 +245,8 @@ func (v *View) state() (State, <-chan struct{}) {
 		s.CutOffIn = time.Until(status.CutOff.Add(-status.ClockError)).Milliseconds()
 	}
 	// The first two rounds come together, as the client starts.
-	if n := len(v.spent); n > 2 {
-		s.PerDay = (v.spent[n-1] - v.spent[1]) / int64(n-2) * int64(24*time.Hour/fed.Period)
+	if n := len(v.bytesUsed); n > 2 {
+		s.PerDay = (v.bytesUsed[n-1] - v.bytesUsed[1]) / int64(n-2) * int64(24*time.Hour/fed.Period)
 	}
 	return s, v.changed.Next()
 }

@@ -148,7 +148,7 @@ func TestARoundIsToldOnceAndOnlyToThePostCommand(t *testing.T) {
 func TestRoundsComeAFewAtATime(t *testing.T) {
 	v := idle(true)
 	for n := range uint64(5) {
-		r := &record.Record{Number: n, Posts: make([]record.Post, batch/2)}
+		r := &record.Record{Number: n, Posts: make([]record.Post, postsPerReply/2)}
 		v.Apply(client.Event{Kind: client.Verified, Round: n, Record: r})
 	}
 	if _, rounds := ask[[]round](t, v, "GET rounds?from=1", ""); len(rounds) != 2 || rounds[0].Number != 1 {
@@ -159,7 +159,7 @@ func TestRoundsComeAFewAtATime(t *testing.T) {
 // The script puts these names together, so no search of it would find them.
 func TestEveryStateHasItsSentence(t *testing.T) {
 	names := strings.Fields("is.disk is.stalled is.connecting is.connected is.proxied is.trouble is.stopped is.closed")
-	for _, name := range problems {
+	for _, name := range conditionNames {
 		names = append(names, "is."+name)
 	}
 	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate} {

@@ -29,19 +29,19 @@ import (
 
 var program = sync.OnceValue(func() *browser.Program { return must.Get(browser.Build(context.Background())) })
 
-// A rig is seven real servers, two members who lend cover, and a newsroom's site.
-type rig struct {
+// A testFederation is seven real servers, two members who provide cover, and a newsroom's site.
+type testFederation struct {
 	*localnet.Net
 	page    string
 	serials atomic.Uint32
 }
 
-func newRig(t *testing.T, period time.Duration) *rig {
+func newTestFederation(t *testing.T, period time.Duration) *testFederation {
 	if testing.Short() {
 		t.Skip("it runs seven servers and a browser")
 	}
 	go program()
-	r := &rig{Net: localnettest.Start(t, federation.Federation{Period: period, Capacity: 20, MinCrowd: 2})}
+	r := &testFederation{Net: localnettest.Start(t, federation.Federation{Period: period, Capacity: 20, MinCrowd: 2})}
 	r.page = host(t, r.Federation, r.Federation.Newsrooms[0], browser.Options{Unguarded: true})
 	var cover sync.WaitGroup
 	t.Cleanup(cover.Wait)
@@ -61,10 +61,11 @@ func host(t *testing.T, fed *federation.Federation, newsroom federation.Newsroom
 	return site.URL + "/"
 }
 
-func (r *rig) link() string { return r.Invite(r.serials.Add(1)).Link(r.page) }
+func (r *testFederation) link() string { return r.Invite(r.serials.Add(1)).Link(r.page) }
 
-// published counts each text in the bulletin, up to the round of the last one, and at least through a given round.
-func (r *rig) published(t *testing.T, last string, through uint64) map[string]int {
+// published counts each text in the bulletin, up to the round of the last one, and at least through
+// a given round.
+func (r *testFederation) published(t *testing.T, last string, through uint64) map[string]int {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	counts := map[string]int{}
@@ -143,7 +144,8 @@ func (n *network) carry(to, from net.Conn, c chunk) {
 			return
 		}
 		c.at, c.size = time.Now(), size
-		if n.with(func() { lost, n.chunks = lost || n.lost, append(n.chunks, c) }); !lost {
+		n.with(func() { lost, n.chunks = lost || n.lost, append(n.chunks, c) })
+		if !lost {
 			to.Write(b[:size])
 		}
 	}

@@ -3,17 +3,18 @@ package web
 import "net/http"
 
 // StandbyHandler is the site of a server that has no seat. It serves the federation's file,
-// and sends readers to that for everything else.
+// and refers readers to that file for everything else.
 func StandbyHandler(file func() []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /federation.toml", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", textType)
-		w.Header().Set("Cache-Control", never)
+		w.Header().Set("Cache-Control", cacheNever)
 		w.Write(file())
 	})
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Cache-Control", never)
-		http.Error(w, "This server is not serving the bulletin. Those that are have their addresses in /federation.toml.", http.StatusGone)
+		w.Header().Set("Cache-Control", cacheNever)
+		http.Error(w, "This server is not serving the bulletin. "+
+			"Those that are have their addresses in /federation.toml.", http.StatusGone)
 	})
 	return mux
 }
