@@ -208,7 +208,7 @@ func TestLiesInAStatusStopNobodyForLong(t *testing.T) {
 func TestThreeServersAreBelievedButNotForGood(t *testing.T) {
 	t.Parallel()
 	simulateBoth(t, period, 1, func(w *testFederation) {
-		w.set(serverBehaviour{status: func(s *wire.Status) { s.Standing = wire.Suspended }}, everyone...)
+		w.set(serverBehaviour{status: func(s *wire.Status) { s.Standing = federation.Suspended }}, everyone...)
 		w.run()
 		w.post("later")
 		w.until(4, 0.05)

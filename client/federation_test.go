@@ -524,7 +524,7 @@ func (s *fakeServer) nextMessage() (m wire.Message) {
 		s.movesSent++
 		return behaviour.moves[s.movesSent-1]
 	case s.lastStatus == nil || s.lastStatus.Stalled != behaviour.stalled:
-		s.lastStatus = &wire.Status{Standing: wire.Enrolled, Client: clientNumber, Next: next, Stalled: behaviour.stalled, Now: uint64(time.Now().UnixMilli())}
+		s.lastStatus = &wire.Status{Standing: federation.Enrolled, Client: clientNumber, Next: next, Stalled: behaviour.stalled, Now: uint64(time.Now().UnixMilli())}
 		status := *s.lastStatus
 		if behaviour.status != nil {
 			behaviour.status(&status)

@@ -309,11 +309,11 @@ func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 		case *wire.Refusal:
 			return enrolResult{err: session.Refusals[m.Reason]}
 		case *wire.Status:
-			if m.Standing == wire.Enrolled {
+			if m.Standing == federation.Enrolled {
 				return enrolResult{number: m.Client}
-			} else if m.Standing == wire.Expired { // an earlier try got through, long ago
+			} else if m.Standing == federation.Expired { // an earlier try got through, long ago
 				err = conn.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(c.fed, c.id.Key, m.Ticket)})
-			} else if m.Standing != wire.Unknown {
+			} else if m.Standing != federation.Unknown {
 				return enrolResult{err: session.StatusError(m)}
 			} else if !asked {
 				asked, err = true, conn.Send(&wire.Enrol{Enrolment: c.id.Enrolment})

@@ -238,7 +238,7 @@ func TestAJoiningClientReadsLittleFromAServer(t *testing.T) {
 	simulateJoining(t, func(j *joinNetwork) {
 		replies := 0
 		j.at[j.port(1)] = j.serveAs(1, func(conn wire.Conn) {
-			for ; replies < 2000 && conn.Send(&wire.Status{Standing: wire.Expired}) == nil; replies++ {
+			for ; replies < 2000 && conn.Send(&wire.Status{Standing: federation.Expired}) == nil; replies++ {
 				conn.Receive(wire.Small)
 			}
 		})

@@ -1,6 +1,6 @@
 package session
 
-import "github.com/lanternwall/lanternwall/internal/wire"
+import "github.com/lanternwall/lanternwall/federation"
 
 // An entryChooser picks the server that the client talks to (docs/protocol.md, "Choosing an entry").
 type entryChooser struct {
@@ -36,7 +36,7 @@ func (e *entryChooser) choose() {
 
 // isUsable reports whether a link, which may be nil, is fit to be the entry.
 func (e *entryChooser) isUsable(l *Link) bool {
-	if !l.hasStanding(wire.Enrolled) || l.status.Stalled || e.membership.disputedBy(l) {
+	if !l.hasStanding(federation.Enrolled) || l.status.Stalled || e.membership.disputedBy(l) {
 		return false
 	}
 	replyIsLate := l.exchange == offerSent && e.clock.due(l.offeredAt.Add(e.shortTimeout))

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -30,15 +31,15 @@ var (
 // StatusError returns why a server says that it cannot serve the client, or nil.
 func StatusError(m *wire.Status) error {
 	switch {
-	case m.Standing == wire.Excluded:
+	case m.Standing == federation.Excluded:
 		return ErrExcluded
-	case m.Standing == wire.Removed:
+	case m.Standing == federation.Removed:
 		return ErrRemoved
-	case m.Standing == wire.Suspended:
+	case m.Standing == federation.Suspended:
 		return ErrSuspended
 	case m.Stalled:
 		return errStalled
-	case m.Standing == wire.Expired:
+	case m.Standing == federation.Expired:
 		return errExpired
 	}
 	return nil

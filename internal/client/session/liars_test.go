@@ -44,7 +44,7 @@ func startUrgent(first, second, asked int) *urgentSession {
 // sendStatus takes in a server's status, if the server is connected.
 func (h *urgentSession) sendStatus(p *peer) {
 	now := uint64(h.time.Wall.UnixMilli())
-	status := &wire.Status{Standing: wire.Enrolled, Next: h.schedule.next, Stalled: h.stalled[p], Now: now}
+	status := &wire.Status{Standing: federation.Enrolled, Next: h.schedule.next, Stalled: h.stalled[p], Now: now}
 	h.step(Event{Link: p.link, Message: status})
 }
 
@@ -114,7 +114,7 @@ func TestAnUrgentFetchReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
 // Zero once stood for "has named no other number", so the six silent servers agreed with the liar.
 func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 	a := startExpired()
-	a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 0})
+	a.statusFrom(0, wire.Status{Standing: federation.Enrolled, Client: 0})
 	if a.membership.number != 1 || a.entry.isUsable(a.servers.peers[0].link) {
 		t.Errorf("the client's number is %d, and the liar is fit: %v", a.membership.number, a.entry.isUsable(a.servers.peers[0].link))
 	}

@@ -93,7 +93,7 @@ func (l *Link) isOpen() bool { return l != nil && l.peer.link == l }
 func (l *Link) hasStatus() bool { return l != nil && l.status != nil }
 
 // hasStanding reports whether the server's latest Status gives the client that standing.
-func (l *Link) hasStanding(standing wire.Standing) bool {
+func (l *Link) hasStanding(standing federation.Standing) bool {
 	return l.hasStatus() && l.status.Standing == standing
 }
 

@@ -27,14 +27,14 @@ type membership struct {
 
 // enrol sends the enrolment, if a link's first Status calls the client unknown.
 func (m *membership) enrol(l *Link, first *wire.Status) {
-	if first.Standing == wire.Unknown && l.exchange == idle {
+	if first.Standing == federation.Unknown && l.exchange == idle {
 		l.socket.Send(&wire.Enrol{Enrolment: m.enrolment})
 	}
 }
 
 // isEnrolling reports whether a server may be about to enrol the client.
 func (m *membership) isEnrolling(l *Link) bool {
-	return l.hasStanding(wire.Unknown) && !m.confirmed && l.refusal == nil && !l.status.Stalled &&
+	return l.hasStanding(federation.Unknown) && !m.confirmed && l.refusal == nil && !l.status.Stalled &&
 		!m.clock.due(l.openedAt.Add(3*m.longTimeout))
 }
 
@@ -54,7 +54,7 @@ func (m *membership) confirmNumber(number uint32) {
 
 // rejoin asks a server that calls the client expired to take the client back.
 func (m *membership) rejoin(l *Link) {
-	if l.hasStanding(wire.Expired) && !*m.rejoinSent.of(l) && l.exchange == idle {
+	if l.hasStanding(federation.Expired) && !*m.rejoinSent.of(l) && l.exchange == idle {
 		*m.rejoinSent.of(l) = true
 		l.socket.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(m.fed, m.key, l.status.Ticket)})
 	}
@@ -63,19 +63,19 @@ func (m *membership) rejoin(l *Link) {
 // isRejoining reports whether a link may be about to bring a new number. Unlike an enrolling
 // link, it does not delay the search for an entry, or a liar could keep the client out of a round.
 func (m *membership) isRejoining(l *Link) bool {
-	return l.hasStanding(wire.Expired) && l.refusal == nil && !m.clock.due(l.openedAt.Add(3*m.longTimeout))
+	return l.hasStanding(federation.Expired) && l.refusal == nil && !m.clock.due(l.openedAt.Add(3*m.longTimeout))
 }
 
 // disputedBy reports whether a server says that the client's number is wrong, or has expired.
 func (m *membership) disputedBy(l *Link) bool {
-	return l.hasStanding(wire.Expired) || m.confirmed && l.hasStanding(wire.Enrolled) && l.status.Client != m.number
+	return l.hasStanding(federation.Expired) || m.confirmed && l.hasStanding(federation.Enrolled) && l.status.Client != m.number
 }
 
 // onStatus changes the client's number to the one that three servers report. A stalled server
 // is not counted, because it may report a number that has since been taken back.
 func (m *membership) onStatus(l *Link) {
 	*m.rejoinSent.of(l), *m.reportedNumber.of(l.peer) = false, nil
-	if !l.hasStanding(wire.Enrolled) || !m.disputedBy(l) || l.status.Stalled {
+	if !l.hasStanding(federation.Enrolled) || !m.disputedBy(l) || l.status.Stalled {
 		return
 	}
 	number, agreeing := l.status.Client, 0

@@ -38,7 +38,7 @@ func startExpired() *expiredSession {
 	a := &expiredSession{testSession: start()}
 	a.servers.network, a.uploader.queue, a.servers.entry.socket = a, a, a
 	a.membership.key, a.membership.number = ed25519.NewKeyFromSeed(make([]byte, 32)), 1
-	a.statusFrom(0, wire.Status{Standing: wire.Expired, Ticket: federation.Ticket{7}})
+	a.statusFrom(0, wire.Status{Standing: federation.Expired, Ticket: federation.Ticket{7}})
 	return a
 }
 
@@ -54,22 +54,22 @@ func (a *expiredSession) statusFrom(place int, m wire.Status) {
 
 func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 	a := startExpired()
-	a.statusFrom(1, wire.Status{Standing: wire.Expired})
+	a.statusFrom(1, wire.Status{Standing: federation.Expired})
 	a.step(Event{})
 	if len(a.rejoins) != 2 || a.rejoins[0].Ticket[0] != 7 || !a.rejoins[0].Verify(a.fed) || a.servers.peers[1].link == nil {
 		t.Fatalf("it sent %d rejoin requests, or hung up on one", len(a.rejoins))
 	}
-	a.statusFrom(0, wire.Status{Standing: wire.Enrolled, Client: 9})
-	a.statusFrom(1, wire.Status{Standing: wire.Enrolled, Client: 9})
-	a.statusFrom(1, wire.Status{Standing: wire.Enrolled, Client: 9})
-	a.statusFrom(2, wire.Status{Standing: wire.Enrolled, Client: 9, Stalled: true})
-	a.statusFrom(3, wire.Status{Standing: wire.Suspended, Client: 9})
-	a.statusFrom(4, wire.Status{Standing: wire.Enrolled, Client: 8})
+	a.statusFrom(0, wire.Status{Standing: federation.Enrolled, Client: 9})
+	a.statusFrom(1, wire.Status{Standing: federation.Enrolled, Client: 9})
+	a.statusFrom(1, wire.Status{Standing: federation.Enrolled, Client: 9})
+	a.statusFrom(2, wire.Status{Standing: federation.Enrolled, Client: 9, Stalled: true})
+	a.statusFrom(3, wire.Status{Standing: federation.Suspended, Client: 9})
+	a.statusFrom(4, wire.Status{Standing: federation.Enrolled, Client: 8})
 	a.advance(period - time.Second)
 	if a.membership.number != 1 || len(a.built) > 0 {
 		t.Fatalf("its number is %d, and it built with %v", a.membership.number, a.built)
 	}
-	a.statusFrom(5, wire.Status{Standing: wire.Enrolled, Client: 9})
+	a.statusFrom(5, wire.Status{Standing: federation.Enrolled, Client: 9})
 	a.step(Event{})
 	if !slices.Equal(a.built, []uint32{9}) {
 		t.Errorf("it built with %v", a.built)
@@ -77,14 +77,14 @@ func TestAnExpiredClientTakesTheNumberThatThreeGiveIt(t *testing.T) {
 }
 
 func TestTrapTwoLiarsCannotTakeAClientsNumber(t *testing.T) {
-	for _, lie := range []wire.Status{{Standing: wire.Expired}, {Standing: wire.Enrolled, Client: 9}, {Standing: wire.Removed}} {
+	for _, lie := range []wire.Status{{Standing: federation.Expired}, {Standing: federation.Enrolled, Client: 9}, {Standing: federation.Removed}} {
 		a := startExpired()
 		a.statusFrom(0, lie)
 		a.statusFrom(1, lie)
 		if a.servers.peers[2].link == nil {
 			t.Fatalf("%+v: the client waits for the liars", lie)
 		}
-		a.statusFrom(2, wire.Status{Standing: wire.Enrolled, Client: 1})
+		a.statusFrom(2, wire.Status{Standing: federation.Enrolled, Client: 1})
 		a.advance(period)
 		if !slices.Equal(a.built, []uint32{1}) || a.lastStatus.Entry != a.servers.peers[2].server || a.lastStatus.Problem == ErrRemoved {
 			t.Errorf("%+v: it built with %v, and shows %+v", lie, a.built, a.lastStatus)
@@ -95,7 +95,7 @@ func TestTrapTwoLiarsCannotTakeAClientsNumber(t *testing.T) {
 func TestNoRejoinComesBetweenAnOfferAndItsBody(t *testing.T) {
 	a := startExpired()
 	a.servers.entry.exchange, a.servers.entry.offeredAt = offerSent, a.clock.now
-	a.statusFrom(0, wire.Status{Standing: wire.Expired})
+	a.statusFrom(0, wire.Status{Standing: federation.Expired})
 	if len(a.rejoins) != 1 {
 		t.Errorf("%d rejoin requests", len(a.rejoins))
 	}
@@ -107,7 +107,7 @@ func TestARemovedClientIsToldSo(t *testing.T) {
 		t.Error("a server that calls the client expired would be offered a header")
 	}
 	for place := range MinAgreeing {
-		a.statusFrom(place, wire.Status{Standing: wire.Removed})
+		a.statusFrom(place, wire.Status{Standing: federation.Removed})
 	}
 	if a.lastStatus.Problem != ErrRemoved {
 		t.Errorf("it shows %v", a.lastStatus.Problem)

@@ -32,7 +32,7 @@ type follower struct {
 // follow asks a link for the records that the client needs. After an absence, those are the
 // last two, which carry the terms of the rounds to come.
 func (f *follower) follow(l *Link) {
-	if l.hasStanding(wire.Unknown) || l.exchange != idle {
+	if l.hasStanding(federation.Unknown) || l.exchange != idle {
 		return // nothing may come between an offer and its body
 	}
 	from := f.schedule.next

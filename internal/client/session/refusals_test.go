@@ -125,7 +125,7 @@ func TestNoPartIsTakenInARoundBetweenErasOrOfAnOldOne(t *testing.T) {
 func TestAServerThatDoesNotKnowTheClientIsNotFollowed(t *testing.T) {
 	s := start()
 	l := s.servers.connect(s.servers.peers[1])
-	l.status = &wire.Status{Standing: wire.Unknown}
+	l.status = &wire.Status{Standing: federation.Unknown}
 	s.follower.follow(l)
 	if *s.follower.lastFollow.of(l) != nil {
 		t.Error("it was sent a Follow")

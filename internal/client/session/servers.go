@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -94,7 +95,7 @@ func (s *serverPool) drop(l *Link) {
 // hangUp ends a link.
 func (s *serverPool) hangUp(l *Link) {
 	p := l.peer
-	unhelpful := l.exchange == offerSent || l.hasStanding(wire.Unknown) || s.membership.disputedBy(l)
+	unhelpful := l.exchange == offerSent || l.hasStanding(federation.Unknown) || s.membership.disputedBy(l)
 	if unhelpful && !p.inBackoff(s.clock.now) {
 		s.backOff(p, p.trouble) // or the server would be dialled again at once
 	}
@@ -122,7 +123,7 @@ func (s *serverPool) reset() {
 func (s *serverPool) onStatus(l *Link) {
 	if err := StatusError(l.status); err != nil {
 		s.backOff(l.peer, err)
-	} else if l.status.Standing == wire.Enrolled {
+	} else if l.status.Standing == federation.Enrolled {
 		l.peer.trouble = nil
 	}
 }

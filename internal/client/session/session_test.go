@@ -65,7 +65,7 @@ func (s *testSession) fromFirst(m wire.Message) {
 	s.step(Event{Link: s.servers.peers[0].link, Message: m})
 }
 func (s *testSession) sendFirstStatus() {
-	s.fromFirst(&wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
+	s.fromFirst(&wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())})
 }
 
 // publish returns the next record, whose terms have a deadline that far away.
@@ -132,7 +132,7 @@ func TestAnUpdateChainedToAnUnknownRoundIsNoFault(t *testing.T) {
 	for range 6 {
 		s.publish(period)
 	}
-	s.fromFirst(&wire.Status{Standing: wire.Enrolled, Next: 8})
+	s.fromFirst(&wire.Status{Standing: federation.Enrolled, Next: 8})
 	source := update.NewSource(s.fed, s.log.Rounds[6], false)
 	s.fromFirst(source.Message(s.log.Rounds[5].Brief(s.fed), wire.Posts))
 	if !entry.isOpen() || s.schedule.next != 2 {
@@ -183,7 +183,7 @@ func TestABackupCannotStayToOutrunHonestEntries(t *testing.T) {
 	greetAll := func() {
 		for _, p := range slices.Clone(s.servers.peers) {
 			if p.link != nil && !p.link.hasStatus() {
-				status := &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
+				status := &wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}
 				if p == liar {
 					status.Next = 1 << 40
 				}

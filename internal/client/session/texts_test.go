@@ -43,7 +43,7 @@ func (s *testSession) withheld() (n *textsNetwork, filled *[]*record.Record, who
 func (s *testSession) sendAllStatuses() {
 	for _, p := range slices.Clone(s.servers.peers) {
 		if p.link != nil && !p.link.hasStatus() {
-			s.step(Event{Link: p.link, Message: &wire.Status{Standing: wire.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
+			s.step(Event{Link: p.link, Message: &wire.Status{Standing: federation.Enrolled, Now: uint64(s.time.Wall.UnixMilli())}})
 		}
 	}
 }
