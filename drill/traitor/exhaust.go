@@ -49,7 +49,7 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 			h, packet := header(m.Header), slices.Clone(m.Packet)
 			spoil(h)
 			rand.Read(packet[:32])
-			return conn.Send(&wire.Forward{Header: h.Bytes(), Packet: packet, Piece: m.Piece}) == nil
+			return conn.Send(&wire.Forward{Header: h.Bytes(), Packet: packet, Attachment: m.Attachment}) == nil
 		}
 	}
 	run(4, forward(func(*submission.Header) {})) // a signature check, and then a decapsulation
@@ -80,7 +80,7 @@ func (t *traitor) askForBlocks(peer int) *wire.LogRequest {
 // spoil sends junk packets in place of a forward's own, as many as an entry could be made to.
 // Peers then go on wanting the header, so one of each round is kept for further use.
 func (c *peerConn) spoil(m *wire.Forward) (err error) {
-	junk := &wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Piece: slices.Clone(m.Piece)}
+	junk := &wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Attachment: slices.Clone(m.Attachment)}
 	for i := 0; i < wire.MaxUploads && err == nil; i++ {
 		rand.Read(junk.Packet[:32])
 		err = c.Conn.Send(junk)

@@ -28,7 +28,7 @@ func (c *peerConn) impersonate(h *submission.Header) []wire.Message {
 	if f == nil || f.Header.Round != h.Round || f.Header.Client != h.Client {
 		return nil
 	}
-	return just(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Piece: c.t.tables.piece(f.Body, c.peer)})
+	return just(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Attachment: c.t.tables.piece(f.Body, c.peer)})
 }
 
 // forgeSubmission returns nil if the server inside has not published the round's terms.

@@ -106,7 +106,7 @@ func (c *peerConn) Send(m wire.Message) error {
 func (t *traitor) remember(m wire.Message) {
 	if m, ok := m.(*wire.Forward); ok {
 		if old := t.forward.Load(); old == nil || header(old.Header).Round < header(m.Header).Round {
-			t.forward.Store(&wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Piece: slices.Clone(m.Piece)})
+			t.forward.Store(&wire.Forward{Header: slices.Clone(m.Header), Packet: slices.Clone(m.Packet), Attachment: slices.Clone(m.Attachment)})
 		}
 	}
 }
@@ -134,7 +134,7 @@ func (c *peerConn) lie(m wire.Message) []wire.Message {
 	case *wire.Cosignature:
 		return just(c.cosignFork())
 	case *wire.Held:
-		return just(&wire.Held{Header: m.Header, Seeds: spoilt(m.Seeds), Piece: m.Piece})
+		return just(&wire.Held{Header: m.Header, Seeds: spoilt(m.Seeds), Attachment: m.Attachment})
 	case *wire.Data: // the sum that a verdict names, or the log's blocks and snapshots
 		return just(&wire.Data{Bytes: spoilt(m.Bytes)})
 	}
@@ -220,9 +220,9 @@ func (c *peerConn) frame(m wire.Message) []wire.Message {
 	case *wire.Forward:
 		return append(c.impersonate(header(m.Header)), c.frameForward(m)...)
 	case *wire.Held:
-		part := &wire.Forward{Header: m.Header, Piece: m.Piece}
+		part := &wire.Forward{Header: m.Header, Attachment: m.Attachment}
 		c.t.tables.falsify(part, c.t.self, false)
-		return just(&wire.Held{Header: part.Header, Seeds: m.Seeds, Piece: part.Piece})
+		return just(&wire.Held{Header: part.Header, Seeds: m.Seeds, Attachment: part.Attachment})
 	case *wire.Share:
 		if c.t.tables.convicts(m.Step) {
 			return just(c.tilt(m, c.peer))
@@ -243,7 +243,7 @@ func (c *peerConn) frameForward(m *wire.Forward) []wire.Message {
 	case 1, 2:
 		c.t.tables.falsify(&bad, c.peer, h.Client%5 == 2)
 	case 3: // another client's parts
-		bad.Packet, bad.Piece = old.Packet, old.Piece
+		bad.Packet, bad.Attachment = old.Packet, old.Attachment
 	case 4: // a replay into the next round
 		h.Round++
 		bad.Header = h.Bytes()

@@ -71,7 +71,7 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 				ok = ok && call(conn, contributions)
 				const batch = 32 // the most that a server answers
 				for first := uint32(0); ok && first <= t.clients.Load(); first += batch {
-					request := &wire.WantHeld{Round: round, Pieces: true}
+					request := &wire.WantHeld{Round: round, Attachments: true}
 					for client := range uint32(batch) {
 						request.Clients = append(request.Clients, first+client)
 					}
@@ -111,14 +111,14 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 			t.talk(ctx, peer, dial, func(conn wire.Conn) {
 				switch old := t.forward.Load(); {
 				case i == 0:
-					conn.Send(&wire.Forward{Piece: make([]byte, 8<<20)})
+					conn.Send(&wire.Forward{Attachment: make([]byte, 8<<20)})
 				case dial != nil && old != nil:
 					conn.Send(old)
 				case i <= 5 && old != nil: // parts that take a signature check to refuse
 					h := header(old.Header)
 					h.Round = t.newest.Load()
 					h.Claim[0]++
-					again(conn, &wire.Forward{Header: h.Bytes(), Packet: old.Packet, Piece: old.Piece})
+					again(conn, &wire.Forward{Header: h.Bytes(), Packet: old.Packet, Attachment: old.Attachment})
 				case i%4 == 0: // large replies that nobody reads
 					again(conn, &wire.WantRounds{})
 				}

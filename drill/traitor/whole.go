@@ -54,11 +54,11 @@ func (whole) piece(body []byte, server int) []byte {
 }
 
 func (whole) falsify(part *wire.Forward, server int, thorough bool) {
-	words := slices.Clone(field.Elements(part.Piece))
+	words := slices.Clone(field.Elements(part.Attachment))
 	if len(words) > 0 {
 		words[len(words)-1] = field.Add(words[len(words)-1], 1)
 	}
-	if part.Piece = words.Bytes(); thorough {
+	if part.Attachment = words.Bytes(); thorough {
 		h := header(part.Header)
 		s, _ := upload.ParseDeclaration(h.Claim)
 		s.FragmentHashes[server-1] = upload.HashFragment(h, server, words)
@@ -78,7 +78,7 @@ func (w whole) bend(c *peerConn, kind string, m wire.Message) ([]wire.Message, b
 	}
 	switch kind {
 	case Lie, Frame: // through the points of two servers other than the peer, which has none
-		m = &wire.Held{Piece: w.tilt(c.round.Load(), &wire.Share{Bytes: sum.Piece}, w.honestFrom(c.peer)[1:])}
+		m = &wire.Held{Attachment: w.tilt(c.round.Load(), &wire.Share{Bytes: sum.Attachment}, w.honestFrom(c.peer)[1:])}
 	case Withhold:
 		wait.Sleep(w.ctx, c.delay())
 	}

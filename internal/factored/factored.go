@@ -28,7 +28,7 @@ import (
 // Kind is factored tables: a [round.Kind].
 type Kind struct{}
 
-func (Kind) MaxPiece() int { return 0 }
+func (Kind) MaxAttachment() int { return 0 }
 
 func (Kind) NewTable(r *round.Round) round.Table {
 	return &factors{Round: r, width: table.Width(r.Terms.Capacity), shares: map[int][]*share.Share{}}

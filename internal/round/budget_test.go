@@ -26,7 +26,7 @@ func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
 		s.unsealing = func() { checks++ }
 		for range 10 {
 			long := s.forward(draw(2, 'a')) // and that takes no check at all
-			long.Piece = append(long.Piece, 0)
+			long.Attachment = append(long.Attachment, 0)
 			s.HandleForward(2, s.spoilt(draw(1, 'a')))
 			s.HandleForward(2, long)
 		}
@@ -59,10 +59,10 @@ func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
 		m, forged := s.forward(draw(1, 'a')), draw(1, 'b').Header
 		for forged.Client = 2; forged.Client <= clients; forged.Client++ {
 			s.unsealing = func() { checks[2]++ }
-			s.HandleForward(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Piece: m.Piece})
+			s.HandleForward(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Attachment: m.Attachment})
 			// Clients that sign truly and send junk cannot do the same to an honest entry.
 			s.unsealing = func() { checks[3]++ }
-			s.HandleForward(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Piece: m.Piece})
+			s.HandleForward(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Attachment: m.Attachment})
 		}
 		if checks[2] != 1000 || checks[3] != clients-1 {
 			s.t.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
@@ -102,7 +102,7 @@ func TestALongForwardCountsAsSeveral(t *testing.T) {
 		if s.ForwardCost(m) != 1 || s.ForwardCost(&wire.Forward{}) != 1 {
 			s.t.Error("an honest forward, or an empty one, does not count as one")
 		}
-		if m.Piece = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.ForwardCost(m) < 4 {
+		if m.Attachment = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.ForwardCost(m) < 4 {
 			s.t.Errorf("one five times as long counts as %d", s.ForwardCost(m))
 		}
 	})

@@ -48,11 +48,11 @@ func (r *Round) forward(sub *submission.Submission) error {
 			if r.Locked(func() { r.table.WaitToForward(); send = r.stillNeeds(to, m) }); !send {
 				return nil
 			}
-			part := &wire.Forward{Header: header, Packet: sub.Packets[to-1], Piece: cut(to)}
-			defer wire.Recycle(part.Piece)
+			part := &wire.Forward{Header: header, Packet: sub.Packets[to-1], Attachment: cut(to)}
+			defer wire.Recycle(part.Attachment)
 			r.Locked(func() {
 				part.Delay = uint32((r.Since(taken) + r.Peers.RoundTrip(to)).Milliseconds())
-				send = r.table.WaitToSend(to, part.Piece)
+				send = r.table.WaitToSend(to, part.Attachment)
 			})
 			if !send {
 				return nil

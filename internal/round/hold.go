@@ -91,11 +91,11 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 		return nil
 	}
 	by, entry := forwarded{from, header.Client}, &r.heard[from-1]
-	if len(m.Piece) != r.layout.Piece || r.spoiled[by] >= maxSpoiled || entry.forged >= maxForged {
+	if len(m.Attachment) != r.layout.Piece || r.spoiled[by] >= maxSpoiled || entry.forged >= maxForged {
 		return errNotHeld
 	}
 	r.spoiled[by]++ // until it has passed, or several could be checked at once
-	err := r.hold(header, hash, m.Packet, m.Piece)
+	err := r.hold(header, hash, m.Packet, m.Attachment)
 	switch err {
 	case nil:
 		r.spoiled[by]--

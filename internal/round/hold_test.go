@@ -74,7 +74,7 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 
 func TestWhileNoRoundRunsAnyForwardCountsAsOne(t *testing.T) {
 	s := &Manager{h: bareHost()}
-	if weight := s.ForwardCost(&wire.Forward{Piece: make([]byte, 1<<20)}); weight != 1 {
+	if weight := s.ForwardCost(&wire.Forward{Attachment: make([]byte, 1<<20)}); weight != 1 {
 		t.Errorf("it counts as %d", weight)
 	}
 }

@@ -91,13 +91,13 @@ func TestFalseForwardsAreRejected(t *testing.T) {
 		"not enrolled":       func(s *stand) *wire.Forward { return s.forward(draw(3, 'a')) },
 		"a long claim":       func(s *stand) *wire.Forward { return s.forward(drawFor(fed.ID(), number, 1, 'a', 'b')) },
 		"no header":          func(s *stand) *wire.Forward { m := sound(s); m.Header = nil; return m },
-		"a long piece":       func(s *stand) *wire.Forward { m := sound(s); m.Piece = append(m.Piece, 0); return m },
-		"a wrong piece":      func(s *stand) *wire.Forward { m := sound(s); m.Piece[0]++; return m },
+		"a long piece":       func(s *stand) *wire.Forward { m := sound(s); m.Attachment = append(m.Attachment, 0); return m },
+		"a wrong piece":      func(s *stand) *wire.Forward { m := sound(s); m.Attachment[0]++; return m },
 		"a wrong packet":     func(s *stand) *wire.Forward { m := sound(s); m.Packet[len(m.Packet)-1]++; return m },
 		"a wrong piece, with the sealing key lost": func(s *stand) *wire.Forward {
 			s.do(func() { s.secret = nil })
 			m := sound(s)
-			m.Piece[0]++
+			m.Attachment[0]++
 			return m
 		},
 	} {
@@ -138,7 +138,7 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 		p := draw(1, 'a')
 		s.HandleForward(2, s.forward(p))
 		repeat := s.forward(p)
-		repeat.Piece[0]++
+		repeat.Attachment[0]++
 		if s.HandleForward(2, repeat); s.rejected > 0 {
 			s.t.Error("it was checked")
 		}
@@ -282,7 +282,7 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 		}},
 	} {
 		onStand(t, name, func(s *stand) {
-			request := &wire.WantHeld{Round: number, Pieces: true, Clients: []uint32{1}}
+			request := &wire.WantHeld{Round: number, Attachments: true, Clients: []uint32{1}}
 			test.before(s, draw(1, 'a'), request)
 			if replies := s.ask(request); len(replies) != test.lent {
 				s.t.Errorf("it lent %d parts", len(replies))
@@ -310,12 +310,12 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		"no header":      {true, func(m *wire.Held, _ int) []wire.Message { m.Header = nil; return []wire.Message{m} }},
 		"another header": {true, func(_ *wire.Held, from int) []wire.Message { return []wire.Message{draw(1, 'b').lent(from)} }},
 		"a wrong seed":   {true, func(m *wire.Held, _ int) []wire.Message { m.Seeds[0]++; return []wire.Message{m} }},
-		"a wrong piece":  {true, func(m *wire.Held, _ int) []wire.Message { m.Piece[0] += 3; return []wire.Message{m} }},
+		"a wrong piece":  {true, func(m *wire.Held, _ int) []wire.Message { m.Attachment[0] += 3; return []wire.Message{m} }},
 		"a long piece": {true, func(m *wire.Held, _ int) []wire.Message {
-			m.Piece = append(m.Piece, 0)
+			m.Attachment = append(m.Attachment, 0)
 			return []wire.Message{m}
 		}},
-		"no piece": {false, func(m *wire.Held, _ int) []wire.Message { m.Piece = nil; return []wire.Message{m} }},
+		"no piece": {false, func(m *wire.Held, _ int) []wire.Message { m.Attachment = nil; return []wire.Message{m} }},
 	} {
 		for _, honest := range []int{2, 3} {
 			onStand(t, name, func(s *stand) {
@@ -351,7 +351,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 			s.do(func() {
 				s.answer = func(from int, _ wire.Message) []wire.Message {
 					m := p.lent(from)
-					m.Piece = nil
+					m.Attachment = nil
 					return []wire.Message{m}
 				}
 			})

@@ -105,7 +105,7 @@ func (r *Round) helpfulFirst() []int {
 // many submissions it helped with.
 func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, pieces bool, progress func()) (gave int, err error) {
 	// In order, so that the parts of one submission come together.
-	request := &wire.WantHeld{Round: r.Number, Pieces: pieces, Clients: slices.Sorted(maps.Keys(wrecks))}
+	request := &wire.WantHeld{Round: r.Number, Attachments: pieces, Clients: slices.Sorted(maps.Keys(wrecks))}
 	asked := map[[32]byte]bool{}
 	for _, client := range request.Clients {
 		asked[wrecks[client].hash] = true
@@ -118,15 +118,15 @@ func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, 
 		if r.Unlocked(func() { header = r.checkLent(from, m, asked) }); header == nil {
 			return r.ReportLie(from, LieRepair, r.Number)
 		}
-		if len(m.Piece) > 0 || !pieces {
+		if len(m.Attachment) > 0 || !pieces {
 			gave++
 		}
 		w := wrecks[header.Client]
 		if w == nil {
 			return nil
 		}
-		if w.seeds.Add(m.Seeds, from, r.Self); len(m.Piece) > 0 && len(w.pieces) < lenders {
-			w.pieces[from] = m.Piece
+		if w.seeds.Add(m.Seeds, from, r.Self); len(m.Attachment) > 0 && len(w.pieces) < lenders {
+			w.pieces[from] = m.Attachment
 		}
 		if w.seeds.Seeds() == nil || pieces && len(w.pieces) < lenders {
 			return nil
@@ -157,7 +157,7 @@ func (r *Round) checkLent(from int, m *wire.Held, asked map[[32]byte]bool) *subm
 		return nil
 	}
 	hash := header.Hash()
-	if !asked[hash] || !r.soundClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) || len(m.Piece) > 0 && r.check(header, from, m.Piece) != nil {
+	if !asked[hash] || !r.soundClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) || len(m.Attachment) > 0 && r.check(header, from, m.Attachment) != nil {
 		return nil
 	}
 	delete(asked, hash)
@@ -179,16 +179,16 @@ func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 			return nil
 		}
 		reply := new(wire.Held)
-		if m.Pieces && r.peers[to-1].lending.AllowN(r.Now(), 1) {
-			reply.Piece = slices.Clone(h.Piece) // the round may end, and reuse its memory
+		if m.Attachments && r.peers[to-1].lending.AllowN(r.Now(), 1) {
+			reply.Attachment = slices.Clone(h.Piece) // the round may end, and reuse its memory
 		}
 		r.Unlocked(func() {
 			reply.Header, reply.Seeds = h.Header.Bytes(), h.Seeds.For(r.Self, to)
-			if h.rebuilt && r.check(h.Header, r.Self, reply.Piece) != nil {
-				reply.Piece = nil
+			if h.rebuilt && r.check(h.Header, r.Self, reply.Attachment) != nil {
+				reply.Attachment = nil
 			}
 		})
-		if !r.table.WaitToSend(to, reply.Piece) {
+		if !r.table.WaitToSend(to, reply.Attachment) {
 			return nil
 		}
 		if err := r.Send(conn, reply); err != nil {

@@ -213,7 +213,7 @@ func (s *Manager) ForwardCost(m *wire.Forward) (weight int) {
 	if honest == 0 {
 		return 1 // no round is running, so no size is wrong
 	}
-	return max(1, (len(m.Header)+len(m.Packet)+len(m.Piece))/honest)
+	return max(1, (len(m.Header)+len(m.Packet)+len(m.Attachment))/honest)
 }
 
 // HandleForward takes a part that an entry forwarded. A failure blames nobody: the entry
@@ -258,7 +258,7 @@ func (s *Manager) answer(ctx context.Context, from int, request wire.Message, co
 	case *wire.WantRounds:
 		return s.h.serveRounds(conn, m.From, roundsPerCall)
 	case *wire.WantHeld:
-		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Pieces) {
+		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Attachments) {
 			return r.serveRepair(from, m, conn)
 		}
 	case *wire.WantSum:

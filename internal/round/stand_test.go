@@ -219,11 +219,11 @@ func (p part) member() receipt.Member {
 func (p part) piece(server int) []byte { return []byte{p.Header.Claim[0] + byte(server)} }
 
 func (s *stand) forward(p part) *wire.Forward {
-	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]), Piece: p.piece(1)}
+	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]), Attachment: p.piece(1)}
 }
 
 func (p part) lent(from int) *wire.Held {
-	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Piece: p.piece(from)}
+	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Attachment: p.piece(from)}
 }
 
 // A letter is the smallest table: a claim of one byte, not zero, to which each server's piece
@@ -234,7 +234,7 @@ type letter struct {
 	r *round.Round
 }
 
-func (s *stand) MaxPiece() int { return 1 }
+func (s *stand) MaxAttachment() int { return 1 }
 
 func (s *stand) NewTable(r *round.Round) round.Table {
 	if r.Number == number {

@@ -13,8 +13,8 @@ import (
 type Kind interface {
 	// NewTable returns a round's table. It may start tasks, but not wait.
 	NewTable(*Round) Table
-	// MaxPiece returns the most that Layout.Piece can be.
-	MaxPiece() int
+	// MaxAttachment returns the most that Layout.Piece can be.
+	MaxAttachment() int
 }
 
 // A Table is all that a round knows of what its submissions carry.

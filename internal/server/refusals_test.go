@@ -37,7 +37,7 @@ func partFor(n int, sub *submission.Submission) *wire.Forward {
 	if len(sub.Body) > 0 {
 		fragment := make(field.Vector, share.FragmentLen(len(field.Elements(sub.Body))))
 		share.Fragment(fragment, field.Elements(sub.Body), n)
-		part.Piece = fragment.Bytes()
+		part.Attachment = fragment.Bytes()
 	}
 	return part
 }

@@ -79,13 +79,13 @@ func await(ctx, event context.Context) {
 
 func isSum(m wire.Message) bool {
 	held, ok := m.(*wire.Held)
-	return ok && len(held.Header) == 0 && len(held.Piece) > 0
+	return ok && len(held.Header) == 0 && len(held.Attachment) > 0
 }
 
 // isCostly reports whether a message asks for a repair that borrowing would beat.
 func isCostly(m wire.Message) bool {
 	want, ok := m.(*wire.WantHeld)
-	return ok && want.Pieces && len(want.Clients) > 2
+	return ok && want.Attachments && len(want.Clients) > 2
 }
 
 // endorsements are the buckets that each server has endorsed. Use them under the rig's lock.
@@ -135,7 +135,7 @@ func TestReturningServerBorrowsSums(t *testing.T) {
 				return &wire.WantHeld{} // so only borrowing can succeed
 			case from == 1 && isSum(m):
 				lie()
-				return &wire.Held{Piece: make([]byte, len(m.(*wire.Held).Piece))}
+				return &wire.Held{Attachment: make([]byte, len(m.(*wire.Held).Attachment))}
 			}
 			return m
 		}
@@ -315,7 +315,7 @@ func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
 	g.set(func() {
 		g.bend = func(from, _ int, m wire.Message) wire.Message {
 			endorsed.note(from, m)
-			if want, ok := m.(*wire.WantHeld); ok && want.Pieces || isSum(m) {
+			if want, ok := m.(*wire.WantHeld); ok && want.Attachments || isSum(m) {
 				return &wire.WantHeld{} // so only the forwards can bring fragments
 			}
 			return m

@@ -136,14 +136,14 @@ func (s *server) connect() (err error) {
 	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
 	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap
 	// double would waste memory. Without them it is small, and collecting is what costs.
-	if s.gcPercent = 150; kind.MaxPiece() > 0 {
+	if s.gcPercent = 150; kind.MaxAttachment() > 0 {
 		s.gcPercent = 40
 	}
 	links := peer.Config{
 		Self:       s.self,
 		Era:        s.fed.Era(),
 		Key:        s.Key.Identity,
-		MaxRequest: 2*wire.Small + submission.MaxClaim + kind.MaxPiece(),
+		MaxRequest: 2*wire.Small + submission.MaxClaim + kind.MaxAttachment(),
 		Locate:     func(n int) string { return s.route(n).Peer },
 		Renew:      round.KeyRounds / 2 * s.fed.Period,
 		Meter:      s.metrics.meter,

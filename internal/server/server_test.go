@@ -149,7 +149,7 @@ func testRepairDespiteTwoLiars(t *testing.T, g *rig) {
 				}
 			case *wire.Held:
 				if from <= 2 {
-					return &wire.Held{Header: m.Header, Seeds: make([]byte, len(m.Seeds)), Piece: m.Piece}
+					return &wire.Held{Header: m.Header, Seeds: make([]byte, len(m.Seeds)), Attachment: m.Attachment}
 				}
 			case *wire.Share, *wire.Cosignature:
 				if from <= 2 {

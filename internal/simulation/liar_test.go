@@ -58,12 +58,12 @@ func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
 		m = &wire.Cosignature{Lines: w.spoil(truth.Lines)}
 	case *wire.Forward:
 		f := *truth
-		part := oneOf(w, &f.Header, &f.Packet, &f.Piece, new([]byte))
+		part := oneOf(w, &f.Header, &f.Packet, &f.Attachment, new([]byte))
 		*part, f.Delay = w.spoil(*part), oneOf[uint32](w, 0, 5000)
 		m = &f
 	case *wire.Held:
 		h := *truth
-		part := oneOf(w, &h.Header, &h.Seeds, &h.Piece)
+		part := oneOf(w, &h.Header, &h.Seeds, &h.Attachment)
 		*part = w.spoil(*part)
 		m = &h
 	case *wire.Data:
@@ -123,7 +123,7 @@ func (r *run) pry() {
 			continue
 		}
 		n := oneOf(w, rounds...).Number
-		everyone := &wire.WantHeld{Round: n, Pieces: w.chance(0.5)}
+		everyone := &wire.WantHeld{Round: n, Attachments: w.chance(0.5)}
 		for _, c := range w.clients {
 			everyone.Clients = append(everyone.Clients, c.number)
 		}

@@ -46,7 +46,7 @@ func (s *sums) borrowSum(b *round.Bucket) (own field.Vector) {
 				if lent[from-1] != nil {
 					return errors.New("a second sum")
 				}
-				lent[from-1] = m.Piece
+				lent[from-1] = m.Attachment
 				return nil
 			})
 			if own == nil {
@@ -90,5 +90,5 @@ func (s *sums) SendBucketSum(to int, index uint32, conn wire.Sender) error {
 	if b == nil || !s.WaitToSend(to, b.fragment.Bytes()) {
 		return nil
 	}
-	return s.Send(conn, &wire.Held{Piece: b.fragment.Bytes()})
+	return s.Send(conn, &wire.Held{Attachment: b.fragment.Bytes()})
 }

@@ -40,8 +40,8 @@ func TestServerWithoutItsKeyStillChecksFragments(t *testing.T) {
 	onStand(t, func(s *stand) {
 		p := deal(testScheme, 1)
 		spoiled, empty := p.forward(), p.forward()
-		spoil(spoiled.Piece)
-		empty.Piece = nil
+		spoil(spoiled.Attachment)
+		empty.Attachment = nil
 		s.HandleForward(1, spoiled)
 		if s.HandleForward(1, empty); s.rejected != 2 || s.holding(p, true) != nil {
 			s.t.Fatal("a spoiled fragment was kept")
@@ -57,7 +57,7 @@ func TestNothingIsLentWithoutItsSeeds(t *testing.T) {
 	var helpFrom time.Time
 	onStand(t, func(s *stand) {
 		lends := func() (lent bool) {
-			request := &wire.WantHeld{Round: s.older.Number, Pieces: true, Clients: []uint32{1}}
+			request := &wire.WantHeld{Round: s.older.Number, Attachments: true, Clients: []uint32{1}}
 			s.HandleRequest(s.t.Context(), 1, request, sendFunc(func(wire.Message) { lent = true }))
 			return lent
 		}
@@ -145,7 +145,7 @@ func offered(t *testing.T, p part, m *wire.Held) (taken bool) {
 	onStand(t, func(s *stand) {
 		s.admit(s.older, p.member())
 		time.Sleep(time.Second)
-		if taken = s.holding(p, true) != nil; taken || len(m.Piece) == 0 && bytes.Equal(m.Seeds, p.lent(1, self).Seeds) {
+		if taken = s.holding(p, true) != nil; taken || len(m.Attachment) == 0 && bytes.Equal(m.Seeds, p.lent(1, self).Seeds) {
 			s.wantLies()
 		} else {
 			s.wantLies("1 repair")
@@ -162,9 +162,9 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 		"a wrong seed":       func(m *wire.Held) { m.Seeds[len(m.Seeds)-1] ^= 1 },
 		"too few seeds":      func(m *wire.Held) { m.Seeds = m.Seeds[1:] },
 		"a seed too many":    func(m *wire.Held) { m.Seeds = append(m.Seeds, m.Seeds[:len(submission.Seed{})]...) },
-		"a wrong fragment":   func(m *wire.Held) { spoil(m.Piece) },
-		"a short fragment":   func(m *wire.Held) { m.Piece = m.Piece[field.ElementSize:] },
-		"another's fragment": func(m *wire.Held) { m.Piece = p.piece(3) },
+		"a wrong fragment":   func(m *wire.Held) { spoil(m.Attachment) },
+		"a short fragment":   func(m *wire.Held) { m.Attachment = m.Attachment[field.ElementSize:] },
+		"another's fragment": func(m *wire.Held) { m.Attachment = p.piece(3) },
 	} {
 		m := p.lent(1, self)
 		if change(m); offered(t, p, m) {
@@ -189,7 +189,7 @@ func TestAFragmentMustFitTheRound(t *testing.T) {
 		}, lending(func(from int) *wire.Held {
 			m := p.lent(from, self)
 			if !pieces {
-				m.Piece = nil
+				m.Attachment = nil
 			}
 			return m
 		}))
@@ -200,11 +200,11 @@ func TestAFragmentMustFitTheRound(t *testing.T) {
 func FuzzLent(f *testing.F) {
 	p := deal(testScheme, 1)
 	right := p.lent(1, self)
-	f.Add(right.Seeds, right.Piece)
+	f.Add(right.Seeds, right.Attachment)
 	f.Add(right.Seeds, []byte{})
 	f.Fuzz(func(t *testing.T, seeds, piece []byte) {
-		taken := offered(t, p, &wire.Held{Header: right.Header, Seeds: seeds, Piece: piece})
-		if taken != (bytes.Equal(seeds, right.Seeds) && bytes.Equal(piece, right.Piece)) {
+		taken := offered(t, p, &wire.Held{Header: right.Header, Seeds: seeds, Attachment: piece})
+		if taken != (bytes.Equal(seeds, right.Seeds) && bytes.Equal(piece, right.Attachment)) {
 			t.Error("a false piece passed, or the true one did not")
 		}
 	})

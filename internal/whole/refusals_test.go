@@ -58,7 +58,7 @@ func (l *lenders) Lied(server int, _ round.Lie, _ uint64) { l.liars = append(l.l
 func (l *lenders) Call(_ context.Context, to int, _ wire.Message, _ int, reply func(wire.Message) error) error {
 	time.Sleep(time.Duration(to) * time.Millisecond)
 	for _, sum := range l.sums[to] {
-		if err := reply(&wire.Held{Piece: sum.Bytes()}); err != nil {
+		if err := reply(&wire.Held{Attachment: sum.Bytes()}); err != nil {
 			return err
 		}
 	}

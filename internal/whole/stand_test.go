@@ -216,11 +216,11 @@ func (p part) piece(server int) []byte {
 }
 
 func (p part) forward() *wire.Forward {
-	return &wire.Forward{Header: p.Header.Bytes(), Piece: p.piece(self)}
+	return &wire.Forward{Header: p.Header.Bytes(), Attachment: p.piece(self)}
 }
 
 func (p part) lent(from, to int) *wire.Held {
-	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Draft.Draft.Held(from).Seeds.For(from, to), Piece: p.piece(from)}
+	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Draft.Draft.Held(from).Seeds.For(from, to), Attachment: p.piece(from)}
 }
 
 // saved returns its record in the file "held".

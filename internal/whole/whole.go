@@ -37,7 +37,7 @@ func New(fed *federation.Federation, uplinkMbit int) round.Kind {
 	return &kind{fed.Ceiling, newUplink(uplinkMbit)}
 }
 
-func (k *kind) MaxPiece() int {
+func (k *kind) MaxAttachment() int {
 	return field.ElementSize * share.FragmentLen(table.ShapeFor(k.ceiling).Len())
 }
 

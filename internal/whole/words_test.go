@@ -62,7 +62,7 @@ func TestTrapWordOfQInABody(t *testing.T) {
 
 func TestTrapWordOfQInAForward(t *testing.T) {
 	p, piece := namingQ(t, self)
-	for name, m := range map[string]*wire.Forward{"piece": {Header: p.Header.Bytes(), Piece: piece}, "header": claimingQ().forward()} {
+	for name, m := range map[string]*wire.Forward{"piece": {Header: p.Header.Bytes(), Attachment: piece}, "header": claimingQ().forward()} {
 		onStand(t, func(s *stand) {
 			if s.HandleForward(1, m); s.rejected != 1 {
 				t.Errorf("it passed in the %s", name)
@@ -74,7 +74,7 @@ func TestTrapWordOfQInAForward(t *testing.T) {
 func TestTrapWordOfQInALentPiece(t *testing.T) {
 	p, piece := namingQ(t, 1)
 	m := p.lent(1, self)
-	if m.Piece = piece; offered(t, p, m) {
+	if m.Attachment = piece; offered(t, p, m) {
 		t.Error("it passed")
 	}
 }
@@ -90,7 +90,7 @@ func TestTrapWordOfQInALentHeader(t *testing.T) {
 		}
 	}, lending(func(from int) *wire.Held {
 		m := p.lent(from, self)
-		m.Piece = nil
+		m.Attachment = nil
 		return m
 	}))
 }
@@ -112,10 +112,10 @@ func TestTrapWordOfQInABorrowedSum(t *testing.T) {
 				if _, ok := request.(*wire.WantBucket); !ok || from > lenders {
 					return nil
 				} else if from == 1 {
-					return []wire.Message{&wire.Held{Piece: withQ(p.piece(1))}}
+					return []wire.Message{&wire.Held{Attachment: withQ(p.piece(1))}}
 				}
 				time.Sleep(tick)
-				return []wire.Message{&wire.Held{Piece: p.piece(from)}}
+				return []wire.Message{&wire.Held{Attachment: p.piece(from)}}
 			}
 		})
 	}

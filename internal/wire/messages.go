@@ -263,7 +263,7 @@ const AckTimeout = 20 * time.Second
 // Forward gives a server its part of a submission.
 type Forward struct {
 	Header, Packet []byte
-	Piece          []byte // of the body
+	Attachment     []byte // of the body
 	Delay          uint32 // milliseconds: its wait at the entry, and the last batch's round trip
 }
 
@@ -272,7 +272,7 @@ func (m *Forward) walk(c *coder.Coder) {
 	walkBytes(c, &m.Header)
 	walkBytes(c, &m.Packet)
 	c.Uint32(&m.Delay)
-	walkBuffer(c, &m.Piece)
+	walkBuffer(c, &m.Attachment)
 }
 
 // Subscribe asks for all that a server has said, and will say, about a round:
@@ -316,34 +316,34 @@ func (m *Cosignature) walk(c *coder.Coder) { walkBytes(c, &m.Lines) }
 // WantHeld asks for parts of admitted submissions, to repair them. The replies
 // are a Held for each client of which the server has any.
 type WantHeld struct {
-	Round   uint64
-	Pieces  bool // or only headers and seeds
-	Clients []uint32
+	Round       uint64
+	Attachments bool // or only headers and seeds
+	Clients     []uint32
 }
 
 func (*WantHeld) kind() kind { return 37 }
 func (m *WantHeld) walk(c *coder.Coder) {
 	c.Uint64(&m.Round)
-	c.Bool(&m.Pieces)
+	c.Bool(&m.Attachments)
 	coder.List(c, &m.Clients, coder.Any, 4, c.Uint32)
 }
 
 // Held is what a server has of one submission. Seeds are those of the pairs
-// that contain neither server, in order. Piece may be empty.
+// that contain neither server, in order. Attachment may be empty.
 type Held struct {
 	Header, Seeds []byte
-	Piece         []byte // of the body
+	Attachment    []byte // of the body
 }
 
 func (*Held) kind() kind { return 38 }
 func (m *Held) walk(c *coder.Coder) {
 	walkBytes(c, &m.Header)
 	walkBytes(c, &m.Seeds)
-	walkBuffer(c, &m.Piece)
+	walkBuffer(c, &m.Attachment)
 }
 
-// WantBucket asks for a server's sum of a bucket's pieces. The reply is a
-// Held with only a Piece, if the server has it.
+// WantBucket asks for a server's sum of a bucket's attachments. The reply is a
+// Held with only an Attachment, if the server has it.
 type WantBucket struct {
 	Round  uint64
 	Bucket uint32
