@@ -37,7 +37,7 @@ func (Kind) NewTable(r *round.Round) round.Table {
 // factors are one round's table at one server: a [round.Table]. They are guarded by the turn.
 type factors struct {
 	*round.Round
-	round.NoBodies
+	round.NoAttachments
 	width table.Width
 
 	shares map[int][]*share.Share // by bucket, in the order of its members
@@ -69,13 +69,13 @@ func (f *factors) UploadsInFlight() bool {
 
 func (f *factors) Prepare(b *round.Bucket) bool {
 	// A server that is a little slow sees clients admitted before their forwards come.
-	// Repairing those would cost it three times the bytes, and make it slower.
+	// Repairing those would cost it several times the bytes, and make it slower.
 	for began := f.Now(); f.Closed.IsZero() && f.Since(began) < f.Federation.Period/30; {
-		if _, missing := f.Lookup(b.Members, false); len(missing) == 0 || !f.Sleep(f.Alive, round.Tick) {
+		if _, missing := f.Lookup(b.Members); len(missing) == 0 || !f.Sleep(f.Alive, round.Tick) {
 			break
 		}
 	}
-	held, err := f.GetOrRepair(f.Alive, b.Members, false)
+	held, err := f.GetOrRepair(f.Alive, b.Members)
 	if err != nil {
 		return false
 	}

@@ -76,7 +76,7 @@ var defences = []defence{
 		{"internal/submission/unseal.go", "if !h.CheckSeed(pair, seeds[i]) {", "if _, _ = pair, i; false {"},
 	}, drill(attack("bad-shares", 2)), halted + "|" + falselyAccused},
 	{"drill/split", []edit{
-		{"internal/round/hold.go", "h != nil && h.hash == m.Header && (pieces", "h != nil && (pieces"},
+		{"internal/round/hold.go", "h != nil && h.hash == m.Header && h.Seeds", "h != nil && h.Seeds"},
 		{"internal/round/hold.go", "return p.member() == m //", "return p.member() == m && have == nil //"},
 	}, drill(attack("split", 2)), halted + "|" + falselyAccused},
 	{"drill/replay", []edit{

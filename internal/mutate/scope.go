@@ -56,6 +56,7 @@ var leftOut = map[string]string{
 	"internal/client/...":       "they read the client's own folder",
 	"internal/mutate/...":       "for tests",
 	"internal/kinds/...":        "it only names the kinds of table",
+	"internal/round/roundtest":  "for tests",
 	"internal/round/task":       "it takes no input from outside",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
 	"internal/server/https":     "it leaves what comes from outside to the TLS and ACME libraries",

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
 			s.HandleForward(2, long)
 		}
 		if checks != 2 {
-			s.t.Errorf("it made %d checks", checks)
+			s.T.Errorf("it made %d checks", checks)
 		}
 	})
 	onStand(t, "at once", func(s *stand) {
@@ -42,7 +43,7 @@ func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
 			}
 		}
 		if s.HandleForward(2, s.spoilt(draw(1, 'a'))); checks != 2 {
-			s.t.Errorf("it made %d checks", checks)
+			s.T.Errorf("it made %d checks", checks)
 		}
 	})
 }
@@ -52,7 +53,7 @@ func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
 		const clients = 1010
 		var enrolments []federation.Enrolment
 		for client := uint32(3); client <= clients; client++ {
-			enrolments = append(enrolments, fed.Invite(client).Enrol(keyOf(client)))
+			enrolments = append(enrolments, fed.Invite(client).Enrol(roundtest.ClientKey(client)))
 		}
 		s.log(ledger.Enrol{Enrolments: enrolments}, 2)
 		checks := map[int]int{}
@@ -65,7 +66,7 @@ func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
 			s.HandleForward(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Attachment: m.Attachment})
 		}
 		if checks[2] != 1000 || checks[3] != clients-1 {
-			s.t.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
+			s.T.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
 		}
 	})
 }
@@ -77,8 +78,8 @@ func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
 			s.HandleForward(2, s.spoilt(honest))
 			s.HandleForward(3, s.spoilt(honest))
 		}
-		if s.HandleForward(4, s.forward(honest)); s.holding(honest, true) == nil {
-			s.t.Error("its part is not held, though it came through an honest entry")
+		if s.HandleForward(4, s.forward(honest)); s.holding(honest) == nil {
+			s.T.Error("its part is not held, though it came through an honest entry")
 		}
 	})
 }
@@ -90,8 +91,8 @@ func TestTrapAHostileClientCannotLockAnEntryOut(t *testing.T) {
 			s.HandleForward(2, s.spoilt(draw(2, 'a')))
 		}
 		honest, began := draw(1, 'a'), time.Now()
-		if s.HandleForward(2, s.forward(honest)); s.holding(honest, true) == nil || time.Since(began) > 0 {
-			s.t.Error("the entry's next client is not held at once")
+		if s.HandleForward(2, s.forward(honest)); s.holding(honest) == nil || time.Since(began) > 0 {
+			s.T.Error("the entry's next client is not held at once")
 		}
 	})
 }
@@ -100,10 +101,10 @@ func TestALongForwardCountsAsSeveral(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		m := s.forward(draw(1, 'a'))
 		if s.ForwardCost(m) != 1 || s.ForwardCost(&wire.Forward{}) != 1 {
-			s.t.Error("an honest forward, or an empty one, does not count as one")
+			s.T.Error("an honest forward, or an empty one, does not count as one")
 		}
 		if m.Attachment = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.ForwardCost(m) < 4 {
-			s.t.Errorf("one five times as long counts as %d", s.ForwardCost(m))
+			s.T.Errorf("one five times as long counts as %d", s.ForwardCost(m))
 		}
 	})
 }
@@ -118,12 +119,12 @@ func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
 			lent += len(s.ask(request))
 		}
 		if lent > 3000 {
-			s.t.Errorf("it lent one part %d times in a second", lent)
+			s.T.Errorf("it lent one part %d times in a second", lent)
 		}
 		var other inbox
 		began := time.Now()
-		if s.HandleRequest(s.t.Context(), 3, request, &other); len(other.messages) != 250 || time.Since(began) > 0 {
-			s.t.Error("another peer was kept waiting")
+		if s.HandleRequest(s.T.Context(), 3, request, &other); len(other.messages) != 250 || time.Since(began) > 0 {
+			s.T.Error("another peer was kept waiting")
 		}
 	})
 }
@@ -146,24 +147,24 @@ func TestAFeedIsSentAgainOnlySlowly(t *testing.T) {
 		s.round.Locked(func() { s.round.ReleaseShare(0, make([]byte, 1<<20)) })
 		var sent, other counter
 		for range 200 {
-			go s.HandleRequest(s.t.Context(), 2, &wire.Subscribe{Round: number}, &sent)
+			go s.HandleRequest(s.T.Context(), 2, &wire.Subscribe{Round: number}, &sent)
 			time.Sleep(10 * time.Millisecond)
 		}
-		go s.HandleRequest(s.t.Context(), 3, &wire.Subscribe{Round: number}, &other)
+		go s.HandleRequest(s.T.Context(), 3, &wire.Subscribe{Round: number}, &other)
 		if time.Sleep(time.Millisecond); sent.Load() > 45 || other.Load() != 1 {
-			s.t.Errorf("in 2 s a megabyte went to one peer %d times, and to another %d", sent.Load(), other.Load())
+			s.T.Errorf("in 2 s a megabyte went to one peer %d times, and to another %d", sent.Load(), other.Load())
 		}
 	})
 }
 
 func TestFewRoundsWaitForASubscriberThatDoesNotRead(t *testing.T) {
 	onStand(t, "", func(s *stand) {
-		sent := counter{deafUntil: s.t.Context()}
+		sent := counter{deafUntil: s.T.Context()}
 		for range 50 {
-			go s.HandleRequest(s.t.Context(), 2, &wire.Subscribe{Round: 1}, &sent)
+			go s.HandleRequest(s.T.Context(), 2, &wire.Subscribe{Round: 1}, &sent)
 		}
 		if s.settle(); sent.Load() != 4 {
-			s.t.Errorf("%d copies are waiting", sent.Load())
+			s.T.Errorf("%d copies are waiting", sent.Load())
 		}
 	})
 }
@@ -175,21 +176,21 @@ func TestAFeedThatKeepsBreakingIsAskedForLessOften(t *testing.T) {
 	}{
 		"junk":             {[]wire.Message{&wire.Round{Bytes: []byte("junk")}}, 3, 15},
 		"a share, cleanly": {[]wire.Message{&wire.Share{}, nil}, 3, 20},
-		"cut short":        {[]wire.Message{cutShort}, 3, 15},
+		"cut short":        {[]wire.Message{roundtest.Truncated}, 3, 15},
 		"nothing":          {[]wire.Message{nil}, 90, 120}, // as from a peer that is down
 	} {
 		onStand(t, name, func(s *stand) {
 			feeds := 0
 			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-				if len(s.feeds[2]) == 0 {
+				if len(s.Feeds[2]) == 0 {
 					feeds++
 					for _, m := range test.says {
-						s.feeds[2] <- m
+						s.Feeds[2] <- m
 					}
 				}
 			}
 			if feeds < test.least || feeds > test.most {
-				s.t.Errorf("it subscribed %d times in 20 s", feeds)
+				s.T.Errorf("it subscribed %d times in 20 s", feeds)
 			}
 		})
 	}
@@ -197,11 +198,11 @@ func TestAFeedThatKeepsBreakingIsAskedForLessOften(t *testing.T) {
 
 func TestUselessRoundsAreReadSlowly(t *testing.T) {
 	for name, reply := range map[string]wire.Message{
-		"junk": &wire.Round{Bytes: make([]byte, 20<<20)}, "another kind": &wire.Data{}, "cut short": cutShort,
+		"junk": &wire.Round{Bytes: make([]byte, 20<<20)}, "another kind": &wire.Data{}, "cut short": roundtest.Truncated,
 	} {
 		onStandAfter(t, name, func(*stand) {}, func(s *stand) {
 			asked := 0
-			s.do(func() {
+			s.Do(func() {
 				s.answer = func(from int, request wire.Message) []wire.Message {
 					if _, ok := request.(*wire.WantRounds); !ok || from != 2 {
 						return nil
@@ -212,8 +213,8 @@ func TestUselessRoundsAreReadSlowly(t *testing.T) {
 			})
 			s.log(ledger.Published{Round: 1}, five...)
 			time.Sleep(15 * time.Second)
-			if s.do(func() {}); asked != 2 {
-				s.t.Errorf("it asked %d times in 15 s", asked)
+			if s.Do(func() {}); asked != 2 {
+				s.T.Errorf("it asked %d times in 15 s", asked)
 			}
 		})
 	}
@@ -222,10 +223,10 @@ func TestUselessRoundsAreReadSlowly(t *testing.T) {
 func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 	onStandAfter(t, "", func(*stand) {}, func(s *stand) {
 		var rounds []wire.Message
-		for _, opening := range s.ledger.Rounds()[:number] {
+		for _, opening := range s.Ledger.Rounds()[:number] {
 			rounds = append(rounds, &wire.Round{Bytes: s.bulletin.Add(opening.Record()).Bytes()})
 		}
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(from int, request wire.Message) []wire.Message {
 				if m, ok := request.(*wire.WantRounds); ok && from == 2 && m.From == 0 {
 					return rounds
@@ -235,7 +236,7 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 		})
 		s.log(ledger.Published{Round: 1}, five...)
 		if time.Sleep(time.Second); s.archive.Next() != number {
-			s.t.Errorf("one call brought %d rounds", s.archive.Next())
+			s.T.Errorf("one call brought %d rounds", s.archive.Next())
 		}
 	})
 }
@@ -248,7 +249,7 @@ func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
 		s.admit(p)
 		var lent counter
 		for range 50 {
-			go s.HandleRequest(s.t.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &lent)
+			go s.HandleRequest(s.T.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &lent)
 		}
 		result := s.aborted()
 		s.archive.Append(s.bulletin.Sign(result))
@@ -256,7 +257,7 @@ func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
 		before := lent.Load()
 		s.Recheck()
 		if s.settle(); s.round.Alive.Err() == nil || lent.Load() > before {
-			s.t.Errorf("it lent %d more parts", lent.Load()-before)
+			s.T.Errorf("it lent %d more parts", lent.Load()-before)
 		}
 	})
 }

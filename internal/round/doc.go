@@ -15,7 +15,7 @@
 //	publish.go  the record joins the archive
 //
 // A [Manager] starts and erases the rounds, and is all that a server calls. What a
-// round needs of a kind of table is in table.go. Shares leave only through feed.go.
+// round needs of a kind of table is in table.go and attachment.go. Shares leave only through feed.go.
 // The rules for sealing keys are in keys.go.
 //
 // The code reacts to state, never to events. Each task waits until the ledger or

@@ -64,8 +64,9 @@ func (r *Round) forward(sub *submission.Submission) error {
 		}
 	}
 	if r.wants(m) {
-		var piece []byte
-		if r.Unlocked(func() { piece = cut(r.Self) }); r.hold(sub.Header, m.Header, sub.Packets[r.Self-1], piece) != nil {
+		var attachment []byte
+		r.Unlocked(func() { attachment = cut(r.Self) })
+		if r.hold(sub.Header, m.Header, sub.Packets[r.Self-1], attachment) != nil {
 			r.Monitor.Count(Rejected)
 		}
 	}

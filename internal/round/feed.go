@@ -107,7 +107,7 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 		peer.unsubscribe()
 	}
 	peer.unsubscribe = cancel
-	peer.holds = nil // it may have restarted, and lost its pieces
+	peer.holds = nil // it may have restarted, and lost its attachments
 	for sent := 0; r.Await(ctx, func() bool { return sent < len(r.feed) }) == nil; sent++ {
 		size := 0
 		if share, ok := r.feed[sent].(*wire.Share); ok {

@@ -20,19 +20,15 @@ const heldFile = "held"
 // A Holding is this server's checked part of one submission. It is never
 // changed once the round has it; it may be replaced.
 type Holding struct {
-	submission.Held        // without seeds while the server lacks the round's sealing key
-	Piece           []byte // in memory only: nil after a restart
+	submission.Held // without seeds while the server lacks the round's sealing key
 
-	hash    [32]byte
-	rebuilt bool // the piece came from repair, so the header may not name it
-	saved   bool // it was read from disk
+	hash  [32]byte
+	saved bool // it was read from disk
 }
 
 func (h *Holding) member() receipt.Member {
 	return receipt.Member{Client: h.Header.Client, Header: h.hash}
 }
-
-func (r *Round) hasPiece(h *Holding) bool { return len(h.Piece) == r.layout.Piece }
 
 var (
 	errNotHeld  = errors.New("the submission fails a check")
@@ -91,7 +87,7 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 		return nil
 	}
 	by, entry := forwarded{from, header.Client}, &r.heard[from-1]
-	if len(m.Attachment) != r.layout.Piece || r.spoiled[by] >= maxSpoiled || entry.forged >= maxForged {
+	if len(m.Attachment) != r.layout.Attachment || r.spoiled[by] >= maxSpoiled || entry.forged >= maxForged {
 		return errNotHeld
 	}
 	r.spoiled[by]++ // until it has passed, or several could be checked at once
@@ -106,23 +102,23 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	return err
 }
 
-// check judges a claim and a server's piece. It needs no turn.
-func (r *Round) check(header *submission.Header, server int, piece []byte) error {
-	if len(header.Claim) != r.layout.Claim || len(piece) != r.layout.Piece {
+// check judges a claim and a server's attachment. It needs no turn.
+func (r *Round) check(header *submission.Header, server int, attachment []byte) error {
+	if len(header.Claim) != r.layout.Claim || len(attachment) != r.layout.Attachment {
 		return errNotHeld
 	}
-	return r.table.Check(header, server, piece)
+	return r.table.Check(header, server, attachment)
 }
 
-// soundClaim judges the claim of a header that comes without a piece. It needs no turn.
+// soundClaim judges the claim of a header that comes without an attachment. It needs no turn.
 func (r *Round) soundClaim(header *submission.Header) bool {
 	return len(header.Claim) == r.layout.Claim && r.table.Check(header, r.Self, nil) == nil
 }
 
 // hold checks this server's part of a submission, and keeps it.
 // See "Holding" in docs/protocol.md.
-func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []byte) error {
-	h := &Holding{Held: submission.Held{Header: header}, Piece: piece, hash: hash}
+func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachment []byte) error {
+	h := &Holding{Held: submission.Held{Header: header}, hash: hash}
 	key := r.sender(header.Client).Key
 	if err := r.try(func() error {
 		// On a known chain the packet shows who sent it, at a tenth of a signature's cost.
@@ -131,9 +127,9 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []b
 		if !known && !r.signed(header, key) {
 			return errUnsigned
 		}
-		err := r.check(header, r.Self, piece)
-		// A server that has lost its key can hold nothing. But with the piece it
-		// has only seeds to repair, which are a hundredth of the bytes.
+		err := r.check(header, r.Self, attachment)
+		// A server that has lost its key can hold nothing. But it keeps the attachment,
+		// so that it has only the seeds to repair.
 		if err == nil && secret != nil {
 			h.Seeds, err = secret.Unseal(header, r.Self, packet)
 		}
@@ -148,9 +144,7 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []b
 		r.unannounced = append(r.unannounced, h)
 	}
 	r.keep(*h)
-	if _, late := r.admitted[header.Client]; late {
-		r.Seen.Straggler = r.Now()
-	}
+	r.table.KeepAttachment(h.member(), attachment)
 	return nil
 }
 
@@ -158,9 +152,6 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, piece []b
 func (r *Round) keep(h Holding) {
 	if old := r.held[h.Header.Client]; old != nil && old.hash == h.hash {
 		h.Seeds = cmp.Or(old.Seeds, h.Seeds)
-		if old.Piece != nil {
-			h.Piece, h.rebuilt = old.Piece, old.rebuilt
-		}
 	}
 	r.held[h.Header.Client] = &h
 }
@@ -172,7 +163,7 @@ func (r *Round) wants(m receipt.Member) bool {
 	}
 	have := r.held[m.Client]
 	if have != nil && have.hash == m.Header {
-		return !r.hasPiece(have) // lost in a restart
+		return !r.hasAttachment(m) // lost in a restart
 	}
 	if p, ok := r.admitted[m.Client]; ok {
 		return p.member() == m // whatever else this client sent us
@@ -217,7 +208,7 @@ func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
 }
 
 // loadHeld reads them back. A later record of a client replaces an earlier one. A
-// holding promises the piece too, so it is announced again only if it needs none.
+// holding promises the attachment too, so it is announced again only if it needs none.
 func (r *Round) loadHeld() error {
 	records, err := r.Load(heldFile, submission.SeedsSize+submission.BaseHeaderSize+r.layout.Claim)
 	var held []*Holding
@@ -232,16 +223,21 @@ func (r *Round) loadHeld() error {
 	for _, h := range held {
 		r.held[h.Header.Client] = h
 	}
-	r.unannounced = slices.DeleteFunc(held, func(h *Holding) bool { return r.held[h.Header.Client] != h || !r.hasPiece(h) })
+	r.unannounced = slices.DeleteFunc(held, func(h *Holding) bool { return r.held[h.Header.Client] != h || !r.hasAttachment(h.member()) })
 	return err
 }
 
-// Lookup returns the holdings of those members whose pieces the server has, or
-// whose seeds, and the other members.
-func (r *Round) Lookup(members []receipt.Member, pieces bool) (held []*Holding, missing []receipt.Member) {
+// hasSeeds reports whether the server has its seeds of a submission.
+func (r *Round) hasSeeds(m receipt.Member) bool {
+	h := r.held[m.Client]
+	return h != nil && h.hash == m.Header && h.Seeds != nil
+}
+
+// Lookup returns the holdings of those members whose seeds the server has, and the other members.
+func (r *Round) Lookup(members []receipt.Member) (held []*Holding, missing []receipt.Member) {
 	for _, m := range members {
-		if h := r.held[m.Client]; h != nil && h.hash == m.Header && (pieces && r.hasPiece(h) || !pieces && h.Seeds != nil) {
-			held = append(held, h)
+		if r.hasSeeds(m) {
+			held = append(held, r.held[m.Client])
 		} else {
 			missing = append(missing, m)
 		}

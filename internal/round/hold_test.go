@@ -1,7 +1,6 @@
 package round
 
 import (
-	"bytes"
 	"context"
 	"testing"
 	"testing/synctest"
@@ -27,20 +26,19 @@ func bareHost() *Host {
 }
 
 func TestKeepJoinsPartsOfOneSubmissionOnly(t *testing.T) {
-	seeds, piece := new(submission.Seeds), []byte{1}
-	part := func(hash byte, seeds *submission.Seeds, piece []byte, rebuilt bool) Holding {
-		return Holding{Held: submission.Held{Header: &submission.Header{Client: 1}, Seeds: seeds}, Piece: piece, hash: [32]byte{hash}, rebuilt: rebuilt}
+	seeds := new(submission.Seeds)
+	part := func(hash byte, seeds *submission.Seeds) Holding {
+		return Holding{Held: submission.Held{Header: &submission.Header{Client: 1}, Seeds: seeds}, hash: [32]byte{hash}}
 	}
 	for name, test := range map[string]struct{ old, added, want Holding }{
-		"the seeds stay":                {part(1, seeds, nil, true), part(1, nil, piece, false), part(1, seeds, piece, false)},
-		"the piece stays":               {part(1, nil, piece, false), part(1, seeds, nil, true), part(1, seeds, piece, false)},
-		"a rebuilt piece stays suspect": {part(1, seeds, piece, true), part(1, seeds, nil, false), part(1, seeds, piece, true)},
-		"another header's seeds go":     {part(1, seeds, piece, false), part(2, nil, piece, false), part(2, nil, piece, false)},
-		"another header's piece goes":   {part(1, seeds, piece, false), part(2, seeds, nil, true), part(2, seeds, nil, true)},
+		"the seeds stay":                {part(1, seeds), part(1, nil), part(1, seeds)},
+		"the seeds are added":           {part(1, nil), part(1, seeds), part(1, seeds)},
+		"another header's seeds go":     {part(1, seeds), part(2, nil), part(2, nil)},
+		"another header's are replaced": {part(1, new(submission.Seeds)), part(2, seeds), part(2, seeds)},
 	} {
 		r := &Round{held: map[uint32]*Holding{1: &test.old}}
 		r.keep(test.added)
-		if got, want := r.held[1], test.want; got.hash != want.hash || got.Seeds != want.Seeds || !bytes.Equal(got.Piece, want.Piece) || got.rebuilt != want.rebuilt {
+		if got, want := r.held[1], test.want; got.hash != want.hash || got.Seeds != want.Seeds {
 			t.Errorf("%s: got %+v, want %+v", name, *got, want)
 		}
 	}

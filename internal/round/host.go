@@ -131,7 +131,7 @@ const (
 	LieVerdict     Lie = "verdict"     // a vote for another verdict than the audit's
 	LieReceipt     Lie = "receipt"     // a bad signature on a bucket
 	LieCosignature Lie = "cosignature" // a bad signature on a checkpoint, or one on another record
-	LieRepair      Lie = "repair"      // a header, seed or piece other than the admitted one
+	LieRepair      Lie = "repair"      // a header, seed or attachment other than the admitted one
 	LieSum         Lie = "sum"         // a sum other than the verdict's
 	LieRound       Lie = "round"       // a round that five servers did not sign, or a record that they did not confirm
 	LieRequest     Lie = "request"     // a request that the protocol does not have, or a reply said twice
@@ -162,7 +162,6 @@ type Host struct {
 type peer struct {
 	checking  task.Semaphore // for its forwards
 	sending   task.Semaphore // for the rounds that end its subscriptions, until it has read them
-	lending   *rate.Limiter  // of the pieces given to it for repair
 	resending *rate.Limiter  // of what it has had before
 	failures  int            // repairs in a row that it did not help with
 }
@@ -172,7 +171,7 @@ func newHost(config Config, self int) *Host {
 	h.Repairs.Free, h.appending.Free = 20, 1
 	for i := range h.peers {
 		h.peers[i] = peer{checking: task.Semaphore{Free: 4}, sending: task.Semaphore{Free: 4},
-			lending: rate.NewLimiter(3000, 6000), resending: rate.NewLimiter(resendRate, resendBurst)}
+			resending: rate.NewLimiter(resendRate, resendBurst)}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
 		}

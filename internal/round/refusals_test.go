@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -20,7 +21,7 @@ import (
 // check stands in its way.
 
 func (s *stand) offer(p part) wire.Reply {
-	reply, _ := s.CheckOffer(keyOf(1).Public().(ed25519.PublicKey), p.Header, false)
+	reply, _ := s.CheckOffer(roundtest.ClientKey(1).Public().(ed25519.PublicKey), p.Header, false)
 	return reply
 }
 
@@ -31,7 +32,7 @@ func TestOffers(t *testing.T) {
 	}{
 		"sound":              {wire.Send, func(*stand, *part) {}},
 		"unsigned":           {wire.Refused, func(_ *stand, p *part) { p.Header.Signature[0] ^= 1 }},
-		"in another's name":  {wire.Refused, func(_ *stand, p *part) { *p = draw(2, 'a'); p.Header.Sign(keyOf(1)) }},
+		"in another's name":  {wire.Refused, func(_ *stand, p *part) { *p = draw(2, 'a'); p.Header.Sign(roundtest.ClientKey(1)) }},
 		"another federation": {wire.Refused, func(_ *stand, p *part) { *p = drawFor([32]byte{}, number, 1, 'a') }},
 		"a long claim":       {wire.Refused, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number, 1, 'a', 'b') }},
 		"a past round":       {wire.Closed, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number-1, 1, 'a') }},
@@ -50,7 +51,7 @@ func TestOffers(t *testing.T) {
 			p := draw(1, 'a')
 			test.change(s, &p)
 			if got := s.offer(p); got != test.want {
-				s.t.Errorf("the reply is %d, want %d", got, test.want)
+				s.T.Errorf("the reply is %d, want %d", got, test.want)
 			}
 		})
 	}
@@ -65,9 +66,9 @@ func (*quitter) SetReadDeadline(time.Time) error   { return nil }
 func TestHalfAnOfferEndsTheConnection(t *testing.T) {
 	for name, header := range map[string][]byte{"no header": nil, "no upload": draw(1, 'a').Header.Bytes()} {
 		onStand(t, name, func(s *stand) {
-			c := &round.Client{Key: keyOf(1).Public().(ed25519.PublicKey), Conn: new(quitter)}
+			c := &round.Client{Key: roundtest.ClientKey(1).Public().(ed25519.PublicKey), Conn: new(quitter)}
 			if s.HandleOffer(c, &wire.Offer{Header: header}, false) == nil {
-				s.t.Error("it was taken")
+				s.T.Error("it was taken")
 			}
 		})
 	}
@@ -95,7 +96,7 @@ func TestFalseForwardsAreRejected(t *testing.T) {
 		"a wrong piece":      func(s *stand) *wire.Forward { m := sound(s); m.Attachment[0]++; return m },
 		"a wrong packet":     func(s *stand) *wire.Forward { m := sound(s); m.Packet[len(m.Packet)-1]++; return m },
 		"a wrong piece, with the sealing key lost": func(s *stand) *wire.Forward {
-			s.do(func() { s.secret = nil })
+			s.Do(func() { s.secret = nil })
 			m := sound(s)
 			m.Attachment[0]++
 			return m
@@ -104,8 +105,8 @@ func TestFalseForwardsAreRejected(t *testing.T) {
 		onStand(t, name, func(s *stand) {
 			s.HandleForward(2, forge(s))
 			p := draw(1, 'a') // and the client has not lost its one place
-			if s.HandleForward(2, s.forward(p)); s.rejected != 1 || s.holding(p, true) == nil {
-				s.t.Errorf("%d parts were rejected, and it holds %+v", s.rejected, s.holding(p, true))
+			if s.HandleForward(2, s.forward(p)); s.Rejected != 1 || s.holding(p) == nil {
+				s.T.Errorf("%d parts were rejected, and it holds %+v", s.Rejected, s.holding(p))
 			}
 		})
 	}
@@ -128,9 +129,9 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 			p := draw(1, 'a')
 			test.before(s, p)
 			s.HandleForward(2, s.forward(p))
-			h := s.holding(p, true)
-			if (h != nil) != test.held || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Piece, p.piece(1))) {
-				s.t.Errorf("it holds %+v", h)
+			h := s.holding(p)
+			if (h != nil) != test.held || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.piece(1))) {
+				s.T.Errorf("it holds %+v", h)
 			}
 		})
 	}
@@ -139,15 +140,15 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 		s.HandleForward(2, s.forward(p))
 		repeat := s.forward(p)
 		repeat.Attachment[0]++
-		if s.HandleForward(2, repeat); s.rejected > 0 {
-			s.t.Error("it was checked")
+		if s.HandleForward(2, repeat); s.Rejected > 0 {
+			s.T.Error("it was checked")
 		}
 	})
 	onStand(t, "two headers at once", func(s *stand) {
 		first, second := draw(1, 'a'), draw(1, 'b')
 		s.unsealing = func() { s.unsealing = nil; s.HandleForward(3, s.forward(first)) }
-		if s.HandleForward(2, s.forward(second)); s.holding(first, true) == nil {
-			s.t.Error("the one that was checked last replaced the other")
+		if s.HandleForward(2, s.forward(second)); s.holding(first) == nil {
+			s.T.Error("the one that was checked last replaced the other")
 		}
 	})
 }
@@ -161,19 +162,19 @@ func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
 		s.enrol(3)
 		s.log(holds, 3)
 		if s.Upload(p.Seal(s.round.Terms.SealingKeys)) == nil {
-			s.t.Error("an upload without a body was taken")
+			s.T.Error("an upload without a body was taken")
 		}
 		p.Body = p.Header.Claim
 		s.Upload(p.Seal(s.round.Terms.SealingKeys))
 		s.settle()
-		if slices.Sort(s.pushedTo); !slices.Equal(s.pushedTo, []int{2, 4, 5, 6, 7}) {
-			s.t.Errorf("it forwarded to %v", s.pushedTo)
+		if slices.Sort(s.PushedTo); !slices.Equal(s.PushedTo, []int{2, 4, 5, 6, 7}) {
+			s.T.Errorf("it forwarded to %v", s.PushedTo)
 		}
 		s.close()
-		s.pushedTo = nil
+		s.PushedTo = nil
 		s.Upload(p.Seal(s.round.Terms.SealingKeys))
-		if s.settle(); len(s.pushedTo) > 0 {
-			s.t.Errorf("after the close it forwarded to %v", s.pushedTo)
+		if s.settle(); len(s.PushedTo) > 0 {
+			s.T.Errorf("after the close it forwarded to %v", s.PushedTo)
 		}
 	})
 }
@@ -184,20 +185,20 @@ func TestAReceiptNeedsFiveServersTrueSignatures(t *testing.T) {
 		var early, late inbox
 		s.SendReceipt(p.Header, &early)
 		s.admit(p, draw(2, 'a'))
-		tree := receipt.NewTree(fed.Federation, number, 0, s.ledger.Rounds()[number].Buckets[0])
+		tree := receipt.NewTree(fed.Federation, number, 0, s.Ledger.Rounds()[number].Buckets[0])
 		signed := func(by int) wire.Message { return &wire.BucketSignature{Signature: tree.Sign(fed.Key(by))} }
 		s.hear(2, signed(2), nil, signed(2))
 		s.hear(3, signed(3))
 		s.hear(4, signed(4))
 		s.hear(5, signed(6))
 		s.hear(7, &wire.BucketSignature{Bucket: 1})
-		s.wantLies("5 receipt")
+		s.WantLies("5 receipt")
 		s.SendReceipt(p.Header, &late)
 		if s.settle(); len(early.messages)+len(late.messages) > 0 {
-			s.t.Fatal("a receipt was sent with four signatures")
+			s.T.Fatal("a receipt was sent with four signatures")
 		}
 		if s.hear(6, signed(6)); len(late.messages) != 1 {
-			s.t.Fatalf("%d receipts were sent", len(late.messages))
+			s.T.Fatalf("%d receipts were sent", len(late.messages))
 		}
 		must.Get(must.Get(receipt.Parse(late.messages[0].(*wire.Receipt).Bytes)).Verify(fed.Federation, number, p.member()))
 	})
@@ -212,8 +213,8 @@ func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 		"a request":        {&wire.WantSum{}},
 	} {
 		onStand(t, name, func(s *stand) {
-			if s.hear(2, messages...); (len(s.hungUp) > 0) != (name != "") {
-				s.t.Errorf("it hung up on %v", s.hungUp)
+			if s.hear(2, messages...); (len(s.HungUp) > 0) != (name != "") {
+				s.T.Errorf("it hung up on %v", s.HungUp)
 			}
 		})
 	}
@@ -222,11 +223,11 @@ func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 func TestASubscriberIsSentOnlyWhatHasBeenSaid(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		s.admit(draw(1, 'a'))
-		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(s.T.Context(), time.Second)
 		defer cancel()
 		var feed inbox
 		if s.HandleRequest(ctx, 2, &wire.Subscribe{Round: number}, &feed); len(feed.messages) != 1 {
-			s.t.Errorf("it sent %v", feed.messages)
+			s.T.Errorf("it sent %v", feed.messages)
 		}
 	})
 }
@@ -235,11 +236,11 @@ func TestASubscriberIsSentOnlyWhatHasBeenSaid(t *testing.T) {
 func TestASubscriberIsNotSentARoundThatTheLedgerHasDropped(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		if replies := s.ask(&wire.Subscribe{Round: 1}); len(replies) != 1 {
-			s.t.Errorf("%d replies about a round that not all have", len(replies))
+			s.T.Errorf("%d replies about a round that not all have", len(replies))
 		}
 		s.log(ledger.Published{Round: 1}, five...)
 		if replies := s.ask(&wire.Subscribe{Round: 1}); len(replies) != 0 {
-			s.t.Errorf("%d replies about a round that is dropped", len(replies))
+			s.T.Errorf("%d replies about a round that is dropped", len(replies))
 		}
 	})
 }
@@ -250,13 +251,13 @@ func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
 		s.hear(2, wrong)
 		s.hear(3, right)
 		s.round.Locked(func() {
-			s.round.OpenShares(s.t.Context(), 0, right.Bytes, func(round.Shares) round.ShareVerifier {
+			s.round.OpenShares(s.T.Context(), 0, right.Bytes, func(round.Shares) round.ShareVerifier {
 				return func(_ int, share []byte) bool { return string(share) == "right" }
 			})
 		})
 		s.hear(4, wrong)
 		s.hear(5, right)
-		s.wantLies("2 share", "4 share")
+		s.WantLies("2 share", "4 share")
 	})
 }
 
@@ -271,7 +272,7 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 		"not held":            {0, func(s *stand, p part, _ *wire.WantHeld) { s.admit(p) }},
 		"another is admitted": {0, func(s *stand, p part, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)); s.admit(draw(1, 'b')) }},
 		"held without seeds": {0, func(s *stand, p part, _ *wire.WantHeld) {
-			s.do(func() { s.secret = nil })
+			s.Do(func() { s.secret = nil })
 			s.HandleForward(2, s.forward(p))
 			s.admit(p)
 		}},
@@ -285,7 +286,7 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 			request := &wire.WantHeld{Round: number, Attachments: true, Clients: []uint32{1}}
 			test.before(s, draw(1, 'a'), request)
 			if replies := s.ask(request); len(replies) != test.lent {
-				s.t.Errorf("it lent %d parts", len(replies))
+				s.T.Errorf("it lent %d parts", len(replies))
 			}
 		})
 	}
@@ -295,10 +296,10 @@ func TestRequestsAboutNoRoundGetNothing(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		for _, request := range []wire.Message{&wire.WantHeld{Round: 9, Clients: []uint32{1}}, &wire.WantSum{Round: 9}, &wire.WantBucket{Round: 9}, &wire.Subscribe{Round: 9}, &wire.Follow{}} {
 			if replies := s.ask(request); len(replies) > 0 {
-				s.t.Errorf("%T got %v", request, replies)
+				s.T.Errorf("%T got %v", request, replies)
 			}
 		}
-		s.wantLies("2 request")
+		s.WantLies("2 request")
 	})
 }
 
@@ -321,7 +322,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 			onStand(t, name, func(s *stand) {
 				p := draw(1, 'a')
 				s.admit(p)
-				s.do(func() {
+				s.Do(func() {
 					s.answer = func(from int, _ wire.Message) []wire.Message {
 						if from == 7 {
 							return test.change(p.lent(from), from)
@@ -331,15 +332,15 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 						return nil
 					}
 				})
-				s.round.Locked(func() { s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, true, func() bool { return true }) })
-				h := s.holding(p, true)
-				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Piece, p.piece(1))) {
-					s.t.Errorf("with %d honest lenders it holds %+v", honest, h)
+				s.repair(s.table.attachmentsGoal(), p)
+				h := s.holding(p)
+				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.piece(1))) {
+					s.T.Errorf("with %d honest lenders it holds %+v", honest, h)
 				}
 				if honest == 2 && test.lie {
-					s.wantLies("7 repair")
+					s.WantLies("7 repair")
 				} else if !test.lie {
-					s.wantLies()
+					s.WantLies()
 				}
 			})
 		}
@@ -348,18 +349,16 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		onStand(t, "an unsound claim", func(s *stand) {
 			p := drawFor(fed.ID(), number, 1, claim...)
 			s.admit(p)
-			s.do(func() {
+			s.Do(func() {
 				s.answer = func(from int, _ wire.Message) []wire.Message {
 					m := p.lent(from)
 					m.Attachment = nil
 					return []wire.Message{m}
 				}
 			})
-			s.round.Locked(func() {
-				s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
-			})
-			if s.repaired > 0 {
-				s.t.Errorf("the claim %q was taken", claim)
+			s.repair(s.round.SeedsGoal(), p)
+			if s.Repaired > 0 {
+				s.T.Errorf("the claim %q was taken", claim)
 			}
 		})
 	}
@@ -367,7 +366,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		p, lost := draw(1, 'a'), draw(2, 'a')
 		s.admit(p, lost)
 		s.latency = time.Second
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(from int, m wire.Message) []wire.Message {
 				if m.(*wire.WantHeld).Clients[0] != 1 {
 					return nil
@@ -375,26 +374,22 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 				return []wire.Message{p.lent(from)}
 			}
 		})
-		s.round.Locked(func() {
-			s.round.Repair(s.t.Context(), []receipt.Member{p.member(), lost.member()}, true, func() bool { return true })
-		})
-		if s.wantLies(); s.repaired != 1 {
-			s.t.Errorf("%d were repaired", s.repaired)
+		s.repair(s.table.attachmentsGoal(), p, lost)
+		if s.WantLies(); s.Repaired != 1 {
+			s.T.Errorf("%d were repaired", s.Repaired)
 		}
 	})
 	onStand(t, "seeds from two", func(s *stand) {
 		p := draw(1, 'a')
 		s.admit(p)
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(from int, _ wire.Message) []wire.Message {
 				return []wire.Message{p.lent(from)}[:max(0, min(1, 4-from))]
 			}
 		})
-		s.round.Locked(func() {
-			s.round.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
-		})
-		if s.repaired > 0 {
-			s.t.Error("it was counted as repaired")
+		s.repair(s.round.SeedsGoal(), p)
+		if s.Repaired > 0 {
+			s.T.Error("it was counted as repaired")
 		}
 	})
 }
@@ -405,7 +400,7 @@ func TestTwoPeersCannotDrawOutACanvass(t *testing.T) {
 		const honest = 4 * round.ProgressTimeout
 		began, looks := time.Now(), 0
 		s.round.Locked(func() {
-			s.round.Hedge(s.t.Context(), round.HedgedRequest{
+			s.round.Hedge(s.T.Context(), round.HedgedRequest{
 				Peers: s.round.Others, First: 6, Linger: round.ProgressTimeout,
 				Done: func() bool { looks++; return looks > 10_000 },
 				Ask: func(ctx context.Context, from int, progress func()) bool {
@@ -417,7 +412,7 @@ func TestTwoPeersCannotDrawOutACanvass(t *testing.T) {
 			})
 		})
 		if took := time.Since(began); took != 2*honest || looks > 10_000 {
-			s.t.Errorf("it took %v, and looked %d times", took, looks)
+			s.T.Errorf("it took %v, and looked %d times", took, looks)
 		}
 	})
 }
@@ -442,10 +437,10 @@ func TestTheSumIsServedOnlyAfterAVerdictToPublish(t *testing.T) {
 				s.decide(test.verdict)
 			}
 			if replies := s.ask(&wire.WantSum{Round: number}); len(replies) != test.served {
-				s.t.Errorf("it sent %v", replies)
+				s.T.Errorf("it sent %v", replies)
 			}
 			if s.texts != (test.served == 1) {
-				s.t.Errorf("the texts were opened: %v", s.texts)
+				s.T.Errorf("the texts were opened: %v", s.texts)
 			}
 		})
 	}
@@ -455,13 +450,13 @@ func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
 	onStand(t, "from the audit", func(s *stand) {
 		s.audit <- toPublish
 		if s.decide(record.Verdict{Outcome: record.Published}); s.texts {
-			s.t.Error("the texts were opened")
+			s.T.Error("the texts were opened")
 		}
 	})
 	onStand(t, "from the disk or a peer", func(s *stand) {
 		offered := []byte("another sum")
-		s.do(func() {
-			s.files["sum"] = offered
+		s.Do(func() {
+			s.Files["sum"] = offered
 			s.answer = func(from int, _ wire.Message) []wire.Message {
 				if from != 3 {
 					return nil
@@ -470,12 +465,12 @@ func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
 			}
 		})
 		s.decide(toPublish)
-		if s.wantLies("3 sum"); s.texts || !s.damaged {
-			s.t.Fatalf("the texts were opened: %v; damage was reported: %v", s.texts, s.damaged)
+		if s.WantLies("3 sum"); s.texts || !s.SawCorruption {
+			s.T.Fatalf("the texts were opened: %v; damage was reported: %v", s.texts, s.SawCorruption)
 		}
-		s.do(func() { offered = trueSum })
+		s.Do(func() { offered = trueSum })
 		if s.settle(); !s.texts {
-			s.t.Error("the true sum was not opened")
+			s.T.Error("the true sum was not opened")
 		}
 	})
 }
@@ -483,7 +478,7 @@ func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
 // aborted decides the round, and returns its record, which is all that is left to sign.
 func (s *stand) aborted() record.Record {
 	s.decide(record.Verdict{Outcome: record.TooFew})
-	return s.ledger.Rounds()[number].Record()
+	return s.Ledger.Rounds()[number].Record()
 }
 
 func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {
@@ -498,12 +493,12 @@ func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {
 		s.hear(3, signed(3))
 		s.hear(4, signed(4))
 		if s.hear(5, signed(6)); s.archive.Next() != number {
-			s.t.Fatal("it was published with four signatures")
+			s.T.Fatal("it was published with four signatures")
 		}
 		if s.hear(6, signed(6)); s.archive.Next() != number+1 {
-			s.t.Error("it was not published with five")
+			s.T.Error("it was not published with five")
 		}
-		s.wantLies("5 cosignature", "7 verdict")
+		s.WantLies("5 cosignature", "7 verdict")
 	})
 }
 
@@ -513,11 +508,11 @@ func TestOnlyTheNextRoundIsAdoptedAndOnlyIfCosigned(t *testing.T) {
 		s.hear(2, &wire.Round{Bytes: []byte("junk")})
 		s.hear(3, &wire.Round{Bytes: s.bulletin.Sign(result, 1, 2, 3, 4).Bytes()})
 		s.hear(4, &wire.Round{Bytes: s.bulletin.Sign(s.bulletin.Rounds[0].Record, 1).Bytes()}) // not worth checking
-		if s.wantLies("2 round", "3 round"); !slices.Equal(s.hungUp, []int{2, 3, 4}) || s.archive.Next() != number {
-			s.t.Fatalf("it hung up on %v, and the next round is %d", s.hungUp, s.archive.Next())
+		if s.WantLies("2 round", "3 round"); !slices.Equal(s.HungUp, []int{2, 3, 4}) || s.archive.Next() != number {
+			s.T.Fatalf("it hung up on %v, and the next round is %d", s.HungUp, s.archive.Next())
 		}
 		if s.hear(5, &wire.Round{Bytes: s.bulletin.Sign(result).Bytes()}); s.archive.Next() != number+1 {
-			s.t.Error("the true round was not adopted")
+			s.T.Error("the true round was not adopted")
 		}
 	})
 }
@@ -531,12 +526,12 @@ func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
 			s.log(nil)
 		}
 		voted := func(round uint64) bool {
-			return slices.ContainsFunc(s.posted, func(e ledger.Statement) bool {
+			return slices.ContainsFunc(s.Submitted, func(e ledger.Statement) bool {
 				return e == ledger.Close{Round: round} || e == ledger.Stall{Round: round}
 			})
 		}
 		if !voted(number+1) || voted(number+2) {
-			s.t.Errorf("it has posted %+v", s.posted)
+			s.T.Errorf("it has posted %+v", s.Submitted)
 		}
 		// Nor may the next round be signed before this one: the stand would be told of a failure.
 		s.log(ledger.Close{Round: number + 1}, five...)
@@ -548,15 +543,15 @@ func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
 func TestNoVoteToCloseWhileTheLogIsSilent(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		time.Sleep(3 * fed.Period)
-		if s.settle(); slices.ContainsFunc(s.posted, func(e ledger.Statement) bool {
+		if s.settle(); slices.ContainsFunc(s.Submitted, func(e ledger.Statement) bool {
 			return e == ledger.Close{Round: number} || e == ledger.Stall{Round: number}
 		}) {
-			s.t.Errorf("it has posted %+v", s.posted)
+			s.T.Errorf("it has posted %+v", s.Submitted)
 		}
-		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(s.T.Context(), time.Second)
 		defer cancel()
 		if s.round.Locked(func() { s.round.AwaitLog(ctx) }); ctx.Err() == nil {
-			s.t.Error("it did not wait for the log")
+			s.T.Error("it did not wait for the log")
 		}
 	})
 }

@@ -7,48 +7,87 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// Three honest servers hold each admitted submission. Between them they have every
-// seed, and three pieces give all the others. See "Repair" in docs/protocol.md.
-const lenders = 3
+// See "Repair" in docs/protocol.md.
+
+// honestHolders is how many honest servers hold each admitted submission, at least. Between them
+// they have every seed.
+const honestHolders = federation.Quorum - federation.Faulty
 
 // repairBatch returns how many submissions are asked for in one request.
-func repairBatch(pieces bool) int {
-	if pieces {
+func repairBatch(attachments bool) int {
+	if attachments {
 		return 32
 	}
 	return receipt.MaxMembers
 }
 
-// GetOrRepair returns the holdings of admitted members, in order, having repaired
-// those whose pieces, or else whose seeds, the server lacks.
-func (r *Round) GetOrRepair(ctx context.Context, members []receipt.Member, pieces bool) ([]*Holding, error) {
+// A RepairGoal says what a repair must get of each submission. Every repair gets the seeds.
+type RepairGoal struct {
+	// Reached reports whether a submission needs no repair.
+	Reached func(receipt.Member) bool
+	// NewCollector, if set, makes the repair ask for the peers' attachments too.
+	NewCollector func(receipt.Member) Collector
+}
+
+// A Collector is given each peer's checked attachment of one submission. It reports whether it
+// needs no more. It may release the lock.
+type Collector func(from int, attachment []byte) (done bool)
+
+func (g RepairGoal) wantsAttachments() bool { return g.NewCollector != nil }
+
+// Missing returns the members that need repair.
+func (g RepairGoal) Missing(members []receipt.Member) (missing []receipt.Member) {
+	for _, m := range members {
+		if !g.Reached(m) {
+			missing = append(missing, m)
+		}
+	}
+	return missing
+}
+
+// SeedsGoal returns the goal of a repair that gets only the seeds.
+func (r *Round) SeedsGoal() RepairGoal { return RepairGoal{Reached: r.hasSeeds} }
+
+// GetOrRepair returns the holdings of admitted members, in order. It first repairs those whose
+// seeds the server lacks.
+func (r *Round) GetOrRepair(ctx context.Context, members []receipt.Member) ([]*Holding, error) {
+	if err := r.RepairAll(ctx, members, r.SeedsGoal()); err != nil {
+		return nil, err
+	}
+	held, _ := r.Lookup(members)
+	return held, nil
+}
+
+// RepairAll retries until the goal is reached for all these admitted members, or ctx ends.
+func (r *Round) RepairAll(ctx context.Context, members []receipt.Member, goal RepairGoal) error {
 	for first := true; ; first = false {
-		held, missing := r.Lookup(members, pieces)
+		missing := goal.Missing(members)
 		if len(missing) == 0 {
-			return held, nil
+			return nil
 		}
 		if ctx.Err() != nil || !first && !r.Sleep(ctx, Tick) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
-		r.Repair(ctx, missing, pieces, func() bool { return true })
+		r.Repair(ctx, missing, goal, func() bool { return true })
 	}
 }
 
-// Repair makes one attempt at each batch that is still worthwhile when its turn comes.
-func (r *Round) Repair(ctx context.Context, missing []receipt.Member, pieces bool, worthwhile func() bool) {
+// Repair makes one attempt at each batch that is still worthwhile once it may start.
+func (r *Round) Repair(ctx context.Context, missing []receipt.Member, goal RepairGoal, worthwhile func() bool) {
 	var batches task.Group
-	for batch := range slices.Chunk(missing, repairBatch(pieces)) {
+	for batch := range slices.Chunk(missing, repairBatch(goal.wantsAttachments())) {
 		if r.Acquire(ctx, &r.Repairs) {
 			r.Start(&batches, func() {
 				defer r.Repairs.Release()
 				if worthwhile() {
-					r.repair(ctx, batch, pieces)
+					r.repair(ctx, batch, goal)
 				}
 			})
 		}
@@ -58,25 +97,28 @@ func (r *Round) Repair(ctx context.Context, missing []receipt.Member, pieces boo
 
 // A wreck is the checked parts of one submission so far.
 type wreck struct {
-	hash   [32]byte
-	seeds  submission.SeedCollector
-	pieces map[int][]byte // by lender
+	hash    [32]byte
+	seeds   submission.SeedCollector
+	collect Collector // nil if only the seeds are wanted
 }
 
-func (r *Round) repair(ctx context.Context, batch []receipt.Member, pieces bool) {
-	_, batch = r.Lookup(batch, pieces)
-	wrecks := map[uint32]*wreck{} // by client; removed when whole
+func (r *Round) repair(ctx context.Context, batch []receipt.Member, goal RepairGoal) {
+	batch = goal.Missing(batch)
+	wrecks := map[uint32]*wreck{} // by client; removed when complete
 	for _, m := range batch {
-		wrecks[m.Client] = &wreck{hash: m.Header, pieces: map[int][]byte{}}
+		wrecks[m.Client] = &wreck{hash: m.Header}
+		if goal.wantsAttachments() {
+			wrecks[m.Client].collect = goal.NewCollector(m)
+		}
 	}
 	if len(wrecks) == 0 {
 		return
 	}
 	r.Hedge(ctx, HedgedRequest{
-		Peers: r.helpfulFirst(), First: lenders, Linger: ProgressTimeout,
+		Peers: r.helpfulFirst(), First: honestHolders, Linger: ProgressTimeout,
 		Done: func() bool { return len(wrecks) == 0 },
 		Ask: func(ctx context.Context, from int, progress func()) bool {
-			gave, err := r.borrow(ctx, from, wrecks, pieces, progress)
+			gave, err := r.borrow(ctx, from, wrecks, goal.wantsAttachments(), progress)
 			if r.peers[from-1].failures++; err == nil && gave > 0 { // a trickle is no help
 				r.peers[from-1].failures = 0
 			}
@@ -84,8 +126,8 @@ func (r *Round) repair(ctx context.Context, batch []receipt.Member, pieces bool)
 		},
 	})
 	// These seeds are on other honest disks, so one try at saving them is enough.
-	held, _ := r.Lookup(batch, pieces)
-	held = slices.DeleteFunc(held, func(h *Holding) bool { return h.Seeds == nil })
+	held, _ := r.Lookup(batch)
+	held = slices.DeleteFunc(held, func(h *Holding) bool { return !goal.Reached(h.member()) })
 	once, cancel := context.WithCancel(ctx)
 	cancel()
 	r.saveHeld(once, held)
@@ -103,9 +145,9 @@ func (r *Round) helpfulFirst() []int {
 
 // borrow fetches from one peer its parts of what is not yet whole, and returns how
 // many submissions it helped with.
-func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, pieces bool, progress func()) (gave int, err error) {
+func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, attachments bool, progress func()) (gave int, err error) {
 	// In order, so that the parts of one submission come together.
-	request := &wire.WantHeld{Round: r.Number, Attachments: pieces, Clients: slices.Sorted(maps.Keys(wrecks))}
+	request := &wire.WantHeld{Round: r.Number, Attachments: attachments, Clients: slices.Sorted(maps.Keys(wrecks))}
 	asked := map[[32]byte]bool{}
 	for _, client := range request.Clients {
 		asked[wrecks[client].hash] = true
@@ -113,33 +155,28 @@ func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, 
 	if len(asked) == 0 {
 		return 0, nil
 	}
-	err = Call(ctx, r.Host, from, request, wire.Small+r.layout.Claim+r.layout.Piece, func(m *wire.Held) error {
+	err = Call(ctx, r.Host, from, request, wire.Small+r.layout.Claim+r.layout.Attachment, func(m *wire.Held) error {
 		var header *submission.Header
 		if r.Unlocked(func() { header = r.checkLent(from, m, asked) }); header == nil {
 			return r.ReportLie(from, LieRepair, r.Number)
 		}
-		if len(m.Attachment) > 0 || !pieces {
+		if len(m.Attachment) > 0 || !attachments {
 			gave++
 		}
 		w := wrecks[header.Client]
 		if w == nil {
 			return nil
 		}
-		if w.seeds.Add(m.Seeds, from, r.Self); len(m.Attachment) > 0 && len(w.pieces) < lenders {
-			w.pieces[from] = m.Attachment
-		}
-		if w.seeds.Seeds() == nil || pieces && len(w.pieces) < lenders {
+		w.seeds.Add(m.Seeds, from, r.Self)
+		if attachments && (len(m.Attachment) == 0 || !w.collect(from, m.Attachment)) {
 			return nil
 		}
-		h := Holding{Held: submission.Held{Header: header, Seeds: w.seeds.Seeds()}, hash: w.hash, rebuilt: true}
-		if pieces {
-			// It is right because the three are. It must not be checked against the
-			// header, in which a hostile client may have put any hash for it.
-			r.Unlocked(func() { h.Piece = r.table.Rebuild(w.pieces, r.Self) })
-			r.Seen.Rebuild = r.Now()
+		seeds := w.seeds.Seeds()
+		if seeds == nil {
+			return nil
 		}
-		if wrecks[header.Client] != nil {
-			r.keep(h)
+		if wrecks[header.Client] != nil { // another reply may have completed it while the lock was released
+			r.keep(Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: w.hash})
 			r.Monitor.Count(Repaired)
 			delete(wrecks, header.Client)
 			progress()
@@ -164,29 +201,25 @@ func (r *Round) checkLent(from int, m *wire.Held, asked map[[32]byte]bool) *subm
 	return header
 }
 
-// serveRepair gives a peer this server's parts of admitted submissions: the
-// piece, which is no secret, and only those seeds that the client dealt to
-// that peer too.
+// serveRepair gives a peer this server's parts of admitted submissions: only those seeds that the
+// client dealt to that peer too and, if the peer asks, what the table attaches.
 func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 	for _, client := range m.Clients {
 		p, h := r.admitted[client], r.held[client]
 		if p.bucket == nil || h == nil || h.member() != p.member() || h.Seeds == nil {
 			continue
 		}
-		// An honest peer needs each submission's seeds once, and its piece once.
+		// An honest peer needs each submission's seeds once, and its attachment once.
 		peer := &r.heard[to-1]
-		if peer.lent++; peer.lent > 2*len(r.admitted) && !r.resend(r.Alive, to, len(h.Piece)) {
+		if peer.lent++; peer.lent > 2*len(r.admitted) && !r.resend(r.Alive, to, len(r.table.Attachment(h.member()))) {
 			return nil
 		}
-		reply := new(wire.Held)
-		if m.Attachments && r.peers[to-1].lending.AllowN(r.Now(), 1) {
-			reply.Attachment = slices.Clone(h.Piece) // the round may end, and reuse its memory
+		reply, attachment := new(wire.Held), noAttachment
+		if m.Attachments {
+			attachment = r.table.AttachToRepair(to, h.member(), h.Header)
 		}
 		r.Unlocked(func() {
-			reply.Header, reply.Seeds = h.Header.Bytes(), h.Seeds.For(r.Self, to)
-			if h.rebuilt && r.check(h.Header, r.Self, reply.Attachment) != nil {
-				reply.Attachment = nil
-			}
+			reply.Header, reply.Seeds, reply.Attachment = h.Header.Bytes(), h.Seeds.For(r.Self, to), attachment()
 		})
 		if !r.table.WaitToSend(to, reply.Attachment) {
 			return nil

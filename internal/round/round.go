@@ -23,9 +23,8 @@ type Round struct {
 	Undecided context.Context // ends at the verdict too
 	// Changed rings when the log's word, the buckets or what any server said has changed.
 	Changed task.Signal
-	// Seen says when this server saw the close, and last saw a forward come after
-	// its admission, or a piece rebuilt.
-	Seen struct{ Close, Straggler, Rebuild time.Time }
+	// SawClose is when this server saw that the round had closed, or zero.
+	SawClose time.Time
 
 	table              Table
 	layout             Layout
@@ -89,20 +88,18 @@ func (r *Round) run() {
 	r.retryEachPeer(r.Alive, new(task.Group), 2*Tick, r.listen)
 }
 
-// end stops the round's tasks, and gives its pieces' memory to the next.
+// end stops the round's tasks, and then lets go of what it holds.
 func (r *Round) end() {
 	r.stop()
 	r.Join(&r.tasks)
-	for _, h := range r.held {
-		wire.Recycle(h.Piece)
-	}
+	r.table.ReleaseAttachments()
 	clear(r.held)
 }
 
 // update takes in the ledger's newest view of the round.
 func (r *Round) update(view ledger.View) {
-	if r.View = view; r.closed() && r.Seen.Close.IsZero() {
-		r.Seen.Close = r.Now()
+	if r.View = view; r.closed() && r.SawClose.IsZero() {
+		r.SawClose = r.Now()
 	}
 	if view.Verdict != nil {
 		r.decide()
@@ -115,6 +112,9 @@ func (r *Round) update(view ledger.View) {
 
 // closed reports whether the round admits no more.
 func (r *Round) closed() bool { return !r.Closed.IsZero() }
+
+// IsAdmitted reports whether the round has admitted a submission of the client.
+func (r *Round) IsAdmitted(client uint32) bool { return r.admitted[client].bucket != nil }
 
 // Spawn starts a task that must end with Alive. The round's files are erased only after it has.
 func (r *Round) Spawn(f func()) { r.Start(&r.tasks, f) }

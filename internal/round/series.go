@@ -207,7 +207,7 @@ func (s *Manager) ForwardCost(m *wire.Forward) (weight int) {
 	honest := 0
 	s.h.Locked(func() {
 		for _, r := range s.rounds {
-			honest = max(honest, submission.BaseHeaderSize+r.layout.Claim+submission.PacketSize+r.layout.Piece)
+			honest = max(honest, submission.BaseHeaderSize+r.layout.Claim+submission.PacketSize+r.layout.Attachment)
 		}
 	})
 	if honest == 0 {
@@ -271,7 +271,7 @@ func (s *Manager) answer(ctx context.Context, from int, request wire.Message, co
 		}
 	case *wire.WantBucket:
 		if r := s.round(m.Round); r != nil {
-			return r.table.SendBucketSum(from, m.Bucket, conn)
+			return r.table.ServeBucket(from, m.Bucket, conn)
 		}
 	default:
 		return s.h.ReportLie(from, LieRequest, s.h.Archive.Next())

@@ -2,13 +2,8 @@ package round_test
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,15 +14,15 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
-	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
-const number = 2 // of the round under test
+const number = roundtest.Round // of the round under test
 
 var (
 	fed       = federationtest.New(federationtest.Options{Seed: "stand", Tables: federation.Whole})
@@ -36,35 +31,24 @@ var (
 	toPublish = record.Verdict{Outcome: record.Published, Participants: 1, Sum: sha256.Sum256(trueSum)}
 )
 
-// A stand is server 1 alone, in virtual time, with a real ledger and archive. The test
-// speaks for the log, the six peers and the clients, so it can say exactly one wrong thing.
+// A stand is server 1 alone, in virtual time, in a fake host with a real archive.
 type stand struct {
 	*round.Manager
-	round.Monitor // nil: for what no test here causes
-	t             *testing.T
-	archive       *archive.Archive
-	bulletin      *recordtest.Log
-	feeds         [1 + federation.Size]chan wire.Message // nil ends the peer's connection
-	audit         chan record.Verdict
-	latency       time.Duration // of peers' answers; each is a little slower than the one before
-	unsealing     func()        // if set, runs while a part is being checked
-	repairs       bool          // whether the table repairs the seeds of each bucket, as real ones do
+	*roundtest.Host
+	archive   *archive.Archive
+	bulletin  *recordtest.Log
+	audit     chan record.Verdict
+	latency   time.Duration // of peers' replies; each peer is a little slower than the one before
+	unsealing func()        // if set, runs while a part is being checked
+	repairs   bool          // whether the table repairs the seeds of each bucket, as real ones do
 
-	mu       sync.Mutex
-	ledger   *ledger.Ledger
-	secret   *submission.SealingSecret
-	round    *round.Round
-	files    map[string][]byte
-	answer   func(from int, request wire.Message) []wire.Message
-	posted   []ledger.Statement
-	hungUp   []int // the peers whose feeds it has left
-	pushedTo []int
-	lies     []string
-	rejected int
-	repaired int
-	damaged  bool
-	backlog  bool // uploads are on their way
-	texts    bool // whether they were opened
+	// Mu guards these.
+	secret  *submission.SealingSecret
+	round   *round.Round
+	table   letter
+	answer  func(from int, request wire.Message) []wire.Message
+	backlog bool // uploads are on their way
+	texts   bool // whether they were opened
 }
 
 // onStand runs a test with round 2 filling, and clients 1 and 2 enrolled.
@@ -77,17 +61,14 @@ func onStandAfter(t *testing.T, name string, before, test func(*stand)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			secret, public := submission.GenerateSealingKey()
-			s := &stand{t: t, ledger: ledger.New(fed.Federation), secret: must.Get(submission.ParseSealingSecret(secret)),
+			s := &stand{Host: roundtest.NewHost(t, fed), secret: must.Get(submission.ParseSealingSecret(secret)),
 				archive: must.Get(archive.Open(t.TempDir(), fed.Federation)), bulletin: recordtest.New(fed),
-				files: map[string][]byte{}, audit: make(chan record.Verdict, 1)}
+				audit: make(chan record.Verdict, 1)}
 			defer s.archive.Close()
-			for i := range s.feeds {
-				s.feeds[i] = make(chan wire.Message, 8)
-			}
-			s.Manager = must.Get(round.New(round.Config{
-				Federation: fed.Federation, Key: fed.Key(1), Kind: s, Scheduler: new(wait.Scheduler), Clock: time.Now,
-				Secret: s.sealingSecret, Log: s, Peers: s, Disk: s, Archive: shelf{s.archive}, Monitor: s,
-			}))
+			s.Reply = s.reply
+			config := s.Config(1)
+			config.Kind, config.Secret, config.Archive, config.Monitor = s, s.sealingSecret, shelf{s.archive}, s
+			s.Manager = must.Get(round.New(config))
 			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5)
 			s.enrol(1)
 			s.enrol(2)
@@ -104,15 +85,9 @@ func onStandAfter(t *testing.T, name string, before, test func(*stand)) {
 
 // publishOpening puts the two rounds in the archive that carry the first terms.
 func (s *stand) publishOpening() {
-	for _, opening := range s.ledger.Rounds()[:number] {
+	for _, opening := range s.Ledger.Rounds()[:number] {
 		s.archive.Append(s.bulletin.Add(opening.Record()))
 	}
-}
-
-func (s *stand) do(f func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f()
 }
 
 // settle lets the server do all that it will without further word.
@@ -123,18 +98,11 @@ func (s *stand) settle() {
 
 // log commits a block in which each of the servers says the same.
 func (s *stand) log(e ledger.Statement, servers ...int) {
-	var block []ledger.Signed
-	for _, n := range servers {
-		block = append(block, ledger.Signed{From: n, Statement: e})
-	}
-	s.do(func() { s.ledger.Apply(time.Now(), block) })
-	s.BlockApplied(block)
+	s.BlockApplied(s.Apply(e, servers...))
 	s.settle()
 }
 
-func (s *stand) enrol(client uint32) {
-	s.log(ledger.Enrol{Enrolments: []federation.Enrolment{fed.Invite(client).Enrol(keyOf(client))}}, 2)
-}
+func (s *stand) enrol(client uint32) { s.log(s.Enrolment(client), 2) }
 
 func (s *stand) suspendAll() {
 	n := fed.Newsrooms[0]
@@ -159,7 +127,7 @@ func (s *stand) decide(v record.Verdict) {
 // hear puts messages in a peer's feed.
 func (s *stand) hear(from int, messages ...wire.Message) {
 	for _, m := range messages {
-		s.feeds[from] <- m
+		s.Feeds[from] <- m
 	}
 	s.settle()
 }
@@ -167,35 +135,41 @@ func (s *stand) hear(from int, messages ...wire.Message) {
 // ask returns the server's replies to a request of server 2.
 func (s *stand) ask(request wire.Message) []wire.Message {
 	var replies inbox
-	s.HandleRequest(s.t.Context(), 2, request, &replies)
+	s.HandleRequest(s.T.Context(), 2, request, &replies)
 	return replies.messages
 }
 
-// holding returns what the server has of a submission, if it has its piece, or else its seeds.
-func (s *stand) holding(p part, piece bool) (h *round.Holding) {
+// A holding is what the server has of a submission.
+type holding struct {
+	Seeds      *submission.Seeds // nil if it has lost its sealing key
+	Attachment []byte
+}
+
+// holding returns nil unless the server has the submission's attachment.
+func (s *stand) holding(p part) (h *holding) {
 	s.round.Locked(func() {
-		if held, _ := s.round.Lookup([]receipt.Member{p.member()}, piece); len(held) > 0 {
-			h = held[0]
+		if attachment := s.table.Attachment(p.member()); attachment != nil {
+			h = &holding{Attachment: attachment}
+			if held, _ := s.round.Lookup([]receipt.Member{p.member()}); len(held) > 0 {
+				h.Seeds = held[0].Seeds
+			}
 		}
 	})
 	return h
 }
 
-// wantLies checks whom the server has named, as in "2 share".
-func (s *stand) wantLies(want ...string) {
-	s.t.Helper()
-	if got := slices.Compact(slices.Sorted(slices.Values(s.lies))); !slices.Equal(got, want) {
-		s.t.Errorf("it has named %q, want %q", got, want)
+// repair makes one attempt to repair some submissions.
+func (s *stand) repair(goal round.RepairGoal, parts ...part) {
+	var members []receipt.Member
+	for _, p := range parts {
+		members = append(members, p.member())
 	}
+	s.round.Locked(func() { s.round.Repair(s.T.Context(), members, goal, func() bool { return true }) })
 }
 
 type inbox struct{ messages []wire.Message }
 
 func (i *inbox) Send(m wire.Message) error { i.messages = append(i.messages, m); return nil }
-
-func keyOf(client uint32) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", client))
-}
 
 // A part is one submission, as any server may be given it.
 type part struct{ *submission.Draft }
@@ -208,7 +182,7 @@ func draw(client uint32, claim byte) part {
 func drawFor(federation [32]byte, round uint64, client uint32, claim ...byte) part {
 	d := submission.NewDraft(federation, round, client)
 	d.Header.Claim = claim
-	d.Header.Sign(keyOf(client))
+	d.Header.Sign(roundtest.ClientKey(client))
 	return part{d}
 }
 
@@ -229,22 +203,29 @@ func (p part) lent(from int) *wire.Held {
 // A letter is the smallest table: a claim of one byte, not zero, to which each server's piece
 // adds that server's number.
 type letter struct {
-	round.NoBodies
-	s *stand
-	r *round.Round
+	round.NoAttachments
+	s           *stand
+	r           *round.Round
+	attachments map[uint32]memberAttachment // by client
+}
+
+type memberAttachment struct {
+	member receipt.Member
+	bytes  []byte
 }
 
 func (s *stand) MaxAttachment() int { return 1 }
 
 func (s *stand) NewTable(r *round.Round) round.Table {
+	l := letter{s: s, r: r, attachments: map[uint32]memberAttachment{}}
 	if r.Number == number {
-		s.do(func() { s.round = r })
+		s.Do(func() { s.round, s.table = r, l })
 	}
-	return letter{s: s, r: r}
+	return l
 }
 
 func (letter) Layout() round.Layout {
-	return round.Layout{Claim: 1, Body: 1, Piece: 1, Sum: 16, Share: func(_, _ int) int { return 5 }, Steps: []string{"only"}}
+	return round.Layout{Claim: 1, Body: 1, Attachment: 1, Sum: 16, Share: func(_, _ int) int { return 5 }, Steps: []string{"only"}}
 }
 
 func (letter) Check(h *submission.Header, server int, piece []byte) error {
@@ -261,29 +242,49 @@ func (letter) Split(body []byte) (func(int) []byte, error) {
 	return func(server int) []byte { return []byte{body[0] + byte(server)} }, nil
 }
 
-func (letter) Rebuild(three map[int][]byte, server int) []byte {
-	sum := 0
-	for from, piece := range three {
-		sum += int(piece[0]) - from
+func (l letter) KeepAttachment(m receipt.Member, attachment []byte) {
+	l.attachments[m.Client] = memberAttachment{m, attachment}
+}
+
+func (l letter) Attachment(m receipt.Member) []byte {
+	if a := l.attachments[m.Client]; a.member == m {
+		return a.bytes
 	}
-	return []byte{byte(sum/3 + server)}
+	return nil
+}
+
+// attachmentsGoal makes this server's attachment of the mean of three peers'.
+func (l letter) attachmentsGoal() round.RepairGoal {
+	return round.RepairGoal{
+		Reached: func(m receipt.Member) bool { return l.Attachment(m) != nil },
+		NewCollector: func(m receipt.Member) round.Collector {
+			sum, peers := 0, 0
+			return func(from int, attachment []byte) bool {
+				sum, peers = sum+int(attachment[0])-from, peers+1
+				if peers == 3 {
+					l.KeepAttachment(m, []byte{byte(sum/3 + l.r.Self)})
+				}
+				return peers >= 3
+			}
+		},
+	}
 }
 
 func (l letter) UploadsInFlight() (backlog bool) {
-	l.s.do(func() { backlog = l.s.backlog })
+	l.s.Do(func() { backlog = l.s.backlog })
 	return backlog
 }
 
 func (l letter) Prepare(b *round.Bucket) bool {
 	if l.s.repairs {
-		l.r.GetOrRepair(l.r.Alive, b.Members, false)
+		l.r.GetOrRepair(l.r.Alive, b.Members)
 	}
 	return true
 }
 
 func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
 	if l.r.Closed.IsZero() {
-		l.s.t.Errorf("round %d was audited before its close", l.r.Number)
+		l.s.T.Errorf("round %d was audited before its close", l.r.Number)
 	}
 	l.r.Unlocked(func() {
 		select {
@@ -299,7 +300,7 @@ func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err er
 func (letter) Adopt(v record.Verdict, sum []byte) bool { return sha256.Sum256(sum) == v.Sum }
 
 func (l letter) Texts(context.Context, *record.Record) error {
-	l.s.do(func() { l.s.texts = true })
+	l.s.Do(func() { l.s.texts = true })
 	return nil
 }
 
@@ -307,118 +308,23 @@ func (s *stand) sealingSecret([]byte) (secret *submission.SealingSecret) {
 	if s.unsealing != nil {
 		s.unsealing()
 	}
-	s.do(func() { secret = s.secret })
+	s.Do(func() { secret = s.secret })
 	return secret
 }
 
-// The log.
-
-func (s *stand) View(f func(*ledger.Ledger)) { s.do(func() { f(s.ledger) }) }
-func (s *stand) CaughtUp() bool              { return true }
-func (s *stand) Queued() int                 { return 0 }
-
-func (s *stand) Submit(entry []byte) {
-	s.do(func() { s.posted = append(s.posted, must.Get(ledger.Parse(fed.Federation, entry)).Statement) })
+// reply speaks for a peer.
+func (s *stand) reply(from int, request wire.Message) (replies []wire.Message) {
+	time.Sleep(s.latency * time.Duration(10+from) / 10)
+	s.Do(func() {
+		if s.answer != nil {
+			replies = s.answer(from, request)
+		}
+	})
+	return replies
 }
 
-// The peers.
-
-func (s *stand) Backlog() time.Duration      { return 0 }
-func (s *stand) RoundTrip(int) time.Duration { return 0 }
-
-func (s *stand) Push(to int, send func(wire.Sender) error) bool {
-	go func() {
-		var sent inbox
-		if send(&sent); len(sent.messages) > 0 {
-			s.do(func() { s.pushedTo = append(s.pushedTo, to) })
-		}
-	}()
-	return true
-}
-
-// cutShort stands for a message that breaks off.
-var cutShort = &wire.Data{Bytes: []byte("cut short")}
-
-func (s *stand) Call(ctx context.Context, to int, request wire.Message, _ int, handle func(wire.Message) error) error {
-	reply := func(m wire.Message) error {
-		if m == cutShort {
-			_, err := wire.Read(strings.NewReader("\x05\x00"), wire.Small)
-			return err
-		}
-		return handle(m)
-	}
-	subscribe, ok := request.(*wire.Subscribe)
-	if !ok {
-		time.Sleep(s.latency * time.Duration(10+to) / 10)
-		var replies []wire.Message
-		if s.do(func() {
-			if s.answer != nil {
-				replies = s.answer(to, request)
-			}
-		}); len(replies) == 0 {
-			return errors.New("no answer")
-		}
-		for _, m := range replies {
-			if err := reply(m); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	feed := s.feeds[to]
-	if subscribe.Round != number {
-		feed = nil
-	}
-	for {
-		select {
-		case m := <-feed:
-			if m == nil {
-				return nil
-			} else if err := reply(m); err != nil {
-				s.do(func() { s.hungUp = append(s.hungUp, to) })
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// The disk, which is never read after a restart.
-
-func (s *stand) Load(context.Context, uint64, string, int) ([][]byte, error) { return nil, nil }
-func (s *stand) Append(context.Context, uint64, string, ...[]byte) error     { return nil }
-func (s *stand) Write(context.Context, uint64, string, []byte) error         { return nil }
-func (s *stand) Failing() bool                                               { return false }
-func (s *stand) Erase(context.Context, uint64) error                         { return nil }
-
-func (s *stand) Read(_ uint64, file string) (data []byte) {
-	s.do(func() { data = s.files[file] })
-	return data
-}
+func (s *stand) GivingUp(n uint64) { s.T.Errorf("it gives up round %d", n) }
 
 type shelf struct{ *archive.Archive }
 
 func (s shelf) Publish(_ context.Context, r *record.Round) error { return s.Append(r) }
-
-// The monitor.
-
-func (s *stand) Lied(server int, about round.Lie, _ uint64) {
-	s.do(func() { s.lies = append(s.lies, fmt.Sprint(server, " ", about)) })
-}
-
-func (s *stand) Count(e round.Event) {
-	s.do(func() {
-		switch e {
-		case round.Rejected:
-			s.rejected++
-		case round.Repaired:
-			s.repaired++
-		}
-	})
-}
-
-func (s *stand) Failed(_ uint64, what string, err error) { s.t.Errorf("cannot %s: %v", what, err) }
-func (s *stand) Damaged(uint64, string)                  { s.do(func() { s.damaged = true }) }
-func (s *stand) Auditing() func()                        { return func() {} }
-func (s *stand) Finished(*record.Round, []round.Stage)   {}

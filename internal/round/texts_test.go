@@ -17,7 +17,7 @@ import (
 func (s *stand) open() record.Record {
 	s.audit <- toPublish
 	s.decide(toPublish)
-	return s.ledger.Rounds()[number].Record()
+	return s.Ledger.Rounds()[number].Record()
 }
 
 func (s *stand) confirm(r record.Record) {
@@ -36,14 +36,14 @@ func (s *stand) signs(r record.Record) bool {
 func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		result := s.open()
-		if !slices.Contains(s.posted, ledger.Statement(ledger.Opened{Round: number, Hash: sha256.Sum256(result.Marshal())})) {
-			s.t.Fatalf("it has posted %+v", s.posted)
+		if !slices.Contains(s.Submitted, ledger.Statement(ledger.Opened{Round: number, Hash: sha256.Sum256(result.Marshal())})) {
+			s.T.Fatalf("it has posted %+v", s.Submitted)
 		}
 		if s.signs(result) {
-			s.t.Fatal("it signed posts that five operators can still void")
+			s.T.Fatal("it signed posts that five operators can still void")
 		}
 		if s.confirm(result); s.archive.Next() != number+1 {
-			s.t.Error("it did not sign the confirmed record")
+			s.T.Error("it did not sign the confirmed record")
 		}
 	})
 }
@@ -53,7 +53,7 @@ func TestAServerThatHasOpenedTheTextsStillSignsAVoidRound(t *testing.T) {
 		result := s.open()
 		s.log(ledger.VoidVote{Round: number}, five...)
 		if result.Outcome = record.Voided; !s.signs(result) {
-			s.t.Error("it did not sign the void record")
+			s.T.Error("it did not sign the void record")
 		}
 	})
 }
@@ -62,11 +62,11 @@ func TestTrapTheTextsOfAVoidRoundAreNotOpened(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		s.decide(toPublish) // it has no sum, so it cannot begin
 		s.log(ledger.VoidVote{Round: number}, five...)
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Data{Bytes: trueSum}} }
 		})
 		if s.settle(); s.texts {
-			s.t.Error("the texts were opened")
+			s.T.Error("the texts were opened")
 		}
 	})
 }
@@ -75,17 +75,17 @@ func TestTrapARecordIsServedOnlyOnceItIsConfirmed(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		s.decide(toPublish)
 		if replies := s.ask(&wire.WantRecord{Round: number}); replies != nil {
-			s.t.Errorf("with no record, it sent %v", replies)
+			s.T.Errorf("with no record, it sent %v", replies)
 		}
 	})
 	onStand(t, "", func(s *stand) {
 		result := s.open()
 		if replies := s.ask(&wire.WantRecord{Round: number}); replies != nil {
-			s.t.Errorf("it sent %v", replies)
+			s.T.Errorf("it sent %v", replies)
 		}
 		s.confirm(result)
 		if replies := s.ask(&wire.WantRecord{Round: number}); len(replies) != 1 || s.ask(&wire.WantRecord{Round: 9}) != nil {
-			s.t.Errorf("once it was confirmed, it sent %v", replies)
+			s.T.Errorf("once it was confirmed, it sent %v", replies)
 		}
 	})
 }
@@ -95,7 +95,7 @@ func TestOnlyTheConfirmedRecordIsFetchedAndSigned(t *testing.T) {
 		own := s.open()
 		confirmed, offered := own, own
 		confirmed.Posts = []record.Post{{Text: "opened by five others"}}
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(from int, _ wire.Message) []wire.Message {
 				if from != 7 {
 					return nil
@@ -106,12 +106,12 @@ func TestOnlyTheConfirmedRecordIsFetchedAndSigned(t *testing.T) {
 		s.confirm(confirmed)
 		time.Sleep(round.HedgeDelay)
 		if s.signs(confirmed) {
-			s.t.Fatal("it signed a record that it does not have")
+			s.T.Fatal("it signed a record that it does not have")
 		}
-		s.wantLies("7 round")
-		s.do(func() { offered = confirmed })
+		s.WantLies("7 round")
+		s.Do(func() { offered = confirmed })
 		if s.settle(); s.archive.Next() != number+1 {
-			s.t.Error("it did not sign the confirmed record")
+			s.T.Error("it did not sign the confirmed record")
 		}
 	})
 }
@@ -119,10 +119,10 @@ func TestOnlyTheConfirmedRecordIsFetchedAndSigned(t *testing.T) {
 func TestAFetchedRecordIsNotReplacedByALateOneOfItsOwn(t *testing.T) {
 	onStand(t, "", func(s *stand) {
 		s.decide(toPublish) // it has no sum, so it cannot begin
-		confirmed := s.ledger.Rounds()[number].Record()
+		confirmed := s.Ledger.Rounds()[number].Record()
 		confirmed.Posts = []record.Post{{Text: "opened by five others"}}
 		s.confirm(confirmed)
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(_ int, request wire.Message) []wire.Message {
 				if _, ok := request.(*wire.WantRecord); !ok {
 					return nil
@@ -131,11 +131,11 @@ func TestAFetchedRecordIsNotReplacedByALateOneOfItsOwn(t *testing.T) {
 			}
 		})
 		time.Sleep(round.HedgeDelay)
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Data{Bytes: trueSum}} }
 		})
 		if s.settle(); !s.texts || len(s.ask(&wire.WantRecord{Round: number})) != 1 {
-			s.t.Errorf("it no longer has the confirmed record; it opened the texts: %v", s.texts)
+			s.T.Errorf("it no longer has the confirmed record; it opened the texts: %v", s.texts)
 		}
 	})
 }
@@ -146,23 +146,23 @@ func TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised(t *testing
 		s.publishOpening()
 		s.repairs = true
 		if s.Repairing() {
-			s.t.Error("it is repairing a round that has admitted nobody")
+			s.T.Error("it is repairing a round that has admitted nobody")
 		}
 		if s.admit(lost); !s.Repairing() {
-			s.t.Error("it is not repairing a round that it has yet to begin")
+			s.T.Error("it is not repairing a round that it has yet to begin")
 		}
 	}, func(s *stand) {
 		if !s.Repairing() || !s.LacksSeeds(number) || s.LacksSeeds(9) {
-			s.t.Fatal("it lacks a seed, and does not say so")
+			s.T.Fatal("it lacks a seed, and does not say so")
 		}
-		s.do(func() {
+		s.Do(func() {
 			s.answer = func(from int, _ wire.Message) []wire.Message { return []wire.Message{lost.lent(from)} }
 		})
 		if s.settle(); s.Repairing() || s.LacksSeeds(number) {
-			s.t.Fatal("it has the seeds, and is still repairing")
+			s.T.Fatal("it has the seeds, and is still repairing")
 		}
 		if s.admit(draw(2, 'b')); s.Repairing() {
-			s.t.Error("it is repairing what it cannot have promised")
+			s.T.Error("it is repairing what it cannot have promised")
 		}
 	})
 	onStandAfter(t, "a closed round", func(s *stand) {
@@ -172,10 +172,10 @@ func TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised(t *testing
 	}, func(s *stand) {
 		result := s.open()
 		if s.confirm(result); !s.Repairing() {
-			s.t.Error("it is not repairing before the round is out")
+			s.T.Error("it is not repairing before the round is out")
 		}
 		if !s.signs(result) || s.Repairing() {
-			s.t.Error("it is still repairing")
+			s.T.Error("it is still repairing")
 		}
 	})
 }

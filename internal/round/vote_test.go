@@ -15,8 +15,8 @@ func (s *stand) vote(silent func(left time.Duration) bool) (vote ledger.Statemen
 		if s.settle(); !silent(time.Until(deadline)) {
 			s.log(nil)
 		}
-		s.do(func() {
-			for _, e := range s.posted {
+		s.Do(func() {
+			for _, e := range s.Submitted {
 				if e == (ledger.Close{Round: number}) || e == (ledger.Stall{Round: number}) {
 					vote = e
 				}
@@ -45,7 +45,7 @@ func TestAServerVouchesOnlyIfTheLogRanWhileClientsSent(t *testing.T) {
 	} {
 		onStand(t, name, func(s *stand) {
 			if got, _ := s.vote(silence(c.from, c.to)); got != c.want {
-				s.t.Errorf("it voted %#v", got)
+				s.T.Errorf("it voted %#v", got)
 			}
 		})
 	}
@@ -63,7 +63,7 @@ func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
 			}
 			s.publishOpening()
 			if got, _ := s.vote(silence(0, 0)); got != want {
-				s.t.Errorf("it voted %#v", got)
+				s.T.Errorf("it voted %#v", got)
 			}
 		})
 	}
@@ -74,7 +74,7 @@ func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
 func TestTrapAStallComesAfterEveryClose(t *testing.T) {
 	var closed, stalled time.Duration
 	onStand(t, "backlog", func(s *stand) {
-		s.do(func() { s.backlog = true })
+		s.Do(func() { s.backlog = true })
 		_, closed = s.vote(silence(0, 0))
 	})
 	onStand(t, "break", func(s *stand) { _, stalled = s.vote(silence(fed.Period, fed.Period/2)) })

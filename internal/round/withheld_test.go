@@ -19,17 +19,17 @@ func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 			s.decide(toPublish)
 			s.hear(2, &wire.Round{Bytes: less.Bytes()})
 			if time.Sleep(time.Minute); s.archive.Next() != number {
-				s.t.Fatal("it gave up its own work on the round for a copy without the text")
+				s.T.Fatal("it gave up its own work on the round for a copy without the text")
 			}
 
-			s.do(func() {
+			s.Do(func() {
 				s.latency = 0
 				s.answer = func(from int, request wire.Message) []wire.Message {
 					if _, ok := request.(*wire.WantRounds); ok && from == 2 {
 						return []wire.Message{&wire.Round{Bytes: less.Bytes()}}
 					} else if ok && from == 7 && honest && s.archive.Next() == number {
-						s.mu.Unlock()
-						defer s.mu.Lock()
+						s.Mu.Unlock()
+						defer s.Mu.Lock()
 						time.Sleep(500 * time.Millisecond)
 						return []wire.Message{&wire.Round{Bytes: whole.Bytes()}}
 					}
@@ -39,9 +39,9 @@ func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 			s.log(ledger.Published{Round: number}, five...)
 			time.Sleep(time.Minute)
 			if got := must.Get(record.ParseRound(must.Get(s.archive.Bytes(number)))); got.Complete() != honest {
-				s.t.Errorf("it has stored %v", got.Posts)
+				s.T.Errorf("it has stored %v", got.Posts)
 			}
-			s.wantLies()
+			s.WantLies()
 		})
 	}
 }

@@ -85,7 +85,8 @@ func (s *sums) ownSum(lent round.Shares) (own field.Vector) {
 	return own
 }
 
-func (s *sums) SendBucketSum(to int, index uint32, conn wire.Sender) error {
+// ServeBucket sends a peer the sum of this server's fragments of a bucket, if it has that sum.
+func (s *sums) ServeBucket(to int, index uint32, conn wire.Sender) error {
 	b := s.buckets[int(index)]
 	if b == nil || !s.WaitToSend(to, b.fragment.Bytes()) {
 		return nil

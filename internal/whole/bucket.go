@@ -3,7 +3,6 @@ package whole
 import (
 	"encoding/binary"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/round"
@@ -11,9 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
-	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
-	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 const (
@@ -30,28 +27,6 @@ type bucket struct {
 	claims   []audit.ClaimShare
 }
 
-// Split cuts a ciphertext into fragments.
-func (s *sums) Split(body []byte) (func(server int) []byte, error) {
-	ciphertext, err := field.Parse(body, s.scheme.Shape.Len())
-	var cuts atomic.Int32
-	return func(server int) []byte {
-		fragment := field.Elements(wire.NewBuffer(field.ElementSize * s.scheme.FragmentLen()))
-		share.Fragment(fragment, ciphertext, server)
-		if cuts.Add(1) == share.Servers { // whoever cuts the seventh is the last to need it
-			wire.Recycle(body)
-		}
-		return fragment.Bytes()
-	}, err
-}
-
-func (s *sums) Rebuild(three map[int][]byte, server int) []byte {
-	fragments := map[int]field.Vector{}
-	for from, piece := range three {
-		fragments[from] = field.Elements(piece)
-	}
-	return share.Rebuild(fragments, server).Bytes()
-}
-
 // Prepare adds up a bucket. Only the fragment sum is saved: the rest comes from the
 // seeds, which are on disk already.
 func (s *sums) Prepare(admitted *round.Bucket) bool {
@@ -63,7 +38,7 @@ func (s *sums) Prepare(admitted *round.Bucket) bool {
 	if !saved {
 		b.fragment = s.fragmentSum(admitted)
 	}
-	held, err := s.GetOrRepair(s.Alive, admitted.Members, false)
+	held, err := s.GetOrRepair(s.Alive, admitted.Members)
 	if err != nil {
 		return false
 	}
@@ -101,34 +76,35 @@ func (s *sums) load() {
 // It gets what it lacks in the cheapest way that is open: by borrowing the sum,
 // by waiting for forwards, or by repair.
 func (s *sums) fragmentSum(b *round.Bucket) (sum field.Vector) {
-	began := s.Now()
+	began, goal := s.Now(), s.fragmentsGoal()
 	for {
-		held, missing := s.Lookup(b.Members, true)
+		missing := goal.Missing(b.Members)
 		// Six sums are as many bytes as the repair of two submissions.
 		borrow := func() bool { return len(missing) > 2 && s.mayBorrow(b) }
 		repair := func() bool { return !borrow() && !s.forwardsComing(began) && !s.yields() }
 		switch {
 		case len(missing) == 0:
-			s.Unlocked(func() { sum = s.addFragments(held) })
+			fragments := s.fragmentsOf(b.Members)
+			s.Unlocked(func() { sum = s.addFragments(fragments) })
 			return sum
 		case s.Since(began) < repairGrace || s.yields():
 		case repair():
-			s.Repair(s.Undecided, missing, true, repair)
+			s.Repair(s.Undecided, missing, goal, repair)
 		case borrow():
 			if sum := s.borrowSum(b); sum != nil {
 				return sum
 			}
 		}
-		if _, missing = s.Lookup(missing, true); len(missing) > 0 && !s.Sleep(s.Undecided, round.Tick) {
+		if len(goal.Missing(missing)) > 0 && !s.Sleep(s.Undecided, round.Tick) {
 			return nil
 		}
 	}
 }
 
-func (s *sums) addFragments(held []*round.Holding) field.Vector {
+func (s *sums) addFragments(fragments []field.Vector) field.Vector {
 	sum := make(field.Vector, s.scheme.FragmentLen())
-	for _, h := range held {
-		sum.Add(field.Elements(h.Piece))
+	for _, fragment := range fragments {
+		sum.Add(fragment)
 	}
 	return sum
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
@@ -43,13 +44,58 @@ func TestServerWithoutItsKeyStillChecksFragments(t *testing.T) {
 		spoil(spoiled.Attachment)
 		empty.Attachment = nil
 		s.HandleForward(1, spoiled)
-		if s.HandleForward(1, empty); s.rejected != 2 || s.holding(p, true) != nil {
-			s.t.Fatal("a spoiled fragment was kept")
+		if s.HandleForward(1, empty); s.Rejected != 2 || s.fragment(p) != nil {
+			s.T.Fatal("a spoiled fragment was kept")
 		}
-		if s.HandleForward(1, p.forward()); s.holding(p, true) == nil {
+		if s.HandleForward(1, p.forward()); s.fragment(p) == nil {
 			t.Error("a sound fragment was not kept")
 		}
 	})
+}
+
+func TestTheFirstFragmentOfOneSubmissionStays(t *testing.T) {
+	first, second := []byte{1}, []byte{2}
+	for name, test := range map[string]struct {
+		old, added heldFragment
+		replaced   bool
+	}{
+		"the fragment stays":               {heldFragment{[32]byte{1}, first, false}, heldFragment{[32]byte{1}, second, true}, false},
+		"a rebuilt fragment stays suspect": {heldFragment{[32]byte{1}, first, true}, heldFragment{[32]byte{1}, second, false}, false},
+		"another header's fragment goes":   {heldFragment{[32]byte{1}, first, true}, heldFragment{[32]byte{2}, second, false}, true},
+	} {
+		s, m, want := &sums{fragments: map[uint32]heldFragment{1: test.old}}, receipt.Member{Client: 1, Header: test.added.header}, test.old
+		if test.replaced {
+			want = test.added
+		}
+		if s.hasFragment(m) == test.replaced {
+			t.Errorf("%s: a fragment counts for the wrong header", name)
+		}
+		s.keepFragment(m, test.added.bytes, test.added.rebuilt)
+		if got := s.fragments[1]; got.header != want.header || !bytes.Equal(got.bytes, want.bytes) || got.rebuilt != want.rebuilt {
+			t.Errorf("%s: got %+v, want %+v", name, got, want)
+		}
+	}
+}
+
+// A hostile client can put any hash in its header for the fragment that this server missed.
+func TestARebuiltFragmentIsServedOnlyIfItsHeaderNamesIt(t *testing.T) {
+	for _, named := range []bool{true, false} {
+		p := deal(testScheme, 1)
+		if !named {
+			p.Declaration.FragmentHashes[self-1][0]++
+			p.Sign(roundtest.ClientKey(1))
+		}
+		onStand(t, func(s *stand) {
+			s.admit(s.older, p.member())
+			time.Sleep(time.Second)
+			var served []byte
+			request := &wire.WantHeld{Round: s.older.Number, Attachments: true, Clients: []uint32{1}}
+			s.HandleRequest(s.T.Context(), 1, request, roundtest.SendFunc(func(m wire.Message) { served = m.(*wire.Held).Attachment }))
+			if !bytes.Equal(s.fragment(p), p.piece(self)) || bytes.Equal(served, p.piece(self)) != named {
+				t.Errorf("named %v: it has %d bytes, and served %d", named, len(s.fragment(p)), len(served))
+			}
+		}, lending(func(from int) *wire.Held { return p.lent(from, self) }))
+	}
 }
 
 func TestNothingIsLentWithoutItsSeeds(t *testing.T) {
@@ -58,11 +104,11 @@ func TestNothingIsLentWithoutItsSeeds(t *testing.T) {
 	onStand(t, func(s *stand) {
 		lends := func() (lent bool) {
 			request := &wire.WantHeld{Round: s.older.Number, Attachments: true, Clients: []uint32{1}}
-			s.HandleRequest(s.t.Context(), 1, request, sendFunc(func(wire.Message) { lent = true }))
+			s.HandleRequest(s.T.Context(), 1, request, roundtest.SendFunc(func(wire.Message) { lent = true }))
 			return lent
 		}
 		s.HandleForward(1, p.forward())
-		if s.admit(s.older, p.member()); s.holding(p, true) == nil || lends() {
+		if s.admit(s.older, p.member()); s.fragment(p) == nil || lends() {
 			t.Error("a holding without seeds was lent")
 		}
 		if time.Sleep(2 * time.Second); !lends() {
@@ -81,8 +127,8 @@ func TestRepairSavesNothingWithoutItsSeeds(t *testing.T) {
 	p := deal(testScheme, 1)
 	onStand(t, func(s *stand) {
 		s.admit(s.older, p.member())
-		if time.Sleep(time.Second); s.holding(p, true) == nil {
-			s.t.Fatal("the forward never came")
+		if time.Sleep(time.Second); s.fragment(p) == nil {
+			s.T.Fatal("the forward never came")
 		}
 		if n := s.records("held"); n > 0 {
 			t.Errorf("%d holdings were saved", n)
@@ -95,13 +141,13 @@ func TestFailedRepairSavesNothingAgain(t *testing.T) {
 	p := deal(testScheme, 1)
 	onStand(t, func(s *stand) {
 		s.admit(s.older, p.member())
-		if s.timeToRepair(s.older) > 0 || s.holding(p, false) == nil {
-			s.t.Fatal("the seeds were not read, or the fragment was not asked for")
+		if s.timeToRepair(s.older) > 0 || s.holding(p) == nil {
+			s.T.Fatal("the seeds were not read, or the fragment was not asked for")
 		}
 		if time.Sleep(time.Second); s.records("held") != 1 {
 			t.Errorf("%d holdings were saved", s.records("held")-1)
 		}
-	}, func(s *stand) { s.files["held"] = [][]byte{p.saved()} })
+	}, func(s *stand) { s.Records["held"] = [][]byte{p.saved()} })
 }
 
 func TestAnyThreeHelpersSuffice(t *testing.T) {
@@ -110,11 +156,11 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 		onStand(t, func(s *stand) {
 			s.admit(s.older, p.member())
 			time.Sleep(time.Second)
-			h, enough := s.holding(p, true), bits.OnesCount(set) >= 3
-			if (h != nil) != enough || enough && (*h.Seeds != *p.Draft.Draft.Held(self).Seeds || !bytes.Equal(h.Piece, p.piece(self))) {
+			h, fragment, enough := s.holding(p), s.fragment(p), bits.OnesCount(set) >= 3
+			if (fragment != nil) != enough || enough && (*h.Seeds != *p.Draft.Draft.Held(self).Seeds || !bytes.Equal(fragment, p.piece(self))) {
 				t.Errorf("helped by %06b, it has the wrong part, or none", set)
 			}
-			s.wantLies()
+			s.WantLies()
 		}, lending(func(from int) *wire.Held {
 			if set>>(from-1)&1 == 0 {
 				return nil
@@ -125,14 +171,14 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 	// The other six servers' fragments follow too.
 	r := &sums{scheme: testScheme}
 	for set := range uint(1 << share.Servers) {
-		three := map[int][]byte{}
+		three := map[int]field.Vector{}
 		for from := 1; from <= share.Servers; from++ {
 			if set>>(from-1)&1 == 1 {
-				three[from] = p.piece(from)
+				three[from] = field.Elements(p.piece(from))
 			}
 		}
 		for to := 1; to <= share.Servers && len(three) == 3; to++ {
-			if r.Check(p.Header, to, p.piece(to)) != nil || !bytes.Equal(r.Rebuild(three, to), p.piece(to)) {
+			if r.Check(p.Header, to, p.piece(to)) != nil || !bytes.Equal(share.Rebuild(three, to).Bytes(), p.piece(to)) {
 				t.Errorf("server %d, helped by %07b, has the wrong fragment", to, set)
 			}
 		}
@@ -145,10 +191,10 @@ func offered(t *testing.T, p part, m *wire.Held) (taken bool) {
 	onStand(t, func(s *stand) {
 		s.admit(s.older, p.member())
 		time.Sleep(time.Second)
-		if taken = s.holding(p, true) != nil; taken || len(m.Attachment) == 0 && bytes.Equal(m.Seeds, p.lent(1, self).Seeds) {
-			s.wantLies()
+		if taken = s.fragment(p) != nil; taken || len(m.Attachment) == 0 && bytes.Equal(m.Seeds, p.lent(1, self).Seeds) {
+			s.WantLies()
 		} else {
-			s.wantLies("1 repair")
+			s.WantLies("1 repair")
 		}
 	}, lending(func(from int) *wire.Held {
 		return map[int]*wire.Held{1: m, 2: p.lent(2, self), 3: p.lent(3, self)}[from]
@@ -181,9 +227,9 @@ func TestAFragmentMustFitTheRound(t *testing.T) {
 	for _, pieces := range []bool{true, false} {
 		onStand(t, func(s *stand) {
 			s.older.Locked(func() {
-				s.older.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
+				s.older.Repair(s.T.Context(), []receipt.Member{p.member()}, s.older.SeedsGoal(), func() bool { return true })
 			})
-			if taken := s.holding(p, false) != nil; taken == pieces {
+			if taken := s.holding(p) != nil; taken == pieces {
 				t.Errorf("with fragments of another size of table %v, the seeds are taken: %v", pieces, taken)
 			}
 		}, lending(func(from int) *wire.Held {
@@ -224,7 +270,7 @@ func FuzzRoundFiles(f *testing.F) {
 			var held []*round.Holding
 			if header, err := submission.ParseHeader(record[min(submission.SeedsSize, len(record)):]); err == nil {
 				s.older.Locked(func() {
-					held, _ = s.older.Lookup([]receipt.Member{{Client: header.Client, Header: header.Hash()}}, false)
+					held, _ = s.older.Lookup([]receipt.Member{{Client: header.Client, Header: header.Hash()}})
 				})
 			}
 			for _, h := range held {
@@ -240,7 +286,7 @@ func FuzzRoundFiles(f *testing.F) {
 			if bytes.Equal(record, p.saved()) && len(held) == 0 || bytes.Equal(record, sum) && len(s.older.saved) == 0 {
 				t.Error("a sound record was not read")
 			}
-		}, func(s *stand) { s.files["held"], s.files[sumsFile] = [][]byte{record}, [][]byte{record} })
+		}, func(s *stand) { s.Records["held"], s.Records[sumsFile] = [][]byte{record}, [][]byte{record} })
 	})
 }
 
@@ -252,7 +298,7 @@ func TestAHeaderOfAnotherRoundOrFederationIsNotHeld(t *testing.T) {
 	for name, scheme := range map[string]upload.Scheme{"an earlier round": earlier, "the next round": later, "another federation": foreign} {
 		onStand(t, func(s *stand) {
 			p := deal(scheme, 1)
-			if s.HandleForward(1, p.forward()); s.holding(p, true) != nil {
+			if s.HandleForward(1, p.forward()); s.fragment(p) != nil {
 				t.Errorf("it took a replay from %s", name)
 			}
 		})

@@ -85,13 +85,10 @@ func (in *intake) overdue(now time.Time, period time.Duration) bool {
 	return busy && now.Sub(in.closed) < min(period/2, maxYield)
 }
 
-// seen returns the intake, with what the round has seen for itself.
+// seen returns the intake, with the time at which the round saw its close.
 func (s *sums) seen() *intake {
-	in := &s.intake
-	if in.closed, in.lastRepair = s.Seen.Close, s.Seen.Rebuild; s.Seen.Straggler.After(in.lagged) {
-		in.lagged = s.Seen.Straggler
-	}
-	return in
+	s.intake.closed = s.SawClose
+	return &s.intake
 }
 
 // yields reports whether the round must leave the link to the one before, until that
@@ -136,7 +133,7 @@ func (s *sums) AcceptUpload(again bool) wire.Reply {
 // queue in the order of their rounds, because a peer may stop reading at the newer.
 func (s *sums) premature() bool {
 	before, running := s.PreviousTable().(*sums)
-	return running && before.Seen.Close.IsZero() && s.Clock().Before(before.Terms.Deadline)
+	return running && before.SawClose.IsZero() && s.Clock().Before(before.Terms.Deadline)
 }
 
 // behind reports whether submissions are piling up, on their way to the other

@@ -63,7 +63,7 @@ func TestARoundsTurnComes(t *testing.T) {
 			onStand(t, func(s *stand) {
 				time.Sleep(time.Until(s.older.Terms.Deadline) - time.Millisecond)
 				if welcome(s.older, false) != wire.Send || welcome(s.newer, false) != wire.Early {
-					s.t.Fatal("it is not the older round's turn")
+					s.T.Fatal("it is not the older round's turn")
 				}
 				if event(s); welcome(s.newer, false) != wire.Send {
 					t.Error("it is still not the newer round's turn")
@@ -194,7 +194,7 @@ func TestHowLongAForwardWaitsForItsTurn(t *testing.T) {
 				if s.delayed(s.newer, 0, 1); time.Since(start) != test.want {
 					t.Errorf("it waited %v, want %v", time.Since(start), test.want)
 				}
-			}, func(s *stand) { s.fed = fedWith(test.period) })
+			}, func(s *stand) { s.Fed = fedWith(test.period) })
 		})
 	}
 }

@@ -120,7 +120,7 @@ func TestNothingIsMadeOfTooLittle(t *testing.T) {
 	if opened, judge := open(round.Shares{zero, zero, zero, zero}, 1); opened != nil || judge != nil {
 		t.Error("four shares were opened")
 	}
-	if new(sums).SendBucketSum(2, 0, nil) != nil {
+	if new(sums).ServeBucket(2, 0, nil) != nil {
 		t.Error("a request for an unknown bucket is a fault")
 	}
 }

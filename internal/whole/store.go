@@ -39,27 +39,31 @@ func (c store) Await(ctx context.Context, spans []tally.Span, fragments bool) (e
 			}
 			parts = append(parts, c.part(span)...)
 		}
-		_, err = c.s.GetOrRepair(ctx, parts, fragments)
+		goal := c.s.SeedsGoal()
+		if fragments {
+			goal = c.s.fragmentsGoal()
+		}
+		err = c.s.RepairAll(ctx, parts, goal)
 	})
 	return err
 }
 
 // find returns a span's bucket and, if it is only a part of that, its holdings.
-func (c store) find(span tally.Span, fragments bool) (b *bucket, held []*round.Holding) {
+func (c store) find(span tally.Span) (b *bucket, held []*round.Holding) {
 	c.s.Locked(func() {
 		b = c.s.buckets[span.Bucket]
-		held, _ = c.s.Lookup(c.part(span), fragments)
+		held, _ = c.s.Lookup(c.part(span))
 	})
 	return b, held
 }
 
 func (c store) Claims(index int) []audit.ClaimShare {
-	b, _ := c.find(tally.Span{Bucket: index}, false)
+	b, _ := c.find(tally.Span{Bucket: index})
 	return b.claims
 }
 
 func (c store) Key(span tally.Span) pad.Key {
-	b, held := c.find(span, false)
+	b, held := c.find(span)
 	if held == nil {
 		return b.key
 	}
@@ -67,11 +71,13 @@ func (c store) Key(span tally.Span) pad.Key {
 }
 
 func (c store) Fragment(span tally.Span) field.Vector {
-	b, held := c.find(span, true)
-	if held == nil {
+	var b *bucket
+	var fragments []field.Vector
+	c.s.Locked(func() { b, fragments = c.s.buckets[span.Bucket], c.s.fragmentsOf(c.part(span)) })
+	if fragments == nil {
 		return b.fragment
 	}
-	return c.s.addFragments(held)
+	return c.s.addFragments(fragments)
 }
 
 func (c store) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {

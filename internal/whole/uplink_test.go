@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -53,7 +54,7 @@ func TestGapFromAbsentProposersIsNoSilence(t *testing.T) {
 			if time.Sleep(gap); inTurn(s.older, s.older.LogStalled) != want {
 				t.Errorf("after %v without a block, silent is %v", gap, !want)
 			}
-		}, func(s *stand) { s.fed, s.silent = fedWith(30*time.Minute), true })
+		}, func(s *stand) { s.Fed, s.silent = fedWith(30*time.Minute), true })
 	}
 }
 
@@ -81,7 +82,7 @@ func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 			requests = new(sync.WaitGroup)
 			for range fragments {
 				requests.Go(func() {
-					s.HandleRequest(s.t.Context(), peer, &wire.WantBucket{Round: r.Number}, sendFunc(func(wire.Message) { sent.Add(1) }))
+					s.HandleRequest(s.T.Context(), peer, &wire.WantBucket{Round: r.Number}, roundtest.SendFunc(func(wire.Message) { sent.Add(1) }))
 				})
 			}
 			synctest.Wait()

@@ -8,7 +8,7 @@
 //	field   words and vectors
 //
 // A whole table is 284 KB, and a round's worth can fill the links between servers.
-// The rules for that are in links.go and uplink.go. No other kind needs them.
+// Each server holds a fragment of it (fragments.go). The rules for full links are in links.go and uplink.go. No other kind needs them.
 package whole
 
 import (
@@ -27,14 +27,15 @@ import (
 )
 
 type kind struct {
-	ceiling int
-	uplink  *uplink
+	ceiling      int
+	uplink       *uplink
+	repairLimits repairLimits
 }
 
 // New returns one server's whole tables. If uplinkMbit is set, the server sends no
 // more megabits a second of fragments than that.
 func New(fed *federation.Federation, uplinkMbit int) round.Kind {
-	return &kind{fed.Ceiling, newUplink(uplinkMbit)}
+	return &kind{fed.Ceiling, newUplink(uplinkMbit), newRepairLimits()}
 }
 
 func (k *kind) MaxAttachment() int {
@@ -44,9 +45,11 @@ func (k *kind) MaxAttachment() int {
 // sums are one round's table at one server: a [round.Table].
 type sums struct {
 	*round.Round
-	scheme upload.Scheme
-	uplink *uplink
+	scheme       upload.Scheme
+	uplink       *uplink
+	repairLimits repairLimits
 
+	fragments    map[uint32]heldFragment // by client
 	intake       intake
 	borrowFailed time.Time
 	saved        map[int]field.Vector // fragment sums from before a restart; nil until read
@@ -56,7 +59,11 @@ type sums struct {
 }
 
 func (k *kind) NewTable(r *round.Round) round.Table {
-	s := &sums{Round: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms), uplink: k.uplink, buckets: map[int]*bucket{}}
+	s := &sums{
+		Round: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms),
+		uplink: k.uplink, repairLimits: k.repairLimits,
+		fragments: map[uint32]heldFragment{}, buckets: map[int]*bucket{},
+	}
 	r.Spawn(s.load)
 	r.Spawn(s.steerUplink)
 	return s
@@ -65,9 +72,9 @@ func (k *kind) NewTable(r *round.Round) round.Table {
 func (s *sums) Layout() round.Layout {
 	shape := s.scheme.Shape
 	l := round.Layout{
-		Piece: field.ElementSize * s.scheme.FragmentLen(),
-		Sum:   2 * field.ElementSize * shape.Len(),
-		Share: func(_, clients int) int { return field.ElementSize * tally.MaxShare(shape, clients) },
+		Attachment: field.ElementSize * s.scheme.FragmentLen(),
+		Sum:        2 * field.ElementSize * shape.Len(),
+		Share:      func(_, clients int) int { return field.ElementSize * tally.MaxShare(shape, clients) },
 	}
 	l.Claim, l.Body = s.scheme.Sizes()
 	for step := range tally.Steps {
@@ -76,12 +83,12 @@ func (s *sums) Layout() round.Layout {
 	return l
 }
 
-func (s *sums) Check(header *submission.Header, server int, piece []byte) error {
-	if piece == nil {
+func (s *sums) Check(header *submission.Header, server int, attachment []byte) error {
+	if attachment == nil {
 		_, err := upload.ParseDeclaration(header.Claim)
 		return err
 	}
-	fragment, err := field.Parse(piece, s.scheme.FragmentLen())
+	fragment, err := field.Parse(attachment, s.scheme.FragmentLen())
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/round/roundtest"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
@@ -32,7 +33,7 @@ func namingQ(t *testing.T, server int) (part, []byte) {
 	p := deal(testScheme, 1)
 	piece := withQ(p.piece(server))
 	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Elements(piece))
-	if p.Sign(keyOf(1)); upload.Check(p.Header, server, field.Elements(piece)) != nil {
+	if p.Sign(roundtest.ClientKey(1)); upload.Check(p.Header, server, field.Elements(piece)) != nil {
 		t.Fatal("something else is wrong with the fragment")
 	}
 	return p, piece
@@ -42,7 +43,7 @@ func namingQ(t *testing.T, server int) (part, []byte) {
 func claimingQ() part {
 	p := deal(testScheme, 1)
 	p.Declaration.Claim[0] = field.Q
-	p.Sign(keyOf(1))
+	p.Sign(roundtest.ClientKey(1))
 	return p
 }
 
@@ -50,11 +51,11 @@ func TestTrapWordOfQInABody(t *testing.T) {
 	onStand(t, func(s *stand) {
 		p := deal(testScheme, 1)
 		for _, body := range [][]byte{withQ(p.Body), p.Body[field.ElementSize:], nil} {
-			if s.Upload(&submission.Submission{Header: p.Header, Body: body}) == nil || s.pushes > 0 {
+			if s.Upload(&submission.Submission{Header: p.Header, Body: body}) == nil || s.Pushes > 0 {
 				t.Error("a malformed body was forwarded")
 			}
 		}
-		if s.Upload(&submission.Submission{Header: p.Header, Body: p.Body}) != nil || s.pushes != 6 {
+		if s.Upload(&submission.Submission{Header: p.Header, Body: p.Body}) != nil || s.Pushes != 6 {
 			t.Error("a sound body was not")
 		}
 	})
@@ -64,7 +65,7 @@ func TestTrapWordOfQInAForward(t *testing.T) {
 	p, piece := namingQ(t, self)
 	for name, m := range map[string]*wire.Forward{"piece": {Header: p.Header.Bytes(), Attachment: piece}, "header": claimingQ().forward()} {
 		onStand(t, func(s *stand) {
-			if s.HandleForward(1, m); s.rejected != 1 {
+			if s.HandleForward(1, m); s.Rejected != 1 {
 				t.Errorf("it passed in the %s", name)
 			}
 		})
@@ -83,9 +84,9 @@ func TestTrapWordOfQInALentHeader(t *testing.T) {
 	p := claimingQ()
 	onStand(t, func(s *stand) {
 		s.older.Locked(func() {
-			s.older.Repair(s.t.Context(), []receipt.Member{p.member()}, false, func() bool { return true })
+			s.older.Repair(s.T.Context(), []receipt.Member{p.member()}, s.older.SeedsGoal(), func() bool { return true })
 		})
-		if s.holding(p, false) != nil {
+		if s.holding(p) != nil {
 			t.Error("it passed")
 		}
 	}, lending(func(from int) *wire.Held {
@@ -105,7 +106,7 @@ func TestTrapWordOfQInABorrowedSum(t *testing.T) {
 				t.Errorf("the sum from %d lenders is wrong", lenders)
 			}
 			if want != nil {
-				s.wantLies("1 repair")
+				s.WantLies("1 repair")
 			}
 		}, func(s *stand) {
 			s.answer = func(from int, request wire.Message) []wire.Message {

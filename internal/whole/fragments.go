@@ -1,0 +1,141 @@
+package whole
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// An upload's body is the client's encrypted table. The entry cuts it into seven fragments, and
+// attaches each server's fragment to its forward. A fragment is ciphertext, and so no secret. It is
+// held in memory only. See "Repair" in docs/protocol.md.
+
+// fragmentsToRebuild is how many servers' fragments give any other server's. That many honest
+// servers hold each admitted submission.
+const fragmentsToRebuild = 3
+
+// A heldFragment is this server's fragment of one submission. Its bytes are never changed.
+type heldFragment struct {
+	header  [32]byte // the hash
+	bytes   []byte
+	rebuilt bool // it came from repair, so the header may not name it
+}
+
+// repairLimits limit how many fragments a second each peer is served for repair, across rounds.
+// They are far above what an honest peer needs, and far below what would do harm.
+type repairLimits [federation.Size]*rate.Limiter
+
+func newRepairLimits() (limits repairLimits) {
+	for i := range limits {
+		limits[i] = rate.NewLimiter(3000, 6000)
+	}
+	return limits
+}
+
+// Split cuts a ciphertext into fragments.
+func (s *sums) Split(body []byte) (func(server int) []byte, error) {
+	ciphertext, err := field.Parse(body, s.scheme.Shape.Len())
+	var cuts atomic.Int32
+	return func(server int) []byte {
+		fragment := field.Elements(wire.NewBuffer(field.ElementSize * s.scheme.FragmentLen()))
+		share.Fragment(fragment, ciphertext, server)
+		if cuts.Add(1) == share.Servers { // whoever cuts the seventh is the last to need the body
+			wire.Recycle(body)
+		}
+		return fragment.Bytes()
+	}, err
+}
+
+// KeepAttachment stores a forwarded fragment.
+func (s *sums) KeepAttachment(m receipt.Member, fragment []byte) {
+	s.keepFragment(m, fragment, false)
+	if s.IsAdmitted(m.Client) {
+		s.intake.lagged = s.Now()
+	}
+}
+
+// keepFragment stores a submission's first fragment. It replaces the fragment of any other
+// submission of the same client.
+func (s *sums) keepFragment(m receipt.Member, fragment []byte, rebuilt bool) {
+	if !s.hasFragment(m) {
+		s.fragments[m.Client] = heldFragment{m.Header, fragment, rebuilt}
+	}
+}
+
+// Attachment returns this server's fragment of a submission, or nil.
+func (s *sums) Attachment(m receipt.Member) []byte {
+	if f := s.fragments[m.Client]; f.header == m.Header {
+		return f.bytes
+	}
+	return nil
+}
+
+func (s *sums) hasFragment(m receipt.Member) bool { return s.Attachment(m) != nil }
+
+// fragmentsOf returns the fragments that the server has of these members.
+func (s *sums) fragmentsOf(members []receipt.Member) (fragments []field.Vector) {
+	for _, m := range members {
+		if s.hasFragment(m) {
+			fragments = append(fragments, field.Elements(s.Attachment(m)))
+		}
+	}
+	return fragments
+}
+
+// ReleaseAttachments gives the fragments' memory to the next round.
+func (s *sums) ReleaseAttachments() {
+	for _, f := range s.fragments {
+		wire.Recycle(f.bytes)
+	}
+	clear(s.fragments)
+}
+
+// AttachToRepair serves a fragment, within the peer's rate limit. A rebuilt fragment is served only
+// if its header names it. Otherwise the peer would take this server for a liar.
+func (s *sums) AttachToRepair(to int, m receipt.Member, header *submission.Header) func() []byte {
+	var fragment []byte
+	if s.repairLimits[to-1].AllowN(s.Now(), 1) {
+		fragment = slices.Clone(s.Attachment(m)) // the round may end, and reuse its memory
+	}
+	rebuilt := s.fragments[m.Client].rebuilt
+	return func() []byte {
+		if rebuilt && s.Check(header, s.Self, fragment) != nil {
+			return nil
+		}
+		return fragment
+	}
+}
+
+// fragmentsGoal returns the goal of a repair that gets fragments as well as seeds.
+func (s *sums) fragmentsGoal() round.RepairGoal {
+	return round.RepairGoal{Reached: s.hasFragment, NewCollector: s.newCollector}
+}
+
+// newCollector returns a collector that rebuilds this server's fragment from those of three peers.
+func (s *sums) newCollector(m receipt.Member) round.Collector {
+	collected := map[int]field.Vector{} // by peer; not changed once there are three
+	return func(from int, fragment []byte) bool {
+		if len(collected) < fragmentsToRebuild {
+			collected[from] = field.Elements(fragment)
+		}
+		if len(collected) < fragmentsToRebuild {
+			return false
+		}
+		// The result is right because the three are. It must not be checked against the header, in
+		// which a hostile client may have put any hash for it.
+		var own field.Vector
+		s.Unlocked(func() { own = share.Rebuild(collected, s.Self) })
+		s.intake.lastRepair = s.Now()
+		s.keepFragment(m, own.Bytes(), true)
+		return true
+	}
+}
