@@ -4,9 +4,9 @@
 // folders beneath have the arithmetic:
 //
 //	claim  what a client sends      audit   the test of one client
-//	table  cells, and peeling       reveal  veils, and the check of a table
+//	table  cells, and peeling       reveal  zero shares, and the check of a table
 //	share  shares, and opening      tally   all that, over a whole round
-//	gf     bytes and words          bulk    long lists of bytes
+//	gf     bytes and elements          bulk    long lists of bytes
 package factored
 
 import (
@@ -31,21 +31,21 @@ type Kind struct{}
 func (Kind) MaxAttachment() int { return 0 }
 
 func (Kind) NewTable(r *round.Round) round.Table {
-	return &factors{Round: r, width: table.Width(r.Terms.Capacity), shares: map[int][]*share.Share{}}
+	return &factoredTable{Round: r, width: table.Width(r.Terms.Capacity), shares: map[int][]*share.Share{}}
 }
 
-// factors are one round's table at one server: a [round.Table]. They are guarded by the turn.
-type factors struct {
+// factoredTable are one round's table at one server: a [round.Table]. They are guarded by the lock.
+type factoredTable struct {
 	*round.Round
 	round.NoAttachments
 	width table.Width
 
 	shares map[int][]*share.Share // by bucket, in the order of its members
 	sum    *tally.Sum             // the one that the verdict names
-	texts  *pending               // the point of the texts, once it is being worked out
+	texts  *pendingTexts          // the point of the texts, once it is being worked out
 }
 
-func (f *factors) Layout() round.Layout {
+func (f *factoredTable) Layout() round.Layout {
 	steps := tally.Steps(f.width)
 	l := round.Layout{
 		Sum: tally.MaxSum(f.width), Contributions: true,
@@ -59,15 +59,15 @@ func (f *factors) Layout() round.Layout {
 }
 
 // Check passes every claim: any bytes are some factors, and the audit judges those.
-func (f *factors) Check(*submission.Header, int, []byte) error { return nil }
+func (f *factoredTable) Check(*submission.Header, int, []byte) error { return nil }
 
 // UploadsInFlight reports whether forwards or holdings are piling up. The limit on the log's queue
 // is about a second of holdings at full size.
-func (f *factors) UploadsInFlight() bool {
+func (f *factoredTable) UploadsInFlight() bool {
 	return f.Peers.Backlog() > 500*time.Millisecond || f.Log.Queued() > 200<<10
 }
 
-func (f *factors) Prepare(b *round.Bucket) bool {
+func (f *factoredTable) Prepare(b *round.Bucket) bool {
 	// A server that is a little slow sees clients admitted before their forwards come.
 	// Repairing those would cost it several times the bytes, and make it slower.
 	for began := f.Now(); f.Closed.IsZero() && f.Since(began) < f.Federation.Period/30; {
@@ -91,7 +91,7 @@ func (f *factors) Prepare(b *round.Bucket) bool {
 }
 
 // clients returns the admitted clients, in order, without the servers' contributions.
-func (f *factors) clients() (clients []uint32) {
+func (f *factoredTable) clients() (clients []uint32) {
 	for _, m := range slices.Concat(f.Buckets...) {
 		if _, contributor := receipt.ContributorOf(m.Client); !contributor {
 			clients = append(clients, m.Client)
@@ -100,17 +100,17 @@ func (f *factors) clients() (clients []uint32) {
 	return clients
 }
 
-// blank returns the round as package tally sees it, but for its members.
-func (f *factors) blank() *tally.Round {
+// tallyRound returns the round as package tally sees it, but for its members.
+func (f *factoredTable) tallyRound() *tally.Round {
 	return &tally.Round{Federation: f.Federation.ID(), Number: f.Number, Width: f.width, Server: f.Self}
 }
 
-// gather waits for the shares of all that the closed round admitted.
-func (f *factors) gather(ctx context.Context) (*tally.Round, error) {
+// awaitShares waits for the shares of all that the closed round admitted.
+func (f *factoredTable) awaitShares(ctx context.Context) (*tally.Round, error) {
 	if err := f.Await(ctx, func() bool { return len(f.shares) == len(f.Buckets) }); err != nil {
 		return nil, err
 	}
-	r := f.blank()
+	r := f.tallyRound()
 	for b, members := range f.Buckets {
 		for i, m := range members {
 			if _, contributor := receipt.ContributorOf(m.Client); contributor {
@@ -124,7 +124,7 @@ func (f *factors) gather(ctx context.Context) (*tally.Round, error) {
 }
 
 // open gives the share that work returns, and returns the secrets once five shares agree.
-func (f *factors) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
+func (f *factoredTable) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
 	var mine []byte
 	f.Unlocked(func() { mine = work() })
 	err = f.OpenShares(ctx, step, mine, func(shares round.Shares) round.ShareVerifier {
@@ -138,13 +138,13 @@ func (f *factors) open(ctx context.Context, step int, work func() []byte) (secre
 	return secrets, err
 }
 
-func (f *factors) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
+func (f *factoredTable) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
 	clients := f.clients()
 	v = record.Verdict{Outcome: record.TooFew, Participants: len(clients)}
 	if len(clients) == 0 || !f.EnoughContributions() {
 		return v, nil, nil
 	}
-	r, err := f.gather(ctx)
+	r, err := f.awaitShares(ctx)
 	if err != nil {
 		return v, nil, err
 	}
@@ -152,23 +152,25 @@ func (f *factors) Audit(ctx context.Context) (v record.Verdict, encoded []byte, 
 	if err != nil {
 		return v, nil, err
 	}
-	for _, place := range convicted {
-		v.Convicted = append(v.Convicted, clients[place])
+	for _, index := range convicted {
+		v.Convicted = append(v.Convicted, clients[index])
 	}
 	slices.Sort(v.Convicted)
-	if v.Participants -= len(convicted); v.Participants < max(f.Federation.MinCrowd, 1) {
+	v.Participants -= len(convicted)
+	if v.Participants < max(f.Federation.MinCrowd, 1) {
 		return v, nil, nil // in a small crowd even the count would say too much
 	}
 
 	tags, number := audit.Table(tally.Tags, f.width, convicted), f.Number
-	point := f.commit(tags, func(hash [32]byte) ledger.Statement { return ledger.CommitTags{Round: number, Hash: hash} })
-	revealed, err := f.reveal(ctx, tags, point, func() []ledger.Commitment { return f.Tags })
+	productShare := f.commit(tags, func(hash [32]byte) ledger.Statement { return ledger.CommitTags{Round: number, Hash: hash} })
+	revealed, err := f.reveal(ctx, tags, productShare, func() []ledger.Commitment { return f.Tags })
 	if err != nil {
 		return v, nil, err
 	}
 	var sum *tally.Sum
 	var peeled bool
-	if f.Unlocked(func() { sum, peeled = r.NewSum(coin, revealed) }); !peeled {
+	f.Unlocked(func() { sum, peeled = r.NewSum(coin, revealed) })
+	if !peeled {
 		v.Outcome = record.Overfull
 		return v, nil, nil
 	}
@@ -181,7 +183,7 @@ func (f *factors) Audit(ctx context.Context) (v record.Verdict, encoded []byte, 
 }
 
 // convict opens the audit's three steps, and returns the places of the clients that fail it.
-func (f *factors) convict(ctx context.Context, r *tally.Round) (coin claim.Coin, audit *tally.Audit, places []int, err error) {
+func (f *factoredTable) convict(ctx context.Context, r *tally.Round) (coin claim.Coin, audit *tally.Audit, indices []int, err error) {
 	opened, err := f.open(ctx, tally.StepCoin, r.Coin)
 	if err != nil {
 		return coin, nil, nil, err
@@ -199,8 +201,8 @@ func (f *factors) convict(ctx context.Context, r *tally.Round) (coin claim.Coin,
 	return coin, audit, tally.Convicted(opened), err
 }
 
-func (f *factors) Adopt(v record.Verdict, encoded []byte) bool {
-	r := f.blank()
+func (f *factoredTable) Adopt(v record.Verdict, encoded []byte) bool {
+	r := f.tallyRound()
 	var sum *tally.Sum
 	f.Unlocked(func() {
 		if r.HashSum(encoded) == v.Sum {
@@ -213,55 +215,56 @@ func (f *factors) Adopt(v record.Verdict, encoded []byte) bool {
 	return sum != nil
 }
 
-// pending is a point of the texts, which stays here until its ballot has won.
-type pending struct {
-	ballot [32]byte
-	table  *tally.Table
-	point  []byte // nil until it is worked out
+// pendingTexts is a point of the texts, which stays here until its ballot has won.
+type pendingTexts struct {
+	ballot       [32]byte
+	table        *tally.Table
+	productShare []byte // nil until it is worked out
 }
 
 // commitTexts starts on the point of the texts, and posts its hash. That need not wait for
 // the verdict, because it shows nothing.
-func (f *factors) commitTexts(v record.Verdict, texts *tally.Table) {
+func (f *factoredTable) commitTexts(v record.Verdict, texts *tally.Table) {
 	number := f.Number
-	p := &pending{ballot: ledger.VerdictVote{Round: number, Verdict: v}.Ballot(f.Federation), table: texts}
+	p := &pendingTexts{ballot: ledger.VerdictVote{Round: number, Verdict: v}.Ballot(f.Federation), table: texts}
 	f.texts = p
 	f.Spawn(func() {
-		p.point = f.commit(texts, func(hash [32]byte) ledger.Statement {
+		p.productShare = f.commit(texts, func(hash [32]byte) ledger.Statement {
 			return ledger.CommitTexts{Round: number, Ballot: p.ballot, Hash: hash}
 		})
 		f.Changed.Broadcast()
 	})
 }
 
-func (f *factors) Texts(ctx context.Context, result *record.Record) error {
+func (f *factoredTable) Texts(ctx context.Context, result *record.Record) error {
 	v, sum := result.Verdict, f.sum
 	if v.Count == 0 {
 		return nil
 	}
 	if f.texts == nil || f.texts.ballot != (ledger.VerdictVote{Round: f.Number, Verdict: v}).Ballot(f.Federation) {
 		// This server has had no part in the audit since it last started.
-		r, err := f.gather(ctx)
+		r, err := f.awaitShares(ctx)
 		if err != nil {
 			return err
 		}
 		var convicted []int
-		for place, client := range f.clients() {
+		for index, client := range f.clients() {
 			if _, found := slices.BinarySearch(v.Convicted, client); found {
-				convicted = append(convicted, place)
+				convicted = append(convicted, index)
 			}
 		}
 		f.commitTexts(v, r.Audit(sum.Coin).Table(tally.Texts, sum.Plan.Width, convicted))
 	}
-	if err := f.Await(ctx, func() bool { return f.texts.point != nil }); err != nil {
+	if err := f.Await(ctx, func() bool { return f.texts.productShare != nil }); err != nil {
 		return err
 	}
-	revealed, err := f.reveal(ctx, f.texts.table, f.texts.point, func() []ledger.Commitment { return f.View.Texts })
+	revealed, err := f.reveal(ctx, f.texts.table, f.texts.productShare, func() []ledger.Commitment { return f.View.Texts })
 	if err != nil {
 		return err
 	}
 	complete := false
-	if f.Unlocked(func() { result.Posts, complete = sum.Plan.Texts(revealed) }); !complete {
+	f.Unlocked(func() { result.Posts, complete = sum.Plan.Texts(revealed) })
+	if !complete {
 		result.Unrecovered = 1 // so that every sender looks for their post
 	}
 	return nil

@@ -19,16 +19,16 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// alone returns the table of a round that does not run.
-func alone() *factors {
+// idleTable returns the table of a round that does not run.
+func idleTable() *factoredTable {
 	fed := federationtest.New(federationtest.Options{Tables: federation.Factored})
 	host := &round.Host{Config: round.Config{Federation: fed.Federation}, Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}, Self: 1}
-	return Kind{}.NewTable(&round.Round{Host: host, Terms: record.Terms{Capacity: federation.MinWidth}}).(*factors)
+	return Kind{}.NewTable(&round.Round{Host: host, Terms: record.Terms{Capacity: federation.MinWidth}}).(*factoredTable)
 }
 
 func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
-	f := alone()
-	r, empty := f.blank(), make([]byte, table.Width(federation.MinWidth).Cells()*2*gf.ElementSize)
+	f := idleTable()
+	r, empty := f.tallyRound(), make([]byte, table.Width(federation.MinWidth).Cells()*2*gf.ElementSize)
 	named, _ := r.NewSum(claim.Coin{1}, empty)
 	other, _ := r.NewSum(claim.Coin{2}, empty)
 	f.Locked(func() {
@@ -40,12 +40,12 @@ func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
 
 func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := alone()
+		f := idleTable()
 		f.Buckets = make([][]receipt.Member, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		f.Locked(func() {
-			if _, err := f.gather(ctx); err == nil {
+			if _, err := f.awaitShares(ctx); err == nil {
 				t.Error("it went on without a bucket's shares")
 			}
 		})
@@ -55,7 +55,7 @@ func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 	one, two, three := receipt.Contributor(1), receipt.Contributor(2), receipt.Contributor(3)
 	for _, admitted := range [][]receipt.Member{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
-		f := alone()
+		f := idleTable()
 		f.Buckets = [][]receipt.Member{admitted}
 		ended, cancel := context.WithCancel(t.Context())
 		cancel() // so that any wait fails
@@ -69,8 +69,8 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 
 func TestTheTextsWaitForThisServersPoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, result := alone(), &record.Record{Verdict: record.Verdict{Outcome: record.Published, Count: 1}}
-		f.texts = &pending{ballot: ledger.VerdictVote{Verdict: result.Verdict}.Ballot(f.Federation)}
+		f, result := idleTable(), &record.Record{Verdict: record.Verdict{Outcome: record.Published, Count: 1}}
+		f.texts = &pendingTexts{ballot: ledger.VerdictVote{Verdict: result.Verdict}.Ballot(f.Federation)}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		f.Locked(func() {

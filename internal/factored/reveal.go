@@ -14,16 +14,16 @@ import (
 )
 
 // commit works out this server's point of a table, and posts its hash.
-func (f *factors) commit(t *tally.Table, statement func(hash [32]byte) ledger.Statement) (point []byte) {
+func (f *factoredTable) commit(t *tally.Table, statement func(hash [32]byte) ledger.Statement) (productShare []byte) {
 	var hash [32]byte
-	f.Unlocked(func() { point = t.ProductShare(); hash = t.Hash(f.Self, point) })
+	f.Unlocked(func() { productShare = t.ProductShare(); hash = t.Hash(f.Self, productShare) })
 	f.Submit(statement(hash))
-	return point
+	return productShare
 }
 
-// A revealing is a server's work on one table (docs/protocol.md, "Revealing a table").
-type revealing struct {
-	*factors
+// A tableReveal is a server's work on one table (docs/protocol.md, "Revealing a table").
+type tableReveal struct {
+	*factoredTable
 	table     *tally.Table
 	committed func() []ledger.Commitment // the table's hashes in this server's ledger
 
@@ -33,67 +33,67 @@ type revealing struct {
 
 // evidence is what a table is accepted on. Nothing in it is ever replaced.
 type evidence struct {
-	points share.Shares // the first from each server
-	checks []judgement  // those that have been run
+	productShares share.Shares  // the first from each server
+	checks        []openedCheck // those that have been run
 }
 
-// A judgement is a check whose three steps are opened.
-type judgement struct {
+// An openedCheck is a check whose three steps are opened.
+type openedCheck struct {
 	check       *tally.Check
-	judged      []ledger.Commitment
-	fingerprint gf.Element
+	commitments []ledger.Commitment
+	sketch      gf.Element
 }
 
 // reveal sends this server's point, and returns the table. Until ctx ends, the server goes
 // on helping the peers that do not have it yet.
-func (f *factors) reveal(ctx context.Context, t *tally.Table, point []byte, committed func() []ledger.Commitment) ([]byte, error) {
-	v := &revealing{factors: f, table: t, committed: committed}
+func (f *factoredTable) reveal(ctx context.Context, t *tally.Table, productShare []byte, committed func() []ledger.Commitment) ([]byte, error) {
+	v := &tableReveal{factoredTable: f, table: t, committed: committed}
 	name := tally.Steps(f.width)[t.Payload.ProductShareStep()].Name
 	f.MarkStage(name + "_work")
 	defer f.MarkStage(name + "_open")
-	f.ReleaseShare(t.Payload.ProductShareStep(), point)
+	f.ReleaseShare(t.Payload.ProductShareStep(), productShare)
 	for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
 		f.Spawn(func() { v.check(ctx, k) })
 	}
-	weighed := 0
+	tried := 0
 	err := f.Await(ctx, func() bool {
-		if have := v.collect() + len(v.checks); have > weighed {
+		if have := v.collect() + len(v.checks); have > tried {
 			var result []byte
 			e := v.evidence
 			f.Unlocked(func() { result = e.accept(t) })
-			v.result, weighed = result, have
+			v.result, tried = result, have
 		}
 		return v.result != nil
 	})
 	if err == nil {
-		f.Spawn(v.nameLiars)
+		f.Spawn(v.reportLiars)
 	}
 	return v.result, err
 }
 
 // collect takes in the points that have come, and returns how many it has.
-func (v *revealing) collect() int {
-	for i, point := range v.Shares(v.table.Payload.ProductShareStep()) {
-		if v.points[i] == nil && len(point) == v.table.Size() {
-			v.points[i] = point
+func (v *tableReveal) collect() int {
+	for i, productShare := range v.Shares(v.table.Payload.ProductShareStep()) {
+		if v.productShares[i] == nil && len(productShare) == v.table.Size() {
+			v.productShares[i] = productShare
 		}
 	}
-	return len(v.points.Senders(v.table.Size()))
+	return len(v.productShares.Senders(v.table.Size()))
 }
 
 // accept returns the table, or nil if the evidence does not fix it.
 func (e evidence) accept(t *tally.Table) []byte {
-	if table, ok := reveal.Unanimous(&e.points, t.Size()); ok {
+	if table, ok := reveal.Unanimous(&e.productShares, t.Size()); ok {
 		return table
 	}
 	for _, j := range e.checks {
 		var judged share.Shares
-		for _, c := range j.judged {
-			if point := e.points[c.Server-1]; t.Hash(c.Server, point) == c.Hash {
-				judged[c.Server-1] = point
+		for _, c := range j.commitments {
+			if productShare := e.productShares[c.Server-1]; t.Hash(c.Server, productShare) == c.Hash {
+				judged[c.Server-1] = productShare
 			}
 		}
-		if table, ok := j.check.Accept(&judged, j.fingerprint); ok {
+		if table, ok := j.check.Accept(&judged, j.sketch); ok {
 			return table
 		}
 	}
@@ -101,21 +101,21 @@ func (e evidence) accept(t *tally.Table) []byte {
 }
 
 // check takes each step of check k, if and when that is called for.
-func (v *revealing) check(ctx context.Context, k int) {
+func (v *tableReveal) check(ctx context.Context, k int) {
 	open := func(step int, work func() []byte) ([]byte, error) {
 		var mine []byte
 		err := v.Await(ctx, func() bool {
-			if mine == nil && v.calledFor(k, step) {
+			if mine == nil && v.shouldRelease(k, step) {
 				v.Unlocked(func() { mine = work() })
 			}
-			return mine != nil && v.calledFor(k, step) // the last points may have come meanwhile
+			return mine != nil && v.shouldRelease(k, step) // the last points may have come meanwhile
 		})
 		if err != nil {
 			return nil, err
 		}
 		return v.open(ctx, step, func() []byte { return mine })
 	}
-	coinStep, blindedStep, truthStep := v.table.Payload.CheckSteps(k)
+	coinStep, blindedStep, sketchStep := v.table.Payload.CheckSteps(k)
 	coin, err := open(coinStep, func() []byte { return v.table.Coin(k) })
 	if err != nil {
 		return
@@ -125,16 +125,16 @@ func (v *revealing) check(ctx context.Context, k int) {
 	if err != nil {
 		return
 	}
-	if truth, err := open(truthStep, func() []byte { return check.SketchShare(blinded) }); err == nil {
-		v.checks = append(v.checks, judgement{check, v.committed()[:k], gf.At(truth, 0)})
+	if sketch, err := open(sketchStep, func() []byte { return check.SketchShare(blinded) }); err == nil {
+		v.checks = append(v.checks, openedCheck{check, v.committed()[:k], gf.At(sketch, 0)})
 		v.Changed.Broadcast()
 	}
 }
 
-// calledFor reports whether this server is to give its share of a step of check k.
-func (v *revealing) calledFor(k, step int) bool {
+// shouldRelease reports whether this server is to give its share of a step of check k.
+func (v *tableReveal) shouldRelease(k, step int) bool {
 	// A liar who learned the coin before its hash was in the log could commit to an error
-	// that the check cannot see. So no peer's word will do for this.
+	// that the check cannot see. So no peer's element will do for this.
 	hashes := len(v.committed())
 	if hashes < k {
 		return false
@@ -143,13 +143,13 @@ func (v *revealing) calledFor(k, step int) bool {
 	return v.result == nil && hashes == k || slices.ContainsFunc(asked[:], func(share []byte) bool { return share != nil })
 }
 
-// nameLiars tells the operator whose points were false, once that can be known.
-func (v *revealing) nameLiars() {
-	if v.Await(v.Alive, func() bool { return v.collect() == len(v.points) }) != nil {
+// reportLiars tells the operator whose points were false, once that can be known.
+func (v *tableReveal) reportLiars() {
+	if v.Await(v.Alive, func() bool { return v.collect() == len(v.productShares) }) != nil {
 		return
 	}
 	var liars []int
-	v.Unlocked(func() { liars = reveal.Liars(&v.points, v.result) })
+	v.Unlocked(func() { liars = reveal.Liars(&v.productShares, v.result) })
 	for _, server := range liars {
 		v.ReportLie(server, round.LieShare, v.Number)
 	}

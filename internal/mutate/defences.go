@@ -24,7 +24,7 @@ var defences = []defence{
 			"r.sum = sum; r.Spawn(func() { r.write(sumFile, sum) })"},
 	}, schedules, "voting: .* before its sum is on disk"},
 	{"simulation/erasure", []edit{
-		{"internal/round/series.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor+1)"},
+		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor+1)"},
 	}, schedules, "erasure: .* before it is published"},
 	{"simulation/texts", []edit{
 		{"internal/round/finish.go",
@@ -37,7 +37,7 @@ var defences = []defence{
 			"r.Spawn(func() { r.write(recordFile, encoded) }); return nil"},
 	}, schedules, "voting: .* before its record is on disk"},
 	{"simulation/no-erasure", []edit{
-		{"internal/round/series.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor-1)"},
+		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor-1)"},
 	}, schedules, "erasure: .* keeps files"},
 	{"simulation/keys", []edit{
 		{"internal/round/keys.go", "keys.Erase(ctx, k.serial, k.named)", "keys.Erase(ctx, k.serial, nil)"},

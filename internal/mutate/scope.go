@@ -23,7 +23,7 @@ var scopes = []scope{
 	{dir: "internal/archive"},
 	{dir: "internal/client/session", testedIn: []string{"client"}},
 	{dir: "internal/factored", testedIn: []string{"internal/server"}},
-	{dir: "internal/factored/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "stream_amd64.go", "stream_other.go"}},
+	{dir: "internal/factored/...", ownFiles: []string{"simd_amd64.go", "simd_other.go", "stream_amd64.go", "stream_other.go"}},
 	{dir: "internal/ledger"},
 	{dir: "internal/ops/ceremony", ownFiles: []string{"ceremony.go"}},
 	{dir: "internal/order/...", ownFiles: []string{"disk.go", "wal.go"}},
@@ -38,7 +38,7 @@ var scopes = []scope{
 	{dir: "internal/ui/page/view"},
 	{dir: "internal/ui/web"},
 	{dir: "internal/update"},
-	{dir: "internal/whole/...", ownFiles: []string{"wide_amd64.go", "wide_other.go", "expand_amd64.go", "expand_other.go"}},
+	{dir: "internal/whole/...", ownFiles: []string{"simd_amd64.go", "simd_other.go", "expand_amd64.go", "expand_other.go"}},
 	{dir: "internal/wire"},
 	{dir: "internal/wire/tunnel"},
 }

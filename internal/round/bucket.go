@@ -8,39 +8,39 @@ import (
 
 // A Bucket is up to 256 clients that the log admitted together.
 type Bucket struct {
-	Index   int
-	Members []receipt.Member
-	Signed  int // by how many servers
+	Index    int
+	Members  []receipt.Member
+	SignedBy int // by how many servers
 
 	prepared   bool // this server has every member's seeds
 	tree       *receipt.Tree
 	signatures [federation.Size][]byte
 }
 
-// A place is where a client is in the round.
-type place struct {
+// A bucketPosition is where a client is in the round.
+type bucketPosition struct {
 	bucket   *Bucket
 	position int
 }
 
-func (p place) member() receipt.Member { return p.bucket.Members[p.position] }
+func (p bucketPosition) member() receipt.Member { return p.bucket.Members[p.position] }
 
-// admit starts work on each bucket that appears in the ledger.
-func (r *Round) admit() {
+// watchBuckets starts work on each bucket that appears in the ledger.
+func (r *Round) watchBuckets() {
 	for r.Await(r.Alive, func() bool { return len(r.buckets) < len(r.Buckets) }) == nil {
 		b := &Bucket{Index: len(r.buckets), Members: r.Buckets[len(r.buckets)]}
 		r.Unlocked(func() { b.tree = receipt.NewTree(r.Federation, r.Number, b.Index, b.Members) })
 		r.buckets = append(r.buckets, b)
 		for i, m := range b.Members {
-			r.admitted[m.Client] = place{b, i}
+			r.admitted[m.Client] = bucketPosition{b, i}
 		}
 		r.Changed.Broadcast()
-		r.Spawn(func() { r.sign(b) })
+		r.Spawn(func() { r.signBucket(b) })
 	}
 }
 
-// sign signs a bucket, once the table has all that it needs of it.
-func (r *Round) sign(b *Bucket) {
+// signBucket signs a bucket, once the table has all that it needs of it.
+func (r *Round) signBucket(b *Bucket) {
 	maySign := r.table.Prepare(b)
 	b.prepared = true
 	if !maySign {
@@ -48,30 +48,32 @@ func (r *Round) sign(b *Bucket) {
 	}
 	var signature []byte
 	r.Unlocked(func() { signature = b.tree.Sign(r.Key) })
-	r.say(&wire.BucketSignature{Bucket: uint32(b.Index), Signature: signature})
-	r.endorse(b, r.Self, signature)
+	r.appendToFeed(&wire.BucketSignature{Bucket: uint32(b.Index), Signature: signature})
+	r.addBucketSignature(b, r.Self, signature)
 }
 
-func (r *Round) hearEndorsement(from int, m *wire.BucketSignature) {
+func (r *Round) handleBucketSignature(from int, m *wire.BucketSignature) {
 	// The peer may have seen the bucket's block a moment before this server.
 	if r.Await(r.Alive, func() bool { return uint64(m.Bucket) < uint64(len(r.buckets)) }) != nil {
 		return
 	}
 	b, valid := r.buckets[m.Bucket], false
-	if r.Unlocked(func() { valid = b.tree.Verify(from, m.Signature) }); !valid {
+	r.Unlocked(func() { valid = b.tree.Verify(from, m.Signature) })
+	if !valid {
 		r.ReportLie(from, LieReceipt, r.Number)
 		return
 	}
-	r.endorse(b, from, m.Signature)
+	r.addBucketSignature(b, from, m.Signature)
 }
 
-// endorse adds a valid signature to a bucket. The fifth sends the receipts.
-func (r *Round) endorse(b *Bucket, server int, signature []byte) {
+// addBucketSignature adds a valid signature to a bucket. The fifth sends the receipts.
+func (r *Round) addBucketSignature(b *Bucket, server int, signature []byte) {
 	if b.signatures[server-1] != nil {
 		return
 	}
 	b.signatures[server-1] = signature
-	if b.Signed++; b.Signed == federation.Quorum {
+	b.SignedBy++
+	if b.SignedBy == federation.Quorum {
 		for _, m := range b.Members {
 			r.sendReceipt(m.Client)
 		}
@@ -81,11 +83,11 @@ func (r *Round) endorse(b *Bucket, server int, signature []byte) {
 // sendReceipt sends a client its receipt, if there is one and the client is
 // waiting for it here.
 func (r *Round) sendReceipt(client uint32) {
-	conn, p := r.waiting[client], r.admitted[client]
-	if conn == nil || p.bucket == nil || p.bucket.Signed < federation.Quorum {
+	conn, p := r.receiptConns[client], r.admitted[client]
+	if conn == nil || p.bucket == nil || p.bucket.SignedBy < federation.Quorum {
 		return
 	}
-	delete(r.waiting, client)
+	delete(r.receiptConns, client)
 	signatures := p.bucket.signatures
 	r.Go(func() { // a client that does not read must delay nobody
 		r.Unlocked(func() {

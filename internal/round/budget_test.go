@@ -14,42 +14,44 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// spoilt returns a forward with a true header, and a packet that takes a decapsulation to refuse.
-func (s *stand) spoilt(p part) *wire.Forward {
+// badForward returns a forward with a true header, and a packet that takes a decapsulation to refuse.
+func (s *testServer) badForward(p testSubmission) *wire.Forward {
 	m := s.forward(p)
 	m.Packet[0]++
 	return m
 }
 
 func TestAnEntryGetsTwoFailedChecksForEachClient(t *testing.T) {
-	onStand(t, "one after another", func(s *stand) {
+	withServer(t, "one after another", func(s *testServer) {
 		checks := 0
 		s.unsealing = func() { checks++ }
 		for range 10 {
-			long := s.forward(draw(2, 'a')) // and that takes no check at all
+			long := s.forward(newSubmission(2, 'a')) // and that takes no check at all
 			long.Attachment = append(long.Attachment, 0)
-			s.HandleForward(2, s.spoilt(draw(1, 'a')))
+			s.HandleForward(2, s.badForward(newSubmission(1, 'a')))
 			s.HandleForward(2, long)
 		}
 		if checks != 2 {
 			s.T.Errorf("it made %d checks", checks)
 		}
 	})
-	onStand(t, "at once", func(s *stand) {
+	withServer(t, "at once", func(s *testServer) {
 		checks := 0
 		s.unsealing = func() {
-			if checks++; checks <= 2 {
-				s.HandleForward(2, s.spoilt(draw(1, 'a')))
+			checks++
+			if checks <= 2 {
+				s.HandleForward(2, s.badForward(newSubmission(1, 'a')))
 			}
 		}
-		if s.HandleForward(2, s.spoilt(draw(1, 'a'))); checks != 2 {
+		s.HandleForward(2, s.badForward(newSubmission(1, 'a')))
+		if checks != 2 {
 			s.T.Errorf("it made %d checks", checks)
 		}
 	})
 }
 
 func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		const clients = 1010
 		var enrolments []federation.Enrolment
 		for client := uint32(3); client <= clients; client++ {
@@ -57,13 +59,13 @@ func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
 		}
 		s.log(ledger.Enrol{Enrolments: enrolments}, 2)
 		checks := map[int]int{}
-		m, forged := s.forward(draw(1, 'a')), draw(1, 'b').Header
+		m, forged := s.forward(newSubmission(1, 'a')), newSubmission(1, 'b').Header
 		for forged.Client = 2; forged.Client <= clients; forged.Client++ {
 			s.unsealing = func() { checks[2]++ }
 			s.HandleForward(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Attachment: m.Attachment})
 			// Clients that sign truly and send junk cannot do the same to an honest entry.
 			s.unsealing = func() { checks[3]++ }
-			s.HandleForward(3, &wire.Forward{Header: draw(forged.Client, 'a').Header.Bytes(), Attachment: m.Attachment})
+			s.HandleForward(3, &wire.Forward{Header: newSubmission(forged.Client, 'a').Header.Bytes(), Attachment: m.Attachment})
 		}
 		if checks[2] != 1000 || checks[3] != clients-1 {
 			s.T.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
@@ -72,13 +74,14 @@ func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
 }
 
 func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		honest := draw(1, 'a')
+	withServer(t, "", func(s *testServer) {
+		honest := newSubmission(1, 'a')
 		for range 100 {
-			s.HandleForward(2, s.spoilt(honest))
-			s.HandleForward(3, s.spoilt(honest))
+			s.HandleForward(2, s.badForward(honest))
+			s.HandleForward(3, s.badForward(honest))
 		}
-		if s.HandleForward(4, s.forward(honest)); s.holding(honest) == nil {
+		s.HandleForward(4, s.forward(honest))
+		if s.holding(honest) == nil {
 			s.T.Error("its part is not held, though it came through an honest entry")
 		}
 	})
@@ -86,44 +89,47 @@ func TestTrapAHostileEntryCannotLockAClientOut(t *testing.T) {
 
 // An entry cannot see inside the packets that it forwards.
 func TestTrapAHostileClientCannotLockAnEntryOut(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		for range 100 {
-			s.HandleForward(2, s.spoilt(draw(2, 'a')))
+			s.HandleForward(2, s.badForward(newSubmission(2, 'a')))
 		}
-		honest, began := draw(1, 'a'), time.Now()
-		if s.HandleForward(2, s.forward(honest)); s.holding(honest) == nil || time.Since(began) > 0 {
+		honest, began := newSubmission(1, 'a'), time.Now()
+		s.HandleForward(2, s.forward(honest))
+		if s.holding(honest) == nil || time.Since(began) > 0 {
 			s.T.Error("the entry's next client is not held at once")
 		}
 	})
 }
 
 func TestALongForwardCountsAsSeveral(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		m := s.forward(draw(1, 'a'))
+	withServer(t, "", func(s *testServer) {
+		m := s.forward(newSubmission(1, 'a'))
 		if s.ForwardCost(m) != 1 || s.ForwardCost(&wire.Forward{}) != 1 {
 			s.T.Error("an honest forward, or an empty one, does not count as one")
 		}
-		if m.Attachment = make([]byte, 4*(len(m.Header)+len(m.Packet)+1)); s.ForwardCost(m) < 4 {
+		m.Attachment = make([]byte, 4*(len(m.Header)+len(m.Packet)+1))
+		if s.ForwardCost(m) < 4 {
 			s.T.Errorf("one five times as long counts as %d", s.ForwardCost(m))
 		}
 	})
 }
 
 func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		p := draw(1, 'a')
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(1, 'a')
 		s.HandleForward(2, s.forward(p))
 		s.admit(p)
 		request, lent := &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, 0
 		for began := time.Now(); time.Since(began) < time.Second && lent < 10_000; {
-			lent += len(s.ask(request))
+			lent += len(s.request(request))
 		}
 		if lent > 3000 {
 			s.T.Errorf("it lent one part %d times in a second", lent)
 		}
 		var other inbox
 		began := time.Now()
-		if s.HandleRequest(s.T.Context(), 3, request, &other); len(other.messages) != 250 || time.Since(began) > 0 {
+		s.HandleRequest(s.T.Context(), 3, request, &other)
+		if len(other.messages) != 250 || time.Since(began) > 0 {
 			s.T.Error("another peer was kept waiting")
 		}
 	})
@@ -132,18 +138,19 @@ func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
 // A counter counts what it is sent. If it has a context, it reads nothing until that ends.
 type counter struct {
 	atomic.Int64
-	deafUntil context.Context
+	blockUntil context.Context
 }
 
 func (c *counter) Send(wire.Message) error {
-	if c.Add(1); c.deafUntil != nil {
-		<-c.deafUntil.Done()
+	c.Add(1)
+	if c.blockUntil != nil {
+		<-c.blockUntil.Done()
 	}
 	return nil
 }
 
 func TestAFeedIsSentAgainOnlySlowly(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		s.round.Locked(func() { s.round.ReleaseShare(0, make([]byte, 1<<20)) })
 		var sent, other counter
 		for range 200 {
@@ -151,19 +158,21 @@ func TestAFeedIsSentAgainOnlySlowly(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		go s.HandleRequest(s.T.Context(), 3, &wire.Subscribe{Round: number}, &other)
-		if time.Sleep(time.Millisecond); sent.Load() > 45 || other.Load() != 1 {
+		time.Sleep(time.Millisecond)
+		if sent.Load() > 45 || other.Load() != 1 {
 			s.T.Errorf("in 2 s a megabyte went to one peer %d times, and to another %d", sent.Load(), other.Load())
 		}
 	})
 }
 
 func TestFewRoundsWaitForASubscriberThatDoesNotRead(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		sent := counter{deafUntil: s.T.Context()}
+	withServer(t, "", func(s *testServer) {
+		sent := counter{blockUntil: s.T.Context()}
 		for range 50 {
 			go s.HandleRequest(s.T.Context(), 2, &wire.Subscribe{Round: 1}, &sent)
 		}
-		if s.settle(); sent.Load() != 4 {
+		s.quiesce()
+		if sent.Load() != 4 {
 			s.T.Errorf("%d copies are waiting", sent.Load())
 		}
 	})
@@ -179,7 +188,7 @@ func TestAFeedThatKeepsBreakingIsAskedForLessOften(t *testing.T) {
 		"cut short":        {[]wire.Message{roundtest.Truncated}, 3, 15},
 		"nothing":          {[]wire.Message{nil}, 90, 120}, // as from a peer that is down
 	} {
-		onStand(t, name, func(s *stand) {
+		withServer(t, name, func(s *testServer) {
 			feeds := 0
 			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
 				if len(s.Feeds[2]) == 0 {
@@ -200,10 +209,10 @@ func TestUselessRoundsAreReadSlowly(t *testing.T) {
 	for name, reply := range map[string]wire.Message{
 		"junk": &wire.Round{Bytes: make([]byte, 20<<20)}, "another kind": &wire.Data{}, "cut short": roundtest.Truncated,
 	} {
-		onStandAfter(t, name, func(*stand) {}, func(s *stand) {
+		withServerAfter(t, name, func(*testServer) {}, func(s *testServer) {
 			asked := 0
 			s.Do(func() {
-				s.answer = func(from int, request wire.Message) []wire.Message {
+				s.replies = func(from int, request wire.Message) []wire.Message {
 					if _, ok := request.(*wire.WantRounds); !ok || from != 2 {
 						return nil
 					}
@@ -213,7 +222,8 @@ func TestUselessRoundsAreReadSlowly(t *testing.T) {
 			})
 			s.log(ledger.Published{Round: 1}, five...)
 			time.Sleep(15 * time.Second)
-			if s.Do(func() {}); asked != 2 {
+			s.Do(func() {})
+			if asked != 2 {
 				s.T.Errorf("it asked %d times in 15 s", asked)
 			}
 		})
@@ -221,13 +231,13 @@ func TestUselessRoundsAreReadSlowly(t *testing.T) {
 }
 
 func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
-	onStandAfter(t, "", func(*stand) {}, func(s *stand) {
+	withServerAfter(t, "", func(*testServer) {}, func(s *testServer) {
 		var rounds []wire.Message
 		for _, opening := range s.Ledger.Rounds()[:number] {
 			rounds = append(rounds, &wire.Round{Bytes: s.bulletin.Add(opening.Record()).Bytes()})
 		}
 		s.Do(func() {
-			s.answer = func(from int, request wire.Message) []wire.Message {
+			s.replies = func(from int, request wire.Message) []wire.Message {
 				if m, ok := request.(*wire.WantRounds); ok && from == 2 && m.From == 0 {
 					return rounds
 				}
@@ -235,7 +245,8 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 			}
 		})
 		s.log(ledger.Published{Round: 1}, five...)
-		if time.Sleep(time.Second); s.archive.Next() != number {
+		time.Sleep(time.Second)
+		if s.archive.Next() != number {
 			s.T.Errorf("one call brought %d rounds", s.archive.Next())
 		}
 	})
@@ -243,8 +254,8 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 
 // A round that has ended has given its pieces' memory to the next.
 func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		p := draw(1, 'a')
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(1, 'a')
 		s.HandleForward(2, s.forward(p))
 		s.admit(p)
 		var lent counter
@@ -256,7 +267,8 @@ func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
 		synctest.Wait()
 		before := lent.Load()
 		s.Recheck()
-		if s.settle(); s.round.Alive.Err() == nil || lent.Load() > before {
+		s.quiesce()
+		if s.round.Alive.Err() == nil || lent.Load() > before {
 			s.T.Errorf("it lent %d more parts", lent.Load()-before)
 		}
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A Conn is what an upload needs of a connection. Its methods are called without the turn.
+// A Conn is what an upload needs of a connection. Its methods are called without the lock.
 type Conn interface {
 	wire.Sender
 	Receive(limit int) (wire.Message, error)
@@ -20,34 +20,34 @@ type Client struct {
 	Key  ed25519.PublicKey
 	Conn Conn
 
-	repeats submission.PacketCache
+	packetCache submission.PacketCache
 }
 
 // HandleOffer answers a client's header, and takes the rest if the round needs it. After an
 // error the connection must be closed.
-func (s *Manager) HandleOffer(c *Client, m *wire.Offer, stalled bool) error {
+func (mgr *Manager) HandleOffer(c *Client, m *wire.Offer, stalled bool) error {
 	header, err := submission.ParseHeader(m.Header)
 	if err != nil {
 		return err
 	}
 	reply, body := wire.Stalled, 0
 	if !stalled {
-		reply, body = s.CheckOffer(c.Key, header, m.Again)
+		reply, body = mgr.CheckOffer(c.Key, header, m.Again)
 	}
 	if err := c.Conn.Send(&wire.OfferReply{Round: header.Round, Reply: reply}); err != nil {
 		return err
 	}
 	if reply == wire.Send {
-		sub, err := c.readUpload(header, body, s.h.Now().Add(s.h.Federation.Period))
+		sub, err := c.readUpload(header, body, mgr.h.Now().Add(mgr.h.Federation.Period))
 		if err == nil {
-			err = s.Upload(sub)
+			err = mgr.Upload(sub)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	if reply == wire.Send || reply == wire.Admitted {
-		s.SendReceipt(header, c.Conn)
+		mgr.SendReceipt(header, c.Conn)
 	}
 	return nil
 }
@@ -73,7 +73,7 @@ func (c *Client) readUpload(header *submission.Header, size int, deadline time.T
 		return nil, errUnexpected
 	}
 	for i, sent := range packets.Sealed {
-		if sub.Packets[i] = c.repeats.Restore(i+1, sent); sub.Packets[i] == nil {
+		if sub.Packets[i] = c.packetCache.Restore(i+1, sent); sub.Packets[i] == nil {
 			return nil, errUnexpected
 		}
 	}

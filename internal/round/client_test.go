@@ -10,15 +10,15 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A script is a connection that says these things, and then hangs up.
-type script struct {
+// A scriptedConn is a connection that says these things, and then hangs up.
+type scriptedConn struct {
 	wire.Conn
 	says []wire.Message
 }
 
-func (c *script) SetReadDeadline(time.Time) error { return nil }
+func (c *scriptedConn) SetReadDeadline(time.Time) error { return nil }
 
-func (c *script) Receive(int) (m wire.Message, err error) {
+func (c *scriptedConn) Receive(int) (m wire.Message, err error) {
 	if len(c.says) == 0 {
 		return nil, io.EOF
 	}
@@ -37,7 +37,7 @@ func TestAnUploadIsABodyAndSevenPackets(t *testing.T) {
 	} {
 		upload := []wire.Message{&wire.Body{Bytes: []byte{1}}, &wire.Packets{Sealed: packets}}
 		change(upload)
-		c := &Client{Conn: &script{says: upload}}
+		c := &Client{Conn: &scriptedConn{says: upload}}
 		if _, err := c.readUpload(new(submission.Header), 1, time.Time{}); (err == nil) != (name == "") {
 			t.Errorf("%q: %v", name, err)
 		}

@@ -22,5 +22,5 @@
 // the round is in the state it needs, and then does its work. So starting afresh,
 // restarting, and jumping ahead to a snapshot are one case.
 //
-// The methods of Series take the turn (see package task). Everything else needs it.
+// The methods of Series take the lock (see package task). Everything else needs it.
 package round

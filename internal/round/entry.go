@@ -11,20 +11,20 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// consider decides what to say to an authentic header.
-func (r *Round) consider(header *submission.Header, hash [32]byte, standing federation.Standing, again bool) wire.Reply {
+// replyToOffer decides what to say to an authentic header.
+func (r *Round) replyToOffer(header *submission.Header, hash [32]byte, standing federation.Standing, again bool) wire.Reply {
 	p, admitted := r.admitted[header.Client]
-	switch welcome := r.table.AcceptUpload(again); {
-	case welcome == wire.Early:
-		return welcome
+	switch accept := r.table.AcceptUpload(again); {
+	case accept == wire.Early:
+		return accept
 	case admitted && p.member().Header == hash:
 		return wire.Admitted
 	case r.closed():
 		return wire.Closed
 	case admitted || standing != federation.Enrolled || r.uploads[header.Client] >= wire.MaxUploads || len(header.Claim) != r.layout.Claim:
 		return wire.Refused
-	case welcome != wire.Send:
-		return welcome
+	case accept != wire.Send:
+		return accept
 	}
 	r.uploads[header.Client]++
 	return wire.Send
@@ -32,12 +32,12 @@ func (r *Round) consider(header *submission.Header, hash [32]byte, standing fede
 
 // forward sends each peer its part of a submission, and holds this server's.
 func (r *Round) forward(sub *submission.Submission) error {
-	var cut func(server int) []byte
+	var attachmentFor func(server int) []byte
 	var header []byte
-	m, taken := receipt.Member{Client: sub.Header.Client}, r.Now()
-	if err := r.try(func() (err error) {
+	m, received := receipt.Member{Client: sub.Header.Client}, r.Now()
+	if err := r.tryUnlocked(func() (err error) {
 		header, m.Header = sub.Header.Bytes(), sub.Header.Hash()
-		cut, err = r.table.Split(sub.Body)
+		attachmentFor, err = r.table.Split(sub.Body)
 		return err
 	}); err != nil {
 		return err
@@ -45,13 +45,14 @@ func (r *Round) forward(sub *submission.Submission) error {
 	for _, to := range r.Others {
 		queued := r.Peers.Push(to, func(conn wire.Sender) error {
 			var send bool
-			if r.Locked(func() { r.table.WaitToForward(); send = r.stillNeeds(to, m) }); !send {
+			r.Locked(func() { r.table.WaitToForward(); send = r.peerNeeds(to, m) })
+			if !send {
 				return nil
 			}
-			part := &wire.Forward{Header: header, Packet: sub.Packets[to-1], Attachment: cut(to)}
+			part := &wire.Forward{Header: header, Packet: sub.Packets[to-1], Attachment: attachmentFor(to)}
 			defer wire.Recycle(part.Attachment)
 			r.Locked(func() {
-				part.Delay = uint32((r.Since(taken) + r.Peers.RoundTrip(to)).Milliseconds())
+				part.Delay = uint32((r.Since(received) + r.Peers.RoundTrip(to)).Milliseconds())
 				send = r.table.WaitToSend(to, part.Attachment)
 			})
 			if !send {
@@ -65,7 +66,7 @@ func (r *Round) forward(sub *submission.Submission) error {
 	}
 	if r.wants(m) {
 		var attachment []byte
-		r.Unlocked(func() { attachment = cut(r.Self) })
+		r.Unlocked(func() { attachment = attachmentFor(r.Self) })
 		if r.hold(sub.Header, m.Header, sub.Packets[r.Self-1], attachment) != nil {
 			r.Monitor.Count(Rejected)
 		}
@@ -73,22 +74,22 @@ func (r *Round) forward(sub *submission.Submission) error {
 	return nil
 }
 
-// stillNeeds reports whether a peer has a use for a submission: it is or can be in
+// peerNeeds reports whether a peer has a use for a submission: it is or can be in
 // the audit, and no other entry's copy has got there first.
-func (r *Round) stillNeeds(to int, m receipt.Member) bool {
-	if header, ok := r.heard[to-1].holds[m.Client]; ok && header == m.Header {
+func (r *Round) peerNeeds(to int, m receipt.Member) bool {
+	if header, ok := r.peerStates[to-1].holds[m.Client]; ok && header == m.Header {
 		return false
 	}
 	_, admitted := r.admitted[m.Client]
 	return r.Undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.Buckets))
 }
 
-// noteHoldings records what a peer has announced, so that it is not sent that again.
-func (r *Round) noteHoldings(from int, e ledger.Holdings) {
+// recordHoldings records what a peer has announced, so that it is not sent that again.
+func (r *Round) recordHoldings(from int, e ledger.Holdings) {
 	if from == r.Self {
 		return
 	}
-	h, enrolled := &r.heard[from-1], r.enrolled()
+	h, enrolled := &r.peerStates[from-1], r.enrolledClients()
 	if h.holds == nil {
 		h.holds = map[uint32][32]byte{}
 	}
@@ -109,8 +110,8 @@ func (r *Round) contribute() {
 	me := receipt.Contributor(r.Self)
 	sub := parseContribution(r.read(file))
 	if sub == nil {
-		sender := submission.Sender{Federation: r.id, Key: r.Key.Identity}
-		r.Unlocked(func() { sub, _ = sender.Build(r.Number, me, blank(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
+		sender := submission.Sender{Federation: r.federationID, Key: r.Key.Identity}
+		r.Unlocked(func() { sub, _ = sender.Build(r.Number, me, zeroClaim(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
 		sender.Dealer.Erase()
 		if r.write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
 			return
@@ -121,12 +122,12 @@ func (r *Round) contribute() {
 	}
 }
 
-// A blank is a form whose claim is so many zeros.
-type blank int
+// A zeroClaim is a form whose claim is so many zeros.
+type zeroClaim int
 
-func (b blank) Sizes() (claim, body int)                   { return int(b), 0 }
-func (b blank) MaxNonce() uint64                           { return 0 }
-func (b blank) Fill(d *submission.Draft, _ *record.Padded) { d.Header.Claim = make([]byte, b) }
+func (b zeroClaim) Sizes() (claim, body int)                   { return int(b), 0 }
+func (b zeroClaim) MaxNonce() uint64                           { return 0 }
+func (b zeroClaim) Fill(d *submission.Draft, _ *record.Padded) { d.Header.Claim = make([]byte, b) }
 
 func parseContribution(b []byte) *submission.Submission {
 	const packets = submission.Servers * submission.PacketSize

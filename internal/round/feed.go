@@ -15,39 +15,39 @@ import (
 // peer subscribes to it, and gets all of it again if either restarts. So there
 // is no retransmission to get wrong, and no request that could name a share.
 
-// heard is what one peer has said about a round, apart from its shares.
-type heard struct {
+// peerState is what one peer has said about a round, apart from its shares.
+type peerState struct {
 	cosignature []byte              // not yet checked
 	vote        *record.Verdict     // from the log
 	holds       map[uint32][32]byte // from the log: the header that it has announced for each client
 	unsubscribe context.CancelFunc
 
 	// What it has cost so far.
-	sent   int // messages of the feed that it has been sent at least once
-	feeds  int // times that it has begun to send its own
-	forged int // headers that it has forwarded with a false signature
-	lent   int // parts given to it for repair
+	feedSent      int // messages of the feed that it has been sent at least once
+	subscriptions int // times that it has begun to send its own
+	forged        int // headers that it has forwarded with a false signature
+	repairsServed int // parts given to it for repair
 }
 
-// freeFeeds is how often a server asks a peer for a round's feed without a pause.
+// subscriptionsBeforeBackoff is how often a server asks a peer for a round's feed without a pause.
 // An honest peer needs another only after a restart or a broken connection.
-const freeFeeds = 3
+const subscriptionsBeforeBackoff = 3
 
 // Shares has what each server gave in one step, or nil.
 type Shares [federation.Size][]byte
 
 // A ShareVerifier reports whether a share is the one that its server should have given.
-// It is called without the turn.
+// It is called without the lock.
 type ShareVerifier func(server int, share []byte) bool
 
 type step struct {
-	given  bool
-	shares Shares
-	judge  ShareVerifier // once the step is over
+	released bool
+	shares   Shares
+	verifier ShareVerifier // once the step is over
 }
 
-// say adds a message to the feed.
-func (r *Round) say(m wire.Message) {
+// appendToFeed adds a message to the feed.
+func (r *Round) appendToFeed(m wire.Message) {
 	r.feed = append(r.feed, m)
 	r.Changed.Broadcast()
 }
@@ -55,9 +55,9 @@ func (r *Round) say(m wire.Message) {
 // ReleaseShare gives the peers this server's share of a step, unless it has. It is the only
 // way that a share leaves the server.
 func (r *Round) ReleaseShare(step int, mine []byte) {
-	if s := &r.steps[step]; !s.given {
-		s.given, s.shares[r.Self-1] = true, mine
-		r.say(&wire.Share{Step: uint8(step), Bytes: mine})
+	if s := &r.steps[step]; !s.released {
+		s.released, s.shares[r.Self-1] = true, mine
+		r.appendToFeed(&wire.Share{Step: uint8(step), Bytes: mine})
 	}
 }
 
@@ -65,7 +65,7 @@ func (r *Round) ReleaseShare(step int, mine []byte) {
 // and may be replaced by another.
 func (r *Round) Shares(step int) Shares { return r.steps[step].shares }
 
-// OpenShares gives this server's share of a step, and calls open, without the turn, whenever
+// OpenShares gives this server's share of a step, and calls open, without the lock, whenever
 // more have come, until it returns a judge. That one then sees every share, late ones too.
 func (r *Round) OpenShares(ctx context.Context, step int, mine []byte, open func(Shares) ShareVerifier) error {
 	s := &r.steps[step]
@@ -81,18 +81,19 @@ func (r *Round) OpenShares(ctx context.Context, step int, mine []byte, open func
 		return err
 	}
 	shares := s.shares
-	s.judge, s.shares = judge, Shares{}
+	s.verifier, s.shares = judge, Shares{}
 	r.Go(func() {
 		for i, share := range shares {
-			r.judge(judge, i+1, share)
+			r.verifyShare(judge, i+1, share)
 		}
 	})
 	return nil
 }
 
-func (r *Round) judge(judge ShareVerifier, from int, share []byte) {
+func (r *Round) verifyShare(judge ShareVerifier, from int, share []byte) {
 	right := true
-	if r.Unlocked(func() { right = share == nil || judge(from, share) }); !right {
+	r.Unlocked(func() { right = share == nil || judge(from, share) })
+	if !right {
 		r.ReportLie(from, LieShare, r.Number)
 	}
 }
@@ -102,7 +103,7 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.Go(func() { r.Wait(r.Alive, ctx.Done(), task.Forever); cancel() })
-	peer := &r.heard[to-1]
+	peer := &r.peerStates[to-1]
 	if peer.unsubscribe != nil {
 		peer.unsubscribe()
 	}
@@ -113,10 +114,10 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 		if share, ok := r.feed[sent].(*wire.Share); ok {
 			size = len(share.Bytes)
 		}
-		if sent < peer.sent && !r.resend(ctx, to, size) {
+		if sent < peer.feedSent && !r.waitToResend(ctx, to, size) {
 			return nil
 		}
-		peer.sent = max(peer.sent, sent+1)
+		peer.feedSent = max(peer.feedSent, sent+1)
 		if err := r.Send(conn, r.feed[sent]); err != nil {
 			return err
 		}
@@ -124,8 +125,8 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 	return nil
 }
 
-// listen follows one peer's feed, until the round or the connection ends.
-func (r *Round) listen(from int) bool {
+// followFeed follows one peer's feed, until the round or the connection ends.
+func (r *Round) followFeed(from int) bool {
 	// The call outlives the round a little, so that it can end cleanly and leave
 	// its connection for the next.
 	ctx, cancel := context.WithCancel(context.Background())
@@ -136,24 +137,25 @@ func (r *Round) listen(from int) bool {
 		cancel()
 	})
 	// If more clients enrol and make a share too long, the next call allows for them.
-	enrolled := r.enrolled()
+	enrolled := r.enrolledClients()
 	limit := record.MaxSize(max(enrolled, len(r.admitted)))
 	for step := range r.steps {
 		limit = max(limit, r.layout.Share(step, enrolled))
 	}
-	said := map[topic]bool{}
+	seen := map[topic]bool{}
 	err := Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit+wire.Small, func(m wire.Message) error {
-		if said[topicOf(m)] {
+		if seen[topicOf(m)] {
 			return r.ReportLie(from, LieRequest, r.Number)
 		}
-		said[topicOf(m)] = true
-		return r.hear(from, m)
+		seen[topicOf(m)] = true
+		return r.handleFeedMessage(from, m)
 	})
 	// A liar can send megabytes, hang up, and be asked again. A peer that is down, or
 	// has nothing to say, costs nothing and must be heard as soon as it is back.
-	if peer := &r.heard[from-1]; len(said) > 0 || errors.Is(err, wire.ErrBadMessage) {
-		if peer.feeds++; peer.feeds >= freeFeeds {
-			r.Sleep(r.Alive, min(time.Duration(peer.feeds)*HedgeDelay, r.Federation.Period/4))
+	if peer := &r.peerStates[from-1]; len(seen) > 0 || errors.Is(err, wire.ErrBadMessage) {
+		peer.subscriptions++
+		if peer.subscriptions >= subscriptionsBeforeBackoff {
+			r.Sleep(r.Alive, min(time.Duration(peer.subscriptions)*HedgeDelay, r.Federation.Period/4))
 		}
 	}
 	return false
@@ -178,29 +180,29 @@ func topicOf(m wire.Message) topic {
 	return topic{kind: "round"}
 }
 
-// hear takes in one message of a peer's feed.
-func (r *Round) hear(from int, m wire.Message) error {
+// handleFeedMessage takes in one message of a peer's feed.
+func (r *Round) handleFeedMessage(from int, m wire.Message) error {
 	if r.Alive.Err() != nil {
 		return nil
 	}
 	switch m := m.(type) {
 	case *wire.BucketSignature:
-		r.hearEndorsement(from, m)
+		r.handleBucketSignature(from, m)
 	case *wire.Share:
-		if int(m.Step) >= len(r.steps) || len(m.Bytes) > r.layout.Share(int(m.Step), r.enrolled()) {
+		if int(m.Step) >= len(r.steps) || len(m.Bytes) > r.layout.Share(int(m.Step), r.enrolledClients()) {
 			return errUnexpected
 		}
-		if s := &r.steps[m.Step]; s.judge != nil {
-			r.judge(s.judge, from, m.Bytes)
+		if s := &r.steps[m.Step]; s.verifier != nil {
+			r.verifyShare(s.verifier, from, m.Bytes)
 		} else {
 			s.shares[from-1] = m.Bytes
 			r.Changed.Broadcast()
 		}
 	case *wire.Cosignature:
-		r.heard[from-1].cosignature = m.Lines
+		r.peerStates[from-1].cosignature = m.Lines
 		r.Changed.Broadcast()
 	case *wire.Round:
-		return r.adopt(r.Alive, from, m)
+		return r.publishFromPeer(r.Alive, from, m)
 	default:
 		return errUnexpected
 	}

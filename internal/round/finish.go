@@ -21,7 +21,7 @@ func (r *Round) finish() {
 	}
 	r.MarkStage("closed")
 	if !r.Agreed {
-		r.failed("audit", r.audit())
+		r.reportError("audit", r.audit())
 	}
 
 	// No share of a text leaves this server before the verdict is in the log.
@@ -32,15 +32,15 @@ func (r *Round) finish() {
 	r.MarkStage("verdict")
 	defer r.checkVotes()
 	result, err := r.finalRecord()
-	if r.failed("find the record", err) {
+	if r.reportError("find the record", err) {
 		return
 	}
 	r.MarkStage("confirm")
-	r.failed("co-sign", r.cosign(*result))
+	r.reportError("co-sign", r.cosign(*result))
 }
 
-// failed reports an error, unless it only says that the work is no longer needed.
-func (r *Round) failed(what string, err error) bool {
+// reportError reports an error, unless it only says that the work is no longer needed.
+func (r *Round) reportError(what string, err error) bool {
 	if err != nil && !errors.Is(err, context.Canceled) {
 		r.Monitor.Failed(r.Number, what, err)
 	}
@@ -52,7 +52,8 @@ func (r *Round) failed(what string, err error) bool {
 func (r *Round) audit() error {
 	done := r.Monitor.Auditing()
 	verdict, sum, err := r.table.Audit(r.Undecided)
-	if done(); err == nil && sum != nil {
+	done()
+	if err == nil && sum != nil {
 		r.sum, err = sum, r.write(sumFile, sum)
 	}
 	if err != nil {
@@ -63,9 +64,9 @@ func (r *Round) audit() error {
 	return nil
 }
 
-// findSum gives the table the sum that the verdict names: from the audit, from disk,
+// loadSum gives the table the sum that the verdict names: from the audit, from disk,
 // or from a peer.
-func (r *Round) findSum(ctx context.Context, v record.Verdict) error {
+func (r *Round) loadSum(ctx context.Context, v record.Verdict) error {
 	if r.sum != nil && r.table.Adopt(v, r.sum) {
 		return nil
 	}
@@ -88,12 +89,12 @@ func (r *Round) fetch(ctx context.Context, file string, request wire.Message, li
 		}
 		r.Monitor.Damaged(r.Number, "the saved "+file+" is not the one that the ledger names")
 	}
-	asking, stop := context.WithCancel(ctx)
+	requestCtx, stop := context.WithCancel(ctx)
 	defer stop()
-	var askers task.Group
+	var requests task.Group
 	var found []byte
-	r.retryEachPeer(asking, &askers, 2*Tick, func(from int) bool {
-		Call(asking, r.Host, from, request, wire.Small+limit, func(m *wire.Data) error {
+	r.retryEachPeer(requestCtx, &requests, 2*Tick, func(from int) bool {
+		Call(requestCtx, r.Host, from, request, wire.Small+limit, func(m *wire.Data) error {
 			if !check(m.Bytes) {
 				return r.ReportLie(from, lie, r.Number)
 			}
@@ -103,7 +104,7 @@ func (r *Round) fetch(ctx context.Context, file string, request wire.Message, li
 		})
 		return false
 	})
-	r.Join(&askers)
+	r.Join(&requests)
 	return found
 }
 
@@ -119,13 +120,13 @@ func (r *Round) serveSum(conn wire.Sender) error {
 // once five servers have. The log allows a round only one record, so even a server
 // with an old disk cannot sign two.
 func (r *Round) cosign(result record.Record) error {
-	if err := r.Until(r.Alive, &r.news, func() bool { return r.Archive.Next() >= r.Number }); err != nil {
+	if err := r.Until(r.Alive, &r.hostChanged, func() bool { return r.Archive.Next() >= r.Number }); err != nil {
 		return err
 	}
 	out := &record.Round{Record: result}
 	var body []byte
 	var lines [federation.Size][]byte
-	err := r.try(func() (err error) {
+	err := r.tryUnlocked(func() (err error) {
 		if body, out.Proof, err = r.Archive.Draft(&out.Record); err == nil {
 			lines[r.Self-1], err = record.Cosign(r.Federation, r.Key, body, r.Clock())
 		}
@@ -136,15 +137,16 @@ func (r *Round) cosign(result record.Record) error {
 	} else if err != nil {
 		return err
 	}
-	r.say(&wire.Cosignature{Lines: lines[r.Self-1]})
+	r.appendToFeed(&wire.Cosignature{Lines: lines[r.Self-1]})
 	signers := 1
 	if err := r.Await(r.Alive, func() bool {
 		for _, from := range r.Others {
-			offered := r.heard[from-1].cosignature
-			if r.heard[from-1].cosignature = nil; offered == nil || lines[from-1] != nil {
+			offered := r.peerStates[from-1].cosignature
+			r.peerStates[from-1].cosignature = nil
+			if offered == nil || lines[from-1] != nil {
 				continue
 			}
-			if r.try(func() error { return record.VerifyCosignature(r.Federation, from, body, offered) }) != nil {
+			if r.tryUnlocked(func() error { return record.VerifyCosignature(r.Federation, from, body, offered) }) != nil {
 				r.ReportLie(from, LieCosignature, r.Number)
 				continue
 			}

@@ -22,8 +22,8 @@ const heldFile = "held"
 type Holding struct {
 	submission.Held // without seeds while the server lacks the round's sealing key
 
-	hash  [32]byte
-	saved bool // it was read from disk
+	hash     [32]byte
+	fromDisk bool // it was read from disk
 }
 
 func (h *Holding) member() receipt.Member {
@@ -31,28 +31,28 @@ func (h *Holding) member() receipt.Member {
 }
 
 var (
-	errNotHeld  = errors.New("the submission fails a check")
-	errUnsigned = errors.New("the header is not signed by its client")
+	errInvalidPart = errors.New("the submission fails a check")
+	errUnsigned    = errors.New("the header is not signed by its client")
 )
 
 // After so many failures in a round, forwards are dropped unchecked. Each failure is
 // charged so that no hostile party can get an honest one's forwards dropped.
 const (
-	// maxSpoiled is for one entry's forwards for one client, with a true header. Either of the
+	// maxInvalid is for one entry's forwards for one client, with a true header. Either of the
 	// two may be at fault. The entry's other clients, and the client's other entries, lose nothing.
-	maxSpoiled = 2
+	maxInvalid = 2
 	// maxForged is for all of an entry's forwards with a false signature. An honest entry
 	// checks each signature, so no client can make it send one.
 	maxForged = 1000
 )
 
-// signed reports whether key signed the header, for this federation. It needs no turn.
-func (h *Host) signed(header *submission.Header, key ed25519.PublicKey) bool {
-	return header.Federation == h.id && header.Verify(key)
+// isSigned reports whether key signed the header, for this federation. It does not need the lock.
+func (h *Host) isSigned(header *submission.Header, key ed25519.PublicKey) bool {
+	return header.Federation == h.federationID && header.Verify(key)
 }
 
-// sender returns the key and standing of a client, or of a server as a contributor.
-func (r *Round) sender(number uint32) (client ledger.Client) {
+// lookupClient returns the key and standing of a client, or of a server as a contributor.
+func (r *Round) lookupClient(number uint32) (client ledger.Client) {
 	if server, ok := receipt.ContributorOf(number); ok && r.layout.Contributions {
 		return ledger.Client{Key: r.Federation.Server(server).Identity, Standing: federation.Enrolled}
 	}
@@ -60,16 +60,16 @@ func (r *Round) sender(number uint32) (client ledger.Client) {
 	return client
 }
 
-// forwarded names an entry and a client.
-type forwarded struct {
+// entryClient names an entry and a client.
+type entryClient struct {
 	entry  int
 	client uint32
 }
 
-// receive checks a part that an entry forwarded.
-func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *wire.Forward) error {
+// handleForward checks a part that an entry forwarded.
+func (r *Round) handleForward(from int, header *submission.Header, hash [32]byte, m *wire.Forward) error {
 	r.table.WaitToCheck(from, time.Duration(m.Delay)*time.Millisecond)
-	checking := &r.peers[from-1].checking
+	checking := &r.limits[from-1].checkSlots
 	if !r.Acquire(r.Alive, checking) {
 		return nil
 	}
@@ -77,41 +77,41 @@ func (r *Round) receive(from int, header *submission.Header, hash [32]byte, m *w
 	if !r.wants(receipt.Member{Client: header.Client, Header: hash}) {
 		return nil
 	}
-	client := r.sender(header.Client)
+	client := r.lookupClient(header.Client)
 	if client.Key == nil {
-		return errNotHeld
+		return errInvalidPart
 	}
 	// Holding for those whom the ledger will not admit would let a hostile entry spend
 	// this server's memory in the name of everyone who was ever excluded or suspended.
 	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != federation.Enrolled {
 		return nil
 	}
-	by, entry := forwarded{from, header.Client}, &r.heard[from-1]
-	if len(m.Attachment) != r.layout.Attachment || r.spoiled[by] >= maxSpoiled || entry.forged >= maxForged {
-		return errNotHeld
+	by, entry := entryClient{from, header.Client}, &r.peerStates[from-1]
+	if len(m.Attachment) != r.layout.Attachment || r.invalidForwards[by] >= maxInvalid || entry.forged >= maxForged {
+		return errInvalidPart
 	}
-	r.spoiled[by]++ // until it has passed, or several could be checked at once
+	r.invalidForwards[by]++ // until it has passed, or several could be checked at once
 	err := r.hold(header, hash, m.Packet, m.Attachment)
 	switch err {
 	case nil:
-		r.spoiled[by]--
+		r.invalidForwards[by]--
 	case errUnsigned:
-		r.spoiled[by]--
+		r.invalidForwards[by]--
 		entry.forged++
 	}
 	return err
 }
 
-// check judges a claim and a server's attachment. It needs no turn.
-func (r *Round) check(header *submission.Header, server int, attachment []byte) error {
+// checkPart judges a claim and a server's attachment. It does not need the lock.
+func (r *Round) checkPart(header *submission.Header, server int, attachment []byte) error {
 	if len(header.Claim) != r.layout.Claim || len(attachment) != r.layout.Attachment {
-		return errNotHeld
+		return errInvalidPart
 	}
 	return r.table.Check(header, server, attachment)
 }
 
-// soundClaim judges the claim of a header that comes without an attachment. It needs no turn.
-func (r *Round) soundClaim(header *submission.Header) bool {
+// isValidClaim judges the claim of a header that comes without an attachment. It does not need the lock.
+func (r *Round) isValidClaim(header *submission.Header) bool {
 	return len(header.Claim) == r.layout.Claim && r.table.Check(header, r.Self, nil) == nil
 }
 
@@ -119,15 +119,15 @@ func (r *Round) soundClaim(header *submission.Header) bool {
 // See "Holding" in docs/protocol.md.
 func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachment []byte) error {
 	h := &Holding{Held: submission.Held{Header: header}, hash: hash}
-	key := r.sender(header.Client).Key
-	if err := r.try(func() error {
+	key := r.lookupClient(header.Client).Key
+	if err := r.tryUnlocked(func() error {
 		// On a known chain the packet shows who sent it, at a tenth of a signature's cost.
 		secret := r.Secret(r.Terms.SealingKeys[r.Self-1])
 		known := secret != nil && secret.Knows(header, r.Self, packet)
-		if !known && !r.signed(header, key) {
+		if !known && !r.isSigned(header, key) {
 			return errUnsigned
 		}
-		err := r.check(header, r.Self, attachment)
+		err := r.checkPart(header, r.Self, attachment)
 		// A server that has lost its key can hold nothing. But it keeps the attachment,
 		// so that it has only the seeds to repair.
 		if err == nil && secret != nil {
@@ -143,13 +143,13 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachmen
 	if h.Seeds != nil {
 		r.unannounced = append(r.unannounced, h)
 	}
-	r.keep(*h)
+	r.storeHolding(*h)
 	r.table.KeepAttachment(h.member(), attachment)
 	return nil
 }
 
-// keep adds to what the server has of a submission, or replaces another of the same client.
-func (r *Round) keep(h Holding) {
+// storeHolding adds to what the server has of a submission, or replaces another of the same client.
+func (r *Round) storeHolding(h Holding) {
 	if old := r.held[h.Header.Client]; old != nil && old.hash == h.hash {
 		h.Seeds = cmp.Or(old.Seeds, h.Seeds)
 	}
@@ -195,7 +195,7 @@ func (r *Round) announce() {
 
 // saveHeld writes headers and seeds, one record each.
 func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
-	if batch = slices.DeleteFunc(slices.Clone(batch), func(h *Holding) bool { return h.saved }); len(batch) == 0 {
+	if batch = slices.DeleteFunc(slices.Clone(batch), func(h *Holding) bool { return h.fromDisk }); len(batch) == 0 {
 		return nil
 	}
 	var records [][]byte
@@ -214,9 +214,9 @@ func (r *Round) loadHeld() error {
 	var held []*Holding
 	r.Unlocked(func() {
 		for _, record := range records {
-			if header, err := submission.ParseHeader(record[submission.SeedsSize:]); err == nil && r.soundClaim(header) {
+			if header, err := submission.ParseHeader(record[submission.SeedsSize:]); err == nil && r.isValidClaim(header) {
 				seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record))
-				held = append(held, &Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: header.Hash(), saved: true})
+				held = append(held, &Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: header.Hash(), fromDisk: true})
 			}
 		}
 	})

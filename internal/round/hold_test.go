@@ -37,7 +37,7 @@ func TestKeepJoinsPartsOfOneSubmissionOnly(t *testing.T) {
 		"another header's are replaced": {part(1, new(submission.Seeds)), part(2, seeds), part(2, seeds)},
 	} {
 		r := &Round{held: map[uint32]*Holding{1: &test.old}}
-		r.keep(test.added)
+		r.storeHolding(test.added)
 		if got, want := r.held[1], test.want; got.hash != want.hash || got.Seeds != want.Seeds {
 			t.Errorf("%s: got %+v, want %+v", name, *got, want)
 		}
@@ -54,17 +54,18 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 		// Nobody is enrolled here, so 0 is the only number in range.
 		held, stranger := receipt.Member{Client: 0, Header: [32]byte{1}}, receipt.Member{Client: 1, Header: [32]byte{1}}
 		s.BlockApplied([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, stranger}}}})
-		if r.stillNeeds(1, held) {
+		if r.peerNeeds(1, held) {
 			t.Error("the peer is sent what it holds")
 		}
-		if !r.stillNeeds(2, held) || !r.stillNeeds(1, receipt.Member{Header: [32]byte{2}}) || !next.stillNeeds(1, held) {
+		if !r.peerNeeds(2, held) || !r.peerNeeds(1, receipt.Member{Header: [32]byte{2}}) || !next.peerNeeds(1, held) {
 			t.Error("its word counted for another peer, header or round")
 		}
-		if !r.stillNeeds(1, stranger) {
+		if !r.peerNeeds(1, stranger) {
 			t.Error("a client that does not exist was remembered")
 		}
 		r.Go(func() { r.serveFeed(context.Background(), 1, nil) })
-		if synctest.Wait(); !r.stillNeeds(1, held) {
+		synctest.Wait()
+		if !r.peerNeeds(1, held) {
 			t.Error("its word outlasted its restart")
 		}
 	})
@@ -72,7 +73,7 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 
 func TestWhileNoRoundRunsAnyForwardCountsAsOne(t *testing.T) {
 	s := &Manager{h: bareHost()}
-	if weight := s.ForwardCost(&wire.Forward{Attachment: make([]byte, 1<<20)}); weight != 1 {
-		t.Errorf("it counts as %d", weight)
+	if cost := s.ForwardCost(&wire.Forward{Attachment: make([]byte, 1<<20)}); cost != 1 {
+		t.Errorf("it counts as %d", cost)
 	}
 }

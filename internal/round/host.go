@@ -18,13 +18,13 @@ const (
 	// Tick is how often a server looks at what no bell announces, such as the
 	// clock. It is also how long holdings gather into a batch.
 	Tick = 100 * time.Millisecond
-	// stallAfter is the least silence of the log that counts as a stall. Two hostile
+	// minStall is the least silence of the log that counts as a stall. Two hostile
 	// proposers can make a shorter one.
-	stallAfter = 5 * time.Second
+	minStall = 5 * time.Second
 )
 
 // Config is the server that the rounds run in. Its methods that take a context may
-// block, and are called without the turn. The others must be quick.
+// block, and are called without the lock. The others must be quick.
 type Config struct {
 	Federation *federation.Federation
 	Key        *federation.ServerKey
@@ -47,7 +47,7 @@ type Log interface {
 	// View calls f with the ledger, which f must neither change nor keep.
 	View(f func(*ledger.Ledger))
 	// Submit repeats a signed statement until it is committed or has lost its point.
-	// It is called without the turn.
+	// It is called without the lock.
 	Submit(statement []byte)
 	// CaughtUp reports whether this server has caught up with its peers' logs.
 	CaughtUp() bool
@@ -60,7 +60,7 @@ type Peers interface {
 	// Call makes a request, and passes on each reply of at most limit bytes.
 	Call(ctx context.Context, to int, request wire.Message, limit int, reply func(wire.Message) error) error
 	// Push queues a function that sends something, without a promise, and reports
-	// whether there was room. The function is called without the turn.
+	// whether there was room. The function is called without the lock.
 	Push(to int, send func(wire.Sender) error) bool
 	// Backlog returns how long pushes are waiting for the slowest peer of a quorum.
 	Backlog() time.Duration
@@ -77,7 +77,7 @@ type Disk interface {
 	Append(ctx context.Context, round uint64, file string, records ...[]byte) error
 	// Write replaces a file, whole or not at all.
 	Write(ctx context.Context, round uint64, file string, data []byte) error
-	// Read returns what Write wrote, or nil. It is called without the turn.
+	// Read returns what Write wrote, or nil. It is called without the lock.
 	Read(round uint64, file string) []byte
 	// Failing reports whether writes are failing at present.
 	Failing() bool
@@ -85,7 +85,7 @@ type Disk interface {
 	Erase(ctx context.Context, floor uint64) error
 }
 
-// Archive holds the published rounds. Only Next is called with the turn.
+// Archive holds the published rounds. Only Next is called with the lock.
 type Archive interface {
 	Next() uint64
 	Bytes(n uint64) ([]byte, error)
@@ -143,35 +143,35 @@ type Host struct {
 	task.Tasks
 	Self   int
 	Others []int
-	// Repairs has a slot for each batch that may be under repair at once.
-	Repairs task.Semaphore
+	// RepairSlots has a slot for each batch that may be under repair at once.
+	RepairSlots task.Semaphore
 
-	id    [32]byte // the federation's
-	peers [federation.Size]peer
-	// news rings after each block, and when a round starts or is published.
-	news      task.Signal
-	lastBlock time.Time
+	federationID [32]byte // the federation's
+	limits       [federation.Size]peerLimits
+	// hostChanged rings after each block, and when a round starts or is published.
+	hostChanged task.Signal
+	lastBlock   time.Time
 	// From wellSince to wellUntil the server was able to take uploads, with no long break.
-	wellSince, wellUntil time.Time
-	appending            task.Semaphore
-	running              func(n uint64) *Round // or nil
+	healthySince, healthyUntil time.Time
+	archiveLock                task.Semaphore
+	runningRound               func(n uint64) *Round // or nil
 }
 
-// peer is what a server keeps about another, across rounds. The limits are far above
+// peerLimits is what a server keeps about another, across rounds. The limits are far above
 // what an honest peer needs, and far below what would do harm.
-type peer struct {
-	checking  task.Semaphore // for its forwards
-	sending   task.Semaphore // for the rounds that end its subscriptions, until it has read them
-	resending *rate.Limiter  // of what it has had before
-	failures  int            // repairs in a row that it did not help with
+type peerLimits struct {
+	checkSlots     task.Semaphore // for its forwards
+	sendSlots      task.Semaphore // for the rounds that end its subscriptions, until it has read them
+	resendLimiter  *rate.Limiter  // of what it has had before
+	repairFailures int            // repairs in a row that it did not help with
 }
 
 func newHost(config Config, self int) *Host {
-	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self, id: config.Federation.ID()}
-	h.Repairs.Free, h.appending.Free = 20, 1
-	for i := range h.peers {
-		h.peers[i] = peer{checking: task.Semaphore{Free: 4}, sending: task.Semaphore{Free: 4},
-			resending: rate.NewLimiter(resendRate, resendBurst)}
+	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self, federationID: config.Federation.ID()}
+	h.RepairSlots.Free, h.archiveLock.Free = 20, 1
+	for i := range h.limits {
+		h.limits[i] = peerLimits{checkSlots: task.Semaphore{Free: 4}, sendSlots: task.Semaphore{Free: 4},
+			resendLimiter: rate.NewLimiter(resendRate, resendBurst)}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
 		}
@@ -184,53 +184,53 @@ func (h *Host) Submit(statement ledger.Statement) {
 	h.Unlocked(func() { h.Log.Submit(ledger.Sign(h.Federation, h.Key, statement)) })
 }
 
-// views returns the rounds that the ledger has not dropped, oldest first.
-func (h *Host) views() (views []ledger.View) {
+// ledgerRounds returns the rounds that the ledger has not dropped, oldest first.
+func (h *Host) ledgerRounds() (views []ledger.View) {
 	h.Log.View(func(l *ledger.Ledger) { views = l.Rounds() })
 	return views
 }
 
-func (h *Host) enrolled() (clients int) {
+func (h *Host) enrolledClients() (clients int) {
 	h.Log.View(func(l *ledger.Ledger) { clients = l.Clients() })
 	return clients
 }
 
-// floor returns the first round not known to be published: by this server, or
+// firstUnpublished returns the first round not known to be published: by this server, or
 // by the five whose word made the ledger drop it.
-func (h *Host) floor() uint64 { return max(h.Archive.Next(), h.shared()) }
+func (h *Host) firstUnpublished() uint64 { return max(h.Archive.Next(), h.firstInLedger()) }
 
-// shared returns the first round that the ledger has not dropped.
-func (h *Host) shared() uint64 {
-	if views := h.views(); len(views) > 0 {
+// firstInLedger returns the first round that the ledger has not dropped.
+func (h *Host) firstInLedger() uint64 {
+	if views := h.ledgerRounds(); len(views) > 0 {
 		return views[0].Number
 	}
 	return 0
 }
 
-// behind reports whether the archive lacks rounds that clients need.
-func (h *Host) behind() bool { return h.Archive.Next()+1 < h.floor() }
+// archiveBehind reports whether the archive lacks rounds that clients need.
+func (h *Host) archiveBehind() bool { return h.Archive.Next()+1 < h.firstUnpublished() }
 
-// noteBlock counts the server as well up to the last block, if it is. Only a block shows
+// updateHealth counts the server as well up to the last block, if it is. Only a block shows
 // that: without one, uploads can be taken but not admitted.
-func (h *Host) noteBlock(level bool) {
-	if !level || h.behind() || h.Disk.Failing() {
+func (h *Host) updateHealth(caughtUp bool) {
+	if !caughtUp || h.archiveBehind() || h.Disk.Failing() {
 		return
 	}
-	if h.lastBlock.Sub(h.wellUntil) > max(stallAfter, h.Federation.Period/4) {
-		h.wellSince = h.lastBlock
+	if h.lastBlock.Sub(h.healthyUntil) > max(minStall, h.Federation.Period/4) {
+		h.healthySince = h.lastBlock
 	}
-	h.wellUntil = h.lastBlock
+	h.healthyUntil = h.lastBlock
 }
 
 // LogStalled reports whether the log has stalled. A lesser sign would not do: under
 // load, two absent proposers make gaps of some seconds.
 func (h *Host) LogStalled() bool {
-	return h.Since(h.lastBlock) > max(stallAfter, h.Federation.Period/6)
+	return h.Since(h.lastBlock) > max(minStall, h.Federation.Period/6)
 }
 
 // AwaitLog waits while the log is silent.
 func (h *Host) AwaitLog(ctx context.Context) {
-	h.Until(ctx, &h.news, func() bool { return !h.LogStalled() })
+	h.Until(ctx, &h.hostChanged, func() bool { return !h.LogStalled() })
 }
 
 // What a peer has had before is sent at resendRate messages a second. A long one counts
@@ -241,21 +241,21 @@ const (
 	resendUnit  = 16 << 10
 )
 
-// resend waits until a peer may be sent a message again, and reports whether ctx lasted
+// waitToResend waits until a peer may be sent a message again, and reports whether ctx lasted
 // that long. Each wait is a tick at least, since waking costs more than most messages.
-func (h *Host) resend(ctx context.Context, to, size int) bool {
+func (h *Host) waitToResend(ctx context.Context, to, size int) bool {
 	now := h.Now()
-	delay := h.peers[to-1].resending.ReserveN(now, min(1+size/resendUnit, resendBurst)).DelayFrom(now)
+	delay := h.limits[to-1].resendLimiter.ReserveN(now, min(1+size/resendUnit, resendBurst)).DelayFrom(now)
 	return delay == 0 || h.Sleep(ctx, max(delay, Tick))
 }
 
-// try runs something that may block, without the turn.
-func (h *Host) try(f func() error) (err error) {
+// tryUnlocked runs something that may block, without the lock.
+func (h *Host) tryUnlocked(f func() error) (err error) {
 	h.Unlocked(func() { err = f() })
 	return err
 }
 
-// Send sends a message, without the turn.
+// Send sends a message, without the lock.
 func (h *Host) Send(to wire.Sender, m wire.Message) error {
-	return h.try(func() error { return to.Send(m) })
+	return h.tryUnlocked(func() error { return to.Send(m) })
 }

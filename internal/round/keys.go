@@ -18,45 +18,46 @@ type Keyring interface {
 	Erase(ctx context.Context, newest uint64, named [][]byte) error
 }
 
-// keyTurn counts the turns to replace a key. They are the same for every server,
+// keyEpoch counts the turns to replace a key. They are the same for every server,
 // because any new key makes each client deal all its roots again.
-func keyTurn(round uint64) uint64 { return round / KeyRounds }
+func keyEpoch(round uint64) uint64 { return round / KeyRounds }
 
 // RotateKeys keeps a usable, young sealing key in the log, and erases each old one as soon
 // as no unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.
-func (s *Manager) RotateKeys(ctx context.Context, keys Keyring) {
-	s.h.Locked(func() { s.h.rotateKeys(ctx, keys) })
+func (mgr *Manager) RotateKeys(ctx context.Context, keys Keyring) {
+	mgr.h.Locked(func() { mgr.h.rotateKeys(ctx, keys) })
 }
 
 func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
 	// A key is posted at most once a round, which is when the ledger's quota renews.
 	type attempt struct{ serial, round uint64 }
-	var posted attempt
-	h.Until(ctx, &h.news, func() bool {
+	var submitted attempt
+	h.Until(ctx, &h.hostChanged, func() bool {
 		if !h.Log.CaughtUp() {
 			return false
 		}
 		k := h.ownKeys()
 		next := attempt{k.serial + 1, k.round}
-		if lost := h.Secret(k.newest) == nil; (k.old || lost) && posted != next {
+		if lost := h.Secret(k.newest) == nil; (k.expired || lost) && submitted != next {
 			var key []byte
-			if h.Unlocked(func() { key, _ = keys.Public(ctx, next.serial) }); key != nil {
+			h.Unlocked(func() { key, _ = keys.Public(ctx, next.serial) })
+			if key != nil {
 				h.Submit(ledger.SealingKey{Serial: next.serial, Key: key})
-				posted = next
+				submitted = next
 			}
 		}
-		h.Unlocked(func() { keys.Erase(ctx, k.serial, k.named) })
+		h.Unlocked(func() { keys.Erase(ctx, k.serial, k.inUse) })
 		return false
 	})
 }
 
 // ownKeys is what the ledger says of this server's sealing keys.
 type ownKeys struct {
-	newest []byte
-	serial uint64   // the newest's
-	old    bool     // its turn to be replaced has come
-	named  [][]byte // in the terms of rounds that are not yet published here
-	round  uint64   // the newest that has terms
+	newest  []byte
+	serial  uint64   // the newest's
+	expired bool     // its turn to be replaced has come
+	inUse   [][]byte // in the terms of rounds that are not yet published here
+	round   uint64   // the newest that has terms
 }
 
 func (h *Host) ownKeys() (k ownKeys) {
@@ -68,11 +69,11 @@ func (h *Host) ownKeys() (k ownKeys) {
 	})
 	for _, view := range views {
 		if view.Number >= h.Archive.Next() {
-			k.named = append(k.named, view.Terms.SealingKeys[h.Self-1])
+			k.inUse = append(k.inUse, view.Terms.SealingKeys[h.Self-1])
 		}
 		k.round = view.Number
 	}
 	// The round before the newest is the oldest without a verdict.
-	k.old = k.round > 0 && keyTurn(k.round-1) > keyTurn(since)
+	k.expired = k.round > 0 && keyEpoch(k.round-1) > keyEpoch(since)
 	return k
 }

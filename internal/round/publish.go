@@ -14,40 +14,40 @@ const (
 	// roundsPerCall bounds the reply to one WantRounds.
 	roundsPerCall = 64
 	callTimeout   = 20 * time.Second
-	// handicap is how long a copy with notices waits for a complete one to overtake it.
-	handicap = time.Second
-	// wasteRate is how many bytes a second are read from a peer whose rounds are of no use.
-	wasteRate = 2 << 20
+	// incompleteDelay is how long a copy with notices waits for a complete one to overtake it.
+	incompleteDelay = time.Second
+	// uselessReadRate is how many bytes a second are read from a peer whose rounds are of no use.
+	uselessReadRate = 2 << 20
 )
 
 var errNotNext = errors.New("not the round that the archive needs next")
 
 // publish appends a co-signed round to the archive, unless it is there already.
 func (h *Host) publish(ctx context.Context, round *record.Round) error {
-	if !h.Acquire(ctx, &h.appending) {
+	if !h.Acquire(ctx, &h.archiveLock) {
 		return ctx.Err()
 	}
-	defer h.appending.Release()
+	defer h.archiveLock.Release()
 	if round.Number != h.Archive.Next() {
 		return nil
 	}
-	r := h.running(round.Number) // first, because a block may end it as soon as it is out
-	if err := h.try(func() error { return h.Archive.Publish(ctx, round) }); err != nil {
+	r := h.runningRound(round.Number) // first, because a block may end it as soon as it is out
+	if err := h.tryUnlocked(func() error { return h.Archive.Publish(ctx, round) }); err != nil {
 		return err
 	}
 	if r != nil {
 		r.MarkStage("cosign")
 		h.Monitor.Finished(round, r.stages)
 	}
-	h.news.Broadcast()
+	h.hostChanged.Broadcast()
 	return nil
 }
 
-// adopt publishes a round that a peer sent.
-func (h *Host) adopt(ctx context.Context, from int, m *wire.Round) error {
+// publishFromPeer publishes a round that a peer sent.
+func (h *Host) publishFromPeer(ctx context.Context, from int, m *wire.Round) error {
 	next := h.Archive.Next()
 	var round *record.Round
-	if h.try(func() (err error) {
+	if h.tryUnlocked(func() (err error) {
 		if round, err = record.ParseRound(m.Bytes); err == nil && round.Number == next {
 			_, err = round.VerifyForLog(h.Federation) // all that the archive will check
 		}
@@ -61,10 +61,10 @@ func (h *Host) adopt(ctx context.Context, from int, m *wire.Round) error {
 	if !round.Complete() {
 		// Until five servers have the round, its texts may be nowhere but in this work, which
 		// publishing ends. Two liars who came first to everyone could destroy them for good.
-		if round.Number >= h.shared() {
+		if round.Number >= h.firstInLedger() {
 			return nil
 		}
-		h.Sleep(ctx, handicap)
+		h.Sleep(ctx, incompleteDelay)
 	}
 	return h.publish(ctx, round)
 }
@@ -73,7 +73,7 @@ func (h *Host) adopt(ctx context.Context, from int, m *wire.Round) error {
 // peer. All but the quickest peer soon find that they are sending what the archive
 // already has, and rest.
 func (h *Host) catchUp(ctx context.Context, from int) bool {
-	if h.Until(ctx, &h.news, func() bool { return h.Archive.Next() < h.floor() }) != nil {
+	if h.Until(ctx, &h.hostChanged, func() bool { return h.Archive.Next() < h.firstUnpublished() }) != nil {
 		return false
 	}
 	call, cancel := h.Timeout(ctx, callTimeout)
@@ -81,7 +81,7 @@ func (h *Host) catchUp(ctx context.Context, from int) bool {
 	next, wasted := h.Archive.Next(), 0
 	err := Call(call, h, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m *wire.Round) error {
 		wanted := h.Archive.Next()
-		err := h.adopt(call, from, m)
+		err := h.publishFromPeer(call, from, m)
 		if err == nil && h.Archive.Next() > wanted {
 			return nil
 		}
@@ -92,14 +92,14 @@ func (h *Host) catchUp(ctx context.Context, from int) bool {
 		wasted = record.MaxRound
 	}
 	if wasted > 0 {
-		h.Sleep(ctx, time.Duration(wasted)*time.Second/wasteRate)
+		h.Sleep(ctx, time.Duration(wasted)*time.Second/uselessReadRate)
 	}
 	return err == nil && h.Archive.Next() > next
 }
 
 // serveRounds sends up to count published rounds.
 func (h *Host) serveRounds(conn wire.Sender, from uint64, count int) error {
-	return h.try(func() error {
+	return h.tryUnlocked(func() error {
 		for n := from; n < h.Archive.Next() && n-from < uint64(count); n++ {
 			encoded, err := h.Archive.Bytes(n)
 			if err == nil {

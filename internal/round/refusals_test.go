@@ -20,7 +20,7 @@ import (
 // What these tests send is right in everything but one thing, so that only one
 // check stands in its way.
 
-func (s *stand) offer(p part) wire.Reply {
+func (s *testServer) offer(p testSubmission) wire.Reply {
 	reply, _ := s.CheckOffer(roundtest.ClientKey(1).Public().(ed25519.PublicKey), p.Header, false)
 	return reply
 }
@@ -28,27 +28,30 @@ func (s *stand) offer(p part) wire.Reply {
 func TestOffers(t *testing.T) {
 	for name, test := range map[string]struct {
 		want   wire.Reply
-		change func(*stand, *part)
+		change func(*testServer, *testSubmission)
 	}{
-		"sound":              {wire.Send, func(*stand, *part) {}},
-		"unsigned":           {wire.Refused, func(_ *stand, p *part) { p.Header.Signature[0] ^= 1 }},
-		"in another's name":  {wire.Refused, func(_ *stand, p *part) { *p = draw(2, 'a'); p.Header.Sign(roundtest.ClientKey(1)) }},
-		"another federation": {wire.Refused, func(_ *stand, p *part) { *p = drawFor([32]byte{}, number, 1, 'a') }},
-		"a long claim":       {wire.Refused, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number, 1, 'a', 'b') }},
-		"a past round":       {wire.Closed, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number-1, 1, 'a') }},
-		"a future round":     {wire.Early, func(_ *stand, p *part) { *p = drawFor(fed.ID(), number+2, 1, 'a') }},
-		"closed":             {wire.Closed, func(s *stand, _ *part) { s.close() }},
-		"suspended":          {wire.Refused, func(s *stand, _ *part) { s.suspendAll() }},
-		"admitted":           {wire.Admitted, func(s *stand, p *part) { s.admit(*p) }},
-		"a second header":    {wire.Refused, func(s *stand, _ *part) { s.admit(draw(1, 'b')) }},
-		"an upload too many": {wire.Refused, func(s *stand, p *part) {
+		"sound":    {wire.Send, func(*testServer, *testSubmission) {}},
+		"unsigned": {wire.Refused, func(_ *testServer, p *testSubmission) { p.Header.Signature[0] ^= 1 }},
+		"in another's name": {wire.Refused, func(_ *testServer, p *testSubmission) {
+			*p = newSubmission(2, 'a')
+			p.Header.Sign(roundtest.ClientKey(1))
+		}},
+		"another federation": {wire.Refused, func(_ *testServer, p *testSubmission) { *p = newSubmissionFor([32]byte{}, number, 1, 'a') }},
+		"a long claim":       {wire.Refused, func(_ *testServer, p *testSubmission) { *p = newSubmissionFor(fed.ID(), number, 1, 'a', 'b') }},
+		"a past round":       {wire.Closed, func(_ *testServer, p *testSubmission) { *p = newSubmissionFor(fed.ID(), number-1, 1, 'a') }},
+		"a future round":     {wire.Early, func(_ *testServer, p *testSubmission) { *p = newSubmissionFor(fed.ID(), number+2, 1, 'a') }},
+		"closed":             {wire.Closed, func(s *testServer, _ *testSubmission) { s.close() }},
+		"suspended":          {wire.Refused, func(s *testServer, _ *testSubmission) { s.suspendAll() }},
+		"admitted":           {wire.Admitted, func(s *testServer, p *testSubmission) { s.admit(*p) }},
+		"a second header":    {wire.Refused, func(s *testServer, _ *testSubmission) { s.admit(newSubmission(1, 'b')) }},
+		"an upload too many": {wire.Refused, func(s *testServer, p *testSubmission) {
 			for range wire.MaxUploads {
 				s.offer(*p)
 			}
 		}},
 	} {
-		onStand(t, name, func(s *stand) {
-			p := draw(1, 'a')
+		withServer(t, name, func(s *testServer) {
+			p := newSubmission(1, 'a')
 			test.change(s, &p)
 			if got := s.offer(p); got != test.want {
 				s.T.Errorf("the reply is %d, want %d", got, test.want)
@@ -57,16 +60,16 @@ func TestOffers(t *testing.T) {
 	}
 }
 
-// A quitter is a client that hangs up when it is asked for more.
-type quitter struct{ inbox }
+// A closingConn is a client that hangs up when it is asked for more.
+type closingConn struct{ inbox }
 
-func (*quitter) Receive(int) (wire.Message, error) { return nil, io.EOF }
-func (*quitter) SetReadDeadline(time.Time) error   { return nil }
+func (*closingConn) Receive(int) (wire.Message, error) { return nil, io.EOF }
+func (*closingConn) SetReadDeadline(time.Time) error   { return nil }
 
 func TestHalfAnOfferEndsTheConnection(t *testing.T) {
-	for name, header := range map[string][]byte{"no header": nil, "no upload": draw(1, 'a').Header.Bytes()} {
-		onStand(t, name, func(s *stand) {
-			c := &round.Client{Key: roundtest.ClientKey(1).Public().(ed25519.PublicKey), Conn: new(quitter)}
+	for name, header := range map[string][]byte{"no header": nil, "no upload": newSubmission(1, 'a').Header.Bytes()} {
+		withServer(t, name, func(s *testServer) {
+			c := &round.Client{Key: roundtest.ClientKey(1).Public().(ed25519.PublicKey), Conn: new(closingConn)}
 			if s.HandleOffer(c, &wire.Offer{Header: header}, false) == nil {
 				s.T.Error("it was taken")
 			}
@@ -76,36 +79,37 @@ func TestHalfAnOfferEndsTheConnection(t *testing.T) {
 
 // Without the first of these checks, one server could get any honest client excluded.
 func TestFalseForwardsAreRejected(t *testing.T) {
-	sound := func(s *stand) *wire.Forward { return s.forward(draw(1, 'a')) }
-	for name, forge := range map[string]func(*stand) *wire.Forward{
-		"signed by the entry": func(s *stand) *wire.Forward {
-			p := draw(1, 'a')
+	sound := func(s *testServer) *wire.Forward { return s.forward(newSubmission(1, 'a')) }
+	for name, forge := range map[string]func(*testServer) *wire.Forward{
+		"signed by the entry": func(s *testServer) *wire.Forward {
+			p := newSubmission(1, 'a')
 			p.Header.Sign(fed.Key(2).Identity)
 			return s.forward(p)
 		},
-		"a contribution that the table does not take": func(s *stand) *wire.Forward {
-			p := draw(receipt.Contributor(2), 'a')
+		"a contribution that the table does not take": func(s *testServer) *wire.Forward {
+			p := newSubmission(receipt.Contributor(2), 'a')
 			p.Header.Sign(fed.Key(2).Identity)
 			return s.forward(p)
 		},
-		"another federation": func(s *stand) *wire.Forward { return s.forward(drawFor([32]byte{}, number, 1, 'a')) },
-		"not enrolled":       func(s *stand) *wire.Forward { return s.forward(draw(3, 'a')) },
-		"a long claim":       func(s *stand) *wire.Forward { return s.forward(drawFor(fed.ID(), number, 1, 'a', 'b')) },
-		"no header":          func(s *stand) *wire.Forward { m := sound(s); m.Header = nil; return m },
-		"a long piece":       func(s *stand) *wire.Forward { m := sound(s); m.Attachment = append(m.Attachment, 0); return m },
-		"a wrong piece":      func(s *stand) *wire.Forward { m := sound(s); m.Attachment[0]++; return m },
-		"a wrong packet":     func(s *stand) *wire.Forward { m := sound(s); m.Packet[len(m.Packet)-1]++; return m },
-		"a wrong piece, with the sealing key lost": func(s *stand) *wire.Forward {
+		"another federation": func(s *testServer) *wire.Forward { return s.forward(newSubmissionFor([32]byte{}, number, 1, 'a')) },
+		"not enrolled":       func(s *testServer) *wire.Forward { return s.forward(newSubmission(3, 'a')) },
+		"a long claim":       func(s *testServer) *wire.Forward { return s.forward(newSubmissionFor(fed.ID(), number, 1, 'a', 'b')) },
+		"no header":          func(s *testServer) *wire.Forward { m := sound(s); m.Header = nil; return m },
+		"a long piece":       func(s *testServer) *wire.Forward { m := sound(s); m.Attachment = append(m.Attachment, 0); return m },
+		"a wrong piece":      func(s *testServer) *wire.Forward { m := sound(s); m.Attachment[0]++; return m },
+		"a wrong packet":     func(s *testServer) *wire.Forward { m := sound(s); m.Packet[len(m.Packet)-1]++; return m },
+		"a wrong piece, with the sealing key lost": func(s *testServer) *wire.Forward {
 			s.Do(func() { s.secret = nil })
 			m := sound(s)
 			m.Attachment[0]++
 			return m
 		},
 	} {
-		onStand(t, name, func(s *stand) {
+		withServer(t, name, func(s *testServer) {
 			s.HandleForward(2, forge(s))
-			p := draw(1, 'a') // and the client has not lost its one place
-			if s.HandleForward(2, s.forward(p)); s.Rejected != 1 || s.holding(p) == nil {
+			p := newSubmission(1, 'a') // and the client has not lost its one place
+			s.HandleForward(2, s.forward(p))
+			if s.Rejected != 1 || s.holding(p) == nil {
 				s.T.Errorf("%d parts were rejected, and it holds %+v", s.Rejected, s.holding(p))
 			}
 		})
@@ -115,39 +119,44 @@ func TestFalseForwardsAreRejected(t *testing.T) {
 func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 	for name, test := range map[string]struct {
 		held   bool
-		before func(*stand, part)
+		before func(*testServer, testSubmission)
 	}{
-		"sound":                    {true, func(*stand, part) {}},
-		"suspended":                {false, func(s *stand, _ part) { s.suspendAll() }},
-		"admitted, then suspended": {true, func(s *stand, p part) { s.admit(p); s.suspendAll() }},
-		"a second header":          {false, func(s *stand, _ part) { s.HandleForward(2, s.forward(draw(1, 'b'))) }},
-		"another is admitted":      {false, func(s *stand, _ part) { s.admit(draw(1, 'b')) }},
-		"admitted over another":    {true, func(s *stand, p part) { s.HandleForward(2, s.forward(draw(1, 'b'))); s.admit(p) }},
-		"after the verdict":        {false, func(s *stand, _ part) { s.decide(toPublish) }},
+		"sound":                    {true, func(*testServer, testSubmission) {}},
+		"suspended":                {false, func(s *testServer, _ testSubmission) { s.suspendAll() }},
+		"admitted, then suspended": {true, func(s *testServer, p testSubmission) { s.admit(p); s.suspendAll() }},
+		"a second header":          {false, func(s *testServer, _ testSubmission) { s.HandleForward(2, s.forward(newSubmission(1, 'b'))) }},
+		"another is admitted":      {false, func(s *testServer, _ testSubmission) { s.admit(newSubmission(1, 'b')) }},
+		"admitted over another": {true, func(s *testServer, p testSubmission) {
+			s.HandleForward(2, s.forward(newSubmission(1, 'b')))
+			s.admit(p)
+		}},
+		"after the verdict": {false, func(s *testServer, _ testSubmission) { s.decide(toPublish) }},
 	} {
-		onStand(t, name, func(s *stand) {
-			p := draw(1, 'a')
+		withServer(t, name, func(s *testServer) {
+			p := newSubmission(1, 'a')
 			test.before(s, p)
 			s.HandleForward(2, s.forward(p))
 			h := s.holding(p)
-			if (h != nil) != test.held || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.piece(1))) {
+			if (h != nil) != test.held || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.attachment(1))) {
 				s.T.Errorf("it holds %+v", h)
 			}
 		})
 	}
-	onStand(t, "a repeat is not even checked", func(s *stand) {
-		p := draw(1, 'a')
+	withServer(t, "a repeat is not even checked", func(s *testServer) {
+		p := newSubmission(1, 'a')
 		s.HandleForward(2, s.forward(p))
 		repeat := s.forward(p)
 		repeat.Attachment[0]++
-		if s.HandleForward(2, repeat); s.Rejected > 0 {
+		s.HandleForward(2, repeat)
+		if s.Rejected > 0 {
 			s.T.Error("it was checked")
 		}
 	})
-	onStand(t, "two headers at once", func(s *stand) {
-		first, second := draw(1, 'a'), draw(1, 'b')
+	withServer(t, "two headers at once", func(s *testServer) {
+		first, second := newSubmission(1, 'a'), newSubmission(1, 'b')
 		s.unsealing = func() { s.unsealing = nil; s.HandleForward(3, s.forward(first)) }
-		if s.HandleForward(2, s.forward(second)); s.holding(first) == nil {
+		s.HandleForward(2, s.forward(second))
+		if s.holding(first) == nil {
 			s.T.Error("the one that was checked last replaced the other")
 		}
 	})
@@ -155,8 +164,8 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 
 // A liar's word counts only about itself, and only for clients that exist.
 func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		p := draw(3, 'a')
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(3, 'a')
 		holds := ledger.Holdings{Round: number, Members: []receipt.Member{p.member()}}
 		s.log(holds, 2)
 		s.enrol(3)
@@ -166,38 +175,42 @@ func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
 		}
 		p.Body = p.Header.Claim
 		s.Upload(p.Seal(s.round.Terms.SealingKeys))
-		s.settle()
-		if slices.Sort(s.PushedTo); !slices.Equal(s.PushedTo, []int{2, 4, 5, 6, 7}) {
+		s.quiesce()
+		slices.Sort(s.PushedTo)
+		if !slices.Equal(s.PushedTo, []int{2, 4, 5, 6, 7}) {
 			s.T.Errorf("it forwarded to %v", s.PushedTo)
 		}
 		s.close()
 		s.PushedTo = nil
 		s.Upload(p.Seal(s.round.Terms.SealingKeys))
-		if s.settle(); len(s.PushedTo) > 0 {
+		s.quiesce()
+		if len(s.PushedTo) > 0 {
 			s.T.Errorf("after the close it forwarded to %v", s.PushedTo)
 		}
 	})
 }
 
 func TestAReceiptNeedsFiveServersTrueSignatures(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		p := draw(1, 'a')
+	withServer(t, "", func(s *testServer) {
+		p := newSubmission(1, 'a')
 		var early, late inbox
 		s.SendReceipt(p.Header, &early)
-		s.admit(p, draw(2, 'a'))
+		s.admit(p, newSubmission(2, 'a'))
 		tree := receipt.NewTree(fed.Federation, number, 0, s.Ledger.Rounds()[number].Buckets[0])
 		signed := func(by int) wire.Message { return &wire.BucketSignature{Signature: tree.Sign(fed.Key(by))} }
-		s.hear(2, signed(2), nil, signed(2))
-		s.hear(3, signed(3))
-		s.hear(4, signed(4))
-		s.hear(5, signed(6))
-		s.hear(7, &wire.BucketSignature{Bucket: 1})
+		s.feed(2, signed(2), nil, signed(2))
+		s.feed(3, signed(3))
+		s.feed(4, signed(4))
+		s.feed(5, signed(6))
+		s.feed(7, &wire.BucketSignature{Bucket: 1})
 		s.WantLies("5 receipt")
 		s.SendReceipt(p.Header, &late)
-		if s.settle(); len(early.messages)+len(late.messages) > 0 {
+		s.quiesce()
+		if len(early.messages)+len(late.messages) > 0 {
 			s.T.Fatal("a receipt was sent with four signatures")
 		}
-		if s.hear(6, signed(6)); len(late.messages) != 1 {
+		s.feed(6, signed(6))
+		if len(late.messages) != 1 {
 			s.T.Fatalf("%d receipts were sent", len(late.messages))
 		}
 		must.Get(must.Get(receipt.Parse(late.messages[0].(*wire.Receipt).Bytes)).Verify(fed.Federation, number, p.member()))
@@ -212,8 +225,9 @@ func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 		"too long a share": {&wire.Share{Bytes: []byte("longer")}},
 		"a request":        {&wire.WantSum{}},
 	} {
-		onStand(t, name, func(s *stand) {
-			if s.hear(2, messages...); (len(s.HungUp) > 0) != (name != "") {
+		withServer(t, name, func(s *testServer) {
+			s.feed(2, messages...)
+			if (len(s.HungUp) > 0) != (name != "") {
 				s.T.Errorf("it hung up on %v", s.HungUp)
 			}
 		})
@@ -221,12 +235,13 @@ func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 }
 
 func TestASubscriberIsSentOnlyWhatHasBeenSaid(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		s.admit(draw(1, 'a'))
+	withServer(t, "", func(s *testServer) {
+		s.admit(newSubmission(1, 'a'))
 		ctx, cancel := context.WithTimeout(s.T.Context(), time.Second)
 		defer cancel()
 		var feed inbox
-		if s.HandleRequest(ctx, 2, &wire.Subscribe{Round: number}, &feed); len(feed.messages) != 1 {
+		s.HandleRequest(ctx, 2, &wire.Subscribe{Round: number}, &feed)
+		if len(feed.messages) != 1 {
 			s.T.Errorf("it sent %v", feed.messages)
 		}
 	})
@@ -234,29 +249,29 @@ func TestASubscriberIsSentOnlyWhatHasBeenSaid(t *testing.T) {
 
 // An old round is read afresh for each request, and only WantRounds is limited to a few at once.
 func TestASubscriberIsNotSentARoundThatTheLedgerHasDropped(t *testing.T) {
-	onStand(t, "", func(s *stand) {
-		if replies := s.ask(&wire.Subscribe{Round: 1}); len(replies) != 1 {
+	withServer(t, "", func(s *testServer) {
+		if replies := s.request(&wire.Subscribe{Round: 1}); len(replies) != 1 {
 			s.T.Errorf("%d replies about a round that not all have", len(replies))
 		}
 		s.log(ledger.Published{Round: 1}, five...)
-		if replies := s.ask(&wire.Subscribe{Round: 1}); len(replies) != 0 {
+		if replies := s.request(&wire.Subscribe{Round: 1}); len(replies) != 0 {
 			s.T.Errorf("%d replies about a round that is dropped", len(replies))
 		}
 	})
 }
 
 func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		right, wrong := &wire.Share{Bytes: []byte("right")}, &wire.Share{Bytes: []byte("wrong")}
-		s.hear(2, wrong)
-		s.hear(3, right)
+		s.feed(2, wrong)
+		s.feed(3, right)
 		s.round.Locked(func() {
 			s.round.OpenShares(s.T.Context(), 0, right.Bytes, func(round.Shares) round.ShareVerifier {
 				return func(_ int, share []byte) bool { return string(share) == "right" }
 			})
 		})
-		s.hear(4, wrong)
-		s.hear(5, right)
+		s.feed(4, wrong)
+		s.feed(5, right)
 		s.WantLies("2 share", "4 share")
 	})
 }
@@ -265,27 +280,30 @@ func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
 func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 	for name, test := range map[string]struct {
 		lent   int
-		before func(*stand, part, *wire.WantHeld)
+		before func(*testServer, testSubmission, *wire.WantHeld)
 	}{
-		"admitted":            {1, func(s *stand, p part, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)); s.admit(p) }},
-		"not admitted":        {0, func(s *stand, p part, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)) }},
-		"not held":            {0, func(s *stand, p part, _ *wire.WantHeld) { s.admit(p) }},
-		"another is admitted": {0, func(s *stand, p part, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)); s.admit(draw(1, 'b')) }},
-		"held without seeds": {0, func(s *stand, p part, _ *wire.WantHeld) {
+		"admitted":     {1, func(s *testServer, p testSubmission, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)); s.admit(p) }},
+		"not admitted": {0, func(s *testServer, p testSubmission, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)) }},
+		"not held":     {0, func(s *testServer, p testSubmission, _ *wire.WantHeld) { s.admit(p) }},
+		"another is admitted": {0, func(s *testServer, p testSubmission, _ *wire.WantHeld) {
+			s.HandleForward(2, s.forward(p))
+			s.admit(newSubmission(1, 'b'))
+		}},
+		"held without seeds": {0, func(s *testServer, p testSubmission, _ *wire.WantHeld) {
 			s.Do(func() { s.secret = nil })
 			s.HandleForward(2, s.forward(p))
 			s.admit(p)
 		}},
-		"too many at once": {0, func(s *stand, p part, m *wire.WantHeld) {
+		"too many at once": {0, func(s *testServer, p testSubmission, m *wire.WantHeld) {
 			s.HandleForward(2, s.forward(p))
 			s.admit(p)
 			m.Clients = slices.Repeat(m.Clients, 33)
 		}},
 	} {
-		onStand(t, name, func(s *stand) {
+		withServer(t, name, func(s *testServer) {
 			request := &wire.WantHeld{Round: number, Attachments: true, Clients: []uint32{1}}
-			test.before(s, draw(1, 'a'), request)
-			if replies := s.ask(request); len(replies) != test.lent {
+			test.before(s, newSubmission(1, 'a'), request)
+			if replies := s.request(request); len(replies) != test.lent {
 				s.T.Errorf("it lent %d parts", len(replies))
 			}
 		})
@@ -293,9 +311,9 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 }
 
 func TestRequestsAboutNoRoundGetNothing(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		for _, request := range []wire.Message{&wire.WantHeld{Round: 9, Clients: []uint32{1}}, &wire.WantSum{Round: 9}, &wire.WantBucket{Round: 9}, &wire.Subscribe{Round: 9}, &wire.Follow{}} {
-			if replies := s.ask(request); len(replies) > 0 {
+			if replies := s.request(request); len(replies) > 0 {
 				s.T.Errorf("%T got %v", request, replies)
 			}
 		}
@@ -308,10 +326,12 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		lie    bool
 		change func(m *wire.Held, from int) []wire.Message
 	}{
-		"no header":      {true, func(m *wire.Held, _ int) []wire.Message { m.Header = nil; return []wire.Message{m} }},
-		"another header": {true, func(_ *wire.Held, from int) []wire.Message { return []wire.Message{draw(1, 'b').lent(from)} }},
-		"a wrong seed":   {true, func(m *wire.Held, _ int) []wire.Message { m.Seeds[0]++; return []wire.Message{m} }},
-		"a wrong piece":  {true, func(m *wire.Held, _ int) []wire.Message { m.Attachment[0] += 3; return []wire.Message{m} }},
+		"no header": {true, func(m *wire.Held, _ int) []wire.Message { m.Header = nil; return []wire.Message{m} }},
+		"another header": {true, func(_ *wire.Held, from int) []wire.Message {
+			return []wire.Message{newSubmission(1, 'b').repairReply(from)}
+		}},
+		"a wrong seed":  {true, func(m *wire.Held, _ int) []wire.Message { m.Seeds[0]++; return []wire.Message{m} }},
+		"a wrong piece": {true, func(m *wire.Held, _ int) []wire.Message { m.Attachment[0] += 3; return []wire.Message{m} }},
 		"a long piece": {true, func(m *wire.Held, _ int) []wire.Message {
 			m.Attachment = append(m.Attachment, 0)
 			return []wire.Message{m}
@@ -319,22 +339,22 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		"no piece": {false, func(m *wire.Held, _ int) []wire.Message { m.Attachment = nil; return []wire.Message{m} }},
 	} {
 		for _, honest := range []int{2, 3} {
-			onStand(t, name, func(s *stand) {
-				p := draw(1, 'a')
+			withServer(t, name, func(s *testServer) {
+				p := newSubmission(1, 'a')
 				s.admit(p)
 				s.Do(func() {
-					s.answer = func(from int, _ wire.Message) []wire.Message {
+					s.replies = func(from int, _ wire.Message) []wire.Message {
 						if from == 7 {
-							return test.change(p.lent(from), from)
+							return test.change(p.repairReply(from), from)
 						} else if from <= 1+honest {
-							return []wire.Message{p.lent(from)}
+							return []wire.Message{p.repairReply(from)}
 						}
 						return nil
 					}
 				})
 				s.repair(s.table.attachmentsGoal(), p)
 				h := s.holding(p)
-				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.piece(1))) {
+				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.attachment(1))) {
 					s.T.Errorf("with %d honest lenders it holds %+v", honest, h)
 				}
 				if honest == 2 && test.lie {
@@ -346,12 +366,12 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		}
 	}
 	for _, claim := range [][]byte{{0}, {'a', 'b'}} {
-		onStand(t, "an unsound claim", func(s *stand) {
-			p := drawFor(fed.ID(), number, 1, claim...)
+		withServer(t, "an unsound claim", func(s *testServer) {
+			p := newSubmissionFor(fed.ID(), number, 1, claim...)
 			s.admit(p)
 			s.Do(func() {
-				s.answer = func(from int, _ wire.Message) []wire.Message {
-					m := p.lent(from)
+				s.replies = func(from int, _ wire.Message) []wire.Message {
+					m := p.repairReply(from)
 					m.Attachment = nil
 					return []wire.Message{m}
 				}
@@ -362,29 +382,30 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 			}
 		})
 	}
-	onStand(t, "a fourth lender", func(s *stand) {
-		p, lost := draw(1, 'a'), draw(2, 'a')
+	withServer(t, "a fourth lender", func(s *testServer) {
+		p, lost := newSubmission(1, 'a'), newSubmission(2, 'a')
 		s.admit(p, lost)
 		s.latency = time.Second
 		s.Do(func() {
-			s.answer = func(from int, m wire.Message) []wire.Message {
+			s.replies = func(from int, m wire.Message) []wire.Message {
 				if m.(*wire.WantHeld).Clients[0] != 1 {
 					return nil
 				}
-				return []wire.Message{p.lent(from)}
+				return []wire.Message{p.repairReply(from)}
 			}
 		})
 		s.repair(s.table.attachmentsGoal(), p, lost)
-		if s.WantLies(); s.Repaired != 1 {
+		s.WantLies()
+		if s.Repaired != 1 {
 			s.T.Errorf("%d were repaired", s.Repaired)
 		}
 	})
-	onStand(t, "seeds from two", func(s *stand) {
-		p := draw(1, 'a')
+	withServer(t, "seeds from two", func(s *testServer) {
+		p := newSubmission(1, 'a')
 		s.admit(p)
 		s.Do(func() {
-			s.answer = func(from int, _ wire.Message) []wire.Message {
-				return []wire.Message{p.lent(from)}[:max(0, min(1, 4-from))]
+			s.replies = func(from int, _ wire.Message) []wire.Message {
+				return []wire.Message{p.repairReply(from)}[:max(0, min(1, 4-from))]
 			}
 		})
 		s.repair(s.round.SeedsGoal(), p)
@@ -396,14 +417,14 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 
 // Four peers get all the time that they need. The last two may be liars.
 func TestTwoPeersCannotDrawOutACanvass(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		const honest = 4 * round.ProgressTimeout
 		began, looks := time.Now(), 0
 		s.round.Locked(func() {
 			s.round.Hedge(s.T.Context(), round.HedgedRequest{
-				Peers: s.round.Others, First: 6, Linger: round.ProgressTimeout,
+				Peers: s.round.Others, Initial: 6, Grace: round.ProgressTimeout,
 				Done: func() bool { looks++; return looks > 10_000 },
-				Ask: func(ctx context.Context, from int, progress func()) bool {
+				Request: func(ctx context.Context, from int, progress func()) bool {
 					for from > 2 && (from > 5 || time.Since(began) < honest) && s.round.Sleep(ctx, time.Second) {
 						progress()
 					}
@@ -429,14 +450,15 @@ func TestTheSumIsServedOnlyAfterAVerdictToPublish(t *testing.T) {
 		"to abort":    {true, record.Verdict{Outcome: record.TooFew}, 0},
 		"not audited": {false, toPublish, 0},
 	} {
-		onStand(t, name, func(s *stand) {
+		withServer(t, name, func(s *testServer) {
 			if test.audited {
 				s.audit <- toPublish
 			}
-			if s.close(); test.verdict.Outcome != 0 {
+			s.close()
+			if test.verdict.Outcome != 0 {
 				s.decide(test.verdict)
 			}
-			if replies := s.ask(&wire.WantSum{Round: number}); len(replies) != test.served {
+			if replies := s.request(&wire.WantSum{Round: number}); len(replies) != test.served {
 				s.T.Errorf("it sent %v", replies)
 			}
 			if s.texts != (test.served == 1) {
@@ -447,17 +469,18 @@ func TestTheSumIsServedOnlyAfterAVerdictToPublish(t *testing.T) {
 }
 
 func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
-	onStand(t, "from the audit", func(s *stand) {
+	withServer(t, "from the audit", func(s *testServer) {
 		s.audit <- toPublish
-		if s.decide(record.Verdict{Outcome: record.Published}); s.texts {
+		s.decide(record.Verdict{Outcome: record.Published})
+		if s.texts {
 			s.T.Error("the texts were opened")
 		}
 	})
-	onStand(t, "from the disk or a peer", func(s *stand) {
+	withServer(t, "from the disk or a peer", func(s *testServer) {
 		offered := []byte("another sum")
 		s.Do(func() {
 			s.Files["sum"] = offered
-			s.answer = func(from int, _ wire.Message) []wire.Message {
+			s.replies = func(from int, _ wire.Message) []wire.Message {
 				if from != 3 {
 					return nil
 				}
@@ -465,37 +488,41 @@ func TestOnlyTheVerdictsSumIsOpened(t *testing.T) {
 			}
 		})
 		s.decide(toPublish)
-		if s.WantLies("3 sum"); s.texts || !s.SawCorruption {
+		s.WantLies("3 sum")
+		if s.texts || !s.SawCorruption {
 			s.T.Fatalf("the texts were opened: %v; damage was reported: %v", s.texts, s.SawCorruption)
 		}
 		s.Do(func() { offered = trueSum })
-		if s.settle(); !s.texts {
+		s.quiesce()
+		if !s.texts {
 			s.T.Error("the true sum was not opened")
 		}
 	})
 }
 
 // aborted decides the round, and returns its record, which is all that is left to sign.
-func (s *stand) aborted() record.Record {
+func (s *testServer) aborted() record.Record {
 	s.decide(record.Verdict{Outcome: record.TooFew})
 	return s.Ledger.Rounds()[number].Record()
 }
 
 func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		s.log(ledger.VerdictVote{Round: number, Verdict: toPublish}, 7)
 		result := s.aborted()
 		body, _, _ := s.archive.Draft(&result)
 		signed := func(by int) wire.Message {
 			return &wire.Cosignature{Lines: must.Get(record.Cosign(fed.Federation, fed.Key(by), body, time.Now()))}
 		}
-		s.hear(2, signed(2), nil, signed(2))
-		s.hear(3, signed(3))
-		s.hear(4, signed(4))
-		if s.hear(5, signed(6)); s.archive.Next() != number {
+		s.feed(2, signed(2), nil, signed(2))
+		s.feed(3, signed(3))
+		s.feed(4, signed(4))
+		s.feed(5, signed(6))
+		if s.archive.Next() != number {
 			s.T.Fatal("it was published with four signatures")
 		}
-		if s.hear(6, signed(6)); s.archive.Next() != number+1 {
+		s.feed(6, signed(6))
+		if s.archive.Next() != number+1 {
 			s.T.Error("it was not published with five")
 		}
 		s.WantLies("5 cosignature", "7 verdict")
@@ -503,15 +530,17 @@ func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {
 }
 
 func TestOnlyTheNextRoundIsAdoptedAndOnlyIfCosigned(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		result := s.aborted()
-		s.hear(2, &wire.Round{Bytes: []byte("junk")})
-		s.hear(3, &wire.Round{Bytes: s.bulletin.Sign(result, 1, 2, 3, 4).Bytes()})
-		s.hear(4, &wire.Round{Bytes: s.bulletin.Sign(s.bulletin.Rounds[0].Record, 1).Bytes()}) // not worth checking
-		if s.WantLies("2 round", "3 round"); !slices.Equal(s.HungUp, []int{2, 3, 4}) || s.archive.Next() != number {
+		s.feed(2, &wire.Round{Bytes: []byte("junk")})
+		s.feed(3, &wire.Round{Bytes: s.bulletin.Sign(result, 1, 2, 3, 4).Bytes()})
+		s.feed(4, &wire.Round{Bytes: s.bulletin.Sign(s.bulletin.Rounds[0].Record, 1).Bytes()}) // not worth checking
+		s.WantLies("2 round", "3 round")
+		if !slices.Equal(s.HungUp, []int{2, 3, 4}) || s.archive.Next() != number {
 			s.T.Fatalf("it hung up on %v, and the next round is %d", s.HungUp, s.archive.Next())
 		}
-		if s.hear(5, &wire.Round{Bytes: s.bulletin.Sign(result).Bytes()}); s.archive.Next() != number+1 {
+		s.feed(5, &wire.Round{Bytes: s.bulletin.Sign(result).Bytes()})
+		if s.archive.Next() != number+1 {
 			s.T.Error("the true round was not adopted")
 		}
 	})
@@ -519,7 +548,7 @@ func TestOnlyTheNextRoundIsAdoptedAndOnlyIfCosigned(t *testing.T) {
 
 // Clients learn a round's terms from the record of two rounds before.
 func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		s.aborted() // and never published
 		for range 5 * fed.Period / time.Second {
 			time.Sleep(time.Second)
@@ -541,16 +570,18 @@ func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
 
 // A server cannot know that clients could get in until it has seen a block since.
 func TestNoVoteToCloseWhileTheLogIsSilent(t *testing.T) {
-	onStand(t, "", func(s *stand) {
+	withServer(t, "", func(s *testServer) {
 		time.Sleep(3 * fed.Period)
-		if s.settle(); slices.ContainsFunc(s.Submitted, func(e ledger.Statement) bool {
+		s.quiesce()
+		if slices.ContainsFunc(s.Submitted, func(e ledger.Statement) bool {
 			return e == ledger.Close{Round: number} || e == ledger.Stall{Round: number}
 		}) {
 			s.T.Errorf("it has posted %+v", s.Submitted)
 		}
 		ctx, cancel := context.WithTimeout(s.T.Context(), time.Second)
 		defer cancel()
-		if s.round.Locked(func() { s.round.AwaitLog(ctx) }); ctx.Err() == nil {
+		s.round.Locked(func() { s.round.AwaitLog(ctx) })
+		if ctx.Err() == nil {
 			s.T.Error("it did not wait for the log")
 		}
 	})

@@ -83,9 +83,9 @@ func (r *Round) RepairAll(ctx context.Context, members []receipt.Member, goal Re
 func (r *Round) Repair(ctx context.Context, missing []receipt.Member, goal RepairGoal, worthwhile func() bool) {
 	var batches task.Group
 	for batch := range slices.Chunk(missing, repairBatch(goal.wantsAttachments())) {
-		if r.Acquire(ctx, &r.Repairs) {
+		if r.Acquire(ctx, &r.RepairSlots) {
 			r.Start(&batches, func() {
-				defer r.Repairs.Release()
+				defer r.RepairSlots.Release()
 				if worthwhile() {
 					r.repair(ctx, batch, goal)
 				}
@@ -95,8 +95,8 @@ func (r *Round) Repair(ctx context.Context, missing []receipt.Member, goal Repai
 	r.Join(&batches)
 }
 
-// A wreck is the checked parts of one submission so far.
-type wreck struct {
+// A partialRepair is the checked parts of one submission so far.
+type partialRepair struct {
 	hash    [32]byte
 	seeds   submission.SeedCollector
 	collect Collector // nil if only the seeds are wanted
@@ -104,66 +104,68 @@ type wreck struct {
 
 func (r *Round) repair(ctx context.Context, batch []receipt.Member, goal RepairGoal) {
 	batch = goal.Missing(batch)
-	wrecks := map[uint32]*wreck{} // by client; removed when complete
+	pending := map[uint32]*partialRepair{} // by client; removed when complete
 	for _, m := range batch {
-		wrecks[m.Client] = &wreck{hash: m.Header}
+		pending[m.Client] = &partialRepair{hash: m.Header}
 		if goal.wantsAttachments() {
-			wrecks[m.Client].collect = goal.NewCollector(m)
+			pending[m.Client].collect = goal.NewCollector(m)
 		}
 	}
-	if len(wrecks) == 0 {
+	if len(pending) == 0 {
 		return
 	}
 	r.Hedge(ctx, HedgedRequest{
-		Peers: r.helpfulFirst(), First: honestHolders, Linger: ProgressTimeout,
-		Done: func() bool { return len(wrecks) == 0 },
-		Ask: func(ctx context.Context, from int, progress func()) bool {
-			gave, err := r.borrow(ctx, from, wrecks, goal.wantsAttachments(), progress)
-			if r.peers[from-1].failures++; err == nil && gave > 0 { // a trickle is no help
-				r.peers[from-1].failures = 0
+		Peers: r.peersToAsk(), Initial: honestHolders, Grace: ProgressTimeout,
+		Done: func() bool { return len(pending) == 0 },
+		Request: func(ctx context.Context, from int, progress func()) bool {
+			helped, err := r.fetchForRepair(ctx, from, pending, goal.wantsAttachments(), progress)
+			r.limits[from-1].repairFailures++
+			if err == nil && helped > 0 { // a trickle is no help
+				r.limits[from-1].repairFailures = 0
 			}
-			return gave == len(batch)
+			return helped == len(batch)
 		},
 	})
 	// These seeds are on other honest disks, so one try at saving them is enough.
 	held, _ := r.Lookup(batch)
 	held = slices.DeleteFunc(held, func(h *Holding) bool { return !goal.Reached(h.member()) })
-	once, cancel := context.WithCancel(ctx)
+	oneAttempt, cancel := context.WithCancel(ctx)
 	cancel()
-	r.saveHeld(once, held)
+	r.saveHeld(oneAttempt, held)
 }
 
-// helpfulFirst returns the peers in an order that differs from one call to the next,
+// peersToAsk returns the peers in an order that differs from one call to the next,
 // those that have lately failed to help with a repair last.
-func (r *Round) helpfulFirst() []int {
+func (r *Round) peersToAsk() []int {
 	peers := slices.Clone(r.Others)
-	dice := rand.New(rand.NewPCG(uint64(r.Now().UnixNano()), uint64(r.Self)))
-	dice.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(r.peers[a-1].failures, r.peers[b-1].failures) })
+	random := rand.New(rand.NewPCG(uint64(r.Now().UnixNano()), uint64(r.Self)))
+	random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(r.limits[a-1].repairFailures, r.limits[b-1].repairFailures) })
 	return peers
 }
 
-// borrow fetches from one peer its parts of what is not yet whole, and returns how
+// fetchForRepair fetches from one peer its parts of what is not yet whole, and returns how
 // many submissions it helped with.
-func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, attachments bool, progress func()) (gave int, err error) {
+func (r *Round) fetchForRepair(ctx context.Context, from int, pending map[uint32]*partialRepair, attachments bool, progress func()) (helped int, err error) {
 	// In order, so that the parts of one submission come together.
-	request := &wire.WantHeld{Round: r.Number, Attachments: attachments, Clients: slices.Sorted(maps.Keys(wrecks))}
+	request := &wire.WantHeld{Round: r.Number, Attachments: attachments, Clients: slices.Sorted(maps.Keys(pending))}
 	asked := map[[32]byte]bool{}
 	for _, client := range request.Clients {
-		asked[wrecks[client].hash] = true
+		asked[pending[client].hash] = true
 	}
 	if len(asked) == 0 {
 		return 0, nil
 	}
 	err = Call(ctx, r.Host, from, request, wire.Small+r.layout.Claim+r.layout.Attachment, func(m *wire.Held) error {
 		var header *submission.Header
-		if r.Unlocked(func() { header = r.checkLent(from, m, asked) }); header == nil {
+		r.Unlocked(func() { header = r.checkRepairReply(from, m, asked) })
+		if header == nil {
 			return r.ReportLie(from, LieRepair, r.Number)
 		}
 		if len(m.Attachment) > 0 || !attachments {
-			gave++
+			helped++
 		}
-		w := wrecks[header.Client]
+		w := pending[header.Client]
 		if w == nil {
 			return nil
 		}
@@ -175,26 +177,26 @@ func (r *Round) borrow(ctx context.Context, from int, wrecks map[uint32]*wreck, 
 		if seeds == nil {
 			return nil
 		}
-		if wrecks[header.Client] != nil { // another reply may have completed it while the lock was released
-			r.keep(Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: w.hash})
+		if pending[header.Client] != nil { // another reply may have completed it while the lock was released
+			r.storeHolding(Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: w.hash})
 			r.Monitor.Count(Repaired)
-			delete(wrecks, header.Client)
+			delete(pending, header.Client)
 			progress()
 		}
 		return nil
 	})
-	return gave, err
+	return helped, err
 }
 
-// checkLent returns the header of a part that was asked for and is right, or nil. An
-// honest server's always is. It needs no turn.
-func (r *Round) checkLent(from int, m *wire.Held, asked map[[32]byte]bool) *submission.Header {
+// checkRepairReply returns the header of a part that was asked for and is right, or nil. An
+// honest server's always is. It does not need the lock.
+func (r *Round) checkRepairReply(from int, m *wire.Held, asked map[[32]byte]bool) *submission.Header {
 	header, err := submission.ParseHeader(m.Header)
 	if err != nil {
 		return nil
 	}
 	hash := header.Hash()
-	if !asked[hash] || !r.soundClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) || len(m.Attachment) > 0 && r.check(header, from, m.Attachment) != nil {
+	if !asked[hash] || !r.isValidClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) || len(m.Attachment) > 0 && r.checkPart(header, from, m.Attachment) != nil {
 		return nil
 	}
 	delete(asked, hash)
@@ -210,8 +212,9 @@ func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 			continue
 		}
 		// An honest peer needs each submission's seeds once, and its attachment once.
-		peer := &r.heard[to-1]
-		if peer.lent++; peer.lent > 2*len(r.admitted) && !r.resend(r.Alive, to, len(r.table.Attachment(h.member()))) {
+		peer := &r.peerStates[to-1]
+		peer.repairsServed++
+		if peer.repairsServed > 2*len(r.admitted) && !r.waitToResend(r.Alive, to, len(r.table.Attachment(h.member()))) {
 			return nil
 		}
 		reply, attachment := new(wire.Held), noAttachment

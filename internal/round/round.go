@@ -17,7 +17,7 @@ type Round struct {
 	*Host
 	Number      uint64
 	Terms       record.Terms
-	ledger.View // the log's newest word on it; unlike the two above, it needs the turn
+	ledger.View // the log's newest word on it; unlike the two above, it needs the lock
 
 	Alive     context.Context // ends when the round is published, or the server stops
 	Undecided context.Context // ends at the verdict too
@@ -26,47 +26,47 @@ type Round struct {
 	// SawClose is when this server saw that the round had closed, or zero.
 	SawClose time.Time
 
-	table              Table
-	layout             Layout
-	before             *Round
-	unvoided           context.Context // ends with Alive, or when five operators void the round
-	stop, decide, void context.CancelFunc
-	tasks              task.Group
-	loaded             bool // its files have been read
+	table                                         Table
+	layout                                        Layout
+	previous                                      *Round
+	notVoided                                     context.Context // ends with Alive, or when five operators void the round
+	cancelAlive, cancelUndecided, cancelNotVoided context.CancelFunc
+	tasks                                         task.Group
+	loaded                                        bool // its files have been read
 
 	// How far the round had come when this server began work on it.
 	bucketsAtStart int
 	closedAtStart  bool
 
-	held        map[uint32]*Holding // by client
-	unannounced []*Holding
-	buckets     []*Bucket
-	admitted    map[uint32]place       // by client
-	uploads     map[uint32]int         // by client
-	spoiled     map[forwarded]int      // how many of their forwards have failed a check
-	waiting     map[uint32]wire.Sender // by client: where to send its receipt
+	held            map[uint32]*Holding // by client
+	unannounced     []*Holding
+	buckets         []*Bucket
+	admitted        map[uint32]bucketPosition // by client
+	uploads         map[uint32]int            // by client
+	invalidForwards map[entryClient]int       // how many of their forwards have failed a check
+	receiptConns    map[uint32]wire.Sender    // by client: where to send its receipt
 
-	feed  []wire.Message // all that this server has said about the round
-	heard [federation.Size]heard
-	steps []step
-	sum   []byte // see [Table.Audit]
+	feed       []wire.Message // all that this server has said about the round
+	peerStates [federation.Size]peerState
+	steps      []step
+	sum        []byte // see [Table.Audit]
 
 	record     []byte // with the posts, once they are opened or fetched
 	recordHash [32]byte
 
-	marked time.Time
-	stages []Stage
+	lastStageAt time.Time
+	stages      []Stage
 }
 
 func newRound(ctx context.Context, h *Host, view ledger.View, before *Round) *Round {
 	r := &Round{
-		Host: h, Number: view.Number, Terms: view.Terms, View: view, before: before,
-		held: map[uint32]*Holding{}, admitted: map[uint32]place{}, uploads: map[uint32]int{}, waiting: map[uint32]wire.Sender{},
-		spoiled: map[forwarded]int{},
+		Host: h, Number: view.Number, Terms: view.Terms, View: view, previous: before,
+		held: map[uint32]*Holding{}, admitted: map[uint32]bucketPosition{}, uploads: map[uint32]int{}, receiptConns: map[uint32]wire.Sender{},
+		invalidForwards: map[entryClient]int{},
 	}
-	r.Alive, r.stop = context.WithCancel(ctx)
-	r.Undecided, r.decide = context.WithCancel(r.Alive)
-	r.unvoided, r.void = context.WithCancel(r.Alive)
+	r.Alive, r.cancelAlive = context.WithCancel(ctx)
+	r.Undecided, r.cancelUndecided = context.WithCancel(r.Alive)
+	r.notVoided, r.cancelNotVoided = context.WithCancel(r.Alive)
 	r.bucketsAtStart, r.closedAtStart = len(view.Buckets), r.closed()
 	r.table = h.Kind.NewTable(r)
 	r.layout = r.table.Layout()
@@ -81,16 +81,16 @@ func (r *Round) run() {
 	}
 	r.loaded = true
 	r.Changed.Broadcast()
-	for _, f := range []func(){r.announce, r.admit, r.contribute, r.voteToClose, r.voteToGiveUp, r.finish} {
+	for _, f := range []func(){r.announce, r.watchBuckets, r.contribute, r.voteToClose, r.voteToGiveUp, r.finish} {
 		r.Spawn(f)
 	}
 	// These write none of the round's files, so erasing them need not wait.
-	r.retryEachPeer(r.Alive, new(task.Group), 2*Tick, r.listen)
+	r.retryEachPeer(r.Alive, new(task.Group), 2*Tick, r.followFeed)
 }
 
 // end stops the round's tasks, and then lets go of what it holds.
 func (r *Round) end() {
-	r.stop()
+	r.cancelAlive()
 	r.Join(&r.tasks)
 	r.table.ReleaseAttachments()
 	clear(r.held)
@@ -98,14 +98,15 @@ func (r *Round) end() {
 
 // update takes in the ledger's newest view of the round.
 func (r *Round) update(view ledger.View) {
-	if r.View = view; r.closed() && r.SawClose.IsZero() {
+	r.View = view
+	if r.closed() && r.SawClose.IsZero() {
 		r.SawClose = r.Now()
 	}
 	if view.Verdict != nil {
-		r.decide()
+		r.cancelUndecided()
 	}
 	if view.Voided() {
-		r.void()
+		r.cancelNotVoided()
 	}
 	r.Changed.Broadcast()
 }
@@ -126,10 +127,10 @@ func (r *Round) Await(ctx context.Context, done func() bool) error {
 
 // PreviousTable returns the table of the round before, or nil if that one is over.
 func (r *Round) PreviousTable() Table {
-	if r.before == nil || r.before.Alive.Err() != nil {
+	if r.previous == nil || r.previous.Alive.Err() != nil {
 		return nil
 	}
-	return r.before.table
+	return r.previous.table
 }
 
 // Load returns the records of one of the round's files, each of size bytes.
@@ -140,7 +141,7 @@ func (r *Round) Load(file string, size int) (records [][]byte, err error) {
 
 // Save adds records to a file that has been loaded. It tries again until ctx ends.
 func (r *Round) Save(ctx context.Context, file string, records ...[]byte) error {
-	return r.try(func() error { return r.Disk.Append(ctx, r.Number, file, records...) })
+	return r.tryUnlocked(func() error { return r.Disk.Append(ctx, r.Number, file, records...) })
 }
 
 func (r *Round) read(file string) (data []byte) {
@@ -149,13 +150,13 @@ func (r *Round) read(file string) (data []byte) {
 }
 
 func (r *Round) write(file string, data []byte) error {
-	return r.try(func() error { return r.Disk.Write(r.Alive, r.Number, file, data) })
+	return r.tryUnlocked(func() error { return r.Disk.Write(r.Alive, r.Number, file, data) })
 }
 
 // MarkStage notes that the round has reached a stage, for its one line in the operator's log.
 func (r *Round) MarkStage(stage string) {
-	if !r.marked.IsZero() {
-		r.stages = append(r.stages, Stage{stage, r.Since(r.marked)})
+	if !r.lastStageAt.IsZero() {
+		r.stages = append(r.stages, Stage{stage, r.Since(r.lastStageAt)})
 	}
-	r.marked = r.Now()
+	r.lastStageAt = r.Now()
 }

@@ -17,7 +17,7 @@ const recordFile = "record"
 // finalRecord returns the one record that the ledger allows a decided round to have.
 func (r *Round) finalRecord() (*record.Record, error) {
 	if !r.Aborted() {
-		r.Spawn(func() { r.failed("open the texts", r.openTexts(r.unvoided)) })
+		r.Spawn(func() { r.reportError("open the texts", r.openTexts(r.notVoided)) })
 	}
 	if err := r.Await(r.Alive, func() bool { return r.Aborted() || r.Confirmed() }); err != nil {
 		return nil, err
@@ -25,15 +25,15 @@ func (r *Round) finalRecord() (*record.Record, error) {
 	if r.Aborted() {
 		return new(r.Record()), nil
 	}
-	fetching, stop := context.WithCancel(r.Alive)
+	fetchCtx, stop := context.WithCancel(r.Alive)
 	defer stop()
-	r.Spawn(func() { r.fetchRecord(fetching) })
+	r.Spawn(func() { r.fetchRecord(fetchCtx) })
 	if err := r.Await(r.Alive, r.hasConfirmedRecord); err != nil {
 		return nil, err
 	}
 	var result *record.Record
 	encoded := r.record
-	err := r.try(func() (err error) { result, err = record.ParseRecord(encoded); return err })
+	err := r.tryUnlocked(func() (err error) { result, err = record.ParseRecord(encoded); return err })
 	return result, err
 }
 
@@ -41,7 +41,7 @@ func (r *Round) finalRecord() (*record.Record, error) {
 // record is on three honest disks, and a server that cannot open the texts can fetch it.
 func (r *Round) openTexts(ctx context.Context) error {
 	result := r.Record()
-	if err := r.findSum(ctx, result.Verdict); err != nil {
+	if err := r.loadSum(ctx, result.Verdict); err != nil {
 		return err
 	}
 	if err := r.table.Texts(ctx, &result); err != nil {

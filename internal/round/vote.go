@@ -15,18 +15,18 @@ func (r *Round) voteToClose() {
 	period := r.Federation.Period
 	// Clients learn a round's terms from the record of two rounds before. Waiting
 	// for it also keeps the ledger from running ahead of the bulletin.
-	if r.Until(r.Undecided, &r.news, func() bool { return r.Archive.Next()+1 >= r.Number }) != nil {
+	if r.Until(r.Undecided, &r.hostChanged, func() bool { return r.Archive.Next()+1 >= r.Number }) != nil {
 		return
 	}
 	termsInTime := r.timeLeft() >= period/2
 	// Clients send in the middle half of the round's time.
 	r.sleepUntilLeft(period / 4)
 	now := r.Now()
-	if r.Until(r.Undecided, &r.news, func() bool { return !r.wellUntil.Before(now) }) != nil {
+	if r.Until(r.Undecided, &r.hostChanged, func() bool { return !r.healthyUntil.Before(now) }) != nil {
 		return
 	}
 	var vote ledger.Statement = ledger.Close{Round: r.Number}
-	if termsInTime && r.timeLeft()+r.Since(r.wellSince) >= period*3/4 {
+	if termsInTime && r.timeLeft()+r.Since(r.healthySince) >= period*3/4 {
 		// What came in time and is still on its way gets a little longer.
 		r.sleepUntilLeft(0)
 		for start := r.Now(); r.table.UploadsInFlight() && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick); {
@@ -53,12 +53,14 @@ func (r *Round) sleepUntilLeft(d time.Duration) {
 // running, in which a verdict could have been decided. It counts only the time
 // up to the last block, so that a stalled log does not collect such votes.
 func (r *Round) voteToGiveUp() {
-	if r.Until(r.Undecided, &r.news, r.nextToDecide) != nil {
+	if r.Until(r.Undecided, &r.hostChanged, r.nextToDecide) != nil {
 		return
 	}
 	since, period := r.Now(), r.Federation.Period
-	overdue := func() bool { return r.wellUntil.Sub(since) >= period && r.wellUntil.Sub(r.wellSince) >= period }
-	if r.Until(r.Undecided, &r.news, overdue) != nil {
+	overdue := func() bool {
+		return r.healthyUntil.Sub(since) >= period && r.healthyUntil.Sub(r.healthySince) >= period
+	}
+	if r.Until(r.Undecided, &r.hostChanged, overdue) != nil {
 		return
 	}
 	r.Monitor.GivingUp(r.Number)
@@ -67,7 +69,7 @@ func (r *Round) voteToGiveUp() {
 
 // nextToDecide reports whether the round is closed, and the oldest without a verdict.
 func (r *Round) nextToDecide() bool {
-	for _, view := range r.views() {
+	for _, view := range r.ledgerRounds() {
 		if view.Verdict == nil {
 			return view.Number == r.Number && !view.Closed.IsZero()
 		}
@@ -78,7 +80,7 @@ func (r *Round) nextToDecide() bool {
 // checkVotes names the servers that voted for another verdict than the one that
 // five agreed on. Honest servers all reach the same.
 func (r *Round) checkVotes() {
-	for i, h := range r.heard {
+	for i, h := range r.peerStates {
 		if h.vote != nil && r.Verdict.Outcome != record.GaveUp && !sameVerdict(*h.vote, *r.Verdict) {
 			r.ReportLie(i+1, LieVerdict, r.Number)
 		}

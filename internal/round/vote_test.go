@@ -9,10 +9,11 @@ import (
 
 // vote runs the log, but for the times at which it is silent, and returns the server's
 // vote to close and how long after the deadline that came.
-func (s *stand) vote(silent func(left time.Duration) bool) (vote ledger.Statement, late time.Duration) {
+func (s *testServer) vote(silent func(left time.Duration) bool) (vote ledger.Statement, late time.Duration) {
 	deadline := s.round.Terms.Deadline
 	for vote == nil && time.Since(deadline) < fed.Period {
-		if s.settle(); !silent(time.Until(deadline)) {
+		s.quiesce()
+		if !silent(time.Until(deadline)) {
 			s.log(nil)
 		}
 		s.Do(func() {
@@ -43,7 +44,7 @@ func TestAServerVouchesOnlyIfTheLogRanWhileClientsSent(t *testing.T) {
 		"while they send":          {7 * tenth, 4 * tenth, ledger.Stall{Round: number}},
 		"past the deadline":        {4 * tenth, -tenth, ledger.Stall{Round: number}},
 	} {
-		onStand(t, name, func(s *stand) {
+		withServer(t, name, func(s *testServer) {
 			if got, _ := s.vote(silence(c.from, c.to)); got != c.want {
 				s.T.Errorf("it voted %#v", got)
 			}
@@ -57,7 +58,7 @@ func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
 		fed.Period * 6 / 10: ledger.Close{Round: number},
 		fed.Period * 4 / 10: ledger.Stall{Round: number},
 	} {
-		onStandAfter(t, left.String(), func(*stand) {}, func(s *stand) {
+		withServerAfter(t, left.String(), func(*testServer) {}, func(s *testServer) {
 			for time.Until(s.round.Terms.Deadline) > left {
 				s.log(nil)
 			}
@@ -73,11 +74,11 @@ func TestAServerVouchesOnlyIfTheTermsWereOutInTime(t *testing.T) {
 // that has merely restarted must come well after those that wait for a backlog.
 func TestTrapAStallComesAfterEveryClose(t *testing.T) {
 	var closed, stalled time.Duration
-	onStand(t, "backlog", func(s *stand) {
+	withServer(t, "backlog", func(s *testServer) {
 		s.Do(func() { s.backlog = true })
 		_, closed = s.vote(silence(0, 0))
 	})
-	onStand(t, "break", func(s *stand) { _, stalled = s.vote(silence(fed.Period, fed.Period/2)) })
+	withServer(t, "break", func(s *testServer) { _, stalled = s.vote(silence(fed.Period, fed.Period/2)) })
 	if liarsTurns := 4 * time.Second; closed < fed.Period/6 || stalled < closed+liarsTurns {
 		t.Errorf("Close came %v after the deadline, and Stall %v", closed, stalled)
 	}

@@ -13,18 +13,19 @@ import (
 // Two liars have the co-signatures first, and so can offer everyone the round less a post.
 func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 	for name, honest := range map[string]bool{"a peer has the text": true, "no peer has": false} {
-		onStand(t, name, func(s *stand) {
+		withServer(t, name, func(s *testServer) {
 			whole := s.bulletin.Publish("the text")
 			less := s.bulletin.Without(whole, "a lie", 1)
 			s.decide(toPublish)
-			s.hear(2, &wire.Round{Bytes: less.Bytes()})
-			if time.Sleep(time.Minute); s.archive.Next() != number {
+			s.feed(2, &wire.Round{Bytes: less.Bytes()})
+			time.Sleep(time.Minute)
+			if s.archive.Next() != number {
 				s.T.Fatal("it gave up its own work on the round for a copy without the text")
 			}
 
 			s.Do(func() {
 				s.latency = 0
-				s.answer = func(from int, request wire.Message) []wire.Message {
+				s.replies = func(from int, request wire.Message) []wire.Message {
 					if _, ok := request.(*wire.WantRounds); ok && from == 2 {
 						return []wire.Message{&wire.Round{Bytes: less.Bytes()}}
 					} else if ok && from == 7 && honest && s.archive.Next() == number {

@@ -10,7 +10,7 @@ import (
 )
 
 // checkRecord checks a record that a server is about to sign or publish.
-func (w *world) checkRecord(server int, r *record.Record) {
+func (w *testCluster) checkRecord(server int, r *record.Record) {
 	t, decided := w.round(r.Number), w.rounds[r.Number]
 	w.require(decided.Verdict != nil, "invariant 5: server %d has a record of round %d before its verdict", server, r.Number)
 	w.require(decided.Confirmed() || decided.Aborted(), "invariant 5: server %d signs round %d, which may yet be voided", server, r.Number)
@@ -24,9 +24,9 @@ func (w *world) checkRecord(server int, r *record.Record) {
 }
 
 // checkPublished checks a round that a server has put in its archive.
-func (w *world) checkPublished(s *server, r *record.Record) {
+func (w *testCluster) checkPublished(s *server, r *record.Record) {
 	w.checkRecord(s.number, r)
-	if w.last != 0 && r.Number == w.last && s.fault == honest {
+	if w.calmRound != 0 && r.Number == w.calmRound && s.fault == honest {
 		w.require(w.now.Sub(w.rounds[r.Number].Terms.Deadline) < period, "promise 3: server %d has taken over two periods for round %d", s.number, r.Number)
 	}
 	if int(r.Number) < len(w.bulletin) {
@@ -35,11 +35,11 @@ func (w *world) checkPublished(s *server, r *record.Record) {
 	w.bulletin = append(w.bulletin, r)
 	w.attack(r.Number+2, r.Next)
 	if r.Next.Chance < record.Certain {
-		w.tell("chance below one: round %d", r.Number+2)
+		w.logf("chance below one: round %d", r.Number+2)
 	}
 	t := w.round(r.Number)
 	if r.Outcome == record.GaveUp && t.shares[slices.Index(w.kind.steps(), "tags")] != nil {
-		w.tell("gave up after tags: round %d", r.Number)
+		w.logf("gave up after tags: round %d", r.Number)
 	}
 	if r.Outcome != record.Published {
 		return
@@ -61,14 +61,14 @@ func (w *world) checkPublished(s *server, r *record.Record) {
 	w.require(missing <= r.Unrecovered, "invariant 4: round %d has lost %d posts, and admits to %d", r.Number, missing, r.Unrecovered)
 }
 
-func (w *world) note(u *upload) {
+func (w *testCluster) recordUpload(u *upload) {
 	u.member = receipt.Member{Client: u.client.number, Header: u.Header.Hash()}
 	t := w.round(u.Header.Round)
 	w.uploads[u.member.Header], t.uploads = u, append(t.uploads, u)
 }
 
 // sent returns what an honest client made for a round, or nil.
-func (w *world) sent(c *client, round uint64) *upload {
+func (w *testCluster) sent(c *client, round uint64) *upload {
 	for _, u := range w.round(round).uploads {
 		if u.client == c {
 			return u
@@ -78,23 +78,23 @@ func (w *world) sent(c *client, round uint64) *upload {
 }
 
 // checkBuilt checks an honest client's submission.
-func (w *world) checkBuilt(u *upload, form submission.Encoder) {
-	claim, body := form.Sizes()
+func (w *testCluster) checkBuilt(u *upload, encoder submission.Encoder) {
+	claim, body := encoder.Sizes()
 	w.require(len(u.Header.Claim) == claim && len(u.Body) == body &&
 		!slices.ContainsFunc(u.Packets[:], func(p []byte) bool { return len(p) != submission.PacketSize }),
 		"invariant 3: the submission of client %d has a size of its own", u.client.number)
 	w.require(w.sent(u.client, u.Header.Round) == nil, "invariant 3: client %d makes two headers for round %d", u.client.number, u.Header.Round)
-	w.note(u)
+	w.recordUpload(u)
 }
 
-func (w *world) checkReceipt(c *client, round uint64, servers []int) {
+func (w *testCluster) checkReceipt(c *client, round uint64, servers []int) {
 	w.require(len(servers) >= federation.Quorum && admits(w.rounds[round], w.sent(c, round).member),
 		"promise 2: client %d has a receipt for round %d, which has not admitted it", c.number, round)
-	w.tell("receipt: client %d, round %d", c.number, round)
+	w.logf("receipt: client %d, round %d", c.number, round)
 }
 
 // checkSettled checks what an honest client makes of a round.
-func (w *world) checkSettled(c *client, r *record.Record, hadPost, published bool) {
+func (w *testCluster) checkSettled(c *client, r *record.Record, hadPost, published bool) {
 	truth := w.round(r.Number).record
 	w.require(truth != nil && r.Outcome == truth.Outcome && r.Participants == truth.Participants && (!c.reads || slices.Equal(r.Posts, truth.Posts)),
 		"promise 1: client %d reads another round %d than the servers'", c.number, r.Number)
@@ -103,21 +103,21 @@ func (w *world) checkSettled(c *client, r *record.Record, hadPost, published boo
 	}
 	w.require(published == truth.Has(w.sent(c, r.Number).post), "promise 2: client %d is wrong about its post in round %d", c.number, r.Number)
 	if !published {
-		w.tell("retried: client %d, after round %d", c.number, r.Number)
+		w.logf("retried: client %d, after round %d", c.number, r.Number)
 	}
 }
 
 // checkEnd checks that the liars alone could not spoil the calm round, and that no post
 // has been lost. Every round before it is out by now.
-func (w *world) checkEnd() {
-	last := w.rounds[w.last]
-	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled, "progress: round %d was abandoned in the calm", w.last)
+func (w *testCluster) checkEnd() {
+	last := w.rounds[w.calmRound]
+	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled, "progress: round %d was abandoned in the calm", w.calmRound)
 	for _, c := range w.clients {
 		if c.hostile {
 			continue
 		}
-		u := w.sent(c, w.last)
-		w.require(u != nil && admits(last, u.member), "progress: client %d was kept out of round %d in the calm", c.number, w.last)
+		u := w.sent(c, w.calmRound)
+		w.require(u != nil && admits(last, u.member), "progress: client %d was kept out of round %d in the calm", c.number, w.calmRound)
 		waiting := map[string]bool{}
 		for _, p := range c.run.outbox.Posts() {
 			waiting[p.Post().Text] = true

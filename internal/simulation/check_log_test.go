@@ -20,7 +20,7 @@ type checker struct {
 	ledger    *ledger.Ledger // applies every block at once, and never restarts
 	rounds    []ledger.View  // the latest that it has said of each
 	dropped   uint64         // the rounds that it has forgotten
-	truths    map[uint64]*truth
+	models    map[uint64]*roundModel
 	uploads   map[[32]byte]*upload // by the hash of the header
 	excluded  map[uint32]bool
 	bulletin  []*record.Record
@@ -28,8 +28,8 @@ type checker struct {
 	applied   time.Time       // when any server last applied a block
 }
 
-// truth is what the checker knows of a round.
-type truth struct {
+// roundModel is what the checker knows of a round.
+type roundModel struct {
 	uploads  []*upload
 	voters   map[any]map[int]bool // by what they said: a member, a verdict or a kind of statement
 	holdings map[holder][32]byte  // that honest servers have announced
@@ -69,39 +69,39 @@ type kind interface {
 	// opensTexts reports whether a step's shares say anything about texts.
 	opensTexts(step int) bool
 	// checkShare is called for each server's share of a step, when it is first sent.
-	checkShare(r *run, round uint64, step int, share []byte)
-	// checkEndorsement checks that what a server signs a bucket for is on its disk.
-	checkEndorsement(r *run, round uint64, bucket uint32)
+	checkShare(r *serverRun, round uint64, step int, share []byte)
+	// checkBucketSignature checks that what a server signs a bucket for is on its disk.
+	checkBucketSignature(r *serverRun, round uint64, bucket uint32)
 
 	// addQuadratic adds to a server's share a quadratic that is zero at two others.
 	addQuadratic(share []byte, server, a, b int) []byte
-	// plot and letsThrough are the lies that a liar must tell alike to the log and to its peers.
-	plot(r *run, to *server, round uint64, share *wire.Share) *wire.Share
-	letsThrough(r *run, e ledger.Statement) bool
+	// attackShare and letsThrough are the lies that a liar must tell alike to the log and to its peers.
+	attackShare(r *serverRun, to *server, round uint64, share *wire.Share) *wire.Share
+	allowsStatement(r *serverRun, e ledger.Statement) bool
 }
 
 func newChecker(l *ledger.Ledger) checker {
-	return checker{ledger: l, truths: map[uint64]*truth{}, uploads: map[[32]byte]*upload{}, excluded: map[uint32]bool{}, published: map[string]bool{}, applied: dawn}
+	return checker{ledger: l, models: map[uint64]*roundModel{}, uploads: map[[32]byte]*upload{}, excluded: map[uint32]bool{}, published: map[string]bool{}, applied: startTime}
 }
 
-func (c *checker) round(n uint64) *truth {
-	if c.truths[n] == nil {
-		c.truths[n] = &truth{voters: map[any]map[int]bool{}, holdings: map[holder][32]byte{}, shares: map[int]*shares{}}
+func (c *checker) round(n uint64) *roundModel {
+	if c.models[n] == nil {
+		c.models[n] = &roundModel{voters: map[any]map[int]bool{}, holdings: map[holder][32]byte{}, shares: map[int]*shares{}}
 	}
-	return c.truths[n]
+	return c.models[n]
 }
 
-func (t *truth) count(what any, from int) {
+func (t *roundModel) count(what any, from int) {
 	if t.voters[what] == nil {
 		t.voters[what] = map[int]bool{}
 	}
 	t.voters[what][from] = true
 }
 
-func (t *truth) five(what any) bool { return len(t.voters[what]) >= federation.Quorum }
+func (t *roundModel) five(what any) bool { return len(t.voters[what]) >= federation.Quorum }
 
 // checkBlock applies a block, and checks each change that it makes to a round.
-func (w *world) checkBlock(b block) {
+func (w *testCluster) checkBlock(b block) {
 	for _, s := range b.statements {
 		switch e := s.Statement.(type) {
 		case ledger.Holdings:
@@ -143,7 +143,7 @@ func (w *world) checkBlock(b block) {
 }
 
 // fiveDisks reports whether five servers have something, taking the faulty ones' word for it.
-func (w *world) fiveDisks(have func(*disk) bool) bool {
+func (w *testCluster) fiveDisks(have func(*disk) bool) bool {
 	n := 0
 	for _, s := range w.servers {
 		if s.fault != honest || have(s.disk) {
@@ -155,7 +155,7 @@ func (w *world) fiveDisks(have func(*disk) bool) bool {
 
 // checkAdmission checks that a bucket, which is what a receipt vouches for, is
 // rightly formed and final, and that the close leaves nobody out.
-func (w *world) checkAdmission(was, r ledger.View) {
+func (w *testCluster) checkAdmission(was, r ledger.View) {
 	kept := len(was.Buckets)
 	w.require(len(r.Buckets) >= kept && slices.EqualFunc(r.Buckets[:kept], was.Buckets, slices.Equal),
 		"invariant 4: a bucket of round %d has changed", r.Number)
@@ -196,7 +196,7 @@ func admits(r ledger.View, m receipt.Member) bool {
 
 // checkDecision checks that closes and verdicts have five votes, come in order,
 // and are final.
-func (w *world) checkDecision(was, r ledger.View) {
+func (w *testCluster) checkDecision(was, r ledger.View) {
 	t := w.round(r.Number)
 	if was.Verdict != nil {
 		w.require(len(r.Texts) >= len(was.Texts) && slices.Equal(r.Texts[:len(was.Texts)], was.Texts), "invariant 5: a hash of round %d has moved", r.Number)
@@ -213,7 +213,7 @@ func (w *world) checkDecision(was, r ledger.View) {
 	if was.Closed.IsZero() {
 		w.require(t.five("close") && !w.rounds[r.Number-1].Closed.IsZero(), "invariant 5: round %d has closed too soon", r.Number)
 		t.closed, t.expectation = w.now, w.expect(r)
-		w.tell("closed: round %d, with %d in %d buckets", r.Number, len(slices.Concat(r.Buckets...)), len(r.Buckets))
+		w.logf("closed: round %d, with %d in %d buckets", r.Number, len(slices.Concat(r.Buckets...)), len(r.Buckets))
 	}
 	if r.Verdict == nil {
 		return
@@ -230,14 +230,14 @@ func (w *world) checkDecision(was, r ledger.View) {
 	for _, client := range r.Verdict.Convicted {
 		w.excluded[client] = true
 	}
-	w.tell("outcome %v: round %d, %d participants, %d posts", r.Verdict.Outcome, r.Number, r.Verdict.Participants, r.Verdict.Count)
-	if w.hasty && r.Verdict.Outcome == record.Published {
-		w.hurry(r.Number)
+	w.logf("outcome %v: round %d, %d participants, %d posts", r.Verdict.Outcome, r.Number, r.Verdict.Participants, r.Verdict.Count)
+	if w.earlyVoids && r.Verdict.Outcome == record.Published {
+		w.raceVoidVotes(r.Number)
 	}
 }
 
 // checkEnding checks that confirming or voiding a round takes five votes, and is final.
-func (w *world) checkEnding(was, r ledger.View) {
+func (w *testCluster) checkEnding(was, r ledger.View) {
 	t := w.round(r.Number)
 	if was.Confirmed() || was.Voided() {
 		w.require(was.RecordHash == r.RecordHash && was.Voided() == r.Voided(), "invariant 5: round %d has ended twice", r.Number)
@@ -245,17 +245,17 @@ func (w *world) checkEnding(was, r ledger.View) {
 	}
 	if r.Voided() {
 		w.require(t.five("void") && !r.Confirmed(), "invariant 5: round %d is voided without five votes, or confirmed too", r.Number)
-		w.tell("voided: round %d", r.Number)
+		w.logf("voided: round %d", r.Number)
 	}
 	if r.Confirmed() {
 		w.require(t.five(r.RecordHash), "invariant 5: round %d is confirmed without five votes", r.Number)
 		if len(r.VoidVotes) > federation.Faulty {
-			w.tell("confirmed against votes to void: round %d", r.Number)
+			w.logf("confirmed against votes to void: round %d", r.Number)
 		}
 	}
 }
 
-func (w *world) expect(r ledger.View) *expectation {
+func (w *testCluster) expect(r ledger.View) *expectation {
 	t := w.round(r.Number)
 	if r.Agreed {
 		w.require(len(t.voters["stall"]) > federation.Faulty, "progress: two servers have aborted round %d as stalled", r.Number)
@@ -271,28 +271,29 @@ func (w *world) expect(r ledger.View) *expectation {
 		}
 	}
 	e := w.kind.expect(r, buckets)
-	if slices.Sort(e.verdict.Convicted); len(e.verdict.Convicted) > 0 {
-		w.tell("convicted: %v in round %d, if it gets that far", e.verdict.Convicted, r.Number)
+	slices.Sort(e.verdict.Convicted)
+	if len(e.verdict.Convicted) > 0 {
+		w.logf("convicted: %v in round %d, if it gets that far", e.verdict.Convicted, r.Number)
 	}
 	return e
 }
 
 // noteApplied is called when any server applies a block. If none has for over a quarter of a
 // period, then no round in whose middle half that fell may be opened. The slack is for clocks.
-func (w *world) noteApplied() {
+func (w *testCluster) noteApplied() {
 	const slack = period / 8
 	from, to := w.applied, w.now
 	w.applied = w.now
 	for n, r := range w.rounds {
 		if deadline := r.Terms.Deadline; to.Sub(from) > period/4+time.Second && deadline.Sub(to) < period*3/4-slack && deadline.Sub(from) > period/4+slack {
 			w.round(uint64(n)).stalled = true
-			w.tell("stood still: in round %d", n)
+			w.logf("stood still: in round %d", n)
 		}
 	}
 }
 
 // checkVerdict checks an honest server's vote or, for server 0, the ledger's verdict.
-func (w *world) checkVerdict(server int, round uint64, v record.Verdict) {
+func (w *testCluster) checkVerdict(server int, round uint64, v record.Verdict) {
 	for _, client := range v.Convicted {
 		w.require(w.clients[client-1].hostile, "invariant 2: server %d convicts honest client %d in round %d", server, client, round)
 	}

@@ -22,7 +22,7 @@ func (d *disk) holds(round uint64, m receipt.Member) bool {
 
 // checkStatement checks what a server's own code tells the log. Above all, nothing may be
 // announced before it is on disk.
-func (w *world) checkStatement(s *server, statement ledger.Statement) {
+func (w *testCluster) checkStatement(s *server, statement ledger.Statement) {
 	switch e := statement.(type) {
 	case ledger.Holdings:
 		for _, m := range e.Members {
@@ -57,13 +57,13 @@ func (w *world) checkStatement(s *server, statement ledger.Statement) {
 }
 
 // checkClose allows for the clock having been set back at the start of the calm.
-func (w *world) checkClose(s *server, round uint64) {
+func (w *testCluster) checkClose(s *server, round uint64) {
 	w.require(!latest(s.clock(), w.now.Add(10*s.skew)).Before(w.rounds[round].Terms.Deadline), "voting: server %d votes to close round %d before its deadline", s.number, round)
 }
 
 // checkSent checks what a server's own code sends a peer. It returns the name of the
 // step, if the message is a share that is sent for the first time.
-func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step string) {
+func (w *testCluster) checkSent(r *serverRun, to *server, request, m wire.Message) (step string) {
 	switch m := m.(type) {
 	case *wire.Share:
 		if w.checkShare(r, request.(*wire.Subscribe).Round, int(m.Step), m.Bytes) {
@@ -73,39 +73,41 @@ func (w *world) checkSent(r *run, to *server, request, m wire.Message) (step str
 		round := request.(*wire.Subscribe).Round
 		w.require(int(m.Bucket) < len(w.rounds[round].Buckets), "invariant 4: server %d signs a bucket that the log does not have", r.number)
 		if round >= r.erased {
-			w.kind.checkEndorsement(r, round, m.Bucket)
+			w.kind.checkBucketSignature(r, round, m.Bucket)
 		}
 	case *wire.Held:
 		if _, repair := request.(*wire.WantHeld); repair {
-			w.checkLent(r.number, to.number, m)
+			w.checkRepairReply(r.number, to.number, m)
 		} else {
 			w.require(len(m.Seeds) == 0, "promise 4: server %d lends seeds that were not asked for", r.number)
 			if to.fault != lies {
-				w.tell("borrowed a bucket: server %d, from server %d", to.number, r.number)
+				w.logf("borrowed a bucket: server %d, from server %d", to.number, r.number)
 			}
 		}
 	case *wire.Data:
 		if want, ok := request.(*wire.WantRecord); ok {
 			w.require(w.rounds[want.Round].Confirmed(), "invariant 1: server %d gives away the record of round %d, which may be voided", r.number, want.Round)
 			if to.fault != lies {
-				w.tell("took a confirmed record: server %d, round %d", to.number, want.Round)
+				w.logf("took a confirmed record: server %d, round %d", to.number, want.Round)
 			}
 			break
 		}
 		round := request.(*wire.WantSum).Round
 		w.require(r.decided(round), "invariant 1: server %d gives away the sum of round %d without a verdict to publish", r.number, round)
 		if to.fault != lies {
-			w.tell("took a sum: server %d, round %d", to.number, round)
+			w.logf("took a sum: server %d, round %d", to.number, round)
 		}
 	}
 	return ""
 }
 
-func (w *world) stepName(step int) string { return string(w.fed.Tables) + " " + w.kind.steps()[step] }
+func (w *testCluster) stepName(step int) string {
+	return string(w.fed.Tables) + " " + w.kind.steps()[step]
+}
 
 // view returns a round as this server's own ledger has it. For one that it has dropped, the
 // checker's will do.
-func (r *run) view(round uint64) ledger.View {
+func (r *serverRun) view(round uint64) ledger.View {
 	rounds := r.ledger.Rounds()
 	switch {
 	case len(rounds) == 0 || round > rounds[len(rounds)-1].Number:
@@ -117,14 +119,14 @@ func (r *run) view(round uint64) ledger.View {
 }
 
 // decided reports whether this server's own ledger has a verdict to publish a round.
-func (r *run) decided(round uint64) bool {
+func (r *serverRun) decided(round uint64) bool {
 	v := r.view(round).Verdict
 	return v != nil && v.Outcome == record.Published
 }
 
 // checkShare checks a share, and reports whether it is new. Two liars and any one honest
 // share make three, so what is sent counts as opened.
-func (w *world) checkShare(r *run, round uint64, step int, mine []byte) bool {
+func (w *testCluster) checkShare(r *serverRun, round uint64, step int, mine []byte) bool {
 	t := w.round(round)
 	fail := func(ok bool, why string) {
 		if !ok {
@@ -136,7 +138,7 @@ func (w *world) checkShare(r *run, round uint64, step int, mine []byte) bool {
 	fail(len(mine) == t.sizes[step] && len(mine) > 0, "is not of the length that the rules give")
 	if t.shares[step] == nil {
 		t.shares[step] = new(shares)
-		w.tell("opened %s: round %d", w.kind.steps()[step], round)
+		w.logf("opened %s: round %d", w.kind.steps()[step], round)
 	}
 	if before := t.shares[step][r.number-1]; before != nil {
 		fail(bytes.Equal(before, mine), "differs from the one that it gave before")
@@ -147,9 +149,9 @@ func (w *world) checkShare(r *run, round uint64, step int, mine []byte) bool {
 	return true
 }
 
-// checkLent checks that a peer is lent only seeds that the client dealt to it too, and
+// checkRepairReply checks that a peer is lent only seeds that the client dealt to it too, and
 // only those of an admitted submission.
-func (w *world) checkLent(from, to int, m *wire.Held) {
+func (w *testCluster) checkRepairReply(from, to int, m *wire.Held) {
 	header, err := submission.ParseHeader(m.Header)
 	w.require(err == nil && admits(w.rounds[header.Round], receipt.Member{Client: header.Client, Header: header.Hash()}),
 		"repair: server %d lends a submission that is not admitted", from)
@@ -163,32 +165,32 @@ func (w *world) checkLent(from, to int, m *wire.Held) {
 }
 
 // known returns how many rounds a server can know to be published.
-func (w *world) known(s *server) uint64 { return max(uint64(len(s.disk.archive)), w.dropped) }
+func (w *testCluster) known(s *server) uint64 { return max(uint64(len(s.disk.archive)), w.dropped) }
 
-func (w *world) checkErase(s *server, floor uint64) {
+func (w *testCluster) checkErase(s *server, floor uint64) {
 	w.require(floor <= w.known(s), "erasure: server %d erases round %d before it is published", s.number, floor-1)
 }
 
 // needsKey reports whether a sealing key is a server's newest, or that of an unpublished round.
-func (w *world) needsKey(s *server, key []byte) bool {
+func (w *testCluster) needsKey(s *server, key []byte) bool {
 	newest, _, _ := w.ledger.SealingKey(s.number)
 	return bytes.Equal(key, newest) ||
 		slices.ContainsFunc(w.rounds[w.known(s):], func(r ledger.View) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key) })
 }
 
-func (w *world) checkKeyErase(s *server, key []byte) {
+func (w *testCluster) checkKeyErase(s *server, key []byte) {
 	w.require(!w.needsKey(s, key), "erasure: server %d erases a sealing key that is still needed", s.number)
-	w.tell("erased a key: server %d", s.number)
+	w.logf("erased a key: server %d", s.number)
 }
 
 // checkErased checks that an honest server has nothing left of the calm round, or of any before.
-func (w *world) checkErased(s *server) {
+func (w *testCluster) checkErased(s *server) {
 	for name := range s.disk.files {
-		w.require(name.round > w.last, "erasure: server %d keeps files of published rounds", s.number)
+		w.require(name.round > w.calmRound, "erasure: server %d keeps files of published rounds", s.number)
 	}
 	_, newest, _ := w.ledger.SealingKey(s.number)
 	for serial, key := range s.disk.keys {
-		named := slices.ContainsFunc(w.rounds[w.last+1:], func(r ledger.View) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key.public) })
+		named := slices.ContainsFunc(w.rounds[w.calmRound+1:], func(r ledger.View) bool { return bytes.Equal(r.Terms.SealingKeys[s.number-1], key.public) })
 		w.require(serial >= newest || named, "erasure: server %d keeps a sealing key of published rounds", s.number)
 	}
 }

@@ -20,19 +20,19 @@ import (
 
 // A client is a source, which follows the real rules, or else an attacker.
 type client struct {
-	w      *world
+	w      *testCluster
 	number uint32
 	key    ed25519.PrivateKey
 	node
-	hostile bool
-	malice  float64 // the chance that an attacker's submission is an attack
-	keen    float64 // the chance that it writes a post in a round
+	hostile    bool
+	attackRate float64 // the chance that an attacker's submission is an attack
+	postRate   float64 // the chance that it writes a post in a round
 
-	reads  bool
-	skew   time.Duration
-	image  []byte   // of its outbox, on disk
-	queued []string // every text that has been in one
-	run    *source  // or nil
+	reads          bool
+	skew           time.Duration
+	outboxSnapshot []byte     // of its outbox, on disk
+	queued         []string   // every text that has been in one
+	run            *clientRun // or nil
 }
 
 // An upload is a real submission, and the truth about it.
@@ -50,29 +50,29 @@ type upload struct {
 
 func (c *client) public() ed25519.PublicKey { return c.key.Public().(ed25519.PublicKey) }
 
-func (c *client) dial(server *server) *end {
-	return c.w.connect(&c.node, server, func(r *run, far *end) { r.serveClient(c, far) })
+func (c *client) dial(server *server) *connEnd {
+	return c.w.connect(&c.node, server, func(r *serverRun, far *connEnd) { r.serveClient(c, far) })
 }
 
-// A source is an honest client, from one start to the next crash. It is the session's
+// A clientRun is an honest client, from one start to the next crash. It is the session's
 // [session.Network] and [session.Queue].
-type source struct {
+type clientRun struct {
 	*client
 	session *session.Session
 	outbox  *outbox.Outbox
 	sender  submission.Sender
-	conns   []*end
+	conns   []*connEnd
 	wake    time.Time
 }
 
 func (c *client) join() {
-	c.reads, c.skew, c.image = c.w.chance(0.3), oneOf(c.w, 0, 0, 0, -time.Minute, 7*time.Second), new(outbox.Outbox).Snapshot()
+	c.reads, c.skew, c.outboxSnapshot = c.w.chance(0.3), oneOf(c.w, 0, 0, 0, -time.Minute, 7*time.Second), new(outbox.Outbox).Snapshot()
 	c.start()
 }
 
 func (c *client) start() {
 	w := c.w
-	s := &source{client: c, outbox: must.Get(outbox.Parse(c.image)), sender: submission.Sender{Federation: w.fed.ID(), Key: c.key}}
+	s := &clientRun{client: c, outbox: must.Get(outbox.Parse(c.outboxSnapshot)), sender: submission.Sender{Federation: w.fed.ID(), Key: c.key}}
 	s.session = session.New(session.Config{
 		Federation: w.fed.Federation, Number: c.number, Confirmed: true, Reads: c.reads, Resume: s.outbox.Resume(),
 		Seed: [32]byte(w.bytes(32)), Network: s, Queue: s,
@@ -96,7 +96,7 @@ func (c *client) time() session.Time {
 	return session.Time{Monotonic: now, Wall: now}
 }
 
-func (s *source) step(a session.Event) {
+func (s *clientRun) step(a session.Event) {
 	_, wake := s.session.Step(s.time(), a)
 	if wake = wake.Add(-s.skew); !wake.Equal(s.wake) {
 		s.wake = wake
@@ -109,7 +109,7 @@ func (s *source) step(a session.Event) {
 	}
 }
 
-func (s *source) Dial(l *session.Link, server int) session.Socket {
+func (s *clientRun) Dial(l *session.Link, server int) session.Socket {
 	conn := s.dial(s.w.servers[server-1])
 	conn.arrived = func() {
 		m, err := conn.take(update.Limit(s.reads))
@@ -120,7 +120,7 @@ func (s *source) Dial(l *session.Link, server int) session.Socket {
 }
 
 type socket struct {
-	conn   *end
+	conn   *connEnd
 	client *client
 	moved  time.Time
 }
@@ -135,22 +135,22 @@ func (s *socket) Send(messages ...wire.Message) {
 	s.moved = s.client.time().Monotonic
 }
 
-func (s *source) Unused() uint64 { return s.outbox.Unused() }
+func (s *clientRun) Unused() uint64 { return s.outbox.Unused() }
 
-// A spy is a form that notes the roots and seeds, which a client overwrites.
-type spy struct {
+// A spyEncoder is a form that notes the roots and seeds, which a client overwrites.
+type spyEncoder struct {
 	submission.Encoder
 	*upload
 }
 
-func (s spy) Fill(d *submission.Draft, post *record.Padded) {
+func (s spyEncoder) Fill(d *submission.Draft, post *record.Padded) {
 	s.Encoder.Fill(d, post)
 	s.roots, s.seeds = d.Roots, d.Seeds
 }
 
-func (s *source) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
+func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, number uint32) (*submission.Submission, error) {
 	w, table := s.w, encoder.For(s.w.fed.Federation, round, terms)
-	if w.chance(s.keen) {
+	if w.chance(s.postRate) {
 		text := fmt.Sprintf("from client %d, before round %d", number, round)
 		must.Get(0, s.outbox.Add(w.Uint64()|1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, cutOff.Add(-time.Second)))
 		s.queued = append(s.queued, text)
@@ -159,30 +159,30 @@ func (s *source) Build(round uint64, terms record.Terms, cutOff time.Time, numbe
 		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Random: uint16(w.Uint32()), Nonce: w.Uint64() & table.MaxNonce(),
 	})
 	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}
-	u.Submission = must.Get(s.sender.Build(round, number, spy{table, u}, terms.SealingKeys, &post.Padded))
-	s.image = s.outbox.Snapshot()
+	u.Submission = must.Get(s.sender.Build(round, number, spyEncoder{table, u}, terms.SealingKeys, &post.Padded))
+	s.outboxSnapshot = s.outbox.Snapshot()
 	w.kind.learn(u, terms)
 	w.checkBuilt(u, table)
 	return u.Submission, nil
 }
 
-func (s *source) Saved(round uint64, _ uint32, servers []int) {
+func (s *clientRun) Saved(round uint64, _ uint32, servers []int) {
 	s.w.checkReceipt(s.client, round, servers)
 }
 
-func (s *source) Settle(res session.Result) {
+func (s *clientRun) Settle(res session.Result) {
 	id, published := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests, InTime: res.InTime})
 	s.w.checkSettled(s.client, res.Record, id != 0, published)
 }
 
 // attack has the attackers enter a round whose terms have just been published. They go
 // together, so that some buckets are large.
-func (w *world) attack(round uint64, terms record.Terms) {
+func (w *testCluster) attack(round uint64, terms record.Terms) {
 	w.at(terms.Deadline.Add(-w.upTo(period*2/3)), func() {
 		// They may all keep their parts from one server, which then lacks most of a bucket.
 		victims := oneOf(w, nil, nil, []int{w.IntN(federation.Size)})
 		for _, c := range w.clients {
-			if c.hostile && (w.last == 0 || round <= w.last) {
+			if c.hostile && (w.calmRound == 0 || round <= w.calmRound) {
 				c.attack(round, terms, victims)
 			}
 		}
@@ -191,15 +191,15 @@ func (w *world) attack(round uint64, terms record.Terms) {
 
 func (c *client) attack(round uint64, terms record.Terms, victims []int) {
 	w := c.w
-	malicious := w.chance(c.malice)
+	malicious := w.chance(c.attackRate)
 	build := func() *upload {
 		u := &upload{client: c}
-		if w.chance(max(c.keen, 0.5) * c.malice) {
+		if w.chance(max(c.postRate, 0.5) * c.attackRate) {
 			u.post, u.counts = record.Post{Text: fmt.Sprint("spam ", w.Uint64()), Nonce: uint64(w.Uint32())}, true
 		}
 		draft := w.kind.forge(u, round, terms, malicious)
 		u.Submission, u.roots, u.seeds = draft.Seal(terms.SealingKeys), draft.Roots, draft.Seeds
-		w.note(u)
+		w.recordUpload(u)
 		return u
 	}
 	u, order := build(), w.Perm(federation.Size)
@@ -228,7 +228,7 @@ func (c *client) attack(round uint64, terms record.Terms, victims []int) {
 
 // upload sends some entry a submission with only so many packets, without waiting to be
 // asked. The packets of the servers at some indices are spoiled.
-func (c *client) upload(u *upload, spoiled []int, packets int) {
+func (c *client) upload(u *upload, corrupted []int, packets int) {
 	w := c.w
 	conn := c.dial(oneOf(w, w.servers[:]...))
 	conn.Send(&wire.Offer{Header: u.Header.Bytes()})
@@ -237,8 +237,8 @@ func (c *client) upload(u *upload, spoiled []int, packets int) {
 	}
 	sealed := slices.Clone(u.Packets[:packets])
 	for i := range sealed {
-		if slices.Contains(spoiled, i) {
-			sealed[i] = w.spoil(sealed[i])
+		if slices.Contains(corrupted, i) {
+			sealed[i] = w.flipBit(sealed[i])
 		}
 	}
 	if packets > 0 {

@@ -48,9 +48,10 @@ func (s *server) failing() bool { return s.w.now.Before(s.fullUntil) }
 
 // sync makes some changes to the disk, which takes time. A crash meanwhile leaves the
 // first few of them, or none, or all without the server having learned so.
-func (r *run) sync(ctx context.Context, changes int, change func(i int)) error {
+func (r *serverRun) sync(ctx context.Context, changes int, change func(i int)) error {
 	for r.failing() {
-		if r.block(ctx, nil, time.Second); ctx.Err() != nil {
+		r.block(ctx, nil, time.Second)
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -67,13 +68,13 @@ func (r *run) sync(ctx context.Context, changes int, change func(i int)) error {
 	return nil
 }
 
-// files is one run's [round.Disk].
-type files struct{ *run }
+// fakeDisk is one run's [round.Disk].
+type fakeDisk struct{ *serverRun }
 
-func (f files) Failing() bool { return f.failing() }
+func (f fakeDisk) Failing() bool { return f.failing() }
 
-func (f files) Load(ctx context.Context, round uint64, file string, size int) (records [][]byte, err error) {
-	f.dawdle()
+func (f fakeDisk) Load(ctx context.Context, round uint64, file string, size int) (records [][]byte, err error) {
+	f.maybeDelay()
 	for _, record := range f.disk.files[fileName{round, file}] {
 		f.w.require(len(record) == size, "server %d wrote a record of %d bytes, and wants %d", f.number, len(record), size)
 		records = append(records, slices.Clone(record))
@@ -81,25 +82,25 @@ func (f files) Load(ctx context.Context, round uint64, file string, size int) (r
 	return records, nil
 }
 
-func (f files) put(name fileName, records [][]byte) {
+func (f fakeDisk) put(name fileName, records [][]byte) {
 	f.w.require(name.round >= f.erased, "erasure: server %d writes to round %d after erasing it", f.number, name.round)
 	f.disk.files[name] = records
 }
 
-func (f files) Append(ctx context.Context, round uint64, file string, records ...[]byte) error {
+func (f fakeDisk) Append(ctx context.Context, round uint64, file string, records ...[]byte) error {
 	name := fileName{round, file}
 	return f.sync(ctx, len(records), func(i int) { f.put(name, append(slices.Clip(f.disk.files[name]), slices.Clone(records[i]))) })
 }
 
-func (f files) Write(ctx context.Context, round uint64, file string, data []byte) error {
+func (f fakeDisk) Write(ctx context.Context, round uint64, file string, data []byte) error {
 	return f.sync(ctx, 1, func(int) { f.put(fileName{round, file}, [][]byte{slices.Clone(data)}) })
 }
 
-func (f files) Read(round uint64, file string) []byte {
+func (f fakeDisk) Read(round uint64, file string) []byte {
 	return slices.Concat(f.disk.files[fileName{round, file}]...)
 }
 
-func (f files) Erase(ctx context.Context, floor uint64) error {
+func (f fakeDisk) Erase(ctx context.Context, floor uint64) error {
 	f.w.checkErase(f.server, floor)
 	return f.sync(ctx, 1, func(int) {
 		f.erased = max(f.erased, floor)
@@ -108,7 +109,7 @@ func (f files) Erase(ctx context.Context, floor uint64) error {
 }
 
 // keyring is one run's [round.Keyring].
-type keyring struct{ *run }
+type keyring struct{ *serverRun }
 
 func (k keyring) secret(public []byte) *submission.SealingSecret {
 	for _, key := range k.disk.keys {
@@ -137,32 +138,32 @@ func (k keyring) Erase(ctx context.Context, newest uint64, named [][]byte) error
 	return nil
 }
 
-// shelf is one run's [round.Archive].
-type shelf struct{ *run }
+// fakeArchive is one run's [round.Archive].
+type fakeArchive struct{ *serverRun }
 
-func (s shelf) Next() uint64 { return uint64(len(s.disk.archive)) }
+func (s fakeArchive) Next() uint64 { return uint64(len(s.disk.archive)) }
 
-func (s shelf) Bytes(n uint64) ([]byte, error) {
+func (s fakeArchive) Bytes(n uint64) ([]byte, error) {
 	if n >= s.Next() {
 		return nil, errors.New("no such round")
 	}
 	return s.disk.archive[n].Bytes(), nil
 }
 
-func (s shelf) newest() *record.Round {
+func (s fakeArchive) newest() *record.Round {
 	if s.Next() == 0 {
 		return nil
 	}
 	return s.disk.archive[s.Next()-1].Round
 }
 
-func (s shelf) Draft(r *record.Record) ([]byte, record.Proof, error) {
+func (s fakeArchive) Draft(r *record.Record) ([]byte, record.Proof, error) {
 	s.w.checkRecord(s.number, r)
 	s.drafted = r.Number
 	return record.Draft(s.w.fed.Federation, s.newest(), r)
 }
 
-func (s shelf) Publish(ctx context.Context, round *record.Round) error {
+func (s fakeArchive) Publish(ctx context.Context, round *record.Round) error {
 	w, fed := s.w, s.w.fed.Federation
 	round = must.Get(record.ParseRound(round.Bytes()))
 	signers, err := round.Verify(fed)
@@ -170,13 +171,13 @@ func (s shelf) Publish(ctx context.Context, round *record.Round) error {
 	w.require(round.Number == s.Next() && (round.Number == 0 || round.Follows(fed, s.newest())),
 		"promise 1: server %d publishes round %d out of sequence", s.number, round.Number)
 	if round.Number > s.drafted {
-		w.tell("took a record: server %d, round %d", s.number, round.Number)
+		w.logf("took a record: server %d, round %d", s.number, round.Number)
 	}
 	err = s.sync(ctx, 1, func(int) {
 		source := sync.OnceValue(func() *update.Source { return update.NewSource(fed, round, false) })
 		s.disk.archive = append(s.disk.archive, archived{round, source})
 		w.checkPublished(s.server, &round.Record)
 	})
-	s.news.Broadcast()
+	s.changed.Broadcast()
 	return err
 }

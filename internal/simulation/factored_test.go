@@ -21,9 +21,9 @@ import (
 
 // factoredTables is the [kind] of factored tables.
 type factoredTables struct {
-	*world
-	plans map[uint64]*table.Plan // by round, once its tags are open
-	ruses map[reveal]*ruse
+	*testCluster
+	plans   map[uint64]*table.Plan // by round, once its tags are open
+	attacks map[reveal]*revealAttack
 }
 
 // A reveal is one server's part in revealing one table.
@@ -33,12 +33,12 @@ type reveal struct {
 	payload tally.Payload
 }
 
-// A ruse is what a liar does with its point.
-type ruse struct {
-	hash     string // what it commits to, and when
-	withheld bool   // from some peers
-	point    []byte // the false one, once it has seen the true
-	commit   func(hash [32]byte) ledger.Statement
+// A revealAttack is what a liar does with its point.
+type revealAttack struct {
+	hash         string // what it commits to, and when
+	withheld     bool   // from some peers
+	productShare []byte // the false one, once it has seen the true
+	commit       func(hash [32]byte) ledger.Statement
 }
 
 var factoredSteps = func() (names []string) {
@@ -48,17 +48,17 @@ var factoredSteps = func() (names []string) {
 	return names
 }()
 
-func newFactoredTables(w *world) kind {
-	return &factoredTables{w, map[uint64]*table.Plan{}, map[reveal]*ruse{}}
+func newFactoredTables(w *testCluster) kind {
+	return &factoredTables{w, map[uint64]*table.Plan{}, map[reveal]*revealAttack{}}
 }
 
 func (*factoredTables) steps() []string             { return factoredSteps }
 func (*factoredTables) opensTexts(step int) bool    { return step >= tally.Texts.ProductShareStep() }
 func (*factoredTables) learn(*upload, record.Terms) {}
 
-// checkEndorsement has nothing to check: there are no sums, and admission has put the
+// checkBucketSignature has nothing to check: there are no sums, and admission has put the
 // seeds on three honest disks.
-func (*factoredTables) checkEndorsement(*run, uint64, uint32) {}
+func (*factoredTables) checkBucketSignature(*serverRun, uint64, uint32) {}
 
 func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
 	d := submission.NewDraft(k.fed.ID(), round, u.client.number)
@@ -67,29 +67,30 @@ func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, mali
 		text = table.TextOf(u.post)
 	}
 	// Colluders take one tag, which the shifts must undo.
-	d.Header.Claim = claim.New(claim.OfDraft(d), table.Width(terms.Capacity), oneOf(k.world, 1, gf.Element(k.Uint64())), &text)
-	picks, stated := claim.Split(d.Header.Claim)
+	d.Header.Claim = claim.New(claim.OfDraft(d), table.Width(terms.Capacity), oneOf(k.testCluster, 1, gf.Element(k.Uint64())), &text)
+	selectors, masked := claim.Split(d.Header.Claim)
 	var part []byte
-	switch oneOf(k.world, "picks", "proof", "copy", "rubbish", "", "") {
+	switch oneOf(k.testCluster, "picks", "proof", "copy", "rubbish", "", "") {
 	case "picks":
-		part = picks
+		part = selectors
 	case "proof":
-		part = stated[table.TextSize:]
+		part = masked[table.TextSize:]
 	case "copy":
 		if earlier := k.round(round).uploads; malicious && len(earlier) > 0 {
 			d.Header.Claim, d.Header.Salt, d.Roots, u.broken = earlier[0].Header.Claim, earlier[0].Header.Salt, earlier[0].roots, true
-			if d.DeriveSeeds(); earlier[0].client == u.client {
+			d.DeriveSeeds()
+			if earlier[0].client == u.client {
 				u.post, u.counts, u.broken = earlier[0].post, earlier[0].counts, earlier[0].broken
 			}
 		}
 	case "rubbish":
 		if malicious && u.counts {
-			stated[record.MaxText]++ // after the end of the text
+			masked[record.MaxText]++ // after the end of the text
 			u.post = record.Post{}
 		}
 	}
 	if malicious && part != nil {
-		copy(part, k.spoil(part))
+		copy(part, k.flipBit(part))
 		u.broken = true
 	}
 	d.Header.Sign(u.client.key)
@@ -107,7 +108,7 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 	v.Outcome, v.Participants = record.TooFew, len(clients)
 	contributions := slices.DeleteFunc(slices.Concat(r.Buckets...), func(m receipt.Member) bool { return k.uploads[m.Header] != nil })
 	if len(contributions) <= federation.Faulty {
-		k.tell("too few contributions: round %d", r.Number)
+		k.logf("too few contributions: round %d", r.Number)
 		return e
 	}
 	if len(clients) > 0 {
@@ -133,13 +134,14 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 		}
 	}
 	record.Sort(e.posts)
-	if allow(tally.Tags.ProductShareStep(), tally.Texts.ProductShareStep(), v.Participants); v.Count > 0 {
+	allow(tally.Tags.ProductShareStep(), tally.Texts.ProductShareStep(), v.Participants)
+	if v.Count > 0 {
 		allow(tally.Texts.ProductShareStep()+1, len(steps), v.Participants) // the point's size follows from the tags
 	}
 	return e
 }
 
-func (k *factoredTables) checkShare(r *run, round uint64, step int, mine []byte) {
+func (k *factoredTables) checkShare(r *serverRun, round uint64, step int, mine []byte) {
 	t, degree := k.round(round), 2
 	for payload, hashes := range [][]ledger.Commitment{tally.Tags: r.view(round).Tags, tally.Texts: r.view(round).Texts} {
 		if step == tally.Payload(payload).ProductShareStep() {
@@ -169,7 +171,8 @@ func (k *factoredTables) checkShare(r *run, round uint64, step int, mine []byte)
 	width := table.Width(k.rounds[round].Terms.Capacity)
 	tags, peeled := table.Peel(width, revealed)
 	k.require(peeled && len(tags) == t.verdict.Count, "invariant 1: the table of tags of round %d is not that of the participants", round)
-	if k.plans[round], _ = table.NarrowestPlan(tags, width); len(tags) > 0 {
+	k.plans[round], _ = table.NarrowestPlan(tags, width)
+	if len(tags) > 0 {
 		t.sizes[tally.Texts.ProductShareStep()] = table.TextSize * k.plans[round].Width.Cells()
 	}
 }
@@ -184,33 +187,33 @@ func xor(a, b []byte) []byte {
 	return sum
 }
 
-func (k *factoredTables) ruse(at reveal) *ruse {
-	if k.ruses[at] == nil {
-		k.ruses[at] = &ruse{hash: oneOf(k.world, "true", "true, last", "rubbish", "false", "false", "false, last"), withheld: k.chance(0.3)}
+func (k *factoredTables) attackOn(at reveal) *revealAttack {
+	if k.attacks[at] == nil {
+		k.attacks[at] = &revealAttack{hash: oneOf(k.testCluster, "true", "true, last", "rubbish", "false", "false", "false, last"), withheld: k.chance(0.3)}
 	}
-	return k.ruses[at]
+	return k.attacks[at]
 }
 
-// letsThrough holds back a liar's hash. A false point can be made only once the true one
+// allowsStatement holds back a liar's hash. A false point can be made only once the true one
 // has been seen, and so can its hash.
-func (k *factoredTables) letsThrough(r *run, e ledger.Statement) bool {
-	var u *ruse
+func (k *factoredTables) allowsStatement(r *serverRun, e ledger.Statement) bool {
+	var u *revealAttack
 	var hash [32]byte
 	switch e := e.(type) {
 	case ledger.CommitTags:
-		u, hash = k.ruse(reveal{r.number, e.Round, tally.Tags}), e.Hash
+		u, hash = k.attackOn(reveal{r.number, e.Round, tally.Tags}), e.Hash
 		u.commit = func(hash [32]byte) ledger.Statement { e.Hash = hash; return e }
 	case ledger.CommitTexts:
-		u, hash = k.ruse(reveal{r.number, e.Round, tally.Texts}), e.Hash
+		u, hash = k.attackOn(reveal{r.number, e.Round, tally.Texts}), e.Hash
 		u.commit = func(hash [32]byte) ledger.Statement { e.Hash = hash; return e }
 	case ledger.Close:
 		// It commits before anyone has a point, so as to be among the first five.
-		if u := k.ruse(reveal{r.number, e.Round, tally.Tags}); u.hash == "rubbish" {
+		if u := k.attackOn(reveal{r.number, e.Round, tally.Tags}); u.hash == "rubbish" {
 			r.spawn(func() {
 				for r.view(e.Round).Closed.IsZero() {
 					r.sleep(100 * time.Millisecond)
 				}
-				r.post(ledger.CommitTags{Round: e.Round})
+				r.submitUnchecked(ledger.CommitTags{Round: e.Round})
 			})
 		}
 		return true
@@ -219,53 +222,53 @@ func (k *factoredTables) letsThrough(r *run, e ledger.Statement) bool {
 	}
 	switch u.hash {
 	case "rubbish":
-		r.post(u.commit([32]byte{}))
+		r.submitUnchecked(u.commit([32]byte{}))
 	case "true", "true, last":
 		k.commit(r, u, hash)
 	}
 	return false
 }
 
-func (k *factoredTables) commit(r *run, u *ruse, hash [32]byte) {
+func (k *factoredTables) commit(r *serverRun, u *revealAttack, hash [32]byte) {
 	statement := u.commit(hash)
 	if u.hash == "true" || u.hash == "false" {
-		r.post(statement)
+		r.submitUnchecked(statement)
 		return
 	}
 	k.after(k.upTo(2*time.Second), func() {
-		k.tell("committed last: server %d", r.number)
-		r.post(statement)
+		k.logf("committed last: server %d", r.number)
+		r.submitUnchecked(statement)
 	})
 }
 
-// plot returns a liar's point, which may be false, or nil. Two liars' false points lie on
+// attackShare returns a liar's point, which may be false, or nil. Two liars' false points lie on
 // one quartic with those of four honest servers.
-func (k *factoredTables) plot(r *run, to *server, round uint64, m *wire.Share) *wire.Share {
+func (k *factoredTables) attackShare(r *serverRun, to *server, round uint64, m *wire.Share) *wire.Share {
 	payload := slices.Index([]int{tally.Tags.ProductShareStep(), tally.Texts.ProductShareStep()}, int(m.Step))
 	if payload < 0 {
 		return m
 	}
-	u := k.ruse(reveal{r.number, round, tally.Payload(payload)})
-	if u.point == nil && u.commit != nil && (u.hash == "false" || u.hash == "false, last") {
+	u := k.attackOn(reveal{r.number, round, tally.Payload(payload)})
+	if u.productShare == nil && u.commit != nil && (u.hash == "false" || u.hash == "false, last") {
 		quartic, roots := byte(1), 0
 		for _, s := range k.servers {
 			if s.fault != lies && roots < 4 {
 				quartic, roots = gf.Mul(quartic, byte(r.number^s.number)), roots+1
 			}
 		}
-		u.point = slices.Clone(m.Bytes)
-		u.point[int(round)%len(u.point)] ^= quartic
+		u.productShare = slices.Clone(m.Bytes)
+		u.productShare[int(round)%len(u.productShare)] ^= quartic
 		blank := &tally.Round{Federation: k.fed.ID(), Number: round, Width: table.MinWidth}
-		width := table.Width(len(u.point) / tally.Payload(payload).Size() / table.Lanes)
-		k.commit(r, u, blank.Audit(claim.Coin{}).Table(tally.Payload(payload), width, nil).Hash(r.number, u.point))
-		k.tell("committed to a false point: server %d, round %d", r.number, round)
+		width := table.Width(len(u.productShare) / tally.Payload(payload).Size() / table.Lanes)
+		k.commit(r, u, blank.Audit(claim.Coin{}).Table(tally.Payload(payload), width, nil).Hash(r.number, u.productShare))
+		k.logf("committed to a false point: server %d, round %d", r.number, round)
 	}
 	switch {
 	case u.withheld && (to.number+int(round))%2 == 0:
-		k.tell("withheld a point: server %d, from server %d", r.number, to.number)
+		k.logf("withheld a point: server %d, from server %d", r.number, to.number)
 		return nil
-	case u.point != nil:
-		return &wire.Share{Step: m.Step, Bytes: u.point}
+	case u.productShare != nil:
+		return &wire.Share{Step: m.Step, Bytes: u.productShare}
 	}
 	return m
 }

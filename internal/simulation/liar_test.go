@@ -16,19 +16,19 @@ import (
 
 // A liar runs the real code, and changes what that sends. It also speaks up unasked.
 
-// bend returns what a liar sends one peer in place of a message.
-func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
+// corruptMessage returns what a liar sends one peer in place of a message.
+func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.Message {
 	w := r.w
 	if share, ok := m.(*wire.Share); ok {
-		switch plotted := w.kind.plot(r, to, request.(*wire.Subscribe).Round, share); {
-		case plotted == nil:
+		switch attacked := w.kind.attackShare(r, to, request.(*wire.Subscribe).Round, share); {
+		case attacked == nil:
 			return nil
-		case plotted != share:
-			return []wire.Message{plotted}
+		case attacked != share:
+			return []wire.Message{attacked}
 		}
 	}
 	switch {
-	case w.chance(w.helpful):
+	case w.chance(w.honestRate):
 		return []wire.Message{m}
 	case w.chance(0.3):
 		return nil
@@ -44,7 +44,7 @@ func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
 		case "long":
 			b = append(slices.Clip(b), make([]byte, 8)...)
 		case "one bit":
-			b = w.spoil(b)
+			b = w.flipBit(b)
 		case "conspiracy":
 			// All liars add the same quadratic, which is zero at the victim and at one
 			// other honest server. So four shares agree on a false result.
@@ -53,44 +53,44 @@ func (r *run) bend(to *server, request, m wire.Message) []wire.Message {
 		}
 		m = &wire.Share{Step: truth.Step, Bytes: b}
 	case *wire.BucketSignature:
-		m = &wire.BucketSignature{Bucket: truth.Bucket, Signature: w.spoil(truth.Signature)}
+		m = &wire.BucketSignature{Bucket: truth.Bucket, Signature: w.flipBit(truth.Signature)}
 	case *wire.Cosignature:
-		m = &wire.Cosignature{Lines: w.spoil(truth.Lines)}
+		m = &wire.Cosignature{Lines: w.flipBit(truth.Lines)}
 	case *wire.Forward:
 		f := *truth
 		part := oneOf(w, &f.Header, &f.Packet, &f.Attachment, new([]byte))
-		*part, f.Delay = w.spoil(*part), oneOf[uint32](w, 0, 5000)
+		*part, f.Delay = w.flipBit(*part), oneOf[uint32](w, 0, 5000)
 		m = &f
 	case *wire.Held:
 		h := *truth
 		part := oneOf(w, &h.Header, &h.Seeds, &h.Attachment)
-		*part = w.spoil(*part)
+		*part = w.flipBit(*part)
 		m = &h
 	case *wire.Data:
-		m = &wire.Data{Bytes: w.spoil(truth.Bytes)}
+		m = &wire.Data{Bytes: w.flipBit(truth.Bytes)}
 	case *wire.Round:
 		round := must.Get(record.ParseRound(truth.Bytes))
 		round.Participants++
-		m = &wire.Round{Bytes: oneOf(w, round.Bytes(), w.spoil(truth.Bytes))}
+		m = &wire.Round{Bytes: oneOf(w, round.Bytes(), w.flipBit(truth.Bytes))}
 	}
 	return []wire.Message{m}
 }
 
-// blurt opens a feed with shares of steps that may be far off, to draw the peer's.
-func (r *run) blurt(conn *end, round uint64) {
+// sendEarlyShares opens a feed with shares of steps that may be far off, to draw the peer's.
+func (r *serverRun) sendEarlyShares(conn *connEnd, round uint64) {
 	w := r.w
 	for step := range w.kind.steps() {
-		if !w.chance(w.helpful) && (round+uint64(r.number))%3 == 0 && w.chance(0.5) {
+		if !w.chance(w.honestRate) && (round+uint64(r.number))%3 == 0 && w.chance(0.5) {
 			conn.transmit(encode(&wire.Share{Step: uint8(step), Bytes: w.bytes(8)}))
 		}
 	}
 }
 
-// mislead returns what a liar does to all that it sends on one connection to a client.
-func (r *run) mislead() func(wire.Message) []wire.Message {
+// corruptClientMessages returns what a liar does to all that it sends on one connection to a client.
+func (r *serverRun) corruptClientMessages() func(wire.Message) []wire.Message {
 	w := r.w
 	return func(m wire.Message) []wire.Message {
-		if w.chance(w.helpful) {
+		if w.chance(w.honestRate) {
 			return []wire.Message{m}
 		}
 		switch truth := m.(type) {
@@ -99,11 +99,11 @@ func (r *run) mislead() func(wire.Message) []wire.Message {
 		case *wire.OfferReply:
 			m = &wire.OfferReply{Round: truth.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
 		case *wire.Receipt:
-			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: truth.Round, Bytes: w.spoil(truth.Bytes)})
+			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: truth.Round, Bytes: w.flipBit(truth.Bytes)})
 		case *wire.Update:
 			u := *truth
 			part := oneOf(w, &u.Brief, &u.Details)
-			*part = oneOf(w, nil, w.spoil(*part))
+			*part = oneOf(w, nil, w.flipBit(*part))
 			m = oneOf[wire.Message](w, nil, nil, &u)
 		}
 		if m == nil {
@@ -113,8 +113,8 @@ func (r *run) mislead() func(wire.Message) []wire.Message {
 	}
 }
 
-// pry asks peers for whatever they may give. The checker sees what they do.
-func (r *run) pry() {
+// probePeers asks peers for whatever they may give. The checker sees what they do.
+func (r *serverRun) probePeers() {
 	w := r.w
 	for {
 		r.sleep(w.upTo(period / 4))
@@ -130,32 +130,32 @@ func (r *run) pry() {
 		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantRecord{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
 			&wire.Subscribe{Round: n + 2}, &wire.WantRounds{From: n}, &wire.Share{})
 		r.spawn(func() {
-			links{r}.Call(context.Background(), to.number, request, record.MaxRound, func(wire.Message) error { return nil })
+			fakePeers{r}.Call(context.Background(), to.number, request, record.MaxRound, func(wire.Message) error { return nil })
 		})
 	}
 }
 
-// post sends an entry past the check that an honest server would make.
-func (r *run) post(e ledger.Statement) {
+// submitUnchecked sends an entry past the check that an honest server would make.
+func (r *serverRun) submitUnchecked(e ledger.Statement) {
 	r.queue(ledger.Sign(r.w.fed.Federation, r.w.fed.Key(r.number), e))
 }
 
-// bendStatement reports whether a liar lets an entry through.
-func (r *run) bendStatement(e ledger.Statement) bool {
+// filterStatement reports whether a liar lets an entry through.
+func (r *serverRun) filterStatement(e ledger.Statement) bool {
 	w := r.w
-	if !w.kind.letsThrough(r, e) {
+	if !w.kind.allowsStatement(r, e) {
 		return false
 	}
-	if vote, ok := e.(ledger.VerdictVote); ok && !w.chance(w.helpful) {
-		r.post(w.falseVote(vote))
+	if vote, ok := e.(ledger.VerdictVote); ok && !w.chance(w.honestRate) {
+		r.submitUnchecked(w.falseVote(vote))
 		return false
 	}
 	_, key := e.(ledger.SealingKey)
-	return key || w.chance(max(w.helpful, 0.3))
+	return key || w.chance(max(w.honestRate, 0.3))
 }
 
 // falseVote changes one thing. Liars tell the same lies, so as to add up.
-func (w *world) falseVote(vote ledger.VerdictVote) ledger.VerdictVote {
+func (w *testCluster) falseVote(vote ledger.VerdictVote) ledger.VerdictVote {
 	switch v := &vote.Verdict; vote.Round % 3 {
 	case 0:
 		v.Convicted = []uint32{w.clients[vote.Round%uint64(len(w.clients))].number}
@@ -168,8 +168,8 @@ func (w *world) falseVote(vote ledger.VerdictVote) ledger.VerdictVote {
 	return vote
 }
 
-// meddle signs false entries.
-func (r *run) meddle() {
+// submitFalseStatements signs false entries.
+func (r *serverRun) submitFalseStatements() {
 	w := r.w
 	for {
 		r.sleep(w.upTo(period / 4))
@@ -181,24 +181,24 @@ func (r *run) meddle() {
 		n := oneOf(w, real, real, real, real+2, real-2, 1<<64-1)
 		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void") {
 		case "holdings":
-			r.post(ledger.Holdings{Round: n, Members: w.falseHoldings(real)})
+			r.submitUnchecked(ledger.Holdings{Round: n, Members: w.falseHoldings(real)})
 		case "close":
-			r.post([]ledger.Statement{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
+			r.submitUnchecked([]ledger.Statement{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
 		case "vote":
-			r.post(w.falseVote(ledger.VerdictVote{Round: n, Verdict: w.round(real).vote}))
+			r.submitUnchecked(w.falseVote(ledger.VerdictVote{Round: n, Verdict: w.round(real).vote}))
 		case "give up":
-			r.post(ledger.GiveUp{Round: n})
+			r.submitUnchecked(ledger.GiveUp{Round: n})
 		case "opened":
-			r.post(ledger.Opened{Round: n, Hash: [32]byte{1}})
+			r.submitUnchecked(ledger.Opened{Round: n, Hash: [32]byte{1}})
 		case "void":
-			r.post(ledger.VoidVote{Round: n})
+			r.submitUnchecked(ledger.VoidVote{Round: n})
 		case "published":
-			r.post(ledger.Published{Round: n})
+			r.submitUnchecked(ledger.Published{Round: n})
 		case "key":
 			_, serial, _ := r.ledger.SealingKey(r.number)
-			r.post(ledger.SealingKey{Serial: serial + 1, Key: w.bytes(3)})
+			r.submitUnchecked(ledger.SealingKey{Serial: serial + 1, Key: w.bytes(3)})
 		case "motion":
-			r.post(ledger.NewsroomVote{Newsroom: w.fed.NewsroomKey.Public().(ed25519.PublicKey), Name: "Silenced", Quota: 1,
+			r.submitUnchecked(ledger.NewsroomVote{Newsroom: w.fed.NewsroomKey.Public().(ed25519.PublicKey), Name: "Silenced", Quota: 1,
 				Suspended: true, Version: 1, Expires: w.now.Add(period).Truncate(time.Second)})
 		}
 	}
@@ -206,7 +206,7 @@ func (r *run) meddle() {
 
 // falseHoldings names headers that a liar may not hold, that are another round's
 // or another client's, or that do not exist.
-func (w *world) falseHoldings(round uint64) (members []receipt.Member) {
+func (w *testCluster) falseHoldings(round uint64) (members []receipt.Member) {
 	for _, u := range slices.Concat(w.round(round).uploads, w.round(max(round, 1)-1).uploads) {
 		m := u.member
 		members = append(members, oneOf(w, m, m, m, receipt.Member{Client: m.Client}, receipt.Member{Client: m.Client + 1, Header: m.Header}))
@@ -219,7 +219,7 @@ func (w *world) falseHoldings(round uint64) (members []receipt.Member) {
 
 // hostileBlock is what a liar proposes. It leaves entries out, repeats them, replays
 // any that were ever sent, forges some, and puts the liars' own first or last.
-func (w *world) hostileBlock(pool [][]byte) (raws [][]byte) {
+func (w *testCluster) hostileBlock(pool [][]byte) (raws [][]byte) {
 	for _, raw := range pool {
 		for range oneOf(w, 0, 0, 1, 1, 5) {
 			raws = append(raws, raw)
@@ -232,7 +232,7 @@ func (w *world) hostileBlock(pool [][]byte) (raws [][]byte) {
 		raw := oneOf(w, w.history...)
 		impersonated := slices.Clone(raw)
 		impersonated[1] = impersonated[1]%7 + 1 // the sender
-		for _, forged := range [][]byte{w.spoil(raw), impersonated, raw[:w.IntN(len(raw))]} {
+		for _, forged := range [][]byte{w.flipBit(raw), impersonated, raw[:w.IntN(len(raw))]} {
 			w.require(w.parse(forged).From == 0, "invariant 5: a forged entry was accepted")
 		}
 	}

@@ -22,7 +22,7 @@ type orderer struct {
 	snapshots [][]byte                 // after 0, snapshotEvery, … blocks
 	history   [][]byte                 // entries that any server has ever sent
 	parsed    map[string]ledger.Signed // From is zero for bytes that do not parse
-	turn      int
+	proposals int
 	stallEnds time.Time
 }
 
@@ -32,10 +32,10 @@ type block struct {
 }
 
 // order commits a block if one is due and possible, and comes back later.
-func (w *world) order() {
+func (w *testCluster) order() {
 	w.after(100*time.Millisecond+w.upTo(200*time.Millisecond), w.order)
-	w.turn++
-	proposer := w.servers[w.turn%federation.Size]
+	w.proposals++
+	proposer := w.servers[w.proposals%federation.Size]
 	var present []*server
 	var pool [][]byte
 	for _, s := range w.servers {
@@ -48,7 +48,8 @@ func (w *world) order() {
 		return
 	}
 	b := block{time: w.now}
-	if shuffle(w, pool); proposer.fault == lies {
+	shuffle(w, pool)
+	if proposer.fault == lies {
 		pool, b.time = w.hostileBlock(pool), w.now.Add(-w.upTo(2*time.Second))
 	} else {
 		pool = slices.DeleteFunc(pool, func([]byte) bool { return w.chance(5 * w.loss) })
@@ -70,7 +71,7 @@ func (w *world) order() {
 		w.at(w.healed(&s.node, &proposer.node).Add(w.latency()), func() {
 			r.tip = max(r.tip, tip)
 			r.committed.Broadcast()
-			r.stir()
+			r.schedulePoll()
 		})
 	}
 }
@@ -80,7 +81,7 @@ func contains(list [][]byte, b []byte) bool {
 }
 
 // parse checks each signature once for all seven servers.
-func (w *world) parse(raw []byte) ledger.Signed {
+func (w *testCluster) parse(raw []byte) ledger.Signed {
 	signed, ok := w.parsed[string(raw)]
 	if !ok {
 		signed, _ = ledger.Parse(w.fed.Federation, raw)
@@ -95,7 +96,7 @@ type replica struct {
 	height, tip int // the blocks that it has applied, and that it knows of
 	committed   task.Signal
 	pool        [][]byte // its entries that wait for a block
-	untold      *block   // applied, without the rounds having heard of it
+	unannounced *block   // applied, without the rounds having heard of it
 	replayed    bool     // it has read the blocks on its disk
 }
 
@@ -105,64 +106,65 @@ func (r *replica) Queued() int { return 0 }
 func (r *replica) CaughtUp() bool { return r.replayed && r.tip <= r.height+2 }
 
 // View may find the ledger a block further on, as when the log's goroutine runs meanwhile.
-func (r *run) View(f func(*ledger.Ledger)) {
+func (r *serverRun) View(f func(*ledger.Ledger)) {
 	w := r.w
-	if r.replayed && r.untold == nil && r.height == len(w.blocks)-1 && w.now.After(w.partitionEnds) && w.chance(0.05) {
+	if r.replayed && r.unannounced == nil && r.height == len(w.blocks)-1 && w.now.After(w.partitionEnds) && w.chance(0.05) {
 		r.apply()
 		r.committed.Broadcast()
 	}
 	f(r.ledger)
 }
 
-func (r *run) Submit(raw []byte) {
+func (r *serverRun) Submit(raw []byte) {
 	r.alive()
 	signed := r.w.parse(raw)
 	r.w.checkStatement(r.server, signed.Statement)
-	if _, err := r.ledger.Check(signed); err == nil && (r.fault != lies || r.bendStatement(signed.Statement)) {
+	if _, err := r.ledger.Check(signed); err == nil && (r.fault != lies || r.filterStatement(signed.Statement)) {
 		r.queue(raw)
 	}
 	r.mayCrash("an entry")
 }
 
-func (r *run) queue(raw []byte) {
+func (r *serverRun) queue(raw []byte) {
 	r.w.record(raw)
 	r.pool, r.w.history = append(r.pool, raw), append(r.w.history, raw)
 }
 
-func (r *run) restore(snapshot int) {
+func (r *serverRun) restore(snapshot int) {
 	r.ledger = must.Get(ledger.Restore(r.w.fed.Federation, r.w.snapshots[snapshot]))
 	r.reached(snapshot * snapshotEvery)
-	r.series.Restored()
+	r.manager.Restored()
 }
 
-func (r *run) apply() {
+func (r *serverRun) apply() {
 	w := r.w
-	r.untold = &w.blocks[r.height]
-	r.ledger.Apply(r.untold.time, r.untold.statements)
-	if r.reached(r.height + 1); r.height%snapshotEvery == 0 {
+	r.unannounced = &w.blocks[r.height]
+	r.ledger.Apply(r.unannounced.time, r.unannounced.statements)
+	r.reached(r.height + 1)
+	if r.height%snapshotEvery == 0 {
 		w.require(bytes.Equal(r.ledger.Snapshot(), w.snapshots[r.height/snapshotEvery]), "invariant 5: server %d has a ledger of its own", r.number)
 	}
 }
 
-func (r *run) reached(height int) {
+func (r *serverRun) reached(height int) {
 	r.height, r.disk.height = height, max(r.disk.height, height)
 	r.tip, r.replayed = max(r.tip, r.disk.height), height == r.disk.height
 }
 
 // followLog applies the blocks on disk, and then each that the server hears of.
-func (r *run) followLog() {
+func (r *serverRun) followLog() {
 	w := r.w
 	for r.restore(r.disk.height / snapshotEvery); ; {
 		switch {
-		case r.untold != nil:
-			r.dawdle()
+		case r.unannounced != nil:
+			r.maybeDelay()
 			w.noteApplied()
-			r.series.BlockApplied(r.untold.statements)
-			r.untold = nil
+			r.manager.BlockApplied(r.unannounced.statements)
+			r.unannounced = nil
 		case r.height == r.tip:
 			r.block(context.Background(), r.committed.Next(), task.Forever)
 		case r.tip-r.height > snapshotEvery && w.chance(0.3):
-			w.tell("took a snapshot: server %d", r.number)
+			w.logf("took a snapshot: server %d", r.number)
 			r.restore(r.tip / snapshotEvery)
 		default:
 			r.apply()

@@ -22,7 +22,7 @@ type node struct {
 }
 
 // healed returns when two nodes can next reach each other.
-func (w *world) healed(a, b *node) time.Time {
+func (w *testCluster) healed(a, b *node) time.Time {
 	at := latest(w.now, a.offline, b.offline)
 	if a.side != b.side {
 		return latest(at, w.partitionEnds)
@@ -30,30 +30,30 @@ func (w *world) healed(a, b *node) time.Time {
 	return at
 }
 
-func (w *world) reach(a, b *node) bool { return !w.healed(a, b).After(w.now) }
+func (w *testCluster) reach(a, b *node) bool { return !w.healed(a, b).After(w.now) }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-func (w *world) latency() time.Duration {
+func (w *testCluster) latency() time.Duration {
 	if w.chance(0.2) {
 		return w.upTo(max(w.delay, 80*time.Millisecond))
 	}
 	return w.upTo(40 * time.Millisecond)
 }
 
-// An end is one end of a connection: a [wire.Conn]. As with TCP, messages come in order,
+// A connEnd is one end of a connection: a [wire.Conn]. As with TCP, messages come in order,
 // and the loss of one is the loss of the connection. They cross as bytes.
-type end struct {
-	w     *world
+type connEnd struct {
+	w     *testCluster
 	node  *node
-	other *end
+	other *connEnd
 	// out sees each message, and returns what is sent in its place.
 	out     func(wire.Message) []wire.Message
 	process *process // that reads it; or else
 	arrived func()   // is called for each message, and for the end
 
 	inbox    [][]byte
-	bell     task.Signal
+	signal   task.Signal
 	deadline time.Time
 	last     time.Time // when all that it has sent will have arrived
 	cut      bool      // nothing more that it sends will arrive
@@ -62,8 +62,8 @@ type end struct {
 }
 
 // connect returns the near end of a connection to a server, which serves the far end.
-func (w *world) connect(from *node, to *server, serve func(r *run, far *end)) *end {
-	near, far := &end{w: w, node: from}, &end{w: w, node: &to.node}
+func (w *testCluster) connect(from *node, to *server, serve func(r *serverRun, far *connEnd)) *connEnd {
+	near, far := &connEnd{w: w, node: from}, &connEnd{w: w, node: &to.node}
 	near.other, far.other = far, near
 	r := to.run
 	if r.dead || !w.reach(from, &to.node) {
@@ -79,14 +79,15 @@ func (w *world) connect(from *node, to *server, serve func(r *run, far *end)) *e
 	return near
 }
 
-// carry has something happen at the other end, after all that was sent before.
-func (e *end) carry(at time.Time, f func(other *end)) {
+// deliver has something happen at the other end, after all that was sent before.
+func (e *connEnd) deliver(at time.Time, f func(other *connEnd)) {
 	e.last = latest(e.last, at)
 	e.w.at(e.last, func() {
 		if o := e.other; !o.closed && !o.ended {
 			f(o)
-			if o.bell.Broadcast(); o.process != nil {
-				o.process.stir()
+			o.signal.Broadcast()
+			if o.process != nil {
+				o.process.schedulePoll()
 			} else if o.arrived != nil {
 				o.arrived()
 			}
@@ -95,21 +96,21 @@ func (e *end) carry(at time.Time, f func(other *end)) {
 }
 
 // hangUp sends no more. The other end learns of it after d.
-func (e *end) hangUp(d time.Duration) {
+func (e *connEnd) hangUp(d time.Duration) {
 	e.cut = true
-	e.carry(e.w.now.Add(d), func(other *end) { other.ended = true })
+	e.deliver(e.w.now.Add(d), func(other *connEnd) { other.ended = true })
 }
 
-func (e *end) Close() error {
+func (e *connEnd) Close() error {
 	if !e.closed {
 		e.closed = true
-		e.bell.Broadcast()
+		e.signal.Broadcast()
 		e.hangUp(e.w.latency())
 	}
 	return nil
 }
 
-func (e *end) Send(m wire.Message) error {
+func (e *connEnd) Send(m wire.Message) error {
 	if e.process != nil {
 		e.process.alive()
 	}
@@ -126,7 +127,7 @@ func (e *end) Send(m wire.Message) error {
 	return nil
 }
 
-func (e *end) transmit(raw []byte) {
+func (e *connEnd) transmit(raw []byte) {
 	w := e.w
 	w.record(raw)
 	at := w.healed(e.node, e.other.node)
@@ -136,7 +137,7 @@ func (e *end) transmit(raw []byte) {
 		e.hangUp(w.upTo(w.delay))
 		e.other.hangUp(w.upTo(w.delay))
 	default:
-		e.carry(at.Add(w.latency()), func(other *end) { other.inbox = append(other.inbox, raw) })
+		e.deliver(at.Add(w.latency()), func(other *connEnd) { other.inbox = append(other.inbox, raw) })
 	}
 }
 
@@ -147,7 +148,7 @@ func encode(m wire.Message) []byte {
 }
 
 // take returns the next message, or neither that nor an error if none has come yet.
-func (e *end) take(limit int) (wire.Message, error) {
+func (e *connEnd) take(limit int) (wire.Message, error) {
 	switch {
 	case e.closed || e.ended && len(e.inbox) == 0:
 		return nil, errBroken
@@ -159,9 +160,11 @@ func (e *end) take(limit int) (wire.Message, error) {
 	return wire.Read(bytes.NewReader(raw), limit)
 }
 
-func (e *end) Receive(limit int) (wire.Message, error) { return e.receive(context.Background(), limit) }
+func (e *connEnd) Receive(limit int) (wire.Message, error) {
+	return e.receive(context.Background(), limit)
+}
 
-func (e *end) receive(ctx context.Context, limit int) (wire.Message, error) {
+func (e *connEnd) receive(ctx context.Context, limit int) (wire.Message, error) {
 	for ctx.Err() == nil {
 		if m, err := e.take(limit); m != nil || err != nil {
 			return m, err
@@ -172,25 +175,25 @@ func (e *end) receive(ctx context.Context, limit int) (wire.Message, error) {
 				return nil, errBroken
 			}
 		}
-		e.process.block(ctx, e.bell.Next(), left)
+		e.process.block(ctx, e.signal.Next(), left)
 	}
 	return nil, ctx.Err()
 }
 
-func (e *end) SetReadDeadline(t time.Time) error { e.deadline = t; return nil }
+func (e *connEnd) SetReadDeadline(t time.Time) error { e.deadline = t; return nil }
 
-// links are one run's [round.Peers].
-type links struct{ *run }
+// fakePeers are one run's [round.Peers].
+type fakePeers struct{ *serverRun }
 
 // dial connects to a peer, which answers one request.
-func (l links) dial(to int) *end {
+func (l fakePeers) dial(to int) *connEnd {
 	from := l.server
-	near := l.w.connect(&from.node, l.w.servers[to-1], func(r *run, far *end) { r.servePeer(from, far) })
+	near := l.w.connect(&from.node, l.w.servers[to-1], func(r *serverRun, far *connEnd) { r.servePeer(from, far) })
 	l.adopt(near)
 	return near
 }
 
-func (l links) Call(ctx context.Context, to int, request wire.Message, limit int, reply func(wire.Message) error) error {
+func (l fakePeers) Call(ctx context.Context, to int, request wire.Message, limit int, reply func(wire.Message) error) error {
 	conn := l.dial(to)
 	defer conn.Close()
 	for err := conn.Send(request); ; {
@@ -206,18 +209,18 @@ func (l links) Call(ctx context.Context, to int, request wire.Message, limit int
 }
 
 // Push gives each parcel a connection of its own, so that they overtake each other.
-func (l links) Push(to int, send func(wire.Sender) error) bool {
+func (l fakePeers) Push(to int, send func(wire.Sender) error) bool {
 	if l.chance(l.w.loss) {
 		return false
 	}
 	l.spawn(func() {
 		conn := l.dial(to)
-		conn.out = l.speak(l.w.servers[to-1], nil)
+		conn.out = l.outgoingHook(l.w.servers[to-1], nil)
 		send(conn)
 		conn.Close()
 	})
 	return true
 }
 
-func (l links) Backlog() time.Duration      { return l.w.backlog }
-func (l links) RoundTrip(int) time.Duration { return l.w.backlog }
+func (l fakePeers) Backlog() time.Duration      { return l.w.backlog }
+func (l fakePeers) RoundTrip(int) time.Duration { return l.w.backlog }

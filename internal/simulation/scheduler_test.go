@@ -19,13 +19,13 @@ type loop struct {
 	*rand.Rand
 	now     time.Time
 	late    time.Duration // the most by which a server's timer is late
-	slow    float64       // the chance that work without the turn takes up to a second
+	slow    float64       // the chance that work without the lock takes up to a second
 	failure error         // the first, which ends the schedule
 
 	events  events
 	serial  int
 	ready   []*thread
-	stirred []*process // where a wait may be over
+	toPoll  []*process // where a wait may be over
 	idle    []*thread
 	current *thread
 }
@@ -61,27 +61,27 @@ func (l *loop) upTo(d time.Duration) time.Duration { return time.Duration(l.Int6
 
 // runUntil runs until that time, or a failure.
 func (l *loop) runUntil(end time.Time) {
-	for l.settle(); l.failure == nil && len(l.events) > 0 && !l.events[0].at.After(end); l.settle() {
+	for l.runReady(); l.failure == nil && len(l.events) > 0 && !l.events[0].at.After(end); l.runReady() {
 		e := l.events[0]
 		heap.Pop(&l.events)
 		if e.at.After(l.now) {
 			l.now = e.at
 		}
-		l.guard(e.f)
+		l.catch(e.f)
 	}
 	if l.failure == nil {
 		l.now = end
 	}
 }
 
-// settle runs threads until all are waiting.
-func (l *loop) settle() {
+// runReady runs threads until all are waiting.
+func (l *loop) runReady() {
 	for steps := 0; steps < 1e6; steps++ {
 		if len(l.ready) == 0 || l.chance(0.05) {
-			for _, p := range l.stirred {
+			for _, p := range l.toPoll {
 				p.poll()
 			}
-			l.stirred = l.stirred[:0]
+			l.toPoll = l.toPoll[:0]
 		}
 		if len(l.ready) == 0 {
 			return
@@ -89,11 +89,11 @@ func (l *loop) settle() {
 		i, last := l.IntN(len(l.ready)), len(l.ready)-1
 		l.current, l.ready[i] = l.ready[i], l.ready[last]
 		l.ready = l.ready[:last]
-		l.current.process.stir()
+		l.current.process.schedulePoll()
 		l.current.resume()
 		l.current = nil
 	}
-	l.guard(func() { panic(violation("progress: tasks spin without waiting")) })
+	l.catch(func() { panic(violation("progress: tasks spin without waiting")) })
 }
 
 // A violation is a broken promise, and killed unwinds the threads of a process that has crashed.
@@ -104,7 +104,7 @@ type (
 
 func (v violation) Error() string { return string(v) }
 
-func (l *loop) guard(f func()) {
+func (l *loop) catch(f func()) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil, killed:
@@ -125,7 +125,7 @@ type thread struct {
 
 	process *process
 	job     func()
-	turn    bool
+	hasLock bool
 	waits   int // so far, which tells a stale timer from a live one
 }
 
@@ -140,7 +140,7 @@ func (l *loop) thread() *thread {
 		t.yield = yield
 		for more := true; more; more = yield(struct{}{}) {
 			if !t.process.dead {
-				l.guard(t.job)
+				l.catch(t.job)
 			}
 			l.idle = append(l.idle, t)
 		}
@@ -150,7 +150,7 @@ func (l *loop) thread() *thread {
 
 // close ends the threads. Every process must have been killed.
 func (l *loop) close() {
-	l.settle()
+	l.runReady()
 	for _, t := range l.idle {
 		t.stop()
 	}
@@ -159,8 +159,8 @@ func (l *loop) close() {
 // A process is one run of a server, from its start to its crash. It is a [task.Scheduler].
 type process struct {
 	*loop
-	dead, isStirred bool
-	waiting         []waiter
+	dead, pollScheduled bool
+	waiting             []waiter
 }
 
 type waiter struct {
@@ -169,10 +169,10 @@ type waiter struct {
 	done, wake <-chan struct{}
 }
 
-// stir says that a channel or context of the process may have been closed.
-func (p *process) stir() {
-	if !p.isStirred {
-		p.isStirred, p.stirred = true, append(p.stirred, p)
+// schedulePoll says that a channel or context of the process may have been closed.
+func (p *process) schedulePoll() {
+	if !p.pollScheduled {
+		p.pollScheduled, p.toPoll = true, append(p.toPoll, p)
 	}
 }
 
@@ -180,15 +180,15 @@ func (p *process) poll() {
 	still := p.waiting[:0]
 	for _, w := range p.waiting {
 		if p.dead || w.wake != nil && closed(w.wake) || w.done != nil && closed(w.done) {
-			p.rouse(w)
+			p.makeReady(w)
 		} else if w.wait == w.waits {
 			still = append(still, w)
 		}
 	}
-	p.waiting, p.isStirred = still, false
+	p.waiting, p.pollScheduled = still, false
 }
 
-func (p *process) rouse(w waiter) {
+func (p *process) makeReady(w waiter) {
 	if w.wait == w.waits {
 		w.waits++
 		p.ready = append(p.ready, w.thread)
@@ -204,12 +204,12 @@ func closed(c <-chan struct{}) bool {
 	}
 }
 
-func (p *process) kill() { p.dead = true; p.stir() }
+func (p *process) kill() { p.dead = true; p.schedulePoll() }
 
-// spawn starts a thread that does not have the turn.
+// spawn starts a thread that does not have the lock.
 func (p *process) spawn(f func()) {
 	t := p.thread()
-	t.process, t.job, t.turn = p, f, false
+	t.process, t.job, t.hasLock = p, f, false
 	p.ready = append(p.ready, t)
 }
 
@@ -220,22 +220,25 @@ func (p *process) alive() {
 	}
 }
 
-// setTurn fails where the real scheduler would deadlock, or let two tasks run at once.
-func (p *process) setTurn(to bool) {
-	if p.alive(); p.current.turn == to {
+// setLock fails where the real scheduler would deadlock, or let two tasks run at once.
+func (p *process) setLock(to bool) {
+	p.alive()
+	if p.current.hasLock == to {
 		panic(fmt.Sprintf("the task's having the turn is %v already", to))
 	}
-	p.current.turn = to
+	p.current.hasLock = to
 }
 
-// block is [process.Wait] for a thread that does not have the turn.
+// block is [process.Wait] for a thread that does not have the lock.
 func (p *process) block(ctx context.Context, wake <-chan struct{}, d time.Duration) {
-	if p.alive(); p.current.turn {
+	p.alive()
+	if p.current.hasLock {
 		panic("a task blocks with the turn")
 	}
 	w := waiter{p.current, p.current.waits, ctx.Done(), wake}
-	if p.waiting = append(p.waiting, w); d >= 0 {
-		p.after(d, func() { p.rouse(w) })
+	p.waiting = append(p.waiting, w)
+	if d >= 0 {
+		p.after(d, func() { p.makeReady(w) })
 	}
 	w.yield(struct{}{})
 	p.alive()
@@ -243,8 +246,8 @@ func (p *process) block(ctx context.Context, wake <-chan struct{}, d time.Durati
 
 func (p *process) sleep(d time.Duration) { p.block(context.Background(), nil, d) }
 
-// dawdle may let others run first.
-func (p *process) dawdle() {
+// maybeDelay may let others run first.
+func (p *process) maybeDelay() {
 	switch {
 	case p.chance(p.slow):
 		p.sleep(p.upTo(time.Second))
@@ -259,24 +262,24 @@ func (p *process) Now() time.Time { return p.now }
 func (p *process) Go(f func())    { p.spawn(func() { p.Locked(f) }) }
 
 func (p *process) Locked(f func()) {
-	p.setTurn(true)
+	p.setLock(true)
 	f()
-	p.setTurn(false)
+	p.setLock(false)
 }
 
 func (p *process) Unlocked(f func()) {
-	p.setTurn(false)
-	p.dawdle()
+	p.setLock(false)
+	p.maybeDelay()
 	f()
-	p.dawdle()
-	p.setTurn(true)
+	p.maybeDelay()
+	p.setLock(true)
 }
 
 func (p *process) Wait(ctx context.Context, wake <-chan struct{}, d time.Duration) {
 	if d > 0 {
 		d += p.upTo(p.late)
 	}
-	p.setTurn(false)
+	p.setLock(false)
 	p.block(ctx, wake, d)
-	p.setTurn(true)
+	p.setLock(true)
 }

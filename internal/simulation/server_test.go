@@ -28,7 +28,7 @@ const (
 
 // A server is one machine.
 type server struct {
-	w      *world
+	w      *testCluster
 	number int
 	fault  fault
 	node
@@ -37,22 +37,22 @@ type server struct {
 	backups   []*disk
 	fullUntil time.Time
 	gone      bool
-	liedUntil uint64 // if it is a liar that was mended, the first round of which it can have said nothing
-	noClients bool   // it hangs up on them
-	run       *run   // the latest, which may be dead
+	liedUntil uint64     // if it is a liar that was mended, the first round of which it can have said nothing
+	noClients bool       // it hangs up on them
+	run       *serverRun // the latest, which may be dead
 }
 
-// A run is a server from one start to the next crash. It does for a real [round.Manager]
+// A serverRun is a server from one start to the next crash. It does for a real [round.Manager]
 // what package server does: it plugs it in.
-type run struct {
+type serverRun struct {
 	*server
 	*process
 	replica
-	series *round.Manager
+	manager *round.Manager
 
-	conns   []*end
+	conns   []*connEnd
 	stalled bool
-	news    task.Signal // rings when a round is published, and when stalled changes
+	changed task.Signal // rings when a round is published, and when stalled changes
 	erased  uint64      // the rounds before this
 	drafted uint64      // the last round that it has offered to sign
 }
@@ -61,19 +61,19 @@ func (s *server) clock() time.Time { return s.w.now.Add(s.skew) }
 
 func (s *server) start() {
 	w, fed := s.w, s.w.fed.Federation
-	r := &run{server: s, process: &process{loop: &w.loop}, replica: replica{ledger: ledger.New(fed)}, stalled: true}
-	r.series = must.Get(round.New(round.Config{
+	r := &serverRun{server: s, process: &process{loop: &w.loop}, replica: replica{ledger: ledger.New(fed)}, stalled: true}
+	r.manager = must.Get(round.New(round.Config{
 		Federation: fed, Key: w.fed.Key(s.number), Kind: kinds.For(fed, 0), Scheduler: r.process, Clock: s.clock,
-		Secret: keyring{r}.secret, Log: r, Peers: links{r}, Disk: files{r}, Archive: shelf{r}, Monitor: monitor{r},
+		Secret: keyring{r}.secret, Log: r, Peers: fakePeers{r}, Disk: fakeDisk{r}, Archive: fakeArchive{r}, Monitor: monitor{r},
 	}))
 	s.run = r
 	r.spawn(r.followLog)
 	r.spawn(r.watchHealth)
-	r.spawn(func() { r.series.Run(context.Background()) })
-	r.spawn(func() { r.series.RotateKeys(context.Background(), keyring{r}) })
+	r.spawn(func() { r.manager.Run(context.Background()) })
+	r.spawn(func() { r.manager.RotateKeys(context.Background(), keyring{r}) })
 	if s.fault == lies {
-		r.spawn(r.meddle)
-		r.spawn(r.pry)
+		r.spawn(r.submitFalseStatements)
+		r.spawn(r.probePeers)
 	}
 }
 
@@ -84,8 +84,9 @@ func (s *server) crash(down time.Duration) {
 		return
 	}
 	r.kill()
-	if down = w.upTo(down); s.fault == honest {
-		w.troubleEnds = latest(w.troubleEnds, w.now.Add(down))
+	down = w.upTo(down)
+	if s.fault == honest {
+		w.faultsEnd = latest(w.faultsEnd, w.now.Add(down))
 	}
 	for _, conn := range r.conns {
 		if !conn.closed {
@@ -105,46 +106,48 @@ func (s *server) crash(down time.Duration) {
 
 func (s *server) forget() {
 	w := s.w
-	if s.backups = append(s.backups, s.disk.backup()); w.chance(0.5) {
+	s.backups = append(s.backups, s.disk.backup())
+	if w.chance(0.5) {
 		s.disk = newDisk()
-		w.tell("wiped: server %d", s.number)
+		w.logf("wiped: server %d", s.number)
 	} else if i := w.IntN(len(s.backups)); i < len(s.backups)-1 {
 		s.disk = s.backups[i].backup()
-		w.tell("old disk: server %d", s.number)
+		w.logf("old disk: server %d", s.number)
 	}
 }
 
 // voteToVoid is the operator's command.
 func (s *server) voteToVoid(round uint64) {
 	if !s.run.dead {
-		s.run.post(ledger.VoidVote{Round: round})
+		s.run.submitUnchecked(ledger.VoidVote{Round: round})
 	}
 }
 
 // mayCrash is called by a server's thread where a crash would be awkward. Sometimes all
 // seven go at once.
-func (r *run) mayCrash(where string) {
+func (r *serverRun) mayCrash(where string) {
 	w := r.w
-	if !w.chance(w.crashes) && !(slices.Contains(w.tripwires, where) && w.chance(0.15)) {
+	if !w.chance(w.crashes) && !(slices.Contains(w.crashSteps, where) && w.chance(0.15)) {
 		return
 	}
-	w.tell("restarted at %s: server %d", where, r.number)
-	if r.crash(oneOf(w, period/30, period/3)); w.chance(0.1) {
+	w.logf("restarted at %s: server %d", where, r.number)
+	r.crash(oneOf(w, period/30, period/3))
+	if w.chance(0.1) {
 		w.blackout()
 	}
 	r.alive()
 }
 
-func (r *run) adopt(conn *end) {
+func (r *serverRun) adopt(conn *connEnd) {
 	if len(r.conns) == cap(r.conns) {
-		r.conns = slices.Grow(slices.DeleteFunc(r.conns, func(e *end) bool { return e.closed }), 16)
+		r.conns = slices.Grow(slices.DeleteFunc(r.conns, func(e *connEnd) bool { return e.closed }), 16)
 	}
 	conn.process, r.conns = r.process, append(r.conns, conn)
 }
 
-// speak returns what looks at all that the server sends a peer, as a reply to a request
+// outgoingHook returns what looks at all that the server sends a peer, as a reply to a request
 // or unasked. The checker sees the truth, before a liar bends it.
-func (r *run) speak(to *server, request wire.Message) func(wire.Message) []wire.Message {
+func (r *serverRun) outgoingHook(to *server, request wire.Message) func(wire.Message) []wire.Message {
 	return func(m wire.Message) []wire.Message {
 		if where := r.w.checkSent(r, to, request, m); where != "" {
 			r.mayCrash(where)
@@ -153,53 +156,53 @@ func (r *run) speak(to *server, request wire.Message) func(wire.Message) []wire.
 			return nil
 		}
 		if r.fault == lies {
-			return r.bend(to, request, m)
+			return r.corruptMessage(to, request, m)
 		}
 		return []wire.Message{m}
 	}
 }
 
-func (r *run) servePeer(from *server, conn *end) {
+func (r *serverRun) servePeer(from *server, conn *connEnd) {
 	request, err := conn.Receive(record.MaxRound)
 	if m, ok := request.(*wire.Forward); ok {
-		r.series.HandleForward(from.number, m)
+		r.manager.HandleForward(from.number, m)
 		return
 	}
-	if _, repair := request.(*wire.WantHeld); err != nil || repair && r.chance(r.w.unhelpful) {
+	if _, repair := request.(*wire.WantHeld); err != nil || repair && r.chance(r.w.repairLoss) {
 		return
 	}
-	conn.out = r.speak(from, request)
+	conn.out = r.outgoingHook(from, request)
 	if m, ok := request.(*wire.Subscribe); ok && r.fault == lies {
-		r.blurt(conn, m.Round)
+		r.sendEarlyShares(conn, m.Round)
 	}
-	if r.series.HandleRequest(context.Background(), from.number, request, conn) == nil {
+	if r.manager.HandleRequest(context.Background(), from.number, request, conn) == nil {
 		conn.Send(&wire.Done{})
 	}
 }
 
-func (r *run) watchHealth() {
+func (r *serverRun) watchHealth() {
 	for ; ; r.sleep(time.Second / 2) {
-		behind, silent := r.series.Health()
+		behind, silent := r.manager.Health()
 		if stalled := r.failing() || !r.CaughtUp() || behind || silent; stalled != r.stalled {
 			r.stalled = stalled
-			r.series.Recheck()
-			r.news.Broadcast()
+			r.manager.Recheck()
+			r.changed.Broadcast()
 		}
 	}
 }
 
-func (r *run) status(c *client) *wire.Status {
+func (r *serverRun) status(c *client) *wire.Status {
 	status := &wire.Status{Next: uint64(len(r.disk.archive)), Stalled: r.stalled, Now: uint64(r.clock().UnixMilli())}
 	status.Client, status.Standing = r.ledger.Lookup(c.public())
 	return status
 }
 
-func (r *run) serveClient(c *client, conn *end) {
+func (r *serverRun) serveClient(c *client, conn *connEnd) {
 	if r.noClients {
 		return
 	}
 	if r.fault == lies {
-		conn.out = r.mislead()
+		conn.out = r.corruptClientMessages()
 	}
 	told := r.status(c)
 	conn.Send(told)
@@ -207,7 +210,7 @@ func (r *run) serveClient(c *client, conn *end) {
 	ctx, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
 	r.spawn(func() {
-		for ; ctx.Err() == nil; r.block(ctx, r.news.Next(), task.Forever) {
+		for ; ctx.Err() == nil; r.block(ctx, r.changed.Next(), task.Forever) {
 			if now := r.status(c); now.Stalled != told.Stalled || now.Standing != told.Standing {
 				told = now
 				conn.Send(now)
@@ -221,9 +224,9 @@ func (r *run) serveClient(c *client, conn *end) {
 		switch m, _ := conn.Receive(wire.Small + submission.MaxClaim); m := m.(type) {
 		case *wire.Follow:
 			follower = &update.Follower{Follow: *m}
-			r.news.Broadcast()
+			r.changed.Broadcast()
 		case *wire.Offer:
-			if r.series.HandleOffer(uploader, m, r.stalled) != nil {
+			if r.manager.HandleOffer(uploader, m, r.stalled) != nil {
 				return
 			}
 		case *wire.Enrol: // a server that has yet to read its log has called it unknown
@@ -234,11 +237,11 @@ func (r *run) serveClient(c *client, conn *end) {
 }
 
 // monitor is one run's [round.Monitor].
-type monitor struct{ *run }
+type monitor struct{ *serverRun }
 
 func (m monitor) Lied(server int, about round.Lie, n uint64) {
 	m.w.require(m.w.servers[server-1].fault == lies || n < m.w.servers[server-1].liedUntil, "invariant 2: server %d names honest server %d a liar, for a %s in round %d", m.number, server, about, n)
-	m.w.tell("caught a false %s: server %d, of server %d", about, m.number, server)
+	m.w.logf("caught a false %s: server %d, of server %d", about, m.number, server)
 }
 
 func (m monitor) Failed(n uint64, what string, err error) {
@@ -251,7 +254,7 @@ func (m monitor) Damaged(n uint64, found string) {
 
 func (m monitor) Count(e round.Event) {
 	if e == round.Repaired {
-		m.w.tell("repaired: server %d", m.number)
+		m.w.logf("repaired: server %d", m.number)
 	}
 }
 

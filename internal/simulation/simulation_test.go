@@ -30,12 +30,12 @@ var (
 // tables take turns, seed by seed.
 var (
 	tables       = []federation.Tables{federation.Whole, federation.Factored}
-	kindsOfTable = map[federation.Tables]func(*world) kind{federation.Whole: newWholeTables, federation.Factored: newFactoredTables}
+	kindsOfTable = map[federation.Tables]func(*testCluster) kind{federation.Whole: newWholeTables, federation.Factored: newFactoredTables}
 )
 
-// landmarks must each be reached in any long run, or the simulation has gone
+// coverageGoals must each be reached in any long run, or the simulation has gone
 // blind to something. They are the starts of lines in a schedule's story.
-var landmarks = []string{
+var coverageGoals = []string{
 	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
 	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
 	"gave up after tags", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
@@ -50,7 +50,7 @@ var landmarks = []string{
 func init() {
 	// Servers must be restarted at every step of a reveal.
 	for _, step := range new(factoredTables).steps()[tally.Tags.ProductShareStep():] {
-		landmarks = append(landmarks, "restarted at factored "+step+":")
+		coverageGoals = append(coverageGoals, "restarted at factored "+step+":")
 	}
 }
 
@@ -69,8 +69,9 @@ func TestSchedules(t *testing.T) {
 	}
 	switch {
 	case *replay != 0:
-		story, err := play(t, *replay, federation.Faulty)
-		if t.Log("\n" + strings.Join(story, "\n")); err != nil {
+		eventLog, err := play(t, *replay, federation.Faulty)
+		t.Log("\n" + strings.Join(eventLog, "\n"))
+		if err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -87,10 +88,11 @@ func TestSchedules(t *testing.T) {
 	cores := min(runtime.GOMAXPROCS(0), n)
 	for i := range cores {
 		workers.Go(func() {
-			hire(t, *first+i, n-i, cores, func(r result) {
+			runWorker(t, *first+i, n-i, cores, func(r result) {
 				mu.Lock()
 				defer mu.Unlock()
-				if played++; r.Failure != "" {
+				played++
+				if r.Failure != "" {
 					t.Errorf("seed %d: %v\nreplay it: go test ./internal/simulation -run Schedules -v -seed %[1]d", r.Seed, r.Failure)
 				}
 				for _, mark := range r.Reached {
@@ -106,15 +108,15 @@ func TestSchedules(t *testing.T) {
 	if !t.Failed() && played != n {
 		t.Errorf("played %d schedules of %d", played, n)
 	}
-	for _, mark := range landmarks {
+	for _, mark := range coverageGoals {
 		if n >= 5000 && !t.Failed() && reached[mark] == 0 {
 			t.Errorf("no schedule reached %q", mark)
 		}
 	}
 }
 
-// hire runs a worker, and passes on its results.
-func hire(t *testing.T, first, n, stride int, report func(result)) {
+// runWorker runs a worker, and passes on its results.
+func runWorker(t *testing.T, first, n, stride int, report func(result)) {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSchedules$", fmt.Sprint("-first=", first), fmt.Sprint("-schedules=", n), fmt.Sprint("-stride=", stride))
 	cmd.Stderr = os.Stderr
 	out, err := cmd.StdoutPipe()
@@ -139,14 +141,14 @@ func hire(t *testing.T, first, n, stride int, report func(result)) {
 func work(t *testing.T, n int) {
 	debug.SetGCPercent(400) // the heap is small, and the stacks are many
 	for seed, failures := *first, 0; seed < *first+n && failures < 2; seed += *stride {
-		story, err := play(t, seed, federation.Faulty)
+		eventLog, err := play(t, seed, federation.Faulty)
 		r := result{Seed: seed}
 		if err != nil {
 			r.Failure = err.Error()
 			failures++
 		}
-		for _, mark := range landmarks {
-			if slices.ContainsFunc(story, func(line string) bool { return strings.HasPrefix(line[stampLen:], mark) }) {
+		for _, mark := range coverageGoals {
+			if slices.ContainsFunc(eventLog, func(line string) bool { return strings.HasPrefix(line[timestampLen:], mark) }) {
 				r.Reached = append(r.Reached, mark)
 			}
 		}
@@ -159,8 +161,8 @@ func work(t *testing.T, n int) {
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	var stories [][]string
 	for _, seed := range []int{1, 2, 2, 1} {
-		story, _ := play(t, seed, federation.Faulty)
-		stories = append(stories, story)
+		eventLog, _ := play(t, seed, federation.Faulty)
+		stories = append(stories, eventLog)
 	}
 	for i := range len(stories) / 2 {
 		if !slices.Equal(stories[i], stories[len(stories)-1-i]) {
@@ -186,13 +188,13 @@ func TestThreeLiarsBreakAnInvariant(t *testing.T) {
 }
 
 // play plays one schedule, and returns what happened and the first violation.
-func play(t *testing.T, seed, faulty int) (story []string, err error) {
+func play(t *testing.T, seed, faulty int) (eventLog []string, err error) {
 	// On one core, a table does its arithmetic in the task that asks for it.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	cryptotest.SetGlobalRandom(t, uint64(seed))
-	w := newWorld(seed, faulty)
+	w := newTestCluster(seed, faulty)
 	defer w.end()
-	w.guard(w.play)
-	w.tell("the trace's hash is %x", w.trace.Sum32())
-	return w.story, w.failure
+	w.catch(w.play)
+	w.logf("the trace's hash is %x", w.trace.Sum32())
+	return w.eventLog, w.failure
 }

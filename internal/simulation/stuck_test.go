@@ -25,7 +25,7 @@ import (
 // rebuilt in turn. Nobody then has the seeds of the pair {4, 5}.
 func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 	for seed := 1; seed <= 4; seed++ { // both kinds of table
-		playScript(t, seed, func(w *world) {
+		playScript(t, seed, func(w *testCluster) {
 			w.servers[5].noClients, w.servers[6].noClients = true, true
 			w.drops = func(_, to int, m wire.Message) bool { return w.opensTexts(m) || to >= 6 && hasClientSeeds(m) }
 			stuck := w.awaitVerdictWithPosts()
@@ -45,11 +45,11 @@ func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 // point arrives. Server 6 is then mended, and server 7 goes on lying.
 func TestFiveOperatorsEndARoundWithFalseHashesAndALostKey(t *testing.T) {
 	for seed := 1; seed <= 5; seed += 2 { // factored tables
-		playScript(t, seed, func(w *world) {
+		playScript(t, seed, func(w *testCluster) {
 			w.commitFalseHashes()
 			w.drops = func(_, _ int, m wire.Message) bool { return w.opensTexts(m) }
 			stuck := w.awaitVerdictWithPosts()
-			w.loseServer5AndMend6()
+			w.loseServer5AndRebuild6()
 			w.void(stuck, 6, 1, 2, 3, 4)
 		})
 	}
@@ -60,7 +60,7 @@ func TestFiveOperatorsEndARoundWithFalseHashesAndALostKey(t *testing.T) {
 // of the other three.
 func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 	for seed := 1; seed <= 5; seed += 2 {
-		playScript(t, seed, func(w *world) {
+		playScript(t, seed, func(w *testCluster) {
 			w.commitFalseHashes()
 			w.drops = func(_, _ int, m wire.Message) bool { return w.opensTexts(m) }
 			stuck := w.awaitVerdictWithPosts()
@@ -71,7 +71,7 @@ func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 			}
 			w.blackout() // so that the points are sent again
 			w.await("the round is confirmed", func() bool { return w.rounds[stuck].Confirmed() })
-			w.loseServer5AndMend6()
+			w.loseServer5AndRebuild6()
 			for _, s := range w.servers {
 				s.voteToVoid(stuck)
 			}
@@ -83,42 +83,42 @@ func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 }
 
 // playScript plays a script in calm weather. Then every post must come out exactly once.
-func playScript(t *testing.T, seed int, script func(*world)) {
+func playScript(t *testing.T, seed int, script func(*testCluster)) {
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 		cryptotest.SetGlobalRandom(t, uint64(seed))
-		w := newWorld(seed, 0)
+		w := newTestCluster(seed, 0)
 		defer w.end()
-		w.weather, w.slow, w.onlyStalls, w.helpful = weather{}, 0, false, 1
+		w.faultRates, w.slow, w.onlyStalls, w.honestRate = faultRates{}, 0, false, 1
 		for _, c := range w.clients {
-			c.keen, c.malice = 1, 0
+			c.postRate, c.attackRate = 1, 0
 		}
-		w.guard(func() {
+		w.catch(func() {
 			script(w)
 			for _, c := range w.clients {
-				c.keen = 0
+				c.postRate = 0
 			}
 			w.await("every post is out", func() bool {
 				return !slices.ContainsFunc(w.clients, func(c *client) bool {
 					return slices.ContainsFunc(c.queued, func(text string) bool { return !w.published[text] })
 				})
 			})
-			w.calmDown()
+			w.endFaults()
 		})
 		if w.failure != nil {
-			t.Fatalf("%v\n%s", w.failure, strings.Join(w.story, "\n"))
+			t.Fatalf("%v\n%s", w.failure, strings.Join(w.eventLog, "\n"))
 		}
 	})
 }
 
-func (w *world) await(what string, done func() bool) {
+func (w *testCluster) await(what string, done func() bool) {
 	for end := w.now.Add(15 * period); !done(); w.runUntil(w.now.Add(time.Second)) {
 		w.require(w.failure == nil && w.now.Before(end), "progress: gave up waiting until %s", what)
 	}
 }
 
 // awaitVerdictWithPosts starts the world, and returns the first round that has texts to open.
-func (w *world) awaitVerdictWithPosts() (number uint64) {
+func (w *testCluster) awaitVerdictWithPosts() (number uint64) {
 	w.begin()
 	w.await("a round with posts is decided", func() bool {
 		i := slices.IndexFunc(w.rounds, func(r ledger.View) bool { return r.Verdict != nil && !r.Aborted() && r.Verdict.Count > 0 })
@@ -129,7 +129,7 @@ func (w *world) awaitVerdictWithPosts() (number uint64) {
 	return number
 }
 
-func (w *world) opensTexts(m wire.Message) bool {
+func (w *testCluster) opensTexts(m wire.Message) bool {
 	share, ok := m.(*wire.Share)
 	return ok && w.kind.opensTexts(int(share.Step))
 }
@@ -150,18 +150,18 @@ func hasClientSeeds(m wire.Message) bool {
 	return !contribution
 }
 
-func (w *world) commitFalseHashes() {
+func (w *testCluster) commitFalseHashes() {
 	for _, liar := range w.servers[5:] {
 		liar.fault = lies
 		for round := range uint64(100) {
-			ruses := w.kind.(*factoredTables).ruses
-			ruses[reveal{liar.number, round, tally.Tags}] = &ruse{hash: "true"}
-			ruses[reveal{liar.number, round, tally.Texts}] = &ruse{hash: "rubbish"}
+			ruses := w.kind.(*factoredTables).attacks
+			ruses[reveal{liar.number, round, tally.Tags}] = &revealAttack{hash: "true"}
+			ruses[reveal{liar.number, round, tally.Texts}] = &revealAttack{hash: "rubbish"}
 		}
 	}
 }
 
-func (w *world) loseServer5AndMend6() {
+func (w *testCluster) loseServer5AndRebuild6() {
 	w.servers[4].fault, w.servers[4].gone = dies, true
 	w.servers[5].liedUntil = uint64(len(w.rounds))
 	w.servers[5].rebuild()
@@ -180,7 +180,7 @@ func (s *server) rebuild() {
 }
 
 // heal mends the network, and restarts all seven, so that each says everything again.
-func (w *world) heal() {
+func (w *testCluster) heal() {
 	w.drops = nil
 	for _, s := range w.servers {
 		s.noClients = false
@@ -190,13 +190,13 @@ func (w *world) heal() {
 }
 
 func (s *server) repairing() (repairing bool) {
-	s.run.spawn(func() { repairing = s.run.series.Repairing() })
+	s.run.spawn(func() { repairing = s.run.manager.Repairing() })
 	s.w.runUntil(s.w.now.Add(time.Second))
 	return repairing
 }
 
 // void has operators vote in turn. The round must stay stuck until it has five votes.
-func (w *world) void(stuck uint64, operators ...int) {
+func (w *testCluster) void(stuck uint64, operators ...int) {
 	w.runUntil(w.now.Add(3 * period))
 	for _, n := range operators {
 		if len(w.rounds[stuck].VoidVotes) == federation.Quorum { // the liar has voted too
@@ -211,8 +211,9 @@ func (w *world) void(stuck uint64, operators ...int) {
 }
 
 // voidLaterRounds ends the round after a stuck one, if the same faults have caught that too.
-func (w *world) voidLaterRounds(stuck uint64, operators ...int) {
-	if w.runUntil(w.now.Add(3 * period)); len(w.bulletin) == int(stuck)+1 {
+func (w *testCluster) voidLaterRounds(stuck uint64, operators ...int) {
+	w.runUntil(w.now.Add(3 * period))
+	if len(w.bulletin) == int(stuck)+1 {
 		for _, n := range operators[:federation.Quorum] {
 			w.servers[n-1].voteToVoid(stuck + 1)
 		}

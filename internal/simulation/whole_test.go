@@ -20,13 +20,13 @@ import (
 
 // wholeTables is the [kind] of whole tables.
 type wholeTables struct {
-	*world
+	*testCluster
 	sums map[uint64]*wholeSum
 }
 
 // A wholeUpload is what is inside one.
 type wholeUpload struct {
-	slip   table.Item
+	item   table.Item
 	excess field.Vector // its table less that of its entry, or nil
 }
 
@@ -37,15 +37,15 @@ type wholeSum struct {
 	opened            [tally.Steps]*share.Opened
 }
 
-func newWholeTables(w *world) kind { return wholeTables{w, map[uint64]*wholeSum{}} }
+func newWholeTables(w *testCluster) kind { return wholeTables{w, map[uint64]*wholeSum{}} }
 
 func inside(u *upload) *wholeUpload { return u.inside.(*wholeUpload) }
 
-func words(b []byte) field.Vector {
+func elements(b []byte) field.Vector {
 	return must.Get(field.Parse(slices.Clone(b), len(b)/field.ElementSize))
 }
 
-func (k wholeTables) word() field.Element { return field.Element(1 + k.Uint64N(field.Q-1)) }
+func (k wholeTables) element() field.Element { return field.Element(1 + k.Uint64N(field.Q-1)) }
 
 func (wholeTables) steps() (names []string) {
 	for step := range tally.Steps {
@@ -59,19 +59,20 @@ func (wholeTables) opensTexts(step int) bool { return tally.Step(step) == tally.
 // learn decrypts the table, to find the cells that the client drew.
 func (k wholeTables) learn(u *upload, terms record.Terms) {
 	in := new(wholeUpload)
-	if u.inside = in; !u.counts {
+	u.inside = in
+	if !u.counts {
 		return
 	}
 	s := whole.For(k.fed.ID(), u.Header.Round, terms)
 	empty := &whole.Draft{Draft: &submission.Draft{Header: u.Header, Seeds: u.seeds}, Scheme: s}
 	empty.Encrypt(table.Item{})
-	plain := words(u.Body)
+	plain := elements(u.Body)
 	plain.Sub(empty.Ciphertext)
-	in.slip = s.Shape.NewItem(u.post, true, rand.Reader)
+	in.item = s.Shape.NewItem(u.post, true, rand.Reader)
 	for lane := range table.Lanes {
 		for p := 1; p <= s.Shape.Width; p++ {
 			if plain[s.Shape.Cell(lane, p)] == 1 {
-				in.slip.Cells[lane] = field.Element(p)
+				in.item.Cells[lane] = field.Element(p)
 			}
 		}
 	}
@@ -81,16 +82,18 @@ func (k wholeTables) learn(u *upload, terms record.Terms) {
 // at honest posts.
 func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, malicious bool) *submission.Draft {
 	s := whole.For(k.fed.ID(), round, terms)
-	d, in := s.NewDraft(u.client.number), &wholeUpload{slip: s.Shape.NewItem(u.post, u.counts, rand.Reader)}
-	if u.inside = in; malicious {
-		k.deform(u, s, k.round(round).uploads)
+	d, in := s.NewDraft(u.client.number), &wholeUpload{item: s.Shape.NewItem(u.post, u.counts, rand.Reader)}
+	u.inside = in
+	if malicious {
+		k.malform(u, s, k.round(round).uploads)
 	}
-	d.Claim(in.slip)
-	if d.Encrypt(in.slip); in.excess != nil {
+	d.Claim(in.item)
+	d.Encrypt(in.item)
+	if in.excess != nil {
 		d.Ciphertext.Add(in.excess)
 	}
 	if i := k.IntN(2 * len(d.Declaration.Claim)); u.broken && i < len(d.Declaration.Claim) {
-		d.Declaration.Claim[i] = field.Add(d.Declaration.Claim[i], k.word())
+		d.Declaration.Claim[i] = field.Add(d.Declaration.Claim[i], k.element())
 	} else if u.broken {
 		d.Roots[k.IntN(len(d.Roots))][0]++ // no longer the key of the ciphertext
 		d.DeriveSeeds()
@@ -100,7 +103,7 @@ func (k wholeTables) forge(u *upload, round uint64, terms record.Terms, maliciou
 	return d.Draft
 }
 
-func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
+func (k wholeTables) malform(u *upload, s whole.Scheme, earlier []*upload) {
 	in, excess := inside(u), make(field.Vector, s.Shape.Len())
 	// It cancels a colluder's excess if there is one, more often than not.
 	if i := slices.IndexFunc(earlier, func(e *upload) bool { return inside(e).excess != nil }); i >= 0 && k.chance(0.6) {
@@ -108,9 +111,9 @@ func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
 		in.excess = excess
 		return
 	}
-	switch oneOf(k.world, "word", "stuffing", "broken", "twin", "twin", "rubbish", "", "", "") {
+	switch oneOf(k.testCluster, "word", "stuffing", "broken", "twin", "twin", "rubbish", "", "", "") {
 	case "word":
-		excess[oneOf(k.world, k.IntN(len(excess)), s.Shape.Idle(k.IntN(table.Lanes)), s.Shape.Cell(0, 1))] = k.word()
+		excess[oneOf(k.testCluster, k.IntN(len(excess)), s.Shape.Idle(k.IntN(table.Lanes)), s.Shape.Cell(0, 1))] = k.element()
 		in.excess = excess
 	case "stuffing":
 		s.Shape.Add(excess, s.Shape.NewItem(record.Post{Text: "stuffed"}, true, rand.Reader))
@@ -119,11 +122,11 @@ func (k wholeTables) deform(u *upload, s whole.Scheme, earlier []*upload) {
 		u.broken = true
 	case "twin":
 		if i := slices.IndexFunc(earlier, func(e *upload) bool { return e.counts }); i >= 0 && u.counts {
-			in.slip.Cells = inside(earlier[i]).slip.Cells
+			in.item.Cells = inside(earlier[i]).item.Cells
 		}
 	case "rubbish":
 		if u.counts {
-			in.slip.Text[k.IntN(table.TextElements)], u.post = 1<<63, record.Post{}
+			in.item.Text[k.IntN(table.TextElements)], u.post = 1<<63, record.Post{}
 		}
 	}
 }
@@ -144,12 +147,13 @@ func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 	e.sizes[int(tally.Tags)] = field.ElementSize * (sum.scheme.FragmentLen() + shape.TagLen())
 	sum.plain, sum.ciphertext = make(field.Vector, shape.Len()), make(field.Vector, shape.Len())
 	for _, u := range e.participants {
-		shape.Add(sum.plain, inside(u).slip)
-		if sum.ciphertext.Add(words(u.Body)); u.counts {
+		shape.Add(sum.plain, inside(u).item)
+		sum.ciphertext.Add(elements(u.Body))
+		if u.counts {
 			v.Count++
 		}
 		if inside(u).excess != nil {
-			k.tell("cancelled: the excess of client %d in round %d", u.client.number, r.Number)
+			k.logf("cancelled: the excess of client %d in round %d", u.client.number, r.Number)
 		}
 	}
 	plan := shape.Peel(shape.TagElements(sum.plain), v.Participants)
@@ -157,7 +161,7 @@ func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 		return e
 	}
 	if v.Unrecovered > 0 {
-		k.tell("unrecovered: %d in round %d", v.Unrecovered, r.Number)
+		k.logf("unrecovered: %d in round %d", v.Unrecovered, r.Number)
 	}
 	v.Outcome, e.sizes[int(tally.Texts)] = record.Published, field.ElementSize*(v.Count-v.Unrecovered)*table.TextElements
 	e.posts = table.Posts(plan.Solve(sum.plain))
@@ -169,7 +173,8 @@ func search(e *expectation, shape table.Shape, step tally.Step, group []*upload)
 	e.sizes[int(step)] += field.ElementSize * audit.TestElements
 	excess, broken := make(field.Vector, shape.Len()), false
 	for _, u := range group {
-		if broken = broken || u.broken; inside(u).excess != nil {
+		broken = broken || u.broken
+		if inside(u).excess != nil {
 			excess.Add(inside(u).excess)
 		}
 	}
@@ -185,10 +190,10 @@ func search(e *expectation, shape table.Shape, step tally.Step, group []*upload)
 	}
 }
 
-func (k wholeTables) checkShare(r *run, round uint64, at int, mine []byte) {
+func (k wholeTables) checkShare(r *serverRun, round uint64, at int, mine []byte) {
 	t, sum, step := k.round(round), k.sums[round], tally.Step(at)
 	if opened := sum.opened[step]; opened != nil {
-		k.require(opened.Agrees(r.number, words(mine)), "invariant 1: server %d's share of the %v of round %d is not of the same values as the others'", r.number, step, round)
+		k.require(opened.Agrees(r.number, elements(mine)), "invariant 1: server %d's share of the %v of round %d is not of the same values as the others'", r.number, step, round)
 		return
 	}
 	opened := interpolate(t.shares[at])
@@ -204,7 +209,7 @@ func (k wholeTables) checkShare(r *run, round uint64, at int, mine []byte) {
 	case step == tally.Texts:
 		// All that is opened is whole texts of single participants, and every honest one is published.
 		for text := range slices.Chunk(opened.Secret(), table.TextElements) {
-			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).slip.Text[:], text) })
+			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).item.Text[:], text) })
 			k.require(i >= 0, "invariant 1: round %d has opened words that are not one client's text", round)
 			u := t.participants[i]
 			k.require(u.client.hostile || slices.Contains(t.posts, u.post), "invariant 1: round %d has opened %q and will not publish it", round, u.post.Text)
@@ -217,7 +222,7 @@ func interpolate(sent *shares) *share.Opened {
 	three := map[int]field.Vector{}
 	for i, b := range sent {
 		if b != nil {
-			three[i+1] = words(b)
+			three[i+1] = elements(b)
 		}
 	}
 	if len(three) < 3 {
@@ -233,13 +238,13 @@ func interpolate(sent *shares) *share.Opened {
 	return opened
 }
 
-func (k wholeTables) checkEndorsement(r *run, round uint64, bucket uint32) {
+func (k wholeTables) checkBucketSignature(r *serverRun, round uint64, bucket uint32) {
 	saved := slices.ContainsFunc(r.disk.files[fileName{round, "sums"}], func(b []byte) bool { return binary.BigEndian.Uint32(b[len(b)-4:]) == bucket })
 	k.require(saved, "holding: server %d signs a bucket of round %d before its sum is on disk", r.number, round)
 }
 
 func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
-	x, v := field.Element(server), words(b)
+	x, v := field.Element(server), elements(b)
 	shift := field.Mul(field.Sub(x, field.Element(zero)), field.Sub(x, field.Element(other)))
 	for i := range v {
 		v[i] = field.Add(v[i], shift)
@@ -247,5 +252,7 @@ func (wholeTables) addQuadratic(b []byte, server, zero, other int) []byte {
 	return v.Bytes()
 }
 
-func (wholeTables) plot(_ *run, _ *server, _ uint64, share *wire.Share) *wire.Share { return share }
-func (wholeTables) letsThrough(*run, ledger.Statement) bool                         { return true }
+func (wholeTables) attackShare(_ *serverRun, _ *server, _ uint64, share *wire.Share) *wire.Share {
+	return share
+}
+func (wholeTables) allowsStatement(*serverRun, ledger.Statement) bool { return true }

@@ -12,22 +12,22 @@ type Roots [Pairs]ratchet
 
 // A Dealer gives a client's submissions their seeds and packets (docs/protocol.md,
 // "Seeds"). It deals a root to each pair, and moves it on a step for each submission.
-// Meanwhile the packets differ only in their stamps, so the rest need not be uploaded again.
+// Meanwhile the packets differ only in their MACs, so the rest need not be uploaded again.
 //
 // The zero value is ready. It must stay in memory: a new one costs a millisecond,
 // and needs nobody's leave.
 type Dealer struct {
-	chains [Servers]chain
-	dealt  [Servers][]byte // the packets less their stamps, which hold the roots of step 0
-	roots  Roots           // for the next submission
-	step   uint8
+	chains      [Servers]chain
+	sealedRoots [Servers][]byte // the packets less their MACs, which hold the roots of step 0
+	roots       Roots           // for the next submission
+	step        uint8
 }
 
 // Erase forgets all that was dealt.
 func (k *Dealer) Erase() { *k = Dealer{} }
 
-// draw starts the next submission.
-func (k *Dealer) draw(federation [32]byte, round uint64, client uint32, sealingKeys [Servers][]byte) *Draft {
+// startDraft starts the next submission.
+func (k *Dealer) startDraft(federation [32]byte, round uint64, client uint32, sealingKeys [Servers][]byte) *Draft {
 	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}}
 	// All roots end with any chain. If one outlived a key to which it was sealed,
 	// that key would open rounds that do not name it.
@@ -48,7 +48,7 @@ func (k *Dealer) finish(d *Draft) *Submission {
 	sub, hash := &Submission{Header: d.Header, Body: d.Body}, d.Header.Hash()
 	for i := range k.chains {
 		c := &k.chains[i]
-		sub.Packets[i] = slices.Concat(k.dealt[i], c.secret.stamp(hash))
+		sub.Packets[i] = slices.Concat(k.sealedRoots[i], c.secret.mac(hash))
 		c.secret.advance(labelChainStep)
 		c.step++
 	}
@@ -61,13 +61,13 @@ func (k *Dealer) finish(d *Draft) *Submission {
 
 func (k *Dealer) deal() {
 	k.step = 0
-	k.roots.draw()
+	k.roots.generate()
 	for i := range k.chains {
-		k.dealt[i] = k.chains[i].seal(&k.roots, i+1)
+		k.sealedRoots[i] = k.chains[i].seal(&k.roots, i+1)
 	}
 }
 
-func (r *Roots) draw() {
+func (r *Roots) generate() {
 	for pair := range r {
 		rand.Read(r[pair][:])
 	}

@@ -12,8 +12,8 @@ func (k *Dealer) Secret() [32]byte { return k.roots[0] }
 
 // Used returns the chain's secret, the packet's key and the roots that served a submission, which s has just unsealed.
 func (s *SealingSecret) Used(h *Header, packet []byte) (secrets []Seed) {
-	secret := s.known[h.Client].first
-	roots, _ := secret.cipher().Open(nil, nil, packet[encapsulationSize+1:dealtSize], nil)
+	secret := s.chains[h.Client].first
+	roots, _ := secret.cipher().Open(nil, nil, packet[encapsulationSize+1:sealedRootsSize], nil)
 	secrets = append(secrets, sha256.Sum256(append([]byte(labelPacket), secret[:]...)))
 	for range h.Step {
 		secret.advance(labelChainStep)

@@ -15,7 +15,7 @@ const (
 	labelSeedHash  = "lanternwall/v1 seed hash\x00"
 	labelSeed      = "lanternwall/v1 seed\x00"
 	labelRoot      = "lanternwall/v1 root\x00"
-	labelStamp     = "lanternwall/v1 stamp\x00"
+	labelMAC       = "lanternwall/v1 stamp\x00"
 	labelPacket    = "lanternwall/v1 packet\x00"
 
 	labelChain      = "lanternwall/v1 chain\x00"
@@ -57,7 +57,8 @@ func (h *Header) encode(b []byte, label string, signed bool) []byte {
 	for i := range h.SeedHashes {
 		b = append(b, h.SeedHashes[i][:]...)
 	}
-	if b = append(b, h.Claim...); signed {
+	b = append(b, h.Claim...)
+	if signed {
 		b = append(b, h.Signature[:]...)
 	}
 	return b
@@ -83,8 +84,8 @@ func ParseHeader(b []byte) (*Header, error) {
 // Hash identifies the submission, in the log and in receipts. It covers the
 // signature, so a header fetched by its hash is right in every byte.
 func (h *Header) Hash() [32]byte {
-	var usual [2200]byte // spares the heap, unless the table has grown
-	return sha256.Sum256(h.encode(usual[:0], labelHeader, true))
+	var buffer [2200]byte // spares the heap, unless the table has grown
+	return sha256.Sum256(h.encode(buffer[:0], labelHeader, true))
 }
 
 // Verify reports whether key signed the header.

@@ -97,7 +97,8 @@ func readMemory(t *testing.T, pid int) (memory []byte) {
 	for line := range strings.Lines(string(maps)) {
 		var from, to int64
 		var mode string
-		if fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode); !strings.HasPrefix(mode, "rw") {
+		fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode)
+		if !strings.HasPrefix(mode, "rw") {
 			continue
 		}
 		for r := bufio.NewReaderSize(io.NewSectionReader(file, from, to-from), 1<<20); ; {

@@ -17,12 +17,12 @@ import (
 
 const (
 	encapsulationSize = mlkem.CiphertextSize768 + 32
-	// dealtSize is the length of what stays the same until roots are dealt again: an
+	// sealedRootsSize is the length of what stays the same until roots are dealt again: an
 	// encapsulation, a step, a nonce, the roots and the cipher's tag.
-	dealtSize = encapsulationSize + 1 + 12 + SeedsSize + 16
-	stampSize = 16
+	sealedRootsSize = encapsulationSize + 1 + 12 + SeedsSize + 16
+	macSize         = 16
 	// PacketSize is the length of a packet.
-	PacketSize = dealtSize + stampSize
+	PacketSize = sealedRootsSize + macSize
 
 	// maxSteps is how many submissions a chain lasts for, and so a root. It bounds a server's
 	// work on a packet, and how far ahead a copy of a client's memory can read.
@@ -74,12 +74,12 @@ func (r *ratchet) cipher() cipher.AEAD {
 	return gcm
 }
 
-// stamp returns what tells a server that the chain's owner made the header with that hash.
-func (r *ratchet) stamp(header [32]byte) []byte {
+// mac returns what tells a server that the chain's owner made the header with that hash.
+func (r *ratchet) mac(header [32]byte) []byte {
 	var buffer [96]byte
 	defer clear(buffer[:])
-	sum := sha256.Sum256(append(append(append(buffer[:0], labelStamp...), header[:]...), r[:]...))
-	return sum[:stampSize]
+	sum := sha256.Sum256(append(append(append(buffer[:0], labelMAC...), header[:]...), r[:]...))
+	return sum[:macSize]
 }
 
 // chainInfo binds a chain to a federation, a client and a server.
@@ -90,7 +90,7 @@ func (h *Header) chainInfo(server int) []byte {
 
 // A chain is what a client seals one server's packets with.
 type chain struct {
-	purpose       [32]byte // the hash of the info and the sealing key
+	contextHash   [32]byte // the hash of the info and the sealing key
 	encapsulation []byte   // nil if that key is missing or unusable
 	step          uint8
 	secret        ratchet // for the next submission
@@ -98,11 +98,11 @@ type chain struct {
 
 // renew starts the chain afresh unless it can go on, and reports whether it did.
 func (c *chain) renew(info, sealingKey []byte) bool {
-	purpose := sha256.Sum256(slices.Concat(info, sealingKey))
-	if purpose == c.purpose && c.step < maxSteps {
+	contextHash := sha256.Sum256(slices.Concat(info, sealingKey))
+	if contextHash == c.contextHash && c.step < maxSteps {
 		return false
 	}
-	*c = chain{purpose: purpose}
+	*c = chain{contextHash: contextHash}
 	if key, err := kem.NewPublicKey(sealingKey); err == nil {
 		if encapsulation, sender, err := hpke.NewSender(key, kdf, aead, info); err == nil {
 			if c.secret, err = startRatchet(sender.Export); err == nil {
@@ -113,10 +113,10 @@ func (c *chain) renew(info, sealingKey []byte) bool {
 	return true
 }
 
-// seal returns a server's packet, less its stamp. If its key is missing or unusable that
+// seal returns a server's packet, less its MAC. If its key is missing or unusable that
 // is random bytes: one faulty server must not keep a client out of a round.
 func (c *chain) seal(roots *Roots, server int) []byte {
-	packet := make([]byte, dealtSize)
+	packet := make([]byte, sealedRootsSize)
 	if c.encapsulation == nil {
 		rand.Read(packet)
 		return packet

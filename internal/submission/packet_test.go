@@ -22,12 +22,12 @@ func (f *fixture) opens(secret *SealingSecret, sub *Submission, packet []byte) b
 }
 
 func (s *SealingSecret) restarted() *SealingSecret {
-	return &SealingSecret{key: s.key, known: map[uint32]knownChain{}}
+	return &SealingSecret{key: s.key, chains: map[uint32]cachedChain{}}
 }
 
 // keyless returns a secret that can open only what it remembers.
 func (s *SealingSecret) keyless(other *SealingSecret) *SealingSecret {
-	return &SealingSecret{key: other.key, known: s.known}
+	return &SealingSecret{key: other.key, chains: s.chains}
 }
 
 func sameChain(a, b []byte) bool { return bytes.Equal(a[:encapsulationSize], b[:encapsulationSize]) }
@@ -75,7 +75,8 @@ func TestAChainEndsWithItsPurpose(t *testing.T) {
 	}
 	last := f.Dealer.chains[0].secret
 	f.keys[0] = nil
-	if f.build(t, 2); reaches(last, f.Dealer.chains[0].secret, labelChainStep) {
+	f.build(t, 2)
+	if reaches(last, f.Dealer.chains[0].secret, labelChainStep) {
 		t.Error("a secret outlived its key")
 	}
 }
@@ -148,7 +149,7 @@ func TestTrapSeizedClient(t *testing.T) {
 	opens := func(sub *Submission) bool {
 		r := seized.chains[0].secret
 		for range 2 * maxSteps {
-			if _, err := r.cipher().Open(nil, nil, sub.Packets[0][encapsulationSize+1:dealtSize], nil); err == nil {
+			if _, err := r.cipher().Open(nil, nil, sub.Packets[0][encapsulationSize+1:sealedRootsSize], nil); err == nil {
 				return true
 			}
 			r.advance(labelChainStep)
@@ -178,7 +179,7 @@ func TestTrapClonedClient(t *testing.T) {
 	f := newFixture(t)
 	f.next(t)
 	draw := func(clone Dealer) (*Draft, []byte) {
-		d := clone.draw(f.Federation, f.Round+1, 1, f.keys)
+		d := clone.startDraft(f.Federation, f.Round+1, 1, f.keys)
 		return d, clone.finish(d).Packets[0]
 	}
 	a, _ := draw(f.Dealer)
@@ -190,7 +191,7 @@ func TestTrapClonedClient(t *testing.T) {
 	}
 	_, f.keys[1] = GenerateSealingKey()
 	keystream := func(d *Draft, packet []byte) (stream [32]byte) {
-		subtle.XORBytes(stream[:], d.Roots[PairsOf(1)[0]][:], packet[dealtSize-16-SeedsSize:])
+		subtle.XORBytes(stream[:], d.Roots[PairsOf(1)[0]][:], packet[sealedRootsSize-16-SeedsSize:])
 		return stream
 	}
 	first := keystream(draw(f.Dealer))
@@ -204,18 +205,18 @@ func TestTrapEntryDisplacesAChain(t *testing.T) {
 	d := f.draft(1)
 	sub := d.Seal(f.keys)
 	f.opens(f.secrets[0], sub, sub.Packets[0])
-	want := f.secrets[0].known[1]
+	want := f.secrets[0].chains[1]
 
 	guess := *d
 	guess.Roots[Pairs-1] = ratchet{} // two servers know all but one
 	forged := [][]byte{guess.Packet(1, f.keys[0])}
-	for _, i := range []int{0, encapsulationSize - 1, encapsulationSize, encapsulationSize + 1, dealtSize - 1, PacketSize - 1} {
+	for _, i := range []int{0, encapsulationSize - 1, encapsulationSize, encapsulationSize + 1, sealedRootsSize - 1, PacketSize - 1} {
 		packet := bytes.Clone(sub.Packets[0])
 		packet[i] ^= 1
 		forged = append(forged, packet)
 	}
 	for i, packet := range forged {
-		if f.opens(f.secrets[0], sub, packet) || f.secrets[0].known[1] != want {
+		if f.opens(f.secrets[0], sub, packet) || f.secrets[0].chains[1] != want {
 			t.Errorf("forgery %d was taken or remembered", i)
 		}
 	}
@@ -227,7 +228,7 @@ func TestStepsAndMemoryAreBounded(t *testing.T) {
 	sub := f.next(t)
 	for _, steps := range [][2]uint8{{15, 0}, {0, 15}, {7, 8}, {16, 0}, {0, 16}, {8, 8}, {1, 255}} {
 		var k Dealer
-		d := k.draw(f.Federation, f.Round, 1, f.keys)
+		d := k.startDraft(f.Federation, f.Round, 1, f.keys)
 		for range steps[0] {
 			k.finish(d)
 		}
@@ -241,10 +242,10 @@ func TestStepsAndMemoryAreBounded(t *testing.T) {
 			t.Errorf("step %d of roots that were dealt at step %d", steps[1], steps[0])
 		}
 	}
-	for client := range uint32(maxKnown) {
-		f.secrets[0].remember(client+2, knownChain{})
+	for client := range uint32(maxCachedChains) {
+		f.secrets[0].cacheChain(client+2, cachedChain{})
 	}
-	if !f.opens(f.secrets[0], sub, sub.Packets[0]) || len(f.secrets[0].known) != maxKnown {
+	if !f.opens(f.secrets[0], sub, sub.Packets[0]) || len(f.secrets[0].chains) != maxCachedChains {
 		t.Error("a full memory must neither refuse nor grow")
 	}
 }
@@ -258,7 +259,7 @@ func TestRepeats(t *testing.T) {
 			_, f.keys[0] = GenerateSealingKey()
 		}
 		for j, packet := range f.next(t).Packets {
-			want := stampSize
+			want := macSize
 			if i%maxSteps == 0 || i == rekeyed && j == 0 {
 				want = PacketSize
 			} else if i == rekeyed {
@@ -277,7 +278,7 @@ func TestRepeats(t *testing.T) {
 
 func FuzzRepeats(f *testing.F) {
 	f.Add(make([]byte, PacketSize), make([]byte, PacketSize-encapsulationSize))
-	f.Add(make([]byte, PacketSize), make([]byte, stampSize))
+	f.Add(make([]byte, PacketSize), make([]byte, macSize))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		var in, out, again PacketCache
 		for _, sent := range [][]byte{a, b} {
@@ -299,7 +300,7 @@ func TestEveryBitOfTheSealedSeedsVaries(t *testing.T) {
 		var ones [8 * SeedsSize]int
 		for range samples {
 			// The roots are followed by the cipher's tag of 16 bytes.
-			sealed := d.Packet(1, key)[dealtSize-16-SeedsSize:]
+			sealed := d.Packet(1, key)[sealedRootsSize-16-SeedsSize:]
 			for bit := range ones {
 				ones[bit] += int(sealed[bit/8] >> (bit % 8) & 1)
 			}

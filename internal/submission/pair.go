@@ -14,7 +14,7 @@ const (
 // it, so any two servers lack one.
 type Pair int
 
-var members = func() (members [][2]int) {
+var pairMembers = func() (members [][2]int) {
 	for a := 1; a <= Servers; a++ {
 		for b := a + 1; b <= Servers; b++ {
 			members = append(members, [2]int{a, b})
@@ -24,10 +24,10 @@ var members = func() (members [][2]int) {
 }()
 
 // Servers returns the two, the lower first.
-func (p Pair) Servers() (a, b int) { return members[p][0], members[p][1] }
+func (p Pair) Servers() (a, b int) { return pairMembers[p][0], pairMembers[p][1] }
 
 // Has reports whether server is one of the two, and so must not see p's seed.
-func (p Pair) Has(server int) bool { return members[p][0] == server || members[p][1] == server }
+func (p Pair) Has(server int) bool { return pairMembers[p][0] == server || pairMembers[p][1] == server }
 
 // PairsOf returns, in order, the pairs whose seeds a server holds.
 func PairsOf(server int) [len(Seeds{})]Pair {

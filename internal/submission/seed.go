@@ -64,8 +64,8 @@ func (h *Header) Bind(b []byte, label string, index int) []byte {
 	return append(b, byte(index))
 }
 
-// shared lists which of a server's seeds the client dealt to the other server too.
-func shared(server, other int) (indices []int) {
+// sharedSeeds lists which of a server's seeds the client dealt to the other server too.
+func sharedSeeds(server, other int) (indices []int) {
 	for i, pair := range PairsOf(server) {
 		if !pair.Has(other) {
 			indices = append(indices, i)
@@ -76,21 +76,21 @@ func shared(server, other int) (indices []int) {
 
 // For returns those of server from's seeds that it may lend to another: only what
 // the client dealt to that one too, so that repair teaches nobody anything.
-func (s *Seeds) For(from, to int) (lent []byte) {
-	for _, i := range shared(from, to) {
-		lent = append(lent, s[i][:]...)
+func (s *Seeds) For(from, to int) (repairSeeds []byte) {
+	for _, i := range sharedSeeds(from, to) {
+		repairSeeds = append(repairSeeds, s[i][:]...)
 	}
-	return lent
+	return repairSeeds
 }
 
 // CheckRepairSeeds reports whether lent is what [Seeds.For] gives for this header.
-func (h *Header) CheckRepairSeeds(lent []byte, from, to int) bool {
-	pairs, indices := PairsOf(to), shared(to, from)
-	if len(lent) != len(indices)*len(Seed{}) {
+func (h *Header) CheckRepairSeeds(repairSeeds []byte, from, to int) bool {
+	pairs, indices := PairsOf(to), sharedSeeds(to, from)
+	if len(repairSeeds) != len(indices)*len(Seed{}) {
 		return false
 	}
 	for k, i := range indices {
-		if !h.CheckSeed(pairs[i], Seed(lent[k*len(Seed{}):])) {
+		if !h.CheckSeed(pairs[i], Seed(repairSeeds[k*len(Seed{}):])) {
 			return false
 		}
 	}
@@ -105,9 +105,9 @@ type SeedCollector struct {
 }
 
 // Add takes in seeds that have passed [Header.CheckRepairSeeds].
-func (b *SeedCollector) Add(lent []byte, from, to int) {
-	for k, i := range shared(to, from) {
-		b.seeds[i], b.known[i] = Seed(lent[k*len(Seed{}):]), true
+func (b *SeedCollector) Add(repairSeeds []byte, from, to int) {
+	for k, i := range sharedSeeds(to, from) {
+		b.seeds[i], b.known[i] = Seed(repairSeeds[k*len(Seed{}):]), true
 	}
 }
 

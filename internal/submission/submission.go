@@ -17,7 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A Encoder is one round's table, as a client fills it in.
+// An Encoder is one round's table, as a client fills it in.
 type Encoder interface {
 	// Fill sets the draft's claim, and its body if the table has one. No branch
 	// and no memory access may depend on the post, and no secret may outlive the
@@ -44,21 +44,21 @@ type Sender struct {
 }
 
 // Build makes the submission of a post, or of none, and overwrites its seeds.
-func (s *Sender) Build(round uint64, client uint32, form Encoder, sealingKeys [Servers][]byte, post *record.Padded) (*Submission, error) {
+func (s *Sender) Build(round uint64, client uint32, encoder Encoder, sealingKeys [Servers][]byte, post *record.Padded) (*Submission, error) {
 	if len(s.Key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("the client's key has %d bytes, not %d", len(s.Key), ed25519.PrivateKeySize)
 	}
 	// The first call grows the stack, which would otherwise be moved, secrets and all.
 	clearStack()
 	defer clearStack()
-	return s.build(round, client, form, sealingKeys, post), nil
+	return s.build(round, client, encoder, sealingKeys, post), nil
 }
 
 //go:noinline
-func (s *Sender) build(round uint64, client uint32, form Encoder, sealingKeys [Servers][]byte, post *record.Padded) *Submission {
-	d := s.Dealer.draw(s.Federation, round, client, sealingKeys)
+func (s *Sender) build(round uint64, client uint32, encoder Encoder, sealingKeys [Servers][]byte, post *record.Padded) *Submission {
+	d := s.Dealer.startDraft(s.Federation, round, client, sealingKeys)
 	defer d.Erase()
-	form.Fill(d, post)
+	encoder.Fill(d, post)
 	d.Header.Sign(s.Key)
 	return s.Dealer.finish(d)
 }
@@ -92,7 +92,7 @@ type Draft struct {
 // NewDraft starts a draft with roots of its own, which [Draft.Seal] deals.
 func NewDraft(federation [32]byte, round uint64, client uint32) *Draft {
 	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}}
-	d.Roots.draw()
+	d.Roots.generate()
 	d.Redraw()
 	return d
 }
@@ -133,7 +133,7 @@ func (d *Draft) Packet(server int, sealingKey []byte) []byte {
 	var c chain
 	defer clear(c.secret[:])
 	c.renew(d.Header.chainInfo(server), sealingKey)
-	return append(c.seal(&d.Roots, server), c.secret.stamp(d.Header.Hash())...)
+	return append(c.seal(&d.Roots, server), c.secret.mac(d.Header.Hash())...)
 }
 
 // Seal returns the finished submission, with a [Draft.Packet] for each server.

@@ -65,7 +65,8 @@ func TestNoPairOfServersHasEverySeed(t *testing.T) {
 			}
 		}
 	}
-	if d.Erase(); d.Seeds != [Pairs]Seed{} || d.Roots != (Roots{}) {
+	d.Erase()
+	if d.Seeds != [Pairs]Seed{} || d.Roots != (Roots{}) {
 		t.Error("seeds are left")
 	}
 }
@@ -200,8 +201,8 @@ func TestAnyThreeLendersSuffice(t *testing.T) {
 			}
 			var borrowed SeedCollector
 			for from := 1; from <= Servers; from++ {
-				if lent := d.Held(from).Seeds.For(from, to); set>>(from-1)&1 == 1 && d.Header.CheckRepairSeeds(lent, from, to) {
-					borrowed.Add(lent, from, to)
+				if repairSeeds := d.Held(from).Seeds.For(from, to); set>>(from-1)&1 == 1 && d.Header.CheckRepairSeeds(repairSeeds, from, to) {
+					borrowed.Add(repairSeeds, from, to)
 				}
 			}
 			if got := borrowed.Seeds(); (got != nil) != (bits.OnesCount(set) >= 3) || got != nil && *got != *d.Held(to).Seeds {
@@ -232,8 +233,8 @@ func FuzzCheckLent(f *testing.F) {
 	f.Add(right[1:])
 	f.Add(append(slices.Clone(right), 0))
 	f.Add(append(slices.Clone(right[:len(right)-1]), 1))
-	f.Fuzz(func(t *testing.T, lent []byte) {
-		if d.Header.CheckRepairSeeds(lent, 2, 5) != bytes.Equal(lent, right) {
+	f.Fuzz(func(t *testing.T, repairSeeds []byte) {
+		if d.Header.CheckRepairSeeds(repairSeeds, 2, 5) != bytes.Equal(repairSeeds, right) {
 			t.Error("false seeds passed, or true ones did not")
 		}
 	})

@@ -15,9 +15,9 @@ const (
 	// SealingKeySize is the length of a public sealing key: ML-KEM-768, then X25519.
 	SealingKeySize = mlkem.EncapsulationKeySize768 + 32
 
-	// maxKnown is how many clients' chains a key remembers, in about 40 MB.
+	// maxCachedChains is how many clients' chains a key remembers, in about 40 MB.
 	// Further clients cost a decapsulation every round.
-	maxKnown = 1 << 18
+	maxCachedChains = 1 << 18
 )
 
 // A SealingSecret opens the packets sent to one of a server's sealing keys. It
@@ -27,12 +27,12 @@ type SealingSecret struct {
 
 	// known has each client's latest chain. It holds only what key would compute,
 	// so it changes no result, tells a thief nothing more, and goes when key goes.
-	mu    sync.Mutex
-	known map[uint32]knownChain
+	mu     sync.Mutex
+	chains map[uint32]cachedChain
 }
 
-type knownChain struct {
-	name  [32]byte // the hash of all that first depends on: info and encapsulation
+type cachedChain struct {
+	id    [32]byte // the hash of all that first depends on: info and encapsulation
 	first ratchet
 }
 
@@ -53,7 +53,7 @@ func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading a sealing secret: %w", err)
 	}
-	return &SealingSecret{key: key, known: map[uint32]knownChain{}}, nil
+	return &SealingSecret{key: key, chains: map[uint32]cachedChain{}}, nil
 }
 
 // Public returns the key to which clients seal.
@@ -66,7 +66,7 @@ func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, er
 	if len(packet) != PacketSize || int(packet[encapsulationSize])+int(h.Step) >= maxSteps {
 		return nil, fmt.Errorf("a packet must be %d bytes long, and its step and its header's must add up to less than %d", PacketSize, maxSteps)
 	}
-	encapsulation, step, sealed := packet[:encapsulationSize], packet[encapsulationSize], packet[encapsulationSize+1:dealtSize]
+	encapsulation, step, sealed := packet[:encapsulationSize], packet[encapsulationSize], packet[encapsulationSize+1:sealedRootsSize]
 	c, err := s.chain(h, server, encapsulation)
 	if err != nil {
 		return nil, fmt.Errorf("opening a packet: %w", err)
@@ -85,7 +85,7 @@ func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, er
 	for range h.Step {
 		r.advance(labelChainStep)
 	}
-	if subtle.ConstantTimeCompare(r.stamp(h.Hash()), packet[dealtSize:]) != 1 {
+	if subtle.ConstantTimeCompare(r.mac(h.Hash()), packet[sealedRootsSize:]) != 1 {
 		return nil, errors.New("the packet is stamped for another header")
 	}
 	seeds := new(Seeds)
@@ -101,49 +101,49 @@ func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, er
 	}
 	// Anyone can make a packet that opens, but only the client has these roots:
 	// any two other servers lack one. So nobody else can displace its chain.
-	s.remember(h.Client, c)
+	s.cacheChain(h.Client, c)
 	return seeds, nil
 }
 
 // Knows reports whether a packet goes on with the chain that this secret remembers for the
-// header's client. Only that client and this server have the chain, and a packet's stamp binds it
+// header's client. Only that client and this server have the chain, and a packet's MAC binds it
 // to its header. So if such a packet opens, the client made the header, as surely as if its
 // signature had been checked.
 func (s *SealingSecret) Knows(h *Header, server int, packet []byte) bool {
-	_, known := s.recall(h, server, packet[:min(len(packet), encapsulationSize)])
+	_, known := s.lookupChain(h, server, packet[:min(len(packet), encapsulationSize)])
 	return known
 }
 
-// recall returns the chain that an encapsulation starts, or only its name.
-func (s *SealingSecret) recall(h *Header, server int, encapsulation []byte) (c knownChain, known bool) {
-	var room [128 + encapsulationSize]byte
-	name := sha256.Sum256(append(append(room[:0], h.chainInfo(server)...), encapsulation...))
+// lookupChain returns the chain that an encapsulation starts, or only its name.
+func (s *SealingSecret) lookupChain(h *Header, server int, encapsulation []byte) (c cachedChain, known bool) {
+	var buffer [128 + encapsulationSize]byte
+	name := sha256.Sum256(append(append(buffer[:0], h.chainInfo(server)...), encapsulation...))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c = s.known[h.Client]; c.name == name {
+	if c = s.chains[h.Client]; c.id == name {
 		return c, true
 	}
-	return knownChain{name: name}, false
+	return cachedChain{id: name}, false
 }
 
 // chain returns the chain that an encapsulation starts.
-func (s *SealingSecret) chain(h *Header, server int, encapsulation []byte) (knownChain, error) {
-	c, known := s.recall(h, server, encapsulation)
+func (s *SealingSecret) chain(h *Header, server int, encapsulation []byte) (cachedChain, error) {
+	c, known := s.lookupChain(h, server, encapsulation)
 	if known {
 		return c, nil
 	}
 	recipient, err := hpke.NewRecipient(encapsulation, s.key, kdf, aead, h.chainInfo(server))
 	if err != nil {
-		return knownChain{}, err
+		return cachedChain{}, err
 	}
 	first, err := startRatchet(recipient.Export)
-	return knownChain{c.name, first}, err
+	return cachedChain{c.id, first}, err
 }
 
-func (s *SealingSecret) remember(client uint32, c knownChain) {
+func (s *SealingSecret) cacheChain(client uint32, c cachedChain) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, ok := s.known[client]; ok || len(s.known) < maxKnown {
-		s.known[client] = c
+	if _, ok := s.chains[client]; ok || len(s.chains) < maxCachedChains {
+		s.chains[client] = c
 	}
 }

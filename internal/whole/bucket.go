@@ -20,8 +20,8 @@ const (
 	repairGrace = 200 * time.Millisecond
 )
 
-// A bucket is the sums of up to 256 clients.
-type bucket struct {
+// A bucketSums is the sums of up to 256 clients.
+type bucketSums struct {
 	fragment field.Vector // nil if the verdict came first
 	key      pad.Key
 	claims   []audit.ClaimShare
@@ -29,90 +29,90 @@ type bucket struct {
 
 // Prepare adds up a bucket. Only the fragment sum is saved: the rest comes from the
 // seeds, which are on disk already.
-func (s *sums) Prepare(admitted *round.Bucket) bool {
-	if s.Await(s.Alive, func() bool { return s.saved != nil }) != nil {
+func (w *wholeTable) Prepare(admitted *round.Bucket) bool {
+	if w.Await(w.Alive, func() bool { return w.savedSums != nil }) != nil {
 		return false
 	}
-	b := &bucket{fragment: s.saved[admitted.Index]}
+	b := &bucketSums{fragment: w.savedSums[admitted.Index]}
 	saved := b.fragment != nil
 	if !saved {
-		b.fragment = s.fragmentSum(admitted)
+		b.fragment = w.fragmentSum(admitted)
 	}
-	held, err := s.GetOrRepair(s.Alive, admitted.Members)
+	held, err := w.GetOrRepair(w.Alive, admitted.Members)
 	if err != nil {
 		return false
 	}
-	s.Unlocked(func() {
-		b.key = s.addKeys(held)
+	w.Unlocked(func() {
+		b.key = w.addKeys(held)
 		b.claims = make([]audit.ClaimShare, len(held))
 		for i, h := range held {
-			b.claims[i] = upload.ClaimShare(s.Self, h.Held)
+			b.claims[i] = upload.ClaimShare(w.Self, h.Held)
 		}
 	})
-	s.buckets[admitted.Index] = b
-	s.Changed.Broadcast()
+	w.buckets[admitted.Index] = b
+	w.Changed.Broadcast()
 	if saved || b.fragment == nil {
 		return saved
 	}
-	return s.Save(s.Alive, sumsFile, binary.BigEndian.AppendUint32(slices.Clip(b.fragment.Bytes()), uint32(admitted.Index))) == nil
+	return w.Save(w.Alive, sumsFile, binary.BigEndian.AppendUint32(slices.Clip(b.fragment.Bytes()), uint32(admitted.Index))) == nil
 }
 
-func (s *sums) load() {
-	size := field.ElementSize * s.scheme.FragmentLen()
-	records, err := s.Load(sumsFile, size+4)
+func (w *wholeTable) loadSums() {
+	size := field.ElementSize * w.scheme.FragmentLen()
+	records, err := w.Load(sumsFile, size+4)
 	if err != nil {
 		return
 	}
-	s.saved = map[int]field.Vector{}
+	w.savedSums = map[int]field.Vector{}
 	for _, record := range records {
-		if sum, err := field.Parse(record[:size], s.scheme.FragmentLen()); err == nil {
-			s.saved[int(binary.BigEndian.Uint32(record[size:]))] = sum
+		if sum, err := field.Parse(record[:size], w.scheme.FragmentLen()); err == nil {
+			w.savedSums[int(binary.BigEndian.Uint32(record[size:]))] = sum
 		}
 	}
-	s.Changed.Broadcast()
+	w.Changed.Broadcast()
 }
 
 // fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
 // It gets what it lacks in the cheapest way that is open: by borrowing the sum,
 // by waiting for forwards, or by repair.
-func (s *sums) fragmentSum(b *round.Bucket) (sum field.Vector) {
-	began, goal := s.Now(), s.fragmentsGoal()
+func (w *wholeTable) fragmentSum(b *round.Bucket) (sum field.Vector) {
+	began, goal := w.Now(), w.fragmentsGoal()
 	for {
 		missing := goal.Missing(b.Members)
 		// Six sums are as many bytes as the repair of two submissions.
-		borrow := func() bool { return len(missing) > 2 && s.mayBorrow(b) }
-		repair := func() bool { return !borrow() && !s.forwardsComing(began) && !s.yields() }
+		shouldFetchSum := func() bool { return len(missing) > 2 && w.mayFetchSum(b) }
+		repair := func() bool { return !shouldFetchSum() && !w.expectsForwards(began) && !w.yields() }
 		switch {
 		case len(missing) == 0:
-			fragments := s.fragmentsOf(b.Members)
-			s.Unlocked(func() { sum = s.addFragments(fragments) })
+			fragments := w.fragmentsOf(b.Members)
+			w.Unlocked(func() { sum = w.addFragments(fragments) })
 			return sum
-		case s.Since(began) < repairGrace || s.yields():
+		case w.Since(began) < repairGrace || w.yields():
 		case repair():
-			s.Repair(s.Undecided, missing, goal, repair)
-		case borrow():
-			if sum := s.borrowSum(b); sum != nil {
+			w.Repair(w.Undecided, missing, goal, repair)
+		case shouldFetchSum():
+			if sum := w.fetchBucketSum(b); sum != nil {
 				return sum
 			}
 		}
-		if len(goal.Missing(missing)) > 0 && !s.Sleep(s.Undecided, round.Tick) {
+		if len(goal.Missing(missing)) > 0 && !w.Sleep(w.Undecided, round.Tick) {
 			return nil
 		}
 	}
 }
 
-func (s *sums) addFragments(fragments []field.Vector) field.Vector {
-	sum := make(field.Vector, s.scheme.FragmentLen())
+func (w *wholeTable) addFragments(fragments []field.Vector) field.Vector {
+	sum := make(field.Vector, w.scheme.FragmentLen())
 	for _, fragment := range fragments {
 		sum.Add(fragment)
 	}
 	return sum
 }
 
-func (s *sums) addKeys(held []*round.Holding) pad.Key {
+func (w *wholeTable) addKeys(held []*round.Holding) pad.Key {
 	seeds := make([]submission.Held, len(held))
 	for i, h := range held {
 		seeds[i] = h.Held
 	}
-	return s.scheme.KeyShare(s.Self, seeds)
+	return w.scheme.KeyShare(w.Self, seeds)
 }

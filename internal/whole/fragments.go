@@ -42,11 +42,11 @@ func newRepairLimits() (limits repairLimits) {
 }
 
 // Split cuts a ciphertext into fragments.
-func (s *sums) Split(body []byte) (func(server int) []byte, error) {
-	ciphertext, err := field.Parse(body, s.scheme.Shape.Len())
+func (w *wholeTable) Split(body []byte) (func(server int) []byte, error) {
+	ciphertext, err := field.Parse(body, w.scheme.Shape.Len())
 	var cuts atomic.Int32
 	return func(server int) []byte {
-		fragment := field.Elements(wire.NewBuffer(field.ElementSize * s.scheme.FragmentLen()))
+		fragment := field.Elements(wire.NewBuffer(field.ElementSize * w.scheme.FragmentLen()))
 		share.Fragment(fragment, ciphertext, server)
 		if cuts.Add(1) == share.Servers { // whoever cuts the seventh is the last to need the body
 			wire.Recycle(body)
@@ -56,59 +56,59 @@ func (s *sums) Split(body []byte) (func(server int) []byte, error) {
 }
 
 // KeepAttachment stores a forwarded fragment.
-func (s *sums) KeepAttachment(m receipt.Member, fragment []byte) {
-	s.keepFragment(m, fragment, false)
-	if s.IsAdmitted(m.Client) {
-		s.intake.lagged = s.Now()
+func (w *wholeTable) KeepAttachment(m receipt.Member, fragment []byte) {
+	w.keepFragment(m, fragment, false)
+	if w.IsAdmitted(m.Client) {
+		w.inbound.lastLate = w.Now()
 	}
 }
 
 // keepFragment stores a submission's first fragment. It replaces the fragment of any other
 // submission of the same client.
-func (s *sums) keepFragment(m receipt.Member, fragment []byte, rebuilt bool) {
-	if !s.hasFragment(m) {
-		s.fragments[m.Client] = heldFragment{m.Header, fragment, rebuilt}
+func (w *wholeTable) keepFragment(m receipt.Member, fragment []byte, rebuilt bool) {
+	if !w.hasFragment(m) {
+		w.fragments[m.Client] = heldFragment{m.Header, fragment, rebuilt}
 	}
 }
 
 // Attachment returns this server's fragment of a submission, or nil.
-func (s *sums) Attachment(m receipt.Member) []byte {
-	if f := s.fragments[m.Client]; f.header == m.Header {
+func (w *wholeTable) Attachment(m receipt.Member) []byte {
+	if f := w.fragments[m.Client]; f.header == m.Header {
 		return f.bytes
 	}
 	return nil
 }
 
-func (s *sums) hasFragment(m receipt.Member) bool { return s.Attachment(m) != nil }
+func (w *wholeTable) hasFragment(m receipt.Member) bool { return w.Attachment(m) != nil }
 
 // fragmentsOf returns the fragments that the server has of these members.
-func (s *sums) fragmentsOf(members []receipt.Member) (fragments []field.Vector) {
+func (w *wholeTable) fragmentsOf(members []receipt.Member) (fragments []field.Vector) {
 	for _, m := range members {
-		if s.hasFragment(m) {
-			fragments = append(fragments, field.Elements(s.Attachment(m)))
+		if w.hasFragment(m) {
+			fragments = append(fragments, field.Elements(w.Attachment(m)))
 		}
 	}
 	return fragments
 }
 
 // ReleaseAttachments gives the fragments' memory to the next round.
-func (s *sums) ReleaseAttachments() {
-	for _, f := range s.fragments {
+func (w *wholeTable) ReleaseAttachments() {
+	for _, f := range w.fragments {
 		wire.Recycle(f.bytes)
 	}
-	clear(s.fragments)
+	clear(w.fragments)
 }
 
 // AttachToRepair serves a fragment, within the peer's rate limit. A rebuilt fragment is served only
 // if its header names it. Otherwise the peer would take this server for a liar.
-func (s *sums) AttachToRepair(to int, m receipt.Member, header *submission.Header) func() []byte {
+func (w *wholeTable) AttachToRepair(to int, m receipt.Member, header *submission.Header) func() []byte {
 	var fragment []byte
-	if s.repairLimits[to-1].AllowN(s.Now(), 1) {
-		fragment = slices.Clone(s.Attachment(m)) // the round may end, and reuse its memory
+	if w.repairLimits[to-1].AllowN(w.Now(), 1) {
+		fragment = slices.Clone(w.Attachment(m)) // the round may end, and reuse its memory
 	}
-	rebuilt := s.fragments[m.Client].rebuilt
+	rebuilt := w.fragments[m.Client].rebuilt
 	return func() []byte {
-		if rebuilt && s.Check(header, s.Self, fragment) != nil {
+		if rebuilt && w.Check(header, w.Self, fragment) != nil {
 			return nil
 		}
 		return fragment
@@ -116,12 +116,12 @@ func (s *sums) AttachToRepair(to int, m receipt.Member, header *submission.Heade
 }
 
 // fragmentsGoal returns the goal of a repair that gets fragments as well as seeds.
-func (s *sums) fragmentsGoal() round.RepairGoal {
-	return round.RepairGoal{Reached: s.hasFragment, NewCollector: s.newCollector}
+func (w *wholeTable) fragmentsGoal() round.RepairGoal {
+	return round.RepairGoal{Reached: w.hasFragment, NewCollector: w.newCollector}
 }
 
 // newCollector returns a collector that rebuilds this server's fragment from those of three peers.
-func (s *sums) newCollector(m receipt.Member) round.Collector {
+func (w *wholeTable) newCollector(m receipt.Member) round.Collector {
 	collected := map[int]field.Vector{} // by peer; not changed once there are three
 	return func(from int, fragment []byte) bool {
 		if len(collected) < fragmentsToRebuild {
@@ -133,9 +133,9 @@ func (s *sums) newCollector(m receipt.Member) round.Collector {
 		// The result is right because the three are. It must not be checked against the header, in
 		// which a hostile client may have put any hash for it.
 		var own field.Vector
-		s.Unlocked(func() { own = share.Rebuild(collected, s.Self) })
-		s.intake.lastRepair = s.Now()
-		s.keepFragment(m, own.Bytes(), true)
+		w.Unlocked(func() { own = share.Rebuild(collected, w.Self) })
+		w.inbound.lastRepair = w.Now()
+		w.keepFragment(m, own.Bytes(), true)
 		return true
 	}
 }

@@ -21,10 +21,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// lending has the peers answer each repair with what lend returns, if anything.
-func lending(lend func(from int) *wire.Held) func(*stand) {
-	return func(s *stand) {
-		s.answer = func(from int, request wire.Message) []wire.Message {
+// servingRepairs has the peers answer each repair with what lend returns, if anything.
+func servingRepairs(lend func(from int) *wire.Held) func(*testServer) {
+	return func(s *testServer) {
+		s.replies = func(from int, request wire.Message) []wire.Message {
 			if _, ok := request.(*wire.WantHeld); ok {
 				if m := lend(from); m != nil {
 					return []wire.Message{m}
@@ -35,19 +35,21 @@ func lending(lend func(from int) *wire.Held) func(*stand) {
 	}
 }
 
-func spoil(piece []byte) { field.Elements(piece)[1] = field.Add(field.Elements(piece)[1], 1) }
+func corrupt(piece []byte) { field.Elements(piece)[1] = field.Add(field.Elements(piece)[1], 1) }
 
 func TestServerWithoutItsKeyStillChecksFragments(t *testing.T) {
-	onStand(t, func(s *stand) {
-		p := deal(testScheme, 1)
+	withServer(t, func(s *testServer) {
+		p := newSubmission(testScheme, 1)
 		spoiled, empty := p.forward(), p.forward()
-		spoil(spoiled.Attachment)
+		corrupt(spoiled.Attachment)
 		empty.Attachment = nil
 		s.HandleForward(1, spoiled)
-		if s.HandleForward(1, empty); s.Rejected != 2 || s.fragment(p) != nil {
+		s.HandleForward(1, empty)
+		if s.Rejected != 2 || s.fragment(p) != nil {
 			s.T.Fatal("a spoiled fragment was kept")
 		}
-		if s.HandleForward(1, p.forward()); s.fragment(p) == nil {
+		s.HandleForward(1, p.forward())
+		if s.fragment(p) == nil {
 			t.Error("a sound fragment was not kept")
 		}
 	})
@@ -63,7 +65,7 @@ func TestTheFirstFragmentOfOneSubmissionStays(t *testing.T) {
 		"a rebuilt fragment stays suspect": {heldFragment{[32]byte{1}, first, true}, heldFragment{[32]byte{1}, second, false}, false},
 		"another header's fragment goes":   {heldFragment{[32]byte{1}, first, true}, heldFragment{[32]byte{2}, second, false}, true},
 	} {
-		s, m, want := &sums{fragments: map[uint32]heldFragment{1: test.old}}, receipt.Member{Client: 1, Header: test.added.header}, test.old
+		s, m, want := &wholeTable{fragments: map[uint32]heldFragment{1: test.old}}, receipt.Member{Client: 1, Header: test.added.header}, test.old
 		if test.replaced {
 			want = test.added
 		}
@@ -80,105 +82,111 @@ func TestTheFirstFragmentOfOneSubmissionStays(t *testing.T) {
 // A hostile client can put any hash in its header for the fragment that this server missed.
 func TestARebuiltFragmentIsServedOnlyIfItsHeaderNamesIt(t *testing.T) {
 	for _, named := range []bool{true, false} {
-		p := deal(testScheme, 1)
+		p := newSubmission(testScheme, 1)
 		if !named {
 			p.Declaration.FragmentHashes[self-1][0]++
 			p.Sign(roundtest.ClientKey(1))
 		}
-		onStand(t, func(s *stand) {
+		withServer(t, func(s *testServer) {
 			s.admit(s.older, p.member())
 			time.Sleep(time.Second)
 			var served []byte
 			request := &wire.WantHeld{Round: s.older.Number, Attachments: true, Clients: []uint32{1}}
 			s.HandleRequest(s.T.Context(), 1, request, roundtest.SendFunc(func(m wire.Message) { served = m.(*wire.Held).Attachment }))
-			if !bytes.Equal(s.fragment(p), p.piece(self)) || bytes.Equal(served, p.piece(self)) != named {
+			if !bytes.Equal(s.fragment(p), p.fragment(self)) || bytes.Equal(served, p.fragment(self)) != named {
 				t.Errorf("named %v: it has %d bytes, and served %d", named, len(s.fragment(p)), len(served))
 			}
-		}, lending(func(from int) *wire.Held { return p.lent(from, self) }))
+		}, servingRepairs(func(from int) *wire.Held { return p.repairReply(from, self) }))
 	}
 }
 
 func TestNothingIsLentWithoutItsSeeds(t *testing.T) {
-	p := deal(testScheme, 1)
+	p := newSubmission(testScheme, 1)
 	var helpFrom time.Time
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		lends := func() (lent bool) {
 			request := &wire.WantHeld{Round: s.older.Number, Attachments: true, Clients: []uint32{1}}
 			s.HandleRequest(s.T.Context(), 1, request, roundtest.SendFunc(func(wire.Message) { lent = true }))
 			return lent
 		}
 		s.HandleForward(1, p.forward())
-		if s.admit(s.older, p.member()); s.fragment(p) == nil || lends() {
+		s.admit(s.older, p.member())
+		if s.fragment(p) == nil || lends() {
 			t.Error("a holding without seeds was lent")
 		}
-		if time.Sleep(2 * time.Second); !lends() {
+		time.Sleep(2 * time.Second)
+		if !lends() {
 			t.Error("it was not lent once the seeds had been repaired")
 		}
-	}, func(*stand) { helpFrom = time.Now().Add(time.Second) }, lending(func(from int) *wire.Held {
+	}, func(*testServer) { helpFrom = time.Now().Add(time.Second) }, servingRepairs(func(from int) *wire.Held {
 		if time.Now().Before(helpFrom) {
 			return nil
 		}
-		return p.lent(from, self)
+		return p.repairReply(from, self)
 	}))
 }
 
 // A forward comes while its submission is under repair, and no peer helps.
 func TestRepairSavesNothingWithoutItsSeeds(t *testing.T) {
-	p := deal(testScheme, 1)
-	onStand(t, func(s *stand) {
+	p := newSubmission(testScheme, 1)
+	withServer(t, func(s *testServer) {
 		s.admit(s.older, p.member())
-		if time.Sleep(time.Second); s.fragment(p) == nil {
+		time.Sleep(time.Second)
+		if s.fragment(p) == nil {
 			s.T.Fatal("the forward never came")
 		}
 		if n := s.records("held"); n > 0 {
 			t.Errorf("%d holdings were saved", n)
 		}
-	}, func(s *stand) { lending(func(int) *wire.Held { s.HandleForward(1, p.forward()); return nil })(s) })
+	}, func(s *testServer) {
+		servingRepairs(func(int) *wire.Held { s.HandleForward(1, p.forward()); return nil })(s)
+	})
 }
 
 // After a restart the seeds are on disk already, and attempts may fail many times a second.
 func TestFailedRepairSavesNothingAgain(t *testing.T) {
-	p := deal(testScheme, 1)
-	onStand(t, func(s *stand) {
+	p := newSubmission(testScheme, 1)
+	withServer(t, func(s *testServer) {
 		s.admit(s.older, p.member())
 		if s.timeToRepair(s.older) > 0 || s.holding(p) == nil {
 			s.T.Fatal("the seeds were not read, or the fragment was not asked for")
 		}
-		if time.Sleep(time.Second); s.records("held") != 1 {
+		time.Sleep(time.Second)
+		if s.records("held") != 1 {
 			t.Errorf("%d holdings were saved", s.records("held")-1)
 		}
-	}, func(s *stand) { s.Records["held"] = [][]byte{p.saved()} })
+	}, func(s *testServer) { s.Records["held"] = [][]byte{p.saved()} })
 }
 
 func TestAnyThreeHelpersSuffice(t *testing.T) {
-	p := deal(testScheme, 1)
+	p := newSubmission(testScheme, 1)
 	for set := range uint(1 << (self - 1)) {
-		onStand(t, func(s *stand) {
+		withServer(t, func(s *testServer) {
 			s.admit(s.older, p.member())
 			time.Sleep(time.Second)
 			h, fragment, enough := s.holding(p), s.fragment(p), bits.OnesCount(set) >= 3
-			if (fragment != nil) != enough || enough && (*h.Seeds != *p.Draft.Draft.Held(self).Seeds || !bytes.Equal(fragment, p.piece(self))) {
+			if (fragment != nil) != enough || enough && (*h.Seeds != *p.Draft.Draft.Held(self).Seeds || !bytes.Equal(fragment, p.fragment(self))) {
 				t.Errorf("helped by %06b, it has the wrong part, or none", set)
 			}
 			s.WantLies()
-		}, lending(func(from int) *wire.Held {
+		}, servingRepairs(func(from int) *wire.Held {
 			if set>>(from-1)&1 == 0 {
 				return nil
 			}
-			return p.lent(from, self)
+			return p.repairReply(from, self)
 		}))
 	}
 	// The other six servers' fragments follow too.
-	r := &sums{scheme: testScheme}
+	r := &wholeTable{scheme: testScheme}
 	for set := range uint(1 << share.Servers) {
 		three := map[int]field.Vector{}
 		for from := 1; from <= share.Servers; from++ {
 			if set>>(from-1)&1 == 1 {
-				three[from] = field.Elements(p.piece(from))
+				three[from] = field.Elements(p.fragment(from))
 			}
 		}
 		for to := 1; to <= share.Servers && len(three) == 3; to++ {
-			if r.Check(p.Header, to, p.piece(to)) != nil || !bytes.Equal(share.Rebuild(three, to).Bytes(), p.piece(to)) {
+			if r.Check(p.Header, to, p.fragment(to)) != nil || !bytes.Equal(share.Rebuild(three, to).Bytes(), p.fragment(to)) {
 				t.Errorf("server %d, helped by %07b, has the wrong fragment", to, set)
 			}
 		}
@@ -187,33 +195,34 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 
 // offered reports whether a repair ends well if server 1 lends this, and only 2 and 3
 // help. If not, server 1 must have been named.
-func offered(t *testing.T, p part, m *wire.Held) (taken bool) {
-	onStand(t, func(s *stand) {
+func offered(t *testing.T, p testSubmission, m *wire.Held) (taken bool) {
+	withServer(t, func(s *testServer) {
 		s.admit(s.older, p.member())
 		time.Sleep(time.Second)
-		if taken = s.fragment(p) != nil; taken || len(m.Attachment) == 0 && bytes.Equal(m.Seeds, p.lent(1, self).Seeds) {
+		if taken = s.fragment(p) != nil; taken || len(m.Attachment) == 0 && bytes.Equal(m.Seeds, p.repairReply(1, self).Seeds) {
 			s.WantLies()
 		} else {
 			s.WantLies("1 repair")
 		}
-	}, lending(func(from int) *wire.Held {
-		return map[int]*wire.Held{1: m, 2: p.lent(2, self), 3: p.lent(3, self)}[from]
+	}, servingRepairs(func(from int) *wire.Held {
+		return map[int]*wire.Held{1: m, 2: p.repairReply(2, self), 3: p.repairReply(3, self)}[from]
 	}))
 	return taken
 }
 
 func TestFalsePiecesAreRefused(t *testing.T) {
-	p := deal(testScheme, 1)
+	p := newSubmission(testScheme, 1)
 	for name, change := range map[string]func(*wire.Held){
 		"a wrong seed":       func(m *wire.Held) { m.Seeds[len(m.Seeds)-1] ^= 1 },
 		"too few seeds":      func(m *wire.Held) { m.Seeds = m.Seeds[1:] },
 		"a seed too many":    func(m *wire.Held) { m.Seeds = append(m.Seeds, m.Seeds[:len(submission.Seed{})]...) },
-		"a wrong fragment":   func(m *wire.Held) { spoil(m.Attachment) },
+		"a wrong fragment":   func(m *wire.Held) { corrupt(m.Attachment) },
 		"a short fragment":   func(m *wire.Held) { m.Attachment = m.Attachment[field.ElementSize:] },
-		"another's fragment": func(m *wire.Held) { m.Attachment = p.piece(3) },
+		"another's fragment": func(m *wire.Held) { m.Attachment = p.fragment(3) },
 	} {
-		m := p.lent(1, self)
-		if change(m); offered(t, p, m) {
+		m := p.repairReply(1, self)
+		change(m)
+		if offered(t, p, m) {
 			t.Errorf("%s passed", name)
 		}
 	}
@@ -223,17 +232,17 @@ func TestFalsePiecesAreRefused(t *testing.T) {
 func TestAFragmentMustFitTheRound(t *testing.T) {
 	larger := testScheme
 	larger.Shape = table.ShapeFor(100)
-	p := deal(larger, 1)
+	p := newSubmission(larger, 1)
 	for _, pieces := range []bool{true, false} {
-		onStand(t, func(s *stand) {
+		withServer(t, func(s *testServer) {
 			s.older.Locked(func() {
 				s.older.Repair(s.T.Context(), []receipt.Member{p.member()}, s.older.SeedsGoal(), func() bool { return true })
 			})
 			if taken := s.holding(p) != nil; taken == pieces {
 				t.Errorf("with fragments of another size of table %v, the seeds are taken: %v", pieces, taken)
 			}
-		}, lending(func(from int) *wire.Held {
-			m := p.lent(from, self)
+		}, servingRepairs(func(from int) *wire.Held {
+			m := p.repairReply(from, self)
 			if !pieces {
 				m.Attachment = nil
 			}
@@ -244,8 +253,8 @@ func TestAFragmentMustFitTheRound(t *testing.T) {
 
 // Whatever passes the check is what the client dealt.
 func FuzzLent(f *testing.F) {
-	p := deal(testScheme, 1)
-	right := p.lent(1, self)
+	p := newSubmission(testScheme, 1)
+	right := p.repairReply(1, self)
 	f.Add(right.Seeds, right.Attachment)
 	f.Add(right.Seeds, []byte{})
 	f.Fuzz(func(t *testing.T, seeds, piece []byte) {
@@ -259,14 +268,14 @@ func FuzzLent(f *testing.F) {
 // FuzzRoundFiles puts its input in both of a round's files. Whatever a restart takes
 // from them has only words below q, and encodes to the same bytes.
 func FuzzRoundFiles(f *testing.F) {
-	p := deal(testScheme, 1)
-	sum := append(p.piece(self), 0, 0, 0, 0)
+	p := newSubmission(testScheme, 1)
+	sum := append(p.fragment(self), 0, 0, 0, 0)
 	f.Add(p.saved())
 	f.Add(sum)
 	f.Add(withQ(sum))
 	f.Add(claimingQ().saved())
 	f.Fuzz(func(t *testing.T, record []byte) {
-		onStand(t, func(s *stand) {
+		withServer(t, func(s *testServer) {
 			var held []*round.Holding
 			if header, err := submission.ParseHeader(record[min(submission.SeedsSize, len(record)):]); err == nil {
 				s.older.Locked(func() {
@@ -278,15 +287,15 @@ func FuzzRoundFiles(f *testing.F) {
 					t.Error("a holding has two encodings")
 				}
 			}
-			for bucket, sum := range s.older.saved {
+			for bucket, sum := range s.older.savedSums {
 				if slices.Max(sum) >= field.Q || !bytes.Equal(binary.BigEndian.AppendUint32(slices.Clone(sum.Bytes()), uint32(bucket)), record) {
 					t.Error("a bucket's sum has two encodings")
 				}
 			}
-			if bytes.Equal(record, p.saved()) && len(held) == 0 || bytes.Equal(record, sum) && len(s.older.saved) == 0 {
+			if bytes.Equal(record, p.saved()) && len(held) == 0 || bytes.Equal(record, sum) && len(s.older.savedSums) == 0 {
 				t.Error("a sound record was not read")
 			}
-		}, func(s *stand) { s.Records["held"], s.Records[sumsFile] = [][]byte{record}, [][]byte{record} })
+		}, func(s *testServer) { s.Records["held"], s.Records[sumsFile] = [][]byte{record}, [][]byte{record} })
 	})
 }
 
@@ -296,9 +305,10 @@ func TestAHeaderOfAnotherRoundOrFederationIsNotHeld(t *testing.T) {
 	later.Round++
 	foreign.Federation[0]++
 	for name, scheme := range map[string]upload.Scheme{"an earlier round": earlier, "the next round": later, "another federation": foreign} {
-		onStand(t, func(s *stand) {
-			p := deal(scheme, 1)
-			if s.HandleForward(1, p.forward()); s.fragment(p) != nil {
+		withServer(t, func(s *testServer) {
+			p := newSubmission(scheme, 1)
+			s.HandleForward(1, p.forward())
+			if s.fragment(p) != nil {
 				t.Errorf("it took a replay from %s", name)
 			}
 		})
@@ -307,12 +317,13 @@ func TestAHeaderOfAnotherRoundOrFederationIsNotHeld(t *testing.T) {
 
 // Its shares of the clients' keys and claims must go when it does.
 func TestAPublishedRoundIsLetGo(t *testing.T) {
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		s.publishOlder()
 		time.Sleep(time.Minute)
 		older := weak.Make(s.older)
 		s.older = nil
-		if runtime.GC(); older.Value() != nil {
+		runtime.GC()
+		if older.Value() != nil {
 			t.Error("it is still in memory")
 		}
 	})

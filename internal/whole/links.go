@@ -16,9 +16,9 @@ import (
 const (
 	// lateAfter is how long a forward may take, from the upload until a peer confirms it.
 	lateAfter = time.Second
-	// witnesses is how many peers must be late for the link to count as full. Three
+	// minLatePeers is how many peers must be late for the link to count as full. Three
 	// would not do: two may lie, and the third's own link may be the slow one.
-	witnesses = federation.Quorum - 1
+	minLatePeers = federation.Quorum - 1
 	// maxYield is less than a peer waits for a batch to be confirmed. After that it
 	// would drop the batch, and leave us one more connection that is not being read.
 	maxYield = wire.AckTimeout * 3 / 4
@@ -29,89 +29,89 @@ const (
 	maxQueued = 200 << 10
 )
 
-// intake is what a server knows of the forwards that are on their way to it, for one round.
-type intake struct {
-	last       [federation.Size]lateForward // from each peer
-	lagged     time.Time                    // when any came late, or after its admission
-	full       time.Time                    // when enough peers' last did
-	lastRepair time.Time
-	closed     time.Time // when this server saw the close
+// inboundLink is what a server knows of the forwards that are on their way to it, for one round.
+type inboundLink struct {
+	lastLateFrom [federation.Size]lateForward // from each peer
+	lastLate     time.Time                    // when any came late, or after its admission
+	lastFull     time.Time                    // when enough peers' last did
+	lastRepair   time.Time
+	closedAt     time.Time // when this server saw the close
 }
 
 type lateForward struct {
-	came  time.Time
+	at    time.Time
 	delay time.Duration // as its sender has it
 }
 
-// note takes in the delay of a forward.
-func (in *intake) note(from int, delay time.Duration, now time.Time) {
+// recordDelay takes in the delay of a forward.
+func (in *inboundLink) recordDelay(from int, delay time.Duration, now time.Time) {
 	if delay < lateAfter {
 		return
 	}
-	in.last[from-1], in.lagged = lateForward{now, delay}, now
+	in.lastLateFrom[from-1], in.lastLate = lateForward{now, delay}, now
 	if in.delayedBy(lateAfter, now) {
-		in.full = now
+		in.lastFull = now
 	}
 }
 
 // delayedBy reports whether enough peers' forwards are taking at least so long.
-func (in *intake) delayedBy(d time.Duration, now time.Time) bool {
+func (in *inboundLink) delayedBy(d time.Duration, now time.Time) bool {
 	peers := 0
-	for _, f := range in.last {
-		if f.delay >= d && now.Sub(f.came) < maxBacklog {
+	for _, f := range in.lastLateFrom {
+		if f.delay >= d && now.Sub(f.at) < maxBacklog {
 			peers++
 		}
 	}
-	return peers >= witnesses
+	return peers >= minLatePeers
 }
 
-// coming reports whether to go on waiting for submissions that were admitted at
+// expectsForwards reports whether to go on waiting for submissions that were admitted at
 // some time, and not repair them. Three peers can put repair off only for a moment.
-func (in *intake) coming(admitted, now time.Time, period time.Duration) bool {
-	if now.Sub(in.lagged) >= maxBacklog {
+func (in *inboundLink) expectsForwards(admitted, now time.Time, period time.Duration) bool {
+	if now.Sub(in.lastLate) >= maxBacklog {
 		return false
 	}
-	if now.Sub(in.full) < period/10 { // the queues do not all empty at once
-		return in.closed.IsZero() || now.Sub(in.closed) < period/2
+	if now.Sub(in.lastFull) < period/10 { // the queues do not all empty at once
+		return in.closedAt.IsZero() || now.Sub(in.closedAt) < period/2
 	}
-	return in.closed.IsZero() && now.Sub(admitted) < period/10
+	return in.closedAt.IsZero() && now.Sub(admitted) < period/10
 }
 
-// overdue reports whether the round closed lately, with the link full. Once it has
+// wasFullAtClose reports whether the round closed lately, with the link full. Once it has
 // been full, repairs can keep it so after the last late forward.
-func (in *intake) overdue(now time.Time, period time.Duration) bool {
-	atClose := func(t time.Time) bool { return in.closed.Sub(t) < period/10 } // or since
-	busy := atClose(in.full) || !in.full.IsZero() && atClose(in.lastRepair)
-	return busy && now.Sub(in.closed) < min(period/2, maxYield)
+func (in *inboundLink) wasFullAtClose(now time.Time, period time.Duration) bool {
+	atClose := func(t time.Time) bool { return in.closedAt.Sub(t) < period/10 } // or since
+	busy := atClose(in.lastFull) || !in.lastFull.IsZero() && atClose(in.lastRepair)
+	return busy && now.Sub(in.closedAt) < min(period/2, maxYield)
 }
 
-// seen returns the intake, with the time at which the round saw its close.
-func (s *sums) seen() *intake {
-	s.intake.closed = s.SawClose
-	return &s.intake
+// updatedInbound returns the intake, with the time at which the round saw its close.
+func (w *wholeTable) updatedInbound() *inboundLink {
+	w.inbound.closedAt = w.SawClose
+	return &w.inbound
 }
 
 // yields reports whether the round must leave the link to the one before, until that
 // is published. Otherwise that one's last few submissions, and then its shares, would
 // get a small part of the link, and it might be given up for want of them.
-func (s *sums) yields() bool {
-	before, running := s.PreviousTable().(*sums)
-	return running && before.seen().overdue(s.Now(), s.Federation.Period)
+func (w *wholeTable) yields() bool {
+	previous, running := w.PreviousTable().(*wholeTable)
+	return running && previous.updatedInbound().wasFullAtClose(w.Now(), w.Federation.Period)
 }
 
-// forwardsComing reports whether submissions that were admitted at some time may
+// expectsForwards reports whether submissions that were admitted at some time may
 // still come by themselves.
-func (s *sums) forwardsComing(admitted time.Time) bool {
-	return s.seen().coming(admitted, s.Now(), s.Federation.Period) || s.LogStalled() // see Depart
+func (w *wholeTable) expectsForwards(admitted time.Time) bool {
+	return w.updatedInbound().expectsForwards(admitted, w.Now(), w.Federation.Period) || w.LogStalled() // see Depart
 }
 
 // WaitToCheck holds up a peer's stream for as long as the round yields.
-func (s *sums) WaitToCheck(from int, delay time.Duration) {
+func (w *wholeTable) WaitToCheck(from int, delay time.Duration) {
 	for yields := true; yields; {
-		if yields = s.yields() && s.Sleep(s.Undecided, round.Tick); yields {
+		if yields = w.yields() && w.Sleep(w.Undecided, round.Tick); yields {
 			delay = max(delay+round.Tick, lateAfter)
 		}
-		s.intake.note(from, delay, s.Now())
+		w.inbound.recordDelay(from, delay, w.Now())
 	}
 }
 
@@ -119,29 +119,31 @@ func (s *sums) WaitToCheck(from int, delay time.Duration) {
 // forwarded before the deadline, or it is a second copy. When the links are full,
 // receipts are late for everyone, and if everyone then uploaded again nobody would
 // be admitted at all.
-func (s *sums) AcceptUpload(again bool) wire.Reply {
+func (w *wholeTable) AcceptUpload(again bool) wire.Reply {
 	switch {
-	case s.premature():
+	case w.tooEarly():
 		return wire.Early
-	case s.yields() || s.behind() && (again || s.Clock().Add(s.Peers.Backlog()).After(s.Terms.Deadline)):
+	case w.yields() || w.congested() && (again || w.Clock().Add(w.Peers.Backlog()).After(w.Terms.Deadline)):
 		return wire.Stalled
 	}
 	return wire.Send
 }
 
-// premature reports whether it is still the turn of the round before. Forwards must
+// tooEarly reports whether it is still the turn of the round before. Forwards must
 // queue in the order of their rounds, because a peer may stop reading at the newer.
-func (s *sums) premature() bool {
-	before, running := s.PreviousTable().(*sums)
-	return running && before.SawClose.IsZero() && s.Clock().Before(before.Terms.Deadline)
+func (w *wholeTable) tooEarly() bool {
+	previous, running := w.PreviousTable().(*wholeTable)
+	return running && previous.SawClose.IsZero() && w.Clock().Before(previous.Terms.Deadline)
 }
 
-// behind reports whether submissions are piling up, on their way to the other
+// congested reports whether submissions are piling up, on their way to the other
 // servers, from them, or to the log.
-func (s *sums) behind() bool {
+func (w *wholeTable) congested() bool {
 	// A shorter delay than this is not why a client lacks its receipt.
-	jammed := s.intake.delayedBy(s.Federation.Period/10, s.Now())
-	return jammed || s.Peers.Backlog() > maxBacklog || s.Log.Queued() > maxQueued
+	delayed := w.inbound.delayedBy(w.Federation.Period/10, w.Now())
+	return delayed || w.Peers.Backlog() > maxBacklog || w.Log.Queued() > maxQueued
 }
 
-func (s *sums) UploadsInFlight() bool { return s.behind() || s.intake.delayedBy(lateAfter, s.Now()) }
+func (w *wholeTable) UploadsInFlight() bool {
+	return w.congested() || w.inbound.delayedBy(lateAfter, w.Now())
+}

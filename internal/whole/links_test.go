@@ -15,7 +15,7 @@ import (
 var absent = receipt.Member{Client: 1}
 
 // lag has some peers send late forwards for a while.
-func (s *stand) lag(r *sums, d time.Duration, peers ...int) {
+func (s *testServer) lag(r *wholeTable, d time.Duration, peers ...int) {
 	for _, from := range peers {
 		go func() {
 			for start := time.Now(); time.Since(start) < d && r.Alive.Err() == nil; wait.Sleep(r.Alive, tick) {
@@ -26,7 +26,7 @@ func (s *stand) lag(r *sums, d time.Duration, peers ...int) {
 }
 
 // delayed has some peers send one forward each, which says that it took so long.
-func (s *stand) delayed(r *sums, delay time.Duration, peers ...int) {
+func (s *testServer) delayed(r *wholeTable, delay time.Duration, peers ...int) {
 	m := &wire.Forward{Header: (&submission.Header{Round: r.Number}).Bytes(), Delay: uint32(delay.Milliseconds())}
 	for _, from := range peers {
 		s.HandleForward(from, m)
@@ -34,7 +34,7 @@ func (s *stand) delayed(r *sums, delay time.Duration, peers ...int) {
 }
 
 // timeToRepair returns how long the round waits before it asks a peer, in whole seconds.
-func (s *stand) timeToRepair(r *sums) time.Duration {
+func (s *testServer) timeToRepair(r *wholeTable) time.Duration {
 	start := time.Now()
 	for locked(s, func() int { return s.repairs[r.Number] }) == 0 && time.Since(start) < 10*testPeriod {
 		time.Sleep(tick)
@@ -42,30 +42,31 @@ func (s *stand) timeToRepair(r *sums) time.Duration {
 	return time.Since(start).Truncate(time.Second)
 }
 
-func yields(r *sums) bool { return inTurn(r, r.yields) }
+func yields(r *wholeTable) bool { return underLock(r, r.yields) }
 
-func welcome(r *sums, again bool) wire.Reply {
-	return inTurn(r, func() wire.Reply { return r.AcceptUpload(again) })
+func acceptUpload(r *wholeTable, again bool) wire.Reply {
+	return underLock(r, func() wire.Reply { return r.AcceptUpload(again) })
 }
 
-func delayedBy(r *sums, d time.Duration) bool {
-	return inTurn(r, func() bool { return r.seen().delayedBy(d, time.Now()) })
+func delayedBy(r *wholeTable, d time.Duration) bool {
+	return underLock(r, func() bool { return r.updatedInbound().delayedBy(d, time.Now()) })
 }
 
 // Any one of these is enough, so neither a stalled log nor a slow clock keeps clients out.
 func TestARoundsTurnComes(t *testing.T) {
-	for name, event := range map[string]func(*stand){
-		"at the older one's deadline": func(*stand) { time.Sleep(time.Millisecond) },
-		"at its close":                (*stand).closeOlder,
-		"when it is published":        (*stand).publishOlder,
+	for name, event := range map[string]func(*testServer){
+		"at the older one's deadline": func(*testServer) { time.Sleep(time.Millisecond) },
+		"at its close":                (*testServer).closeOlder,
+		"when it is published":        (*testServer).publishOlder,
 	} {
 		t.Run(name, func(t *testing.T) {
-			onStand(t, func(s *stand) {
+			withServer(t, func(s *testServer) {
 				time.Sleep(time.Until(s.older.Terms.Deadline) - time.Millisecond)
-				if welcome(s.older, false) != wire.Send || welcome(s.newer, false) != wire.Early {
+				if acceptUpload(s.older, false) != wire.Send || acceptUpload(s.newer, false) != wire.Early {
 					s.T.Fatal("it is not the older round's turn")
 				}
-				if event(s); welcome(s.newer, false) != wire.Send {
+				event(s)
+				if acceptUpload(s.newer, false) != wire.Send {
 					t.Error("it is still not the newer round's turn")
 				}
 			})
@@ -74,12 +75,14 @@ func TestARoundsTurnComes(t *testing.T) {
 }
 
 func TestNoUploadIsTakenWhileARoundYields(t *testing.T) {
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		s.delayed(s.older, lateAfter, 1, 2, 3, 4)
-		if s.closeOlder(); welcome(s.newer, false) != wire.Stalled {
+		s.closeOlder()
+		if acceptUpload(s.newer, false) != wire.Stalled {
 			t.Error("an upload is taken")
 		}
-		if s.publishOlder(); welcome(s.newer, false) != wire.Send {
+		s.publishOlder()
+		if acceptUpload(s.newer, false) != wire.Send {
 			t.Error("an upload is declined after the yield")
 		}
 	})
@@ -97,10 +100,10 @@ func TestSecondUploadIsDeclinedOnlyForADelayThatExplainsIt(t *testing.T) {
 		"a past jam":      {[]int{1, 2, 3, 4}, testPeriod, maxBacklog, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onStand(t, func(s *stand) {
+			withServer(t, func(s *testServer) {
 				s.delayed(s.older, test.delay, test.peers...)
 				time.Sleep(test.ago)
-				if first, second := welcome(s.older, false) != wire.Send, welcome(s.older, true) == wire.Stalled; first || second != test.declined {
+				if first, second := acceptUpload(s.older, false) != wire.Send, acceptUpload(s.older, true) == wire.Stalled; first || second != test.declined {
 					t.Errorf("a first upload is declined: %v; a second: %v", first, second)
 				}
 			})
@@ -124,7 +127,7 @@ func TestRepairWaitsForLateForwardsButNotForLiars(t *testing.T) {
 		"full beyond the close":        {always, always, true, testPeriod / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onStand(t, func(s *stand) {
+			withServer(t, func(s *testServer) {
 				s.lag(s.older, test.three, 1, 2, 3) // two liars, and one whose own link is slow
 				s.lag(s.older, test.fourth, 4)
 				s.admit(s.older, absent)
@@ -142,15 +145,15 @@ func TestRepairWaitsForLateForwardsButNotForLiars(t *testing.T) {
 func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
 	for name, test := range map[string]struct {
 		lagging []int
-		end     func(*stand) // 5 s after its close
+		end     func(*testServer) // 5 s after its close
 		want    time.Duration
 	}{
-		"until it is published": {[]int{1, 2, 3, 5}, (*stand).publishOlder, 5 * time.Second},
-		"or for half a period":  {[]int{1, 2, 3, 5}, func(*stand) {}, testPeriod / 2},
-		"not on three's word":   {[]int{1, 2, 3}, func(*stand) {}, 0},
+		"until it is published": {[]int{1, 2, 3, 5}, (*testServer).publishOlder, 5 * time.Second},
+		"or for half a period":  {[]int{1, 2, 3, 5}, func(*testServer) {}, testPeriod / 2},
+		"not on three's word":   {[]int{1, 2, 3}, func(*testServer) {}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onStand(t, func(s *stand) {
+			withServer(t, func(s *testServer) {
 				s.lag(s.older, time.Second, test.lagging...)
 				time.Sleep(time.Second)
 				if yields(s.newer) {
@@ -186,22 +189,23 @@ func TestHowLongAForwardWaitsForItsTurn(t *testing.T) {
 		"the link was full earlier":  {testPeriod, lateAfter, testPeriod / 10, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onStand(t, func(s *stand) {
+			withServer(t, func(s *testServer) {
 				s.delayed(s.older, test.delay, 1, 2, 3, 4)
 				time.Sleep(test.ago)
 				s.closeOlder()
 				start := time.Now()
-				if s.delayed(s.newer, 0, 1); time.Since(start) != test.want {
+				s.delayed(s.newer, 0, 1)
+				if time.Since(start) != test.want {
 					t.Errorf("it waited %v, want %v", time.Since(start), test.want)
 				}
-			}, func(s *stand) { s.Fed = fedWith(test.period) })
+			}, func(s *testServer) { s.Fed = fedWith(test.period) })
 		})
 	}
 }
 
 // They are on their way, so they must not be repaired when the yield ends.
 func TestForwardsThatWaitedCountAsLate(t *testing.T) {
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		s.delayed(s.older, lateAfter, 1, 2, 3, 4)
 		s.closeOlder()
 		for from := 1; from <= 4; from++ {
@@ -221,12 +225,13 @@ func TestForwardsThatWaitedCountAsLate(t *testing.T) {
 }
 
 func TestLaterBlocksDoNotProlongAYield(t *testing.T) {
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		s.lag(s.older, testPeriod, 1, 2, 3, 4)
 		s.closeOlder()
 		time.Sleep(testPeriod / 2)
 		s.BlockApplied(nil)
-		if synctest.Wait(); yields(s.newer) {
+		synctest.Wait()
+		if yields(s.newer) {
 			t.Error("the round yields again")
 		}
 	})
@@ -234,13 +239,13 @@ func TestLaterBlocksDoNotProlongAYield(t *testing.T) {
 
 // The entries hold their forwards back then, so none says that it is late.
 func TestRepairWaitsForASilentLog(t *testing.T) {
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		s.admit(s.older, absent)
 		time.AfterFunc(4*time.Second, func() { s.BlockApplied(nil) })
 		if got := s.timeToRepair(s.older); got != 4*time.Second {
 			t.Errorf("repair began after %v, and the log spoke after 4s", got)
 		}
-	}, func(s *stand) { s.silent = true })
+	}, func(s *testServer) { s.logStalled = true })
 }
 
 // When liars withhold, the late forwards end before the close, and repairs take their place.
@@ -255,8 +260,8 @@ func TestRepairsKeepALinkFullButDoNotMakeItSo(t *testing.T) {
 		"both long ago":       {earlier, earlier, false},
 		"repairs, never full": {time.Time{}, now, false},
 	} {
-		in := intake{full: test.full, lastRepair: test.repaired, closed: now}
-		if got := in.overdue(now, testPeriod); got != test.want {
+		in := inboundLink{lastFull: test.full, lastRepair: test.repaired, closedAt: now}
+		if got := in.wasFullAtClose(now, testPeriod); got != test.want {
 			t.Errorf("%s: overdue is %v", name, got)
 		}
 	}

@@ -26,7 +26,7 @@ var smallest = upload.Scheme{Shape: table.ShapeFor(1)}
 
 // A hostile client can sign for any fragment, and a hostile entry can change one.
 func TestAPieceMustBeTheNamedFragmentInWordsBelowQ(t *testing.T) {
-	s, zeros := &sums{scheme: smallest}, make(field.Vector, smallest.FragmentLen())
+	s, zeros := &wholeTable{scheme: smallest}, make(field.Vector, smallest.FragmentLen())
 	beyond := slices.Clone(zeros)
 	beyond[0] = field.Q // which is zero to a fingerprint
 	for name, test := range map[string]struct{ named, sent field.Vector }{
@@ -45,17 +45,17 @@ func TestAPieceMustBeTheNamedFragmentInWordsBelowQ(t *testing.T) {
 	}
 }
 
-// lenders answer each request for a bucket's sum with what they have been given.
-type lenders struct {
+// sumPeers answer each request for a bucket's sum with what they have been given.
+type sumPeers struct {
 	round.Peers
 	round.Monitor
 	sums  map[int][]field.Vector
 	liars []int
 }
 
-func (l *lenders) Lied(server int, _ round.Lie, _ uint64) { l.liars = append(l.liars, server) }
+func (l *sumPeers) Lied(server int, _ round.Lie, _ uint64) { l.liars = append(l.liars, server) }
 
-func (l *lenders) Call(_ context.Context, to int, _ wire.Message, _ int, reply func(wire.Message) error) error {
+func (l *sumPeers) Call(_ context.Context, to int, _ wire.Message, _ int, reply func(wire.Message) error) error {
 	time.Sleep(time.Duration(to) * time.Millisecond)
 	for _, sum := range l.sums[to] {
 		if err := reply(&wire.Held{Attachment: sum.Bytes()}); err != nil {
@@ -75,22 +75,22 @@ func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for the calls to end
-		peers := &lenders{sums: map[int][]field.Vector{2: {of(1)}, 3: {of(3), of(1)}, 4: {of(4)}, 5: {of(5)}, 6: {of(6)}, 7: {of(7)}}}
+		peers := &sumPeers{sums: map[int][]field.Vector{2: {of(1)}, 3: {of(3), of(1)}, 4: {of(4)}, 5: {of(5)}, 6: {of(6)}, 7: {of(7)}}}
 		host := &round.Host{Config: round.Config{Peers: peers, Monitor: peers}, Tasks: task.Tasks{Scheduler: new(wait.Scheduler)},
-			Self: 1, Others: []int{2, 3, 4, 5, 6, 7}, Repairs: task.Semaphore{Free: 1}}
-		s := &sums{Round: &round.Round{Host: host, Undecided: t.Context()}, scheme: smallest}
-		borrow := func(signed int) (own field.Vector) {
-			s.Locked(func() { own = s.borrowSum(&round.Bucket{Signed: signed}) })
+			Self: 1, Others: []int{2, 3, 4, 5, 6, 7}, RepairSlots: task.Semaphore{Free: 1}}
+		s := &wholeTable{Round: &round.Round{Host: host, Undecided: t.Context()}, scheme: smallest}
+		shouldFetchSum := func(signed int) (own field.Vector) {
+			s.Locked(func() { own = s.fetchBucketSum(&round.Bucket{SignedBy: signed}) })
 			return own
 		}
-		if borrow(4) != nil {
+		if shouldFetchSum(4) != nil {
 			t.Error("a sum was borrowed before five had signed the bucket")
 		}
-		if own := borrow(5); !slices.Equal(own, of(1)) || !slices.Equal(peers.liars, []int{2}) {
+		if own := shouldFetchSum(5); !slices.Equal(own, of(1)) || !slices.Equal(peers.liars, []int{2}) {
 			t.Errorf("it has a sum: %v; it has named %v", own != nil, peers.liars)
 		}
-		s.borrowFailed = time.Now()
-		if borrow(5) != nil {
+		s.lastSumFailure = time.Now()
+		if shouldFetchSum(5) != nil {
 			t.Error("it borrowed again right after a failure")
 		}
 	})
@@ -98,35 +98,36 @@ func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
 
 func TestTheAuditWaitsForABucketsSums(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}}
+		s := &wholeTable{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if (store{s, make([][]receipt.Member, 1)}).Await(ctx, []tally.Span{{}}, false) == nil {
+		if (tallyStore{s, make([][]receipt.Member, 1)}).Await(ctx, []tally.Span{{}}, false) == nil {
 			t.Error("it went on without them")
 		}
 	})
 }
 
 func TestAPromptForwardPutsOffNoRepair(t *testing.T) {
-	var in intake
+	var in inboundLink
 	now := time.Now()
-	if in.note(2, lateAfter-1, now); in.coming(now, now, time.Minute) {
+	in.recordDelay(2, lateAfter-1, now)
+	if in.expectsForwards(now, now, time.Minute) {
 		t.Error("more are expected")
 	}
 }
 
 func TestNothingIsMadeOfTooLittle(t *testing.T) {
 	zero := field.Vector{0}.Bytes()
-	if opened, judge := open(round.Shares{zero, zero, zero, zero}, 1); opened != nil || judge != nil {
+	if opened, verifier := openVectors(round.Shares{zero, zero, zero, zero}, 1); opened != nil || verifier != nil {
 		t.Error("four shares were opened")
 	}
-	if new(sums).ServeBucket(2, 0, nil) != nil {
+	if new(wholeTable).ServeBucket(2, 0, nil) != nil {
 		t.Error("a request for an unknown bucket is a fault")
 	}
 }
 
 func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
-	s := &sums{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}, scheme: smallest}
+	s := &wholeTable{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}, scheme: smallest}
 	sumOf := func(first byte) *tally.Sum {
 		b := make([]byte, 1+field.ElementSize*(smallest.Shape.Len()+smallest.Shape.TagLen()))
 		b[0], b[1] = 1, first

@@ -12,86 +12,86 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 )
 
-// A store is a closed round, as [tally.Store] and [tally.Peers]. Its methods take the turn.
-type store struct {
-	s       *sums
+// A tallyStore is a closed round, as [tally.Store] and [tally.Peers]. Its methods take the lock.
+type tallyStore struct {
+	table   *wholeTable
 	members [][]receipt.Member
 }
 
-// part returns a span's members, unless they are a whole bucket.
-func (c store) part(span tally.Span) []receipt.Member {
+// partialBucket returns a span's members, unless they are a whole bucket.
+func (c tallyStore) partialBucket(span tally.Span) []receipt.Member {
 	if all := c.members[span.Bucket]; span.To-span.From < len(all) {
 		return all[span.From:span.To]
 	}
 	return nil
 }
 
-func (c store) Await(ctx context.Context, spans []tally.Span, fragments bool) (err error) {
-	c.s.Locked(func() {
+func (c tallyStore) Await(ctx context.Context, spans []tally.Span, fragments bool) (err error) {
+	c.table.Locked(func() {
 		var parts []receipt.Member
 		for _, span := range spans {
-			if err = c.s.Await(ctx, func() bool { return c.s.buckets[span.Bucket] != nil }); err != nil {
+			if err = c.table.Await(ctx, func() bool { return c.table.buckets[span.Bucket] != nil }); err != nil {
 				return
 			}
-			if fragments && c.s.buckets[span.Bucket].fragment == nil {
+			if fragments && c.table.buckets[span.Bucket].fragment == nil {
 				err = context.Canceled // the verdict has overtaken the audit
 				return
 			}
-			parts = append(parts, c.part(span)...)
+			parts = append(parts, c.partialBucket(span)...)
 		}
-		goal := c.s.SeedsGoal()
+		goal := c.table.SeedsGoal()
 		if fragments {
-			goal = c.s.fragmentsGoal()
+			goal = c.table.fragmentsGoal()
 		}
-		err = c.s.RepairAll(ctx, parts, goal)
+		err = c.table.RepairAll(ctx, parts, goal)
 	})
 	return err
 }
 
 // find returns a span's bucket and, if it is only a part of that, its holdings.
-func (c store) find(span tally.Span) (b *bucket, held []*round.Holding) {
-	c.s.Locked(func() {
-		b = c.s.buckets[span.Bucket]
-		held, _ = c.s.Lookup(c.part(span))
+func (c tallyStore) find(span tally.Span) (b *bucketSums, held []*round.Holding) {
+	c.table.Locked(func() {
+		b = c.table.buckets[span.Bucket]
+		held, _ = c.table.Lookup(c.partialBucket(span))
 	})
 	return b, held
 }
 
-func (c store) Claims(index int) []audit.ClaimShare {
+func (c tallyStore) Claims(index int) []audit.ClaimShare {
 	b, _ := c.find(tally.Span{Bucket: index})
 	return b.claims
 }
 
-func (c store) Key(span tally.Span) pad.Key {
+func (c tallyStore) Key(span tally.Span) pad.Key {
 	b, held := c.find(span)
 	if held == nil {
 		return b.key
 	}
-	return c.s.addKeys(held)
+	return c.table.addKeys(held)
 }
 
-func (c store) Fragment(span tally.Span) field.Vector {
-	var b *bucket
+func (c tallyStore) Fragment(span tally.Span) field.Vector {
+	var b *bucketSums
 	var fragments []field.Vector
-	c.s.Locked(func() { b, fragments = c.s.buckets[span.Bucket], c.s.fragmentsOf(c.part(span)) })
+	c.table.Locked(func() { b, fragments = c.table.buckets[span.Bucket], c.table.fragmentsOf(c.partialBucket(span)) })
 	if fragments == nil {
 		return b.fragment
 	}
-	return c.s.addFragments(fragments)
+	return c.table.addFragments(fragments)
 }
 
-func (c store) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
-	c.s.Locked(func() {
-		err = c.s.OpenShares(ctx, int(step), mine.Bytes(), func(shares round.Shares) (judge round.ShareVerifier) {
-			opened, judge = open(shares, len(mine))
-			return judge
+func (c tallyStore) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
+	c.table.Locked(func() {
+		err = c.table.OpenShares(ctx, int(step), mine.Bytes(), func(shares round.Shares) (verifier round.ShareVerifier) {
+			opened, verifier = openVectors(shares, len(mine))
+			return verifier
 		})
 	})
 	return opened, err
 }
 
-// open opens vectors of n words, if five agree.
-func open(shares round.Shares, n int) (*share.Opened, round.ShareVerifier) {
+// openVectors opens vectors of n words, if five agree.
+func openVectors(shares round.Shares, n int) (*share.Opened, round.ShareVerifier) {
 	var points [share.Servers]field.Vector
 	for i, b := range shares {
 		if b != nil {

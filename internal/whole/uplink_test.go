@@ -24,24 +24,24 @@ func TestUplinkSlowsOnlyWhenItStarvesTheLog(t *testing.T) {
 		u := newUplink(mbit)
 		run := func(ticks int, wanted rate.Limit, silent bool) rate.Limit {
 			for range ticks {
-				u.sent += int(float64(min(wanted, u.pace.Limit())) * tick.Seconds())
-				u.steer(time.Now(), silent)
+				u.bytesSent += int(float64(min(wanted, u.limiter.Limit())) * tick.Seconds())
+				u.adjust(time.Now(), silent)
 			}
-			return u.pace.Limit()
+			return u.limiter.Limit()
 		}
-		if pace := run(100, 0, true); pace != u.most {
+		if pace := run(100, 0, true); pace != u.maxRate {
 			t.Errorf("an outage while idle left a pace of %g", pace)
 		}
-		if pace := run(100, 150e6, false); pace != u.most {
+		if pace := run(100, 150e6, false); pace != u.maxRate {
 			t.Errorf("a running log left a pace of %g", pace)
 		}
 		if pace := run(10, 150e6, true); pace > 75e6 {
 			t.Errorf("a second of silence left a pace of %g", pace)
 		}
-		if pace := run(1000, 150e6, true); pace != slowestPace {
+		if pace := run(1000, 150e6, true); pace != minRate {
 			t.Errorf("a long silence left a pace of %g, at which repairs must go on", pace)
 		}
-		if pace := run(100, 150e6, false); pace < 200e6 || pace > u.most {
+		if pace := run(100, 150e6, false); pace < 200e6 || pace > u.maxRate {
 			t.Errorf("ten seconds after it, the pace is %g", pace)
 		}
 	}
@@ -49,21 +49,23 @@ func TestUplinkSlowsOnlyWhenItStarvesTheLog(t *testing.T) {
 
 func TestGapFromAbsentProposersIsNoSilence(t *testing.T) {
 	for gap, want := range map[time.Duration]bool{3 * time.Minute: false, 6 * time.Minute: true} {
-		onStand(t, func(s *stand) {
+		withServer(t, func(s *testServer) {
 			s.BlockApplied(nil)
-			if time.Sleep(gap); inTurn(s.older, s.older.LogStalled) != want {
+			time.Sleep(gap)
+			if underLock(s.older, s.older.LogStalled) != want {
 				t.Errorf("after %v without a block, silent is %v", gap, !want)
 			}
-		}, func(s *stand) { s.Fed, s.silent = fedWith(30*time.Minute), true })
+		}, func(s *testServer) { s.Fed, s.logStalled = fedWith(30*time.Minute), true })
 	}
 }
 
 // Two rounds share the uplink, and must not steer it twice as fast.
 func TestTheUplinkIsSteeredOnceATick(t *testing.T) {
-	onStand(t, func(s *stand) {
-		pace := s.older.uplink.pace
-		pace.SetLimit(slowestPace)
-		if time.Sleep(10*tick + tick/2); pace.Limit() != slowestPace+10*paceStep {
+	withServer(t, func(s *testServer) {
+		pace := s.older.uplink.limiter
+		pace.SetLimit(minRate)
+		time.Sleep(10*tick + tick/2)
+		if pace.Limit() != minRate+10*rateStep {
 			t.Errorf("after ten ticks the pace is %g", pace.Limit())
 		}
 	})
@@ -71,12 +73,12 @@ func TestTheUplinkIsSteeredOnceATick(t *testing.T) {
 
 // A greedy peer asks for 2,000 fragments at once, and then a modest one for 100.
 func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		r := s.older
 		r.Locked(func() {
-			r.uplink.most = slowestPace
-			r.uplink.pace.SetLimit(slowestPace)
-			r.buckets[0] = &bucket{fragment: make(field.Vector, 10_000)}
+			r.uplink.maxRate = minRate
+			r.uplink.limiter.SetLimit(minRate)
+			r.buckets[0] = &bucketSums{fragment: make(field.Vector, 10_000)}
 		})
 		ask := func(peer, fragments int, sent *atomic.Int64) (requests *sync.WaitGroup) {
 			requests = new(sync.WaitGroup)
@@ -90,9 +92,9 @@ func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 		}
 		var greedy, modest atomic.Int64
 		defer ask(2, 2000, &greedy).Wait()
-		before := greedy.Load()
+		previous := greedy.Load()
 		ask(3, 100, &modest).Wait()
-		if meanwhile := greedy.Load() - before; modest.Load() != 100 || meanwhile < 50 || meanwhile > 200 {
+		if meanwhile := greedy.Load() - previous; modest.Load() != 100 || meanwhile < 50 || meanwhile > 200 {
 			t.Errorf("one peer got %d fragments while the other got %d", meanwhile, modest.Load())
 		}
 	})
@@ -130,7 +132,7 @@ func TestForwardSaysHowLongItTook(t *testing.T) {
 		})
 	})
 	links := linked(self, listener.Addr().String(), func(c net.Conn) net.Conn { time.Sleep(connecting); return c })
-	s := newStand(t)
+	s := newTestServer(t)
 	s.peers = links
 	defer s.start()()
 	running.Go(func() { links.Run(ctx, must.Get(net.Listen("tcp", "127.0.0.1:0")), nil) })

@@ -42,95 +42,95 @@ func (k *kind) MaxAttachment() int {
 	return field.ElementSize * share.FragmentLen(table.ShapeFor(k.ceiling).Len())
 }
 
-// sums are one round's table at one server: a [round.Table].
-type sums struct {
+// wholeTable are one round's table at one server: a [round.Table].
+type wholeTable struct {
 	*round.Round
 	scheme       upload.Scheme
 	uplink       *uplink
 	repairLimits repairLimits
 
-	fragments    map[uint32]heldFragment // by client
-	intake       intake
-	borrowFailed time.Time
-	saved        map[int]field.Vector // fragment sums from before a restart; nil until read
-	buckets      map[int]*bucket      // those that are summed
+	fragments      map[uint32]heldFragment // by client
+	inbound        inboundLink
+	lastSumFailure time.Time
+	savedSums      map[int]field.Vector // fragment sums from before a restart; nil until read
+	buckets        map[int]*bucketSums  // those that are summed
 
 	sum *tally.Sum
 }
 
 func (k *kind) NewTable(r *round.Round) round.Table {
-	s := &sums{
+	w := &wholeTable{
 		Round: r, scheme: upload.For(r.Federation.ID(), r.Number, r.Terms),
 		uplink: k.uplink, repairLimits: k.repairLimits,
-		fragments: map[uint32]heldFragment{}, buckets: map[int]*bucket{},
+		fragments: map[uint32]heldFragment{}, buckets: map[int]*bucketSums{},
 	}
-	r.Spawn(s.load)
-	r.Spawn(s.steerUplink)
-	return s
+	r.Spawn(w.loadSums)
+	r.Spawn(w.adjustUplink)
+	return w
 }
 
-func (s *sums) Layout() round.Layout {
-	shape := s.scheme.Shape
+func (w *wholeTable) Layout() round.Layout {
+	shape := w.scheme.Shape
 	l := round.Layout{
-		Attachment: field.ElementSize * s.scheme.FragmentLen(),
+		Attachment: field.ElementSize * w.scheme.FragmentLen(),
 		Sum:        2 * field.ElementSize * shape.Len(),
 		Share:      func(_, clients int) int { return field.ElementSize * tally.MaxShare(shape, clients) },
 	}
-	l.Claim, l.Body = s.scheme.Sizes()
+	l.Claim, l.Body = w.scheme.Sizes()
 	for step := range tally.Steps {
 		l.Steps = append(l.Steps, step.String())
 	}
 	return l
 }
 
-func (s *sums) Check(header *submission.Header, server int, attachment []byte) error {
+func (w *wholeTable) Check(header *submission.Header, server int, attachment []byte) error {
 	if attachment == nil {
 		_, err := upload.ParseDeclaration(header.Claim)
 		return err
 	}
-	fragment, err := field.Parse(attachment, s.scheme.FragmentLen())
+	fragment, err := field.Parse(attachment, w.scheme.FragmentLen())
 	if err != nil {
 		return err
 	}
 	return upload.Check(header, server, fragment)
 }
 
-// steps returns the closed round as package tally sees it. That runs without the turn.
-func (s *sums) steps() *tally.Round {
-	closed := store{s, s.Buckets}
-	return &tally.Round{Scheme: s.scheme, Server: s.Self, MinCrowd: s.Federation.MinCrowd, Buckets: s.Buckets, Store: closed, Peers: closed}
+// tallyRound returns the closed round as package tally sees it. That runs without the lock.
+func (w *wholeTable) tallyRound() *tally.Round {
+	closed := tallyStore{w, w.Buckets}
+	return &tally.Round{Scheme: w.scheme, Server: w.Self, MinCrowd: w.Federation.MinCrowd, Buckets: w.Buckets, Store: closed, Peers: closed}
 }
 
-func (s *sums) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
-	steps := s.steps()
+func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
+	steps := w.tallyRound()
 	var sum *tally.Sum
-	s.Unlocked(func() {
+	w.Unlocked(func() {
 		if v, sum, err = steps.Audit(ctx); sum != nil {
 			encoded = sum.Bytes()
 		}
 	})
-	s.sum = sum
+	w.sum = sum
 	return v, encoded, err
 }
 
-func (s *sums) Adopt(v record.Verdict, encoded []byte) (right bool) {
+func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (right bool) {
 	var sum *tally.Sum
-	own := s.sum
-	s.Unlocked(func() {
+	own := w.sum
+	w.Unlocked(func() {
 		var err error
-		sum, err = tally.ParseSum(s.scheme, encoded)
+		sum, err = tally.ParseSum(w.scheme, encoded)
 		if right = err == nil && sum.Hash() == v.Sum; right && own != nil && own.Hash() == v.Sum {
 			sum = own // it has been peeled already
 		}
 	})
 	if right {
-		s.sum = sum
+		w.sum = sum
 	}
 	return right
 }
 
-func (s *sums) Texts(ctx context.Context, result *record.Record) (err error) {
-	steps, sum := s.steps(), s.sum
-	s.Unlocked(func() { result.Posts, err = steps.Texts(ctx, result.Verdict, sum) })
+func (w *wholeTable) Texts(ctx context.Context, result *record.Record) (err error) {
+	steps, sum := w.tallyRound(), w.sum
+	w.Unlocked(func() { result.Posts, err = steps.Texts(ctx, result.Verdict, sum) })
 	return err
 }

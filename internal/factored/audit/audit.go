@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 )
 
-// ClaimsSize is the length of what is opened of each client's claim: a word for each
+// ClaimsSize is the length of what is opened of each client's claim: an element for each
 // lane, and one for each product.
 const ClaimsSize = (table.Lanes + claim.Products) * gf.ElementSize
 
@@ -30,11 +30,11 @@ type Challenge struct {
 
 // NewChallenge returns the challenge that a key gives, for some number of clients.
 func NewChallenge(key [32]byte, w table.Width, clients int) *Challenge {
-	words := gf.Uniform(key, 1+table.Lanes+claim.Products+clients)
-	c := &Challenge{Alpha: words[0] | 1<<63, inverses: make([]gf.Element, w)}
-	words = words[1:]
-	words = words[copy(c.Lambda[:], words):]
-	c.Shifts = words[copy(c.Tau[:], words):]
+	elements := gf.Uniform(key, 1+table.Lanes+claim.Products+clients)
+	c := &Challenge{Alpha: elements[0] | 1<<63, inverses: make([]gf.Element, w)}
+	elements = elements[1:]
+	elements = elements[copy(c.Lambda[:], elements):]
+	c.Shifts = elements[copy(c.Tau[:], elements):]
 
 	// Invert the product of them all, and take that apart again.
 	product := gf.Element(1)
@@ -48,13 +48,13 @@ func NewChallenge(key [32]byte, w table.Width, clients int) *Challenge {
 	return c
 }
 
-// Claims appends to b the share of a client's D_l and E_k, given the share of its picks
+// Claims appends to b the share of a client's D_l and E_k, given the share of its selectors
 // before any shift. It also returns the share of Σ λ_l·(α·A_l + s), which stays secret.
-func (c *Challenge) Claims(b []byte, s *share.Share, picks []byte) (_ []byte, lanes gf.Element) {
+func (c *Challenge) Claims(b []byte, s *share.Share, selectors []byte) (_ []byte, lanes gf.Element) {
 	w := len(c.inverses)
-	parity := sum(picks[:w])
+	parity := xorBytes(selectors[:w])
 	for lane, lambda := range c.Lambda {
-		a := lambda.Mul(bulk.Dot(c.inverses, picks[lane*w:][:w]))
+		a := lambda.Mul(bulk.Dot(c.inverses, selectors[lane*w:][:w]))
 		lanes ^= a.Mul(c.Alpha) ^ lambda.Scale(parity)
 		b = gf.Append(b, a^s.N[lane])
 	}
@@ -65,7 +65,7 @@ func (c *Challenge) Claims(b []byte, s *share.Share, picks []byte) (_ []byte, la
 	return b, lanes
 }
 
-// Test returns the share of a word that is zero for an honest client, given its opened
+// Test returns the share of an element that is zero for an honest client, given its opened
 // claims and what [Challenge.Claims] kept secret.
 func (c *Challenge) Test(s *share.Share, claims []byte, lanes gf.Element) gf.Element {
 	test := lanes ^ s.K
@@ -97,8 +97,8 @@ func product(s *share.Share, k int) (u, v, w gf.Element) {
 	return s.A[k-1], s.B[k-1], s.C[k-1]
 }
 
-// sum adds up a whole number of words' bytes.
-func sum(b []byte) byte {
+// xorBytes adds up a whole number of elements' bytes.
+func xorBytes(b []byte) byte {
 	var w gf.Element
 	for i := range len(b) / gf.ElementSize {
 		w ^= gf.At(b, i)

@@ -23,8 +23,8 @@ func AddScaled(dst, src []byte, c byte) {
 	library.GalMulSliceXor(c, src, dst)
 }
 
-// spread has, for each byte, its eight bits as eight bytes.
-var spread = func() (spread [256]uint64) {
+// bitsToBytes has, for each byte, its eight bits as eight bytes.
+var bitsToBytes = func() (spread [256]uint64) {
 	for b := range spread {
 		for bit := range 8 {
 			spread[b] |= uint64(b>>bit&1) << (8 * bit)
@@ -39,21 +39,21 @@ func AddBits(dst, bits []byte, c byte) {
 	if len(dst) != 8*len(bits) {
 		panic("bulk: not one bit for each byte")
 	}
-	for i := addBitsWide(dst, bits, c); i < len(bits); i++ {
+	for i := addBitsSIMD(dst, bits, c); i < len(bits); i++ {
 		eight := dst[8*i : 8*i+8]
-		binary.LittleEndian.PutUint64(eight, binary.LittleEndian.Uint64(eight)^spread[bits[i]]*uint64(c))
+		binary.LittleEndian.PutUint64(eight, binary.LittleEndian.Uint64(eight)^bitsToBytes[bits[i]]*uint64(c))
 	}
 }
 
-// Dot returns Σ words[i]·bytes[i].
-func Dot(words []gf.Element, bytes []byte) (sum gf.Element) {
-	if len(words) != len(bytes) {
+// Dot returns Σ elements[i]·bytes[i].
+func Dot(elements []gf.Element, bytes []byte) (sum gf.Element) {
+	if len(elements) != len(bytes) {
 		panic("bulk: lists of different lengths")
 	}
-	// Add up the words that meet the same byte, and multiply only those sums.
+	// Add up the elements that meet the same byte, and multiply only those sums.
 	var sums [256]gf.Element
 	for i, b := range bytes {
-		sums[b] ^= words[i]
+		sums[b] ^= elements[i]
 	}
 	for bit := 128; bit > 0; bit /= 2 {
 		var with gf.Element
@@ -74,7 +74,7 @@ func AddProducts(table, left, right []byte, n int) {
 	if len(left) != n*rows || len(right) != n*columns || len(table) != rows*columns {
 		panic("bulk: factors that do not fit the table")
 	}
-	if addProductsWide(table, left, right, n) {
+	if addProductsSIMD(table, left, right, n) {
 		return
 	}
 	for from := 0; from < columns; from += tile {

@@ -19,23 +19,25 @@ func noise(n int) []byte {
 
 func TestAgainstTheSlowTwins(t *testing.T) {
 	for n := range 300 {
-		c, src, words := byte(n), noise(n), gf.Uniform([32]byte{byte(n)}, n)
+		c, src, elements := byte(n), noise(n), gf.Uniform([32]byte{byte(n)}, n)
 		scaled, spread := noise(n), noise(8*n)
 		wantScaled, wantSpread, wantDot := slices.Clone(scaled), slices.Clone(spread), gf.Element(0)
 		for i, b := range src {
 			wantScaled[i] ^= gf.Mul(b, c)
-			wantDot ^= words[i].Mul(gf.Element(b))
+			wantDot ^= elements[i].Mul(gf.Element(b))
 			for bit := range 8 {
 				wantSpread[8*i+bit] ^= gf.Mul(b>>bit&1, c)
 			}
 		}
-		if AddScaled(scaled, src, c); !bytes.Equal(scaled, wantScaled) {
+		AddScaled(scaled, src, c)
+		if !bytes.Equal(scaled, wantScaled) {
 			t.Fatalf("AddScaled is wrong for %d bytes", n)
 		}
-		if AddBits(spread, src, c); !bytes.Equal(spread, wantSpread) {
+		AddBits(spread, src, c)
+		if !bytes.Equal(spread, wantSpread) {
 			t.Fatalf("AddBits is wrong for %d bytes", n)
 		}
-		if Dot(words, src) != wantDot {
+		if Dot(elements, src) != wantDot {
 			t.Fatalf("Dot is wrong for %d bytes", n)
 		}
 	}
@@ -48,7 +50,8 @@ func TestAgainstTheSlowTwins(t *testing.T) {
 				want[at] ^= gf.Mul(left[i*rows+at/columns], right[i*columns+at%columns])
 			}
 		}
-		if AddProducts(table, left, right, n); !bytes.Equal(table, want) {
+		AddProducts(table, left, right, n)
+		if !bytes.Equal(table, want) {
 			t.Fatalf("AddProducts is wrong for %d products of %d by %d", n, rows, columns)
 		}
 	}

@@ -1,8 +1,8 @@
 // Package claim is what a client puts in its header when tables are factored: the
-// cells that it picks, its text, and a proof that the picks are one post's or
+// cells that it selectors, its text, and a proof that the selectors are one post's or
 // none, all masked by its seeds (docs/protocol.md, "The factors").
 //
-// A client needs a [Encoder]. That is all of factored tables that its program needs.
+// A client needs an [Encoder]. That is all of factored tables that its program needs.
 package claim
 
 import (
@@ -24,21 +24,21 @@ const (
 	Coins = 1 + Triples
 
 	// MaskedSize is the length of the values that a client states. They follow the
-	// picks in its claim.
+	// selectors in its claim.
 	MaskedSize = table.TextSize + (2+Triples+1)*gf.ElementSize
 	// ValuesSize is the length of the encoding of [Values].
 	ValuesSize = MaskedSize + (2*Triples+Products+table.Lanes)*gf.ElementSize + Coins*len(Coin{})
 )
 
 // Split returns the two parts of a claim, without copying.
-func Split(claim []byte) (picks, stated []byte) {
+func Split(claim []byte) (selectors, masked []byte) {
 	return claim[:len(claim)-MaskedSize], claim[len(claim)-MaskedSize:]
 }
 
-// A Coin is four words that nobody knows until the servers open them.
+// A Coin is four elements that nobody knows until the servers open them.
 type Coin [4 * gf.ElementSize]byte
 
-// Values are all of a client's secrets but its picks; or a share of them.
+// Values are all of a client's secrets but its selectors; or a share of them.
 type Values struct {
 	// The client states these, and may lie.
 	Text    table.Text
@@ -49,7 +49,7 @@ type Values struct {
 	// These are the sums of what the seeds give.
 	A, B  [Triples]gf.Element
 	M     [Products]gf.Element    // hides the factor v of a product
-	N     [table.Lanes]gf.Element // hides a lane's picks
+	N     [table.Lanes]gf.Element // hides a lane's selectors
 	Coins [Coins]Coin
 }
 
@@ -69,9 +69,9 @@ func (v *Values) Read(b []byte) {
 type Part string
 
 const (
-	// PartSelectors is the summand of the picks.
+	// PartSelectors is the summand of the selectors.
 	PartSelectors Part = "lanternwall/v1 factored picks\x00"
-	// PartValues is the summand of the [Values], and then a veil key.
+	// PartValues is the summand of the [Values], and then a zero-share key.
 	PartValues Part = "lanternwall/v1 factored values\x00"
 )
 
@@ -94,7 +94,7 @@ func OfDraft(d *submission.Draft) Summands {
 	return Expand(d.Header, func(pair submission.Pair) *submission.Seed { return &d.Seeds[pair] })
 }
 
-// A Encoder is a round's table, as a client fills it in.
+// An Encoder is a round's table, as a client fills it in.
 type Encoder struct{ Width table.Width }
 
 // Sizes returns the lengths of the claim, and of the body: there is none.
@@ -120,12 +120,12 @@ func (f Encoder) Fill(d *submission.Draft, post *record.Padded) {
 func New(summands Summands, w table.Width, x gf.Element, text *table.Text) []byte {
 	claim, sum := make([]byte, w.SelectorsSize()+MaskedSize), make([]byte, ValuesSize)
 	defer clear(sum)
-	picks, stated := Split(claim)
+	selectors, masked := Split(claim)
 	for pair := range submission.Pair(submission.Pairs) {
-		summands(picks, PartSelectors, pair)
+		summands(selectors, PartSelectors, pair)
 		summands(sum, PartValues, pair)
 	}
-	w.Select(picks, x, byte(1^subtle.ConstantTimeByteEq(text[0], 0)))
+	w.Select(selectors, x, byte(1^subtle.ConstantTimeByteEq(text[0], 0)))
 
 	var v Values
 	defer func() { v = Values{} }()
@@ -138,7 +138,7 @@ func New(summands Summands, w table.Width, x gf.Element, text *table.Text) []byt
 	for lane := range table.Lanes {
 		v.K ^= gf.Element(w.Cell(x, lane)).Mul(v.N[lane])
 	}
-	gf.Append(gf.Append(gf.Append(append(stated[:0], text[:]...), x, x.Cube()), v.C[:]...), v.K)
-	subtle.XORBytes(stated, stated, sum)
+	gf.Append(gf.Append(gf.Append(append(masked[:0], text[:]...), x, x.Cube()), v.C[:]...), v.K)
+	subtle.XORBytes(masked, masked, sum)
 	return claim
 }

@@ -69,8 +69,8 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	}
 	var mask, v Values
 	mask.Read(sum)
-	_, stated := Split(sub.Header.Claim)
-	subtle.XORBytes(sum, sum, stated)
+	_, masked := Split(sub.Header.Claim)
+	subtle.XORBytes(sum, sum, masked)
 	v.Read(sum)
 	if post, _ := v.Text.Post(); post.Text != "a post" || !bytes.Contains(memory, gf.Append(nil, v.X^mask.X)) {
 		t.Fatal("the search does not find even what is there")

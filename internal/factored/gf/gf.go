@@ -1,5 +1,5 @@
 // Package gf is the arithmetic of factored tables (docs/protocol.md, "Bytes and
-// words"). A byte is an element of GF(2⁸), and a [Element] one of GF(2⁶⁴). In both,
+// elements"). A byte is an element of GF(2⁸), and an [Element] one of GF(2⁶⁴). In both,
 // addition is XOR.
 //
 // Nothing here branches on a value or uses one as an address, so a client may use
@@ -8,11 +8,11 @@ package gf
 
 import "encoding/binary"
 
-// ElementSize is the length of a word's encoding.
+// ElementSize is the length of an element's encoding.
 const ElementSize = 8
 
-// A Element is eight bytes, lowest first: a polynomial in Y whose coefficients are
-// bytes, modulo Y⁸ + Y³ + Y + 9. A word below 256 is the byte of that value.
+// An Element is eight bytes, lowest first: a polynomial in Y whose coefficients are
+// bytes, modulo Y⁸ + Y³ + Y + 9. An element below 256 is the byte of that value.
 type Element uint64
 
 // Mul returns the product of two bytes, modulo x⁸ + x⁴ + x³ + x² + 1.
@@ -34,7 +34,7 @@ func (a Element) double() Element {
 	return (a&^top)<<1 ^ (a&top)>>7*0x1d
 }
 
-// Scale returns the product of a word and a byte.
+// Scale returns the product of an element and a byte.
 func (a Element) Scale(c byte) (product Element) {
 	for bit := range 8 {
 		product ^= a & -Element(c>>bit&1)
@@ -43,7 +43,7 @@ func (a Element) Scale(c byte) (product Element) {
 	return product
 }
 
-// Mul returns the product of two words.
+// Mul returns the product of two elements.
 func (a Element) Mul(b Element) Element {
 	// The product has degree 14 in Y. Bit i of b's byte k adds a·xⁱ·Yᵏ to it.
 	var low, high Element
@@ -66,7 +66,7 @@ func (a Element) Square() Element { return a.Mul(a) }
 // Cube returns a³.
 func (a Element) Cube() Element { return a.Mul(a).Mul(a) }
 
-// Inv returns the inverse of a word, or zero for zero.
+// Inv returns the inverse of an element, or zero for zero.
 func (a Element) Inv() Element {
 	inverse := Element(1)
 	for range 63 {
@@ -76,21 +76,21 @@ func (a Element) Inv() Element {
 	return inverse
 }
 
-// Append appends the encodings of some words to b.
-func Append(b []byte, words ...Element) []byte {
-	for _, w := range words {
+// Append appends the encodings of some elements to b.
+func Append(b []byte, elements ...Element) []byte {
+	for _, w := range elements {
 		b = binary.LittleEndian.AppendUint64(b, uint64(w))
 	}
 	return b
 }
 
-// At returns word i of an encoded list.
+// At returns element i of an encoded list.
 func At(b []byte, i int) Element { return Element(binary.LittleEndian.Uint64(b[i*ElementSize:])) }
 
-// Read fills words from the start of b, and returns the rest of b.
-func Read(words []Element, b []byte) []byte {
-	for i := range words {
-		words[i] = At(b, i)
+// Read fills elements from the start of b, and returns the rest of b.
+func Read(elements []Element, b []byte) []byte {
+	for i := range elements {
+		elements[i] = At(b, i)
 	}
-	return b[len(words)*ElementSize:]
+	return b[len(elements)*ElementSize:]
 }

@@ -22,8 +22,8 @@ func slowMul(a, b byte) byte {
 	return byte(product)
 }
 
-// slowWordMul does the same with polynomials of bytes.
-func slowWordMul(a, b Element) Element {
+// slowElementMul does the same with polynomials of bytes.
+func slowElementMul(a, b Element) Element {
 	var product [15]byte
 	for i := range 8 {
 		for j := range 8 {
@@ -54,13 +54,13 @@ func TestEveryByte(t *testing.T) {
 
 func TestWordsAgainstTheSlowTwin(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	words := []Element{0, 1, 255, 256, 1 << 63, 0xff << 56, ^Element(0)}
+	elements := []Element{0, 1, 255, 256, 1 << 63, 0xff << 56, ^Element(0)}
 	for range 150 {
-		words = append(words, Element(random.Uint64()))
+		elements = append(elements, Element(random.Uint64()))
 	}
-	for _, a := range words {
-		for _, b := range words {
-			if a.Mul(b) != slowWordMul(a, b) || a.Scale(byte(b)) != slowWordMul(a, b&255) {
+	for _, a := range elements {
+		for _, b := range elements {
+			if a.Mul(b) != slowElementMul(a, b) || a.Scale(byte(b)) != slowElementMul(a, b&255) {
 				t.Fatalf("%#x·%#x is wrong", a, b)
 			}
 		}
@@ -76,7 +76,7 @@ func TestTheModulusIsIrreducible(t *testing.T) {
 	const y = Element(256)
 	power := y
 	for squarings := 1; squarings <= 64; squarings++ {
-		if power = slowWordMul(power, power); (power == y) != (squarings == 64) {
+		if power = slowElementMul(power, power); (power == y) != (squarings == 64) {
 			t.Fatalf("after %d squarings Y is %#x", squarings, power)
 		}
 	}

@@ -10,7 +10,7 @@ var zeroCounter [aes.BlockSize]byte
 // AddStream adds to dst the start of a key's stream, which is AES-256 in counter
 // mode from zero.
 func AddStream(dst []byte, key *[32]byte) {
-	if addStreamWide(dst, key) {
+	if addStreamSIMD(dst, key) {
 		return
 	}
 	block, err := aes.NewCipher(key[:])
@@ -20,10 +20,10 @@ func AddStream(dst []byte, key *[32]byte) {
 	cipher.NewCTR(block, zeroCounter[:]).XORKeyStream(dst, dst)
 }
 
-// Uniform returns the first n words of a key's stream.
+// Uniform returns the first n elements of a key's stream.
 func Uniform(key [32]byte, n int) []Element {
-	b, words := make([]byte, n*ElementSize), make([]Element, n)
+	b, elements := make([]byte, n*ElementSize), make([]Element, n)
 	AddStream(b, &key)
-	Read(words, b)
-	return words
+	Read(elements, b)
+	return elements
 }

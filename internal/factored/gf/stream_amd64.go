@@ -7,9 +7,9 @@ import "golang.org/x/sys/cpu"
 // useVAES holds from Intel's Ice Lake and AMD's Zen 4 on.
 var useVAES = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VAES
 
-// addStreamWide does the work of AddStream, if it can. A server starts three million
+// addStreamSIMD does the work of AddStream, if it can. A server starts three million
 // short streams a round, and the standard library allocates a kilobyte for each.
-func addStreamWide(dst []byte, key *[32]byte) (done bool) {
+func addStreamSIMD(dst []byte, key *[32]byte) (done bool) {
 	if !useVAES || len(dst) == 0 {
 		return false
 	}

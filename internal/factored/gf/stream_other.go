@@ -2,4 +2,4 @@
 
 package gf
 
-func addStreamWide(dst []byte, key *[32]byte) (done bool) { return }
+func addStreamSIMD(dst []byte, key *[32]byte) (done bool) { return }

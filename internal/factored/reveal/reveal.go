@@ -3,8 +3,8 @@
 //
 // A server that multiplies two shares has a point on a polynomial of degree four.
 // Five points fix one, so seven cannot outvote two lies. If all seven agree, the table
-// is right. Otherwise a [Check] works out the true table's fingerprint from the
-// clients' own shares, and that picks out five points that give it.
+// is right. Otherwise a [Check] works out the true table's sketch from the
+// clients' own shares, and that selectors out five points that give it.
 package reveal
 
 import (
@@ -17,32 +17,32 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
-// enough is the number of points that fix a polynomial of degree four.
-const enough = 5
+// enoughShares is the number of points that fix a polynomial of degree four.
+const enoughShares = 5
 
-// AddZeroShare adds one pair's veil, f_T(j)·(j·g + j²·h), to a server's point. Streams is g and
+// AddZeroShare adds one pair's zero share, f_T(j)·(j·g + j²·h), to a server's point. Streams is g and
 // then h, each as long as the point.
 //
 // The two servers of a pair know their own points and the table, which leaves two
 // unknowns in a polynomial of degree four. Those would link posts to their senders,
 // and so it takes two streams to hide them.
-func AddZeroShare(point, streams []byte, pair submission.Pair, server int) {
+func AddZeroShare(productShare, streams []byte, pair submission.Pair, server int) {
 	factor := share.Weight(pair, server)
-	for stream := range slices.Chunk(streams, len(point)) {
+	for stream := range slices.Chunk(streams, len(productShare)) {
 		factor = gf.Mul(factor, byte(server))
-		bulk.AddScaled(point, stream, factor)
+		bulk.AddScaled(productShare, stream, factor)
 	}
 }
 
 // Unanimous returns the table, of n bytes, if all seven points lie on one quartic.
 // Five of them are honest, so it is right. Six are not enough: two liars can put a
 // wrong quartic through four honest points.
-func Unanimous(points *share.Shares, n int) (table []byte, ok bool) {
-	servers := points.Senders(n)
-	if len(servers) < submission.Servers || !points.Fits(servers[enough:], servers[:enough]) {
+func Unanimous(shares *share.Shares, n int) (table []byte, ok bool) {
+	servers := shares.Senders(n)
+	if len(servers) < submission.Servers || !shares.Fits(servers[enoughShares:], servers[:enoughShares]) {
 		return nil, false
 	}
-	return points.At(servers[:enough], 0), true
+	return shares.At(servers[:enoughShares], 0), true
 }
 
 // Liars returns the servers whose points are certainly false, given the true table.
@@ -51,21 +51,21 @@ func Unanimous(points *share.Shares, n int) (table []byte, ok bool) {
 // so a point that is off the quartic which gave the table may well be honest. A
 // server is named only if six others lie on a quartic that gives the table, or if all
 // seven points are here and it is in no five that give it.
-func Liars(points *share.Shares, table []byte) (liars []int) {
-	servers := points.Senders(len(table))
+func Liars(shares *share.Shares, table []byte) (liars []int) {
+	servers := shares.Senders(len(table))
 	if len(servers) < submission.Servers {
 		return nil
 	}
 	var good [submission.Servers + 1]bool
-	for five := range share.Choose(servers, enough) {
-		if !bytes.Equal(points.At(five, 0), table) {
+	for five := range share.Choose(servers, enoughShares) {
+		if !bytes.Equal(shares.At(five, 0), table) {
 			continue
 		}
-		off := slices.DeleteFunc(slices.Clone(servers), func(server int) bool {
-			return slices.Contains(five, server) || points.Fits([]int{server}, five)
+		offCurve := slices.DeleteFunc(slices.Clone(servers), func(server int) bool {
+			return slices.Contains(five, server) || shares.Fits([]int{server}, five)
 		})
-		if len(off) <= 1 {
-			return off
+		if len(offCurve) <= 1 {
+			return offCurve
 		}
 		for _, server := range five {
 			good[server] = true

@@ -14,28 +14,28 @@ const cells, rows = 32, 16
 var all = []int{1, 2, 3, 4, 5, 6, 7}
 
 // honest returns a table, and seven points on quartics that give it.
-func honest() (table []byte, points *share.Shares) {
-	coefficients, points := make([]byte, 5*cells*rows), new(share.Shares)
+func honest() (table []byte, shares *share.Shares) {
+	coefficients, shares := make([]byte, 5*cells*rows), new(share.Shares)
 	gf.AddStream(coefficients, &[32]byte{1})
-	for i := range points {
-		points[i] = make([]byte, cells*rows)
+	for i := range shares {
+		shares[i] = make([]byte, cells*rows)
 		for degree := 4; degree >= 0; degree-- {
-			for k := range points[i] {
-				points[i][k] = gf.Mul(points[i][k], byte(i+1)) ^ coefficients[degree*cells*rows+k]
+			for k := range shares[i] {
+				shares[i][k] = gf.Mul(shares[i][k], byte(i+1)) ^ coefficients[degree*cells*rows+k]
 			}
 		}
 	}
-	return coefficients[:cells*rows], points
+	return coefficients[:cells*rows], shares
 }
 
-// bend moves the liars' points to a quartic that meets the true one only at four roots.
-func bend(points *share.Shares, liars, roots []int) {
+// corrupt moves the liars' points to a quartic that meets the true one only at four roots.
+func corrupt(shares *share.Shares, liars, roots []int) {
 	for _, liar := range liars {
 		error := byte(1)
 		for _, root := range roots {
 			error = gf.Mul(error, byte(liar^root))
 		}
-		points[liar-1][5] ^= error
+		shares[liar-1][5] ^= error
 	}
 }
 
@@ -44,8 +44,8 @@ func others(servers []int) []int {
 }
 
 func TestSevenHonestPoints(t *testing.T) {
-	table, points := honest()
-	if got, ok := Unanimous(points, len(table)); !ok || !bytes.Equal(got, table) || len(Liars(points, table)) > 0 {
+	table, shares := honest()
+	if got, ok := Unanimous(shares, len(table)); !ok || !bytes.Equal(got, table) || len(Liars(shares, table)) > 0 {
 		t.Fatal("they are not accepted as they are")
 	}
 }
@@ -53,20 +53,20 @@ func TestSevenHonestPoints(t *testing.T) {
 func TestTrapSixThatAgreeCanBeWrong(t *testing.T) {
 	for liars := range share.Choose(all, 2) {
 		for four := range share.Choose(others(liars), 4) {
-			table, points := honest()
-			bend(points, liars, four)
-			if _, ok := Unanimous(points, len(table)); ok {
+			table, shares := honest()
+			corrupt(shares, liars, four)
+			if _, ok := Unanimous(shares, len(table)); ok {
 				t.Fatalf("liars %v were believed", liars)
 			}
 			check := NewCheck([32]byte{2}, cells, rows)
-			if got, ok := check.Accept(points, check.Sketch(table)); !ok || !bytes.Equal(got, table) {
+			if got, ok := check.Accept(shares, check.Sketch(table)); !ok || !bytes.Equal(got, table) {
 				t.Fatalf("the check did not find the table beside liars %v", liars)
 			}
-			points[others(append(four, liars...))[0]-1] = nil // the last honest point is late
-			if _, ok := Unanimous(points, len(table)); ok {
+			shares[others(append(four, liars...))[0]-1] = nil // the last honest point is late
+			if _, ok := Unanimous(shares, len(table)); ok {
 				t.Fatalf("liars %v were believed, with %v", liars, four)
 			}
-			if got, ok := check.Accept(points, check.Sketch(table)); ok && !bytes.Equal(got, table) {
+			if got, ok := check.Accept(shares, check.Sketch(table)); ok && !bytes.Equal(got, table) {
 				t.Fatalf("the check passed a false table from liars %v", liars)
 			}
 		}
@@ -78,11 +78,12 @@ func TestTrapLiarsCannotFrame(t *testing.T) {
 		// A root at zero leaves the table right.
 		for roots := range share.Choose(append(others(liars), 0), 4) {
 			for late := range 8 {
-				table, points := honest()
-				if bend(points, liars, roots); late > 0 {
-					points[late-1] = nil
+				table, shares := honest()
+				corrupt(shares, liars, roots)
+				if late > 0 {
+					shares[late-1] = nil
 				}
-				for _, named := range Liars(points, table) {
+				for _, named := range Liars(shares, table) {
 					if !slices.Contains(liars, named) {
 						t.Fatalf("liars %v framed %d through %v, with %d late", liars, named, roots, late)
 					}
@@ -95,11 +96,11 @@ func TestTrapLiarsCannotFrame(t *testing.T) {
 func TestPlainLiarsAreNamed(t *testing.T) {
 	for n := 1; n <= 2; n++ {
 		for liars := range share.Choose(all, n) {
-			table, points := honest()
+			table, shares := honest()
 			for _, liar := range liars {
-				points[liar-1][liar] ^= 1
+				shares[liar-1][liar] ^= 1
 			}
-			if named := Liars(points, table); !slices.Equal(named, liars) {
+			if named := Liars(shares, table); !slices.Equal(named, liars) {
 				t.Errorf("%v lied, and %v were named", liars, named)
 			}
 		}

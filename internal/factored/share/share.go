@@ -40,7 +40,7 @@ type ZeroShareKeys [len(submission.Seeds{})][32]byte
 // A Share is one server's share of a client's submission, or of a server's
 // contribution.
 //
-// It does not keep the share of the picks, which is a byte for each cell: 400 MB for
+// It does not keep the share of the selectors, which is a byte for each cell: 400 MB for
 // a round of 50,000 clients, and 3 GB if they all post. [Share.Selectors] expands the
 // seeds again each time.
 type Share struct {
@@ -49,9 +49,9 @@ type Share struct {
 	Cells    [table.Lanes]gf.Element // those that the tag names
 	ZeroKeys ZeroShareKeys           // not shares, but the summands themselves
 
-	server   int
-	masked   []byte // the picks, as the header has them
-	summands claim.Summands
+	server          int
+	maskedSelectors []byte // the selectors, as the header has them
+	summands        claim.Summands
 }
 
 // Of returns a server's share of what it holds. The claim is of the size for that
@@ -64,8 +64,8 @@ func Of(held submission.Held, server int, w table.Width) *Share {
 
 // New is [Of] for a claim and its summands.
 func New(masked []byte, summands claim.Summands, server int, w table.Width) *Share {
-	picks, stated := claim.Split(masked)
-	s := &Share{server: server, masked: picks, summands: summands}
+	selectors, maskedValues := claim.Split(masked)
+	s := &Share{server: server, maskedSelectors: selectors, summands: summands}
 	// The tag's square and its cells are linear over bits but not over bytes. So they
 	// are worked out for each summand, before it is weighed.
 	const derivedSize = (1 + table.Lanes) * gf.ElementSize
@@ -82,7 +82,7 @@ func New(masked []byte, summands claim.Summands, server int, w table.Width) *Sha
 		bulk.AddScaled(sum, term[:size], weight)
 		clear(term)
 	}
-	copy(term[derivedSize:], stated)
+	copy(term[derivedSize:], maskedValues)
 	add(1) // a public value is its own share
 	for i, pair := range submission.PairsOf(server) {
 		summands(term[derivedSize:], claim.PartValues, pair)
@@ -94,45 +94,45 @@ func New(masked []byte, summands claim.Summands, server int, w table.Width) *Sha
 	return s
 }
 
-// Selectors sets dst to the share of the picks, a byte for each cell, after a shift. If
+// Selectors sets dst to the share of the selectors, a byte for each cell, after a shift. If
 // dst has fewer cells than the round's table, each lane is folded to fit. Scratch is
-// as long as the round's picks, and is left zero, as it must be found.
+// as long as the round's selectors, and is left zero, as it must be found.
 func (s *Share) Selectors(dst, scratch []byte, shift gf.Element) {
 	w := table.Width(len(dst) / table.Lanes)
 	clear(dst)
 	add := func(weight byte) {
-		bulk.AddBits(dst, fold(scratch, int(w)/8), weight)
+		bulk.AddBits(dst, narrow(scratch, int(w)/8), weight)
 		clear(scratch)
 	}
-	copy(scratch, s.masked)
+	copy(scratch, s.maskedSelectors)
 	add(1)
 	for _, pair := range submission.PairsOf(s.server) {
 		s.summands(scratch, claim.PartSelectors, pair)
 		add(Weight(pair, s.server))
 	}
 	for lane := range table.Lanes {
-		move(dst[lane*int(w):][:w], w.Cell(shift, lane))
+		shiftLane(dst[lane*int(w):][:w], w.Cell(shift, lane))
 	}
 }
 
-// fold adds up each lane of picks modulo a size in bytes. It works in place.
-func fold(picks []byte, size int) []byte {
-	full := len(picks) / table.Lanes
+// narrow adds up each lane of selectors modulo a size in bytes. It works in place.
+func narrow(selectors []byte, size int) []byte {
+	full := len(selectors) / table.Lanes
 	if size == full {
-		return picks
+		return selectors
 	}
 	for lane := range table.Lanes {
-		row := picks[lane*full:][:full]
+		row := selectors[lane*full:][:full]
 		for half := full / 2; half >= size; half /= 2 {
 			subtle.XORBytes(row[:half], row[:half], row[half:2*half])
 		}
-		copy(picks[lane*size:], row[:size])
+		copy(selectors[lane*size:], row[:size])
 	}
-	return picks[:table.Lanes*size]
+	return selectors[:table.Lanes*size]
 }
 
-// move takes the byte in each cell p of a lane to cell p XOR by, eight at a time.
-func move(lane []byte, by int) {
+// shiftLane takes the byte in each cell p of a lane to cell p XOR by, eight at a time.
+func shiftLane(lane []byte, by int) {
 	if by == 0 {
 		return
 	}

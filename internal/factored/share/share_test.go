@@ -66,9 +66,9 @@ func TestSharesOpenToWhatTheClientMeant(t *testing.T) {
 				want[lane*int(folded)+folded.Cell(x^shift, lane)] = 1
 			}
 			if got := openAll(t, func(server int) []byte {
-				picks := bytes.Repeat([]byte{9}, len(want))
-				Of(d.Held(server), server, w).Selectors(picks, make([]byte, w.SelectorsSize()), shift)
-				return picks
+				selectors := bytes.Repeat([]byte{9}, len(want))
+				Of(d.Held(server), server, w).Selectors(selectors, make([]byte, w.SelectorsSize()), shift)
+				return selectors
 			}); !bytes.Equal(got, want) {
 				t.Fatalf("at width %d and shift %#x the picks are %x", folded, shift, got)
 			}

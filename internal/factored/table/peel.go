@@ -75,15 +75,15 @@ type step struct {
 // It reports false if there is none, or if a tag is zero, repeats or is out of order.
 func NarrowestPlan(tags []gf.Element, most Width) (*Plan, bool) {
 	for w := MinWidth; w <= most && ascending(tags); w *= 2 {
-		if steps := order(w, tags); len(steps) == len(tags) {
+		if steps := peelOrder(w, tags); len(steps) == len(tags) {
 			return &Plan{w, steps}, true
 		}
 	}
 	return nil, false
 }
 
-// order peels as many of the tags as it can.
-func order(w Width, tags []gf.Element) (steps []step) {
+// peelOrder peels as many of the tags as it can.
+func peelOrder(w Width, tags []gf.Element) (steps []step) {
 	counts, sums, queue := make([]int, w.Cells()), make([]gf.Element, w.Cells()), make([]int, w.Cells())
 	add := func(tag gf.Element, count int) {
 		for lane := range Lanes {

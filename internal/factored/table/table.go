@@ -42,7 +42,7 @@ func (w Width) Valid() bool { return MinWidth <= w && w <= MaxWidth && w&(w-1) =
 // Cells returns the number of cells in all lanes.
 func (w Width) Cells() int { return Lanes * int(w) }
 
-// SelectorsSize returns the length of a list of picks, which has a bit for each cell.
+// SelectorsSize returns the length of a list of selectors, which has a bit for each cell.
 func (w Width) SelectorsSize() int { return w.Cells() / 8 }
 
 // Cell returns the cell that a tag names, counted from the start of its lane. It is
@@ -52,15 +52,15 @@ func (w Width) Cell(tag gf.Element, lane int) int { return int(tag>>(16*lane)) &
 // index is Cell, counted from the start of a row.
 func (w Width) index(tag gf.Element, lane int) int { return lane*int(w) + w.Cell(tag, lane) }
 
-// Select adds bit, which is 0 or 1, to the four picks that a tag names. It touches
-// every byte of picks alike, whatever the tag and the bit.
-func (w Width) Select(picks []byte, tag gf.Element, bit byte) {
+// Select adds bit, which is 0 or 1, to the four selectors that a tag names. It touches
+// every byte of selectors alike, whatever the tag and the bit.
+func (w Width) Select(selectors []byte, tag gf.Element, bit byte) {
 	for lane := range Lanes {
-		cell, row := w.Cell(tag, lane), picks[lane*int(w)/8:][:w/8]
-		pick := bit << (cell & 7)
+		cell, row := w.Cell(tag, lane), selectors[lane*int(w)/8:][:w/8]
+		selector := bit << (cell & 7)
 		for i := range row {
 			// Both numbers are below 2¹², so the top byte is set only if they are equal.
-			row[i] ^= pick & byte((uint32(i^cell>>3)-1)>>24)
+			row[i] ^= selector & byte((uint32(i^cell>>3)-1)>>24)
 		}
 	}
 }

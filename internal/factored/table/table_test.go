@@ -33,7 +33,7 @@ func tableOfTags(w Width, tags []gf.Element) []byte {
 	return table
 }
 
-func draw(random *rand.Rand, n int) (tags []gf.Element) {
+func randomTags(random *rand.Rand, n int) (tags []gf.Element) {
 	for range n {
 		tags = append(tags, gf.Element(random.Uint64()))
 	}
@@ -44,7 +44,7 @@ func draw(random *rand.Rand, n int) (tags []gf.Element) {
 func TestTagsAndTextsComeBack(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for n, want := range map[int]Width{0: 8, 1: 8, 1000: 512, 1400: 512, 4000: 2048} {
-		tags := draw(random, n)
+		tags := randomTags(random, n)
 		got, ok := Peel(2048, tableOfTags(2048, tags))
 		plan, folds := NarrowestPlan(got, 2048)
 		if !ok || !folds || !slices.Equal(got, tags) || plan.Width != want {
@@ -78,7 +78,7 @@ func TestHowOftenDecodingFails(t *testing.T) {
 			t.Parallel()
 			random, failed := rand.New(rand.NewPCG(3, uint64(c.posts))), 0
 			for range *trials {
-				if _, ok := Peel(c.w, tableOfTags(c.w, draw(random, c.posts))); !ok {
+				if _, ok := Peel(c.w, tableOfTags(c.w, randomTags(random, c.posts))); !ok {
 					failed++
 				}
 			}
@@ -128,16 +128,18 @@ func TestTextsOfEqualTagsAreMissed(t *testing.T) {
 func TestPick(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 5))
 	for w := MinWidth; w <= MaxWidth; w *= 2 {
-		for _, tag := range append(draw(random, 20), 0, ^gf.Element(0)) {
-			picks, want := make([]byte, w.SelectorsSize()), make([]byte, w.SelectorsSize())
-			if w.Select(picks, tag, 0); !bytes.Equal(picks, want) {
+		for _, tag := range append(randomTags(random, 20), 0, ^gf.Element(0)) {
+			selectors, want := make([]byte, w.SelectorsSize()), make([]byte, w.SelectorsSize())
+			w.Select(selectors, tag, 0)
+			if !bytes.Equal(selectors, want) {
 				t.Fatal("no post picked something")
 			}
 			for lane := range Lanes {
 				cell := lane*int(w) + int(uint16(tag>>(16*lane)))%int(w)
 				want[cell/8] |= 1 << (cell % 8)
 			}
-			if w.Select(picks, tag, 1); !bytes.Equal(picks, want) {
+			w.Select(selectors, tag, 1)
+			if !bytes.Equal(selectors, want) {
 				t.Fatalf("%#x picked the wrong cells at width %d", tag, w)
 			}
 		}
@@ -164,7 +166,7 @@ func FuzzText(f *testing.F) {
 }
 
 func FuzzPeel(f *testing.F) {
-	f.Add(tableOfTags(MinWidth, draw(rand.New(rand.NewPCG(6, 7)), 5)))
+	f.Add(tableOfTags(MinWidth, randomTags(rand.New(rand.NewPCG(6, 7)), 5)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		table := make([]byte, TagSize*MinWidth.Cells())
 		copy(table, b)

@@ -18,7 +18,7 @@ func BenchmarkServer(b *testing.B) {
 		width, folded table.Width
 	}{{10_000, 2048, 512}, {50_000, 2048, 512}, {50_000, 16384, 16384}} {
 		b.Run(fmt.Sprintf("clients=%d/width=%d", c.clients, c.width), func(b *testing.B) {
-			w := newWorld(b, 1, c.width)
+			w := newTestCluster(b, 1, c.width)
 			for i := range c.clients {
 				w.clients = append(w.clients, w.draw(uint32(i+1)))
 			}
@@ -47,7 +47,7 @@ func BenchmarkServer(b *testing.B) {
 }
 
 func BenchmarkClient(b *testing.B) {
-	m := newWorld(b, 1, 2048).join("a post")
+	m := newTestCluster(b, 1, 2048).join("a post")
 	for b.Loop() {
 		claim.New(m.summands, 2048, m.x, &m.text)
 	}

@@ -24,27 +24,28 @@ func xor(a, b []byte) []byte {
 // inject returns summands in which one pair's is changed by the given amounts.
 func inject(summands claim.Summands, pair submission.Pair, by map[claim.Part][]byte) claim.Summands {
 	return func(dst []byte, part claim.Part, p submission.Pair) {
-		if summands(dst, part, p); p == pair {
+		summands(dst, part, p)
+		if p == pair {
 			subtle.XORBytes(dst, dst, by[part])
 		}
 	}
 }
 
-// shifted returns a client's picks and payload in a table, in the clear.
-func shifted(t *Table, tag gf.Element, text table.Text) (picks, payload []byte) {
-	picks = make([]byte, t.Width.Cells())
+// shifted returns a client's selectors and payload in a table, in the clear.
+func shifted(t *Table, tag gf.Element, text table.Text) (selectors, payload []byte) {
+	selectors = make([]byte, t.Width.Cells())
 	for lane := range table.Lanes {
-		picks[lane*int(t.Width)+t.Width.Cell(tag, lane)] = min(text[0], 1)
+		selectors[lane*int(t.Width)+t.Width.Cell(tag, lane)] = min(text[0], 1)
 	}
 	if t.Payload == Tags {
-		return picks, gf.Append(nil, tag, tag.Cube())
+		return selectors, gf.Append(nil, tag, tag.Cube())
 	}
-	return picks, text[:]
+	return selectors, text[:]
 }
 
 // impersonate returns a client that has m's header, and m's summands but for one pair's, and
 // yet sends another's post. Its masks are moved so that whatever p opened stays the same.
-func impersonate(w *world, p *play, place, other int, pair submission.Pair) *member {
+func impersonate(w *testCluster, p *play, place, other int, pair submission.Pair) *member {
 	m, c := w.clients[place], p.audit.challenge
 	tag := w.clients[other].x ^ c.Shifts[other]
 	twin := &member{draft: m.draft, x: tag ^ c.Shifts[place], text: w.clients[other].text}
@@ -53,8 +54,8 @@ func impersonate(w *world, p *play, place, other int, pair submission.Pair) *mem
 	var by claim.Values
 	for _, who := range []*member{m, twin} {
 		for k, check := range p.checks {
-			picks, payload := shifted(check.table, who.x^c.Shifts[place], who.text)
-			factors := check.Factors(nil, picks, payload, reveal.Triple{})
+			selectors, payload := shifted(check.table, who.x^c.Shifts[place], who.text)
+			factors := check.Factors(nil, selectors, payload, reveal.Triple{})
 			by.A[k] ^= gf.At(factors, 0)
 			by.B[k] ^= gf.At(factors, 1)
 		}
@@ -70,14 +71,14 @@ func impersonate(w *world, p *play, place, other int, pair submission.Pair) *mem
 
 	// An honest claim under those masks differs from the header's. The summand takes that up.
 	honest := claim.New(inject(m.summands, pair, map[claim.Part][]byte{claim.PartValues: values}), w.width, twin.x, &twin.text)
-	picks, stated := claim.Split(xor(honest, m.draft.Header.Claim))
-	copy(values, stated)
-	twin.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartSelectors: picks, claim.PartValues: values})
+	selectors, masked := claim.Split(xor(honest, m.draft.Header.Claim))
+	copy(values, masked)
+	twin.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartSelectors: selectors, claim.PartValues: values})
 	return twin
 }
 
-// veilOf returns the streams under which a pair's veil is exactly the given points, if any do.
-func veilOf(points share.Shares, pair submission.Pair) (g, h []byte, ok bool) {
+// zeroShareOf returns the streams under which a pair's zero share is exactly the given points, if any do.
+func zeroShareOf(points share.Shares, pair submission.Pair) (g, h []byte, ok bool) {
 	// Two servers outside the pair give two equations g + j·h = point / (j·f(j)).
 	outside := slices.DeleteFunc([]int{1, 2, 3, 4, 5, 6, 7}, pair.Has)
 	i, j := byte(outside[0]), byte(outside[1])
@@ -88,9 +89,10 @@ func veilOf(points share.Shares, pair submission.Pair) (g, h []byte, ok bool) {
 		h = append(h, gf.Mul(unweigh(i, at)^unweigh(j, at), gf.Inv(i^j)))
 		g = append(g, unweigh(i, at)^gf.Mul(i, h[at]))
 	}
-	for i, point := range points {
-		veil := make([]byte, len(point))
-		if reveal.AddZeroShare(veil, slices.Concat(g, h), pair, i+1); !bytes.Equal(veil, point) {
+	for i, productShare := range points {
+		veil := make([]byte, len(productShare))
+		reveal.AddZeroShare(veil, slices.Concat(g, h), pair, i+1)
+		if !bytes.Equal(veil, productShare) {
 			return nil, nil, false
 		}
 	}
@@ -102,11 +104,11 @@ func difference(a, b share.Shares) share.Shares {
 }
 
 // This is the privacy argument of docs/protocol.md, carried out. For any two servers, the
-// posts can be dealt to other clients by changing only the summand and the veil that those
+// posts can be dealt to other clients by changing only the summand and the zero share that those
 // two lack, and then every header, share and point is the same as before.
 func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
 	for pair := range submission.Pair(submission.Pairs) {
-		w := newWorld(t, byte(pair), 16)
+		w := newTestCluster(t, byte(pair), 16)
 		texts := w.crowd(7, 3)
 		first := w.expect(nil, texts)
 
@@ -123,7 +125,7 @@ func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
 			}
 		}
 		for payload := range first.points {
-			g, h, ok := veilOf(difference(first.points[payload], second.points[payload]), pair)
+			g, h, ok := zeroShareOf(difference(first.points[payload], second.points[payload]), pair)
 			if !ok {
 				t.Fatalf("pair %d: no veil hides who posted in table %d", pair, payload)
 			}
@@ -134,10 +136,10 @@ func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
 	}
 }
 
-// The argument needs the veil that two servers lack to be two uniform streams, and others for
-// each table. So changing only its key must change the points by such a veil.
+// The argument needs the zero share that two servers lack to be two uniform streams, and others for
+// each table. So changing only its key must change the points by such a zero share.
 func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
-	w := newWorld(t, 1, 16)
+	w := newTestCluster(t, 1, 16)
 	w.crowd(3, 2)
 	points := func(payload Payload, width table.Width) share.Shares {
 		return seven(func(i int) []byte { return w.round(i+1).Audit(claim.Coin{}).Table(payload, width, nil).ProductShare() })
@@ -148,8 +150,9 @@ func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
 			m, summands := w.clients[0], w.clients[0].summands
 			before := points(Payload(c[0]), table.Width(c[1]))
 			m.summands = inject(summands, pair, map[claim.Part][]byte{claim.PartValues: append(make([]byte, claim.ValuesSize), 1)})
-			g, h, ok := veilOf(difference(before, points(Payload(c[0]), table.Width(c[1]))), pair)
-			if m.summands = summands; !ok {
+			g, h, ok := zeroShareOf(difference(before, points(Payload(c[0]), table.Width(c[1]))), pair)
+			m.summands = summands
+			if !ok {
 				t.Fatalf("pair %d's key changes more than its veil", pair)
 			}
 			for block := range slices.Chunk(append(g, h...), 16) {
@@ -162,15 +165,15 @@ func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
 	}
 }
 
-// A client with no post has no picks, so its first factor is its mask alone. If two checks
+// A client with no post has no selectors, so its first factor is its mask alone. If two checks
 // shared a mask, that factor would repeat for exactly the clients who had no post.
 func TestTrapNoMaskOrCoinIsOpenedTwice(t *testing.T) {
-	w := newWorld(t, 2, 16)
+	w := newTestCluster(t, 2, 16)
 	p := w.expect(nil, w.crowd(6, 2))
 	seen := map[gf.Element]bool{}
 	for n, opened := range p.opened {
 		for i := range len(opened) / gf.ElementSize {
-			if word := gf.At(opened, i); seen[word] && n != 2 { // the tests are all zero
+			if element := gf.At(opened, i); seen[element] && n != 2 { // the tests are all zero
 				t.Fatalf("word %d of opening %d was opened before", i, n)
 			}
 			seen[gf.At(opened, i)] = true

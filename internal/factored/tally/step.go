@@ -23,7 +23,7 @@ const (
 func (p Payload) ProductShareStep() int { return auditSteps + int(p)*(1+3*Checks) }
 
 // CheckSteps returns the steps of check k.
-func (p Payload) CheckSteps(k int) (coin, blinded, truth int) {
+func (p Payload) CheckSteps(k int) (coin, blinded, sketch int) {
 	first := p.ProductShareStep() + 1 + 3*(k-FirstCheck)
 	return first, first + 1, first + 2
 }

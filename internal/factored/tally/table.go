@@ -35,7 +35,7 @@ const (
 )
 
 // A Table is one of the two that a round reveals: the sum, over the participants, of
-// their shifted picks times a payload.
+// their shifted selectors times a payload.
 type Table struct {
 	Payload Payload
 	Width   table.Width
@@ -71,58 +71,60 @@ func (t *Table) hash(label string, index int, b []byte) [32]byte {
 }
 
 // Hash returns the hash by which a server commits to its point.
-func (t *Table) Hash(server int, point []byte) [32]byte { return t.hash(labelPoint, server, point) }
-
-// factors is one core's room for the shares of a run of participants.
-type factors struct{ picks, payloads, scratch []byte }
-
-func (t *Table) newFactors() *factors {
-	return &factors{make([]byte, batch*t.Width.Cells()), make([]byte, batch*t.Payload.Size()), make([]byte, t.round.Width.SelectorsSize())}
+func (t *Table) Hash(server int, productShare []byte) [32]byte {
+	return t.hash(labelProductShare, server, productShare)
 }
 
-func (f *factors) erase() { clear(f.picks); clear(f.payloads) }
+// factorBuffers is one core's room for the shares of a run of participants.
+type factorBuffers struct{ selectors, payloads, scratch []byte }
 
-// expand returns the shares of some participants' picks, one after another, and those
+func (t *Table) newFactorBuffers() *factorBuffers {
+	return &factorBuffers{make([]byte, batch*t.Width.Cells()), make([]byte, batch*t.Payload.Size()), make([]byte, t.round.Width.SelectorsSize())}
+}
+
+func (f *factorBuffers) erase() { clear(f.selectors); clear(f.payloads) }
+
+// expand returns the shares of some participants' selectors, one after another, and those
 // of their payloads.
-func (t *Table) expand(f *factors, run []participant) (picks, payloads []byte) {
+func (t *Table) expand(f *factorBuffers, run []participant) (selectors, payloads []byte) {
 	payloads = f.payloads[:0]
 	for i, p := range run {
-		p.Selectors(place(f.picks, i, t.Width.Cells()), f.scratch, p.shift)
+		p.Selectors(itemAt(f.selectors, i, t.Width.Cells()), f.scratch, p.shift)
 		if t.Payload == Tags {
 			payloads = audit.Tag(payloads, p.Share, p.shift)
 		} else {
 			payloads = append(payloads, p.Text[:]...)
 		}
 	}
-	return f.picks[:len(run)*t.Width.Cells()], payloads
+	return f.selectors[:len(run)*t.Width.Cells()], payloads
 }
 
 // ProductShare returns the server's veiled point.
 func (t *Table) ProductShare() []byte {
-	point := make([]byte, t.Size())
+	productShare := make([]byte, t.Size())
 	var mu sync.Mutex
 	add := func(part []byte) {
 		mu.Lock()
 		defer mu.Unlock()
-		subtle.XORBytes(point, point, part)
+		subtle.XORBytes(productShare, productShare, part)
 		clear(part)
 	}
-	spread(len(t.participants), batch, func(mine runs) {
-		part, f := make([]byte, len(point)), t.newFactors()
+	parallel(len(t.participants), batch, func(mine ranges) {
+		part, f := make([]byte, len(productShare)), t.newFactorBuffers()
 		defer f.erase()
 		for from, to := range mine {
-			picks, payloads := t.expand(f, t.participants[from:to])
-			bulk.AddProducts(part, payloads, picks, to-from)
+			selectors, payloads := t.expand(f, t.participants[from:to])
+			bulk.AddProducts(part, payloads, selectors, to-from)
 		}
 		add(part)
 	})
 	pairs := submission.PairsOf(t.round.Server)
-	spread(len(pairs), 4, func(mine runs) {
-		part, streams := make([]byte, len(point)), make([]byte, 2*len(point))
+	parallel(len(pairs), 4, func(mine ranges) {
+		part, streams := make([]byte, len(productShare)), make([]byte, 2*len(productShare))
 		for from, to := range mine {
 			for i := from; i < to; i++ {
-				sum := t.round.total(func(s *share.Share) []byte { return s.ZeroKeys[i][:] })
-				key := t.hash(labelVeil, int(pairs[i]), sum)
+				sum := t.round.xorAll(func(s *share.Share) []byte { return s.ZeroKeys[i][:] })
+				key := t.hash(labelZeroShare, int(pairs[i]), sum)
 				gf.AddStream(streams, &key)
 				reveal.AddZeroShare(part, streams, pairs[i], t.round.Server)
 				clear(streams)
@@ -131,7 +133,7 @@ func (t *Table) ProductShare() []byte {
 		}
 		add(part)
 	})
-	return point
+	return productShare
 }
 
 // triple returns the number of check k's triple. Its coin is the one after. They follow
@@ -162,25 +164,25 @@ func (c *Check) tripleOf(i int) reveal.Triple {
 // Blinded returns the shares of every participant's two blinded factors.
 func (c *Check) Blinded() []byte {
 	blinded := make([]byte, len(c.table.participants)*reveal.FactorsSize)
-	spread(len(c.table.participants), batch, func(mine runs) {
-		f := c.table.newFactors()
+	parallel(len(c.table.participants), batch, func(mine ranges) {
+		f := c.table.newFactorBuffers()
 		defer f.erase()
 		for from, to := range mine {
-			picks, payloads := c.table.expand(f, c.table.participants[from:to])
+			selectors, payloads := c.table.expand(f, c.table.participants[from:to])
 			out := blinded[from*reveal.FactorsSize:][:0]
 			for i := range to - from {
-				out = c.Factors(out, place(picks, i, len(c.R)), place(payloads, i, len(c.Gamma)), c.tripleOf(from+i))
+				out = c.Factors(out, itemAt(selectors, i, len(c.R)), itemAt(payloads, i, len(c.Gamma)), c.tripleOf(from+i))
 			}
 		}
 	})
 	return blinded
 }
 
-// SketchShare returns the share of the true table's fingerprint, given the opened factors.
+// SketchShare returns the share of the true table's sketch, given the opened factors.
 func (c *Check) SketchShare(blinded []byte) []byte {
 	var sum gf.Element
 	for i := range c.table.participants {
-		sum ^= c.tripleOf(i).Product(place(blinded, i, reveal.FactorsSize))
+		sum ^= c.tripleOf(i).Product(itemAt(blinded, i, reveal.FactorsSize))
 	}
 	return gf.Append(nil, sum)
 }

@@ -24,11 +24,11 @@ import (
 )
 
 const (
-	labelAudit = "lanternwall/v1 factored audit\x00"
-	labelCheck = "lanternwall/v1 factored check\x00"
-	labelVeil  = "lanternwall/v1 factored veil\x00"
-	labelPoint = "lanternwall/v1 factored point\x00"
-	labelSum   = "lanternwall/v1 factored sum\x00"
+	labelAudit        = "lanternwall/v1 factored audit\x00"
+	labelCheck        = "lanternwall/v1 factored check\x00"
+	labelZeroShare    = "lanternwall/v1 factored veil\x00"
+	labelProductShare = "lanternwall/v1 factored point\x00"
+	labelSum          = "lanternwall/v1 factored sum\x00"
 )
 
 // A Round is a closed round, as one server sees it. Its methods change nothing.
@@ -38,7 +38,7 @@ type Round struct {
 	Width         table.Width
 	Server        int
 	Clients       []*share.Share // in the order of admission
-	Contributions []*share.Share // of servers; they count only in coins and veils
+	Contributions []*share.Share // of servers; they count only in coins and zero shares
 }
 
 // hash binds some bytes to a purpose and to the round.
@@ -51,9 +51,9 @@ func (r *Round) hash(label string, parts ...[]byte) [32]byte {
 	return [32]byte(h.Sum(nil))
 }
 
-// total adds up 32 bytes of everything that was admitted. The contributions keep the
+// xorAll adds up 32 bytes of everything that was admitted. The contributions keep the
 // result from liars who have let only their own clients in.
-func (r *Round) total(of func(*share.Share) []byte) []byte {
+func (r *Round) xorAll(of func(*share.Share) []byte) []byte {
 	sum := make([]byte, 32)
 	for _, list := range [][]*share.Share{r.Clients, r.Contributions} {
 		for _, s := range list {
@@ -64,7 +64,7 @@ func (r *Round) total(of func(*share.Share) []byte) []byte {
 }
 
 func (r *Round) coin(n int) []byte {
-	return r.total(func(s *share.Share) []byte { return s.Coins[n][:] })
+	return r.xorAll(func(s *share.Share) []byte { return s.Coins[n][:] })
 }
 
 // Coin returns the share of the audit's coin.
@@ -86,24 +86,24 @@ func (r *Round) Audit(coin claim.Coin) *Audit {
 func (a *Audit) Claims() (claims []byte, tests func(opened []byte) []byte) {
 	r := a.round
 	claims, lanes := make([]byte, len(r.Clients)*audit.ClaimsSize), make([]gf.Element, len(r.Clients))
-	spread(len(r.Clients), batch, func(mine runs) {
-		picks, scratch := make([]byte, r.Width.Cells()), make([]byte, r.Width.SelectorsSize())
-		defer clear(picks)
+	parallel(len(r.Clients), batch, func(mine ranges) {
+		selectors, scratch := make([]byte, r.Width.Cells()), make([]byte, r.Width.SelectorsSize())
+		defer clear(selectors)
 		for from, to := range mine {
 			for i := from; i < to; i++ {
-				r.Clients[i].Selectors(picks, scratch, 0)
-				_, lanes[i] = a.challenge.Claims(place(claims, i, audit.ClaimsSize)[:0], r.Clients[i], picks)
+				r.Clients[i].Selectors(selectors, scratch, 0)
+				_, lanes[i] = a.challenge.Claims(itemAt(claims, i, audit.ClaimsSize)[:0], r.Clients[i], selectors)
 			}
 		}
 	})
 	return claims, func(opened []byte) []byte {
 		defer clear(lanes)
 		tests := make([]byte, len(r.Clients)*gf.ElementSize)
-		spread(len(r.Clients), batch, func(mine runs) {
+		parallel(len(r.Clients), batch, func(mine ranges) {
 			for from, to := range mine {
 				for i := from; i < to; i++ {
-					test := a.challenge.Test(r.Clients[i], place(opened, i, audit.ClaimsSize), lanes[i])
-					gf.Append(place(tests, i, gf.ElementSize)[:0], test)
+					test := a.challenge.Test(r.Clients[i], itemAt(opened, i, audit.ClaimsSize), lanes[i])
+					gf.Append(itemAt(tests, i, gf.ElementSize)[:0], test)
 				}
 			}
 		})
@@ -113,17 +113,17 @@ func (a *Audit) Claims() (claims []byte, tests func(opened []byte) []byte) {
 
 // Convicted returns the places, among the round's clients, of those whose opened
 // tests are not zero.
-func Convicted(tests []byte) (places []int) {
+func Convicted(tests []byte) (indices []int) {
 	for i := range len(tests) / gf.ElementSize {
 		if gf.At(tests, i) != 0 {
-			places = append(places, i)
+			indices = append(indices, i)
 		}
 	}
-	return places
+	return indices
 }
 
-// place returns item i of a list of items of one size.
-func place(list []byte, i, size int) []byte { return list[i*size : (i+1)*size : (i+1)*size] }
+// itemAt returns item i of a list of items of one size.
+func itemAt(list []byte, i, size int) []byte { return list[i*size : (i+1)*size : (i+1)*size] }
 
 const (
 	// batch is how many clients a core takes at a time.
@@ -132,12 +132,12 @@ const (
 	maxWorkers = 16
 )
 
-// runs are the parts of some work that fall to one core: each from a number up to, but
+// ranges are the parts of some work that fall to one core: each from a number up to, but
 // without, another.
-type runs = iter.Seq2[int, int]
+type ranges = iter.Seq2[int, int]
 
-// spread cuts the numbers below n into runs of up to size, and works on them on all cores.
-func spread(n, size int, worker func(mine runs)) {
+// parallel cuts the numbers below n into runs of up to size, and works on them on all cores.
+func parallel(n, size int, worker func(mine ranges)) {
 	var taken atomic.Int64
 	mine := func(yield func(from, to int) bool) {
 		for {

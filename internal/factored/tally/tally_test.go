@@ -16,49 +16,53 @@ func TestHonestRoundsPublish(t *testing.T) {
 		w              table.Width
 		clients, posts int
 	}{{8, 1, 0}, {8, 1, 1}, {64, 100, 0}, {64, 100, 100}, {2048, 70, 33}, {table.MaxWidth, 3, 2}} {
-		w := newWorld(t, byte(seed), c.w)
+		w := newTestCluster(t, byte(seed), c.w)
 		w.expect(nil, w.crowd(c.clients, c.posts))
 	}
 }
 
 func TestTooManyPostsAreOverfull(t *testing.T) {
-	w := newWorld(t, 1, 8)
-	if w.crowd(40, 40); w.play().sum != nil {
+	w := newTestCluster(t, 1, 8)
+	w.crowd(40, 40)
+	if w.play().sum != nil {
 		t.Fatal("40 posts came out of 32 cells")
 	}
 }
 
-// flip adds something to one of the nine words of a masked claim.
-func flip(m *member, word int, by gf.Element) {
-	_, stated := claim.Split(m.draft.Header.Claim)
-	at := stated[table.TextSize+word*gf.ElementSize:][:gf.ElementSize]
+// flip adds something to one of the nine elements of a masked claim.
+func flip(m *member, element int, by gf.Element) {
+	_, masked := claim.Split(m.draft.Header.Claim)
+	at := masked[table.TextSize+element*gf.ElementSize:][:gf.ElementSize]
 	subtle.XORBytes(at, at, gf.Append(nil, by))
 }
 
 func TestMalformedClaimsAreConvicted(t *testing.T) {
-	picks := func(m *member) []byte { picks, _ := claim.Split(m.draft.Header.Claim); return picks }
-	for name, spoil := range map[string]func(*world, *member){
-		"garbage":   func(w *world, m *member) { w.random.Read(m.draft.Header.Claim) },
-		"two posts": func(w *world, m *member) { w.width.Select(picks(m), w.word(), 1) },
-		"stuffed": func(w *world, m *member) {
+	selectors := func(m *member) []byte { selectors, _ := claim.Split(m.draft.Header.Claim); return selectors }
+	for name, spoil := range map[string]func(*testCluster, *member){
+		"garbage":   func(w *testCluster, m *member) { w.random.Read(m.draft.Header.Claim) },
+		"two posts": func(w *testCluster, m *member) { w.width.Select(selectors(m), w.element(), 1) },
+		"stuffed": func(w *testCluster, m *member) {
 			for range 5001 {
-				w.width.Select(picks(m), w.word(), 1)
+				w.width.Select(selectors(m), w.element(), 1)
 			}
 		},
-		"other cells than its tag's": func(w *world, m *member) {
-			w.width.Select(picks(m), m.x, 1)
-			w.width.Select(picks(m), m.x^1<<32, 1)
+		"other cells than its tag's": func(w *testCluster, m *member) {
+			w.width.Select(selectors(m), m.x, 1)
+			w.width.Select(selectors(m), m.x^1<<32, 1)
 		},
-		"the first lane only": func(w *world, m *member) { w.width.Select(picks(m), m.x, 1); picks(m)[m.x&63/8] ^= 1 << (m.x & 7) },
-		"all but that lane":   func(w *world, m *member) { picks(m)[m.x&63/8] ^= 1 << (m.x & 7) },
-		"other seeds": func(w *world, m *member) {
+		"the first lane only": func(w *testCluster, m *member) {
+			w.width.Select(selectors(m), m.x, 1)
+			selectors(m)[m.x&63/8] ^= 1 << (m.x & 7)
+		},
+		"all but that lane": func(w *testCluster, m *member) { selectors(m)[m.x&63/8] ^= 1 << (m.x & 7) },
+		"other seeds": func(w *testCluster, m *member) {
 			m.draft.Header.Claim = claim.New(w.draw(m.draft.Header.Client).summands, w.width, m.x, &m.text)
 		},
-		"two false products that cancel": func(w *world, m *member) { flip(m, 2, 1); flip(m, 3, 1) },
-		"two lanes that cancel":          func(w *world, m *member) { picks(m)[8] ^= 1; picks(m)[16] ^= 1 },
+		"two false products that cancel": func(w *testCluster, m *member) { flip(m, 2, 1); flip(m, 3, 1) },
+		"two lanes that cancel":          func(w *testCluster, m *member) { selectors(m)[8] ^= 1; selectors(m)[16] ^= 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 2, 64)
+			w := newTestCluster(t, 2, 64)
 			texts := w.crowd(6, 3)
 			spoil(w, w.join("malformed"))
 			w.join("")
@@ -68,7 +72,7 @@ func TestMalformedClaimsAreConvicted(t *testing.T) {
 }
 
 func TestEveryPickAndEveryWordIsAudited(t *testing.T) {
-	w := newWorld(t, 3, 8)
+	w := newTestCluster(t, 3, 8)
 	texts := w.crowd(2, 1)
 	var convicted []int
 	for _, text := range []string{"", "malformed"} {
@@ -76,24 +80,24 @@ func TestEveryPickAndEveryWordIsAudited(t *testing.T) {
 			convicted = append(convicted, len(w.clients))
 			w.join(text).draft.Header.Claim[cell/8] ^= 1 << (cell % 8)
 		}
-		for word := range 9 {
+		for element := range 9 {
 			for _, by := range []gf.Element{1, 1 << 63} {
 				convicted = append(convicted, len(w.clients))
-				flip(w.join(text), word, by)
+				flip(w.join(text), element, by)
 			}
 		}
 	}
 	w.expect(convicted, texts)
 }
 
-// Nothing binds a text to picks, and nothing need: without picks it is in no cell, and
+// Nothing binds a text to selectors, and nothing need: without selectors it is in no cell, and
 // one that is not a post is left out.
 func TestOddTextsHarmNobody(t *testing.T) {
-	w := newWorld(t, 4, 64)
+	w := newTestCluster(t, 4, 64)
 	texts := w.crowd(4, 3)
 	for _, text := range []string{"", "scrambled"} {
-		_, stated := claim.Split(w.join(text).draft.Header.Claim)
-		w.random.Read(stated[:table.TextSize])
+		_, masked := claim.Split(w.join(text).draft.Header.Claim)
+		w.random.Read(masked[:table.TextSize])
 	}
 	if p := w.expect(nil, texts); len(p.sum.Tags) != 4 {
 		t.Errorf("it counted %d posts", len(p.sum.Tags))
@@ -101,7 +105,7 @@ func TestOddTextsHarmNobody(t *testing.T) {
 }
 
 func TestTrapACopiedSubmissionIsNoise(t *testing.T) {
-	w := newWorld(t, 5, 64)
+	w := newTestCluster(t, 5, 64)
 	texts := w.crowd(2, 2)
 	victim, thief := w.clients[0], w.join("")
 	thief.draft.Seeds, thief.draft.Header.Claim = victim.draft.Seeds, victim.draft.Header.Claim
@@ -112,7 +116,7 @@ func TestTrapACopiedSubmissionIsNoise(t *testing.T) {
 }
 
 func TestTrapColludersCannotChooseTagsOrCells(t *testing.T) {
-	w := newWorld(t, 6, 8)
+	w := newTestCluster(t, 6, 8)
 	texts := w.crowd(2, 2)
 	for _, text := range []string{"one", "two", "three", "four", "five", "six"} {
 		w.joinAs(text, 0)
@@ -133,7 +137,7 @@ func TestTrapColludersCannotChooseTagsOrCells(t *testing.T) {
 
 // Liars who have let in only their own clients know all those clients' seeds.
 func TestTrapCoinsAndVeilsDependOnContributions(t *testing.T) {
-	w := newWorld(t, 7, 8)
+	w := newTestCluster(t, 7, 8)
 	w.crowd(2, 1)
 	first := w.round(1)
 	w.contributions[2].draft.Seeds[20][0]++
@@ -143,8 +147,8 @@ func TestTrapCoinsAndVeilsDependOnContributions(t *testing.T) {
 			t.Errorf("coin %d is the clients' alone", n)
 		}
 	}
-	point := func(r *Round) []byte { return r.Audit(claim.Coin{}).Table(Tags, 8, nil).ProductShare() }
-	if bytes.Equal(point(first), point(second)) {
+	productShare := func(r *Round) []byte { return r.Audit(claim.Coin{}).Table(Tags, 8, nil).ProductShare() }
+	if bytes.Equal(productShare(first), productShare(second)) {
 		t.Error("the veil is the clients' alone")
 	}
 }
@@ -152,7 +156,7 @@ func TestTrapCoinsAndVeilsDependOnContributions(t *testing.T) {
 // An error that one check cannot see is easy to make once its coin is known. So it must
 // judge only points from before, and each later check must have a coin of its own.
 func TestALaterCheckSeesWhatAnEarlierIsBlindTo(t *testing.T) {
-	w := newWorld(t, 8, 8)
+	w := newTestCluster(t, 8, 8)
 	w.crowd(3, 2)
 	p := w.play()
 	for n, blind := range p.checks {
@@ -192,7 +196,7 @@ func blindSpot(r []gf.Element) []byte {
 }
 
 func FuzzParseSum(f *testing.F) {
-	w := newWorld(f, 9, 64)
+	w := newTestCluster(f, 9, 64)
 	w.crowd(30, 30)
 	r, sum := w.round(1), w.play().sum.Bytes()
 	if _, err := r.ParseSum(sum); err != nil {

@@ -34,7 +34,7 @@ const (
 )
 
 func TestVectors(t *testing.T) {
-	w := newWorld(t, 0, 16)
+	w := newTestCluster(t, 0, 16)
 	seed := func(m *member, n byte) {
 		for pair := range m.draft.Seeds {
 			m.draft.Seeds[pair] = submission.Seed(bytes.Repeat([]byte{n, byte(pair)}, 16))
@@ -46,7 +46,8 @@ func TestVectors(t *testing.T) {
 	got := vectorAbout
 	for i, text := range []string{"one", "", "three", "four"} {
 		m := w.join("")
-		if seed(m, byte(i+1)); text != "" {
+		seed(m, byte(i+1))
+		if text != "" {
 			m.text = table.TextOf(record.Post{Text: text, Nonce: uint64(i + 1)})
 		}
 		m.draft.Header.Claim = claim.New(m.summands, w.width, gf.Element(i+1)*0x0123456789abcdef, &m.text)
@@ -57,9 +58,9 @@ func TestVectors(t *testing.T) {
 
 	names := []string{"coin", "claims", "tests"}
 	for payload, name := range []string{"tags", "texts"} {
-		point := p.points[payload][2]
-		got += fmt.Sprintf("SHA-256 of point of %s = %x\n", name, sha256.Sum256(point))
-		got += fmt.Sprintf("commitment to point of %s = %x\n", name, p.tables[payload].Hash(3, point))
+		productShare := p.points[payload][2]
+		got += fmt.Sprintf("SHA-256 of point of %s = %x\n", name, sha256.Sum256(productShare))
+		got += fmt.Sprintf("commitment to point of %s = %x\n", name, p.tables[payload].Hash(3, productShare))
 		for k := FirstCheck; k <= LastCheck; k++ {
 			for _, step := range []string{"coin", "factors", "fingerprint"} {
 				names = append(names, fmt.Sprintf("%s in check %d of %s", step, k, name))

@@ -16,22 +16,22 @@ import (
 // Forever is a wait with no limit.
 const Forever time.Duration = -1
 
-// A Scheduler hands out the turn.
+// A Scheduler hands out the lock.
 type Scheduler interface {
 	// Now returns a time that never goes back. It is for measuring only.
 	Now() time.Time
 	// Go starts a task.
 	Go(func())
-	// Locked runs f with the turn. The caller must not have it.
+	// Locked runs f with the lock. The caller must not have it.
 	Locked(f func())
-	// Unlocked runs f without the turn, which the caller has. It is for whatever
+	// Unlocked runs f without the lock, which the caller has. It is for whatever
 	// blocks or takes long. Other tasks may run meanwhile.
 	Unlocked(f func())
-	// Wait gives up the turn until ctx ends, wake is closed, or d has passed.
+	// Wait gives up the lock until ctx ends, wake is closed, or d has passed.
 	Wait(ctx context.Context, wake <-chan struct{}, d time.Duration)
 }
 
-// Tasks are the ways to wait. They all need the turn, as do the other types here.
+// Tasks are the ways to wait. They all need the lock, as do the other types here.
 type Tasks struct{ Scheduler }
 
 // Since returns the time that has passed since then.
@@ -79,11 +79,11 @@ func (b *Signal) Broadcast() {
 // may step aside: a ring meanwhile is not missed.
 func (t Tasks) Until(ctx context.Context, b *Signal, done func() bool) error {
 	for ctx.Err() == nil {
-		rung := b.Next()
+		next := b.Next()
 		if done() {
 			return nil
 		}
-		t.Wait(ctx, rung, Forever)
+		t.Wait(ctx, next, Forever)
 	}
 	return ctx.Err()
 }
@@ -99,7 +99,8 @@ func (t Tasks) Start(g *Group, f func()) {
 	g.running++
 	t.Go(func() {
 		f()
-		if g.running--; g.running == 0 {
+		g.running--
+		if g.running == 0 {
 			g.ended.Broadcast()
 		}
 	})
@@ -118,25 +119,25 @@ type Semaphore struct {
 
 // Acquire waits for a slot, and reports whether it got one before ctx ended.
 func (t Tasks) Acquire(ctx context.Context, s *Semaphore) bool {
-	me := new(Signal)
-	s.queue = append(s.queue, me)
-	got := s.Free > 0 && len(s.queue) == 1 || t.Until(ctx, me, func() bool { return s.Free > 0 && s.queue[0] == me }) == nil
+	waiter := new(Signal)
+	s.queue = append(s.queue, waiter)
+	got := s.Free > 0 && len(s.queue) == 1 || t.Until(ctx, waiter, func() bool { return s.Free > 0 && s.queue[0] == waiter }) == nil
 	if got {
 		s.Free--
 	}
-	at := slices.Index(s.queue, me)
+	at := slices.Index(s.queue, waiter)
 	s.queue = slices.Delete(s.queue, at, at+1)
-	s.callNext()
+	s.wakeNext()
 	return got
 }
 
 // Release gives a slot back.
 func (s *Semaphore) Release() {
 	s.Free++
-	s.callNext()
+	s.wakeNext()
 }
 
-func (s *Semaphore) callNext() {
+func (s *Semaphore) wakeNext() {
 	if s.Free > 0 && len(s.queue) > 0 {
 		s.queue[0].Broadcast()
 	}

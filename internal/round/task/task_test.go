@@ -33,7 +33,8 @@ func TestTasksTakeTurnsAndAreAllJoined(t *testing.T) {
 				}
 			})
 		}
-		if ts.Join(&group); count != 1_000_000 || ts.Since(start) != time.Second {
+		ts.Join(&group)
+		if count != 1_000_000 || ts.Since(start) != time.Second {
 			t.Errorf("counted to %d in %v", count, ts.Since(start))
 		}
 	})
@@ -85,7 +86,8 @@ func TestSlotsGoInOrderOfComing(t *testing.T) {
 			ts.Start(&group, func() {
 				ctx, cancel := ts.Timeout(ctx, map[bool]time.Duration{true: time.Second / 2, false: time.Hour}[i == 2])
 				defer cancel()
-				if got[i] = -1; ts.Acquire(ctx, &slots) {
+				got[i] = -1
+				if ts.Acquire(ctx, &slots) {
 					got[i] = ts.Since(start).Milliseconds()
 					ts.Sleep(ctx, time.Second)
 					slots.Release()
@@ -93,7 +95,8 @@ func TestSlotsGoInOrderOfComing(t *testing.T) {
 			})
 			ts.Sleep(ctx, time.Millisecond)
 		}
-		if ts.Join(&group); got != [...]int64{0, 1, -1, 1000, 1001, 2000} || slots.Free != 2 {
+		ts.Join(&group)
+		if got != [...]int64{0, 1, -1, 1000, 1001, 2000} || slots.Free != 2 {
 			t.Errorf("they got slots at %v, and left %d", got, slots.Free)
 		}
 	})
@@ -110,7 +113,8 @@ func TestSlotsFreedTogetherWakeEnoughAndLetNobodyPushIn(t *testing.T) {
 		for range 3 {
 			slots.Release()
 		}
-		if ts.Acquire(ctx, &slots); !slices.Equal(order, []int{0, 1}) {
+		ts.Acquire(ctx, &slots)
+		if !slices.Equal(order, []int{0, 1}) {
 			t.Errorf("before the newcomer came %v", order)
 		}
 	})

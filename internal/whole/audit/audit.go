@@ -1,10 +1,10 @@
 // Package audit tests, on secret shares, that a sum of encrypted tables holds
-// one well-formed slip for each client in it (docs/protocol.md, "The audit").
+// one well-formed item for each client in it (docs/protocol.md, "The audit").
 //
 // A well-formed lane has one non-zero cell p. Weigh cell p by 1/(α − p), for a
 // random α, and the lane adds up to Z/(α − p), where Z is a random combination
-// of the cell's words. No other lane does, except by chance. Each client has
-// shared p and the words, and enough masks for the servers to turn those into
+// of the cell's elements. No other lane does, except by chance. Each client has
+// shared p and the elements, and enough masks for the servers to turn those into
 // shares of Z/(α − p) without learning them. Both sides are linear, so one test
 // serves for any group of clients.
 //
@@ -25,11 +25,11 @@ import (
 const (
 	products = upload.Products
 
-	// BlindedElements is the number of words opened for each client: τ·v + a for
+	// BlindedElements is the number of elements opened for each client: τ·v + a for
 	// each product, d for each lane, and Z + c.
 	BlindedElements = products + table.Lanes + 1
-	// TestElements is the number of words opened for each group that is tested: Y,
-	// and a word for each third of the ciphertext.
+	// TestElements is the number of elements opened for each group that is tested: Y,
+	// and an element for each third of the ciphertext.
 	TestElements = 1 + 3
 )
 
@@ -44,9 +44,9 @@ func AddCoins(coin field.Vector, claims []ClaimShare) {
 	}
 }
 
-// Blind sets dst to this server's share of BlindedWords words for each claim.
-// Every one is uniform whatever the post: a, ρ and c each hide one word, and no
-// other opened word.
+// Blind sets dst to this server's share of BlindedElements elements for each claim.
+// Every one is uniform whatever the post: a, ρ and c each hide one element, and no
+// other opened element.
 func (ch *Challenge) Blind(dst field.Vector, claims []ClaimShare) {
 	for i := range claims {
 		c := &claims[i]
@@ -65,7 +65,7 @@ func (ch *Challenge) Blind(dst field.Vector, claims []ClaimShare) {
 	}
 }
 
-// blinded names the parts of client i's blinded words.
+// blinded names the parts of client i's blinded elements.
 func blinded(v field.Vector, i int) (e, d field.Vector, z *field.Element) {
 	v = v[i*BlindedElements:][:BlindedElements]
 	return v[:products], v[products:][:table.Lanes], &v[BlindedElements-1]
@@ -73,17 +73,17 @@ func blinded(v field.Vector, i int) (e, d field.Vector, z *field.Element) {
 
 // A Term is one client's part in the test of any group that includes it.
 type Term struct {
-	share field.Element // of what its table must weigh, if its claim is true
-	void  bool          // it has a zero d, and fails whatever its table holds
+	share           field.Element // of what its table must weigh, if its claim is true
+	zeroDenominator bool          // it has a zero d, and fails whatever its table holds
 }
 
-// Terms returns the terms of a bucket's clients, given their opened blinded words.
+// Terms returns the terms of a bucket's clients, given their opened blinded elements.
 func (ch *Challenge) Terms(bucket int, claims []ClaimShare, opened field.Vector) []Term {
 	terms := make([]Term, len(claims))
 	inverses := make(field.Vector, 0, len(claims)*table.Lanes)
 	for i := range claims {
 		_, d, _ := blinded(opened, i)
-		terms[i].void = slices.Contains(d, 0)
+		terms[i].zeroDenominator = slices.Contains(d, 0)
 		inverses = append(inverses, d...)
 	}
 	field.InvertAll(inverses)
@@ -108,7 +108,7 @@ func (ch *Challenge) Terms(bucket int, claims []ClaimShare, opened field.Vector)
 	return terms
 }
 
-// Test sets dst to this server's share of the TestWords words that test a
+// Test sets dst to this server's share of the TestElements elements that test a
 // group, from the sums of the group's key shares and fragments.
 func (ch *Challenge) Test(dst field.Vector, terms []Term, key pad.Key, fragment field.Vector) {
 	dst[0] = ch.rOfKey.Dot(key)
@@ -126,6 +126,6 @@ func Passes(terms []Term, opened *share.Opened, i int) bool {
 	for t, coefficients := range opened.Coefficients {
 		ciphertext = field.Add(ciphertext, coefficients[i*TestElements+1+t])
 	}
-	void := slices.ContainsFunc(terms, func(t Term) bool { return t.void })
-	return !void && opened.Secret()[i*TestElements] == ciphertext
+	zeroDenominator := slices.ContainsFunc(terms, func(t Term) bool { return t.zeroDenominator })
+	return !zeroDenominator && opened.Secret()[i*TestElements] == ciphertext
 }

@@ -19,14 +19,14 @@ import (
 
 var scheme = upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(10)}
 
-func slips() map[string]table.Item {
+func items() map[string]table.Item {
 	return map[string]table.Item{
 		"empty": {},
 		"real":  scheme.Shape.NewItem(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader),
 	}
 }
 
-// open opens the n words that each server computes from its share of d's claim.
+// open opens the n elements that each server computes from its share of d's claim.
 func open(t *testing.T, d *upload.Draft, n int, f func(server int, claims []ClaimShare, dst field.Vector)) *share.Opened {
 	var points [share.Servers]field.Vector
 	for i := range points {
@@ -40,7 +40,7 @@ func open(t *testing.T, d *upload.Draft, n int, f func(server int, claims []Clai
 	return opened
 }
 
-// weigh is the obvious twin of Dot(ch.r, v): one inversion for each word.
+// weigh is the obvious twin of Dot(ch.r, v): one inversion for each element.
 func (ch *Challenge) weigh(v field.Vector) (sum field.Element) {
 	for _, lambda := range ch.lambda {
 		for p := 0; p <= ch.shape.Width; p++ {
@@ -56,7 +56,7 @@ func (ch *Challenge) weigh(v field.Vector) (sum field.Element) {
 // For an honest client Y is the weight of its ciphertext, which is public.
 func TestYIsPublic(t *testing.T) {
 	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
-	for name, e := range slips() {
+	for name, e := range items() {
 		d := scheme.NewDraft(1)
 		d.Claim(e)
 		d.Encrypt(e)
@@ -74,15 +74,15 @@ func TestYIsPublic(t *testing.T) {
 	}
 }
 
-// Two servers see 59 words that depend on the seed they lack: the masked claim,
-// the blinded words and, at worst, the client's part of the coin. Those are an
-// affine function of that seed's 59 uniform words. If it has full rank they are
-// jointly uniform, whatever the slip. A mask used twice lowers the rank, though
-// each word alone would still look random.
+// Two servers see 59 elements that depend on the seed they lack: the masked claim,
+// the blinded elements and, at worst, the client's part of the coin. Those are an
+// affine function of that seed's 59 uniform elements. If it has full rank they are
+// jointly uniform, whatever the item. A mask used twice lowers the rank, though
+// each element alone would still look random.
 func TestTrapViewOfTwoServersIsUniform(t *testing.T) {
 	const n = upload.ClaimElements + BlindedElements + upload.CoinElements
 	ch := NewChallenge(scheme, field.Vector{1, 2, 3, 4}, nil)
-	for name, e := range slips() {
+	for name, e := range items() {
 		for _, pair := range []submission.Pair{0, 10, submission.Pairs - 1} {
 			d := scheme.NewDraft(1)
 			views := make([]field.Vector, n+1)

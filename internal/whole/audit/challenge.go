@@ -22,9 +22,9 @@ type Challenge struct {
 	shape      table.Shape
 	seed       [32]byte
 	alpha, tau field.Element
-	gamma      field.Vector // a weight for each word of a cell
+	gamma      field.Vector // a weight for each element of a cell
 	lambda     field.Vector // a weight for each lane
-	r          field.Vector // a weight for each word of the table
+	r          field.Vector // a weight for each element of the table
 	rOfKey     pad.Key      // rOfKey.Dot(key) is ⟨r, pad(key)⟩
 }
 
@@ -66,7 +66,7 @@ func challengeSeed(s upload.Scheme, coin field.Vector, buckets [][]receipt.Membe
 	return [32]byte(h.Sum(nil))
 }
 
-// tableWeights returns r, which has λ_l·γ_m/(α − p) at lane l, cell p, word m.
+// tableWeights returns r, which has λ_l·γ_m/(α − p) at lane l, cell p, element m.
 func (ch *Challenge) tableWeights() field.Vector {
 	poles := make(field.Vector, ch.shape.Width+1)
 	for p := range poles {

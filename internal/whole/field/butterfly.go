@@ -7,19 +7,19 @@ func Butterflies(dst, src, roots Vector) {
 	low, high := src[:len(roots)], src[len(roots):]
 	sameLength(high, roots)
 	sameLength(dst, src)
-	for i := butterfliesWide(low, high, dst, roots); i < len(roots); i++ {
+	for i := butterfliesSIMD(low, high, dst, roots); i < len(roots); i++ {
 		x, y := low[i], Mul(high[i], roots[i])
 		dst[2*i], dst[2*i+1] = Add(x, y), Sub(x, y)
 	}
 }
 
 // UndoButterflies is the inverse of Butterflies, given the inverses of its roots,
-// except that every word comes out doubled.
+// except that every element comes out doubled.
 func UndoButterflies(dst, src, inverseRoots Vector) {
 	low, high := dst[:len(inverseRoots)], dst[len(inverseRoots):]
 	sameLength(high, inverseRoots)
 	sameLength(dst, src)
-	for i := undoButterfliesWide(low, high, src, inverseRoots); i < len(inverseRoots); i++ {
+	for i := undoButterfliesSIMD(low, high, src, inverseRoots); i < len(inverseRoots); i++ {
 		x, y := src[2*i], src[2*i+1]
 		low[i], high[i] = Add(x, y), Mul(Sub(x, y), inverseRoots[i])
 	}

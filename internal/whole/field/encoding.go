@@ -9,11 +9,11 @@ import (
 	"unsafe"
 )
 
-// ElementSize is the length of a word's encoding, which is little-endian.
+// ElementSize is the length of an element's encoding, which is little-endian.
 const ElementSize = 8
 
-// ErrRange reports an encoded word that is not below Q. Such a word would pass
-// a hash and a fingerprint, and then spoil sums with nobody to convict.
+// ErrRange reports an encoded element that is not below Q. Such an element would pass
+// a hash and a sketch, and then spoil sums with nobody to convict.
 var ErrRange = errors.New("a word is not below the field's modulus")
 
 var bigEndian = binary.NativeEndian.Uint16([]byte{0, 1}) == 1
@@ -28,7 +28,7 @@ func (v Vector) Bytes() []byte {
 	return v.memory()
 }
 
-// Parse decodes b, which must be exactly n words. Like [Elements], it may share b's memory.
+// Parse decodes b, which must be exactly n elements. Like [Elements], it may share b's memory.
 func Parse(b []byte, n int) (Vector, error) {
 	if len(b)%ElementSize != 0 || len(b)/ElementSize != n {
 		return nil, fmt.Errorf("got %d bytes where %d words were expected", len(b), n)
@@ -41,7 +41,7 @@ func Parse(b []byte, n int) (Vector, error) {
 }
 
 // Elements decodes what has passed [Parse] before. Where it can, it returns b's own
-// memory, since a server handles six gigabytes of words a round.
+// memory, since a server handles six gigabytes of elements a round.
 func Elements(b []byte) Vector {
 	start := unsafe.Pointer(unsafe.SliceData(b))
 	if len(b) >= ElementSize && !bigEndian && uintptr(start)%ElementSize == 0 {
@@ -53,9 +53,9 @@ func Elements(b []byte) Vector {
 	return v
 }
 
-// reduced reports whether every word of v is below Q.
+// reduced reports whether every element of v is below Q.
 func (v Vector) reduced() bool {
-	done, largest := maxWide(v)
+	done, largest := maxSIMD(v)
 	var over uint64
 	for _, x := range v[done:] {
 		_, carry := bits.Add64(uint64(x), epsilon, 0)

@@ -29,7 +29,7 @@ func TestEncoding(t *testing.T) {
 	}
 }
 
-// x and x + Q have the same fingerprint, and a hostile client hashes whichever
+// x and x + Q have the same sketch, and a hostile client hashes whichever
 // it likes. Only the parser can keep the second out of the sums.
 func TestTrapWordNotBelowQ(t *testing.T) {
 	for n := 1; n < 70; n++ {

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// The slow twin: math/big.
+// The slow reference: math/big.
 
 var bigQ = new(big.Int).SetUint64(Q)
 
@@ -20,7 +20,7 @@ func slowAdd(a, b Element) Element { return slow((*big.Int).Add, a, b) }
 func slowSub(a, b Element) Element { return slow((*big.Int).Sub, a, b) }
 func slowMul(a, b Element) Element { return slow((*big.Int).Mul, a, b) }
 
-// edges are the words at which carries and borrows change. Random words take
+// edges are the elements at which carries and borrows change. Random elements take
 // some of those paths only once in 2^32 tries.
 var edges = func() (v Vector) {
 	halves := []uint64{0, 1, 2, 1 << 16, 1<<31 - 1, 1 << 31, 1<<32 - 2, 1<<32 - 1}
@@ -34,11 +34,12 @@ var edges = func() (v Vector) {
 	return v
 }()
 
-// sample returns n words, of which about half are edges.
+// sample returns n elements, of which about half are edges.
 func sample(rng *rand.Rand, n int) Vector {
 	v := make(Vector, n)
 	for i := range v {
-		if v[i] = Element(rng.Uint64N(Q)); rng.IntN(2) == 0 {
+		v[i] = Element(rng.Uint64N(Q))
+		if rng.IntN(2) == 0 {
 			v[i] = edges[rng.IntN(len(edges))]
 		}
 	}
@@ -47,7 +48,7 @@ func sample(rng *rand.Rand, n int) Vector {
 
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 
-func checkWords(t *testing.T, a, b Element) {
+func checkElements(t *testing.T, a, b Element) {
 	t.Helper()
 	got := Vector{Add(a, b), Sub(a, b), Mul(a, b), Neg(a), Mul(a, Inv(a))}
 	want := Vector{slowAdd(a, b), slowSub(a, b), slowMul(a, b), slowSub(0, a), min(a, 1)}
@@ -58,7 +59,7 @@ func checkWords(t *testing.T, a, b Element) {
 
 func checkVectors(t *testing.T, v, w Vector, c Element) {
 	t.Helper()
-	// A word after each result shows a write past its end.
+	// An element after each result shows a write past its end.
 	const guard = 12345
 	n := len(v)
 	result := func() Vector { return append(slices.Clone(v), guard) }
@@ -92,7 +93,7 @@ func TestWords(t *testing.T) {
 	words := append(sample(newRand(), 100), edges...)
 	for _, a := range words {
 		for _, b := range words {
-			checkWords(t, a, b)
+			checkElements(t, a, b)
 		}
 	}
 }
@@ -146,7 +147,8 @@ func TestButterflies(t *testing.T) {
 		}
 		InvertAll(roots)
 		UndoButterflies(back, dst, roots)
-		if src.Add(src); !slices.Equal(back, src) {
+		src.Add(src)
+		if !slices.Equal(back, src) {
 			t.Fatalf("%d butterflies were not undone", n)
 		}
 	}
@@ -188,7 +190,7 @@ func FuzzArithmetic(f *testing.F) {
 	f.Add(uint64(Q-1), uint64(1<<32), uint64(1<<48), uint8(19))
 	f.Fuzz(func(t *testing.T, a, b, c uint64, n uint8) {
 		x, y, z := Element(a%Q), Element(b%Q), Element(c%Q)
-		checkWords(t, x, y)
+		checkElements(t, x, y)
 		checkVectors(t, slices.Repeat(Vector{x, y, z}, int(n%16)), slices.Repeat(Vector{y, y, x}, int(n%16)), z)
 	})
 }

@@ -6,12 +6,12 @@ import (
 	"slices"
 )
 
-// A Stream is an endless list of uniform words, fixed by a key
+// A Stream is an endless list of uniform elements, fixed by a key
 // (docs/protocol.md, "Streams").
 type Stream struct{ keystream cipher.Stream }
 
 // NewStream returns the stream of a key: AES-256 in counter mode from zero, read
-// as words, leaving out those that are not below Q.
+// as elements, leaving out those that are not below Q.
 func NewStream(key [32]byte) *Stream {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
@@ -20,14 +20,14 @@ func NewStream(key [32]byte) *Stream {
 	return &Stream{cipher.NewCTR(block, make([]byte, aes.BlockSize))}
 }
 
-// Element returns the next word. Fill is much cheaper for more than a few.
+// Element returns the next element. Fill is much cheaper for more than a few.
 func (s *Stream) Element() Element {
 	var v [1]Element
 	s.Fill(v[:])
 	return v[0]
 }
 
-// Fill sets v to the next len(v) words.
+// Fill sets v to the next len(v) elements.
 func (s *Stream) Fill(v Vector) {
 	for len(v) > 0 {
 		clear(v)
@@ -36,7 +36,7 @@ func (s *Stream) Fill(v Vector) {
 		if v.reduced() {
 			return
 		}
-		// One word in 2^32 is rejected. That says nothing of those that stay.
+		// One element in 2^32 is rejected. That says nothing of those that stay.
 		kept := slices.DeleteFunc(v, func(x Element) bool { return x >= Q })
 		v = v[len(kept):]
 	}

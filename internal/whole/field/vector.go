@@ -2,14 +2,14 @@ package field
 
 import "math/bits"
 
-// A Vector is a list of words. Operations on two vectors panic unless their
+// A Vector is a list of elements. Operations on two vectors panic unless their
 // lengths are equal: lengths from outside are checked by Parse and Read.
 type Vector []Element
 
 // Add adds w to v.
 func (v Vector) Add(w Vector) {
 	sameLength(v, w)
-	for i := addWide(v, w); i < len(v); i++ {
+	for i := addSIMD(v, w); i < len(v); i++ {
 		v[i] = Add(v[i], w[i])
 	}
 }
@@ -17,7 +17,7 @@ func (v Vector) Add(w Vector) {
 // Sub subtracts w from v.
 func (v Vector) Sub(w Vector) {
 	sameLength(v, w)
-	for i := subWide(v, w); i < len(v); i++ {
+	for i := subSIMD(v, w); i < len(v); i++ {
 		v[i] = Sub(v[i], w[i])
 	}
 }
@@ -25,7 +25,7 @@ func (v Vector) Sub(w Vector) {
 // AddScaled adds c·w to v.
 func (v Vector) AddScaled(w Vector, c Element) {
 	sameLength(v, w)
-	for i := addScaledWide(v, w, c); i < len(v); i++ {
+	for i := addScaledSIMD(v, w, c); i < len(v); i++ {
 		v[i] = Add(v[i], Mul(w[i], c))
 	}
 }
@@ -34,12 +34,12 @@ func (v Vector) AddScaled(w Vector, c Element) {
 func (v Vector) AddProducts(a, b Vector) {
 	sameLength(v, a)
 	sameLength(v, b)
-	for i := addProductsWide(v, a, b); i < len(v); i++ {
+	for i := addProductsSIMD(v, a, b); i < len(v); i++ {
 		v[i] = Add(v[i], Mul(a[i], b[i]))
 	}
 }
 
-// dotBlock is the most words that dotWide takes: each adds up to three terms below
+// dotBlock is the most elements that dotSIMD takes: each adds up to three terms below
 // 2^52 to one 64-bit sum.
 const dotBlock = 1024
 
@@ -54,7 +54,7 @@ func Dot(v, w Vector) (sum Element) {
 }
 
 func dotShort(v, w Vector) Element {
-	done, s0, s1, s2 := dotWide(v, w)
+	done, s0, s1, s2 := dotSIMD(v, w)
 	// The other products are summed as 192-bit integers, and reduced once.
 	var top, hi, lo, carry uint64
 	for i := done; i < len(v); i++ {
@@ -63,7 +63,7 @@ func dotShort(v, w Vector) Element {
 		hi, carry = bits.Add64(hi, h, carry)
 		top, _ = bits.Add64(top, 0, carry)
 	}
-	// The three sums are below 3·2^62, and so are words.
+	// The three sums are below 3·2^62, and so are elements.
 	wide := Add(Element(s0), Mul(1<<52, Add(Element(s1), Mul(1<<52, Element(s2)))))
 	return Add(wide, reduce(uint64(reduce(top, hi)), lo))
 }
@@ -85,10 +85,10 @@ func Evaluate(v Vector, x Element) (sum Element) {
 	return sum
 }
 
-// InvertAll replaces each word of v by its inverse, at the cost of one
-// inversion and three products a word. Zeros stay zero and spoil no other word.
+// InvertAll replaces each element of v by its inverse, at the cost of one
+// inversion and three products an element. Zeros stay zero and spoil no other element.
 func InvertAll(v Vector) {
-	before := make(Vector, len(v)) // the product of the non-zero words before each
+	before := make(Vector, len(v)) // the product of the non-zero elements before each
 	product := Element(1)
 	for i, x := range v {
 		before[i], product = product, Mul(product, x|isZero(x))

@@ -24,12 +24,12 @@ import (
 const Degree = 4096
 
 // A Key is a key, a sum of keys, or one server's share of either. S has Degree
-// words, and E one for each word of the table.
+// elements, and E one for each element of the table.
 type Key struct{ S, E field.Vector }
 
-// NewKey returns the zero key for a table of that many words.
-func NewKey(words int) Key {
-	return Key{make(field.Vector, Degree), make(field.Vector, words)}
+// NewKey returns the zero key for a table of that many elements.
+func NewKey(elements int) Key {
+	return Key{make(field.Vector, Degree), make(field.Vector, elements)}
 }
 
 // Add adds other to k.
@@ -52,13 +52,13 @@ func (k Key) Dot(other Key) field.Element {
 // Params are a federation's public polynomials for one size of table. They are
 // never modified, so goroutines may share them.
 type Params struct {
-	words int
-	a     []spectrum // divided by Degree, which each use of invert makes up for
+	elements int
+	a        []nttPolynomial // divided by Degree, which each use of invert makes up for
 }
 
 type paramsID struct {
 	federation [32]byte
-	words      int
+	elements   int
 }
 
 // maxCached bounds the cache. Only two or three sizes are in use at a time.
@@ -69,23 +69,23 @@ var cache = struct {
 	params map[paramsID]*Params
 }{params: map[paramsID]*Params{}}
 
-// For returns a federation's parameters for a table of that many words.
-func For(federation [32]byte, words int) *Params {
+// For returns a federation's parameters for a table of that many elements.
+func For(federation [32]byte, elements int) *Params {
 	cache.Lock()
 	defer cache.Unlock()
-	id := paramsID{federation, words}
+	id := paramsID{federation, elements}
 	if cache.params[id] == nil {
 		if len(cache.params) == maxCached {
 			clear(cache.params)
 		}
-		cache.params[id] = derive(federation, words)
+		cache.params[id] = derive(federation, elements)
 	}
 	return cache.params[id]
 }
 
-func derive(federation [32]byte, words int) *Params {
+func derive(federation [32]byte, elements int) *Params {
 	stream := field.NewStream(sha256.Sum256(append([]byte("lanternwall/v1 pad polynomials"), federation[:]...)))
-	p := &Params{words, make([]spectrum, (words+Degree-1)/Degree)}
+	p := &Params{elements, make([]nttPolynomial, (elements+Degree-1)/Degree)}
 	var a polynomial
 	for i := range p.a {
 		stream.Fill(a[:])
@@ -105,10 +105,10 @@ func (p *Params) PadInPlace(k Key) field.Vector {
 	key := polynomial(k.S)
 	defer clear(key[:])
 	s := key.transform()
-	var product spectrum
+	var product nttPolynomial
 	for i := range p.a {
 		product.addProduct(&p.a[i], s)
-		part := k.E[i*Degree : min((i+1)*Degree, p.words)]
+		part := k.E[i*Degree : min((i+1)*Degree, p.elements)]
 		part.Add(product.invert()[:len(part)])
 		clear(product[:])
 	}
@@ -121,7 +121,7 @@ func (p *Params) Transpose(r field.Vector) Key {
 	p.check(r)
 	// The transpose of multiplying by a(X) is multiplying by a(1/X), whose
 	// spectrum is a's backwards.
-	var sum spectrum
+	var sum nttPolynomial
 	for i, a := range p.a {
 		slices.Reverse(a[:])
 		var part polynomial
@@ -132,7 +132,7 @@ func (p *Params) Transpose(r field.Vector) Key {
 }
 
 func (p *Params) check(v field.Vector) {
-	if len(v) != p.words {
+	if len(v) != p.elements {
 		panic("pad: vector for another size of table")
 	}
 }

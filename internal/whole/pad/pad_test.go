@@ -20,24 +20,24 @@ var (
 	stream     = field.NewStream([32]byte{'p'})
 )
 
-func randomKey(words int) Key {
-	k := NewKey(words)
+func randomKey(elements int) Key {
+	k := NewKey(elements)
 	stream.Fill(k.S)
 	stream.Fill(k.E)
 	return k
 }
 
-func smallKey(words int, streamKey [32]byte) Key {
-	k, sum := NewKey(words), NewSum(words)
+func smallKey(elements int, streamKey [32]byte) Key {
+	k, sum := NewKey(elements), NewSum(elements)
 	sum.Add(streamKey)
 	sum.AddTo(k, 1)
 	return k
 }
 
-// slowPadWord is the twin of Pad: one word of a schoolbook product, in which
+// slowPadElement is the twin of Pad: one element of a schoolbook product, in which
 // X^Degree is −1.
-func slowPadWord(a field.Vector, k Key, word int) field.Element {
-	a, n, sum := a[word/Degree*Degree:], word%Degree, k.E[word]
+func slowPadElement(a field.Vector, k Key, element int) field.Element {
+	a, n, sum := a[element/Degree*Degree:], element%Degree, k.E[element]
 	for i, s := range k.S {
 		if i <= n {
 			sum = field.Add(sum, field.Mul(s, a[n-i]))
@@ -55,16 +55,16 @@ func TestPadAgainstSchoolbook(t *testing.T) {
 	if testing.Short() {
 		step = 37
 	}
-	for _, words := range []int{1, 125, Degree, Degree + 131} {
-		k := randomKey(words)
+	for _, elements := range []int{1, 125, Degree, Degree + 131} {
+		k := randomKey(elements)
 		before := Key{slices.Clone(k.S), slices.Clone(k.E)}
-		pad := For(federation, words).Pad(k)
-		if len(pad) != words || !slices.Equal(k.S, before.S) || !slices.Equal(k.E, before.E) {
-			t.Fatalf("%d words: the pad has %d, or the key was changed", words, len(pad))
+		pad := For(federation, elements).Pad(k)
+		if len(pad) != elements || !slices.Equal(k.S, before.S) || !slices.Equal(k.E, before.E) {
+			t.Fatalf("%d words: the pad has %d, or the key was changed", elements, len(pad))
 		}
-		for i := 0; i < words; i += step {
-			if want := slowPadWord(a, k, i); pad[i] != want {
-				t.Fatalf("word %d of %d is %#x, want %#x", i, words, pad[i], want)
+		for i := 0; i < elements; i += step {
+			if want := slowPadElement(a, k, i); pad[i] != want {
+				t.Fatalf("word %d of %d is %#x, want %#x", i, elements, pad[i], want)
 			}
 		}
 	}
@@ -83,16 +83,16 @@ func TestPadsAddUpExactly(t *testing.T) {
 }
 
 func TestTranspose(t *testing.T) {
-	for _, words := range []int{1, Degree - 1, Degree, Degree + 1, fullWords} {
-		p, k, r := For(federation, words), randomKey(words), randomKey(words).E
+	for _, elements := range []int{1, Degree - 1, Degree, Degree + 1, fullWords} {
+		p, k, r := For(federation, elements), randomKey(elements), randomKey(elements).E
 		if got, want := p.Transpose(r).Dot(k), field.Dot(r, p.Pad(k)); got != want {
-			t.Errorf("%d words: got %#x, want %#x", words, got, want)
+			t.Errorf("%d words: got %#x, want %#x", elements, got, want)
 		}
 	}
 }
 
 // A pad that covers only its first block, or repeats a block, still decrypts
-// perfectly. So look at every byte of every word, over many small keys.
+// perfectly. So look at every byte of every element, over many small keys.
 func TestEveryByteOfThePadVaries(t *testing.T) {
 	const keys = 16
 	p, seen := For(federation, fullWords), map[field.Element]bool{}
@@ -136,8 +136,8 @@ func TestCacheIsBoundedAndShared(t *testing.T) {
 		t.Error("want one Params for a federation, and different polynomials for another")
 	}
 	var wg sync.WaitGroup
-	for words := 1; words <= 3*maxCached; words++ {
-		wg.Go(func() { For(federation, words/2).Pad(NewKey(words / 2)) })
+	for elements := 1; elements <= 3*maxCached; elements++ {
+		wg.Go(func() { For(federation, elements/2).Pad(NewKey(elements / 2)) })
 	}
 	wg.Wait()
 	if len(cache.params) > maxCached {

@@ -10,16 +10,16 @@ import (
 // A polynomial is an element of the ring, lowest coefficient first.
 type polynomial [Degree]field.Element
 
-// A spectrum is a polynomial's values at the roots of X^Degree + 1, where a
-// product is taken word by word. Word i is the value at ψ^(2·rev(i)+1), for a
+// An nttPolynomial is a polynomial's values at the roots of X^Degree + 1, where a
+// product is taken element by element. Element i is the value at ψ^(2·rev(i)+1), for a
 // primitive root ψ of order 2·Degree and rev reversing 12 bits. Spectra never leave
 // this package, so neither ψ nor the order is part of the protocol.
-type spectrum [Degree]field.Element
+type nttPolynomial [Degree]field.Element
 
 // The transform is Cooley and Tukey's, in Pease's arrangement: every stage pairs
-// word i with word i + Degree/2 and interleaves the results, so that all stages
+// element i with element i + Degree/2 and interleaves the results, so that all stages
 // are the same loop over whole vectors. Stage k splits 2^k factors of
-// X^Degree + 1, and word i then belongs to factor i mod 2^k.
+// X^Degree + 1, and element i then belongs to factor i mod 2^k.
 const stages = 12
 
 var roots, inverseRoots = func() (roots, inverses [stages]field.Vector) {
@@ -38,18 +38,18 @@ var roots, inverseRoots = func() (roots, inverses [stages]field.Vector) {
 }()
 
 // transform turns p into its spectrum, in place.
-func (p *polynomial) transform() *spectrum {
+func (p *polynomial) transform() *nttPolynomial {
 	var scratch [Degree]field.Element
 	defer clear(scratch[:])
 	for k := 0; k < stages; k += 2 {
 		field.Butterflies(scratch[:], p[:], roots[k])
 		field.Butterflies(p[:], scratch[:], roots[k+1])
 	}
-	return (*spectrum)(p)
+	return (*nttPolynomial)(p)
 }
 
 // invert turns s into Degree times its polynomial, in place.
-func (s *spectrum) invert() *polynomial {
+func (s *nttPolynomial) invert() *polynomial {
 	var scratch [Degree]field.Element
 	defer clear(scratch[:])
 	for k := stages - 1; k > 0; k -= 2 {
@@ -60,6 +60,6 @@ func (s *spectrum) invert() *polynomial {
 }
 
 // addProduct adds a·b to s.
-func (s *spectrum) addProduct(a, b *spectrum) {
+func (s *nttPolynomial) addProduct(a, b *nttPolynomial) {
 	field.Vector(s[:]).AddProducts(a[:], b[:])
 }

@@ -16,8 +16,8 @@ const maxTerms = 4096
 // so that the field's arithmetic is paid once for a bucket and not once for each
 // client (docs/protocol.md, "Small keys").
 type Sum struct {
-	words, terms int
-	tiles        []tile
+	elements, terms int
+	tiles           []tile
 }
 
 // A tile is the 16-bit counters for tileSize coefficients, four to a uint64.
@@ -28,15 +28,16 @@ type tile [4][tileSize / 16]uint64
 // tileSize divides Degree, so that no tile holds parts of both S and E.
 const tileSize = 512
 
-// NewSum returns an empty sum of keys for a table of that many words.
-func NewSum(words int) *Sum {
-	return &Sum{words: words, tiles: make([]tile, (Degree+words+tileSize-1)/tileSize)}
+// NewSum returns an empty sum of keys for a table of that many elements.
+func NewSum(elements int) *Sum {
+	return &Sum{elements: elements, tiles: make([]tile, (Degree+elements+tileSize-1)/tileSize)}
 }
 
 // Add adds the expansion of a stream key: the 4-bit halves, low half first, of
 // the bytes of AES-256 in counter mode from zero, which give S and then E.
 func (s *Sum) Add(streamKey [32]byte) {
-	if s.terms++; s.terms > maxTerms {
+	s.terms++
+	if s.terms > maxTerms {
 		panic("pad: too many terms in a Sum")
 	}
 	expand(s.tiles, &streamKey)
@@ -68,7 +69,7 @@ func expandPlain(tiles []tile, key *[32]byte) {
 // AddTo adds weight times the sum to key. It erases the sum, which is then empty
 // and ready for use again.
 func (s *Sum) AddTo(key Key, weight field.Element) {
-	if len(key.S) != Degree || len(key.E) != s.words {
+	if len(key.S) != Degree || len(key.E) != s.elements {
 		panic("pad: key for another size of table")
 	}
 	var counts [tileSize]field.Element

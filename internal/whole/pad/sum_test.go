@@ -10,9 +10,9 @@ import (
 )
 
 // slowExpand is the twin of Sum.Add: one block and one coefficient at a time.
-func slowExpand(words int, streamKey [32]byte) (coefficients field.Vector) {
+func slowExpand(elements int, streamKey [32]byte) (coefficients field.Vector) {
 	cipher, _ := aes.NewCipher(streamKey[:])
-	for counter := uint64(0); len(coefficients) < Degree+words; counter++ {
+	for counter := uint64(0); len(coefficients) < Degree+elements; counter++ {
 		var block [aes.BlockSize]byte
 		binary.BigEndian.PutUint64(block[8:], counter)
 		cipher.Encrypt(block[:], block[:])
@@ -20,41 +20,41 @@ func slowExpand(words int, streamKey [32]byte) (coefficients field.Vector) {
 			coefficients = append(coefficients, field.Element(b%16), field.Element(b/16))
 		}
 	}
-	return coefficients[:Degree+words]
+	return coefficients[:Degree+elements]
 }
 
-func checkSum(t *testing.T, sum *Sum, words, terms int, seed [32]byte, weight field.Element) {
+func checkSum(t *testing.T, sum *Sum, elements, terms int, seed [32]byte, weight field.Element) {
 	t.Helper()
-	k := randomKey(words)
+	k := randomKey(elements)
 	want := slices.Concat(k.S, k.E)
 	for range terms {
 		seed[31]++
 		sum.Add(seed)
-		want.AddScaled(slowExpand(words, seed), weight)
+		want.AddScaled(slowExpand(elements, seed), weight)
 	}
 	sum.AddTo(k, weight)
 	if !slices.Equal(slices.Concat(k.S, k.E), want) {
-		t.Fatalf("the sum of %d keys of %d words is wrong", terms, words)
+		t.Fatalf("the sum of %d keys of %d words is wrong", terms, elements)
 	}
 }
 
 func TestSumAgainstSlowExpansion(t *testing.T) {
-	for _, words := range []int{0, 1, 15, 16, 17, 125, 511, 512, 513, 1024, 1025} {
-		sum := NewSum(words) // reused: AddTo must leave it empty
+	for _, elements := range []int{0, 1, 15, 16, 17, 125, 511, 512, 513, 1024, 1025} {
+		sum := NewSum(elements) // reused: AddTo must leave it empty
 		for _, terms := range []int{1, 0, 16, 17, 18, 21, 35} {
-			checkSum(t, sum, words, terms, [32]byte(randomKey(4).E.Bytes()), stream.Element())
+			checkSum(t, sum, elements, terms, [32]byte(randomKey(4).E.Bytes()), stream.Element())
 		}
 	}
 	// The largest table has over 8,000 blocks of keystream.
-	for _, words := range []int{fullWords, 5 * (1 + 24*2351)} {
-		checkSum(t, NewSum(words), words, 2, [32]byte{1}, 1)
+	for _, elements := range []int{fullWords, 5 * (1 + 24*2351)} {
+		checkSum(t, NewSum(elements), elements, 2, [32]byte{1}, 1)
 	}
 }
 
 // One key over and over drives some counters as high as they can go.
 func TestFullSumDoesNotOverflow(t *testing.T) {
-	const words = 100
-	sum, k, want := NewSum(words), NewKey(words), make(field.Vector, Degree+words)
+	const elements = 100
+	sum, k, want := NewSum(elements), NewKey(elements), make(field.Vector, Degree+elements)
 	fill := func() {
 		for range maxTerms {
 			sum.Add([32]byte{7})
@@ -62,7 +62,7 @@ func TestFullSumDoesNotOverflow(t *testing.T) {
 	}
 	fill()
 	sum.AddTo(k, 1)
-	want.AddScaled(slowExpand(words, [32]byte{7}), maxTerms)
+	want.AddScaled(slowExpand(elements, [32]byte{7}), maxTerms)
 	if !slices.Equal(slices.Concat(k.S, k.E), want) {
 		t.Error("a full sum is wrong")
 	}
@@ -77,10 +77,10 @@ func TestFullSumDoesNotOverflow(t *testing.T) {
 
 func FuzzSum(f *testing.F) {
 	f.Add([]byte("a stream key"), uint16(700), uint8(19), uint64(field.Q-1))
-	f.Fuzz(func(t *testing.T, key []byte, words uint16, terms uint8, weight uint64) {
+	f.Fuzz(func(t *testing.T, key []byte, elements uint16, terms uint8, weight uint64) {
 		var seed [32]byte
 		copy(seed[:], key)
-		n := int(words % 2048)
+		n := int(elements % 2048)
 		checkSum(t, NewSum(n), n, int(terms%40), seed, field.Element(weight%field.Q))
 	})
 }

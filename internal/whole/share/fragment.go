@@ -7,10 +7,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
-// FragmentLen returns the length of a fragment of a ciphertext of that many words.
-func FragmentLen(words int) int { return (words + 2) / 3 }
+// FragmentLen returns the length of a fragment of a ciphertext of that many elements.
+func FragmentLen(elements int) int { return (elements + 2) / 3 }
 
-// Thirds cuts v, without copying, into parts of FragmentLen(len(v)) words. A
+// Thirds cuts v, without copying, into parts of FragmentLen(len(v)) elements. A
 // part that comes out short stands for one filled up with zeros.
 func Thirds(v field.Vector) [3]field.Vector {
 	n := FragmentLen(len(v))
@@ -18,7 +18,7 @@ func Thirds(v field.Vector) [3]field.Vector {
 	return [3]field.Vector{v[:n], v[n:end], v[end:]}
 }
 
-// Fragment sets dst, of FragmentLen(len(ciphertext)) words, to server j's
+// Fragment sets dst, of FragmentLen(len(ciphertext)) elements, to server j's
 // fragment c₀ + j·c₁ + j²·c₂, where c₀, c₁ and c₂ are the ciphertext's Thirds.
 func Fragment(dst, ciphertext field.Vector, server int) {
 	if len(dst) != FragmentLen(len(ciphertext)) {

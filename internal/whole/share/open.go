@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
-// block is how many words are compared at a time: few enough to stay in cache.
+// block is how many elements are compared at a time: few enough to stay in cache.
 const block = 512
 
 // Opened is a list of quadratics on which the whole vectors of five servers lie.
@@ -18,7 +18,7 @@ type Opened struct {
 }
 
 // Open returns the n quadratics on which at least five of the servers' vectors
-// lie, at every word, or false if there are none. A vector that is nil or not of
+// lie, at every element, or false if there are none. A vector that is nil or not of
 // length n counts as absent.
 //
 // Three or four agreeing servers are never enough: two liars can put a wrong
@@ -30,13 +30,13 @@ func Open(points [Servers]field.Vector, n int) (*Opened, bool) {
 			servers = append(servers, i+1)
 		}
 	}
-	// The servers left all agree on the words before i, and so do any five of
+	// The servers left all agree on the elements before i, and so do any five of
 	// them. One pass is thus enough, wherever the lies are.
 	for i := 0; ; {
 		if len(servers) < Quorum {
 			return nil, false
 		}
-		if i = firstDispute(&points, servers, i, n); i == n {
+		if i = firstMismatch(&points, servers, i, n); i == n {
 			break
 		}
 		servers = quorumAt(&points, servers, i)
@@ -52,9 +52,9 @@ func Open(points [Servers]field.Vector, n int) (*Opened, bool) {
 	return &o, true
 }
 
-// firstDispute returns the first word from start on at which the servers' points
+// firstMismatch returns the first element from start on at which the servers' points
 // are not all on one quadratic, or n if there is none.
-func firstDispute(points *[Servers]field.Vector, servers []int, start, n int) int {
+func firstMismatch(points *[Servers]field.Vector, servers []int, start, n int) int {
 	quadratics := lagrange(servers)
 	var buffer [block]field.Element
 	for ; start < n; start += block {
@@ -80,7 +80,7 @@ func firstDispute(points *[Servers]field.Vector, servers []int, start, n int) in
 	return n
 }
 
-// quorumAt returns all of the servers whose word i is on the quadratic that five
+// quorumAt returns all of the servers whose element i is on the quadratic that five
 // of them share, or nil. There is at most one such quadratic, because two sets of
 // five have three servers in common.
 func quorumAt(points *[Servers]field.Vector, servers []int, i int) []int {

@@ -22,7 +22,7 @@ func only(points [Servers]field.Vector, set uint) [Servers]field.Vector {
 }
 
 // slowOpen is the twin of Open: it tries every five servers, and solves for each
-// word by divided differences.
+// element by divided differences.
 func slowOpen(points [Servers]field.Vector, n int) (c [3]field.Vector, ok bool) {
 	slope := func(y1, y0, x1, x0 field.Element) field.Element {
 		return field.Mul(field.Sub(y1, y0), field.Inv(field.Sub(x1, x0)))
@@ -82,7 +82,7 @@ func TestTrapOpenNeverAcceptsThreeOrFour(t *testing.T) {
 	}
 }
 
-// Five servers agree on every word here, but not the same five.
+// Five servers agree on every element here, but not the same five.
 func TestOpenNeedsWholeVectors(t *testing.T) {
 	const n = 3 * block
 	_, points := deal(n)
@@ -169,7 +169,7 @@ func FuzzOpen(f *testing.F) {
 }
 
 // BenchmarkOpen opens the claims of 45,000 clients. Liars lie where it costs
-// most: in the last words.
+// most: in the last elements.
 func BenchmarkOpen(b *testing.B) {
 	const n = 540_000
 	_, honest := deal(n)

@@ -18,7 +18,7 @@ func random(n int) field.Vector {
 	return v
 }
 
-// deal returns n random quadratics, and each server's points, found word by word.
+// deal returns n random quadratics, and each server's points, found element by element.
 func deal(n int) (c [3]field.Vector, points [Servers]field.Vector) {
 	c = [3]field.Vector{random(n), random(n), random(n)}
 	for j := range points {
@@ -82,12 +82,12 @@ func fragments(ciphertext field.Vector) (points [Servers]field.Vector) {
 }
 
 func TestFragmentsOpenToTheCiphertext(t *testing.T) {
-	for _, words := range []int{0, 1, 2, 3, 4, 5, 100, 35285} {
-		ciphertext, n := random(words), FragmentLen(words)
+	for _, elements := range []int{0, 1, 2, 3, 4, 5, 100, 35285} {
+		ciphertext, n := random(elements), FragmentLen(elements)
 		o, ok := Open(fragments(ciphertext), n)
-		filled := append(ciphertext, make(field.Vector, 3*n-words)...)
+		filled := append(ciphertext, make(field.Vector, 3*n-elements)...)
 		if !ok || !slices.Equal(slices.Concat(o.Coefficients[:]...), filled) {
-			t.Errorf("%d words: wrong result", words)
+			t.Errorf("%d words: wrong result", elements)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // A Plan says which texts a table's tags determine, and how to compute them.
 // It does not change once made, so goroutines may share it.
 type Plan struct {
-	// Count is the number of slips that were not empty.
+	// Count is the number of items that were not empty.
 	Count int
 	// Unrecovered is how many of those [Plan.Solve] leaves out.
 	Unrecovered int
@@ -20,11 +20,11 @@ type Plan struct {
 	determined []int // unknowns of the system, in order of tag
 }
 
-// Peel decodes the tag words of a sum of slips, one for each participant
+// Peel decodes the tag elements of a sum of items, one for each participant
 // (docs/protocol.md, "Tags"). It accepts any input. Counts that no such sum has
 // are taken for a post from every participant, all of them unrecovered.
-func (s Shape) Peel(tagWords field.Vector, participants int) *Plan {
-	cells, count, ok := s.readTags(tagWords, participants)
+func (s Shape) Peel(tagElements field.Vector, participants int) *Plan {
+	cells, count, ok := s.readTags(tagElements, participants)
 	if !ok {
 		count = participants
 	}
@@ -39,8 +39,8 @@ func (s Shape) Peel(tagWords field.Vector, participants int) *Plan {
 	tags := slices.Sorted(maps.Keys(found))
 	equations := make([][]int, len(cells))
 	for unknown, tag := range tags {
-		places, _ := s.places(tag)
-		for _, c := range places {
+		tagCells, _ := s.tagCells(tag)
+		for _, c := range tagCells {
 			if cells[c].count == 0 { // any other holds texts that we cannot place
 				equations[c] = append(equations[c], unknown)
 			}
@@ -58,7 +58,7 @@ func (s Shape) Peel(tagWords field.Vector, participants int) *Plan {
 	return plan
 }
 
-// Solve returns the TextWords words of each determined text, in order of tag,
+// Solve returns the TextElements elements of each determined text, in order of tag,
 // and nothing else (docs/protocol.md, "Texts"). It is a linear map that depends
 // only on the tags: given a share of the table, it returns a share of the texts.
 // It returns nothing for a table of the wrong length.
@@ -69,7 +69,7 @@ func (p *Plan) Solve(table field.Vector) field.Vector {
 	}
 	values := matrix(p.system.unknowns, TextElements)
 	p.system.solve(values, func(c int) field.Vector {
-		return table[p.shape.Cell(c/p.shape.Width, c%p.shape.Width+1):][tagWords:CellElements]
+		return table[p.shape.Cell(c/p.shape.Width, c%p.shape.Width+1):][tagElements:CellElements]
 	})
 	for _, unknown := range p.determined {
 		texts = append(texts, values[unknown]...)
@@ -77,20 +77,20 @@ func (p *Plan) Solve(table field.Vector) field.Vector {
 	return texts
 }
 
-// A tagCell is the first three words of a cell. The decoder numbers cells from
+// A tagCell is the first three elements of a cell. The decoder numbers cells from
 // 0, lane by lane, leaving out the idle ones.
 type tagCell struct{ count, sum, squares field.Element }
 
 // readTags returns the cells and the number of posts in them, provided that
 // every lane accounts for every participant and agrees on how many were idle.
-func (s Shape) readTags(words field.Vector, participants int) (cells []tagCell, count int, ok bool) {
-	if len(words) != s.TagLen() || participants < 0 || words[0] > field.Element(participants) {
+func (s Shape) readTags(elements field.Vector, participants int) (cells []tagCell, count int, ok bool) {
+	if len(elements) != s.TagLen() || participants < 0 || elements[0] > field.Element(participants) {
 		return nil, 0, false
 	}
-	idle := words[0]
-	for lane := range slices.Chunk(words, len(words)/Lanes) {
+	idle := elements[0]
+	for lane := range slices.Chunk(elements, len(elements)/Lanes) {
 		left := field.Element(participants) - idle
-		for cell := range slices.Chunk(lane[1:], tagWords) {
+		for cell := range slices.Chunk(lane[1:], tagElements) {
 			if cell[0] > left {
 				return nil, 0, false
 			}
@@ -119,17 +119,17 @@ func (s Shape) peelTags(cells []tagCell) map[field.Element]int {
 		}
 		// After the audit these checks always pass. They make counts only fall,
 		// so that the loop ends on any input.
-		places, ok := s.places(x)
-		if !ok || !slices.Contains(places[:], queue[0]) ||
-			slices.ContainsFunc(places[:], func(c int) bool { return cells[c].count == 0 }) {
+		tagCells, ok := s.tagCells(x)
+		if !ok || !slices.Contains(tagCells[:], queue[0]) ||
+			slices.ContainsFunc(tagCells[:], func(c int) bool { return cells[c].count == 0 }) {
 			continue
 		}
 		found[x]++
 		square := field.Mul(x, x)
-		for _, c := range places {
+		for _, c := range tagCells {
 			cells[c] = tagCell{cells[c].count - 1, field.Sub(cells[c].sum, x), field.Sub(cells[c].squares, square)}
 		}
-		queue = append(queue, places[:]...)
+		queue = append(queue, tagCells[:]...)
 	}
 	return found
 }
@@ -149,8 +149,8 @@ func (c tagCell) tag() (x field.Element, ok bool) {
 	return 0, false
 }
 
-// places returns the cells that a tag names, if it is the tag of a post.
-func (s Shape) places(tag field.Element) (cells [Lanes]int, ok bool) {
+// tagCells returns the cells that a tag names, if it is the tag of a post.
+func (s Shape) tagCells(tag field.Element) (cells [Lanes]int, ok bool) {
 	base := field.Element(s.Width + 1)
 	for lane := range cells {
 		p := int(tag % base)
@@ -177,7 +177,8 @@ func squareRoot(a field.Element) (root field.Element, ok bool) {
 	for excess := field.Mul(power, root); excess > 1; {
 		i := 0
 		for e := excess; e != 1; e = field.Mul(e, e) {
-			if i++; i == order {
+			i++
+			if i == order {
 				return 0, false
 			}
 		}

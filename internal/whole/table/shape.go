@@ -26,7 +26,7 @@ type Shape struct {
 func ShapeFor(capacity int) Shape {
 	capacity = min(max(capacity, 1), MaxCapacity)
 	width := 1 + sort.Search(maxWidth, func(i int) bool {
-		return twinsAreRare(capacity, i+1, 1_000_000) && 10*limit(i+1) >= 14*capacity
+		return collisionsAreRare(capacity, i+1, 1_000_000) && 10*limit(i+1) >= 14*capacity
 	})
 	return Shape{Capacity: capacity, Width: width, Limit: limit(width)}
 }
@@ -34,14 +34,14 @@ func ShapeFor(capacity int) Shape {
 // limit returns the most posts for which neither cause of failure matters.
 func limit(width int) int {
 	return sort.Search(Lanes*width, func(n int) bool {
-		return !twinsAreRare(n+1, width, 100_000) || !cellsSuffice(n+1, width)
+		return !collisionsAreRare(n+1, width, 100_000) || !cellsSuffice(n+1, width)
 	})
 }
 
-// twinsAreRare reports whether the chance that two of n posts draw the same five
+// collisionsAreRare reports whether the chance that two of n posts draw the same five
 // cells, at most C(n,2)/w⁵, is within nine tenths of 1/odds. The last tenth is
 // left for every other way to fail.
-func twinsAreRare(n, width int, odds int64) bool {
+func collisionsAreRare(n, width int, odds int64) bool {
 	w, pairs := int64(width), int64(n)*int64(n-1)/2
 	return 10*pairs*odds <= 9*w*w*w*w*w
 }

@@ -52,11 +52,11 @@ func TestFailureRates(t *testing.T) {
 		s, r := Shape{Width: p.width}, newRandom(uint64(p.posts))
 		failures := 0.0
 		for range *trials {
-			slips := make([]Item, p.posts)
-			for i := range slips {
-				slips[i] = anywhere(s.Width, r)
+			items := make([]Item, p.posts)
+			for i := range items {
+				items[i] = anywhere(s.Width, r)
 			}
-			if s.Peel(s.TagElements(sum(s, slips)), p.posts).Unrecovered > 0 {
+			if s.Peel(s.TagElements(sum(s, items)), p.posts).Unrecovered > 0 {
 				failures++
 			}
 		}

@@ -19,14 +19,14 @@ import (
 type system struct {
 	equations [][]int // the unknowns in each, ascending
 	unknowns  int
-	cascade   []link     // substitutions, in order
-	inactive  []int      // the unknown of each column of rows
-	rows      []denseRow // independent equations among the inactive unknowns
+	cascade   []substitution // substitutions, in order
+	inactive  []int          // the unknown of each column of rows
+	rows      []denseRow     // independent equations among the inactive unknowns
 }
 
-// A link is an equation in which every unknown but one is inactive or comes
+// A substitution is an equation in which every unknown but one is inactive or comes
 // earlier in the cascade.
-type link struct{ equation, unknown int }
+type substitution struct{ equation, unknown int }
 
 // A denseRow is an equation among the inactive unknowns, after elimination:
 // scale × (the equation + Σ factors[j] × rows[j]) has these coefficients, which
@@ -66,7 +66,7 @@ func (s *system) buildCascade() {
 			if linked {
 				s.inactive = append(s.inactive, u)
 			} else {
-				s.cascade, linked = append(s.cascade, link{e, u}), true
+				s.cascade, linked = append(s.cascade, substitution{e, u}), true
 			}
 			for _, other := range appearsIn[u] {
 				left[other]--
@@ -154,7 +154,7 @@ func (s *system) solve(values []field.Vector, right rightSide) {
 	corrections := make([]field.Vector, len(s.rows))
 	for i, row := range s.rows {
 		corrections[i] = make(field.Vector, len(values[0]))
-		s.shortfall(corrections[i], values, row.equation, right)
+		s.residual(corrections[i], values, row.equation, right)
 		for j, factor := range row.factors {
 			corrections[i].AddScaled(corrections[j], factor)
 		}
@@ -174,13 +174,13 @@ func (s *system) substitute(values []field.Vector, right rightSide) {
 	var correction field.Vector
 	for _, l := range s.cascade {
 		correction = append(correction[:0], values[l.unknown]...)
-		s.shortfall(correction, values, l.equation, right)
+		s.residual(correction, values, l.equation, right)
 		values[l.unknown].Add(correction)
 	}
 }
 
-// shortfall sets out to an equation's right-hand side less its left.
-func (s *system) shortfall(out field.Vector, values []field.Vector, equation int, right rightSide) {
+// residual sets out to an equation's right-hand side less its left.
+func (s *system) residual(out field.Vector, values []field.Vector, equation int, right rightSide) {
 	clear(out)
 	copy(out, right(equation))
 	for _, u := range s.equations[equation] {
@@ -189,10 +189,10 @@ func (s *system) shortfall(out field.Vector, values []field.Vector, equation int
 }
 
 func matrix(rows, columns int) []field.Vector {
-	words := make(field.Vector, rows*columns)
+	elements := make(field.Vector, rows*columns)
 	m := make([]field.Vector, rows)
 	for i := range m {
-		m[i] = words[i*columns:][:columns:columns]
+		m[i] = elements[i*columns:][:columns:columns]
 	}
 	return m
 }

@@ -25,35 +25,35 @@ func newRandom(seed uint64) random {
 	return random{rand.New(source), source}
 }
 
-func (r random) word() field.Element { return field.Element(r.Uint64N(field.Q)) }
+func (r random) element() field.Element { return field.Element(r.Uint64N(field.Q)) }
 
 func (r random) vector(n int) field.Vector {
 	v := make(field.Vector, n)
 	for i := range v {
-		v[i] = r.word()
+		v[i] = r.element()
 	}
 	return v
 }
 
-// honest returns n slips and their posts, the posts sorted.
-func honest(s Shape, n int, r random) (slips []Item, posts []record.Post) {
+// honest returns n items and their posts, the posts sorted.
+func honest(s Shape, n int, r random) (items []Item, posts []record.Post) {
 	for i := range n {
 		post := record.Post{Text: fmt.Sprint(i, strings.Repeat("é", r.IntN(78))), Nonce: uint64(r.Uint32())}
-		slips, posts = append(slips, s.NewItem(post, true, r)), append(posts, post)
+		items, posts = append(items, s.NewItem(post, true, r)), append(posts, post)
 	}
 	record.Sort(posts)
-	return slips, posts
+	return items, posts
 }
 
-// at returns a slip in chosen cells.
+// at returns an item in chosen cells.
 func at(text string, cells ...field.Element) Item {
 	return Item{Cells: [Lanes]field.Element(cells), Text: pack(record.Post{Text: text})}
 }
 
 // sum is the obvious twin of Add.
-func sum(s Shape, slips []Item) field.Vector {
+func sum(s Shape, items []Item) field.Vector {
 	table := make(field.Vector, s.Len())
-	for _, e := range slips {
+	for _, e := range items {
 		x := s.Tag(e)
 		content := append(field.Vector{1, x, field.Mul(x, x)}, e.Text[:]...)
 		for lane, p := range e.Cells {
@@ -67,22 +67,22 @@ func sum(s Shape, slips []Item) field.Vector {
 	return table
 }
 
-func decode(s Shape, slips []Item) (*Plan, []record.Post) {
-	table := sum(s, slips)
-	plan := s.Peel(s.TagElements(table), len(slips))
+func decode(s Shape, items []Item) (*Plan, []record.Post) {
+	table := sum(s, items)
+	plan := s.Peel(s.TagElements(table), len(items))
 	return plan, Posts(plan.Solve(table))
 }
 
 func TestAddAgainstTwin(t *testing.T) {
 	s := ShapeFor(10)
-	slips, _ := honest(s, 50, newRandom(1))
+	items, _ := honest(s, 50, newRandom(1))
 	w := field.Element(s.Width)
-	slips = append(slips, Item{}, Item{}, at("first", 1, 1, 1, 1, 1), at("last", w, w, w, w, w))
+	items = append(items, Item{}, Item{}, at("first", 1, 1, 1, 1, 1), at("last", w, w, w, w, w))
 	table := make(field.Vector, s.Len())
-	for _, e := range slips {
+	for _, e := range items {
 		s.Add(table, e)
 	}
-	if !slices.Equal(table, sum(s, slips)) {
+	if !slices.Equal(table, sum(s, items)) {
 		t.Error("Add and its twin disagree")
 	}
 }
@@ -94,7 +94,7 @@ func TestEmptySlipUsesTheSameRandomness(t *testing.T) {
 	if e := s.NewItem(post, false, forEmpty); e != (Item{}) {
 		t.Errorf("the empty slip is %v", e)
 	}
-	if forReal.word() != forEmpty.word() {
+	if forReal.element() != forEmpty.element() {
 		t.Error("a real slip and an empty one drew different amounts")
 	}
 }
@@ -104,11 +104,11 @@ func TestCellsAreUniform(t *testing.T) {
 	const each = 200
 	seen := make([]float64, Lanes*s.Width)
 	for range each * s.Width {
-		places, ok := s.places(s.Tag(s.NewItem(record.Post{Text: "x"}, true, r)))
+		tagCells, ok := s.tagCells(s.Tag(s.NewItem(record.Post{Text: "x"}, true, r)))
 		if !ok {
 			t.Fatal("drew a cell outside the table")
 		}
-		for _, c := range places {
+		for _, c := range tagCells {
 			seen[c]++
 		}
 	}
@@ -133,12 +133,12 @@ func TestEveryLengthSurvives(t *testing.T) {
 }
 
 func TestInvalidTextsAreLeftOut(t *testing.T) {
-	flip := func(word int, bits field.Element) [TextElements]field.Element {
-		words := pack(record.Post{Text: "hello"})
-		words[word] ^= bits
-		return words
+	flip := func(element int, bits field.Element) [TextElements]field.Element {
+		elements := pack(record.Post{Text: "hello"})
+		elements[element] ^= bits
+		return elements
 	}
-	for name, words := range map[string][TextElements]field.Element{
+	for name, elements := range map[string][TextElements]field.Element{
 		"empty":         pack(record.Post{Nonce: 1}),
 		"broken UTF-8":  pack(record.Post{Text: "\xc3"}),
 		"161 bytes":     flip(0, 5^161),
@@ -146,7 +146,7 @@ func TestInvalidTextsAreLeftOut(t *testing.T) {
 		"a 64th bit":    flip(3, 1<<63),
 		"a spare bit":   flip(TextElements-1, 1<<62),
 	} {
-		if posts := Posts(words[:]); len(posts) != 0 {
+		if posts := Posts(elements[:]); len(posts) != 0 {
 			t.Errorf("%s: got %v", name, posts)
 		}
 	}
@@ -154,16 +154,16 @@ func TestInvalidTextsAreLeftOut(t *testing.T) {
 
 func FuzzPosts(f *testing.F) {
 	for _, text := range []string{"a", strings.Repeat("é", 80)} {
-		words := pack(record.Post{Text: text, Nonce: 9})
-		f.Add(field.Vector(words[:]).Bytes())
+		elements := pack(record.Post{Text: text, Nonce: 9})
+		f.Add(field.Vector(elements[:]).Bytes())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		words, err := field.Parse(b, TextElements)
+		elements, err := field.Parse(b, TextElements)
 		if err != nil {
 			return
 		}
-		for _, post := range Posts(words) {
-			if again := pack(post); record.CheckText(post.Text) != nil || !slices.Equal(again[:], words) {
+		for _, post := range Posts(elements) {
+			if again := pack(post); record.CheckText(post.Text) != nil || !slices.Equal(again[:], elements) {
 				t.Errorf("accepted %q from %x", post.Text, b)
 			}
 		}

@@ -23,16 +23,16 @@ type decodeVector struct {
 
 func newDecodeVector(width, posts, empty int) decodeVector {
 	s, stream := Shape{Width: width}, field.NewStream([32]byte{})
-	slips := make([]Item, posts+empty)
+	items := make([]Item, posts+empty)
 	for i := range posts {
-		slips[i].Text = pack(record.Post{Text: fmt.Sprint("post ", i), Nonce: uint64(i)})
+		items[i].Text = pack(record.Post{Text: fmt.Sprint("post ", i), Nonce: uint64(i)})
 		for lane := range Lanes {
-			slips[i].Cells[lane] = 1 + stream.Element()%field.Element(width)
+			items[i].Cells[lane] = 1 + stream.Element()%field.Element(width)
 		}
 	}
-	table, share := sum(s, slips), make(field.Vector, s.Len())
+	table, share := sum(s, items), make(field.Vector, s.Len())
 	stream.Fill(share)
-	plan := s.Peel(s.TagElements(table), len(slips))
+	plan := s.Peel(s.TagElements(table), len(items))
 	hash := func(v field.Vector) string { return fmt.Sprintf("%x", sha256.Sum256(v.Bytes())) }
 	return decodeVector{width, posts, empty, plan.Unrecovered,
 		hash(table), hash(s.TagElements(table)), hash(plan.Solve(table)), hash(plan.Solve(share))}
@@ -53,15 +53,16 @@ func TestVectors(t *testing.T) {
 		vectors.Shapes = append(vectors.Shapes, ShapeFor(capacity))
 	}
 	for _, post := range []record.Post{{Text: "a"}, {Text: "Light in the dark ☀", Nonce: 0x01020304}} {
-		words := pack(post)
-		vectors.Texts = append(vectors.Texts, textVector{post.Text, post.Nonce, fmt.Sprintf("%x", field.Vector(words[:]).Bytes())})
+		elements := pack(post)
+		vectors.Texts = append(vectors.Texts, textVector{post.Text, post.Nonce, fmt.Sprintf("%x", field.Vector(elements[:]).Bytes())})
 	}
 	for _, v := range [][3]int{{35, 0, 5}, {35, 10, 90}, {2, 9, 0}, {3, 13, 1}, {35, 150, 0}, {287, 1400, 600}, {287, 1430, 0}, {287, 1436, 0}} {
 		vectors.Decodes = append(vectors.Decodes, newDecodeVector(v[0], v[1], v[2]))
 	}
 
 	got, err := json.MarshalIndent(vectors, "", "  ")
-	if got = append(got, '\n'); err == nil && *update {
+	got = append(got, '\n')
+	if err == nil && *update {
 		err = os.WriteFile("testdata/vectors.json", got, 0o644)
 	}
 	if err != nil {

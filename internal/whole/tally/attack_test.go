@@ -25,26 +25,26 @@ const (
 
 const minusOne = field.Q - 1
 
-// change adds to a word of the client's table.
-func (c *client) change(word int, by field.Element) {
-	c.Ciphertext[word] = field.Add(c.Ciphertext[word], by)
+// change adds to an element of the client's table.
+func (c *client) change(element int, by field.Element) {
+	c.Ciphertext[element] = field.Add(c.Ciphertext[element], by)
 }
 
-// changeCells adds to word m of all the cells of the client's post.
+// changeCells adds to element m of all the cells of the client's post.
 func (c *client) changeCells(m int, by field.Element) {
 	for lane := range table.Lanes {
 		c.change(c.cell(lane)+m, by)
 	}
 }
 
-// misstate adds to a word of the client's claim.
-func (c *client) misstate(word int, by field.Element) {
-	c.Declaration.Claim[word] = field.Add(c.Declaration.Claim[word], by)
+// misstate adds to an element of the client's claim.
+func (c *client) misstate(element int, by field.Element) {
+	c.Declaration.Claim[element] = field.Add(c.Declaration.Claim[element], by)
 }
 
-func (c *client) cell(lane int) int { return c.Scheme.Shape.Cell(lane, int(c.slip.Cells[lane])) }
+func (c *client) cell(lane int) int { return c.Scheme.Shape.Cell(lane, int(c.item.Cells[lane])) }
 
-// table returns the plain table of a slip.
+// table returns the plain table of an item.
 func (c *client) table(e table.Item) field.Vector {
 	v := make(field.Vector, c.Scheme.Shape.Len())
 	c.Scheme.Shape.Add(v, e)
@@ -78,10 +78,10 @@ var malformations = map[string]func(*client){
 	"garbage":   func(c *client) { c.Ciphertext = noise(len(c.Ciphertext)) },
 	"one word":  func(c *client) { c.change(len(c.Ciphertext)-1, 1) },
 	"two posts": func(c *client) { c.Ciphertext.Add(c.table(c.another())) },
-	"twice":     func(c *client) { c.Ciphertext.Add(c.table(c.slip)) },
+	"twice":     func(c *client) { c.Ciphertext.Add(c.table(c.item)) },
 	"also idle": func(c *client) { c.Ciphertext.Add(c.table(table.Item{})) },
-	"nothing":   func(c *client) { c.Ciphertext.Sub(c.table(c.slip)) },
-	"negative":  func(c *client) { c.Ciphertext.AddScaled(c.table(c.slip), field.Q-2) },
+	"nothing":   func(c *client) { c.Ciphertext.Sub(c.table(c.item)) },
+	"negative":  func(c *client) { c.Ciphertext.AddScaled(c.table(c.item), field.Q-2) },
 	"stuffing": func(c *client) {
 		for range 5 * c.Scheme.Shape.Capacity {
 			c.Scheme.Shape.Add(c.Ciphertext, c.another())
@@ -93,17 +93,17 @@ var malformations = map[string]func(*client){
 	},
 	"wrong key": func(c *client) {
 		other := c.Scheme.NewDraft(c.Header.Client)
-		other.Encrypt(c.slip)
+		other.Encrypt(c.item)
 		c.Ciphertext = other.Ciphertext
 	},
 	"another post than claimed": func(c *client) { c.Encrypt(c.another()) },
 	"claims to be empty":        func(c *client) { c.Claim(table.Item{}) },
 	"empty but claims a post":   func(c *client) { c.Encrypt(table.Item{}) },
-	"idle with a text":          func(c *client) { c.slip.Cells = [table.Lanes]field.Element{}; c.build() },
-	"idle in one lane":          func(c *client) { c.slip.Cells[2] = 0; c.build() },
-	"a cell past the end":       func(c *client) { c.slip.Cells[4] = field.Element(c.Scheme.Shape.Width + 1); c.build() },
+	"idle with a text":          func(c *client) { c.item.Cells = [table.Lanes]field.Element{}; c.build() },
+	"idle in one lane":          func(c *client) { c.item.Cells[2] = 0; c.build() },
+	"a cell past the end":       func(c *client) { c.item.Cells[4] = field.Element(c.Scheme.Shape.Width + 1); c.build() },
 	"a tag that wraps to zero": func(c *client) {
-		c.slip = table.Item{Cells: [table.Lanes]field.Element{field.Neg(field.Element(c.Scheme.Shape.Width + 1)), 1}}
+		c.item = table.Item{Cells: [table.Lanes]field.Element{field.Neg(field.Element(c.Scheme.Shape.Width + 1)), 1}}
 		c.build()
 	},
 }
@@ -111,7 +111,7 @@ var malformations = map[string]func(*client){
 func TestMalformedTableIsConvicted(t *testing.T) {
 	for name, malform := range malformations {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, small)
+			w := newTestCluster(t, small)
 			w.crowd(2, 1)
 			culprit := w.crowd(18, 6)[5]
 			malform(culprit)
@@ -122,12 +122,12 @@ func TestMalformedTableIsConvicted(t *testing.T) {
 
 func TestEveryWordOfTheClaim(t *testing.T) {
 	for _, text := range []string{"", "a post"} {
-		w := newWorld(t, small)
+		w := newTestCluster(t, small)
 		w.crowd(4, 3)
 		var culprits []*client
-		for word := range upload.ClaimElements {
+		for element := range upload.ClaimElements {
 			c := w.honest(text)
-			c.misstate(word, 1)
+			c.misstate(element, 1)
 			culprits = append(culprits, c)
 			w.buckets = append(w.buckets, []*client{c})
 		}
@@ -135,18 +135,18 @@ func TestEveryWordOfTheClaim(t *testing.T) {
 	}
 }
 
-// In each lane: the idle cell, and each word of the post's cell and of another.
+// In each lane: the idle cell, and each element of the post's cell and of another.
 func TestEveryKindOfWordInTheTable(t *testing.T) {
 	for _, text := range []string{"", "a post"} {
-		w := newWorld(t, 2)
+		w := newTestCluster(t, 2)
 		w.crowd(4, 2)
 		var culprits []*client
-		add := func(word int) {
+		add := func(element int) {
 			c := w.honest(text)
 			if text != "" {
 				c.place(1)
 			}
-			c.change(word, 1)
+			c.change(element, 1)
 			culprits = append(culprits, c)
 			w.buckets = append(w.buckets, []*client{c})
 		}
@@ -169,7 +169,7 @@ func TestEveryKindOfWordInTheTable(t *testing.T) {
 
 func convicts(t *testing.T, attack func(*client)) {
 	t.Helper()
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	culprit := w.crowd(4, 3)[0]
 	attack(culprit)
 	w.run().expect(culprit)
@@ -196,7 +196,7 @@ func TestTrapFalseProductsDoNotCancel(t *testing.T) {
 
 // The same false x², one too many for one client and one too few for another.
 func TestTrapTwoClientsProductsDoNotCancel(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	pair := w.crowd(4, 3)[:2]
 	for i, by := range []field.Element{1, minusOne} {
 		pair[i].changeCells(2, by)
@@ -208,9 +208,9 @@ func TestTrapTwoClientsProductsDoNotCancel(t *testing.T) {
 // The cell that belongs in lane 1 is put in lane 0.
 func TestTrapLanesHaveRandomWeights(t *testing.T) {
 	convicts(t, func(c *client) {
-		cell := c.table(c.slip)[c.cell(1):][:table.CellElements]
+		cell := c.table(c.item)[c.cell(1):][:table.CellElements]
 		c.Ciphertext[c.cell(1):][:table.CellElements].Sub(cell)
-		c.Ciphertext[c.Scheme.Shape.Cell(0, int(c.slip.Cells[1])):][:table.CellElements].Add(cell)
+		c.Ciphertext[c.Scheme.Shape.Cell(0, int(c.item.Cells[1])):][:table.CellElements].Add(cell)
 	})
 }
 
@@ -219,14 +219,14 @@ func TestTrapLanesHaveRandomWeights(t *testing.T) {
 func TestTrapZeroDenominatorFails(t *testing.T) {
 	convicts(t, func(c *client) {
 		c.bend = func(s *audit.ClaimShare) { s.Rho[0], s.W[0], s.UA[0], s.RhoC[0] = 0, 0, 0, 0 }
-		c.Ciphertext[c.cell(0):][:table.CellElements].Sub(c.table(c.slip)[c.cell(0):][:table.CellElements])
+		c.Ciphertext[c.cell(0):][:table.CellElements].Sub(c.table(c.item)[c.cell(0):][:table.CellElements])
 	})
 }
 
 // Anyone who knew the coin could make an error of weight zero. It must depend
 // on every client's seeds, so that one honest client is enough to hide it.
 func TestCoinDependsOnEveryClient(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	w.crowd(2, 0)
 	w.crowd(2, 0)
 	coin := w.audit().opened[Coin].Secret()
@@ -259,7 +259,7 @@ func TestCancellingPair(t *testing.T) {
 		"one group, which fails":         {0, 1, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, small)
+			w := newTestCluster(t, small)
 			w.crowd(40, 4)
 			w.crowd(3, 2)
 			a, b := w.buckets[0][0], w.buckets[test.bucket][test.position]
@@ -282,7 +282,7 @@ func TestCancellingPair(t *testing.T) {
 // An entry server sees ciphertexts and headers, and can pass them to a client.
 func TestCopyingAnHonestClient(t *testing.T) {
 	for _, sign := range []field.Element{1, minusOne} {
-		w := newWorld(t, small)
+		w := newTestCluster(t, small)
 		bucket := w.crowd(4, 2)
 		victim, thief := bucket[0], bucket[3]
 		clear(thief.Ciphertext)
@@ -306,7 +306,7 @@ func TestSearchInBucketsOfEverySize(t *testing.T) {
 		{256, 255, 256 + 16 + 1, Singles},
 	} {
 		t.Run(fmt.Sprint(test.position, " of ", test.size), func(t *testing.T) {
-			w := newWorld(t, 2)
+			w := newTestCluster(t, 2)
 			w.crowd(2, 2)
 			culprit := w.crowd(test.size, 0)[test.position]
 			culprit.change(0, 1)
@@ -322,7 +322,7 @@ func TestSearchInBucketsOfEverySize(t *testing.T) {
 
 func TestHundredsOfCulprits(t *testing.T) {
 	skipIfShort(t)
-	w := newWorld(t, 2)
+	w := newTestCluster(t, 2)
 	w.crowd(5, 2)
 	var culprits []*client
 	for _, size := range []int{256, 37, 1} {
@@ -342,7 +342,7 @@ func TestTwoLiars(t *testing.T) {
 		"silent": func([]int, int, field.Vector) field.Vector { return nil },
 		"short":  func(_ []int, _ int, v field.Vector) field.Vector { return v[1:] },
 		"noise":  func(_ []int, _ int, v field.Vector) field.Vector { return noise(len(v)) },
-		// The best lie: a false first word, on a quadratic through two honest
+		// The best lie: a false first element, on a quadratic through two honest
 		// servers' points. Four servers then agree on it.
 		"frame": func(liars []int, server int, v field.Vector) field.Vector {
 			dupes := submission.Pair(0)
@@ -355,7 +355,7 @@ func TestTwoLiars(t *testing.T) {
 	}
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 2)
+			w := newTestCluster(t, 2)
 			w.crowd(2, 1)
 			culprit := w.crowd(17, 1)[5]
 			culprit.change(0, 1)
@@ -374,12 +374,12 @@ func TestTwoLiars(t *testing.T) {
 func FuzzMalformed(f *testing.F) {
 	f.Add(true, uint8(0), uint16(0), uint64(1), uint8(0), uint64(0))
 	f.Add(false, uint8(3), uint16(999), uint64(0), uint8(statedW), uint64(minusOne))
-	f.Fuzz(func(t *testing.T, post bool, position uint8, word uint16, by uint64, stated uint8, statedBy uint64) {
-		w := newWorld(t, 2)
+	f.Fuzz(func(t *testing.T, post bool, position uint8, element uint16, by uint64, stated uint8, statedBy uint64) {
+		w := newTestCluster(t, 2)
 		bucket := w.crowd(4, 1)
 		c := w.honest(map[bool]string{true: "a post"}[post])
 		w.buckets[0] = slices.Insert(bucket, int(position)%5, c)
-		c.change(int(word)%len(c.Ciphertext), field.Element(by%field.Q))
+		c.change(int(element)%len(c.Ciphertext), field.Element(by%field.Q))
 		c.misstate(int(stated)%upload.ClaimElements, field.Element(statedBy%field.Q))
 		if by%field.Q == 0 && statedBy%field.Q == 0 {
 			w.run().expect()

@@ -28,8 +28,8 @@ import (
 const benchBuckets, benchBucket, benchPosts = 200, 250, 1000
 
 // fullRound has a culprit in each of its last few buckets.
-func fullRound(b *testing.B, culprits int) *world {
-	w := newWorld(b, 1000)
+func fullRound(b *testing.B, culprits int) *testCluster {
+	w := newTestCluster(b, 1000)
 	for range benchPosts / benchBucket {
 		w.crowd(benchBucket, benchBucket)
 	}
@@ -51,7 +51,7 @@ func fullRound(b *testing.B, culprits int) *world {
 // A readyStore has what a server has at the close: claims, sums of whole
 // buckets, and single seeds and fragments.
 type readyStore struct {
-	*world
+	*testCluster
 	server    int
 	held      map[*client]submission.Held
 	fragments map[*client]field.Vector
@@ -65,8 +65,8 @@ type readyStore struct {
 	known     sync.Map
 }
 
-func (w *world) readyStore(server int) *readyStore {
-	s := &readyStore{world: w, server: server, recording: true,
+func (w *testCluster) readyStore(server int) *readyStore {
+	s := &readyStore{testCluster: w, server: server, recording: true,
 		held: map[*client]submission.Held{}, fragments: map[*client]field.Vector{}}
 	claims := map[*client]audit.ClaimShare{}
 	for b, bucket := range w.buckets {

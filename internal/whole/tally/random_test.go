@@ -22,7 +22,7 @@ const samples = 128
 // looksRandom checks samples of a vector that should be uniform. Uniform
 // vectors fail less than once in ten million times.
 func looksRandom(vectors []field.Vector) error {
-	// Every bit of every word is about as often 0 as 1.
+	// Every bit of every element is about as often 0 as 1.
 	for i := range vectors[0] {
 		var ones [64]int
 		for _, v := range vectors {
@@ -34,7 +34,7 @@ func looksRandom(vectors []field.Vector) error {
 			return fmt.Errorf("word %d has a bit that hardly changes", i)
 		}
 	}
-	// Each of a word's bytes takes all its values about equally often.
+	// Each of an element's bytes takes all its values about equally often.
 	for shift := 0; shift < 64; shift += 8 {
 		var counts [256]float64
 		for _, v := range vectors {
@@ -50,7 +50,7 @@ func looksRandom(vectors []field.Vector) error {
 			return fmt.Errorf("byte %d of the words has χ² = %.0f", shift/8, chi)
 		}
 	}
-	// No two words have the same mask, give or take a pad's noise.
+	// No two elements have the same mask, give or take a pad's noise.
 	change := slices.Clone(vectors[0])
 	change.Sub(vectors[1])
 	slices.Sort(change)
@@ -70,7 +70,7 @@ func (c *client) redraw(pair submission.Pair) {
 func TestSubmissionLooksRandom(t *testing.T) {
 	skipIfShort(t)
 	for pair, text := range map[submission.Pair]string{0: "", submission.Pairs - 1: "a post"} {
-		c := newWorld(t, 1000).honest(text)
+		c := newTestCluster(t, 1000).honest(text)
 		var vectors []field.Vector
 		for range samples {
 			c.redraw(pair)
@@ -86,7 +86,7 @@ func TestSubmissionLooksRandom(t *testing.T) {
 func TestOpenedValuesLookRandom(t *testing.T) {
 	skipIfShort(t)
 	for _, text := range []string{"", "a post"} {
-		w := newWorld(t, 2)
+		w := newTestCluster(t, 2)
 		c, culprit := w.honest(text), w.honest("")
 		w.buckets = [][]*client{{c, culprit}}
 		vectors := map[Step][]field.Vector{}

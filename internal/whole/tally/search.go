@@ -36,12 +36,12 @@ func (r *Round) convict(ctx context.Context) ([]Span, error) {
 
 // openClaims opens the coin, and then every client's blinded claim.
 func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
-	if err := r.Store.Await(ctx, r.whole(), false); err != nil {
+	if err := r.Store.Await(ctx, r.bucketSpans(), false); err != nil {
 		return nil, err
 	}
 	coin := make(field.Vector, upload.CoinElements)
 	claims := make([][]audit.ClaimShare, len(r.Buckets))
-	starts := make([]int, len(r.Buckets)+1) // of each bucket's blinded words
+	starts := make([]int, len(r.Buckets)+1) // of each bucket's blinded elements
 	for b := range claims {
 		claims[b] = r.Store.Claims(b)
 		audit.AddCoins(coin, claims[b])
@@ -54,13 +54,13 @@ func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
 	a := &auditor{r, audit.NewChallenge(r.Scheme, opened.Secret(), r.Buckets), make([][]audit.Term, len(claims))}
 
 	mine := make(field.Vector, starts[len(claims)])
-	if err := each(ctx, len(claims), func(b int) { a.challenge.Blind(mine[starts[b]:], claims[b]) }); err != nil {
+	if err := parallel(ctx, len(claims), func(b int) { a.challenge.Blind(mine[starts[b]:], claims[b]) }); err != nil {
 		return nil, err
 	}
 	if opened, err = r.Peers.Open(ctx, Claims, mine); err != nil {
 		return nil, err
 	}
-	return a, each(ctx, len(claims), func(b int) {
+	return a, parallel(ctx, len(claims), func(b int) {
 		a.terms[b] = a.challenge.Terms(b, claims[b], opened.Secret()[starts[b]:])
 	})
 }
@@ -69,7 +69,7 @@ func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
 // A group's error is the sum of its clients' errors, so some part of a span that
 // fails must fail too, and what is left without the convicted passes.
 func (a *auditor) search(ctx context.Context) (convicted []Span, err error) {
-	suspects := a.whole()
+	suspects := a.bucketSpans()
 	for step := Buckets; step <= Singles && len(suspects) > 0; step++ {
 		failed, err := a.test(ctx, step, suspects)
 		if err != nil {
@@ -97,7 +97,7 @@ func (a *auditor) test(ctx context.Context, step Step, spans []Span) (failed []S
 		return nil, err
 	}
 	mine := make(field.Vector, len(spans)*audit.TestElements)
-	if err := each(ctx, len(spans), func(i int) {
+	if err := parallel(ctx, len(spans), func(i int) {
 		s := spans[i]
 		a.challenge.Test(mine[i*audit.TestElements:], a.terms[s.Bucket][s.From:s.To], a.Store.Key(s), a.Store.Fragment(s))
 	}); err != nil {
@@ -124,8 +124,8 @@ func (s Span) split() (parts []Span) {
 	return parts
 }
 
-// each calls f(0) to f(n−1), on all cores. It stops early if ctx ends.
-func each(ctx context.Context, n int, f func(int)) error {
+// parallel calls f(0) to f(n−1), on all cores. It stops early if ctx ends.
+func parallel(ctx context.Context, n int, f func(int)) error {
 	var next atomic.Int64
 	work := func() {
 		for i := int(next.Add(1)) - 1; i < n && ctx.Err() == nil; i = int(next.Add(1)) - 1 {

@@ -27,13 +27,13 @@ var clientKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // A client is a submission in the making. Tests change it before they run a round.
 type client struct {
 	*upload.Draft
-	slip table.Item
+	item table.Item
 	post *record.Post            // nil if it has none
 	bend func(*audit.ClaimShare) // applied to every server's share, if not nil
 }
 
-// A world is a round's clients, and seven servers in memory.
-type world struct {
+// A testCluster is a round's clients, and seven servers in memory.
+type testCluster struct {
 	tb       testing.TB
 	scheme   upload.Scheme
 	minCrowd int
@@ -46,30 +46,30 @@ type world struct {
 	lie    func(step Step, server int, honest field.Vector) field.Vector
 }
 
-func newWorld(tb testing.TB, capacity int) *world {
-	return &world{tb: tb, scheme: upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
+func newTestCluster(tb testing.TB, capacity int) *testCluster {
+	return &testCluster{tb: tb, scheme: upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
 }
 
 // honest returns a new client that posts text, or nothing if text is empty.
 // Numbers go down, so that the order of admission is not theirs.
-func (w *world) honest(text string) *client {
+func (w *testCluster) honest(text string) *client {
 	w.clients++
 	c := &client{Draft: w.scheme.NewDraft(1_000_000 - w.clients)}
 	if text != "" {
 		c.post = &record.Post{Text: text, Nonce: uint64(w.clients)}
-		c.slip = w.scheme.Shape.NewItem(*c.post, true, rand.Reader)
+		c.item = w.scheme.Shape.NewItem(*c.post, true, rand.Reader)
 	}
 	c.build()
 	return c
 }
 
 func (c *client) build() {
-	c.Claim(c.slip)
-	c.Encrypt(c.slip)
+	c.Claim(c.item)
+	c.Encrypt(c.item)
 }
 
 // crowd admits a bucket of n honest clients, of which the first few post.
-func (w *world) crowd(n, posts int) []*client {
+func (w *testCluster) crowd(n, posts int) []*client {
 	bucket := make([]*client, n)
 	for i := range bucket {
 		text := ""
@@ -83,7 +83,7 @@ func (w *world) crowd(n, posts int) []*client {
 }
 
 // members finishes every submission, and returns the log's view of them.
-func (w *world) members() [][]receipt.Member {
+func (w *testCluster) members() [][]receipt.Member {
 	members := make([][]receipt.Member, len(w.buckets))
 	hashes := map[*client][32]byte{}
 	for b, bucket := range w.buckets {
@@ -101,14 +101,14 @@ func (w *world) members() [][]receipt.Member {
 
 // A store is one server's Store. It fails the test if read without an Await.
 type store struct {
-	*world
+	*testCluster
 	server  int
 	awaited map[Span]bool // true if fragments were awaited too
 	reread  atomic.Int64  // submissions summed again, outside a whole bucket
 }
 
-func (w *world) store(server int) *store {
-	return &store{world: w, server: server, awaited: map[Span]bool{}}
+func (w *testCluster) store(server int) *store {
+	return &store{testCluster: w, server: server, awaited: map[Span]bool{}}
 }
 
 func (s *store) Await(ctx context.Context, spans []Span, fragments bool) error {
@@ -157,7 +157,7 @@ func (s *store) Fragment(span Span) field.Vector {
 
 // A network carries the shares of one round, and remembers them.
 type network struct {
-	*world
+	*testCluster
 	mu      sync.Mutex
 	changed *sync.Cond
 	points  [Steps][share.Servers]field.Vector
@@ -214,12 +214,12 @@ type result struct {
 }
 
 // audit runs every server as far as the verdict.
-func (w *world) audit() *result {
+func (w *testCluster) audit() *result {
 	return w.auditWith(func(server int) Store { return w.store(server) })
 }
 
-func (w *world) auditWith(newStore func(server int) Store) *result {
-	res := &result{network: &network{world: w}}
+func (w *testCluster) auditWith(newStore func(server int) Store) *result {
+	res := &result{network: &network{testCluster: w}}
 	res.changed = sync.NewCond(&res.mu)
 	members := w.members()
 	for i := range res.rounds {
@@ -243,7 +243,7 @@ func (w *world) auditWith(newStore func(server int) Store) *result {
 
 // run runs the whole round. Between the verdict and the texts every server
 // restarts, and has only its seeds and the encoded sum.
-func (w *world) run() *result {
+func (w *testCluster) run() *result {
 	res := w.audit()
 	if res.verdict.Outcome == record.Published {
 		res.posts = agree(res, func(r *Round) ([]record.Post, error) {

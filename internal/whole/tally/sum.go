@@ -17,7 +17,7 @@ const (
 )
 
 // A Sum is what the Tags step opened: the sum of the participants' ciphertexts,
-// and the tag words of their tables. With it and its seeds a server can give
+// and the tag elements of their tables. With it and its seeds a server can give
 // its share of the texts. It shows no text, and may be passed between servers.
 type Sum struct {
 	scheme           upload.Scheme
@@ -36,11 +36,11 @@ func ParseSum(scheme upload.Scheme, b []byte) (*Sum, error) {
 		return nil, fmt.Errorf("a round's sum must be of version %d", sumVersion)
 	}
 	n := scheme.Shape.Len()
-	words, err := field.Parse(b[1:], n+scheme.Shape.TagLen())
+	elements, err := field.Parse(b[1:], n+scheme.Shape.TagLen())
 	if err != nil {
 		return nil, fmt.Errorf("reading a round's sum: %w", err)
 	}
-	return &Sum{scheme: scheme, ciphertext: words[:n], tags: words[n:]}, nil
+	return &Sum{scheme: scheme, ciphertext: elements[:n], tags: elements[n:]}, nil
 }
 
 // Hash returns the hash by which the verdict names the sum.

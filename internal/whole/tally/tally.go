@@ -38,7 +38,7 @@ const (
 	Buckets             // a test of each bucket
 	Groups              // a test of each sixteenth of the buckets that failed
 	Singles             // a test of each client in the groups that failed
-	Tags                // the ciphertext sum, and the pad at the tag words
+	Tags                // the ciphertext sum, and the pad at the tag elements
 	Texts               // the texts that the tags determine
 	Steps               // the number of steps
 )
@@ -50,7 +50,7 @@ func (s Step) String() string {
 	return [Steps]string{"coin", "claims", "buckets", "groups", "singles", "tags", "texts"}[s]
 }
 
-// MaxShare returns the most words that a server sends in any step of a round.
+// MaxShare returns the most elements that a server sends in any step of a round.
 func MaxShare(shape table.Shape, admitted int) int {
 	tags := share.FragmentLen(shape.Len()) + shape.TagLen()
 	texts := table.TextElements * table.Lanes * shape.Width // each text needs a cell
@@ -125,14 +125,14 @@ func (r *Round) Audit(ctx context.Context) (record.Verdict, *Sum, error) {
 }
 
 // openTags opens the sum of the participants' ciphertexts, and decrypts its tag
-// words. The pad of the text words stays shared.
+// elements. The pad of the text elements stays shared.
 func (r *Round) openTags(ctx context.Context, convicted []Span) (*Sum, error) {
 	if err := r.Store.Await(ctx, convicted, true); err != nil {
 		return nil, err
 	}
 	shape, n := r.Scheme.Shape, r.Scheme.FragmentLen()
 	fragment := make(field.Vector, n)
-	if err := total(ctx, r.whole(), convicted, r.Store.Fragment, fragment); err != nil {
+	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.Fragment, fragment); err != nil {
 		return nil, err
 	}
 	pads, err := r.padShare(ctx, convicted)
@@ -143,7 +143,7 @@ func (r *Round) openTags(ctx context.Context, convicted []Span) (*Sum, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Words past the table's end, which only fill the last third, are dropped.
+	// Elements past the table's end, which only fill the last third, are dropped.
 	c := opened.Coefficients
 	ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Len()]
 	tags := shape.TagElements(ciphertext)
@@ -161,7 +161,7 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 	if v.Outcome != record.Published || sum == nil || sum.scheme != r.Scheme || sum.Hash() != v.Sum {
 		return nil, errors.New("the verdict is not to publish this sum")
 	}
-	convicted := r.find(v.Convicted)
+	convicted := r.spansOf(v.Convicted)
 	if len(convicted) != len(v.Convicted) || v.Participants != r.admitted()-len(convicted) {
 		return nil, errors.New("the verdict is about other clients than this round's")
 	}
@@ -172,7 +172,7 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 	if plan.Count == plan.Unrecovered {
 		return nil, nil
 	}
-	if err := r.Store.Await(ctx, append(r.whole(), convicted...), false); err != nil {
+	if err := r.Store.Await(ctx, append(r.bucketSpans(), convicted...), false); err != nil {
 		return nil, err
 	}
 	pads, err := r.padShare(ctx, convicted)
@@ -193,7 +193,7 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 // padShare returns this server's share of the sum of the participants' pads.
 func (r *Round) padShare(ctx context.Context, convicted []Span) (field.Vector, error) {
 	key := pad.NewKey(r.Scheme.Shape.Len())
-	if err := total(ctx, r.whole(), convicted, r.Store.Key, key); err != nil {
+	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.Key, key); err != nil {
 		return nil, err
 	}
 	return r.Scheme.Pads().Pad(key), nil
@@ -205,11 +205,11 @@ type summable[T any] interface {
 	Sub(T)
 }
 
-// total adds to sum what get returns for the buckets, less that for the convicted.
-func total[T summable[T]](ctx context.Context, buckets, convicted []Span, get func(Span) T, sum T) error {
+// sumSpans adds to sum what get returns for the buckets, less that for the convicted.
+func sumSpans[T summable[T]](ctx context.Context, buckets, convicted []Span, get func(Span) T, sum T) error {
 	var mu sync.Mutex
 	spans := slices.Concat(buckets, convicted)
-	return each(ctx, len(spans), func(i int) {
+	return parallel(ctx, len(spans), func(i int) {
 		part := get(spans[i])
 		mu.Lock()
 		defer mu.Unlock()
@@ -228,8 +228,8 @@ func (r *Round) admitted() (n int) {
 	return n
 }
 
-// whole returns a span for each bucket.
-func (r *Round) whole() []Span {
+// bucketSpans returns a span for each bucket.
+func (r *Round) bucketSpans() []Span {
 	spans := make([]Span, len(r.Buckets))
 	for b, members := range r.Buckets {
 		spans[b] = Span{b, 0, len(members)}
@@ -237,8 +237,8 @@ func (r *Round) whole() []Span {
 	return spans
 }
 
-// find returns a span of one for each of some clients, given in ascending order.
-func (r *Round) find(clients []uint32) (spans []Span) {
+// spansOf returns a span of one for each of some clients, given in ascending order.
+func (r *Round) spansOf(clients []uint32) (spans []Span) {
 	for b, members := range r.Buckets {
 		for i, m := range members {
 			if _, ok := slices.BinarySearch(clients, m.Client); ok {

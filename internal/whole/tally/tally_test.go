@@ -24,7 +24,7 @@ func skipIfShort(t *testing.T) {
 }
 
 func TestHonestRound(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	w.crowd(1, 1)
 	w.crowd(17, 5)
 	w.crowd(2, 0)
@@ -38,7 +38,7 @@ func TestHonestRound(t *testing.T) {
 }
 
 func TestRoundWithoutPosts(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	w.crowd(3, 0)
 	res := w.run()
 	res.expect()
@@ -46,7 +46,7 @@ func TestRoundWithoutPosts(t *testing.T) {
 }
 
 func TestRoundWithoutClients(t *testing.T) {
-	res := newWorld(t, small).run()
+	res := newTestCluster(t, small).run()
 	res.expectSteps()
 	if res.verdict.Outcome != record.TooFew {
 		t.Errorf("verdict %+v", res.verdict)
@@ -55,7 +55,7 @@ func TestRoundWithoutClients(t *testing.T) {
 
 // The crowd is counted after convictions, and a small one shows not even its count.
 func TestTrapSmallCrowdOpensNothing(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	w.minCrowd = 5
 	bucket := w.crowd(5, 3)
 	w.run().expect()
@@ -70,7 +70,7 @@ func TestTrapSmallCrowdOpensNothing(t *testing.T) {
 
 func TestBurstOverCapacity(t *testing.T) {
 	skipIfShort(t)
-	w := newWorld(t, 1000)
+	w := newTestCluster(t, 1000)
 	for range 7 {
 		w.crowd(200, 200)
 	}
@@ -78,7 +78,7 @@ func TestBurstOverCapacity(t *testing.T) {
 }
 
 func TestOverfull(t *testing.T) {
-	w := newWorld(t, 2)
+	w := newTestCluster(t, 2)
 	posts := table.Lanes*w.scheme.Shape.Width + 1 // more than there are cells
 	w.crowd(posts+3, posts)
 	res := w.run()
@@ -90,7 +90,7 @@ func TestOverfull(t *testing.T) {
 
 // Being over the limit is no reason to abort if every text is determined.
 func TestOverLimitButDecodable(t *testing.T) {
-	w := newWorld(t, 2)
+	w := newTestCluster(t, 2)
 	n := w.scheme.Shape.Limit + 1
 	if n > w.scheme.Shape.Width {
 		t.Fatal("this test needs a cell for each post")
@@ -103,14 +103,14 @@ func TestOverLimitButDecodable(t *testing.T) {
 
 // place moves a client's post to cell p of every lane.
 func (c *client) place(p field.Element) {
-	c.slip.Cells = [table.Lanes]field.Element{p, p, p, p, p}
+	c.item.Cells = [table.Lanes]field.Element{p, p, p, p, p}
 	c.build()
 }
 
 // jam returns a world in which three colluders share all five cells with a
 // victim. Their texts are zero, so there is not even anything to subtract.
-func jam(t *testing.T) (w *world, victim, bystander *client) {
-	w = newWorld(t, small)
+func jam(t *testing.T) (w *testCluster, victim, bystander *client) {
+	w = newTestCluster(t, small)
 	bucket := w.crowd(8, 2)
 	victim, bystander = bucket[0], bucket[1]
 	bystander.place(2)
@@ -122,10 +122,10 @@ func jam(t *testing.T) (w *world, victim, bystander *client) {
 }
 
 // readable reports whether c's text can be read from what was opened: as it is,
-// or by taking opened words for the pad of c's first cell.
+// or by taking opened elements for the pad of c's first cell.
 func (res *result) readable(c *client) bool {
-	text := field.Vector(c.slip.Text[:])
-	pad := slices.Clone(res.sum.ciphertext[res.scheme.Shape.Cell(0, int(c.slip.Cells[0]))+3:][:len(text)])
+	text := field.Vector(c.item.Text[:])
+	pad := slices.Clone(res.sum.ciphertext[res.scheme.Shape.Cell(0, int(c.item.Cells[0]))+3:][:len(text)])
 	pad.Sub(text)
 	return slices.ContainsFunc(res.opened[:], func(o *share.Opened) bool {
 		return o != nil && (slices.Contains(o.Secret(), text[0]) || slices.Contains(o.Secret(), pad[0]))
@@ -190,12 +190,12 @@ func (f openFunc) Open(_ context.Context, step Step, mine field.Vector) (*share.
 	return f(step, mine)
 }
 
-// A well-formed slip whose words are no text is counted, but neither published
+// A well-formed item whose elements are no text is counted, but neither published
 // nor blamed.
 func TestSlipThatIsNoText(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	bucket := w.crowd(3, 2)
-	field.NewStream([32]byte{}).Fill(bucket[1].slip.Text[:])
+	field.NewStream([32]byte{}).Fill(bucket[1].item.Text[:])
 	bucket[1].build()
 	res := w.run()
 	if v := res.verdict; v.Count != 2 || v.Convicted != nil || !slices.Equal(res.posts, []record.Post{*bucket[0].post}) {
@@ -203,9 +203,9 @@ func TestSlipThatIsNoText(t *testing.T) {
 	}
 }
 
-// The last third of a ciphertext is filled up with a word that nothing checks.
+// The last third of a ciphertext is filled up with an element that nothing checks.
 func TestFillerIsIgnored(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	c := w.crowd(3, 2)[0]
 	before := w.run()
 	c.Ciphertext = append(c.Ciphertext, 12345)
@@ -222,7 +222,7 @@ func TestFillerIsIgnored(t *testing.T) {
 // A server that restarts at any step sends the same shares again, and one that
 // fails at a step sends nothing of the next.
 func TestRestartSendsTheSameShares(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	w.crowd(20, 4)[3].change(0, 1)
 	res := w.run()
 	res.expectSteps(Coin, Claims, Buckets, Groups, Singles, Tags, Texts)
@@ -252,7 +252,7 @@ func TestRestartSendsTheSameShares(t *testing.T) {
 // Work that was cut short is a wrong share, which would get this server named
 // as a liar.
 func TestCancelSendsNoPartialShare(t *testing.T) {
-	w := newWorld(t, small)
+	w := newTestCluster(t, small)
 	w.crowd(20, 4)[3].change(0, 1)
 	res := w.audit()
 	for last := range Tags {

@@ -33,7 +33,7 @@ const (
 )
 
 func TestVectors(t *testing.T) {
-	w := &world{tb: t, scheme: upload.Scheme{
+	w := &testCluster{tb: t, scheme: upload.Scheme{
 		Federation: [32]byte(bytes.Repeat([]byte{1}, 32)), Round: 7, Shape: table.Shape{Width: 3},
 	}}
 	clients := make([]*client, 19)
@@ -46,8 +46,8 @@ func TestVectors(t *testing.T) {
 		c.HashSeeds()
 		c.build()
 		if i < 3 {
-			for m := range c.slip.Text {
-				c.slip.Text[m] = field.Element(i + 101)
+			for m := range c.item.Text {
+				c.item.Text[m] = field.Element(i + 101)
 			}
 			c.place(field.Element(i + 1))
 		}

@@ -12,16 +12,16 @@ const (
 	Products = table.Lanes + 1
 	// CoinElements is the length of a client's part of the coin.
 	CoinElements = 4
-	// ClaimElements is the number of words that a client states, masked, in its header.
+	// ClaimElements is the number of elements that a client states, masked, in its header.
 	ClaimElements = table.TextElements + table.Lanes + 2*Products + table.Lanes
 
-	// A seed gives freeWords words that are used as they are, then the masks.
-	freeWords = table.Lanes + Products + 1 + CoinElements
-	seedWords = freeWords + ClaimElements
+	// A seed gives freeElements elements that are used as they are, then the masks.
+	freeElements = table.Lanes + Products + 1 + CoinElements
+	seedElements = freeElements + ClaimElements
 )
 
 // A Claim is a client's declaration of what its table holds, with the random
-// words that let it be tested in secret; or it is a server's share of all that.
+// elements that let it be tested in secret; or it is a server's share of all that.
 // The names are those of docs/protocol.md, "The claim".
 type Claim struct {
 	// These come from the seeds.
@@ -48,7 +48,7 @@ func (c *Claim) Factors(shape table.Shape) (u, v [Products]field.Element) {
 	return u, v
 }
 
-// set fills the claim from seedWords words, in the order of its fields.
+// set fills the claim from seedElements elements, in the order of its fields.
 func (c *Claim) set(v field.Vector) {
 	v = v[copy(c.Rho[:], v):]
 	v = v[copy(c.A[:], v):]
@@ -61,7 +61,7 @@ func (c *Claim) set(v field.Vector) {
 // Claim states the masked claim that the table holds e.
 func (d *Draft) Claim(e table.Item) {
 	var c Claim
-	words := d.words()
+	words := d.sumSeedElements()
 	c.set(words)
 	c.Text, c.P = e.Text, e.Cells
 	u, v := c.Factors(d.Scheme.Shape)
@@ -71,31 +71,31 @@ func (d *Draft) Claim(e table.Item) {
 	for l := range table.Lanes {
 		c.RhoC[l] = field.Mul(c.Rho[l], c.C)
 	}
-	stated := field.Vector(d.Declaration.Claim[:0])
+	masked := field.Vector(d.Declaration.Claim[:0])
 	for _, part := range [][]field.Element{c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
-		stated = append(stated, part...)
+		masked = append(masked, part...)
 	}
-	stated.Sub(words[freeWords:])
+	masked.Sub(words[freeElements:])
 	clear(words)
 }
 
 // ClaimShare returns a server's share of the claim in a header that has passed [Check].
 func ClaimShare(server int, h submission.Held) (c Claim) {
-	sum, words := make(field.Vector, seedWords), make(field.Vector, seedWords)
-	copy(sum[freeWords:], field.Elements(h.Header.Claim[hashesSize:committedSize])) // a public word is its own share
+	sum, words := make(field.Vector, seedElements), make(field.Vector, seedElements)
+	copy(sum[freeElements:], field.Elements(h.Header.Claim[hashesSize:committedSize])) // a public element is its own share
 	for i, pair := range submission.PairsOf(server) {
-		field.NewStream(h.Header.Derive(labelWords, pair, &h.Seeds[i])).Fill(words)
+		field.NewStream(h.Header.Derive(labelElements, pair, &h.Seeds[i])).Fill(words)
 		sum.AddScaled(words, share.Weight(pair, server))
 	}
 	c.set(sum)
 	return c
 }
 
-// words returns the sum of the words of all the seeds.
-func (d *Draft) words() field.Vector {
-	sum, words := make(field.Vector, seedWords), make(field.Vector, seedWords)
+// sumSeedElements returns the sum of the elements of all the seeds.
+func (d *Draft) sumSeedElements() field.Vector {
+	sum, words := make(field.Vector, seedElements), make(field.Vector, seedElements)
 	for pair := range d.Seeds {
-		field.NewStream(d.Header.Derive(labelWords, submission.Pair(pair), &d.Seeds[pair])).Fill(words)
+		field.NewStream(d.Header.Derive(labelElements, submission.Pair(pair), &d.Seeds[pair])).Fill(words)
 		sum.Add(words)
 	}
 	clear(words)

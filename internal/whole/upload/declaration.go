@@ -13,19 +13,19 @@ import (
 )
 
 const (
-	points = 2 // at which a fingerprint is taken
+	sketchPoints = 2 // at which a sketch is taken
 
 	hashesSize    = share.Servers * sha256.Size
 	committedSize = hashesSize + ClaimElements*field.ElementSize
 	// DeclarationSize is the length of a declaration's encoding.
-	DeclarationSize = committedSize + points*3*field.ElementSize
+	DeclarationSize = committedSize + sketchPoints*3*field.ElementSize
 )
 
 // A Declaration is what a header says of a whole table, as its Claim.
 type Declaration struct {
 	FragmentHashes [share.Servers][32]byte
-	Claim          [ClaimElements]field.Element // masked
-	Sketches       [points][3]field.Element     // each third of the ciphertext, at each point
+	Claim          [ClaimElements]field.Element   // masked
+	Sketches       [sketchPoints][3]field.Element // each third of the ciphertext, at each point
 }
 
 // Bytes returns the declaration's encoding.
@@ -46,7 +46,7 @@ func ParseDeclaration(b []byte) (s Declaration, err error) {
 	for i := range s.FragmentHashes {
 		b = b[copy(s.FragmentHashes[i][:], b):]
 	}
-	words, err := field.Parse(b, ClaimElements+points*3)
+	words, err := field.Parse(b, ClaimElements+sketchPoints*3)
 	if err != nil {
 		return s, err
 	}
@@ -68,7 +68,7 @@ func HashFragment(h *submission.Header, server int, fragment field.Vector) [32]b
 
 // Check checks that a header has a declaration, that fragment is the one that it
 // names for server, and that it lies on the same quadratic as every other that
-// passes. The caller has checked the fragment's length and words, with field.Parse.
+// passes. The caller has checked the fragment's length and elements, with field.Parse.
 //
 // It must not be used on a fragment rebuilt from three that passed: that one is
 // right, whatever hash a hostile client gave for it.
@@ -88,11 +88,11 @@ func Check(h *submission.Header, server int, fragment field.Vector) error {
 	return nil
 }
 
-// Points returns where a header's fingerprints are taken. They depend on all that
-// comes before the fingerprints, so no fragment can be chosen to suit them.
+// Points returns where a header's sketches are taken. They depend on all that
+// comes before the sketches, so no fragment can be chosen to suit them.
 func Points(h *submission.Header) field.Vector {
 	committed := h.Bytes()[:submission.BaseHeaderSize-ed25519.SignatureSize+committedSize]
-	at := make(field.Vector, points)
-	field.NewStream(sha256.Sum256(append([]byte(labelPoints), committed...))).Fill(at)
+	at := make(field.Vector, sketchPoints)
+	field.NewStream(sha256.Sum256(append([]byte(labelSketchPoints), committed...))).Fill(at)
 	return at
 }

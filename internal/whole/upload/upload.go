@@ -22,10 +22,10 @@ import (
 
 // Labels end in a zero byte, so that none is the start of another.
 const (
-	labelPoints   = "lanternwall/v1 fingerprint points\x00"
-	labelFragment = "lanternwall/v1 fragment\x00"
-	labelKey      = "lanternwall/v1 seed key\x00"
-	labelWords    = "lanternwall/v1 seed words\x00"
+	labelSketchPoints = "lanternwall/v1 fingerprint points\x00"
+	labelFragment     = "lanternwall/v1 fragment\x00"
+	labelKey          = "lanternwall/v1 seed key\x00"
+	labelElements     = "lanternwall/v1 seed words\x00"
 )
 
 // A Scheme is what all submissions to one round have in common.
@@ -40,7 +40,7 @@ func For(federation [32]byte, round uint64, terms record.Terms) Scheme {
 	return Scheme{federation, round, table.ShapeFor(terms.Capacity)}
 }
 
-// FragmentLen returns the number of words in a fragment.
+// FragmentLen returns the number of elements in a fragment.
 func (s Scheme) FragmentLen() int { return share.FragmentLen(s.Shape.Len()) }
 
 // Pads returns the public parameters of the round's pads.
@@ -92,7 +92,7 @@ func (s Scheme) NewDraft(client uint32) *Draft {
 func (s Scheme) start(draft *submission.Draft) *Draft {
 	for d := (&Draft{Draft: draft, Scheme: s}); ; d.Redraw() {
 		// A zero ρ would get this client convicted. The chance is under 2^-61.
-		words := d.words()
+		words := d.sumSeedElements()
 		usable := !slices.Contains(words[:table.Lanes], 0)
 		clear(words)
 		if usable {
@@ -124,7 +124,7 @@ func (d *Draft) Commit() {
 	}
 }
 
-// finish states the fingerprints, whose points depend on all else in the header.
+// finish states the sketches, whose points depend on all else in the header.
 func (d *Draft) finish() {
 	d.Header.Claim = d.Declaration.Bytes()
 	for i, point := range Points(d.Header) {

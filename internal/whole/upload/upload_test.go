@@ -96,13 +96,14 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 	if !ok {
 		t.Fatal("the key shares disagree")
 	}
-	if sum.Sub(opened.Secret()); !slices.Equal(sum, want) {
+	sum.Sub(opened.Secret())
+	if !slices.Equal(sum, want) {
 		t.Error("the sum did not decrypt")
 	}
 }
 
 func TestTrapHeaderWordOutOfRange(t *testing.T) {
-	for i := range ClaimElements + points*3 {
+	for i := range ClaimElements + sketchPoints*3 {
 		var h Declaration
 		if i < ClaimElements {
 			h.Claim[i] = field.Q
@@ -115,7 +116,7 @@ func TestTrapHeaderWordOutOfRange(t *testing.T) {
 	}
 }
 
-// The fragment of an all-zero ciphertext fits fingerprints that were never read.
+// The fragment of an all-zero ciphertext fits sketches that were never read.
 func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
 	for word, sound := range map[field.Element]bool{field.Q - 1: true, field.Q: false} {
 		d := Scheme{Shape: table.ShapeFor(1)}.NewDraft(1)
@@ -129,7 +130,7 @@ func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
 }
 
 // An entry that could change a fragment unnoticed could get a client convicted.
-// The fingerprint is no defence here: by now its points are public.
+// The sketch is no defence here: by now its points are public.
 func TestTrapEntryChangesAFragment(t *testing.T) {
 	sub := newFixture(t, 2).build(t, 1, table.Item{})
 	if Check(sub.Header, 3, unnoticed(fragment(field.Elements(sub.Body), 3), Points(sub.Header))) == nil {

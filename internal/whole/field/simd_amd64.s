@@ -2,7 +2,7 @@
 
 #include "textflag.h"
 
-// The functions of word.go, eight words at a time. Only lengths decide branches
+// The functions of element.go, eight elements at a time. Only lengths decide branches
 // and addresses. As in Go's assembly generally, the result comes last.
 
 #define MODULUS Z30
@@ -65,7 +65,7 @@ begin: \
 	VPMULUDQ EPSILON, Z15, Z15 \
 	ADD(Z12, Z15, out)
 
-// FOLD combines the eight words of z by op, and stores the result in out.
+// FOLD combines the eight elements of z by op, and stores the result in out.
 #define FOLD(op, z, out) \
 	VALIGNQ $4, z, z, Z10 \
 	op Z10, z, z \
@@ -75,8 +75,8 @@ begin: \
 	op Z10, z, Z10 \
 	VMOVQ X10, out
 
-// func addWide(v, w Vector) (done int)
-TEXT ·addWide(SB), NOSPLIT, $0-56
+// func addSIMD(v, w Vector) (done int)
+TEXT ·addSIMD(SB), NOSPLIT, $0-56
 	MOVQ v_base+0(FP), DI
 	MOVQ v_len+8(FP), CX
 	MOVQ w_base+24(FP), SI
@@ -89,8 +89,8 @@ loop:
 	VZEROUPPER
 	RET
 
-// func subWide(v, w Vector) (done int)
-TEXT ·subWide(SB), NOSPLIT, $0-56
+// func subSIMD(v, w Vector) (done int)
+TEXT ·subSIMD(SB), NOSPLIT, $0-56
 	MOVQ v_base+0(FP), DI
 	MOVQ v_len+8(FP), CX
 	MOVQ w_base+24(FP), SI
@@ -104,8 +104,8 @@ loop:
 	VZEROUPPER
 	RET
 
-// func addScaledWide(v, w Vector, c Word) (done int)
-TEXT ·addScaledWide(SB), NOSPLIT, $0-64
+// func addScaledSIMD(v, w Vector, c Element) (done int)
+TEXT ·addScaledSIMD(SB), NOSPLIT, $0-64
 	MOVQ v_base+0(FP), DI
 	MOVQ v_len+8(FP), CX
 	MOVQ w_base+24(FP), SI
@@ -122,8 +122,8 @@ loop:
 	VZEROUPPER
 	RET
 
-// func addProductsWide(v, a, b Vector) (done int)
-TEXT ·addProductsWide(SB), NOSPLIT, $0-80
+// func addProductsSIMD(v, a, b Vector) (done int)
+TEXT ·addProductsSIMD(SB), NOSPLIT, $0-80
 	MOVQ v_base+0(FP), DI
 	MOVQ v_len+8(FP), CX
 	MOVQ a_base+24(FP), SI
@@ -140,11 +140,11 @@ loop:
 	VZEROUPPER
 	RET
 
-// func dotWide(v, w Vector) (done int, s0, s1, s2 uint64)
+// func dotSIMD(v, w Vector) (done int, s0, s1, s2 uint64)
 //
-// VPMADD52 adds the low or high 52 bits of the product of two words' low 52 bits.
+// VPMADD52 adds the low or high 52 bits of the product of two elements' low 52 bits.
 // With x = x₀ + x₁·2^52, seven such terms make up x·y, each in a sum of its own.
-TEXT ·dotWide(SB), NOSPLIT, $0-80
+TEXT ·dotSIMD(SB), NOSPLIT, $0-80
 	MOVQ v_base+0(FP), DI
 	MOVQ v_len+8(FP), CX
 	MOVQ w_base+24(FP), SI
@@ -182,8 +182,8 @@ loop:
 	VZEROUPPER
 	RET
 
-// func maxWide(v Vector) (done int, largest Word)
-TEXT ·maxWide(SB), NOSPLIT, $0-40
+// func maxSIMD(v Vector) (done int, largest Element)
+TEXT ·maxSIMD(SB), NOSPLIT, $0-40
 	MOVQ v_base+0(FP), DI
 	MOVQ v_len+8(FP), CX
 	MOVQ $0, largest+32(FP)
@@ -196,7 +196,7 @@ loop:
 	VZEROUPPER
 	RET
 
-// Orders of sixteen words, a byte for each, for VPERMT2Q.
+// Orders of sixteen elements, a byte for each, for VPERMT2Q.
 DATA interleave<>+0(SB)/8, $0x0b030a0209010800
 DATA interleave<>+8(SB)/8, $0x0f070e060d050c04
 GLOBL interleave<>(SB), RODATA|NOPTR, $16
@@ -204,15 +204,15 @@ DATA separate<>+0(SB)/8, $0x0e0c0a0806040200
 DATA separate<>+8(SB)/8, $0x0f0d0b0907050301
 GLOBL separate<>(SB), RODATA|NOPTR, $16
 
-// REORDER puts the sixteen words of Z0 and Z1 in the order given by Z8 and Z9.
+// REORDER puts the sixteen elements of Z0 and Z1 in the order given by Z8 and Z9.
 #define REORDER \
 	VMOVDQA64 Z0, Z10 \
 	VPERMT2Q Z1, Z8, Z0 \
 	VPERMT2Q Z1, Z9, Z10 \
 	VMOVDQA64 Z10, Z1
 
-// func butterfliesWide(low, high, pairs, roots Vector) (done int)
-TEXT ·butterfliesWide(SB), NOSPLIT, $0-104
+// func butterfliesSIMD(low, high, pairs, roots Vector) (done int)
+TEXT ·butterfliesSIMD(SB), NOSPLIT, $0-104
 	MOVQ low_base+0(FP), SI
 	MOVQ low_len+8(FP), CX
 	MOVQ high_base+24(FP), DX
@@ -236,8 +236,8 @@ loop:
 	VZEROUPPER
 	RET
 
-// func undoButterfliesWide(low, high, pairs, roots Vector) (done int)
-TEXT ·undoButterfliesWide(SB), NOSPLIT, $0-104
+// func undoButterfliesSIMD(low, high, pairs, roots Vector) (done int)
+TEXT ·undoButterfliesSIMD(SB), NOSPLIT, $0-104
 	MOVQ low_base+0(FP), SI
 	MOVQ low_len+8(FP), CX
 	MOVQ high_base+24(FP), DX

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A Item is one client's contribution to a table. The zero Slip is the
+// An Item is one client's contribution to a table. The zero Item is the
 // empty contribution.
 type Item struct {
 	Cells [Lanes]field.Element // in each lane, 1 to Width
@@ -26,8 +26,8 @@ func (s Shape) NewItem(post record.Post, real bool, rand io.Reader) Item {
 	return s.Place(&padded, rand)
 }
 
-// Place returns a slip that carries post in cells drawn from rand or, for no
-// post, the empty slip. It does the same work in both cases, and erases the
+// Place returns an item that carries post in cells drawn from rand or, for no
+// post, the empty item. It does the same work in both cases, and erases the
 // result with a mask. It panics if rand fails, which crypto/rand never does.
 func (s Shape) Place(post *record.Padded, rand io.Reader) Item {
 	var random [8 * Lanes]byte
@@ -62,9 +62,9 @@ func Posts(solved field.Vector) []record.Post {
 }
 
 // A post is laid out as its length, its text padded with zeros, and its nonce,
-// and that is cut into words of 63 bits (docs/protocol.md, "Slips").
+// and that is cut into elements of 63 bits (docs/protocol.md, "Slips").
 const (
-	wordBits    = 63
+	elementBits = 63
 	nonceOffset = 1 + record.MaxText
 	packedBytes = nonceOffset + 4
 )
@@ -76,31 +76,31 @@ func pack(post record.Post) [TextElements]field.Element {
 
 // packPadded takes the same steps whatever the text and its length. There is room
 // for only the low 32 bits of the nonce.
-func packPadded(p *record.Padded) (words [TextElements]field.Element) {
+func packPadded(p *record.Padded) (elements [TextElements]field.Element) {
 	b := [packedBytes]byte{p.Length}
 	copy(b[1:], p.Text[:])
 	binary.BigEndian.PutUint32(b[nonceOffset:], uint32(p.Nonce))
 	for i, octet := range b {
-		word, shift := 8*i/wordBits, 8*i%wordBits
-		words[word] |= field.Element(octet) << shift & (1<<wordBits - 1)
-		if shift+8 > wordBits {
-			words[word+1] = field.Element(octet) >> (wordBits - shift)
+		element, shift := 8*i/elementBits, 8*i%elementBits
+		elements[element] |= field.Element(octet) << shift & (1<<elementBits - 1)
+		if shift+8 > elementBits {
+			elements[element+1] = field.Element(octet) >> (elementBits - shift)
 		}
 	}
-	return words
+	return elements
 }
 
 // unpack accepts only what pack returns for a valid post.
-func unpack(words [TextElements]field.Element) (post record.Post, ok bool) {
+func unpack(elements [TextElements]field.Element) (post record.Post, ok bool) {
 	var b [packedBytes]byte
 	for i := range b {
-		word, shift := 8*i/wordBits, 8*i%wordBits
-		b[i] = byte(words[word] >> shift)
-		if shift+8 > wordBits {
-			b[i] |= byte(words[word+1] << (wordBits - shift))
+		element, shift := 8*i/elementBits, 8*i%elementBits
+		b[i] = byte(elements[element] >> shift)
+		if shift+8 > elementBits {
+			b[i] |= byte(elements[element+1] << (elementBits - shift))
 		}
 	}
 	length := min(int(b[0]), record.MaxText)
 	post = record.Post{Text: string(b[1 : 1+length]), Nonce: uint64(binary.BigEndian.Uint32(b[nonceOffset:]))}
-	return post, record.CheckText(post.Text) == nil && pack(post) == words
+	return post, record.CheckText(post.Text) == nil && pack(post) == elements
 }

@@ -25,8 +25,8 @@ var matrices = func() (matrices [256]uint64) {
 	return matrices
 }()
 
-// addBitsWide does the work of AddBits for the first done bytes of bits.
-func addBitsWide(dst, bits []byte, c byte) (done int) {
+// addBitsSIMD does the work of AddBits for the first done bytes of bits.
+func addBitsSIMD(dst, bits []byte, c byte) (done int) {
 	if !useGFNI || len(bits) < 8 {
 		return 0
 	}
@@ -34,8 +34,8 @@ func addBitsWide(dst, bits []byte, c byte) (done int) {
 	return len(bits) &^ 7
 }
 
-// addProductsWide does the work of AddProducts, if it can.
-func addProductsWide(table, left, right []byte, n int) (done bool) {
+// addProductsSIMD does the work of AddProducts, if it can.
+func addProductsSIMD(table, left, right []byte, n int) (done bool) {
 	rows, columns := len(left)/n, len(right)/n
 	if !useGFNI || rows%8 != 0 || columns%64 != 0 {
 		return false

@@ -25,14 +25,14 @@ func New(config Config) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Manager{h: newHost(config, self), rounds: map[uint64]*Round{}}
-	s.h.running = s.round
-	return s, nil
+	mgr := &Manager{h: newHost(config, self), rounds: map[uint64]*Round{}}
+	mgr.h.runningRound = mgr.round
+	return mgr, nil
 }
 
 // round returns the running round with that number, or nil.
-func (s *Manager) round(n uint64) *Round {
-	if r := s.rounds[n]; r != nil && r.Alive.Err() == nil {
+func (mgr *Manager) round(n uint64) *Round {
+	if r := mgr.rounds[n]; r != nil && r.Alive.Err() == nil {
 		return r
 	}
 	return nil
@@ -40,33 +40,33 @@ func (s *Manager) round(n uint64) *Round {
 
 // Run keeps one round running for each in the ledger that is not yet published, and
 // erases those that are. It returns once ctx has ended and nothing more will be written.
-func (s *Manager) Run(ctx context.Context) { s.h.Locked(func() { s.run(ctx) }) }
+func (mgr *Manager) Run(ctx context.Context) { mgr.h.Locked(func() { mgr.run(ctx) }) }
 
-func (s *Manager) run(ctx context.Context) {
-	h := s.h
+func (mgr *Manager) run(ctx context.Context) {
+	h := mgr.h
 	var tasks task.Group
 	h.retryEachPeer(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
 	var erased, reported uint64
-	h.Until(ctx, &h.news, func() bool {
-		views, next, floor := h.views(), h.Archive.Next(), h.floor()
+	h.Until(ctx, &h.hostChanged, func() bool {
+		views, next, floor := h.ledgerRounds(), h.Archive.Next(), h.firstUnpublished()
 		if floor > erased {
 			erased = floor
 			h.Start(&tasks, func() {
-				s.endBelow(floor)
+				mgr.endRoundsBefore(floor)
 				h.Unlocked(func() { h.Disk.Erase(ctx, floor) }) // also what an earlier run left
 			})
 		}
 		// Acting on an old ledger would be safe, since it is a prefix of the true
 		// one, but it would be work on rounds long over.
-		level := h.Log.CaughtUp()
-		h.noteBlock(level)
+		caughtUp := h.Log.CaughtUp()
+		h.updateHealth(caughtUp)
 		for _, view := range views {
-			r := s.round(view.Number)
-			if r == nil && level && view.Number >= floor && !view.InNextEra() && ctx.Err() == nil {
-				r = newRound(ctx, h, view, s.round(view.Number-1))
-				s.rounds[r.Number] = r
+			r := mgr.round(view.Number)
+			if r == nil && caughtUp && view.Number >= floor && !view.InNextEra() && ctx.Err() == nil {
+				r = newRound(ctx, h, view, mgr.round(view.Number-1))
+				mgr.rounds[r.Number] = r
 				r.Spawn(r.run)
-				h.news.Broadcast()
+				h.hostChanged.Broadcast()
 			}
 			if r != nil {
 				r.update(view)
@@ -75,74 +75,74 @@ func (s *Manager) run(ctx context.Context) {
 		// The round may have been dropped already; peers still want to know that
 		// we keep up. It must be decided, as all but the ledger's last two are.
 		decided := len(views) > 0 && next <= views[len(views)-2].Number
-		if level && decided && reported < next {
+		if caughtUp && decided && reported < next {
 			reported = next
 			h.Submit(ledger.Published{Round: next - 1})
 		}
 		return false
 	})
-	s.endBelow(1<<64 - 1)
+	mgr.endRoundsBefore(1<<64 - 1)
 	h.Join(&tasks)
 }
 
-func (s *Manager) endBelow(floor uint64) {
-	var over []*Round
-	for _, n := range slices.Sorted(maps.Keys(s.rounds)) {
+func (mgr *Manager) endRoundsBefore(floor uint64) {
+	var ended []*Round
+	for _, n := range slices.Sorted(maps.Keys(mgr.rounds)) {
 		if n < floor {
-			s.rounds[n].stop()
-			over = append(over, s.rounds[n])
+			mgr.rounds[n].cancelAlive()
+			ended = append(ended, mgr.rounds[n])
 		}
 	}
-	for _, r := range over {
+	for _, r := range ended {
 		r.end()
-		delete(s.rounds, r.Number)
-		if next := s.rounds[r.Number+1]; next != nil {
-			next.before = nil // or it would keep this one's shares in memory
+		delete(mgr.rounds, r.Number)
+		if next := mgr.rounds[r.Number+1]; next != nil {
+			next.previous = nil // or it would keep this one's shares in memory
 		}
 	}
 }
 
 // BlockApplied says that the ledger has applied a block with these statements, whatever their
 // effect. The rounds remember who said what, which the ledger does not keep.
-func (s *Manager) BlockApplied(statements []ledger.Signed) {
-	s.h.Locked(func() {
-		s.h.lastBlock = s.h.Now()
+func (mgr *Manager) BlockApplied(statements []ledger.Signed) {
+	mgr.h.Locked(func() {
+		mgr.h.lastBlock = mgr.h.Now()
 		for _, statement := range statements {
 			switch e := statement.Statement.(type) {
 			case ledger.VerdictVote:
-				if r := s.round(e.Round); r != nil {
-					r.heard[statement.From-1].vote = &e.Verdict
+				if r := mgr.round(e.Round); r != nil {
+					r.peerStates[statement.From-1].vote = &e.Verdict
 				}
 			case ledger.Holdings:
-				if r := s.round(e.Round); r != nil {
-					r.noteHoldings(statement.From, e)
+				if r := mgr.round(e.Round); r != nil {
+					r.recordHoldings(statement.From, e)
 				}
 			}
 		}
-		s.h.news.Broadcast()
+		mgr.h.hostChanged.Broadcast()
 	})
 }
 
 // Restored says that the ledger has jumped to a snapshot.
-func (s *Manager) Restored() { s.h.Locked(s.h.news.Broadcast) }
+func (mgr *Manager) Restored() { mgr.h.Locked(mgr.h.hostChanged.Broadcast) }
 
 // Recheck says that the log may have become level, which no block need announce.
-func (s *Manager) Recheck() { s.h.Locked(s.h.news.Broadcast) }
+func (mgr *Manager) Recheck() { mgr.h.Locked(mgr.h.hostChanged.Broadcast) }
 
 // Health reports whether the archive is behind the ledger, and whether the log has
 // stalled. In either case the server should take no uploads.
-func (s *Manager) Health() (behind, silent bool) {
-	s.h.Locked(func() { behind, silent = s.h.behind(), s.h.LogStalled() })
+func (mgr *Manager) Health() (behind, silent bool) {
+	mgr.h.Locked(func() { behind, silent = mgr.h.archiveBehind(), mgr.h.LogStalled() })
 	return behind, silent
 }
 
 // Repairing reports whether the server is still making up for what happened to an
 // unpublished round before it caught up. It can take uploads meanwhile.
-func (s *Manager) Repairing() (repairing bool) {
-	s.h.Locked(func() {
-		floor := s.h.floor()
-		repairing = slices.ContainsFunc(s.h.views(), func(view ledger.View) bool {
-			r := s.round(view.Number)
+func (mgr *Manager) Repairing() (repairing bool) {
+	mgr.h.Locked(func() {
+		floor := mgr.h.firstUnpublished()
+		repairing = slices.ContainsFunc(mgr.h.ledgerRounds(), func(view ledger.View) bool {
+			r := mgr.round(view.Number)
 			return view.Number >= floor && len(view.Buckets) > 0 && (r == nil || r.repairing())
 		})
 	})
@@ -150,9 +150,9 @@ func (s *Manager) Repairing() (repairing bool) {
 }
 
 // LacksSeeds reports whether the server lacks a seed of any submission admitted to a round.
-func (s *Manager) LacksSeeds(number uint64) (lacks bool) {
-	s.h.Locked(func() {
-		r := s.round(number)
+func (mgr *Manager) LacksSeeds(number uint64) (lacks bool) {
+	mgr.h.Locked(func() {
+		r := mgr.round(number)
 		lacks = r != nil && r.lacksSeeds(len(r.Buckets))
 	})
 	return lacks
@@ -161,18 +161,18 @@ func (s *Manager) LacksSeeds(number uint64) (lacks bool) {
 // CheckOffer decides what to say to a client, known by its key, that shows a header. After
 // Send, the client uploads a body of the size returned, and its packets.
 // See "Submitting" in docs/protocol.md.
-func (s *Manager) CheckOffer(key ed25519.PublicKey, header *submission.Header, again bool) (reply wire.Reply, body int) {
+func (mgr *Manager) CheckOffer(key ed25519.PublicKey, header *submission.Header, again bool) (reply wire.Reply, body int) {
 	var client ledger.Client
-	s.h.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(header.Client) })
-	if !key.Equal(client.Key) || !s.h.signed(header, key) {
+	mgr.h.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(header.Client) })
+	if !key.Equal(client.Key) || !mgr.h.isSigned(header, key) {
 		return wire.Refused, 0
 	}
 	hash := header.Hash()
-	s.h.Locked(func() {
-		switch r := s.round(header.Round); {
+	mgr.h.Locked(func() {
+		switch r := mgr.round(header.Round); {
 		case r != nil:
-			reply, body = r.consider(header, hash, client.Standing, again), r.layout.Body
-		case header.Round < s.h.floor():
+			reply, body = r.replyToOffer(header, hash, client.Standing, again), r.layout.Body
+		case header.Round < mgr.h.firstUnpublished():
 			reply = wire.Closed
 		default:
 			reply = wire.Early
@@ -183,9 +183,9 @@ func (s *Manager) CheckOffer(key ed25519.PublicKey, header *submission.Header, a
 
 // Upload takes a submission whose header was answered with Send. The body is no
 // longer the caller's.
-func (s *Manager) Upload(sub *submission.Submission) (err error) {
-	s.h.Locked(func() {
-		if r := s.round(sub.Header.Round); r != nil {
+func (mgr *Manager) Upload(sub *submission.Submission) (err error) {
+	mgr.h.Locked(func() {
+		if r := mgr.round(sub.Header.Round); r != nil {
 			err = r.forward(sub)
 		}
 	})
@@ -193,20 +193,20 @@ func (s *Manager) Upload(sub *submission.Submission) (err error) {
 }
 
 // SendReceipt sends a client its receipt, as soon as there is one.
-func (s *Manager) SendReceipt(header *submission.Header, to wire.Sender) {
-	s.h.Locked(func() {
-		if r := s.round(header.Round); r != nil {
-			r.waiting[header.Client] = to
+func (mgr *Manager) SendReceipt(header *submission.Header, to wire.Sender) {
+	mgr.h.Locked(func() {
+		if r := mgr.round(header.Round); r != nil {
+			r.receiptConns[header.Client] = to
 			r.sendReceipt(header.Client)
 		}
 	})
 }
 
 // ForwardCost returns how many honest forwards have as many bytes as this one: at least one.
-func (s *Manager) ForwardCost(m *wire.Forward) (weight int) {
+func (mgr *Manager) ForwardCost(m *wire.Forward) (cost int) {
 	honest := 0
-	s.h.Locked(func() {
-		for _, r := range s.rounds {
+	mgr.h.Locked(func() {
+		for _, r := range mgr.rounds {
 			honest = max(honest, submission.BaseHeaderSize+r.layout.Claim+submission.PacketSize+r.layout.Attachment)
 		}
 	})
@@ -218,71 +218,71 @@ func (s *Manager) ForwardCost(m *wire.Forward) (weight int) {
 
 // HandleForward takes a part that an entry forwarded. A failure blames nobody: the entry
 // cannot see inside a packet, and the client cannot stop a hostile entry.
-func (s *Manager) HandleForward(from int, m *wire.Forward) {
+func (mgr *Manager) HandleForward(from int, m *wire.Forward) {
 	header, err := submission.ParseHeader(m.Header)
 	if err == nil {
 		hash := header.Hash()
-		s.h.Locked(func() {
-			if r := s.round(header.Round); r != nil {
-				err = r.receive(from, header, hash, m)
+		mgr.h.Locked(func() {
+			if r := mgr.round(header.Round); r != nil {
+				err = r.handleForward(from, header, hash, m)
 			}
 		})
 	}
 	if err != nil {
-		s.h.Locked(func() { s.h.Monitor.Count(Rejected) })
+		mgr.h.Locked(func() { mgr.h.Monitor.Count(Rejected) })
 	}
 }
 
 // HandleRequest sends the replies to a peer's request. This is all that a peer can ask of the rounds.
-func (s *Manager) HandleRequest(ctx context.Context, from int, request wire.Message, conn wire.Sender) (err error) {
-	s.h.Locked(func() { err = s.answer(ctx, from, request, conn) })
+func (mgr *Manager) HandleRequest(ctx context.Context, from int, request wire.Message, conn wire.Sender) (err error) {
+	mgr.h.Locked(func() { err = mgr.replies(ctx, from, request, conn) })
 	return err
 }
 
-func (s *Manager) answer(ctx context.Context, from int, request wire.Message, conn wire.Sender) error {
+func (mgr *Manager) replies(ctx context.Context, from int, request wire.Message, conn wire.Sender) error {
 	switch m := request.(type) {
 	case *wire.Subscribe:
-		if r := s.awaitRound(ctx, m.Round); r != nil {
+		if r := mgr.awaitRound(ctx, m.Round); r != nil {
 			if err := r.serveFeed(ctx, from, conn); err != nil {
 				return err
 			}
-		} else if views := s.h.views(); len(views) > 0 && m.Round < views[0].Number {
+		} else if views := mgr.h.ledgerRounds(); len(views) > 0 && m.Round < views[0].Number {
 			return nil // that is for WantRounds, of which a peer gets only a few at once
 		}
-		sending := &s.h.peers[from-1].sending
-		if !s.h.Acquire(ctx, sending) {
+		sending := &mgr.h.limits[from-1].sendSlots
+		if !mgr.h.Acquire(ctx, sending) {
 			return ctx.Err()
 		}
 		defer sending.Release()
-		return s.h.serveRounds(conn, m.Round, 1)
+		return mgr.h.serveRounds(conn, m.Round, 1)
 	case *wire.WantRounds:
-		return s.h.serveRounds(conn, m.From, roundsPerCall)
+		return mgr.h.serveRounds(conn, m.From, roundsPerCall)
 	case *wire.WantHeld:
-		if r := s.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Attachments) {
+		if r := mgr.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Attachments) {
 			return r.serveRepair(from, m, conn)
 		}
 	case *wire.WantSum:
-		if r := s.round(m.Round); r != nil {
+		if r := mgr.round(m.Round); r != nil {
 			return r.serveSum(conn)
 		}
 	case *wire.WantRecord:
-		if r := s.round(m.Round); r != nil {
+		if r := mgr.round(m.Round); r != nil {
 			return r.serveRecord(conn)
 		}
 	case *wire.WantBucket:
-		if r := s.round(m.Round); r != nil {
+		if r := mgr.round(m.Round); r != nil {
 			return r.table.ServeBucket(from, m.Bucket, conn)
 		}
 	default:
-		return s.h.ReportLie(from, LieRequest, s.h.Archive.Next())
+		return mgr.h.ReportLie(from, LieRequest, mgr.h.Archive.Next())
 	}
 	return nil
 }
 
 // awaitRound is like round, but allows for the asker being a block ahead.
-func (s *Manager) awaitRound(ctx context.Context, n uint64) (r *Round) {
-	ctx, cancel := s.h.Timeout(ctx, time.Second)
+func (mgr *Manager) awaitRound(ctx context.Context, n uint64) (r *Round) {
+	ctx, cancel := mgr.h.Timeout(ctx, time.Second)
 	defer cancel()
-	s.h.Until(ctx, &s.h.news, func() bool { r = s.round(n); return r != nil || n < s.h.Archive.Next() })
+	mgr.h.Until(ctx, &mgr.h.hostChanged, func() bool { r = mgr.round(n); return r != nil || n < mgr.h.Archive.Next() })
 	return r
 }

@@ -1,8 +1,8 @@
 // Package field is arithmetic modulo the prime Q = 2^64 − 2^32 + 1, on single
-// words and on vectors of them (docs/protocol.md, "Words").
+// elements and on vectors of them (docs/protocol.md, "Words").
 //
-// Nothing here branches on a word's value or uses it as an index, except to
-// reject it: Parse and Read refuse words that are not below Q, and a Stream
+// Nothing here branches on an element's value or uses it as an index, except to
+// reject it: Parse and Read refuse elements that are not below Q, and a Stream
 // skips them.
 //
 // The loops over vectors use AVX-512 where the processor has it. The build tag
@@ -17,7 +17,7 @@ const Q = 1<<64 - 1<<32 + 1
 // epsilon is 2^64 mod Q: what a carry out of 64 bits is worth. Also 2^96 ≡ −1.
 const epsilon = 1<<32 - 1
 
-// A Element is an element of the field. It is always below Q.
+// An Element is an element of the field. It is always below Q.
 type Element uint64
 
 // Add returns a + b.

@@ -47,11 +47,12 @@ func TestCanvass(t *testing.T) {
 					return p.helps
 				}
 				h.Locked(func() {
-					h.Hedge(t.Context(), HedgedRequest{Peers: h.Others, First: 3, Linger: 7 * time.Second, Ask: ask, Done: func() bool { return helped >= 3 }})
+					h.Hedge(t.Context(), HedgedRequest{Peers: h.Others, Initial: 3, Grace: 7 * time.Second, Request: ask, Done: func() bool { return helped >= 3 }})
 					if took := h.Since(start); took != test.took || !slices.Equal(asked, test.asked) {
 						t.Errorf("it asked at %v and took %v, want %v and %v", asked, took, test.asked, test.took)
 					}
-					if h.Sleep(t.Context(), HedgeDelay+ms); running > 0 {
+					h.Sleep(t.Context(), HedgeDelay+ms)
+					if running > 0 {
 						t.Errorf("%d calls outlive it", running)
 					}
 				})

@@ -23,25 +23,25 @@ type member struct {
 	text     table.Text
 }
 
-// A world is one round's submissions. All of it follows from a number.
-type world struct {
+// A testCluster is one round's submissions. All of it follows from a number.
+type testCluster struct {
 	testing.TB
 	random                 *rand.ChaCha8
 	width                  table.Width
 	clients, contributions []*member
 }
 
-func newWorld(t testing.TB, seed byte, w table.Width) *world {
-	world := &world{TB: t, random: rand.NewChaCha8([32]byte{seed}), width: w}
+func newTestCluster(t testing.TB, seed byte, w table.Width) *testCluster {
+	world := &testCluster{TB: t, random: rand.NewChaCha8([32]byte{seed}), width: w}
 	for server := range uint32(3) {
 		world.contributions = append(world.contributions, world.draw(0xffffff01+server))
 	}
 	return world
 }
 
-func (w *world) word() gf.Element { return gf.Element(w.random.Uint64()) }
+func (w *testCluster) element() gf.Element { return gf.Element(w.random.Uint64()) }
 
-func (w *world) draw(client uint32) *member {
+func (w *testCluster) draw(client uint32) *member {
 	d := &submission.Draft{Header: &submission.Header{Federation: [32]byte{1}, Round: 2, Client: client}}
 	for pair := range d.Seeds {
 		w.random.Read(d.Seeds[pair][:])
@@ -51,12 +51,13 @@ func (w *world) draw(client uint32) *member {
 }
 
 // join adds an honest client, with no post if the text is empty.
-func (w *world) join(text string) *member { return w.joinAs(text, w.word()) }
+func (w *testCluster) join(text string) *member { return w.joinAs(text, w.element()) }
 
-func (w *world) joinAs(text string, x gf.Element) *member {
+func (w *testCluster) joinAs(text string, x gf.Element) *member {
 	m := w.draw(uint32(len(w.clients) + 1))
-	if m.x = x; text != "" {
-		m.text = table.TextOf(record.Post{Text: text, Nonce: uint64(w.word()) & record.MaxNonce})
+	m.x = x
+	if text != "" {
+		m.text = table.TextOf(record.Post{Text: text, Nonce: uint64(w.element()) & record.MaxNonce})
 	}
 	m.draft.Header.Claim = claim.New(m.summands, w.width, x, &m.text)
 	w.clients = append(w.clients, m)
@@ -64,7 +65,7 @@ func (w *world) joinAs(text string, x gf.Element) *member {
 }
 
 // crowd adds honest clients, of whom the first few post, and returns their texts.
-func (w *world) crowd(clients, posts int) (texts []string) {
+func (w *testCluster) crowd(clients, posts int) (texts []string) {
 	for i := range posts {
 		texts = append(texts, fmt.Sprintf("post %05d", i))
 		w.join(texts[i])
@@ -75,7 +76,7 @@ func (w *world) crowd(clients, posts int) (texts []string) {
 	return texts
 }
 
-func (w *world) round(server int) *Round {
+func (w *testCluster) round(server int) *Round {
 	shares := func(members []*member) (shares []*share.Share) {
 		for _, m := range members {
 			shares = append(shares, share.New(m.draft.Header.Claim, m.summands, server, w.width))
@@ -115,7 +116,7 @@ func seven[T any](of func(i int) T) (all [submission.Servers]T) {
 	return all
 }
 
-func (w *world) play() *play {
+func (w *testCluster) play() *play {
 	w.Helper()
 	p := new(play)
 	open := func(of func(i int) []byte) []byte {
@@ -145,12 +146,12 @@ func (w *world) play() *play {
 			coin := claim.Coin(open(func(i int) []byte { return tables[i].Coin(k) }))
 			checks := seven(func(i int) *Check { return tables[i].Check(k, coin) })
 			blinded := open(func(i int) []byte { return checks[i].Blinded() })
-			truth := gf.At(open(func(i int) []byte { return checks[i].SketchShare(blinded) }), 0)
-			if checks[0].Sketch(result) != truth {
+			sketch := gf.At(open(func(i int) []byte { return checks[i].SketchShare(blinded) }), 0)
+			if checks[0].Sketch(result) != sketch {
 				w.Fatalf("check %d refuses the true table", k)
 			}
 			n := int(payload)*Checks + k - FirstCheck
-			p.checks[n], p.truths[n] = checks[0], truth
+			p.checks[n], p.truths[n] = checks[0], sketch
 		}
 		return result
 	}
@@ -162,13 +163,14 @@ func (w *world) play() *play {
 }
 
 // expect plays the round, which must convict and publish exactly these.
-func (w *world) expect(convicted []int, texts []string) *play {
+func (w *testCluster) expect(convicted []int, texts []string) *play {
 	w.Helper()
 	p := w.play()
 	if !slices.Equal(p.convicted, convicted) {
 		w.Errorf("it convicted %v, not %v", p.convicted, convicted)
 	}
-	if slices.Sort(texts); !p.complete || !slices.Equal(p.texts(), texts) {
+	slices.Sort(texts)
+	if !p.complete || !slices.Equal(p.texts(), texts) {
 		w.Errorf("it published %q, not %q (complete: %v)", p.texts(), texts, p.complete)
 	}
 	return p

@@ -18,38 +18,39 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A word of q is a zero to a fingerprint, and then spoils sums with nobody to convict.
+// An element of q is a zero to a sketch, and then spoils sums with nobody to convict.
 // The wire carries any bytes, so each way in must refuse it. For the files, see
 // FuzzRoundFiles.
 
-// withQ returns a copy of b whose first word is q.
+// withQ returns a copy of b whose first element is q.
 func withQ(b []byte) []byte {
 	return append(binary.LittleEndian.AppendUint64(nil, uint64(field.Q)), b[field.ElementSize:]...)
 }
 
 // namingQ returns a submission whose header names a fragment with q in place of a
-// zero, and that fragment. It passes the hash and the fingerprints.
-func namingQ(t *testing.T, server int) (part, []byte) {
-	p := deal(testScheme, 1)
-	piece := withQ(p.piece(server))
+// zero, and that fragment. It passes the hash and the sketches.
+func namingQ(t *testing.T, server int) (testSubmission, []byte) {
+	p := newSubmission(testScheme, 1)
+	piece := withQ(p.fragment(server))
 	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Elements(piece))
-	if p.Sign(roundtest.ClientKey(1)); upload.Check(p.Header, server, field.Elements(piece)) != nil {
+	p.Sign(roundtest.ClientKey(1))
+	if upload.Check(p.Header, server, field.Elements(piece)) != nil {
 		t.Fatal("something else is wrong with the fragment")
 	}
 	return p, piece
 }
 
-// claimingQ returns a submission with a word of q in its header.
-func claimingQ() part {
-	p := deal(testScheme, 1)
+// claimingQ returns a submission with an element of q in its header.
+func claimingQ() testSubmission {
+	p := newSubmission(testScheme, 1)
 	p.Declaration.Claim[0] = field.Q
 	p.Sign(roundtest.ClientKey(1))
 	return p
 }
 
 func TestTrapWordOfQInABody(t *testing.T) {
-	onStand(t, func(s *stand) {
-		p := deal(testScheme, 1)
+	withServer(t, func(s *testServer) {
+		p := newSubmission(testScheme, 1)
 		for _, body := range [][]byte{withQ(p.Body), p.Body[field.ElementSize:], nil} {
 			if s.Upload(&submission.Submission{Header: p.Header, Body: body}) == nil || s.Pushes > 0 {
 				t.Error("a malformed body was forwarded")
@@ -64,8 +65,9 @@ func TestTrapWordOfQInABody(t *testing.T) {
 func TestTrapWordOfQInAForward(t *testing.T) {
 	p, piece := namingQ(t, self)
 	for name, m := range map[string]*wire.Forward{"piece": {Header: p.Header.Bytes(), Attachment: piece}, "header": claimingQ().forward()} {
-		onStand(t, func(s *stand) {
-			if s.HandleForward(1, m); s.Rejected != 1 {
+		withServer(t, func(s *testServer) {
+			s.HandleForward(1, m)
+			if s.Rejected != 1 {
 				t.Errorf("it passed in the %s", name)
 			}
 		})
@@ -74,23 +76,24 @@ func TestTrapWordOfQInAForward(t *testing.T) {
 
 func TestTrapWordOfQInALentPiece(t *testing.T) {
 	p, piece := namingQ(t, 1)
-	m := p.lent(1, self)
-	if m.Attachment = piece; offered(t, p, m) {
+	m := p.repairReply(1, self)
+	m.Attachment = piece
+	if offered(t, p, m) {
 		t.Error("it passed")
 	}
 }
 
 func TestTrapWordOfQInALentHeader(t *testing.T) {
 	p := claimingQ()
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		s.older.Locked(func() {
 			s.older.Repair(s.T.Context(), []receipt.Member{p.member()}, s.older.SeedsGoal(), func() bool { return true })
 		})
 		if s.holding(p) != nil {
 			t.Error("it passed")
 		}
-	}, lending(func(from int) *wire.Held {
-		m := p.lent(from, self)
+	}, servingRepairs(func(from int) *wire.Held {
+		m := p.repairReply(from, self)
 		m.Attachment = nil
 		return m
 	}))
@@ -98,25 +101,25 @@ func TestTrapWordOfQInALentHeader(t *testing.T) {
 
 // Server 1's sum would be right, were q allowed.
 func TestTrapWordOfQInABorrowedSum(t *testing.T) {
-	p := deal(testScheme, 1)
-	for lenders, want := range map[int][]byte{5: nil, 6: p.piece(self)} {
-		onStand(t, func(s *stand) {
-			own := inTurn(s.older, func() field.Vector { return s.older.borrowSum(&round.Bucket{Signed: 5}) })
+	p := newSubmission(testScheme, 1)
+	for lenders, want := range map[int][]byte{5: nil, 6: p.fragment(self)} {
+		withServer(t, func(s *testServer) {
+			own := underLock(s.older, func() field.Vector { return s.older.fetchBucketSum(&round.Bucket{SignedBy: 5}) })
 			if !bytes.Equal(own.Bytes(), want) {
 				t.Errorf("the sum from %d lenders is wrong", lenders)
 			}
 			if want != nil {
 				s.WantLies("1 repair")
 			}
-		}, func(s *stand) {
-			s.answer = func(from int, request wire.Message) []wire.Message {
+		}, func(s *testServer) {
+			s.replies = func(from int, request wire.Message) []wire.Message {
 				if _, ok := request.(*wire.WantBucket); !ok || from > lenders {
 					return nil
 				} else if from == 1 {
-					return []wire.Message{&wire.Held{Attachment: withQ(p.piece(1))}}
+					return []wire.Message{&wire.Held{Attachment: withQ(p.fragment(1))}}
 				}
 				time.Sleep(tick)
-				return []wire.Message{&wire.Held{Attachment: p.piece(from)}}
+				return []wire.Message{&wire.Held{Attachment: p.fragment(from)}}
 			}
 		})
 	}
@@ -125,11 +128,11 @@ func TestTrapWordOfQInABorrowedSum(t *testing.T) {
 func TestTrapWordOfQInAShare(t *testing.T) {
 	zero := make([]byte, field.ElementSize)
 	shares := round.Shares{withQ(zero), zero, zero, zero, zero}
-	if opened, _ := open(shares, 1); opened != nil {
+	if opened, _ := openVectors(shares, 1); opened != nil {
 		t.Error("it counted as one of five")
 	}
 	shares[5] = zero
-	if _, judge := open(shares, 1); judge == nil || judge(1, shares[0]) || !judge(1, zero) {
+	if _, verifier := openVectors(shares, 1); verifier == nil || verifier(1, shares[0]) || !verifier(1, zero) {
 		t.Error("it was judged right, or spoiled the others")
 	}
 }
@@ -145,9 +148,9 @@ func TestTrapWordOfQInASum(t *testing.T) {
 	if _, err := tally.ParseSum(testScheme, spoiled); err == nil {
 		t.Error("it was read")
 	}
-	onStand(t, func(s *stand) {
+	withServer(t, func(s *testServer) {
 		v := record.Verdict{Sum: sum.Hash()}
-		if inTurn(s.older, func() bool { return s.older.Adopt(v, spoiled) || !s.older.Adopt(v, sound) }) {
+		if underLock(s.older, func() bool { return s.older.Adopt(v, spoiled) || !s.older.Adopt(v, sound) }) {
 			t.Error("it was adopted, or the sound sum was not")
 		}
 	})

@@ -19,45 +19,45 @@ import (
 
 const period = 30 * time.Second
 
-// dawn is when every schedule starts: a little before a deadline could fall.
-var dawn = time.Unix(1_800_000_000, 0).Add(-3 * time.Second)
+// startTime is when every schedule starts: a little before a deadline could fall.
+var startTime = time.Unix(1_800_000_000, 0).Add(-3 * time.Second)
 
-// weather is how often things go wrong. The zero weather is calm.
-type weather struct {
-	loss      float64       // of each message, with its connection
-	delay     time.Duration // the most that a message takes
-	backlog   time.Duration // that the links report
-	slowDisk  time.Duration // the most that a write takes
-	unhelpful float64       // the chance that a request for repair gets nowhere
-	crashes   float64       // at each write, statement and share
-	tripwires []string      // the steps at which crashes are far likelier
+// faultRates is how often things go wrong. The zero weather is calm.
+type faultRates struct {
+	loss       float64       // of each message, with its connection
+	delay      time.Duration // the most that a message takes
+	backlog    time.Duration // that the links report
+	slowDisk   time.Duration // the most that a write takes
+	repairLoss float64       // the chance that a request for repair gets nowhere
+	crashes    float64       // at each write, statement and share
+	crashSteps []string      // the steps at which crashes are far likelier
 }
 
-// A world is one schedule. Every choice in it comes from its seed.
-type world struct {
+// A testCluster is one schedule. Every choice in it comes from its seed.
+type testCluster struct {
 	loop
-	weather
+	faultRates
 	orderer
 	checker
-	story []string
-	trace hash.Hash32 // of every message and statement
+	eventLog []string
+	trace    hash.Hash32 // of every message and statement
 
 	fed           *federationtest.Federation
 	kind          kind
 	servers       [federation.Size]*server
 	clients       []*client
-	helpful       float64 // the chance that a liar does as it should
+	honestRate    float64 // the chance that a liar does as it should
 	partitionEnds time.Time
-	troubleEnds   time.Time                               // the last of the faults so far
+	faultsEnd     time.Time                               // the last of the faults so far
 	onlyStalls    bool                                    // nothing goes wrong but that all the servers stand still together
-	hasty         bool                                    // operators vote to void rounds that are not stuck
+	earlyVoids    bool                                    // operators vote to void rounds that are not stuck
 	drops         func(from, to int, m wire.Message) bool // if set, chooses messages that never arrive
-	calm          bool
-	last          uint64 // the first round wholly in the calm
+	faultsEnded   bool
+	calmRound     uint64 // the first round wholly in the calm
 }
 
-func newWorld(seed, faulty int) *world {
-	w := &world{loop: loop{Rand: rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))), now: dawn}, trace: crc32.NewIEEE()}
+func newTestCluster(seed, faulty int) *testCluster {
+	w := &testCluster{loop: loop{Rand: rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))), now: startTime}, trace: crc32.NewIEEE()}
 	// Whole tables for 1 to 3 posts are 11 to 21 cells wide: cheap, and easy to overfill.
 	// A bucket of over 16 takes their search to its last step.
 	sources, attackers := oneOf(w, 2, 2, 3, 3, 5), oneOf(w, 0, 0, 1, 2, 2, 3, 4)
@@ -67,18 +67,18 @@ func newWorld(seed, faulty int) *world {
 	options := federationtest.Options{Seed: "simulation", Period: period, Tables: tables[seed%len(tables)],
 		Capacity: oneOf(w, 1, 2), QuietCapacity: 1, Ceiling: 3, MinCrowd: oneOf(w, 1, 2, (sources+attackers)*2/3)}
 	w.fed, w.kind = federationtest.New(options), kindsOfTable[options.Tables](w)
-	w.late, w.slow, w.helpful = oneOf[time.Duration](w, 100, 500, 500)*time.Millisecond, oneOf(w, 0, 0, 0.01), oneOf(w, 0, 0.5, 0.9)
-	w.weather = weather{
+	w.late, w.slow, w.honestRate = oneOf[time.Duration](w, 100, 500, 500)*time.Millisecond, oneOf(w, 0, 0, 0.01), oneOf(w, 0, 0.5, 0.9)
+	w.faultRates = faultRates{
 		loss: oneOf(w, 0, 0, 0.01, 0.1), delay: oneOf[time.Duration](w, 0, 1, 1, 5) * time.Second, backlog: oneOf(w, 0, 0, 0, 2*time.Second),
-		slowDisk: oneOf(w, 0, 0, time.Second), unhelpful: oneOf(w, 0, 0.9, 1), crashes: oneOf(w, 0, 0, 0.001, 0.004),
+		slowDisk: oneOf(w, 0, 0, time.Second), repairLoss: oneOf(w, 0, 0.9, 1), crashes: oneOf(w, 0, 0, 0.001, 0.004),
 	}
 	for step, trips := 0, oneOf(w, 0, 0.25); step < len(w.kind.steps()); step++ {
 		if w.chance(trips) {
-			w.tripwires = append(w.tripwires, w.stepName(step))
+			w.crashSteps = append(w.crashSteps, w.stepName(step))
 		}
 	}
 	if w.onlyStalls = w.chance(0.125); w.onlyStalls {
-		w.weather, w.slow, faulty = weather{}, 0, 0
+		w.faultRates, w.slow, faulty = faultRates{}, 0, 0
 	}
 	w.parsed = map[string]ledger.Signed{}
 	w.checker = newChecker(w.enrol(sources, attackers))
@@ -90,19 +90,19 @@ func newWorld(seed, faulty int) *world {
 	for _, i := range w.Perm(federation.Size)[:oneOf(w, faulty, faulty, faulty, faulty, faulty, 0)] {
 		s := w.servers[i]
 		s.fault, s.skew = oneOf(w, lies, lies, lies, lies, lies, forgets, dies), oneOf(w, 0, 0, -period, period)
-		w.tell("server %d %s", s.number, s.fault)
+		w.logf("server %d %s", s.number, s.fault)
 	}
-	w.tell("%s tables, %d sources and %d attackers, at least %d a round, %+v", options.Tables, sources, attackers, options.MinCrowd, w.weather)
+	w.logf("%s tables, %d sources and %d attackers, at least %d a round, %+v", options.Tables, sources, attackers, options.MinCrowd, w.faultRates)
 	return w
 }
 
 // enrol makes the clients, and returns a ledger in which they are enrolled.
-func (w *world) enrol(sources, attackers int) *ledger.Ledger {
+func (w *testCluster) enrol(sources, attackers int) *ledger.Ledger {
 	var batch ledger.Enrol
-	keen, malice := oneOf(w, 0.1, 0.4, 1), min(1, 4/float64(attackers))
+	postRate, attackRate := oneOf(w, 0.1, 0.4, 1), min(1, 4/float64(attackers))
 	for i, place := range w.Perm(sources + attackers) {
 		seed := sha256.Sum256(fmt.Append(nil, "client ", i))
-		c := &client{w: w, number: uint32(i + 1), key: ed25519.NewKeyFromSeed(seed[:]), hostile: place >= sources, keen: keen, malice: malice}
+		c := &client{w: w, number: uint32(i + 1), key: ed25519.NewKeyFromSeed(seed[:]), hostile: place >= sources, postRate: postRate, attackRate: attackRate}
 		w.clients = append(w.clients, c)
 		batch.Enrolments = append(batch.Enrolments, w.fed.Invite(c.number).Enrol(c.key))
 	}
@@ -112,12 +112,12 @@ func (w *world) enrol(sources, attackers int) *ledger.Ledger {
 }
 
 // play runs the storm, and then the calm until a round wholly in it is published.
-func (w *world) play() {
-	w.hasty = !w.onlyStalls && w.chance(0.15)
+func (w *testCluster) play() {
+	w.earlyVoids = !w.onlyStalls && w.chance(0.15)
 	w.begin()
 	storm := period + w.upTo(2*period)
 	for range oneOf(w, 0, 1, 2, 3, 6) {
-		w.after(w.upTo(storm), w.strike)
+		w.after(w.upTo(storm), w.injectFault)
 	}
 	for _, s := range w.servers {
 		for i := 0; i < 3 && s.fault == forgets; i++ {
@@ -125,17 +125,17 @@ func (w *world) play() {
 		}
 		if s.fault == dies {
 			w.after(w.upTo(storm+period), func() {
-				w.tell("gone: server %d", s.number)
+				w.logf("gone: server %d", s.number)
 				s.gone = true
 				s.crash(0)
 			})
 		}
 	}
-	w.runUntil(dawn.Add(storm))
-	w.calmDown()
+	w.runUntil(startTime.Add(storm))
+	w.endFaults()
 }
 
-func (w *world) begin() {
+func (w *testCluster) begin() {
 	for _, s := range w.servers {
 		s.start()
 	}
@@ -147,8 +147,8 @@ func (w *world) begin() {
 	w.order()
 }
 
-// hurry has operators vote to void a round just as the servers open it, so that either can win.
-func (w *world) hurry(round uint64) {
+// raceVoidVotes has operators vote to void a round just as the servers open it, so that either can win.
+func (w *testCluster) raceVoidVotes(round uint64) {
 	for _, s := range w.servers {
 		if w.chance(0.8) {
 			w.after(w.upTo(400*time.Millisecond), func() { s.voteToVoid(round) })
@@ -156,40 +156,40 @@ func (w *world) hurry(round uint64) {
 	}
 }
 
-// calmDown ends the storm, and runs until a round wholly in the calm is published.
-func (w *world) calmDown() {
-	w.weather, w.slow, w.hasty, w.calm = weather{}, 0, false, true
+// endFaults ends the storm, and runs until a round wholly in the calm is published.
+func (w *testCluster) endFaults() {
+	w.faultRates, w.slow, w.earlyVoids, w.faultsEnded = faultRates{}, 0, false, true
 	for _, s := range w.servers {
 		if s.fault == honest {
 			s.skew /= 10
 		}
 	}
 	// What has struck must have passed before the calm round's terms are fixed.
-	w.runUntil(latest(w.now, w.troubleEnds))
-	w.last = uint64(max(len(w.rounds), 2))
-	w.tell("calm, until round %d", w.last)
-	behind := func(s *server) bool { return s.fault != lies && !s.gone && len(s.disk.archive) <= int(w.last) }
+	w.runUntil(latest(w.now, w.faultsEnd))
+	w.calmRound = uint64(max(len(w.rounds), 2))
+	w.logf("calm, until round %d", w.calmRound)
+	behind := func(s *server) bool { return s.fault != lies && !s.gone && len(s.disk.archive) <= int(w.calmRound) }
 	for end := w.now.Add(6 * period); w.failure == nil && slices.ContainsFunc(w.servers[:], behind); w.runUntil(w.now.Add(time.Second)) {
-		w.guard(func() {
-			w.require(w.now.Before(end), "progress: round %d is not published after six calm periods", w.last)
+		w.catch(func() {
+			w.require(w.now.Before(end), "progress: round %d is not published after six calm periods", w.calmRound)
 		})
 	}
 	w.runUntil(w.now.Add(3 * time.Second)) // to erase
 	if w.failure == nil {
-		w.guard(w.checkEnd)
+		w.catch(w.checkEnd)
 	}
 }
 
-// strike starts one fault, which ends by itself.
-func (w *world) strike() {
+// injectFault starts one fault, which ends by itself.
+func (w *testCluster) injectFault() {
 	length := w.upTo(oneOf(w, period/5, period))
 	end, s, c := w.now.Add(length), oneOf(w, w.servers[:]...), oneOf(w, w.clients...)
 	what := oneOf(w, "stall", "stall", "partition", "partition", "outage", "blackout", "full disk", "dropout", "client restart")
 	if w.onlyStalls {
 		what = oneOf(w, "stall", "stall", "blackout")
 	}
-	w.tell("%s: for %v", what, length)
-	switch w.troubleEnds = latest(w.troubleEnds, end); what {
+	w.logf("%s: for %v", what, length)
+	switch w.faultsEnd = latest(w.faultsEnd, end); what {
 	case "stall":
 		w.stallEnds = latest(w.stallEnds, end)
 	case "partition":
@@ -212,14 +212,14 @@ func (w *world) strike() {
 	}
 }
 
-func (w *world) blackout() {
-	w.tell("all seven restarted")
+func (w *testCluster) blackout() {
+	w.logf("all seven restarted")
 	for _, s := range w.servers {
 		s.crash(period / 10)
 	}
 }
 
-func (w *world) end() {
+func (w *testCluster) end() {
 	for _, s := range w.servers {
 		if s.run != nil {
 			s.run.kill()
@@ -228,19 +228,19 @@ func (w *world) end() {
 	w.close()
 }
 
-const stampLen = len("000.000 s: ")
+const timestampLen = len("000.000 s: ")
 
-func (w *world) tell(format string, args ...any) {
-	w.story = append(w.story, fmt.Sprintf("%7.3f s: ", w.now.Sub(dawn).Seconds())+fmt.Sprintf(format, args...))
+func (w *testCluster) logf(format string, args ...any) {
+	w.eventLog = append(w.eventLog, fmt.Sprintf("%7.3f s: ", w.now.Sub(startTime).Seconds())+fmt.Sprintf(format, args...))
 }
 
-func (w *world) require(ok bool, format string, args ...any) {
+func (w *testCluster) require(ok bool, format string, args ...any) {
 	if !ok {
-		panic(violation(fmt.Sprintf(format+" (at %.3f s)", append(args, w.now.Sub(dawn).Seconds())...)))
+		panic(violation(fmt.Sprintf(format+" (at %.3f s)", append(args, w.now.Sub(startTime).Seconds())...)))
 	}
 }
 
-func (w *world) bytes(n int) []byte {
+func (w *testCluster) bytes(n int) []byte {
 	b := make([]byte, n)
 	for i := range b {
 		b[i] = byte(w.Uint32())
@@ -248,22 +248,22 @@ func (w *world) bytes(n int) []byte {
 	return b
 }
 
-// spoil returns b with one bit changed.
-func (w *world) spoil(b []byte) []byte {
+// flipBit returns b with one bit changed.
+func (w *testCluster) flipBit(b []byte) []byte {
 	if b = slices.Clone(b); len(b) > 0 {
 		b[w.IntN(len(b))] ^= 1 << w.IntN(8)
 	}
 	return b
 }
 
-func oneOf[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices))] }
+func oneOf[T any](w *testCluster, choices ...T) T { return choices[w.IntN(len(choices))] }
 
-func shuffle[T any](w *world, list []T) {
+func shuffle[T any](w *testCluster, list []T) {
 	w.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 }
 
 // record adds bytes that are sent, and the time, to the trace.
-func (w *world) record(b []byte) {
+func (w *testCluster) record(b []byte) {
 	binary.Write(w.trace, binary.BigEndian, w.now.UnixNano())
 	w.trace.Write(b)
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// repeatable has the lengths of the starts of a packet that need not be sent again, the longest first.
-var repeatable = [...]int{dealtSize, encapsulationSize}
+// cachedPrefixSizes has the lengths of the starts of a packet that need not be sent again, the longest first.
+var cachedPrefixSizes = [...]int{sealedRootsSize, encapsulationSize}
 
 // PacketCache keeps a client from uploading its roots, or an encapsulation, twice on one
 // connection (docs/protocol.md, "Short packets"). Each end has one, which lasts as long
@@ -18,7 +18,7 @@ type PacketCache [Servers][]byte
 func (r *PacketCache) Shorten(server int, packet []byte) []byte {
 	last := r[server-1]
 	r[server-1] = packet
-	for _, n := range repeatable {
+	for _, n := range cachedPrefixSizes {
 		if bytes.HasPrefix(last, packet[:n]) {
 			return packet[n:]
 		}
@@ -29,7 +29,7 @@ func (r *PacketCache) Shorten(server int, packet []byte) []byte {
 // Restore is the inverse of Shorten. It returns nil if sent stands for no packet.
 func (r *PacketCache) Restore(server int, sent []byte) []byte {
 	last, repeated := r[server-1], PacketSize-len(sent)
-	if repeated != 0 && (last == nil || !slices.Contains(repeatable[:], repeated)) {
+	if repeated != 0 && (last == nil || !slices.Contains(cachedPrefixSizes[:], repeated)) {
 		return nil
 	}
 	r[server-1] = slices.Concat(last[:repeated], sent)

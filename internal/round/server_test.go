@@ -31,8 +31,8 @@ var (
 	toPublish = record.Verdict{Outcome: record.Published, Participants: 1, Sum: sha256.Sum256(trueSum)}
 )
 
-// A stand is server 1 alone, in virtual time, in a fake host with a real archive.
-type stand struct {
+// A testServer is server 1 alone, in virtual time, in a fake host with a real archive.
+type testServer struct {
 	*round.Manager
 	*roundtest.Host
 	archive   *archive.Archive
@@ -45,29 +45,29 @@ type stand struct {
 	// Mu guards these.
 	secret  *submission.SealingSecret
 	round   *round.Round
-	table   letter
-	answer  func(from int, request wire.Message) []wire.Message
+	table   byteTable
+	replies func(from int, request wire.Message) []wire.Message
 	backlog bool // uploads are on their way
 	texts   bool // whether they were opened
 }
 
-// onStand runs a test with round 2 filling, and clients 1 and 2 enrolled.
-func onStand(t *testing.T, name string, test func(*stand)) {
-	onStandAfter(t, name, (*stand).publishOpening, test)
+// withServer runs a test with round 2 filling, and clients 1 and 2 enrolled.
+func withServer(t *testing.T, name string, test func(*testServer)) {
+	withServerAfter(t, name, (*testServer).publishOpening, test)
 }
 
-// onStandAfter leaves the archive empty, unless before fills it.
-func onStandAfter(t *testing.T, name string, before, test func(*stand)) {
+// withServerAfter leaves the archive empty, unless before fills it.
+func withServerAfter(t *testing.T, name string, before, test func(*testServer)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			secret, public := submission.GenerateSealingKey()
-			s := &stand{Host: roundtest.NewHost(t, fed), secret: must.Get(submission.ParseSealingSecret(secret)),
+			s := &testServer{Host: roundtest.NewHost(t, fed), secret: must.Get(submission.ParseSealingSecret(secret)),
 				archive: must.Get(archive.Open(t.TempDir(), fed.Federation)), bulletin: recordtest.New(fed),
 				audit: make(chan record.Verdict, 1)}
 			defer s.archive.Close()
 			s.Reply = s.reply
 			config := s.Config(1)
-			config.Kind, config.Secret, config.Archive, config.Monitor = s, s.sealingSecret, shelf{s.archive}, s
+			config.Kind, config.Secret, config.Archive, config.Monitor = s, s.sealingSecret, testArchive{s.archive}, s
 			s.Manager = must.Get(round.New(config))
 			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5)
 			s.enrol(1)
@@ -75,7 +75,7 @@ func onStandAfter(t *testing.T, name string, before, test func(*stand)) {
 			before(s)
 			ctx, stop := context.WithCancel(t.Context())
 			go s.Run(ctx)
-			s.settle()
+			s.quiesce()
 			defer time.Sleep(time.Minute) // for the tasks that outlive a round
 			defer stop()
 			test(s)
@@ -84,32 +84,32 @@ func onStandAfter(t *testing.T, name string, before, test func(*stand)) {
 }
 
 // publishOpening puts the two rounds in the archive that carry the first terms.
-func (s *stand) publishOpening() {
+func (s *testServer) publishOpening() {
 	for _, opening := range s.Ledger.Rounds()[:number] {
 		s.archive.Append(s.bulletin.Add(opening.Record()))
 	}
 }
 
-// settle lets the server do all that it will without further word.
-func (s *stand) settle() {
+// quiesce lets the server do all that it will without further word.
+func (s *testServer) quiesce() {
 	time.Sleep(3 * round.Tick)
 	synctest.Wait()
 }
 
 // log commits a block in which each of the servers says the same.
-func (s *stand) log(e ledger.Statement, servers ...int) {
+func (s *testServer) log(e ledger.Statement, servers ...int) {
 	s.BlockApplied(s.Apply(e, servers...))
-	s.settle()
+	s.quiesce()
 }
 
-func (s *stand) enrol(client uint32) { s.log(s.Enrolment(client), 2) }
+func (s *testServer) enrol(client uint32) { s.log(s.Enrolment(client), 2) }
 
-func (s *stand) suspendAll() {
+func (s *testServer) suspendAll() {
 	n := fed.Newsrooms[0]
 	s.log(ledger.NewsroomVote{Newsroom: n.Key, Name: n.Name, Quota: n.Quota, Suspended: true, Version: 1, Expires: time.Now().Add(time.Hour)}, five...)
 }
 
-func (s *stand) admit(parts ...part) {
+func (s *testServer) admit(parts ...testSubmission) {
 	e := ledger.Holdings{Round: number}
 	for _, p := range parts {
 		e.Members = append(e.Members, p.member())
@@ -117,23 +117,23 @@ func (s *stand) admit(parts ...part) {
 	s.log(e, five...)
 }
 
-func (s *stand) close() { s.log(ledger.Close{Round: number}, five...) }
+func (s *testServer) close() { s.log(ledger.Close{Round: number}, five...) }
 
-func (s *stand) decide(v record.Verdict) {
+func (s *testServer) decide(v record.Verdict) {
 	s.close()
 	s.log(ledger.VerdictVote{Round: number, Verdict: v}, five...)
 }
 
-// hear puts messages in a peer's feed.
-func (s *stand) hear(from int, messages ...wire.Message) {
+// feed puts messages in a peer's feed.
+func (s *testServer) feed(from int, messages ...wire.Message) {
 	for _, m := range messages {
 		s.Feeds[from] <- m
 	}
-	s.settle()
+	s.quiesce()
 }
 
-// ask returns the server's replies to a request of server 2.
-func (s *stand) ask(request wire.Message) []wire.Message {
+// request returns the server's replies to a request of server 2.
+func (s *testServer) request(request wire.Message) []wire.Message {
 	var replies inbox
 	s.HandleRequest(s.T.Context(), 2, request, &replies)
 	return replies.messages
@@ -146,7 +146,7 @@ type holding struct {
 }
 
 // holding returns nil unless the server has the submission's attachment.
-func (s *stand) holding(p part) (h *holding) {
+func (s *testServer) holding(p testSubmission) (h *holding) {
 	s.round.Locked(func() {
 		if attachment := s.table.Attachment(p.member()); attachment != nil {
 			h = &holding{Attachment: attachment}
@@ -159,7 +159,7 @@ func (s *stand) holding(p part) (h *holding) {
 }
 
 // repair makes one attempt to repair some submissions.
-func (s *stand) repair(goal round.RepairGoal, parts ...part) {
+func (s *testServer) repair(goal round.RepairGoal, parts ...testSubmission) {
 	var members []receipt.Member
 	for _, p := range parts {
 		members = append(members, p.member())
@@ -171,40 +171,42 @@ type inbox struct{ messages []wire.Message }
 
 func (i *inbox) Send(m wire.Message) error { i.messages = append(i.messages, m); return nil }
 
-// A part is one submission, as any server may be given it.
-type part struct{ *submission.Draft }
+// A testSubmission is one submission, as any server may be given it.
+type testSubmission struct{ *submission.Draft }
 
-// draw returns a submission whose claim is that letter.
-func draw(client uint32, claim byte) part {
-	return drawFor(fed.ID(), number, client, claim)
+// newSubmission returns a submission whose claim is that letter.
+func newSubmission(client uint32, claim byte) testSubmission {
+	return newSubmissionFor(fed.ID(), number, client, claim)
 }
 
-func drawFor(federation [32]byte, round uint64, client uint32, claim ...byte) part {
+func newSubmissionFor(federation [32]byte, round uint64, client uint32, claim ...byte) testSubmission {
 	d := submission.NewDraft(federation, round, client)
 	d.Header.Claim = claim
 	d.Header.Sign(roundtest.ClientKey(client))
-	return part{d}
+	return testSubmission{d}
 }
 
-func (p part) member() receipt.Member {
+func (p testSubmission) member() receipt.Member {
 	return receipt.Member{Client: p.Header.Client, Header: p.Header.Hash()}
 }
 
-func (p part) piece(server int) []byte { return []byte{p.Header.Claim[0] + byte(server)} }
-
-func (s *stand) forward(p part) *wire.Forward {
-	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]), Attachment: p.piece(1)}
+func (p testSubmission) attachment(server int) []byte {
+	return []byte{p.Header.Claim[0] + byte(server)}
 }
 
-func (p part) lent(from int) *wire.Held {
-	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Attachment: p.piece(from)}
+func (s *testServer) forward(p testSubmission) *wire.Forward {
+	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]), Attachment: p.attachment(1)}
 }
 
-// A letter is the smallest table: a claim of one byte, not zero, to which each server's piece
+func (p testSubmission) repairReply(from int) *wire.Held {
+	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Attachment: p.attachment(from)}
+}
+
+// A byteTable is the smallest table: a claim of one byte, not zero, to which each server's piece
 // adds that server's number.
-type letter struct {
+type byteTable struct {
 	round.NoAttachments
-	s           *stand
+	s           *testServer
 	r           *round.Round
 	attachments map[uint32]memberAttachment // by client
 }
@@ -214,39 +216,39 @@ type memberAttachment struct {
 	bytes  []byte
 }
 
-func (s *stand) MaxAttachment() int { return 1 }
+func (s *testServer) MaxAttachment() int { return 1 }
 
-func (s *stand) NewTable(r *round.Round) round.Table {
-	l := letter{s: s, r: r, attachments: map[uint32]memberAttachment{}}
+func (s *testServer) NewTable(r *round.Round) round.Table {
+	l := byteTable{s: s, r: r, attachments: map[uint32]memberAttachment{}}
 	if r.Number == number {
 		s.Do(func() { s.round, s.table = r, l })
 	}
 	return l
 }
 
-func (letter) Layout() round.Layout {
+func (byteTable) Layout() round.Layout {
 	return round.Layout{Claim: 1, Body: 1, Attachment: 1, Sum: 16, Share: func(_, _ int) int { return 5 }, Steps: []string{"only"}}
 }
 
-func (letter) Check(h *submission.Header, server int, piece []byte) error {
+func (byteTable) Check(h *submission.Header, server int, piece []byte) error {
 	if h.Claim[0] == 0 || piece != nil && piece[0] != h.Claim[0]+byte(server) {
 		return errors.New("not the claim's piece")
 	}
 	return nil
 }
 
-func (letter) Split(body []byte) (func(int) []byte, error) {
+func (byteTable) Split(body []byte) (func(int) []byte, error) {
 	if len(body) != 1 {
 		return nil, errors.New("not one letter")
 	}
 	return func(server int) []byte { return []byte{body[0] + byte(server)} }, nil
 }
 
-func (l letter) KeepAttachment(m receipt.Member, attachment []byte) {
+func (l byteTable) KeepAttachment(m receipt.Member, attachment []byte) {
 	l.attachments[m.Client] = memberAttachment{m, attachment}
 }
 
-func (l letter) Attachment(m receipt.Member) []byte {
+func (l byteTable) Attachment(m receipt.Member) []byte {
 	if a := l.attachments[m.Client]; a.member == m {
 		return a.bytes
 	}
@@ -254,7 +256,7 @@ func (l letter) Attachment(m receipt.Member) []byte {
 }
 
 // attachmentsGoal makes this server's attachment of the mean of three peers'.
-func (l letter) attachmentsGoal() round.RepairGoal {
+func (l byteTable) attachmentsGoal() round.RepairGoal {
 	return round.RepairGoal{
 		Reached: func(m receipt.Member) bool { return l.Attachment(m) != nil },
 		NewCollector: func(m receipt.Member) round.Collector {
@@ -270,19 +272,19 @@ func (l letter) attachmentsGoal() round.RepairGoal {
 	}
 }
 
-func (l letter) UploadsInFlight() (backlog bool) {
+func (l byteTable) UploadsInFlight() (backlog bool) {
 	l.s.Do(func() { backlog = l.s.backlog })
 	return backlog
 }
 
-func (l letter) Prepare(b *round.Bucket) bool {
+func (l byteTable) Prepare(b *round.Bucket) bool {
 	if l.s.repairs {
 		l.r.GetOrRepair(l.r.Alive, b.Members)
 	}
 	return true
 }
 
-func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
+func (l byteTable) Audit(ctx context.Context) (v record.Verdict, sum []byte, err error) {
 	if l.r.Closed.IsZero() {
 		l.s.T.Errorf("round %d was audited before its close", l.r.Number)
 	}
@@ -297,14 +299,14 @@ func (l letter) Audit(ctx context.Context) (v record.Verdict, sum []byte, err er
 	return v, sum, err
 }
 
-func (letter) Adopt(v record.Verdict, sum []byte) bool { return sha256.Sum256(sum) == v.Sum }
+func (byteTable) Adopt(v record.Verdict, sum []byte) bool { return sha256.Sum256(sum) == v.Sum }
 
-func (l letter) Texts(context.Context, *record.Record) error {
+func (l byteTable) Texts(context.Context, *record.Record) error {
 	l.s.Do(func() { l.s.texts = true })
 	return nil
 }
 
-func (s *stand) sealingSecret([]byte) (secret *submission.SealingSecret) {
+func (s *testServer) sealingSecret([]byte) (secret *submission.SealingSecret) {
 	if s.unsealing != nil {
 		s.unsealing()
 	}
@@ -313,18 +315,18 @@ func (s *stand) sealingSecret([]byte) (secret *submission.SealingSecret) {
 }
 
 // reply speaks for a peer.
-func (s *stand) reply(from int, request wire.Message) (replies []wire.Message) {
+func (s *testServer) reply(from int, request wire.Message) (replies []wire.Message) {
 	time.Sleep(s.latency * time.Duration(10+from) / 10)
 	s.Do(func() {
-		if s.answer != nil {
-			replies = s.answer(from, request)
+		if s.replies != nil {
+			replies = s.replies(from, request)
 		}
 	})
 	return replies
 }
 
-func (s *stand) GivingUp(n uint64) { s.T.Errorf("it gives up round %d", n) }
+func (s *testServer) GivingUp(n uint64) { s.T.Errorf("it gives up round %d", n) }
 
-type shelf struct{ *archive.Archive }
+type testArchive struct{ *archive.Archive }
 
-func (s shelf) Publish(_ context.Context, r *record.Round) error { return s.Append(r) }
+func (s testArchive) Publish(_ context.Context, r *record.Round) error { return s.Append(r) }

@@ -31,9 +31,9 @@ func (h *Host) ReportLie(server int, about Lie, round uint64) error {
 	return errLied
 }
 
-// Call makes a request of a peer, all of whose replies must be of type M. Handle has the turn.
+// Call makes a request of a peer, all of whose replies must be of type M. Handle has the lock.
 func Call[M wire.Message](ctx context.Context, h *Host, to int, request wire.Message, limit int, handle func(M) error) error {
-	return h.try(func() error {
+	return h.tryUnlocked(func() error {
 		return h.Peers.Call(ctx, to, request, limit, func(m wire.Message) error {
 			err := errUnexpected
 			if reply, ok := m.(M); ok {
@@ -60,13 +60,13 @@ func (h *Host) retryEachPeer(ctx context.Context, group *task.Group, pause time.
 
 // A HedgedRequest is one attempt to get something that takes answers from several peers.
 type HedgedRequest struct {
-	Peers  []int // all six, in the order in which to ask them
-	First  int   // how many to ask at once
-	Linger time.Duration
-	// Ask asks one peer, and reports whether that did all that one can. It calls
+	Peers   []int // all six, in the order in which to ask them
+	Initial int   // how many to ask at once
+	Grace   time.Duration
+	// Request asks one peer, and reports whether that did all that one can. It calls
 	// progress whenever the attempt gets somewhere.
-	Ask  func(ctx context.Context, from int, progress func()) bool
-	Done func() bool
+	Request func(ctx context.Context, from int, progress func()) bool
+	Done    func() bool
 }
 
 // Hedge asks the first peers, and then another whenever one falls short or is
@@ -79,28 +79,29 @@ func (h *Host) Hedge(ctx context.Context, c HedgedRequest) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer h.After(HedgeDelay, cancel) // not at once: a finished call leaves its connection warm
 	var changed task.Signal
-	began, moved := h.Now(), h.Now()
-	asked, finished, wanted := 0, 0, c.First
-	var hedge time.Duration
-	var nextHedge, cutOff time.Time
+	began, lastProgress := h.Now(), h.Now()
+	asked, finished, wanted := 0, 0, c.Initial
+	var hedgeDelay time.Duration
+	var nextHedge, deadline time.Time
 	ask := func(from int) {
-		enough := c.Ask(ctx, from, func() { moved = h.Now(); changed.Broadcast() })
-		if finished++; finished == 1 {
-			hedge = max(h.Since(began), HedgeDelay)
-			nextHedge = h.Now().Add(hedge)
+		sufficient := c.Request(ctx, from, func() { lastProgress = h.Now(); changed.Broadcast() })
+		finished++
+		if finished == 1 {
+			hedgeDelay = max(h.Since(began), HedgeDelay)
+			nextHedge = h.Now().Add(hedgeDelay)
 		}
 		if finished == len(c.Peers)-federation.Faulty {
-			cutOff = h.Now().Add(max(h.Since(began), c.Linger))
+			deadline = h.Now().Add(max(h.Since(began), c.Grace))
 		}
-		if !enough || finished == wanted {
+		if !sufficient || finished == wanted {
 			wanted++
 		}
 		changed.Broadcast()
 	}
 	for ctx.Err() == nil && !c.Done() && finished < len(c.Peers) {
-		left := ProgressTimeout - h.Since(moved)
-		if !cutOff.IsZero() {
-			left = min(left, -h.Since(cutOff))
+		left := ProgressTimeout - h.Since(lastProgress)
+		if !deadline.IsZero() {
+			left = min(left, -h.Since(deadline))
 		}
 		if left <= 0 {
 			cancel()
@@ -108,7 +109,7 @@ func (h *Host) Hedge(ctx context.Context, c HedgedRequest) {
 		}
 		if finished > 0 {
 			if h.Since(nextHedge) >= 0 {
-				wanted, nextHedge = wanted+1, h.Now().Add(hedge)
+				wanted, nextHedge = wanted+1, h.Now().Add(hedgeDelay)
 			}
 			left = min(left, -h.Since(nextHedge))
 		}

@@ -1,0 +1,95 @@
+package whole
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/whole/field"
+	"github.com/lanternwall/lanternwall/internal/whole/share"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A server that comes back in the middle of a round lacks every fragment, and
+// repairing them one by one would move three times the round's bytes. But sums of
+// fragments lie on quadratics too. If five peers agree on a bucket's, this
+// server's own follows, for a hundredth of that. Two liars can deny it the five,
+// which is why this is only a short cut. Fragments are ciphertext, so it opens
+// nothing secret.
+
+// mayFetchSum reports whether borrowing is worth a try. It is not before five have
+// signed the bucket, nor soon after a failure: the others may be waiting for this
+// server's repair.
+func (w *wholeTable) mayFetchSum(b *round.Bucket) bool {
+	return b.SignedBy >= federation.Quorum && w.Since(w.lastSumFailure) >= round.ProgressTimeout
+}
+
+// fetchBucketSum returns this server's fragment sum of a bucket from those of five
+// peers, or nil.
+func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
+	if !w.Acquire(w.Undecided, &w.RepairSlots) {
+		return nil
+	}
+	defer w.RepairSlots.Release()
+	if !w.mayFetchSum(b) {
+		return nil
+	}
+	var lent round.Shares
+	size, request := w.scheme.FragmentLen(), &wire.WantBucket{Round: w.Number, Bucket: uint32(b.Index)}
+	w.Hedge(w.Undecided, round.HedgedRequest{
+		Peers: w.Others, Initial: len(w.Others), Grace: round.HedgeDelay,
+		Done: func() bool { return own != nil },
+		Request: func(ctx context.Context, from int, _ func()) bool {
+			round.Call(ctx, w.Host, from, request, wire.Small+field.ElementSize*size, func(m *wire.Held) error {
+				if lent[from-1] != nil {
+					return errors.New("a second sum")
+				}
+				lent[from-1] = m.Attachment
+				return nil
+			})
+			if own == nil {
+				if sum := w.interpolateSum(lent); sum != nil {
+					own = sum
+				}
+			}
+			return true
+		},
+	})
+	if own == nil {
+		w.lastSumFailure = w.Now()
+	}
+	return own
+}
+
+// interpolateSum returns the fragment sum that follows from five of the peers', or nil.
+func (w *wholeTable) interpolateSum(lent round.Shares) (own field.Vector) {
+	var liars []int
+	w.Unlocked(func() {
+		opened, agrees := openVectors(lent, w.scheme.FragmentLen())
+		if opened == nil {
+			return
+		}
+		for i, sum := range lent {
+			if len(sum) > 0 && !agrees(i+1, sum) {
+				liars = append(liars, i+1)
+			}
+		}
+		own = make(field.Vector, w.scheme.FragmentLen())
+		share.Fragment(own, slices.Concat(opened.Coefficients[:]...), w.Self)
+	})
+	for _, liar := range liars {
+		w.ReportLie(liar, round.LieRepair, w.Number)
+	}
+	return own
+}
+
+// ServeBucket sends a peer the sum of this server's fragments of a bucket, if it has that sum.
+func (w *wholeTable) ServeBucket(to int, index uint32, conn wire.Sender) error {
+	b := w.buckets[int(index)]
+	if b == nil || !w.WaitToSend(to, b.fragment.Bytes()) {
+		return nil
+	}
+	return w.Send(conn, &wire.Held{Attachment: b.fragment.Bytes()})
+}
