@@ -77,11 +77,11 @@ The same reading listed every place. The bounds are those of that time.
 | --- | --- | --- | --- | --- |
 | server | anyone | TLS handshake | 4,096 strangers, 30 s each | Go's own code |
 | server | client, newsroom | messages | 21 KB; 20 a second | `FuzzRead`, `FuzzParseHeader`, `FuzzParseEnrolment` |
-| server | client | packets, a whole table | exact sizes; three uploads a round | `FuzzRepeats`, `FuzzUnseal`, `FuzzMalformed` |
+| server | client | packets, a whole table | exact sizes; three uploads a round | `FuzzPacketCache`, `FuzzUnseal`, `FuzzMalformed` |
 | server | anyone | HTTP requests | 8 KB of headers; 2,000 connections | `FuzzRequest` |
 | server | anyone | WebSocket frames | framing may exceed data by 256 KB | **no**; a library's code |
 | server | peer | forwards and requests | one part; paced; four large replies at once | `FuzzRead`, and those for packets |
-| server | peer | sums, shares, lent seeds | the round's sizes | `FuzzParseSum`, `FuzzOpen`, `FuzzCheckLent`, `FuzzLent` |
+| server | peer | sums, shares, lent seeds | the round's sizes | `FuzzParseSum`, `FuzzOpen`, `FuzzCheckRepairSeeds`, `FuzzRepairReply` |
 | server | peer | the log's frames, statements and snapshots | 64 KB a statement, 1 MB a block, 4 MB an answer | `FuzzFrames`, `FuzzParse`, `FuzzCatchUp`, `FuzzRestore` |
 | server | peer | rounds and texts | 24.5 MB | `FuzzParseRound` |
 | server | peer | the bequest | 467 MB; hashed before it is read | `FuzzRestore` |

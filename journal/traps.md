@@ -30,10 +30,10 @@ the wrong length.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
-| A word ≥ q passes hash and fingerprint | `TestTrapWordNotBelowQ` in internal/whole/field | the range check in Parse and Read; separately, `<` made `<=` on the vector path | Parse took q as word 0 of 1; and as word 0 of 8 |
+| A word ≥ q passes hash and fingerprint | `TestTrapElementNotBelowQ` in internal/whole/field | the range check in Parse and Read; separately, `<` made `<=` on the vector path | Parse took q as word 0 of 1; and as word 0 of 8 |
 | A vector of the wrong length | `TestTrapWrongLength` in internal/whole/field; `TestTrapOpenIgnoresWrongLengths` in internal/whole/share | Parse's length check; Open's `== n` made `>= n` | Parse took 0 bytes for two words; Open panicked on a peer's long vector |
-| A word ≥ q in a header | `TestTrapHeaderWordOutOfRange` in internal/submission | the range check | headers with q in the claim parsed |
-| A word that is not below q, on the wire | `TestTrapWordNotBelowQ` in internal/wire | vectors were read without the range check | all four kinds of message were accepted |
+| A word ≥ q in a header | `TestTrapHeaderElementOutOfRange` in internal/submission | the range check | headers with q in the claim parsed |
+| A word that is not below q, on the wire | `TestTrapElementNotBelowQ` in internal/wire | vectors were read without the range check | all four kinds of message were accepted |
 
 **2.** A client's header may lie about a fragment. A server that checks the one it has rebuilt can never finish the round.
 
@@ -182,7 +182,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A liar forwards junk packets with a true header | `TestAnEntryGetsTwoFailedChecksForEachClient` in internal/round | the count of failures | all ten were checked |
 | A hostile entry uses up a client's tries | `TestTrapAHostileEntryCannotLockAClientOut` in internal/round | failures were counted by client | its part was not held |
 | A hostile client uses up an entry's tries | `TestTrapAHostileClientCannotLockAnEntryOut`, `TestAnEntryThatForgesIsNoLongerChecked` in internal/round | failures were counted by entry; separately, all counted as forgeries | the entry's next client was not held; its last nine were not checked |
-| A liar asks for repairs and feeds again and again | `TestAPartIsLentAgainOnlySlowly`, `TestAFeedIsSentAgainOnlySlowly`, `TestFewRoundsWaitForASubscriberThatDoesNotRead` in internal/round | each limit | 10,000 parts in a second; 200 MB in two; 50 copies waited |
+| A liar asks for repairs and feeds again and again | `TestAPartIsServedAgainOnlySlowly`, `TestAFeedIsSentAgainOnlySlowly`, `TestFewRoundsWaitForASubscriberThatDoesNotRead` in internal/round | each limit | 10,000 parts in a second; 200 MB in two; 50 copies waited |
 | A liar answers with junk, and is asked again | `TestAFeedThatKeepsBreakingIsAskedForLessOften`, `TestUselessRoundsAreReadSlowly` in internal/round | each pause | it was asked 101 times in 20 s; 31 times in 15 s |
 | A liar hangs up after each batch | `TestAPeerThatHangsUpGetsFewHandshakes` in internal/server/peer | the limit | 88 handshakes in half a second |
 | A peer or a member downloads without end | `TestAPeersDownloadsArePaced`, `TestAClientsDownloadsArePacedAcrossConnections` in internal/server | each limit | all 200 MB were sent; all 80 MB |
@@ -243,11 +243,11 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A copied submission passes, and the victim's text appears twice | `TestTrapACopiedSubmissionIsNoise` in internal/factored/tally | the federation, round and client, from the streams' keys | nobody was convicted, and the post came out twice |
 | A kept tag names its post | `TestTrapSeizedMemoryHasNoTag` in internal/factored/claim | the tag was kept in a variable | it was found in the client's memory |
 | The picks steer a branch | `TestTrapQueueSteersNoBranch` in internal/client/outbox | `Pick` returned early when there was no post | the counts of executed blocks differed |
-| Only hostile clients are in the round, and the liars know every coin | `TestTrapCoinsAndVeilsDependOnContributions` in internal/factored/tally | the contributions, from the sums | the coins were the clients' alone |
+| Only hostile clients are in the round, and the liars know every coin | `TestTrapCoinsAndZeroSharesDependOnContributions` in internal/factored/tally | the contributions, from the sums | the coins were the clients' alone |
 | The same, at a server | `TestTrapNothingIsOpenedWithoutThreeContributions` in internal/server | the count of contributions | the round was opened with the two liars' alone |
 | Equal tags cancel without a trace | `TestTrapColludersCannotChooseTagsOrCells` in internal/factored/tally | the shift; separately, all of it but the bits that name cells | six posts vanished; a tag was not moved by its whole shift |
 | Four shares that agree can be wrong | `TestTrapFourSharesThatAgreeAreNotEnough` in internal/factored/share | the fifth | 42 was opened as 43 |
-| Points with no veil, or the same veil twice, link posts to senders | `TestTrapEveryPointIsVeiledByTwoFreshStreams` in internal/factored/tally | the veil; separately, the table's name and width from its key | a stream was missing; a stream was used twice |
+| Points with no veil, or the same veil twice, link posts to senders | `TestTrapEveryZeroShareHasTwoFreshStreams` in internal/factored/tally | the veil; separately, the table's name and width from its key | a stream was missing; a stream was used twice |
 | So do points with one stream | `TestTrapTwoServersCannotTellWhoPosted` in internal/factored/tally | the second stream | no veil could hide a change of senders |
 | Six points that agree can be wrong | `TestTrapSixThatAgreeCanBeWrong` in internal/factored/reveal | the wait for the seventh | liars 1 and 2 were believed |
 | One triple under two challenges shows who had no post | `TestTrapNoMaskOrCoinIsOpenedTwice` in internal/factored/tally | a table's checks shared a triple; separately, a coin | the first factor of a client with no post repeated; the coin repeated |

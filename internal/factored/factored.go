@@ -34,7 +34,7 @@ func (Kind) NewTable(r *round.Round) round.Table {
 	return &factoredTable{Round: r, width: table.Width(r.Terms.Capacity), shares: map[int][]*share.Share{}}
 }
 
-// factoredTable are one round's table at one server: a [round.Table]. They are guarded by the lock.
+// A factoredTable is one round's table at one server: a [round.Table]. The lock guards its fields.
 type factoredTable struct {
 	*round.Round
 	round.NoAttachments
@@ -42,7 +42,7 @@ type factoredTable struct {
 
 	shares map[int][]*share.Share // by bucket, in the order of its members
 	sum    *tally.Sum             // the one that the verdict names
-	texts  *pendingTexts          // the point of the texts, once it is being worked out
+	texts  *pendingTexts          // nil until work on the product share of the texts has begun
 }
 
 func (f *factoredTable) Layout() round.Layout {
@@ -58,7 +58,7 @@ func (f *factoredTable) Layout() round.Layout {
 	return l
 }
 
-// Check passes every claim: any bytes are some factors, and the audit judges those.
+// Check passes every claim: any bytes are some factors, and the audit verifies those.
 func (f *factoredTable) Check(*submission.Header, int, []byte) error { return nil }
 
 // UploadsInFlight reports whether forwards or holdings are piling up. The limit on the log's queue
@@ -69,7 +69,7 @@ func (f *factoredTable) UploadsInFlight() bool {
 
 func (f *factoredTable) Prepare(b *round.Bucket) bool {
 	// A server that is a little slow sees clients admitted before their forwards come.
-	// Repairing those would cost it several times the bytes, and make it slower.
+	// Repairing those submissions would cost the server several times the bytes, and make it slower.
 	for began := f.Now(); f.Closed.IsZero() && f.Since(began) < f.Federation.Period/30; {
 		if _, missing := f.Lookup(b.Members); len(missing) == 0 || !f.Sleep(f.Alive, round.Tick) {
 			break
@@ -100,7 +100,7 @@ func (f *factoredTable) clients() (clients []uint32) {
 	return clients
 }
 
-// tallyRound returns the round as package tally sees it, but for its members.
+// tallyRound returns the round as package tally sees it, without its members' shares.
 func (f *factoredTable) tallyRound() *tally.Round {
 	return &tally.Round{Federation: f.Federation.ID(), Number: f.Number, Width: f.width, Server: f.Self}
 }
@@ -123,7 +123,7 @@ func (f *factoredTable) awaitShares(ctx context.Context) (*tally.Round, error) {
 	return r, nil
 }
 
-// open gives the share that work returns, and returns the secrets once five shares agree.
+// open releases the share that work returns, and returns the secrets once five shares agree.
 func (f *factoredTable) open(ctx context.Context, step int, work func() []byte) (secrets []byte, err error) {
 	var mine []byte
 	f.Unlocked(func() { mine = work() })
@@ -162,7 +162,9 @@ func (f *factoredTable) Audit(ctx context.Context) (v record.Verdict, encoded []
 	}
 
 	tags, number := audit.Table(tally.Tags, f.width, convicted), f.Number
-	productShare := f.commit(tags, func(hash [32]byte) ledger.Statement { return ledger.CommitTags{Round: number, Hash: hash} })
+	productShare := f.commit(tags, func(hash [32]byte) ledger.Statement {
+		return ledger.CommitTags{Round: number, Hash: hash}
+	})
 	revealed, err := f.reveal(ctx, tags, productShare, func() []ledger.Commitment { return f.Tags })
 	if err != nil {
 		return v, nil, err
@@ -182,8 +184,10 @@ func (f *factoredTable) Audit(ctx context.Context) (v record.Verdict, encoded []
 	return v, encoded, nil
 }
 
-// convict opens the audit's three steps, and returns the places of the clients that fail it.
-func (f *factoredTable) convict(ctx context.Context, r *tally.Round) (coin claim.Coin, audit *tally.Audit, indices []int, err error) {
+// convict opens the audit's three steps, and returns the indices of the clients that fail the audit.
+func (f *factoredTable) convict(
+	ctx context.Context, r *tally.Round,
+) (coin claim.Coin, audit *tally.Audit, indices []int, err error) {
 	opened, err := f.open(ctx, tally.StepCoin, r.Coin)
 	if err != nil {
 		return coin, nil, nil, err
@@ -215,15 +219,16 @@ func (f *factoredTable) Adopt(v record.Verdict, encoded []byte) bool {
 	return sum != nil
 }
 
-// pendingTexts is a point of the texts, which stays here until its ballot has won.
+// pendingTexts is this server's product share of the texts, which stays here until its ballot has
+// won.
 type pendingTexts struct {
 	ballot       [32]byte
 	table        *tally.Table
-	productShare []byte // nil until it is worked out
+	productShare []byte // nil until it is computed
 }
 
-// commitTexts starts on the point of the texts, and posts its hash. That need not wait for
-// the verdict, because it shows nothing.
+// commitTexts starts to compute the product share of the texts, and submits its hash. The hash need
+// not wait for the verdict, because it shows nothing.
 func (f *factoredTable) commitTexts(v record.Verdict, texts *tally.Table) {
 	number := f.Number
 	p := &pendingTexts{ballot: ledger.VerdictVote{Round: number, Verdict: v}.Ballot(f.Federation), table: texts}
@@ -258,7 +263,8 @@ func (f *factoredTable) Texts(ctx context.Context, result *record.Record) error 
 	if err := f.Await(ctx, func() bool { return f.texts.productShare != nil }); err != nil {
 		return err
 	}
-	revealed, err := f.reveal(ctx, f.texts.table, f.texts.productShare, func() []ledger.Commitment { return f.View.Texts })
+	committed := func() []ledger.Commitment { return f.View.Texts }
+	revealed, err := f.reveal(ctx, f.texts.table, f.texts.productShare, committed)
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 	}
 }
 
-func TestTheTextsWaitForThisServersPoint(t *testing.T) {
+func TestTheTextsWaitForThisServersProductShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, result := idleTable(), &record.Record{Verdict: record.Verdict{Outcome: record.Published, Count: 1}}
 		f.texts = &pendingTexts{ballot: ledger.VerdictVote{Verdict: result.Verdict}.Ballot(f.Federation)}

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/round"
 )
 
-// commit works out this server's point of a table, and posts its hash.
+// commit computes this server's product share of a table, and submits its hash.
 func (f *factoredTable) commit(t *tally.Table, statement func(hash [32]byte) ledger.Statement) (productShare []byte) {
 	var hash [32]byte
 	f.Unlocked(func() { productShare = t.ProductShare(); hash = t.Hash(f.Self, productShare) })
@@ -34,7 +34,7 @@ type tableReveal struct {
 // evidence is what a table is accepted on. Nothing in it is ever replaced.
 type evidence struct {
 	productShares share.Shares  // the first from each server
-	checks        []openedCheck // those that have been run
+	checks        []openedCheck // the checks that have been run
 }
 
 // An openedCheck is a check whose three steps are opened.
@@ -44,9 +44,11 @@ type openedCheck struct {
 	sketch      gf.Element
 }
 
-// reveal sends this server's point, and returns the table. Until ctx ends, the server goes
-// on helping the peers that do not have it yet.
-func (f *factoredTable) reveal(ctx context.Context, t *tally.Table, productShare []byte, committed func() []ledger.Commitment) ([]byte, error) {
+// reveal releases this server's product share, and returns the table. Until ctx ends, the server
+// goes on helping the peers that do not have the table yet.
+func (f *factoredTable) reveal(
+	ctx context.Context, t *tally.Table, productShare []byte, committed func() []ledger.Commitment,
+) ([]byte, error) {
 	v := &tableReveal{factoredTable: f, table: t, committed: committed}
 	name := tally.Steps(f.width)[t.Payload.ProductShareStep()].Name
 	f.MarkStage(name + "_work")
@@ -71,7 +73,7 @@ func (f *factoredTable) reveal(ctx context.Context, t *tally.Table, productShare
 	return v.result, err
 }
 
-// collect takes in the points that have come, and returns how many it has.
+// collect takes in the product shares that have come, and returns how many there are.
 func (v *tableReveal) collect() int {
 	for i, productShare := range v.Shares(v.table.Payload.ProductShareStep()) {
 		if v.productShares[i] == nil && len(productShare) == v.table.Size() {
@@ -81,26 +83,26 @@ func (v *tableReveal) collect() int {
 	return len(v.productShares.Senders(v.table.Size()))
 }
 
-// accept returns the table, or nil if the evidence does not fix it.
+// accept returns the table, or nil if the evidence does not determine the table.
 func (e evidence) accept(t *tally.Table) []byte {
 	if table, ok := reveal.Unanimous(&e.productShares, t.Size()); ok {
 		return table
 	}
-	for _, j := range e.checks {
-		var judged share.Shares
-		for _, c := range j.commitments {
+	for _, opened := range e.checks {
+		var committed share.Shares
+		for _, c := range opened.commitments {
 			if productShare := e.productShares[c.Server-1]; t.Hash(c.Server, productShare) == c.Hash {
-				judged[c.Server-1] = productShare
+				committed[c.Server-1] = productShare
 			}
 		}
-		if table, ok := j.check.Accept(&judged, j.sketch); ok {
+		if table, ok := opened.check.Accept(&committed, opened.sketch); ok {
 			return table
 		}
 	}
 	return nil
 }
 
-// check takes each step of check k, if and when that is called for.
+// check takes each step of check k, if and when shouldRelease allows.
 func (v *tableReveal) check(ctx context.Context, k int) {
 	open := func(step int, work func() []byte) ([]byte, error) {
 		var mine []byte
@@ -108,7 +110,7 @@ func (v *tableReveal) check(ctx context.Context, k int) {
 			if mine == nil && v.shouldRelease(k, step) {
 				v.Unlocked(func() { mine = work() })
 			}
-			return mine != nil && v.shouldRelease(k, step) // the last points may have come meanwhile
+			return mine != nil && v.shouldRelease(k, step) // the last product shares may have come meanwhile
 		})
 		if err != nil {
 			return nil, err
@@ -121,7 +123,10 @@ func (v *tableReveal) check(ctx context.Context, k int) {
 		return
 	}
 	var check *tally.Check
-	blinded, err := open(blindedStep, func() []byte { check = v.table.Check(k, claim.Coin(coin)); return check.Blinded() })
+	blinded, err := open(blindedStep, func() []byte {
+		check = v.table.Check(k, claim.Coin(coin))
+		return check.Blinded()
+	})
 	if err != nil {
 		return
 	}
@@ -131,19 +136,20 @@ func (v *tableReveal) check(ctx context.Context, k int) {
 	}
 }
 
-// shouldRelease reports whether this server is to give its share of a step of check k.
+// shouldRelease reports whether this server is to release its share of a step of check k.
 func (v *tableReveal) shouldRelease(k, step int) bool {
-	// A liar who learned the coin before its hash was in the log could commit to an error
-	// that the check cannot see. So no peer's element will do for this.
+	// A liar who learned the coin before its hash was in the log could commit to an error that the
+	// check cannot see. So only this server's own ledger counts here, and nothing that a peer says.
 	hashes := len(v.committed())
 	if hashes < k {
 		return false
 	}
-	asked := v.Shares(step)
-	return v.result == nil && hashes == k || slices.ContainsFunc(asked[:], func(share []byte) bool { return share != nil })
+	peerShares := v.Shares(step)
+	return v.result == nil && hashes == k ||
+		slices.ContainsFunc(peerShares[:], func(share []byte) bool { return share != nil })
 }
 
-// reportLiars tells the operator whose points were false, once that can be known.
+// reportLiars tells the operator whose product shares were false, once that can be known.
 func (v *tableReveal) reportLiars() {
 	if v.Await(v.Alive, func() bool { return v.collect() == len(v.productShares) }) != nil {
 		return

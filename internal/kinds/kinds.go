@@ -1,5 +1,5 @@
-// Package kinds names the kinds of table, for a server. Its folder form does so for
-// a client, which must link no server. Nothing else in the product names one.
+// Package kinds names the kinds of table, for a server. Package encoder does so for
+// a client, which must link no server. Nothing else in the product names a kind.
 package kinds
 
 import (
@@ -9,7 +9,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole"
 )
 
-// For returns one server's tables. An uplinkMbit other than zero limits what it sends of bodies.
+// For returns one server's tables. An uplinkMbit other than zero limits the rate at which the
+// server sends attachments.
 func For(fed *federation.Federation, uplinkMbit int) round.Kind {
 	switch fed.Tables {
 	case federation.Factored:

@@ -331,7 +331,7 @@ func (f *finder) isGate(fn *function, cond ast.Expr) bool {
 				return isError(fn.info.TypeOf(e.X)) && f.judgement(fn, e.X) != nil
 			}
 			_, hash := fn.info.TypeOf(e.X).Underlying().(*types.Array)
-			return (hash || fn.source(e.Y) == "fingerprint") && f.fromOutside(fn, fn.FuncDecl)
+			return (hash || fn.source(e.Y) == "fingerprint" || fn.source(e.Y) == "sketch") && f.fromOutside(fn, fn.FuncDecl)
 		}
 	}
 	return false

@@ -10,14 +10,14 @@ import (
 type Bucket struct {
 	Index    int
 	Members  []receipt.Member
-	SignedBy int // by how many servers
+	SignedBy int // how many servers
 
 	prepared   bool // this server has every member's seeds
 	tree       *receipt.Tree
 	signatures [federation.Size][]byte
 }
 
-// A bucketPosition is where a client is in the round.
+// A bucketPosition is where an admitted client is in the round.
 type bucketPosition struct {
 	bucket   *Bucket
 	position int
@@ -39,7 +39,7 @@ func (r *Round) watchBuckets() {
 	}
 }
 
-// signBucket signs a bucket, once the table has all that it needs of it.
+// signBucket signs a bucket, once the table has prepared that bucket.
 func (r *Round) signBucket(b *Bucket) {
 	maySign := r.table.Prepare(b)
 	b.prepared = true
@@ -66,7 +66,7 @@ func (r *Round) handleBucketSignature(from int, m *wire.BucketSignature) {
 	r.addBucketSignature(b, from, m.Signature)
 }
 
-// addBucketSignature adds a valid signature to a bucket. The fifth sends the receipts.
+// addBucketSignature adds a valid signature to a bucket. The fifth signature sends the receipts.
 func (r *Round) addBucketSignature(b *Bucket, server int, signature []byte) {
 	if b.signatures[server-1] != nil {
 		return
@@ -80,8 +80,8 @@ func (r *Round) addBucketSignature(b *Bucket, server int, signature []byte) {
 	}
 }
 
-// sendReceipt sends a client its receipt, if there is one and the client is
-// waiting for it here.
+// sendReceipt sends a client its receipt, if five servers have signed its bucket and the client is
+// waiting at this server.
 func (r *Round) sendReceipt(client uint32) {
 	conn, p := r.receiptConns[client], r.admitted[client]
 	if conn == nil || p.bucket == nil || p.bucket.SignedBy < federation.Quorum {

@@ -14,7 +14,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// badForward returns a forward with a true header, and a packet that takes a decapsulation to refuse.
+// badForward returns a forward with a true header, and a packet that takes a decapsulation to
+// refuse.
 func (s *testServer) badForward(p testSubmission) *wire.Forward {
 	m := s.forward(p)
 	m.Packet[0]++
@@ -114,17 +115,17 @@ func TestALongForwardCountsAsSeveral(t *testing.T) {
 	})
 }
 
-func TestAPartIsLentAgainOnlySlowly(t *testing.T) {
+func TestAPartIsServedAgainOnlySlowly(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		p := newSubmission(1, 'a')
 		s.HandleForward(2, s.forward(p))
 		s.admit(p)
-		request, lent := &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, 0
-		for began := time.Now(); time.Since(began) < time.Second && lent < 10_000; {
-			lent += len(s.request(request))
+		request, served := &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, 0
+		for began := time.Now(); time.Since(began) < time.Second && served < 10_000; {
+			served += len(s.request(request))
 		}
-		if lent > 3000 {
-			s.T.Errorf("it lent one part %d times in a second", lent)
+		if served > 3000 {
+			s.T.Errorf("it served one part %d times in a second", served)
 		}
 		var other inbox
 		began := time.Now()
@@ -252,24 +253,24 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 	})
 }
 
-// A round that has ended has given its pieces' memory to the next.
-func TestNothingIsLentOnceTheRoundHasEnded(t *testing.T) {
+// A round that has ended has given its attachments' memory to the next.
+func TestNoRepairIsServedOnceTheRoundHasEnded(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		p := newSubmission(1, 'a')
 		s.HandleForward(2, s.forward(p))
 		s.admit(p)
-		var lent counter
+		var served counter
 		for range 50 {
-			go s.HandleRequest(s.T.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &lent)
+			go s.HandleRequest(s.T.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &served)
 		}
 		result := s.aborted()
 		s.archive.Append(s.bulletin.Sign(result))
 		synctest.Wait()
-		before := lent.Load()
+		before := served.Load()
 		s.Recheck()
 		s.quiesce()
-		if s.round.Alive.Err() == nil || lent.Load() > before {
-			s.T.Errorf("it lent %d more parts", lent.Load()-before)
+		if s.round.Alive.Err() == nil || served.Load() > before {
+			s.T.Errorf("it served %d more parts", served.Load()-before)
 		}
 	})
 }

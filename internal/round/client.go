@@ -23,8 +23,8 @@ type Client struct {
 	packetCache submission.PacketCache
 }
 
-// HandleOffer answers a client's header, and takes the rest if the round needs it. After an
-// error the connection must be closed.
+// HandleOffer replies to a client's header, and reads the rest of the submission if the round needs
+// it. After an error the connection must be closed.
 func (mgr *Manager) HandleOffer(c *Client, m *wire.Offer, stalled bool) error {
 	header, err := submission.ParseHeader(m.Header)
 	if err != nil {
@@ -53,7 +53,7 @@ func (mgr *Manager) HandleOffer(c *Client, m *wire.Offer, stalled bool) error {
 }
 
 // readUpload reads a body of that size, if any, and seven packets. Nothing is forwarded
-// before all of it is here, so a client that drops out costs the other servers nothing.
+// before the whole upload is here, so a client that drops out costs the other servers nothing.
 func (c *Client) readUpload(header *submission.Header, size int, deadline time.Time) (*submission.Submission, error) {
 	c.Conn.SetReadDeadline(deadline)
 	defer c.Conn.SetReadDeadline(time.Time{})

@@ -4,23 +4,24 @@
 //
 // A submission passes through the files in this order:
 //
-//	client.go   its entry takes it
-//	entry.go    and forwards a part to each server
+//	client.go   the entry server reads the upload
+//	entry.go    the entry forwards a part to each server
 //	hold.go     each server checks its part, saves it, and tells the log
-//	bucket.go   the log admits it, and servers sign its receipt
-//	repair.go   a server that missed it fetches it first
+//	bucket.go   the log admits the submission, and servers sign its receipt
+//	repair.go   a server that missed its part fetches that from its peers
 //	vote.go     the round closes
 //	finish.go   the audit, the verdict, the cosignatures
-//	texts.go    between the last two, the texts are opened and the log confirms them
+//	texts.go    after the verdict, the texts are opened and the log confirms them
 //	publish.go  the record joins the archive
 //
-// A [Manager] starts and erases the rounds, and is all that a server calls. What a
-// round needs of a kind of table is in table.go and attachment.go. Shares leave only through feed.go.
-// The rules for sealing keys are in keys.go.
+// A [Manager] starts and erases the rounds, and is all that a server calls. What a round needs of a
+// kind of table is in table.go and attachment.go. Shares leave only through feed.go. The rules for
+// sealing keys are in keys.go.
 //
 // The code reacts to state, never to events. Each task waits until the ledger or
 // the round is in the state it needs, and then does its work. So starting afresh,
 // restarting, and jumping ahead to a snapshot are one case.
 //
-// The methods of Series take the lock (see package task). Everything else needs it.
+// One lock guards all of a server's rounds (see package task). The methods of Manager take the
+// lock. Everything else is called with the lock held, unless its comment says otherwise.
 package round

@@ -11,8 +11,10 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// replyToOffer decides what to say to an authentic header.
-func (r *Round) replyToOffer(header *submission.Header, hash [32]byte, standing federation.Standing, again bool) wire.Reply {
+// replyToOffer decides the reply to an authentic header.
+func (r *Round) replyToOffer(
+	header *submission.Header, hash [32]byte, standing federation.Standing, again bool,
+) wire.Reply {
 	p, admitted := r.admitted[header.Client]
 	switch accept := r.table.AcceptUpload(again); {
 	case accept == wire.Early:
@@ -21,7 +23,8 @@ func (r *Round) replyToOffer(header *submission.Header, hash [32]byte, standing 
 		return wire.Admitted
 	case r.closed():
 		return wire.Closed
-	case admitted || standing != federation.Enrolled || r.uploads[header.Client] >= wire.MaxUploads || len(header.Claim) != r.layout.Claim:
+	case admitted || standing != federation.Enrolled || r.uploads[header.Client] >= wire.MaxUploads ||
+		len(header.Claim) != r.layout.Claim:
 		return wire.Refused
 	case accept != wire.Send:
 		return accept
@@ -74,8 +77,8 @@ func (r *Round) forward(sub *submission.Submission) error {
 	return nil
 }
 
-// peerNeeds reports whether a peer has a use for a submission: it is or can be in
-// the audit, and no other entry's copy has got there first.
+// peerNeeds reports whether a peer has a use for a submission: the submission is or can be in the
+// audit, and no other entry's copy has reached the peer first.
 func (r *Round) peerNeeds(to int, m receipt.Member) bool {
 	if header, ok := r.peerStates[to-1].holds[m.Client]; ok && header == m.Header {
 		return false
@@ -84,7 +87,8 @@ func (r *Round) peerNeeds(to int, m receipt.Member) bool {
 	return r.Undecided.Err() == nil && (admitted || !r.closed() || len(r.buckets) < len(r.Buckets))
 }
 
-// recordHoldings records what a peer has announced, so that it is not sent that again.
+// recordHoldings records the submissions that a peer has announced, so that they are not forwarded
+// to that peer.
 func (r *Round) recordHoldings(from int, e ledger.Holdings) {
 	if from == r.Self {
 		return
@@ -100,8 +104,8 @@ func (r *Round) recordHoldings(from int, e ledger.Holdings) {
 	}
 }
 
-// contribute gets seeds of this server's own admitted, if the table wants them. They
-// are on disk before they leave, so that a restart does not make a second header.
+// contribute gets this server's own seeds admitted, if the table wants contributions. The seeds are
+// on disk before they leave, so that a restart does not make a second header.
 func (r *Round) contribute() {
 	if !r.layout.Contributions || r.closed() {
 		return
@@ -111,18 +115,23 @@ func (r *Round) contribute() {
 	sub := parseContribution(r.read(file))
 	if sub == nil {
 		sender := submission.Sender{Federation: r.federationID, Key: r.Key.Identity}
-		r.Unlocked(func() { sub, _ = sender.Build(r.Number, me, zeroClaim(r.layout.Claim), r.Terms.SealingKeys, nil) }) // the key is sound
+		r.Unlocked(func() { // Build fails only for a key of the wrong size
+			sub, _ = sender.Build(r.Number, me, zeroClaim(r.layout.Claim), r.Terms.SealingKeys, nil)
+		})
 		sender.Dealer.Erase()
 		if r.write(file, append(slices.Concat(sub.Packets[:]...), sub.Header.Bytes()...)) != nil {
 			return
 		}
 	}
-	for again := true; again && !r.closed() && r.admitted[me].bucket == nil; again = r.Sleep(r.Undecided, r.Federation.Period/8) {
+	for !r.closed() && !r.IsAdmitted(me) {
 		r.forward(sub)
+		if !r.Sleep(r.Undecided, r.Federation.Period/8) {
+			return
+		}
 	}
 }
 
-// A zeroClaim is a form whose claim is so many zeros.
+// A zeroClaim is a [submission.Encoder] whose claim is so many zeros.
 type zeroClaim int
 
 func (b zeroClaim) Sizes() (claim, body int)                   { return int(b), 0 }
@@ -135,5 +144,6 @@ func parseContribution(b []byte) *submission.Submission {
 	if err != nil {
 		return nil
 	}
-	return &submission.Submission{Header: header, Packets: [submission.Servers][]byte(slices.Collect(slices.Chunk(b[:packets], submission.PacketSize)))}
+	sealed := slices.Collect(slices.Chunk(b[:packets], submission.PacketSize))
+	return &submission.Submission{Header: header, Packets: [submission.Servers][]byte(sealed)}
 }

@@ -11,39 +11,41 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// What a server has to say about a round, it appends to the round's feed. Each
-// peer subscribes to it, and gets all of it again if either restarts. So there
-// is no retransmission to get wrong, and no request that could name a share.
+// A server appends all that it has to say about a round to the round's feed. Each peer subscribes
+// to the feed, and gets the whole feed again if either end restarts. So there is no retransmission
+// to get wrong, and no request that could name a share.
 
-// peerState is what one peer has said about a round, apart from its shares.
+// peerState is what one peer has said about a round, apart from its shares, and what it has cost
+// this server.
 type peerState struct {
 	cosignature []byte              // not yet checked
 	vote        *record.Verdict     // from the log
-	holds       map[uint32][32]byte // from the log: the header that it has announced for each client
+	holds       map[uint32][32]byte // from the log: the hash of each header that the peer has announced, by client
 	unsubscribe context.CancelFunc
 
-	// What it has cost so far.
-	feedSent      int // messages of the feed that it has been sent at least once
-	subscriptions int // times that it has begun to send its own
-	forged        int // headers that it has forwarded with a false signature
-	repairsServed int // parts given to it for repair
+	// Counts for the rate limits.
+	feedSent      int // messages of our feed that the peer has been sent at least once
+	subscriptions int // times that the peer has begun to send its feed
+	forged        int // headers that the peer has forwarded with a false signature
+	repairsServed int // parts served to the peer for repair
 }
 
 // subscriptionsBeforeBackoff is how often a server asks a peer for a round's feed without a pause.
-// An honest peer needs another only after a restart or a broken connection.
+// An honest peer needs a new subscription only after a restart or a broken connection.
 const subscriptionsBeforeBackoff = 3
 
-// Shares has what each server gave in one step, or nil.
+// Shares has the share that each server released in one step, or nil.
 type Shares [federation.Size][]byte
 
-// A ShareVerifier reports whether a share is the one that its server should have given.
+// A ShareVerifier reports whether a share is the one that its server should have released.
 // It is called without the lock.
 type ShareVerifier func(server int, share []byte) bool
 
+// A step is one exchange of shares after the close.
 type step struct {
 	released bool
 	shares   Shares
-	verifier ShareVerifier // once the step is over
+	verifier ShareVerifier // nil until the step is opened
 }
 
 // appendToFeed adds a message to the feed.
@@ -52,8 +54,8 @@ func (r *Round) appendToFeed(m wire.Message) {
 	r.Changed.Broadcast()
 }
 
-// ReleaseShare gives the peers this server's share of a step, unless it has. It is the only
-// way that a share leaves the server.
+// ReleaseShare sends the peers this server's share of a step, unless that was done before. It is
+// the only way that a share leaves the server.
 func (r *Round) ReleaseShare(step int, mine []byte) {
 	if s := &r.steps[step]; !s.released {
 		s.released, s.shares[r.Self-1] = true, mine
@@ -61,39 +63,41 @@ func (r *Round) ReleaseShare(step int, mine []byte) {
 	}
 }
 
-// Shares returns the shares of a step that are at hand. A peer's may be anything,
-// and may be replaced by another.
+// Shares returns the shares of a step that are at hand. A peer's share is unverified, and the peer
+// may replace it.
 func (r *Round) Shares(step int) Shares { return r.steps[step].shares }
 
-// OpenShares gives this server's share of a step, and calls open, without the lock, whenever
-// more have come, until it returns a judge. That one then sees every share, late ones too.
+// OpenShares releases this server's share of a step. Whenever more shares have come it calls open,
+// without the lock, until open returns a verifier. The verifier then sees every share, late ones
+// too.
 func (r *Round) OpenShares(ctx context.Context, step int, mine []byte, open func(Shares) ShareVerifier) error {
 	s := &r.steps[step]
 	r.MarkStage(r.layout.Steps[step] + "_work")
 	defer r.MarkStage(r.layout.Steps[step] + "_open")
 	r.ReleaseShare(step, mine)
-	var judge ShareVerifier
+	var verifier ShareVerifier
 	if err := r.Await(ctx, func() bool {
 		shares := s.shares
-		r.Unlocked(func() { judge = open(shares) })
-		return judge != nil
+		r.Unlocked(func() { verifier = open(shares) })
+		return verifier != nil
 	}); err != nil {
 		return err
 	}
 	shares := s.shares
-	s.verifier, s.shares = judge, Shares{}
+	s.verifier, s.shares = verifier, Shares{}
 	r.Go(func() {
 		for i, share := range shares {
-			r.verifyShare(judge, i+1, share)
+			r.verifyShare(verifier, i+1, share)
 		}
 	})
 	return nil
 }
 
-func (r *Round) verifyShare(judge ShareVerifier, from int, share []byte) {
-	right := true
-	r.Unlocked(func() { right = share == nil || judge(from, share) })
-	if !right {
+// verifyShare reports the sender of a false share as a liar. A nil share is no lie.
+func (r *Round) verifyShare(verifier ShareVerifier, from int, share []byte) {
+	valid := true
+	r.Unlocked(func() { valid = share == nil || verifier(from, share) })
+	if !valid {
 		r.ReportLie(from, LieShare, r.Number)
 	}
 }
@@ -108,7 +112,7 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 		peer.unsubscribe()
 	}
 	peer.unsubscribe = cancel
-	peer.holds = nil // it may have restarted, and lost its attachments
+	peer.holds = nil // the peer may have restarted, and lost its attachments
 	for sent := 0; r.Await(ctx, func() bool { return sent < len(r.feed) }) == nil; sent++ {
 		size := 0
 		if share, ok := r.feed[sent].(*wire.Share); ok {
@@ -127,8 +131,8 @@ func (r *Round) serveFeed(ctx context.Context, to int, conn wire.Sender) error {
 
 // followFeed follows one peer's feed, until the round or the connection ends.
 func (r *Round) followFeed(from int) bool {
-	// The call outlives the round a little, so that it can end cleanly and leave
-	// its connection for the next.
+	// The call outlives the round a little, so that it can end cleanly and leave its connection for
+	// the next call.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	r.Go(func() {
@@ -161,8 +165,8 @@ func (r *Round) followFeed(from int) bool {
 	return false
 }
 
-// A topic is what a message of a feed is about. A feed has one message on each,
-// which bounds the work that a peer can cause with it.
+// A topic is what a message of a feed is about. A feed has at most one message on each topic, which
+// bounds the work that a peer's feed can cause.
 type topic struct {
 	kind  string
 	index uint32

@@ -39,7 +39,8 @@ func (r *Round) finish() {
 	r.reportError("co-sign", r.cosign(*result))
 }
 
-// reportError reports an error, unless it only says that the work is no longer needed.
+// reportError tells the monitor of an error, unless the error only says that the work is no longer
+// needed. It reports whether there was any error.
 func (r *Round) reportError(what string, err error) bool {
 	if err != nil && !errors.Is(err, context.Canceled) {
 		r.Monitor.Failed(r.Number, what, err)
@@ -47,8 +48,8 @@ func (r *Round) reportError(what string, err error) bool {
 	return err != nil
 }
 
-// audit runs the steps up to the verdict, and votes for it once the sum is on disk.
-// With that and the seeds, a server can finish a decided round however often it is restarted.
+// audit runs the steps up to the verdict, and votes for the verdict once the sum is on disk. With
+// the sum and the seeds, a server can finish a decided round however often it is restarted.
 func (r *Round) audit() error {
 	done := r.Monitor.Auditing()
 	verdict, sum, err := r.table.Audit(r.Undecided)
@@ -80,9 +81,11 @@ func (r *Round) loadSum(ctx context.Context, v record.Verdict) error {
 	return r.write(sumFile, r.sum)
 }
 
-// fetch returns bytes that the ledger names by hash, and that check accepts. It takes them
+// fetch returns bytes that the ledger names by hash, and that check accepts. It takes the bytes
 // from a file, or else from a peer. It returns nil if ctx ends first.
-func (r *Round) fetch(ctx context.Context, file string, request wire.Message, limit int, lie Lie, check func([]byte) bool) []byte {
+func (r *Round) fetch(
+	ctx context.Context, file string, request wire.Message, limit int, lie Lie, check func([]byte) bool,
+) []byte {
 	if saved := r.read(file); saved != nil {
 		if check(saved) {
 			return saved
@@ -117,8 +120,8 @@ func (r *Round) serveSum(conn wire.Sender) error {
 }
 
 // cosign signs the checkpoint that ends in this record, and publishes the round
-// once five servers have. The log allows a round only one record, so even a server
-// with an old disk cannot sign two.
+// once five servers have signed. The log allows a round only one record, so even a server
+// with an old disk cannot sign two records.
 func (r *Round) cosign(result record.Record) error {
 	if err := r.Until(r.Alive, &r.hostChanged, func() bool { return r.Archive.Next() >= r.Number }); err != nil {
 		return err
@@ -146,7 +149,9 @@ func (r *Round) cosign(result record.Record) error {
 			if offered == nil || lines[from-1] != nil {
 				continue
 			}
-			if r.tryUnlocked(func() error { return record.VerifyCosignature(r.Federation, from, body, offered) }) != nil {
+			if r.tryUnlocked(func() error {
+				return record.VerifyCosignature(r.Federation, from, body, offered)
+			}) != nil {
 				r.ReportLie(from, LieCosignature, r.Number)
 				continue
 			}

@@ -17,13 +17,13 @@ import (
 
 const heldFile = "held"
 
-// A Holding is this server's checked part of one submission. It is never
-// changed once the round has it; it may be replaced.
+// A Holding is this server's checked part of one submission. Once stored, a Holding may be
+// replaced, but is never changed.
 type Holding struct {
 	submission.Held // without seeds while the server lacks the round's sealing key
 
-	hash     [32]byte
-	fromDisk bool // it was read from disk
+	hash     [32]byte // the header's
+	fromDisk bool     // so it need not be saved again
 }
 
 func (h *Holding) member() receipt.Member {
@@ -36,13 +36,14 @@ var (
 )
 
 // After so many failures in a round, forwards are dropped unchecked. Each failure is
-// charged so that no hostile party can get an honest one's forwards dropped.
+// charged so that no hostile party can get an honest party's forwards dropped.
 const (
-	// maxInvalid is for one entry's forwards for one client, with a true header. Either of the
-	// two may be at fault. The entry's other clients, and the client's other entries, lose nothing.
+	// maxInvalid is for one entry's forwards for one client, with a true header. Either the entry
+	// or the client may be at fault. The entry's other clients, and the client's other entries,
+	// lose nothing.
 	maxInvalid = 2
 	// maxForged is for all of an entry's forwards with a false signature. An honest entry
-	// checks each signature, so no client can make it send one.
+	// checks each signature, so no client can make it send a false one.
 	maxForged = 1000
 )
 
@@ -60,7 +61,7 @@ func (r *Round) lookupClient(number uint32) (client ledger.Client) {
 	return client
 }
 
-// entryClient names an entry and a client.
+// An entryClient names an entry and a client.
 type entryClient struct {
 	entry  int
 	client uint32
@@ -81,7 +82,7 @@ func (r *Round) handleForward(from int, header *submission.Header, hash [32]byte
 	if client.Key == nil {
 		return errInvalidPart
 	}
-	// Holding for those whom the ledger will not admit would let a hostile entry spend
+	// Holding for clients that the ledger will not admit would let a hostile entry spend
 	// this server's memory in the name of everyone who was ever excluded or suspended.
 	if _, admitted := r.admitted[header.Client]; !admitted && client.Standing != federation.Enrolled {
 		return nil
@@ -90,7 +91,7 @@ func (r *Round) handleForward(from int, header *submission.Header, hash [32]byte
 	if len(m.Attachment) != r.layout.Attachment || r.invalidForwards[by] >= maxInvalid || entry.forged >= maxForged {
 		return errInvalidPart
 	}
-	r.invalidForwards[by]++ // until it has passed, or several could be checked at once
+	r.invalidForwards[by]++ // until the forward has passed, or several could be checked at once
 	err := r.hold(header, hash, m.Packet, m.Attachment)
 	switch err {
 	case nil:
@@ -102,7 +103,7 @@ func (r *Round) handleForward(from int, header *submission.Header, hash [32]byte
 	return err
 }
 
-// checkPart judges a claim and a server's attachment. It does not need the lock.
+// checkPart verifies a claim and a server's attachment. It does not need the lock.
 func (r *Round) checkPart(header *submission.Header, server int, attachment []byte) error {
 	if len(header.Claim) != r.layout.Claim || len(attachment) != r.layout.Attachment {
 		return errInvalidPart
@@ -110,25 +111,26 @@ func (r *Round) checkPart(header *submission.Header, server int, attachment []by
 	return r.table.Check(header, server, attachment)
 }
 
-// isValidClaim judges the claim of a header that comes without an attachment. It does not need the lock.
+// isValidClaim verifies the claim of a header that comes without an attachment. It does not need
+// the lock.
 func (r *Round) isValidClaim(header *submission.Header) bool {
 	return len(header.Claim) == r.layout.Claim && r.table.Check(header, r.Self, nil) == nil
 }
 
-// hold checks this server's part of a submission, and keeps it.
+// hold checks this server's part of a submission, and stores it.
 // See "Holding" in docs/protocol.md.
 func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachment []byte) error {
 	h := &Holding{Held: submission.Held{Header: header}, hash: hash}
 	key := r.lookupClient(header.Client).Key
 	if err := r.tryUnlocked(func() error {
-		// On a known chain the packet shows who sent it, at a tenth of a signature's cost.
+		// On a cached hash chain the packet shows who sent it, at a tenth of a signature's cost.
 		secret := r.Secret(r.Terms.SealingKeys[r.Self-1])
 		known := secret != nil && secret.Knows(header, r.Self, packet)
 		if !known && !r.isSigned(header, key) {
 			return errUnsigned
 		}
 		err := r.checkPart(header, r.Self, attachment)
-		// A server that has lost its key can hold nothing. But it keeps the attachment,
+		// A server that has lost its sealing key can announce nothing. But it keeps the attachment,
 		// so that it has only the seeds to repair.
 		if err == nil && secret != nil {
 			h.Seeds, err = secret.Unseal(header, r.Self, packet)
@@ -148,7 +150,8 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachmen
 	return nil
 }
 
-// storeHolding adds to what the server has of a submission, or replaces another of the same client.
+// storeHolding stores a holding, in place of any other of the same client. Seeds that the server
+// already has for the same header stay.
 func (r *Round) storeHolding(h Holding) {
 	if old := r.held[h.Header.Client]; old != nil && old.hash == h.hash {
 		h.Seeds = cmp.Or(old.Seeds, h.Seeds)
@@ -171,7 +174,7 @@ func (r *Round) wants(m receipt.Member) bool {
 	return have == nil // one submission a client and round
 }
 
-// announce saves new holdings and then posts them to the log, a batch at a time.
+// announce saves new holdings and then submits them to the log, a batch at a time.
 // Every admitted seed is therefore on the disk of an honest server.
 func (r *Round) announce() {
 	for r.Sleep(r.Undecided, Tick) {
@@ -180,7 +183,7 @@ func (r *Round) announce() {
 		if r.saveHeld(r.Alive, batch) != nil {
 			return
 		}
-		// Those that other servers have got admitted meanwhile need no announcing.
+		// Holdings that other servers have got admitted meanwhile need no announcing.
 		var members []receipt.Member
 		for _, h := range batch {
 			if _, in := r.admitted[h.Header.Client]; !in && !r.closed() {
@@ -207,23 +210,27 @@ func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
 	return r.Save(ctx, heldFile, records...)
 }
 
-// loadHeld reads them back. A later record of a client replaces an earlier one. A
-// holding promises the attachment too, so it is announced again only if it needs none.
+// loadHeld reads back what saveHeld wrote. A later record of a client replaces an earlier one. An
+// announcement promises the attachment too, so a holding is announced again only if it lacks none.
 func (r *Round) loadHeld() error {
 	records, err := r.Load(heldFile, submission.SeedsSize+submission.BaseHeaderSize+r.layout.Claim)
 	var held []*Holding
 	r.Unlocked(func() {
 		for _, record := range records {
-			if header, err := submission.ParseHeader(record[submission.SeedsSize:]); err == nil && r.isValidClaim(header) {
+			header, err := submission.ParseHeader(record[submission.SeedsSize:])
+			if err == nil && r.isValidClaim(header) {
 				seeds := submission.SeedsFrom((*[submission.SeedsSize]byte)(record))
-				held = append(held, &Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: header.Hash(), fromDisk: true})
+				part := submission.Held{Header: header, Seeds: seeds}
+				held = append(held, &Holding{Held: part, hash: header.Hash(), fromDisk: true})
 			}
 		}
 	})
 	for _, h := range held {
 		r.held[h.Header.Client] = h
 	}
-	r.unannounced = slices.DeleteFunc(held, func(h *Holding) bool { return r.held[h.Header.Client] != h || !r.hasAttachment(h.member()) })
+	r.unannounced = slices.DeleteFunc(held, func(h *Holding) bool {
+		return r.held[h.Header.Client] != h || !r.hasAttachment(h.member())
+	})
 	return err
 }
 

@@ -52,21 +52,21 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 		}
 		r, next := s.rounds[5], s.rounds[6]
 		// Nobody is enrolled here, so 0 is the only number in range.
-		held, stranger := receipt.Member{Client: 0, Header: [32]byte{1}}, receipt.Member{Client: 1, Header: [32]byte{1}}
-		s.BlockApplied([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, stranger}}}})
+		held, unknown := receipt.Member{Client: 0, Header: [32]byte{1}}, receipt.Member{Client: 1, Header: [32]byte{1}}
+		s.BlockApplied([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, unknown}}}})
 		if r.peerNeeds(1, held) {
 			t.Error("the peer is sent what it holds")
 		}
 		if !r.peerNeeds(2, held) || !r.peerNeeds(1, receipt.Member{Header: [32]byte{2}}) || !next.peerNeeds(1, held) {
-			t.Error("its word counted for another peer, header or round")
+			t.Error("its announcement counted for another peer, header or round")
 		}
-		if !r.peerNeeds(1, stranger) {
+		if !r.peerNeeds(1, unknown) {
 			t.Error("a client that does not exist was remembered")
 		}
 		r.Go(func() { r.serveFeed(context.Background(), 1, nil) })
 		synctest.Wait()
 		if !r.peerNeeds(1, held) {
-			t.Error("its word outlasted its restart")
+			t.Error("its announcement outlasted its restart")
 		}
 	})
 }

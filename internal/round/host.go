@@ -15,16 +15,16 @@ import (
 )
 
 const (
-	// Tick is how often a server looks at what no bell announces, such as the
+	// Tick is how often a server polls what no signal announces, such as the
 	// clock. It is also how long holdings gather into a batch.
 	Tick = 100 * time.Millisecond
 	// minStall is the least silence of the log that counts as a stall. Two hostile
-	// proposers can make a shorter one.
+	// proposers can cause a shorter silence.
 	minStall = 5 * time.Second
 )
 
 // Config is the server that the rounds run in. Its methods that take a context may
-// block, and are called without the lock. The others must be quick.
+// block, and are called without the lock. The other methods must be quick.
 type Config struct {
 	Federation *federation.Federation
 	Key        *federation.ServerKey
@@ -46,7 +46,7 @@ type Config struct {
 type Log interface {
 	// View calls f with the ledger, which f must neither change nor keep.
 	View(f func(*ledger.Ledger))
-	// Submit repeats a signed statement until it is committed or has lost its point.
+	// Submit repeats a signed statement until it is committed or no longer has any effect.
 	// It is called without the lock.
 	Submit(statement []byte)
 	// CaughtUp reports whether this server has caught up with its peers' logs.
@@ -59,8 +59,8 @@ type Log interface {
 type Peers interface {
 	// Call makes a request, and passes on each reply of at most limit bytes.
 	Call(ctx context.Context, to int, request wire.Message, limit int, reply func(wire.Message) error) error
-	// Push queues a function that sends something, without a promise, and reports
-	// whether there was room. The function is called without the lock.
+	// Push queues a function that sends something, and reports whether there was room. Delivery is
+	// not promised. The function is called without the lock.
 	Push(to int, send func(wire.Sender) error) bool
 	// Backlog returns how long pushes are waiting for the slowest peer of a quorum.
 	Backlog() time.Duration
@@ -71,7 +71,7 @@ type Peers interface {
 // Disk holds each round's files. A method that fails tries again until ctx ends. What
 // has been written outlasts a power cut.
 type Disk interface {
-	// Load returns the sound records of a file, each of size bytes.
+	// Load returns the intact records of a file, each of size bytes.
 	Load(ctx context.Context, round uint64, file string, size int) ([][]byte, error)
 	// Append adds records to a file that has been loaded.
 	Append(ctx context.Context, round uint64, file string, records ...[]byte) error
@@ -95,16 +95,19 @@ type Archive interface {
 	Publish(ctx context.Context, round *record.Round) error
 }
 
-// Monitor is told what an operator should know. Nothing depends on it.
+// Monitor is told what an operator should know. Nothing in the protocol depends on it.
 type Monitor interface {
 	Lied(server int, about Lie, round uint64)
-	// Failed says that this server leaves something to the others.
+	// Failed says that this server could not do some step, and leaves that step to its peers.
 	Failed(round uint64, what string, err error)
+	// GivingUp says that this server votes to give up a round.
 	GivingUp(round uint64)
+	// Damaged says that one of a round's files is corrupt.
 	Damaged(round uint64, found string)
 	Count(Event)
+	// Auditing says that an audit starts. Done is called when the audit ends.
 	Auditing() (done func())
-	// Finished says that a round in which this server was at work is out.
+	// Finished says that a round in which this server was at work is published.
 	Finished(round *record.Round, took []Stage)
 }
 
@@ -127,14 +130,14 @@ type Stage struct {
 type Lie string
 
 const (
-	LieShare       Lie = "share"       // a share that is not what the others' show that it must be
+	LieShare       Lie = "share"       // a share that contradicts the opened value
 	LieVerdict     Lie = "verdict"     // a vote for another verdict than the audit's
 	LieReceipt     Lie = "receipt"     // a bad signature on a bucket
 	LieCosignature Lie = "cosignature" // a bad signature on a checkpoint, or one on another record
 	LieRepair      Lie = "repair"      // a header, seed or attachment other than the admitted one
 	LieSum         Lie = "sum"         // a sum other than the verdict's
-	LieRound       Lie = "round"       // a round that five servers did not sign, or a record that they did not confirm
-	LieRequest     Lie = "request"     // a request that the protocol does not have, or a reply said twice
+	LieRound       Lie = "round"       // a round that five did not sign, or a record that five did not confirm
+	LieRequest     Lie = "request"     // a request that the protocol does not have, or a duplicate reply
 )
 
 // A Host is what all of one server's rounds share.
@@ -146,28 +149,31 @@ type Host struct {
 	// RepairSlots has a slot for each batch that may be under repair at once.
 	RepairSlots task.Semaphore
 
-	federationID [32]byte // the federation's
+	federationID [32]byte
 	limits       [federation.Size]peerLimits
-	// hostChanged rings after each block, and when a round starts or is published.
+	// hostChanged is broadcast after each block, and when a round starts or is published.
 	hostChanged task.Signal
 	lastBlock   time.Time
-	// From wellSince to wellUntil the server was able to take uploads, with no long break.
+	// From healthySince to healthyUntil the server was able to take uploads, with no long break.
 	healthySince, healthyUntil time.Time
 	archiveLock                task.Semaphore
 	runningRound               func(n uint64) *Round // or nil
 }
 
-// peerLimits is what a server keeps about another, across rounds. The limits are far above
+// peerLimits bounds what one peer can cost this server, across rounds. The limits are far above
 // what an honest peer needs, and far below what would do harm.
 type peerLimits struct {
-	checkSlots     task.Semaphore // for its forwards
-	sendSlots      task.Semaphore // for the rounds that end its subscriptions, until it has read them
-	resendLimiter  *rate.Limiter  // of what it has had before
-	repairFailures int            // repairs in a row that it did not help with
+	checkSlots     task.Semaphore // for checking the peer's forwards
+	sendSlots      task.Semaphore // for the published rounds that end its subscriptions, until they are read
+	resendLimiter  *rate.Limiter  // for messages that the peer has had before
+	repairFailures int            // repairs in a row that the peer did not help with
 }
 
 func newHost(config Config, self int) *Host {
-	h := &Host{Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler}, Self: self, federationID: config.Federation.ID()}
+	h := &Host{
+		Config: config, Tasks: task.Tasks{Scheduler: config.Scheduler},
+		Self: self, federationID: config.Federation.ID(),
+	}
 	h.RepairSlots.Free, h.archiveLock.Free = 20, 1
 	for i := range h.limits {
 		h.limits[i] = peerLimits{checkSlots: task.Semaphore{Free: 4}, sendSlots: task.Semaphore{Free: 4},
@@ -195,8 +201,8 @@ func (h *Host) enrolledClients() (clients int) {
 	return clients
 }
 
-// firstUnpublished returns the first round not known to be published: by this server, or
-// by the five whose word made the ledger drop it.
+// firstUnpublished returns the first round not known to be published: by this server, or by five
+// servers, whose statements make the ledger drop a round.
 func (h *Host) firstUnpublished() uint64 { return max(h.Archive.Next(), h.firstInLedger()) }
 
 // firstInLedger returns the first round that the ledger has not dropped.
@@ -210,8 +216,8 @@ func (h *Host) firstInLedger() uint64 {
 // archiveBehind reports whether the archive lacks rounds that clients need.
 func (h *Host) archiveBehind() bool { return h.Archive.Next()+1 < h.firstUnpublished() }
 
-// updateHealth counts the server as well up to the last block, if it is. Only a block shows
-// that: without one, uploads can be taken but not admitted.
+// updateHealth counts the server as healthy up to the last block, if it can take uploads. Only a
+// block can show health: without blocks, uploads can be taken but not admitted.
 func (h *Host) updateHealth(caughtUp bool) {
 	if !caughtUp || h.archiveBehind() || h.Disk.Failing() {
 		return
@@ -222,18 +228,18 @@ func (h *Host) updateHealth(caughtUp bool) {
 	h.healthyUntil = h.lastBlock
 }
 
-// LogStalled reports whether the log has stalled. A lesser sign would not do: under
+// LogStalled reports whether the log has stalled. A shorter gap would not do: under
 // load, two absent proposers make gaps of some seconds.
 func (h *Host) LogStalled() bool {
 	return h.Since(h.lastBlock) > max(minStall, h.Federation.Period/6)
 }
 
-// AwaitLog waits while the log is silent.
+// AwaitLog waits while the log is stalled.
 func (h *Host) AwaitLog(ctx context.Context) {
 	h.Until(ctx, &h.hostChanged, func() bool { return !h.LogStalled() })
 }
 
-// What a peer has had before is sent at resendRate messages a second. A long one counts
+// What a peer has had before is sent at resendRate messages a second. A long message counts
 // once more for each resendUnit bytes.
 const (
 	resendRate  = 300
@@ -249,7 +255,7 @@ func (h *Host) waitToResend(ctx context.Context, to, size int) bool {
 	return delay == 0 || h.Sleep(ctx, max(delay, Tick))
 }
 
-// tryUnlocked runs something that may block, without the lock.
+// tryUnlocked runs something that may block and fail, without the lock.
 func (h *Host) tryUnlocked(f func() error) (err error) {
 	h.Unlocked(func() { err = f() })
 	return err

@@ -9,27 +9,26 @@ import (
 // KeyRounds is how many rounds a sealing key is the newest for.
 const KeyRounds = 10
 
-// A Keyring has a server's sealing keys on disk. Its methods are called without the
-// turn. One that fails tries again until ctx ends.
+// A Keyring has a server's sealing keys on disk. Its methods are called without the lock. A method that fails tries again until ctx ends.
 type Keyring interface {
-	// Public returns the key with that serial number, which it first makes if there is none.
+	// Public returns the key with that serial number, and first generates that key if there is none.
 	Public(ctx context.Context, serial uint64) ([]byte, error)
-	// Erase destroys the keys with a serial number below newest, except those named.
-	Erase(ctx context.Context, newest uint64, named [][]byte) error
+	// Erase destroys the keys with a serial number below newest, except those in use.
+	Erase(ctx context.Context, newest uint64, inUse [][]byte) error
 }
 
-// keyEpoch counts the turns to replace a key. They are the same for every server,
-// because any new key makes each client deal all its roots again.
+// keyEpoch returns a round's key epoch. Keys are replaced once an epoch. The epochs are the same
+// for every server, because any new key makes each client deal all its roots again.
 func keyEpoch(round uint64) uint64 { return round / KeyRounds }
 
-// RotateKeys keeps a usable, young sealing key in the log, and erases each old one as soon
-// as no unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.
+// RotateKeys keeps a usable, young sealing key in the log, and erases each old key as soon as no
+// unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.
 func (mgr *Manager) RotateKeys(ctx context.Context, keys Keyring) {
 	mgr.h.Locked(func() { mgr.h.rotateKeys(ctx, keys) })
 }
 
 func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
-	// A key is posted at most once a round, which is when the ledger's quota renews.
+	// A key is submitted at most once a round, which is when the ledger's quota renews.
 	type attempt struct{ serial, round uint64 }
 	var submitted attempt
 	h.Until(ctx, &h.hostChanged, func() bool {
@@ -54,10 +53,10 @@ func (h *Host) rotateKeys(ctx context.Context, keys Keyring) {
 // ownKeys is what the ledger says of this server's sealing keys.
 type ownKeys struct {
 	newest  []byte
-	serial  uint64   // the newest's
-	expired bool     // its turn to be replaced has come
+	serial  uint64   // of the newest key
+	expired bool     // the newest key is from an earlier epoch
 	inUse   [][]byte // in the terms of rounds that are not yet published here
-	round   uint64   // the newest that has terms
+	round   uint64   // the newest round that has terms
 }
 
 func (h *Host) ownKeys() (k ownKeys) {

@@ -13,13 +13,13 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A Manager is all of one server's rounds. It is safe for concurrent use.
+// A Manager runs all of one server's rounds. It is safe for concurrent use.
 type Manager struct {
 	h      *Host
 	rounds map[uint64]*Round // running, or ended and not yet erased
 }
 
-// New returns a series that is not yet running. The key must be one of the federation's.
+// New returns a manager that is not yet running. The key must be one of the federation's.
 func New(config Config) (*Manager, error) {
 	self, err := config.Federation.Number(config.Key)
 	if err != nil {
@@ -38,8 +38,8 @@ func (mgr *Manager) round(n uint64) *Round {
 	return nil
 }
 
-// Run keeps one round running for each in the ledger that is not yet published, and
-// erases those that are. It returns once ctx has ended and nothing more will be written.
+// Run keeps a Round running for each round in the ledger that is not yet published, and erases the
+// published ones. It returns once ctx has ended and nothing more will be written.
 func (mgr *Manager) Run(ctx context.Context) { mgr.h.Locked(func() { mgr.run(ctx) }) }
 
 func (mgr *Manager) run(ctx context.Context) {
@@ -56,8 +56,8 @@ func (mgr *Manager) run(ctx context.Context) {
 				h.Unlocked(func() { h.Disk.Erase(ctx, floor) }) // also what an earlier run left
 			})
 		}
-		// Acting on an old ledger would be safe, since it is a prefix of the true
-		// one, but it would be work on rounds long over.
+		// Acting on an old ledger would be safe, since it is a prefix of the current ledger, but it
+		// would be work on rounds long over.
 		caughtUp := h.Log.CaughtUp()
 		h.updateHealth(caughtUp)
 		for _, view := range views {
@@ -73,7 +73,7 @@ func (mgr *Manager) run(ctx context.Context) {
 			}
 		}
 		// The round may have been dropped already; peers still want to know that
-		// we keep up. It must be decided, as all but the ledger's last two are.
+		// we keep up. The round must be decided, as all but the ledger's last two rounds are.
 		decided := len(views) > 0 && next <= views[len(views)-2].Number
 		if caughtUp && decided && reported < next {
 			reported = next
@@ -85,6 +85,7 @@ func (mgr *Manager) run(ctx context.Context) {
 	h.Join(&tasks)
 }
 
+// endRoundsBefore ends and forgets the rounds with a number below floor.
 func (mgr *Manager) endRoundsBefore(floor uint64) {
 	var ended []*Round
 	for _, n := range slices.Sorted(maps.Keys(mgr.rounds)) {
@@ -97,7 +98,7 @@ func (mgr *Manager) endRoundsBefore(floor uint64) {
 		r.end()
 		delete(mgr.rounds, r.Number)
 		if next := mgr.rounds[r.Number+1]; next != nil {
-			next.previous = nil // or it would keep this one's shares in memory
+			next.previous = nil // or next would keep r's shares in memory
 		}
 	}
 }
@@ -126,18 +127,18 @@ func (mgr *Manager) BlockApplied(statements []ledger.Signed) {
 // Restored says that the ledger has jumped to a snapshot.
 func (mgr *Manager) Restored() { mgr.h.Locked(mgr.h.hostChanged.Broadcast) }
 
-// Recheck says that the log may have become level, which no block need announce.
+// Recheck says that the log may have caught up, which no block need announce.
 func (mgr *Manager) Recheck() { mgr.h.Locked(mgr.h.hostChanged.Broadcast) }
 
 // Health reports whether the archive is behind the ledger, and whether the log has
 // stalled. In either case the server should take no uploads.
-func (mgr *Manager) Health() (behind, silent bool) {
-	mgr.h.Locked(func() { behind, silent = mgr.h.archiveBehind(), mgr.h.LogStalled() })
-	return behind, silent
+func (mgr *Manager) Health() (behind, stalled bool) {
+	mgr.h.Locked(func() { behind, stalled = mgr.h.archiveBehind(), mgr.h.LogStalled() })
+	return behind, stalled
 }
 
 // Repairing reports whether the server is still making up for what happened to an
-// unpublished round before it caught up. It can take uploads meanwhile.
+// unpublished round before it caught up. The server can take uploads meanwhile.
 func (mgr *Manager) Repairing() (repairing bool) {
 	mgr.h.Locked(func() {
 		floor := mgr.h.firstUnpublished()
@@ -158,10 +159,12 @@ func (mgr *Manager) LacksSeeds(number uint64) (lacks bool) {
 	return lacks
 }
 
-// CheckOffer decides what to say to a client, known by its key, that shows a header. After
+// CheckOffer decides the reply to a client, known by its key, that offers a header. After
 // Send, the client uploads a body of the size returned, and its packets.
 // See "Submitting" in docs/protocol.md.
-func (mgr *Manager) CheckOffer(key ed25519.PublicKey, header *submission.Header, again bool) (reply wire.Reply, body int) {
+func (mgr *Manager) CheckOffer(
+	key ed25519.PublicKey, header *submission.Header, again bool,
+) (reply wire.Reply, body int) {
 	var client ledger.Client
 	mgr.h.Log.View(func(l *ledger.Ledger) { client, _ = l.Client(header.Client) })
 	if !key.Equal(client.Key) || !mgr.h.isSigned(header, key) {
@@ -202,7 +205,7 @@ func (mgr *Manager) SendReceipt(header *submission.Header, to wire.Sender) {
 	})
 }
 
-// ForwardCost returns how many honest forwards have as many bytes as this one: at least one.
+// ForwardCost returns how many honest forwards have as many bytes as m. The cost is at least one.
 func (mgr *Manager) ForwardCost(m *wire.Forward) (cost int) {
 	honest := 0
 	mgr.h.Locked(func() {
@@ -233,7 +236,8 @@ func (mgr *Manager) HandleForward(from int, m *wire.Forward) {
 	}
 }
 
-// HandleRequest sends the replies to a peer's request. This is all that a peer can ask of the rounds.
+// HandleRequest sends the replies to a peer's request. This is all that a peer can ask of the
+// rounds.
 func (mgr *Manager) HandleRequest(ctx context.Context, from int, request wire.Message, conn wire.Sender) (err error) {
 	mgr.h.Locked(func() { err = mgr.replies(ctx, from, request, conn) })
 	return err
@@ -279,7 +283,7 @@ func (mgr *Manager) replies(ctx context.Context, from int, request wire.Message,
 	return nil
 }
 
-// awaitRound is like round, but allows for the asker being a block ahead.
+// awaitRound is like round, but allows for the requester being a block ahead.
 func (mgr *Manager) awaitRound(ctx context.Context, n uint64) (r *Round) {
 	ctx, cancel := mgr.h.Timeout(ctx, time.Second)
 	defer cancel()

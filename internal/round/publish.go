@@ -14,7 +14,8 @@ const (
 	// roundsPerCall bounds the reply to one WantRounds.
 	roundsPerCall = 64
 	callTimeout   = 20 * time.Second
-	// incompleteDelay is how long a copy with notices waits for a complete one to overtake it.
+	// incompleteDelay is how long a copy of a round in which texts are withheld waits, so that a
+	// complete copy can overtake it.
 	incompleteDelay = time.Second
 	// uselessReadRate is how many bytes a second are read from a peer whose rounds are of no use.
 	uselessReadRate = 2 << 20
@@ -31,7 +32,7 @@ func (h *Host) publish(ctx context.Context, round *record.Round) error {
 	if round.Number != h.Archive.Next() {
 		return nil
 	}
-	r := h.runningRound(round.Number) // first, because a block may end it as soon as it is out
+	r := h.runningRound(round.Number) // first, because a block may end the Round as soon as it is published
 	if err := h.tryUnlocked(func() error { return h.Archive.Publish(ctx, round) }); err != nil {
 		return err
 	}
@@ -59,8 +60,9 @@ func (h *Host) publishFromPeer(ctx context.Context, from int, m *wire.Round) err
 		return errNotNext
 	}
 	if !round.Complete() {
-		// Until five servers have the round, its texts may be nowhere but in this work, which
-		// publishing ends. Two liars who came first to everyone could destroy them for good.
+		// Until five servers have the round, its texts may be nowhere but in the servers' own work
+		// on the round, which publishing ends. Two liars whose incomplete copy reached everyone
+		// first could destroy the texts for good.
 		if round.Number >= h.firstInLedger() {
 			return nil
 		}
@@ -69,9 +71,9 @@ func (h *Host) publishFromPeer(ctx context.Context, from int, m *wire.Round) err
 	return h.publish(ctx, round)
 }
 
-// catchUp waits until the archive lacks published rounds, and fetches some from one
-// peer. All but the quickest peer soon find that they are sending what the archive
-// already has, and rest.
+// catchUp waits until the archive lacks published rounds, and fetches some from one peer. The tasks
+// for all but the quickest peer soon find that they are fetching what the archive already has, and
+// back off.
 func (h *Host) catchUp(ctx context.Context, from int) bool {
 	if h.Until(ctx, &h.hostChanged, func() bool { return h.Archive.Next() < h.firstUnpublished() }) != nil {
 		return false

@@ -30,7 +30,7 @@ func TestOffers(t *testing.T) {
 		want   wire.Reply
 		change func(*testServer, *testSubmission)
 	}{
-		"sound":    {wire.Send, func(*testServer, *testSubmission) {}},
+		"valid":    {wire.Send, func(*testServer, *testSubmission) {}},
 		"unsigned": {wire.Refused, func(_ *testServer, p *testSubmission) { p.Header.Signature[0] ^= 1 }},
 		"in another's name": {wire.Refused, func(_ *testServer, p *testSubmission) {
 			*p = newSubmission(2, 'a')
@@ -79,7 +79,7 @@ func TestHalfAnOfferEndsTheConnection(t *testing.T) {
 
 // Without the first of these checks, one server could get any honest client excluded.
 func TestFalseForwardsAreRejected(t *testing.T) {
-	sound := func(s *testServer) *wire.Forward { return s.forward(newSubmission(1, 'a')) }
+	valid := func(s *testServer) *wire.Forward { return s.forward(newSubmission(1, 'a')) }
 	for name, forge := range map[string]func(*testServer) *wire.Forward{
 		"signed by the entry": func(s *testServer) *wire.Forward {
 			p := newSubmission(1, 'a')
@@ -94,13 +94,13 @@ func TestFalseForwardsAreRejected(t *testing.T) {
 		"another federation": func(s *testServer) *wire.Forward { return s.forward(newSubmissionFor([32]byte{}, number, 1, 'a')) },
 		"not enrolled":       func(s *testServer) *wire.Forward { return s.forward(newSubmission(3, 'a')) },
 		"a long claim":       func(s *testServer) *wire.Forward { return s.forward(newSubmissionFor(fed.ID(), number, 1, 'a', 'b')) },
-		"no header":          func(s *testServer) *wire.Forward { m := sound(s); m.Header = nil; return m },
-		"a long piece":       func(s *testServer) *wire.Forward { m := sound(s); m.Attachment = append(m.Attachment, 0); return m },
-		"a wrong piece":      func(s *testServer) *wire.Forward { m := sound(s); m.Attachment[0]++; return m },
-		"a wrong packet":     func(s *testServer) *wire.Forward { m := sound(s); m.Packet[len(m.Packet)-1]++; return m },
-		"a wrong piece, with the sealing key lost": func(s *testServer) *wire.Forward {
+		"no header":          func(s *testServer) *wire.Forward { m := valid(s); m.Header = nil; return m },
+		"a long attachment":  func(s *testServer) *wire.Forward { m := valid(s); m.Attachment = append(m.Attachment, 0); return m },
+		"a wrong attachment": func(s *testServer) *wire.Forward { m := valid(s); m.Attachment[0]++; return m },
+		"a wrong packet":     func(s *testServer) *wire.Forward { m := valid(s); m.Packet[len(m.Packet)-1]++; return m },
+		"a wrong attachment, with the sealing key lost": func(s *testServer) *wire.Forward {
 			s.Do(func() { s.secret = nil })
-			m := sound(s)
+			m := valid(s)
 			m.Attachment[0]++
 			return m
 		},
@@ -121,7 +121,7 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 		held   bool
 		before func(*testServer, testSubmission)
 	}{
-		"sound":                    {true, func(*testServer, testSubmission) {}},
+		"valid":                    {true, func(*testServer, testSubmission) {}},
 		"suspended":                {false, func(s *testServer, _ testSubmission) { s.suspendAll() }},
 		"admitted, then suspended": {true, func(s *testServer, p testSubmission) { s.admit(p); s.suspendAll() }},
 		"a second header":          {false, func(s *testServer, _ testSubmission) { s.HandleForward(2, s.forward(newSubmission(1, 'b'))) }},
@@ -162,7 +162,7 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 	})
 }
 
-// A liar's word counts only about itself, and only for clients that exist.
+// A liar's announcement counts only about itself, and only for clients that exist.
 func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		p := newSubmission(3, 'a')
@@ -276,10 +276,10 @@ func TestAFalseShareIsNamedWheneverItComes(t *testing.T) {
 	})
 }
 
-// Seeds are lent only for the header that the log has admitted.
-func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
+// Seeds are served only for the header that the log has admitted.
+func TestOnlyWhatIsAdmittedIsServedForRepair(t *testing.T) {
 	for name, test := range map[string]struct {
-		lent   int
+		served int
 		before func(*testServer, testSubmission, *wire.WantHeld)
 	}{
 		"admitted":     {1, func(s *testServer, p testSubmission, _ *wire.WantHeld) { s.HandleForward(2, s.forward(p)); s.admit(p) }},
@@ -303,8 +303,8 @@ func TestOnlyWhatIsAdmittedIsLent(t *testing.T) {
 		withServer(t, name, func(s *testServer) {
 			request := &wire.WantHeld{Round: number, Attachments: true, Clients: []uint32{1}}
 			test.before(s, newSubmission(1, 'a'), request)
-			if replies := s.request(request); len(replies) != test.lent {
-				s.T.Errorf("it lent %d parts", len(replies))
+			if replies := s.request(request); len(replies) != test.served {
+				s.T.Errorf("it served %d parts", len(replies))
 			}
 		})
 	}
@@ -330,13 +330,13 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		"another header": {true, func(_ *wire.Held, from int) []wire.Message {
 			return []wire.Message{newSubmission(1, 'b').repairReply(from)}
 		}},
-		"a wrong seed":  {true, func(m *wire.Held, _ int) []wire.Message { m.Seeds[0]++; return []wire.Message{m} }},
-		"a wrong piece": {true, func(m *wire.Held, _ int) []wire.Message { m.Attachment[0] += 3; return []wire.Message{m} }},
-		"a long piece": {true, func(m *wire.Held, _ int) []wire.Message {
+		"a wrong seed":       {true, func(m *wire.Held, _ int) []wire.Message { m.Seeds[0]++; return []wire.Message{m} }},
+		"a wrong attachment": {true, func(m *wire.Held, _ int) []wire.Message { m.Attachment[0] += 3; return []wire.Message{m} }},
+		"a long attachment": {true, func(m *wire.Held, _ int) []wire.Message {
 			m.Attachment = append(m.Attachment, 0)
 			return []wire.Message{m}
 		}},
-		"no piece": {false, func(m *wire.Held, _ int) []wire.Message { m.Attachment = nil; return []wire.Message{m} }},
+		"no attachment": {false, func(m *wire.Held, _ int) []wire.Message { m.Attachment = nil; return []wire.Message{m} }},
 	} {
 		for _, honest := range []int{2, 3} {
 			withServer(t, name, func(s *testServer) {
@@ -355,7 +355,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 				s.repair(s.table.attachmentsGoal(), p)
 				h := s.holding(p)
 				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.attachment(1))) {
-					s.T.Errorf("with %d honest lenders it holds %+v", honest, h)
+					s.T.Errorf("with %d honest peers it holds %+v", honest, h)
 				}
 				if honest == 2 && test.lie {
 					s.WantLies("7 repair")
@@ -366,7 +366,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 		}
 	}
 	for _, claim := range [][]byte{{0}, {'a', 'b'}} {
-		withServer(t, "an unsound claim", func(s *testServer) {
+		withServer(t, "an invalid claim", func(s *testServer) {
 			p := newSubmissionFor(fed.ID(), number, 1, claim...)
 			s.admit(p)
 			s.Do(func() {
@@ -382,7 +382,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 			}
 		})
 	}
-	withServer(t, "a fourth lender", func(s *testServer) {
+	withServer(t, "a fourth peer", func(s *testServer) {
 		p, lost := newSubmission(1, 'a'), newSubmission(2, 'a')
 		s.admit(p, lost)
 		s.latency = time.Second
@@ -416,7 +416,7 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 }
 
 // Four peers get all the time that they need. The last two may be liars.
-func TestTwoPeersCannotDrawOutACanvass(t *testing.T) {
+func TestTwoPeersCannotDrawOutAHedgedRequest(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		const honest = 4 * round.ProgressTimeout
 		began, looks := time.Now(), 0
@@ -560,9 +560,9 @@ func TestNoVoteToCloseBeforeTheTermsAreOut(t *testing.T) {
 			})
 		}
 		if !voted(number+1) || voted(number+2) {
-			s.T.Errorf("it has posted %+v", s.Submitted)
+			s.T.Errorf("it has submitted %+v", s.Submitted)
 		}
-		// Nor may the next round be signed before this one: the stand would be told of a failure.
+		// Nor may the next round be signed before this one: the host would be told of a failure.
 		s.log(ledger.Close{Round: number + 1}, five...)
 		s.log(ledger.VerdictVote{Round: number + 1, Verdict: record.Verdict{Outcome: record.TooFew}}, five...)
 	})
@@ -576,7 +576,7 @@ func TestNoVoteToCloseWhileTheLogIsSilent(t *testing.T) {
 		if slices.ContainsFunc(s.Submitted, func(e ledger.Statement) bool {
 			return e == ledger.Close{Round: number} || e == ledger.Stall{Round: number}
 		}) {
-			s.T.Errorf("it has posted %+v", s.Submitted)
+			s.T.Errorf("it has submitted %+v", s.Submitted)
 		}
 		ctx, cancel := context.WithTimeout(s.T.Context(), time.Second)
 		defer cancel()

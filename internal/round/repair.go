@@ -95,7 +95,7 @@ func (r *Round) Repair(ctx context.Context, missing []receipt.Member, goal Repai
 	r.Join(&batches)
 }
 
-// A partialRepair is the checked parts of one submission so far.
+// A partialRepair is what a repair has got of one submission so far.
 type partialRepair struct {
 	hash    [32]byte
 	seeds   submission.SeedCollector
@@ -134,19 +134,23 @@ func (r *Round) repair(ctx context.Context, batch []receipt.Member, goal RepairG
 	r.saveHeld(oneAttempt, held)
 }
 
-// peersToAsk returns the peers in an order that differs from one call to the next,
-// those that have lately failed to help with a repair last.
+// peersToAsk returns the peers in an order that differs from one call to the next. Peers that have
+// lately failed to help with a repair come last.
 func (r *Round) peersToAsk() []int {
 	peers := slices.Clone(r.Others)
 	random := rand.New(rand.NewPCG(uint64(r.Now().UnixNano()), uint64(r.Self)))
 	random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(r.limits[a-1].repairFailures, r.limits[b-1].repairFailures) })
+	slices.SortStableFunc(peers, func(a, b int) int {
+		return cmp.Compare(r.limits[a-1].repairFailures, r.limits[b-1].repairFailures)
+	})
 	return peers
 }
 
-// fetchForRepair fetches from one peer its parts of what is not yet whole, and returns how
-// many submissions it helped with.
-func (r *Round) fetchForRepair(ctx context.Context, from int, pending map[uint32]*partialRepair, attachments bool, progress func()) (helped int, err error) {
+// fetchForRepair fetches one peer's parts of the pending submissions, and returns how many
+// submissions that peer helped with.
+func (r *Round) fetchForRepair(
+	ctx context.Context, from int, pending map[uint32]*partialRepair, attachments bool, progress func(),
+) (helped int, err error) {
 	// In order, so that the parts of one submission come together.
 	request := &wire.WantHeld{Round: r.Number, Attachments: attachments, Clients: slices.Sorted(maps.Keys(pending))}
 	asked := map[[32]byte]bool{}
@@ -165,20 +169,20 @@ func (r *Round) fetchForRepair(ctx context.Context, from int, pending map[uint32
 		if len(m.Attachment) > 0 || !attachments {
 			helped++
 		}
-		w := pending[header.Client]
-		if w == nil {
+		partial := pending[header.Client]
+		if partial == nil {
 			return nil
 		}
-		w.seeds.Add(m.Seeds, from, r.Self)
-		if attachments && (len(m.Attachment) == 0 || !w.collect(from, m.Attachment)) {
+		partial.seeds.Add(m.Seeds, from, r.Self)
+		if attachments && (len(m.Attachment) == 0 || !partial.collect(from, m.Attachment)) {
 			return nil
 		}
-		seeds := w.seeds.Seeds()
+		seeds := partial.seeds.Seeds()
 		if seeds == nil {
 			return nil
 		}
 		if pending[header.Client] != nil { // another reply may have completed it while the lock was released
-			r.storeHolding(Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: w.hash})
+			r.storeHolding(Holding{Held: submission.Held{Header: header, Seeds: seeds}, hash: partial.hash})
 			r.Monitor.Count(Repaired)
 			delete(pending, header.Client)
 			progress()
@@ -188,22 +192,23 @@ func (r *Round) fetchForRepair(ctx context.Context, from int, pending map[uint32
 	return helped, err
 }
 
-// checkRepairReply returns the header of a part that was asked for and is right, or nil. An
-// honest server's always is. It does not need the lock.
+// checkRepairReply returns the header of a reply that was asked for and is valid, or nil. An honest
+// server's reply always is. It does not need the lock.
 func (r *Round) checkRepairReply(from int, m *wire.Held, asked map[[32]byte]bool) *submission.Header {
 	header, err := submission.ParseHeader(m.Header)
 	if err != nil {
 		return nil
 	}
 	hash := header.Hash()
-	if !asked[hash] || !r.isValidClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) || len(m.Attachment) > 0 && r.checkPart(header, from, m.Attachment) != nil {
+	if !asked[hash] || !r.isValidClaim(header) || !header.CheckRepairSeeds(m.Seeds, from, r.Self) ||
+		len(m.Attachment) > 0 && r.checkPart(header, from, m.Attachment) != nil {
 		return nil
 	}
 	delete(asked, hash)
 	return header
 }
 
-// serveRepair gives a peer this server's parts of admitted submissions: only those seeds that the
+// serveRepair sends a peer this server's parts of admitted submissions: only those seeds that the
 // client dealt to that peer too and, if the peer asks, what the table attaches.
 func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 	for _, client := range m.Clients {
@@ -234,9 +239,9 @@ func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 	return nil
 }
 
-// repairing reports whether the server may lack something of the round that it promised to
-// keep before its disk was lost. If it called itself well meanwhile, operators who rebuild
-// their servers in turn could lose a seed between them.
+// repairing reports whether the server may lack something of the round that it promised to keep
+// before its disk was lost. If the server reported itself healthy meanwhile, operators who rebuild
+// their servers one after another could lose a seed between them.
 //
 // After the close a server also promises the sum and the record, in votes that a liar can
 // keep from the log until later. So only publication ends the doubt about such a round.

@@ -10,12 +10,13 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// No wait may depend on any two peers. These are the two ways to ask several.
+// No wait may depend on any two peers. So there are two ways to make a request of several:
+// [Host.retryEachPeer] and [Host.Hedge].
 
 const (
 	// HedgeDelay is the least time that peers get before they count as slow.
 	HedgeDelay = 500 * time.Millisecond
-	// ProgressTimeout is how long a canvass goes on without getting anywhere.
+	// ProgressTimeout is how long a hedged request goes on without progress.
 	ProgressTimeout = 5 * time.Second
 )
 
@@ -31,8 +32,11 @@ func (h *Host) ReportLie(server int, about Lie, round uint64) error {
 	return errLied
 }
 
-// Call makes a request of a peer, all of whose replies must be of type M. Handle has the lock.
-func Call[M wire.Message](ctx context.Context, h *Host, to int, request wire.Message, limit int, handle func(M) error) error {
+// Call makes a request of a peer. Every reply must be of type M, and is passed to handle with the
+// lock held.
+func Call[M wire.Message](
+	ctx context.Context, h *Host, to int, request wire.Message, limit int, handle func(M) error,
+) error {
 	return h.tryUnlocked(func() error {
 		return h.Peers.Call(ctx, to, request, limit, func(m wire.Message) error {
 			err := errUnexpected
@@ -44,13 +48,13 @@ func Call[M wire.Message](ctx context.Context, h *Host, to int, request wire.Mes
 	})
 }
 
-// retryEachPeer has a task for each peer call ask, again and again, until ctx ends. Unless
-// ask reports that it got somewhere, there is a pause.
-func (h *Host) retryEachPeer(ctx context.Context, group *task.Group, pause time.Duration, ask func(from int) bool) {
+// retryEachPeer starts a task for each peer, which calls attempt again and again until ctx ends.
+// The task pauses after each attempt that reports no progress.
+func (h *Host) retryEachPeer(ctx context.Context, group *task.Group, pause time.Duration, attempt func(from int) bool) {
 	for _, from := range h.Others {
 		h.Start(group, func() {
 			for ctx.Err() == nil {
-				if !ask(from) {
+				if !attempt(from) {
 					h.Sleep(ctx, pause)
 				}
 			}
@@ -58,23 +62,24 @@ func (h *Host) retryEachPeer(ctx context.Context, group *task.Group, pause time.
 	}
 }
 
-// A HedgedRequest is one attempt to get something that takes answers from several peers.
+// A HedgedRequest is one attempt to get something that takes replies from several peers.
 type HedgedRequest struct {
-	Peers   []int // all six, in the order in which to ask them
-	Initial int   // how many to ask at once
-	Grace   time.Duration
-	// Request asks one peer, and reports whether that did all that one can. It calls
-	// progress whenever the attempt gets somewhere.
+	Peers   []int         // all six, in the order in which to ask them
+	Initial int           // how many to ask at once
+	Grace   time.Duration // the least time that the last two peers get
+	// Request makes the request of one peer, and reports whether that peer gave all that one peer
+	// can. It calls progress whenever the attempt moves forward.
 	Request func(ctx context.Context, from int, progress func()) bool
-	Done    func() bool
+	// Done reports whether the attempt has succeeded.
+	Done func() bool
 }
 
-// Hedge asks the first peers, and then another whenever one falls short or is
+// Hedge asks the initial peers, and then one more whenever one falls short or is
 // slow. Slow means slower than the first to finish. When all are slow, the cause is
-// this server's own link, and asking more would make it worse.
+// this server's own link, and asking more would make the delay worse.
 //
 // The last two peers may be liars, who could keep the attempt alive with a trickle.
-// So they get as long again as four took, or Linger if that is more.
+// So they get as long again as four took, or Grace if that is more.
 func (h *Host) Hedge(ctx context.Context, c HedgedRequest) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer h.After(HedgeDelay, cancel) // not at once: a finished call leaves its connection warm

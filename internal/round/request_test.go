@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestCanvass(t *testing.T) {
+func TestHedgedRequest(t *testing.T) {
 	const ms, never = time.Millisecond, time.Hour
 	type peer struct {
 		takes           time.Duration

@@ -12,27 +12,29 @@ import (
 )
 
 // A Round is a server's work on one round, from when its terms are known until
-// it is published. What it exports is for its [Table], which changes none of it.
+// it is published. What it exports is for its [Table], which must not change any exported field.
 type Round struct {
 	*Host
 	Number      uint64
 	Terms       record.Terms
-	ledger.View // the log's newest word on it; unlike the two above, it needs the lock
+	ledger.View // the ledger's newest view; unlike the two fields above, it needs the lock
 
 	Alive     context.Context // ends when the round is published, or the server stops
 	Undecided context.Context // ends at the verdict too
-	// Changed rings when the log's word, the buckets or what any server said has changed.
+	// Changed is broadcast when the view, the buckets or any server's feed has changed.
 	Changed task.Signal
 	// SawClose is when this server saw that the round had closed, or zero.
 	SawClose time.Time
 
-	table                                         Table
-	layout                                        Layout
-	previous                                      *Round
-	notVoided                                     context.Context // ends with Alive, or when five operators void the round
-	cancelAlive, cancelUndecided, cancelNotVoided context.CancelFunc
-	tasks                                         task.Group
-	loaded                                        bool // its files have been read
+	table           Table
+	layout          Layout
+	previous        *Round
+	notVoided       context.Context // ends with Alive, or when five operators void the round
+	cancelAlive     context.CancelFunc
+	cancelUndecided context.CancelFunc
+	cancelNotVoided context.CancelFunc
+	tasks           task.Group
+	loaded          bool // the round's files have been read
 
 	// How far the round had come when this server began work on it.
 	bucketsAtStart int
@@ -43,8 +45,8 @@ type Round struct {
 	buckets         []*Bucket
 	admitted        map[uint32]bucketPosition // by client
 	uploads         map[uint32]int            // by client
-	invalidForwards map[entryClient]int       // how many of their forwards have failed a check
-	receiptConns    map[uint32]wire.Sender    // by client: where to send its receipt
+	invalidForwards map[entryClient]int       // how many forwards have failed a check
+	receiptConns    map[uint32]wire.Sender    // by client
 
 	feed       []wire.Message // all that this server has said about the round
 	peerStates [federation.Size]peerState
@@ -58,11 +60,11 @@ type Round struct {
 	stages      []Stage
 }
 
-func newRound(ctx context.Context, h *Host, view ledger.View, before *Round) *Round {
+func newRound(ctx context.Context, h *Host, view ledger.View, previous *Round) *Round {
 	r := &Round{
-		Host: h, Number: view.Number, Terms: view.Terms, View: view, previous: before,
-		held: map[uint32]*Holding{}, admitted: map[uint32]bucketPosition{}, uploads: map[uint32]int{}, receiptConns: map[uint32]wire.Sender{},
-		invalidForwards: map[entryClient]int{},
+		Host: h, Number: view.Number, Terms: view.Terms, View: view, previous: previous,
+		held: map[uint32]*Holding{}, admitted: map[uint32]bucketPosition{}, uploads: map[uint32]int{},
+		receiptConns: map[uint32]wire.Sender{}, invalidForwards: map[entryClient]int{},
 	}
 	r.Alive, r.cancelAlive = context.WithCancel(ctx)
 	r.Undecided, r.cancelUndecided = context.WithCancel(r.Alive)
@@ -84,7 +86,7 @@ func (r *Round) run() {
 	for _, f := range []func(){r.announce, r.watchBuckets, r.contribute, r.voteToClose, r.voteToGiveUp, r.finish} {
 		r.Spawn(f)
 	}
-	// These write none of the round's files, so erasing them need not wait.
+	// These tasks write none of the round's files, so erasure need not wait for them.
 	r.retryEachPeer(r.Alive, new(task.Group), 2*Tick, r.followFeed)
 }
 
@@ -117,15 +119,16 @@ func (r *Round) closed() bool { return !r.Closed.IsZero() }
 // IsAdmitted reports whether the round has admitted a submission of the client.
 func (r *Round) IsAdmitted(client uint32) bool { return r.admitted[client].bucket != nil }
 
-// Spawn starts a task that must end with Alive. The round's files are erased only after it has.
+// Spawn starts a task that must end with Alive. The round's files are erased only after the task
+// has ended.
 func (r *Round) Spawn(f func()) { r.Start(&r.tasks, f) }
 
-// Await waits until done is true. It looks whenever Changed rings.
+// Await waits until done is true. It calls done again after each broadcast of Changed.
 func (r *Round) Await(ctx context.Context, done func() bool) error {
 	return r.Until(ctx, &r.Changed, done)
 }
 
-// PreviousTable returns the table of the round before, or nil if that one is over.
+// PreviousTable returns the table of the round before, or nil if that round is over.
 func (r *Round) PreviousTable() Table {
 	if r.previous == nil || r.previous.Alive.Err() != nil {
 		return nil

@@ -90,7 +90,7 @@ func (s *testServer) publishOpening() {
 	}
 }
 
-// quiesce lets the server do all that it will without further word.
+// quiesce lets the server do all that it will without further input.
 func (s *testServer) quiesce() {
 	time.Sleep(3 * round.Tick)
 	synctest.Wait()
@@ -202,7 +202,7 @@ func (p testSubmission) repairReply(from int) *wire.Held {
 	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Attachment: p.attachment(from)}
 }
 
-// A byteTable is the smallest table: a claim of one byte, not zero, to which each server's piece
+// A byteTable is the smallest table: a claim of one byte, not zero, to which each server's attachment
 // adds that server's number.
 type byteTable struct {
 	round.NoAttachments
@@ -230,9 +230,9 @@ func (byteTable) Layout() round.Layout {
 	return round.Layout{Claim: 1, Body: 1, Attachment: 1, Sum: 16, Share: func(_, _ int) int { return 5 }, Steps: []string{"only"}}
 }
 
-func (byteTable) Check(h *submission.Header, server int, piece []byte) error {
-	if h.Claim[0] == 0 || piece != nil && piece[0] != h.Claim[0]+byte(server) {
-		return errors.New("not the claim's piece")
+func (byteTable) Check(h *submission.Header, server int, attachment []byte) error {
+	if h.Claim[0] == 0 || attachment != nil && attachment[0] != h.Claim[0]+byte(server) {
+		return errors.New("not the claim's attachment")
 	}
 	return nil
 }

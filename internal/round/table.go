@@ -21,21 +21,22 @@ type Table interface {
 	// Check verifies a header's claim and a server's attachment, whose lengths are right. With a
 	// nil attachment it verifies the claim alone. It is called without the lock.
 	Check(header *submission.Header, server int, attachment []byte) error
-	// Prepare does the work on a bucket that need not wait for the close. It reports
-	// whether this server may sign the bucket: it has all that it needs of it, on disk.
+	// Prepare does the work on a bucket that need not wait for the close. It reports whether this
+	// server may sign the bucket, which means that all that the table needs of the bucket is on
+	// disk.
 	Prepare(*Bucket) bool
 	// UploadsInFlight reports whether uploads that came in time have yet to reach the log.
 	UploadsInFlight() bool
 
 	// Audit runs from the close, with every bucket known, until ctx ends. Unless its
 	// verdict is to abort, it also returns the sum: all that was opened and that the
-	// texts will need. The verdict names that by hash.
+	// texts will need. The verdict names the sum by hash.
 	Audit(ctx context.Context) (v record.Verdict, sum []byte, err error)
 	// Adopt reports whether sum is the one that a decided verdict names, and if so
 	// keeps it for Texts. This server may have had no part in the audit.
 	Adopt(v record.Verdict, sum []byte) bool
-	// Texts opens the posts and puts them in the record, which it may also make say that
-	// some are unrecovered. It is called only once the verdict is in the log.
+	// Texts opens the posts and puts them in the record. It may also mark the record as having
+	// unrecovered posts. It is called only once the verdict is in the log.
 	Texts(ctx context.Context, result *record.Record) error
 
 	Attachments
@@ -46,7 +47,7 @@ type Layout struct {
 	Claim int                         // in every header
 	Sum   int                         // at most
 	Share func(step, clients int) int // at most
-	Steps []string                    // the names of the steps at which shares are given
+	Steps []string                    // the names of the steps at which shares are released
 
 	Body       int // that a client uploads beside its header; see [Attachments]
 	Attachment int // of each forward

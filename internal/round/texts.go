@@ -58,23 +58,24 @@ func (r *Round) openTexts(ctx context.Context) error {
 	return nil
 }
 
-// fetchRecord gets the confirmed record from disk or from a peer. A server that is only a
-// little slower than the others opens the texts itself first, and fetches nothing.
+// fetchRecord gets the confirmed record from disk or from a peer. It waits first, so that a server
+// that is only a little slower than its peers opens the texts itself, and fetches nothing.
 func (r *Round) fetchRecord(ctx context.Context) {
 	if !r.Sleep(ctx, HedgeDelay) {
 		return
 	}
 	hash := r.RecordHash
-	encoded := r.fetch(ctx, recordFile, &wire.WantRecord{Round: r.Number}, record.MaxRound, LieRound, func(b []byte) (right bool) {
-		r.Unlocked(func() { right = sha256.Sum256(b) == hash })
-		return right
+	request := &wire.WantRecord{Round: r.Number}
+	encoded := r.fetch(ctx, recordFile, request, record.MaxRound, LieRound, func(b []byte) (matches bool) {
+		r.Unlocked(func() { matches = sha256.Sum256(b) == hash })
+		return matches
 	})
 	if encoded != nil {
 		r.saveRecord(encoded, hash)
 	}
 }
 
-// saveRecord keeps a record and writes it, unless the server already has the confirmed one.
+// saveRecord keeps a record and writes it, unless the server already has the confirmed record.
 func (r *Round) saveRecord(encoded []byte, hash [32]byte) error {
 	if r.hasConfirmedRecord() {
 		return nil

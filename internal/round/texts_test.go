@@ -37,7 +37,7 @@ func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		result := s.open()
 		if !slices.Contains(s.Submitted, ledger.Statement(ledger.Opened{Round: number, Hash: sha256.Sum256(result.Marshal())})) {
-			s.T.Fatalf("it has posted %+v", s.Submitted)
+			s.T.Fatalf("it has submitted %+v", s.Submitted)
 		}
 		if s.signs(result) {
 			s.T.Fatal("it signed posts that five operators can still void")

@@ -8,13 +8,13 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// voteToClose votes when the deadline has come by this server's own clock. It also
-// says whether clients could get in, so that a stall never thins a published round.
-// See "Closing" in docs/protocol.md.
+// voteToClose votes when the deadline has come by this server's own clock. The vote also says
+// whether clients could get in, so that a stall never thins a published round. See
+// "Closing" in docs/protocol.md.
 func (r *Round) voteToClose() {
 	period := r.Federation.Period
-	// Clients learn a round's terms from the record of two rounds before. Waiting
-	// for it also keeps the ledger from running ahead of the bulletin.
+	// Clients learn a round's terms from the record of two rounds before. Waiting for that record
+	// also keeps the ledger from running ahead of the bulletin.
 	if r.Until(r.Undecided, &r.hostChanged, func() bool { return r.Archive.Next()+1 >= r.Number }) != nil {
 		return
 	}
@@ -27,9 +27,10 @@ func (r *Round) voteToClose() {
 	}
 	var vote ledger.Statement = ledger.Close{Round: r.Number}
 	if termsInTime && r.timeLeft()+r.Since(r.healthySince) >= period*3/4 {
-		// What came in time and is still on its way gets a little longer.
+		// Uploads that came in time and are still in flight get a little longer.
 		r.sleepUntilLeft(0)
-		for start := r.Now(); r.table.UploadsInFlight() && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick); {
+		start := r.Now()
+		for r.table.UploadsInFlight() && r.Since(start) < period/6 && r.Sleep(r.Undecided, Tick) {
 		}
 	} else {
 		// The trouble may have been this server's alone, so the others' votes go first.
@@ -43,7 +44,8 @@ func (r *Round) voteToClose() {
 
 func (r *Round) timeLeft() time.Duration { return r.Terms.Deadline.Sub(r.Clock()) }
 
-// sleepUntilLeft reads the clock again and again, because it may be set meanwhile.
+// sleepUntilLeft sleeps until d is left before the deadline. It polls the clock, because the clock
+// may be set meanwhile.
 func (r *Round) sleepUntilLeft(d time.Duration) {
 	for r.timeLeft() > d && r.Sleep(r.Undecided, min(r.timeLeft()-d, Tick)) {
 	}
@@ -77,8 +79,8 @@ func (r *Round) nextToDecide() bool {
 	return false
 }
 
-// checkVotes names the servers that voted for another verdict than the one that
-// five agreed on. Honest servers all reach the same.
+// checkVotes reports as liars the servers that voted for another verdict than the one that
+// five agreed on. Honest servers all reach the same verdict.
 func (r *Round) checkVotes() {
 	for i, h := range r.peerStates {
 		if h.vote != nil && r.Verdict.Outcome != record.GaveUp && !sameVerdict(*h.vote, *r.Verdict) {

@@ -28,7 +28,7 @@ type checker struct {
 	applied   time.Time       // when any server last applied a block
 }
 
-// roundModel is what the checker knows of a round.
+// A roundModel is what the checker knows of a round.
 type roundModel struct {
 	uploads  []*upload
 	voters   map[any]map[int]bool // by what they said: a member, a verdict or a kind of statement
@@ -75,7 +75,8 @@ type kind interface {
 
 	// addQuadratic adds to a server's share a quadratic that is zero at two others.
 	addQuadratic(share []byte, server, a, b int) []byte
-	// attackShare and letsThrough are the lies that a liar must tell alike to the log and to its peers.
+	// attackShare and allowsStatement are the lies that a liar must tell alike to the log and to
+	// its peers.
 	attackShare(r *serverRun, to *server, round uint64, share *wire.Share) *wire.Share
 	allowsStatement(r *serverRun, e ledger.Statement) bool
 }

@@ -52,7 +52,7 @@ func (w *testCluster) checkStatement(s *server, statement ledger.Statement) {
 	case ledger.Published:
 		w.require(int(e.Round) < len(s.disk.archive), "voting: server %d says that it has round %d before that is on disk", s.number, e.Round)
 	case ledger.SealingKey:
-		w.require(bytes.Equal(s.disk.keys[e.Serial].public, e.Key), "holding: server %d posts a sealing key before it is on disk", s.number)
+		w.require(bytes.Equal(s.disk.keys[e.Serial].public, e.Key), "holding: server %d submits a sealing key before it is on disk", s.number)
 	}
 }
 
@@ -79,9 +79,9 @@ func (w *testCluster) checkSent(r *serverRun, to *server, request, m wire.Messag
 		if _, repair := request.(*wire.WantHeld); repair {
 			w.checkRepairReply(r.number, to.number, m)
 		} else {
-			w.require(len(m.Seeds) == 0, "promise 4: server %d lends seeds that were not asked for", r.number)
+			w.require(len(m.Seeds) == 0, "promise 4: server %d serves seeds that were not asked for", r.number)
 			if to.fault != lies {
-				w.logf("borrowed a bucket: server %d, from server %d", to.number, r.number)
+				w.logf("fetched a bucket's sums: server %d, from server %d", to.number, r.number)
 			}
 		}
 	case *wire.Data:
@@ -149,19 +149,19 @@ func (w *testCluster) checkShare(r *serverRun, round uint64, step int, mine []by
 	return true
 }
 
-// checkRepairReply checks that a peer is lent only seeds that the client dealt to it too, and
+// checkRepairReply checks that a peer is served only seeds that the client dealt to it too, and
 // only those of an admitted submission.
 func (w *testCluster) checkRepairReply(from, to int, m *wire.Held) {
 	header, err := submission.ParseHeader(m.Header)
 	w.require(err == nil && admits(w.rounds[header.Round], receipt.Member{Client: header.Client, Header: header.Hash()}),
-		"repair: server %d lends a submission that is not admitted", from)
+		"repair: server %d serves a submission that is not admitted", from)
 	seeds := m.Seeds
 	for pair := range submission.Pair(submission.Pairs) {
 		if !pair.Has(from) && !pair.Has(to) && len(seeds) >= 32 && header.CheckSeed(pair, submission.Seed(seeds)) {
 			seeds = seeds[32:]
 		}
 	}
-	w.require(len(seeds) == 0, "repair: server %d lends server %d a seed that is not its own", from, to)
+	w.require(len(seeds) == 0, "repair: server %d serves server %d a seed that is not its own", from, to)
 }
 
 // known returns how many rounds a server can know to be published.

@@ -137,7 +137,7 @@ func (s *socket) Send(messages ...wire.Message) {
 
 func (s *clientRun) Unused() uint64 { return s.outbox.Unused() }
 
-// A spyEncoder is a form that notes the roots and seeds, which a client overwrites.
+// A spyEncoder is an encoder that records the roots and seeds, which a client overwrites.
 type spyEncoder struct {
 	submission.Encoder
 	*upload
@@ -227,7 +227,7 @@ func (c *client) attack(round uint64, terms record.Terms, victims []int) {
 }
 
 // upload sends some entry a submission with only so many packets, without waiting to be
-// asked. The packets of the servers at some indices are spoiled.
+// asked. The packets of the servers at some indices are corrupted.
 func (c *client) upload(u *upload, corrupted []int, packets int) {
 	w := c.w
 	conn := c.dial(oneOf(w, w.servers[:]...))

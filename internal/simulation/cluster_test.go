@@ -22,7 +22,7 @@ const period = 30 * time.Second
 // startTime is when every schedule starts: a little before a deadline could fall.
 var startTime = time.Unix(1_800_000_000, 0).Add(-3 * time.Second)
 
-// faultRates is how often things go wrong. The zero weather is calm.
+// faultRates says how often things go wrong. The zero value has no faults.
 type faultRates struct {
 	loss       float64       // of each message, with its connection
 	delay      time.Duration // the most that a message takes
@@ -33,7 +33,8 @@ type faultRates struct {
 	crashSteps []string      // the steps at which crashes are far likelier
 }
 
-// A testCluster is one schedule. Every choice in it comes from its seed.
+// A testCluster is the servers, clients and faults of one schedule. Every choice in it comes from
+// its seed.
 type testCluster struct {
 	loop
 	faultRates
@@ -147,7 +148,8 @@ func (w *testCluster) begin() {
 	w.order()
 }
 
-// raceVoidVotes has operators vote to void a round just as the servers open it, so that either can win.
+// raceVoidVotes has operators vote to void a round just as the servers open it, so that either can
+// win.
 func (w *testCluster) raceVoidVotes(round uint64) {
 	for _, s := range w.servers {
 		if w.chance(0.8) {

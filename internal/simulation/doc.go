@@ -2,14 +2,15 @@
 // some real clients in virtual time, under schedules drawn from a seed. Each schedule is
 // checked against the promises, and against docs/protocol.md, "Invariants".
 //
-// A schedule is a storm and then a calm. In the storm messages are lost, delayed and
-// reordered, the network splits, the log stalls, disks fill, and any server or client may
-// restart. Throughout, two servers lie or lose their disks, and some clients attack.
-// Nothing may ever go wrong, and in the calm a round must publish with every honest client.
+// A schedule has a faulty phase (the storm), and then a phase without faults (the calm). In the
+// storm messages are lost, delayed and reordered, the network splits, the log stalls, disks fill,
+// and any server or client may restart. Throughout, two servers lie or lose their disks, and some
+// clients attack. Nothing may ever go wrong, and in the calm a round must publish with every honest
+// client.
 //
 //	go test ./internal/simulation                                         a few schedules
 //	go test ./internal/simulation -timeout 0 -run Schedules -schedules 11600   as in CI
-//	go test ./internal/simulation -run Schedules -v -seed 1234            replay one, with its story
+//	go test ./internal/simulation -run Schedules -v -seed 1234            replay one, with its event log
 //	go run ./internal/mutate -defences simulation/                        see the checks fail
 //
 // Packages round, ledger, submission, update, session and outbox are the real ones, and
@@ -22,6 +23,7 @@
 //	server_test.go     package server, which plugs those in
 //	client_test.go     package client, likewise; and the attackers
 //
-// The liars are in liar_test.go and the checks in check_*_test.go. What both need to know
-// of a kind of table is in the file of that name. In stuck_test.go scripts get a round stuck.
+// The liars are in liar_test.go, one schedule's cluster is in cluster_test.go, and the checks in
+// check_*_test.go. What liars and checks need to know of a kind of table is in the file of that
+// name. In stuck_test.go scripts get a round stuck.
 package simulation

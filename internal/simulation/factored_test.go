@@ -33,7 +33,7 @@ type reveal struct {
 	payload tally.Payload
 }
 
-// A revealAttack is what a liar does with its point.
+// A revealAttack is what a liar does with its product share.
 type revealAttack struct {
 	hash         string // what it commits to, and when
 	withheld     bool   // from some peers
@@ -70,8 +70,8 @@ func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, mali
 	d.Header.Claim = claim.New(claim.OfDraft(d), table.Width(terms.Capacity), oneOf(k.testCluster, 1, gf.Element(k.Uint64())), &text)
 	selectors, masked := claim.Split(d.Header.Claim)
 	var part []byte
-	switch oneOf(k.testCluster, "picks", "proof", "copy", "rubbish", "", "") {
-	case "picks":
+	switch oneOf(k.testCluster, "selectors", "proof", "copy", "rubbish", "", "") {
+	case "selectors":
 		part = selectors
 	case "proof":
 		part = masked[table.TextSize:]
@@ -136,7 +136,7 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 	record.Sort(e.posts)
 	allow(tally.Tags.ProductShareStep(), tally.Texts.ProductShareStep(), v.Participants)
 	if v.Count > 0 {
-		allow(tally.Texts.ProductShareStep()+1, len(steps), v.Participants) // the point's size follows from the tags
+		allow(tally.Texts.ProductShareStep()+1, len(steps), v.Participants) // the product share's size follows from the tags
 	}
 	return e
 }
@@ -194,7 +194,7 @@ func (k *factoredTables) attackOn(at reveal) *revealAttack {
 	return k.attacks[at]
 }
 
-// allowsStatement holds back a liar's hash. A false point can be made only once the true one
+// allowsStatement holds back a liar's hash. A false product share can be made only once the true one
 // has been seen, and so can its hash.
 func (k *factoredTables) allowsStatement(r *serverRun, e ledger.Statement) bool {
 	var u *revealAttack
@@ -207,7 +207,7 @@ func (k *factoredTables) allowsStatement(r *serverRun, e ledger.Statement) bool 
 		u, hash = k.attackOn(reveal{r.number, e.Round, tally.Texts}), e.Hash
 		u.commit = func(hash [32]byte) ledger.Statement { e.Hash = hash; return e }
 	case ledger.Close:
-		// It commits before anyone has a point, so as to be among the first five.
+		// It commits before anyone has a product share, so as to be among the first five.
 		if u := k.attackOn(reveal{r.number, e.Round, tally.Tags}); u.hash == "rubbish" {
 			r.spawn(func() {
 				for r.view(e.Round).Closed.IsZero() {
@@ -241,8 +241,8 @@ func (k *factoredTables) commit(r *serverRun, u *revealAttack, hash [32]byte) {
 	})
 }
 
-// attackShare returns a liar's point, which may be false, or nil. Two liars' false points lie on
-// one quartic with those of four honest servers.
+// attackShare returns a liar's product share, which may be false, or nil. Two liars' false product
+// shares lie on one quartic with those of four honest servers.
 func (k *factoredTables) attackShare(r *serverRun, to *server, round uint64, m *wire.Share) *wire.Share {
 	payload := slices.Index([]int{tally.Tags.ProductShareStep(), tally.Texts.ProductShareStep()}, int(m.Step))
 	if payload < 0 {
@@ -261,11 +261,11 @@ func (k *factoredTables) attackShare(r *serverRun, to *server, round uint64, m *
 		blank := &tally.Round{Federation: k.fed.ID(), Number: round, Width: table.MinWidth}
 		width := table.Width(len(u.productShare) / tally.Payload(payload).Size() / table.Lanes)
 		k.commit(r, u, blank.Audit(claim.Coin{}).Table(tally.Payload(payload), width, nil).Hash(r.number, u.productShare))
-		k.logf("committed to a false point: server %d, round %d", r.number, round)
+		k.logf("committed to a false product share: server %d, round %d", r.number, round)
 	}
 	switch {
 	case u.withheld && (to.number+int(round))%2 == 0:
-		k.logf("withheld a point: server %d, from server %d", r.number, to.number)
+		k.logf("withheld a product share: server %d, from server %d", r.number, to.number)
 		return nil
 	case u.productShare != nil:
 		return &wire.Share{Step: m.Step, Bytes: u.productShare}

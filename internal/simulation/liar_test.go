@@ -35,9 +35,9 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 	case w.chance(0.003): // rarely, because the peer hangs up, and hears all the rest again
 		return []wire.Message{m, m}
 	}
-	switch truth := m.(type) {
+	switch original := m.(type) {
 	case *wire.Share:
-		b := truth.Bytes
+		b := original.Bytes
 		switch oneOf(w, "short", "long", "one bit", "conspiracy", "conspiracy", "conspiracy") {
 		case "short":
 			b = b[:len(b)-8]
@@ -51,32 +51,33 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 			other := slices.IndexFunc(w.servers[:], func(o *server) bool { return o.fault != lies && o != to }) + 1
 			b = w.kind.addQuadratic(b, r.number, to.number, other)
 		}
-		m = &wire.Share{Step: truth.Step, Bytes: b}
+		m = &wire.Share{Step: original.Step, Bytes: b}
 	case *wire.BucketSignature:
-		m = &wire.BucketSignature{Bucket: truth.Bucket, Signature: w.flipBit(truth.Signature)}
+		m = &wire.BucketSignature{Bucket: original.Bucket, Signature: w.flipBit(original.Signature)}
 	case *wire.Cosignature:
-		m = &wire.Cosignature{Lines: w.flipBit(truth.Lines)}
+		m = &wire.Cosignature{Lines: w.flipBit(original.Lines)}
 	case *wire.Forward:
-		f := *truth
+		f := *original
 		part := oneOf(w, &f.Header, &f.Packet, &f.Attachment, new([]byte))
 		*part, f.Delay = w.flipBit(*part), oneOf[uint32](w, 0, 5000)
 		m = &f
 	case *wire.Held:
-		h := *truth
+		h := *original
 		part := oneOf(w, &h.Header, &h.Seeds, &h.Attachment)
 		*part = w.flipBit(*part)
 		m = &h
 	case *wire.Data:
-		m = &wire.Data{Bytes: w.flipBit(truth.Bytes)}
+		m = &wire.Data{Bytes: w.flipBit(original.Bytes)}
 	case *wire.Round:
-		round := must.Get(record.ParseRound(truth.Bytes))
+		round := must.Get(record.ParseRound(original.Bytes))
 		round.Participants++
-		m = &wire.Round{Bytes: oneOf(w, round.Bytes(), w.flipBit(truth.Bytes))}
+		m = &wire.Round{Bytes: oneOf(w, round.Bytes(), w.flipBit(original.Bytes))}
 	}
 	return []wire.Message{m}
 }
 
-// sendEarlyShares opens a feed with shares of steps that may be far off, to draw the peer's.
+// sendEarlyShares opens a feed with shares of steps that may be far off, to draw out the peer's
+// shares.
 func (r *serverRun) sendEarlyShares(conn *connEnd, round uint64) {
 	w := r.w
 	for step := range w.kind.steps() {
@@ -93,15 +94,15 @@ func (r *serverRun) corruptClientMessages() func(wire.Message) []wire.Message {
 		if w.chance(w.honestRate) {
 			return []wire.Message{m}
 		}
-		switch truth := m.(type) {
+		switch original := m.(type) {
 		case *wire.Status:
-			m = &wire.Status{Standing: federation.Enrolled, Client: truth.Client, Next: truth.Next + oneOf[uint64](w, 0, 0, 9), Now: truth.Now + oneOf[uint64](w, 0, 20_000)}
+			m = &wire.Status{Standing: federation.Enrolled, Client: original.Client, Next: original.Next + oneOf[uint64](w, 0, 0, 9), Now: original.Now + oneOf[uint64](w, 0, 20_000)}
 		case *wire.OfferReply:
-			m = &wire.OfferReply{Round: truth.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
+			m = &wire.OfferReply{Round: original.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
 		case *wire.Receipt:
-			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: truth.Round, Bytes: w.flipBit(truth.Bytes)})
+			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: original.Round, Bytes: w.flipBit(original.Bytes)})
 		case *wire.Update:
-			u := *truth
+			u := *original
 			part := oneOf(w, &u.Brief, &u.Details)
 			*part = oneOf(w, nil, w.flipBit(*part))
 			m = oneOf[wire.Message](w, nil, nil, &u)
@@ -135,12 +136,12 @@ func (r *serverRun) probePeers() {
 	}
 }
 
-// submitUnchecked sends an entry past the check that an honest server would make.
+// submitUnchecked sends a statement past the check that an honest server would make.
 func (r *serverRun) submitUnchecked(e ledger.Statement) {
 	r.queue(ledger.Sign(r.w.fed.Federation, r.w.fed.Key(r.number), e))
 }
 
-// filterStatement reports whether a liar lets an entry through.
+// filterStatement reports whether a liar lets a statement through.
 func (r *serverRun) filterStatement(e ledger.Statement) bool {
 	w := r.w
 	if !w.kind.allowsStatement(r, e) {
@@ -168,7 +169,7 @@ func (w *testCluster) falseVote(vote ledger.VerdictVote) ledger.VerdictVote {
 	return vote
 }
 
-// submitFalseStatements signs false entries.
+// submitFalseStatements signs false statements.
 func (r *serverRun) submitFalseStatements() {
 	w := r.w
 	for {
@@ -217,7 +218,7 @@ func (w *testCluster) falseHoldings(round uint64) (members []receipt.Member) {
 	return members
 }
 
-// hostileBlock is what a liar proposes. It leaves entries out, repeats them, replays
+// hostileBlock is what a liar proposes. It leaves statements out, repeats them, replays
 // any that were ever sent, forges some, and puts the liars' own first or last.
 func (w *testCluster) hostileBlock(pool [][]byte) (raws [][]byte) {
 	for _, raw := range pool {

@@ -20,7 +20,7 @@ const snapshotEvery = 10
 type orderer struct {
 	blocks    []block
 	snapshots [][]byte                 // after 0, snapshotEvery, … blocks
-	history   [][]byte                 // entries that any server has ever sent
+	history   [][]byte                 // statements that any server has ever sent
 	parsed    map[string]ledger.Signed // From is zero for bytes that do not parse
 	proposals int
 	stallEnds time.Time
@@ -95,7 +95,7 @@ type replica struct {
 	ledger      *ledger.Ledger
 	height, tip int // the blocks that it has applied, and that it knows of
 	committed   task.Signal
-	pool        [][]byte // its entries that wait for a block
+	pool        [][]byte // its statements that wait for a block
 	unannounced *block   // applied, without the rounds having heard of it
 	replayed    bool     // it has read the blocks on its disk
 }

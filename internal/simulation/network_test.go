@@ -208,7 +208,7 @@ func (l fakePeers) Call(ctx context.Context, to int, request wire.Message, limit
 	}
 }
 
-// Push gives each parcel a connection of its own, so that they overtake each other.
+// Push gives each forward a connection of its own, so that they overtake each other.
 func (l fakePeers) Push(to int, send func(wire.Sender) error) bool {
 	if l.chance(l.w.loss) {
 		return false

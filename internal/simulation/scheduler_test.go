@@ -14,7 +14,7 @@ import (
 )
 
 // A loop is virtual time, and all the threads of all the servers. One thread runs at a
-// time, as a coroutine, and the dice say which.
+// time, as a coroutine, and the seeded generator says which.
 type loop struct {
 	*rand.Rand
 	now     time.Time
@@ -117,7 +117,7 @@ func (l *loop) catch(f func()) {
 	f()
 }
 
-// A thread runs one job after another, because a new stack is dear.
+// A thread runs one job after another, because a new stack is costly.
 type thread struct {
 	resume func() (struct{}, bool)
 	yield  func(struct{}) bool
@@ -224,7 +224,7 @@ func (p *process) alive() {
 func (p *process) setLock(to bool) {
 	p.alive()
 	if p.current.hasLock == to {
-		panic(fmt.Sprintf("the task's having the turn is %v already", to))
+		panic(fmt.Sprintf("the task's holding the lock is %v already", to))
 	}
 	p.current.hasLock = to
 }
@@ -233,7 +233,7 @@ func (p *process) setLock(to bool) {
 func (p *process) block(ctx context.Context, wake <-chan struct{}, d time.Duration) {
 	p.alive()
 	if p.current.hasLock {
-		panic("a task blocks with the turn")
+		panic("a task blocks with the lock")
 	}
 	w := waiter{p.current, p.current.waits, ctx.Done(), wake}
 	p.waiting = append(p.waiting, w)

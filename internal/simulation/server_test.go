@@ -16,7 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A fault makes a server one of the two. Honest servers crash too, but keep their disks.
+// A fault makes a server one of the two faulty ones. Honest servers crash too, but keep their disks.
 type fault string
 
 const (
@@ -37,7 +37,7 @@ type server struct {
 	backups   []*disk
 	fullUntil time.Time
 	gone      bool
-	liedUntil uint64     // if it is a liar that was mended, the first round of which it can have said nothing
+	liedUntil uint64     // if it is a liar that was rebuilt as an honest server, the first round of which it can have said nothing
 	noClients bool       // it hangs up on them
 	run       *serverRun // the latest, which may be dead
 }
@@ -52,7 +52,7 @@ type serverRun struct {
 
 	conns   []*connEnd
 	stalled bool
-	changed task.Signal // rings when a round is published, and when stalled changes
+	changed task.Signal // broadcast when a round is published, and when stalled changes
 	erased  uint64      // the rounds before this
 	drafted uint64      // the last round that it has offered to sign
 }
@@ -146,7 +146,7 @@ func (r *serverRun) adopt(conn *connEnd) {
 }
 
 // outgoingHook returns what looks at all that the server sends a peer, as a reply to a request
-// or unasked. The checker sees the truth, before a liar bends it.
+// or unasked. The checker sees the truth, before a liar corrupts it.
 func (r *serverRun) outgoingHook(to *server, request wire.Message) func(wire.Message) []wire.Message {
 	return func(m wire.Message) []wire.Message {
 		if where := r.w.checkSent(r, to, request, m); where != "" {
@@ -182,8 +182,8 @@ func (r *serverRun) servePeer(from *server, conn *connEnd) {
 
 func (r *serverRun) watchHealth() {
 	for ; ; r.sleep(time.Second / 2) {
-		behind, silent := r.manager.Health()
-		if stalled := r.failing() || !r.CaughtUp() || behind || silent; stalled != r.stalled {
+		behind, logStalled := r.manager.Health()
+		if stalled := r.failing() || !r.CaughtUp() || behind || logStalled; stalled != r.stalled {
 			r.stalled = stalled
 			r.manager.Recheck()
 			r.changed.Broadcast()

@@ -23,26 +23,26 @@ import (
 var (
 	schedules = flag.Int("schedules", 16, "how many schedules to run; a quarter as many with -short")
 	first     = flag.Int("first", 1, "the seed of the first schedule")
-	replay    = flag.Int("seed", 0, "run only this schedule, and print its story")
+	replay    = flag.Int("seed", 0, "run only this schedule, and print its event log")
 	stride    = flag.Int("stride", 0, "for TestSchedules itself: be a worker, which plays one schedule in so many")
 )
 
-// tables take turns, seed by seed.
+// tables alternate, seed by seed.
 var (
 	tables       = []federation.Tables{federation.Whole, federation.Factored}
 	kindsOfTable = map[federation.Tables]func(*testCluster) kind{federation.Whole: newWholeTables, federation.Factored: newFactoredTables}
 )
 
 // coverageGoals must each be reached in any long run, or the simulation has gone
-// blind to something. They are the starts of lines in a schedule's story.
+// blind to something. They are the starts of lines in a schedule's event log.
 var coverageGoals = []string{
 	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
 	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
 	"gave up after tags", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
-	"too few contributions", "committed to a false point", "committed last", "withheld a point",
+	"too few contributions", "committed to a false product share", "committed last", "withheld a product share",
 	"voided", "confirmed against votes to void", "took a confirmed record",
-	"took a snapshot", "took a sum", "took a record", "repaired", "borrowed a bucket",
+	"took a snapshot", "took a sum", "took a record", "repaired", "fetched a bucket's sums",
 	"caught a false share", "caught a false verdict", "caught a false receipt", "caught a false cosignature",
 	"caught a false repair", "caught a false sum", "caught a false round", "caught a false request",
 }
@@ -156,17 +156,17 @@ func work(t *testing.T, n int) {
 	}
 }
 
-// A story ends with a hash of every byte that was sent, and when. A schedule that is played
+// An event log ends with a hash of every byte that was sent, and when. A schedule that is played
 // second must not differ from one that is played first, or in a process of its own.
 func TestOneSeedGivesOneTrace(t *testing.T) {
-	var stories [][]string
+	var eventLogs [][]string
 	for _, seed := range []int{1, 2, 2, 1} {
 		eventLog, _ := play(t, seed, federation.Faulty)
-		stories = append(stories, eventLog)
+		eventLogs = append(eventLogs, eventLog)
 	}
-	for i := range len(stories) / 2 {
-		if !slices.Equal(stories[i], stories[len(stories)-1-i]) {
-			t.Errorf("seed %d told two stories", i+1)
+	for i := range len(eventLogs) / 2 {
+		if !slices.Equal(eventLogs[i], eventLogs[len(eventLogs)-1-i]) {
+			t.Errorf("seed %d gave two event logs", i+1)
 		}
 	}
 }

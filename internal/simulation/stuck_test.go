@@ -33,7 +33,7 @@ func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 			for _, s := range w.servers[:3] {
 				s.rebuild()
 				w.runUntil(w.now.Add(period / 3))
-				w.require(s.run.CaughtUp() && s.repairing(), "server %d is level without its seeds, and is not repairing", s.number)
+				w.require(s.run.CaughtUp() && s.repairing(), "server %d has caught up without its seeds, and is not repairing", s.number)
 			}
 			w.heal()
 			w.void(stuck, 7, 1, 4, 2, 6)
@@ -42,7 +42,7 @@ func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 }
 
 // Servers 6 and 7 commit false hashes of the texts, and server 5 is lost for good before its
-// point arrives. Server 6 is then mended, and server 7 goes on lying.
+// product share arrives. Server 6 is then rebuilt, and server 7 goes on lying.
 func TestFiveOperatorsEndARoundWithFalseHashesAndALostKey(t *testing.T) {
 	for seed := 1; seed <= 5; seed += 2 { // factored tables
 		playScript(t, seed, func(w *testCluster) {
@@ -55,7 +55,7 @@ func TestFiveOperatorsEndARoundWithFalseHashesAndALostKey(t *testing.T) {
 	}
 }
 
-// As before, but server 5's point reaches all but server 4. The liars confirm the round and
+// As before, but server 5's product share reaches all but server 4. The liars confirm the round and
 // do not sign it, so it cannot be voided. Servers 4 and 6 must get its record from the disks
 // of the other three.
 func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
@@ -69,7 +69,7 @@ func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 				_, fetched := m.(*wire.Data)
 				return from >= 5 && signature || to == 4 && (fetched || w.opensTexts(m))
 			}
-			w.blackout() // so that the points are sent again
+			w.blackout() // so that the product shares are sent again
 			w.await("the round is confirmed", func() bool { return w.rounds[stuck].Confirmed() })
 			w.loseServer5AndRebuild6()
 			for _, s := range w.servers {
@@ -82,7 +82,7 @@ func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 	}
 }
 
-// playScript plays a script in calm weather. Then every post must come out exactly once.
+// playScript plays a script without random faults. Then every post must come out exactly once.
 func playScript(t *testing.T, seed int, script func(*testCluster)) {
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -117,7 +117,7 @@ func (w *testCluster) await(what string, done func() bool) {
 	}
 }
 
-// awaitVerdictWithPosts starts the world, and returns the first round that has texts to open.
+// awaitVerdictWithPosts starts the cluster, and returns the first round that has texts to open.
 func (w *testCluster) awaitVerdictWithPosts() (number uint64) {
 	w.begin()
 	w.await("a round with posts is decided", func() bool {
@@ -179,7 +179,7 @@ func (s *server) rebuild() {
 	s.fault, s.disk = forgets, newDisk()
 }
 
-// heal mends the network, and restarts all seven, so that each says everything again.
+// heal restores the network, and restarts all seven, so that each says everything again.
 func (w *testCluster) heal() {
 	w.drops = nil
 	for _, s := range w.servers {

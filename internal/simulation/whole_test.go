@@ -27,7 +27,7 @@ type wholeTables struct {
 // A wholeUpload is what is inside one.
 type wholeUpload struct {
 	item   table.Item
-	excess field.Vector // its table less that of its entry, or nil
+	excess field.Vector // its table less that of its item, or nil
 }
 
 // A wholeSum is a closed round's participants, added up.
@@ -111,8 +111,8 @@ func (k wholeTables) malform(u *upload, s whole.Scheme, earlier []*upload) {
 		in.excess = excess
 		return
 	}
-	switch oneOf(k.testCluster, "word", "stuffing", "broken", "twin", "twin", "rubbish", "", "", "") {
-	case "word":
+	switch oneOf(k.testCluster, "element", "stuffing", "broken", "collision", "collision", "rubbish", "", "", "") {
+	case "element":
 		excess[oneOf(k.testCluster, k.IntN(len(excess)), s.Shape.Idle(k.IntN(table.Lanes)), s.Shape.Cell(0, 1))] = k.element()
 		in.excess = excess
 	case "stuffing":
@@ -120,7 +120,7 @@ func (k wholeTables) malform(u *upload, s whole.Scheme, earlier []*upload) {
 		in.excess = excess
 	case "broken":
 		u.broken = true
-	case "twin":
+	case "collision":
 		if i := slices.IndexFunc(earlier, func(e *upload) bool { return e.counts }); i >= 0 && u.counts {
 			in.item.Cells = inside(earlier[i]).item.Cells
 		}
@@ -207,10 +207,11 @@ func (k wholeTables) checkShare(r *serverRun, round uint64, at int, mine []byte)
 		k.require(slices.Equal(ciphertext, sum.ciphertext) && slices.Equal(tags, shape.TagElements(sum.plain)),
 			"invariant 1: the tags of round %d are not those of the sum over the participants", round)
 	case step == tally.Texts:
-		// All that is opened is whole texts of single participants, and every honest one is published.
+		// All that is opened is whole texts of single participants, and every honest one is
+		// published.
 		for text := range slices.Chunk(opened.Secret(), table.TextElements) {
 			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).item.Text[:], text) })
-			k.require(i >= 0, "invariant 1: round %d has opened words that are not one client's text", round)
+			k.require(i >= 0, "invariant 1: round %d has opened elements that are not one client's text", round)
 			u := t.participants[i]
 			k.require(u.client.hostile || slices.Contains(t.posts, u.post), "invariant 1: round %d has opened %q and will not publish it", round, u.post.Text)
 		}

@@ -10,12 +10,12 @@ import (
 // one submission, and the root for the next.
 type Roots [Pairs]ratchet
 
-// A Dealer gives a client's submissions their seeds and packets (docs/protocol.md,
-// "Seeds"). It deals a root to each pair, and moves it on a step for each submission.
-// Meanwhile the packets differ only in their MACs, so the rest need not be uploaded again.
+// A Dealer gives a client's submissions their seeds and packets (docs/protocol.md, "Seeds"). It
+// deals a root to each pair, and ratchets each root one step for each submission. Meanwhile the
+// packets differ only in their MACs, so the rest need not be uploaded again.
 //
-// The zero value is ready. It must stay in memory: a new one costs a millisecond,
-// and needs nobody's leave.
+// The zero value is ready. A Dealer must never be written to disk: a new one costs a millisecond,
+// and needs no server's consent.
 type Dealer struct {
 	chains      [Servers]chain
 	sealedRoots [Servers][]byte // the packets less their MACs, which hold the roots of step 0
@@ -29,7 +29,7 @@ func (k *Dealer) Erase() { *k = Dealer{} }
 // startDraft starts the next submission.
 func (k *Dealer) startDraft(federation [32]byte, round uint64, client uint32, sealingKeys [Servers][]byte) *Draft {
 	d := &Draft{Header: &Header{Federation: federation, Round: round, Client: client}}
-	// All roots end with any chain. If one outlived a key to which it was sealed,
+	// When any chain ends, all roots end. If a root outlived a key to which it was sealed,
 	// that key would open rounds that do not name it.
 	ended := false
 	for i, key := range sealingKeys {
@@ -43,7 +43,8 @@ func (k *Dealer) startDraft(federation [32]byte, round uint64, client uint32, se
 	return d
 }
 
-// finish returns the submission that draw started. Afterwards the dealer cannot open it.
+// finish returns the submission that startDraft started. Afterwards the dealer cannot open that
+// submission.
 func (k *Dealer) finish(d *Draft) *Submission {
 	sub, hash := &Submission{Header: d.Header, Body: d.Body}, d.Header.Hash()
 	for i := range k.chains {
@@ -59,6 +60,7 @@ func (k *Dealer) finish(d *Draft) *Submission {
 	return sub
 }
 
+// deal generates new roots, and seals them to the servers.
 func (k *Dealer) deal() {
 	k.step = 0
 	k.roots.generate()
@@ -73,8 +75,8 @@ func (r *Roots) generate() {
 	}
 }
 
-// seed returns a pair's seed for this header, from its root at the header's step.
-// It says nothing of the root, so what servers write down and lend opens one round only.
+// seed returns a pair's seed for this header, from its root at the header's step. A seed says
+// nothing of its root, so what servers write down and serve for repair opens one round only.
 func (h *Header) seed(pair Pair, root *ratchet) Seed {
 	var buffer [128]byte
 	defer clear(buffer[:])

@@ -10,7 +10,8 @@ import (
 // Secret returns a root of the next submission.
 func (k *Dealer) Secret() [32]byte { return k.roots[0] }
 
-// Used returns the chain's secret, the packet's key and the roots that served a submission, which s has just unsealed.
+// Used returns the chain's secret, the packet's key and the roots that served a submission, which s
+// has just unsealed.
 func (s *SealingSecret) Used(h *Header, packet []byte) (secrets []Seed) {
 	secret := s.chains[h.Client].first
 	roots, _ := secret.cipher().Open(nil, nil, packet[encapsulationSize+1:sealedRootsSize], nil)

@@ -67,9 +67,11 @@ func (h *Header) encode(b []byte, label string, signed bool) []byte {
 // ParseHeader decodes a header. It checks neither the signature nor the claim.
 func ParseHeader(b []byte) (*Header, error) {
 	if len(b) < BaseHeaderSize || len(b) > BaseHeaderSize+MaxClaim || b[0] != version {
-		return nil, fmt.Errorf("a header must be of version %d and %d to %d bytes long", version, BaseHeaderSize, BaseHeaderSize+MaxClaim)
+		return nil, fmt.Errorf("a header must be of version %d and %d to %d bytes long",
+			version, BaseHeaderSize, BaseHeaderSize+MaxClaim)
 	}
-	h := &Header{Federation: [32]byte(b[1:]), Round: binary.BigEndian.Uint64(b[33:]), Client: binary.BigEndian.Uint32(b[41:])}
+	h := &Header{Federation: [32]byte(b[1:])}
+	h.Round, h.Client = binary.BigEndian.Uint64(b[33:]), binary.BigEndian.Uint32(b[41:])
 	h.Step, h.Salt = b[45], [saltSize]byte(b[46:])
 	b = b[46+saltSize:]
 	for i := range h.SeedHashes {
@@ -90,7 +92,8 @@ func (h *Header) Hash() [32]byte {
 
 // Verify reports whether key signed the header.
 func (h *Header) Verify(key ed25519.PublicKey) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, h.encode(nil, labelSignature, false), h.Signature[:])
+	return len(key) == ed25519.PublicKeySize &&
+		ed25519.Verify(key, h.encode(nil, labelSignature, false), h.Signature[:])
 }
 
 // Sign finishes the header.

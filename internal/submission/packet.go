@@ -12,8 +12,8 @@ import (
 )
 
 // This file seals roots (docs/protocol.md, "Packets"). One HPKE encapsulation
-// starts a chain of secrets, and each submission uses up one of them. Every packet
-// repeats the encapsulation, so a server needs nothing but its key to open it.
+// starts a hash chain of secrets, and each submission uses up one secret. Every packet
+// repeats the encapsulation, so a server needs nothing but its sealing key to open a packet.
 
 const (
 	encapsulationSize = mlkem.CiphertextSize768 + 32
@@ -36,7 +36,8 @@ var (
 	aead = hpke.ExportOnly()
 )
 
-// A ratchet is one of a chain's secrets, or a pair's root. It gives the later ones, not the earlier.
+// A ratchet is one of a chain's secrets, or a pair's root. Its later values follow from it, and its
+// earlier ones do not.
 type ratchet [32]byte
 
 // startRatchet returns the first secret of an HPKE sender's or recipient's chain.
@@ -69,12 +70,12 @@ func (r *ratchet) cipher() cipher.AEAD {
 	}
 	gcm, err := cipher.NewGCMWithRandomNonce(block)
 	if err != nil {
-		panic(err) // so has the block
+		panic(err) // the block cipher is AES
 	}
 	return gcm
 }
 
-// mac returns what tells a server that the chain's owner made the header with that hash.
+// mac returns the MAC that tells a server that the chain's owner made the header with that hash.
 func (r *ratchet) mac(header [32]byte) []byte {
 	var buffer [96]byte
 	defer clear(buffer[:])
@@ -88,7 +89,7 @@ func (h *Header) chainInfo(server int) []byte {
 	return append(binary.BigEndian.AppendUint32(b, h.Client), byte(server))
 }
 
-// A chain is what a client seals one server's packets with.
+// A chain is the hash chain with which a client seals one server's packets.
 type chain struct {
 	contextHash   [32]byte // the hash of the info and the sealing key
 	encapsulation []byte   // nil if that key is missing or unusable
@@ -113,8 +114,8 @@ func (c *chain) renew(info, sealingKey []byte) bool {
 	return true
 }
 
-// seal returns a server's packet, less its MAC. If its key is missing or unusable that
-// is random bytes: one faulty server must not keep a client out of a round.
+// seal returns a server's packet, less its MAC. If the server's sealing key is missing or unusable,
+// the packet is random bytes: one faulty server must not keep a client out of a round.
 func (c *chain) seal(roots *Roots, server int) []byte {
 	packet := make([]byte, sealedRootsSize)
 	if c.encapsulation == nil {

@@ -129,7 +129,7 @@ func (f *fixture) unseals(server int, sub *Submission) bool {
 	return err == nil
 }
 
-// A server's seeds are on its disk, and are lent. They must not lead to another round's.
+// A server's seeds are on its disk, and are served for repair. They must not lead to another round's.
 func TestTrapSeedsLeadToLaterOnes(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.next(t), f.next(t)
@@ -250,7 +250,7 @@ func TestStepsAndMemoryAreBounded(t *testing.T) {
 	}
 }
 
-func TestRepeats(t *testing.T) {
+func TestPacketCache(t *testing.T) {
 	f := newFixture(t)
 	var client, entry PacketCache
 	const rekeyed = maxSteps + 2 // server 1's key changes then
@@ -276,7 +276,7 @@ func TestRepeats(t *testing.T) {
 	}
 }
 
-func FuzzRepeats(f *testing.F) {
+func FuzzPacketCache(f *testing.F) {
 	f.Add(make([]byte, PacketSize), make([]byte, PacketSize-encapsulationSize))
 	f.Add(make([]byte, PacketSize), make([]byte, macSize))
 	f.Fuzz(func(t *testing.T, a, b []byte) {

@@ -5,19 +5,20 @@ import (
 	"slices"
 )
 
-// cachedPrefixSizes has the lengths of the starts of a packet that need not be sent again, the longest first.
+// cachedPrefixSizes has the lengths of the prefixes of a packet that need not be sent again, the
+// longest first.
 var cachedPrefixSizes = [...]int{sealedRootsSize, encapsulationSize}
 
-// PacketCache keeps a client from uploading its roots, or an encapsulation, twice on one
-// connection (docs/protocol.md, "Short packets"). Each end has one, which lasts as long
+// A PacketCache keeps a client from uploading its roots, or an encapsulation, twice on one
+// connection (docs/protocol.md, "Short packets"). Each end has a cache, which lasts as long
 // as the connection, and holds the latest packet for each server. Nothing in it is
 // secret, and the other servers still get whole packets. Packets must not be changed.
 type PacketCache [Servers][]byte
 
 // Shorten returns what a client sends for a server's packet.
-func (r *PacketCache) Shorten(server int, packet []byte) []byte {
-	last := r[server-1]
-	r[server-1] = packet
+func (c *PacketCache) Shorten(server int, packet []byte) []byte {
+	last := c[server-1]
+	c[server-1] = packet
 	for _, n := range cachedPrefixSizes {
 		if bytes.HasPrefix(last, packet[:n]) {
 			return packet[n:]
@@ -27,11 +28,11 @@ func (r *PacketCache) Shorten(server int, packet []byte) []byte {
 }
 
 // Restore is the inverse of Shorten. It returns nil if sent stands for no packet.
-func (r *PacketCache) Restore(server int, sent []byte) []byte {
-	last, repeated := r[server-1], PacketSize-len(sent)
+func (c *PacketCache) Restore(server int, sent []byte) []byte {
+	last, repeated := c[server-1], PacketSize-len(sent)
 	if repeated != 0 && (last == nil || !slices.Contains(cachedPrefixSizes[:], repeated)) {
 		return nil
 	}
-	r[server-1] = slices.Concat(last[:repeated], sent)
-	return r[server-1]
+	c[server-1] = slices.Concat(last[:repeated], sent)
+	return c[server-1]
 }

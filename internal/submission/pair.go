@@ -9,9 +9,8 @@ const (
 	Pairs = Servers * (Servers - 1) / 2
 )
 
-// A Pair is two servers. Pairs are numbered from 0 in the order {1,2}, {1,3},
-// …, {1,7}, {2,3}, …, {6,7}. A pair's seed goes to the five servers outside
-// it, so any two servers lack one.
+// A Pair is two servers. Pairs are numbered from 0 in the order {1,2}, {1,3}, …, {1,7}, {2,3}, …,
+// {6,7}. A pair's seed goes to the five servers outside the pair, so any two servers lack one seed.
 type Pair int
 
 var pairMembers = func() (members [][2]int) {

@@ -34,7 +34,7 @@ func SeedsFrom(b *[SeedsSize]byte) *Seeds {
 	return s
 }
 
-// Held is what one server keeps of a submission, beside any piece of its body. The seeds
+// Held is what one server keeps of a submission, beside any attachment. The seeds
 // have been checked against the header.
 type Held struct {
 	Header *Header
@@ -47,7 +47,7 @@ func (h *Header) CheckSeed(pair Pair, seed Seed) bool {
 }
 
 // Derive hashes a seed for one purpose. Because the result is bound to the
-// client, nobody can take part with another's seeds, or with their hashes.
+// client, nobody can take part with another client's seeds, or with their hashes.
 func (h *Header) Derive(label string, pair Pair, seed *Seed) [32]byte {
 	var buffer [128]byte
 	defer clear(buffer[:])
@@ -74,8 +74,8 @@ func sharedSeeds(server, other int) (indices []int) {
 	return indices
 }
 
-// For returns those of server from's seeds that it may lend to another: only what
-// the client dealt to that one too, so that repair teaches nobody anything.
+// For returns the seeds that server from may serve to server to for repair: only the seeds that the
+// client dealt to both, so that repair teaches nobody anything.
 func (s *Seeds) For(from, to int) (repairSeeds []byte) {
 	for _, i := range sharedSeeds(from, to) {
 		repairSeeds = append(repairSeeds, s[i][:]...)
@@ -83,7 +83,7 @@ func (s *Seeds) For(from, to int) (repairSeeds []byte) {
 	return repairSeeds
 }
 
-// CheckRepairSeeds reports whether lent is what [Seeds.For] gives for this header.
+// CheckRepairSeeds reports whether repairSeeds is what [Seeds.For] gives for this header.
 func (h *Header) CheckRepairSeeds(repairSeeds []byte, from, to int) bool {
 	pairs, indices := PairsOf(to), sharedSeeds(to, from)
 	if len(repairSeeds) != len(indices)*len(Seed{}) {
@@ -97,24 +97,24 @@ func (h *Header) CheckRepairSeeds(repairSeeds []byte, from, to int) bool {
 	return true
 }
 
-// SeedCollector gathers a server's seeds from what others lend it. Any three lenders
-// are enough. The zero value is empty.
+// A SeedCollector gathers a server's seeds from its peers' repair replies. Any three peers are
+// enough. The zero value is empty.
 type SeedCollector struct {
 	seeds Seeds
 	known [len(Seeds{})]bool
 }
 
 // Add takes in seeds that have passed [Header.CheckRepairSeeds].
-func (b *SeedCollector) Add(repairSeeds []byte, from, to int) {
+func (c *SeedCollector) Add(repairSeeds []byte, from, to int) {
 	for k, i := range sharedSeeds(to, from) {
-		b.seeds[i], b.known[i] = Seed(repairSeeds[k*len(Seed{}):]), true
+		c.seeds[i], c.known[i] = Seed(repairSeeds[k*len(Seed{}):]), true
 	}
 }
 
 // Seeds returns the server's seeds, or nil while any is missing.
-func (b *SeedCollector) Seeds() *Seeds {
-	if slices.Contains(b.known[:], false) {
+func (c *SeedCollector) Seeds() *Seeds {
+	if slices.Contains(c.known[:], false) {
 		return nil
 	}
-	return new(b.seeds) // a copy, so that it keeps nothing around b in memory
+	return new(c.seeds) // a copy, so that it does not keep the collector in memory
 }

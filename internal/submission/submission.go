@@ -2,9 +2,9 @@
 // table (docs/protocol.md, "Submissions").
 //
 // A submission has one seed for each pair of servers, and all its other secrets
-// come from those. The seeds come from roots, which last for several rounds. Each
+// come from the seeds. The seeds come from roots, which last for several rounds. Each
 // server's roots are sealed to it. A signed Header commits to everything, so whoever
-// carries a submission can lose it, but cannot change it.
+// carries a submission can lose the submission, but cannot change it.
 //
 // A client calls Sender.Build. A server calls Header.Verify and SealingSecret.Unseal.
 package submission
@@ -17,11 +17,10 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// An Encoder is one round's table, as a client fills it in.
+// An Encoder encodes a post, or the lack of one, for one round's table.
 type Encoder interface {
-	// Fill sets the draft's claim, and its body if the table has one. No branch
-	// and no memory access may depend on the post, and no secret may outlive the
-	// call but on the stack.
+	// Fill sets the draft's claim, and its body if the table has one. No branch and no memory
+	// access may depend on the post, and no secret may outlive the call, except on the stack.
 	Fill(d *Draft, post *record.Padded)
 	// Sizes returns the lengths of the claim and of the body.
 	Sizes() (claim, body int)
@@ -44,7 +43,9 @@ type Sender struct {
 }
 
 // Build makes the submission of a post, or of none, and overwrites its seeds.
-func (s *Sender) Build(round uint64, client uint32, encoder Encoder, sealingKeys [Servers][]byte, post *record.Padded) (*Submission, error) {
+func (s *Sender) Build(
+	round uint64, client uint32, encoder Encoder, sealingKeys [Servers][]byte, post *record.Padded,
+) (*Submission, error) {
 	if len(s.Key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("the client's key has %d bytes, not %d", len(s.Key), ed25519.PrivateKeySize)
 	}
@@ -55,7 +56,9 @@ func (s *Sender) Build(round uint64, client uint32, encoder Encoder, sealingKeys
 }
 
 //go:noinline
-func (s *Sender) build(round uint64, client uint32, encoder Encoder, sealingKeys [Servers][]byte, post *record.Padded) *Submission {
+func (s *Sender) build(
+	round uint64, client uint32, encoder Encoder, sealingKeys [Servers][]byte, post *record.Padded,
+) *Submission {
 	d := s.Dealer.startDraft(s.Federation, round, client, sealingKeys)
 	defer d.Erase()
 	encoder.Fill(d, post)
@@ -64,7 +67,7 @@ func (s *Sender) build(round uint64, client uint32, encoder Encoder, sealingKeys
 }
 
 // EraseGODEBUG is the GODEBUG under which the runtime leaves no copy of what Build
-// overwrites. It overwrites freed memory; it does not move a stack to shrink it,
+// overwrites. The runtime then overwrites freed memory; it does not move a stack to shrink it,
 // which abandons the old one; and it does not interrupt a goroutine by a signal,
 // which saves the registers.
 const EraseGODEBUG = "clobberfree=1,gcshrinkstackoff=1,asyncpreemptoff=1"

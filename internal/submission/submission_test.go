@@ -33,7 +33,7 @@ func newFixture(testing.TB) *fixture {
 	return f
 }
 
-// plain is a form whose claim is always the same.
+// plain is an encoder whose claim is always the same.
 type plain struct{ Encoder }
 
 func (plain) Fill(d *Draft, _ *record.Padded) { d.Header.Claim = []byte("a claim") }
@@ -192,27 +192,27 @@ func FuzzSealingKeys(f *testing.F) {
 	})
 }
 
-func TestAnyThreeLendersSuffice(t *testing.T) {
+func TestAnyThreePeersSuffice(t *testing.T) {
 	d := fixedDraft()
 	for set := range uint(1 << Servers) {
 		for to := 1; to <= Servers; to++ {
 			if set>>(to-1)&1 == 1 {
 				continue
 			}
-			var borrowed SeedCollector
+			var collector SeedCollector
 			for from := 1; from <= Servers; from++ {
 				if repairSeeds := d.Held(from).Seeds.For(from, to); set>>(from-1)&1 == 1 && d.Header.CheckRepairSeeds(repairSeeds, from, to) {
-					borrowed.Add(repairSeeds, from, to)
+					collector.Add(repairSeeds, from, to)
 				}
 			}
-			if got := borrowed.Seeds(); (got != nil) != (bits.OnesCount(set) >= 3) || got != nil && *got != *d.Held(to).Seeds {
+			if got := collector.Seeds(); (got != nil) != (bits.OnesCount(set) >= 3) || got != nil && *got != *d.Held(to).Seeds {
 				t.Fatalf("server %d, helped by %07b, has %v", to, set, got)
 			}
 		}
 	}
 }
 
-func TestOnlyTheAskersOwnSeedsAreLent(t *testing.T) {
+func TestOnlyTheRequestersOwnSeedsAreServed(t *testing.T) {
 	d := fixedDraft()
 	for from := 1; from <= Servers; from++ {
 		for to := 1; to <= Servers; to++ {
@@ -226,7 +226,7 @@ func TestOnlyTheAskersOwnSeedsAreLent(t *testing.T) {
 }
 
 // Whatever passes the check is what the client dealt.
-func FuzzCheckLent(f *testing.F) {
+func FuzzCheckRepairSeeds(f *testing.F) {
 	d := fixedDraft()
 	right := d.Held(2).Seeds.For(2, 5)
 	f.Add(right)

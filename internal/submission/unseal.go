@@ -15,7 +15,7 @@ const (
 	// SealingKeySize is the length of a public sealing key: ML-KEM-768, then X25519.
 	SealingKeySize = mlkem.EncapsulationKeySize768 + 32
 
-	// maxCachedChains is how many clients' chains a key remembers, in about 40 MB.
+	// maxCachedChains is how many clients' chains a key caches, in about 40 MB.
 	// Further clients cost a decapsulation every round.
 	maxCachedChains = 1 << 18
 )
@@ -25,8 +25,8 @@ const (
 type SealingSecret struct {
 	key hpke.PrivateKey
 
-	// known has each client's latest chain. It holds only what key would compute,
-	// so it changes no result, tells a thief nothing more, and goes when key goes.
+	// chains caches each client's latest hash chain. The cache holds only what key would compute,
+	// so it changes no result, tells a thief nothing more, and is erased with key.
 	mu     sync.Mutex
 	chains map[uint32]cachedChain
 }
@@ -59,14 +59,17 @@ func ParseSealingSecret(secret []byte) (*SealingSecret, error) {
 // Public returns the key to which clients seal.
 func (s *SealingSecret) Public() []byte { return s.key.PublicKey().Bytes() }
 
-// Unseal opens a server's packet, and returns the seeds that its roots give if the header
-// names every one. The caller has checked the header's federation and round, and either its
-// signature or [SealingSecret.Knows].
+// Unseal opens a server's packet, and returns the seeds that its roots give if the header names
+// every seed. The caller has checked the header's federation and round, and either its signature or
+// [SealingSecret.Knows].
 func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, error) {
 	if len(packet) != PacketSize || int(packet[encapsulationSize])+int(h.Step) >= maxSteps {
-		return nil, fmt.Errorf("a packet must be %d bytes long, and its step and its header's must add up to less than %d", PacketSize, maxSteps)
+		return nil, fmt.Errorf(
+			"a packet must be %d bytes long, and its step and its header's must add up to less than %d",
+			PacketSize, maxSteps)
 	}
-	encapsulation, step, sealed := packet[:encapsulationSize], packet[encapsulationSize], packet[encapsulationSize+1:sealedRootsSize]
+	encapsulation, step := packet[:encapsulationSize], packet[encapsulationSize]
+	sealed := packet[encapsulationSize+1 : sealedRootsSize]
 	c, err := s.chain(h, server, encapsulation)
 	if err != nil {
 		return nil, fmt.Errorf("opening a packet: %w", err)
@@ -86,7 +89,7 @@ func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, er
 		r.advance(labelChainStep)
 	}
 	if subtle.ConstantTimeCompare(r.mac(h.Hash()), packet[sealedRootsSize:]) != 1 {
-		return nil, errors.New("the packet is stamped for another header")
+		return nil, errors.New("the packet's MAC is for another header")
 	}
 	seeds := new(Seeds)
 	for i, pair := range PairsOf(server) {
@@ -100,30 +103,31 @@ func (s *SealingSecret) Unseal(h *Header, server int, packet []byte) (*Seeds, er
 		}
 	}
 	// Anyone can make a packet that opens, but only the client has these roots:
-	// any two other servers lack one. So nobody else can displace its chain.
+	// any two other servers lack one root. So nobody else can displace the client's chain.
 	s.cacheChain(h.Client, c)
 	return seeds, nil
 }
 
-// Knows reports whether a packet goes on with the chain that this secret remembers for the
-// header's client. Only that client and this server have the chain, and a packet's MAC binds it
-// to its header. So if such a packet opens, the client made the header, as surely as if its
-// signature had been checked.
+// Knows reports whether a packet continues the chain that this secret has cached for the header's
+// client. Only that client and this server have the chain, and a packet's MAC binds the packet to
+// its header. So if such a packet opens, the client made the header, as surely as if its signature
+// had been checked.
 func (s *SealingSecret) Knows(h *Header, server int, packet []byte) bool {
 	_, known := s.lookupChain(h, server, packet[:min(len(packet), encapsulationSize)])
 	return known
 }
 
-// lookupChain returns the chain that an encapsulation starts, or only its name.
+// lookupChain returns the cached chain that an encapsulation starts or, if there is none, only the
+// chain's id.
 func (s *SealingSecret) lookupChain(h *Header, server int, encapsulation []byte) (c cachedChain, known bool) {
 	var buffer [128 + encapsulationSize]byte
-	name := sha256.Sum256(append(append(buffer[:0], h.chainInfo(server)...), encapsulation...))
+	id := sha256.Sum256(append(append(buffer[:0], h.chainInfo(server)...), encapsulation...))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c = s.chains[h.Client]; c.id == name {
+	if c = s.chains[h.Client]; c.id == id {
 		return c, true
 	}
-	return cachedChain{id: name}, false
+	return cachedChain{id: id}, false
 }
 
 // chain returns the chain that an encapsulation starts.

@@ -20,7 +20,7 @@ const (
 	repairGrace = 200 * time.Millisecond
 )
 
-// A bucketSums is the sums of up to 256 clients.
+// bucketSums are this server's sums over one bucket of up to 256 clients.
 type bucketSums struct {
 	fragment field.Vector // nil if the verdict came first
 	key      pad.Key
@@ -54,7 +54,8 @@ func (w *wholeTable) Prepare(admitted *round.Bucket) bool {
 	if saved || b.fragment == nil {
 		return saved
 	}
-	return w.Save(w.Alive, sumsFile, binary.BigEndian.AppendUint32(slices.Clip(b.fragment.Bytes()), uint32(admitted.Index))) == nil
+	record := binary.BigEndian.AppendUint32(slices.Clip(b.fragment.Bytes()), uint32(admitted.Index))
+	return w.Save(w.Alive, sumsFile, record) == nil
 }
 
 func (w *wholeTable) loadSums() {
@@ -73,7 +74,7 @@ func (w *wholeTable) loadSums() {
 }
 
 // fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
-// It gets what it lacks in the cheapest way that is open: by borrowing the sum,
+// It gets missing fragments in the cheapest way that is open: by fetching the peers' sums,
 // by waiting for forwards, or by repair.
 func (w *wholeTable) fragmentSum(b *round.Bucket) (sum field.Vector) {
 	began, goal := w.Now(), w.fragmentsGoal()
@@ -81,15 +82,15 @@ func (w *wholeTable) fragmentSum(b *round.Bucket) (sum field.Vector) {
 		missing := goal.Missing(b.Members)
 		// Six sums are as many bytes as the repair of two submissions.
 		shouldFetchSum := func() bool { return len(missing) > 2 && w.mayFetchSum(b) }
-		repair := func() bool { return !shouldFetchSum() && !w.expectsForwards(began) && !w.yields() }
+		shouldRepair := func() bool { return !shouldFetchSum() && !w.expectsForwards(began) && !w.yields() }
 		switch {
 		case len(missing) == 0:
 			fragments := w.fragmentsOf(b.Members)
 			w.Unlocked(func() { sum = w.addFragments(fragments) })
 			return sum
 		case w.Since(began) < repairGrace || w.yields():
-		case repair():
-			w.Repair(w.Undecided, missing, goal, repair)
+		case shouldRepair():
+			w.Repair(w.Undecided, missing, goal, shouldRepair)
 		case shouldFetchSum():
 			if sum := w.fetchBucketSum(b); sum != nil {
 				return sum

@@ -12,22 +12,20 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A server that comes back in the middle of a round lacks every fragment, and
-// repairing them one by one would move three times the round's bytes. But sums of
-// fragments lie on quadratics too. If five peers agree on a bucket's, this
-// server's own follows, for a hundredth of that. Two liars can deny it the five,
-// which is why this is only a short cut. Fragments are ciphertext, so it opens
-// nothing secret.
+// A server that comes back in the middle of a round lacks every fragment, and repairing them one by
+// one would move three times the round's bytes. But sums of fragments lie on quadratics too. If
+// five peers' sums of a bucket agree, this server's own sum follows, for a hundredth of those
+// bytes. Two liars can prevent five sums from agreeing, which is why this is only a short cut.
+// Fragments are ciphertext, so nothing secret is opened.
 
-// mayFetchSum reports whether borrowing is worth a try. It is not before five have
-// signed the bucket, nor soon after a failure: the others may be waiting for this
+// mayFetchSum reports whether fetching the peers' sums is worth a try. It is not before five
+// servers have signed the bucket, nor soon after a failure: the peers may be waiting for this
 // server's repair.
 func (w *wholeTable) mayFetchSum(b *round.Bucket) bool {
 	return b.SignedBy >= federation.Quorum && w.Since(w.lastSumFailure) >= round.ProgressTimeout
 }
 
-// fetchBucketSum returns this server's fragment sum of a bucket from those of five
-// peers, or nil.
+// fetchBucketSum returns this server's fragment sum of a bucket from the sums of five peers, or nil.
 func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
 	if !w.Acquire(w.Undecided, &w.RepairSlots) {
 		return nil
@@ -36,21 +34,21 @@ func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
 	if !w.mayFetchSum(b) {
 		return nil
 	}
-	var lent round.Shares
+	var peerSums round.Shares
 	size, request := w.scheme.FragmentLen(), &wire.WantBucket{Round: w.Number, Bucket: uint32(b.Index)}
 	w.Hedge(w.Undecided, round.HedgedRequest{
 		Peers: w.Others, Initial: len(w.Others), Grace: round.HedgeDelay,
 		Done: func() bool { return own != nil },
 		Request: func(ctx context.Context, from int, _ func()) bool {
 			round.Call(ctx, w.Host, from, request, wire.Small+field.ElementSize*size, func(m *wire.Held) error {
-				if lent[from-1] != nil {
+				if peerSums[from-1] != nil {
 					return errors.New("a second sum")
 				}
-				lent[from-1] = m.Attachment
+				peerSums[from-1] = m.Attachment
 				return nil
 			})
 			if own == nil {
-				if sum := w.interpolateSum(lent); sum != nil {
+				if sum := w.interpolateSum(peerSums); sum != nil {
 					own = sum
 				}
 			}
@@ -63,15 +61,15 @@ func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
 	return own
 }
 
-// interpolateSum returns the fragment sum that follows from five of the peers', or nil.
-func (w *wholeTable) interpolateSum(lent round.Shares) (own field.Vector) {
+// interpolateSum returns the fragment sum of this server that follows from five peers' sums, or nil.
+func (w *wholeTable) interpolateSum(peerSums round.Shares) (own field.Vector) {
 	var liars []int
 	w.Unlocked(func() {
-		opened, agrees := openVectors(lent, w.scheme.FragmentLen())
+		opened, agrees := openVectors(peerSums, w.scheme.FragmentLen())
 		if opened == nil {
 			return
 		}
-		for i, sum := range lent {
+		for i, sum := range peerSums {
 			if len(sum) > 0 && !agrees(i+1, sum) {
 				liars = append(liars, i+1)
 			}

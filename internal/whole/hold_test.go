@@ -21,12 +21,12 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// servingRepairs has the peers answer each repair with what lend returns, if anything.
-func servingRepairs(lend func(from int) *wire.Held) func(*testServer) {
+// servingRepairs has the peers answer each repair with what serve returns, if anything.
+func servingRepairs(serve func(from int) *wire.Held) func(*testServer) {
 	return func(s *testServer) {
 		s.replies = func(from int, request wire.Message) []wire.Message {
 			if _, ok := request.(*wire.WantHeld); ok {
-				if m := lend(from); m != nil {
+				if m := serve(from); m != nil {
 					return []wire.Message{m}
 				}
 			}
@@ -35,22 +35,24 @@ func servingRepairs(lend func(from int) *wire.Held) func(*testServer) {
 	}
 }
 
-func corrupt(piece []byte) { field.Elements(piece)[1] = field.Add(field.Elements(piece)[1], 1) }
+func corrupt(fragment []byte) {
+	field.Elements(fragment)[1] = field.Add(field.Elements(fragment)[1], 1)
+}
 
 func TestServerWithoutItsKeyStillChecksFragments(t *testing.T) {
 	withServer(t, func(s *testServer) {
 		p := newSubmission(testScheme, 1)
-		spoiled, empty := p.forward(), p.forward()
-		corrupt(spoiled.Attachment)
+		corrupted, empty := p.forward(), p.forward()
+		corrupt(corrupted.Attachment)
 		empty.Attachment = nil
-		s.HandleForward(1, spoiled)
+		s.HandleForward(1, corrupted)
 		s.HandleForward(1, empty)
 		if s.Rejected != 2 || s.fragment(p) != nil {
-			s.T.Fatal("a spoiled fragment was kept")
+			s.T.Fatal("a corrupted fragment was kept")
 		}
 		s.HandleForward(1, p.forward())
 		if s.fragment(p) == nil {
-			t.Error("a sound fragment was not kept")
+			t.Error("a valid fragment was not kept")
 		}
 	})
 }
@@ -100,23 +102,23 @@ func TestARebuiltFragmentIsServedOnlyIfItsHeaderNamesIt(t *testing.T) {
 	}
 }
 
-func TestNothingIsLentWithoutItsSeeds(t *testing.T) {
+func TestNoRepairIsServedWithoutItsSeeds(t *testing.T) {
 	p := newSubmission(testScheme, 1)
 	var helpFrom time.Time
 	withServer(t, func(s *testServer) {
-		lends := func() (lent bool) {
+		serves := func() (served bool) {
 			request := &wire.WantHeld{Round: s.older.Number, Attachments: true, Clients: []uint32{1}}
-			s.HandleRequest(s.T.Context(), 1, request, roundtest.SendFunc(func(wire.Message) { lent = true }))
-			return lent
+			s.HandleRequest(s.T.Context(), 1, request, roundtest.SendFunc(func(wire.Message) { served = true }))
+			return served
 		}
 		s.HandleForward(1, p.forward())
 		s.admit(s.older, p.member())
-		if s.fragment(p) == nil || lends() {
-			t.Error("a holding without seeds was lent")
+		if s.fragment(p) == nil || serves() {
+			t.Error("a holding without seeds was served")
 		}
 		time.Sleep(2 * time.Second)
-		if !lends() {
-			t.Error("it was not lent once the seeds had been repaired")
+		if !serves() {
+			t.Error("it was not served once the seeds had been repaired")
 		}
 	}, func(*testServer) { helpFrom = time.Now().Add(time.Second) }, servingRepairs(func(from int) *wire.Held {
 		if time.Now().Before(helpFrom) {
@@ -193,7 +195,7 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 	}
 }
 
-// offered reports whether a repair ends well if server 1 lends this, and only 2 and 3
+// offered reports whether a repair ends well if server 1 serves this, and only 2 and 3
 // help. If not, server 1 must have been named.
 func offered(t *testing.T, p testSubmission, m *wire.Held) (taken bool) {
 	withServer(t, func(s *testServer) {
@@ -210,7 +212,7 @@ func offered(t *testing.T, p testSubmission, m *wire.Held) (taken bool) {
 	return taken
 }
 
-func TestFalsePiecesAreRefused(t *testing.T) {
+func TestFalseRepairRepliesAreRefused(t *testing.T) {
 	p := newSubmission(testScheme, 1)
 	for name, change := range map[string]func(*wire.Held){
 		"a wrong seed":       func(m *wire.Held) { m.Seeds[len(m.Seeds)-1] ^= 1 },
@@ -252,15 +254,15 @@ func TestAFragmentMustFitTheRound(t *testing.T) {
 }
 
 // Whatever passes the check is what the client dealt.
-func FuzzLent(f *testing.F) {
+func FuzzRepairReply(f *testing.F) {
 	p := newSubmission(testScheme, 1)
 	right := p.repairReply(1, self)
 	f.Add(right.Seeds, right.Attachment)
 	f.Add(right.Seeds, []byte{})
-	f.Fuzz(func(t *testing.T, seeds, piece []byte) {
-		taken := offered(t, p, &wire.Held{Header: right.Header, Seeds: seeds, Attachment: piece})
-		if taken != (bytes.Equal(seeds, right.Seeds) && bytes.Equal(piece, right.Attachment)) {
-			t.Error("a false piece passed, or the true one did not")
+	f.Fuzz(func(t *testing.T, seeds, fragment []byte) {
+		taken := offered(t, p, &wire.Held{Header: right.Header, Seeds: seeds, Attachment: fragment})
+		if taken != (bytes.Equal(seeds, right.Seeds) && bytes.Equal(fragment, right.Attachment)) {
+			t.Error("a false fragment passed, or the true one did not")
 		}
 	})
 }
@@ -293,7 +295,7 @@ func FuzzRoundFiles(f *testing.F) {
 				}
 			}
 			if bytes.Equal(record, p.saved()) && len(held) == 0 || bytes.Equal(record, sum) && len(s.older.savedSums) == 0 {
-				t.Error("a sound record was not read")
+				t.Error("a valid record was not read")
 			}
 		}, func(s *testServer) { s.Records["held"], s.Records[sumsFile] = [][]byte{record}, [][]byte{record} })
 	})

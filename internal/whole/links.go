@@ -8,10 +8,10 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A server whose link is full lacks admitted submissions because they are still in
-// its peers' queues. Repairing them would move three times the bytes over that same
-// link, and make more of them late. So it must tell late from withheld. Only the
-// senders know, and two of them may lie. See "A full link" in docs/protocol.md.
+// A server whose link is full lacks admitted submissions because they are still in its peers'
+// queues. Repairing them would move three times the bytes over that same link, and make more of
+// them late. So the server must tell late forwards from withheld ones. Only the senders know, and
+// two of them may lie. See "A full link" in docs/protocol.md.
 
 const (
 	// lateAfter is how long a forward may take, from the upload until a peer confirms it.
@@ -19,8 +19,8 @@ const (
 	// minLatePeers is how many peers must be late for the link to count as full. Three
 	// would not do: two may lie, and the third's own link may be the slow one.
 	minLatePeers = federation.Quorum - 1
-	// maxYield is less than a peer waits for a batch to be confirmed. After that it
-	// would drop the batch, and leave us one more connection that is not being read.
+	// maxYield is less than a peer waits for a batch to be confirmed. After that wait the peer
+	// would drop the batch, and leave this server one more connection that is not being read.
 	maxYield = wire.AckTimeout * 3 / 4
 	// maxBacklog is the longest that forwards wait while the links keep up.
 	maxBacklog = 500 * time.Millisecond
@@ -29,18 +29,18 @@ const (
 	maxQueued = 200 << 10
 )
 
-// inboundLink is what a server knows of the forwards that are on their way to it, for one round.
+// An inboundLink is what a server knows of the forwards that are on their way to it, for one round.
 type inboundLink struct {
-	lastLateFrom [federation.Size]lateForward // from each peer
-	lastLate     time.Time                    // when any came late, or after its admission
-	lastFull     time.Time                    // when enough peers' last did
-	lastRepair   time.Time
-	closedAt     time.Time // when this server saw the close
+	lastLateFrom [federation.Size]lateForward // by peer
+	lastLate     time.Time                    // when any forward last came late, or after its admission
+	lastFull     time.Time                    // when minLatePeers peers' forwards were last late together
+	lastRepair   time.Time                    // when a fragment was last rebuilt
+	closedAt     time.Time                    // when this server saw the close
 }
 
 type lateForward struct {
 	at    time.Time
-	delay time.Duration // as its sender has it
+	delay time.Duration // as its sender reports it
 }
 
 // recordDelay takes in the delay of a forward.
@@ -77,23 +77,24 @@ func (in *inboundLink) expectsForwards(admitted, now time.Time, period time.Dura
 	return in.closedAt.IsZero() && now.Sub(admitted) < period/10
 }
 
-// wasFullAtClose reports whether the round closed lately, with the link full. Once it has
-// been full, repairs can keep it so after the last late forward.
+// wasFullAtClose reports whether the round closed lately, with the link full. Once the link has
+// been full, repairs can keep it full after the last late forward.
 func (in *inboundLink) wasFullAtClose(now time.Time, period time.Duration) bool {
 	atClose := func(t time.Time) bool { return in.closedAt.Sub(t) < period/10 } // or since
 	busy := atClose(in.lastFull) || !in.lastFull.IsZero() && atClose(in.lastRepair)
 	return busy && now.Sub(in.closedAt) < min(period/2, maxYield)
 }
 
-// updatedInbound returns the intake, with the time at which the round saw its close.
+// updatedInbound returns the state of the inbound link, with the time at which the round saw its
+// close.
 func (w *wholeTable) updatedInbound() *inboundLink {
 	w.inbound.closedAt = w.SawClose
 	return &w.inbound
 }
 
-// yields reports whether the round must leave the link to the one before, until that
-// is published. Otherwise that one's last few submissions, and then its shares, would
-// get a small part of the link, and it might be given up for want of them.
+// yields reports whether the round must leave the link to the previous round, until that round is
+// published. Otherwise the previous round's last few submissions, and then its shares, would get a
+// small part of the link, and that round might be given up for want of them.
 func (w *wholeTable) yields() bool {
 	previous, running := w.PreviousTable().(*wholeTable)
 	return running && previous.updatedInbound().wasFullAtClose(w.Now(), w.Federation.Period)
@@ -102,7 +103,8 @@ func (w *wholeTable) yields() bool {
 // expectsForwards reports whether submissions that were admitted at some time may
 // still come by themselves.
 func (w *wholeTable) expectsForwards(admitted time.Time) bool {
-	return w.updatedInbound().expectsForwards(admitted, w.Now(), w.Federation.Period) || w.LogStalled() // see Depart
+	// While the log is stalled, the entries hold their forwards back. See WaitToForward.
+	return w.updatedInbound().expectsForwards(admitted, w.Now(), w.Federation.Period) || w.LogStalled()
 }
 
 // WaitToCheck holds up a peer's stream for as long as the round yields.
@@ -115,7 +117,7 @@ func (w *wholeTable) WaitToCheck(from int, delay time.Duration) {
 	}
 }
 
-// AcceptUpload declines a body that would only add to a jam on the links: it could not be
+// AcceptUpload declines a body that would only add to congestion on the links: the body could not be
 // forwarded before the deadline, or it is a second copy. When the links are full,
 // receipts are late for everyone, and if everyone then uploaded again nobody would
 // be admitted at all.
@@ -129,8 +131,8 @@ func (w *wholeTable) AcceptUpload(again bool) wire.Reply {
 	return wire.Send
 }
 
-// tooEarly reports whether it is still the turn of the round before. Forwards must
-// queue in the order of their rounds, because a peer may stop reading at the newer.
+// tooEarly reports whether the previous round is still taking uploads. Forwards must queue in the
+// order of their rounds, because a peer may stop reading at a forward of the newer round.
 func (w *wholeTable) tooEarly() bool {
 	previous, running := w.PreviousTable().(*wholeTable)
 	return running && previous.SawClose.IsZero() && w.Clock().Before(previous.Terms.Deadline)

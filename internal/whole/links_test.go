@@ -53,7 +53,7 @@ func delayedBy(r *wholeTable, d time.Duration) bool {
 }
 
 // Any one of these is enough, so neither a stalled log nor a slow clock keeps clients out.
-func TestARoundsTurnComes(t *testing.T) {
+func TestANewerRoundStartsTakingUploads(t *testing.T) {
 	for name, event := range map[string]func(*testServer){
 		"at the older one's deadline": func(*testServer) { time.Sleep(time.Millisecond) },
 		"at its close":                (*testServer).closeOlder,
@@ -63,11 +63,11 @@ func TestARoundsTurnComes(t *testing.T) {
 			withServer(t, func(s *testServer) {
 				time.Sleep(time.Until(s.older.Terms.Deadline) - time.Millisecond)
 				if acceptUpload(s.older, false) != wire.Send || acceptUpload(s.newer, false) != wire.Early {
-					s.T.Fatal("it is not the older round's turn")
+					s.T.Fatal("it is not the older round that takes uploads")
 				}
 				event(s)
 				if acceptUpload(s.newer, false) != wire.Send {
-					t.Error("it is still not the newer round's turn")
+					t.Error("it is still not the newer round that takes uploads")
 				}
 			})
 		})
@@ -94,10 +94,10 @@ func TestSecondUploadIsDeclinedOnlyForADelayThatExplainsIt(t *testing.T) {
 		delay, ago time.Duration
 		declined   bool
 	}{
-		"a jam":           {[]int{1, 2, 3, 4}, testPeriod / 10, 0, true},
+		"congestion":      {[]int{1, 2, 3, 4}, testPeriod / 10, 0, true},
 		"a shorter delay": {[]int{1, 2, 3, 4}, testPeriod/10 - time.Millisecond, 0, false},
 		"three peers":     {[]int{1, 2, 3}, testPeriod, 0, false},
-		"a past jam":      {[]int{1, 2, 3, 4}, testPeriod, maxBacklog, false},
+		"past congestion": {[]int{1, 2, 3, 4}, testPeriod, maxBacklog, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withServer(t, func(s *testServer) {
@@ -175,7 +175,7 @@ func TestAFullLinkIsLeftToTheOlderRound(t *testing.T) {
 	}
 }
 
-func TestHowLongAForwardWaitsForItsTurn(t *testing.T) {
+func TestHowLongAForwardWaitsForTheOlderRound(t *testing.T) {
 	const ackTimeout = 20 * time.Second // after which its sender dials again
 	for name, test := range map[string]struct {
 		period, delay time.Duration
@@ -238,7 +238,7 @@ func TestLaterBlocksDoNotProlongAYield(t *testing.T) {
 }
 
 // The entries hold their forwards back then, so none says that it is late.
-func TestRepairWaitsForASilentLog(t *testing.T) {
+func TestRepairWaitsForAStalledLog(t *testing.T) {
 	withServer(t, func(s *testServer) {
 		s.admit(s.older, absent)
 		time.AfterFunc(4*time.Second, func() { s.BlockApplied(nil) })

@@ -18,7 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// An element of q is a zero to a sketch, and then spoils sums with nobody to convict.
+// An element of q is a zero to a sketch, and then corrupts sums with nobody to convict.
 // The wire carries any bytes, so each way in must refuse it. For the files, see
 // FuzzRoundFiles.
 
@@ -31,13 +31,13 @@ func withQ(b []byte) []byte {
 // zero, and that fragment. It passes the hash and the sketches.
 func namingQ(t *testing.T, server int) (testSubmission, []byte) {
 	p := newSubmission(testScheme, 1)
-	piece := withQ(p.fragment(server))
-	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Elements(piece))
+	fragment := withQ(p.fragment(server))
+	p.Declaration.FragmentHashes[server-1] = upload.HashFragment(p.Header, server, field.Elements(fragment))
 	p.Sign(roundtest.ClientKey(1))
-	if upload.Check(p.Header, server, field.Elements(piece)) != nil {
+	if upload.Check(p.Header, server, field.Elements(fragment)) != nil {
 		t.Fatal("something else is wrong with the fragment")
 	}
-	return p, piece
+	return p, fragment
 }
 
 // claimingQ returns a submission with an element of q in its header.
@@ -48,7 +48,7 @@ func claimingQ() testSubmission {
 	return p
 }
 
-func TestTrapWordOfQInABody(t *testing.T) {
+func TestTrapElementOfQInABody(t *testing.T) {
 	withServer(t, func(s *testServer) {
 		p := newSubmission(testScheme, 1)
 		for _, body := range [][]byte{withQ(p.Body), p.Body[field.ElementSize:], nil} {
@@ -57,14 +57,14 @@ func TestTrapWordOfQInABody(t *testing.T) {
 			}
 		}
 		if s.Upload(&submission.Submission{Header: p.Header, Body: p.Body}) != nil || s.Pushes != 6 {
-			t.Error("a sound body was not")
+			t.Error("a valid body was not")
 		}
 	})
 }
 
-func TestTrapWordOfQInAForward(t *testing.T) {
-	p, piece := namingQ(t, self)
-	for name, m := range map[string]*wire.Forward{"piece": {Header: p.Header.Bytes(), Attachment: piece}, "header": claimingQ().forward()} {
+func TestTrapElementOfQInAForward(t *testing.T) {
+	p, fragment := namingQ(t, self)
+	for name, m := range map[string]*wire.Forward{"fragment": {Header: p.Header.Bytes(), Attachment: fragment}, "header": claimingQ().forward()} {
 		withServer(t, func(s *testServer) {
 			s.HandleForward(1, m)
 			if s.Rejected != 1 {
@@ -74,16 +74,16 @@ func TestTrapWordOfQInAForward(t *testing.T) {
 	}
 }
 
-func TestTrapWordOfQInALentPiece(t *testing.T) {
-	p, piece := namingQ(t, 1)
+func TestTrapElementOfQInARepairFragment(t *testing.T) {
+	p, fragment := namingQ(t, 1)
 	m := p.repairReply(1, self)
-	m.Attachment = piece
+	m.Attachment = fragment
 	if offered(t, p, m) {
 		t.Error("it passed")
 	}
 }
 
-func TestTrapWordOfQInALentHeader(t *testing.T) {
+func TestTrapElementOfQInARepairHeader(t *testing.T) {
 	p := claimingQ()
 	withServer(t, func(s *testServer) {
 		s.older.Locked(func() {
@@ -100,20 +100,20 @@ func TestTrapWordOfQInALentHeader(t *testing.T) {
 }
 
 // Server 1's sum would be right, were q allowed.
-func TestTrapWordOfQInABorrowedSum(t *testing.T) {
+func TestTrapElementOfQInAFetchedSum(t *testing.T) {
 	p := newSubmission(testScheme, 1)
-	for lenders, want := range map[int][]byte{5: nil, 6: p.fragment(self)} {
+	for peers, want := range map[int][]byte{5: nil, 6: p.fragment(self)} {
 		withServer(t, func(s *testServer) {
 			own := underLock(s.older, func() field.Vector { return s.older.fetchBucketSum(&round.Bucket{SignedBy: 5}) })
 			if !bytes.Equal(own.Bytes(), want) {
-				t.Errorf("the sum from %d lenders is wrong", lenders)
+				t.Errorf("the sum from %d peers is wrong", peers)
 			}
 			if want != nil {
 				s.WantLies("1 repair")
 			}
 		}, func(s *testServer) {
 			s.replies = func(from int, request wire.Message) []wire.Message {
-				if _, ok := request.(*wire.WantBucket); !ok || from > lenders {
+				if _, ok := request.(*wire.WantBucket); !ok || from > peers {
 					return nil
 				} else if from == 1 {
 					return []wire.Message{&wire.Held{Attachment: withQ(p.fragment(1))}}
@@ -125,7 +125,7 @@ func TestTrapWordOfQInABorrowedSum(t *testing.T) {
 	}
 }
 
-func TestTrapWordOfQInAShare(t *testing.T) {
+func TestTrapElementOfQInAShare(t *testing.T) {
 	zero := make([]byte, field.ElementSize)
 	shares := round.Shares{withQ(zero), zero, zero, zero, zero}
 	if opened, _ := openVectors(shares, 1); opened != nil {
@@ -133,25 +133,25 @@ func TestTrapWordOfQInAShare(t *testing.T) {
 	}
 	shares[5] = zero
 	if _, verifier := openVectors(shares, 1); verifier == nil || verifier(1, shares[0]) || !verifier(1, zero) {
-		t.Error("it was judged right, or spoiled the others")
+		t.Error("it was verified right, or corrupted the others")
 	}
 }
 
-func TestTrapWordOfQInASum(t *testing.T) {
+func TestTrapElementOfQInASum(t *testing.T) {
 	shape := testScheme.Shape
-	sound := append([]byte{1}, make([]byte, field.ElementSize*(shape.Len()+shape.TagLen()))...)
-	sum, err := tally.ParseSum(testScheme, sound)
+	valid := append([]byte{1}, make([]byte, field.ElementSize*(shape.Len()+shape.TagLen()))...)
+	sum, err := tally.ParseSum(testScheme, valid)
 	if err != nil {
 		t.Fatal(err)
 	}
-	spoiled := slices.Concat(sound[:1], withQ(sound[1:]))
-	if _, err := tally.ParseSum(testScheme, spoiled); err == nil {
+	corrupted := slices.Concat(valid[:1], withQ(valid[1:]))
+	if _, err := tally.ParseSum(testScheme, corrupted); err == nil {
 		t.Error("it was read")
 	}
 	withServer(t, func(s *testServer) {
 		v := record.Verdict{Sum: sum.Hash()}
-		if underLock(s.older, func() bool { return s.older.Adopt(v, spoiled) || !s.older.Adopt(v, sound) }) {
-			t.Error("it was adopted, or the sound sum was not")
+		if underLock(s.older, func() bool { return s.older.Adopt(v, corrupted) || !s.older.Adopt(v, valid) }) {
+			t.Error("it was adopted, or the valid sum was not")
 		}
 	})
 }

@@ -25,15 +25,15 @@ import (
 var smallest = upload.Scheme{Shape: table.ShapeFor(1)}
 
 // A hostile client can sign for any fragment, and a hostile entry can change one.
-func TestAPieceMustBeTheNamedFragmentInWordsBelowQ(t *testing.T) {
+func TestAnAttachmentMustBeTheNamedFragmentInElementsBelowQ(t *testing.T) {
 	s, zeros := &wholeTable{scheme: smallest}, make(field.Vector, smallest.FragmentLen())
 	beyond := slices.Clone(zeros)
-	beyond[0] = field.Q // which is zero to a fingerprint
+	beyond[0] = field.Q // which is zero to a sketch
 	for name, test := range map[string]struct{ named, sent field.Vector }{
-		"":            {zeros, zeros},
-		"another":     {beyond, zeros},
-		"a word of q": {beyond, beyond},
-		"none":        {field.Vector{}, field.Vector{}},
+		"":                {zeros, zeros},
+		"another":         {beyond, zeros},
+		"an element of q": {beyond, beyond},
+		"none":            {field.Vector{}, field.Vector{}},
 	} {
 		d := smallest.NewDraft(1)
 		d.Ciphertext = make(field.Vector, smallest.Shape.Len())
@@ -65,7 +65,7 @@ func (l *sumPeers) Call(_ context.Context, to int, _ wire.Message, _ int, reply 
 	return nil
 }
 
-func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
+func TestAFetchedSumIsWhatFiveFirstSaid(t *testing.T) {
 	ciphertext := make(field.Vector, smallest.Shape.Len())
 	field.NewStream([32]byte{}).Fill(ciphertext)
 	of := func(server int) field.Vector {
@@ -84,14 +84,14 @@ func TestABorrowedSumIsWhatFiveFirstSaid(t *testing.T) {
 			return own
 		}
 		if shouldFetchSum(4) != nil {
-			t.Error("a sum was borrowed before five had signed the bucket")
+			t.Error("a sum was fetched before five had signed the bucket")
 		}
 		if own := shouldFetchSum(5); !slices.Equal(own, of(1)) || !slices.Equal(peers.liars, []int{2}) {
 			t.Errorf("it has a sum: %v; it has named %v", own != nil, peers.liars)
 		}
 		s.lastSumFailure = time.Now()
 		if shouldFetchSum(5) != nil {
-			t.Error("it borrowed again right after a failure")
+			t.Error("it fetched again right after a failure")
 		}
 	})
 }

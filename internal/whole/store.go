@@ -48,7 +48,7 @@ func (c tallyStore) Await(ctx context.Context, spans []tally.Span, fragments boo
 	return err
 }
 
-// find returns a span's bucket and, if it is only a part of that, its holdings.
+// find returns a span's bucket and, if the span is only a part of the bucket, the span's holdings.
 func (c tallyStore) find(span tally.Span) (b *bucketSums, held []*round.Holding) {
 	c.table.Locked(func() {
 		b = c.table.buckets[span.Bucket]
@@ -82,20 +82,21 @@ func (c tallyStore) Fragment(span tally.Span) field.Vector {
 
 func (c tallyStore) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
 	c.table.Locked(func() {
-		err = c.table.OpenShares(ctx, int(step), mine.Bytes(), func(shares round.Shares) (verifier round.ShareVerifier) {
+		open := func(shares round.Shares) (verifier round.ShareVerifier) {
 			opened, verifier = openVectors(shares, len(mine))
 			return verifier
-		})
+		}
+		err = c.table.OpenShares(ctx, int(step), mine.Bytes(), open)
 	})
 	return opened, err
 }
 
-// openVectors opens vectors of n words, if five agree.
+// openVectors opens vectors of n elements, if five shares agree.
 func openVectors(shares round.Shares, n int) (*share.Opened, round.ShareVerifier) {
 	var points [share.Servers]field.Vector
 	for i, b := range shares {
 		if b != nil {
-			points[i], _ = field.Parse(b, n) // a malformed one counts as absent
+			points[i], _ = field.Parse(b, n) // a malformed share counts as absent
 		}
 	}
 	opened, ok := share.Open(points, n)

@@ -10,24 +10,24 @@ import (
 	"github.com/lanternwall/lanternwall/internal/round/task"
 )
 
-// Fragments share the network with the log, and on a link that is too thin they
-// starve it. Then everything is delivered and nobody is admitted. So when the log
-// falls silent, forwards stop until it speaks, and come back at a slower pace.
-// While blocks keep coming, none of this has any effect.
+// Fragments share the network with the log, and on a link that is too thin they starve the log.
+// Then everything is delivered and nobody is admitted. So when the log stalls, forwards stop until
+// the next block, and come back at a lower rate. While blocks keep coming, none of this has any
+// effect.
 
 const (
 	minRate  = 5e6 // bytes a second
 	rateStep = 3e6 // added each tick while the log runs
 )
 
-// An uplink paces the fragments that a server sends, by the byte.
+// An uplink limits the rate of the fragments that a server sends, by the byte.
 type uplink struct {
 	limiter *rate.Limiter
 	maxRate rate.Limit                      // as the operator has set it
 	slots   [federation.Size]task.Semaphore // for the fragments to each peer
 
 	lastAdjusted time.Time
-	bytesSent    int        // since then
+	bytesSent    int        // since lastAdjusted
 	recentRate   rate.Limit // over about the last ten ticks
 }
 
@@ -44,20 +44,20 @@ func newUplink(mbit int) *uplink {
 	return u
 }
 
-// adjust sets the pace for the next tick. An uplink that was idle is not to blame.
+// adjust sets the rate for the next tick. An uplink that was idle is not to blame.
 func (u *uplink) adjust(now time.Time, logStalled bool) {
 	u.recentRate = 0.9*u.recentRate + 0.1*rate.Limit(float64(u.bytesSent)/round.Tick.Seconds())
 	u.lastAdjusted, u.bytesSent = now, 0
-	pace := u.limiter.Limit()
+	limit := u.limiter.Limit()
 	if !logStalled {
-		pace += rateStep
+		limit += rateStep
 	} else if u.recentRate > minRate {
-		pace = max(min(0.9*pace, u.recentRate), minRate)
+		limit = max(min(0.9*limit, u.recentRate), minRate)
 	}
-	u.limiter.SetLimitAt(now, min(pace, u.maxRate))
+	u.limiter.SetLimitAt(now, min(limit, u.maxRate))
 }
 
-// adjustUplink steers once a tick, unless another round has.
+// adjustUplink adjusts the rate once a tick, unless another round has done so.
 func (w *wholeTable) adjustUplink() {
 	for w.Sleep(w.Alive, round.Tick) {
 		if w.Since(w.uplink.lastAdjusted) >= round.Tick {
@@ -66,11 +66,11 @@ func (w *wholeTable) adjustUplink() {
 	}
 }
 
-// WaitToForward waits while the log is silent.
+// WaitToForward waits while the log is stalled.
 func (w *wholeTable) WaitToForward() { w.AwaitLog(w.Undecided) }
 
-// WaitToSend keeps fragments within the uplink's pace. No peer has more than its part of
-// that, however many requests it makes.
+// WaitToSend keeps fragments within the uplink's rate. No peer gets more than its fair part of the
+// rate, however many requests it makes.
 func (w *wholeTable) WaitToSend(to int, fragment []byte) bool {
 	u := w.uplink
 	if !w.Acquire(w.Alive, &u.slots[to-1]) {

@@ -22,10 +22,10 @@ import (
 func TestUplinkSlowsOnlyWhenItStarvesTheLog(t *testing.T) {
 	for _, mbit := range []int{0, 1600} {
 		u := newUplink(mbit)
-		run := func(ticks int, wanted rate.Limit, silent bool) rate.Limit {
+		run := func(ticks int, wanted rate.Limit, stalled bool) rate.Limit {
 			for range ticks {
 				u.bytesSent += int(float64(min(wanted, u.limiter.Limit())) * tick.Seconds())
-				u.adjust(time.Now(), silent)
+				u.adjust(time.Now(), stalled)
 			}
 			return u.limiter.Limit()
 		}
@@ -47,20 +47,20 @@ func TestUplinkSlowsOnlyWhenItStarvesTheLog(t *testing.T) {
 	}
 }
 
-func TestGapFromAbsentProposersIsNoSilence(t *testing.T) {
+func TestGapFromAbsentProposersIsNoStall(t *testing.T) {
 	for gap, want := range map[time.Duration]bool{3 * time.Minute: false, 6 * time.Minute: true} {
 		withServer(t, func(s *testServer) {
 			s.BlockApplied(nil)
 			time.Sleep(gap)
 			if underLock(s.older, s.older.LogStalled) != want {
-				t.Errorf("after %v without a block, silent is %v", gap, !want)
+				t.Errorf("after %v without a block, stalled is %v", gap, !want)
 			}
 		}, func(s *testServer) { s.Fed, s.logStalled = fedWith(30*time.Minute), true })
 	}
 }
 
 // Two rounds share the uplink, and must not steer it twice as fast.
-func TestTheUplinkIsSteeredOnceATick(t *testing.T) {
+func TestTheUplinkIsAdjustedOnceATick(t *testing.T) {
 	withServer(t, func(s *testServer) {
 		pace := s.older.uplink.limiter
 		pace.SetLimit(minRate)

@@ -3,12 +3,13 @@
 // package round needs it. The folders beneath have the arithmetic:
 //
 //	upload  what a client sends     audit  the test on shares
-//	table   cells, and decoding     tally  the steps after the close
+//	table   cells, and decoding     tally  the closed after the close
 //	pad     the encryption          share  shares and fragments
-//	field   words and vectors
+//	field   elements and vectors
 //
-// A whole table is 284 KB, and a round's worth can fill the links between servers.
-// Each server holds a fragment of it (fragments.go). The rules for full links are in links.go and uplink.go. No other kind needs them.
+// A whole table is 284 KB, and a round's worth can fill the links between servers. Each server
+// holds a fragment of it (fragments.go). The rules for full links are in links.go and uplink.go. No
+// other kind needs them.
 package whole
 
 import (
@@ -42,7 +43,7 @@ func (k *kind) MaxAttachment() int {
 	return field.ElementSize * share.FragmentLen(table.ShapeFor(k.ceiling).Len())
 }
 
-// wholeTable are one round's table at one server: a [round.Table].
+// A wholeTable is one round's table at one server: a [round.Table]. The lock guards its fields.
 type wholeTable struct {
 	*round.Round
 	scheme       upload.Scheme
@@ -53,9 +54,9 @@ type wholeTable struct {
 	inbound        inboundLink
 	lastSumFailure time.Time
 	savedSums      map[int]field.Vector // fragment sums from before a restart; nil until read
-	buckets        map[int]*bucketSums  // those that are summed
+	buckets        map[int]*bucketSums  // by index, once summed
 
-	sum *tally.Sum
+	sum *tally.Sum // from this server's audit, and then the one that the verdict names
 }
 
 func (k *kind) NewTable(r *round.Round) round.Table {
@@ -83,29 +84,33 @@ func (w *wholeTable) Layout() round.Layout {
 	return l
 }
 
-func (w *wholeTable) Check(header *submission.Header, server int, attachment []byte) error {
-	if attachment == nil {
+// Check verifies a header's declaration and, if there is one, a server's fragment.
+func (w *wholeTable) Check(header *submission.Header, server int, fragment []byte) error {
+	if fragment == nil {
 		_, err := upload.ParseDeclaration(header.Claim)
 		return err
 	}
-	fragment, err := field.Parse(attachment, w.scheme.FragmentLen())
+	vector, err := field.Parse(fragment, w.scheme.FragmentLen())
 	if err != nil {
 		return err
 	}
-	return upload.Check(header, server, fragment)
+	return upload.Check(header, server, vector)
 }
 
-// tallyRound returns the closed round as package tally sees it. That runs without the lock.
+// tallyRound returns the closed round as package tally sees it. Package tally runs without the lock.
 func (w *wholeTable) tallyRound() *tally.Round {
-	closed := tallyStore{w, w.Buckets}
-	return &tally.Round{Scheme: w.scheme, Server: w.Self, MinCrowd: w.Federation.MinCrowd, Buckets: w.Buckets, Store: closed, Peers: closed}
+	store := tallyStore{w, w.Buckets}
+	return &tally.Round{
+		Scheme: w.scheme, Server: w.Self, MinCrowd: w.Federation.MinCrowd, Buckets: w.Buckets,
+		Store: store, Peers: store,
+	}
 }
 
 func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
-	steps := w.tallyRound()
+	closed := w.tallyRound()
 	var sum *tally.Sum
 	w.Unlocked(func() {
-		if v, sum, err = steps.Audit(ctx); sum != nil {
+		if v, sum, err = closed.Audit(ctx); sum != nil {
 			encoded = sum.Bytes()
 		}
 	})
@@ -113,24 +118,24 @@ func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byt
 	return v, encoded, err
 }
 
-func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (right bool) {
+func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (matches bool) {
 	var sum *tally.Sum
 	own := w.sum
 	w.Unlocked(func() {
 		var err error
 		sum, err = tally.ParseSum(w.scheme, encoded)
-		if right = err == nil && sum.Hash() == v.Sum; right && own != nil && own.Hash() == v.Sum {
-			sum = own // it has been peeled already
+		if matches = err == nil && sum.Hash() == v.Sum; matches && own != nil && own.Hash() == v.Sum {
+			sum = own // this server's own sum has been peeled already
 		}
 	})
-	if right {
+	if matches {
 		w.sum = sum
 	}
-	return right
+	return matches
 }
 
 func (w *wholeTable) Texts(ctx context.Context, result *record.Record) (err error) {
-	steps, sum := w.tallyRound(), w.sum
-	w.Unlocked(func() { result.Posts, err = steps.Texts(ctx, result.Verdict, sum) })
+	closed, sum := w.tallyRound(), w.sum
+	w.Unlocked(func() { result.Posts, err = closed.Texts(ctx, result.Verdict, sum) })
 	return err
 }

@@ -1,6 +1,5 @@
-// Package audit tests, on shares, that a client picked one post's cells or none, and
-// then moves its post to cells that nobody chose (docs/protocol.md, "The audit of
-// factors").
+// Package audit tests, on shares, that a client selected one post's cells or none, and then moves
+// its post to cells that nobody chose (docs/protocol.md, "The audit of factors").
 //
 // A server opens [Challenge.Claims], and then [Challenge.Test], for each client. The
 // claims are uniform whatever the post. An honest client's test is zero.
@@ -36,7 +35,7 @@ func NewChallenge(key [32]byte, w table.Width, clients int) *Challenge {
 	elements = elements[copy(c.Lambda[:], elements):]
 	c.Shifts = elements[copy(c.Tau[:], elements):]
 
-	// Invert the product of them all, and take that apart again.
+	// Invert the product of them all, and recover each inverse from that (Montgomery's trick).
 	product := gf.Element(1)
 	for p := range c.inverses {
 		c.inverses[p], product = product, product.Mul(c.Alpha^gf.Element(p))
@@ -50,25 +49,25 @@ func NewChallenge(key [32]byte, w table.Width, clients int) *Challenge {
 
 // Claims appends to b the share of a client's D_l and E_k, given the share of its selectors
 // before any shift. It also returns the share of Σ λ_l·(α·A_l + s), which stays secret.
-func (c *Challenge) Claims(b []byte, s *share.Share, selectors []byte) (_ []byte, lanes gf.Element) {
+func (c *Challenge) Claims(b []byte, s *share.Share, selectors []byte) (_ []byte, laneSum gf.Element) {
 	w := len(c.inverses)
 	parity := xorBytes(selectors[:w])
 	for lane, lambda := range c.Lambda {
 		a := lambda.Mul(bulk.Dot(c.inverses, selectors[lane*w:][:w]))
-		lanes ^= a.Mul(c.Alpha) ^ lambda.Scale(parity)
+		laneSum ^= a.Mul(c.Alpha) ^ lambda.Scale(parity)
 		b = gf.Append(b, a^s.N[lane])
 	}
 	for k, tau := range c.Tau {
 		_, v, _ := product(s, k)
 		b = gf.Append(b, tau.Mul(v)^s.M[k])
 	}
-	return b, lanes
+	return b, laneSum
 }
 
 // Test returns the share of an element that is zero for an honest client, given its opened
 // claims and what [Challenge.Claims] kept secret.
-func (c *Challenge) Test(s *share.Share, claims []byte, lanes gf.Element) gf.Element {
-	test := lanes ^ s.K
+func (c *Challenge) Test(s *share.Share, claims []byte, laneSum gf.Element) gf.Element {
+	test := laneSum ^ s.K
 	for lane, cell := range s.Cells {
 		test ^= gf.At(claims, lane).Mul(cell)
 	}
@@ -88,8 +87,8 @@ func Tag(b []byte, s *share.Share, shift gf.Element) []byte {
 	return gf.Append(b, tag, s.Cube^shift.Mul(s.Square^shift.Mul(tag)))
 }
 
-// product returns the shares of the factors of a product, and of what the client says
-// that it comes to.
+// product returns the shares of the factors of a product, and of what the client says that the
+// product is.
 func product(s *share.Share, k int) (u, v, w gf.Element) {
 	if k == 0 {
 		return s.X, s.Square, s.Cube

@@ -17,7 +17,7 @@ func noise(n int) []byte {
 	return b
 }
 
-func TestAgainstTheSlowTwins(t *testing.T) {
+func TestAgainstTheSlowReferences(t *testing.T) {
 	for n := range 300 {
 		c, src, elements := byte(n), noise(n), gf.Uniform([32]byte{byte(n)}, n)
 		scaled, spread := noise(n), noise(8*n)

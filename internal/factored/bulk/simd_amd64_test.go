@@ -7,5 +7,5 @@ import "testing"
 func TestThePlainPath(t *testing.T) {
 	defer func(was bool) { useGFNI = was }(useGFNI)
 	useGFNI = false
-	TestAgainstTheSlowTwins(t)
+	TestAgainstTheSlowReferences(t)
 }

@@ -1,6 +1,6 @@
-// Package claim is what a client puts in its header when tables are factored: the
-// cells that it selectors, its text, and a proof that the selectors are one post's or
-// none, all masked by its seeds (docs/protocol.md, "The factors").
+// Package claim is what a client puts in its header when tables are factored: selectors (a one-hot
+// vector for each lane) for the cells that it uses, its text, and a proof that the selectors are
+// one post's or none, all masked by its seeds (docs/protocol.md, "The factors").
 //
 // A client needs an [Encoder]. That is all of factored tables that its program needs.
 package claim
@@ -23,8 +23,8 @@ const (
 	// Coins is the number of coins: one for the audit, and one for each check.
 	Coins = 1 + Triples
 
-	// MaskedSize is the length of the values that a client states. They follow the
-	// selectors in its claim.
+	// MaskedSize is the length of the masked values: those that a client chooses, and sends masked.
+	// They follow the selectors in its claim.
 	MaskedSize = table.TextSize + (2+Triples+1)*gf.ElementSize
 	// ValuesSize is the length of the encoding of [Values].
 	ValuesSize = MaskedSize + (2*Triples+Products+table.Lanes)*gf.ElementSize + Coins*len(Coin{})
@@ -40,7 +40,7 @@ type Coin [4 * gf.ElementSize]byte
 
 // Values are all of a client's secrets but its selectors; or a share of them.
 type Values struct {
-	// The client states these, and may lie.
+	// The client sends these masked, and may lie.
 	Text    table.Text
 	X, Cube gf.Element          // its tag x, and x³
 	C       [Triples]gf.Element // a·b
@@ -75,7 +75,7 @@ const (
 	PartValues Part = "lanternwall/v1 factored values\x00"
 )
 
-// Summands add to dst the start of one part of a pair's summand.
+// A Summands function adds to dst the start of one part of a pair's summand.
 type Summands func(dst []byte, part Part, pair submission.Pair)
 
 // Expand returns the summands of a header's seeds. They are bound to the header's
@@ -94,11 +94,11 @@ func OfDraft(d *submission.Draft) Summands {
 	return Expand(d.Header, func(pair submission.Pair) *submission.Seed { return &d.Seeds[pair] })
 }
 
-// An Encoder is a round's table, as a client fills it in.
+// An Encoder is a [submission.Encoder] for a round's factored table.
 type Encoder struct{ Width table.Width }
 
 // Sizes returns the lengths of the claim, and of the body: there is none.
-func (f Encoder) Sizes() (claim, body int) { return f.Width.SelectorsSize() + MaskedSize, 0 }
+func (e Encoder) Sizes() (claim, body int) { return e.Width.SelectorsSize() + MaskedSize, 0 }
 
 // MaxNonce returns the largest nonce that the table has room for.
 func (Encoder) MaxNonce() uint64 { return record.MaxNonce }
@@ -107,13 +107,13 @@ func (Encoder) MaxNonce() uint64 { return record.MaxNonce }
 // and no address depends on the post or the tag.
 //
 // The tag is overwritten, and must never be kept: the servers see the shifted tags
-// and know every shift, so it would name the post.
-func (f Encoder) Fill(d *submission.Draft, post *record.Padded) {
+// and know every shift, so the tag would identify the post.
+func (e Encoder) Fill(d *submission.Draft, post *record.Padded) {
 	var tag [gf.ElementSize]byte
 	defer clear(tag[:])
 	rand.Read(tag[:])
 	text := table.NewText(post.Length, &post.Text, post.Nonce)
-	d.Header.Claim = New(OfDraft(d), f.Width, gf.At(tag[:], 0), &text)
+	d.Header.Claim = New(OfDraft(d), e.Width, gf.At(tag[:], 0), &text)
 }
 
 // New returns the claim of a text under the tag x.

@@ -75,8 +75,8 @@ func TestTrapSeizedMemoryHasNoTag(t *testing.T) {
 	if post, _ := v.Text.Post(); post.Text != "a post" || !bytes.Contains(memory, gf.Append(nil, v.X^mask.X)) {
 		t.Fatal("the search does not find even what is there")
 	}
-	for name, word := range map[string]gf.Element{"tag": v.X, "square": v.X.Square(), "cube": v.Cube, "mask": mask.X, "cube's mask": mask.Cube} {
-		if bytes.Contains(memory, gf.Append(nil, word)) {
+	for name, element := range map[string]gf.Element{"tag": v.X, "square": v.X.Square(), "cube": v.Cube, "mask": mask.X, "cube's mask": mask.Cube} {
+		if bytes.Contains(memory, gf.Append(nil, element)) {
 			t.Errorf("the %s is still in memory", name)
 		}
 	}

@@ -1,6 +1,5 @@
-// Package gf is the arithmetic of factored tables (docs/protocol.md, "Bytes and
-// elements"). A byte is an element of GF(2⁸), and an [Element] one of GF(2⁶⁴). In both,
-// addition is XOR.
+// Package gf is the arithmetic of factored tables (docs/protocol.md, "Bytes and words"). A byte is
+// in GF(2⁸), and an [Element] is in GF(2⁶⁴). In both, addition is XOR.
 //
 // Nothing here branches on a value or uses one as an address, so a client may use
 // it on its secrets.

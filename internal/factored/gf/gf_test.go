@@ -52,7 +52,7 @@ func TestEveryByte(t *testing.T) {
 	}
 }
 
-func TestWordsAgainstTheSlowTwin(t *testing.T) {
+func TestElementsAgainstTheSlowReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	elements := []Element{0, 1, 255, 256, 1 << 63, 0xff << 56, ^Element(0)}
 	for range 150 {

@@ -9,9 +9,9 @@ import (
 // FactorsSize is the length of what a check opens for each client.
 const FactorsSize = 2 * gf.ElementSize
 
-// A Check is a random way to boil a table down to one element, its sketch. It can
-// judge only points that were fixed before its coin was opened: whoever knows it can
-// make an error to which it is blind.
+// A Check is a random linear map from a table to one element, the table's sketch. A check can
+// verify only product shares that were fixed before its coin was opened: whoever knows the map can
+// make an error that the map does not show.
 type Check struct {
 	R     []gf.Element // an element for each cell
 	Gamma []gf.Element // an element for each byte of a cell
@@ -23,8 +23,8 @@ func NewCheck(key [32]byte, cells, rows int) *Check {
 	return &Check{elements[:cells], elements[cells:]}
 }
 
-// A Triple is a server's share of a client's a, b and a·b. It may serve one check only.
-// Opened under two, it would show exactly who had no post.
+// A Triple is a server's share of a client's a, b and a·b. It is a Beaver triple, and may serve one
+// check only. Used in two, it would show exactly who had no post.
 type Triple struct{ A, B, C gf.Element }
 
 // Factors appends to b the share of a client's ⟨r, selectors⟩ + a and ⟨γ, payload⟩ + b.
@@ -40,7 +40,7 @@ func (t Triple) Product(factors []byte) gf.Element {
 	return d.Mul(e^t.B) ^ e.Mul(t.A) ^ t.C
 }
 
-// Sketch returns the sketch of a table, or of a point.
+// Sketch returns the sketch of a table, or of a product share.
 func (c *Check) Sketch(table []byte) (sketch gf.Element) {
 	for row, gamma := range c.Gamma {
 		sketch ^= gamma.Mul(bulk.Dot(c.R, table[row*len(c.R):][:len(c.R)]))
@@ -48,14 +48,14 @@ func (c *Check) Sketch(table []byte) (sketch gf.Element) {
 	return sketch
 }
 
-// Accept returns the table that has a sketch, if any five of the points give it.
-// They must all have been fixed before the check's coin was opened.
+// Accept returns the table with this sketch, if any five of the product shares give such a table.
+// The shares must all have been fixed before the check's coin was opened.
 func (c *Check) Accept(shares *share.Shares, sketch gf.Element) (table []byte, ok bool) {
 	servers := shares.Senders(len(c.R) * len(c.Gamma))
 	if len(servers) < enoughShares {
 		return nil, false
 	}
-	// Sketches are linear, so those of the points give that of any five's table.
+	// Sketches are linear, so the sketches of any five shares give the sketch of their table.
 	var sketches [len(shares)]gf.Element
 	for _, server := range servers {
 		sketches[server-1] = c.Sketch(shares[server-1])

@@ -1,10 +1,10 @@
 // Package reveal opens a table that is a sum of products of shared values
 // (docs/protocol.md, "Revealing a table").
 //
-// A server that multiplies two shares has a point on a polynomial of degree four.
-// Five points fix one, so seven cannot outvote two lies. If all seven agree, the table
-// is right. Otherwise a [Check] works out the true table's sketch from the
-// clients' own shares, and that selectors out five points that give it.
+// A server that multiplies two shares has a product share: a point on a polynomial of degree four.
+// Five points fix such a polynomial, so seven cannot outvote two lies. If all seven agree, the
+// table is right. Otherwise a [Check] computes the true table's sketch from the clients' own
+// shares, and the sketch identifies five product shares that give the table.
 package reveal
 
 import (
@@ -17,14 +17,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
-// enoughShares is the number of points that fix a polynomial of degree four.
+// enoughShares is the number of product shares that fix a polynomial of degree four.
 const enoughShares = 5
 
-// AddZeroShare adds one pair's zero share, f_T(j)·(j·g + j²·h), to a server's point. Streams is g and
-// then h, each as long as the point.
+// AddZeroShare adds one pair's zero share, f_T(j)·(j·g + j²·h), to a server's product share. That
+// is a pseudorandom sharing of zero. Streams is g and then h, each as long as the product share.
 //
-// The two servers of a pair know their own points and the table, which leaves two
-// unknowns in a polynomial of degree four. Those would link posts to their senders,
+// The two servers of a pair know their own product shares and the table, which leaves two
+// unknowns in a polynomial of degree four. Those unknowns would link posts to their senders,
 // and so it takes two streams to hide them.
 func AddZeroShare(productShare, streams []byte, pair submission.Pair, server int) {
 	factor := share.Weight(pair, server)
@@ -34,9 +34,9 @@ func AddZeroShare(productShare, streams []byte, pair submission.Pair, server int
 	}
 }
 
-// Unanimous returns the table, of n bytes, if all seven points lie on one quartic.
-// Five of them are honest, so it is right. Six are not enough: two liars can put a
-// wrong quartic through four honest points.
+// Unanimous returns the table, of n bytes, if all seven product shares lie on one quartic. Five of
+// them are honest, so the table is right. Six are not enough: two liars can put a wrong quartic
+// through four honest points.
 func Unanimous(shares *share.Shares, n int) (table []byte, ok bool) {
 	servers := shares.Senders(n)
 	if len(servers) < submission.Servers || !shares.Fits(servers[enoughShares:], servers[:enoughShares]) {
@@ -45,12 +45,12 @@ func Unanimous(shares *share.Shares, n int) (table []byte, ok bool) {
 	return shares.At(servers[:enoughShares], 0), true
 }
 
-// Liars returns the servers whose points are certainly false, given the true table.
+// Liars returns the servers whose product shares are certainly false, given the true table.
 //
-// Two liars can put a wrong quartic through three honest points and the right table,
-// so a point that is off the quartic which gave the table may well be honest. A
-// server is named only if six others lie on a quartic that gives the table, or if all
-// seven points are here and it is in no five that give it.
+// Two liars can put a wrong quartic through three honest points and the right table, so a point
+// that is off the quartic which gave the table may well be honest. A server is named only if six
+// others lie on a quartic that gives the table, or if all seven product shares are here and the
+// server is in no five that give the table.
 func Liars(shares *share.Shares, table []byte) (liars []int) {
 	servers := shares.Senders(len(table))
 	if len(servers) < submission.Servers {

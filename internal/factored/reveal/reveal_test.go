@@ -43,7 +43,7 @@ func others(servers []int) []int {
 	return slices.DeleteFunc(slices.Clone(all), func(s int) bool { return slices.Contains(servers, s) })
 }
 
-func TestSevenHonestPoints(t *testing.T) {
+func TestSevenHonestProductShares(t *testing.T) {
 	table, shares := honest()
 	if got, ok := Unanimous(shares, len(table)); !ok || !bytes.Equal(got, table) || len(Liars(shares, table)) > 0 {
 		t.Fatal("they are not accepted as they are")
@@ -107,7 +107,7 @@ func TestPlainLiarsAreNamed(t *testing.T) {
 	}
 }
 
-func TestFingerprintAgainstTheSlowTwin(t *testing.T) {
+func TestSketchAgainstTheSlowReference(t *testing.T) {
 	table, _ := honest()
 	check, want := NewCheck([32]byte{3}, cells, rows), gf.Element(0)
 	for at, b := range table {

@@ -36,8 +36,8 @@ func (p *Shares) At(through []int, x int) []byte {
 	return values
 }
 
-// Fits reports whether each of some servers' lists lies on the polynomials through
-// some others'. All the lists have one length.
+// Fits reports whether each of the lists of servers lies on the polynomials through the lists of
+// through. All the lists have one length.
 func (p *Shares) Fits(servers, through []int) bool {
 	block := make([]byte, 16<<10) // few enough bytes to stay in cache
 	for _, server := range servers {
@@ -119,14 +119,14 @@ func Lagrange(servers []int, x int) []byte {
 	return factors
 }
 
-// basis returns the value at x of the polynomial of least degree that is 1 at one, and
-// 0 at each other of the roots.
+// basis returns the value at x of the polynomial of least degree that is 1 at the point named one,
+// and 0 at each other of the roots.
 func basis(one int, roots []int, x int) byte {
-	above, below := byte(1), byte(1)
+	numerator, denominator := byte(1), byte(1)
 	for _, root := range roots {
 		if root != one {
-			above, below = gf.Mul(above, byte(x^root)), gf.Mul(below, byte(one^root))
+			numerator, denominator = gf.Mul(numerator, byte(x^root)), gf.Mul(denominator, byte(one^root))
 		}
 	}
-	return gf.Mul(above, gf.Inv(below))
+	return gf.Mul(numerator, gf.Inv(denominator))
 }

@@ -1,6 +1,5 @@
-// Package share turns what a server holds of a factored submission into its shares,
-// and opens shared values when up to two servers lie (docs/protocol.md, "Shares of
-// bytes").
+// Package share turns what a server holds of a factored submission into its shares, and opens
+// shared values when up to two servers lie (docs/protocol.md, "Shares of bytes").
 //
 // A share of a byte is the value, at the server's number, of a quadratic whose value
 // at zero is the secret. Servers are numbered 1 to 7, and arrays of seven are indexed
@@ -46,7 +45,7 @@ type ZeroShareKeys [len(submission.Seeds{})][32]byte
 type Share struct {
 	claim.Values
 	Square   gf.Element              // of the tag
-	Cells    [table.Lanes]gf.Element // those that the tag names
+	Cells    [table.Lanes]gf.Element // the cells that the tag names
 	ZeroKeys ZeroShareKeys           // not shares, but the summands themselves
 
 	server          int
@@ -67,7 +66,7 @@ func New(masked []byte, summands claim.Summands, server int, w table.Width) *Sha
 	selectors, maskedValues := claim.Split(masked)
 	s := &Share{server: server, maskedSelectors: selectors, summands: summands}
 	// The tag's square and its cells are linear over bits but not over bytes. So they
-	// are worked out for each summand, before it is weighed.
+	// are worked out for each summand, before that summand is weighted.
 	const derivedSize = (1 + table.Lanes) * gf.ElementSize
 	const size = derivedSize + claim.ValuesSize
 	buffer := make([]byte, 2*size+len(s.ZeroKeys[0]))
@@ -94,9 +93,9 @@ func New(masked []byte, summands claim.Summands, server int, w table.Width) *Sha
 	return s
 }
 
-// Selectors sets dst to the share of the selectors, a byte for each cell, after a shift. If
-// dst has fewer cells than the round's table, each lane is folded to fit. Scratch is
-// as long as the round's selectors, and is left zero, as it must be found.
+// Selectors sets dst to the share of the selectors, a byte for each cell, after a shift. If dst has
+// fewer cells than the round's table, each lane is narrowed to fit. Scratch is as long as the
+// round's selectors. It must be zero, and is left zero.
 func (s *Share) Selectors(dst, scratch []byte, shift gf.Element) {
 	w := table.Width(len(dst) / table.Lanes)
 	clear(dst)
@@ -115,7 +114,8 @@ func (s *Share) Selectors(dst, scratch []byte, shift gf.Element) {
 	}
 }
 
-// narrow adds up each lane of selectors modulo a size in bytes. It works in place.
+// narrow shortens each lane of selectors to size bytes, by adding up the bytes whose offsets are
+// equal modulo size. It works in place.
 func narrow(selectors []byte, size int) []byte {
 	full := len(selectors) / table.Lanes
 	if size == full {

@@ -58,19 +58,19 @@ func TestSharesOpenToWhatTheClientMeant(t *testing.T) {
 		t.Errorf("the values are %x", got)
 	}
 
-	for folded := table.MinWidth; folded <= w; folded *= 2 {
+	for narrow := table.MinWidth; narrow <= w; narrow *= 2 {
 		for low := range gf.Element(8) {
 			shift := gf.Element(random.Uint64())&^7 | low
-			want := make([]byte, folded.Cells())
+			want := make([]byte, narrow.Cells())
 			for lane := range table.Lanes {
-				want[lane*int(folded)+folded.Cell(x^shift, lane)] = 1
+				want[lane*int(narrow)+narrow.Cell(x^shift, lane)] = 1
 			}
 			if got := openAll(t, func(server int) []byte {
 				selectors := bytes.Repeat([]byte{9}, len(want))
 				Of(d.Held(server), server, w).Selectors(selectors, make([]byte, w.SelectorsSize()), shift)
 				return selectors
 			}); !bytes.Equal(got, want) {
-				t.Fatalf("at width %d and shift %#x the picks are %x", folded, shift, got)
+				t.Fatalf("at width %d and shift %#x the selectors are %x", narrow, shift, got)
 			}
 		}
 	}

@@ -65,7 +65,7 @@ type Plan struct {
 	steps []step
 }
 
-// A step takes a post from a cell in which it is alone.
+// A step takes a post from a cell in which that post is alone.
 type step struct {
 	tag  gf.Element
 	cell int

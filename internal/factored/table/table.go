@@ -3,7 +3,7 @@
 //
 // A post has a tag, which names one cell in each of four lanes. The servers first
 // open a table of tags, and [Peel] it. They then open a table of texts that is only
-// as wide as those tags need, and [Plan.Texts] takes it apart in the same way.
+// as wide as those tags need, and [Plan.Texts] takes that table apart in the same way.
 //
 // A table is stored row by row: first byte 0 of every cell, then byte 1, and so on.
 // The cells of a row are in order of lane.
@@ -78,8 +78,8 @@ func NewText(length uint8, padded *[record.MaxText]byte, nonce uint64) (t Text) 
 	return t
 }
 
-// TextOf returns the Text of a post that has passed [record.CheckText]. Its time shows
-// the length.
+// TextOf returns the Text of a post that has passed [record.CheckText]. Its running time shows the
+// post's length.
 func TextOf(post record.Post) Text {
 	var padded [record.MaxText]byte
 	return NewText(uint8(copy(padded[:], post.Text)), &padded, post.Nonce)

@@ -46,8 +46,8 @@ func TestTagsAndTextsComeBack(t *testing.T) {
 	for n, want := range map[int]Width{0: 8, 1: 8, 1000: 512, 1400: 512, 4000: 2048} {
 		tags := randomTags(random, n)
 		got, ok := Peel(2048, tableOfTags(2048, tags))
-		plan, folds := NarrowestPlan(got, 2048)
-		if !ok || !folds || !slices.Equal(got, tags) || plan.Width != want {
+		plan, planned := NarrowestPlan(got, 2048)
+		if !ok || !planned || !slices.Equal(got, tags) || plan.Width != want {
 			t.Fatalf("%d tags came back as %d, with the plan %v", n, len(got), plan)
 		}
 		if _, ok := Peel(want/2, tableOfTags(want/2, tags)); ok && want > MinWidth {
@@ -108,7 +108,7 @@ func TestPeelRefusesWhatIsNotASetOfTags(t *testing.T) {
 	}
 	for _, tags := range [][]gf.Element{{0}, {2, 1}, {1, 1}, {tag, tag | 1<<63}} {
 		if _, ok := NarrowestPlan(tags, MaxWidth); ok {
-			t.Errorf("%x folded", tags)
+			t.Errorf("%x has a plan", tags)
 		}
 	}
 }
@@ -125,14 +125,14 @@ func TestTextsOfEqualTagsAreMissed(t *testing.T) {
 	}
 }
 
-func TestPick(t *testing.T) {
+func TestSelect(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 5))
 	for w := MinWidth; w <= MaxWidth; w *= 2 {
 		for _, tag := range append(randomTags(random, 20), 0, ^gf.Element(0)) {
 			selectors, want := make([]byte, w.SelectorsSize()), make([]byte, w.SelectorsSize())
 			w.Select(selectors, tag, 0)
 			if !bytes.Equal(selectors, want) {
-				t.Fatal("no post picked something")
+				t.Fatal("no post selected something")
 			}
 			for lane := range Lanes {
 				cell := lane*int(w) + int(uint16(tag>>(16*lane)))%int(w)
@@ -140,7 +140,7 @@ func TestPick(t *testing.T) {
 			}
 			w.Select(selectors, tag, 1)
 			if !bytes.Equal(selectors, want) {
-				t.Fatalf("%#x picked the wrong cells at width %d", tag, w)
+				t.Fatalf("%#x selected the wrong cells at width %d", tag, w)
 			}
 		}
 	}

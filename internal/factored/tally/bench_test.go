@@ -15,7 +15,7 @@ import (
 func BenchmarkServer(b *testing.B) {
 	for _, c := range []struct {
 		clients       int
-		width, folded table.Width
+		width, narrow table.Width
 	}{{10_000, 2048, 512}, {50_000, 2048, 512}, {50_000, 16384, 16384}} {
 		b.Run(fmt.Sprintf("clients=%d/width=%d", c.clients, c.width), func(b *testing.B) {
 			w := newTestCluster(b, 1, c.width)
@@ -37,8 +37,8 @@ func BenchmarkServer(b *testing.B) {
 			step("audit", func() { _, tests := a.Claims(); tests(claims) })
 			step("open", func() { share.Open(share.Shares{claims, claims, claims, claims, claims, claims, claims}, len(claims)) })
 			step("tags", func() { a.Table(Tags, c.width, nil).ProductShare() })
-			step("texts", func() { a.Table(Texts, c.folded, nil).ProductShare() })
-			for payload, width := range []table.Width{Tags: c.width, Texts: c.folded} {
+			step("texts", func() { a.Table(Texts, c.narrow, nil).ProductShare() })
+			for payload, width := range []table.Width{Tags: c.width, Texts: c.narrow} {
 				check := a.Table(Payload(payload), width, nil).Check(FirstCheck, claim.Coin{})
 				step([]string{"check-tags", "check-texts"}[payload], func() { check.SketchShare(check.Blinded()) })
 			}

@@ -95,7 +95,7 @@ type play struct {
 	audit     *Audit // server 1's, like the tables and checks
 	tables    [2]*Table
 	checks    [claim.Triples]*Check
-	truths    [claim.Triples]gf.Element
+	sketches  [claim.Triples]gf.Element
 	convicted []int
 	sum       *Sum // nil if the round is overfull
 	posts     []record.Post
@@ -151,7 +151,7 @@ func (w *testCluster) play() *play {
 				w.Fatalf("check %d refuses the true table", k)
 			}
 			n := int(payload)*Checks + k - FirstCheck
-			p.checks[n], p.truths[n] = checks[0], sketch
+			p.checks[n], p.sketches[n] = checks[0], sketch
 		}
 		return result
 	}

@@ -48,11 +48,11 @@ func shifted(t *Table, tag gf.Element, text table.Text) (selectors, payload []by
 func impersonate(w *testCluster, p *play, place, other int, pair submission.Pair) *member {
 	m, c := w.clients[place], p.audit.challenge
 	tag := w.clients[other].x ^ c.Shifts[other]
-	twin := &member{draft: m.draft, x: tag ^ c.Shifts[place], text: w.clients[other].text}
+	double := &member{draft: m.draft, x: tag ^ c.Shifts[place], text: w.clients[other].text}
 
 	// The masks' changes are the differences of what they hide.
 	var by claim.Values
-	for _, who := range []*member{m, twin} {
+	for _, who := range []*member{m, double} {
 		for k, check := range p.checks {
 			selectors, payload := shifted(check.table, who.x^c.Shifts[place], who.text)
 			factors := check.Factors(nil, selectors, payload, reveal.Triple{})
@@ -70,14 +70,15 @@ func impersonate(w *testCluster, p *play, place, other int, pair submission.Pair
 	values := gf.Append(make([]byte, claim.MaskedSize), slices.Concat(by.A[:], by.B[:], by.M[:], by.N[:])...)
 
 	// An honest claim under those masks differs from the header's. The summand takes that up.
-	honest := claim.New(inject(m.summands, pair, map[claim.Part][]byte{claim.PartValues: values}), w.width, twin.x, &twin.text)
+	honest := claim.New(inject(m.summands, pair, map[claim.Part][]byte{claim.PartValues: values}), w.width, double.x, &double.text)
 	selectors, masked := claim.Split(xor(honest, m.draft.Header.Claim))
 	copy(values, masked)
-	twin.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartSelectors: selectors, claim.PartValues: values})
-	return twin
+	double.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartSelectors: selectors, claim.PartValues: values})
+	return double
 }
 
-// zeroShareOf returns the streams under which a pair's zero share is exactly the given points, if any do.
+// zeroShareOf returns the streams under which a pair's zero share is exactly the given points, if
+// any do.
 func zeroShareOf(points share.Shares, pair submission.Pair) (g, h []byte, ok bool) {
 	// Two servers outside the pair give two equations g + j·h = point / (j·f(j)).
 	outside := slices.DeleteFunc([]int{1, 2, 3, 4, 5, 6, 7}, pair.Has)
@@ -90,9 +91,9 @@ func zeroShareOf(points share.Shares, pair submission.Pair) (g, h []byte, ok boo
 		g = append(g, unweigh(i, at)^gf.Mul(i, h[at]))
 	}
 	for i, productShare := range points {
-		veil := make([]byte, len(productShare))
-		reveal.AddZeroShare(veil, slices.Concat(g, h), pair, i+1)
-		if !bytes.Equal(veil, productShare) {
+		zeroShare := make([]byte, len(productShare))
+		reveal.AddZeroShare(zeroShare, slices.Concat(g, h), pair, i+1)
+		if !bytes.Equal(zeroShare, productShare) {
 			return nil, nil, false
 		}
 	}
@@ -112,11 +113,11 @@ func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
 		texts := w.crowd(7, 3)
 		first := w.expect(nil, texts)
 
-		twins := make([]*member, len(w.clients))
-		for i := range twins {
-			twins[i] = impersonate(w, first, i, (i+1+int(pair)%6)%len(twins), pair)
+		doubles := make([]*member, len(w.clients))
+		for i := range doubles {
+			doubles[i] = impersonate(w, first, i, (i+1+int(pair)%6)%len(doubles), pair)
 		}
-		w.clients = twins
+		w.clients = doubles
 		second := w.expect(nil, texts)
 
 		for n := range first.opens {
@@ -127,7 +128,7 @@ func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
 		for payload := range first.points {
 			g, h, ok := zeroShareOf(difference(first.points[payload], second.points[payload]), pair)
 			if !ok {
-				t.Fatalf("pair %d: no veil hides who posted in table %d", pair, payload)
+				t.Fatalf("pair %d: no zero share hides who posted in table %d", pair, payload)
 			}
 			if zero := make([]byte, len(g)); bytes.Equal(g, zero) || bytes.Equal(h, zero) {
 				t.Fatalf("pair %d: the experiment did not need both streams", pair)
@@ -138,7 +139,7 @@ func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {
 
 // The argument needs the zero share that two servers lack to be two uniform streams, and others for
 // each table. So changing only its key must change the points by such a zero share.
-func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
+func TestTrapEveryZeroShareHasTwoFreshStreams(t *testing.T) {
 	w := newTestCluster(t, 1, 16)
 	w.crowd(3, 2)
 	points := func(payload Payload, width table.Width) share.Shares {
@@ -153,7 +154,7 @@ func TestTrapEveryPointIsVeiledByTwoFreshStreams(t *testing.T) {
 			g, h, ok := zeroShareOf(difference(before, points(Payload(c[0]), table.Width(c[1]))), pair)
 			m.summands = summands
 			if !ok {
-				t.Fatalf("pair %d's key changes more than its veil", pair)
+				t.Fatalf("pair %d's key changes more than its zero share", pair)
 			}
 			for block := range slices.Chunk(append(g, h...), 16) {
 				if seen[[16]byte(block)] {
@@ -174,7 +175,7 @@ func TestTrapNoMaskOrCoinIsOpenedTwice(t *testing.T) {
 	for n, opened := range p.opened {
 		for i := range len(opened) / gf.ElementSize {
 			if element := gf.At(opened, i); seen[element] && n != 2 { // the tests are all zero
-				t.Fatalf("word %d of opening %d was opened before", i, n)
+				t.Fatalf("element %d of opening %d was opened before", i, n)
 			}
 			seen[gf.At(opened, i)] = true
 		}

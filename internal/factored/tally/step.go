@@ -11,7 +11,7 @@ import (
 )
 
 // The steps at which a server sends something are numbered. These are the audit's. Then
-// come, for each payload, its point and the three steps of each of its checks.
+// come, for each payload, its product share and the three steps of each of its checks.
 const (
 	StepCoin = iota
 	StepClaims
@@ -19,7 +19,7 @@ const (
 	auditSteps
 )
 
-// ProductShareStep returns the step at which a server sends its point.
+// ProductShareStep returns the step at which a server sends its product share.
 func (p Payload) ProductShareStep() int { return auditSteps + int(p)*(1+3*Checks) }
 
 // CheckSteps returns the steps of check k.
@@ -37,12 +37,20 @@ type Step struct {
 // Steps returns the steps of a round, in order.
 func Steps(w table.Width) []Step {
 	const coin = len(claim.Coin{})
-	steps := []Step{StepCoin: {"coin", coin, 0}, StepClaims: {"claims", 0, audit.ClaimsSize}, StepTests: {"tests", 0, gf.ElementSize}}
+	steps := []Step{
+		StepCoin:   {"coin", coin, 0},
+		StepClaims: {"claims", 0, audit.ClaimsSize},
+		StepTests:  {"tests", 0, gf.ElementSize},
+	}
 	for p, name := range []string{Tags: "tags", Texts: "texts"} {
 		steps = append(steps, Step{name, Payload(p).Size() * w.Cells(), 0})
 		for k := FirstCheck; k <= LastCheck; k++ {
 			check := fmt.Sprintf("%s_check%d_", name, k)
-			steps = append(steps, Step{check + "coin", coin, 0}, Step{check + "factors", 0, reveal.FactorsSize}, Step{check + "fingerprint", gf.ElementSize, 0})
+			steps = append(steps,
+				Step{check + "coin", coin, 0},
+				Step{check + "factors", 0, reveal.FactorsSize},
+				Step{check + "fingerprint", gf.ElementSize, 0}, // the sketch
+			)
 		}
 	}
 	return steps

@@ -10,12 +10,11 @@ import (
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 )
 
-// A Sum is all that a server needs, beside its seeds and the verdict, to reveal the
-// texts. It holds no secret. Servers sync it before they vote, and the verdict names
-// it by its hash.
+// A Sum is all that a server needs, beside its seeds and the verdict, to reveal the texts. It holds
+// no secret. Servers sync the sum before they vote, and the verdict names the sum by its hash.
 type Sum struct {
-	// Coin is the audit's, which gives the shifts. After the verdict, five shares of it
-	// may never exist again.
+	// Coin is the audit's, which gives the shifts. After the verdict, five shares of the coin may
+	// never exist again.
 	Coin claim.Coin
 	Tags []gf.Element // ascending
 	Plan *table.Plan
@@ -53,7 +52,7 @@ func (r *Round) ParseSum(b []byte) (*Sum, error) {
 	gf.Read(s.Tags, b[sumHeader:])
 	plan, ok := table.NarrowestPlan(s.Tags, r.Width)
 	if !ok || uint32(plan.Width) != binary.BigEndian.Uint32(b[len(s.Coin):]) {
-		return nil, errors.New("the sum's tags do not fold to its width")
+		return nil, errors.New("the sum's tags do not give its width")
 	}
 	s.Plan = plan
 	return s, nil

@@ -27,7 +27,7 @@ const (
 // Size returns the length of one cell.
 func (p Payload) Size() int { return [...]int{Tags: table.TagSize, Texts: table.TextSize}[p] }
 
-// Check k judges the first k hashes of points in the log.
+// Check k verifies the product shares whose hashes are the first k in the log.
 const (
 	FirstCheck = share.Quorum
 	LastCheck  = submission.Servers
@@ -49,7 +49,7 @@ type participant struct {
 	shift gf.Element
 }
 
-// Table returns the table of a payload, without the clients at some places, which are
+// Table returns the table of a payload, without the clients at some indices, which are
 // in ascending order. The table of tags is as wide as the round's.
 func (a *Audit) Table(p Payload, w table.Width, convicted []int) *Table {
 	t := &Table{Payload: p, Width: w, round: a.round}
@@ -61,7 +61,7 @@ func (a *Audit) Table(p Payload, w table.Width, convicted []int) *Table {
 	return t
 }
 
-// Size returns the length of the table, and of a point.
+// Size returns the length of the table, and of a product share.
 func (t *Table) Size() int { return t.Payload.Size() * t.Width.Cells() }
 
 // hash binds some bytes to a purpose, to the table, and to a server, pair or check.
@@ -70,22 +70,26 @@ func (t *Table) hash(label string, index int, b []byte) [32]byte {
 	return t.round.hash(label, append(name, byte(index)), b)
 }
 
-// Hash returns the hash by which a server commits to its point.
+// Hash returns the hash by which a server commits to its product share.
 func (t *Table) Hash(server int, productShare []byte) [32]byte {
 	return t.hash(labelProductShare, server, productShare)
 }
 
-// factorBuffers is one core's room for the shares of a run of participants.
+// factorBuffers is one core's memory for the shares of a batch of participants.
 type factorBuffers struct{ selectors, payloads, scratch []byte }
 
 func (t *Table) newFactorBuffers() *factorBuffers {
-	return &factorBuffers{make([]byte, batch*t.Width.Cells()), make([]byte, batch*t.Payload.Size()), make([]byte, t.round.Width.SelectorsSize())}
+	return &factorBuffers{
+		selectors: make([]byte, batch*t.Width.Cells()),
+		payloads:  make([]byte, batch*t.Payload.Size()),
+		scratch:   make([]byte, t.round.Width.SelectorsSize()),
+	}
 }
 
 func (f *factorBuffers) erase() { clear(f.selectors); clear(f.payloads) }
 
-// expand returns the shares of some participants' selectors, one after another, and those
-// of their payloads.
+// expand returns the shares of some participants' selectors, one after another, and the shares of
+// their payloads.
 func (t *Table) expand(f *factorBuffers, run []participant) (selectors, payloads []byte) {
 	payloads = f.payloads[:0]
 	for i, p := range run {
@@ -99,7 +103,7 @@ func (t *Table) expand(f *factorBuffers, run []participant) (selectors, payloads
 	return f.selectors[:len(run)*t.Width.Cells()], payloads
 }
 
-// ProductShare returns the server's veiled point.
+// ProductShare returns the server's product share of the table, with its zero shares added.
 func (t *Table) ProductShare() []byte {
 	productShare := make([]byte, t.Size())
 	var mu sync.Mutex
@@ -136,8 +140,8 @@ func (t *Table) ProductShare() []byte {
 	return productShare
 }
 
-// triple returns the number of check k's triple. Its coin is the one after. They follow
-// from the payload and k alone, so no restart or order of events can use one twice.
+// triple returns the number of check k's triple. The number of the check's coin is one more. Both
+// follow from the payload and k alone, so no restart or order of events can use either twice.
 func (t *Table) triple(k int) int { return int(t.Payload)*Checks + k - FirstCheck }
 
 // Coin returns the share of check k's coin.
@@ -171,7 +175,8 @@ func (c *Check) Blinded() []byte {
 			selectors, payloads := c.table.expand(f, c.table.participants[from:to])
 			out := blinded[from*reveal.FactorsSize:][:0]
 			for i := range to - from {
-				out = c.Factors(out, itemAt(selectors, i, len(c.R)), itemAt(payloads, i, len(c.Gamma)), c.tripleOf(from+i))
+				selector, payload := itemAt(selectors, i, len(c.R)), itemAt(payloads, i, len(c.Gamma))
+				out = c.Factors(out, selector, payload, c.tripleOf(from+i))
 			}
 		}
 	})

@@ -1,6 +1,5 @@
-// Package tally works out a server's shares of a closed round of factored tables, over
-// all its clients and on all cores (docs/protocol.md, "After the close of a factored
-// round").
+// Package tally works out a server's shares of a closed round of factored tables, over all its
+// clients and on all cores (docs/protocol.md, "After the close of a factored round").
 //
 // Each function goes from values that have been opened to the next share. Every
 // honest server gets the same results from the same ledger, also after a restart.
@@ -51,8 +50,8 @@ func (r *Round) hash(label string, parts ...[]byte) [32]byte {
 	return [32]byte(h.Sum(nil))
 }
 
-// xorAll adds up 32 bytes of everything that was admitted. The contributions keep the
-// result from liars who have let only their own clients in.
+// xorAll adds up 32 bytes of everything that was admitted. The contributions keep the result secret
+// from liars who have let only their own clients in.
 func (r *Round) xorAll(of func(*share.Share) []byte) []byte {
 	sum := make([]byte, 32)
 	for _, list := range [][]*share.Share{r.Clients, r.Contributions} {
@@ -111,7 +110,7 @@ func (a *Audit) Claims() (claims []byte, tests func(opened []byte) []byte) {
 	}
 }
 
-// Convicted returns the places, among the round's clients, of those whose opened
+// Convicted returns the indices of the round's clients whose opened
 // tests are not zero.
 func Convicted(tests []byte) (indices []int) {
 	for i := range len(tests) / gf.ElementSize {
@@ -128,15 +127,14 @@ func itemAt(list []byte, i, size int) []byte { return list[i*size : (i+1)*size :
 const (
 	// batch is how many clients a core takes at a time.
 	batch = 32
-	// maxWorkers bounds memory: each may hold a table, of up to 22 MB.
+	// maxWorkers bounds memory: each worker may hold a table, of up to 22 MB.
 	maxWorkers = 16
 )
 
-// ranges are the parts of some work that fall to one core: each from a number up to, but
-// without, another.
+// ranges are the parts of some work that fall to one core: half-open ranges of indices.
 type ranges = iter.Seq2[int, int]
 
-// parallel cuts the numbers below n into runs of up to size, and works on them on all cores.
+// parallel cuts the numbers below n into ranges of up to size, and works on them on all cores.
 func parallel(n, size int, worker func(mine ranges)) {
 	var taken atomic.Int64
 	mine := func(yield func(from, to int) bool) {

@@ -38,7 +38,7 @@ func flip(m *member, element int, by gf.Element) {
 
 func TestMalformedClaimsAreConvicted(t *testing.T) {
 	selectors := func(m *member) []byte { selectors, _ := claim.Split(m.draft.Header.Claim); return selectors }
-	for name, spoil := range map[string]func(*testCluster, *member){
+	for name, corrupt := range map[string]func(*testCluster, *member){
 		"garbage":   func(w *testCluster, m *member) { w.random.Read(m.draft.Header.Claim) },
 		"two posts": func(w *testCluster, m *member) { w.width.Select(selectors(m), w.element(), 1) },
 		"stuffed": func(w *testCluster, m *member) {
@@ -64,14 +64,14 @@ func TestMalformedClaimsAreConvicted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newTestCluster(t, 2, 64)
 			texts := w.crowd(6, 3)
-			spoil(w, w.join("malformed"))
+			corrupt(w, w.join("malformed"))
 			w.join("")
 			w.expect([]int{6}, texts)
 		})
 	}
 }
 
-func TestEveryPickAndEveryWordIsAudited(t *testing.T) {
+func TestEverySelectorAndEveryElementIsAudited(t *testing.T) {
 	w := newTestCluster(t, 3, 8)
 	texts := w.crowd(2, 1)
 	var convicted []int
@@ -136,7 +136,7 @@ func TestTrapColludersCannotChooseTagsOrCells(t *testing.T) {
 }
 
 // Liars who have let in only their own clients know all those clients' seeds.
-func TestTrapCoinsAndVeilsDependOnContributions(t *testing.T) {
+func TestTrapCoinsAndZeroSharesDependOnContributions(t *testing.T) {
 	w := newTestCluster(t, 7, 8)
 	w.crowd(2, 1)
 	first := w.round(1)
@@ -149,12 +149,12 @@ func TestTrapCoinsAndVeilsDependOnContributions(t *testing.T) {
 	}
 	productShare := func(r *Round) []byte { return r.Audit(claim.Coin{}).Table(Tags, 8, nil).ProductShare() }
 	if bytes.Equal(productShare(first), productShare(second)) {
-		t.Error("the veil is the clients' alone")
+		t.Error("the zero share is the clients' alone")
 	}
 }
 
 // An error that one check cannot see is easy to make once its coin is known. So it must
-// judge only points from before, and each later check must have a coin of its own.
+// verify only points from before, and each later check must have a coin of its own.
 func TestALaterCheckSeesWhatAnEarlierIsBlindTo(t *testing.T) {
 	w := newTestCluster(t, 8, 8)
 	w.crowd(3, 2)
@@ -165,7 +165,7 @@ func TestALaterCheckSeesWhatAnEarlierIsBlindTo(t *testing.T) {
 		subtle.XORBytes(points[0], points[0], blindSpot(blind.R))
 		points[5], points[6] = nil, nil
 		for m := n / Checks * Checks; m < (n/Checks+1)*Checks; m++ {
-			if _, ok := p.checks[m].Accept(&points, p.truths[m]); ok != (m == n) {
+			if _, ok := p.checks[m].Accept(&points, p.sketches[m]); ok != (m == n) {
 				t.Errorf("an error made for check %d passes check %d: %v", n, m, ok)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// For returns the form of a round's table.
+// For returns the encoder of a round's table.
 func For(fed *federation.Federation, round uint64, terms record.Terms) submission.Encoder {
 	switch fed.Tables {
 	case federation.Factored:
@@ -18,5 +18,5 @@ func For(fed *federation.Federation, round uint64, terms record.Terms) submissio
 	case federation.Whole:
 		return upload.For(fed.ID(), round, terms)
 	}
-	panic("form: this program was built without " + string(fed.Tables) + " tables")
+	panic("encoder: this program was built without " + string(fed.Tables) + " tables")
 }

@@ -1,10 +1,10 @@
-// Package task lets straight-line code wait, without a clock, lock or goroutine
+// Package task lets straight-line code wait, without a clock, mutex or goroutine
 // of its own.
 //
-// Tasks take turns: one runs at a time, until it waits or steps aside. So their
-// shared state needs no lock, and whoever supplies the [Scheduler] chooses the
-// order of everything. A server supplies goroutines and the real clock. The
-// simulation supplies a seed.
+// All tasks share one lock. A task holds the lock while it runs, and releases it only to wait or in
+// [Scheduler.Unlocked]. So shared state needs no other lock, and whoever supplies the [Scheduler]
+// chooses the order of everything. A server supplies goroutines and the real clock. The simulation
+// supplies an order that is drawn from a seed.
 package task
 
 import (
@@ -16,18 +16,18 @@ import (
 // Forever is a wait with no limit.
 const Forever time.Duration = -1
 
-// A Scheduler hands out the lock.
+// A Scheduler runs tasks, and owns their lock.
 type Scheduler interface {
 	// Now returns a time that never goes back. It is for measuring only.
 	Now() time.Time
-	// Go starts a task.
+	// Go starts a task, which runs with the lock held.
 	Go(func())
-	// Locked runs f with the lock. The caller must not have it.
+	// Locked runs f with the lock held. The caller must not hold the lock.
 	Locked(f func())
-	// Unlocked runs f without the lock, which the caller has. It is for whatever
-	// blocks or takes long. Other tasks may run meanwhile.
+	// Unlocked releases the lock, which the caller holds, runs f, and takes the lock again. It is
+	// for whatever blocks or takes long. Other tasks may run meanwhile.
 	Unlocked(f func())
-	// Wait gives up the lock until ctx ends, wake is closed, or d has passed.
+	// Wait releases the lock until ctx ends, wake is closed, or d has passed.
 	Wait(ctx context.Context, wake <-chan struct{}, d time.Duration)
 }
 
@@ -55,31 +55,31 @@ func (t Tasks) Timeout(ctx context.Context, d time.Duration) (context.Context, c
 	return ctx, cancel
 }
 
-// A Signal wakes whoever is waiting for some state to change. It says nothing of
-// what changed: the woken look for themselves, so no event can be missed.
+// A Signal wakes whoever is waiting for some state to change. It says nothing of what changed: each
+// waiter looks at the state itself, so no event can be missed.
 type Signal struct{ next chan struct{} }
 
-// Next returns a channel that is closed at the next ring.
-func (b *Signal) Next() <-chan struct{} {
-	if b.next == nil {
-		b.next = make(chan struct{})
+// Next returns a channel that is closed at the next broadcast.
+func (s *Signal) Next() <-chan struct{} {
+	if s.next == nil {
+		s.next = make(chan struct{})
 	}
-	return b.next
+	return s.next
 }
 
 // Broadcast wakes everyone who is waiting.
-func (b *Signal) Broadcast() {
-	if b.next != nil {
-		close(b.next)
-		b.next = nil
+func (s *Signal) Broadcast() {
+	if s.next != nil {
+		close(s.next)
+		s.next = nil
 	}
 }
 
-// Until calls done now and after every ring, until it is true or ctx ends. Done
-// may step aside: a ring meanwhile is not missed.
-func (t Tasks) Until(ctx context.Context, b *Signal, done func() bool) error {
+// Until calls done now and after every broadcast, until done is true or ctx ends. Done may release
+// the lock: a broadcast meanwhile is not missed.
+func (t Tasks) Until(ctx context.Context, s *Signal, done func() bool) error {
 	for ctx.Err() == nil {
-		next := b.Next()
+		next := s.Next()
 		if done() {
 			return nil
 		}
@@ -88,7 +88,7 @@ func (t Tasks) Until(ctx context.Context, b *Signal, done func() bool) error {
 	return ctx.Err()
 }
 
-// A Group is tasks whose end can be awaited.
+// A Group is a set of tasks whose end can be awaited.
 type Group struct {
 	running int
 	ended   Signal
@@ -111,7 +111,8 @@ func (t Tasks) Join(g *Group) {
 	t.Until(context.Background(), &g.ended, func() bool { return g.running == 0 })
 }
 
-// Semaphore let only so many tasks do a thing at once, in the order of their coming.
+// A Semaphore lets only so many tasks do something at once. Waiters get their slots in the order of
+// arrival.
 type Semaphore struct {
 	Free  int
 	queue []*Signal
@@ -121,7 +122,8 @@ type Semaphore struct {
 func (t Tasks) Acquire(ctx context.Context, s *Semaphore) bool {
 	waiter := new(Signal)
 	s.queue = append(s.queue, waiter)
-	got := s.Free > 0 && len(s.queue) == 1 || t.Until(ctx, waiter, func() bool { return s.Free > 0 && s.queue[0] == waiter }) == nil
+	ready := func() bool { return s.Free > 0 && s.queue[0] == waiter }
+	got := s.Free > 0 && len(s.queue) == 1 || t.Until(ctx, waiter, ready) == nil
 	if got {
 		s.Free--
 	}

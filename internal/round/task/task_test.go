@@ -20,7 +20,7 @@ func run(t *testing.T, test func(ctx context.Context, ts task.Tasks)) {
 	})
 }
 
-func TestTasksTakeTurnsAndAreAllJoined(t *testing.T) {
+func TestTasksShareTheLockAndAreAllJoined(t *testing.T) {
 	run(t, func(_ context.Context, ts task.Tasks) {
 		var group task.Group
 		ts.Join(&group) // an empty one is no wait
@@ -59,14 +59,14 @@ func TestTimers(t *testing.T) {
 	})
 }
 
-func TestARingIsNotMissedWhileLooking(t *testing.T) {
+func TestABroadcastIsNotMissedWhileLooking(t *testing.T) {
 	run(t, func(ctx context.Context, ts task.Tasks) {
-		var bell task.Signal
+		var signal task.Signal
 		ready := false
-		ts.After(time.Second, func() { ready = true; bell.Broadcast() })
+		ts.After(time.Second, func() { ready = true; signal.Broadcast() })
 		ctx, cancel := ts.Timeout(ctx, time.Hour)
 		defer cancel()
-		if ts.Until(ctx, &bell, func() bool {
+		if ts.Until(ctx, &signal, func() bool {
 			seen := ready
 			ts.Unlocked(func() { time.Sleep(2 * time.Second) })
 			return seen
@@ -77,7 +77,7 @@ func TestARingIsNotMissedWhileLooking(t *testing.T) {
 }
 
 // Six tasks come a millisecond apart, and keep a slot for a second. The third gives up waiting.
-func TestSlotsGoInOrderOfComing(t *testing.T) {
+func TestASemaphoreServesInOrderOfArrival(t *testing.T) {
 	run(t, func(ctx context.Context, ts task.Tasks) {
 		slots, start := task.Semaphore{Free: 2}, ts.Now()
 		var group task.Group

@@ -1,14 +1,13 @@
 // Package audit tests, on secret shares, that a sum of encrypted tables holds
 // one well-formed item for each client in it (docs/protocol.md, "The audit").
 //
-// A well-formed lane has one non-zero cell p. Weigh cell p by 1/(α − p), for a
-// random α, and the lane adds up to Z/(α − p), where Z is a random combination
-// of the cell's elements. No other lane does, except by chance. Each client has
-// shared p and the elements, and enough masks for the servers to turn those into
-// shares of Z/(α − p) without learning them. Both sides are linear, so one test
-// serves for any group of clients.
+// A well-formed lane has one non-zero cell p. Weigh cell p by 1/(α − p), for a random α, and the
+// lane adds up to Z/(α − p), where Z is a random combination of the cell's elements. No other lane
+// does, except by chance. Each client has shared p and the elements, and enough masks for the
+// servers to turn those into shares of Z/(α − p) without learning p or the elements. Both sides are
+// linear, so one test serves for any group of clients.
 //
-// The package computes one server's shares and judges opened values. Package
+// The package computes one server's shares and verifies opened values. Package
 // tally decides what is opened, and when.
 package audit
 
@@ -73,8 +72,8 @@ func blinded(v field.Vector, i int) (e, d field.Vector, z *field.Element) {
 
 // A Term is one client's part in the test of any group that includes it.
 type Term struct {
-	share           field.Element // of what its table must weigh, if its claim is true
-	zeroDenominator bool          // it has a zero d, and fails whatever its table holds
+	share           field.Element // of the weighted sum that the client's table has, if its claim is true
+	zeroDenominator bool          // the client has a zero d, and fails whatever its table holds
 }
 
 // Terms returns the terms of a bucket's clients, given their opened blinded elements.
@@ -97,7 +96,7 @@ func (ch *Challenge) Terms(bucket int, claims []ClaimShare, opened field.Vector)
 		for l := range weights {
 			weights[l] = field.Mul(field.Sub(field.Mul(c.Rho[l], *z), c.RhoC[l]), inverses[i*table.Lanes+l])
 		}
-		// u·(τ·v + a) − u·a − τ·w is zero if both stated products are true.
+		// u·(τ·v + a) − u·a − τ·w is zero if both claimed products are true.
 		var errors [products]field.Element
 		u, _ := c.Factors(ch.shape)
 		for k := range errors {
@@ -120,7 +119,7 @@ func (ch *Challenge) Test(dst field.Vector, terms []Term, key pad.Key, fragment 
 	}
 }
 
-// Passes judges group number i of an opened list of tests.
+// Passes reports whether group number i passes, given an opened list of tests.
 func Passes(terms []Term, opened *share.Opened, i int) bool {
 	var ciphertext field.Element // ⟨r, ciphertext sum⟩
 	for t, coefficients := range opened.Coefficients {

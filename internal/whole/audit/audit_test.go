@@ -40,7 +40,7 @@ func open(t *testing.T, d *upload.Draft, n int, f func(server int, claims []Clai
 	return opened
 }
 
-// weigh is the obvious twin of Dot(ch.r, v): one inversion for each element.
+// weigh is the obvious reference of Dot(ch.r, v): one inversion for each element.
 func (ch *Challenge) weigh(v field.Vector) (sum field.Element) {
 	for _, lambda := range ch.lambda {
 		for p := 0; p <= ch.shape.Width; p++ {
@@ -137,7 +137,7 @@ func TestChallengeDependsOnEverything(t *testing.T) {
 	} {
 		for _, x := range slices.Concat(field.Vector{ch.alpha, ch.tau}, ch.gamma, ch.lambda, ch.nu(0, 2), ch.nu(1, 2)) {
 			if seen[x] {
-				t.Fatalf("challenge %d repeats a word", i)
+				t.Fatalf("challenge %d repeats an element", i)
 			}
 			seen[x] = true
 		}

@@ -17,7 +17,7 @@ const Q = 1<<64 - 1<<32 + 1
 // epsilon is 2^64 mod Q: what a carry out of 64 bits is worth. Also 2^96 ≡ −1.
 const epsilon = 1<<32 - 1
 
-// An Element is an element of the field. It is always below Q.
+// An Element is a field element. It is always below Q.
 type Element uint64
 
 // Add returns a + b.

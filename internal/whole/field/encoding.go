@@ -13,8 +13,8 @@ import (
 const ElementSize = 8
 
 // ErrRange reports an encoded element that is not below Q. Such an element would pass
-// a hash and a sketch, and then spoil sums with nobody to convict.
-var ErrRange = errors.New("a word is not below the field's modulus")
+// a hash and a sketch, and then corrupt sums with nobody to convict.
+var ErrRange = errors.New("a field element is not below the field's modulus")
 
 var bigEndian = binary.NativeEndian.Uint16([]byte{0, 1}) == 1
 
@@ -31,7 +31,7 @@ func (v Vector) Bytes() []byte {
 // Parse decodes b, which must be exactly n elements. Like [Elements], it may share b's memory.
 func Parse(b []byte, n int) (Vector, error) {
 	if len(b)%ElementSize != 0 || len(b)/ElementSize != n {
-		return nil, fmt.Errorf("got %d bytes where %d words were expected", len(b), n)
+		return nil, fmt.Errorf("got %d bytes where %d field elements were expected", len(b), n)
 	}
 	v := Elements(b)
 	if !v.reduced() {

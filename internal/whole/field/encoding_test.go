@@ -19,7 +19,7 @@ func TestEncoding(t *testing.T) {
 		want = binary.LittleEndian.AppendUint64(want, uint64(x))
 	}
 	if !bytes.Equal(v.Bytes(), want) {
-		t.Fatal("Bytes is not the words in little-endian order")
+		t.Fatal("Bytes is not the elements in little-endian order")
 	}
 	if parsed, err := Parse(want, len(v)); err != nil || !slices.Equal(parsed, v) {
 		t.Fatalf("Parse does not undo Bytes: %v", err)
@@ -31,14 +31,14 @@ func TestEncoding(t *testing.T) {
 
 // x and x + Q have the same sketch, and a hostile client hashes whichever
 // it likes. Only the parser can keep the second out of the sums.
-func TestTrapWordNotBelowQ(t *testing.T) {
+func TestTrapElementNotBelowQ(t *testing.T) {
 	for n := 1; n < 70; n++ {
 		for i := range n {
 			for _, bad := range []uint64{Q, Q + 1, 1<<64 - 1} {
 				b := slices.Repeat(Vector{Q - 1}, n).Bytes()
 				binary.LittleEndian.PutUint64(b[i*ElementSize:], bad)
 				if _, err := Parse(b, n); !errors.Is(err, ErrRange) {
-					t.Fatalf("Parse with %#x as word %d of %d: got %v", bad, i, n, err)
+					t.Fatalf("Parse with %#x as element %d of %d: got %v", bad, i, n, err)
 				}
 			}
 		}
@@ -48,7 +48,7 @@ func TestTrapWordNotBelowQ(t *testing.T) {
 func TestTrapWrongLength(t *testing.T) {
 	for _, size := range []int{0, 8, 15, 17, 24} {
 		if _, err := Parse(make([]byte, size), 2); err == nil {
-			t.Errorf("Parse took %d bytes for two words", size)
+			t.Errorf("Parse took %d bytes for two elements", size)
 		}
 	}
 }
@@ -74,7 +74,7 @@ type script struct{ *bytes.Reader }
 
 func (s script) XORKeyStream(dst, _ []byte) { s.Read(dst) }
 
-func TestStreamSkipsLargeWords(t *testing.T) {
+func TestStreamSkipsLargeElements(t *testing.T) {
 	s := &Stream{script{bytes.NewReader(Vector{Q, 1, Q - 1, 1<<64 - 1, Q, 2, 3, Q, 4}.Bytes())}}
 	got := make(Vector, 4)
 	s.Fill(got)

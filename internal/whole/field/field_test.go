@@ -73,26 +73,26 @@ func checkVectors(t *testing.T, v, w Vector, c Element) {
 		got := Vector{sum[i], difference[i], scaled[i], products[i]}
 		want := Vector{slowAdd(v[i], w[i]), slowSub(v[i], w[i]), slowAdd(v[i], slowMul(w[i], c)), slowAdd(v[i], slowMul(v[i], w[i]))}
 		if !slices.Equal(got, want) {
-			t.Fatalf("word %d of %d: Add, Sub, AddScaled, AddProducts of %#x, %#x, %#x give %#x, want %#x", i, n, v[i], w[i], c, got, want)
+			t.Fatalf("element %d of %d: Add, Sub, AddScaled, AddProducts of %#x, %#x, %#x give %#x, want %#x", i, n, v[i], w[i], c, got, want)
 		}
 		dot = slowAdd(dot, slowMul(v[i], w[i]))
 		value = slowAdd(slowMul(value, c), v[n-1-i])
 	}
 	if sum[n] != guard || difference[n] != guard || scaled[n] != guard || products[n] != guard {
-		t.Fatalf("an operation on %d words wrote past their end", n)
+		t.Fatalf("an operation on %d elements wrote past their end", n)
 	}
 	if got := Dot(v, w); got != dot {
-		t.Fatalf("Dot of %d words is %#x, want %#x", n, got, dot)
+		t.Fatalf("Dot of %d elements is %#x, want %#x", n, got, dot)
 	}
 	if got := Evaluate(v, c); got != value {
-		t.Fatalf("Evaluate of %d words at %#x is %#x, want %#x", n, c, got, value)
+		t.Fatalf("Evaluate of %d elements at %#x is %#x, want %#x", n, c, got, value)
 	}
 }
 
-func TestWords(t *testing.T) {
-	words := append(sample(newRand(), 100), edges...)
-	for _, a := range words {
-		for _, b := range words {
+func TestElements(t *testing.T) {
+	elements := append(sample(newRand(), 100), edges...)
+	for _, a := range elements {
+		for _, b := range elements {
 			checkElements(t, a, b)
 		}
 	}
@@ -122,7 +122,7 @@ func TestVectors(t *testing.T) {
 	}
 }
 
-func TestDotOfLargestWords(t *testing.T) {
+func TestDotOfLargestElements(t *testing.T) {
 	const n = 600_000
 	for _, x := range []Element{Q - 1, Q - 2, 1<<52 - 1, 1<<63 - 1, Q - 1<<52} {
 		v := slices.Repeat(Vector{x}, n)
@@ -160,7 +160,7 @@ func TestInvertAll(t *testing.T) {
 		InvertAll(inverses)
 		for i, x := range v {
 			if inverses[i] != Inv(x) {
-				t.Fatalf("word %d: 1/%#x is %#x, want %#x", i, x, inverses[i], Inv(x))
+				t.Fatalf("element %d: 1/%#x is %#x, want %#x", i, x, inverses[i], Inv(x))
 			}
 		}
 	}

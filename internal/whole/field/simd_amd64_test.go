@@ -5,7 +5,7 @@ package field
 import "testing"
 
 // The other tests take the assembly, where it can run. This holds the plain loops
-// to the same twins on the same machine.
+// to the same references on the same machine.
 func TestWithoutAVX512(t *testing.T) {
 	if !useAVX512 {
 		t.Skip("this processor lacks AVX-512, so the assembly was not tested")
@@ -13,7 +13,7 @@ func TestWithoutAVX512(t *testing.T) {
 	useAVX512 = false
 	defer func() { useAVX512 = true }()
 	t.Run("Vectors", TestVectors)
-	t.Run("DotOfLargestWords", TestDotOfLargestWords)
+	t.Run("DotOfLargestElements", TestDotOfLargestElements)
 	t.Run("Butterflies", TestButterflies)
-	t.Run("TrapWordNotBelowQ", TestTrapWordNotBelowQ)
+	t.Run("TrapElementNotBelowQ", TestTrapElementNotBelowQ)
 }

@@ -36,7 +36,7 @@ func (s *Stream) Fill(v Vector) {
 		if v.reduced() {
 			return
 		}
-		// One element in 2^32 is rejected. That says nothing of those that stay.
+		// One element in 2^32 is rejected. The rejection says nothing of the elements that stay.
 		kept := slices.DeleteFunc(v, func(x Element) bool { return x >= Q })
 		v = v[len(kept):]
 	}

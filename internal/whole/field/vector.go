@@ -86,7 +86,7 @@ func Evaluate(v Vector, x Element) (sum Element) {
 }
 
 // InvertAll replaces each element of v by its inverse, at the cost of one
-// inversion and three products an element. Zeros stay zero and spoil no other element.
+// inversion and three products an element. Zeros stay zero and affect no other element.
 func InvertAll(v Vector) {
 	before := make(Vector, len(v)) // the product of the non-zero elements before each
 	product := Element(1)

@@ -5,7 +5,7 @@ package pad
 import "testing"
 
 // The other tests take the assembly, where it can run. This holds the plain loop
-// to the same twin on the same machine.
+// to the same reference on the same machine.
 func TestWithoutVAES(t *testing.T) {
 	if !useVAES {
 		t.Skip("this processor lacks VAES, so the assembly was not tested")

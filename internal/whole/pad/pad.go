@@ -119,8 +119,7 @@ func (p *Params) PadInPlace(k Key) field.Vector {
 // every key k. The audit uses it to test many keys without computing their pads.
 func (p *Params) Transpose(r field.Vector) Key {
 	p.check(r)
-	// The transpose of multiplying by a(X) is multiplying by a(1/X), whose
-	// spectrum is a's backwards.
+	// The transpose of multiplying by a(X) is multiplying by a(1/X), whose NTT is a's backwards.
 	var sum nttPolynomial
 	for i, a := range p.a {
 		slices.Reverse(a[:])

@@ -12,8 +12,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
-// fullWords is the size of the table for a capacity of 1,000.
-const fullWords = 35285
+// fullElements is the size of the table for a capacity of 1,000.
+const fullElements = 35285
 
 var (
 	federation = [32]byte{'f'}
@@ -34,7 +34,7 @@ func smallKey(elements int, streamKey [32]byte) Key {
 	return k
 }
 
-// slowPadElement is the twin of Pad: one element of a schoolbook product, in which
+// slowPadElement is the reference of Pad: one element of a schoolbook product, in which
 // X^Degree is −1.
 func slowPadElement(a field.Vector, k Key, element int) field.Element {
 	a, n, sum := a[element/Degree*Degree:], element%Degree, k.E[element]
@@ -60,18 +60,18 @@ func TestPadAgainstSchoolbook(t *testing.T) {
 		before := Key{slices.Clone(k.S), slices.Clone(k.E)}
 		pad := For(federation, elements).Pad(k)
 		if len(pad) != elements || !slices.Equal(k.S, before.S) || !slices.Equal(k.E, before.E) {
-			t.Fatalf("%d words: the pad has %d, or the key was changed", elements, len(pad))
+			t.Fatalf("%d elements: the pad has %d, or the key was changed", elements, len(pad))
 		}
 		for i := 0; i < elements; i += step {
 			if want := slowPadElement(a, k, i); pad[i] != want {
-				t.Fatalf("word %d of %d is %#x, want %#x", i, elements, pad[i], want)
+				t.Fatalf("element %d of %d is %#x, want %#x", i, elements, pad[i], want)
 			}
 		}
 	}
 }
 
 func TestPadsAddUpExactly(t *testing.T) {
-	p, a, b, c := For(federation, fullWords), randomKey(fullWords), randomKey(fullWords), randomKey(fullWords)
+	p, a, b, c := For(federation, fullElements), randomKey(fullElements), randomKey(fullElements), randomKey(fullElements)
 	want := p.Pad(a)
 	want.Add(p.Pad(b))
 	want.Sub(p.Pad(c))
@@ -83,10 +83,10 @@ func TestPadsAddUpExactly(t *testing.T) {
 }
 
 func TestTranspose(t *testing.T) {
-	for _, elements := range []int{1, Degree - 1, Degree, Degree + 1, fullWords} {
+	for _, elements := range []int{1, Degree - 1, Degree, Degree + 1, fullElements} {
 		p, k, r := For(federation, elements), randomKey(elements), randomKey(elements).E
 		if got, want := p.Transpose(r).Dot(k), field.Dot(r, p.Pad(k)); got != want {
-			t.Errorf("%d words: got %#x, want %#x", elements, got, want)
+			t.Errorf("%d elements: got %#x, want %#x", elements, got, want)
 		}
 	}
 }
@@ -95,14 +95,14 @@ func TestTranspose(t *testing.T) {
 // perfectly. So look at every byte of every element, over many small keys.
 func TestEveryByteOfThePadVaries(t *testing.T) {
 	const keys = 16
-	p, seen := For(federation, fullWords), map[field.Element]bool{}
+	p, seen := For(federation, fullElements), map[field.Element]bool{}
 	var pads [keys][]byte
 	for k := range pads {
-		pad := p.Pad(smallKey(fullWords, [32]byte{byte(k)}))
+		pad := p.Pad(smallKey(fullElements, [32]byte{byte(k)}))
 		pads[k] = pad.Bytes()
 		for i := 0; k == 0 && i < len(pad); i++ {
 			if seen[pad[i]>>8] { // without the noise, which would hide a repeat
-				t.Fatalf("word %d repeats an earlier one", i)
+				t.Fatalf("element %d repeats an earlier one", i)
 			}
 			seen[pad[i]>>8] = true
 		}
@@ -120,13 +120,13 @@ func TestEveryByteOfThePadVaries(t *testing.T) {
 		}
 	}
 	for position, count := range counts {
-		const mean = keys * fullWords / 256.0
+		const mean = keys * fullElements / 256.0
 		var chi2 float64
 		for _, c := range count {
 			chi2 += (c - mean) * (c - mean) / mean
 		}
 		if chi2 > 400 { // 255 degrees of freedom: once in 10^8
-			t.Errorf("byte %d of the words is not uniform: χ² = %.0f", position, chi2)
+			t.Errorf("byte %d of the elements is not uniform: χ² = %.0f", position, chi2)
 		}
 	}
 }
@@ -163,17 +163,17 @@ func TestVectors(t *testing.T) {
 		streamKey, _ := hex.DecodeString(want.StreamKey)
 		k := smallKey(want.Words, [32]byte(streamKey))
 		if !slices.Equal(k.S[:8], want.FirstOfS) || !slices.Equal(k.E[:8], want.FirstOfE) {
-			t.Errorf("%d words: wrong key", want.Words)
+			t.Errorf("%d elements: wrong key", want.Words)
 		}
 		pad := For([32]byte(id), want.Words).Pad(k)
 		if sum := sha256.Sum256(pad.Bytes()); !slices.Equal(pad[:2], want.FirstOfPad) || hex.EncodeToString(sum[:]) != want.PadSHA256 {
-			t.Errorf("%d words: wrong pad", want.Words)
+			t.Errorf("%d elements: wrong pad", want.Words)
 		}
 	}
 }
 
 func BenchmarkPad(b *testing.B) {
-	p, k := For(federation, fullWords), randomKey(fullWords)
+	p, k := For(federation, fullElements), randomKey(fullElements)
 	for b.Loop() {
 		p.Pad(k)
 	}

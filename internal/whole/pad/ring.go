@@ -10,10 +10,10 @@ import (
 // A polynomial is an element of the ring, lowest coefficient first.
 type polynomial [Degree]field.Element
 
-// An nttPolynomial is a polynomial's values at the roots of X^Degree + 1, where a
-// product is taken element by element. Element i is the value at ψ^(2·rev(i)+1), for a
-// primitive root ψ of order 2·Degree and rev reversing 12 bits. Spectra never leave
-// this package, so neither ψ nor the order is part of the protocol.
+// An nttPolynomial is a polynomial in the NTT domain: its values at the roots of X^Degree + 1,
+// where a product is taken element by element. Element i is the value at ψ^(2·rev(i)+1), for a
+// primitive root ψ of order 2·Degree and rev reversing 12 bits. These never leave this package, so
+// neither ψ nor the order is part of the protocol.
 type nttPolynomial [Degree]field.Element
 
 // The transform is Cooley and Tukey's, in Pease's arrangement: every stage pairs
@@ -37,7 +37,7 @@ var roots, inverseRoots = func() (roots, inverses [stages]field.Vector) {
 	return roots, inverses
 }()
 
-// transform turns p into its spectrum, in place.
+// transform turns p into its NTT, in place.
 func (p *polynomial) transform() *nttPolynomial {
 	var scratch [Degree]field.Element
 	defer clear(scratch[:])

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
-// slowExpand is the twin of Sum.Add: one block and one coefficient at a time.
+// slowExpand is the reference of Sum.Add: one block and one coefficient at a time.
 func slowExpand(elements int, streamKey [32]byte) (coefficients field.Vector) {
 	cipher, _ := aes.NewCipher(streamKey[:])
 	for counter := uint64(0); len(coefficients) < Degree+elements; counter++ {
@@ -34,7 +34,7 @@ func checkSum(t *testing.T, sum *Sum, elements, terms int, seed [32]byte, weight
 	}
 	sum.AddTo(k, weight)
 	if !slices.Equal(slices.Concat(k.S, k.E), want) {
-		t.Fatalf("the sum of %d keys of %d words is wrong", terms, elements)
+		t.Fatalf("the sum of %d keys of %d elements is wrong", terms, elements)
 	}
 }
 
@@ -46,7 +46,7 @@ func TestSumAgainstSlowExpansion(t *testing.T) {
 		}
 	}
 	// The largest table has over 8,000 blocks of keystream.
-	for _, elements := range []int{fullWords, 5 * (1 + 24*2351)} {
+	for _, elements := range []int{fullElements, 5 * (1 + 24*2351)} {
 		checkSum(t, NewSum(elements), elements, 2, [32]byte{1}, 1)
 	}
 }
@@ -93,7 +93,7 @@ func BenchmarkSum(b *testing.B) {
 		sums, terms, clients int
 	}{{"Bucket256", 15, 256, 256}, {"Bucket16", 15, 16, 16}, {"Single", 15, 1, 1}, {"Client", 1, 21, 1}} {
 		b.Run(c.name, func(b *testing.B) {
-			sum, k := NewSum(fullWords), NewKey(fullWords)
+			sum, k := NewSum(fullElements), NewKey(fullElements)
 			for b.Loop() {
 				for range c.sums {
 					for i := range c.terms {

@@ -35,7 +35,7 @@ func evaluate(dst field.Vector, c [3]field.Vector, server int) {
 	dst[:len(c[2])].AddScaled(c[2], j*j)
 }
 
-// Rebuild returns a server's fragment, given those of exactly three servers.
+// Rebuild returns a server's fragment, given the fragments of exactly three servers.
 // Any three vectors of one length give some result, so the caller must have
 // checked each of them against the client's header.
 func Rebuild(three map[int]field.Vector, server int) field.Vector {

@@ -21,7 +21,7 @@ func only(points [Servers]field.Vector, set uint) [Servers]field.Vector {
 	return points
 }
 
-// slowOpen is the twin of Open: it tries every five servers, and solves for each
+// slowOpen is the reference of Open: it tries every five servers, and solves for each
 // element by divided differences.
 func slowOpen(points [Servers]field.Vector, n int) (c [3]field.Vector, ok bool) {
 	slope := func(y1, y0, x1, x0 field.Element) field.Element {
@@ -94,7 +94,7 @@ func TestOpenNeedsWholeVectors(t *testing.T) {
 	}
 }
 
-func TestOpenFindsOneWrongWordAnywhere(t *testing.T) {
+func TestOpenFindsOneWrongElementAnywhere(t *testing.T) {
 	const n = 2*block + 5
 	truth, points := deal(n)
 	places := []int{0, 1, block - 1, block, block + 1, n - 1}
@@ -106,11 +106,11 @@ func TestOpenFindsOneWrongWordAnywhere(t *testing.T) {
 				points[b][k] ^= 1
 				o, ok := Open(points, n)
 				if !ok || !equal(o.Coefficients, truth) {
-					t.Fatalf("liars %v at words %d and %d: wrong result", members(p), i, k)
+					t.Fatalf("liars %v at elements %d and %d: wrong result", members(p), i, k)
 				}
 				for j, v := range points {
 					if o.Agrees(j+1, v) == p.Has(j+1) {
-						t.Fatalf("liars %v at words %d and %d: Agrees is wrong about %d", members(p), i, k, j+1)
+						t.Fatalf("liars %v at elements %d and %d: Agrees is wrong about %d", members(p), i, k, j+1)
 					}
 				}
 				points[a][i] ^= 1

@@ -1,10 +1,9 @@
 // Package share spreads values over seven servers as points on quadratics, and
 // opens them again when up to two servers lie.
 //
-// Secrets are dealt as one summand for each pair of servers, which a server
-// turns into its point with Weight. Ciphertexts, which are not secret, are cut
-// into fragments. Open recovers either. See docs/protocol.md, "Shares",
-// "Fragments" and "Open".
+// Secrets are dealt as one summand for each pair of servers, which a server turns into its point
+// with Weight. Ciphertexts, which are not secret, are cut into fragments. Open recovers either. See
+// docs/protocol.md, "Shares", "Fragments" and "Open".
 //
 // Servers are numbered 1 to 7, and arrays of seven are indexed by server−1.
 package share

@@ -87,7 +87,7 @@ func TestFragmentsOpenToTheCiphertext(t *testing.T) {
 		o, ok := Open(fragments(ciphertext), n)
 		filled := append(ciphertext, make(field.Vector, 3*n-elements)...)
 		if !ok || !slices.Equal(slices.Concat(o.Coefficients[:]...), filled) {
-			t.Errorf("%d words: wrong result", elements)
+			t.Errorf("%d elements: wrong result", elements)
 		}
 	}
 }

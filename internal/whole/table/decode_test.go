@@ -48,7 +48,7 @@ func TestMoreThanTheCellsOpensNothing(t *testing.T) {
 func TestTrapJammedTextsStayClosed(t *testing.T) {
 	victim, bystander := at("victim", 1, 1, 1, 1, 1), at("bystander", 1, 2, 9, 9, 9)
 	for name, colluders := range map[string][]Item{
-		"a twin":      {at("a", 1, 1, 1, 1, 1)},
+		"a collision": {at("a", 1, 1, 1, 1, 1)},
 		"triplets":    {at("a", 1, 1, 1, 1, 1), at("b", 1, 1, 1, 1, 1)},
 		"a rectangle": {at("a", 1, 1, 2, 2, 2), at("b", 2, 2, 1, 1, 1), at("c", 2, 2, 2, 2, 2)},
 	} {
@@ -61,7 +61,7 @@ func TestTrapJammedTextsStayClosed(t *testing.T) {
 	}
 }
 
-// crowded returns items for a tiny table, where twins, jams and dependent
+// crowded returns items for a tiny table, where collisions, jams and dependent
 // equations are the rule.
 func crowded(r random) (Shape, []Item) {
 	s := Shape{Width: 2 + r.IntN(9)}
@@ -75,7 +75,7 @@ func crowded(r random) (Shape, []Item) {
 	return s, items
 }
 
-func TestDecoderAgainstTwin(t *testing.T) {
+func TestDecoderAgainstReference(t *testing.T) {
 	partial := 0
 	for seed := range uint64(2000) {
 		if plan := checkAgainstReference(t, newRandom(seed)); 0 < plan.Unrecovered && plan.Unrecovered < plan.Count {
@@ -87,7 +87,7 @@ func TestDecoderAgainstTwin(t *testing.T) {
 	}
 }
 
-func FuzzDecoderAgainstTwin(f *testing.F) {
+func FuzzDecoderAgainstReference(f *testing.F) {
 	f.Add(uint64(0))
 	f.Fuzz(func(t *testing.T, seed uint64) { checkAgainstReference(t, newRandom(seed)) })
 }
@@ -203,7 +203,7 @@ func FuzzPeel(f *testing.F) {
 		solved := plan.Solve(table)
 		if len(solved) != (plan.Count-plan.Unrecovered)*TextElements ||
 			participants >= 0 && (plan.Unrecovered < 0 || plan.Count > participants) {
-			t.Errorf("%d participants, %d posts, %d unrecovered, %d words", participants, plan.Count, plan.Unrecovered, len(solved))
+			t.Errorf("%d participants, %d posts, %d unrecovered, %d elements", participants, plan.Count, plan.Unrecovered, len(solved))
 		}
 	})
 }

@@ -9,15 +9,14 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// An Item is one client's contribution to a table. The zero Item is the
-// empty contribution.
+// An Item is what one client adds to a table. The zero Item is empty: no post.
 type Item struct {
 	Cells [Lanes]field.Element // in each lane, 1 to Width
 	Text  [TextElements]field.Element
 }
 
-// NewItem is [Shape.Place] for a post or, if real is false, for none. It is for
-// those who need not hide which.
+// NewItem is [Shape.Place] for a post or, if real is false, for none. It is for callers that need
+// not hide whether there is a post.
 func (s Shape) NewItem(post record.Post, real bool, rand io.Reader) Item {
 	if !real {
 		post = record.Post{}
@@ -36,16 +35,16 @@ func (s Shape) Place(post *record.Padded, rand io.Reader) Item {
 		panic("table: no randomness: " + err.Error())
 	}
 	mask := ^maskIfEqual(field.Element(post.Length), 0)
-	e := Item{Text: packPadded(post)}
-	for i := range e.Text {
-		e.Text[i] &= mask
+	item := Item{Text: packPadded(post)}
+	for i := range item.Text {
+		item.Text[i] &= mask
 	}
-	for lane := range e.Cells {
+	for lane := range item.Cells {
 		// Scaling 64 bits down to a width under 2¹² is uniform to within 2⁻⁵².
 		p, _ := bits.Mul64(binary.LittleEndian.Uint64(random[8*lane:]), uint64(s.Width))
-		e.Cells[lane] = field.Element(p+1) & mask
+		item.Cells[lane] = field.Element(p+1) & mask
 	}
-	return e
+	return item
 }
 
 // Posts returns, sorted, the posts in the result of [Plan.Solve]. It leaves out

@@ -12,7 +12,7 @@ import (
 type Plan struct {
 	// Count is the number of items that were not empty.
 	Count int
-	// Unrecovered is how many of those [Plan.Solve] leaves out.
+	// Unrecovered is how many of those items [Plan.Solve] leaves out.
 	Unrecovered int
 
 	shape      Shape
@@ -41,15 +41,15 @@ func (s Shape) Peel(tagElements field.Vector, participants int) *Plan {
 	for unknown, tag := range tags {
 		tagCells, _ := s.tagCells(tag)
 		for _, c := range tagCells {
-			if cells[c].count == 0 { // any other holds texts that we cannot place
+			if cells[c].count == 0 { // any other cell holds texts that we cannot place
 				equations[c] = append(equations[c], unknown)
 			}
 		}
 	}
 	plan.system = newSystem(equations, len(tags))
 	for _, unknown := range plan.system.determined() {
-		// Twins, posts with the same five cells, share one unknown: the sum of
-		// their texts. Whoever sent one could subtract it, so it stays closed.
+		// Colliding posts, which have the same five cells, share one unknown: the sum of their
+		// texts. Whoever sent one of the posts could subtract that post, so the sum stays closed.
 		if found[tags[unknown]] == 1 {
 			plan.determined = append(plan.determined, unknown)
 		}

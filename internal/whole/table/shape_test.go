@@ -72,8 +72,8 @@ func TestFailureRates(t *testing.T) {
 // not recovered (docs/protocol.md, "Shapes").
 func failureRate(posts, width int) float64 {
 	n, w := float64(posts), float64(width)
-	twins := n * (n - 1) / 2 / math.Pow(w, Lanes)
-	rectangles := 15 * twins * twins // four posts with a + b = c + d in every lane
+	collisions := n * (n - 1) / 2 / math.Pow(w, Lanes)
+	rectangles := 15 * collisions * collisions // four posts with a + b = c + d in every lane
 
 	// The core is what remains once posts alone in a cell are taken away, again
 	// and again. stays is the chance that a given cell does not free a post.
@@ -83,7 +83,7 @@ func failureRate(posts, width int) float64 {
 	}
 	corePosts, load := n*math.Pow(stays, Lanes), n/w*math.Pow(stays, Lanes-1)
 	if corePosts < 1 {
-		return twins + rectangles
+		return collisions + rectangles
 	}
 	coreCells := Lanes * w * (1 - math.Exp(-load)*(1+load))
 
@@ -95,5 +95,5 @@ func failureRate(posts, width int) float64 {
 		logFactorial, _ := math.Lgamma(k + 1)
 		short += math.Exp(k*math.Log(wasted) - wasted - logFactorial)
 	}
-	return twins + rectangles + short
+	return collisions + rectangles + short
 }

@@ -6,9 +6,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 )
 
-// A system is a sparse set of linear equations, each giving the sum of a few
-// unknowns, prepared for solving with any right-hand side (docs/protocol.md,
-// "Pivots").
+// A system is a sparse set of linear equations, each giving the sum of a few unknowns, prepared for
+// solving with any right-hand side (docs/protocol.md, "Pivots").
 //
 // It uses the inactivation decoding of fountain codes. Most unknowns follow by
 // substitution, one equation each, once a few others are set aside as
@@ -91,7 +90,7 @@ func sparsest(counts []int) int {
 }
 
 // eliminate rewrites each equation in terms of the inactive unknowns, and keeps
-// those that are independent of the ones before. The cascade's own come to zero.
+// those that are independent of the ones before. The cascade's own equations come to zero.
 func (s *system) eliminate() {
 	values := matrix(s.unknowns, len(s.inactive))
 	for column, u := range s.inactive {

@@ -1,7 +1,7 @@
 // Package table is the invertible Bloom lookup table that carries a round's
 // posts (docs/protocol.md, "The table").
 //
-// A client turns its post, or the lack of one, into an [Item] and adds that to
+// A client turns its post, or the lack of one, into an [Item] and adds the item to
 // a table of zeros. Tables add up element by element. The sum is decoded in two
 // steps, so that servers can decide what to publish before any text is
 // readable: [Shape.Peel] finds where the posts lie from the tag elements alone,
@@ -37,21 +37,21 @@ func (s Shape) Idle(lane int) int { return lane * (1 + s.Width*CellElements) }
 func (s Shape) Cell(lane, p int) int { return s.Idle(lane) + 1 + (p-1)*CellElements }
 
 // Tag returns the item's cells read as a number in base Width+1, lane 0 lowest.
-func (s Shape) Tag(e Item) field.Element {
+func (s Shape) Tag(item Item) field.Element {
 	var x field.Element
 	for lane := Lanes - 1; lane >= 0; lane-- {
-		x = field.Add(field.Mul(x, field.Element(s.Width+1)), e.Cells[lane])
+		x = field.Add(field.Mul(x, field.Element(s.Width+1)), item.Cells[lane])
 	}
 	return x
 }
 
 // Add adds an item to a table. It reads and writes every element of the table,
 // so neither its time nor its memory accesses depend on the item.
-func (s Shape) Add(table field.Vector, e Item) {
-	x := s.Tag(e)
+func (s Shape) Add(table field.Vector, item Item) {
+	x := s.Tag(item)
 	content := [CellElements]field.Element{1, x, field.Mul(x, x)}
-	copy(content[tagElements:], e.Text[:])
-	for lane, chosen := range e.Cells {
+	copy(content[tagElements:], item.Text[:])
+	for lane, chosen := range item.Cells {
 		idle := &table[s.Idle(lane)]
 		*idle = field.Add(*idle, 1&maskIfEqual(chosen, 0))
 		for p := 1; p <= s.Width; p++ {

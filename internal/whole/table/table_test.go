@@ -50,7 +50,7 @@ func at(text string, cells ...field.Element) Item {
 	return Item{Cells: [Lanes]field.Element(cells), Text: pack(record.Post{Text: text})}
 }
 
-// sum is the obvious twin of Add.
+// sum is the obvious reference of Add.
 func sum(s Shape, items []Item) field.Vector {
 	table := make(field.Vector, s.Len())
 	for _, e := range items {
@@ -73,7 +73,7 @@ func decode(s Shape, items []Item) (*Plan, []record.Post) {
 	return plan, Posts(plan.Solve(table))
 }
 
-func TestAddAgainstTwin(t *testing.T) {
+func TestAddAgainstReference(t *testing.T) {
 	s := ShapeFor(10)
 	items, _ := honest(s, 50, newRandom(1))
 	w := field.Element(s.Width)
@@ -83,19 +83,19 @@ func TestAddAgainstTwin(t *testing.T) {
 		s.Add(table, e)
 	}
 	if !slices.Equal(table, sum(s, items)) {
-		t.Error("Add and its twin disagree")
+		t.Error("Add and its reference disagree")
 	}
 }
 
-func TestEmptySlipUsesTheSameRandomness(t *testing.T) {
+func TestEmptyItemUsesTheSameRandomness(t *testing.T) {
 	s, post := ShapeFor(10), record.Post{Text: "secret", Nonce: 7}
 	forReal, forEmpty := newRandom(1), newRandom(1)
 	s.NewItem(post, true, forReal)
 	if e := s.NewItem(post, false, forEmpty); e != (Item{}) {
-		t.Errorf("the empty slip is %v", e)
+		t.Errorf("the empty item is %v", e)
 	}
 	if forReal.element() != forEmpty.element() {
-		t.Error("a real slip and an empty one drew different amounts")
+		t.Error("a real item and an empty one drew different amounts")
 	}
 }
 

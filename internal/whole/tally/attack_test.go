@@ -73,15 +73,15 @@ func noise(n int) field.Vector {
 	return v
 }
 
-// malformations each spoil the submission of a client that has a post.
+// malformations each corrupt the submission of a client that has a post.
 var malformations = map[string]func(*client){
-	"garbage":   func(c *client) { c.Ciphertext = noise(len(c.Ciphertext)) },
-	"one word":  func(c *client) { c.change(len(c.Ciphertext)-1, 1) },
-	"two posts": func(c *client) { c.Ciphertext.Add(c.table(c.another())) },
-	"twice":     func(c *client) { c.Ciphertext.Add(c.table(c.item)) },
-	"also idle": func(c *client) { c.Ciphertext.Add(c.table(table.Item{})) },
-	"nothing":   func(c *client) { c.Ciphertext.Sub(c.table(c.item)) },
-	"negative":  func(c *client) { c.Ciphertext.AddScaled(c.table(c.item), field.Q-2) },
+	"garbage":     func(c *client) { c.Ciphertext = noise(len(c.Ciphertext)) },
+	"one element": func(c *client) { c.change(len(c.Ciphertext)-1, 1) },
+	"two posts":   func(c *client) { c.Ciphertext.Add(c.table(c.another())) },
+	"twice":       func(c *client) { c.Ciphertext.Add(c.table(c.item)) },
+	"also idle":   func(c *client) { c.Ciphertext.Add(c.table(table.Item{})) },
+	"nothing":     func(c *client) { c.Ciphertext.Sub(c.table(c.item)) },
+	"negative":    func(c *client) { c.Ciphertext.AddScaled(c.table(c.item), field.Q-2) },
 	"stuffing": func(c *client) {
 		for range 5 * c.Scheme.Shape.Capacity {
 			c.Scheme.Shape.Add(c.Ciphertext, c.another())
@@ -120,7 +120,7 @@ func TestMalformedTableIsConvicted(t *testing.T) {
 	}
 }
 
-func TestEveryWordOfTheClaim(t *testing.T) {
+func TestEveryElementOfTheClaim(t *testing.T) {
 	for _, text := range []string{"", "a post"} {
 		w := newTestCluster(t, small)
 		w.crowd(4, 3)
@@ -136,7 +136,7 @@ func TestEveryWordOfTheClaim(t *testing.T) {
 }
 
 // In each lane: the idle cell, and each element of the post's cell and of another.
-func TestEveryKindOfWordInTheTable(t *testing.T) {
+func TestEveryKindOfElementInTheTable(t *testing.T) {
 	for _, text := range []string{"", "a post"} {
 		w := newTestCluster(t, 2)
 		w.crowd(4, 2)
@@ -236,7 +236,7 @@ func TestCoinDependsOnEveryClient(t *testing.T) {
 		next := w.audit().opened[Coin].Secret()
 		for i := range coin {
 			if next[i] == coin[i] {
-				t.Errorf("word %d of the coin does not depend on client %d", i, c.Header.Client)
+				t.Errorf("element %d of the coin does not depend on client %d", i, c.Header.Client)
 			}
 		}
 		coin = next
@@ -374,14 +374,14 @@ func TestTwoLiars(t *testing.T) {
 func FuzzMalformed(f *testing.F) {
 	f.Add(true, uint8(0), uint16(0), uint64(1), uint8(0), uint64(0))
 	f.Add(false, uint8(3), uint16(999), uint64(0), uint8(statedW), uint64(minusOne))
-	f.Fuzz(func(t *testing.T, post bool, position uint8, element uint16, by uint64, stated uint8, statedBy uint64) {
+	f.Fuzz(func(t *testing.T, post bool, position uint8, element uint16, by uint64, masked uint8, maskedBy uint64) {
 		w := newTestCluster(t, 2)
 		bucket := w.crowd(4, 1)
 		c := w.honest(map[bool]string{true: "a post"}[post])
 		w.buckets[0] = slices.Insert(bucket, int(position)%5, c)
 		c.change(int(element)%len(c.Ciphertext), field.Element(by%field.Q))
-		c.misstate(int(stated)%upload.ClaimElements, field.Element(statedBy%field.Q))
-		if by%field.Q == 0 && statedBy%field.Q == 0 {
+		c.misstate(int(masked)%upload.ClaimElements, field.Element(maskedBy%field.Q))
+		if by%field.Q == 0 && maskedBy%field.Q == 0 {
 			w.run().expect()
 		} else {
 			w.run().expect(c)

@@ -212,7 +212,7 @@ func BenchmarkFind(b *testing.B) {
 		for i := range benchBuckets * benchBucket {
 			singles = append(singles, Span{i / benchBucket, i % benchBucket, i%benchBucket + 1})
 		}
-		// Recording this would take seven times as long, so nothing is judged.
+		// Recording this would take seven times as long, so nothing is verified.
 		a.Peers = openFunc(func(_ Step, mine field.Vector) (*share.Opened, error) {
 			return &share.Opened{Coefficients: [3]field.Vector{mine, mine, mine}}, nil
 		})

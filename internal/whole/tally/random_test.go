@@ -31,7 +31,7 @@ func looksRandom(vectors []field.Vector) error {
 			}
 		}
 		if slices.Min(ones[:]) < samples/8 || slices.Max(ones[:]) > samples-samples/8 {
-			return fmt.Errorf("word %d has a bit that hardly changes", i)
+			return fmt.Errorf("element %d has a bit that hardly changes", i)
 		}
 	}
 	// Each of an element's bytes takes all its values about equally often.
@@ -47,7 +47,7 @@ func looksRandom(vectors []field.Vector) error {
 			chi += math.Pow(n-mean, 2) / mean
 		}
 		if chi > 500 {
-			return fmt.Errorf("byte %d of the words has χ² = %.0f", shift/8, chi)
+			return fmt.Errorf("byte %d of the elements has χ² = %.0f", shift/8, chi)
 		}
 	}
 	// No two elements have the same mask, give or take a pad's noise.
@@ -56,7 +56,7 @@ func looksRandom(vectors []field.Vector) error {
 	slices.Sort(change)
 	for i := range change[1:] {
 		if change[i+1]-change[i] < 64 {
-			return errors.New("two words share a mask")
+			return errors.New("two elements share a mask")
 		}
 	}
 	return nil
@@ -114,9 +114,9 @@ func TestOpenedValuesLookRandom(t *testing.T) {
 
 func TestLooksRandomCanFail(t *testing.T) {
 	skipIfShort(t)
-	for name, spoil := range map[string]func(field.Vector){
+	for name, corrupt := range map[string]func(field.Vector){
 		"only the first block is masked": func(v field.Vector) { clear(v[pad.Degree:]) },
-		"one word has only noise":        func(v field.Vector) { v[len(v)-1] %= 256 },
+		"one element has only noise":     func(v field.Vector) { v[len(v)-1] %= 256 },
 		"one bit is stuck":               func(v field.Vector) { v[1234] &^= 1 << 17 },
 		"one mask is used twice":         func(v field.Vector) { v[pad.Degree] = field.Add(v[0], 1<<40+v[1]%16) },
 		"a byte is never zero": func(v field.Vector) {
@@ -130,7 +130,7 @@ func TestLooksRandomCanFail(t *testing.T) {
 		vectors := make([]field.Vector, samples)
 		for i := range vectors {
 			vectors[i] = noise(pad.Degree + 100)
-			spoil(vectors[i])
+			corrupt(vectors[i])
 		}
 		if looksRandom(vectors) == nil {
 			t.Errorf("%s, and that looks random", name)

@@ -65,7 +65,7 @@ func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
 	})
 }
 
-// search tests the buckets, and narrows those that fail down to single clients.
+// search tests the buckets, and narrows the buckets that fail down to single clients.
 // A group's error is the sum of its clients' errors, so some part of a span that
 // fails must fail too, and what is left without the convicted passes.
 func (a *auditor) search(ctx context.Context) (convicted []Span, err error) {
@@ -99,7 +99,8 @@ func (a *auditor) test(ctx context.Context, step Step, spans []Span) (failed []S
 	mine := make(field.Vector, len(spans)*audit.TestElements)
 	if err := parallel(ctx, len(spans), func(i int) {
 		s := spans[i]
-		a.challenge.Test(mine[i*audit.TestElements:], a.terms[s.Bucket][s.From:s.To], a.Store.Key(s), a.Store.Fragment(s))
+		terms := a.terms[s.Bucket][s.From:s.To]
+		a.challenge.Test(mine[i*audit.TestElements:], terms, a.Store.Key(s), a.Store.Fragment(s))
 	}); err != nil {
 		return nil, err
 	}

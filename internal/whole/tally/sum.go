@@ -16,9 +16,9 @@ const (
 	sumVersion = 1
 )
 
-// A Sum is what the Tags step opened: the sum of the participants' ciphertexts,
-// and the tag elements of their tables. With it and its seeds a server can give
-// its share of the texts. It shows no text, and may be passed between servers.
+// A Sum is what the Tags step opened: the sum of the participants' ciphertexts, and the tag
+// elements of their tables. With the sum and its seeds a server can compute its share of the texts.
+// The sum shows no text, and may be passed between servers.
 type Sum struct {
 	scheme           upload.Scheme
 	ciphertext, tags field.Vector

@@ -2,7 +2,7 @@
 // open the tags, and, once the verdict is decided, open the texts
 // (docs/protocol.md, "After the close").
 //
-// This is the only code that gives a share to another server. Whatever it
+// This is the only code of whole tables that releases a share to another server. Whatever it
 // opens follows from the log and from earlier openings, never from a request,
 // so all honest servers take the same steps over the same sets, and take them
 // again after a restart.
@@ -63,7 +63,7 @@ type Span struct{ Bucket, From, To int }
 // A Store has a server's part of the admitted submissions. Claims, Key and
 // Fragment are called from many goroutines, and only for what Await has
 // confirmed. Their results are not modified. Whole buckets should be cheap;
-// parts of one are asked for only when it has failed its test.
+// parts of a bucket are asked for only when the bucket has failed its test.
 type Store interface {
 	// Await returns when the seeds of the spans are at hand, and their
 	// fragments too if asked.
@@ -78,7 +78,7 @@ type Store interface {
 
 // Peers are the other servers.
 type Peers interface {
-	// Open gives them this server's share of a step, and returns once five
+	// Open releases this server's share of a step, and returns once five
 	// shares of that length agree. It may keep mine, which is not used again.
 	Open(ctx context.Context, step Step, mine field.Vector) (*share.Opened, error)
 }
@@ -180,7 +180,7 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 		return nil, err
 	}
 	// Solve on shares, and open only the result. The whole table would show
-	// texts that colluders have jammed, and that will be sent again.
+	// texts that colluders have made collide, and that will be sent again.
 	plain := slices.Clone(sum.ciphertext)
 	plain.Sub(pads)
 	opened, err := r.Peers.Open(ctx, Texts, plan.Solve(plain))

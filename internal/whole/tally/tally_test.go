@@ -107,7 +107,7 @@ func (c *client) place(p field.Element) {
 	c.build()
 }
 
-// jam returns a world in which three colluders share all five cells with a
+// jam returns a cluster in which three colluders share all five cells with a
 // victim. Their texts are zero, so there is not even anything to subtract.
 func jam(t *testing.T) (w *testCluster, victim, bystander *client) {
 	w = newTestCluster(t, small)
@@ -145,7 +145,7 @@ func TestTrapJammedTextStaysClosed(t *testing.T) {
 		t.Error("a text that was not published can be read")
 	}
 	if n := len(res.opened[Texts].Secret()); n != table.TextElements {
-		t.Errorf("%d words were opened for one text", n)
+		t.Errorf("%d elements were opened for one text", n)
 	}
 }
 
@@ -192,7 +192,7 @@ func (f openFunc) Open(_ context.Context, step Step, mine field.Vector) (*share.
 
 // A well-formed item whose elements are no text is counted, but neither published
 // nor blamed.
-func TestSlipThatIsNoText(t *testing.T) {
+func TestItemThatIsNoText(t *testing.T) {
 	w := newTestCluster(t, small)
 	bucket := w.crowd(3, 2)
 	field.NewStream([32]byte{}).Fill(bucket[1].item.Text[:])
@@ -210,7 +210,7 @@ func TestFillerIsIgnored(t *testing.T) {
 	before := w.run()
 	c.Ciphertext = append(c.Ciphertext, 12345)
 	if len(c.Ciphertext) != 3*w.scheme.FragmentLen() {
-		t.Fatal("the table no longer has one word of filler")
+		t.Fatal("the table no longer has one element of filler")
 	}
 	after := w.run()
 	after.expect()

@@ -14,10 +14,10 @@ import (
 func BenchmarkClient(b *testing.B) {
 	f := newFixture(b, 1000)
 	d := f.draft(1)
-	bench(b, "Build real", func() { f.build(b, 1, f.slip) })
+	bench(b, "Build real", func() { f.build(b, 1, f.item) })
 	bench(b, "Build empty", func() { f.build(b, 1, table.Item{}) })
-	bench(b, "Draw and Claim", func() { f.NewDraft(1).Claim(f.slip) })
-	bench(b, "Encrypt", func() { d.Encrypt(f.slip) })
+	bench(b, "Draw and Claim", func() { f.NewDraft(1).Claim(f.item) })
+	bench(b, "Encrypt", func() { d.Encrypt(f.item) })
 	bench(b, "Commit", d.Commit)
 	bench(b, "Sign", func() { d.Sign(clientKey) })
 	bench(b, "Seal to new keys", func() { d.Seal(f.keys) })
@@ -26,7 +26,7 @@ func BenchmarkClient(b *testing.B) {
 // BenchmarkServer is what a server does for each client before the close.
 func BenchmarkServer(b *testing.B) {
 	f := newFixture(b, 1000)
-	sub := f.build(b, 1, f.slip)
+	sub := f.build(b, 1, f.item)
 	h, mine := sub.Header, fragment(field.Elements(sub.Body), 1)
 	seeds, err := f.secrets[0].Unseal(h, 1, sub.Packets[0])
 	if err != nil {

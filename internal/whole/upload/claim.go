@@ -12,7 +12,7 @@ const (
 	Products = table.Lanes + 1
 	// CoinElements is the length of a client's part of the coin.
 	CoinElements = 4
-	// ClaimElements is the number of elements that a client states, masked, in its header.
+	// ClaimElements is the number of elements that a client sends, masked, in its header.
 	ClaimElements = table.TextElements + table.Lanes + 2*Products + table.Lanes
 
 	// A seed gives freeElements elements that are used as they are, then the masks.
@@ -30,7 +30,7 @@ type Claim struct {
 	C    field.Element              // hides the contents of a cell
 	Coin [CoinElements]field.Element
 
-	// These are stated by the client, and may be false.
+	// The client sends these masked, and they may be false.
 	Text [table.TextElements]field.Element
 	P    [table.Lanes]field.Element // the cells
 	W    [Products]field.Element    // u·v
@@ -58,12 +58,12 @@ func (c *Claim) set(v field.Vector) {
 	}
 }
 
-// Claim states the masked claim that the table holds e.
-func (d *Draft) Claim(e table.Item) {
+// Claim sets the declaration's masked claim that the table holds item.
+func (d *Draft) Claim(item table.Item) {
 	var c Claim
-	words := d.sumSeedElements()
-	c.set(words)
-	c.Text, c.P = e.Text, e.Cells
+	elements := d.sumSeedElements()
+	c.set(elements)
+	c.Text, c.P = item.Text, item.Cells
 	u, v := c.Factors(d.Scheme.Shape)
 	for k := range Products {
 		c.W[k], c.UA[k] = field.Mul(u[k], v[k]), field.Mul(u[k], c.A[k])
@@ -75,17 +75,18 @@ func (d *Draft) Claim(e table.Item) {
 	for _, part := range [][]field.Element{c.Text[:], c.P[:], c.W[:], c.UA[:], c.RhoC[:]} {
 		masked = append(masked, part...)
 	}
-	masked.Sub(words[freeElements:])
-	clear(words)
+	masked.Sub(elements[freeElements:])
+	clear(elements)
 }
 
 // ClaimShare returns a server's share of the claim in a header that has passed [Check].
 func ClaimShare(server int, h submission.Held) (c Claim) {
-	sum, words := make(field.Vector, seedElements), make(field.Vector, seedElements)
-	copy(sum[freeElements:], field.Elements(h.Header.Claim[hashesSize:committedSize])) // a public element is its own share
+	sum, elements := make(field.Vector, seedElements), make(field.Vector, seedElements)
+	// A public element is its own share.
+	copy(sum[freeElements:], field.Elements(h.Header.Claim[hashesSize:committedSize]))
 	for i, pair := range submission.PairsOf(server) {
-		field.NewStream(h.Header.Derive(labelElements, pair, &h.Seeds[i])).Fill(words)
-		sum.AddScaled(words, share.Weight(pair, server))
+		field.NewStream(h.Header.Derive(labelElements, pair, &h.Seeds[i])).Fill(elements)
+		sum.AddScaled(elements, share.Weight(pair, server))
 	}
 	c.set(sum)
 	return c
@@ -93,11 +94,11 @@ func ClaimShare(server int, h submission.Held) (c Claim) {
 
 // sumSeedElements returns the sum of the elements of all the seeds.
 func (d *Draft) sumSeedElements() field.Vector {
-	sum, words := make(field.Vector, seedElements), make(field.Vector, seedElements)
+	sum, elements := make(field.Vector, seedElements), make(field.Vector, seedElements)
 	for pair := range d.Seeds {
-		field.NewStream(d.Header.Derive(labelElements, submission.Pair(pair), &d.Seeds[pair])).Fill(words)
-		sum.Add(words)
+		field.NewStream(d.Header.Derive(labelElements, submission.Pair(pair), &d.Seeds[pair])).Fill(elements)
+		sum.Add(elements)
 	}
-	clear(words)
+	clear(elements)
 	return sum
 }

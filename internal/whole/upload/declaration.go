@@ -46,13 +46,13 @@ func ParseDeclaration(b []byte) (s Declaration, err error) {
 	for i := range s.FragmentHashes {
 		b = b[copy(s.FragmentHashes[i][:], b):]
 	}
-	words, err := field.Parse(b, ClaimElements+sketchPoints*3)
+	elements, err := field.Parse(b, ClaimElements+sketchPoints*3)
 	if err != nil {
 		return s, err
 	}
-	words = words[copy(s.Claim[:], words):]
+	elements = elements[copy(s.Claim[:], elements):]
 	for i := range s.Sketches {
-		words = words[copy(s.Sketches[i][:], words):]
+		elements = elements[copy(s.Sketches[i][:], elements):]
 	}
 	return s, nil
 }
@@ -66,12 +66,12 @@ func HashFragment(h *submission.Header, server int, fragment field.Vector) [32]b
 	return [32]byte(d.Sum(nil))
 }
 
-// Check checks that a header has a declaration, that fragment is the one that it
-// names for server, and that it lies on the same quadratic as every other that
-// passes. The caller has checked the fragment's length and elements, with field.Parse.
+// Check checks that a header has a declaration, that fragment is the one that the header names for
+// server, and that fragment lies on the same quadratic as every other fragment that passes. The
+// caller has checked the fragment's length and elements, with field.Parse.
 //
-// It must not be used on a fragment rebuilt from three that passed: that one is
-// right, whatever hash a hostile client gave for it.
+// It must not be used on a fragment rebuilt from three that passed: a rebuilt fragment is right,
+// whatever hash a hostile client gave for it.
 func Check(h *submission.Header, server int, fragment field.Vector) error {
 	s, err := ParseDeclaration(h.Claim)
 	if err != nil {
@@ -82,13 +82,13 @@ func Check(h *submission.Header, server int, fragment field.Vector) error {
 	}
 	for i, point := range Points(h) {
 		if field.Evaluate(fragment, point) != field.Evaluate(s.Sketches[i][:], field.Element(server)) {
-			return errors.New("the fragment does not match its header's fingerprints")
+			return errors.New("the fragment does not match its header's sketches")
 		}
 	}
 	return nil
 }
 
-// Points returns where a header's sketches are taken. They depend on all that
+// Points returns where a header's sketches are taken. The points depend on all that
 // comes before the sketches, so no fragment can be chosen to suit them.
 func Points(h *submission.Header) field.Vector {
 	committed := h.Bytes()[:submission.BaseHeaderSize-ed25519.SignatureSize+committedSize]

@@ -1,6 +1,5 @@
-// Package upload is a client's whole table: how it is encrypted, what the header
-// states about it, and how a server checks its fragment of it (docs/protocol.md,
-// "Submissions").
+// Package upload is a client's whole table: how it is encrypted, what the header declares about the
+// table, and how a server checks its fragment (docs/protocol.md, "Submissions").
 //
 // A client's seeds give the key that encrypts its table, and the masks of its claim
 // about what the table holds. A client uses a Scheme as its [submission.Encoder]. A
@@ -48,8 +47,8 @@ func (s Scheme) Pads() *pad.Params { return pad.For(s.Federation, s.Shape.Len())
 
 // KeyShare returns a server's share of the sum of the keys of up to 256 clients.
 func (s Scheme) KeyShare(server int, held []submission.Held) pad.Key {
-	words := s.Shape.Len()
-	sum, key := pad.NewSum(words), pad.NewKey(words)
+	elements := s.Shape.Len()
+	sum, key := pad.NewSum(elements), pad.NewKey(elements)
 	// The weights are the same for every client, so each is applied only once.
 	for i, pair := range submission.PairsOf(server) {
 		for _, c := range held {
@@ -68,9 +67,9 @@ func (s Scheme) MaxNonce() uint64 { return 1<<32 - 1 }
 
 // Fill implements [submission.Encoder]. The table never exists without its pad.
 func (s Scheme) Fill(draft *submission.Draft, post *record.Padded) {
-	d, e := s.start(draft), s.Shape.Place(post, rand.Reader)
-	d.Claim(e)
-	d.Encrypt(e)
+	d, item := s.start(draft), s.Shape.Place(post, rand.Reader)
+	d.Claim(item)
+	d.Encrypt(item)
 	d.Commit()
 	d.finish()
 }
@@ -92,30 +91,30 @@ func (s Scheme) NewDraft(client uint32) *Draft {
 func (s Scheme) start(draft *submission.Draft) *Draft {
 	for d := (&Draft{Draft: draft, Scheme: s}); ; d.Redraw() {
 		// A zero ρ would get this client convicted. The chance is under 2^-61.
-		words := d.sumSeedElements()
-		usable := !slices.Contains(words[:table.Lanes], 0)
-		clear(words)
+		elements := d.sumSeedElements()
+		usable := !slices.Contains(elements[:table.Lanes], 0)
+		clear(elements)
 		if usable {
 			return d
 		}
 	}
 }
 
-// Encrypt sets the ciphertext to the pad of the seeds' key plus the table of e.
-func (d *Draft) Encrypt(e table.Item) {
-	words := d.Scheme.Shape.Len()
-	sum, key := pad.NewSum(words), pad.NewKey(words)
+// Encrypt sets the ciphertext to the pad of the seeds' key plus the table of item.
+func (d *Draft) Encrypt(item table.Item) {
+	elements := d.Scheme.Shape.Len()
+	sum, key := pad.NewSum(elements), pad.NewKey(elements)
 	for pair := range d.Seeds {
 		sum.Add(d.Header.Derive(labelKey, submission.Pair(pair), &d.Seeds[pair]))
 	}
 	clear(key.E) // it is zero, but a fresh page that is read first faults twice
 	sum.AddTo(key, 1)
 	d.Ciphertext = d.Scheme.Pads().PadInPlace(key)
-	d.Scheme.Shape.Add(d.Ciphertext, e)
+	d.Scheme.Shape.Add(d.Ciphertext, item)
 	clear(key.S)
 }
 
-// Commit states the hashes of the fragments.
+// Commit puts the hashes of the fragments in the declaration.
 func (d *Draft) Commit() {
 	fragment := make(field.Vector, d.Scheme.FragmentLen())
 	for server := 1; server <= share.Servers; server++ {
@@ -124,7 +123,7 @@ func (d *Draft) Commit() {
 	}
 }
 
-// finish states the sketches, whose points depend on all else in the header.
+// finish adds the sketches, whose points depend on all else in the header.
 func (d *Draft) finish() {
 	d.Header.Claim = d.Declaration.Bytes()
 	for i, point := range Points(d.Header) {

@@ -24,12 +24,12 @@ type fixture struct {
 	Scheme
 	secrets [share.Servers]*submission.SealingSecret
 	keys    [share.Servers][]byte
-	slip    table.Item
+	item    table.Item
 }
 
 func newFixture(tb testing.TB, capacity int) *fixture {
 	f := &fixture{Scheme: Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
-	f.slip = f.Shape.NewItem(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader)
+	f.item = f.Shape.NewItem(record.Post{Text: "a post", Nonce: 1}, true, rand.Reader)
 	for i := range f.keys {
 		secret, public := submission.GenerateSealingKey()
 		parsed, err := submission.ParseSealingSecret(secret)
@@ -53,8 +53,8 @@ func (f *fixture) build(tb testing.TB, client uint32, e table.Item) *submission.
 // draft returns a draft that is ready to be signed.
 func (f *fixture) draft(client uint32) *Draft {
 	d := f.NewDraft(client)
-	d.Claim(f.slip)
-	d.Encrypt(f.slip)
+	d.Claim(f.item)
+	d.Encrypt(f.item)
 	d.Commit()
 	return d
 }
@@ -69,7 +69,7 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 	f := newFixture(t, 10)
 	want, sum := make(field.Vector, f.Shape.Len()), make(field.Vector, f.Shape.Len())
 	var held [share.Servers][]submission.Held
-	for client, e := range []table.Item{f.slip, {}, f.slip} {
+	for client, e := range []table.Item{f.item, {}, f.item} {
 		sub := f.build(t, uint32(client), e)
 		f.Shape.Add(want, e)
 		sum.Add(field.Elements(sub.Body))
@@ -102,7 +102,7 @@ func TestServersCanCheckAndDecryptASum(t *testing.T) {
 	}
 }
 
-func TestTrapHeaderWordOutOfRange(t *testing.T) {
+func TestTrapHeaderElementOutOfRange(t *testing.T) {
 	for i := range ClaimElements + sketchPoints*3 {
 		var h Declaration
 		if i < ClaimElements {
@@ -111,20 +111,20 @@ func TestTrapHeaderWordOutOfRange(t *testing.T) {
 			h.Sketches[i%2][i%3] = field.Q
 		}
 		if _, err := ParseDeclaration(h.Bytes()); err == nil {
-			t.Errorf("word %d may be Q", i)
+			t.Errorf("element %d may be Q", i)
 		}
 	}
 }
 
 // The fragment of an all-zero ciphertext fits sketches that were never read.
 func TestCheckRefusesADeclarationThatDoesNotParse(t *testing.T) {
-	for word, sound := range map[field.Element]bool{field.Q - 1: true, field.Q: false} {
+	for element, valid := range map[field.Element]bool{field.Q - 1: true, field.Q: false} {
 		d := Scheme{Shape: table.ShapeFor(1)}.NewDraft(1)
-		d.Ciphertext, d.Declaration.Claim[0] = make(field.Vector, d.Scheme.Shape.Len()), word
+		d.Ciphertext, d.Declaration.Claim[0] = make(field.Vector, d.Scheme.Shape.Len()), element
 		d.Commit()
 		d.finish()
-		if err := Check(d.Header, 1, make(field.Vector, d.Scheme.FragmentLen())); (err == nil) != sound {
-			t.Errorf("with %d in the claim: %v", word, err)
+		if err := Check(d.Header, 1, make(field.Vector, d.Scheme.FragmentLen())); (err == nil) != valid {
+			t.Errorf("with %d in the claim: %v", element, err)
 		}
 	}
 }
