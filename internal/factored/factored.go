@@ -6,7 +6,7 @@
 //	claim  what a client sends      audit   the test of one client
 //	table  cells, and peeling       reveal  zero shares, and the check of a table
 //	share  shares, and opening      tally   all that, over a whole round
-//	gf     bytes and elements          bulk    long lists of bytes
+//	gf     bytes and elements       bulk    long lists of bytes
 package factored
 
 import (

@@ -40,10 +40,10 @@ var defences = []defence{
 		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor-1)"},
 	}, schedules, "erasure: .* keeps files"},
 	{"simulation/keys", []edit{
-		{"internal/round/keys.go", "keys.Erase(ctx, k.serial, k.named)", "keys.Erase(ctx, k.serial, nil)"},
+		{"internal/round/keys.go", "keys.Erase(ctx, k.serial, k.inUse)", "keys.Erase(ctx, k.serial, nil)"},
 	}, schedules, "erasure: .* still needed"},
 	{"simulation/giving-up", []edit{
-		{"internal/round/vote.go", "r.wellUntil.Sub(since) >= period && ", "r.wellUntil.After(since) && "},
+		{"internal/round/vote.go", "r.healthyUntil.Sub(since) >= period && ", "r.healthyUntil.After(since) && "},
 	}, schedules, "voting: .* within a period"},
 	{"simulation/stall", []edit{
 		{"internal/round/vote.go", "if termsInTime && ", "if true || termsInTime && "},
@@ -87,9 +87,9 @@ var defences = []defence{
 	}, drill(attack("replay", 1), posts(40, 9)), "doubled or invented"},
 	{"drill/flood", []edit{
 		{"internal/round/client.go",
-			"sub, err := c.readUpload(header, body, s.h.Now().Add(s.h.Federation.Period))",
+			"sub, err := c.readUpload(header, body, mgr.h.Now().Add(mgr.h.Federation.Period))",
 			`var sub *submission.Submission
-		s.h.Locked(func() { sub, err = c.readUpload(header, body, s.h.Now().Add(s.h.Federation.Period)) })`},
+		mgr.h.Locked(func() { sub, err = c.readUpload(header, body, mgr.h.Now().Add(mgr.h.Federation.Period)) })`},
 	}, drill(attack("flood", 1)), "progress:"},
 	{"drill/dropout", []edit{
 		{"internal/round/client.go", "len(packets.Sealed) != submission.Servers", "false"},
@@ -104,24 +104,24 @@ var defences = []defence{
 	{"drill/lie-first", onlyCheck5, drill(hostileServers("lie")), halted},
 	{"drill/lie-six-agree", []edit{
 		{"internal/factored/reveal/reveal.go",
-			"\tif len(servers) < submission.Servers || !points",
+			"\tif len(servers) < submission.Servers || !shares",
 			`	for six := range share.Choose(servers, 6) {
-		if points.Fits(six[enough:], six[:enough]) {
-			return points.At(six[:enough], 0), true
+		if shares.Fits(six[enoughShares:], six[:enoughShares]) {
+			return shares.At(six[:enoughShares], 0), true
 		}
 	}
-	if len(servers) < submission.Servers || !points`},
+	if len(servers) < submission.Servers || !shares`},
 	}, drill(hostileServers("lie"), posts(20, 8)), wrongTable + "|" + halted},
 	{"drill/lie-committed", []edit{
-		{"internal/factored/reveal/check.go", "if got == fingerprint {", "if true {"},
+		{"internal/factored/reveal/check.go", "if got == sketch {", "if true {"},
 	}, drill(hostileServers("lie")), wrongTable + "|" + halted},
 	{"drill/lie-last", []edit{
 		{"internal/factored/reveal.go",
-			"j.check.Accept(&judged, j.fingerprint)",
-			"j.check.Accept(&e.points, j.fingerprint)"},
+			"opened.check.Accept(&committed, opened.sketch)",
+			"opened.check.Accept(&e.productShares, opened.sketch)"},
 	}, drill(hostileServers("lie"), posts(20, 8)), wrongTable + "|" + halted},
 	{"drill/lie-right-table", []edit{
-		{"internal/factored/reveal/reveal.go", "if len(off) <= 1 {", "if len(off) <= 2 {"},
+		{"internal/factored/reveal/reveal.go", "if len(offCurve) <= 1 {", "if len(offCurve) <= 2 {"},
 	}, drill(hostileServers("lie")), falselyAccused},
 	{"drill/equivocate", []edit{
 		{"record/round.go", "if len(signers) < federation.Quorum {", "if len(signers) == 0 {"},
@@ -142,7 +142,7 @@ var defences = []defence{
 	}`},
 	}, drill(hostileServers("censor"), `"clients": 200`, posts(20, 6)), "four rounds in a row"},
 	{"drill/frame", []edit{
-		{"internal/round/hold.go", "!known && !r.signed(header, key)", "!known && key == nil"},
+		{"internal/round/hold.go", "!known && !r.isSigned(header, key)", "!known && key == nil"},
 	}, drill(hostileServers("frame")), "convicted client .* which was honest"},
 	{"drill/pry", []edit{
 		{"internal/factored/reveal.go", "if hashes < k {", "if false {"},
@@ -154,9 +154,9 @@ var (
 	noAudit           = []edit{{"internal/factored/tally/tally.go", "if gf.At(tests, i) != 0 {", "if false {"}}
 	selectorsUntested = []edit{
 		{"internal/factored/audit/audit.go",
-			"\tc.Shifts = words[",
+			"\tc.Shifts = elements[",
 			`	c.Lambda = [table.Lanes]gf.Element{}
-	c.Shifts = words[`},
+	c.Shifts = elements[`},
 	}
 	productsUntested = []edit{
 		{"internal/factored/audit/audit.go",

@@ -93,13 +93,13 @@ func (r *Round) recordHoldings(from int, e ledger.Holdings) {
 	if from == r.Self {
 		return
 	}
-	h, enrolled := &r.peerStates[from-1], r.enrolledClients()
-	if h.holds == nil {
-		h.holds = map[uint32][32]byte{}
+	peer, enrolled := &r.peerStates[from-1], r.enrolledClients()
+	if peer.holds == nil {
+		peer.holds = map[uint32][32]byte{}
 	}
 	for _, m := range e.Members {
 		if int64(m.Client) <= int64(enrolled) { // or a liar could make the map grow without end
-			h.holds[m.Client] = m.Header
+			peer.holds[m.Client] = m.Header
 		}
 	}
 }
@@ -134,9 +134,9 @@ func (r *Round) contribute() {
 // A zeroClaim is a [submission.Encoder] whose claim is so many zeros.
 type zeroClaim int
 
-func (b zeroClaim) Sizes() (claim, body int)                   { return int(b), 0 }
-func (b zeroClaim) MaxNonce() uint64                           { return 0 }
-func (b zeroClaim) Fill(d *submission.Draft, _ *record.Padded) { d.Header.Claim = make([]byte, b) }
+func (n zeroClaim) Sizes() (claim, body int)                   { return int(n), 0 }
+func (n zeroClaim) MaxNonce() uint64                           { return 0 }
+func (n zeroClaim) Fill(d *submission.Draft, _ *record.Padded) { d.Header.Claim = make([]byte, n) }
 
 func parseContribution(b []byte) *submission.Submission {
 	const packets = submission.Servers * submission.PacketSize

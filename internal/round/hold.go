@@ -70,11 +70,11 @@ type entryClient struct {
 // handleForward checks a part that an entry forwarded.
 func (r *Round) handleForward(from int, header *submission.Header, hash [32]byte, m *wire.Forward) error {
 	r.table.WaitToCheck(from, time.Duration(m.Delay)*time.Millisecond)
-	checking := &r.limits[from-1].checkSlots
-	if !r.Acquire(r.Alive, checking) {
+	slots := &r.limits[from-1].checkSlots
+	if !r.Acquire(r.Alive, slots) {
 		return nil
 	}
-	defer checking.Release()
+	defer slots.Release()
 	if !r.wants(receipt.Member{Client: header.Client, Header: hash}) {
 		return nil
 	}
@@ -130,8 +130,8 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachmen
 			return errUnsigned
 		}
 		err := r.checkPart(header, r.Self, attachment)
-		// A server that has lost its sealing key can announce nothing. But it keeps the attachment,
-		// so that it has only the seeds to repair.
+		// A server that has lost its sealing key cannot hold the submission. But it keeps the
+		// attachment, so that it has only the seeds to repair.
 		if err == nil && secret != nil {
 			h.Seeds, err = secret.Unseal(header, r.Self, packet)
 		}
@@ -211,7 +211,8 @@ func (r *Round) saveHeld(ctx context.Context, batch []*Holding) error {
 }
 
 // loadHeld reads back what saveHeld wrote. A later record of a client replaces an earlier one. An
-// announcement promises the attachment too, so a holding is announced again only if it lacks none.
+// announcement promises the attachment too, so a holding is announced again only if its attachment
+// is not missing.
 func (r *Round) loadHeld() error {
 	records, err := r.Load(heldFile, submission.SeedsSize+submission.BaseHeaderSize+r.layout.Claim)
 	var held []*Holding

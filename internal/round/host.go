@@ -23,7 +23,7 @@ const (
 	minStall = 5 * time.Second
 )
 
-// Config is the server that the rounds run in. Its methods that take a context may
+// Config connects the rounds to the server that they run in. Methods that take a context may
 // block, and are called without the lock. The other methods must be quick.
 type Config struct {
 	Federation *federation.Federation
@@ -176,8 +176,11 @@ func newHost(config Config, self int) *Host {
 	}
 	h.RepairSlots.Free, h.archiveLock.Free = 20, 1
 	for i := range h.limits {
-		h.limits[i] = peerLimits{checkSlots: task.Semaphore{Free: 4}, sendSlots: task.Semaphore{Free: 4},
-			resendLimiter: rate.NewLimiter(resendRate, resendBurst)}
+		h.limits[i] = peerLimits{
+			checkSlots:    task.Semaphore{Free: 4},
+			sendSlots:     task.Semaphore{Free: 4},
+			resendLimiter: rate.NewLimiter(resendRate, resendBurst),
+		}
 		if i+1 != self {
 			h.Others = append(h.Others, i+1)
 		}

@@ -9,7 +9,8 @@ import (
 // KeyRounds is how many rounds a sealing key is the newest for.
 const KeyRounds = 10
 
-// A Keyring has a server's sealing keys on disk. Its methods are called without the lock. A method that fails tries again until ctx ends.
+// A Keyring has a server's sealing keys on disk. Its methods are called without the lock. A method
+// that fails tries again until ctx ends.
 type Keyring interface {
 	// Public returns the key with that serial number, and first generates that key if there is none.
 	Public(ctx context.Context, serial uint64) ([]byte, error)

@@ -239,11 +239,11 @@ func (mgr *Manager) HandleForward(from int, m *wire.Forward) {
 // HandleRequest sends the replies to a peer's request. This is all that a peer can ask of the
 // rounds.
 func (mgr *Manager) HandleRequest(ctx context.Context, from int, request wire.Message, conn wire.Sender) (err error) {
-	mgr.h.Locked(func() { err = mgr.replies(ctx, from, request, conn) })
+	mgr.h.Locked(func() { err = mgr.handleRequest(ctx, from, request, conn) })
 	return err
 }
 
-func (mgr *Manager) replies(ctx context.Context, from int, request wire.Message, conn wire.Sender) error {
+func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Message, conn wire.Sender) error {
 	switch m := request.(type) {
 	case *wire.Subscribe:
 		if r := mgr.awaitRound(ctx, m.Round); r != nil {
@@ -253,11 +253,11 @@ func (mgr *Manager) replies(ctx context.Context, from int, request wire.Message,
 		} else if views := mgr.h.ledgerRounds(); len(views) > 0 && m.Round < views[0].Number {
 			return nil // that is for WantRounds, of which a peer gets only a few at once
 		}
-		sending := &mgr.h.limits[from-1].sendSlots
-		if !mgr.h.Acquire(ctx, sending) {
+		slots := &mgr.h.limits[from-1].sendSlots
+		if !mgr.h.Acquire(ctx, slots) {
 			return ctx.Err()
 		}
-		defer sending.Release()
+		defer slots.Release()
 		return mgr.h.serveRounds(conn, m.Round, 1)
 	case *wire.WantRounds:
 		return mgr.h.serveRounds(conn, m.From, roundsPerCall)

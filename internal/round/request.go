@@ -80,30 +80,30 @@ type HedgedRequest struct {
 //
 // The last two peers may be liars, who could keep the attempt alive with a trickle.
 // So they get as long again as four took, or Grace if that is more.
-func (h *Host) Hedge(ctx context.Context, c HedgedRequest) {
+func (h *Host) Hedge(ctx context.Context, req HedgedRequest) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer h.After(HedgeDelay, cancel) // not at once: a finished call leaves its connection warm
 	var changed task.Signal
 	began, lastProgress := h.Now(), h.Now()
-	asked, finished, wanted := 0, 0, c.Initial
+	asked, finished, wanted := 0, 0, req.Initial
 	var hedgeDelay time.Duration
 	var nextHedge, deadline time.Time
 	ask := func(from int) {
-		sufficient := c.Request(ctx, from, func() { lastProgress = h.Now(); changed.Broadcast() })
+		sufficient := req.Request(ctx, from, func() { lastProgress = h.Now(); changed.Broadcast() })
 		finished++
 		if finished == 1 {
 			hedgeDelay = max(h.Since(began), HedgeDelay)
 			nextHedge = h.Now().Add(hedgeDelay)
 		}
-		if finished == len(c.Peers)-federation.Faulty {
-			deadline = h.Now().Add(max(h.Since(began), c.Grace))
+		if finished == len(req.Peers)-federation.Faulty {
+			deadline = h.Now().Add(max(h.Since(began), req.Grace))
 		}
 		if !sufficient || finished == wanted {
 			wanted++
 		}
 		changed.Broadcast()
 	}
-	for ctx.Err() == nil && !c.Done() && finished < len(c.Peers) {
+	for ctx.Err() == nil && !req.Done() && finished < len(req.Peers) {
 		left := ProgressTimeout - h.Since(lastProgress)
 		if !deadline.IsZero() {
 			left = min(left, -h.Since(deadline))
@@ -118,8 +118,8 @@ func (h *Host) Hedge(ctx context.Context, c HedgedRequest) {
 			}
 			left = min(left, -h.Since(nextHedge))
 		}
-		for ; asked < min(wanted, len(c.Peers)); asked++ {
-			from := c.Peers[asked]
+		for ; asked < min(wanted, len(req.Peers)); asked++ {
+			from := req.Peers[asked]
 			h.Go(func() { ask(from) })
 		}
 		h.Wait(ctx, changed.Next(), max(left, 0))

@@ -202,8 +202,8 @@ func (p testSubmission) repairReply(from int) *wire.Held {
 	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Held(from).Seeds.For(from, 1), Attachment: p.attachment(from)}
 }
 
-// A byteTable is the smallest table: a claim of one byte, not zero, to which each server's attachment
-// adds that server's number.
+// A byteTable is the smallest table: a claim of one byte, not zero, to which each server's
+// attachment adds that server's number.
 type byteTable struct {
 	round.NoAttachments
 	s           *testServer

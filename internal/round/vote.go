@@ -82,8 +82,8 @@ func (r *Round) nextToDecide() bool {
 // checkVotes reports as liars the servers that voted for another verdict than the one that
 // five agreed on. Honest servers all reach the same verdict.
 func (r *Round) checkVotes() {
-	for i, h := range r.peerStates {
-		if h.vote != nil && r.Verdict.Outcome != record.GaveUp && !sameVerdict(*h.vote, *r.Verdict) {
+	for i, peer := range r.peerStates {
+		if peer.vote != nil && r.Verdict.Outcome != record.GaveUp && !sameVerdict(*peer.vote, *r.Verdict) {
 			r.ReportLie(i+1, LieVerdict, r.Number)
 		}
 	}

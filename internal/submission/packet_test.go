@@ -129,7 +129,8 @@ func (f *fixture) unseals(server int, sub *Submission) bool {
 	return err == nil
 }
 
-// A server's seeds are on its disk, and are served for repair. They must not lead to another round's.
+// A server's seeds are on its disk, and are served for repair. They must not lead to another
+// round's.
 func TestTrapSeedsLeadToLaterOnes(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.next(t), f.next(t)

@@ -19,74 +19,74 @@ type tallyStore struct {
 }
 
 // partialBucket returns a span's members, unless they are a whole bucket.
-func (c tallyStore) partialBucket(span tally.Span) []receipt.Member {
-	if all := c.members[span.Bucket]; span.To-span.From < len(all) {
+func (s tallyStore) partialBucket(span tally.Span) []receipt.Member {
+	if all := s.members[span.Bucket]; span.To-span.From < len(all) {
 		return all[span.From:span.To]
 	}
 	return nil
 }
 
-func (c tallyStore) Await(ctx context.Context, spans []tally.Span, fragments bool) (err error) {
-	c.table.Locked(func() {
+func (s tallyStore) Await(ctx context.Context, spans []tally.Span, fragments bool) (err error) {
+	s.table.Locked(func() {
 		var parts []receipt.Member
 		for _, span := range spans {
-			if err = c.table.Await(ctx, func() bool { return c.table.buckets[span.Bucket] != nil }); err != nil {
+			if err = s.table.Await(ctx, func() bool { return s.table.buckets[span.Bucket] != nil }); err != nil {
 				return
 			}
-			if fragments && c.table.buckets[span.Bucket].fragment == nil {
+			if fragments && s.table.buckets[span.Bucket].fragment == nil {
 				err = context.Canceled // the verdict has overtaken the audit
 				return
 			}
-			parts = append(parts, c.partialBucket(span)...)
+			parts = append(parts, s.partialBucket(span)...)
 		}
-		goal := c.table.SeedsGoal()
+		goal := s.table.SeedsGoal()
 		if fragments {
-			goal = c.table.fragmentsGoal()
+			goal = s.table.fragmentsGoal()
 		}
-		err = c.table.RepairAll(ctx, parts, goal)
+		err = s.table.RepairAll(ctx, parts, goal)
 	})
 	return err
 }
 
 // find returns a span's bucket and, if the span is only a part of the bucket, the span's holdings.
-func (c tallyStore) find(span tally.Span) (b *bucketSums, held []*round.Holding) {
-	c.table.Locked(func() {
-		b = c.table.buckets[span.Bucket]
-		held, _ = c.table.Lookup(c.partialBucket(span))
+func (s tallyStore) find(span tally.Span) (b *bucketSums, held []*round.Holding) {
+	s.table.Locked(func() {
+		b = s.table.buckets[span.Bucket]
+		held, _ = s.table.Lookup(s.partialBucket(span))
 	})
 	return b, held
 }
 
-func (c tallyStore) Claims(index int) []audit.ClaimShare {
-	b, _ := c.find(tally.Span{Bucket: index})
+func (s tallyStore) Claims(index int) []audit.ClaimShare {
+	b, _ := s.find(tally.Span{Bucket: index})
 	return b.claims
 }
 
-func (c tallyStore) Key(span tally.Span) pad.Key {
-	b, held := c.find(span)
+func (s tallyStore) Key(span tally.Span) pad.Key {
+	b, held := s.find(span)
 	if held == nil {
 		return b.key
 	}
-	return c.table.addKeys(held)
+	return s.table.addKeys(held)
 }
 
-func (c tallyStore) Fragment(span tally.Span) field.Vector {
+func (s tallyStore) Fragment(span tally.Span) field.Vector {
 	var b *bucketSums
 	var fragments []field.Vector
-	c.table.Locked(func() { b, fragments = c.table.buckets[span.Bucket], c.table.fragmentsOf(c.partialBucket(span)) })
+	s.table.Locked(func() { b, fragments = s.table.buckets[span.Bucket], s.table.fragmentsOf(s.partialBucket(span)) })
 	if fragments == nil {
 		return b.fragment
 	}
-	return c.table.addFragments(fragments)
+	return s.table.addFragments(fragments)
 }
 
-func (c tallyStore) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
-	c.table.Locked(func() {
+func (s tallyStore) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
+	s.table.Locked(func() {
 		open := func(shares round.Shares) (verifier round.ShareVerifier) {
 			opened, verifier = openVectors(shares, len(mine))
 			return verifier
 		}
-		err = c.table.OpenShares(ctx, int(step), mine.Bytes(), open)
+		err = s.table.OpenShares(ctx, int(step), mine.Bytes(), open)
 	})
 	return opened, err
 }

@@ -3,7 +3,7 @@
 // package round needs it. The folders beneath have the arithmetic:
 //
 //	upload  what a client sends     audit  the test on shares
-//	table   cells, and decoding     tally  the closed after the close
+//	table   cells, and decoding     tally  the steps after the close
 //	pad     the encryption          share  shares and fragments
 //	field   elements and vectors
 //
