@@ -74,8 +74,8 @@ func sharedSeeds(server, other int) (indices []int) {
 	return indices
 }
 
-// For returns the seeds that server from may serve to server to for repair: only the seeds that the
-// client dealt to both, so that repair teaches nobody anything.
+// For returns the seeds that one server (from) may serve to another (to) for repair: only the seeds
+// that the client dealt to both, so that repair teaches nobody anything.
 func (s *Seeds) For(from, to int) (repairSeeds []byte) {
 	for _, i := range sharedSeeds(from, to) {
 		repairSeeds = append(repairSeeds, s[i][:]...)

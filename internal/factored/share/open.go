@@ -36,8 +36,8 @@ func (p *Shares) At(through []int, x int) []byte {
 	return values
 }
 
-// Fits reports whether each of the lists of servers lies on the polynomials through the lists of
-// through. All the lists have one length.
+// Fits reports whether the list of each of servers lies on the polynomials that the lists of the
+// servers in through determine. All the lists have one length.
 func (p *Shares) Fits(servers, through []int) bool {
 	block := make([]byte, 16<<10) // few enough bytes to stay in cache
 	for _, server := range servers {
@@ -119,13 +119,13 @@ func Lagrange(servers []int, x int) []byte {
 	return factors
 }
 
-// basis returns the value at x of the polynomial of least degree that is 1 at the point named one,
-// and 0 at each other of the roots.
-func basis(one int, roots []int, x int) byte {
+// basis returns the value at x of the polynomial of least degree that is 1 at own, and 0 at each
+// other of the roots.
+func basis(own int, roots []int, x int) byte {
 	numerator, denominator := byte(1), byte(1)
 	for _, root := range roots {
-		if root != one {
-			numerator, denominator = gf.Mul(numerator, byte(x^root)), gf.Mul(denominator, byte(one^root))
+		if root != own {
+			numerator, denominator = gf.Mul(numerator, byte(x^root)), gf.Mul(denominator, byte(own^root))
 		}
 	}
 	return gf.Mul(numerator, gf.Inv(denominator))

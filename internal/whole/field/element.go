@@ -2,7 +2,7 @@
 // elements and on vectors of them (docs/protocol.md, "Words").
 //
 // Nothing here branches on an element's value or uses it as an index, except to
-// reject it: Parse and Read refuse elements that are not below Q, and a Stream
+// reject it: Parse refuses elements that are not below Q, and a Stream
 // skips them.
 //
 // The loops over vectors use AVX-512 where the processor has it. The build tag

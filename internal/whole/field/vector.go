@@ -3,7 +3,7 @@ package field
 import "math/bits"
 
 // A Vector is a list of elements. Operations on two vectors panic unless their
-// lengths are equal: lengths from outside are checked by Parse and Read.
+// lengths are equal: lengths from outside are checked by Parse.
 type Vector []Element
 
 // Add adds w to v.

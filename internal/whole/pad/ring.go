@@ -12,8 +12,8 @@ type polynomial [Degree]field.Element
 
 // An nttPolynomial is a polynomial in the NTT domain: its values at the roots of X^Degree + 1,
 // where a product is taken element by element. Element i is the value at ψ^(2·rev(i)+1), for a
-// primitive root ψ of order 2·Degree and rev reversing 12 bits. These never leave this package, so
-// neither ψ nor the order is part of the protocol.
+// primitive root ψ of order 2·Degree and rev reversing 12 bits. NTT values never leave this
+// package, so neither ψ nor the order is part of the protocol.
 type nttPolynomial [Degree]field.Element
 
 // The transform is Cooley and Tukey's, in Pease's arrangement: every stage pairs

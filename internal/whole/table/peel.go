@@ -39,8 +39,8 @@ func (s Shape) Peel(tagElements field.Vector, participants int) *Plan {
 	tags := slices.Sorted(maps.Keys(found))
 	equations := make([][]int, len(cells))
 	for unknown, tag := range tags {
-		tagCells, _ := s.tagCells(tag)
-		for _, c := range tagCells {
+		indices, _ := s.cellsOf(tag)
+		for _, c := range indices {
 			if cells[c].count == 0 { // any other cell holds texts that we cannot place
 				equations[c] = append(equations[c], unknown)
 			}
@@ -119,17 +119,17 @@ func (s Shape) peelTags(cells []tagCell) map[field.Element]int {
 		}
 		// After the audit these checks always pass. They make counts only fall,
 		// so that the loop ends on any input.
-		tagCells, ok := s.tagCells(x)
-		if !ok || !slices.Contains(tagCells[:], queue[0]) ||
-			slices.ContainsFunc(tagCells[:], func(c int) bool { return cells[c].count == 0 }) {
+		indices, ok := s.cellsOf(x)
+		if !ok || !slices.Contains(indices[:], queue[0]) ||
+			slices.ContainsFunc(indices[:], func(c int) bool { return cells[c].count == 0 }) {
 			continue
 		}
 		found[x]++
 		square := field.Mul(x, x)
-		for _, c := range tagCells {
+		for _, c := range indices {
 			cells[c] = tagCell{cells[c].count - 1, field.Sub(cells[c].sum, x), field.Sub(cells[c].squares, square)}
 		}
-		queue = append(queue, tagCells[:]...)
+		queue = append(queue, indices[:]...)
 	}
 	return found
 }
@@ -149,8 +149,8 @@ func (c tagCell) tag() (x field.Element, ok bool) {
 	return 0, false
 }
 
-// tagCells returns the cells that a tag names, if it is the tag of a post.
-func (s Shape) tagCells(tag field.Element) (cells [Lanes]int, ok bool) {
+// cellsOf returns the cells that a tag names, if it is the tag of a post.
+func (s Shape) cellsOf(tag field.Element) (cells [Lanes]int, ok bool) {
 	base := field.Element(s.Width + 1)
 	for lane := range cells {
 		p := int(tag % base)

@@ -104,11 +104,11 @@ func TestCellsAreUniform(t *testing.T) {
 	const each = 200
 	seen := make([]float64, Lanes*s.Width)
 	for range each * s.Width {
-		tagCells, ok := s.tagCells(s.Tag(s.NewItem(record.Post{Text: "x"}, true, r)))
+		indices, ok := s.cellsOf(s.Tag(s.NewItem(record.Post{Text: "x"}, true, r)))
 		if !ok {
 			t.Fatal("drew a cell outside the table")
 		}
-		for _, c := range tagCells {
+		for _, c := range indices {
 			seen[c]++
 		}
 	}
