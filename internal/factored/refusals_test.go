@@ -22,7 +22,8 @@ import (
 // idleTable returns the table of a round that does not run.
 func idleTable() *factoredTable {
 	fed := federationtest.New(federationtest.Options{Tables: federation.Factored})
-	host := &round.Host{Config: round.Config{Federation: fed.Federation}, Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}, Self: 1}
+	host := &round.Host{Config: round.Config{Federation: fed.Federation},
+		Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}, Self: 1}
 	return Kind{}.NewTable(&round.Round{Host: host, Terms: record.Terms{Capacity: federation.MinWidth}}).(*factoredTable)
 }
 

@@ -66,7 +66,8 @@ func TestAnEntryThatForgesIsNoLongerChecked(t *testing.T) {
 			s.HandleForward(2, &wire.Forward{Header: forged.Bytes(), Packet: m.Packet, Attachment: m.Attachment})
 			// Clients that sign truly and send junk cannot do the same to an honest entry.
 			s.unsealing = func() { checks[3]++ }
-			s.HandleForward(3, &wire.Forward{Header: newSubmission(forged.Client, 'a').Header.Bytes(), Attachment: m.Attachment})
+			s.HandleForward(3,
+				&wire.Forward{Header: newSubmission(forged.Client, 'a').Header.Bytes(), Attachment: m.Attachment})
 		}
 		if checks[2] != 1000 || checks[3] != clients-1 {
 			s.T.Errorf("it checked %d forwards of the forger, and %d of the honest entry", checks[2], checks[3])
@@ -261,7 +262,8 @@ func TestNoRepairIsServedOnceTheRoundHasEnded(t *testing.T) {
 		s.admit(p)
 		var served counter
 		for range 50 {
-			go s.HandleRequest(s.T.Context(), 2, &wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &served)
+			go s.HandleRequest(s.T.Context(), 2,
+				&wire.WantHeld{Round: number, Clients: slices.Repeat([]uint32{1}, 250)}, &served)
 		}
 		result := s.aborted()
 		s.archive.Append(s.bulletin.Sign(result))

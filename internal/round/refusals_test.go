@@ -137,7 +137,8 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 			test.before(s, p)
 			s.HandleForward(2, s.forward(p))
 			h := s.holding(p)
-			if (h != nil) != test.held || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.attachment(1))) {
+			if (h != nil) != test.held || h != nil &&
+				(*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.attachment(1))) {
 				s.T.Errorf("it holds %+v", h)
 			}
 		})
@@ -354,7 +355,8 @@ func TestRepairTakesOnlyTheAdmittedSubmission(t *testing.T) {
 				})
 				s.repair(s.table.attachmentsGoal(), p)
 				h := s.holding(p)
-				if (h != nil) != (honest == 3) || h != nil && (*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.attachment(1))) {
+				if (h != nil) != (honest == 3) || h != nil &&
+					(*h.Seeds != *p.Held(1).Seeds || !slices.Equal(h.Attachment, p.attachment(1))) {
 					s.T.Errorf("with %d honest peers it holds %+v", honest, h)
 				}
 				if honest == 2 && test.lie {

@@ -14,20 +14,28 @@ func TestHedgedRequest(t *testing.T) {
 		takes           time.Duration
 		helps, trickles bool
 	}
-	quick, slow, empty := peer{takes: 10 * ms, helps: true}, peer{takes: 3 * time.Second, helps: true}, peer{takes: 10 * ms}
+	quick, slow, empty := peer{takes: 10 * ms, helps: true}, peer{takes: 3 * time.Second,
+		helps: true}, peer{takes: 10 * ms}
 	mute, trickle := peer{takes: never}, peer{takes: never, trickles: true}
 	for name, test := range map[string]struct {
 		peers []peer
 		asked []time.Duration // when
 		took  time.Duration
 	}{
-		"three are enough":            {[]peer{quick, quick, quick, quick, quick, quick}, []time.Duration{0, 0, 0}, 10 * ms},
-		"one falls short":             {[]peer{empty, quick, quick, quick, quick, quick}, []time.Duration{0, 0, 0, 10 * ms}, 20 * ms},
-		"two are mute":                {[]peer{mute, mute, quick, quick, quick, quick}, []time.Duration{0, 0, 0, 510 * ms, 1010 * ms}, 1020 * ms},
-		"its own link is slow":        {[]peer{slow, slow, slow, quick, quick, quick}, []time.Duration{0, 0, 0}, 3 * time.Second},
-		"the first three are mute":    {[]peer{mute, mute, mute, quick, quick, quick}, []time.Duration{0, 0, 0}, ProgressTimeout},
-		"nobody has it":               {[]peer{empty, empty, empty, empty, empty, empty}, []time.Duration{0, 0, 0, 10 * ms, 10 * ms, 10 * ms}, 20 * ms},
-		"two liars keep up a trickle": {[]peer{empty, empty, empty, empty, trickle, trickle}, []time.Duration{0, 0, 0, 10 * ms, 10 * ms, 10 * ms}, 20*ms + 7*time.Second},
+		"three are enough": {[]peer{quick, quick, quick, quick, quick, quick}, []time.Duration{0, 0, 0},
+			10 * ms},
+		"one falls short": {[]peer{empty, quick, quick, quick, quick, quick},
+			[]time.Duration{0, 0, 0, 10 * ms}, 20 * ms},
+		"two are mute": {[]peer{mute, mute, quick, quick, quick, quick},
+			[]time.Duration{0, 0, 0, 510 * ms, 1010 * ms}, 1020 * ms},
+		"its own link is slow": {[]peer{slow, slow, slow, quick, quick, quick}, []time.Duration{0, 0, 0},
+			3 * time.Second},
+		"the first three are mute": {[]peer{mute, mute, mute, quick, quick, quick}, []time.Duration{0, 0, 0},
+			ProgressTimeout},
+		"nobody has it": {[]peer{empty, empty, empty, empty, empty, empty},
+			[]time.Duration{0, 0, 0, 10 * ms, 10 * ms, 10 * ms}, 20 * ms},
+		"two liars keep up a trickle": {[]peer{empty, empty, empty, empty, trickle, trickle},
+			[]time.Duration{0, 0, 0, 10 * ms, 10 * ms, 10 * ms}, 20*ms + 7*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

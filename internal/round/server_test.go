@@ -195,7 +195,8 @@ func (p testSubmission) attachment(server int) []byte {
 }
 
 func (s *testServer) forward(p testSubmission) *wire.Forward {
-	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]), Attachment: p.attachment(1)}
+	return &wire.Forward{Header: p.Header.Bytes(), Packet: p.Packet(1, s.round.Terms.SealingKeys[0]),
+		Attachment: p.attachment(1)}
 }
 
 func (p testSubmission) repairReply(from int) *wire.Held {

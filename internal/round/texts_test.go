@@ -36,7 +36,8 @@ func (s *testServer) signs(r record.Record) bool {
 func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		result := s.open()
-		if !slices.Contains(s.Submitted, ledger.Statement(ledger.Opened{Round: number, Hash: sha256.Sum256(result.Marshal())})) {
+		if !slices.Contains(s.Submitted,
+			ledger.Statement(ledger.Opened{Round: number, Hash: sha256.Sum256(result.Marshal())})) {
 			s.T.Fatalf("it has submitted %+v", s.Submitted)
 		}
 		if s.signs(result) {

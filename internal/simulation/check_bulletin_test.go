@@ -12,22 +12,26 @@ import (
 // checkRecord checks a record that a server is about to sign or publish.
 func (w *testCluster) checkRecord(server int, r *record.Record) {
 	t, decided := w.round(r.Number), w.rounds[r.Number]
-	w.require(decided.Verdict != nil, "invariant 5: server %d has a record of round %d before its verdict", server, r.Number)
-	w.require(decided.Confirmed() || decided.Aborted(), "invariant 5: server %d signs round %d, which may yet be voided", server, r.Number)
+	w.require(decided.Verdict != nil,
+		"invariant 5: server %d has a record of round %d before its verdict", server, r.Number)
+	w.require(decided.Confirmed() || decided.Aborted(),
+		"invariant 5: server %d signs round %d, which may yet be voided", server, r.Number)
 	if t.record == nil {
 		t.record = new(decided.Record())
 		if t.record.Outcome == record.Published {
 			t.record.Posts = t.posts
 		}
 	}
-	w.require(slices.Equal(r.Leaf(w.fed.Federation), t.record.Leaf(w.fed.Federation)), "invariant 5: server %d has the record %+v, not %+v", server, r, t.record)
+	w.require(slices.Equal(r.Leaf(w.fed.Federation), t.record.Leaf(w.fed.Federation)),
+		"invariant 5: server %d has the record %+v, not %+v", server, r, t.record)
 }
 
 // checkPublished checks a round that a server has put in its archive.
 func (w *testCluster) checkPublished(s *server, r *record.Record) {
 	w.checkRecord(s.number, r)
 	if w.calmRound != 0 && r.Number == w.calmRound && s.fault == honest {
-		w.require(w.now.Sub(w.rounds[r.Number].Terms.Deadline) < period, "promise 3: server %d has taken over two periods for round %d", s.number, r.Number)
+		w.require(w.now.Sub(w.rounds[r.Number].Terms.Deadline) < period,
+			"promise 3: server %d has taken over two periods for round %d", s.number, r.Number)
 	}
 	if int(r.Number) < len(w.bulletin) {
 		return
@@ -45,7 +49,8 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 		return
 	}
 	for _, c := range w.clients {
-		w.require(!w.onlyStalls || c.hostile || slices.Contains(t.participants, w.sent(c, r.Number)), "stall: round %d is published without client %d", r.Number, c.number)
+		w.require(!w.onlyStalls || c.hostile || slices.Contains(t.participants, w.sent(c, r.Number)),
+			"stall: round %d is published without client %d", r.Number, c.number)
 	}
 	missing := 0
 	for _, u := range t.participants {
@@ -58,7 +63,8 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 			w.published[u.post.Text] = true
 		}
 	}
-	w.require(missing <= r.Unrecovered, "invariant 4: round %d has lost %d posts, and admits to %d", r.Number, missing, r.Unrecovered)
+	w.require(missing <= r.Unrecovered,
+		"invariant 4: round %d has lost %d posts, and admits to %d", r.Number, missing, r.Unrecovered)
 }
 
 func (w *testCluster) recordUpload(u *upload) {
@@ -83,7 +89,8 @@ func (w *testCluster) checkBuilt(u *upload, encoder submission.Encoder) {
 	w.require(len(u.Header.Claim) == claim && len(u.Body) == body &&
 		!slices.ContainsFunc(u.Packets[:], func(p []byte) bool { return len(p) != submission.PacketSize }),
 		"invariant 3: the submission of client %d has a size of its own", u.client.number)
-	w.require(w.sent(u.client, u.Header.Round) == nil, "invariant 3: client %d makes two headers for round %d", u.client.number, u.Header.Round)
+	w.require(w.sent(u.client, u.Header.Round) == nil,
+		"invariant 3: client %d makes two headers for round %d", u.client.number, u.Header.Round)
 	w.recordUpload(u)
 }
 
@@ -96,12 +103,14 @@ func (w *testCluster) checkReceipt(c *client, round uint64, servers []int) {
 // checkSettled checks what an honest client makes of a round.
 func (w *testCluster) checkSettled(c *client, r *record.Record, hadPost, published bool) {
 	truth := w.round(r.Number).record
-	w.require(truth != nil && r.Outcome == truth.Outcome && r.Participants == truth.Participants && (!c.reads || slices.Equal(r.Posts, truth.Posts)),
+	w.require(truth != nil && r.Outcome == truth.Outcome && r.Participants == truth.Participants &&
+		(!c.reads || slices.Equal(r.Posts, truth.Posts)),
 		"promise 1: client %d reads another round %d than the servers'", c.number, r.Number)
 	if !hadPost {
 		return
 	}
-	w.require(published == truth.Has(w.sent(c, r.Number).post), "promise 2: client %d is wrong about its post in round %d", c.number, r.Number)
+	w.require(published == truth.Has(w.sent(c, r.Number).post),
+		"promise 2: client %d is wrong about its post in round %d", c.number, r.Number)
 	if !published {
 		w.logf("retried: client %d, after round %d", c.number, r.Number)
 	}
@@ -111,13 +120,15 @@ func (w *testCluster) checkSettled(c *client, r *record.Record, hadPost, publish
 // has been lost. Every round before it is out by now.
 func (w *testCluster) checkEnd() {
 	last := w.rounds[w.calmRound]
-	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled, "progress: round %d was abandoned in the calm", w.calmRound)
+	w.require(last.Verdict.Outcome != record.GaveUp && last.Verdict.Outcome != record.Stalled,
+		"progress: round %d was abandoned in the calm", w.calmRound)
 	for _, c := range w.clients {
 		if c.hostile {
 			continue
 		}
 		u := w.sent(c, w.calmRound)
-		w.require(u != nil && admits(last, u.member), "progress: client %d was kept out of round %d in the calm", c.number, w.calmRound)
+		w.require(u != nil && admits(last, u.member),
+			"progress: client %d was kept out of round %d in the calm", c.number, w.calmRound)
 		waiting := map[string]bool{}
 		for _, p := range c.run.outbox.Posts() {
 			waiting[p.Post().Text] = true

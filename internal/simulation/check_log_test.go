@@ -82,12 +82,14 @@ type kind interface {
 }
 
 func newChecker(l *ledger.Ledger) checker {
-	return checker{ledger: l, models: map[uint64]*roundModel{}, uploads: map[[32]byte]*upload{}, excluded: map[uint32]bool{}, published: map[string]bool{}, applied: startTime}
+	return checker{ledger: l, models: map[uint64]*roundModel{}, uploads: map[[32]byte]*upload{},
+		excluded: map[uint32]bool{}, published: map[string]bool{}, applied: startTime}
 }
 
 func (c *checker) round(n uint64) *roundModel {
 	if c.models[n] == nil {
-		c.models[n] = &roundModel{voters: map[any]map[int]bool{}, holdings: map[holder][32]byte{}, shares: map[int]*shares{}}
+		c.models[n] = &roundModel{voters: map[any]map[int]bool{}, holdings: map[holder][32]byte{},
+			shares: map[int]*shares{}}
 	}
 	return c.models[n]
 }
@@ -160,16 +162,19 @@ func (w *testCluster) checkAdmission(was, r ledger.View) {
 	kept := len(was.Buckets)
 	w.require(len(r.Buckets) >= kept && slices.EqualFunc(r.Buckets[:kept], was.Buckets, slices.Equal),
 		"invariant 4: a bucket of round %d has changed", r.Number)
-	w.require(was.Closed.IsZero() || len(r.Buckets) == kept, "invariant 1: round %d has admitted clients after its close", r.Number)
+	w.require(was.Closed.IsZero() || len(r.Buckets) == kept,
+		"invariant 1: round %d has admitted clients after its close", r.Number)
 	for b, members := range r.Buckets[kept:] {
 		for i, m := range members {
 			u := w.uploads[m.Header]
 			_, contribution := receipt.ContributorOf(m.Client)
-			w.require((contribution || u != nil && u.member == m && u.Header.Round == r.Number) && w.round(r.Number).five(m),
+			w.require((contribution || u != nil && u.member == m && u.Header.Round == r.Number) &&
+				w.round(r.Number).five(m),
 				"invariant 4: round %d has admitted client %d without five holdings of its header", r.Number, m.Client)
 			w.require(w.fiveDisks(func(d *disk) bool { return d.holds(r.Number, m) }),
 				"invariant 4: round %d has admitted client %d, which is on too few honest disks", r.Number, m.Client)
-			w.require(!w.excluded[m.Client], "promise 5: round %d has admitted client %d, which is excluded", r.Number, m.Client)
+			w.require(!w.excluded[m.Client],
+				"promise 5: round %d has admitted client %d, which is excluded", r.Number, m.Client)
 			before := slices.Concat(append(r.Buckets[:kept+b:kept+b], members[:i])...)
 			w.require(!slices.ContainsFunc(before, func(o receipt.Member) bool { return o.Client == m.Client }),
 				"invariant 4: round %d has admitted client %d twice", r.Number, m.Client)
@@ -200,19 +205,22 @@ func admits(r ledger.View, m receipt.Member) bool {
 func (w *testCluster) checkDecision(was, r ledger.View) {
 	t := w.round(r.Number)
 	if was.Verdict != nil {
-		w.require(len(r.Texts) >= len(was.Texts) && slices.Equal(r.Texts[:len(was.Texts)], was.Texts), "invariant 5: a hash of round %d has moved", r.Number)
+		w.require(len(r.Texts) >= len(was.Texts) && slices.Equal(r.Texts[:len(was.Texts)], was.Texts),
+			"invariant 5: a hash of round %d has moved", r.Number)
 		w.checkEnding(was, r)
 		was.Texts, was.RecordHash, was.VoidVotes = r.Texts, r.RecordHash, r.VoidVotes
 		w.require(reflect.DeepEqual(was, r), "invariant 5: round %d has changed after its verdict", r.Number)
 		return
 	}
-	w.require(reflect.DeepEqual(was.Terms, r.Terms) && (was.Closed.IsZero() || was.Closed.Equal(r.Closed)) && slices.Equal(r.Tags[:len(was.Tags)], was.Tags),
+	w.require(reflect.DeepEqual(was.Terms, r.Terms) && (was.Closed.IsZero() || was.Closed.Equal(r.Closed)) &&
+		slices.Equal(r.Tags[:len(was.Tags)], was.Tags),
 		"invariant 5: the terms, the close or a hash of round %d have changed", r.Number)
 	if r.Number < 2 || r.Closed.IsZero() {
 		return
 	}
 	if was.Closed.IsZero() {
-		w.require(t.five("close") && !w.rounds[r.Number-1].Closed.IsZero(), "invariant 5: round %d has closed too soon", r.Number)
+		w.require(t.five("close") && !w.rounds[r.Number-1].Closed.IsZero(),
+			"invariant 5: round %d has closed too soon", r.Number)
 		t.closed, t.expectation = w.now, w.expect(r)
 		w.logf("closed: round %d, with %d in %d buckets", r.Number, len(slices.Concat(r.Buckets...)), len(r.Buckets))
 	}
@@ -231,7 +239,8 @@ func (w *testCluster) checkDecision(was, r ledger.View) {
 	for _, client := range r.Verdict.Convicted {
 		w.excluded[client] = true
 	}
-	w.logf("outcome %v: round %d, %d participants, %d posts", r.Verdict.Outcome, r.Number, r.Verdict.Participants, r.Verdict.Count)
+	w.logf("outcome %v: round %d, %d participants, %d posts", r.Verdict.Outcome, r.Number, r.Verdict.Participants,
+		r.Verdict.Count)
 	if w.earlyVoids && r.Verdict.Outcome == record.Published {
 		w.raceVoidVotes(r.Number)
 	}
@@ -241,11 +250,13 @@ func (w *testCluster) checkDecision(was, r ledger.View) {
 func (w *testCluster) checkEnding(was, r ledger.View) {
 	t := w.round(r.Number)
 	if was.Confirmed() || was.Voided() {
-		w.require(was.RecordHash == r.RecordHash && was.Voided() == r.Voided(), "invariant 5: round %d has ended twice", r.Number)
+		w.require(was.RecordHash == r.RecordHash && was.Voided() == r.Voided(),
+			"invariant 5: round %d has ended twice", r.Number)
 		return
 	}
 	if r.Voided() {
-		w.require(t.five("void") && !r.Confirmed(), "invariant 5: round %d is voided without five votes, or confirmed too", r.Number)
+		w.require(t.five("void") && !r.Confirmed(),
+			"invariant 5: round %d is voided without five votes, or confirmed too", r.Number)
 		w.logf("voided: round %d", r.Number)
 	}
 	if r.Confirmed() {
@@ -259,10 +270,12 @@ func (w *testCluster) checkEnding(was, r ledger.View) {
 func (w *testCluster) expect(r ledger.View) *expectation {
 	t := w.round(r.Number)
 	if r.Agreed {
-		w.require(len(t.voters["stall"]) > federation.Faulty, "progress: two servers have aborted round %d as stalled", r.Number)
+		w.require(len(t.voters["stall"]) > federation.Faulty,
+			"progress: two servers have aborted round %d as stalled", r.Number)
 		return &expectation{verdict: record.Verdict{Outcome: record.Stalled}}
 	}
-	w.require(len(t.voters["vouch"]) > federation.Faulty && !t.stalled, "stall: round %d goes on, though servers could not take uploads", r.Number)
+	w.require(len(t.voters["vouch"]) > federation.Faulty && !t.stalled,
+		"stall: round %d goes on, though servers could not take uploads", r.Number)
 	buckets := make([][]*upload, len(r.Buckets))
 	for b, members := range r.Buckets {
 		for _, m := range members {
@@ -296,7 +309,8 @@ func (w *testCluster) noteApplied() {
 // checkVerdict checks an honest server's vote or, for server 0, the ledger's verdict.
 func (w *testCluster) checkVerdict(server int, round uint64, v record.Verdict) {
 	for _, client := range v.Convicted {
-		w.require(w.clients[client-1].hostile, "invariant 2: server %d convicts honest client %d in round %d", server, client, round)
+		w.require(w.clients[client-1].hostile,
+			"invariant 2: server %d convicts honest client %d in round %d", server, client, round)
 	}
 	t := w.round(round)
 	w.require(t.expectation != nil, "invariant 5: server %d votes in round %d before its close", server, round)
@@ -304,5 +318,6 @@ func (w *testCluster) checkVerdict(server int, round uint64, v record.Verdict) {
 		t.vote = t.verdict
 		t.vote.Sum = v.Sum
 	}
-	w.require(fmt.Sprint(v) == fmt.Sprint(t.vote), "invariant 5: server %d finds %+v in round %d, not %+v", server, v, round, t.vote)
+	w.require(fmt.Sprint(v) == fmt.Sprint(t.vote),
+		"invariant 5: server %d finds %+v in round %d, not %+v", server, v, round, t.vote)
 }

@@ -43,22 +43,27 @@ func (w *testCluster) checkStatement(s *server, statement ledger.Statement) {
 			"voting: server %d votes to publish round %d before its sum is on disk", s.number, e.Round)
 	case ledger.Opened:
 		saved := sha256.Sum256(slices.Concat(s.disk.files[fileName{e.Round, "record"}]...))
-		w.require(saved == e.Hash || w.rounds[e.Round].Confirmed(), "voting: server %d confirms round %d before its record is on disk", s.number, e.Round)
+		w.require(saved == e.Hash || w.rounds[e.Round].Confirmed(),
+			"voting: server %d confirms round %d before its record is on disk", s.number, e.Round)
 	case ledger.VoidVote:
 		w.require(false, "voting: server %d votes to void round %d by itself", s.number, e.Round)
 	case ledger.GiveUp:
 		t := w.round(e.Round)
-		w.require(t.expectation != nil && w.now.Sub(t.closed) >= period, "voting: server %d gives round %d up within a period of its close", s.number, e.Round)
+		w.require(t.expectation != nil && w.now.Sub(t.closed) >= period,
+			"voting: server %d gives round %d up within a period of its close", s.number, e.Round)
 	case ledger.Published:
-		w.require(int(e.Round) < len(s.disk.archive), "voting: server %d says that it has round %d before that is on disk", s.number, e.Round)
+		w.require(int(e.Round) < len(s.disk.archive),
+			"voting: server %d says that it has round %d before that is on disk", s.number, e.Round)
 	case ledger.SealingKey:
-		w.require(bytes.Equal(s.disk.keys[e.Serial].public, e.Key), "holding: server %d submits a sealing key before it is on disk", s.number)
+		w.require(bytes.Equal(s.disk.keys[e.Serial].public, e.Key),
+			"holding: server %d submits a sealing key before it is on disk", s.number)
 	}
 }
 
 // checkClose allows for the clock having been set back at the start of the calm.
 func (w *testCluster) checkClose(s *server, round uint64) {
-	w.require(!latest(s.clock(), w.now.Add(10*s.skew)).Before(w.rounds[round].Terms.Deadline), "voting: server %d votes to close round %d before its deadline", s.number, round)
+	w.require(!latest(s.clock(), w.now.Add(10*s.skew)).Before(w.rounds[round].Terms.Deadline),
+		"voting: server %d votes to close round %d before its deadline", s.number, round)
 }
 
 // checkSent checks what a server's own code sends a peer. It returns the name of the
@@ -71,7 +76,8 @@ func (w *testCluster) checkSent(r *serverRun, to *server, request, m wire.Messag
 		}
 	case *wire.BucketSignature:
 		round := request.(*wire.Subscribe).Round
-		w.require(int(m.Bucket) < len(w.rounds[round].Buckets), "invariant 4: server %d signs a bucket that the log does not have", r.number)
+		w.require(int(m.Bucket) < len(w.rounds[round].Buckets),
+			"invariant 4: server %d signs a bucket that the log does not have", r.number)
 		if round >= r.erased {
 			w.kind.checkBucketSignature(r, round, m.Bucket)
 		}
@@ -130,7 +136,8 @@ func (w *testCluster) checkShare(r *serverRun, round uint64, step int, mine []by
 	t := w.round(round)
 	fail := func(ok bool, why string) {
 		if !ok {
-			w.require(false, "invariant 1: server %d's share of the %s of round %d %s", r.number, w.kind.steps()[step], round, why)
+			w.require(false, "invariant 1: server %d's share of the %s of round %d %s", r.number, w.kind.steps()[step],
+				round, why)
 		}
 	}
 	fail(!r.view(round).Closed.IsZero(), "comes before the close")
@@ -153,7 +160,8 @@ func (w *testCluster) checkShare(r *serverRun, round uint64, step int, mine []by
 // only those of an admitted submission.
 func (w *testCluster) checkRepairReply(from, to int, m *wire.Held) {
 	header, err := submission.ParseHeader(m.Header)
-	w.require(err == nil && admits(w.rounds[header.Round], receipt.Member{Client: header.Client, Header: header.Hash()}),
+	w.require(err == nil &&
+		admits(w.rounds[header.Round], receipt.Member{Client: header.Client, Header: header.Hash()}),
 		"repair: server %d serves a submission that is not admitted", from)
 	seeds := m.Seeds
 	for pair := range submission.Pair(submission.Pairs) {

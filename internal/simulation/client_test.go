@@ -66,13 +66,15 @@ type clientRun struct {
 }
 
 func (c *client) join() {
-	c.reads, c.skew, c.outboxSnapshot = c.w.chance(0.3), oneOf(c.w, 0, 0, 0, -time.Minute, 7*time.Second), new(outbox.Outbox).Snapshot()
+	c.reads, c.skew, c.outboxSnapshot = c.w.chance(0.3), oneOf(c.w, 0, 0, 0, -time.Minute,
+		7*time.Second), new(outbox.Outbox).Snapshot()
 	c.start()
 }
 
 func (c *client) start() {
 	w := c.w
-	s := &clientRun{client: c, outbox: must.Get(outbox.Parse(c.outboxSnapshot)), sender: submission.Sender{Federation: w.fed.ID(), Key: c.key}}
+	s := &clientRun{client: c, outbox: must.Get(outbox.Parse(c.outboxSnapshot)),
+		sender: submission.Sender{Federation: w.fed.ID(), Key: c.key}}
 	s.session = session.New(session.Config{
 		Federation: w.fed.Federation, Number: c.number, Confirmed: true, Reads: c.reads, Resume: s.outbox.Resume(),
 		Seed: [32]byte(w.bytes(32)), Network: s, Queue: s,

@@ -58,7 +58,8 @@ type testCluster struct {
 }
 
 func newTestCluster(seed, faulty int) *testCluster {
-	w := &testCluster{loop: loop{Rand: rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))), now: startTime}, trace: crc32.NewIEEE()}
+	w := &testCluster{loop: loop{Rand: rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed)))), now: startTime},
+		trace: crc32.NewIEEE()}
 	// Whole tables for 1 to 3 posts are 11 to 21 cells wide: cheap, and easy to overfill.
 	// A bucket of over 16 takes their search to its last step.
 	sources, attackers := oneOf(w, 2, 2, 3, 3, 5), oneOf(w, 0, 0, 1, 2, 2, 3, 4)
@@ -68,9 +69,11 @@ func newTestCluster(seed, faulty int) *testCluster {
 	options := federationtest.Options{Seed: "simulation", Period: period, Tables: tables[seed%len(tables)],
 		Capacity: oneOf(w, 1, 2), QuietCapacity: 1, Ceiling: 3, MinCrowd: oneOf(w, 1, 2, (sources+attackers)*2/3)}
 	w.fed, w.kind = federationtest.New(options), kindsOfTable[options.Tables](w)
-	w.late, w.slow, w.honestRate = oneOf[time.Duration](w, 100, 500, 500)*time.Millisecond, oneOf(w, 0, 0, 0.01), oneOf(w, 0, 0.5, 0.9)
+	w.late, w.slow, w.honestRate = oneOf[time.Duration](w, 100, 500, 500)*time.Millisecond, oneOf(w, 0, 0,
+		0.01), oneOf(w, 0, 0.5, 0.9)
 	w.faultRates = faultRates{
-		loss: oneOf(w, 0, 0, 0.01, 0.1), delay: oneOf[time.Duration](w, 0, 1, 1, 5) * time.Second, backlog: oneOf(w, 0, 0, 0, 2*time.Second),
+		loss: oneOf(w, 0, 0, 0.01, 0.1), delay: oneOf[time.Duration](w, 0, 1, 1, 5) * time.Second, backlog: oneOf(w, 0,
+			0, 0, 2*time.Second),
 		slowDisk: oneOf(w, 0, 0, time.Second), repairLoss: oneOf(w, 0, 0.9, 1), crashes: oneOf(w, 0, 0, 0.001, 0.004),
 	}
 	for step, trips := 0, oneOf(w, 0, 0.25); step < len(w.kind.steps()); step++ {
@@ -93,7 +96,8 @@ func newTestCluster(seed, faulty int) *testCluster {
 		s.fault, s.skew = oneOf(w, lies, lies, lies, lies, lies, forgets, dies), oneOf(w, 0, 0, -period, period)
 		w.logf("server %d %s", s.number, s.fault)
 	}
-	w.logf("%s tables, %d sources and %d attackers, at least %d a round, %+v", options.Tables, sources, attackers, options.MinCrowd, w.faultRates)
+	w.logf("%s tables, %d sources and %d attackers, at least %d a round, %+v", options.Tables, sources, attackers,
+		options.MinCrowd, w.faultRates)
 	return w
 }
 
@@ -103,7 +107,8 @@ func (w *testCluster) enrol(sources, attackers int) *ledger.Ledger {
 	postRate, attackRate := oneOf(w, 0.1, 0.4, 1), min(1, 4/float64(attackers))
 	for i, place := range w.Perm(sources + attackers) {
 		seed := sha256.Sum256(fmt.Append(nil, "client ", i))
-		c := &client{w: w, number: uint32(i + 1), key: ed25519.NewKeyFromSeed(seed[:]), hostile: place >= sources, postRate: postRate, attackRate: attackRate}
+		c := &client{w: w, number: uint32(i + 1), key: ed25519.NewKeyFromSeed(seed[:]), hostile: place >= sources,
+			postRate: postRate, attackRate: attackRate}
 		w.clients = append(w.clients, c)
 		batch.Enrolments = append(batch.Enrolments, w.fed.Invite(c.number).Enrol(c.key))
 	}
@@ -186,7 +191,8 @@ func (w *testCluster) endFaults() {
 func (w *testCluster) injectFault() {
 	length := w.upTo(oneOf(w, period/5, period))
 	end, s, c := w.now.Add(length), oneOf(w, w.servers[:]...), oneOf(w, w.clients...)
-	what := oneOf(w, "stall", "stall", "partition", "partition", "outage", "blackout", "full disk", "dropout", "client restart")
+	what := oneOf(w, "stall", "stall", "partition", "partition", "outage", "blackout", "full disk", "dropout",
+		"client restart")
 	if w.onlyStalls {
 		what = oneOf(w, "stall", "stall", "blackout")
 	}
@@ -233,7 +239,8 @@ func (w *testCluster) end() {
 const timestampLen = len("000.000 s: ")
 
 func (w *testCluster) logf(format string, args ...any) {
-	w.eventLog = append(w.eventLog, fmt.Sprintf("%7.3f s: ", w.now.Sub(startTime).Seconds())+fmt.Sprintf(format, args...))
+	w.eventLog = append(w.eventLog,
+		fmt.Sprintf("%7.3f s: ", w.now.Sub(startTime).Seconds())+fmt.Sprintf(format, args...))
 }
 
 func (w *testCluster) require(ok bool, format string, args ...any) {

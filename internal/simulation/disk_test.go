@@ -76,7 +76,8 @@ func (f fakeDisk) Failing() bool { return f.failing() }
 func (f fakeDisk) Load(ctx context.Context, round uint64, file string, size int) (records [][]byte, err error) {
 	f.maybeDelay()
 	for _, record := range f.disk.files[fileName{round, file}] {
-		f.w.require(len(record) == size, "server %d wrote a record of %d bytes, and wants %d", f.number, len(record), size)
+		f.w.require(len(record) == size,
+			"server %d wrote a record of %d bytes, and wants %d", f.number, len(record), size)
 		records = append(records, slices.Clone(record))
 	}
 	return records, nil
@@ -167,7 +168,8 @@ func (s fakeArchive) Publish(ctx context.Context, round *record.Round) error {
 	w, fed := s.w, s.w.fed.Federation
 	round = must.Get(record.ParseRound(round.Bytes()))
 	signers, err := round.Verify(fed)
-	w.require(err == nil, "promise 1: server %d publishes round %d, signed by %v: %v", s.number, round.Number, signers, err)
+	w.require(err == nil,
+		"promise 1: server %d publishes round %d, signed by %v: %v", s.number, round.Number, signers, err)
 	w.require(round.Number == s.Next() && (round.Number == 0 || round.Follows(fed, s.newest())),
 		"promise 1: server %d publishes round %d out of sequence", s.number, round.Number)
 	if round.Number > s.drafted {

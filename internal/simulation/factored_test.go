@@ -67,7 +67,8 @@ func (k *factoredTables) forge(u *upload, round uint64, terms record.Terms, mali
 		text = table.TextOf(u.post)
 	}
 	// Colluders take one tag, which the shifts must undo.
-	d.Header.Claim = claim.New(claim.OfDraft(d), table.Width(terms.Capacity), oneOf(k.testCluster, 1, gf.Element(k.Uint64())), &text)
+	d.Header.Claim = claim.New(claim.OfDraft(d), table.Width(terms.Capacity),
+		oneOf(k.testCluster, 1, gf.Element(k.Uint64())), &text)
 	selectors, masked := claim.Split(d.Header.Claim)
 	var part []byte
 	switch oneOf(k.testCluster, "selectors", "proof", "copy", "rubbish", "", "") {
@@ -165,12 +166,14 @@ func (k *factoredTables) checkShare(r *serverRun, round uint64, step int, mine [
 	revealed := points.At(append(others, r.number), 0)
 	if step == tally.Texts.ProductShareStep() {
 		posts, complete := k.plans[round].Texts(revealed)
-		k.require(complete && slices.Equal(posts, t.posts), "invariant 1: the table of texts of round %d has more or less than the posts", round)
+		k.require(complete && slices.Equal(posts, t.posts),
+			"invariant 1: the table of texts of round %d has more or less than the posts", round)
 		return
 	}
 	width := table.Width(k.rounds[round].Terms.Capacity)
 	tags, peeled := table.Peel(width, revealed)
-	k.require(peeled && len(tags) == t.verdict.Count, "invariant 1: the table of tags of round %d is not that of the participants", round)
+	k.require(peeled && len(tags) == t.verdict.Count,
+		"invariant 1: the table of tags of round %d is not that of the participants", round)
 	k.plans[round], _ = table.NarrowestPlan(tags, width)
 	if len(tags) > 0 {
 		t.sizes[tally.Texts.ProductShareStep()] = table.TextSize * k.plans[round].Width.Cells()
@@ -260,7 +263,8 @@ func (k *factoredTables) attackShare(r *serverRun, to *server, round uint64, m *
 		u.productShare[int(round)%len(u.productShare)] ^= quartic
 		blank := &tally.Round{Federation: k.fed.ID(), Number: round, Width: table.MinWidth}
 		width := table.Width(len(u.productShare) / tally.Payload(payload).Size() / table.Lanes)
-		k.commit(r, u, blank.Audit(claim.Coin{}).Table(tally.Payload(payload), width, nil).Hash(r.number, u.productShare))
+		k.commit(r, u,
+			blank.Audit(claim.Coin{}).Table(tally.Payload(payload), width, nil).Hash(r.number, u.productShare))
 		k.logf("committed to a false product share: server %d, round %d", r.number, round)
 	}
 	switch {

@@ -96,9 +96,11 @@ func (r *serverRun) corruptClientMessages() func(wire.Message) []wire.Message {
 		}
 		switch original := m.(type) {
 		case *wire.Status:
-			m = &wire.Status{Standing: federation.Enrolled, Client: original.Client, Next: original.Next + oneOf[uint64](w, 0, 0, 9), Now: original.Now + oneOf[uint64](w, 0, 20_000)}
+			m = &wire.Status{Standing: federation.Enrolled, Client: original.Client,
+				Next: original.Next + oneOf[uint64](w, 0, 0, 9), Now: original.Now + oneOf[uint64](w, 0, 20_000)}
 		case *wire.OfferReply:
-			m = &wire.OfferReply{Round: original.Round, Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
+			m = &wire.OfferReply{Round: original.Round,
+				Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}
 		case *wire.Receipt:
 			m = oneOf[wire.Message](w, nil, &wire.Receipt{Round: original.Round, Bytes: w.flipBit(original.Bytes)})
 		case *wire.Update:
@@ -128,7 +130,8 @@ func (r *serverRun) probePeers() {
 		for _, c := range w.clients {
 			everyone.Clients = append(everyone.Clients, c.number)
 		}
-		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantRecord{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
+		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantRecord{Round: n},
+			&wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
 			&wire.Subscribe{Round: n + 2}, &wire.WantRounds{From: n}, &wire.Share{})
 		r.spawn(func() {
 			fakePeers{r}.Call(context.Background(), to.number, request, record.MaxRound, func(wire.Message) error { return nil })

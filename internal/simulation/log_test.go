@@ -108,7 +108,8 @@ func (r *replica) CaughtUp() bool { return r.replayed && r.tip <= r.height+2 }
 // View may find the ledger a block further on, as when the log's goroutine runs meanwhile.
 func (r *serverRun) View(f func(*ledger.Ledger)) {
 	w := r.w
-	if r.replayed && r.unannounced == nil && r.height == len(w.blocks)-1 && w.now.After(w.partitionEnds) && w.chance(0.05) {
+	if r.replayed && r.unannounced == nil && r.height == len(w.blocks)-1 && w.now.After(w.partitionEnds) &&
+		w.chance(0.05) {
 		r.apply()
 		r.committed.Broadcast()
 	}
@@ -142,7 +143,8 @@ func (r *serverRun) apply() {
 	r.ledger.Apply(r.unannounced.time, r.unannounced.statements)
 	r.reached(r.height + 1)
 	if r.height%snapshotEvery == 0 {
-		w.require(bytes.Equal(r.ledger.Snapshot(), w.snapshots[r.height/snapshotEvery]), "invariant 5: server %d has a ledger of its own", r.number)
+		w.require(bytes.Equal(r.ledger.Snapshot(), w.snapshots[r.height/snapshotEvery]),
+			"invariant 5: server %d has a ledger of its own", r.number)
 	}
 }
 

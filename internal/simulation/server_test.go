@@ -61,7 +61,8 @@ func (s *server) clock() time.Time { return s.w.now.Add(s.skew) }
 
 func (s *server) start() {
 	w, fed := s.w, s.w.fed.Federation
-	r := &serverRun{server: s, process: &process{loop: &w.loop}, replica: replica{ledger: ledger.New(fed)}, stalled: true}
+	r := &serverRun{server: s, process: &process{loop: &w.loop}, replica: replica{ledger: ledger.New(fed)},
+		stalled: true}
 	r.manager = must.Get(round.New(round.Config{
 		Federation: fed, Key: w.fed.Key(s.number), Kind: kinds.For(fed, 0), Scheduler: r.process, Clock: s.clock,
 		Secret: keyring{r}.secret, Log: r, Peers: fakePeers{r}, Disk: fakeDisk{r}, Archive: fakeArchive{r}, Monitor: monitor{r},

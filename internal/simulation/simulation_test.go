@@ -93,7 +93,8 @@ func TestSchedules(t *testing.T) {
 				defer mu.Unlock()
 				played++
 				if r.Failure != "" {
-					t.Errorf("seed %d: %v\nreplay it: go test ./internal/simulation -run Schedules -v -seed %[1]d", r.Seed, r.Failure)
+					t.Errorf("seed %d: %v\nreplay it: go test ./internal/simulation -run Schedules -v -seed %[1]d",
+						r.Seed, r.Failure)
 				}
 				for _, mark := range r.Reached {
 					reached[mark]++
@@ -117,7 +118,8 @@ func TestSchedules(t *testing.T) {
 
 // runWorker runs a worker, and passes on its results.
 func runWorker(t *testing.T, first, n, stride int, report func(result)) {
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSchedules$", fmt.Sprint("-first=", first), fmt.Sprint("-schedules=", n), fmt.Sprint("-stride=", stride))
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSchedules$", fmt.Sprint("-first=", first),
+		fmt.Sprint("-schedules=", n), fmt.Sprint("-stride=", stride))
 	cmd.Stderr = os.Stderr
 	out, err := cmd.StdoutPipe()
 	if err == nil {

@@ -33,7 +33,8 @@ func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 			for _, s := range w.servers[:3] {
 				s.rebuild()
 				w.runUntil(w.now.Add(period / 3))
-				w.require(s.run.CaughtUp() && s.repairing(), "server %d has caught up without its seeds, and is not repairing", s.number)
+				w.require(s.run.CaughtUp() && s.repairing(),
+					"server %d has caught up without its seeds, and is not repairing", s.number)
 			}
 			w.heal()
 			w.void(stuck, 7, 1, 4, 2, 6)
@@ -206,7 +207,8 @@ func (w *testCluster) void(stuck uint64, operators ...int) {
 		w.servers[n-1].voteToVoid(stuck)
 		w.runUntil(w.now.Add(period / 2))
 	}
-	w.require(len(w.bulletin) > int(stuck) && w.bulletin[stuck].Outcome == record.Voided, "five votes have not voided round %d", stuck)
+	w.require(len(w.bulletin) > int(stuck) && w.bulletin[stuck].Outcome == record.Voided,
+		"five votes have not voided round %d", stuck)
 	w.voidLaterRounds(stuck, operators...)
 }
 

@@ -213,7 +213,8 @@ func (k wholeTables) checkShare(r *serverRun, round uint64, at int, mine []byte)
 			i := slices.IndexFunc(t.participants, func(u *upload) bool { return slices.Equal(inside(u).item.Text[:], text) })
 			k.require(i >= 0, "invariant 1: round %d has opened elements that are not one client's text", round)
 			u := t.participants[i]
-			k.require(u.client.hostile || slices.Contains(t.posts, u.post), "invariant 1: round %d has opened %q and will not publish it", round, u.post.Text)
+			k.require(u.client.hostile || slices.Contains(t.posts, u.post),
+				"invariant 1: round %d has opened %q and will not publish it", round, u.post.Text)
 		}
 	}
 }

@@ -28,7 +28,8 @@ func forEachKind(t *testing.T, capacity int, test func(*testing.T, *client)) {
 	for _, tables := range []federation.Tables{federation.Whole, federation.Factored} {
 		t.Run(string(tables), func(t *testing.T) {
 			c := &client{fed: federationtest.New(federationtest.Options{Tables: tables, Capacity: capacity}).Federation}
-			c.Sender = submission.Sender{Federation: c.fed.ID(), Key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))}
+			c.Sender = submission.Sender{Federation: c.fed.ID(),
+				Key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))}
 			var keys [submission.Servers][]byte
 			var block []ledger.Signed
 			for i := range keys {
@@ -58,7 +59,8 @@ func TestUploadIsTheSameSizeAndUnder300KB(t *testing.T) {
 		size := func(text string) int {
 			sub := c.next(text)
 			if claim, body := encoder.For(c.fed, c.round, c.terms).Sizes(); len(sub.Header.Claim) != claim || len(sub.Body) != body || claim > submission.MaxClaim {
-				t.Errorf("a claim of %d bytes and a body of %d, want %d and %d", len(sub.Header.Claim), len(sub.Body), claim, body)
+				t.Errorf("a claim of %d bytes and a body of %d, want %d and %d", len(sub.Header.Claim), len(sub.Body),
+					claim, body)
 			}
 			return len(sub.Header.Bytes()) + len(sub.Body) + len(bytes.Join(sub.Packets[:], nil))
 		}

@@ -114,7 +114,8 @@ func TestTrapRootsOutliveAKey(t *testing.T) {
 			after := f.next(t)
 			for _, pair := range PairsOf(server) {
 				if !gives(stolen[pair], pair, under.Header) || gives(stolen[pair], pair, after.Header) {
-					t.Errorf("server %d's key was %s, and the root of pair %d did not end just then", server, name, pair)
+					t.Errorf("server %d's key was %s, and the root of pair %d did not end just then", server, name,
+						pair)
 				}
 			}
 			if other := server % Servers; !f.unseals(other+1, after) || !sameChain(under.Packets[other], after.Packets[other]) {
@@ -267,7 +268,8 @@ func TestPacketCache(t *testing.T) {
 				want = PacketSize - encapsulationSize
 			}
 			sent := client.Shorten(j+1, packet)
-			if len(sent) != want || (want == PacketSize) != (new(PacketCache).Restore(j+1, sent) != nil) || entry.Restore(j+1, []byte{1}) != nil {
+			if len(sent) != want || (want == PacketSize) != (new(PacketCache).Restore(j+1, sent) != nil) ||
+				entry.Restore(j+1, []byte{1}) != nil {
 				t.Errorf("round %d: %d bytes, want %d", i, len(sent), want)
 			}
 			if !bytes.Equal(entry.Restore(j+1, sent), packet) {
@@ -284,7 +286,8 @@ func FuzzPacketCache(f *testing.F) {
 		var in, out, again PacketCache
 		for _, sent := range [][]byte{a, b} {
 			packet := in.Restore(1, sent)
-			if packet != nil && (len(packet) != PacketSize || !bytes.Equal(again.Restore(1, out.Shorten(1, packet)), packet)) {
+			if packet != nil &&
+				(len(packet) != PacketSize || !bytes.Equal(again.Restore(1, out.Shorten(1, packet)), packet)) {
 				t.Error("a packet did not survive")
 			}
 		}

@@ -63,11 +63,15 @@ func TestTheFirstFragmentOfOneSubmissionStays(t *testing.T) {
 		old, added heldFragment
 		replaced   bool
 	}{
-		"the fragment stays":               {heldFragment{[32]byte{1}, first, false}, heldFragment{[32]byte{1}, second, true}, false},
-		"a rebuilt fragment stays suspect": {heldFragment{[32]byte{1}, first, true}, heldFragment{[32]byte{1}, second, false}, false},
-		"another header's fragment goes":   {heldFragment{[32]byte{1}, first, true}, heldFragment{[32]byte{2}, second, false}, true},
+		"the fragment stays": {heldFragment{[32]byte{1}, first, false},
+			heldFragment{[32]byte{1}, second, true}, false},
+		"a rebuilt fragment stays suspect": {heldFragment{[32]byte{1}, first, true},
+			heldFragment{[32]byte{1}, second, false}, false},
+		"another header's fragment goes": {heldFragment{[32]byte{1}, first, true},
+			heldFragment{[32]byte{2}, second, false}, true},
 	} {
-		s, m, want := &wholeTable{fragments: map[uint32]heldFragment{1: test.old}}, receipt.Member{Client: 1, Header: test.added.header}, test.old
+		s, m, want := &wholeTable{fragments: map[uint32]heldFragment{1: test.old}}, receipt.Member{Client: 1,
+			Header: test.added.header}, test.old
 		if test.replaced {
 			want = test.added
 		}
@@ -167,7 +171,8 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 			s.admit(s.older, p.member())
 			time.Sleep(time.Second)
 			h, fragment, enough := s.holding(p), s.fragment(p), bits.OnesCount(set) >= 3
-			if (fragment != nil) != enough || enough && (*h.Seeds != *p.Draft.Draft.Held(self).Seeds || !bytes.Equal(fragment, p.fragment(self))) {
+			if (fragment != nil) != enough || enough &&
+				(*h.Seeds != *p.Draft.Draft.Held(self).Seeds || !bytes.Equal(fragment, p.fragment(self))) {
 				t.Errorf("helped by %06b, it has the wrong part, or none", set)
 			}
 			s.WantLies()
@@ -188,7 +193,8 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 			}
 		}
 		for to := 1; to <= share.Servers && len(three) == 3; to++ {
-			if r.Check(p.Header, to, p.fragment(to)) != nil || !bytes.Equal(share.Rebuild(three, to).Bytes(), p.fragment(to)) {
+			if r.Check(p.Header, to, p.fragment(to)) != nil ||
+				!bytes.Equal(share.Rebuild(three, to).Bytes(), p.fragment(to)) {
 				t.Errorf("server %d, helped by %07b, has the wrong fragment", to, set)
 			}
 		}
@@ -294,7 +300,8 @@ func FuzzRoundFiles(f *testing.F) {
 					t.Error("a bucket's sum has two encodings")
 				}
 			}
-			if bytes.Equal(record, p.saved()) && len(held) == 0 || bytes.Equal(record, sum) && len(s.older.savedSums) == 0 {
+			if bytes.Equal(record, p.saved()) && len(held) == 0 || bytes.Equal(record, sum) &&
+				len(s.older.savedSums) == 0 {
 				t.Error("a valid record was not read")
 			}
 		}, func(s *testServer) { s.Records["held"], s.Records[sumsFile] = [][]byte{record}, [][]byte{record} })

@@ -76,8 +76,9 @@ func TestAFetchedSumIsWhatFiveFirstSaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for the calls to end
 		peers := &sumPeers{sums: map[int][]field.Vector{2: {of(1)}, 3: {of(3), of(1)}, 4: {of(4)}, 5: {of(5)}, 6: {of(6)}, 7: {of(7)}}}
-		host := &round.Host{Config: round.Config{Peers: peers, Monitor: peers}, Tasks: task.Tasks{Scheduler: new(wait.Scheduler)},
-			Self: 1, Others: []int{2, 3, 4, 5, 6, 7}, RepairSlots: task.Semaphore{Free: 1}}
+		host := &round.Host{Config: round.Config{Peers: peers, Monitor: peers},
+			Tasks: task.Tasks{Scheduler: new(wait.Scheduler)},
+			Self:  1, Others: []int{2, 3, 4, 5, 6, 7}, RepairSlots: task.Semaphore{Free: 1}}
 		s := &wholeTable{Round: &round.Round{Host: host, Undecided: t.Context()}, scheme: smallest}
 		shouldFetchSum := func(signed int) (own field.Vector) {
 			s.Locked(func() { own = s.fetchBucketSum(&round.Bucket{SignedBy: signed}) })
@@ -127,7 +128,8 @@ func TestNothingIsMadeOfTooLittle(t *testing.T) {
 }
 
 func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
-	s := &wholeTable{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}, scheme: smallest}
+	s := &wholeTable{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}},
+		scheme: smallest}
 	sumOf := func(first byte) *tally.Sum {
 		b := make([]byte, 1+field.ElementSize*(smallest.Shape.Len()+smallest.Shape.TagLen()))
 		b[0], b[1] = 1, first

@@ -61,7 +61,8 @@ type testServer struct {
 }
 
 func newTestServer(t *testing.T) *testServer {
-	s := &testServer{Host: roundtest.NewHost(t, testFed), next: 2, opened: make(chan *wholeTable, 8), repairs: map[uint64]int{}}
+	s := &testServer{Host: roundtest.NewHost(t, testFed), next: 2, opened: make(chan *wholeTable, 8),
+		repairs: map[uint64]int{}}
 	s.peers, s.Reply = s.Host, s.reply
 	return s
 }
@@ -194,7 +195,8 @@ func (p testSubmission) forward() *wire.Forward {
 }
 
 func (p testSubmission) repairReply(from, to int) *wire.Held {
-	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Draft.Draft.Held(from).Seeds.For(from, to), Attachment: p.fragment(from)}
+	return &wire.Held{Header: p.Header.Bytes(), Seeds: p.Draft.Draft.Held(from).Seeds.For(from, to),
+		Attachment: p.fragment(from)}
 }
 
 // saved returns its record in the file "held".

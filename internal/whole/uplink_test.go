@@ -102,7 +102,8 @@ func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 
 // linked returns a server's links, on which every peer is at address.
 func linked(server int, address string, meter func(net.Conn) net.Conn) *peer.Links {
-	config := peer.Config{Self: server, Key: testFed.Key(server).Identity, MaxRequest: 1 << 20, Renew: testPeriod, Meter: meter}
+	config := peer.Config{Self: server, Key: testFed.Key(server).Identity, MaxRequest: 1 << 20, Renew: testPeriod,
+		Meter: meter}
 	config.Wrap = func(_ int, c wire.Conn) wire.Conn { return c }
 	for i, card := range testFed.Servers {
 		config.Keys[i] = card.Identity
@@ -140,7 +141,8 @@ func TestForwardSaysHowLongItTook(t *testing.T) {
 	start := time.Now()
 	expectDelay := func(tag byte, least time.Duration) {
 		for time.Since(start) < time.Minute { // a push is not a promise
-			body := &submission.Submission{Header: &submission.Header{Round: s.older.Number}, Body: make([]byte, s.older.Layout().Body)}
+			body := &submission.Submission{Header: &submission.Header{Round: s.older.Number},
+				Body: make([]byte, s.older.Layout().Body)}
 			body.Packets[0] = []byte{tag}
 			s.Upload(body)
 			for again := time.After(5 * time.Second); again != nil; {
@@ -152,7 +154,8 @@ func TestForwardSaysHowLongItTook(t *testing.T) {
 						continue
 					}
 					if delay := time.Duration(m.Delay) * time.Millisecond; delay < least || delay > 2*time.Since(start) {
-						t.Fatalf("after %v a forward says that it took %v, want at least %v", time.Since(start), delay, least)
+						t.Fatalf("after %v a forward says that it took %v, want at least %v", time.Since(start), delay,
+							least)
 					}
 					return
 				}

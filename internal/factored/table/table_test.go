@@ -56,7 +56,8 @@ func TestTagsAndTextsComeBack(t *testing.T) {
 		var sent []record.Post
 		table := make([]byte, TextSize*want.Cells())
 		for i, tag := range tags {
-			sent = append(sent, record.Post{Text: strings.Repeat("é", 1+i%80), Nonce: random.Uint64() & record.MaxNonce})
+			sent = append(sent,
+				record.Post{Text: strings.Repeat("é", 1+i%80), Nonce: random.Uint64() & record.MaxNonce})
 			text := TextOf(sent[i])
 			add(table, want, tag, text[:])
 		}
@@ -73,7 +74,8 @@ func TestHowOftenDecodingFails(t *testing.T) {
 		w           Width
 		posts       int
 		least, most float64 // the share of rounds that may fail
-	}{{2048, 1000, 0, 0}, {2048, 4000, 0, 0}, {2048, 6000, 0, 0}, {2048, 6144, 0, 0.1}, {2048, 6300, 0.1, 0.9}, {2048, 6600, 1, 1}, {16384, 50000, 0, 0.1}} {
+	}{{2048, 1000, 0, 0}, {2048, 4000, 0, 0}, {2048, 6000, 0, 0}, {2048, 6144, 0, 0.1}, {2048, 6300, 0.1, 0.9}, {2048,
+		6600, 1, 1}, {16384, 50000, 0, 0.1}} {
 		t.Run(fmt.Sprint(c.posts), func(t *testing.T) {
 			t.Parallel()
 			random, failed := rand.New(rand.NewPCG(3, uint64(c.posts))), 0

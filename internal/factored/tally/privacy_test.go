@@ -70,10 +70,12 @@ func impersonate(w *testCluster, p *play, place, other int, pair submission.Pair
 	values := gf.Append(make([]byte, claim.MaskedSize), slices.Concat(by.A[:], by.B[:], by.M[:], by.N[:])...)
 
 	// An honest claim under those masks differs from the header's. The summand takes that up.
-	honest := claim.New(inject(m.summands, pair, map[claim.Part][]byte{claim.PartValues: values}), w.width, double.x, &double.text)
+	honest := claim.New(inject(m.summands, pair, map[claim.Part][]byte{claim.PartValues: values}), w.width, double.x,
+		&double.text)
 	selectors, masked := claim.Split(xor(honest, m.draft.Header.Claim))
 	copy(values, masked)
-	double.summands = inject(m.summands, pair, map[claim.Part][]byte{claim.PartSelectors: selectors, claim.PartValues: values})
+	double.summands = inject(m.summands, pair,
+		map[claim.Part][]byte{claim.PartSelectors: selectors, claim.PartValues: values})
 	return double
 }
 
@@ -150,7 +152,8 @@ func TestTrapEveryZeroShareHasTwoFreshStreams(t *testing.T) {
 		for _, c := range [][2]int{{int(Tags), 16}, {int(Texts), 16}, {int(Texts), 8}} {
 			m, summands := w.clients[0], w.clients[0].summands
 			before := points(Payload(c[0]), table.Width(c[1]))
-			m.summands = inject(summands, pair, map[claim.Part][]byte{claim.PartValues: append(make([]byte, claim.ValuesSize), 1)})
+			m.summands = inject(summands, pair,
+				map[claim.Part][]byte{claim.PartValues: append(make([]byte, claim.ValuesSize), 1)})
 			g, h, ok := zeroShareOf(difference(before, points(Payload(c[0]), table.Width(c[1]))), pair)
 			m.summands = summands
 			if !ok {

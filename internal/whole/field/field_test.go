@@ -71,9 +71,11 @@ func checkVectors(t *testing.T, v, w Vector, c Element) {
 	var dot, value Element
 	for i := range v {
 		got := Vector{sum[i], difference[i], scaled[i], products[i]}
-		want := Vector{slowAdd(v[i], w[i]), slowSub(v[i], w[i]), slowAdd(v[i], slowMul(w[i], c)), slowAdd(v[i], slowMul(v[i], w[i]))}
+		want := Vector{slowAdd(v[i], w[i]), slowSub(v[i], w[i]), slowAdd(v[i], slowMul(w[i], c)),
+			slowAdd(v[i], slowMul(v[i], w[i]))}
 		if !slices.Equal(got, want) {
-			t.Fatalf("element %d of %d: Add, Sub, AddScaled, AddProducts of %#x, %#x, %#x give %#x, want %#x", i, n, v[i], w[i], c, got, want)
+			t.Fatalf("element %d of %d: Add, Sub, AddScaled, AddProducts of %#x, %#x, %#x give %#x, want %#x", i, n,
+				v[i], w[i], c, got, want)
 		}
 		dot = slowAdd(dot, slowMul(v[i], w[i]))
 		value = slowAdd(slowMul(value, c), v[n-1-i])

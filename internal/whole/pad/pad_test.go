@@ -71,7 +71,8 @@ func TestPadAgainstSchoolbook(t *testing.T) {
 }
 
 func TestPadsAddUpExactly(t *testing.T) {
-	p, a, b, c := For(federation, fullElements), randomKey(fullElements), randomKey(fullElements), randomKey(fullElements)
+	p, a, b, c := For(federation,
+		fullElements), randomKey(fullElements), randomKey(fullElements), randomKey(fullElements)
 	want := p.Pad(a)
 	want.Add(p.Pad(b))
 	want.Sub(p.Pad(c))

@@ -75,7 +75,8 @@ func TestTrapOpenNeverAcceptsThreeOrFour(t *testing.T) {
 				}
 				o, ok := Open(only(points, set), n)
 				if ok && !equal(o.Coefficients, truth) || ok != (bits.OnesCount(set&honestSet) >= 5) {
-					t.Fatalf("liars %v through %v, answers from %07b: got %v, %v", members(liars), members(dupes), set, o, ok)
+					t.Fatalf("liars %v through %v, answers from %07b: got %v, %v", members(liars), members(dupes), set,
+						o, ok)
 				}
 			}
 		}

@@ -27,7 +27,8 @@ func TestLimitIsCarried(t *testing.T) {
 			items, want := honest(s, n, newRandom(uint64(n)))
 			plan, got := decode(s, append(items, make([]Item, 99)...))
 			if plan.Count != n || plan.Unrecovered != 0 || !slices.Equal(got, want) {
-				t.Errorf("%+v: of %d posts, counted %d, lost %d, returned %d", s, n, plan.Count, plan.Unrecovered, len(got))
+				t.Errorf("%+v: of %d posts, counted %d, lost %d, returned %d", s, n, plan.Count, plan.Unrecovered,
+					len(got))
 			}
 		}
 	}
@@ -97,7 +98,8 @@ func checkAgainstReference(t *testing.T, r random) *Plan {
 	table, want := sum(s, items), slowDecode(s, items)
 	plan := s.Peel(s.TagElements(table), len(items))
 	if got := plan.Solve(table); !slices.Equal(got, want) || plan.Unrecovered != len(items)-len(want)/TextElements {
-		t.Fatalf("width %d: got %d texts, want %d, from %v", s.Width, len(got)/TextElements, len(want)/TextElements, items)
+		t.Fatalf("width %d: got %d texts, want %d, from %v", s.Width, len(got)/TextElements, len(want)/TextElements,
+			items)
 	}
 	return plan
 }
@@ -203,7 +205,8 @@ func FuzzPeel(f *testing.F) {
 		solved := plan.Solve(table)
 		if len(solved) != (plan.Count-plan.Unrecovered)*TextElements ||
 			participants >= 0 && (plan.Unrecovered < 0 || plan.Count > participants) {
-			t.Errorf("%d participants, %d posts, %d unrecovered, %d elements", participants, plan.Count, plan.Unrecovered, len(solved))
+			t.Errorf("%d participants, %d posts, %d unrecovered, %d elements", participants, plan.Count,
+				plan.Unrecovered, len(solved))
 		}
 	})
 }

@@ -54,7 +54,8 @@ func TestVectors(t *testing.T) {
 	}
 	for _, post := range []record.Post{{Text: "a"}, {Text: "Light in the dark ☀", Nonce: 0x01020304}} {
 		elements := pack(post)
-		vectors.Texts = append(vectors.Texts, textVector{post.Text, post.Nonce, fmt.Sprintf("%x", field.Vector(elements[:]).Bytes())})
+		vectors.Texts = append(vectors.Texts,
+			textVector{post.Text, post.Nonce, fmt.Sprintf("%x", field.Vector(elements[:]).Bytes())})
 	}
 	for _, v := range [][3]int{{35, 0, 5}, {35, 10, 90}, {2, 9, 0}, {3, 13, 1}, {35, 150, 0}, {287, 1400, 600}, {287, 1430, 0}, {287, 1436, 0}} {
 		vectors.Decodes = append(vectors.Decodes, newDecodeVector(v[0], v[1], v[2]))

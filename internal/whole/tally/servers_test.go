@@ -47,7 +47,8 @@ type testCluster struct {
 }
 
 func newTestCluster(tb testing.TB, capacity int) *testCluster {
-	return &testCluster{tb: tb, scheme: upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
+	return &testCluster{tb: tb,
+		scheme: upload.Scheme{Federation: [32]byte{1}, Round: 7, Shape: table.ShapeFor(capacity)}}
 }
 
 // honest returns a new client that posts text, or nothing if text is empty.
