@@ -24,7 +24,6 @@ func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 			}
 
 			s.Do(func() {
-				s.latency = 0
 				s.replies = func(from int, request wire.Message) []wire.Message {
 					if _, ok := request.(*wire.WantRounds); ok && from == 2 {
 						return []wire.Message{&wire.Round{Bytes: less.Bytes()}}
