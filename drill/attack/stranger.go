@@ -13,7 +13,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
-	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -66,14 +65,11 @@ func OnServer(fed *federation.Federation, server int) []Abuse {
 		}
 		return conn, err
 	}
-	era := fed.EraID()
-	chain := sha256.Sum256(append([]byte("lanternwall/v1 order"), era[:]...))
-	orderProtocol := "lanternwall/v1 order " + base64.RawURLEncoding.EncodeToString(chain[:])
 	return slices.Concat(
 		OnTLS("clients", card.ClientAddress, "lanternwall/1"),
 		onTLS("socket", socket, "lanternwall/1", nil),
 		onTLS("peers", dialTCP(card.PeerAddress), string(wire.PeerProtocol(fed.Era())), peer.Identity),
-		onTLS("order", dialTCP(card.OrderAddress), orderProtocol, peer.Order),
+		onTLS("order", dialTCP(card.PeerAddress), string(wire.LogProtocol(fed.EraID())), peer.Identity),
 		OnSite("web", card.URL),
 	)
 }

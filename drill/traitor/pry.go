@@ -9,26 +9,24 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // route returns where this server dials a peer.
-func (t *traitor) route(peer int) server.Route {
-	card := t.fed.Server(peer)
-	to := server.Route{Peer: card.PeerAddress, Order: card.OrderAddress}
+func (t *traitor) route(peer int) string {
+	address := t.fed.Server(peer).PeerAddress
 	for _, route := range t.config.Settings.Routes {
 		if route.Server == peer {
-			to.Peer, to.Order = cmp.Or(route.Peer, to.Peer), cmp.Or(route.Order, to.Order)
+			address = cmp.Or(route.Peer, address)
 		}
 	}
-	return to
+	return address
 }
 
 // talk connects to a peer as this server, and runs f until it returns or ctx ends.
 func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
-	address, identity := t.route(peer).Peer, t.fed.Server(peer).Identity
+	address, identity := t.route(peer), t.fed.Server(peer).Identity
 	if conn, err := wire.PeerProtocol(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, identity); err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()

@@ -37,7 +37,7 @@ const (
 	Pry        = "pry"        // every request, about every round and client
 	Flood      = "flood"      // as many connections, bytes and log statements as peers will take
 	Obstruct   = "obstruct"   // votes and proposals that are meant to stop the log
-	Exhaust    = "exhaust"    // whatever costs peers the most CPU and memory, on both ports
+	Exhaust    = "exhaust"    // whatever costs peers the most CPU and memory, on the links of both kinds
 	Bloat      = "bloat"      // full blocks of junk, at each turn to propose
 )
 
@@ -111,7 +111,7 @@ func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
 		go t.repeat(func(ctx context.Context) { t.pry(ctx, victim) }, Pry)
 		go t.repeat(func(ctx context.Context) { t.flood(ctx, victim) }, Flood)
 		go t.repeat(func(ctx context.Context) { t.exhaust(ctx, victim) }, Exhaust)
-		go t.repeat(func(ctx context.Context) { t.obstructor.Relink(ctx, victim, t.route(victim).Order) }, Exhaust)
+		go t.repeat(func(ctx context.Context) { t.obstructor.Relink(ctx, victim, t.route(victim), config.Key.Identity) }, Exhaust)
 	}
 	return config
 }

@@ -73,7 +73,7 @@ var leftOut = map[string]string{
 
 // outsideTypes are what arrives from others, besides the messages of package
 // wire and the statements of the ledger.
-var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender)|internal/ledger\.Signed|` +
+var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender|TLSConn)|internal/ledger\.Signed|` +
 	`internal/round\.Shares|internal/factored/share\.Shares|internal/ledger\.(Commitment|eraChange)|` +
 	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)

@@ -55,7 +55,7 @@ func TestAPeerGetsFewNewLinks(t *testing.T) {
 	began := time.Now()
 	const links = 32
 	for range links {
-		if _, _, err := readFrame(c.dialAs(testKey(1), n.prefix.id, 7)); err != nil {
+		if _, _, err := readFrame(c.dialAs(testKey(1), n.cfg.ID, 7)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
@@ -114,6 +115,8 @@ type node struct {
 type cluster struct {
 	t          testing.TB
 	configs    [servers]Config
+	addresses  [servers]string          // where each listens
+	routes     [servers][servers]string // where each dials each: a relay
 	nodes      [servers]atomic.Pointer[node]
 	cut        [servers]atomic.Bool // its relays and its Ask drop everything
 	unlinked   atomic.Bool          // all relays drop everything, and Ask works
@@ -132,6 +135,24 @@ func testKey(server int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(server)}, ed25519.SeedSize))
 }
 
+func testKeys() (keys [servers]ed25519.PublicKey) {
+	for i := range keys {
+		keys[i] = testKey(i + 1).Public().(ed25519.PublicKey)
+	}
+	return keys
+}
+
+// newLinks returns what dials and accepts for a server. One key serves it and the log.
+func newLinks(cfg Config, locate func(peer int) string, serve func(peer int, conn net.Conn)) *peer.Links {
+	return must.Get(peer.New(peer.Config{
+		Self: cfg.Self, EraID: cfg.ID, Key: cfg.Key, Keys: cfg.Keys, Renew: time.Hour, Locate: locate, ServeLog: serve,
+		Meter: func(conn net.Conn) net.Conn { return conn },
+	}))
+}
+
+// unreachable is Config.Dial for an engine that has no peers.
+func unreachable(context.Context, int) (net.Conn, error) { return nil, net.ErrClosed }
+
 // freeAddress prefers a loopback address of its own, where no other test's
 // connection can take the port while a server is down.
 func freeAddress(t testing.TB) string {
@@ -149,13 +170,12 @@ func freeAddress(t testing.TB) string {
 func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 	c := &cluster{t: t, roundTrip: roundTrip}
 	dir := t.TempDir()
-	var peers [servers]Peer
-	for i := range peers {
-		peers[i] = Peer{testKey(i + 1).Public().(ed25519.PublicKey), freeAddress(t)}
+	for i := range c.addresses {
+		c.addresses[i] = freeAddress(t)
 	}
 	for i := range c.configs {
-		cfg := Config{Dir: filepath.Join(dir, fmt.Sprint(i+1)), Listen: peers[i].Address, Self: i + 1, Key: testKey(i + 1),
-			Peers: peers, SnapshotEvery: 5, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", i+1)}
+		cfg := Config{Dir: filepath.Join(dir, fmt.Sprint(i+1)), Self: i + 1, Key: testKey(i + 1),
+			Keys: testKeys(), SnapshotEvery: 5, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", i+1)}
 		cfg.Request = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.ask(ctx, i+1, peer, raw) }
 		cfg.Lied = func(peer int) {
 			if c.lies.Add(1); peer > 2 || c.lie.Load() == nil {
@@ -163,7 +183,7 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 			}
 		}
 		for j := i + 1; j < servers; j++ {
-			cfg.Peers[j].Address = c.relay(i, j, peers[j].Address)
+			c.routes[i][j] = c.relay(i, j, c.addresses[j])
 		}
 		c.configs[i] = cfg
 	}
@@ -258,9 +278,16 @@ func (c *cluster) diskUse(server int) (total int64) {
 func (c *cluster) start(servers ...int) {
 	for _, s := range servers {
 		app := &testApp{cluster: c, applied: map[[32]byte]bool{}}
-		log := must.Get(New(c.configs[s-1], app))
+		var log *Log
+		cfg := c.configs[s-1]
+		locate := func(peer int) string { return c.routes[s-1][peer-1] }
+		links := newLinks(cfg, locate, func(peer int, conn net.Conn) { log.Serve(peer, conn) })
+		cfg.Dial = links.DialLog
+		log = must.Get(New(cfg, app))
+		listener := must.Get(net.Listen("tcp", c.addresses[s-1]))
 		ctx, cancel := context.WithCancel(context.Background())
 		var wg sync.WaitGroup
+		wg.Go(func() { links.Run(ctx, listener, nil) })
 		wg.Go(func() {
 			if err := log.Run(ctx); err != nil {
 				c.t.Errorf("server %d: %v", s, err)

@@ -33,10 +33,8 @@ type sample struct {
 }
 
 func sampleLog(t testing.TB, dir string) *Log {
-	cfg := Config{Dir: dir, Self: 7, Key: testKey(7), Logger: slog.New(slog.DiscardHandler)}
-	for i := range cfg.Peers {
-		cfg.Peers[i].Key = testKey(i + 1).Public().(ed25519.PublicKey)
-	}
+	cfg := Config{Dir: dir, Self: 7, Key: testKey(7), Keys: testKeys(), Logger: slog.New(slog.DiscardHandler)}
+	cfg.Dial = unreachable
 	return must.Get(New(cfg, &testApp{cluster: &cluster{t: t}, applied: map[[32]byte]bool{}}))
 }
 

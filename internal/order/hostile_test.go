@@ -16,6 +16,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -98,7 +99,7 @@ func TestJunkCannotFillTheDisk(t *testing.T) {
 	part := must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
 	junk := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 1, Part: *part}})
 	for range 8 {
-		conn := c.dialAs(testKey(1), n.prefix.id, 7)
+		conn := c.dialAs(testKey(1), n.cfg.ID, 7)
 		for range 48 {
 			conn.Write(junk)
 		}
@@ -145,17 +146,17 @@ func TestLongHeightKeepsItsVotes(t *testing.T) {
 	}
 }
 
-// The lobby also drops whoever has been in it for dialTimeout. If the peer is gone
+// The lobby also drops whoever has been in it for peer.HandshakeTimeout. If the peer is gone
 // after that long, the machine was too slow to show anything, and the scene is played again.
 func TestAFloodSparesAPeersHandshake(t *testing.T) {
 	c, n := alone(t)
 	flooder := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 251, 0, 1)}}
 	c.await("a handshake that outlives a flood", func() bool {
 		began := time.Now()
-		peer := c.dialAs(testKey(1), n.prefix.id, 7)
+		link := c.dialAs(testKey(1), n.cfg.ID, 7)
 		var flood []net.Conn
-		for range 2 * maxHandshakes {
-			conn, err := flooder.Dial("tcp", c.configs[7-1].Listen)
+		for range 2 * peer.MaxHandshakes {
+			conn, err := flooder.Dial("tcp", c.addresses[7-1])
 			if err != nil {
 				t.Skip("no second loopback address:", err)
 			}
@@ -164,8 +165,8 @@ func TestAFloodSparesAPeersHandshake(t *testing.T) {
 		}
 		flood[0].SetDeadline(began.Add(patience))
 		io.Copy(io.Discard, flood[0]) // until the lobby has overflowed
-		_, _, err := readFrame(peer)
-		if err != nil && time.Since(began) < dialTimeout {
+		_, _, err := readFrame(link)
+		if err != nil && time.Since(began) < peer.HandshakeTimeout {
 			t.Fatalf("the peer was pushed out: %v", err)
 		}
 		return err == nil

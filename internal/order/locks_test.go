@@ -37,6 +37,7 @@ type scene struct {
 func newScene(t *testing.T, self int) *scene {
 	s := &scene{cluster: newCluster(t, 0), named: make(chan int, 100)}
 	cfg := s.configs[self-1]
+	cfg.Dial = unreachable
 	cfg.SignedTwice = func(server int) { s.named <- server }
 	s.log = must.Get(New(cfg, &testApp{cluster: s.cluster, applied: map[[32]byte]bool{}}))
 	if err := s.log.prefix.load(); err != nil {

@@ -1,10 +1,10 @@
 package order
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
-	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -16,17 +16,10 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
-	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-const (
-	redialInterval = 200 * time.Millisecond
-	dialTimeout    = 3 * time.Second
-	maxHandshakes  = 256
-)
+const redialInterval = 200 * time.Millisecond
 
 // A network is one engine's links to its peers. Of each pair of servers the
 // lower dials the higher, for ever, and a new link replaces the old. Links end
@@ -34,7 +27,6 @@ const (
 type network struct {
 	ctx     context.Context
 	cfg     Config
-	tls     *tls.Config
 	prefix  *prefix
 	pool    *pool
 	reactor *consensus.Reactor
@@ -52,7 +44,7 @@ type network struct {
 }
 
 func newNetwork(ctx context.Context, cfg Config, c *prefix, p *pool, r *consensus.Reactor, compare func(*cmtproto.Proposal)) *network {
-	n := &network{ctx: ctx, cfg: cfg, tls: tlsConfig(cfg, c.id), prefix: c, pool: p, reactor: r, compare: compare, index: c.index(cfg.Self)}
+	n := &network{ctx: ctx, cfg: cfg, prefix: c, pool: p, reactor: r, compare: compare, index: c.index(cfg.Self)}
 	for i := range servers {
 		n.sending[i], n.receiving[i] = rate.NewLimiter(linkRate, linkBurst), rate.NewLimiter(linkRate, linkBurst)
 	}
@@ -67,36 +59,18 @@ func (n *network) newAttempt() {
 	}
 }
 
-// tlsConfig is for both ends, and lets in the other six servers.
-func tlsConfig(cfg Config, chainID string) *tls.Config {
-	return must.Get(wire.PinnedTLS(cfg.Key, "lanternwall/v1 order "+chainID, func(s tls.ConnectionState) bool {
-		server := serverOf(cfg, s)
-		return server != 0 && server != cfg.Self
-	}))
-}
-
-// serverOf returns the server at the other end, or 0.
-func serverOf(cfg Config, s tls.ConnectionState) int {
-	key, _ := s.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	return cfg.server(key)
-}
-
 // server returns the server that has a key, or 0.
 func (cfg *Config) server(key []byte) int {
-	return 1 + slices.IndexFunc(cfg.Peers[:], func(p Peer) bool { return slices.Equal(p.Key, key) })
+	return 1 + slices.IndexFunc(cfg.Keys[:], func(k ed25519.PublicKey) bool { return bytes.Equal(k, key) })
 }
 
-// accept hands connections to the engine of the moment.
-func (l *Log) accept(ctx context.Context, listener net.Listener) {
-	limits := connlimit.Limits{Unauthenticated: maxHandshakes, Total: 2 * maxHandshakes, Timeout: dialTimeout, Rate: 200}
-	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, conn net.Conn, known func()) {
-		if e := l.currentEngine(); e != nil {
-			if conn, err := wire.Handshake(ctx, e.network.cfg.Meter(conn), e.network.tls, tls.Server); err == nil {
-				known()
-				e.network.serve(conn)
-			}
-		}
-	})
+// Serve takes a link that a peer has dialled, and returns when the link should be closed: at once
+// if no engine is running, and at the latest when that peer has another link. The caller
+// must have authenticated the peer, and checked that it means this log.
+func (l *Log) Serve(peer int, conn net.Conn) {
+	if e := l.currentEngine(); e != nil {
+		e.network.serve(peer, conn)
+	}
 }
 
 func (n *network) dialAll() {
@@ -110,30 +84,30 @@ func (n *network) dialAll() {
 }
 
 func (n *network) dial(server int) {
-	ctx, cancel := context.WithTimeout(n.ctx, dialTimeout)
-	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", n.cfg.Locate(server))
+	conn, err := n.cfg.Dial(n.ctx, server)
 	if err != nil {
 		return
 	}
-	defer raw.Close()
-	// Only that server may finish the handshake. A liar can give an honest server's
-	// address as its own, where the new link would replace our real one.
-	pinned := n.tls.Clone()
-	pinned.VerifyConnection = func(s tls.ConnectionState) error {
-		if serverOf(n.cfg, s) != server {
-			return errors.New("another server answered")
-		}
-		return n.tls.VerifyConnection(s)
-	}
-	if conn, err := wire.Handshake(ctx, n.cfg.Meter(raw), pinned, tls.Client); err == nil {
-		n.serve(conn)
+	defer conn.Close()
+	// A peer with no engine hangs up, and any other speaks first. Waiting to see which
+	// spares a peer that is catching up all that we send on each new link.
+	first := make([]byte, 1)
+	conn.SetReadDeadline(time.Now().Add(linkTimeout))
+	if _, err := io.ReadFull(conn, first); err == nil {
+		n.serve(server, peekedConn{conn, io.MultiReader(bytes.NewReader(first), conn)})
 	}
 }
 
+// A peekedConn is a connection whose first byte was read, and has been put back.
+type peekedConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c peekedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
+
 // serve runs an authenticated connection until it should be closed.
-func (n *network) serve(conn *tls.Conn) {
-	server := serverOf(n.cfg, conn.ConnectionState())
+func (n *network) serve(server int, conn net.Conn) {
 	l := newLink(n, server, n.cfg.Wrap(server, conn))
 	n.reactor.InitPeer(l)
 	n.mu.Lock()

@@ -29,9 +29,7 @@ func newObstruction(t testing.TB, roundTrip time.Duration, pair func(proposers [
 	o.honest = without(all, liars[:]...)
 	plot := obstruct.Config{RTT: roundTrip, On: o.on.Load, Seed: seed, Strategies: strategies,
 		Keys: map[int]ed25519.PrivateKey{liars[0]: testKey(liars[0]), liars[1]: testKey(liars[1])}}
-	for i, p := range o.configs[0].Peers {
-		plot.Public[i] = p.Key
-	}
+	plot.Public = testKeys()
 	for i := range o.configs {
 		cfg := &o.configs[i]
 		cfg.SnapshotEvery = 0

@@ -67,29 +67,22 @@ type App interface {
 	Restore([]byte) error
 }
 
-// A Peer is one of the seven servers.
-type Peer struct {
-	Key     ed25519.PublicKey
-	Address string // where to dial it
-}
-
 // Config describes one server's place in the log.
 type Config struct {
-	Dir    string // a folder for this Log alone
-	Listen string
+	Dir    string   // a folder for this Log alone
 	ID     [32]byte // names the log; every signature is bound to it
 	Self   int      // 1 to 7
 	Key    ed25519.PrivateKey
-	Peers  [servers]Peer
-	Logger *slog.Logger     // default: slog.Default
-	Now    func() time.Time // stamps votes; default: time.Now
+	Keys   [servers]ed25519.PublicKey // that sign votes and proposals
+	Logger *slog.Logger               // default: slog.Default
+	Now    func() time.Time           // stamps votes; default: time.Now
 
 	// Request carries a request to that peer's [Log.HandleRequest], over an authenticated
 	// channel. It is called concurrently, and must return when ctx ends.
 	Request func(ctx context.Context, peer int, request []byte) ([]byte, error)
 
-	// Locate, if set, returns where to dial a peer now, in place of its Address.
-	Locate func(peer int) string
+	// Dial opens an authenticated link to that peer's [Log.Serve]. It must return when ctx ends.
+	Dial func(ctx context.Context, peer int) (net.Conn, error)
 
 	// Lied, if set, is told of each answer that no honest server would give.
 	Lied func(peer int)
@@ -100,9 +93,7 @@ type Config struct {
 	// Damaged, if set, is told at the start of each fault in Dir that no crash can
 	// have caused. The Log mends it by catching up.
 	Damaged func(what string)
-	// Meter, if set, is applied to each socket, to count its bytes.
-	Meter func(net.Conn) net.Conn
-	// Wrap, if set, is applied to each link inside its TLS, to record or bend its frames.
+	// Wrap, if set, is applied to each link, to record or bend its frames.
 	Wrap func(peer int, conn net.Conn) net.Conn
 
 	// Slow makes fewer blocks, which spares the processor and delays each statement.
@@ -142,13 +133,13 @@ type Log struct {
 
 // New returns a Log. It touches neither the disk, the network nor the app.
 func New(cfg Config, app App) (*Log, error) {
-	for i, p := range cfg.Peers {
-		if len(p.Key) != ed25519.PublicKeySize {
+	for i, key := range cfg.Keys {
+		if len(key) != ed25519.PublicKeySize {
 			return nil, fmt.Errorf("server %d has no ordering key", i+1)
 		}
 	}
 	if cfg.Self < 1 || cfg.Self > servers || len(cfg.Key) != ed25519.PrivateKeySize ||
-		!cfg.Peers[cfg.Self-1].Key.Equal(cfg.Key.Public()) {
+		!cfg.Keys[cfg.Self-1].Equal(cfg.Key.Public()) {
 		return nil, fmt.Errorf("the ordering key is not that of server %d", cfg.Self)
 	}
 	if cfg.Logger == nil {
@@ -156,9 +147,6 @@ func New(cfg Config, app App) (*Log, error) {
 	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now
-	}
-	if cfg.Locate == nil {
-		cfg.Locate = func(peer int) string { return cfg.Peers[peer-1].Address }
 	}
 	if cfg.Lied == nil {
 		cfg.Lied = func(int) {}
@@ -172,9 +160,6 @@ func New(cfg Config, app App) (*Log, error) {
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(string) {}
 	}
-	if cfg.Meter == nil {
-		cfg.Meter = func(c net.Conn) net.Conn { return c }
-	}
 	if cfg.SnapshotEvery <= 0 {
 		cfg.SnapshotEvery = 200
 	}
@@ -186,23 +171,17 @@ func New(cfg Config, app App) (*Log, error) {
 }
 
 // Run takes part in the log until ctx ends, and then returns nil. It fails only
-// at the start, if it cannot listen or the folder is not its own. After that,
+// at the start, if the folder is not its own. After that,
 // whatever stops the engine (falling behind, a full disk) is mended by the same
 // steps as a restart: save, catch up, start a new engine.
 func (l *Log) Run(ctx context.Context) error {
-	listener, err := net.Listen("tcp", l.cfg.Listen)
-	if err != nil {
-		return fmt.Errorf("cannot listen for ordering on %s; stop what is using that address, or choose another: %w", l.cfg.Listen, err)
-	}
 	if err := l.prefix.load(); err != nil {
-		listener.Close()
 		return err
 	}
 	l.pool.committed(l.prefix.head().height, nil)
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { l.accept(ctx, listener) })
 	wg.Go(func() { l.pool.run(ctx) })
 	for peer := 1; peer <= servers; peer++ {
 		if peer != l.cfg.Self {

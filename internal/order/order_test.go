@@ -3,7 +3,6 @@ package order
 import (
 	"flag"
 	"math/rand/v2"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -194,11 +193,6 @@ func TestRunRefusesWhatIsNotItsOwn(t *testing.T) {
 	if err := run(other); err == nil || !strings.Contains(err.Error(), "another federation") {
 		t.Errorf("with another federation's folder: %v", err)
 	}
-	busy := must.Get(net.Listen("tcp", c.configs[0].Listen))
-	if err := run(c.configs[0]); err == nil || !strings.Contains(err.Error(), c.configs[0].Listen) {
-		t.Errorf("on a busy port: %v", err)
-	}
-	busy.Close()
 	other.Key = testKey(2)
 	if _, err := New(other, nil); err == nil {
 		t.Error("accepted another server's key")

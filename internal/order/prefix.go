@@ -55,14 +55,14 @@ func newPrefix(cfg Config, app App) (*prefix, error) {
 	genesis.ConsensusParams.Block.MaxBytes = maxBlock
 	genesis.ConsensusParams.Evidence.MaxBytes = 0 // no server is ever ejected
 	seen := map[string]bool{}
-	for _, p := range cfg.Peers {
-		if seen[string(p.Key)] {
+	for _, key := range cfg.Keys {
+		if seen[string(key)] {
 			return nil, errors.New("two servers have the same ordering key")
 		}
-		seen[string(p.Key)] = true
+		seen[string(key)] = true
 		// At power 1 an older rule for the median, which the engine still
 		// accepts, would let two servers set the time.
-		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(p.Key), Power: 10})
+		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(key), Power: 10})
 	}
 	state, err := sm.MakeGenesisState(genesis)
 	if err != nil {
@@ -80,7 +80,7 @@ func (c *prefix) head() head {
 
 // index returns a server's place among the engine's validators.
 func (c *prefix) index(server int) int32 {
-	index, _ := c.validators.GetByAddress(cmted25519.PubKey(c.cfg.Peers[server-1].Key).Address())
+	index, _ := c.validators.GetByAddress(cmted25519.PubKey(c.cfg.Keys[server-1]).Address())
 	return index
 }
 

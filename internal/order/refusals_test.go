@@ -245,7 +245,7 @@ func TestMalformedFrames(t *testing.T) {
 		}
 	}
 
-	config := must.Get(wire.PinnedTLS(testKey(1), "test", func(tls.ConnectionState) bool { return true }))
+	config := must.Get(wire.PinnedTLS(testKey(1), func(ed25519.PublicKey) bool { return true }, "test"))
 	ours, theirs := net.Pipe()
 	defer ours.Close()
 	l.conn = tls.Server(ours, config)
@@ -285,8 +285,8 @@ func TestImpossibleConfigurations(t *testing.T) {
 		"server 0":         func(c *Config) { c.Self = 0 },
 		"server 8":         func(c *Config) { c.Self = 8 },
 		"no key":           func(c *Config) { c.Key = nil },
-		"a peer's no key":  func(c *Config) { c.Peers[0].Key = nil },
-		"two with one key": func(c *Config) { c.Peers[0].Key = c.Peers[1].Key },
+		"a peer's no key":  func(c *Config) { c.Keys[0] = nil },
+		"two with one key": func(c *Config) { c.Keys[0] = c.Keys[1] },
 	} {
 		cfg := sampleLog(t, t.TempDir()).cfg
 		spoil(&cfg)
@@ -399,10 +399,9 @@ func TestTheDialledServerMustNameTheLog(t *testing.T) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	l := sampleLog(t, t.TempDir())
-	l.cfg.Locate = func(int) string { return listener.Addr().String() }
-	go newNetwork(t.Context(), l.cfg, l.prefix, l.pool, nil, nil).dial(1)
-	config := must.Get(wire.PinnedTLS(testKey(1), "", nil))
-	config.NextProtos, config.VerifyConnection = nil, nil
+	go newLinks(l.cfg, func(int) string { return listener.Addr().String() }, nil).DialLog(t.Context(), 1)
+	config := must.Get(wire.PinnedTLS(testKey(1), nil))
+	config.VerifyConnection = nil
 	conn := tls.Server(must.Get(listener.Accept()), config)
 	defer conn.Close()
 	if conn.Handshake() == nil {

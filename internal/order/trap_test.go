@@ -24,8 +24,10 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 func (c *cluster) bend(lie func(peer int, r request, honest []byte) []byte) { c.lie.Store(&lie) }
@@ -302,12 +304,10 @@ func TestTrapRedial(t *testing.T) {
 }
 
 // dialAs opens a link to a server with the given key and log.
-func (c *cluster) dialAs(key ed25519.PrivateKey, chainID string, server int) *tls.Conn {
-	cfg := c.configs[0]
-	cfg.Key = key
-	client := tlsConfig(cfg, chainID)
+func (c *cluster) dialAs(key ed25519.PrivateKey, id [32]byte, server int) *tls.Conn {
+	client := must.Get(wire.PinnedTLS(key, nil, wire.LogProtocol(id)))
 	client.VerifyConnection = nil
-	conn := tls.Client(must.Get(net.Dial("tcp", c.configs[server-1].Listen)), client)
+	conn := tls.Client(must.Get(net.Dial("tcp", c.addresses[server-1])), client)
 	conn.SetDeadline(time.Now().Add(patience))
 	c.t.Cleanup(func() { conn.Close() })
 	return conn
@@ -316,14 +316,14 @@ func (c *cluster) dialAs(key ed25519.PrivateKey, chainID string, server int) *tl
 func TestTrapStrangersCannotConnect(t *testing.T) {
 	t.Parallel()
 	c := started(t, 3, 4, 5, 6, 7)
-	chainID := c.node(7).prefix.id
-	for range maxHandshakes + 10 {
-		c.dialAs(testKey(8), chainID, 7) // and never speaks
+	id := c.node(7).cfg.ID
+	for range peer.MaxHandshakes + 10 {
+		c.dialAs(testKey(8), id, 7) // and never speaks
 	}
 	for name, conn := range map[string]*tls.Conn{
-		"a stranger":      c.dialAs(testKey(8), chainID, 7),
-		"its own key":     c.dialAs(testKey(7), chainID, 7),
-		"for another log": c.dialAs(testKey(1), "other", 7),
+		"a stranger":      c.dialAs(testKey(8), id, 7),
+		"its own key":     c.dialAs(testKey(7), id, 7),
+		"for another log": c.dialAs(testKey(1), [32]byte{1}, 7),
 	} {
 		if _, _, err := readFrame(conn); err == nil {
 			t.Errorf("%s got a link", name)
@@ -351,7 +351,7 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 		commit := n.prefix.head().commit.Clone()
 		commit.Signatures = slices.Clone(commit.Signatures)
 		for _, s := range []int{1, 2} {
-			i, _ := n.prefix.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Peers[s-1].Key).Address())
+			i, _ := n.prefix.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Keys[s-1]).Address())
 			commit.Signatures[i].Timestamp = time.Now().Add(skew)
 		}
 		for _, at := range []time.Time{n.app.time, must.Get(sm.MedianTimeLegacy(commit, n.prefix.validators))} {
@@ -385,7 +385,7 @@ func TestHostileLink(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for _, s := range []int{3, 4, 5, 6, 7} {
-		conn := c.dialAs(testKey(1), c.node(s).prefix.id, s)
+		conn := c.dialAs(testKey(1), c.node(s).cfg.ID, s)
 		go io.Copy(io.Discard, conn)
 		go func() {
 			for n := 0; n < 2000 && ctx.Err() == nil; n++ {
@@ -400,7 +400,7 @@ func TestHostileLink(t *testing.T) {
 		newFrame(consensus.VoteChannel, []byte{0x32, 0}), newFrame(consensus.DataChannel, []byte("garbage")),
 		newFrame(statementChannel), newFrame(statementChannel, make([]byte, maxPayload+1)),
 	} {
-		conn := c.dialAs(testKey(2), c.node(7).prefix.id, 7)
+		conn := c.dialAs(testKey(2), c.node(7).cfg.ID, 7)
 		conn.Write(frame)
 		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("the link outlived frame %.10x", frame)

@@ -81,7 +81,7 @@ func (s *server) followMoves(ctx context.Context) {
 			}
 			s.directory.Learn(i+1, a)
 			s.logger.Info("a server has moved", "moved", i+1, "clients", a.ClientAddress, "peers", a.PeerAddress,
-				"order", a.OrderAddress, "url", a.URL, "version", a.Version)
+				"url", a.URL, "version", a.Version)
 			if i+1 == s.self {
 				s.logger.Warn("the log has newer addresses for this server than its own files had: if they are wrong, run `lanternwall federation move`")
 			}

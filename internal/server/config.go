@@ -77,18 +77,19 @@ type Settings struct {
 type Listen struct {
 	Clients string `toml:"clients"`
 	Peers   string `toml:"peers"`
-	Order   string `toml:"order"`
 	Web     string `toml:"web"`
 	Private string `toml:"private"` // health, metrics and status; not for the public
+
+	Order string `toml:"order,omitempty"` // ignored: older files name a port for the log, which now shares the peers'
 }
 
-// A Route reaches a peer at other addresses than those on its card, for
+// A Route reaches a peer at another address than that on its card, for
 // instance over a private link. An empty address leaves the card's. A route
 // stays as it is when that peer moves.
 type Route struct {
 	Server int    `toml:"server"`
 	Peer   string `toml:"peer,omitempty"`
-	Order  string `toml:"order,omitempty"`
+	Order  string `toml:"order,omitempty"` // ignored, as in Listen
 }
 
 const settingsVersion = 1
@@ -134,9 +135,9 @@ func ParseSettings(text []byte) (Settings, error) {
 		}
 	}
 	l := file.Listen
-	for _, address := range []string{l.Clients, l.Peers, l.Order, l.Web, l.Private} {
+	for _, address := range []string{l.Clients, l.Peers, l.Web, l.Private} {
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return Settings{}, fmt.Errorf("clients, peers, order, web and private under [listen] must each be host:port, not %q", address)
+			return Settings{}, fmt.Errorf("clients, peers, web and private under [listen] must each be host:port, not %q", address)
 		}
 	}
 	for _, route := range file.Routes {
@@ -206,16 +207,15 @@ func SaveFederation(path string, f *federation.Federation) error {
 	return nil
 }
 
-// route returns the addresses at which to reach server n.
-func (s *server) route(n int) Route {
-	card := s.directory.Federation().Server(n)
-	route := Route{n, card.PeerAddress, card.OrderAddress}
-	for _, r := range s.Settings.Routes {
-		if r.Server == n {
-			route.Peer, route.Order = cmp.Or(r.Peer, route.Peer), cmp.Or(r.Order, route.Order)
+// peerAddress returns the address at which to reach server n.
+func (s *server) peerAddress(n int) string {
+	address := s.directory.Federation().Server(n).PeerAddress
+	for _, route := range s.Settings.Routes {
+		if route.Server == n {
+			address = cmp.Or(route.Peer, address)
 		}
 	}
-	return route
+	return address
 }
 
 // ownerFile, in the data folder, says whose it is.

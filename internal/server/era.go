@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -100,7 +99,7 @@ func askAround(ctx context.Context, end context.CancelCauseFunc, known func() *f
 			for ; ctx.Err() == nil; wait.Sleep(ctx, every) {
 				if fed := known(); due() {
 					call, cancel := context.WithTimeout(ctx, askWait)
-					next, err := wire.FetchEra(call, new(net.Dialer).DialContext, fed.Server(n).ClientAddress, fed)
+					next, err := wire.FetchEra(call, nil, fed.Server(n).ClientAddress, fed)
 					if cancel(); err == nil {
 						end(succeeded{next})
 					} else if errors.Is(err, wire.ErrFalseFile) {

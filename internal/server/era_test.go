@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -140,7 +139,7 @@ func TestASeatChangesHands(t *testing.T) {
 	g.stop(1)
 	g.start(1)
 	g.until("it hands out the file again", func() bool {
-		next, err := wire.FetchEra(t.Context(), new(net.Dialer).DialContext, g.Federation.Server(1).ClientAddress, g.Federation)
+		next, err := wire.FetchEra(t.Context(), nil, g.Federation.Server(1).ClientAddress, g.Federation)
 		return err == nil && next.EraID() == fed.EraID()
 	})
 	// What each key can get from server 3, if it is let in at all.

@@ -41,7 +41,7 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 	bad.save(1, bad.malformed())
 	g.dial(1, good.key).Send(&wire.Packets{Sealed: [][]byte{[]byte("out of turn")}})
 	g.dial(1, good.key).Send(&wire.Offer{Header: []byte("no header")})
-	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Order, localnet.Web, localnet.Private} {
+	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Web, localnet.Private} {
 		to := g.Addresses.Local(1, port)
 		if conn, err := wire.Dial(t.Context(), g.dialWith, to, good.key, g.fed.Server(1).Identity); err == nil {
 			conn.Close()

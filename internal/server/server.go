@@ -142,25 +142,24 @@ func (s *server) connect() (err error) {
 	links := peer.Config{
 		Self:       s.self,
 		Era:        s.fed.Era(),
+		EraID:      s.fed.EraID(),
 		Key:        s.Key.Identity,
 		MaxRequest: 2*wire.Small + submission.MaxClaim + kind.MaxAttachment(),
-		Locate:     func(n int) string { return s.route(n).Peer },
+		Locate:     s.peerAddress,
 		Renew:      round.KeyRounds / 2 * s.fed.Period,
+		ServeLog:   func(from int, conn net.Conn) { s.log.Serve(from, conn) },
 		Meter:      s.metrics.meter,
 		Wrap:       s.WrapPeer,
 	}
 	log := order.Config{
 		Slow:    s.Settings.SlowLog,
 		Dir:     filepath.Join(s.data, "log"),
-		Listen:  s.Settings.Listen.Order,
 		ID:      s.fed.EraID(),
 		Self:    s.self,
 		Key:     s.Key.Order,
 		Logger:  s.logger,
 		Now:     s.Now,
-		Locate:  func(n int) string { return s.route(n).Order },
 		Request: s.ask,
-		Meter:   s.metrics.meter,
 		Lied:    func(server int) { s.caught(server, lieLog, s.archive.Next()) },
 		Damaged: func(what string) { s.warnOfDamage("log", what, refetchLog) },
 
@@ -168,11 +167,12 @@ func (s *server) connect() (err error) {
 		SignedTwice: func(server int) { s.caught(server, SignedTwice, s.archive.Next()) },
 	}
 	for i, card := range s.fed.Servers {
-		links.Keys[i], log.Peers[i].Key = card.Identity, card.Order
+		links.Keys[i], log.Keys[i] = card.Identity, card.Order
 	}
 	if s.links, err = peer.New(links); err != nil {
 		return err
 	}
+	log.Dial = s.links.DialLog
 	if s.log, err = order.New(log, s.replica); err != nil {
 		return err
 	}

@@ -462,7 +462,7 @@ func TestBadStartSaysWhatToDo(t *testing.T) {
 	refuses(1, "stop it first")
 	g.stop(1)
 
-	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Order, localnet.Web, localnet.Private} {
+	for _, port := range []localnet.Port{localnet.Clients, localnet.Peers, localnet.Web, localnet.Private} {
 		busy := must.Get(net.Listen("tcp", g.Addresses.Of(1, port)))
 		refuses(1, "stop what is using")
 		busy.Close()

@@ -6,7 +6,6 @@ package wire
 import (
 	"bytes"
 	"context"
-	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -16,6 +15,7 @@ import (
 	"math/big"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -48,31 +48,45 @@ type Conn interface {
 // A DialFunc opens a TCP connection, perhaps through a proxy.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
+// orDirect returns dial, or a direct dialler if dial is nil.
+func (dial DialFunc) orDirect() DialFunc {
+	if dial == nil && runtime.GOOS != "js" { // a browser has no sockets, and no room for their code
+		return new(net.Dialer).DialContext
+	}
+	return dial
+}
+
 // ErrWrongKey is returned by [Dial] if another server than expected answers.
 var ErrWrongKey = errors.New("the server does not have the key in the federation file")
 
 // Dial connects to the server that holds the given key. A nil dial connects
 // directly. The context governs the connecting only.
-func Dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey) (Conn, error) {
-	return protocol.Dial(ctx, dial, address, own, server)
-}
-
-// Dial is [Dial], under this protocol's name.
-func (p Protocol) Dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey) (Conn, error) {
-	return p.dial(ctx, dial, address, own, server.Equal)
-}
-
-func (p Protocol) dial(ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (Conn, error) {
-	if dial == nil && runtime.GOOS != "js" { // a browser has no sockets, and no room for their code
-		dial = new(net.Dialer).DialContext
-	}
-	raw, err := dial(ctx, "tcp", address)
+func Dial(
+	ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey,
+) (Conn, error) {
+	conn, err := protocol.Dial(ctx, dial, address, own, server)
 	if err != nil {
 		return nil, err
 	}
-	config, err := p.tlsConfig(own, allowed)
+	return conn, nil
+}
+
+// Dial is [Dial], under this protocol's name.
+func (p Protocol) Dial(
+	ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, server ed25519.PublicKey,
+) (*TLSConn, error) {
+	return p.dial(ctx, dial, address, own, func(key ed25519.PublicKey) bool { return key.Equal(server) })
+}
+
+func (p Protocol) dial(
+	ctx context.Context, dial DialFunc, address string, own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool,
+) (*TLSConn, error) {
+	config, err := PinnedTLS(own, allowed, p)
 	if err != nil {
-		raw.Close()
+		return nil, err
+	}
+	raw, err := dial.orDirect()(ctx, "tcp", address)
+	if err != nil {
 		return nil, err
 	}
 	c, _, err := handshake(ctx, raw, config, tls.Client)
@@ -91,18 +105,20 @@ func NewAcceptor(own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool) (
 	return protocol.NewAcceptor(own, allowed)
 }
 
-// NewAcceptor is [NewAcceptor], under this protocol's name.
-func (p Protocol) NewAcceptor(own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool) (*Acceptor, error) {
-	config, err := p.tlsConfig(own, func(k crypto.PublicKey) bool { return allowed(k.(ed25519.PublicKey)) })
+// NewAcceptor is [NewAcceptor], under the name of this protocol or of any of the others.
+func (p Protocol) NewAcceptor(
+	own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool, others ...Protocol,
+) (*Acceptor, error) {
+	config, err := PinnedTLS(own, allowed, append([]Protocol{p}, others...)...)
 	return &Acceptor{config}, err
 }
 
 // Accept runs the handshake on a new connection, and returns the key that the
 // other side proved it holds. On failure it closes raw.
-func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (Conn, ed25519.PublicKey, error) {
-	c, key, trust, err := a.AcceptUnauthenticated(ctx, raw, 0)
+func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (*TLSConn, ed25519.PublicKey, error) {
+	c, key, err := handshake(ctx, raw, a.config, tls.Server)
 	if err == nil {
-		trust()
+		trust(c.socket.RecordLimiter)
 	}
 	return c, key, err
 }
@@ -121,18 +137,6 @@ func (a *Acceptor) AcceptUnauthenticated(ctx context.Context, raw net.Conn, allo
 	return c, key, func() { trust(c.socket.RecordLimiter) }, nil
 }
 
-func (p Protocol) tlsConfig(own ed25519.PrivateKey, allowed func(crypto.PublicKey) bool) (*tls.Config, error) {
-	config, err := PinnedTLS(own, string(p), func(s tls.ConnectionState) bool {
-		return allowed(peerKey(s))
-	})
-	if err != nil {
-		return nil, err
-	}
-	config.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768}
-	config.DynamicRecordSizingDisabled = true
-	return config, nil
-}
-
 // A certificate is only an envelope for a key, and nobody checks its signature. So one
 // is made, and each key is put in a copy: signing its own took a fifth of a client's handshake.
 var (
@@ -144,29 +148,37 @@ var (
 )
 
 // PinnedTLS returns the settings for either end of a TLS 1.3 connection on which
-// each side is known by a key and nothing else. The handshake fails unless both
-// name the same protocol, and pinned accepts the other side's key. Use them with [Handshake].
-func PinnedTLS(own ed25519.PrivateKey, protocol string, pinned func(tls.ConnectionState) bool) (*tls.Config, error) {
+// each side is known by a key and nothing else. The handshake fails unless both sides
+// agree on one of the protocols, and allowed accepts the other side's key.
+func PinnedTLS(
+	own ed25519.PrivateKey, allowed func(ed25519.PublicKey) bool, protocols ...Protocol,
+) (*tls.Config, error) {
+	var names []string
+	for _, p := range protocols {
+		names = append(names, string(p))
+	}
 	blank, err := blankCertificate()
 	if err != nil {
 		return nil, err
 	}
 	cert := bytes.Replace(blank, blankKey.Public().(ed25519.PublicKey), own.Public().(ed25519.PublicKey), 1)
 	return &tls.Config{
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: own}},
-		MinVersion:             tls.VersionTLS13,
-		NextProtos:             []string{protocol},
-		ClientAuth:             tls.RequireAnyClientCert,
-		SessionTicketsDisabled: true,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: own}},
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  names,
+		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},
+		DynamicRecordSizingDisabled: true,
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
 		// There is no authority to consult: VerifyConnection pins the key, and
 		// the handshake proves possession of it.
 		InsecureSkipVerify: true,
 		GetConfigForClient: AfterHello(maxProof),
 		VerifyConnection: func(s tls.ConnectionState) error {
-			if s.NegotiatedProtocol != protocol {
-				return errors.New("the other side does not speak " + protocol)
+			if !slices.Contains(names, s.NegotiatedProtocol) {
+				return errors.New("the other side does not speak " + names[0])
 			}
-			if peerKey(s) == nil || !pinned(s) {
+			if peerKey(s) == nil || !allowed(peerKey(s)) {
 				return ErrWrongKey
 			}
 			return nil
@@ -188,21 +200,11 @@ func peerKey(s tls.ConnectionState) ed25519.PublicKey {
 	return key
 }
 
-// A Side is [tls.Client] or [tls.Server].
-type Side func(net.Conn, *tls.Config) *tls.Conn
-
-// Handshake runs TLS with settings from [PinnedTLS]. It reads little until the other side has
-// proved that it holds its key.
-func Handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side) (*tls.Conn, error) {
-	limiter := LimitRecords(raw, maxHandshake)
-	defer limiter.Trust()
-	c := side(limiter, config)
-	return c, c.HandshakeContext(ctx)
-}
-
 // handshake returns a connection whose limiter is still in force.
-func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side) (*conn, ed25519.PublicKey, error) {
-	c := &conn{socket: socket{RecordLimiter: LimitRecords(raw, maxHandshake)}}
+func handshake(
+	ctx context.Context, raw net.Conn, config *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn,
+) (*TLSConn, ed25519.PublicKey, error) {
+	c := &TLSConn{socket: socket{RecordLimiter: LimitRecords(raw, maxHandshake)}}
 	c.tls = side(&c.socket, config)
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		raw.Close()
@@ -211,24 +213,31 @@ func handshake(ctx context.Context, raw net.Conn, config *tls.Config, side Side)
 	return c, peerKey(c.tls.ConnectionState()), nil
 }
 
-type conn struct {
+// A TLSConn is the [Conn] that a handshake makes.
+type TLSConn struct {
 	allowance int // the longest message, until the other side is trusted
 	socket    socket
 	tls       *tls.Conn
 	sending   sync.Mutex // keeps messages whole
 }
 
-func (c *conn) Send(m Message) error {
+func (c *TLSConn) Send(m Message) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
 	if !c.socket.trusted.Load() {
 		return Write(c.tls, m) // a stranger could hold a batch by not reading
 	}
-	c.socket.gather()
-	return errors.Join(Write(c.tls, m), c.socket.release())
+	return c.Buffered(func() error { return Write(c.tls, m) })
 }
 
-func (c *conn) Receive(limit int) (Message, error) {
+// Buffered calls send, and holds back what is sent meanwhile until a buffer is full or send
+// returns. Many small messages then take a few system calls, and not one each. Calls may nest.
+func (c *TLSConn) Buffered(send func() error) error {
+	c.socket.gather()
+	return errors.Join(send(), c.socket.release())
+}
+
+func (c *TLSConn) Receive(limit int) (Message, error) {
 	if c.socket.trusted.Load() {
 		return Read(c.tls, limit)
 	}
@@ -244,8 +253,25 @@ func (c *conn) Receive(limit int) (Message, error) {
 	return Read(io.MultiReader(bytes.NewReader(first), c.tls), limit)
 }
 
-func (c *conn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }
+func (c *TLSConn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }
 
 // Close drops the connection without TLS's farewell, which could block.
 // Messages delimit themselves, so a cut one is noticed without it.
-func (c *conn) Close() error { return c.socket.Close() }
+func (c *TLSConn) Close() error { return c.socket.Close() }
+
+// Protocol returns the protocol that the handshake agreed on.
+func (c *TLSConn) Protocol() Protocol { return Protocol(c.tls.ConnectionState().NegotiatedProtocol) }
+
+// Hijack returns the stream inside TLS, for a protocol with frames and deadlines of its own.
+// It must be called before any message is sent or received, and c must not be used afterwards.
+func (c *TLSConn) Hijack() net.Conn {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	c.socket.hijacked = true
+	return hijackedConn{c.tls}
+}
+
+// A hijackedConn closes as a [TLSConn] does.
+type hijackedConn struct{ *tls.Conn }
+
+func (c hijackedConn) Close() error { return c.NetConn().Close() }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -23,6 +22,9 @@ func PeerProtocol(era int) Protocol {
 	}
 	return Protocol(fmt.Sprintf("%s era %d", protocol, era))
 }
+
+// LogProtocol returns the protocol of the links that carry one era's log. They share the peer port.
+func LogProtocol(eraID [32]byte) Protocol { return Protocol(fmt.Sprintf("%s log %x", protocol, eraID)) }
 
 // Era is a server's first message to a client, once the federation has changed.
 type Era struct{ Number uint32 }
@@ -54,11 +56,11 @@ var ErrFalseFile = errors.New("a false federation file")
 
 // FetchEra returns the federation in a later era than known's, if whoever answers at that
 // client address can prove one. The file proves itself, so neither side shows a key
-// that means anything.
+// that means anything. A nil dial connects directly.
 func FetchEra(ctx context.Context, dial DialFunc, address string, known *federation.Federation) (*federation.Federation, error) {
 	_, key, _ := ed25519.GenerateKey(nil) // it never fails
 	dial = LimitReads(dial, 2*federation.MaxFile)
-	conn, err := protocol.dial(ctx, dial, address, key, func(crypto.PublicKey) bool { return true })
+	conn, err := protocol.dial(ctx, dial, address, key, func(ed25519.PublicKey) bool { return true })
 	if err != nil {
 		return nil, err
 	}

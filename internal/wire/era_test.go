@@ -76,7 +76,7 @@ func TestAFileInTinyRecordsIsNotReadToItsEnd(t *testing.T) {
 				_, err = c.Receive(Small)
 			}
 			for err == nil && message.Len() > 0 {
-				_, err = c.(*conn).tls.Write(message.Next(1))
+				_, err = c.tls.Write(message.Next(1))
 			}
 		}()
 		return near, nil

@@ -69,7 +69,7 @@ func meet(t *testing.T, config *tls.Config, say func(*tls.Conn)) (Conn, func(), 
 
 func honestTLS() (*tls.Config, ed25519.PrivateKey) {
 	_, key := newKey()
-	return must.Get(PinnedTLS(key, string(protocol), func(tls.ConnectionState) bool { return true })), key
+	return must.Get(PinnedTLS(key, func(ed25519.PublicKey) bool { return true }, protocol)), key
 }
 
 func TestAHandshakeCarriesOnlyWhatItNeeds(t *testing.T) {
@@ -137,7 +137,7 @@ func TestTrustEndsEveryLimitEvenDuringAReceive(t *testing.T) {
 		<-trusted
 		Write(c, &Data{Bytes: make([]byte, 100<<10)})
 	})
-	lower := c.(*conn).socket.NetConn().(*RecordLimiter)
+	lower := c.(*TLSConn).socket.NetConn().(*RecordLimiter)
 	lower.Conn = reading{lower.Conn, began}
 	lower.Allow(0)
 	go func() { <-began; trust(); close(trusted) }()

@@ -10,10 +10,10 @@ var errReadLimit = errors.New("the other side has sent too many bytes")
 
 // LimitReads returns a dial whose connections fail once n bytes have been read from them.
 // The limit of [Conn.Receive] is not enough against a server that is hostile: TLS lets
-// it pad each byte of a message to 16 KiB.
+// it pad each byte of a message to 16 KiB. A nil dial connects directly.
 func LimitReads(dial DialFunc, n int64) DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := dial.orDirect()(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

@@ -27,7 +27,7 @@ func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 	_, serverKey := newKey()
 	_, clientKey := newKey()
 	door := must.Get(NewAcceptor(serverKey, func(ed25519.PublicKey) bool { return true }))
-	one := must.Get(PinnedTLS(clientKey, string(protocol), nil)).Certificates[0]
+	one := must.Get(PinnedTLS(clientKey, nil, protocol)).Certificates[0]
 	two := tls.Certificate{Certificate: [][]byte{one.Certificate[0], one.Certificate[0]}, PrivateKey: clientKey}
 	other, template := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &x509.Certificate{SerialNumber: big.NewInt(1)}
 	ecdsa := tls.Certificate{Certificate: [][]byte{must.Get(x509.CreateCertificate(rand.Reader, template, template, other.Public(), other))}, PrivateKey: other}

@@ -2,18 +2,23 @@ package wire
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/hex"
 	"errors"
+	"io"
 	"net"
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // vectors has a message of every kind, and its encoding.
@@ -162,7 +167,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 			return nil, err
 		}
 		defer c.Close()
-		if curve := c.(*conn).tls.ConnectionState().CurveID; curve != tls.X25519MLKEM768 {
+		if curve := c.(*TLSConn).tls.ConnectionState().CurveID; curve != tls.X25519MLKEM768 {
 			t.Errorf("key exchange is %v", curve)
 		}
 		c.Send(sent)
@@ -184,7 +189,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	_, serverKey := newKey()
 	clientPublic, clientKey := newKey()
 	for _, offered := range [][]string{{"lanternwall/1"}, {"lanternwall/2"}, nil} {
-		config, _ := PinnedTLS(clientKey, string(protocol), nil)
+		config, _ := PinnedTLS(clientKey, nil, protocol)
 		config.NextProtos, config.VerifyConnection = offered, nil // so only the server can refuse
 		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
 		if err == nil {
@@ -196,4 +201,64 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 			t.Errorf("offering %q: %v", offered, err)
 		}
 	}
+}
+
+// A writeCounter counts the writes to a connection.
+type writeCounter struct {
+	net.Conn
+	writes int
+}
+
+func (c *writeCounter) Write(p []byte) (int, error) {
+	c.writes++
+	return c.Conn.Write(p)
+}
+
+// connect returns the dialling end of a connection whose other end reads nothing, or everything.
+func connect(t *testing.T, read bool) (*TLSConn, *writeCounter) {
+	public, key := newKey()
+	near, far := net.Pipe()
+	t.Cleanup(func() { near.Close() })
+	go func() {
+		acceptor := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
+		if _, _, err := acceptor.Accept(t.Context(), far); err == nil && read {
+			io.Copy(io.Discard, far)
+		}
+	}()
+	counter := &writeCounter{Conn: near}
+	dial := func(context.Context, string, string) (net.Conn, error) { return counter, nil }
+	conn := must.Get(protocol.Dial(t.Context(), dial, "", key, public))
+	counter.writes = 0
+	return conn, counter
+}
+
+func TestOnlySmallMessagesWaitInTheBuffer(t *testing.T) {
+	conn, counter := connect(t, true)
+	conn.Buffered(func() error {
+		for range 100 {
+			conn.Send(&Done{})
+		}
+		if counter.writes != 0 {
+			t.Errorf("small messages took %d writes", counter.writes)
+		}
+		conn.Send(&Data{Bytes: make([]byte, maxHeld)})
+		if counter.writes != 1 {
+			t.Errorf("after a large message there were %d writes", counter.writes)
+		}
+		return conn.Send(&Done{})
+	})
+	if counter.writes != 2 {
+		t.Errorf("there were %d writes in all", counter.writes)
+	}
+}
+
+func TestAHijackedConnectionKeepsItsOwnDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := connect(t, false)
+		stream, began := conn.Hijack(), time.Now()
+		stream.SetWriteDeadline(began.Add(time.Second))
+		if _, err := stream.Write([]byte("unread")); err == nil || time.Since(began) != time.Second {
+			t.Errorf("the write ended after %v: %v", time.Since(began), err)
+		}
+	})
 }

@@ -150,12 +150,12 @@ func (o *Obstructor) exhaust(peer int, a *attack, link io.Writer) {
 
 // Relink opens one link after another to a peer, if that is the attack that it is under. On each
 // it asks for a large block again and again, and reads nothing, so that the copies pile up.
-func (o *Obstructor) Relink(ctx context.Context, peer int, address string) {
+func (o *Obstructor) Relink(ctx context.Context, peer int, address string, identity ed25519.PrivateKey) {
 	if a := o.attackOn(peer); a == nil || a.junk != nil {
 		return
 	}
-	anyone := func(tls.ConnectionState) bool { return true }
-	config := must.Get(wire.PinnedTLS(o.Keys[o.Self], "lanternwall/v1 order "+o.chainID, anyone))
+	anyone := func(ed25519.PublicKey) bool { return true }
+	config := must.Get(wire.PinnedTLS(identity, anyone, wire.LogProtocol(o.ID)))
 	for ctx.Err() == nil && o.attackOn(peer) != nil {
 		raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {

@@ -3,6 +3,9 @@
 //
 // There are two ways to send. [Links.Call] makes a request and reads its
 // replies. [Links.Push] sends bulk data, without a promise.
+//
+// The log's links use the same port, keys and limits on handshakes, and the TLS handshake names
+// their protocol. Each has a TCP connection of its own, so bulk data never queues ahead of a vote.
 package peer
 
 import (
@@ -22,6 +25,11 @@ import (
 )
 
 const (
+	// MaxHandshakes is the most connections that may be unauthenticated at once.
+	MaxHandshakes = 256
+	// HandshakeTimeout is how long a connection may stay unauthenticated.
+	HandshakeTimeout = 2 * dialTimeout
+
 	maxIncoming = 128 // connections from one peer
 	maxIdle     = 24  // connections to one peer kept for later calls
 	dialTimeout = 3 * time.Second
@@ -33,10 +41,11 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interva
 
 // Config describes one server's side of the links.
 type Config struct {
-	Self int
-	Era  int
-	Key  ed25519.PrivateKey
-	Keys [federation.Size]ed25519.PublicKey
+	Self  int
+	Era   int
+	EraID [32]byte
+	Key   ed25519.PrivateKey
+	Keys  [federation.Size]ed25519.PublicKey
 	// Locate returns where to dial a peer now.
 	Locate func(peer int) string
 	// MaxRequest is the size of the largest request or pushed message.
@@ -45,7 +54,10 @@ type Config struct {
 	// within twice that, or when its last call ends. Calls carry seeds, and a
 	// connection's keys open all that it ever carried.
 	Renew time.Duration
-	// Meter is applied to each socket, and Wrap to each authenticated connection.
+	// ServeLog serves a link of the log that a peer has dialled. It must return when that peer
+	// dials another, because these links do not count towards maxIncoming.
+	ServeLog func(from int, conn net.Conn)
+	// Meter is applied to each socket, and Wrap to each connection for calls or pushes.
 	Meter func(net.Conn) net.Conn
 	Wrap  func(peer int, conn wire.Conn) wire.Conn
 }
@@ -93,7 +105,8 @@ func New(config Config) (*Links, error) {
 		l.peers[i].queue = make(chan queued, maxQueue)
 	}
 	var err error
-	l.acceptor, err = wire.PeerProtocol(config.Era).NewAcceptor(config.Key, func(k ed25519.PublicKey) bool { return l.number(k) != 0 })
+	isPeer := func(key ed25519.PublicKey) bool { return l.number(key) != 0 }
+	l.acceptor, err = wire.PeerProtocol(config.Era).NewAcceptor(config.Key, isPeer, wire.LogProtocol(config.EraID))
 	return l, err
 }
 
@@ -129,7 +142,10 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		senders.Go(func() { l.sweep(ctx, n) })
 	}
 	limits := connlimit.Limits{
-		Unauthenticated: 256, Total: 256 + (federation.Size-1)*maxIncoming, Timeout: 2 * dialTimeout, Rate: 200,
+		Unauthenticated: MaxHandshakes,
+		Total:           MaxHandshakes + (federation.Size-1)*(maxIncoming+1), // one more for the log
+		Timeout:         HandshakeTimeout,
+		Rate:            200,
 	}
 	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, known func()) {
 		if tcp, ok := raw.(*net.TCPConn); ok {
@@ -140,8 +156,11 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 			return
 		}
 		known()
-		from := l.number(key)
-		l.serve(ctx, from, l.config.Wrap(from, conn), handle)
+		if from := l.number(key); conn.Protocol() == wire.LogProtocol(l.config.EraID) {
+			l.config.ServeLog(from, conn.Hijack())
+		} else {
+			l.serve(ctx, from, l.config.Wrap(from, conn), handle)
+		}
 	})
 	senders.Wait()
 	for _, n := range l.Others() {
@@ -171,8 +190,9 @@ func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Hand
 	}
 }
 
-// dial connects to a peer. Under is put between the socket and TLS.
-func (l *Links) dial(ctx context.Context, to int, under func(net.Conn) net.Conn) (wire.Conn, error) {
+// dial connects to a peer, and only that peer can finish the handshake. A liar can give an
+// honest server's address as its own, where a new link of the log would replace our real one.
+func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol) (*wire.TLSConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -180,13 +200,18 @@ func (l *Links) dial(ctx context.Context, to int, under func(net.Conn) net.Conn)
 		if err != nil {
 			return nil, err
 		}
-		return under(l.config.Meter(raw)), nil
+		return l.config.Meter(raw), nil
 	}
-	conn, err := wire.PeerProtocol(l.config.Era).Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
+	return protocol.Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
+}
+
+// DialLog opens a link of the log, which the peer passes to its [Config.ServeLog].
+func (l *Links) DialLog(ctx context.Context, to int) (net.Conn, error) {
+	conn, err := l.dial(ctx, to, wire.LogProtocol(l.config.EraID))
 	if err != nil {
 		return nil, err
 	}
-	return l.config.Wrap(to, conn), nil
+	return conn.Hijack(), nil
 }
 
 // Call sends a request and passes each reply to handle, until the peer is
@@ -201,9 +226,9 @@ func (l *Links) Call(ctx context.Context, to int, request wire.Message, limit in
 		l.dropIdle(to) // the peer has restarted since, so the others are dead too
 	default:
 	}
-	conn, err := l.dial(ctx, to, func(raw net.Conn) net.Conn { return raw })
+	conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era))
 	if err == nil {
-		_, err = l.call(ctx, to, callConn{conn, time.Now()}, request, limit, handle)
+		_, err = l.call(ctx, to, callConn{l.config.Wrap(to, conn), time.Now()}, request, limit, handle)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -254,5 +255,22 @@ func TestAPeerThatHangsUpGetsFewHandshakes(t *testing.T) {
 	}
 	if took := time.Since(began); took < time.Second {
 		t.Errorf("%d handshakes in %v", handshakes.Load(), took)
+	}
+}
+
+// The peer has all the connections that it may have for calls and pushes. The log's link
+// gets through all the same, and neither end's bytes are taken for messages.
+func TestBulkConnectionsCannotKeepTheLogOut(t *testing.T) {
+	callee := links(t, 2, "")
+	callee.peers[5-1].incoming.Store(maxIncoming)
+	callee.config.ServeLog = func(from int, conn net.Conn) { conn.Write([]byte{byte(from)}) }
+	address, _ := run(t, callee, "127.0.0.1:0", nil)
+	conn, err := links(t, 5, address).DialLog(t.Context(), 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if got, _ := io.ReadAll(conn); string(got) != "\x05" {
+		t.Errorf("read %q from the log's link", got)
 	}
 }

@@ -2,9 +2,7 @@ package peer
 
 import (
 	"context"
-	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -130,12 +128,11 @@ func (l *Links) stream(ctx context.Context, to int) {
 		if time.Since(failed) < redial {
 			continue
 		}
-		var socket corked
-		conn, err := l.dial(ctx, to, func(raw net.Conn) net.Conn { socket.Conn = raw; return &socket })
+		conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era))
 		if p.unreachable.Store(err != nil); err != nil {
 			failed = time.Now()
 		} else {
-			p.drain(ctx, conn, &socket, parcels)
+			p.drain(ctx, l.config.Wrap(to, conn), conn.Buffered, parcels)
 			// A peer that hangs up after each batch must not get a handshake for each.
 			p.hangUps.Wait(ctx)
 		}
@@ -145,7 +142,7 @@ func (l *Links) stream(ctx context.Context, to int) {
 // drain sends some parcels and then the queue's, until conn fails or ctx ends.
 // It waits for the peer to confirm each batch. Otherwise seconds of traffic would
 // hide in the sockets' buffers, and Backlog would not see a full link.
-func (p *link) drain(ctx context.Context, conn wire.Conn, socket *corked, parcels []Parcel) {
+func (p *link) drain(ctx context.Context, conn wire.Conn, buffered func(func() error) error, parcels []Parcel) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -163,13 +160,7 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, socket *corked, parcel
 	}()
 	for ; parcels != nil; parcels = p.gather(ctx) {
 		began := time.Now()
-		socket.cork()
-		for _, send := range parcels {
-			if send(conn) != nil {
-				return
-			}
-		}
-		if conn.Send(&wire.Done{}) != nil || socket.uncork() != nil {
+		if buffered(func() error { return sendBatch(conn, parcels) }) != nil {
 			return
 		}
 		select {
@@ -183,50 +174,12 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, socket *corked, parcel
 	}
 }
 
-// A corked socket holds short writes back, so that a batch of small parcels takes a few
-// system calls and not one each.
-type corked struct {
-	net.Conn
-
-	mu     sync.Mutex // TLS also writes from Read, to send alerts
-	corked bool
-	held   []byte
-}
-
-const corkSize = 32 << 10
-
-func (c *corked) Write(p []byte) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.held)+len(p) > corkSize {
-		if err := c.flush(); err != nil {
-			return 0, err
+// sendBatch sends parcels, and then the message that asks the peer to confirm them.
+func sendBatch(conn wire.Sender, parcels []Parcel) error {
+	for _, send := range parcels {
+		if err := send(conn); err != nil {
+			return err
 		}
 	}
-	if !c.corked || len(p) > corkSize {
-		return c.Conn.Write(p)
-	}
-	c.held = append(c.held, p...)
-	return len(p), nil
-}
-
-func (c *corked) flush() (err error) {
-	if len(c.held) > 0 {
-		_, err = c.Conn.Write(c.held)
-		c.held = c.held[:0]
-	}
-	return err
-}
-
-func (c *corked) cork() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.corked = true
-}
-
-func (c *corked) uncork() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.corked = false
-	return c.flush()
+	return conn.Send(&wire.Done{})
 }
