@@ -22,8 +22,8 @@ USER 65532:65532
 # Every command's --home defaults to the working folder.
 WORKDIR /var/lib/lanternwall
 VOLUME /var/lib/lanternwall
-# Clients, peers, the ordering log and the bulletin, plain or over HTTPS. The private port is not for publishing.
-EXPOSE 7401 7402 7403 7404 443
+# Clients, peers and the bulletin, plain or over HTTPS. The private port is not for publishing.
+EXPOSE 7401 7402 7404 443
 HEALTHCHECK --start-period=2m CMD ["/lanternwall", "status"]
 ENTRYPOINT ["/lanternwall"]
 CMD ["server", "--json"]

@@ -29,8 +29,11 @@ type Addresses struct {
 
 	ClientAddress string // host:port that sources connect to
 	PeerAddress   string // host:port for the links between servers
-	OrderAddress  string // host:port for the ordering log
 	URL           string // where it serves the bulletin over HTTP
+
+	// OrderAddress is never dialled. The log once had a port of its own, and the field stays so that
+	// older signatures verify and older programs can read new addresses, which repeat PeerAddress here.
+	OrderAddress string
 
 	Signature [ed25519.SignatureSize]byte // by the server's identity key
 }

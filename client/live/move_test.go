@@ -111,7 +111,7 @@ func moveServer(t *testing.T, n *localnet.Net, number int) federation.Server {
 	}
 	config := must.Get(home.Load(dir))
 	l := &config.Settings.Listen
-	l.Clients, l.Peers, l.Order, l.Web = at(localnet.Clients), at(localnet.Peers), at(localnet.Order), at(localnet.Web)
+	l.Clients, l.Peers, l.Web = at(localnet.Clients), at(localnet.Peers), at(localnet.Web)
 	if err := errors.Join(home.WriteHome(dir, config.Key, config.Settings), n.Server(number).Start()); err != nil {
 		t.Fatal(err)
 	}

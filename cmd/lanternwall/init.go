@@ -18,8 +18,8 @@ func initCommand() *cobra.Command {
 		Long: `Init is the first step in forming a federation. Each of the seven organisations
 runs it on its own machine; no secret ever leaves that machine.
 
-The server will use five ports in a row: for clients, for peers, for the ordering
-log, for the bulletin, and a private one on loopback for status and metrics.
+The server will use four ports: PORT for clients, PORT+1 for peers, PORT+3 for
+the bulletin, and PORT+4, on loopback only, for status and metrics.
 With --https the bulletin is on port 443 instead.`,
 		Example: `  lanternwall init --home /var/lib/lanternwall --name "Press Watch" --host wall.example.org --https`,
 		Args:    cobra.NoArgs,
@@ -27,7 +27,7 @@ With --https the bulletin is on port 443 instead.`,
 	home := folderFlag(cmd, "the server's")
 	cmd.Flags().StringVar(&site.Name, "name", "", "your `ORGANISATION`, as readers will see it")
 	cmd.Flags().StringVar(&site.Host, "host", "", "the `HOST` name or address at which others reach this server")
-	cmd.Flags().IntVar(&site.Port, "port", 7401, "the first of its five ports")
+	cmd.Flags().IntVar(&site.Port, "port", 7401, "the first of its ports")
 	cmd.Flags().StringVar(&site.URL, "url", "",
 		"the bulletin's public `URL`, if a proxy serves it (default http://HOST:PORT+3, or https://HOST)")
 	cmd.Flags().BoolVar(&site.HTTPS, "https", false,

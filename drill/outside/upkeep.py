@@ -52,7 +52,7 @@ def move_all(w):
         w.send(SIGSTOP, other)
         w.send(SIGKILL, home)
         w.run("federation", "move", "--home", home, "--port", port)
-        settings, ports = w.folder / home / "server.toml", iter(range(port, port + 5))
+        settings, ports = w.folder / home / "server.toml", (port + n for n in (0, 1, 3, 4))
         settings.write_text(re.sub(r"127\.0\.0\.1:\d+", lambda _: f"127.0.0.1:{next(ports)}", settings.read_text()))
         w.start(home)
         time.sleep(PERIOD)

@@ -49,11 +49,11 @@ func (r *Run) reroute(n int, settings *server.Settings) (detours []Detour) {
 	}
 	allPeers := len(r.Workload.Befalls(n, "cut", "cut-peers")) > 0 || r.Workload.Thin.Server == n
 	if allPeers {
-		listen.Peers, listen.Order = inbound(localnet.Peers, true), inbound(localnet.Order, true)
+		listen.Peers = inbound(localnet.Peers, true)
 	}
 	for peer := 1; peer <= federation.Size; peer++ {
 		if peer != n && (allPeers || rtt > 0) {
-			route := server.Route{Server: peer, Peer: outbound(peer, localnet.Peers), Order: outbound(peer, localnet.Order)}
+			route := server.Route{Server: peer, Peer: outbound(peer, localnet.Peers)}
 			settings.Routes = append(settings.Routes, route)
 		}
 	}

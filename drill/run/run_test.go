@@ -33,7 +33,7 @@ func prepared(t *testing.T, fields string, realRTT bool) *Run {
 
 func TestRelaysOnlyWhereNeeded(t *testing.T) {
 	const faults = `, "rtt_ms": 100, "faults": [{"period": 1, "servers": [1], "kind": "cut"}, {"period": 1, "servers": [2], "kind": "cut-peers"}]`
-	for realRTT, want := range map[bool][]int{true: {16, 14, 0}, false: {16, 14, 12}} {
+	for realRTT, want := range map[bool][]int{true: {9, 7, 0}, false: {9, 7, 6}} {
 		r := prepared(t, faults, realRTT)
 		for i, relays := range want {
 			config, err := server.Load(r.Home(i + 1))

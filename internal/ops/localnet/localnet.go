@@ -42,7 +42,7 @@ func Create(dir string, p Plan) (*Net, error) {
 		QuietCapacity: r.QuietCapacity, Ceiling: r.Ceiling, MinCrowd: r.MinCrowd, Absence: r.Absence}
 	for n := 1; n <= federation.Size; n++ {
 		options.Addresses[n-1] = federationtest.Addresses{
-			Client: a.Of(n, Clients), Peer: a.Of(n, Peers), Order: a.Of(n, Order), URL: "http://" + a.Of(n, Web),
+			Client: a.Of(n, Clients), Peer: a.Of(n, Peers), Order: a.Of(n, Peers), URL: "http://" + a.Of(n, Web),
 		}
 	}
 	secrets, err := federationtest.Make(options)
@@ -52,7 +52,7 @@ func Create(dir string, p Plan) (*Net, error) {
 	file := secrets.Federation.Marshal()
 	for n := 1; n <= federation.Size; n++ {
 		settings := server.Settings{Listen: server.Listen{
-			Clients: a.Listen(n, Clients), Peers: a.Listen(n, Peers), Order: a.Listen(n, Order),
+			Clients: a.Listen(n, Clients), Peers: a.Listen(n, Peers),
 			Web: a.Listen(n, Web), Private: a.Local(n, Private),
 		}}
 		if p.Adjust != nil {

@@ -31,7 +31,7 @@ type Port int
 const (
 	Clients Port = iota
 	Peers
-	Order
+	_ // unused, as with `lanternwall init`
 	Web
 	Private
 	// Spare is the first of a server's ports that it does not use.

@@ -34,7 +34,7 @@ const CardFile = "card.toml"
 type Site struct {
 	Name string
 	Host string
-	Port int    // the first of five: clients, peers, order, web, private
+	Port int    // the first of five: clients, peers, one unused, web, private
 	URL  string // of the bulletin, if it is not on the fourth port
 
 	HTTPS     bool   // the server itself serves that URL, with a certificate
@@ -70,11 +70,11 @@ func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addres
 		return federation.Addresses{}, err
 	}
 	if s.Port < 1 || s.Port > 65535-4 {
-		return federation.Addresses{}, errors.New("the port must be from 1 to 65531: the server uses it and the next four")
+		return federation.Addresses{}, errors.New("the port must be from 1 to 65531: the server uses ports up to PORT+4")
 	}
 	return key.Sign(federation.Addresses{
 		Version: version, ClientAddress: s.address(s.Host, 0), PeerAddress: s.address(s.Host, 1),
-		OrderAddress: s.address(s.Host, 2),
+		OrderAddress: s.address(s.Host, 1),
 		URL:          cmp.Or(strings.TrimSuffix(s.URL, "/"), "http://"+s.address(s.Host, 3)),
 	})
 }
@@ -104,7 +104,7 @@ func Init(home string, site Site) error {
 		bind = site.Host
 	}
 	settings := server.Settings{Contact: site.Contact, Listen: server.Listen{
-		Clients: site.address(bind, 0), Peers: site.address(bind, 1), Order: site.address(bind, 2),
+		Clients: site.address(bind, 0), Peers: site.address(bind, 1),
 		Web: site.address(bind, 3), Private: site.address("127.0.0.1", 4),
 	}}
 	if site.HTTPS {
@@ -167,7 +167,7 @@ func Assemble(rules federation.Federation, paths []string) (*federation.Federati
 func Found(rules federation.Federation, cards [federation.Size]federation.Server) (*federation.Federation, error) {
 	seen := make(map[string]string)
 	for _, s := range cards {
-		for _, value := range []string{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL} {
+		for _, value := range []string{s.Name, s.ClientAddress, s.PeerAddress, s.URL} {
 			if other, ok := seen[value]; ok {
 				return nil, fmt.Errorf("the cards of %q and %q both have %q: give one card from each organisation",
 					other, s.Name, value)
@@ -283,10 +283,10 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		fmt.Fprintf(w, "Tables are factored, for a capacity of %d. They take a burst of %d posts, and grow with demand.\n",
 			f.Capacity, federation.PostsPerWidth*f.LeastWidth())
 	}
-	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tORDER\tBULLETIN\tVERSION\n")
+	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\n",
-			i+1, plain.Text(s.Name), s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL, s.Version)
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\n",
+			i+1, plain.Text(s.Name), s.ClientAddress, s.PeerAddress, s.URL, s.Version)
 	}
 	fmt.Fprintln(w, "Each server has signed its addresses.")
 	if earlier != nil {

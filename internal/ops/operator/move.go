@@ -81,7 +81,7 @@ func describeMoves(w io.Writer, before, after *federation.Federation) {
 		changed = true
 		for _, a := range [][3]string{
 			{"clients", old.ClientAddress, s.ClientAddress}, {"peers", old.PeerAddress, s.PeerAddress},
-			{"order", old.OrderAddress, s.OrderAddress}, {"bulletin", old.URL, s.URL},
+			{"bulletin", old.URL, s.URL},
 		} {
 			if a[1] != a[2] {
 				fmt.Fprintf(w, "  %-8s  %s -> %s\n", a[0], a[1], a[2])
