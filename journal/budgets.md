@@ -91,7 +91,7 @@ The same reading listed every place. The bounds are those of that time.
 | client | server | messages, updates, receipts | 24.5 MB for a reader; 12 MB of waste; 512 between records | `FuzzRead`, `FuzzDetails`, `FuzzParseBrief`, `FuzzParse` |
 | client | server | a new address | 28 at once, then one a period; signed | `FuzzParseAddresses` |
 | client | newsroom, link | an invitation | seven URLs | `FuzzParseInvitation` |
-| client | other pages | requests to the local page | 4 KB | `FuzzRequest`, `FuzzAnswer` |
+| client | other pages | requests to the local page | 4 KB | `FuzzRequest`, `FuzzHandleRequest` |
 | browser | server | WebSocket messages | 32 MB unread | **no** |
 | reader, mirror | server | rounds | 24.5 MB | `FuzzParseRound`, `FuzzRoundJSON` |
 | operator | opener, guests | the ceremony | 8 KB a request, 2 MB a view | `FuzzMessages` |

@@ -79,8 +79,8 @@ In our repository, each of these fails when the defence named beside it is taken
 | finding | `go test ./internal/order -run` | defence |
 | --- | --- | --- |
 | 1 | `TestTwoServersCannotStopTheLog/split-lock` | `showPrevotes` in `locks.go` |
-| 2 | `TestACommitIsShown` | `showCommit` in `locks.go` |
+| 2 | `TestACommitIsGossiped` | `showCommit` in `locks.go` |
 | 3 | `TestALockOutlivesARestart` | dropping `VoteSetMaj23` in `link.go`, and the claim in `ReportConflictingVotes` |
-| 4 | `TestTwinBlocks` | `refuseTwin` in `engine.go` |
+| 4 | `TestNonCanonicalBlocks` | `refuseTwin` in `engine.go` |
 
 The attackers are in [`drill/traitor/obstruct`](../drill/traitor/obstruct/strategies.go).

@@ -108,9 +108,9 @@ decided, so there is nothing to catch up to, and the two would stay dead and the
 | **drop it as the engine puts it together** | ten lines, and works in a replay too |
 
 The only call that the engine makes at that moment is to its logger, so the check hangs on the text of a log message. That is ugly, and
-`TestTwinBlocks` fails if a new version changes it. Each block now costs one more check of a commit, and one more encoding; with all
+`TestNonCanonicalBlocks` fails if a new version changes it. Each block now costs one more check of a commit, and one more encoding; with all
 the fixes here, an urgent entry under load at a round trip of 100 ms took a median of 409 ms, against 398 before (40 entries each). Catching up
-took twins too, and now compares the parts' hash (`TestATwinIsNotTakenWhenCatchingUp`). The fault is in CometBFT v0.40.1's own state
+took twins too, and now compares the parts' hash (`TestANonCanonicalBlockIsNotTakenWhenCatchingUp`). The fault is in CometBFT v0.40.1's own state
 machine, and has not been reported to its maintainers.
 
 **2. Junk could make an honest server forget its votes.** The write-ahead log is our only record of what we have signed. The engine

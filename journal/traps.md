@@ -95,9 +95,9 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | 6. Lies about heights and blocks | `TestTrapLiesAboutHeightsAndBlocks` in internal/order | verifying a report's commit; separately, a fetched block's | never became level; applied a forged block and disagreed at height 1 |
 | 7. Pending entries live in memory | `TestTrapStatementsAreResent` in internal/order | sending again on a new link | a restarted peer never got the entry |
 | 8. Redialling gives up | `TestTrapRedial` in internal/order | dialling again after a link ends | nothing committed after the cut healed |
-| 9. Anyone may connect | `TestTrapStrangersCannotConnect` in internal/order | the check that the key is one of the seven | a stranger got a link |
+| 9. Anyone may connect | `TestTrapOnlyPeersCanConnect` in internal/order | the check that the key is one of the seven | a stranger got a link |
 | 10. Two clocks set the block time | `TestTrapTwoClocksCannotSetTheTime` in internal/order | voting power 1 in place of 10 | the older median rule gave a time a year off |
-| 11. The store keeps growing | `TestTrapDiskStaysLevel` in internal/order | deleting old segments; separately, trimming the write-ahead log | 5.8 MB and 7.1 MB in the folder, over the 3.4 MB bound |
+| 11. The store keeps growing | `TestTrapDiskUseStaysBounded` in internal/order | deleting old segments; separately, trimming the write-ahead log | 5.8 MB and 7.1 MB in the folder, over the 3.4 MB bound |
 
 ## Shares and the audit
 
@@ -224,13 +224,13 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | --- | --- | --- | --- |
 | Strangers fill a server's memory, on any port | `TestAThousandStrangersGrowAProcessByUnder100MB` in drill/attack | all the limits below | 100 connections took 2.4 GB |
 | A handshake carries more than it needs | `TestAHandshakeCarriesOnlyWhatItNeeds` in internal/wire | the limit on a certificate's length; on its extensions; on the list of protocols | each handshake succeeded |
-| A stranger sends or announces much after its handshake | `TestAStrangerMaySendLittle` in internal/wire | the allowance; separately, the limit on a message | an eleventh message was read; room was made for a long one |
+| A stranger sends or announces much after its handshake | `TestAnUnauthenticatedClientMaySendLittle` in internal/wire | the allowance; separately, the limit on a message | an eleventh message was read; room was made for a long one |
 | A member stays under the limits on strangers | `TestTrustEndsEveryLimitEvenDuringAReceive` in internal/wire | lifting the limits of the layers below | its message was refused |
-| Anyone with a key shakes hands without limit | `TestConnectionsUseUpTheRateEvenIfTheyBecomeKnown` in internal/sys/lobby | the rate; separately, counting those that become known | 100 were handled, not 30 |
-| A flood takes the whole rate | `TestAFloodDelaysAnotherNetworkByOneTurn`, `TestStrangersThatWereDroppedLeaveNoQueueBehind` | the networks' turns; the one waiter at the limiter | the newcomer waited behind the flood, both times |
+| Anyone with a key shakes hands without limit | `TestConnectionsUseUpTheRateEvenIfTheyAuthenticate` in internal/sys/lobby | the rate; separately, counting those that become known | 100 were handled, not 30 |
+| A flood takes the whole rate | `TestAFloodDelaysAnotherSubnetByOneTurn`, `TestEvictedConnectionsLeaveNoQueueBehind` | the networks' turns; the one waiter at the limiter | the newcomer waited behind the flood, both times |
 | Each new key has a rate of its own | `TestStrangersShareOneLimitOnMessages` in internal/server | the shared limit | 24,000 messages were read at once |
 | Any key can fetch the newest posts | `TestAnUnknownKeyIsSentNoPostsOrDigests` in internal/server | the check | it was sent them |
-| The collector multiplies what strangers hold | `TestStrangersEarnNoRoomForGarbage` in internal/sys/lobby | the slow return to the usual percentage | 150% just after they left |
+| The collector multiplies what strangers hold | `TestPendingConnectionsEarnNoRoomForGarbage` in internal/sys/lobby | the slow return to the usual percentage | 150% just after they left |
 | The kernel queues megabytes for a reader | `TestTheKernelQueuesLittleForWhoeverDoesNotRead` in internal/sys/lobby | the socket option | it took 3,828 KiB |
 | Error pages are drawn outside the lanes | `TestErrorPagesAreDrawnOneAtATime` in internal/ui/web | the turn | three at once |
 | Requests that no lane limits | `TestReadersTogetherAreReadAtALimitedRate`, `TestARequestHasFewHeaderLines` in internal/ui/web | the rate; the count of lines | all was read at once; 65 lines were taken |

@@ -68,8 +68,8 @@ func benchmarkCommit(b *testing.B, roundTrip time.Duration, dead int, load bool)
 
 // proposers returns the servers in the order in which they take turns.
 func proposers(c *cluster) (order []int) {
-	for _, v := range must.Get(newPrefix(c.configs[0], nil)).validators.Validators {
-		order = append(order, c.configs[0].server(v.PubKey.Bytes()))
+	for _, v := range must.Get(newChain(c.configs[0], nil)).validators.Validators {
+		order = append(order, c.configs[0].serverWithKey(v.PubKey.Bytes()))
 	}
 	return order
 }

@@ -31,7 +31,7 @@ func allocated(f func()) uint64 {
 
 // bareNetwork is server 7's, without an engine.
 func bareNetwork(ctx context.Context, l *Log) *network {
-	return newNetwork(ctx, l.cfg, l.prefix, l.pool, nil, nil)
+	return newNetwork(ctx, l.cfg, l.chain, l.pool, nil, nil)
 }
 
 // A liar asks for one block again and again, reads nothing, and does the same on a new link.
@@ -40,18 +40,18 @@ func TestALinksQueueHoldsNoCopies(t *testing.T) {
 	block := types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes)
 	part := must.Get(block.GetPart(0).ToProto())
 	if size := allocated(func() {
-		for range linkQueue {
+		for range linkQueueSize {
 			l.Send(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Part: *part}})
 		}
-	}); len(l.fast) != linkQueue || size > 4<<20 {
-		t.Errorf("%d parts are queued, in %d MB", len(l.fast), size>>20)
+	}); len(l.priority) != linkQueueSize || size > 4<<20 {
+		t.Errorf("%d parts are queued, in %d MB", len(l.priority), size>>20)
 	}
 }
 
 // A slower machine only makes the bound easier to keep.
 func TestAPeerGetsFewNewLinks(t *testing.T) {
 	t.Parallel()
-	c, n := alone(t)
+	c, n := loneServer(t)
 	began := time.Now()
 	const links = 32
 	for range links {
@@ -66,7 +66,7 @@ func TestAPeerGetsFewNewLinks(t *testing.T) {
 
 func TestVotesAreReadSlowlyOnAnyNumberOfLinks(t *testing.T) {
 	s := newSample(t)
-	s.vote.Type, s.vote.ValidatorIndex = cmtproto.PrevoteType, s.log.prefix.index(7) // so that it needs no engine
+	s.vote.Type, s.vote.ValidatorIndex = cmtproto.PrevoteType, s.log.chain.validatorIndex(7) // so that it needs no engine
 	synctest.Test(t, func(t *testing.T) {
 		n := bareNetwork(t.Context(), s.log)
 		read := func(server int) (votes int) {
@@ -128,12 +128,12 @@ func TestTheLongestReportFitsItsLimit(t *testing.T) {
 		commit.Signatures[i] = commit.Signatures[0]
 		commit.Signatures[i].Timestamp = time.Unix(-1, 999_999_999) // the longest encoding
 	}
-	longest := report{commit: commit, offers: []offer{{height: 1}, {height: 2}, {height: 3}, {height: 4}}}
-	limit := ReplyLimit(request{kind: askReport}.bytes())
+	longest := report{commit: commit, snapshots: []snapshotInfo{{height: 1}, {height: 2}, {height: 3}, {height: 4}}}
+	limit := ReplyLimit(request{kind: reportRequest}.bytes())
 	if _, err := parseReport(longest.bytes()); err != nil || len(longest.bytes()) > limit || limit > 4<<10 {
 		t.Errorf("a report of %d bytes has a limit of %d: %v", len(longest.bytes()), limit, err)
 	}
-	if ReplyLimit(request{kind: askBlocks}.bytes()) != MaxReply {
+	if ReplyLimit(request{kind: blocksRequest}.bytes()) != MaxReply {
 		t.Error("blocks have the limit of a report")
 	}
 }
@@ -162,7 +162,7 @@ func TestJunkInBlocksPutsOffBlocksForBulk(t *testing.T) {
 			if time.Sleep(idleInterval); len(p.available) > 0 != test.soon {
 				t.Errorf("%s: the engine is woken: %v", name, !test.soon)
 			}
-			if time.Sleep(maxRest); len(p.available) == 0 {
+			if time.Sleep(maxBulkPause); len(p.available) == 0 {
 				t.Errorf("%s: the engine is never woken", name)
 			}
 		})

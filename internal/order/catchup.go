@@ -16,124 +16,126 @@ import (
 )
 
 const (
-	// maxLag is how many blocks behind the engine's own gossip is left to mend.
+	// maxLag is how many blocks a server may fall behind and still leave catching up to the
+	// engine's gossip.
 	maxLag = 6
 
-	tick          = 50 * time.Millisecond
-	retryInterval = 250 * time.Millisecond
-	stallAfter    = time.Second      // without a block, look for one elsewhere
-	reportLife    = 3 * time.Second  // how long a report is waited for, and believed
-	answerTimeout = 20 * time.Second // for up to MaxAnswer bytes
-	hedgeAfter    = 500 * time.Millisecond
-	holdLimit     = 2 * time.Second // see awaitTurn
+	pollInterval    = 50 * time.Millisecond
+	retryInterval   = 250 * time.Millisecond
+	stallTimeout    = time.Second      // after so long with no block, ask peers for the next
+	reportTimeout   = 3 * time.Second  // how long a report is waited for, and then counts as fresh
+	replyTimeout    = 20 * time.Second // for up to MaxReply bytes
+	hedgeDelay      = 500 * time.Millisecond
+	maxSigningDelay = 2 * time.Second // see waitUntilSafeToSign
 )
 
 // HandleRequest serves a peer's Config.Request. It may be called concurrently, and at any
 // time, though it has no report to give until Run has read the disk.
 func (l *Log) HandleRequest(from int, raw []byte) ([]byte, error) {
 	r, err := parseRequest(raw)
-	head := l.prefix.head()
+	head := l.chain.head()
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("request from server %d: %w", from, err)
 	case !head.loaded:
 		return nil, errors.New("this server is still reading its log")
-	case r.kind == askBlocks:
-		return l.prefix.disk.blocksAfter(r.height)
-	case r.kind == askSnapshot:
-		return l.prefix.disk.snapshotFrom(r.height, r.offset)
+	case r.kind == blocksRequest:
+		return l.chain.disk.blocksAfter(r.height)
+	case r.kind == snapshotRequest:
+		return l.chain.disk.snapshotFrom(r.height, r.offset)
 	}
-	own := report{voting: l.currentEngine() != nil, commit: head.commit, offers: l.prefix.disk.held()}
+	own := report{voting: l.currentEngine() != nil, commit: head.commit, snapshots: l.chain.disk.snapshots()}
 	return own.bytes(), nil
 }
 
-// ReplyLimit returns the size of the largest answer to a request that is passed to Config.Request.
+// ReplyLimit returns the size of the largest reply to a request that is passed to Config.Request.
 func ReplyLimit(request []byte) int {
-	if r, _ := parseRequest(request); r.kind == askReport {
+	if r, _ := parseRequest(request); r.kind == reportRequest {
 		return 2 * maxCommit
 	}
 	return MaxReply
 }
 
-func (l *Log) ask(ctx context.Context, peer int, r request, timeout time.Duration) ([]byte, error) {
+func (l *Log) sendRequest(ctx context.Context, peer int, r request, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return l.cfg.Request(ctx, peer, r.bytes())
 }
 
-// A heard is a peer's report, with its height proved if it is above ours.
-type heard struct {
+// A peerReport is a report as received. If its height was above ours, its commit has been verified.
+type peerReport struct {
 	report
-	peer int
-	at   time.Time
+	peer       int
+	receivedAt time.Time
 }
 
-// poll keeps one peer's report fresh, and more so while we have no new blocks.
-func (l *Log) poll(ctx context.Context, peer int) {
-	var asked time.Time
-	for ; ctx.Err() == nil; wait.Sleep(ctx, 2*tick) {
-		if l.currentEngine() != nil && time.Since(asked) < stallAfter {
+// pollReports keeps one peer's report fresh. It asks more often while no engine is running.
+func (l *Log) pollReports(ctx context.Context, peer int) {
+	var lastRequest time.Time
+	for ; ctx.Err() == nil; wait.Sleep(ctx, 2*pollInterval) {
+		if l.currentEngine() != nil && time.Since(lastRequest) < stallTimeout {
 			continue
 		}
-		asked = time.Now()
-		raw, err := l.ask(ctx, peer, request{kind: askReport}, reportLife)
+		lastRequest = time.Now()
+		raw, err := l.sendRequest(ctx, peer, request{kind: reportRequest}, reportTimeout)
 		if err != nil {
 			continue
 		}
 		r, err := parseReport(raw)
-		if err == nil && r.height() > l.prefix.head().height {
-			err = l.prefix.verify(r.commit)
+		if err == nil && r.height() > l.chain.head().height {
+			err = l.chain.verify(r.commit)
 		}
 		if err != nil {
 			l.cfg.Lied(peer)
 			continue
 		}
 		l.mu.Lock()
-		l.reports[peer-1] = heard{r, peer, time.Now()}
+		l.reports[peer-1] = peerReport{r, peer, time.Now()}
 		l.mu.Unlock()
 	}
 }
 
-func (l *Log) freshReports() (fresh []heard) {
+func (l *Log) freshReports() (fresh []peerReport) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range l.reports {
-		if time.Since(r.at) < reportLife {
+		if time.Since(r.receivedAt) < reportTimeout {
 			fresh = append(fresh, r)
 		}
 	}
 	return fresh
 }
 
-func highest(reports []heard) (tip int64) {
+func highestHeight(reports []peerReport) (tip int64) {
 	for _, r := range reports {
 		tip = max(tip, r.height())
 	}
 	return tip
 }
 
-// awaitTurn returns when it is as safe as it can be for this process to sign.
-// We cannot tell whether our disk is old, so we may have voted on any block up
-// to the one being decided now, and forgotten. We let the others commit that one
-// too, unless they cannot without us. See "Coming back".
-func (l *Log) awaitTurn(ctx context.Context) {
-	for len(l.freshReports()) < quorum-1 && wait.Sleep(ctx, tick) {
+// waitUntilSafeToSign returns when it is as safe as it can be for this process to sign. We cannot
+// tell whether our disk is old, so we may have voted at any height up to the one being decided now,
+// and forgotten. We let the others commit that height too, unless they cannot without us. See
+// docs/protocol.md, "Coming back".
+func (l *Log) waitUntilSafeToSign(ctx context.Context) {
+	for len(l.freshReports()) < quorum-1 && wait.Sleep(ctx, pollInterval) {
 	}
 	// The first four may be two liars and two that lag.
-	for since := time.Now(); len(l.freshReports()) < servers-1 && time.Since(since) < hedgeAfter && wait.Sleep(ctx, tick); {
+	since := time.Now()
+	for len(l.freshReports()) < servers-1 && time.Since(since) < hedgeDelay && wait.Sleep(ctx, pollInterval) {
 	}
-	tip := highest(l.freshReports())
-	for since := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, tick) {
+	tip := highestHeight(l.freshReports())
+	for since := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
 		err := l.catchUp(ctx)
-		height, reports := l.prefix.head().height, l.freshReports()
-		// Honest servers hold the parent of any proved block, even if a liar
-		// keeps the block itself from us.
-		near := height+1 >= max(tip, highest(reports))
-		needed := len(slices.DeleteFunc(reports, func(r heard) bool { return !r.voting })) < quorum
-		if height > tip || near && (needed || time.Since(since) > holdLimit) {
+		height, reports := l.chain.head().height, l.freshReports()
+		// Honest servers hold the parent of any committed block, even if a liar withholds the block
+		// itself.
+		nearTip := height+1 >= max(tip, highestHeight(reports))
+		voteNeeded := len(slices.DeleteFunc(reports, func(r peerReport) bool { return !r.voting })) < quorum
+		if height > tip || nearTip && (voteNeeded || time.Since(since) > maxSigningDelay) {
 			return
 		}
-		if err == nil && !near && time.Since(since) > answerTimeout {
+		if err == nil && !nearTip && time.Since(since) > replyTimeout {
 			err = errors.New("cannot catch up with the log; three servers that still hold it must be running")
 		}
 		l.setErr(err)
@@ -143,39 +145,40 @@ func (l *Log) awaitTurn(ctx context.Context) {
 // catchUp saves what is unsaved, and fetches up to the tip as it is now, or as
 // far as anyone will serve.
 func (l *Log) catchUp(ctx context.Context) error {
-	if err := l.prefix.disk.flush(); err != nil {
+	if err := l.chain.disk.flush(); err != nil {
 		return err
 	}
-	for tip := highest(l.freshReports()); l.prefix.head().height < tip; {
+	for tip := highestHeight(l.freshReports()); l.chain.head().height < tip; {
 		m := l.fetch(ctx)
 		if m == nil {
 			break
 		}
-		if err := l.adopt(m); err != nil {
+		if err := l.applyFetched(m); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// watch returns nil when e stops, or sooner with verified blocks that the
-// running engine has missed. Nothing short of those lets a peer stop it.
-func (l *Log) watch(e *engine) *missed {
-	ctx, started, probed := e.ctx, time.Now(), time.Now()
+// watchEngine returns nil when e stops, or returns sooner with verified blocks that the running
+// engine has missed. Only such blocks let a peer stop the engine.
+func (l *Log) watchEngine(e *engine) *fetchedLog {
+	ctx, started, lastProbe := e.ctx, time.Now(), time.Now()
 	for wait.Sleep(ctx, retryInterval) {
-		rescueRolledWALs(l.cfg.Dir) // a disk that cannot rename soon stops the engine
-		head, tip := l.prefix.head(), highest(l.freshReports())
-		stalled := min(time.Since(head.at), time.Since(started)) > 2*stallAfter
+		moveRotatedWALs(l.cfg.Dir) // a disk that cannot rename soon stops the engine
+		head, tip := l.chain.head(), highestHeight(l.freshReports())
+		stalled := min(time.Since(head.appliedAt), time.Since(started)) > 2*stallTimeout
 		// A stalled engine writes nothing, and would not notice a full disk.
-		if stalled && time.Since(probed) > 2*stallAfter {
-			probed = time.Now()
-			if err := l.prefix.disk.probe(); err != nil {
+		if stalled && time.Since(lastProbe) > 2*stallTimeout {
+			lastProbe = time.Now()
+			if err := l.chain.disk.probe(); err != nil {
 				e.fail(diskError(err))
 			}
 		}
 		if tip > head.height+maxLag || tip > head.height && stalled {
 			m := l.fetch(ctx)
-			if now := l.prefix.head().height; m != nil && (m.last() > now+maxLag/2 || now == head.height) {
+			now := l.chain.head().height
+			if m != nil && (m.lastHeight() > now+maxLag/2 || now == head.height) {
 				return m
 			}
 		}
@@ -183,30 +186,30 @@ func (l *Log) watch(e *engine) *missed {
 	return nil
 }
 
-// missed is a verified piece of the log: blocks, or else a snapshot.
-type missed struct {
-	blocks   []*decided
+// A fetchedLog is a verified piece of the log: blocks, or else a snapshot.
+type fetchedLog struct {
+	blocks   []*decidedBlock
 	snapshot *snapshot
 	body     []byte // the snapshot's
 }
 
-func (m *missed) last() int64 {
+func (m *fetchedLog) lastHeight() int64 {
 	if m.snapshot != nil {
 		return m.snapshot.state.LastBlockHeight
 	}
 	return m.blocks[len(m.blocks)-1].block.Height
 }
 
-// adopt applies and saves whatever part of m is still new.
-func (l *Log) adopt(m *missed) error {
-	c := l.prefix
-	if m.snapshot != nil && m.last() > c.head().height {
+// applyFetched applies and saves whatever part of m is still new.
+func (l *Log) applyFetched(m *fetchedLog) error {
+	c := l.chain
+	if m.snapshot != nil && m.lastHeight() > c.head().height {
 		if err := c.restore(m.snapshot); err != nil {
 			return err
 		}
-		c.disk.queueSnapshot(m.last(), m.body, commitBytes(m.snapshot.commit))
-		l.pool.committed(m.last(), nil)
-		l.cfg.Logger.Info("restored a snapshot that three servers vouch for", "height", m.last())
+		c.disk.queueSnapshot(m.lastHeight(), m.body, commitBytes(m.snapshot.commit))
+		l.pool.committed(m.lastHeight(), nil)
+		l.cfg.Logger.Info("restored a snapshot that three servers vouch for", "height", m.lastHeight())
 	}
 	for _, d := range m.blocks {
 		if d.block.Height <= c.head().height {
@@ -214,7 +217,8 @@ func (l *Log) adopt(m *missed) error {
 		}
 		next, err := execute(c.state, d)
 		if err != nil {
-			return fmt.Errorf("block %d was committed on another history; move %s away to follow it: %w", d.block.Height, l.cfg.Dir, err)
+			return fmt.Errorf("block %d was committed on another history; move %s away to follow it: %w",
+				d.block.Height, l.cfg.Dir, err)
 		}
 		c.extend(d, next)
 		l.pool.committed(d.block.Height, d.block.Txs.ToSliceOfBytes())
@@ -224,38 +228,40 @@ func (l *Log) adopt(m *missed) error {
 
 // fetch returns the next piece of the log, or nil if nobody serves one. It takes
 // a snapshot if that saves a whole segment of blocks, or the blocks are gone.
-func (l *Log) fetch(ctx context.Context) *missed {
-	height, reports := l.prefix.head().height, l.freshReports()
-	best, vouchers := vouched(reports)
+func (l *Log) fetch(ctx context.Context) *fetchedLog {
+	height, reports := l.chain.head().height, l.freshReports()
+	best, sources := newestTrustedSnapshot(reports)
 	if best.height <= height+l.cfg.SnapshotEvery {
-		// Ask everyone, since a liar's report may be the freshest. Only a single
-		// missing block can be in liars' hands alone, so do not wait long for one.
+		// Ask every peer, since a liar's report may be the freshest. Only the newest block can be
+		// held by liars alone, so use a short timeout if no other block is missing.
 		var peers []int
 		for _, r := range reports {
 			peers = append(peers, r.peer)
 		}
-		timeout := answerTimeout
-		if highest(reports) <= height+1 {
-			timeout = stallAfter
+		timeout := replyTimeout
+		if highestHeight(reports) <= height+1 {
+			timeout = stallTimeout
 		}
-		m := firstOf(ctx, peers, func(ctx context.Context, peer int) (*missed, error) {
+		m := hedgedFetch(ctx, peers, func(ctx context.Context, peer int) (*fetchedLog, error) {
 			return l.fetchBlocks(ctx, peer, height, timeout)
 		})
 		if m != nil || best.height <= height {
 			return m
 		}
 	}
-	return firstOf(ctx, vouchers, func(ctx context.Context, peer int) (*missed, error) {
+	return hedgedFetch(ctx, sources, func(ctx context.Context, peer int) (*fetchedLog, error) {
 		return l.fetchSnapshot(ctx, peer, best)
 	})
 }
 
-// vouched returns the newest snapshot that three peers offer, and who does.
-func vouched(reports []heard) (best offer, vouchers []int) {
-	by := map[offer][]int{}
+// newestTrustedSnapshot returns the newest snapshot that three peers report, so at least one honest
+// peer, and the peers that report it.
+func newestTrustedSnapshot(reports []peerReport) (best snapshotInfo, sources []int) {
+	by := map[snapshotInfo][]int{}
 	for _, r := range reports {
-		for _, o := range r.offers {
-			if by[o] = append(by[o], r.peer); len(by[o]) > faulty && o.height > best.height {
+		for _, o := range r.snapshots {
+			by[o] = append(by[o], r.peer)
+			if len(by[o]) > faulty && o.height > best.height {
 				best = o
 			}
 		}
@@ -263,12 +269,12 @@ func vouched(reports []heard) (best offer, vouchers []int) {
 	return best, by[best]
 }
 
-// firstOf tries the peers in random order, adding another whenever one fails or
-// is slow, and returns the first success.
-func firstOf(ctx context.Context, peers []int, try func(context.Context, int) (*missed, error)) *missed {
+// hedgedFetch tries the peers in random order, starting on the next whenever a try fails or is
+// slow, and returns the first success.
+func hedgedFetch(ctx context.Context, peers []int, try func(context.Context, int) (*fetchedLog, error)) *fetchedLog {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan *missed, len(peers))
+	results := make(chan *fetchedLog, len(peers))
 	order := rand.Perm(len(peers))
 	for failed := 0; failed < len(peers); {
 		if len(order) > 0 {
@@ -285,36 +291,37 @@ func firstOf(ctx context.Context, peers []int, try func(context.Context, int) (*
 				return m
 			}
 			failed++
-		case <-time.After(hedgeAfter):
+		case <-time.After(hedgeDelay):
 		}
 	}
 	return nil
 }
 
-func (l *Log) fetchBlocks(ctx context.Context, peer int, after int64, timeout time.Duration) (*missed, error) {
-	raw, err := l.ask(ctx, peer, request{kind: askBlocks, height: after}, timeout)
+func (l *Log) fetchBlocks(ctx context.Context, peer int, after int64, timeout time.Duration) (*fetchedLog, error) {
+	raw, err := l.sendRequest(ctx, peer, request{kind: blocksRequest, height: after}, timeout)
 	if err != nil || len(raw) == 0 {
-		return nil, cmp.Or(err, errNotHeld)
+		return nil, cmp.Or(err, errNotStored)
 	}
-	m, err := l.prefix.verifyBlocks(raw, after)
+	m, err := l.chain.verifyBlocks(raw, after)
 	if err != nil {
 		l.cfg.Lied(peer)
 	}
 	return m, err
 }
 
-func (c *prefix) verifyBlocks(raw []byte, after int64) (*missed, error) {
-	m := new(missed)
+func (c *chain) verifyBlocks(raw []byte, after int64) (*fetchedLog, error) {
+	m := new(fetchedLog)
 	for s := cryptobyte.String(raw); !s.Empty(); {
 		var record []byte
 		if !readField(&s, &record) {
 			return nil, errMalformed
 		}
-		d, err := parseDecided(record)
+		d, err := parseDecidedBlock(record)
 		if err != nil {
 			return nil, err
 		}
-		if after++; d.block.Height != after {
+		after++
+		if d.block.Height != after {
 			return nil, errMalformed
 		}
 		if err := c.verify(d.commit); err != nil {
@@ -325,10 +332,10 @@ func (c *prefix) verifyBlocks(raw []byte, after int64) (*missed, error) {
 	return m, nil
 }
 
-func (l *Log) fetchSnapshot(ctx context.Context, peer int, o offer) (*missed, error) {
+func (l *Log) fetchSnapshot(ctx context.Context, peer int, o snapshotInfo) (*fetchedLog, error) {
 	var body, commit []byte
 	for len(body) < int(o.size) {
-		raw, err := l.ask(ctx, peer, request{askSnapshot, o.height, uint32(len(body))}, answerTimeout)
+		raw, err := l.sendRequest(ctx, peer, request{snapshotRequest, o.height, uint32(len(body))}, replyTimeout)
 		if err != nil {
 			return nil, err
 		}
@@ -339,15 +346,16 @@ func (l *Log) fetchSnapshot(ctx context.Context, peer int, o offer) (*missed, er
 		body = append(body, chunk...)
 	}
 	if sha256.Sum256(body) != o.hash {
-		l.cfg.Logger.Warn("a server sent another snapshot than it offered; its disk is damaged, or it is lying", "server", peer)
+		l.cfg.Logger.Warn("a server sent another snapshot than it offered; its disk is damaged, or it is lying",
+			"server", peer)
 		return nil, errMalformed
 	}
 	s, err := parseSnapshot(body, commit)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.prefix.verify(s.commit); err != nil {
+	if err := l.chain.verify(s.commit); err != nil {
 		return nil, err
 	}
-	return &missed{snapshot: s, body: body}, nil
+	return &fetchedLog{snapshot: s, body: body}, nil
 }

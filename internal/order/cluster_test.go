@@ -24,8 +24,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// patience bounds every wait. It is for a hang, not a measure of speed.
-const patience = 90 * time.Second
+// testTimeout bounds every wait. It is for a hang, not a measure of speed.
+const testTimeout = 90 * time.Second
 
 // A testApp's state is the statements it has applied, hashed in order with every
 // block's height and time. Statements that begin with '!' are urgent, and those
@@ -67,11 +67,11 @@ func (a *testApp) Apply(b Block) {
 		id := sha256.Sum256(statement)
 		a.applied[id], a.digest = true, sha256.Sum256(append(a.digest[:], id[:]...))
 	}
-	a.agree()
+	a.checkAgreement()
 }
 
-// agree checks that no server, in any life, has had another state at this height.
-func (a *testApp) agree() {
+// checkAgreement checks that no server, in any of its runs, has had another state at this height.
+func (a *testApp) checkAgreement() {
 	if first, _ := a.cluster.digests.LoadOrStore(a.height, a.digest); first != a.digest {
 		a.cluster.t.Errorf("servers disagree at height %d", a.height)
 	}
@@ -100,11 +100,11 @@ func (a *testApp) Restore(b []byte) error {
 	for id := range slices.Chunk(b[40:], 32) {
 		a.applied[[32]byte(id)] = true
 	}
-	a.agree()
+	a.checkAgreement()
 	return nil
 }
 
-// A node is one life of one server.
+// A node is one run of one server, from its start until it stops.
 type node struct {
 	*Log
 	app  *testApp
@@ -118,11 +118,11 @@ type cluster struct {
 	addresses  [servers]string          // where each listens
 	routes     [servers][servers]string // where each dials each: a relay
 	nodes      [servers]atomic.Pointer[node]
-	cut        [servers]atomic.Bool // its relays and its Ask drop everything
-	unlinked   atomic.Bool          // all relays drop everything, and Ask works
+	cut        [servers]atomic.Bool // its relays and its Config.Request drop everything
+	unlinked   atomic.Bool          // all relays drop everything, and Config.Request works
 	roundTrip  time.Duration
 	padding    int                                                             // of each snapshot
-	lie        atomic.Pointer[func(peer int, r request, honest []byte) []byte] // bends answers; nil is silence
+	lie        atomic.Pointer[func(peer int, r request, honest []byte) []byte] // alters replies; a nil result is no reply
 	digests    sync.Map
 	relayed    atomic.Int64 // bytes
 	lies       atomic.Int64 // that were caught
@@ -176,7 +176,7 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 	for i := range c.configs {
 		cfg := Config{Dir: filepath.Join(dir, fmt.Sprint(i+1)), Self: i + 1, Key: testKey(i + 1),
 			Keys: testKeys(), SnapshotEvery: 5, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", i+1)}
-		cfg.Request = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.ask(ctx, i+1, peer, raw) }
+		cfg.Request = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.request(ctx, i+1, peer, raw) }
 		cfg.Lied = func(peer int) {
 			if c.lies.Add(1); peer > 2 || c.lie.Load() == nil {
 				t.Errorf("server %d took server %d for a liar", i+1, peer)
@@ -191,22 +191,22 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 	return c
 }
 
-func (c *cluster) ask(ctx context.Context, from, to int, raw []byte) ([]byte, error) {
+func (c *cluster) request(ctx context.Context, from, to int, raw []byte) ([]byte, error) {
 	n := c.node(to)
 	if n == nil || c.cut[from-1].Load() || c.cut[to-1].Load() || !wait.Sleep(ctx, c.roundTrip) {
 		return nil, errors.New("unreachable")
 	}
-	answer, err := n.HandleRequest(from, raw)
-	if len(raw) > MaxRequest || len(answer) > MaxReply {
-		c.t.Errorf("a request of %d bytes got an answer of %d", len(raw), len(answer))
+	reply, err := n.HandleRequest(from, raw)
+	if len(raw) > MaxRequest || len(reply) > MaxReply {
+		c.t.Errorf("a request of %d bytes got a reply of %d", len(raw), len(reply))
 	}
-	if lie := c.lie.Load(); lie != nil && (err == nil || err == errNotHeld) {
-		if answer, err = (*lie)(to, must.Get(parseRequest(raw)), append([]byte{}, answer...)), nil; answer == nil {
+	if lie := c.lie.Load(); lie != nil && (err == nil || err == errNotStored) {
+		if reply, err = (*lie)(to, must.Get(parseRequest(raw)), append([]byte{}, reply...)), nil; reply == nil {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
 	}
-	return answer, err
+	return reply, err
 }
 
 func (c *cluster) relay(from, to int, target string) string {
@@ -330,7 +330,7 @@ func (c *cluster) backUp(server int) (rollBack func()) {
 
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !done(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for _, s := range all {
 				if n := c.node(s); n != nil {
@@ -351,7 +351,7 @@ func (c *cluster) newStatement(prefix string, size int) []byte {
 }
 
 // commit has the first server submit a statement, and waits until all of them have
-// applied it and are level.
+// applied it and are caught up.
 func (c *cluster) commit(servers ...int) {
 	c.t.Helper()
 	statement := c.newStatement("!", 0)
@@ -361,18 +361,18 @@ func (c *cluster) commit(servers ...int) {
 	}
 }
 
-// outlive commits until the servers have pruned the block after height.
-func (c *cluster) outlive(height int64, servers ...int) {
+// commitUntilPruned commits until the servers have pruned the block after height.
+func (c *cluster) commitUntilPruned(height int64, servers ...int) {
 	c.t.Helper()
 	for _, s := range servers {
-		for c.node(s).prefix.disk.held()[0].height <= height {
+		for c.node(s).chain.disk.snapshots()[0].height <= height {
 			c.commit(servers...)
 		}
 	}
 }
 
-// started returns a cluster in which the given servers have committed a statement.
-func started(t testing.TB, servers ...int) *cluster {
+// startedCluster returns a cluster in which the given servers have committed a statement.
+func startedCluster(t testing.TB, servers ...int) *cluster {
 	t.Helper()
 	c := newCluster(t, 0)
 	c.start(servers...)
@@ -390,7 +390,7 @@ func (c *cluster) freeze(servers ...int) (height int64) {
 		return !slices.ContainsFunc(servers, func(s int) bool {
 			n := c.node(s)
 			e := n.currentEngine()
-			return e == nil || len(e.network.live()) > 0 || n.Status().Height != height || time.Since(n.prefix.head().at) < idleInterval
+			return e == nil || len(e.network.liveLinks()) > 0 || n.Status().Height != height || time.Since(n.chain.head().appliedAt) < idleInterval
 		})
 	})
 	return height

@@ -20,30 +20,31 @@ import (
 
 const (
 	keptSegments = 4
-	// snapshotChunk leaves room in an answer for the commit.
+	// snapshotChunk leaves room in a reply for the commit.
 	snapshotChunk = MaxReply - 4096
 )
 
-// A disk holds the prefix as segment files. A segment is a sequence of [spool] records:
-// a snapshot's body, its commit, and then the blocks that follow. It appears
-// whole with its snapshot, is only appended to, and is pruned by deleting it.
+// A disk holds the chain as segment files. A segment is a sequence of [spool] records: a snapshot's
+// body, its commit, and then the blocks that follow. A segment is created atomically with its
+// snapshot, is only appended to, and is pruned by deleting the file.
 //
 // Writes are queued, and stay queued until a flush succeeds, so a full disk
 // loses nothing.
 type disk struct {
 	dir string
 
-	// These belong to the prefix's writer.
-	queue []write
-	end   int64 // of the last whole record in the newest segment
+	// These belong to the chain's writer.
+	queue []pendingWrite
+	end   int64 // of the last intact record in the newest segment
 
-	mu     sync.Mutex
-	offers []offer // one for each segment, oldest first; replaced, never changed
+	mu       sync.Mutex
+	segments []snapshotInfo // one for each segment, oldest first; replaced, never changed
 }
 
-// A write is records to append, or with a snapshot, to begin a segment with.
-type write struct {
-	snapshot *offer
+// A pendingWrite is records to append to the newest segment. If it has a snapshot, the records
+// begin a new segment.
+type pendingWrite struct {
+	snapshot *snapshotInfo
 	records  []byte
 }
 
@@ -51,29 +52,29 @@ func (d *disk) path(height int64) string {
 	return filepath.Join(d.dir, fmt.Sprintf("%016d.log", height))
 }
 
-func (d *disk) held() []offer {
+func (d *disk) snapshots() []snapshotInfo {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.offers
+	return d.segments
 }
 
-func (d *disk) hold(offers []offer) {
+func (d *disk) setSnapshots(snapshots []snapshotInfo) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.offers = offers[max(0, len(offers)-keptSegments):]
+	d.segments = snapshots[max(0, len(snapshots)-keptSegments):]
 }
 
 func (d *disk) queueSnapshot(height int64, body, commit []byte) {
 	records := spool.Plain.Frame(nil, body, commit)
-	o := &offer{height, uint32(len(body)), sha256.Sum256(body)}
-	d.queue = append(d.queue, write{o, records})
+	o := &snapshotInfo{height, uint32(len(body)), sha256.Sum256(body)}
+	d.queue = append(d.queue, pendingWrite{o, records})
 }
 
 func (d *disk) queueBlock(record []byte) {
 	if n := len(d.queue); n > 0 {
 		d.queue[n-1].records = spool.Plain.Frame(d.queue[n-1].records, record)
 	} else {
-		d.queue = append(d.queue, write{records: spool.Plain.Frame(nil, record)})
+		d.queue = append(d.queue, pendingWrite{records: spool.Plain.Frame(nil, record)})
 	}
 }
 
@@ -92,31 +93,31 @@ func (d *disk) flush() error {
 	return nil
 }
 
-// probe checks that a write would succeed. Anyone may call it.
+// probe checks that a write would succeed. Any goroutine may call it.
 func (d *disk) probe() error {
 	path := filepath.Join(d.dir, "probe")
 	defer os.Remove(path)
-	return os.WriteFile(path, []byte{version}, 0o600)
+	return os.WriteFile(path, []byte{formatVersion}, 0o600)
 }
 
 func diskError(err error) error {
 	return fmt.Errorf("cannot write the log; make room on the disk, or repair it: %w", err)
 }
 
-func (d *disk) appendBlocks(w write) error {
-	// If the file was deleted under us, this leaves one that load will skip.
+func (d *disk) appendBlocks(w pendingWrite) error {
+	// If the segment's file was deleted under us, this leaves a file that load will skip.
 	if err := durable.MkdirAll(d.dir); err != nil {
 		return err
 	}
-	offers := d.held()
-	if err := durable.WriteTail(d.path(offers[len(offers)-1].height), d.end, w.records); err != nil {
+	snapshots := d.snapshots()
+	if err := durable.WriteTail(d.path(snapshots[len(snapshots)-1].height), d.end, w.records); err != nil {
 		return err
 	}
 	d.end += int64(len(w.records))
 	return nil
 }
 
-func (d *disk) beginSegment(w write) error {
+func (d *disk) beginSegment(w pendingWrite) error {
 	if err := durable.MkdirAll(d.dir); err != nil {
 		return err
 	}
@@ -124,32 +125,34 @@ func (d *disk) beginSegment(w write) error {
 		return err
 	}
 	d.end = int64(len(w.records))
-	d.hold(append(slices.Clone(d.held()), *w.snapshot))
+	d.setSnapshots(append(slices.Clone(d.snapshots()), *w.snapshot))
 	d.prune()
 	return nil
 }
 
-// prune deletes old and damaged segments, and what a crash left of a new one.
-// What it cannot delete now, it will try again at the next snapshot.
+// prune deletes old and corrupt segments, and what a crash left of a new one. A file that cannot be
+// deleted now is tried again at the next snapshot.
 func (d *disk) prune() {
 	files, _ := os.ReadDir(d.dir)
 	for _, f := range files {
 		path := filepath.Join(d.dir, f.Name())
-		if strings.Contains(f.Name(), ".log") && !slices.ContainsFunc(d.held(), func(o offer) bool { return d.path(o.height) == path }) {
+		kept := slices.ContainsFunc(d.snapshots(), func(o snapshotInfo) bool { return d.path(o.height) == path })
+		if strings.Contains(f.Name(), ".log") && !kept {
 			os.Remove(path)
 		}
 	}
 }
 
-// load passes the newest whole snapshot to restore, and the whole blocks after
-// it to replay, for as long as that accepts them. It reports what it passes over,
-// unless that is the torn end of an append.
-func (d *disk) load(restore func(body, commit []byte) error, replay func(record []byte) bool, damaged func(what string)) error {
+// load passes the newest intact snapshot to restore, and the intact blocks after it to replay,
+// until replay refuses a block. It reports whatever it skips, except the torn end of an append.
+func (d *disk) load(
+	restore func(body, commit []byte) error, replay func(record []byte) bool, reportCorruption func(what string),
+) error {
 	files, err := os.ReadDir(d.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var offers []offer
+	var snapshots []snapshotInfo
 	for _, f := range slices.Backward(files) {
 		height, err := strconv.ParseInt(strings.TrimSuffix(f.Name(), ".log"), 10, 64)
 		if err != nil || d.path(height) != filepath.Join(d.dir, f.Name()) {
@@ -163,34 +166,34 @@ func (d *disk) load(restore func(body, commit []byte) error, replay func(record 
 		body, bodyOK := s.Next()
 		commit, commitOK := s.Next()
 		if !bodyOK || !commitOK {
-			damaged("the snapshot in " + f.Name() + " fails its checksum")
+			reportCorruption("the snapshot in " + f.Name() + " fails its checksum")
 			continue
 		}
-		offers = slices.Insert(offers, 0, offer{height, uint32(len(body)), sha256.Sum256(body)})
-		if len(offers) > 1 {
+		snapshots = slices.Insert(snapshots, 0, snapshotInfo{height, uint32(len(body)), sha256.Sum256(body)})
+		if len(snapshots) > 1 {
 			continue
 		}
 		if err := restore(body, commit); err != nil {
 			return err
 		}
 		if !d.replay(s, replay) {
-			damaged("a block in " + f.Name() + " is corrupt")
+			reportCorruption("a block in " + f.Name() + " is corrupt")
 		}
-		// A killed process may not have synced the last block. The next flush must,
-		// before we forget our votes on it.
-		d.queue = append(d.queue, write{})
+		// A killed process may not have synced the last block. The next flush must sync it, before
+		// we forget our votes on that block.
+		d.queue = append(d.queue, pendingWrite{})
 	}
-	d.hold(offers)
+	d.setSnapshots(snapshots)
 	return nil
 }
 
-// replay passes on a segment's blocks until one is unsound or refused, and leaves
-// d.end before that one. It reports whether a crash could have left the rest.
+// replay passes a segment's blocks to accept until a block is corrupt or refused, and leaves d.end
+// before that block. It reports whether a crash could have left the rest.
 func (d *disk) replay(s *spool.Reader, accept func(record []byte) bool) (onlyTorn bool) {
 	for {
 		d.end = s.Offset
-		record, whole := s.Next()
-		if !whole {
+		record, intact := s.Next()
+		if !intact {
 			_, followed := s.Next()
 			return !followed
 		} else if !accept(record) {
@@ -199,9 +202,9 @@ func (d *disk) replay(s *spool.Reader, accept func(record []byte) bool) (onlyTor
 	}
 }
 
-// blocksAfter answers askBlocks, from one segment.
+// blocksAfter answers a blocksRequest, from one segment.
 func (d *disk) blocksAfter(height int64) ([]byte, error) {
-	for _, o := range slices.Backward(d.held()) {
+	for _, o := range slices.Backward(d.snapshots()) {
 		if o.height > height {
 			continue
 		}
@@ -212,35 +215,36 @@ func (d *disk) blocksAfter(height int64) ([]byte, error) {
 		defer s.Close()
 		for n := 2 + height - o.height; n > 0; n-- {
 			if !s.Skip() {
-				return nil, errNotHeld
+				return nil, errNotStored
 			}
 		}
 		var b cryptobyte.Builder
 		for size := 0; ; {
 			record, ok := s.Next()
-			if size += 3 + len(record); !ok || size > MaxReply {
+			size += 3 + len(record)
+			if !ok || size > MaxReply {
 				return b.Bytes()
 			}
 			addField(&b, record)
 		}
 	}
-	return nil, errNotHeld
+	return nil, errNotStored
 }
 
-var errNotHeld = errors.New("this server does not hold that part of the log")
+var errNotStored = errors.New("this server does not hold that part of the log")
 
-// snapshotFrom answers askSnapshot.
+// snapshotFrom answers a snapshotRequest.
 func (d *disk) snapshotFrom(height int64, offset uint32) ([]byte, error) {
 	s, err := d.open(height)
 	if err != nil {
-		return nil, errNotHeld
+		return nil, errNotStored
 	}
 	defer s.Close()
 	s.Skip()
 	left := s.Offset - spool.HeaderSize - int64(offset)
 	commit, ok := s.Next()
 	if !ok || left <= 0 {
-		return nil, errNotHeld
+		return nil, errNotStored
 	}
 	chunk := make([]byte, min(left, snapshotChunk))
 	if _, err := s.ReadAt(chunk, spool.HeaderSize+int64(offset)); err != nil {

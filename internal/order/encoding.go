@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// version begins every snapshot and request.
-const version = 1
+// formatVersion begins every snapshot and request.
+const formatVersion = 1
 
 // maxCommit is more than the size of any commit. Two bytes can stand for a signature that
 // takes a hundred once parsed, so sizes are checked first.
@@ -25,29 +25,29 @@ const maxCommit = 1 << 10
 // Protocol buffers have many encodings of one value, so each parser here
 // encodes its result again and compares.
 
-// A decided is a block with the five or more precommits that decided it.
-type decided struct {
+// A decidedBlock is a block with the five or more precommits that decided it.
+type decidedBlock struct {
 	block  *types.Block
 	commit *types.Commit
 	parts  *types.PartSet // the block's bytes, as the engine gossips them
 }
 
-func (d *decided) bytes() []byte {
+func (d *decidedBlock) bytes() []byte {
 	var b cryptobyte.Builder
 	addField(&b, commitBytes(d.commit))
 	b.AddBytes(must.Get(must.Get(d.block.ToProto()).Marshal()))
 	return b.BytesOrPanic()
 }
 
-// parseDecided checks that the commit names the block, but not its signatures.
-func parseDecided(b []byte) (*decided, error) {
+// parseDecidedBlock checks that the commit names the block, but not its signatures.
+func parseDecidedBlock(b []byte) (*decidedBlock, error) {
 	s := cryptobyte.String(b)
 	var commit []byte
 	var pb cmtproto.Block
 	if !readField(&s, &commit) || len(s) > maxBlock || pb.Unmarshal(s) != nil {
 		return nil, errMalformed
 	}
-	var d decided
+	var d decidedBlock
 	var err error
 	if d.commit, err = parseCommit(commit); err != nil {
 		return nil, err
@@ -57,7 +57,8 @@ func parseDecided(b []byte) (*decided, error) {
 	}
 	d.parts = types.NewPartSetFromData(s, types.BlockPartSizeBytes)
 	id := types.BlockID{Hash: d.block.Hash(), PartSetHeader: d.parts.Header()}
-	if d.commit == nil || d.commit.Height != d.block.Height || !id.Equals(d.commit.BlockID) || !bytes.Equal(d.bytes(), b) {
+	if d.commit == nil || d.commit.Height != d.block.Height || !id.Equals(d.commit.BlockID) ||
+		!bytes.Equal(d.bytes(), b) {
 		return nil, errors.New("the commit is not for this block")
 	}
 	return &d, nil
@@ -86,8 +87,8 @@ func parseCommit(b []byte) (*types.Commit, error) {
 	return c, nil
 }
 
-// A snapshot is all that is needed to go on from a height. Its body is the same
-// on every server; its commit is whichever precommits this one saw.
+// A snapshot is all that is needed to go on from a height. Its body is the same on every server;
+// its commit is whichever precommits this server saw.
 type snapshot struct {
 	state  sm.State
 	app    []byte
@@ -96,7 +97,7 @@ type snapshot struct {
 
 func (s *snapshot) body() []byte {
 	var b cryptobyte.Builder
-	b.AddUint8(version)
+	b.AddUint8(formatVersion)
 	addField(&b, s.state.Bytes())
 	b.AddBytes(s.app)
 	return b.BytesOrPanic()
@@ -107,8 +108,8 @@ func (s *snapshot) body() []byte {
 func parseSnapshot(body, commit []byte) (*snapshot, error) {
 	in := cryptobyte.String(body)
 	var v uint8
-	if in.ReadUint8(&v) && v != version {
-		return nil, fmt.Errorf("the snapshot has version %d, and this program reads %d", v, version)
+	if in.ReadUint8(&v) && v != formatVersion {
+		return nil, fmt.Errorf("the snapshot has version %d, and this program reads %d", v, formatVersion)
 	}
 	var raw []byte
 	var pb cmtstate.State
@@ -132,18 +133,19 @@ func parseSnapshot(body, commit []byte) (*snapshot, error) {
 	return nil, errors.New("the commit is not for this snapshot")
 }
 
-// An offer names a snapshot that a server holds.
-type offer struct {
+// A snapshotInfo identifies a snapshot that a server holds.
+type snapshotInfo struct {
 	height int64
 	size   uint32 // of the body
 	hash   [sha256.Size]byte
 }
 
-// A report is a server's answer to "where are you?".
+// A report is a server's reply to a reportRequest: how far its log reaches, and which snapshots it
+// holds.
 type report struct {
-	voting bool          // its engine is running
-	commit *types.Commit // of its newest block, which proves its height
-	offers []offer       // oldest first
+	voting    bool           // its engine is running
+	commit    *types.Commit  // of its newest block, which proves its height
+	snapshots []snapshotInfo // oldest first
 }
 
 func (r *report) height() int64 {
@@ -161,7 +163,7 @@ func (r *report) bytes() []byte {
 		b.AddUint8(0)
 	}
 	addField(&b, commitBytes(r.commit))
-	for _, o := range r.offers {
+	for _, o := range r.snapshots {
 		b.AddUint64(uint64(o.height))
 		b.AddUint32(o.size)
 		b.AddBytes(o.hash[:])
@@ -178,12 +180,13 @@ func parseReport(b []byte) (r report, err error) {
 	}
 	r.voting = voting == 1
 	for last := int64(-1); !s.Empty(); {
-		var o offer
-		// Heights must rise, or one liar could vouch for a snapshot three times.
-		if !readHeight(&s, &o.height) || o.height <= last || !s.ReadUint32(&o.size) || !s.CopyBytes(o.hash[:]) || len(r.offers) == keptSegments {
+		var o snapshotInfo
+		// Heights must rise, or one liar could count as three sources of a snapshot.
+		if !readHeight(&s, &o.height) || o.height <= last ||
+			!s.ReadUint32(&o.size) || !s.CopyBytes(o.hash[:]) || len(r.snapshots) == keptSegments {
 			return r, errMalformed
 		}
-		r.offers, last = append(r.offers, o), o.height
+		r.snapshots, last = append(r.snapshots, o), o.height
 	}
 	r.commit, err = parseCommit(commit)
 	return r, err
@@ -191,12 +194,12 @@ func parseReport(b []byte) (r report, err error) {
 
 // The kinds of request.
 const (
-	askReport   = iota // -> a report
-	askBlocks          // -> fields: the decided blocks after height
-	askSnapshot        // -> a field with the commit, then the body from offset on
+	reportRequest   = iota // -> a report
+	blocksRequest          // -> fields: the decided blocks after height
+	snapshotRequest        // -> a field with the commit, then the body from offset on
 )
 
-// A request is what one server asks another through Config.Request.
+// A request is what one server sends another through Config.Request.
 type request struct {
 	kind   uint8
 	height int64
@@ -205,7 +208,7 @@ type request struct {
 
 func (r request) bytes() []byte {
 	var b cryptobyte.Builder
-	b.AddUint8(version)
+	b.AddUint8(formatVersion)
 	b.AddUint8(r.kind)
 	b.AddUint64(uint64(r.height))
 	b.AddUint32(r.offset)
@@ -215,14 +218,14 @@ func (r request) bytes() []byte {
 func parseRequest(b []byte) (r request, err error) {
 	s := cryptobyte.String(b)
 	var v uint8
-	if !s.ReadUint8(&v) || v != version || !s.ReadUint8(&r.kind) || r.kind > askSnapshot ||
+	if !s.ReadUint8(&v) || v != formatVersion || !s.ReadUint8(&r.kind) || r.kind > snapshotRequest ||
 		!readHeight(&s, &r.height) || !s.ReadUint32(&r.offset) || !s.Empty() {
 		return r, errMalformed
 	}
 	return r, nil
 }
 
-// A field is a byte string after its length in three bytes.
+// addField adds a field: a byte string after its length in three bytes.
 func addField(b *cryptobyte.Builder, field []byte) {
 	b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
 }

@@ -30,20 +30,20 @@ func TestFullDisk(t *testing.T) {
 		}
 		return
 	}
-	var room syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &room); err != nil {
+	var original syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &original); err != nil {
 		t.Fatal(err)
 	}
-	c := started(t, all...)
+	c := startedCluster(t, all...)
 	for i := range 3 {
 		statement := c.newStatement("", MaxStatement)
 		c.node(1).Submit(statement)
 		time.Sleep(time.Duration(i) * 15 * time.Millisecond)
-		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: room.Max})
+		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Max: original.Max})
 		c.await("all to say so", func() bool {
 			return !slices.ContainsFunc(all, func(s int) bool { return c.node(s).Status().Err == nil || c.node(s).Status().CaughtUp })
 		})
-		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &room)
+		syscall.Setrlimit(syscall.RLIMIT_FSIZE, &original)
 		c.commit(all...)
 		c.await("the entry", func() bool { return c.node(7).app.has(statement) })
 	}

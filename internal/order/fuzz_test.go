@@ -27,7 +27,7 @@ import (
 // A sample is a log of one block, made by hand from fixed keys and times.
 type sample struct {
 	log      *Log
-	block    *decided
+	block    *decidedBlock
 	vote     *types.Vote
 	snapshot snapshot
 }
@@ -40,22 +40,22 @@ func sampleLog(t testing.TB, dir string) *Log {
 
 func newSample(t testing.TB) sample {
 	s := sample{log: sampleLog(t, t.TempDir())}
-	c := s.log.prefix
+	c := s.log.chain
 	block := must.Get(c.state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.GetProposer().Address))
 	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 	commit := &types.Commit{Height: 1, BlockID: id, Signatures: slices.Repeat([]types.CommitSig{types.NewCommitSigAbsent()}, servers)}
 	for i, v := range c.validators.Validators[:quorum] {
 		s.vote = &types.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: id, Timestamp: time.Unix(2, 0).UTC(), ValidatorAddress: v.Address, ValidatorIndex: int32(i)}
-		s.vote.Signature = ed25519.Sign(testKey(c.cfg.server(v.PubKey.Bytes())), types.VoteSignBytes(c.id, s.vote.ToProto()))
+		s.vote.Signature = ed25519.Sign(testKey(c.cfg.serverWithKey(v.PubKey.Bytes())), types.VoteSignBytes(c.chainID, s.vote.ToProto()))
 		commit.Signatures[i] = s.vote.CommitSig()
 	}
-	s.block = &decided{block, commit, parts}
+	s.block = &decidedBlock{block, commit, parts}
 	s.snapshot = snapshot{must.Get(execute(c.state, s.block)), []byte("app"), commit}
 	if err := c.load(); err != nil {
 		t.Fatal(err)
 	}
-	if err := s.log.adopt(&missed{blocks: []*decided{s.block}}); err != nil {
+	if err := s.log.applyFetched(&fetchedLog{blocks: []*decidedBlock{s.block}}); err != nil {
 		t.Fatal(err)
 	}
 	return s
@@ -69,11 +69,11 @@ var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 func TestVectors(t *testing.T) {
 	s := newSample(t)
-	vectors := map[string]string{"chain_id": s.log.prefix.id}
+	vectors := map[string]string{"chain_id": s.log.chain.chainID}
 	for name, b := range map[string][]byte{
-		"request":     request{askSnapshot, 200, 7}.bytes(),
+		"request":     request{snapshotRequest, 200, 7}.bytes(),
 		"report":      must.Get(s.log.HandleRequest(1, request{}.bytes())),
-		"blocks":      must.Get(s.log.HandleRequest(1, request{kind: askBlocks}.bytes())),
+		"blocks":      must.Get(s.log.HandleRequest(1, request{kind: blocksRequest}.bytes())),
 		"snapshot":    s.snapshot.body(),
 		"entry_frame": statementFrame(1, []byte("entry")),
 		"vote_frame":  s.voteFrame(),
@@ -89,7 +89,7 @@ func TestVectors(t *testing.T) {
 	}
 }
 
-func FuzzAnswer(f *testing.F) {
+func FuzzHandleRequest(f *testing.F) {
 	s := newSample(f)
 	for kind := range uint8(3) {
 		f.Add(request{kind: kind}.bytes())
@@ -112,10 +112,10 @@ func FuzzReport(f *testing.F) {
 		if !bytes.Equal(r.bytes(), b) {
 			t.Error("the report has two encodings")
 		}
-		if best, _ := vouched([]heard{{report: r, peer: 1}, {report: r, peer: 2}}); best.height > 0 {
+		if best, _ := newestTrustedSnapshot([]peerReport{{report: r, peer: 1}, {report: r, peer: 2}}); best.height > 0 {
 			t.Error("two servers vouched for a snapshot")
 		}
-		if r.commit != nil && s.log.prefix.verify(r.commit) == nil && r.height() != 1 {
+		if r.commit != nil && s.log.chain.verify(r.commit) == nil && r.height() != 1 {
 			t.Error("proved a false height")
 		}
 	})
@@ -125,14 +125,14 @@ func FuzzDecided(f *testing.F) {
 	s := newSample(f)
 	f.Add(s.block.bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		d, err := parseDecided(b)
-		if err != nil || s.log.prefix.verify(d.commit) != nil {
+		d, err := parseDecidedBlock(b)
+		if err != nil || s.log.chain.verify(d.commit) != nil {
 			return
 		}
 		if !bytes.Equal(d.bytes(), b) || !d.block.HashesTo(s.block.block.Hash()) {
 			t.Error("accepted another block")
 		}
-		d.commit.ToVoteSet(s.log.prefix.id, s.log.prefix.validators.Copy()) // panics if the engine would
+		d.commit.ToVoteSet(s.log.chain.chainID, s.log.chain.validators.Copy()) // panics if the engine would
 	})
 }
 
@@ -154,11 +154,11 @@ func FuzzCatchUp(f *testing.F) {
 	var chunk cryptobyte.Builder
 	addField(&chunk, commitBytes(s.block.commit))
 	chunk.AddBytes(body)
-	f.Add(must.Get(s.log.HandleRequest(1, request{kind: askBlocks}.bytes())))
+	f.Add(must.Get(s.log.HandleRequest(1, request{kind: blocksRequest}.bytes())))
 	f.Add(chunk.BytesOrPanic())
-	offered := offer{height: 1, size: uint32(len(body)), hash: sha256.Sum256(body)}
-	f.Fuzz(func(t *testing.T, answer []byte) {
-		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return answer, nil }
+	offered := snapshotInfo{height: 1, size: uint32(len(body)), hash: sha256.Sum256(body)}
+	f.Fuzz(func(t *testing.T, reply []byte) {
+		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return reply, nil }
 		if m, err := s.log.fetchBlocks(t.Context(), 1, 0, time.Minute); err == nil &&
 			(len(m.blocks) != 1 || !m.blocks[0].block.HashesTo(s.block.block.Hash())) {
 			t.Error("took other blocks")
@@ -173,11 +173,11 @@ func FuzzCatchUp(f *testing.F) {
 // Whatever a segment holds, loading it gives a prefix of the log or an error.
 func FuzzSegment(f *testing.F) {
 	s := newSample(f)
-	path := s.log.prefix.disk.path(0)
+	path := s.log.chain.disk.path(0)
 	f.Add(must.Get(os.ReadFile(path)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		os.WriteFile(path, b, 0o600)
-		c := sampleLog(t, s.log.cfg.Dir).prefix
+		c := sampleLog(t, s.log.cfg.Dir).chain
 		if c.load() == nil && c.head().height > 0 && !c.state.Equals(s.snapshot.state) {
 			t.Error("loaded another log")
 		}

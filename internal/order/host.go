@@ -13,56 +13,56 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// This file answers the interfaces through which CometBFT reaches an
-// application and its stores. They are wide, and consensus uses little of them:
-// each type embeds the interface, left nil, and defines the methods that
-// the engine calls. TestEngineCallsOnlyWhatWeDefine holds that against its source.
+// This file implements the interfaces through which CometBFT reaches an application and its stores.
+// The interfaces are wide, and consensus uses little of them. So each type embeds its interface,
+// left nil, and defines only the methods that the engine calls. TestEngineCallsOnlyWhatWeDefine
+// checks that against CometBFT's source.
 
-// A host connects one engine to the prefix and the pool.
+// A host connects one engine to the chain and the pool.
 type host struct {
-	prefix *prefix
-	pool   *pool
-	fail   context.CancelCauseFunc
+	chain *chain
+	pool  *pool
+	fail  context.CancelCauseFunc
 
-	decided *decided // between SaveBlock and commit
+	decided *decidedBlock // between SaveBlock and commit
 }
 
-// commit is the engine's last step for each block, and our only one.
+// commit applies and saves a decided block. The engine calls it as its last step for each height.
 func (h *host) commit(next sm.State) {
 	d := h.decided
-	h.prefix.extend(d, next.Copy())
+	h.chain.extend(d, next.Copy())
 	h.pool.committed(d.block.Height, d.block.Txs.ToSliceOfBytes())
-	if err := h.prefix.disk.flush(); err != nil {
+	if err := h.chain.disk.flush(); err != nil {
 		h.fail(err)
-	} else if err := trimWAL(h.prefix.cfg.Dir, d.block.Height); err != nil {
+	} else if err := trimWAL(h.chain.cfg.Dir, d.block.Height); err != nil {
 		h.fail(diskError(err))
 	}
 }
 
 func (h *host) TxsAvailable() <-chan struct{} { return h.pool.available }
 
-// blockStore serves the prefix's recent blocks to the engine's gossip.
+// blockStore serves the chain's recent blocks to the engine's gossip.
 type blockStore struct {
 	sm.BlockStore
 	host *host
 }
 
 func (s blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
-	s.host.decided = &decided{block, commit, parts}
+	s.host.decided = &decidedBlock{block, commit, parts}
 }
 
-func (s blockStore) Height() int64 { return s.host.prefix.head().height }
+func (s blockStore) Height() int64 { return s.host.chain.head().height }
 func (s blockStore) Base() int64   { return max(1, s.Height()-recentBlocks+1) }
 
 func (s blockStore) LoadBlockMeta(height int64) *types.BlockMeta {
-	if d := s.host.prefix.block(height); d != nil {
+	if d := s.host.chain.block(height); d != nil {
 		return &types.BlockMeta{BlockID: d.commit.BlockID, Header: d.block.Header}
 	}
 	return nil
 }
 
 func (s blockStore) LoadBlockPart(height int64, index int) *types.Part {
-	if d := s.host.prefix.block(height); d != nil && index < int(d.parts.Total()) {
+	if d := s.host.chain.block(height); d != nil && index < int(d.parts.Total()) {
 		return d.parts.GetPart(index)
 	}
 	return nil
@@ -71,24 +71,24 @@ func (s blockStore) LoadBlockPart(height int64, index int) *types.Part {
 func (s blockStore) LoadBlockCommit(height int64) *types.Commit { return s.LoadSeenCommit(height) }
 
 func (s blockStore) LoadSeenCommit(height int64) *types.Commit {
-	if d := s.host.prefix.block(height); d != nil {
+	if d := s.host.chain.block(height); d != nil {
 		return d.commit.Clone()
-	} else if head := s.host.prefix.head(); head.height == height && height > 0 {
+	} else if head := s.host.chain.head(); head.height == height && height > 0 {
 		return head.commit.Clone()
 	}
 	return nil
 }
 
-// newExecutor returns what makes, checks and executes blocks for the engine. It
-// does not check a block's time against our clock: the median lies between two
-// honest clocks, and a server with a wrong one should still follow the log.
+// newExecutor returns what makes, checks and executes blocks for the engine. The executor does not
+// check a block's time against our clock: the median lies between two honest clocks, and a server
+// with a wrong clock should still follow the log.
 func newExecutor(state sm.State, h *host, save func(sm.State)) *sm.BlockExecutor {
 	return sm.NewBlockExecutor(stateStore{validators: state.Validators.Copy(), save: save}, cmtlog.NewNopLogger(),
 		application{host: h}, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, nil)
 }
 
-// execute returns the engine's state after a block that it did not see decided.
-func execute(state sm.State, d *decided) (sm.State, error) {
+// execute returns the engine's state after a block that was decided without this engine.
+func execute(state sm.State, d *decidedBlock) (sm.State, error) {
 	if d.block.Height != state.LastBlockHeight+1 || !d.block.LastBlockID.Equals(state.LastBlockID) {
 		return state, errors.New("the block does not follow ours")
 	}
@@ -112,14 +112,18 @@ type application struct {
 	host *host
 }
 
-func (a application) PrepareProposal(_ context.Context, r *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+func (a application) PrepareProposal(
+	_ context.Context, r *abci.RequestPrepareProposal,
+) (*abci.ResponsePrepareProposal, error) {
 	if r.Height == 1 {
 		return &abci.ResponsePrepareProposal{}, nil
 	}
 	return &abci.ResponsePrepareProposal{Txs: a.host.pool.propose(int(r.MaxTxBytes))}, nil
 }
 
-func (application) ProcessProposal(_ context.Context, r *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+func (application) ProcessProposal(
+	_ context.Context, r *abci.RequestProcessProposal,
+) (*abci.ResponseProcessProposal, error) {
 	status := abci.ResponseProcessProposal_ACCEPT
 	if len(r.Txs) > MaxStatements || r.Height == 1 && len(r.Txs) > 0 ||
 		slices.ContainsFunc(r.Txs, func(statement []byte) bool { return len(statement) > MaxStatement }) {

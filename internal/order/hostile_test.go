@@ -20,31 +20,31 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// alone returns a cluster of which only server 7 still runs, stuck at a height.
-func alone(t *testing.T) (*cluster, *node) {
-	c := started(t, all...)
+// loneServer returns a cluster of which only server 7 still runs, stuck at a height.
+func loneServer(t *testing.T) (*cluster, *node) {
+	c := startedCluster(t, all...)
 	c.freeze(all...)
 	c.stop(1, 2, 3, 4, 5, 6)
 	return c, c.node(7)
 }
 
-// hear gives a node the votes of servers 1 to 5 on the block that it is deciding.
-func (n *node) hear(e *engine, kind cmtproto.SignedMsgType, height int64, round int32, id types.BlockID) {
-	for i, v := range n.prefix.validators.Validators {
-		if server := n.cfg.server(v.PubKey.Bytes()); server <= quorum {
+// addVotes gives a node the votes of servers 1 to 5 on the block that it is deciding.
+func (n *node) addVotes(e *engine, kind cmtproto.SignedMsgType, height int64, round int32, id types.BlockID) {
+	for i, v := range n.chain.validators.Validators {
+		if server := n.cfg.serverWithKey(v.PubKey.Bytes()); server <= quorum {
 			vote := &types.Vote{Type: kind, Height: height, Round: round, BlockID: id, Timestamp: time.Now().UTC(),
 				ValidatorAddress: v.Address, ValidatorIndex: int32(i)}
-			vote.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(n.prefix.id, vote.ToProto()))
+			vote.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(n.chain.chainID, vote.ToProto()))
 			e.state.AddVote(vote, p2p.ID(rune('a'+round)))
 		}
 	}
 }
 
-// A proposer gives one server a twin of the block that the others commit: the
-// same hash, but other bytes. The engine would panic, and again at every start.
-func TestTwinBlocks(t *testing.T) {
+// A proposer gives one server a non-canonical copy of the block that the others commit: the same
+// hash, but other bytes. The engine would panic, and again at every start.
+func TestNonCanonicalBlocks(t *testing.T) {
 	t.Parallel()
-	for name, twin := range map[string]func(*cmtproto.Block) []byte{
+	for name, encode := range map[string]func(*cmtproto.Block) []byte{
 		"padded": func(b *cmtproto.Block) []byte { return append(must.Get(b.Marshal()), 15<<3, 1) },
 		"invalid": func(b *cmtproto.Block) []byte {
 			b.LastCommit.Round++
@@ -53,27 +53,27 @@ func TestTwinBlocks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, n := alone(t)
+			c, n := loneServer(t)
 			e, height, proposer := n.currentEngine(), n.Status().Height+1, 7
 			round := e.state.GetRoundState().Round
 			for proposer == 7 {
 				round += 2
-				n.hear(e, cmtproto.PrecommitType, height, round-1, types.BlockID{})
+				n.addVotes(e, cmtproto.PrecommitType, height, round-1, types.BlockID{})
 				c.await("a fresh round", func() bool { return e.state.GetRoundState().Round == round })
-				proposer = n.cfg.server(e.state.GetRoundState().Validators.GetProposer().PubKey.Bytes())
+				proposer = n.cfg.serverWithKey(e.state.GetRoundState().Validators.GetProposer().PubKey.Bytes())
 			}
-			block := must.Get(e.state.GetState().MakeBlock(height, nil, n.prefix.head().commit, nil, n.prefix.validators.Validators[0].Address))
+			block := must.Get(e.state.GetState().MakeBlock(height, nil, n.chain.head().commit, nil, n.chain.validators.Validators[0].Address))
 			parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 			id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 
-			other := types.NewPartSetFromData(twin(must.Get(block.ToProto())), types.BlockPartSizeBytes)
+			other := types.NewPartSetFromData(encode(must.Get(block.ToProto())), types.BlockPartSizeBytes)
 			proposal := types.NewProposal(height, round, -1, types.BlockID{Hash: id.Hash, PartSetHeader: other.Header()})
-			proposal.Signature = ed25519.Sign(testKey(proposer), types.ProposalSignBytes(n.prefix.id, proposal.ToProto()))
+			proposal.Signature = ed25519.Sign(testKey(proposer), types.ProposalSignBytes(n.chain.chainID, proposal.ToProto()))
 			e.state.SetProposalAndBlock(proposal, nil, other, "liar")
 			if name == "invalid" { // five prevotes are enough for this one
-				n.hear(e, cmtproto.PrevoteType, height, round, id)
+				n.addVotes(e, cmtproto.PrevoteType, height, round, id)
 			}
-			n.hear(e, cmtproto.PrecommitType, height, round, id)
+			n.addVotes(e, cmtproto.PrecommitType, height, round, id)
 			e.state.AddProposalBlockPart(height, round, parts.GetPart(0), "honest")
 			c.await("the block", func() bool { return n.Status().Height == height || e.ctx.Err() != nil })
 			if err := context.Cause(e.ctx); err != nil {
@@ -83,10 +83,10 @@ func TestTwinBlocks(t *testing.T) {
 	}
 }
 
-func TestATwinIsNotTakenWhenCatchingUp(t *testing.T) {
+func TestANonCanonicalBlockIsNotTakenWhenCatchingUp(t *testing.T) {
 	s := newSample(t)
 	s.block.block.LastCommit.Round++
-	if _, err := parseDecided(s.block.bytes()); err == nil {
+	if _, err := parseDecidedBlock(s.block.bytes()); err == nil {
 		t.Error("took other bytes than those that were committed")
 	}
 }
@@ -95,7 +95,7 @@ func TestATwinIsNotTakenWhenCatchingUp(t *testing.T) {
 // disk, and connects afresh in the hope of a new allowance.
 func TestJunkCannotFillTheDisk(t *testing.T) {
 	t.Parallel()
-	c, n := alone(t)
+	c, n := loneServer(t)
 	part := must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
 	junk := consensusFrame(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &cmtcons.BlockPart{Height: 1, Part: *part}})
 	for range 8 {
@@ -117,7 +117,7 @@ func TestJunkCannotFillTheDisk(t *testing.T) {
 // that holds it has a gibibyte of anything. Hostile servers can see to that.
 func TestLongHeightKeepsItsVotes(t *testing.T) {
 	t.Parallel()
-	c, n := alone(t)
+	c, n := loneServer(t)
 	height := n.Status().Height
 	c.await("a vote on the next block", func() bool {
 		steps := ownVotes(c.dir(7))
@@ -137,8 +137,8 @@ func TestLongHeightKeepsItsVotes(t *testing.T) {
 		}
 		return 0
 	}
-	c.await("the junk to be written", func() bool { return size() > 10<<20 || len(rolledWALs(c.dir(7))) > 0 })
-	c.await("the engine to roll its log", func() bool { return size() < 10<<20 })
+	c.await("the junk to be written", func() bool { return size() > 10<<20 || len(rotatedWALs(c.dir(7))) > 0 })
+	c.await("the engine to rotate its log", func() bool { return size() < 10<<20 })
 	time.Sleep(2 * retryInterval)
 	c.stop(7)
 	if signed := must.Get(prepareWAL(c.dir(7), height)); signed.height != height+1 {
@@ -146,10 +146,10 @@ func TestLongHeightKeepsItsVotes(t *testing.T) {
 	}
 }
 
-// The lobby also drops whoever has been in it for peer.HandshakeTimeout. If the peer is gone
-// after that long, the machine was too slow to show anything, and the scene is played again.
+// The listener also drops whoever stays unauthenticated for peer.HandshakeTimeout. If the peer is
+// gone after that long, the machine was too slow to show anything, and the test tries again.
 func TestAFloodSparesAPeersHandshake(t *testing.T) {
-	c, n := alone(t)
+	c, n := loneServer(t)
 	flooder := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 251, 0, 1)}}
 	c.await("a handshake that outlives a flood", func() bool {
 		began := time.Now()
@@ -163,8 +163,8 @@ func TestAFloodSparesAPeersHandshake(t *testing.T) {
 			defer conn.Close()
 			flood = append(flood, conn)
 		}
-		flood[0].SetDeadline(began.Add(patience))
-		io.Copy(io.Discard, flood[0]) // until the lobby has overflowed
+		flood[0].SetDeadline(began.Add(testTimeout))
+		io.Copy(io.Discard, flood[0]) // until there are too many handshakes
 		_, _, err := readFrame(link)
 		if err != nil && time.Since(began) < peer.HandshakeTimeout {
 			t.Fatalf("the peer was pushed out: %v", err)

@@ -27,28 +27,29 @@ const (
 	statementChannel = 0x01
 	maxPayload       = MaxStatement + 4096 // also fits a block part with its proof
 
-	linkQueue    = 512 // frames waiting to be sent, of each kind
-	pingInterval = time.Second
-	linkTimeout  = 5 * time.Second
+	linkQueueSize = 512 // frames waiting to be sent, of each kind
+	pingInterval  = time.Second
+	linkTimeout   = 5 * time.Second
 
-	// Each way, a peer's links together carry no more than linkRate. Whatever costs
-	// more than its bytes is counted as more bytes.
-	linkRate     = 4 << 20 // bytes a second
-	linkBurst    = 8 << 20
-	minFrameCost = 2 << 10   // for the system calls
-	signedCost   = 12 << 10  // a vote or proposal that is received, for checking its signature
-	newLinkCost  = 512 << 10 // for all that is sent again on a new link
+	// In each direction, a peer's links together carry no more than linkRate. Work that costs more
+	// than its bytes is counted as more bytes.
+	linkRate      = 4 << 20 // bytes a second
+	linkBurst     = 8 << 20
+	minFrameCost  = 2 << 10   // for the system calls
+	signatureCost = 12 << 10  // a vote or proposal that is received, for checking its signature
+	newLinkCost   = 512 << 10 // for all that is sent again on a new link
 
-	// The engine writes every vote and block part to disk, valid or not, and keeps
-	// them until the height is decided. A peer may send attemptBytes of them in each
-	// attempt, and after that a trickle: dropping an honest one could hang the log.
-	attemptBytes = 4 * maxBlock
-	trickleRate  = 32 << 10 // bytes a second
+	// The engine writes every vote and block part to its write-ahead log (WAL), valid or not, and
+	// keeps them until the height is decided. A peer may send walBytesPerRound of them in each
+	// round, and after that walTrickleRate. None is dropped, because losing an honest peer's could
+	// hang the log.
+	walBytesPerRound = 4 * maxBlock
+	walTrickleRate   = 32 << 10 // bytes a second
 
-	// relayDelay is how long a peer has to get a large block from its proposer
-	// and commit it, before we send it our copy too.
-	relayDelay = 400 * time.Millisecond
-	largePart  = 8 << 10
+	// relayDelay is how long a peer has to get a large block from the proposer and commit it,
+	// before we send the peer our copy too.
+	relayDelay    = 400 * time.Millisecond
+	largePartSize = 8 << 10
 )
 
 func newFrame(channel byte, payload ...[]byte) []byte {
@@ -68,11 +69,11 @@ func consensusFrame(e p2p.Envelope) []byte {
 	return newFrame(e.ChannelID, must.Get(e.Message.(p2p.Wrapper).Wrap().(*cmtcons.Message).Marshal()))
 }
 
-// A lazyFrame is encoded only when its turn comes to be sent. So a peer that asks for
-// one block many times fills its queue with references, and not with copies.
+// A lazyFrame is encoded only when it is about to be sent. So a peer that asks for one block many
+// times fills its queue with references, and not with copies.
 type lazyFrame func() []byte
 
-func lazy(e p2p.Envelope) lazyFrame { return func() []byte { return consensusFrame(e) } }
+func lazyConsensusFrame(e p2p.Envelope) lazyFrame { return func() []byte { return consensusFrame(e) } }
 
 func readFrame(r io.Reader) (channel byte, payload []byte, err error) {
 	var header [4]byte
@@ -92,28 +93,28 @@ func readFrame(r io.Reader) (channel byte, payload []byte, err error) {
 // uses (see host.go).
 type link struct {
 	p2p.Peer
-	network    *network
-	server     int
-	conn       net.Conn
-	ctx        context.Context
-	close      context.CancelFunc
-	fast, slow chan lazyFrame       // frames to send; slow is for bulk statements
-	state      *consensus.PeerState // set before the link is shared
-	told       told                 // belongs to remind
+	network        *network
+	server         int
+	conn           net.Conn
+	ctx            context.Context
+	close          context.CancelFunc
+	priority, bulk chan lazyFrame       // frames to send; bulk is for statements that can wait
+	state          *consensus.PeerState // set before the link is shared
+	sent           sentMajorities       // belongs to gossipMajorities
 }
 
 func newLink(n *network, server int, conn net.Conn) *link {
 	l := &link{network: n, server: server, conn: conn,
-		fast: make(chan lazyFrame, linkQueue), slow: make(chan lazyFrame, linkQueue)}
+		priority: make(chan lazyFrame, linkQueueSize), bulk: make(chan lazyFrame, linkQueueSize)}
 	l.ctx, l.close = context.WithCancel(n.ctx)
 	return l
 }
 
-// offer queues a frame if there is room.
-func (l *link) offer(frame lazyFrame, fast bool) bool {
-	queue := l.slow
-	if fast {
-		queue = l.fast
+// tryEnqueue queues a frame if there is room.
+func (l *link) tryEnqueue(frame lazyFrame, priority bool) bool {
+	queue := l.bulk
+	if priority {
+		queue = l.priority
 	}
 	select {
 	case queue <- frame:
@@ -131,11 +132,11 @@ func (l *link) write() {
 	for {
 		var next lazyFrame
 		select {
-		case next = <-l.fast:
+		case next = <-l.priority:
 		default:
 			select {
-			case next = <-l.fast:
-			case next = <-l.slow:
+			case next = <-l.priority:
+			case next = <-l.bulk:
 			case <-ping.C:
 				next = func() []byte { return newFrame(pingChannel) }
 			case <-l.ctx.Done():
@@ -143,11 +144,11 @@ func (l *link) write() {
 			}
 		}
 		frame := next()
-		if wait.Tokens(l.ctx, l.network.sending[l.server-1], max(len(frame), minFrameCost)) != nil {
+		if wait.Tokens(l.ctx, l.network.sendLimiters[l.server-1], max(len(frame), minFrameCost)) != nil {
 			return
 		}
 		l.conn.SetWriteDeadline(time.Now().Add(linkTimeout))
-		if _, err := w.Write(frame); err != nil || len(l.fast)+len(l.slow) == 0 && w.Flush() != nil {
+		if _, err := w.Write(frame); err != nil || len(l.priority)+len(l.bulk) == 0 && w.Flush() != nil {
 			return
 		}
 	}
@@ -158,10 +159,10 @@ func (l *link) read() error {
 		l.conn.SetReadDeadline(time.Now().Add(linkTimeout))
 		channel, payload, err := readFrame(l.conn)
 		if err == nil {
-			err = l.pay(max(len(payload), minFrameCost))
+			err = l.charge(max(len(payload), minFrameCost))
 		}
 		if err == nil && (channel == consensus.DataChannel || channel == consensus.VoteChannel) {
-			err = l.network.logging[l.server-1].Load().WaitN(l.ctx, len(payload))
+			err = l.network.walLimiters[l.server-1].Load().WaitN(l.ctx, len(payload))
 		}
 		if err == nil {
 			err = l.receive(channel, payload)
@@ -172,8 +173,10 @@ func (l *link) read() error {
 	}
 }
 
-// pay waits until the peer may cause that much work, counted in bytes.
-func (l *link) pay(cost int) error { return wait.Tokens(l.ctx, l.network.receiving[l.server-1], cost) }
+// charge waits until the peer's rate limit allows so much work, counted in bytes.
+func (l *link) charge(cost int) error {
+	return wait.Tokens(l.ctx, l.network.receiveLimiters[l.server-1], cost)
+}
 
 // receive passes a frame to the pool or the engine.
 func (l *link) receive(channel byte, payload []byte) (err error) {
@@ -190,7 +193,7 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 		n.pool.receive(l.server, height, statement)
 		return nil
 	}
-	// The engine expects its transport to catch what a bad message causes.
+	// The engine expects its transport to recover from the panic that a bad message can cause.
 	defer func() {
 		if r := recover(); r != nil {
 			err = fmt.Errorf("bad consensus message: %v", r)
@@ -205,21 +208,23 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 		return errMalformed
 	}
 	if wrapped.GetVote() != nil || wrapped.GetProposal() != nil {
-		if err := l.pay(signedCost - minFrameCost); err != nil {
+		if err := l.charge(signatureCost - minFrameCost); err != nil {
 			return err
 		}
 	}
-	// If we lost our disk, peers send back our old prevote. It would make the new
-	// one a duplicate, which moves the engine no further, for ever.
-	if v := wrapped.GetVote().GetVote(); v != nil && v.Type == cmtproto.PrevoteType && v.ValidatorIndex == n.index {
+	// If we lost our disk, peers send back our old prevote. The engine would then take our new
+	// prevote for a duplicate, and would never move to the next step.
+	v := wrapped.GetVote().GetVote()
+	if v != nil && v.Type == cmtproto.PrevoteType && v.ValidatorIndex == n.validatorIndex {
 		return nil
 	}
-	// The only claim that we take is that a block is decided: see ReportConflictingVotes.
+	// The only claim of a majority that we accept is that a block is decided: see
+	// ReportConflictingVotes.
 	if c := wrapped.GetVoteSetMaj23(); c != nil && (c.Type != cmtproto.PrecommitType || len(c.BlockID.Hash) == 0) {
 		return nil
 	}
 	if p := wrapped.GetProposal(); p != nil {
-		n.compare(&p.Proposal)
+		n.onProposal(&p.Proposal)
 	}
 	message, err := wrapped.Unwrap()
 	if err == nil {
@@ -228,35 +233,36 @@ func (l *link) receive(channel byte, payload []byte) (err error) {
 	return err
 }
 
-// insist queues a frame that the peer must not miss, or else closes the link.
-// The next one begins by sending all that the peer needs.
-func (l *link) insist(frame lazyFrame) {
-	if !l.offer(frame, true) {
+// enqueueOrClose queues a frame that the peer must not miss, or else closes the link. The next link
+// begins by sending all that the peer needs.
+func (l *link) enqueueOrClose(frame lazyFrame) {
+	if !l.tryEnqueue(frame, true) {
 		l.close()
 	}
 }
 
-// Send holds back the large parts of a block that another server is proposing.
-// The engine would have all six relay them, for five times the traffic and, as
-// it logs every message, five times the disk writes.
+// Send delays the large parts of a block that another server is proposing. The engine would have
+// all six relay them, for five times the traffic and, since it logs every message, five times the
+// disk writes.
 func (l *link) Send(e p2p.Envelope) bool {
-	if part, ok := e.Message.(*cmtcons.BlockPart); ok && len(part.Part.Bytes) >= largePart && l.network.relaying(part.Height) {
+	part, isPart := e.Message.(*cmtcons.BlockPart)
+	if isPart && len(part.Part.Bytes) >= largePartSize && l.network.isRelayed(part.Height) {
 		time.AfterFunc(relayDelay, func() {
 			if l.IsRunning() && l.state.GetHeight() == part.Height {
-				l.insist(lazy(e))
+				l.enqueueOrClose(lazyConsensusFrame(e))
 			}
 		})
 		return true
 	}
 	select {
-	case l.fast <- lazy(e):
+	case l.priority <- lazyConsensusFrame(e):
 		return true
 	case <-l.ctx.Done():
 		return false
 	}
 }
 
-func (l *link) TrySend(e p2p.Envelope) bool { return l.offer(lazy(e), true) }
+func (l *link) TrySend(e p2p.Envelope) bool { return l.tryEnqueue(lazyConsensusFrame(e), true) }
 func (l *link) IsRunning() bool             { return l.ctx.Err() == nil }
 func (l *link) ID() p2p.ID                  { return p2p.ID(strconv.Itoa(l.server)) }
 func (l *link) String() string              { return "server " + string(l.ID()) }

@@ -15,99 +15,103 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// A server that sees five prevotes for a block locks on it, and prevotes for
-// nothing else until it sees five for something else in a later round. So five
-// honest servers decide only if their proposer knows of the newest lock. Left to
-// itself the engine lets two liars hide one lock after another, for ever.
+// A majority here is five votes of one type, in one round, for the same block or for nil.
+// (Tendermint calls a majority of prevotes a polka.)
+//
+// A server that sees a majority of prevotes for a block locks on that block, and prevotes for
+// nothing else until it sees a majority for something else in a later round. So five honest servers
+// decide only if their proposer knows of the newest lock. Left to itself the engine lets two liars
+// hide one lock after another, for ever.
 //
 // Three things stop that:
 //
 //  1. A server decides whether to lock at least one round trip before it ends a
 //     round (ticker.go).
-//  2. It shows every majority that it knows of to all the others at once, with
-//     the block if it has locked ([engine.remind]).
+//  2. It sends every majority that it knows of to all the others at once, with
+//     the block if it has locked ([engine.gossipMajorities]).
 //  3. It counts a liar's second vote if that is part of a majority
 //     ([engine.ReportConflictingVotes]), and acts on majorities that it
-//     learnt of out of turn ([engine.settle]).
+//     learnt of in another round ([engine.recheckMajorities]).
 //
-// None of them does anything while blocks are decided in their first round. The
-// exact rules and the argument are in docs/protocol.md, "When a round
-// of voting fails".
+// None of the three does anything while blocks are decided in round 0. The exact rules and the
+// argument are in docs/protocol.md, "When an attempt fails".
 
-// showings is how often a majority's prevotes are sent, so that all five count.
-// The first showing brings the three honest ones, at the second the engine makes
-// room for the liars', and the third fills it.
-const showings = 3
+// majorityRepeats is how many times a majority's prevotes are sent, so that all five count. The
+// first time, the peer's engine counts the three honest votes. The second time, it sees the liars'
+// conflicting votes and makes room for them. The third time, it counts them.
+const majorityRepeats = 3
 
-// A told is what a peer has been reminded of, on one link and at one height.
-type told struct {
-	height   int64
-	commit   bool
-	majority map[int32]bool // by round; true if the block went with it
+// sentMajorities is what gossipMajorities has sent on one link, at one height.
+type sentMajorities struct {
+	height       int64
+	commitSent   bool
+	prevotesSent map[int32]bool // by round; true if the block was sent too
 }
 
-// remind runs until the engine stops. It works from the engine's state and not
-// from its events, so that a new link or a restart needs no case of its own.
-func (e *engine) remind() {
+// gossipMajorities sends each peer the majorities that it may lack, until the engine stops. It
+// works from the engine's state and not from events, so that a new link or a restart needs no
+// special case.
+func (e *engine) gossipMajorities() {
 	for wait.Sleep(e.ctx, gossipInterval) {
-		now := e.state.GetRoundState()
-		for _, l := range e.network.live() {
+		state := e.state.GetRoundState()
+		for _, l := range e.network.liveLinks() {
 			peer := l.state.GetRoundState()
-			if l.told.height != peer.Height {
-				l.told = told{height: peer.Height, majority: map[int32]bool{}}
+			if l.sent.height != peer.Height {
+				l.sent = sentMajorities{height: peer.Height, prevotesSent: map[int32]bool{}}
 			}
-			if peer.Height == now.Height && (now.Round > 0 || now.TriggeredTimeoutPrecommit) {
-				l.showPrevotes(now, peer.Round)
+			if peer.Height == state.Height && (state.Round > 0 || state.TriggeredTimeoutPrecommit) {
+				l.sendPrevoteMajority(state, peer.Round)
 			}
-			if !l.told.commit {
-				l.showCommit(cmp.Or(e.network.prefix.overdue(peer.Height), unapplied(now, peer.Height)))
+			if !l.sent.commitSent {
+				l.sendCommit(cmp.Or(e.network.chain.overdueCommit(peer.Height), commitWithoutBlock(state, peer.Height)))
 			}
 		}
-		// After five prevotes for nothing there is no lock to wait for. This is how
-		// the turn of a crashed proposer ends.
-		if id, ok := now.Votes.Prevotes(now.Round).TwoThirdsMajority(); ok && id.IsZero() && now.TriggeredTimeoutPrecommit {
-			e.hasten(timeout{Height: now.Height, Round: now.Round, Step: cstypes.RoundStepPrecommitWait})
+		// After five prevotes for nil there is no lock to wait for. This is how the round of a
+		// crashed proposer ends.
+		id, ok := state.Votes.Prevotes(state.Round).TwoThirdsMajority()
+		if ok && id.IsZero() && state.TriggeredTimeoutPrecommit {
+			e.expireEarly(timeout{Height: state.Height, Round: state.Round, Step: cstypes.RoundStepPrecommitWait})
 		}
 	}
 }
 
-// showPrevotes sends the newest majority of prevotes that the peer has not had
-// from us, among the rounds for which it keeps votes.
-func (l *link) showPrevotes(now *cstypes.RoundState, peerRound int32) {
-	for round := min(now.Round, peerRound) + 1; round >= 0; round-- {
-		prevotes := now.Votes.Prevotes(round)
+// sendPrevoteMajority sends the newest majority of prevotes that the peer has not had from us,
+// among the rounds for which the peer keeps votes.
+func (l *link) sendPrevoteMajority(state *cstypes.RoundState, peerRound int32) {
+	for round := min(state.Round, peerRound) + 1; round >= 0; round-- {
+		prevotes := state.Votes.Prevotes(round)
 		id, ok := prevotes.TwoThirdsMajority()
-		withBlock := now.LockedRound == round && peerRound == round
-		if hadBlock, had := l.told.majority[round]; !ok || had && (hadBlock || !withBlock) {
+		withBlock := state.LockedRound == round && peerRound == round
+		if hadBlock, had := l.sent.prevotesSent[round]; !ok || had && (hadBlock || !withBlock) {
 			continue
 		}
-		l.told.majority[round] = withBlock
+		l.sent.prevotesSent[round] = withBlock
 		var votes []*types.Vote
 		for i := range int32(servers) {
 			if v := prevotes.GetByIndex(i); v != nil && v.BlockID.Equals(id) {
 				votes = append(votes, v)
 			}
 		}
-		for range showings {
+		for range majorityRepeats {
 			l.sendVotes(votes)
 		}
 		// At most two servers did not prevote for the block, and so may lack it.
-		if withBlock && !prevotes.BitArrayByBlockID(id).GetIndex(int(l.network.prefix.index(l.server))) {
-			for i := range int(now.LockedBlockParts.Total()) {
-				part := must.Get(now.LockedBlockParts.GetPart(i).ToProto())
-				l.send(consensus.DataChannel, &cmtcons.BlockPart{Height: now.Height, Round: round, Part: *part})
+		if withBlock && !prevotes.BitArrayByBlockID(id).GetIndex(int(l.network.chain.validatorIndex(l.server))) {
+			for i := range int(state.LockedBlockParts.Total()) {
+				part := must.Get(state.LockedBlockParts.GetPart(i).ToProto())
+				l.send(consensus.DataChannel, &cmtcons.BlockPart{Height: state.Height, Round: round, Part: *part})
 			}
 		}
 		return
 	}
 }
 
-// showCommit sends the precommits that decided the peer's height, if there are any.
-func (l *link) showCommit(commit *types.Commit) {
+// sendCommit sends the precommits that decided the peer's height, if there are any.
+func (l *link) sendCommit(commit *types.Commit) {
 	if commit == nil {
 		return
 	}
-	l.told.commit = true
+	l.sent.commitSent = true
 	l.send(consensus.StateChannel, &cmtcons.VoteSetMaj23{Height: commit.Height, Round: commit.Round,
 		Type: cmtproto.PrecommitType, BlockID: commit.BlockID.ToProto()})
 	var votes []*types.Vote
@@ -126,13 +130,13 @@ func (l *link) sendVotes(votes []*types.Vote) {
 }
 
 func (l *link) send(channel byte, message p2p.Wrapper) {
-	l.insist(lazy(p2p.Envelope{ChannelID: channel, Message: message}))
+	l.enqueueOrClose(lazyConsensusFrame(p2p.Envelope{ChannelID: channel, Message: message}))
 }
 
-// overdue returns the commit of a block that a peer should have had by now.
-func (c *prefix) overdue(height int64) *types.Commit {
+// overdueCommit returns the commit of a block that a peer should have had by now.
+func (c *chain) overdueCommit(height int64) *types.Commit {
 	head := c.head()
-	if height == head.height && time.Since(head.at) > tripAllowance {
+	if height == head.height && time.Since(head.appliedAt) > roundTripTimeout {
 		return head.commit
 	} else if d := c.block(height); d != nil && height < head.height {
 		return d.commit
@@ -140,11 +144,11 @@ func (c *prefix) overdue(height int64) *types.Commit {
 	return nil
 }
 
-// unapplied returns a commit for which the engine still lacks the block. Those
-// who have the block serve it only once they know that it is decided.
-func unapplied(now *cstypes.RoundState, height int64) *types.Commit {
-	for round := int32(0); round <= now.Round && height == now.Height; round++ {
-		precommits := now.Votes.Precommits(round)
+// commitWithoutBlock returns a commit for which the engine still lacks the block. Peers that have
+// the block serve it only once they know that it is decided.
+func commitWithoutBlock(state *cstypes.RoundState, height int64) *types.Commit {
+	for round := int32(0); round <= state.Round && height == state.Height; round++ {
+		precommits := state.Votes.Precommits(round)
 		if id, ok := precommits.TwoThirdsMajority(); ok && !id.IsZero() {
 			return precommits.MakeExtendedCommit(types.ABCIParams{}).ToCommit()
 		}
@@ -152,15 +156,15 @@ func unapplied(now *cstypes.RoundState, height int64) *types.Commit {
 	return nil
 }
 
-// ReportConflictingVotes is called on the engine's goroutine, when it has been
-// sent a server's second vote of one kind in one round, with a good signature.
+// ReportConflictingVotes is called on the engine's goroutine, when the engine has been sent a
+// server's second vote of one type in one round, with a valid signature.
 //
-// The engine counts such a vote only for a block that a peer has claimed a
-// majority for, and it keeps no claim in its write-ahead log. A lock that rested
-// on one would be lost in a restart. So the links drop claims about prevotes,
-// and we make our own, by a rule that gives the same result in a replay.
+// The engine counts such a vote only for a block for which a peer has claimed a majority
+// (VoteSetMaj23), and it keeps no claim in its write-ahead log. A lock that rested on a peer's
+// claim would be lost in a restart. So the links drop claims about prevotes, and we make our own,
+// by a rule that gives the same result in a replay.
 func (e *engine) ReportConflictingVotes(_, second *types.Vote) {
-	e.signedTwice(e.network.prefix.serverAt(second.ValidatorIndex), second.Height)
+	e.reportDoubleSign(e.network.chain.serverAt(second.ValidatorIndex), second.Height)
 	if second.Type != cmtproto.PrevoteType {
 		return
 	}
@@ -175,11 +179,11 @@ func (e *engine) ReportConflictingVotes(_, second *types.Vote) {
 	}
 }
 
-// settle runs on the engine's goroutine as a round begins. The engine looks at a
-// majority only when a vote is added to it, and overlooks it if it is then in an
-// earlier round, or locked on a block that was not proposed again. These are its
-// own two rules, applied once more.
-func (e *engine) settle() {
+// recheckMajorities runs on the engine's goroutine as a round begins. The engine looks at a
+// majority only when a vote is added to it. The engine overlooks that majority if it is itself in
+// an earlier round at that moment, or is locked on a block that was not proposed again. So this
+// function applies the engine's own two rules, for unlocking and for the valid block, once more.
+func (e *engine) recheckMajorities() {
 	s := &e.state.RoundState
 	for round := s.LockedRound + 1; s.LockedBlock != nil && round <= s.Round; round++ {
 		if id, ok := s.Votes.Prevotes(round).TwoThirdsMajority(); ok && !s.LockedBlock.HashesTo(id.Hash) {
@@ -191,24 +195,25 @@ func (e *engine) settle() {
 	}
 }
 
-// compare names the proposer if p is not the proposal that we hold for its round.
-// Each server passes on the first that it gets, so two soon meet.
-func (e *engine) compare(p *cmtproto.Proposal) {
-	now := e.state.GetRoundState()
+// detectConflictingProposal reports the proposer if p is not the proposal that we hold for p's
+// round. Each server relays the first proposal that it gets, so some server soon sees both.
+func (e *engine) detectConflictingProposal(p *cmtproto.Proposal) {
+	state := e.state.GetRoundState()
 	other, err := types.ProposalFromProto(p)
-	first := now.Proposal
+	first := state.Proposal
 	if err != nil || first == nil || first.Height != other.Height || first.Round != other.Round ||
 		first.POLRound == other.POLRound && first.BlockID.Equals(other.BlockID) {
 		return
 	}
-	if key := now.Validators.GetProposer().PubKey; key.VerifySignature(types.ProposalSignBytes(e.network.prefix.id, p), p.Signature) {
-		e.signedTwice(e.network.cfg.server(key.Bytes()), p.Height)
+	key := state.Validators.GetProposer().PubKey
+	if key.VerifySignature(types.ProposalSignBytes(e.network.chain.chainID, p), p.Signature) {
+		e.reportDoubleSign(e.network.cfg.serverWithKey(key.Bytes()), p.Height)
 	}
 }
 
-// signedTwice names a server, once for each height.
-func (e *engine) signedTwice(server int, height int64) {
-	if server != e.network.cfg.Self && e.named[server-1].Swap(height) != height {
+// reportDoubleSign calls Config.SignedTwice, at most once for each server and height.
+func (e *engine) reportDoubleSign(server int, height int64) {
+	if server != e.network.cfg.Self && e.doubleSignHeight[server-1].Swap(height) != height {
 		e.network.cfg.SignedTwice(server)
 	}
 }

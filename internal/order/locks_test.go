@@ -22,37 +22,37 @@ const (
 	precommit = cmtproto.PrecommitType
 )
 
-// A scene is one real engine at height 1, to which a test speaks for the other
+// A singleEngine is one real engine at height 1, to which a test speaks for the other
 // servers. It is in a round so late that no timeout ends while the test lasts.
 // Servers 1 and 2 lie, and 1 is the proposer.
-type scene struct {
+type singleEngine struct {
 	*cluster
-	log   *Log
-	e     *engine
-	links [servers]*link
-	round int32
-	named chan int
+	log           *Log
+	e             *engine
+	links         [servers]*link
+	round         int32
+	doubleSigners chan int
 }
 
-func newScene(t *testing.T, self int) *scene {
-	s := &scene{cluster: newCluster(t, 0), named: make(chan int, 100)}
+func newSingleEngine(t *testing.T, self int) *singleEngine {
+	s := &singleEngine{cluster: newCluster(t, 0), doubleSigners: make(chan int, 100)}
 	cfg := s.configs[self-1]
 	cfg.Dial = unreachable
-	cfg.SignedTwice = func(server int) { s.named <- server }
+	cfg.SignedTwice = func(server int) { s.doubleSigners <- server }
 	s.log = must.Get(New(cfg, &testApp{cluster: s.cluster, applied: map[[32]byte]bool{}}))
-	if err := s.log.prefix.load(); err != nil {
+	if err := s.log.chain.load(); err != nil {
 		t.Fatal(err)
 	}
 	s.startEngine()
 	t.Cleanup(func() { s.e.stop() })
-	s.round = 300*servers + s.log.prefix.index(1)
+	s.round = 300*servers + s.log.chain.validatorIndex(1)
 	s.vote(prevote, s.round-1, types.BlockID{}, 1, 2, 3, 4, 5)
 	s.vote(precommit, s.round-1, types.BlockID{}, 1, 2, 3, 4, 5)
 	s.until("five prevotes for nothing to cut their round short", func(now *cstypes.RoundState) bool { return now.Round == s.round })
 	return s
 }
 
-func (s *scene) startEngine() {
+func (s *singleEngine) startEngine() {
 	s.e = must.Get(s.log.startEngine(s.t.Context()))
 	for i := range s.links {
 		s.links[i] = newLink(s.e.network, i+1, nil)
@@ -60,78 +60,78 @@ func (s *scene) startEngine() {
 	}
 }
 
-func (s *scene) until(what string, done func(*cstypes.RoundState) bool) {
+func (s *singleEngine) until(what string, done func(*cstypes.RoundState) bool) {
 	s.t.Helper()
 	s.await(what, func() bool { return done(s.e.state.GetRoundState()) })
 }
 
-func (s *scene) tell(from int, channel byte, message p2p.Wrapper) {
+func (s *singleEngine) deliver(from int, channel byte, message p2p.Wrapper) {
 	if err := s.links[from-1].receive(channel, consensusFrame(p2p.Envelope{Message: message})[4:]); err != nil {
 		s.t.Fatal(err)
 	}
 }
 
-func (s *scene) vote(kind cmtproto.SignedMsgType, round int32, id types.BlockID, from ...int) {
+func (s *singleEngine) vote(kind cmtproto.SignedMsgType, round int32, id types.BlockID, from ...int) {
 	for _, server := range from {
-		i := s.log.prefix.index(server)
+		i := s.log.chain.validatorIndex(server)
 		v := (&types.Vote{Type: kind, Height: 1, Round: round, BlockID: id, Timestamp: time.Unix(2, 0).UTC(),
-			ValidatorAddress: s.log.prefix.validators.Validators[i].Address, ValidatorIndex: i}).ToProto()
-		v.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(s.log.prefix.id, v))
-		s.tell(server, consensus.VoteChannel, &cmtcons.Vote{Vote: v})
+			ValidatorAddress: s.log.chain.validators.Validators[i].Address, ValidatorIndex: i}).ToProto()
+		v.Signature = ed25519.Sign(testKey(server), types.VoteSignBytes(s.log.chain.chainID, v))
+		s.deliver(server, consensus.VoteChannel, &cmtcons.Vote{Vote: v})
 	}
 }
 
 // revote has the liars vote again, in every way that might make it count.
-func (s *scene) revote(kind cmtproto.SignedMsgType, id types.BlockID, times int) {
-	s.tell(1, consensus.StateChannel, &cmtcons.VoteSetMaj23{Height: 1, Round: s.round, Type: kind, BlockID: id.ToProto()})
+func (s *singleEngine) revote(kind cmtproto.SignedMsgType, id types.BlockID, times int) {
+	s.deliver(1, consensus.StateChannel, &cmtcons.VoteSetMaj23{Height: 1, Round: s.round, Type: kind, BlockID: id.ToProto()})
 	for range times {
 		s.vote(kind, s.round, id, 1, 2)
 	}
 }
 
 // block returns one of seven valid blocks.
-func (s *scene) block(n int) (types.BlockID, *types.PartSet) {
-	c := s.log.prefix
-	block := must.Get(must.Get(newPrefix(c.cfg, nil)).state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.Validators[n].Address))
+func (s *singleEngine) block(n int) (types.BlockID, *types.PartSet) {
+	c := s.log.chain
+	block := must.Get(must.Get(newChain(c.cfg, nil)).state.MakeBlock(1, nil, &types.Commit{}, nil, c.validators.Validators[n].Address))
 	parts := must.Get(block.MakePartSet(types.BlockPartSizeBytes))
 	return types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, parts
 }
 
-func (s *scene) announce(id types.BlockID, signer int) {
+func (s *singleEngine) sendProposal(id types.BlockID, signer int) {
 	p := types.NewProposal(1, s.round, -1, id).ToProto()
-	p.Signature = ed25519.Sign(testKey(signer), types.ProposalSignBytes(s.log.prefix.id, p))
-	s.tell(signer, consensus.DataChannel, &cmtcons.Proposal{Proposal: *p})
+	p.Signature = ed25519.Sign(testKey(signer), types.ProposalSignBytes(s.log.chain.chainID, p))
+	s.deliver(signer, consensus.DataChannel, &cmtcons.Proposal{Proposal: *p})
 }
 
 // propose returns once the engine has prevoted for the block.
-func (s *scene) propose(n int) types.BlockID {
+func (s *singleEngine) propose(n int) types.BlockID {
 	id, parts := s.block(n)
-	s.announce(id, 1)
-	s.tell(1, consensus.DataChannel, &cmtcons.BlockPart{Height: 1, Round: s.round, Part: *must.Get(parts.GetPart(0).ToProto())})
+	s.sendProposal(id, 1)
+	s.deliver(1, consensus.DataChannel, &cmtcons.BlockPart{Height: 1, Round: s.round, Part: *must.Get(parts.GetPart(0).ToProto())})
 	s.until("a prevote", func(now *cstypes.RoundState) bool {
-		return now.Votes.Prevotes(s.round).GetByIndex(s.e.network.index) != nil
+		return now.Votes.Prevotes(s.round).GetByIndex(s.e.network.validatorIndex) != nil
 	})
 	return id
 }
 
 // lock has the engine lock on a majority that needs the liars' second prevotes.
-func (s *scene) lock() types.BlockID {
+func (s *singleEngine) lock() types.BlockID {
 	id := s.propose(0)
 	s.vote(prevote, s.round, types.BlockID{}, 1, 2)
 	s.vote(prevote, s.round, id, 3, 4)
 	s.revote(prevote, id, 2)
 	s.until("a precommit for the block", func(now *cstypes.RoundState) bool {
-		own := now.Votes.Precommits(s.round).GetByIndex(s.e.network.index)
+		own := now.Votes.Precommits(s.round).GetByIndex(s.e.network.validatorIndex)
 		return own != nil && own.BlockID.Equals(id)
 	})
 	return id
 }
 
-// remind passes on what this engine reminds another of. There is no stock gossip
-// between them, and no answer.
-func (s *scene) remind(other *scene) {
+// gossipTo passes to another engine what gossipMajorities sends. CometBFT's own gossip does not run
+// between the two, and nothing comes back.
+func (s *singleEngine) gossipTo(other *singleEngine) {
 	to := other.log.cfg.Self
-	s.tell(to, consensus.StateChannel, &cmtcons.NewRoundStep{Height: 1, Round: s.round, Step: uint32(cstypes.RoundStepPrevote), LastCommitRound: -1})
+	s.deliver(to, consensus.StateChannel, &cmtcons.NewRoundStep{Height: 1, Round: s.round, Step: uint32(cstypes.RoundStepPrevote), LastCommitRound: -1})
 	out, in := s.links[to-1], other.links[s.log.cfg.Self-1]
 	s.e.network.mu.Lock()
 	s.e.network.links[to-1] = out
@@ -139,7 +139,7 @@ func (s *scene) remind(other *scene) {
 	go func() {
 		for {
 			select {
-			case next := <-out.fast:
+			case next := <-out.priority:
 				frame := next()
 				in.receive(frame[0], frame[4:])
 			case <-out.ctx.Done():
@@ -152,7 +152,7 @@ func (s *scene) remind(other *scene) {
 // A server that forgot its lock could help two liars to decide a second block.
 func TestALockOutlivesARestart(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 7)
+	s := newSingleEngine(t, 7)
 	id := s.lock()
 	s.e.stop()
 	s.startEngine()
@@ -161,23 +161,23 @@ func TestALockOutlivesARestart(t *testing.T) {
 	}
 }
 
-func TestALockIsShownWithItsBlock(t *testing.T) {
+func TestALockIsGossipedWithItsBlock(t *testing.T) {
 	t.Parallel()
-	victim, decoy := newScene(t, 7), newScene(t, 6)
+	victim, decoy := newSingleEngine(t, 7), newSingleEngine(t, 6)
 	decoy.propose(1)
 	decoy.vote(prevote, decoy.round, types.BlockID{}, 1, 2)
 	id := victim.lock()
 	victim.vote(precommit, victim.round, types.BlockID{}, 1, 2, 3, 4)
-	victim.remind(decoy)
+	victim.gossipTo(decoy)
 	decoy.until("the other to take the block for its next proposal", func(now *cstypes.RoundState) bool { return now.ValidBlock.HashesTo(id.Hash) })
 }
 
-func TestACommitIsShown(t *testing.T) {
+func TestACommitIsGossiped(t *testing.T) {
 	t.Parallel()
 	for name, block := range map[string]int{"by one that has applied it": 0, "by one that lacks the block": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			lone, other := newScene(t, 7), newScene(t, 6)
+			lone, other := newSingleEngine(t, 7), newSingleEngine(t, 6)
 			id := other.propose(0)
 			other.vote(precommit, other.round, types.BlockID{}, 1, 2)
 			lone.propose(block)
@@ -185,19 +185,19 @@ func TestACommitIsShown(t *testing.T) {
 			lone.until("the commit", func(now *cstypes.RoundState) bool {
 				return now.Height == 2 || now.Step == cstypes.RoundStepCommit && block == 1
 			})
-			lone.remind(other)
+			lone.gossipTo(other)
 			other.until("the other to decide", func(now *cstypes.RoundState) bool { return now.Height == 2 })
 		})
 	}
 }
 
-func TestMajoritiesOutOfTurnCount(t *testing.T) {
+func TestMajoritiesFromOtherRoundsCount(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 7)
+	s := newSingleEngine(t, 7)
 	id := s.lock()
 	// In these rounds the engine must not propose, or its own prevote would make it look again.
 	skip := func(id, fifth types.BlockID) *cstypes.RoundState {
-		if s.round++; s.round%servers == s.e.network.index {
+		if s.round++; s.round%servers == s.e.network.validatorIndex {
 			s.round++
 		}
 		s.vote(prevote, s.round, id, 1, 2, 3, 4)
@@ -220,32 +220,32 @@ func TestMajoritiesOutOfTurnCount(t *testing.T) {
 // have as many count as it likes.
 func TestSecondVotesCountOnlyNearAMajority(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 7)
+	s := newSingleEngine(t, 7)
 	id := s.propose(0)
 	s.vote(prevote, s.round, types.BlockID{}, 1, 2)
 	s.vote(prevote, s.round, id, 3)
-	s.revote(prevote, id, showings)
+	s.revote(prevote, id, majorityRepeats)
 	s.vote(prevote, s.round, types.BlockID{}, 4)
 	s.until("the last vote", func(now *cstypes.RoundState) bool {
-		return now.Votes.Prevotes(s.round).GetByIndex(s.log.prefix.index(4)) != nil
+		return now.Votes.Prevotes(s.round).GetByIndex(s.log.chain.validatorIndex(4)) != nil
 	})
-	if s.e.state.GetRoundState().Votes.Prevotes(s.round).BitArrayByBlockID(id).GetIndex(int(s.log.prefix.index(1))) {
+	if s.e.state.GetRoundState().Votes.Prevotes(s.round).BitArrayByBlockID(id).GetIndex(int(s.log.chain.validatorIndex(1))) {
 		t.Error("counted a second prevote for a block that only two had prevoted for")
 	}
-	if len(s.named) != 2 || <-s.named != 1 || <-s.named != 2 {
+	if len(s.doubleSigners) != 2 || <-s.doubleSigners != 1 || <-s.doubleSigners != 2 {
 		t.Error("did not name each of the two liars once")
 	}
 }
 
 func TestTwoProposalsNameTheProposer(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 7)
+	s := newSingleEngine(t, 7)
 	second, _ := s.block(1)
-	s.announce(s.propose(0), 1)
-	if s.announce(second, 2); len(s.named) > 0 {
+	s.sendProposal(s.propose(0), 1)
+	if s.sendProposal(second, 2); len(s.doubleSigners) > 0 {
 		t.Fatal("named a server for repeating itself, or for what another signed")
 	}
-	if s.announce(second, 1); len(s.named) != 1 || <-s.named != 1 {
+	if s.sendProposal(second, 1); len(s.doubleSigners) != 1 || <-s.doubleSigners != 1 {
 		t.Error("did not name the proposer")
 	}
 }
@@ -256,7 +256,7 @@ func TestALockComesAtHalfTime(t *testing.T) {
 		began, wait := time.Now(), engineConfig("").Precommit(3)
 		ticker.ScheduleTimeout(timeout{wait, 1, 3, cstypes.RoundStepPrecommitWait})
 		var steps []cstypes.RoundStepType
-		for _, due := range []time.Duration{tripAllowance + 3*tripGrowth, 2 * (tripAllowance + 3*tripGrowth)} {
+		for _, due := range []time.Duration{roundTripTimeout + 3*roundTripDelta, 2 * (roundTripTimeout + 3*roundTripDelta)} {
 			if steps = append(steps, (<-ticker.Chan()).Step); time.Since(began) != due {
 				t.Fatalf("timeout %d came after %v, not %v", len(steps), time.Since(began), due)
 			}
@@ -270,9 +270,9 @@ func TestALockComesAtHalfTime(t *testing.T) {
 // The engine has no proposal, and would wait for one until the round ends.
 func TestEnginePrecommitsAtHalfTime(t *testing.T) {
 	t.Parallel()
-	s := newScene(t, 7)
-	s.e.hasten(timeout{0, 1, s.round, cstypes.RoundStepPrevoteWait})
+	s := newSingleEngine(t, 7)
+	s.e.expireEarly(timeout{0, 1, s.round, cstypes.RoundStepPrevoteWait})
 	s.until("a precommit in the same round", func(now *cstypes.RoundState) bool {
-		return now.Round == s.round && now.Votes.Precommits(s.round).GetByIndex(s.e.network.index) != nil
+		return now.Round == s.round && now.Votes.Precommits(s.round).GetByIndex(s.e.network.validatorIndex) != nil
 	})
 }

@@ -21,46 +21,53 @@ import (
 
 const redialInterval = 200 * time.Millisecond
 
-// A network is one engine's links to its peers. Of each pair of servers the
-// lower dials the higher, for ever, and a new link replaces the old. Links end
-// with the engine, which makes each peer send the current height's votes again.
+// A network is one engine's links to its peers. Of each pair of servers the lower-numbered dials
+// the higher, for ever, and a new link replaces the old. Links end with the engine, which makes
+// each peer send the current height's votes again.
 type network struct {
-	ctx     context.Context
-	cfg     Config
-	prefix  *prefix
-	pool    *pool
-	reactor *consensus.Reactor
-	compare func(*cmtproto.Proposal) // is shown each proposal that arrives
-	index   int32                    // ours among the engine's validators
+	ctx            context.Context
+	cfg            Config
+	chain          *chain
+	pool           *pool
+	reactor        *consensus.Reactor
+	onProposal     func(*cmtproto.Proposal) // called with each proposal that arrives
+	validatorIndex int32                    // this server's, among the engine's validators
 
-	proposed atomic.Int64 // the last height at which we proposed
+	lastProposedHeight atomic.Int64 // by this server
 
-	// The limits in link.go are each peer's, so that a new link buys nothing.
-	sending, receiving [servers]*rate.Limiter
-	logging            [servers]atomic.Pointer[rate.Limiter]
+	// The limits in link.go belong to the peer and not to the link, so reconnecting does not renew
+	// them.
+	sendLimiters, receiveLimiters [servers]*rate.Limiter
+	walLimiters                   [servers]atomic.Pointer[rate.Limiter]
 
 	mu    sync.Mutex
 	links [servers]*link
 }
 
-func newNetwork(ctx context.Context, cfg Config, c *prefix, p *pool, r *consensus.Reactor, compare func(*cmtproto.Proposal)) *network {
-	n := &network{ctx: ctx, cfg: cfg, prefix: c, pool: p, reactor: r, compare: compare, index: c.index(cfg.Self)}
-	for i := range servers {
-		n.sending[i], n.receiving[i] = rate.NewLimiter(linkRate, linkBurst), rate.NewLimiter(linkRate, linkBurst)
+func newNetwork(
+	ctx context.Context, cfg Config, c *chain, p *pool, r *consensus.Reactor, onProposal func(*cmtproto.Proposal),
+) *network {
+	n := &network{
+		ctx: ctx, cfg: cfg, chain: c, pool: p, reactor: r,
+		onProposal: onProposal, validatorIndex: c.validatorIndex(cfg.Self),
 	}
-	n.newAttempt()
+	for i := range servers {
+		n.sendLimiters[i] = rate.NewLimiter(linkRate, linkBurst)
+		n.receiveLimiters[i] = rate.NewLimiter(linkRate, linkBurst)
+	}
+	n.resetWALLimiters()
 	return n
 }
 
-// newAttempt gives each peer attemptBytes again.
-func (n *network) newAttempt() {
-	for i := range n.logging {
-		n.logging[i].Store(rate.NewLimiter(trickleRate, attemptBytes))
+// resetWALLimiters gives each peer walBytesPerRound again.
+func (n *network) resetWALLimiters() {
+	for i := range n.walLimiters {
+		n.walLimiters[i].Store(rate.NewLimiter(walTrickleRate, walBytesPerRound))
 	}
 }
 
-// server returns the server that has a key, or 0.
-func (cfg *Config) server(key []byte) int {
+// serverWithKey returns the server that has a key, or 0.
+func (cfg *Config) serverWithKey(key []byte) int {
 	return 1 + slices.IndexFunc(cfg.Keys[:], func(k ed25519.PublicKey) bool { return bytes.Equal(k, key) })
 }
 
@@ -89,8 +96,8 @@ func (n *network) dial(server int) {
 		return
 	}
 	defer conn.Close()
-	// A peer with no engine hangs up, and any other speaks first. Waiting to see which
-	// spares a peer that is catching up all that we send on each new link.
+	// A peer with no engine hangs up, and any other peer writes first. Waiting for its first byte
+	// spares a peer that is catching up the statements and votes that we send on each new link.
 	first := make([]byte, 1)
 	conn.SetReadDeadline(time.Now().Add(linkTimeout))
 	if _, err := io.ReadFull(conn, first); err == nil {
@@ -116,14 +123,14 @@ func (n *network) serve(server int, conn net.Conn) {
 	}
 	n.links[server-1] = l
 	n.mu.Unlock()
-	if l.pay(newLinkCost) != nil {
+	if l.charge(newLinkCost) != nil {
 		return
 	}
 	go l.write()
 	n.reactor.AddPeer(l)
 	n.pool.connect(l)
-	// An engine that stops with its queue full never lets a reader go, so nothing
-	// may wait for one.
+	// If the engine stops with its queue full, a reader that is passing it a message blocks for
+	// ever. So nothing may wait for this goroutine.
 	go func() {
 		defer l.close()
 		n.cfg.Logger.Debug("ordering link closed", "server", server, "err", l.read())
@@ -131,12 +138,12 @@ func (n *network) serve(server int, conn net.Conn) {
 	<-l.ctx.Done()
 }
 
-// relaying reports whether the block at a height is undecided, and another's.
-func (n *network) relaying(height int64) bool {
-	return height > n.prefix.head().height && height != n.proposed.Load()
+// isRelayed reports whether the block at a height is undecided, and was proposed by another server.
+func (n *network) isRelayed(height int64) bool {
+	return height > n.chain.head().height && height != n.lastProposedHeight.Load()
 }
 
-func (n *network) live() (links []*link) {
+func (n *network) liveLinks() (links []*link) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, l := range n.links {
@@ -148,28 +155,28 @@ func (n *network) live() (links []*link) {
 }
 
 func (n *network) status() (peers [servers]PeerStatus) {
-	for _, l := range n.live() {
+	for _, l := range n.liveLinks() {
 		peers[l.server-1] = PeerStatus{Connected: true, Height: max(0, l.state.GetHeight()-1)}
 	}
 	return peers
 }
 
-// switchboard is the part of p2p.Switcher that consensus uses (see host.go).
-type switchboard struct {
+// p2pSwitch is the part of p2p.Switcher that consensus uses (see host.go).
+type p2pSwitch struct {
 	p2p.Switcher
 	network *network
 }
 
-func (s switchboard) BroadcastAsync(e p2p.Envelope) {
-	frame := sync.OnceValue(lazy(e))
-	for _, l := range s.network.live() {
-		l.insist(frame)
+func (s p2pSwitch) BroadcastAsync(e p2p.Envelope) {
+	frame := sync.OnceValue(lazyConsensusFrame(e))
+	for _, l := range s.network.liveLinks() {
+		l.enqueueOrClose(frame)
 	}
 }
 
-func (s switchboard) TryBroadcast(e p2p.Envelope)      { s.BroadcastAsync(e) }
-func (switchboard) StopPeerForError(p p2p.Peer, _ any) { p.(*link).close() }
-func (switchboard) Peers() p2p.IPeerSet                { return noStatistics }
+func (s p2pSwitch) TryBroadcast(e p2p.Envelope)      { s.BroadcastAsync(e) }
+func (p2pSwitch) StopPeerForError(p p2p.Peer, _ any) { p.(*link).close() }
+func (p2pSwitch) Peers() p2p.IPeerSet                { return noPeers }
 
-// noStatistics is empty: consensus looks peers up only to keep scores for them.
-var noStatistics = p2p.NewPeerSet()
+// noPeers can be empty: consensus looks peers up only to keep scores for them.
+var noPeers = p2p.NewPeerSet()

@@ -15,16 +15,16 @@ import (
 	"github.com/lanternwall/lanternwall/drill/traitor/obstruct"
 )
 
-// An obstruction is a cluster in which two servers try to stop the log.
-type obstruction struct {
+// An obstructedCluster is a cluster in which two servers try to stop the log.
+type obstructedCluster struct {
 	*cluster
-	honest []int
-	on     atomic.Bool
-	named  [servers]atomic.Bool // by an honest server
+	honest  []int
+	on      atomic.Bool
+	accused [servers]atomic.Bool // by an honest server
 }
 
-func newObstruction(t testing.TB, roundTrip time.Duration, pair func(proposers []int) [2]int, seed int64, strategies ...obstruct.Strategy) *obstruction {
-	o := &obstruction{cluster: newCluster(t, roundTrip)}
+func newObstructedCluster(t testing.TB, roundTrip time.Duration, pair func(proposers []int) [2]int, seed int64, strategies ...obstruct.Strategy) *obstructedCluster {
+	o := &obstructedCluster{cluster: newCluster(t, roundTrip)}
 	liars := pair(proposers(o.cluster))
 	o.honest = without(all, liars[:]...)
 	plot := obstruct.Config{RTT: roundTrip, On: o.on.Load, Seed: seed, Strategies: strategies,
@@ -36,7 +36,7 @@ func newObstruction(t testing.TB, roundTrip time.Duration, pair func(proposers [
 		if plot.Self = cfg.Self; plot.Keys[cfg.Self] != nil {
 			cfg.Wrap, cfg.Logger = obstruct.New(plot).Wrap, slog.New(slog.DiscardHandler)
 		} else {
-			cfg.SignedTwice = func(server int) { o.named[server-1].Store(true) }
+			cfg.SignedTwice = func(server int) { o.accused[server-1].Store(true) }
 		}
 	}
 	o.start(all...)
@@ -45,7 +45,7 @@ func newObstruction(t testing.TB, roundTrip time.Duration, pair func(proposers [
 	t.Cleanup(func() {
 		o.on.Store(false)
 		for _, s := range o.honest {
-			if o.named[s-1].Load() {
+			if o.accused[s-1].Load() {
 				t.Errorf("server %d is honest, and was named", s)
 			}
 		}
@@ -60,14 +60,14 @@ func TestTwoServersCannotStopTheLog(t *testing.T) {
 	for _, strategy := range obstruct.All {
 		t.Run(strategy.Name, func(t *testing.T) {
 			t.Parallel()
-			o := newObstruction(t, 40*time.Millisecond, func(p []int) [2]int { return [2]int{p[0], p[3]} }, 1, strategy)
+			o := newObstructedCluster(t, 40*time.Millisecond, func(p []int) [2]int { return [2]int{p[0], p[3]} }, 1, strategy)
 			goal := o.node(o.honest[0]).Status().Height + 2*servers
 			for _, s := range o.honest {
 				o.await("two turns of the proposers", func() bool { return o.node(s).Status().Height > goal })
 			}
 			o.commit(o.honest...)
 			for _, s := range without(all, o.honest...) {
-				o.await(fmt.Sprintf("server %d to be named", s), o.named[s-1].Load)
+				o.await(fmt.Sprintf("server %d to be named", s), o.accused[s-1].Load)
 			}
 		})
 	}
@@ -91,14 +91,14 @@ func BenchmarkObstruct(b *testing.B) {
 			for second := first + 1; second <= servers; second++ {
 				b.Run(fmt.Sprintf("rtt=%v/pair=%d%d", roundTrip, first, second), func(b *testing.B) {
 					pair := func([]int) [2]int { return [2]int{first, second} }
-					newObstruction(b, roundTrip, pair, *obstructSeed*100+int64(10*first+second), strategies...).measure(b)
+					newObstructedCluster(b, roundTrip, pair, *obstructSeed*100+int64(10*first+second), strategies...).measure(b)
 				})
 			}
 		}
 	}
 }
 
-func (o *obstruction) measure(b *testing.B) {
+func (o *obstructedCluster) measure(b *testing.B) {
 	var mu sync.Mutex
 	var longest time.Duration
 	var latest int32 // round
@@ -106,9 +106,9 @@ func (o *obstruction) measure(b *testing.B) {
 	end, from := time.Now().Add(*obstructFor), o.node(o.honest[0]).Status().Height
 	for _, s := range o.honest {
 		wg.Go(func() {
-			prefix := o.node(s).prefix
-			for last := prefix.head(); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
-				head, silence := prefix.head(), time.Since(last.at)
+			chain := o.node(s).chain
+			for last := chain.head(); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+				head, silence := chain.head(), time.Since(last.appliedAt)
 				if head.height > last.height && silence > 4*time.Second {
 					b.Logf("server %d waited %v for block %d, of round %d", s, silence, head.height, head.commit.Round)
 				}

@@ -1,13 +1,19 @@
 // Package order keeps the log that seven servers agree on, two of which may
 // crash or lie. It knows nothing of what the statements mean.
 //
-// Agreement is CometBFT's: its consensus state machine, gossip and write-ahead
-// log run unchanged (engine.go), with a few more rules that keep two liars from
-// stalling it (locks.go). What surrounds them is ours, because the stock
-// node cannot come back unaided: the pool of pending statements (pool.go), the
-// links between servers (network.go), the files (disk.go, wal.go) and catching up
-// (catchup.go). Start reading at [Log.Run]. The rules are in docs/protocol.md,
-// "Ordering". All that we rely on in CometBFT is listed in upgrade_test.go.
+// Agreement is CometBFT's: its consensus state machine, gossip and write-ahead log run unchanged
+// (engine.go), with a few more rules that keep two liars from stalling it (locks.go). What
+// surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
+// links between servers (network.go), the committed blocks (chain.go), the files (disk.go, wal.go)
+// and catching up (catchup.go).
+//
+// The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
+// height is a block's number. A round is one attempt to decide one height, with a proposal,
+// prevotes and precommits. The protocol calls that an attempt, because its own rounds are rounds of
+// posts, of which this package knows nothing.
+//
+// Start reading at [Log.Run]. The rules are in docs/protocol.md, "Ordering". All that we rely on in
+// CometBFT is listed in upgrade_test.go.
 package order
 
 import (
@@ -45,9 +51,9 @@ const (
 // empty, and a hostile proposer may fill it with garbage or old statements.
 type Block struct {
 	Height int64
-	// Time is the median of the servers' clocks when they voted for the previous
-	// block, so the first block after a stall has a time from before it. It
-	// always grows. Block 1 has no statements, and its time means nothing.
+	// Time is the median of the servers' clocks when they voted for the previous block, so the
+	// first block after a stall has a time from before the stall. Time always grows. Block 1 has no
+	// statements, and its time means nothing.
 	Time       time.Time
 	Statements [][]byte
 }
@@ -56,10 +62,10 @@ type Block struct {
 // starts empty. Apply, Snapshot and Restore are called one at a time, from Run
 // on, with heights that only grow; Check at any time. All may call the Log.
 type App interface {
-	// Check returns an error if the statement is invalid or would have no effect
-	// now. Urgent statements overtake the others. Room in the pool is charged to
-	// the server that sent a statement, not to the one that signed it, so that
-	// replaying another's statements spends only one's own.
+	// Check returns an error if the statement is invalid or would have no effect now. Urgent
+	// statements overtake the others. Room in the pool is charged to the server that sent a
+	// statement, not to its signer, so a server that replays others' statements spends only its own
+	// room.
 	Check(statement []byte) (urgent bool, err error)
 	Apply(Block)
 	// Snapshot must return the same bytes on every server at the same height.
@@ -75,7 +81,7 @@ type Config struct {
 	Key    ed25519.PrivateKey
 	Keys   [servers]ed25519.PublicKey // that sign votes and proposals
 	Logger *slog.Logger               // default: slog.Default
-	Now    func() time.Time           // stamps votes; default: time.Now
+	Now    func() time.Time           // for votes' timestamps; default: time.Now
 
 	// Request carries a request to that peer's [Log.HandleRequest], over an authenticated
 	// channel. It is called concurrently, and must return when ctx ends.
@@ -84,16 +90,16 @@ type Config struct {
 	// Dial opens an authenticated link to that peer's [Log.Serve]. It must return when ctx ends.
 	Dial func(ctx context.Context, peer int) (net.Conn, error)
 
-	// Lied, if set, is told of each answer that no honest server would give.
+	// Lied, if set, is called for each reply that no honest server would give.
 	Lied func(peer int)
-	// SignedTwice, if set, is told of a server that signed two different votes or
-	// proposals at one step, once for each block. An honest server can do so too,
-	// on the one block at which it comes back with a lost or an old disk.
+	// SignedTwice, if set, is called with a server that signed two different votes or proposals at
+	// one step, once for each height. An honest server can do so too, at the one height at which it
+	// comes back with a lost or an old disk.
 	SignedTwice func(server int)
-	// Damaged, if set, is told at the start of each fault in Dir that no crash can
-	// have caused. The Log mends it by catching up.
+	// Damaged, if set, is called as Run starts, for each corruption in Dir that no crash can have
+	// caused. The Log repairs its files by catching up.
 	Damaged func(what string)
-	// Wrap, if set, is applied to each link, to record or bend its frames.
+	// Wrap, if set, is applied to each link, to record or alter its frames.
 	Wrap func(peer int, conn net.Conn) net.Conn
 
 	// Slow makes fewer blocks, which spares the processor and delays each statement.
@@ -107,10 +113,10 @@ type Config struct {
 type Status struct {
 	Height   int64 // the last block applied
 	Tip      int64 // the highest block known to be committed
-	Queued   int   // bytes of this server's own statements that wait for a block, urgent ones aside
+	Queued   int   // bytes of this server's own statements that wait for a block, except urgent ones
 	CaughtUp bool  // taking part, and within a few blocks of the tip
 	Peers    [servers]PeerStatus
-	Err      error // why this server cannot take part; it keeps trying
+	Err      error // why this server cannot take part; Run keeps trying
 }
 
 // PeerStatus is what a peer says of itself.
@@ -121,13 +127,13 @@ type PeerStatus struct {
 
 // A Log is one server's replica of the log.
 type Log struct {
-	cfg    Config
-	prefix *prefix
-	pool   *pool
+	cfg   Config
+	chain *chain
+	pool  *pool
 
 	mu      sync.Mutex
 	engine  *engine // nil while not taking part
-	reports [servers]heard
+	reports [servers]peerReport
 	err     error
 }
 
@@ -163,35 +169,35 @@ func New(cfg Config, app App) (*Log, error) {
 	if cfg.SnapshotEvery <= 0 {
 		cfg.SnapshotEvery = 200
 	}
-	c, err := newPrefix(cfg, app)
+	c, err := newChain(cfg, app)
 	if err != nil {
 		return nil, err
 	}
-	return &Log{cfg: cfg, prefix: c, pool: newPool(cfg.Self, app)}, nil
+	return &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app)}, nil
 }
 
-// Run takes part in the log until ctx ends, and then returns nil. It fails only
-// at the start, if the folder is not its own. After that,
-// whatever stops the engine (falling behind, a full disk) is mended by the same
-// steps as a restart: save, catch up, start a new engine.
+// Run takes part in the log until ctx ends, and then returns nil. It fails only at the start, if
+// the folder is unreadable or belongs to another log. After that, whatever stops the engine
+// (falling behind, a full disk) is handled by the same steps as a restart: save, catch up, start a
+// new engine.
 func (l *Log) Run(ctx context.Context) error {
-	if err := l.prefix.load(); err != nil {
+	if err := l.chain.load(); err != nil {
 		return err
 	}
-	l.pool.committed(l.prefix.head().height, nil)
+	l.pool.committed(l.chain.head().height, nil)
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { l.pool.run(ctx) })
 	for peer := 1; peer <= servers; peer++ {
 		if peer != l.cfg.Self {
-			wg.Go(func() { l.poll(ctx, peer) })
+			wg.Go(func() { l.pollReports(ctx, peer) })
 		}
 	}
 
-	l.awaitTurn(ctx)
+	l.waitUntilSafeToSign(ctx)
 	for ctx.Err() == nil {
-		if err := l.takePart(ctx); err != nil && ctx.Err() == nil {
+		if err := l.runEngine(ctx); err != nil && ctx.Err() == nil {
 			l.setErr(err)
 			wait.Sleep(ctx, retryInterval)
 		}
@@ -199,8 +205,8 @@ func (l *Log) Run(ctx context.Context) error {
 	return nil
 }
 
-// takePart catches up, and then runs one engine until it fails or falls behind.
-func (l *Log) takePart(ctx context.Context) error {
+// runEngine catches up, and then runs one engine until it fails or falls behind.
+func (l *Log) runEngine(ctx context.Context) error {
 	if err := l.catchUp(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -210,13 +216,13 @@ func (l *Log) takePart(ctx context.Context) error {
 	}
 	l.setEngine(e)
 	l.setErr(nil)
-	missed := l.watch(e)
+	fetched := l.watchEngine(e)
 	l.setEngine(nil)
-	if err := e.stop(); err != nil || missed == nil {
+	if err := e.stop(); err != nil || fetched == nil {
 		return err
 	}
-	l.cfg.Logger.Info("fell behind the log; catching up", "height", l.prefix.head().height)
-	return l.adopt(missed)
+	l.cfg.Logger.Info("fell behind the log; catching up", "height", l.chain.head().height)
+	return l.applyFetched(fetched)
 }
 
 // Submit queues a statement, which the caller must not change afterwards. It never
@@ -232,8 +238,8 @@ func (l *Log) Submit(statement []byte) {
 
 // Status never blocks for long, or calls the app.
 func (l *Log) Status() Status {
-	head := l.prefix.head()
-	tip := max(head.height, highest(l.freshReports()))
+	head := l.chain.head()
+	tip := max(head.height, highestHeight(l.freshReports()))
 	queued := l.pool.queued()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -260,20 +266,20 @@ func (l *Log) setEngine(e *engine) {
 
 func (l *Log) setErr(err error) {
 	l.mu.Lock()
-	was := l.err
+	previous := l.err
 	l.err = err
 	l.mu.Unlock()
-	if err != nil && was == nil {
+	if err != nil && previous == nil {
 		l.cfg.Logger.Error("stopped taking part in the log; will keep trying", "err", err)
-	} else if err == nil && was != nil {
+	} else if err == nil && previous != nil {
 		l.cfg.Logger.Info("taking part in the log again")
 	}
 }
 
 var errMalformed = errors.New("malformed bytes")
 
-// signal wakes the reader of a channel that has room for one.
-func signal(c chan struct{}) {
+// notify wakes the reader of a channel with a buffer of one. It never blocks.
+func notify(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:

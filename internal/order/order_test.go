@@ -41,7 +41,7 @@ func TestFiveCommitAndFourDoNot(t *testing.T) {
 	})
 }
 
-// Ten megabytes at once, in snapshots too large for one answer.
+// Ten megabytes at once, in snapshots too large for one reply.
 func TestBulk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)
@@ -70,9 +70,9 @@ func TestBulk(t *testing.T) {
 	}
 }
 
-// tear does to a stopped server's folder what losing power may: it adds the
+// tearFiles does to a stopped server's folder what losing power may: it adds the
 // beginning of a write to each file.
-func (c *cluster) tear(server int, random *rand.Rand) {
+func (c *cluster) tearFiles(server int, random *rand.Rand) {
 	for _, path := range c.files(server) {
 		b := must.Get(os.ReadFile(path))
 		torn := [][]byte{b[:random.IntN(min(len(b), 20)+1)], make([]byte, random.IntN(5000))}[random.IntN(2)]
@@ -80,8 +80,8 @@ func (c *cluster) tear(server int, random *rand.Rand) {
 	}
 }
 
-// damage truncates, changes or deletes each of a stopped server's files.
-func (c *cluster) damage(server int, random *rand.Rand) {
+// corrupt truncates, changes or deletes each of a stopped server's files.
+func (c *cluster) corrupt(server int, random *rand.Rand) {
 	for _, path := range c.files(server) {
 		b := append(must.Get(os.ReadFile(path)), 0)
 		switch at := random.IntN(len(b)); random.IntN(3) {
@@ -119,7 +119,7 @@ func TestBlockLostFromEveryDisk(t *testing.T) {
 	c.unlinked.Store(false)
 	c.start(live...)
 	c.commit(live...)
-	if !c.node(2).prefix.block(height).commit.BlockID.Equals(witness.prefix.head().commit.BlockID) {
+	if !c.node(2).chain.block(height).commit.BlockID.Equals(witness.chain.head().commit.BlockID) {
 		t.Error("another block was decided")
 	}
 }
@@ -155,7 +155,7 @@ func TestChaos(t *testing.T) {
 		case 0:
 			c.stop(all...)
 			for _, s := range live {
-				c.tear(s, random)
+				c.tearFiles(s, random)
 			}
 			c.start(live...)
 		case 1:
@@ -163,7 +163,7 @@ func TestChaos(t *testing.T) {
 			c.start(victim)
 		case 2:
 			c.stop(victim)
-			c.damage(victim, random)
+			c.corrupt(victim, random)
 			c.start(victim)
 		case 3:
 			c.stop(victim)
@@ -184,7 +184,7 @@ func TestChaos(t *testing.T) {
 
 func TestRunRefusesWhatIsNotItsOwn(t *testing.T) {
 	t.Parallel()
-	c := started(t, 1, 2, 3, 4, 5)
+	c := startedCluster(t, 1, 2, 3, 4, 5)
 	c.stop(all...)
 	run := func(cfg Config) error { return must.Get(New(cfg, &testApp{cluster: c})).Run(t.Context()) }
 

@@ -14,50 +14,51 @@ import (
 )
 
 const (
-	// window is how much of each of its two queues a server sends ahead of the
-	// commits. A peer keeps twice as much for it, and drops the rest.
-	window = 2 * maxBlock
-	// resendAfter is how many blocks a statement waits before it is checked and
-	// sent again. It is more than one turn of the proposers.
-	resendAfter = servers + 1
-	// bulkInterval is the least time between blocks begun for a trickle of bulk
-	// statements. It binds only where round trips are shorter than on any real network.
+	// sendWindow is how many bytes of each of its two queues a server sends ahead of the commits. A
+	// peer keeps twice as much for that server, and drops the rest.
+	sendWindow = 2 * maxBlock
+	// resendAfterBlocks is how many blocks a statement waits before it is checked and sent again.
+	// Every server gets to propose in that time.
+	resendAfterBlocks = servers + 1
+	// bulkInterval is the least time between blocks that are begun for a few bulk (not urgent)
+	// statements. It matters only where round trips are shorter than on any real network.
 	bulkInterval = 100 * time.Millisecond
 
 	// A peer's statements are checked no faster than checkRate, counting each as at least
-	// minCheckCost bytes. A liar can give each proposer different ones, which everyone
-	// must then apply, so this is well below what a link carries.
+	// minCheckCost bytes. A liar can give each proposer different statements, which every server
+	// must then apply, so checkRate is well below what a link carries.
 	checkRate    = 512 << 10 // bytes a second
 	minCheckCost = 8 << 10
-	// A liar can fill its own blocks with junk, and its turns come as fast as blocks do. So each
-	// statement that arrives only in a block puts off blocks for bulk, by its cost at checkRate,
-	// up to maxRest. The engine still makes a block every idleInterval.
-	maxRest = 2 * time.Second
+	// A liar can fill its own blocks with junk, and the faster blocks come, the more often it
+	// proposes. So each statement that first arrives in a block delays the next block for bulk
+	// statements, by its cost at checkRate, up to maxBulkPause. The engine still makes a block
+	// every idleInterval.
+	maxBulkPause = 2 * time.Second
 )
 
-// A pending is a statement that waits for a block.
-type pending struct {
-	raw    []byte
-	id     [sha256.Size]byte
-	height int64 // at which its sender checked it
-	tried  bool  // refused once, at a lower height than that
+// A pendingStatement is a statement that waits for a block.
+type pendingStatement struct {
+	raw         []byte
+	id          [sha256.Size]byte
+	height      int64 // at which its sender checked it
+	refusedOnce bool  // at a lower height than that
 
-	sentOn [servers]*link // for our own statements; belongs to spread
+	sentOn [servers]*link // for our own statements; belongs to broadcast
 }
 
 // cost is the room that a statement takes in a queue or a block, with its framing.
 // The floor bounds the number of statements as well as their bytes.
-func (e *pending) cost() int { return max(len(e.raw)+8, maxBlock/MaxStatements) }
+func (e *pendingStatement) cost() int { return max(len(e.raw)+8, maxBlock/MaxStatements) }
 
 // A queue holds statements in order of arrival, each once.
 type queue struct {
-	statements []*pending
+	statements []*pendingStatement
 	ids        map[[sha256.Size]byte]bool
 	cost       int
 }
 
-func (q *queue) add(e *pending, bounded bool) bool {
-	if q.ids[e.id] || bounded && q.cost+e.cost() > 2*window {
+func (q *queue) add(e *pendingStatement, bounded bool) bool {
+	if q.ids[e.id] || bounded && q.cost+e.cost() > 2*sendWindow {
 		return false
 	}
 	if q.ids == nil {
@@ -69,7 +70,7 @@ func (q *queue) add(e *pending, bounded bool) bool {
 
 func (q *queue) remove(id [sha256.Size]byte) {
 	if q.ids[id] {
-		i := slices.IndexFunc(q.statements, func(e *pending) bool { return e.id == id })
+		i := slices.IndexFunc(q.statements, func(e *pendingStatement) bool { return e.id == id })
 		q.cost -= q.statements[i].cost()
 		q.statements = slices.Delete(q.statements, i, i+1)
 		delete(q.ids, id)
@@ -77,49 +78,50 @@ func (q *queue) remove(id [sha256.Size]byte) {
 }
 
 // front returns a copy of the statements at the front that fit in room.
-func (q *queue) front(room int) []*pending {
+func (q *queue) front(room int) []*pendingStatement {
 	for i, e := range q.statements {
-		if room -= e.cost(); room < 0 {
+		room -= e.cost()
+		if room < 0 {
 			return slices.Clone(q.statements[:i])
 		}
 	}
 	return slices.Clone(q.statements)
 }
 
-// A source is what one server has sent us.
-type source struct {
+// senderQueues hold the statements that one server has sent us.
+type senderQueues struct {
 	unchecked, urgent, bulk queue
-	wake                    chan struct{} // at a new statement, or a new block
+	wake                    chan struct{} // notified of each new statement and block
 }
 
-// A pool holds the statements that wait for a block. Each server sends its own
-// straight to the six others and relays nothing, so every statement is charged to
-// the link that it came on, and no server can use another's room.
+// A pool is the mempool: it holds the statements that wait for a block. Each server sends its own
+// statements straight to the six others and relays nothing. So every statement is charged to the
+// link that it came on, and no server can use another's room.
 type pool struct {
 	self      int
 	app       App
 	available chan struct{} // tells the engine that there is something to propose
-	changed   chan struct{} // tells spread that there may be something to send
+	changed   chan struct{} // tells broadcast that there may be something to send
 
-	mu      sync.Mutex // never held while calling the app
-	height  int64
-	sources [servers]source
-	links   [servers]*link
-	woken   int64       // the height after which we last woke the engine
-	wokenAt time.Time   // and when
-	rest    time.Time   // until when a trickle of bulk begins no block
-	alarm   *time.Timer // for the end of bulkInterval, or of rest
+	mu              sync.Mutex // never held while calling the app
+	height          int64
+	senders         [servers]senderQueues
+	links           [servers]*link
+	lastWakeHeight  int64 // the height after which we last woke the engine
+	lastWakeTime    time.Time
+	bulkPausedUntil time.Time   // until then, a few bulk statements begin no block
+	wakeTimer       *time.Timer // for the end of bulkInterval, or of that pause
 }
 
 func newPool(self int, app App) *pool {
 	p := &pool{self: self, app: app, available: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
-	p.alarm = time.AfterFunc(math.MaxInt64, func() {
+	p.wakeTimer = time.AfterFunc(math.MaxInt64, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.wakeEngine()
 	})
-	for i := range p.sources {
-		p.sources[i].wake = make(chan struct{}, 1)
+	for i := range p.senders {
+		p.senders[i].wake = make(chan struct{}, 1)
 	}
 	return p
 }
@@ -133,7 +135,7 @@ func (p *pool) run(ctx context.Context) {
 	for {
 		select {
 		case <-p.changed:
-			p.spread()
+			p.broadcast()
 		case <-ctx.Done():
 			return
 		}
@@ -142,18 +144,18 @@ func (p *pool) run(ctx context.Context) {
 
 // receive takes a statement that a server found valid at the given height.
 func (p *pool) receive(server int, height int64, raw []byte) {
-	e := &pending{raw: raw, id: sha256.Sum256(raw), height: height}
+	e := &pendingStatement{raw: raw, id: sha256.Sum256(raw), height: height}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := &p.sources[server-1]
+	s := &p.senders[server-1]
 	if !s.urgent.ids[e.id] && !s.bulk.ids[e.id] && s.unchecked.add(e, server != p.self) {
-		signal(s.wake)
+		notify(s.wake)
 	}
 }
 
 // check passes one server's statements through App.Check.
 func (p *pool) check(ctx context.Context, server int) {
-	s, budget := &p.sources[server-1], rate.NewLimiter(checkRate, 2*window)
+	s, budget := &p.senders[server-1], rate.NewLimiter(checkRate, 2*sendWindow)
 	for ctx.Err() == nil {
 		e, height := p.nextUnchecked(s)
 		if e == nil {
@@ -168,8 +170,8 @@ func (p *pool) check(ctx context.Context, server int) {
 		}
 		urgent, err := p.app.Check(e.raw)
 		p.mu.Lock()
-		// A statement that was committed meanwhile has left the queue. One that is
-		// refused while we are behind its sender may be good once we are not.
+		// A statement that was committed meanwhile has left the queue. A statement that is refused
+		// while we are behind its sender may be valid once we have caught up.
 		if s.unchecked.ids[e.id] && (err == nil || height >= e.height) {
 			s.unchecked.remove(e.id)
 			e.height = height
@@ -179,22 +181,22 @@ func (p *pool) check(ctx context.Context, server int) {
 			}
 			if err == nil && q.add(e, server != p.self) {
 				p.wakeEngine()
-				signal(p.changed)
+				notify(p.changed)
 			}
 		} else {
-			e.tried = true
+			e.refusedOnce = true
 		}
 		p.mu.Unlock()
 	}
 }
 
-// nextUnchecked picks the smallest statement. Only Check can tell which are urgent,
-// but those are small, and so do not wait for megabytes of signatures.
-func (p *pool) nextUnchecked(s *source) (next *pending, height int64) {
+// nextUnchecked picks the smallest statement. Only Check can tell which statements are urgent, but
+// urgent ones are small, and so do not wait behind megabytes of signatures.
+func (p *pool) nextUnchecked(s *senderQueues) (next *pendingStatement, height int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, e := range s.unchecked.statements {
-		if (!e.tried || e.height <= p.height) && (next == nil || len(e.raw) < len(next.raw)) {
+		if (!e.refusedOnce || e.height <= p.height) && (next == nil || len(e.raw) < len(next.raw)) {
 			next = e
 		}
 	}
@@ -204,27 +206,28 @@ func (p *pool) nextUnchecked(s *source) (next *pending, height int64) {
 func (p *pool) queued() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sources[p.self-1].bulk.cost
+	return p.senders[p.self-1].bulk.cost
 }
 
-// connect makes spread use a new link.
+// connect makes broadcast use a new link.
 func (p *pool) connect(l *link) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.links[l.server-1] = l
-	signal(p.changed)
+	notify(p.changed)
 }
 
-// spread sends the front of our own queues on every link that has not had it.
-func (p *pool) spread() {
+// broadcast sends the statements at the front of our own queues, on every link that has not carried
+// them yet.
+func (p *pool) broadcast() {
 	p.mu.Lock()
-	own := &p.sources[p.self-1]
-	urgent, bulk := own.urgent.front(window), own.bulk.front(window)
+	own := &p.senders[p.self-1]
+	urgent, bulk := own.urgent.front(sendWindow), own.bulk.front(sendWindow)
 	height, links := p.height, p.links
 	p.mu.Unlock()
 
 	for n, e := range slices.Concat(urgent, bulk) {
-		if height >= e.height+resendAfter {
+		if height >= e.height+resendAfterBlocks {
 			e.height, e.sentOn = height, [servers]*link{}
 			if _, err := p.app.Check(e.raw); err != nil {
 				p.mu.Lock()
@@ -242,22 +245,23 @@ func (p *pool) spread() {
 				checkedAt := e.height
 				frame = sync.OnceValue(func() []byte { return statementFrame(checkedAt, e.raw) })
 			}
-			if l.offer(frame, n < min(len(urgent), linkQueue/8)) { // the engine needs the rest
+			priority := n < min(len(urgent), linkQueueSize/8) // the engine needs the rest of that queue
+			if l.tryEnqueue(frame, priority) {
 				e.sentOn[i] = l
 			}
 		}
 	}
 }
 
-func (s *source) remove(id [sha256.Size]byte) {
+func (s *senderQueues) remove(id [sha256.Size]byte) {
 	s.unchecked.remove(id)
 	s.urgent.remove(id)
 	s.bulk.remove(id)
 }
 
-// checked reports whether a statement has passed App.Check, and waits. The caller holds p.mu.
-func (p *pool) checked(id [sha256.Size]byte) bool {
-	return slices.ContainsFunc(p.sources[:], func(s source) bool { return s.urgent.ids[id] || s.bulk.ids[id] })
+// isChecked reports whether a statement has passed App.Check, and waits. The caller holds p.mu.
+func (p *pool) isChecked(id [sha256.Size]byte) bool {
+	return slices.ContainsFunc(p.senders[:], func(s senderQueues) bool { return s.urgent.ids[id] || s.bulk.ids[id] })
 }
 
 // committed forgets the statements of a block that the app has applied.
@@ -273,56 +277,56 @@ func (p *pool) committed(height int64, statements [][]byte) {
 	case <-p.available:
 	default:
 	}
-	rest := max(time.Until(p.rest), 0)
+	pause := max(time.Until(p.bulkPausedUntil), 0)
 	for i, id := range ids {
-		if !p.checked(id) {
-			rest += time.Duration((&pending{raw: statements[i]}).cost()) * time.Second / checkRate
+		if !p.isChecked(id) {
+			pause += time.Duration((&pendingStatement{raw: statements[i]}).cost()) * time.Second / checkRate
 		}
 	}
-	p.rest = time.Now().Add(min(rest, maxRest))
-	for i := range p.sources {
-		s := &p.sources[i]
+	p.bulkPausedUntil = time.Now().Add(min(pause, maxBulkPause))
+	for i := range p.senders {
+		s := &p.senders[i]
 		for _, id := range ids {
 			s.remove(id)
 		}
 		if s.unchecked.cost > 0 {
-			signal(s.wake)
+			notify(s.wake)
 		}
 	}
 	p.wakeEngine()
-	signal(p.changed)
+	notify(p.changed)
 }
 
 // wakeEngine ends the pause before the next block, now or in a moment, if there
 // is anything to propose. The caller holds p.mu.
 func (p *pool) wakeEngine() {
 	var urgent, bulk int
-	for i := range p.sources {
-		urgent, bulk = urgent+p.sources[i].urgent.cost, bulk+p.sources[i].bulk.cost
+	for i := range p.senders {
+		urgent, bulk = urgent+p.senders[i].urgent.cost, bulk+p.senders[i].bulk.cost
 	}
-	if urgent+bulk == 0 || p.woken == p.height {
+	if urgent+bulk == 0 || p.lastWakeHeight == p.height {
 		return
 	}
-	pause := max(bulkInterval-time.Since(p.wokenAt), time.Until(p.rest))
+	pause := max(bulkInterval-time.Since(p.lastWakeTime), time.Until(p.bulkPausedUntil))
 	if pause > 0 && urgent == 0 && bulk < maxBlock/2 {
-		p.alarm.Reset(pause)
+		p.wakeTimer.Reset(pause)
 		return
 	}
-	p.woken, p.wokenAt = p.height, time.Now()
-	signal(p.available)
+	p.lastWakeHeight, p.lastWakeTime = p.height, time.Now()
+	notify(p.available)
 }
 
-// propose fills a block. The server that has had the least room so far goes
-// next, with its urgent statements first; so each is sure of about a seventh of the
-// block, and may use whatever the others leave. In the block the urgent statements
-// come last, so that a vote to close does not shut out what came with it.
+// propose fills a block. The server that has had the least room so far goes next, with its urgent
+// statements first. So each server is sure of about a seventh of the block, and may use whatever
+// the others leave. In the block the urgent statements come last, so that a vote to close does not
+// shut out the statements that came with it.
 func (p *pool) propose(room int) [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var waiting [servers][]*pending
+	var waiting [servers][]*pendingStatement
 	var used [servers]int
-	for i := range p.sources {
-		waiting[i] = append(p.sources[i].urgent.front(room), p.sources[i].bulk.front(room)...)
+	for i := range p.senders {
+		waiting[i] = append(p.senders[i].urgent.front(room), p.senders[i].bulk.front(room)...)
 	}
 	var urgent, bulk [][]byte
 	taken := map[[sha256.Size]byte]bool{}
@@ -342,7 +346,7 @@ func (p *pool) propose(room int) [][]byte {
 			continue
 		}
 		taken[e.id], used[next], room = true, used[next]+e.cost(), room-e.cost()
-		if p.sources[next].urgent.ids[e.id] {
+		if p.senders[next].urgent.ids[e.id] {
 			urgent = append(urgent, e.raw)
 		} else {
 			bulk = append(bulk, e.raw)

@@ -53,8 +53,8 @@ func TestSpamCrowdsOutNobody(t *testing.T) {
 		fill(p, 1, "bulk", 160, MaxStatement)
 		fill(p, 1, "!", 1, 200)
 		fill(p, 4, "bulk", 20, 10000)
-		for _, s := range p.sources[1:] {
-			if s.urgent.cost > 2*window || s.unchecked.cost > 0 {
+		for _, s := range p.senders[1:] {
+			if s.urgent.cost > 2*sendWindow || s.unchecked.cost > 0 {
 				t.Errorf("a peer has %d bytes pending and %d unchecked", s.urgent.cost, s.unchecked.cost)
 			}
 		}
@@ -129,10 +129,10 @@ func TestRefusalsFollowTheLog(t *testing.T) {
 		p.committed(1, nil)
 		p.receive(1, 0, []byte("own"))
 		if got := proposed(); got != "[own early]" {
-			t.Errorf("proposed %s once level with the sender", got)
+			t.Errorf("proposed %s once caught up with the sender", got)
 		}
 		valid.Store(false)
-		p.committed(1+resendAfter, [][]byte{[]byte("early")})
+		p.committed(1+resendAfterBlocks, [][]byte{[]byte("early")})
 		if got := proposed(); got != "[]" {
 			t.Errorf("proposed %s after it lost its effect", got)
 		}

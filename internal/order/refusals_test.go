@@ -75,7 +75,7 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 		parts := types.NewPartSetFromData(block, types.BlockPartSizeBytes).Header()
 		return fieldThen(s.commitWith(func(c *cmtproto.Commit) { c.BlockID.Hash, c.BlockID.PartSetHeader = hash, parts.ToProto() }), block)
 	}
-	c := s.log.prefix
+	c := s.log.chain
 	huge := types.MakeBlock(1, []types.Tx{make([]byte, maxBlock)}, &types.Commit{}, nil)
 	huge.Header = s.block.block.Header
 	huge.DataHash = huge.Data.Hash()
@@ -87,7 +87,7 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 		"a second form":    named(s.block.block.Hash(), slices.Concat(block, unknownField)),
 		"too large":        named(huge.Hash(), must.Get(must.Get(huge.ToProto()).Marshal())),
 	} {
-		if _, err := parseDecided(b); err == nil {
+		if _, err := parseDecidedBlock(b); err == nil {
 			t.Errorf("%s: it parses", name)
 		}
 	}
@@ -120,13 +120,13 @@ func TestFalseBlocksAreNotTaken(t *testing.T) {
 // Five servers have signed these, so the log has forked, or this server's folder is another's.
 func TestABlockMustFollowOurs(t *testing.T) {
 	s := newSample(t)
-	for name, change := range map[string]func(*prefix){
-		"a gap":          func(c *prefix) { c.state.LastBlockHeight = -1 },
-		"another parent": func(c *prefix) { c.state.LastBlockID = s.block.commit.BlockID },
+	for name, change := range map[string]func(*chain){
+		"a gap":          func(c *chain) { c.state.LastBlockHeight = -1 },
+		"another parent": func(c *chain) { c.state.LastBlockID = s.block.commit.BlockID },
 	} {
 		l := sampleLog(t, t.TempDir())
-		change(l.prefix)
-		if err := l.adopt(&missed{blocks: []*decided{s.block}}); err == nil || !strings.Contains(err.Error(), "does not follow") {
+		change(l.chain)
+		if err := l.applyFetched(&fetchedLog{blocks: []*decidedBlock{s.block}}); err == nil || !strings.Contains(err.Error(), "does not follow") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -137,7 +137,7 @@ func TestFalseSnapshotsAreNotTaken(t *testing.T) {
 	body, commit := s.snapshot.body(), commitBytes(s.block.commit)
 	fetch := func(body, commit []byte, size int) error {
 		s.log.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { return fieldThen(commit, body), nil }
-		_, err := s.log.fetchSnapshot(t.Context(), 1, offer{height: 1, size: uint32(size), hash: sha256.Sum256(body)})
+		_, err := s.log.fetchSnapshot(t.Context(), 1, snapshotInfo{height: 1, size: uint32(size), hash: sha256.Sum256(body)})
 		return err
 	}
 	if err := fetch(body, commit, len(body)); err != nil {
@@ -155,10 +155,10 @@ func TestFalseSnapshotsAreNotTaken(t *testing.T) {
 	withState := func(change func(*cmtstate.State), more ...byte) []byte {
 		pb := must.Get(s.snapshot.state.ToProto())
 		change(pb)
-		return append([]byte{version}, fieldThen(append(must.Get(pb.Marshal()), more...), nil)...)
+		return append([]byte{formatVersion}, fieldThen(append(must.Get(pb.Marshal()), more...), nil)...)
 	}
 	for name, test := range map[string]struct{ body, commit []byte }{
-		"a later version":     {append([]byte{version + 1}, body[1:]...), commit},
+		"a later version":     {append([]byte{formatVersion + 1}, body[1:]...), commit},
 		"a second form":       {withState(func(*cmtstate.State) {}, unknownField...), commit},
 		"no validators":       {withState(func(s *cmtstate.State) { s.Validators = nil }), commit},
 		"no block's rules":    {withState(func(s *cmtstate.State) { s.ConsensusParams.Block = nil }), commit},
@@ -167,7 +167,7 @@ func TestFalseSnapshotsAreNotTaken(t *testing.T) {
 		"no version's rules":  {withState(func(s *cmtstate.State) { s.ConsensusParams.Version = nil }), commit},
 		"no commit":           {body, nil},
 		"another's commit":    {body, s.commitWith(elsewhere)},
-		"junk at height zero": {(&snapshot{state: sampleLog(t, t.TempDir()).prefix.state}).body(), []byte("junk")},
+		"junk at height zero": {(&snapshot{state: sampleLog(t, t.TempDir()).chain.state}).body(), []byte("junk")},
 	} {
 		if _, err := parseSnapshot(test.body, test.commit); err == nil {
 			t.Errorf("%s: it parses", name)
@@ -179,8 +179,8 @@ func TestMalformedRequestsAndReports(t *testing.T) {
 	s, good := newSample(t), request{}.bytes()
 	for name, b := range map[string][]byte{
 		"only a version":  good[:1],
-		"a later version": append([]byte{version + 1}, good[1:]...),
-		"an unknown kind": request{kind: askSnapshot + 1}.bytes(),
+		"a later version": append([]byte{formatVersion + 1}, good[1:]...),
+		"an unknown kind": request{kind: snapshotRequest + 1}.bytes(),
 		"a huge height":   request{height: 1 << 62}.bytes(),
 		"a byte more":     append(slices.Clone(good), 0),
 	} {
@@ -194,12 +194,12 @@ func TestMalformedRequestsAndReports(t *testing.T) {
 
 	var many report
 	for height := range int64(keptSegments + 1) {
-		many.offers = append(many.offers, offer{height: height})
+		many.snapshots = append(many.snapshots, snapshotInfo{height: height})
 	}
 	for name, b := range map[string][]byte{
 		"nothing":         {},
 		"voting twice":    append([]byte{2}, new(report).bytes()[1:]...),
-		"an offer twice":  (&report{offers: []offer{{height: 1}, {height: 1}}}).bytes(),
+		"an offer twice":  (&report{snapshots: []snapshotInfo{{height: 1}, {height: 1}}}).bytes(),
 		"too many offers": many.bytes(),
 	} {
 		if _, err := parseReport(b); err == nil {
@@ -231,7 +231,7 @@ func TestMalformedFrames(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	s.vote.Type, s.vote.ValidatorIndex = cmtproto.PrevoteType, e.network.index
+	s.vote.Type, s.vote.ValidatorIndex = cmtproto.PrevoteType, e.network.validatorIndex
 	if err := l.receive(s.voteFrame()[0], s.voteFrame()[4:]); err != nil {
 		t.Errorf("the server's own prevote came back, and reached the engine: %v", err)
 	}
@@ -240,7 +240,7 @@ func TestMalformedFrames(t *testing.T) {
 		{Height: 2, Type: cmtproto.PrevoteType, BlockID: s.block.commit.BlockID.ToProto()}, {Height: 2, Type: cmtproto.PrecommitType},
 	} {
 		frame := consensusFrame(p2p.Envelope{ChannelID: consensus.StateChannel, Message: claim})
-		if err := l.receive(frame[0], frame[4:]); err != nil || len(l.fast) > 0 { // it would reply
+		if err := l.receive(frame[0], frame[4:]); err != nil || len(l.priority) > 0 { // it would reply
 			t.Errorf("the claim %v reached the engine: %v", claim, err)
 		}
 	}
@@ -259,11 +259,11 @@ func TestMalformedFrames(t *testing.T) {
 }
 
 func TestTheNewestSnapshotThatThreeOfferIsTaken(t *testing.T) {
-	var reports []heard
+	var reports []peerReport
 	for peer := 1; peer <= 6; peer++ {
-		reports = append(reports, heard{peer: peer, report: report{offers: []offer{{height: 400 - 200*int64(peer/4)}}}})
+		reports = append(reports, peerReport{peer: peer, report: report{snapshots: []snapshotInfo{{height: 400 - 200*int64(peer/4)}}}})
 	}
-	if best, _ := vouched(reports); best.height != 400 {
+	if best, _ := newestTrustedSnapshot(reports); best.height != 400 {
 		t.Errorf("got the one at height %d", best.height)
 	}
 }
@@ -299,15 +299,15 @@ func TestImpossibleConfigurations(t *testing.T) {
 // A liar could otherwise make a server believe that it is behind, and stop voting.
 func TestAReportedHeightMustBeProved(t *testing.T) {
 	s := newSample(t)
-	for name, answer := range map[string][]byte{
+	for name, reply := range map[string][]byte{
 		"true":      append([]byte{1}, fieldThen(commitBytes(s.block.commit), nil)...),
 		"unsigned":  append([]byte{1}, fieldThen(s.commitWith(unsigned), nil)...),
 		"malformed": {2},
 	} {
 		l := sampleLog(t, t.TempDir())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		l.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { cancel(); return answer, nil }
-		if l.poll(ctx, 1); l.reports[0].at.IsZero() == (name == "true") {
+		l.cfg.Request = func(context.Context, int, []byte) ([]byte, error) { cancel(); return reply, nil }
+		if l.pollReports(ctx, 1); l.reports[0].receivedAt.IsZero() == (name == "true") {
 			t.Errorf("%s: the report is %+v", name, l.reports[0])
 		}
 	}
@@ -318,26 +318,26 @@ func TestAStatementIsQueuedOnceAndOnlyIfItFits(t *testing.T) {
 	for _, size := range []int{1, 1, MaxStatement + 1} {
 		l.Submit(make([]byte, size))
 	}
-	if queued := l.pool.sources[l.cfg.Self-1].unchecked.statements; len(queued) != 1 {
+	if queued := l.pool.senders[l.cfg.Self-1].unchecked.statements; len(queued) != 1 {
 		t.Errorf("%d statements were queued", len(queued))
 	}
 }
 
-// idle returns an engine that is in the sample's first round, and does not run.
-func (s sample) idle(signedTwice func(int)) *engine {
-	c, cfg := s.log.prefix, s.log.cfg
+// idleEngine returns an engine that is in the sample's first round, and does not run.
+func (s sample) idleEngine(signedTwice func(int)) *engine {
+	c, cfg := s.log.chain, s.log.cfg
 	cfg.SignedTwice = signedTwice
-	e := &engine{state: new(consensus.State), network: &network{prefix: c, cfg: cfg}}
+	e := &engine{state: new(consensus.State), network: &network{chain: c, cfg: cfg}}
 	e.state.Validators = c.validators.Copy()
-	e.state.Votes = cstypes.NewHeightVoteSet(c.id, 1, e.state.Validators)
+	e.state.Votes = cstypes.NewHeightVoteSet(c.chainID, 1, e.state.Validators)
 	return e
 }
 
 // Anyone can pass on a proposal, so nothing but two of its own may get a proposer named.
 func TestAProposerIsNamedOnlyForTwoProposals(t *testing.T) {
 	s := newSample(t)
-	c := s.log.prefix
-	proposer := c.cfg.server(c.validators.GetProposer().PubKey.Bytes())
+	c := s.log.chain
+	proposer := c.cfg.serverWithKey(c.validators.GetProposer().PubKey.Bytes())
 	s.log.cfg.Self = proposer%servers + 1
 	first := types.NewProposal(1, 0, -1, s.block.commit.BlockID)
 	for name, test := range map[string]struct {
@@ -354,13 +354,13 @@ func TestAProposerIsNamedOnlyForTwoProposals(t *testing.T) {
 		"a malformed one": {first, proposer, func(p *cmtproto.Proposal) { p.Type = 0 }},
 	} {
 		named := 0
-		e := s.idle(func(server int) { named = server })
+		e := s.idleEngine(func(server int) { named = server })
 		e.state.Proposal = test.held
 		p := first.ToProto()
 		p.BlockID.Hash = make([]byte, sha256.Size)
 		test.change(p)
-		p.Signature = ed25519.Sign(testKey(test.signer), types.ProposalSignBytes(c.id, p))
-		if e.compare(p); (named == proposer) != (name == "") {
+		p.Signature = ed25519.Sign(testKey(test.signer), types.ProposalSignBytes(c.chainID, p))
+		if e.detectConflictingProposal(p); (named == proposer) != (name == "") {
 			t.Errorf("%q: server %d is named", name, named)
 		}
 	}
@@ -369,10 +369,10 @@ func TestAProposerIsNamedOnlyForTwoProposals(t *testing.T) {
 // The engine keeps every vote for a block that is claimed, so a claim must rest on an honest vote.
 func TestASecondVoteCountsOnlyBesideThreeOthers(t *testing.T) {
 	s := newSample(t)
-	c, block := s.log.prefix, s.block.commit.BlockID
+	c, block := s.log.chain, s.block.commit.BlockID
 	prevote := func(index int32, id types.BlockID) *types.Vote {
 		v := &types.Vote{Type: cmtproto.PrevoteType, Height: 1, BlockID: id, ValidatorIndex: index, ValidatorAddress: c.validators.Validators[index].Address}
-		v.Signature = ed25519.Sign(testKey(c.serverAt(index)), types.VoteSignBytes(c.id, v.ToProto()))
+		v.Signature = ed25519.Sign(testKey(c.serverAt(index)), types.VoteSignBytes(c.chainID, v.ToProto()))
 		return v
 	}
 	for _, test := range []struct {
@@ -380,7 +380,7 @@ func TestASecondVoteCountsOnlyBesideThreeOthers(t *testing.T) {
 		kind   cmtproto.SignedMsgType
 		want   bool
 	}{{3, cmtproto.PrevoteType, true}, {2, cmtproto.PrevoteType, false}, {3, cmtproto.PrecommitType, false}} {
-		e := s.idle(func(int) {})
+		e := s.idleEngine(func(int) {})
 		prevotes := e.state.Votes.Prevotes(0)
 		for index := range test.others {
 			prevotes.AddVote(prevote(index, block))

@@ -12,21 +12,22 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// A step is an occasion to sign. An honest server signs once at each, in order.
+// A step is a height, round and type of message. An honest server signs once at each step, in
+// order.
 type step struct {
-	height  int64
-	attempt int32
-	kind    cmtproto.SignedMsgType // 0 proposal, 1 prevote, 2 precommit
+	height int64
+	round  int32
+	kind   cmtproto.SignedMsgType // 0 proposal, 1 prevote, 2 precommit
 }
 
 func voteStep(v *cmtproto.Vote) step { return step{v.Height, v.Round, v.Type} }
 
 func (s step) before(t step) bool {
-	return cmp.Or(cmp.Compare(s.height, t.height), cmp.Compare(s.attempt, t.attempt), cmp.Compare(s.kind, t.kind)) < 0
+	return cmp.Or(cmp.Compare(s.height, t.height), cmp.Compare(s.round, t.round), cmp.Compare(s.kind, t.kind)) < 0
 }
 
-// A signer signs for one engine, on its goroutine. It needs no file of its own:
-// a signature that is not in the write-ahead log never left the process.
+// A signer is the PrivValidator of one engine, and runs on its goroutine. Unlike CometBFT's, it
+// needs no file of its own: a signature that is not in the write-ahead log never left the process.
 type signer struct {
 	engine *engine
 	key    ed25519.PrivateKey
@@ -34,7 +35,7 @@ type signer struct {
 	last   step
 }
 
-// errRefused is routine while the engine replays its log, which has the vote.
+// errRefused is routine while the engine replays its write-ahead log, which already has the vote.
 var errRefused = errors.New("refusing to sign")
 
 func (s *signer) sign(at step, message []byte) ([]byte, error) {
@@ -42,8 +43,8 @@ func (s *signer) sign(at step, message []byte) ([]byte, error) {
 	if !s.last.before(at) || s.engine.ctx.Err() != nil {
 		return nil, errRefused
 	}
-	if at.height != s.last.height || at.attempt != s.last.attempt {
-		s.engine.network.newAttempt()
+	if at.height != s.last.height || at.round != s.last.round {
+		s.engine.network.resetWALLimiters()
 	}
 	s.last = at
 	return ed25519.Sign(s.key, message), nil
@@ -54,13 +55,13 @@ func (s *signer) GetPubKey() (crypto.PubKey, error) {
 }
 
 func (s *signer) SignProposal(chainID string, p *cmtproto.Proposal) (err error) {
-	s.engine.network.proposed.Store(p.Height)
+	s.engine.network.lastProposedHeight.Store(p.Height)
 	p.Signature, err = s.sign(step{p.Height, p.Round, 0}, types.ProposalSignBytes(chainID, p))
 	return err
 }
 
-// SignVote stamps the vote by our own clock, but after the block it is for,
-// because the next block's time is the median of these stamps and must be later.
+// SignVote takes the vote's timestamp from our own clock, but makes it later than the block that
+// the vote is for. The next block's time is the median of these timestamps, and must be later too.
 func (s *signer) SignVote(chainID string, v *cmtproto.Vote) (err error) {
 	v.Timestamp = s.now().Round(0).UTC()
 	block := cmp.Or(s.engine.state.LockedBlock, s.engine.state.ProposalBlock)

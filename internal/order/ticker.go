@@ -10,9 +10,8 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 )
 
-// timeout has the fields of the engine's own type for a timeout. The engine
-// lets us replace its timer but does not export that type, so the timer is
-// generic and the compiler infers it.
+// timeout has the fields of the engine's own type for a timeout. The engine lets us replace its
+// timer but does not export that type, so [ticker] is generic and the compiler infers the type.
 type timeout = struct {
 	Duration time.Duration         `json:"duration"`
 	Height   int64                 `json:"height"`
@@ -22,38 +21,41 @@ type timeout = struct {
 
 // A ticker is the engine's one timer. It differs from the stock one in two ways.
 //
-// It does not wait for the proposal of a server that is away.
+// It does not wait for the proposal of a server that is absent.
 //
-// And it splits the wait after five precommits in two. At half time it makes the
-// engine precommit, if it has not, which the engine would put off until the end.
-// The first half lets a slow server join in a good attempt. The second lets the
-// others learn of its lock before the next attempt begins (see locks.go).
+// And it splits the wait after five precommits in two. At the midpoint it makes the engine
+// precommit, if the engine has not yet; the stock timer would put that off until the end. The first
+// half lets a slow server join a round that can succeed. The second half lets the others learn of
+// that server's lock before the next round begins (see locks.go).
 type ticker[T ~timeout] struct {
-	absent func() bool
-	begin  func() // is called before each attempt's proposal is made or awaited
-	fired  chan T
+	proposerAbsent func() bool
+	onNewRound     func() // called before each round's proposal is made or awaited
+	fired          chan T
 
 	mu     sync.Mutex
 	latest timeout
 	timer  *time.Timer
 }
 
-func newTicker[T ~timeout](_ func(consensus.TimeoutTicker, T), absent func() bool, begin func()) *ticker[T] {
-	return &ticker[T]{absent: absent, begin: begin, fired: make(chan T, 1)}
+func newTicker[T ~timeout](
+	_ func(consensus.TimeoutTicker, T), proposerAbsent func() bool, onNewRound func(),
+) *ticker[T] {
+	return &ticker[T]{proposerAbsent: proposerAbsent, onNewRound: onNewRound, fired: make(chan T, 1)}
 }
 
 // ScheduleTimeout replaces the pending timeout with one for a later step.
-func (t *ticker[T]) ScheduleTimeout(asked T) {
-	next := timeout(asked)
+func (t *ticker[T]) ScheduleTimeout(requested T) {
+	next := timeout(requested)
 	if next.Step == cstypes.RoundStepPropose {
-		t.begin()
+		t.onNewRound()
 	}
-	if (next.Step == cstypes.RoundStepNewRound || next.Step == cstypes.RoundStepPropose) && t.absent() {
+	if (next.Step == cstypes.RoundStepNewRound || next.Step == cstypes.RoundStepPropose) && t.proposerAbsent() {
 		next.Duration = 0
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if cmp.Or(cmp.Compare(next.Height, t.latest.Height), cmp.Compare(next.Round, t.latest.Round), cmp.Compare(next.Step, t.latest.Step)) <= 0 {
+	if cmp.Or(cmp.Compare(next.Height, t.latest.Height), cmp.Compare(next.Round, t.latest.Round),
+		cmp.Compare(next.Step, t.latest.Step)) <= 0 {
 		return
 	}
 	t.latest = next
@@ -66,8 +68,8 @@ func (t *ticker[T]) ScheduleTimeout(asked T) {
 	}
 }
 
-// hasten replaces what is pending with a sooner timeout, if both are of one attempt.
-func (t *ticker[T]) hasten(due timeout) {
+// expireEarly replaces the pending timeout with a sooner one, if both are of the same round.
+func (t *ticker[T]) expireEarly(due timeout) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.latest.Height == due.Height && t.latest.Round == due.Round {
@@ -89,7 +91,7 @@ func (t *ticker[T]) set(due ...timeout) {
 			return
 		}
 		select {
-		case <-t.fired: // an earlier one, which this replaces
+		case <-t.fired: // an earlier timeout, which this one replaces
 		default:
 		}
 		t.fired <- T(due[0])

@@ -30,14 +30,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-func (c *cluster) bend(lie func(peer int, r request, honest []byte) []byte) { c.lie.Store(&lie) }
+func (c *cluster) setLie(lie func(peer int, r request, honest []byte) []byte) { c.lie.Store(&lie) }
 
 // Two liars offer a snapshot with a true commit and a false state, newer than any
 // honest one. Then they offer the true one, and are the first to serve it, changed.
 func TestTrapForgedSnapshot(t *testing.T) {
 	t.Parallel()
-	c := started(t, all...)
-	c.outlive(0, all...)
+	c := startedCluster(t, all...)
+	c.commitUntilPruned(0, all...)
 	height := c.freeze(all...)
 	liar := c.node(1)
 	rejoin := func() {
@@ -51,12 +51,12 @@ func TestTrapForgedSnapshot(t *testing.T) {
 
 	forged := snapshot{state: liar.currentEngine().state.GetState(), app: liar.app.Snapshot()}
 	forged.app[len(forged.app)-1] ^= 1
-	body, commit := forged.body(), liar.prefix.head().commit
-	c.bend(func(peer int, r request, honest []byte) []byte {
+	body, commit := forged.body(), liar.chain.head().commit
+	c.setLie(func(peer int, r request, honest []byte) []byte {
 		if peer > 2 {
 			return honest
-		} else if r.kind == askReport {
-			return (&report{true, commit, []offer{{height, uint32(len(body)), sha256.Sum256(body)}}}).bytes()
+		} else if r.kind == reportRequest {
+			return (&report{true, commit, []snapshotInfo{{height, uint32(len(body)), sha256.Sum256(body)}}}).bytes()
 		}
 		var b cryptobyte.Builder
 		addField(&b, commitBytes(commit))
@@ -65,12 +65,12 @@ func TestTrapForgedSnapshot(t *testing.T) {
 	rejoin()
 
 	var served atomic.Bool
-	c.bend(func(peer int, r request, honest []byte) []byte {
-		if r.kind == askSnapshot && peer <= 2 && len(honest) > 0 {
+	c.setLie(func(peer int, r request, honest []byte) []byte {
+		if r.kind == snapshotRequest && peer <= 2 && len(honest) > 0 {
 			honest[len(honest)-1] ^= 1
 			time.AfterFunc(idleInterval, func() { served.Store(true) })
 		}
-		for r.kind == askSnapshot && peer > 2 && !served.Load() && wait.Sleep(t.Context(), tick) {
+		for r.kind == snapshotRequest && peer > 2 && !served.Load() && wait.Sleep(t.Context(), pollInterval) {
 		}
 		return honest
 	})
@@ -81,14 +81,14 @@ func TestTrapForgedSnapshot(t *testing.T) {
 
 func TestTrapBehindPruning(t *testing.T) {
 	t.Parallel()
-	c := started(t, all...)
+	c := startedCluster(t, all...)
 	c.stop(6)
 	rollBack := c.backUp(6)
 	c.start(6)
 	c.commit(all...)
 	c.stop(6)
 	c.cut[7-1].Store(true) // as good as paused
-	c.outlive(c.node(1).Status().Height+recentBlocks, 1, 2, 3, 4, 5)
+	c.commitUntilPruned(c.node(1).Status().Height+recentBlocks, 1, 2, 3, 4, 5)
 
 	// Each of the two comes back as the fifth server.
 	c.stop(1)
@@ -119,13 +119,13 @@ func TestTrapStartFromBareSnapshot(t *testing.T) {
 // gives them time to decide it alone.
 func TestTrapLostVotes(t *testing.T) {
 	t.Parallel()
-	c := started(t, all...)
+	c := startedCluster(t, all...)
 	height := c.freeze(all...)
 	c.wipe(7)
 	began := time.Now()
 	c.start(7)
 	c.await("server 7 to vote", func() bool { return c.node(7).currentEngine() != nil })
-	if waited, at := time.Since(began), c.node(7).Status().Height; waited < holdLimit || at != height {
+	if waited, at := time.Since(began), c.node(7).Status().Height; waited < maxSigningDelay || at != height {
 		t.Errorf("began to vote after %v at height %d, with the others at %d", waited, at, height)
 	}
 }
@@ -146,7 +146,7 @@ func ownVotes(dir string) (steps []step) {
 
 func TestTrapSignsOnceAcrossRestarts(t *testing.T) {
 	t.Parallel()
-	c := started(t, all...)
+	c := startedCluster(t, all...)
 	height := c.freeze(all...)
 	c.await("a vote on the next block", func() bool {
 		steps := ownVotes(c.dir(7))
@@ -174,19 +174,19 @@ func TestTrapSignsOnceAcrossRestarts(t *testing.T) {
 // before it votes.
 func TestTrapOwnOldPrevote(t *testing.T) {
 	t.Parallel()
-	c := started(t, all...)
+	c := startedCluster(t, all...)
 	height := c.freeze(all...)
-	// The scene needs a block on which nobody has yet heard another's vote.
+	// The test needs a block on which nobody has yet heard another's vote.
 	for slices.ContainsFunc(all, func(s int) bool {
 		now := c.node(s).currentEngine().state.GetRoundState()
-		return now.Round > 0 || strings.Count(now.Votes.Prevotes(0).BitArray().String(), "x") > 1 || now.Proposal != nil && c.node(s).currentEngine().network.proposed.Load() != now.Height
+		return now.Round > 0 || strings.Count(now.Votes.Prevotes(0).BitArray().String(), "x") > 1 || now.Proposal != nil && c.node(s).currentEngine().network.lastProposedHeight.Load() != now.Height
 	}) {
 		c.unlinked.Store(false)
 		c.commit(all...)
 		height = c.freeze(all...)
 	}
 	validators := c.node(1).currentEngine().state.GetState().Validators
-	wiped := c.configs[0].server(validators.GetProposer().PubKey.Bytes())
+	wiped := c.configs[0].serverWithKey(validators.GetProposer().PubKey.Bytes())
 	others := without(all, wiped)[:4]
 	c.stop(without(all, others...)...)
 	c.wipe(wiped)
@@ -195,7 +195,7 @@ func TestTrapOwnOldPrevote(t *testing.T) {
 	old := &types.Vote{Type: cmtproto.PrevoteType, Height: height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: validators.GetProposer().Address}
 	old.BlockID = types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
 	old.ValidatorIndex, _ = validators.GetByAddress(old.ValidatorAddress)
-	old.Signature = ed25519.Sign(testKey(wiped), types.VoteSignBytes(c.node(others[0]).prefix.id, old.ToProto()))
+	old.Signature = ed25519.Sign(testKey(wiped), types.VoteSignBytes(c.node(others[0]).chain.chainID, old.ToProto()))
 	for _, s := range others {
 		c.node(s).currentEngine().state.AddVote(old.Copy(), "old")
 	}
@@ -213,7 +213,7 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 	t.Parallel()
 	lies := map[string]func(r request, honest []byte) []byte{
 		"far ahead": func(r request, honest []byte) []byte {
-			if r.kind != askReport {
+			if r.kind != reportRequest {
 				return nil
 			}
 			report := must.Get(parseReport(honest))
@@ -222,17 +222,17 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 		},
 		"at the beginning": func(r request, honest []byte) []byte { return (&report{}).bytes() },
 		"silent but for reports": func(r request, honest []byte) []byte {
-			if r.kind != askReport {
+			if r.kind != reportRequest {
 				return nil
 			}
 			return honest
 		},
 		"other entries": func(r request, honest []byte) []byte {
 			var record []byte
-			if s := cryptobyte.String(honest); r.kind != askBlocks || !readField(&s, &record) {
+			if s := cryptobyte.String(honest); r.kind != blocksRequest || !readField(&s, &record) {
 				return honest
 			}
-			d := must.Get(parseDecided(record))
+			d := must.Get(parseDecidedBlock(record))
 			d.block.Data = types.Data{Txs: types.Txs{[]byte("forged")}}
 			d.block.DataHash = d.block.Data.Hash()
 			d.commit.BlockID.Hash = d.block.Header.Hash()
@@ -250,11 +250,11 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 	for name, lie := range lies {
 		t.Log(name)
 		c.wipe(7)
-		c.bend(func(peer int, r request, honest []byte) []byte {
+		c.setLie(func(peer int, r request, honest []byte) []byte {
 			if peer <= 2 {
 				return lie(r, honest)
-			} else if r.kind == askBlocks && name == "other entries" {
-				time.Sleep(5 * hedgeAfter) // so that the liars answer first
+			} else if r.kind == blocksRequest && name == "other entries" {
+				time.Sleep(5 * hedgeDelay) // so that the liars answer first
 			}
 			return honest
 		})
@@ -266,16 +266,16 @@ func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
 	}
 }
 
-func (n *node) holds(from int, statement []byte) bool {
+func (n *node) hasPending(from int, statement []byte) bool {
 	n.pool.mu.Lock()
 	defer n.pool.mu.Unlock()
-	return n.pool.sources[from-1].urgent.ids[sha256.Sum256(statement)]
+	return n.pool.senders[from-1].urgent.ids[sha256.Sum256(statement)]
 }
 
 // A peer that restarts has forgotten our statements, and gets them again.
 func TestTrapStatementsAreResent(t *testing.T) {
 	t.Parallel()
-	c := started(t, all...)
+	c := startedCluster(t, all...)
 	c.freeze(all...)
 	for _, s := range []int{5, 6, 7} {
 		c.node(s).currentEngine().state.SetPrivValidator(nil) // they answer, but nothing commits
@@ -284,7 +284,7 @@ func TestTrapStatementsAreResent(t *testing.T) {
 	statement := c.newStatement("!", 0)
 	c.node(1).Submit(statement)
 	for range 2 {
-		c.await("server 2 to hold the statement", func() bool { return c.node(2).holds(1, statement) })
+		c.await("server 2 to hold the statement", func() bool { return c.node(2).hasPending(1, statement) })
 		c.stop(2)
 		c.start(2)
 	}
@@ -295,7 +295,7 @@ func TestTrapStatementsAreResent(t *testing.T) {
 
 func TestTrapRedial(t *testing.T) {
 	t.Parallel()
-	c := started(t, all...)
+	c := startedCluster(t, all...)
 	for range 2 {
 		c.freeze(all...)
 		c.unlinked.Store(false)
@@ -308,20 +308,20 @@ func (c *cluster) dialAs(key ed25519.PrivateKey, id [32]byte, server int) *tls.C
 	client := must.Get(wire.PinnedTLS(key, nil, wire.LogProtocol(id)))
 	client.VerifyConnection = nil
 	conn := tls.Client(must.Get(net.Dial("tcp", c.addresses[server-1])), client)
-	conn.SetDeadline(time.Now().Add(patience))
+	conn.SetDeadline(time.Now().Add(testTimeout))
 	c.t.Cleanup(func() { conn.Close() })
 	return conn
 }
 
-func TestTrapStrangersCannotConnect(t *testing.T) {
+func TestTrapOnlyPeersCanConnect(t *testing.T) {
 	t.Parallel()
-	c := started(t, 3, 4, 5, 6, 7)
+	c := startedCluster(t, 3, 4, 5, 6, 7)
 	id := c.node(7).cfg.ID
 	for range peer.MaxHandshakes + 10 {
 		c.dialAs(testKey(8), id, 7) // and never speaks
 	}
 	for name, conn := range map[string]*tls.Conn{
-		"a stranger":      c.dialAs(testKey(8), id, 7),
+		"an unknown key":  c.dialAs(testKey(8), id, 7),
 		"its own key":     c.dialAs(testKey(7), id, 7),
 		"for another log": c.dialAs(testKey(1), [32]byte{1}, 7),
 	} {
@@ -348,13 +348,13 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 		n := c.node(3)
 		c.stop(all...)
 		// A hostile proposer may choose the older rule for the median.
-		commit := n.prefix.head().commit.Clone()
+		commit := n.chain.head().commit.Clone()
 		commit.Signatures = slices.Clone(commit.Signatures)
 		for _, s := range []int{1, 2} {
-			i, _ := n.prefix.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Keys[s-1]).Address())
+			i, _ := n.chain.validators.GetByAddress(cmted25519.PubKey(c.configs[0].Keys[s-1]).Address())
 			commit.Signatures[i].Timestamp = time.Now().Add(skew)
 		}
-		for _, at := range []time.Time{n.app.time, must.Get(sm.MedianTimeLegacy(commit, n.prefix.validators))} {
+		for _, at := range []time.Time{n.app.time, must.Get(sm.MedianTimeLegacy(commit, n.chain.validators))} {
 			if off := time.Since(at).Abs(); off > time.Hour {
 				t.Errorf("the log's time is off by %v", off)
 			}
@@ -362,9 +362,9 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 	}
 }
 
-func TestTrapDiskStaysLevel(t *testing.T) {
+func TestTrapDiskUseStaysBounded(t *testing.T) {
 	t.Parallel()
-	c := started(t, 1, 2, 3, 4, 5)
+	c := startedCluster(t, 1, 2, 3, 4, 5)
 	const blocks, size = 10 * keptSegments * 2, MaxStatement
 	for range blocks {
 		statement := c.newStatement("!", size)
@@ -381,7 +381,7 @@ func TestTrapDiskStaysLevel(t *testing.T) {
 // A hostile server floods a link with statements, and then with garbage.
 func TestHostileLink(t *testing.T) {
 	t.Parallel()
-	c := started(t, 3, 4, 5, 6, 7)
+	c := startedCluster(t, 3, 4, 5, 6, 7)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for _, s := range []int{3, 4, 5, 6, 7} {

@@ -29,9 +29,9 @@ const (
 	reviewedVersion = "v0.40.1"
 )
 
-// reliances is all that this package takes for granted in CometBFT, beyond what
+// assumptions is all that this package takes for granted in CometBFT, beyond what
 // it documents. Each has the test that fails if it stops being true.
-var reliances = []struct{ that, guard string }{
+var assumptions = []struct{ that, test string }{
 	// host.go, link.go, network.go
 	{"it calls only some methods of the five interfaces that we embed as nil", "TestEngineCallsOnlyWhatWeDefine"},
 	{"it has nine kinds of message, whose cost and effect the links know", "TestEngineHasTheMessagesThatWeKnow"},
@@ -39,22 +39,22 @@ var reliances = []struct{ that, guard string }{
 	{"only votes, proposals and parts from peers reach its disk", "TestJunkCannotFillTheDisk"},
 	{"a server's own old prevote is the only vote that can hang it", "TestTrapOwnOldPrevote"},
 	// engine.go
-	{"it logs saysAssembled and saysPanicked, in those words", "TestEngineSaysWhatWeListenFor"},
-	{"it logs saysAssembled before it looks at the block, and can then be made to forget it", "TestTwinBlocks"},
+	{"it logs msgBlockComplete and msgConsensusFailure, in those words", "TestEngineSaysWhatWeListenFor"},
+	{"it logs msgBlockComplete before it looks at the block, and can then be made to forget it", "TestNonCanonicalBlocks"},
 	{"it logs a failed write with the *fs.PathError under the key err", "TestFullDisk"},
 	// ticker.go. The fields of its unexported timeout are checked by the compiler.
 	{"a timeout for prevotes makes it precommit, from any earlier step of the round", "TestEnginePrecommitsAtHalfTime"},
-	{"it sets the timeout for a proposal on its own goroutine, as each round begins", "TestMajoritiesOutOfTurnCount"},
+	{"it sets the timeout for a proposal on its own goroutine, as each round begins", "TestMajoritiesFromOtherRoundsCount"},
 	// locks.go
 	{"it reports a second vote on its own goroutine, in a replay too, and counts it after a claim", "TestALockOutlivesARestart"},
 	{"it counts no second prevote without a claim", "TestSecondVotesCountOnlyNearAMajority"},
-	{"five prevotes make it take the parts of their block, and propose that block next", "TestALockIsShownWithItsBlock"},
-	{"a claim and five precommits make it decide, whatever other precommits it has", "TestACommitIsShown"},
+	{"five prevotes make it take the parts of their block, and propose that block next", "TestALockIsGossipedWithItsBlock"},
+	{"a claim and five precommits make it decide, whatever other precommits it has", "TestACommitIsGossiped"},
 	{"with those rules, its locking lets five servers decide", "TestTwoServersCannotStopTheLog"},
 	// wal.go, signer.go
 	{"its own votes are in its write-ahead log, with no peer's name, before they leave", "TestTrapSignsOnceAcrossRestarts"},
-	{"it rolls that log into files named wal.NNN, and deletes them only for its folder's size", "TestLongHeightKeepsItsVotes"},
-	// prefix.go, encoding.go
+	{"it rotates that log into files named wal.NNN, and deletes them only for its folder's size", "TestLongHeightKeepsItsVotes"},
+	// chain.go, encoding.go
 	{"at power 10, no rule for the median that it accepts lets two servers set the time", "TestTrapTwoClocksCannotSetTheTime"},
 	{"it encodes blocks, commits, votes and its state as before, so that old and new servers agree", "TestVectors"},
 }
@@ -102,9 +102,9 @@ func TestEngineVersionWasReviewed(t *testing.T) {
 		t.Errorf("CometBFT is at %s: read its changes to consensus/ against the reliances in this file, run BenchmarkObstruct, and then change reviewedVersion", version)
 	}
 	ours := ourFunctions()
-	for _, r := range reliances {
-		if ours[r.guard] == nil {
-			t.Errorf("there is no %s to show that %s", r.guard, r.that)
+	for _, r := range assumptions {
+		if ours[r.test] == nil {
+			t.Errorf("there is no %s to show that %s", r.test, r.that)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func TestEngineCallsOnlyWhatWeDefine(t *testing.T) {
 func TestEngineSaysWhatWeListenFor(t *testing.T) {
 	t.Parallel()
 	engine := functions(engineSource(t, token.NewFileSet(), "consensus"))
-	for message, want := range map[string]string{saysAssembled: "cs.Logger.Info in State.addProposalBlockPart", saysPanicked: "cs.Logger.Error in State.receiveRoutine"} {
+	for message, want := range map[string]string{msgBlockComplete: "cs.Logger.Info in State.addProposalBlockPart", msgConsensusFailure: "cs.Logger.Error in State.receiveRoutine"} {
 		var got []string
 		for name, f := range engine {
 			for n := range ast.Preorder(f) {

@@ -16,10 +16,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// The engine writes every message of the current height to its write-ahead log,
-// syncs its own before they leave, and replays the log when it starts. So the
-// one file holds both our lock and the proof of what we have signed, and the
-// two cannot disagree.
+// The engine writes every message of the current height to its write-ahead log (WAL), syncs its own
+// messages before they leave, and replays the WAL when it starts. So one file holds both our lock
+// and the record of what we have signed, and the two cannot disagree.
 
 // walLimit is the size at which the messages of past heights are dropped. Left
 // alone, the engine keeps a gibibyte of them.
@@ -34,11 +33,11 @@ func endOfHeight(height int64) []byte {
 	return must.Get(&b, consensus.NewWALEncoder(&b).Encode(end)).Bytes()
 }
 
-// rescueRolledWALs takes out of the engine's folder the files that it has moved
-// the log's beginning to, which it does only if one height takes over 10 MB. Once
-// that folder holds a gibibyte the engine deletes them, and our votes with them.
-func rescueRolledWALs(dir string) error {
-	for _, path := range rolledWALs(filepath.Dir(walPath(dir))) {
+// moveRotatedWALs takes the WAL's rotated files out of the engine's folder. The engine rotates the
+// WAL only if one height takes over 10 MB. Once that folder holds a gibibyte the engine deletes the
+// rotated files, and our votes with them.
+func moveRotatedWALs(dir string) error {
+	for _, path := range rotatedWALs(filepath.Dir(walPath(dir))) {
 		if err := os.Rename(path, filepath.Join(dir, filepath.Base(path))); err != nil && !os.IsNotExist(err) {
 			return err
 		}
@@ -46,8 +45,8 @@ func rescueRolledWALs(dir string) error {
 	return nil
 }
 
-// rolledWALs lists the rolled files in a folder, oldest first.
-func rolledWALs(dir string) (paths []string) {
+// rotatedWALs lists the rotated files in a folder, oldest first.
+func rotatedWALs(dir string) (paths []string) {
 	files, _ := os.ReadDir(dir)
 	for _, f := range files {
 		if n, ok := strings.CutPrefix(f.Name(), "wal."); ok && strings.Trim(n, "0123456789") == "" {
@@ -58,8 +57,8 @@ func rolledWALs(dir string) (paths []string) {
 	return paths
 }
 
-func removeRolledWALs(dir string) error {
-	for _, path := range rolledWALs(dir) {
+func removeRotatedWALs(dir string) error {
+	for _, path := range rotatedWALs(dir) {
 		if err := durable.Remove(path); err != nil {
 			return err
 		}
@@ -67,10 +66,10 @@ func removeRolledWALs(dir string) error {
 	return nil
 }
 
-// prepareWAL leaves in the log exactly the whole records of the height after
-// the given one, and returns the last step at which we signed one of them.
+// prepareWAL leaves in the WAL exactly the intact records of the height after the given one, and
+// returns the last step at which those records show us signing.
 func prepareWAL(dir string, height int64) (step, error) {
-	if err := rescueRolledWALs(dir); err != nil {
+	if err := moveRotatedWALs(dir); err != nil {
 		return step{}, err
 	}
 	all, err := readWAL(dir)
@@ -84,12 +83,13 @@ func prepareWAL(dir string, height int64) (step, error) {
 	if err := durable.WriteFile(walPath(dir), append(endOfHeight(height), records...)); err != nil {
 		return step{}, err
 	}
-	return signed, removeRolledWALs(dir)
+	return signed, removeRotatedWALs(dir)
 }
 
-// readWAL returns the rolled files, rescued or not, and then the log itself.
+// readWAL returns the rotated files, moved or not, and then the current file.
 func readWAL(dir string) (all []byte, err error) {
-	for _, path := range slices.Concat(rolledWALs(dir), rolledWALs(filepath.Dir(walPath(dir))), []string{walPath(dir)}) {
+	current := walPath(dir)
+	for _, path := range slices.Concat(rotatedWALs(dir), rotatedWALs(filepath.Dir(current)), []string{current}) {
 		b, err := os.ReadFile(path)
 		if err != nil && !os.IsNotExist(err) {
 			return nil, err
@@ -99,28 +99,29 @@ func readWAL(dir string) (all []byte, err error) {
 	return all, nil
 }
 
-// checkWAL reports a corrupt record that is not the log's torn end. It also holds
-// the log against the height that the segments reach, which shows if they have
-// been cut short: the engine ends a height only when the block before is durable.
-func checkWAL(dir string, height int64, damaged func(what string)) {
+// checkWAL reports a corrupt record that is not the WAL's torn end. It also compares the WAL with
+// the height that the segments reach, which shows if the segments have been cut short: the engine
+// ends a height only when the block before is durable.
+func checkWAL(dir string, height int64, reportCorruption func(what string)) {
 	all, _ := readWAL(dir) // prepareWAL will meet the same error
 	decoder := consensus.NewWALDecoder(bytes.NewReader(all))
-	for broken := false; ; {
+	for sawCorrupt := false; ; {
 		m, err := decoder.Decode()
 		if err == io.EOF {
 			return
 		} else if err != nil {
-			broken = true
-		} else if broken {
-			damaged("the record of this server's votes, in engine/wal, is corrupt")
+			sawCorrupt = true
+		} else if sawCorrupt {
+			reportCorruption("the record of this server's votes, in engine/wal, is corrupt")
 			return
 		} else if end, ok := m.Msg.(consensus.EndHeightMessage); ok && end.Height-1 > height {
-			damaged(fmt.Sprintf("blocks that were saved after block %d are missing", height))
+			reportCorruption(fmt.Sprintf("blocks that were saved after block %d are missing", height))
 			return
 		}
 	}
 }
 
+// scanWAL returns the records of the height after the given one, and our last step among them.
 func scanWAL(all []byte, height int64) (records []byte, signed step) {
 	r := bytes.NewReader(all)
 	decoder := consensus.NewWALDecoder(r)
@@ -131,7 +132,8 @@ func scanWAL(all []byte, height int64) (records []byte, signed step) {
 		}
 		offset := len(all) - r.Len()
 		if end, ok := m.Msg.(consensus.EndHeightMessage); ok {
-			if start = -1; end.Height == height {
+			start = -1
+			if end.Height == height {
 				start = offset
 			}
 		} else if start >= 0 {
@@ -156,14 +158,14 @@ func ownStep(m consensus.WALMessage) step {
 	return step{}
 }
 
-// trimWAL empties a long log under a running engine. The block at height must be
-// durable, and the engine's buffer empty, as it is while it applies a block. The
-// engine appends to the same file, and syncs it before it next signs.
+// trimWAL empties a long WAL under a running engine. The block at height must be durable, and the
+// engine's write buffer empty, as it is while the engine applies a block. The engine appends to the
+// same file, and syncs the file before it next signs.
 func trimWAL(dir string, height int64) error {
-	if info, err := os.Stat(walPath(dir)); err == nil && info.Size() < walLimit && len(rolledWALs(dir)) == 0 {
+	if info, err := os.Stat(walPath(dir)); err == nil && info.Size() < walLimit && len(rotatedWALs(dir)) == 0 {
 		return nil
 	}
-	if err := removeRolledWALs(dir); err != nil {
+	if err := removeRotatedWALs(dir); err != nil {
 		return err
 	}
 	return os.WriteFile(walPath(dir), endOfHeight(height), 0o600)

@@ -6,11 +6,11 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
-// With whole tables a server receives six gigabytes a round, nearly all in two
-// lengths. Reusing the buffers spares it clearing, collecting and faulting in that much.
-var spare sync.Map // from length to *sync.Pool of *[]byte
+// With whole tables a server receives six gigabytes a round, nearly all in two lengths. Reusing the
+// buffers spares the server from clearing, collecting and faulting in that much memory.
+var bufferPools sync.Map // from length to *sync.Pool of *[]byte
 
-// walkBuffer is walkBytes for what may be recycled.
+// walkBuffer is walkBytes for a buffer that the receiver may pass to [Recycle].
 func walkBuffer(c *coder.Coder, p *[]byte) {
 	if n := c.Count(len(*p), coder.Any, 1); c.Reading() {
 		*p = NewBuffer(n)
@@ -20,7 +20,7 @@ func walkBuffer(c *coder.Coder, p *[]byte) {
 
 // NewBuffer returns n bytes, which the caller must overwrite.
 func NewBuffer(n int) []byte {
-	if pool, ok := spare.Load(n); ok {
+	if pool, ok := bufferPools.Load(n); ok {
 		if b, ok := pool.(*sync.Pool).Get().(*[]byte); ok {
 			return *b
 		}
@@ -28,15 +28,15 @@ func NewBuffer(n int) []byte {
 	return make([]byte, n)
 }
 
-// Recycle hands over a buffer that holds no secret and that nothing refers to
-// any more. Its length must not be of a peer's choosing.
+// Recycle keeps a buffer for [NewBuffer] to reuse. The buffer must hold no secret, nothing may
+// refer to it any more, and its length must not be of a peer's choosing.
 func Recycle(b []byte) {
 	if len(b) == 0 {
 		return
 	}
-	pool, ok := spare.Load(len(b))
+	pool, ok := bufferPools.Load(len(b))
 	if !ok {
-		pool, _ = spare.LoadOrStore(len(b), new(sync.Pool))
+		pool, _ = bufferPools.LoadOrStore(len(b), new(sync.Pool))
 	}
 	pool.(*sync.Pool).Put(&b)
 }

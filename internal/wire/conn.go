@@ -23,8 +23,8 @@ import (
 // protocol is the name and version agreed in the TLS handshake.
 const protocol Protocol = "lanternwall/1"
 
-// Small is a limit for [Conn.Receive] that fits any message but those that
-// carry a header, a body, a share, a round, an update or Data.
+// Small is a limit for [Conn.Receive] that fits any message except those that carry a header, a
+// body, a share, a round, an update or Data.
 const Small = 4 << 10
 
 // A Sender is the half of a [Conn] that sends.
@@ -118,13 +118,14 @@ func (p Protocol) NewAcceptor(
 func (a *Acceptor) Accept(ctx context.Context, raw net.Conn) (*TLSConn, ed25519.PublicKey, error) {
 	c, key, err := handshake(ctx, raw, a.config, tls.Server)
 	if err == nil {
-		trust(c.socket.RecordLimiter)
+		trustAllLayers(c.socket.RecordLimiter)
 	}
 	return c, key, err
 }
 
-// AcceptUnauthenticated is [Acceptor.Accept] for a port that lets in any key. Until the function
-// that it returns is called, the other side may send only allowance bytes more in all.
+// AcceptUnauthenticated is [Acceptor.Accept] for a port that lets in any key. The other side may
+// send only allowance bytes more in all, until the caller lifts that limit with the returned
+// function.
 func (a *Acceptor) AcceptUnauthenticated(ctx context.Context, raw net.Conn, allowance int) (
 	Conn, ed25519.PublicKey, func(), error,
 ) {
@@ -134,16 +135,17 @@ func (a *Acceptor) AcceptUnauthenticated(ctx context.Context, raw net.Conn, allo
 	}
 	c.socket.Allow(allowance)
 	c.allowance = allowance
-	return c, key, func() { trust(c.socket.RecordLimiter) }, nil
+	return c, key, func() { trustAllLayers(c.socket.RecordLimiter) }, nil
 }
 
-// A certificate is only an envelope for a key, and nobody checks its signature. So one
-// is made, and each key is put in a copy: signing its own took a fifth of a client's handshake.
+// A certificate only carries a key here, and nobody checks its signature. So one certificate is
+// made, for a placeholder key, and each real key is put in a copy. Signing a certificate for each
+// key took a fifth of a client's handshake.
 var (
-	blankKey         = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	blankCertificate = sync.OnceValues(func() ([]byte, error) {
+	placeholderKey         = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	placeholderCertificate = sync.OnceValues(func() ([]byte, error) {
 		template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-		return x509.CreateCertificate(rand.Reader, template, template, blankKey.Public(), blankKey)
+		return x509.CreateCertificate(rand.Reader, template, template, placeholderKey.Public(), placeholderKey)
 	})
 )
 
@@ -157,11 +159,12 @@ func PinnedTLS(
 	for _, p := range protocols {
 		names = append(names, string(p))
 	}
-	blank, err := blankCertificate()
+	placeholder, err := placeholderCertificate()
 	if err != nil {
 		return nil, err
 	}
-	cert := bytes.Replace(blank, blankKey.Public().(ed25519.PublicKey), own.Public().(ed25519.PublicKey), 1)
+	cert := bytes.Replace(placeholder,
+		placeholderKey.Public().(ed25519.PublicKey), own.Public().(ed25519.PublicKey), 1)
 	return &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: own}},
 		MinVersion:                  tls.VersionTLS13,
@@ -173,7 +176,7 @@ func PinnedTLS(
 		// There is no authority to consult: VerifyConnection pins the key, and
 		// the handshake proves possession of it.
 		InsecureSkipVerify: true,
-		GetConfigForClient: AfterHello(maxProof),
+		GetConfigForClient: AfterHello(maxClientAuth),
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if !slices.Contains(names, s.NegotiatedProtocol) {
 				return errors.New("the other side does not speak " + names[0])
@@ -187,7 +190,8 @@ func PinnedTLS(
 }
 
 // peerKey returns nil unless the other side's certificate has an Ed25519 key and no extensions.
-// Package tls keeps it for as long as the connection, and extensions grow eightyfold when parsed.
+// Package tls keeps the certificate for as long as the connection, and extensions grow eightyfold
+// when parsed.
 func peerKey(s tls.ConnectionState) ed25519.PublicKey {
 	if len(s.PeerCertificates) != 1 {
 		return nil
@@ -218,14 +222,14 @@ type TLSConn struct {
 	allowance int // the longest message, until the other side is trusted
 	socket    socket
 	tls       *tls.Conn
-	sending   sync.Mutex // keeps messages whole
+	sendMu    sync.Mutex // keeps messages whole
 }
 
 func (c *TLSConn) Send(m Message) error {
-	c.sending.Lock()
-	defer c.sending.Unlock()
+	c.sendMu.Lock()
+	defer c.sendMu.Unlock()
 	if !c.socket.trusted.Load() {
-		return Write(c.tls, m) // a stranger could hold a batch by not reading
+		return Write(c.tls, m) // an unauthenticated party could hold a buffer by not reading
 	}
 	return c.Buffered(func() error { return Write(c.tls, m) })
 }
@@ -233,15 +237,15 @@ func (c *TLSConn) Send(m Message) error {
 // Buffered calls send, and holds back what is sent meanwhile until a buffer is full or send
 // returns. Many small messages then take a few system calls, and not one each. Calls may nest.
 func (c *TLSConn) Buffered(send func() error) error {
-	c.socket.gather()
-	return errors.Join(send(), c.socket.release())
+	c.socket.startBuffering()
+	return errors.Join(send(), c.socket.stopBuffering())
 }
 
 func (c *TLSConn) Receive(limit int) (Message, error) {
 	if c.socket.trusted.Load() {
 		return Read(c.tls, limit)
 	}
-	// A message gets its room as soon as it announces its length. Which limit applies is
+	// Memory for a message is allocated as soon as it announces its length. Which limit applies is
 	// decided at its first byte, since the other side may be trusted by then.
 	first := make([]byte, 1)
 	if _, err := io.ReadFull(c.tls, first); err != nil {
@@ -255,8 +259,8 @@ func (c *TLSConn) Receive(limit int) (Message, error) {
 
 func (c *TLSConn) SetReadDeadline(t time.Time) error { return c.socket.SetReadDeadline(t) }
 
-// Close drops the connection without TLS's farewell, which could block.
-// Messages delimit themselves, so a cut one is noticed without it.
+// Close drops the connection without TLS's close_notify, which could block. Messages delimit
+// themselves, so a truncated message is noticed anyway.
 func (c *TLSConn) Close() error { return c.socket.Close() }
 
 // Protocol returns the protocol that the handshake agreed on.

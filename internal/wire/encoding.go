@@ -17,8 +17,8 @@ func Write(w io.Writer, m Message) error {
 	})
 }
 
-// ErrBadMessage is wrapped in the error of a message that began, and then was malformed,
-// too long or cut short. Reading it may have cost as much as reading the longest.
+// ErrBadMessage is wrapped in the error of a message that began, and then was malformed, too long
+// or cut short. Reading such a message may have cost as much as reading the longest valid one.
 var ErrBadMessage = errors.New("bad message")
 
 // Read decodes one message of at most limit bytes, and reads nothing after it.
@@ -27,9 +27,10 @@ func Read(r io.Reader, limit int) (Message, error) {
 	err := coder.Read(r, limit, func(c *coder.Coder) {
 		var k kind
 		coder.Number(c, &k, 1)
-		empty, known := kinds[k]
-		if c.Require(known); known {
-			m = empty()
+		create, known := newMessage[k]
+		c.Require(known)
+		if known {
+			m = create()
 			m.walk(c)
 		}
 	})
@@ -41,8 +42,8 @@ func Read(r io.Reader, limit int) (Message, error) {
 	return m, nil
 }
 
-// walkBytes moves a byte string. One that was read is never nil, so a receiver can
-// tell a peer that sent nothing of use from one that has not spoken.
+// walkBytes reads or writes a byte string. A string that was read is never nil, so a receiver can
+// tell a peer that sent an empty string from a peer that has sent no message.
 func walkBytes(c *coder.Coder, p *[]byte) {
 	if n := c.Count(len(*p), coder.Any, 1); c.Reading() {
 		*p = make([]byte, n)

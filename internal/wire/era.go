@@ -12,10 +12,11 @@ import (
 
 // This file is how news of a changed federation travels. See "Eras" in docs/protocol.md.
 
-// A Protocol is the name that both sides must give in the TLS handshake.
+// A Protocol is the name that both sides must give in the TLS handshake (ALPN).
 type Protocol string
 
-// PeerProtocol returns the protocol of the servers of one era. Those of two eras never speak.
+// PeerProtocol returns the protocol of the servers of one era. Servers of different eras cannot
+// connect to each other.
 func PeerProtocol(era int) Protocol {
 	if era == 0 {
 		return protocol
@@ -32,8 +33,8 @@ type Era struct{ Number uint32 }
 func (*Era) kind() kind            { return 20 }
 func (m *Era) walk(c *coder.Coder) { c.Uint32(&m.Number) }
 
-// WantFederation asks, on the client port, for the federation's file. The reply is
-// Data if the server knows a later era than this one, and otherwise Done.
+// WantFederation asks, on the client port, for the federation's file. The reply is Data if the
+// server knows a later era than the one given, and otherwise Done.
 type WantFederation struct{ Era uint32 }
 
 func (*WantFederation) kind() kind            { return 21 }
@@ -45,19 +46,21 @@ type WantEraSnapshot struct{}
 func (*WantEraSnapshot) kind() kind        { return 50 }
 func (*WantEraSnapshot) walk(*coder.Coder) {}
 
-// greeting is more messages than an honest server sends before it reads any.
-const greeting = 2 * federation.Size
+// maxUnsolicited is more messages than an honest server sends before it reads any.
+const maxUnsolicited = 2 * federation.Size
 
-var errNoNews = errors.New("no later era is known there")
+var errNoLaterEra = errors.New("no later era is known there")
 
-// ErrFalseFile is wrapped in the error of [FetchEra] if a file came that proves no later era.
-// No honest server sends one.
+// ErrFalseFile is wrapped in the error of [FetchEra] if a file came that proves no later era. No
+// honest server sends such a file.
 var ErrFalseFile = errors.New("a false federation file")
 
-// FetchEra returns the federation in a later era than known's, if whoever answers at that
-// client address can prove one. The file proves itself, so neither side shows a key
-// that means anything. A nil dial connects directly.
-func FetchEra(ctx context.Context, dial DialFunc, address string, known *federation.Federation) (*federation.Federation, error) {
+// FetchEra returns the federation in a later era than known's, if whoever answers at that client
+// address can prove such an era. The file carries its own signatures, so neither side authenticates
+// the other. A nil dial connects directly.
+func FetchEra(
+	ctx context.Context, dial DialFunc, address string, known *federation.Federation,
+) (*federation.Federation, error) {
 	_, key, _ := ed25519.GenerateKey(nil) // it never fails
 	dial = LimitReads(dial, 2*federation.MaxFile)
 	conn, err := protocol.dial(ctx, dial, address, key, func(ed25519.PublicKey) bool { return true })
@@ -69,25 +72,26 @@ func FetchEra(ctx context.Context, dial DialFunc, address string, known *federat
 	if err := conn.Send(&WantFederation{Era: uint32(known.Era())}); err != nil {
 		return nil, err
 	}
-	for range greeting {
+	for range maxUnsolicited {
 		switch m, err := conn.Receive(federation.MaxFile + Small); m := m.(type) {
 		case nil:
 			return nil, err
 		case *Era, *Moved, *Status:
 		case *Data:
-			next, err := later(m.Bytes, known)
+			next, err := laterEra(m.Bytes, known)
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", ErrFalseFile, err)
 			}
 			return next, nil
 		default:
-			return nil, errNoNews
+			return nil, errNoLaterEra
 		}
 	}
-	return nil, errNoNews
+	return nil, errNoLaterEra
 }
 
-func later(file []byte, known *federation.Federation) (*federation.Federation, error) {
+// laterEra verifies a federation file, and returns the federation if its era is later than known's.
+func laterEra(file []byte, known *federation.Federation) (*federation.Federation, error) {
 	other, err := federation.ParseCopy(file, known.ID())
 	if err != nil {
 		return nil, err
@@ -97,7 +101,7 @@ func later(file []byte, known *federation.Federation) (*federation.Federation, e
 		return nil, err
 	}
 	if newest.Federation().Era() == known.Era() {
-		return nil, errNoNews
+		return nil, errNoLaterEra
 	}
 	return newest.Federation(), nil
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// answering returns a way to dial a stranger who reads one message, and says these.
-func answering(t *testing.T, replies ...Message) DialFunc {
+// dialFakeServer returns a dialler for a server with a fresh key, which reads one message and sends replies.
+func dialFakeServer(t *testing.T, replies ...Message) DialFunc {
 	return func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		_, key := newKey()
@@ -37,24 +37,24 @@ func TestOnlyALaterEraIsNews(t *testing.T) {
 	founded := federationtest.New(federationtest.Options{})
 	known := founded.Replaced(1, 10)
 	later := &Data{known.Replaced(2, 20).Marshal()}
-	if next, err := FetchEra(t.Context(), answering(t, &Era{2}, &Moved{Server: 1}, &Status{}, later), "", known.Federation); err != nil || next.Era() != 2 {
+	if next, err := FetchEra(t.Context(), dialFakeServer(t, &Era{2}, &Moved{Server: 1}, &Status{}, later), "", known.Federation); err != nil || next.Era() != 2 {
 		t.Fatal(err)
 	}
 	for name, test := range map[string]struct {
 		replies []Message
 		want    error
 	}{
-		"the same era":        {[]Message{&Data{known.Marshal()}}, errNoNews},
-		"an earlier one":      {[]Message{&Data{founded.Marshal()}}, errNoNews},
+		"the same era":        {[]Message{&Data{known.Marshal()}}, errNoLaterEra},
+		"an earlier one":      {[]Message{&Data{founded.Marshal()}}, errNoLaterEra},
 		"another federation":  {[]Message{&Data{federationtest.New(federationtest.Options{}).Replaced(1, 1).Replaced(2, 2).Marshal()}}, federation.ErrOtherFederation},
 		"a fork":              {[]Message{&Data{founded.Replaced(1, 10).Replaced(2, 20).Marshal()}}, federation.ErrForked},
 		"nonsense":            {[]Message{&Data{[]byte("nonsense")}}, nil},
 		"a false file":        {[]Message{&Data{[]byte("nonsense")}}, ErrFalseFile},
 		"nothing":             {nil, nil},
-		"no news":             {[]Message{&Done{}, later}, errNoNews},
-		"an endless greeting": {append(slices.Repeat([]Message{&Status{}}, greeting), later), errNoNews},
+		"no news":             {[]Message{&Done{}, later}, errNoLaterEra},
+		"an endless greeting": {append(slices.Repeat([]Message{&Status{}}, maxUnsolicited), later), errNoLaterEra},
 	} {
-		if _, err := FetchEra(t.Context(), answering(t, test.replies...), "", known.Federation); err == nil || test.want != nil && !errors.Is(err, test.want) {
+		if _, err := FetchEra(t.Context(), dialFakeServer(t, test.replies...), "", known.Federation); err == nil || test.want != nil && !errors.Is(err, test.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -70,8 +70,8 @@ func TestAFileInTinyRecordsIsNotReadToItsEnd(t *testing.T) {
 		_, key := newKey()
 		go func() {
 			defer far.Close()
-			door := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
-			c, _, err := door.Accept(t.Context(), far)
+			acceptor := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
+			c, _, err := acceptor.Accept(t.Context(), far)
 			if err == nil {
 				_, err = c.Receive(Small)
 			}

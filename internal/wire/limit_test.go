@@ -20,20 +20,20 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// A tape is a connection that only reads.
-type tape struct {
+// A readOnlyConn is a connection that only reads.
+type readOnlyConn struct {
 	net.Conn
 	io.Reader
 }
 
-func (t tape) Read(p []byte) (int, error) { return t.Reader.Read(p) }
+func (t readOnlyConn) Read(p []byte) (int, error) { return t.Reader.Read(p) }
 
 func TestARecordCountsOnceItIsAnnounced(t *testing.T) {
 	record := append([]byte{23, 3, 3, 0, 95}, make([]byte, 95)...)
 	for allowance, want := range map[int]error{300: nil, 299: errOverLimit} {
 		for _, pieces := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader} {
 			in := pieces(bytes.NewReader(slices.Concat(record, record, record[:5])))
-			if _, err := io.ReadAll(LimitRecords(tape{Reader: in}, allowance)); err != want {
+			if _, err := io.ReadAll(LimitRecords(readOnlyConn{Reader: in}, allowance)); err != want {
 				t.Errorf("with %d bytes allowed: %v", allowance, err)
 			}
 		}
@@ -44,7 +44,7 @@ func TestARecordCountsOnceItIsAnnounced(t *testing.T) {
 func FuzzRecordLimiter(f *testing.F) {
 	f.Add([]byte{23, 3, 3, 0, 1, 0, 22, 3, 3, 1, 0})
 	f.Fuzz(func(t *testing.T, in []byte) {
-		out, _ := io.ReadAll(LimitRecords(tape{Reader: bytes.NewReader(in)}, 100))
+		out, _ := io.ReadAll(LimitRecords(readOnlyConn{Reader: bytes.NewReader(in)}, 100))
 		for at := 0; at+5 <= len(out); {
 			if at += 5 + int(out[at+3])<<8 + int(out[at+4]); at > 100 || !bytes.HasPrefix(in, out) {
 				t.Fatalf("%x was let through", out)
@@ -53,8 +53,8 @@ func FuzzRecordLimiter(f *testing.F) {
 	})
 }
 
-// meet has a client with these settings say something to a port that lets in any key.
-func meet(t *testing.T, config *tls.Config, say func(*tls.Conn)) (Conn, func(), error) {
+// acceptClient has a client with these settings say something to a port that lets in any key.
+func acceptClient(t *testing.T, config *tls.Config, say func(*tls.Conn)) (Conn, func(), error) {
 	_, key := newKey()
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
@@ -62,8 +62,8 @@ func meet(t *testing.T, config *tls.Config, say func(*tls.Conn)) (Conn, func(), 
 	t.Cleanup(func() { near.Close(); far.Close() })
 	go say(tls.Client(near, config))
 	// The lower limiter stands for that of HTTPS, under a WebSocket.
-	door := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
-	conn, _, trust, err := door.AcceptUnauthenticated(t.Context(), LimitRecords(far, 20<<10), 1000)
+	acceptor := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
+	conn, _, trust, err := acceptor.AcceptUnauthenticated(t.Context(), LimitRecords(far, 20<<10), 1000)
 	return conn, trust, err
 }
 
@@ -87,15 +87,15 @@ func TestAHandshakeCarriesOnlyWhatItNeeds(t *testing.T) {
 		c.template.SerialNumber = big.NewInt(1)
 		der := must.Get(x509.CreateCertificate(rand.Reader, &c.template, &c.template, key.Public(), key))
 		config.Certificates[0].Certificate[0], config.NextProtos = der, append(c.protocols, config.NextProtos...)
-		if _, _, err := meet(t, config, func(c *tls.Conn) { c.Handshake() }); (err == nil) != (name == "honest") {
+		if _, _, err := acceptClient(t, config, func(c *tls.Conn) { c.Handshake() }); (err == nil) != (name == "honest") {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
 
-func TestAStrangerMaySendLittle(t *testing.T) {
+func TestAnUnauthenticatedClientMaySendLittle(t *testing.T) {
 	config, _ := honestTLS()
-	conn, _, _ := meet(t, config, func(c *tls.Conn) {
+	conn, _, _ := acceptClient(t, config, func(c *tls.Conn) {
 		for range 11 {
 			Write(c, &Data{Bytes: make([]byte, 73)}) // 100 bytes as a record
 		}
@@ -105,22 +105,22 @@ func TestAStrangerMaySendLittle(t *testing.T) {
 			t.Fatalf("message %d: %v", i, err)
 		}
 	}
-	conn, _, _ = meet(t, config, func(c *tls.Conn) {
+	conn, _, _ = acceptClient(t, config, func(c *tls.Conn) {
 		c.Write(encode(t, &Data{Bytes: make([]byte, 2000)})[:5])
 		c.Close()
 	})
 	if _, err := conn.Receive(Small); !errors.Is(err, coder.ErrTooLarge) {
-		t.Errorf("room was made for a message that a stranger may not send: %v", err)
+		t.Errorf("memory was allocated for a message over the allowance: %v", err)
 	}
 }
 
-// reading tells when a Read has begun.
-type reading struct {
+// readNotifier tells when a Read has begun.
+type readNotifier struct {
 	net.Conn
 	began chan struct{}
 }
 
-func (r reading) Read(p []byte) (int, error) {
+func (r readNotifier) Read(p []byte) (int, error) {
 	select {
 	case r.began <- struct{}{}:
 	default:
@@ -132,13 +132,13 @@ func (r reading) Read(p []byte) (int, error) {
 func TestTrustEndsEveryLimitEvenDuringAReceive(t *testing.T) {
 	config, _ := honestTLS()
 	trusted, began := make(chan struct{}), make(chan struct{}, 1)
-	c, trust, _ := meet(t, config, func(c *tls.Conn) {
+	c, trust, _ := acceptClient(t, config, func(c *tls.Conn) {
 		c.Handshake()
 		<-trusted
 		Write(c, &Data{Bytes: make([]byte, 100<<10)})
 	})
 	lower := c.(*TLSConn).socket.NetConn().(*RecordLimiter)
-	lower.Conn = reading{lower.Conn, began}
+	lower.Conn = readNotifier{lower.Conn, began}
 	lower.Allow(0)
 	go func() { <-began; trust(); close(trusted) }()
 	if _, err := c.Receive(1 << 20); err != nil {

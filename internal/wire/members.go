@@ -7,7 +7,7 @@ import (
 
 // This file is what expired members and newsrooms say on the client port. See "Members" in docs/protocol.md.
 
-// Rejoin asks a server to put an expired member's return in the log. The reply is a
+// Rejoin asks a server to put an expired member's rejoin request in the log. The reply is a
 // Status once it is there, or a Refusal if there is no number to be had.
 type Rejoin struct{ federation.RejoinRequest }
 
@@ -21,11 +21,11 @@ type Cancel struct{ federation.Cancellation }
 func (*Cancel) kind() kind            { return 23 }
 func (m *Cancel) walk(c *coder.Coder) { m.Walk(c) }
 
-// MaxInvitationStates is how many invitations one message can tell of.
+// MaxInvitationStates is how many invitations one message can describe.
 const MaxInvitationStates = 10_000
 
 // WantInvitationStates asks what has become of some invitations of the newsroom whose key made
-// the connection. The reply is Fates, or a Refusal.
+// the connection. The reply is InvitationStates, or a Refusal.
 type WantInvitationStates struct{ First, Count int }
 
 func (*WantInvitationStates) kind() kind { return 24 }
@@ -35,7 +35,7 @@ func (m *WantInvitationStates) walk(c *coder.Coder) {
 	c.Require(m.Count <= MaxInvitationStates)
 }
 
-// InvitationStates answers WantFates.
+// InvitationStates is the reply to WantInvitationStates.
 type InvitationStates struct {
 	Quota     int
 	Suspended bool
@@ -46,5 +46,7 @@ func (*InvitationStates) kind() kind { return 25 }
 func (m *InvitationStates) walk(c *coder.Coder) {
 	coder.Number(c, &m.Quota, 4)
 	c.Bool(&m.Suspended)
-	coder.List(c, &m.States, MaxInvitationStates, 1, func(f *federation.InvitationState) { coder.Enum(c, f, federation.InvitationRemoved) })
+	coder.List(c, &m.States, MaxInvitationStates, 1, func(state *federation.InvitationState) {
+		coder.Enum(c, state, federation.InvitationRemoved)
+	})
 }

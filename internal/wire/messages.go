@@ -7,11 +7,11 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
-// A Message is a pointer to one of the structs in this file. Each lists its
+// A Message is a pointer to one of the structs in this package. Each lists its
 // fields once, in walk, which serves for both reading and writing.
 //
-// Nothing in a message is to be believed for having arrived: headers, rounds,
-// receipts and shares are carried as bytes, and checked by whoever uses them.
+// Nothing in a message is to be trusted merely because it arrived: headers, rounds, receipts and
+// shares are carried as bytes, and checked by whoever uses them.
 type Message interface {
 	kind() kind
 	walk(c *coder.Coder)
@@ -20,8 +20,8 @@ type Message interface {
 // kind is the first byte of a message.
 type kind uint8
 
-// kinds makes an empty message of each kind.
-var kinds = map[kind]func() Message{}
+// newMessage makes an empty message of each kind.
+var newMessage = map[kind]func() Message{}
 
 func init() {
 	register[Status]()
@@ -66,7 +66,7 @@ func register[T any, M interface {
 	*T
 	Message
 }]() {
-	kinds[M(nil).kind()] = func() Message { return M(new(T)) }
+	newMessage[M(nil).kind()] = func() Message { return M(new(T)) }
 }
 
 // Between a client and a server.
@@ -131,8 +131,8 @@ const (
 	DeflatedPosts // a server's choice, when Posts are asked for
 )
 
-// Follow asks for an Update on every round from this one on, each as soon as it
-// is published. A later Follow replaces an earlier one.
+// Follow asks for an Update on every round from From on, each as soon as it is published. A later
+// Follow replaces an earlier one.
 type Follow struct {
 	From    uint64
 	Chained bool   // the client has the brief of the round before From
@@ -173,7 +173,7 @@ func (m *Round) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
 // Offer shows a server a submission's header, and asks if it wants the body.
 type Offer struct {
 	Header []byte
-	Again  bool // another server has had the body, and may yet pass it on
+	Again  bool // another server has had the body, and may yet forward it
 }
 
 func (*Offer) kind() kind { return 6 }
@@ -182,11 +182,11 @@ func (m *Offer) walk(c *coder.Coder) {
 	c.Bool(&m.Again)
 }
 
-// MaxUploads is how many bodies a client sends in one round, so that one goes to
-// an honest server. No server takes more than that from it.
+// MaxUploads is how many bodies a client sends in one round, so that at least one goes to an honest
+// server. No server takes more than that from a client.
 const MaxUploads = federation.Faulty + 1
 
-// Reply is what a server thinks of an Offer.
+// Reply is a server's decision on an Offer.
 type Reply uint8
 
 const (
@@ -210,7 +210,7 @@ func (m *OfferReply) walk(c *coder.Coder) {
 	coder.Enum(c, &m.Reply, Refused)
 }
 
-// Body is what of a submission does not fit in its header: a whole table, encrypted.
+// Body is the part of a submission that does not fit in its header: a whole table, encrypted.
 type Body struct{ Bytes []byte }
 
 func (*Body) kind() kind            { return 8 }
@@ -236,8 +236,8 @@ func (m *Receipt) walk(c *coder.Coder) {
 	walkBytes(c, &m.Bytes)
 }
 
-// Moved carries a server's signed addresses. A server sends its clients one for
-// each move in the log, before any Status. It tells its peers only of its own.
+// Moved carries a server's signed addresses. A server sends its clients a Moved for each move in
+// the log, before any Status. It tells its peers only of its own move.
 type Moved struct {
 	Server    uint8
 	Addresses []byte
@@ -257,7 +257,7 @@ func (m *Moved) walk(c *coder.Coder) {
 // batches that end with a Done, which is sent back; every other request has any
 // number of replies and then a Done.
 
-// AckTimeout is how long a peer may take to confirm a batch of forwards.
+// AckTimeout is how long a peer may take to acknowledge a batch of forwards.
 const AckTimeout = 20 * time.Second
 
 // Forward gives a server its part of a submission.
@@ -275,9 +275,9 @@ func (m *Forward) walk(c *coder.Coder) {
 	walkBuffer(c, &m.Attachment)
 }
 
-// Subscribe asks for all that a server has said, and will say, about a round:
-// Endorsements, Shares and a Cosignature. It names nothing but the round, so
-// a peer has no way to choose what is opened.
+// Subscribe asks for all that a server has sent, and will send, about a round: BucketSignatures,
+// Shares and a Cosignature. It names nothing but the round, so a peer has no way to choose what is
+// opened.
 type Subscribe struct{ Round uint64 }
 
 func (*Subscribe) kind() kind            { return 33 }
@@ -313,8 +313,8 @@ type Cosignature struct{ Lines []byte }
 func (*Cosignature) kind() kind            { return 36 }
 func (m *Cosignature) walk(c *coder.Coder) { walkBytes(c, &m.Lines) }
 
-// WantHeld asks for parts of admitted submissions, to repair them. The replies
-// are a Held for each client of which the server has any.
+// WantHeld asks for parts of admitted submissions, to repair them. The replies are a Held for each
+// client of whose submission the server has any part.
 type WantHeld struct {
 	Round       uint64
 	Attachments bool // or only headers and seeds
@@ -328,8 +328,8 @@ func (m *WantHeld) walk(c *coder.Coder) {
 	coder.List(c, &m.Clients, coder.Any, 4, c.Uint32)
 }
 
-// Held is what a server has of one submission. Seeds are those of the pairs
-// that contain neither server, in order. Attachment may be empty.
+// Held is what a server has of one submission. Seeds are those of the pairs that contain neither
+// the sender nor the receiver, in order. Attachment may be empty.
 type Held struct {
 	Header, Seeds []byte
 	Attachment    []byte // of the body
@@ -369,21 +369,20 @@ type WantRecord struct{ Round uint64 }
 func (*WantRecord) kind() kind            { return 47 }
 func (m *WantRecord) walk(c *coder.Coder) { c.Uint64(&m.Round) }
 
-// WantRounds asks for published rounds from this one on. The replies are some
-// Rounds, in order.
+// WantRounds asks for published rounds from From on. The replies are some Rounds, in order.
 type WantRounds struct{ From uint64 }
 
 func (*WantRounds) kind() kind            { return 40 }
 func (m *WantRounds) walk(c *coder.Coder) { c.Uint64(&m.From) }
 
-// LogRequest carries a question from one server's log to another's. The reply is a
-// Data, unless the log has no answer.
+// LogRequest carries a request from one server's log to another's. The reply is a Data, unless the
+// log has nothing to send.
 type LogRequest struct{ Bytes []byte }
 
 func (*LogRequest) kind() kind            { return 41 }
 func (m *LogRequest) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
 
-// Data is the reply to a WantSum, a WantRecord or an Ask.
+// Data is the reply to a WantSum, a WantRecord or a LogRequest.
 type Data struct{ Bytes []byte }
 
 func (*Data) kind() kind            { return 42 }

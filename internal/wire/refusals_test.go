@@ -23,10 +23,10 @@ func TestUnknownKindIsRefused(t *testing.T) {
 }
 
 // The clients' port lets in any key, but it must be one Ed25519 key.
-func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
+func TestAPortForAnyKeyTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 	_, serverKey := newKey()
 	_, clientKey := newKey()
-	door := must.Get(NewAcceptor(serverKey, func(ed25519.PublicKey) bool { return true }))
+	acceptor := must.Get(NewAcceptor(serverKey, func(ed25519.PublicKey) bool { return true }))
 	one := must.Get(PinnedTLS(clientKey, nil, protocol)).Certificates[0]
 	two := tls.Certificate{Certificate: [][]byte{one.Certificate[0], one.Certificate[0]}, PrivateKey: clientKey}
 	other, template := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &x509.Certificate{SerialNumber: big.NewInt(1)}
@@ -38,7 +38,7 @@ func TestAnOpenDoorTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 		config := &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{string(protocol)}, InsecureSkipVerify: true}
 		client := tls.Client(must.Get(net.Dial("tcp", listener.Addr().String())), config)
 		go client.Handshake()
-		conn, _, err := door.Accept(t.Context(), must.Get(listener.Accept()))
+		conn, _, err := acceptor.Accept(t.Context(), must.Get(listener.Accept()))
 		if (err == nil) != (name == "one") {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -6,75 +6,75 @@ import (
 )
 
 const (
-	// batchSize is how much of a message goes to the kernel at once. TLS would
-	// otherwise make a system call for every 16 KiB.
-	batchSize = 128 << 10
-	// maxHeld is the most that may wait for the next message. The sender may pause
-	// before that one, and the end of a large message should not wait too.
+	// writeBufferSize is how much of a message goes to the kernel at once. TLS would otherwise make
+	// a system call for every 16 KiB.
+	writeBufferSize = 128 << 10
+	// maxHeld is the most that may wait in the buffer for the next message. The sender may pause
+	// before the next message, and the end of a large message should not wait too.
 	maxHeld = 32 << 10
-	// writeTimeout is how long the other side may take to read one batch.
+	// writeTimeout is how long the other side may take to read one buffer.
 	writeTimeout = 30 * time.Second
 )
 
-// batches are shared, so that an idle connection holds no buffer.
-var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
+// writeBuffers are shared, so that an idle connection holds no buffer.
+var writeBuffers = sync.Pool{New: func() any { return new([writeBufferSize]byte) }}
 
-// A socket lies under TLS and gathers the records of a message into batches.
+// A socket lies under TLS, and buffers its records so that they take few writes.
 type socket struct {
 	*RecordLimiter
 
 	mu       sync.Mutex // TLS also writes from Read, to send alerts
-	batch    []byte     // nil unless gathering
-	depth    int        // calls of gather that are not yet released
+	buffer   []byte     // nil unless buffering
+	depth    int        // calls of startBuffering that are not yet stopped
 	hijacked bool       // the caller sets the deadlines
 }
 
-// gather holds writes back until a batch is full or release is called.
-func (s *socket) gather() {
+// startBuffering holds writes back until the buffer is full or stopBuffering is called.
+func (s *socket) startBuffering() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.depth == 0 {
-		s.batch = batches.Get().(*[batchSize]byte)[:0]
+		s.buffer = writeBuffers.Get().(*[writeBufferSize]byte)[:0]
 	}
 	s.depth++
 }
 
-func (s *socket) release() error {
+func (s *socket) stopBuffering() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.depth--
 	if s.depth > 0 {
-		if len(s.batch) <= maxHeld {
+		if len(s.buffer) <= maxHeld {
 			return nil
 		}
 		return s.flush()
 	}
 	err := s.flush()
-	batches.Put((*[batchSize]byte)(s.batch[:batchSize]))
-	s.batch = nil
+	writeBuffers.Put((*[writeBufferSize]byte)(s.buffer[:writeBufferSize]))
+	s.buffer = nil
 	return err
 }
 
-// Write takes one TLS record at a time, which is far smaller than a batch.
+// Write takes one TLS record at a time, which is far smaller than the buffer.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.batch)+len(p) > cap(s.batch) {
+	if len(s.buffer)+len(p) > cap(s.buffer) {
 		if err := s.flush(); err != nil {
 			return 0, err
 		}
 	}
-	if len(p) > cap(s.batch) {
+	if len(p) > cap(s.buffer) {
 		return s.write(p)
 	}
-	s.batch = append(s.batch, p...)
+	s.buffer = append(s.buffer, p...)
 	return len(p), nil
 }
 
 func (s *socket) flush() (err error) {
-	if len(s.batch) > 0 {
-		_, err = s.write(s.batch)
-		s.batch = s.batch[:0]
+	if len(s.buffer) > 0 {
+		_, err = s.write(s.buffer)
+		s.buffer = s.buffer[:0]
 	}
 	return err
 }

@@ -74,7 +74,7 @@ func TestOnlyAnExpiredClientIsSentATicket(t *testing.T) {
 	}
 }
 
-func TestFatesComeInPages(t *testing.T) {
+func TestInvitationStatesComeInPages(t *testing.T) {
 	for _, m := range []Message{&WantInvitationStates{1, MaxInvitationStates + 1}, &InvitationStates{States: make([]federation.InvitationState, MaxInvitationStates+1)}, &InvitationStates{States: []federation.InvitationState{federation.InvitationRemoved + 1}}} {
 		if _, err := Read(bytes.NewReader(encode(t, m)), 1<<20); err == nil {
 			t.Errorf("a %T passes", m)
@@ -91,8 +91,8 @@ func encode(t testing.TB, m Message) []byte {
 }
 
 func TestVectors(t *testing.T) {
-	if len(vectors) != len(kinds) {
-		t.Errorf("%d vectors for %d kinds", len(vectors), len(kinds))
+	if len(vectors) != len(newMessage) {
+		t.Errorf("%d vectors for %d kinds", len(vectors), len(newMessage))
 	}
 	for _, v := range vectors {
 		b := encode(t, v.message)
@@ -139,14 +139,14 @@ func echo(t *testing.T, own ed25519.PrivateKey, allowed ed25519.PublicKey) (addr
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	door, _ := NewAcceptor(own, func(k ed25519.PublicKey) bool { return k.Equal(allowed) })
+	acceptor, _ := NewAcceptor(own, func(k ed25519.PublicKey) bool { return k.Equal(allowed) })
 	go func() {
 		raw, err := l.Accept()
 		if err != nil {
 			return
 		}
 		defer raw.Close()
-		if c, _, err := door.Accept(t.Context(), raw); err == nil {
+		if c, _, err := acceptor.Accept(t.Context(), raw); err == nil {
 			if m, err := c.Receive(1 << 20); err == nil {
 				c.Send(m)
 			}
@@ -159,7 +159,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 	serverPublic, serverKey := newKey()
 	clientPublic, clientKey := newKey()
 	otherPublic, otherKey := newKey()
-	sent := &Body{make([]byte, 3*batchSize+40)}
+	sent := &Body{make([]byte, 3*writeBufferSize+40)}
 	rand.Read(sent.Bytes)
 	roundTrip := func(own ed25519.PrivateKey, expect ed25519.PublicKey) (Message, error) {
 		c, err := Dial(t.Context(), nil, echo(t, serverKey, clientPublic), own, expect)
@@ -180,7 +180,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 		t.Errorf("with an impostor as server: %v", err)
 	}
 	if _, err := roundTrip(otherKey, serverPublic); err == nil {
-		t.Error("a stranger was served")
+		t.Error("an unknown key was served")
 	}
 }
 

@@ -5,9 +5,9 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// WantTexts asks for one published round, for the sake of texts that another copy
-// lacked. A peer is sent a Round, and a client an Update with the posts. A server
-// that has not published the round sends neither.
+// WantTexts asks for one published round, to get texts that another copy of the round lacked. A
+// peer is sent a Round, and a client an Update with the posts. A server that has not published the
+// round sends neither.
 type WantTexts struct{ Round uint64 }
 
 func (*WantTexts) kind() kind            { return 60 }
@@ -25,15 +25,15 @@ const MaxGaps = 100
 // MaxVersion is the length of the longest version in a Gaps.
 const MaxVersion = 64
 
-// Gaps is a server's word on the posts whose texts it lacks, and on which build it runs.
-// Only its peers' operators use it.
+// Gaps lists the posts whose texts a server lacks, and says which build the server runs. Nothing is
+// verified: it is only shown to the peers' operators.
 type Gaps struct {
 	Version []byte
 	Total   uint32
 	Newest  []Gap
 }
 
-// A Gap is one such post.
+// A Gap is a post whose text the server lacks.
 type Gap struct {
 	Round  uint64
 	Post   uint32 // from 1

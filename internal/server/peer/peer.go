@@ -1,8 +1,8 @@
 // Package peer keeps a server's connections to the other six. It knows who is
 // at each end and how much they may ask, but not what the messages mean.
 //
-// There are two ways to send. [Links.Call] makes a request and reads its
-// replies. [Links.Push] sends bulk data, without a promise.
+// There are two ways to send. [Links.Call] makes a request and reads its replies. [Links.Push]
+// sends bulk data, with no guarantee of delivery.
 //
 // The log's links use the same port, keys and limits on handshakes, and the TLS handshake names
 // their protocol. Each has a TCP connection of its own, so bulk data never queues ahead of a vote.
@@ -50,14 +50,15 @@ type Config struct {
 	Locate func(peer int) string
 	// MaxRequest is the size of the largest request or pushed message.
 	MaxRequest int
-	// Renew is how long a connection is kept for further calls; it is closed
-	// within twice that, or when its last call ends. Calls carry seeds, and a
-	// connection's keys open all that it ever carried.
+	// Renew is how long a connection is kept for further calls. The connection is closed within
+	// twice that time, or when its last call ends. Calls carry seeds, and a connection's keys
+	// decrypt all that it ever carried.
 	Renew time.Duration
 	// ServeLog serves a link of the log that a peer has dialled. It must return when that peer
 	// dials another, because these links do not count towards maxIncoming.
 	ServeLog func(from int, conn net.Conn)
-	// Meter is applied to each socket, and Wrap to each connection for calls or pushes.
+	// Meter is applied to each socket, to count its bytes. Wrap is applied to each connection for
+	// calls or pushes, to record or alter its messages.
 	Meter func(net.Conn) net.Conn
 	Wrap  func(peer int, conn wire.Conn) wire.Conn
 }
@@ -70,19 +71,20 @@ type Handler func(ctx context.Context, from int, request wire.Message, conn wire
 type Links struct {
 	config   Config
 	acceptor *wire.Acceptor
-	peers    [federation.Size]link
+	peers    [federation.Size]peerState
 }
 
-type link struct {
-	incoming atomic.Int32  // open connections from this peer
-	acks     *rate.Limiter // of the batches that it pushes
-	hangUps  *rate.Limiter // of the connections that push to it
-	idle     chan callConn // connections to it between calls
-	queue    chan queued   // waiting to be pushed
-	batch    int           // the most parcels to push at once
-	turn     chan struct{} // held by the stream that is taking from the queue
+// A peerState is the connections, limits and queue for one peer.
+type peerState struct {
+	incoming      atomic.Int32    // open connections from the peer
+	ackLimiter    *rate.Limiter   // for acknowledging the batches that the peer pushes
+	redialLimiter *rate.Limiter   // for replacing the connections that push to the peer
+	idle          chan callConn   // connections to the peer, between calls
+	queue         chan queuedSend // waiting to be pushed
+	maxBatch      int             // the most messages to push at once
+	collecting    chan struct{}   // a semaphore, held by the stream that is taking from the queue
 
-	oldest      atomic.Pointer[time.Time] // nothing in the queue has waited since before then
+	oldest      atomic.Pointer[time.Time] // nothing in the queue is older than this
 	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
 	unreachable atomic.Bool               // a stream's last attempt to connect failed
 }
@@ -90,7 +92,7 @@ type link struct {
 // A callConn is a connection that this server dialled to make calls.
 type callConn struct {
 	wire.Conn
-	dialled time.Time
+	dialledAt time.Time
 }
 
 // New returns links that are not yet running.
@@ -98,14 +100,14 @@ func New(config Config) (*Links, error) {
 	l := &Links{config: config}
 	for i := range l.peers {
 		l.peers[i].idle = make(chan callConn, maxIdle)
-		l.peers[i].acks = rate.NewLimiter(200, 1000)
-		l.peers[i].hangUps = rate.NewLimiter(4, 4*streams)
-		l.peers[i].batch = max(minBatch, batchBytes/max(config.MaxRequest, wire.Small))
-		l.peers[i].turn = make(chan struct{}, 1)
-		l.peers[i].queue = make(chan queued, maxQueue)
+		l.peers[i].ackLimiter = rate.NewLimiter(200, 1000)
+		l.peers[i].redialLimiter = rate.NewLimiter(4, 4*streams)
+		l.peers[i].maxBatch = max(minBatch, batchBytes/max(config.MaxRequest, wire.Small))
+		l.peers[i].collecting = make(chan struct{}, 1)
+		l.peers[i].queue = make(chan queuedSend, maxQueue)
 	}
 	var err error
-	isPeer := func(key ed25519.PublicKey) bool { return l.number(key) != 0 }
+	isPeer := func(key ed25519.PublicKey) bool { return l.peerWithKey(key) != 0 }
 	l.acceptor, err = wire.PeerProtocol(config.Era).NewAcceptor(config.Key, isPeer, wire.LogProtocol(config.EraID))
 	return l, err
 }
@@ -121,8 +123,8 @@ func (l *Links) Others() []int {
 	return others
 }
 
-// number returns the peer that has key, or 0.
-func (l *Links) number(key ed25519.PublicKey) int {
+// peerWithKey returns the number of the peer that has key, or 0.
+func (l *Links) peerWithKey(key ed25519.PublicKey) int {
 	for _, n := range l.Others() {
 		if key.Equal(l.config.Keys[n-1]) {
 			return n
@@ -139,7 +141,7 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		for range streams {
 			senders.Go(func() { l.stream(ctx, n) })
 		}
-		senders.Go(func() { l.sweep(ctx, n) })
+		senders.Go(func() { l.closeIdlePeriodically(ctx, n) })
 	}
 	limits := connlimit.Limits{
 		Unauthenticated: MaxHandshakes,
@@ -147,7 +149,7 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		Timeout:         HandshakeTimeout,
 		Rate:            200,
 	}
-	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, known func()) {
+	connlimit.Serve(ctx, listener, limits, func(ctx context.Context, raw net.Conn, markAuthenticated func()) {
 		if tcp, ok := raw.(*net.TCPConn); ok {
 			tcp.SetKeepAliveConfig(keepAlive)
 		}
@@ -155,8 +157,8 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		if err != nil {
 			return
 		}
-		known()
-		if from := l.number(key); conn.Protocol() == wire.LogProtocol(l.config.EraID) {
+		markAuthenticated()
+		if from := l.peerWithKey(key); conn.Protocol() == wire.LogProtocol(l.config.EraID) {
 			l.config.ServeLog(from, conn.Hijack())
 		} else {
 			l.serve(ctx, from, l.config.Wrap(from, conn), handle)
@@ -164,7 +166,7 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 	})
 	senders.Wait()
 	for _, n := range l.Others() {
-		l.dropIdle(n)
+		l.closeIdle(n)
 	}
 }
 
@@ -178,7 +180,7 @@ func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Hand
 	for {
 		request, err := conn.Receive(l.config.MaxRequest)
 		if _, batchEnds := request.(*wire.Done); batchEnds {
-			if err = wait.Tokens(ctx, p.acks, 1); err == nil {
+			if err = wait.Tokens(ctx, p.ackLimiter, 1); err == nil {
 				err = conn.Send(request)
 			}
 		} else if err == nil {
@@ -216,14 +218,16 @@ func (l *Links) DialLog(ctx context.Context, to int) (net.Conn, error) {
 
 // Call sends a request and passes each reply to handle, until the peer is
 // done, handle fails or ctx ends. No reply may be longer than limit bytes.
-func (l *Links) Call(ctx context.Context, to int, request wire.Message, limit int, handle func(wire.Message) error) error {
+func (l *Links) Call(
+	ctx context.Context, to int, request wire.Message, limit int, handle func(wire.Message) error,
+) error {
 	select {
 	case conn := <-l.peers[to-1].idle:
-		answered, err := l.call(ctx, to, conn, request, limit, handle)
-		if answered || ctx.Err() != nil {
+		replied, err := l.call(ctx, to, conn, request, limit, handle)
+		if replied || ctx.Err() != nil {
 			return err
 		}
-		l.dropIdle(to) // the peer has restarted since, so the others are dead too
+		l.closeIdle(to) // the peer has restarted, so the other idle connections are dead too
 	default:
 	}
 	conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era))
@@ -233,43 +237,46 @@ func (l *Links) Call(ctx context.Context, to int, request wire.Message, limit in
 	return err
 }
 
-func (l *Links) call(ctx context.Context, to int, conn callConn, request wire.Message, limit int, handle func(wire.Message) error) (answered bool, err error) {
-	intact := context.AfterFunc(ctx, func() { conn.Close() })
+func (l *Links) call(
+	ctx context.Context, to int, conn callConn, request wire.Message, limit int, handle func(wire.Message) error,
+) (replied bool, err error) {
+	stopWatching := context.AfterFunc(ctx, func() { conn.Close() })
 	for err = conn.Send(request); err == nil; {
 		var reply wire.Message
 		if reply, err = conn.Receive(limit); err != nil {
 			break
 		}
-		answered = true
+		replied = true
 		if _, done := reply.(*wire.Done); done {
 			break
 		}
 		err = handle(reply)
 	}
-	if intact() && err == nil && time.Since(conn.dialled) < l.config.Renew {
+	if stopWatching() && err == nil && time.Since(conn.dialledAt) < l.config.Renew {
 		select {
 		case l.peers[to-1].idle <- conn:
-			return answered, nil
+			return replied, nil
 		default:
 		}
 	}
 	conn.Close()
-	return answered, err
+	return replied, err
 }
 
-// sweep closes the connections to a peer that would grow old unused.
-func (l *Links) sweep(ctx context.Context, to int) {
+// closeIdlePeriodically closes the idle connections to a peer, so that none outlives Config.Renew
+// by much.
+func (l *Links) closeIdlePeriodically(ctx context.Context, to int) {
 	for {
 		select {
 		case <-time.After(l.config.Renew):
-			l.dropIdle(to)
+			l.closeIdle(to)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (l *Links) dropIdle(to int) {
+func (l *Links) closeIdle(to int) {
 	for {
 		select {
 		case conn := <-l.peers[to-1].idle:

@@ -84,7 +84,7 @@ func TestCallsAndPushesOutliveARestart(t *testing.T) {
 		if seenAs, err := call(2); seenAs != 5 || err != nil {
 			t.Fatalf("life %d: seen as %d, %v", life, seenAs, err)
 		}
-		for from := 0; from != 5; { // a push is not a promise
+		for from := 0; from != 5; { // a push may be lost
 			caller.Push(2, func(conn wire.Sender) error { return conn.Send(&wire.Forward{}) })
 			select {
 			case from = <-pushed:
@@ -113,10 +113,10 @@ func TestOnlyTheQuorumMakesQueuesLong(t *testing.T) {
 		return len(l.peers[peers[0]-1].queue)
 	}
 	if queued := fill(2, 3); queued > maxLag+1 {
-		t.Errorf("two stuck peers have %d parcels kept for them", queued)
+		t.Errorf("two stuck peers have %d messages kept for them", queued)
 	}
 	if queued := fill(2, 3, 4, 5, 6, federation.Size); queued != maxQueue {
-		t.Errorf("only %d parcels of a burst were kept", queued)
+		t.Errorf("only %d messages of a burst were kept", queued)
 	}
 }
 
@@ -134,7 +134,7 @@ func TestOnlyTheQuorumMakesABacklog(t *testing.T) {
 	}
 }
 
-// With two peers down every other is needed, however slow. Dropping its parcels
+// With two peers down every other is needed, however slow. Dropping its messages
 // would keep their clients out of the round, and have them all upload again.
 func TestPeersThatAreDownAreNoPartOfTheQuorum(t *testing.T) {
 	l := links(t, 1, "127.0.0.1:1") // where nothing listens
@@ -146,7 +146,7 @@ func TestPeersThatAreDownAreNoPartOfTheQuorum(t *testing.T) {
 	}
 	for i := range maxQueue {
 		if !l.Push(4, nil) {
-			t.Fatalf("parcel %d for a peer that is needed was dropped", i)
+			t.Fatalf("message %d for a peer that is needed was dropped", i)
 		}
 	}
 	if time.Sleep(10 * time.Millisecond); l.Backlog() < 10*time.Millisecond {
@@ -160,7 +160,7 @@ func TestPeersThatAreDownAreNoPartOfTheQuorum(t *testing.T) {
 func TestTrapConnectionOutlivesTheSealingKeys(t *testing.T) {
 	for _, busy := range []bool{false, true} {
 		callee, closed := links(t, 2, ""), make(chan struct{}, 1)
-		callee.config.Wrap = func(_ int, c wire.Conn) wire.Conn { return watched{c, closed} }
+		callee.config.Wrap = func(_ int, c wire.Conn) wire.Conn { return closeNotifier{c, closed} }
 		address, _ := run(t, callee, "127.0.0.1:0", func(_ context.Context, _ int, _ wire.Message, conn wire.Conn) error {
 			time.Sleep(renew / 2) // so that a busy connection is hardly ever idle
 			return conn.Send(&wire.Done{})
@@ -180,7 +180,7 @@ func TestTrapConnectionOutlivesTheSealingKeys(t *testing.T) {
 	}
 }
 
-// The caller does not run, so no sweep can close the connection by chance.
+// The caller does not run, so no timer can close the connection by chance.
 func TestAConnectionThatGrewOldInACallIsNotKept(t *testing.T) {
 	slow := func(_ context.Context, _ int, _ wire.Message, conn wire.Conn) error {
 		time.Sleep(renew)
@@ -188,19 +188,19 @@ func TestAConnectionThatGrewOldInACallIsNotKept(t *testing.T) {
 	}
 	address, _ := run(t, links(t, 2, ""), "127.0.0.1:0", slow)
 	caller := links(t, 5, address)
-	defer caller.dropIdle(2)
+	defer caller.closeIdle(2)
 	if err := callInTime(t, caller, 2, &wire.WantHeld{}, nil); err != nil || len(caller.peers[1].idle) > 0 {
 		t.Errorf("%d connections are kept, and the error is %v", len(caller.peers[1].idle), err)
 	}
 }
 
-// A watched connection says when it is closed.
-type watched struct {
+// A closeNotifier connection says when it is closed.
+type closeNotifier struct {
 	wire.Conn
 	closed chan struct{}
 }
 
-func (w watched) Close() error {
+func (w closeNotifier) Close() error {
 	select {
 	case w.closed <- struct{}{}:
 	default:
@@ -213,7 +213,7 @@ func TestSlowPeerLosesNothingOfAFullRound(t *testing.T) {
 	l := links(t, 1, "")
 	for i := range 50_000 / federation.Size {
 		if !l.Push(2, nil) {
-			t.Fatalf("parcel %d was dropped", i)
+			t.Fatalf("message %d was dropped", i)
 		}
 	}
 }
@@ -223,20 +223,20 @@ func TestAPeerGetsOnlySoManyConnections(t *testing.T) {
 	l := links(t, 2, "")
 	for open, want := range map[int32]bool{maxIncoming - 1: true, maxIncoming: false} {
 		l.peers[0].incoming.Store(open)
-		conn := new(hungUp)
-		if l.serve(t.Context(), 1, conn, nil); conn.heard != want {
-			t.Errorf("with %d open: listened to is %v", open, conn.heard)
+		conn := new(closedConn)
+		if l.serve(t.Context(), 1, conn, nil); conn.wasRead != want {
+			t.Errorf("with %d open: listened to is %v", open, conn.wasRead)
 		}
 	}
 }
 
-type hungUp struct {
+type closedConn struct {
 	wire.Conn
-	heard bool
+	wasRead bool
 }
 
-func (c *hungUp) Receive(int) (wire.Message, error) { c.heard = true; return nil, net.ErrClosed }
-func (c *hungUp) Close() error                      { return nil }
+func (c *closedConn) Receive(int) (wire.Message, error) { c.wasRead = true; return nil, net.ErrClosed }
+func (c *closedConn) Close() error                      { return nil }
 
 // A slower machine only makes the bound easier to keep.
 func TestAPeerThatHangsUpGetsFewHandshakes(t *testing.T) {

@@ -10,39 +10,39 @@ import (
 )
 
 const (
-	// streams is the number of connections that push to one peer. At full size
-	// a pair of servers needs 65 MB/s, and a stream carries 1.5 MB a round trip.
+	// streams is the number of connections that push to one peer. At full size a pair of servers
+	// needs 65 MB/s, and a stream carries 1.5 MB a round trip.
 	streams = 16
-	// maxQueue is the most parcels that wait for one peer: twice an entry's
-	// part of a full round.
+	// maxQueue is the most messages that wait for one peer: twice what an entry server forwards in
+	// a full round.
 	maxQueue = 15_000
-	// maxLag is how many more may wait for one peer than for the quorum: an
-	// entry's whole part of a full round. The quick peers may be liars, and then a
-	// dropped forward keeps its client out, or comes back as a repair of thrice the size.
+	// maxLag is how many more messages may wait for one peer than for the quorum: all that an entry
+	// server forwards in a full round. The quick peers may be liars, and then a dropped forward
+	// keeps its client out, or comes back as a repair of three times the size.
 	maxLag = 8192
-	// A stream collects parcels for gatherFor. It sends at most batchBytes of the largest at
-	// once, or minBatch if that is more.
-	gatherFor  = 20 * time.Millisecond
+	// A stream collects messages for batchDelay. A batch has at most as many messages as fit in
+	// batchBytes at the largest size, or minBatch if that is more.
+	batchDelay = 20 * time.Millisecond
 	batchBytes = 3 << 20
 	minBatch   = 16
-	// redial is how long a stream drops its parcels after failing to connect.
-	redial = 200 * time.Millisecond
+	// redialDelay is how long a stream drops its messages after failing to connect.
+	redialDelay = 200 * time.Millisecond
 )
 
-// A Parcel writes one message when its turn comes. Making the message that
-// late lets six queues share the memory of what they are to send.
-type Parcel = func(wire.Sender) error
+// A SendFunc makes and sends one message, when it reaches the front of its queue. Making the
+// message that late lets six queues share the memory of what they are to send.
+type SendFunc = func(wire.Sender) error
 
-// A queued parcel knows since when.
-type queued struct {
-	Parcel
-	since *time.Time
+// A queuedSend is a SendFunc and the time at which it was queued.
+type queuedSend struct {
+	SendFunc
+	queuedAt *time.Time
 }
 
-// atQuorum returns a measure of the queue of the slowest peer that a quorum
-// needs. A peer that cannot be reached is no part of a quorum, though its queue
-// is the shortest of all: its parcels are dropped.
-func atQuorum[T int | time.Duration](l *Links, measure func(*link) T) T {
+// quorumValue measures each peer's queue, and returns the value for the slowest peer that a quorum
+// needs. A peer that cannot be reached is no part of a quorum, though its queue is the shortest of
+// all: its messages are dropped.
+func quorumValue[T int | time.Duration](l *Links, measure func(*peerState) T) T {
 	measures := make([]T, 0, federation.Size)
 	for i := range l.peers { // this server's own measure is 0
 		if p := &l.peers[i]; !p.unreachable.Load() {
@@ -53,10 +53,10 @@ func atQuorum[T int | time.Duration](l *Links, measure func(*link) T) T {
 	return measures[min(federation.Quorum, len(measures))-1]
 }
 
-// Backlog returns how long parcels have been waiting for the slowest peer that a
+// Backlog returns how long messages have been waiting for the slowest peer that a
 // quorum needs.
 func (l *Links) Backlog() time.Duration {
-	return atQuorum(l, func(p *link) time.Duration {
+	return quorumValue(l, func(p *peerState) time.Duration {
 		if len(p.queue) == 0 {
 			return 0
 		}
@@ -64,45 +64,47 @@ func (l *Links) Backlog() time.Duration {
 	})
 }
 
-// RoundTrip returns how long a peer took to confirm the last batch that it did.
-func (l *Links) RoundTrip(to int) time.Duration { return time.Duration(l.peers[to-1].roundTrip.Load()) }
+// RoundTrip returns how long the peer's latest acknowledgement of a batch took.
+func (l *Links) RoundTrip(to int) time.Duration {
+	return time.Duration(l.peers[to-1].roundTrip.Load())
+}
 
-// Push queues a parcel for a peer, and reports whether there was room. It is
-// lost without notice if the peer is down.
+// Push queues a message for a peer, and reports whether there was room. The message is lost without
+// notice if the peer is down.
 //
 // When a burst makes all the queues long, they are allowed to be: dropping would
 // only make clients send again. But two slow or hostile peers must not make
 // this server hoard memory, so no queue may be much longer than the quorum's.
-func (l *Links) Push(to int, parcel Parcel) bool {
+func (l *Links) Push(to int, send SendFunc) bool {
 	p, now := &l.peers[to-1], time.Now()
 	waiting := len(p.queue)
-	if waiting > atQuorum(l, func(p *link) int { return len(p.queue) })+maxLag {
+	if waiting > quorumValue(l, func(p *peerState) int { return len(p.queue) })+maxLag {
 		return false
 	}
 	if waiting == 0 {
 		p.oldest.Store(&now)
 	}
 	select {
-	case p.queue <- queued{parcel, &now}:
+	case p.queue <- queuedSend{send, &now}:
 		return true
 	default:
 		return false
 	}
 }
 
-// gather returns the next few parcels. Waking a thread at each end costs about
-// as much as encrypting a fragment, so the streams take turns to collect what
-// comes in a short while. Nothing wakes while nothing is pushed.
-func (p *link) gather(ctx context.Context) (parcels []Parcel) {
+// nextBatch returns the next few messages. Waking a thread at each end costs about as much as
+// encrypting a fragment, so one stream at a time collects what comes in a short while. Nothing
+// wakes while nothing is pushed.
+func (p *peerState) nextBatch(ctx context.Context) (batch []SendFunc) {
 	select {
-	case p.turn <- struct{}{}:
-		defer func() { <-p.turn }()
+	case p.collecting <- struct{}{}:
+		defer func() { <-p.collecting }()
 	case <-ctx.Done():
 		return nil
 	}
-	take := func(q queued) {
-		parcels = append(parcels, q.Parcel)
-		p.oldest.Store(q.since)
+	take := func(q queuedSend) {
+		batch = append(batch, q.SendFunc)
+		p.oldest.Store(q.queuedAt)
 	}
 	select {
 	case first := <-p.queue:
@@ -110,47 +112,49 @@ func (p *link) gather(ctx context.Context) (parcels []Parcel) {
 	case <-ctx.Done():
 		return nil
 	}
-	if len(p.queue) < p.batch {
-		time.Sleep(gatherFor)
+	if len(p.queue) < p.maxBatch {
+		time.Sleep(batchDelay)
 	}
-	for len(parcels) < p.batch && len(p.queue) > 0 {
+	for len(batch) < p.maxBatch && len(p.queue) > 0 {
 		take(<-p.queue)
 	}
-	return parcels
+	return batch
 }
 
-// stream sends parcels to one peer over one connection after another.
+// stream sends messages to one peer over one connection after another.
 func (l *Links) stream(ctx context.Context, to int) {
 	p := &l.peers[to-1]
-	var failed time.Time
+	var lastFailure time.Time
 	for ctx.Err() == nil {
-		parcels := p.gather(ctx)
-		if time.Since(failed) < redial {
+		batch := p.nextBatch(ctx)
+		if time.Since(lastFailure) < redialDelay {
 			continue
 		}
 		conn, err := l.dial(ctx, to, wire.PeerProtocol(l.config.Era))
-		if p.unreachable.Store(err != nil); err != nil {
-			failed = time.Now()
+		p.unreachable.Store(err != nil)
+		if err != nil {
+			lastFailure = time.Now()
 		} else {
-			p.drain(ctx, l.config.Wrap(to, conn), conn.Buffered, parcels)
+			p.drain(ctx, l.config.Wrap(to, conn), conn.Buffered, batch)
 			// A peer that hangs up after each batch must not get a handshake for each.
-			p.hangUps.Wait(ctx)
+			p.redialLimiter.Wait(ctx)
 		}
 	}
 }
 
-// drain sends some parcels and then the queue's, until conn fails or ctx ends.
-// It waits for the peer to confirm each batch. Otherwise seconds of traffic would
-// hide in the sockets' buffers, and Backlog would not see a full link.
-func (p *link) drain(ctx context.Context, conn wire.Conn, buffered func(func() error) error, parcels []Parcel) {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
+// drain sends a first batch and then batches from the queue, until conn fails or ctx ends. It waits
+// for the peer to acknowledge each batch. Otherwise seconds of traffic would hide in the sockets'
+// buffers, and Backlog would not see a full link. The function buffered is the
+// [wire.TLSConn.Buffered] of the connection under conn.
+func (p *peerState) drain(ctx context.Context, conn wire.Conn, buffered func(func() error) error, batch []SendFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	// Reading even when idle is how we learn that the peer has gone, before a
 	// batch is lost finding out.
 	acks := make(chan struct{})
 	go func() {
-		defer hangUp()
+		defer cancel()
 		for _, err := conn.Receive(1); err == nil; _, err = conn.Receive(1) {
 			select {
 			case acks <- struct{}{}:
@@ -158,9 +162,9 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, buffered func(func() e
 			}
 		}
 	}()
-	for ; parcels != nil; parcels = p.gather(ctx) {
+	for ; batch != nil; batch = p.nextBatch(ctx) {
 		began := time.Now()
-		if buffered(func() error { return sendBatch(conn, parcels) }) != nil {
+		if buffered(func() error { return sendBatch(conn, batch) }) != nil {
 			return
 		}
 		select {
@@ -174,9 +178,9 @@ func (p *link) drain(ctx context.Context, conn wire.Conn, buffered func(func() e
 	}
 }
 
-// sendBatch sends parcels, and then the message that asks the peer to confirm them.
-func sendBatch(conn wire.Sender, parcels []Parcel) error {
-	for _, send := range parcels {
+// sendBatch sends a batch, and then the message that asks the peer to acknowledge it.
+func sendBatch(conn wire.Sender, batch []SendFunc) error {
+	for _, send := range batch {
 		if err := send(conn); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
-// Package coder writes values as bytes, and reads them back. A layout is written
-// once, as a walk over its fields that serves for both, so the two directions
-// cannot drift apart.
+// Package coder writes values as bytes, and reads them back. A layout is written once, as a walk: a
+// function that passes each field in turn to a [Coder]. The same walk serves for reading and
+// writing, so the two cannot drift apart.
 //
 // Numbers are big-endian, and a list follows its length in four bytes. Limits and
 // requirements bind only the reader. Writing never stores into a value, so one
@@ -26,8 +26,8 @@ var errMalformed = errors.New("malformed message")
 // Any is the limit for a list that only the size of the input bounds.
 const Any = math.MaxInt
 
-// A Coder moves fields in one direction. It works on the stream itself, so long
-// fields are never copied. After the first error it moves nothing more.
+// A Coder either reads fields or writes them. It works on the stream itself, so long fields are
+// never copied. After the first error it does nothing more.
 type Coder struct {
 	r    io.Reader
 	left int // bytes that may still be read
@@ -46,7 +46,7 @@ func Append(b []byte, walk func(*Coder)) []byte {
 	return c.pending
 }
 
-// buffers are the room for short fields. A server writes 100,000 messages a round.
+// buffers hold short fields. A server writes 100,000 messages a round.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Write sends to w what walk writes.
@@ -73,7 +73,7 @@ func Parse(b []byte, walk func(*Coder)) bool {
 	return Read(r, len(b), walk) == nil && r.Len() == 0
 }
 
-// Reading reports the direction.
+// Reading reports whether c reads, rather than writes.
 func (c *Coder) Reading() bool { return c.r != nil }
 
 // More reports whether an optional last part follows. A writer says so with present. A
@@ -103,14 +103,16 @@ func (c *Coder) Fixed(b []byte) {
 	switch {
 	case c.err != nil:
 	case c.Reading():
-		if c.refuse(len(b) > c.left, ErrTooLarge); c.err == nil {
+		c.refuse(len(b) > c.left, ErrTooLarge)
+		if c.err == nil {
 			c.left -= len(b)
 			_, c.err = io.ReadFull(c.r, b)
 		}
 	case c.w == nil || len(b) <= short:
 		c.pending = append(c.pending, b...)
 	default:
-		if c.flush(); c.err == nil {
+		c.flush()
+		if c.err == nil {
 			_, c.err = c.w.Write(b)
 		}
 	}
@@ -124,52 +126,55 @@ func (c *Coder) flush() {
 	}
 }
 
-// Number moves *p as size bytes.
+// Number reads or writes *p as size bytes.
 func Number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, p *T, size int) {
 	var v uint64
 	if !c.Reading() {
 		v = uint64(*p)
 	}
 	binary.BigEndian.PutUint64(c.scratch[:], v)
-	if c.Fixed(c.scratch[8-size:]); c.Reading() {
+	c.Fixed(c.scratch[8-size:])
+	if c.Reading() {
 		*p = T(binary.BigEndian.Uint64(c.scratch[:]))
 	}
 }
 
-// Uint32 moves four bytes.
+// Uint32 reads or writes four bytes.
 func (c *Coder) Uint32(p *uint32) { Number(c, p, 4) }
 
-// Uint64 moves eight bytes.
+// Uint64 reads or writes eight bytes.
 func (c *Coder) Uint64(p *uint64) { Number(c, p, 8) }
 
-// Enum moves one byte, which must not exceed last.
+// Enum reads or writes one byte, which must not exceed last.
 func Enum[T ~uint8](c *Coder, p *T, last T) {
 	Number(c, p, 1)
 	c.Require(*p <= last)
 }
 
-// Bool moves one byte, which must be 0 or 1.
+// Bool reads or writes one byte, which must be 0 or 1.
 func (c *Coder) Bool(p *bool) {
 	var v uint8
 	if *p {
 		v = 1
 	}
-	if Enum(c, &v, 1); c.Reading() {
+	Enum(c, &v, 1)
+	if c.Reading() {
 		*p = v == 1
 	}
 }
 
-// Time moves Unix milliseconds as eight bytes.
+// Time reads or writes Unix milliseconds as eight bytes.
 func (c *Coder) Time(p *time.Time) {
 	ms := p.UnixMilli()
-	if Number(c, &ms, 8); c.Reading() {
+	Number(c, &ms, 8)
+	if c.Reading() {
 		*p = time.UnixMilli(ms).UTC()
 	}
 }
 
-// Count moves the length of a list of at most limit items, each of at least size
-// bytes. It returns how many items the caller is to make and read: none when
-// writing, and never more than the input has room for.
+// Count reads or writes the length of a list of at most limit items, each of at least size bytes.
+// It returns how many items the caller is to make and read: none when writing, and never more than
+// the input has room for.
 func (c *Coder) Count(have, limit, size int) int {
 	n := uint64(have)
 	Number(c, &n, 4)
@@ -180,15 +185,15 @@ func (c *Coder) Count(have, limit, size int) int {
 	return int(n)
 }
 
-// Length moves the length of a list, as [Coder.Count] does. When reading it makes
-// the list, unless that is empty.
+// Length reads or writes the length of a list, as [Coder.Count] does. When reading it makes the
+// list, unless the list is empty.
 func Length[S ~[]T, T any](c *Coder, p *S, limit, size int) {
 	if n := c.Count(len(*p), limit, size); n > 0 {
 		*p = make(S, n)
 	}
 }
 
-// List moves a list's length, as [Length] does, and then each item.
+// List reads or writes a list's length, as [Length] does, and then each item.
 func List[T any](c *Coder, p *[]T, limit, size int, item func(*T)) {
 	Length(c, p, limit, size)
 	for i := 0; i < len(*p) && !c.Failed(); i++ {
@@ -196,16 +201,17 @@ func List[T any](c *Coder, p *[]T, limit, size int, item func(*T)) {
 	}
 }
 
-// Bytes moves a list of at most limit bytes.
+// Bytes reads or writes a list of at most limit bytes.
 func (c *Coder) Bytes(p *[]byte, limit int) {
 	Length(c, p, limit, 1)
 	c.Fixed(*p)
 }
 
-// String moves a string as [Coder.Bytes] does.
+// String reads or writes a string as [Coder.Bytes] does.
 func (c *Coder) String(p *string, limit int) {
 	b := []byte(*p)
-	if c.Bytes(&b, limit); c.Reading() {
+	c.Bytes(&b, limit)
+	if c.Reading() {
 		*p = string(b)
 	}
 }

@@ -11,41 +11,44 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// The connections of all the process's lobbies, since they share one heap.
-var allStrangers, allConnections atomic.Int64
+// These count the connections of every call of [Serve] in the process, since all share one heap.
+var allPending, allConnections atomic.Int64
 
 const (
-	leastGCPercent = 20
-	gcStep         = 10 // each change stops the world, so small ones are not made
+	minGCPercent = 20
+	gcStep       = 10 // each change stops the world, so small ones are not made
 )
 
 // TuneGC sets the garbage collector's percentage until ctx ends, unless GOGC does.
 //
-// The collector lets garbage grow in proportion to the memory in use. At 150%, each
-// byte that a stranger holds would cost two and a half. So the percentage falls from
-// usual towards 20% with the strangers' share of the connections.
+// The collector lets garbage grow in proportion to the memory in use. At 150%, each byte that an
+// unauthenticated connection holds would cost two and a half. So the percentage falls from usual
+// towards 20% as the share of pending connections grows.
 //
-// It rises again by one step for each collection, because until the next one the
-// collector goes by a figure that includes the strangers who have left.
+// The percentage rises again by one step for each collection, because until the next collection the
+// collector goes by a heap size that includes connections that have closed.
 func TuneGC(ctx context.Context, usual int) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	debug.SetGCPercent(usual)
 	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
-	for current, seen := usual, uint64(0); wait.Sleep(ctx, 50*time.Millisecond); seen = cycles[0].Value.Uint64() {
-		most := current
-		if metrics.Read(cycles); cycles[0].Value.Uint64() > seen {
-			most += gcStep
+	current, lastCycle := usual, uint64(0)
+	for wait.Sleep(ctx, 50*time.Millisecond) {
+		ceiling := current
+		metrics.Read(cycles)
+		if cycle := cycles[0].Value.Uint64(); cycle > lastCycle {
+			lastCycle = cycle
+			ceiling += gcStep
 		}
-		if percent := min(most, gcPercent(usual, allStrangers.Load(), allConnections.Load())); percent != current {
+		if percent := min(ceiling, gcPercent(usual, allPending.Load(), allConnections.Load())); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-func gcPercent(usual int, strangers, connections int64) int {
+func gcPercent(usual int, pending, connections int64) int {
 	const rest = 50 // what else is on the heap counts as so many connections
-	return usual - int(int64(usual-leastGCPercent)*strangers/(max(connections, strangers)+rest))/gcStep*gcStep
+	return usual - int(int64(usual-minGCPercent)*pending/(max(connections, pending)+rest))/gcStep*gcStep
 }

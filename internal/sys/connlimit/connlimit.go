@@ -1,14 +1,13 @@
-// Package connlimit accepts connections from strangers without letting them use up
-// a server's files or keep anyone else out.
+// Package connlimit accepts connections from anyone, without letting unauthenticated connections
+// use up a server's file descriptors or keep others out.
 //
-// A new connection waits in the lobby until its handler has found out who it
-// is. When the lobby is full, the network with the most connections in it loses
-// its oldest. So an attacker can neither hold the door by connecting and saying
-// nothing, nor push others out in mid-handshake by connecting fast.
+// A new connection is pending until its handler has authenticated it. When too many are pending,
+// the subnet with the most pending connections loses its oldest. So an attacker can neither block
+// the port by connecting and sending nothing, nor evict others in mid-handshake by connecting fast.
 //
-// Handshakes cost CPU time, so connections are handled only at a set rate. When more
-// come, they wait, and their networks take turns. Those that become known count too, or
-// anyone with a key could reconnect without limit.
+// Handshakes cost CPU time, so connections are handled only at a set rate. When more come, they
+// wait, and their subnets take turns. Connections that go on to authenticate count too, or anyone
+// with a key could reconnect without limit.
 package connlimit
 
 import (
@@ -23,147 +22,154 @@ import (
 
 // Limits bound a listener's connections.
 type Limits struct {
-	Unauthenticated int           // connections in the lobby
-	Total           int           // those in it and those past it
-	Timeout         time.Duration // how long one may stay in it
+	Unauthenticated int           // pending connections
+	Total           int           // connections, pending or authenticated
+	Timeout         time.Duration // how long a connection may stay pending
 	Rate            int           // connections a second that are handled; 2,000 if zero
 }
 
-// A Handler serves one connection, and calls known to take it out of the
-// lobby. The connection is closed when the handler returns or ctx ends.
-type Handler func(ctx context.Context, conn net.Conn, known func())
+// A Handler serves one connection, and calls markAuthenticated once it knows who is there. The
+// connection is closed when the handler returns or ctx ends.
+type Handler func(ctx context.Context, conn net.Conn, markAuthenticated func())
 
-// Serve handles the connections of l and of any others, under one set of limits,
-// until ctx ends. It then closes them, and returns once all handlers have.
+// Serve handles the connections of l and of any other listeners, under one set of limits, until ctx
+// ends. It then closes the listeners, and returns once all handlers have returned.
 func Serve(ctx context.Context, l net.Listener, limits Limits, handle Handler, others ...net.Listener) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	room := &room{limits: limits, waiting: map[netip.Prefix][]*stranger{}}
-	room.starts = NewThrottle(cmp.Or(limits.Rate, 2000))
+	tracker := &tracker{limits: limits, pending: map[netip.Prefix][]*pendingConn{}}
+	tracker.throttle = NewThrottle(cmp.Or(limits.Rate, 2000))
 	for _, l := range append(others, l) {
-		handlers.Go(func() { room.serve(ctx, l, handle, &handlers) })
+		handlers.Go(func() { tracker.serve(ctx, l, handle, &handlers) })
 	}
 }
 
-func (r *room) serve(ctx context.Context, l net.Listener, handle Handler, handlers *sync.WaitGroup) {
+func (t *tracker) serve(ctx context.Context, l net.Listener, handle Handler, handlers *sync.WaitGroup) {
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	weight := 1
-	if door, ok := l.(*ChanListener); ok {
-		weight = door.Weight
+	if chanListener, ok := l.(*ChanListener); ok {
+		weight = chanListener.Weight
 	}
 	for ctx.Err() == nil {
 		conn, err := l.Accept()
 		if err != nil {
-			// Out of files, most likely. The error may name an address, so it is dropped.
+			// Out of file descriptors, most likely. The error may name an address, so it is dropped.
 			time.Sleep(20 * time.Millisecond)
 			continue
 		}
-		ctx, drop := context.WithCancel(ctx)
+		ctx, cancel := context.WithCancel(ctx)
 		context.AfterFunc(ctx, func() { conn.Close() })
-		place := &stranger{from: network(conn), weight: weight, drop: drop}
-		if !r.enter(place) {
-			drop()
+		pending := &pendingConn{subnet: subnetOf(conn), weight: weight, cancel: cancel}
+		if !t.add(pending) {
+			cancel()
 			continue
 		}
 		handlers.Go(func() {
-			timer := time.AfterFunc(r.limits.Timeout, drop)
-			pass := func() { timer.Stop(); r.pass(place) }
-			if ctx := context.WithValue(ctx, networkKey{}, place.turn); r.starts.Wait(ctx) == nil {
-				handle(ctx, conn, pass)
+			timer := time.AfterFunc(t.limits.Timeout, cancel)
+			endPending := func() { timer.Stop(); t.endPending(pending) }
+			ctx := context.WithValue(ctx, subnetKey{}, pending.semaphore)
+			if t.throttle.Wait(ctx) == nil {
+				handle(ctx, conn, endPending)
 			}
-			pass()
-			drop()
-			r.leave()
+			endPending()
+			cancel()
+			t.release()
 		})
 	}
 }
 
-// A stranger is a connection in the lobby. Where it is from is never written
-// down, and is forgotten with the connection.
-type stranger struct {
-	from   netip.Prefix
-	weight int
-	drop   context.CancelFunc
-	turn   chan struct{} // for throttles; shared with the others of its network
+// A pendingConn is a connection that is not yet authenticated. Its subnet is never logged or
+// stored, and is forgotten with the connection.
+type pendingConn struct {
+	subnet    netip.Prefix
+	weight    int
+	cancel    context.CancelFunc
+	semaphore chan struct{} // for throttles; shared with the other pending connections of its subnet
 }
 
-// network returns the addresses that one subscriber is likely to have.
-func network(conn net.Conn) netip.Prefix {
+// subnetOf returns the addresses that one subscriber is likely to have.
+func subnetOf(conn net.Conn) netip.Prefix {
 	tcp, _ := conn.RemoteAddr().(*net.TCPAddr)
 	address := tcp.AddrPort().Addr().Unmap()
 	prefix, _ := address.Prefix(min(address.BitLen(), 48))
 	return prefix
 }
 
-type room struct {
-	limits Limits
-	starts *Throttle
+// A tracker counts the connections under one set of limits.
+type tracker struct {
+	limits   Limits
+	throttle *Throttle
 
-	mu               sync.Mutex
-	waiting          map[netip.Prefix][]*stranger // oldest first
-	strangers, total int
+	mu                   sync.Mutex
+	pending              map[netip.Prefix][]*pendingConn // oldest first
+	pendingWeight, total int
 }
 
-// enter lets a newcomer in, unless known parties fill the server.
-func (r *room) enter(s *stranger) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.total >= r.limits.Total && !r.evict() {
+// add makes a new connection pending, evicting others if need be. It fails if authenticated
+// connections fill the server.
+func (t *tracker) add(c *pendingConn) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.total >= t.limits.Total && !t.evict() {
 		return false
 	}
-	for r.strangers+s.weight > r.limits.Unauthenticated && r.evict() {
+	for t.pendingWeight+c.weight > t.limits.Unauthenticated && t.evict() {
 	}
-	if others := r.waiting[s.from]; others != nil {
-		s.turn = others[0].turn
+	if others := t.pending[c.subnet]; others != nil {
+		c.semaphore = others[0].semaphore
 	} else {
-		s.turn = make(chan struct{}, 1)
+		c.semaphore = make(chan struct{}, 1)
 	}
-	r.waiting[s.from] = append(r.waiting[s.from], s)
-	r.strangers += s.weight
-	r.total++
-	allStrangers.Add(1)
+	t.pending[c.subnet] = append(t.pending[c.subnet], c)
+	t.pendingWeight += c.weight
+	t.total++
+	allPending.Add(1)
 	allConnections.Add(1)
 	return true
 }
 
-// evict drops the oldest stranger of the network that has the most, if there is any. The caller holds r.mu.
-func (r *room) evict() bool {
-	var most []*stranger
-	for _, queue := range r.waiting {
-		if len(queue) > len(most) {
-			most = queue
+// evict drops the oldest pending connection of the subnet that has the most, if any is pending. The
+// caller holds t.mu.
+func (t *tracker) evict() bool {
+	var largest []*pendingConn
+	for _, queue := range t.pending {
+		if len(queue) > len(largest) {
+			largest = queue
 		}
 	}
-	if most == nil {
+	if largest == nil {
 		return false
 	}
-	most[0].drop()
-	r.remove(most[0])
+	largest[0].cancel()
+	t.remove(largest[0])
 	return true
 }
 
-func (r *room) pass(s *stranger) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.remove(s)
+// endPending is called once c has authenticated, and again when it closes.
+func (t *tracker) endPending(c *pendingConn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.remove(c)
 }
 
-// remove does nothing the second time. The caller holds r.mu.
-func (r *room) remove(s *stranger) {
-	queue := r.waiting[s.from]
-	if i := slices.Index(queue, s); i >= 0 {
-		r.strangers -= s.weight
-		allStrangers.Add(-1)
-		if r.waiting[s.from] = slices.Delete(queue, i, i+1); len(queue) == 1 {
-			delete(r.waiting, s.from)
+// remove stops counting c as pending. It does nothing the second time. The caller holds t.mu.
+func (t *tracker) remove(c *pendingConn) {
+	queue := t.pending[c.subnet]
+	if i := slices.Index(queue, c); i >= 0 {
+		t.pendingWeight -= c.weight
+		allPending.Add(-1)
+		t.pending[c.subnet] = slices.Delete(queue, i, i+1)
+		if len(queue) == 1 {
+			delete(t.pending, c.subnet)
 		}
 	}
 }
 
-func (r *room) leave() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.total--
+// release stops counting a connection that has closed.
+func (t *tracker) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.total--
 	allConnections.Add(-1)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// start runs an echo server that knows whoever sends it a byte.
+// start runs an echo server that authenticates whoever sends it a byte.
 func start(t *testing.T, limits Limits) (dial func() net.Conn) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -17,9 +17,9 @@ func start(t *testing.T, limits Limits) (dial func() net.Conn) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		Serve(t.Context(), l, limits, func(_ context.Context, conn net.Conn, known func()) {
+		Serve(t.Context(), l, limits, func(_ context.Context, conn net.Conn, markAuthenticated func()) {
 			if _, err := conn.Read([]byte{0}); err == nil {
-				known()
+				markAuthenticated()
 				conn.Write([]byte{0})
 				io.Copy(conn, conn)
 			}
@@ -37,7 +37,7 @@ func start(t *testing.T, limits Limits) (dial func() net.Conn) {
 	}
 }
 
-func answers(conn net.Conn) bool {
+func echoes(conn net.Conn) bool {
 	conn.Write([]byte{0})
 	_, err := conn.Read([]byte{0})
 	return err == nil
@@ -48,22 +48,22 @@ func dropped(conn net.Conn) bool {
 	return err == io.EOF
 }
 
-func TestSilentStrangersKeepNobodyOut(t *testing.T) {
+func TestSilentConnectionsKeepNobodyOut(t *testing.T) {
 	dial := start(t, Limits{Unauthenticated: 3, Total: 100, Timeout: time.Hour})
 	early := dial()
-	if !answers(early) {
+	if !echoes(early) {
 		t.Fatal("no answer")
 	}
 	var silent []net.Conn
 	for range 20 {
 		silent = append(silent, dial())
 	}
-	if !answers(dial()) || !answers(early) {
-		t.Error("strangers pushed a known party out")
+	if !echoes(dial()) || !echoes(early) {
+		t.Error("pending connections evicted an authenticated one")
 	}
 	for i, conn := range silent[:17] {
 		if !dropped(conn) {
-			t.Fatalf("stranger %d is still there", i)
+			t.Fatalf("pending connection %d is still there", i)
 		}
 	}
 }
@@ -71,18 +71,18 @@ func TestSilentStrangersKeepNobodyOut(t *testing.T) {
 func TestTotal(t *testing.T) {
 	dial := start(t, Limits{Unauthenticated: 2, Total: 2, Timeout: time.Hour})
 	first, second := dial(), dial()
-	if !answers(first) || !answers(second) || answers(dial()) || !dropped(dial()) || !answers(first) {
+	if !echoes(first) || !echoes(second) || echoes(dial()) || !dropped(dial()) || !echoes(first) {
 		t.Error("want the first two served and the third refused")
 	}
 }
 
-func TestPatience(t *testing.T) {
+func TestTimeout(t *testing.T) {
 	if dial := start(t, Limits{Unauthenticated: 2, Total: 2, Timeout: time.Millisecond}); !dropped(dial()) {
-		t.Error("a silent stranger stayed")
+		t.Error("a silent pending connection stayed")
 	}
 }
 
-// A handshake takes two round trips, in which a flood can fill any lobby.
+// A handshake takes two round trips, in which a flood can reach any limit on pending connections.
 func TestAFloodPushesOutOnlyItsOwn(t *testing.T) {
 	dial := start(t, Limits{Unauthenticated: 3, Total: 100, Timeout: time.Hour})
 	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
@@ -94,13 +94,13 @@ func TestAFloodPushesOutOnlyItsOwn(t *testing.T) {
 	for range 20 {
 		dial()
 	}
-	if !answers(dial()) || !answers(slow) {
+	if !echoes(dial()) || !echoes(slow) {
 		t.Error("a flood from one address pushed out a newcomer from another")
 	}
 }
 
-func TestARoomFullOfKnownPartiesLetsNobodyIn(t *testing.T) {
-	if full := (room{limits: Limits{Unauthenticated: 1, Total: 1}, total: 1}); full.enter(new(stranger)) {
-		t.Error("a stranger got in")
+func TestAuthenticatedConnectionsAreNeverEvicted(t *testing.T) {
+	if full := (tracker{limits: Limits{Unauthenticated: 1, Total: 1}, total: 1}); full.add(new(pendingConn)) {
+		t.Error("a pending connection got in")
 	}
 }

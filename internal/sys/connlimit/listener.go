@@ -7,7 +7,7 @@ import (
 
 // A ChanListener is a listener whose connections were accepted somewhere else.
 type ChanListener struct {
-	// Weight is how many strangers each of its connections counts as in a lobby.
+	// Weight is how much each of its connections counts towards [Limits.Unauthenticated].
 	Weight int
 
 	conns   chan net.Conn
@@ -15,35 +15,35 @@ type ChanListener struct {
 	closing sync.Once
 }
 
-// NewChanListener returns an open door.
+// NewChanListener returns an open listener, with a weight of 1.
 func NewChanListener() *ChanListener {
 	return &ChanListener{Weight: 1, conns: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-// Deliver waits until conn has been accepted. If the door closes first, it closes conn.
-func (d *ChanListener) Deliver(conn net.Conn) {
+// Deliver waits until conn has been accepted. If the listener closes first, Deliver closes conn.
+func (l *ChanListener) Deliver(conn net.Conn) {
 	select {
-	case d.conns <- conn:
-	case <-d.closed:
+	case l.conns <- conn:
+	case <-l.closed:
 		conn.Close()
 	}
 }
 
 // Accept implements [net.Listener].
-func (d *ChanListener) Accept() (net.Conn, error) {
+func (l *ChanListener) Accept() (net.Conn, error) {
 	select {
-	case conn := <-d.conns:
+	case conn := <-l.conns:
 		return conn, nil
-	case <-d.closed:
+	case <-l.closed:
 		return nil, net.ErrClosed
 	}
 }
 
 // Close implements [net.Listener].
-func (d *ChanListener) Close() error {
-	d.closing.Do(func() { close(d.closed) })
+func (l *ChanListener) Close() error {
+	l.closing.Do(func() { close(l.closed) })
 	return nil
 }
 
-// Addr implements [net.Listener]. A door has no address.
-func (d *ChanListener) Addr() net.Addr { return new(net.TCPAddr) }
+// Addr implements [net.Listener]. A ChanListener has no address.
+func (l *ChanListener) Addr() net.Addr { return new(net.TCPAddr) }

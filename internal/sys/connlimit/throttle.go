@@ -6,14 +6,14 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Throttle limits the rate of some work that strangers cause, for all of them together.
-// When more is asked for, their networks take turns. So a flood from a few networks hardly
+// A Throttle limits the rate of some work that unauthenticated connections cause, for all of them
+// together. When more is asked for, their subnets take turns. So a flood from a few subnets hardly
 // delays the others.
 type Throttle struct {
 	limiter *rate.Limiter
-	// Only the holder of turn waits on the limiter. Otherwise the limiter would go on
+	// Only the holder of the semaphore waits on the limiter. Otherwise the limiter would go on
 	// charging for waiters that have been dropped, and its queue could grow without end.
-	turn chan struct{}
+	semaphore chan struct{}
 }
 
 // NewThrottle allows so many units of work a second, and ten seconds' worth at once.
@@ -21,18 +21,19 @@ func NewThrottle(perSecond int) *Throttle {
 	return &Throttle{rate.NewLimiter(rate.Limit(perSecond), 10*perSecond), make(chan struct{}, 1)}
 }
 
-// networkKey finds, in a handler's context, the turn that the connection shares with its network.
-type networkKey struct{}
+// subnetKey finds, in a handler's context, the semaphore that the connection shares with its
+// subnet.
+type subnetKey struct{}
 
 // Wait is WaitN for one unit.
 func (t *Throttle) Wait(ctx context.Context) error { return t.WaitN(ctx, 1) }
 
 // WaitN waits until n units may be done. The context must come from the one that a [Handler] was given.
 func (t *Throttle) WaitN(ctx context.Context, n int) error {
-	for _, turn := range []chan struct{}{ctx.Value(networkKey{}).(chan struct{}), t.turn} {
+	for _, semaphore := range []chan struct{}{ctx.Value(subnetKey{}).(chan struct{}), t.semaphore} {
 		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -28,7 +28,8 @@ func writeFile(path string, data []byte, public bool) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil && public {
+	_, err = f.Write(data)
+	if err == nil && public {
 		err = f.Chmod(0o644)
 	}
 	if err == nil {
@@ -47,7 +48,7 @@ func writeFile(path string, data []byte, public bool) error {
 // WriteTail replaces all that follows offset in the file at path, which it creates
 // if need be. A crash may leave any part of data there.
 func WriteTail(path string, offset int64, data []byte) error {
-	_, absent := os.Lstat(path)
+	_, statErr := os.Lstat(path)
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -58,7 +59,7 @@ func WriteTail(path string, offset int64, data []byte) error {
 	if err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err != nil || offset > 0 && absent == nil {
+	if err = errors.Join(err, f.Close()); err != nil || offset > 0 && statErr == nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
@@ -67,7 +68,7 @@ func WriteTail(path string, offset int64, data []byte) error {
 // Shred calls unlink, which is to replace or remove the small file at path, and
 // if that succeeds overwrites the bytes that the file had. That defeats tools that
 // recover deleted files from most disks, but not snapshots, copy-on-write file
-// systems or the spare blocks of flash memory. So its failure is no error.
+// systems or the spare blocks of flash memory. So a failure to overwrite is no error.
 func Shred(path string, unlink func() error) error {
 	info, err := os.Lstat(path)
 	if err != nil || !info.Mode().IsRegular() || runtime.GOOS == "windows" { // which cannot replace an open file

@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// Read returns a process's writable pages, but for those that are all zero.
+// Read returns a process's writable pages, except those that are all zero.
 func Read(t *testing.T, pid int) (memory []byte) {
 	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 	file, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
@@ -23,7 +23,8 @@ func Read(t *testing.T, pid int) (memory []byte) {
 	for line := range strings.Lines(string(maps)) {
 		var from, to int64
 		var mode string
-		if fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode); !strings.HasPrefix(mode, "rw") {
+		fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode)
+		if !strings.HasPrefix(mode, "rw") {
 			continue
 		}
 		for r := bufio.NewReaderSize(io.NewSectionReader(file, from, to-from), 1<<20); ; {

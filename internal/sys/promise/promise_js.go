@@ -6,11 +6,19 @@ import "syscall/js"
 // Await waits until p is settled. It must not be called from a [js.Func].
 func Await(p js.Value) (value js.Value, err error) {
 	settled := make(chan struct{})
-	kept := js.FuncOf(func(_ js.Value, args []js.Value) any { value = args[0]; close(settled); return nil })
-	defer kept.Release()
-	broken := js.FuncOf(func(_ js.Value, args []js.Value) any { err = js.Error{Value: args[0]}; close(settled); return nil })
-	defer broken.Release()
-	p.Call("then", kept, broken)
+	onFulfilled := js.FuncOf(func(_ js.Value, args []js.Value) any {
+		value = args[0]
+		close(settled)
+		return nil
+	})
+	defer onFulfilled.Release()
+	onRejected := js.FuncOf(func(_ js.Value, args []js.Value) any {
+		err = js.Error{Value: args[0]}
+		close(settled)
+		return nil
+	})
+	defer onRejected.Release()
+	p.Call("then", onFulfilled, onRejected)
 	<-settled
 	return value, err
 }

@@ -12,11 +12,12 @@ const HeaderSize = 12
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A Salt is the value from which both checksums start. A record is sound only
+// A Salt is the value from which both checksums start. A record is valid only
 // with the salt that it was written with.
 type Salt uint32
 
-// Plain is the salt for records that are read only where one must begin.
+// Plain is the salt for records that are never searched for: they are read only at offsets
+// where a record must begin.
 const Plain Salt = 0
 
 // Frame appends records to b, each after its header.
@@ -31,7 +32,7 @@ func (s Salt) Frame(b []byte, records ...[]byte) []byte {
 	return b
 }
 
-// Cut returns the record with which b begins, if that is whole and sound.
+// Cut returns the record with which b begins, if that is complete and valid.
 func (s Salt) Cut(b []byte) (record []byte, ok bool) {
 	if len(b) < HeaderSize {
 		return nil, false
@@ -79,7 +80,7 @@ func (r *Reader) Skip() bool {
 	return true
 }
 
-// Next moves past a record as Skip does, and returns it if it is sound.
+// Next moves past a record as Skip does, and returns it if it is valid.
 func (r *Reader) Next() (record []byte, ok bool) {
 	start := r.Offset
 	if !r.Skip() {

@@ -5,9 +5,8 @@
 // each round's secrets in spools rather than in a database, so that deleting the
 // files really is the end of them.
 //
-// Whatever follows a spool's last sound record is taken for an append that a crash
-// tore, which was never confirmed, and is overwritten. What comes before it can
-// only have been damaged.
+// Whatever follows a spool's last intact record is taken for an append that a crash tore, which was
+// never confirmed, and is overwritten. Invalid bytes before that record can only be corruption.
 package spool
 
 import (
@@ -38,35 +37,36 @@ func SaltOf(secret []byte) Salt {
 	return Salt(binary.BigEndian.Uint32(sum[:]))
 }
 
-// Open returns the spool at path and its sound records. It takes damaged stretches
-// out of the file, and counts them. It writes nothing to a spool that is only torn.
+// Open returns the spool at path and its intact records. It takes corrupt ranges out of the file,
+// and counts them. It writes nothing to a spool that is only torn.
 //
-// The secret must be the same each time, and unknown to whoever chooses the records'
-// bytes. A damaged length cannot say where the next record is, so Open searches for
-// it, and must not find one that a client has hidden in its seeds.
-func Open(path string, secret []byte) (s *Spool, records [][]byte, lost int, err error) {
+// The secret must be the same each time, and unknown to whoever chooses the records' bytes. A
+// corrupt length cannot say where the next record is, so Open searches for the next record, and
+// must not find a false one that a client has hidden in its seeds.
+func Open(path string, secret []byte) (s *Spool, records [][]byte, corruptRanges int, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, 0, err
 	}
 	salt := SaltOf(secret)
-	if records, lost = salt.search(data); lost > 0 {
+	records, corruptRanges = salt.scan(data)
+	if corruptRanges > 0 {
 		if err := durable.WriteFile(path, salt.Frame(nil, records...)); err != nil {
-			return nil, nil, lost, err
+			return nil, nil, corruptRanges, err
 		}
 	}
 	// The last run may have died between a write and its sync, and the caller is
-	// about to rely on these records. SyncDir does for a file too.
+	// about to rely on these records. SyncDir works on a file too.
 	if len(records) > 0 {
 		if err := errors.Join(durable.SyncDir(path), durable.SyncDir(filepath.Dir(path))); err != nil {
-			return nil, nil, lost, err
+			return nil, nil, corruptRanges, err
 		}
 	}
-	return &Spool{path: path, salt: salt, end: size(records)}, records, lost, nil
+	return &Spool{path: path, salt: salt, end: size(records)}, records, corruptRanges, nil
 }
 
-// search returns the sound records, and how many unsound stretches come before the last.
-func (s Salt) search(data []byte) (records [][]byte, lost int) {
+// scan returns the intact records, and how many corrupt ranges come before the last of them.
+func (s Salt) scan(data []byte) (records [][]byte, corruptRanges int) {
 	for at, end := 0, 0; at < len(data); {
 		record, ok := s.Cut(data[at:])
 		if !ok {
@@ -74,12 +74,12 @@ func (s Salt) search(data []byte) (records [][]byte, lost int) {
 			continue
 		}
 		if at > end {
-			lost++
+			corruptRanges++
 		}
 		end = at + HeaderSize + len(record)
 		records, at = append(records, record), end
 	}
-	return records, lost
+	return records, corruptRanges
 }
 
 func size(records [][]byte) (n int64) {

@@ -18,12 +18,12 @@ var (
 
 func encode(records [][]byte) []byte { return salt.Frame(nil, records...) }
 
-// reopen opens a spool of words, which must not be damaged.
+// reopen opens a spool of words, which must not be corrupt.
 func reopen(t *testing.T, path string) (*Spool, string) {
 	t.Helper()
-	s, records, lost, err := Open(path, secret)
-	if lost > 0 || err != nil {
-		t.Fatalf("%d lost, %v", lost, err)
+	s, records, corruptRanges, err := Open(path, secret)
+	if corruptRanges > 0 || err != nil {
+		t.Fatalf("%d lost, %v", corruptRanges, err)
 	}
 	return s, string(bytes.Join(records, []byte(" ")))
 }
@@ -63,7 +63,7 @@ func TestAppendAfterFailure(t *testing.T) {
 	}
 }
 
-// The records that went with the folder are reported as damage when the spool is next opened.
+// The records that went with the folder are reported as corruption when the spool is next opened.
 func TestAppendAfterTheFolderWasDeleted(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "round")
 	s, _ := reopen(t, filepath.Join(dir, "spool"))
@@ -72,12 +72,12 @@ func TestAppendAfterTheFolderWasDeleted(t *testing.T) {
 	if err := s.Append([]byte("two")); err != nil {
 		t.Fatal(err)
 	}
-	if _, records, lost, err := Open(s.path, secret); len(records) != 1 || string(records[0]) != "two" || lost != 1 {
-		t.Errorf("got %q, with %d lost: %v", records, lost, err)
+	if _, records, corruptRanges, err := Open(s.path, secret); len(records) != 1 || string(records[0]) != "two" || corruptRanges != 1 {
+		t.Errorf("got %q, with %d lost: %v", records, corruptRanges, err)
 	}
 }
 
-// What a failed append left must not show behind a shorter one, and look like damage.
+// What a failed append left must not show behind a shorter one, and look like corruption.
 func TestAppendLeavesNothingOfAFailedOne(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "spool")
 	s, _ := reopen(t, path)
@@ -90,64 +90,64 @@ func TestAppendLeavesNothingOfAFailedOne(t *testing.T) {
 	}
 }
 
-func FuzzSearch(f *testing.F) {
+func FuzzScan(f *testing.F) {
 	f.Add(encode([][]byte{[]byte("one"), nil, []byte("three")}))
 	f.Add(slices.Concat([]byte("damage"), encode([][]byte{[]byte("one")}), []byte("torn")))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		records, lost := salt.search(data)
+		records, corruptRanges := salt.scan(data)
 		for _, record := range records {
 			before, after, ok := bytes.Cut(data, salt.Frame(nil, record))
 			if !ok {
 				t.Fatal("the records do not encode back")
 			}
-			data, lost = after, lost-min(len(before), 1)
+			data, corruptRanges = after, corruptRanges-min(len(before), 1)
 		}
-		if lost != 0 {
-			t.Fatal("the damage was miscounted")
+		if corruptRanges != 0 {
+			t.Fatal("the corruption was miscounted")
 		}
 	})
 }
 
-// Whichever byte is damaged, only its own record is lost. The last record cannot
+// Whichever byte is corrupt, only its own record is lost. The last record cannot
 // be told from a torn one.
-func TestDamageLosesOnlyItsOwnRecord(t *testing.T) {
+func TestCorruptionLosesOnlyItsOwnRecord(t *testing.T) {
 	words := []string{"a", "three", strings.Repeat("long", 20), "of"}
-	sound := encode(bytes.Fields([]byte(strings.Join(words, " "))))
+	intact := encode(bytes.Fields([]byte(strings.Join(words, " "))))
 	path := filepath.Join(t.TempDir(), "spool")
 	var owner []int
 	for i, word := range words {
 		owner = append(owner, slices.Repeat([]int{i}, HeaderSize+len(word))...)
 	}
 	for at, hit := range owner {
-		data := slices.Clone(sound)
+		data := slices.Clone(intact)
 		data[at] ^= 0x10
 		os.WriteFile(path, data, 0o600)
-		s, records, lost, err := Open(path, secret)
-		if err != nil || len(records) != 3 || (lost == 1) != (hit < 3) {
-			t.Fatalf("damaged at %d: %q, %d lost, %v", at, records, lost, err)
+		s, records, corruptRanges, err := Open(path, secret)
+		if err != nil || len(records) != 3 || (corruptRanges == 1) != (hit < 3) {
+			t.Fatalf("corrupt at %d: %q, %d lost, %v", at, records, corruptRanges, err)
 		}
 		if err := s.Append([]byte("new")); err != nil {
 			t.Fatal(err)
 		}
 		want := strings.Join(slices.Concat(words[:hit], words[hit+1:], []string{"new"}), " ")
 		if _, got := reopen(t, path); got != want {
-			t.Fatalf("damaged at %d: %q, want %q", at, got, want)
+			t.Fatalf("corrupt at %d: %q, want %q", at, got, want)
 		}
 	}
 }
 
 // A bad sector takes headers with it.
-func TestLongDamageLosesOnlyWhatItTouches(t *testing.T) {
+func TestLongCorruptionLosesOnlyWhatItTouches(t *testing.T) {
 	data := encode([][]byte{[]byte("one"), make([]byte, 300), make([]byte, 700), []byte("four")})
 	clear(data[20:532])
-	if records, lost := salt.search(data); string(bytes.Join(records, []byte(" "))) != "one four" || lost != 1 {
-		t.Errorf("got %q, and %d lost", records, lost)
+	if records, corruptRanges := salt.scan(data); string(bytes.Join(records, []byte(" "))) != "one four" || corruptRanges != 1 {
+		t.Errorf("got %q, and %d lost", records, corruptRanges)
 	}
 }
 
 // A client chooses most of its record's bytes, and can make them look like records.
 // It may even run a server, and know that one's secret.
-func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
+func TestTornRecordIsNotCorruptionWhateverItHolds(t *testing.T) {
 	record := append(SaltOf([]byte("another server's")).Frame(Plain.Frame(nil, []byte("forged")), []byte("twice")), "and more"...)
 	confirmed := encode([][]byte{record})
 	path := filepath.Join(t.TempDir(), "spool")
@@ -155,9 +155,9 @@ func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
 		for _, torn := range [][]byte{confirmed[:n], append(make([]byte, n+4), confirmed[min(n+4, len(confirmed)):]...)} {
 			data := slices.Concat(confirmed, torn)
 			os.WriteFile(path, data, 0o600)
-			_, _, lost, err := Open(path, secret)
-			if after, _ := os.ReadFile(path); lost > 0 || err != nil || !bytes.Equal(after, data) {
-				t.Fatalf("torn at %d: %d lost, %v", n, lost, err)
+			_, _, corruptRanges, err := Open(path, secret)
+			if after, _ := os.ReadFile(path); corruptRanges > 0 || err != nil || !bytes.Equal(after, data) {
+				t.Fatalf("torn at %d: %d lost, %v", n, corruptRanges, err)
 			}
 		}
 	}
@@ -167,8 +167,8 @@ func TestTornRecordIsNotDamageWhateverItHolds(t *testing.T) {
 func TestShortRecordIsTornWhateverItsChecksum(t *testing.T) {
 	short := encode([][]byte{[]byte("two")})[:HeaderSize+2]
 	binary.BigEndian.PutUint32(short[8:], crc32.Update(binary.BigEndian.Uint32(short[4:]), castagnoli, []byte("tw")))
-	if records, lost := salt.search(append(encode([][]byte{[]byte("one")}), short...)); len(records) != 1 || lost > 0 {
-		t.Errorf("got %q, and %d lost", records, lost)
+	if records, corruptRanges := salt.scan(append(encode([][]byte{[]byte("one")}), short...)); len(records) != 1 || corruptRanges > 0 {
+		t.Errorf("got %q, and %d lost", records, corruptRanges)
 	}
 }
 

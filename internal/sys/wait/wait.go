@@ -8,44 +8,44 @@ import (
 	"time"
 )
 
-// A Signal wakes whoever is waiting for some state to change. It says nothing of
-// what changed: the woken look for themselves, so no event can be missed, by a
-// slow goroutine or by a restart. The zero value is ready for use.
+// A Signal wakes whoever is waiting for some state to change. It says nothing of what changed: each
+// waiter reads the state itself, so no event can be missed, by a slow goroutine or by a restart.
+// The zero value is ready for use.
 type Signal struct {
 	mu sync.Mutex
 	ch chan struct{}
 }
 
-// Next returns a channel that is closed at the next ring. Call it before
+// Next returns a channel that is closed at the next broadcast. Call it before
 // looking at the state.
-func (b *Signal) Next() <-chan struct{} {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.ch == nil {
-		b.ch = make(chan struct{})
+func (s *Signal) Next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch == nil {
+		s.ch = make(chan struct{})
 	}
-	return b.ch
+	return s.ch
 }
 
 // Broadcast wakes everyone who is waiting.
-func (b *Signal) Broadcast() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.ch != nil {
-		close(b.ch)
-		b.ch = nil
+func (s *Signal) Broadcast() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ch != nil {
+		close(s.ch)
+		s.ch = nil
 	}
 }
 
-// Await calls done now and after every ring, until it is true or ctx ends.
-func (b *Signal) Await(ctx context.Context, done func() bool) error {
+// Await calls done now and after every broadcast, until it is true or ctx ends.
+func (s *Signal) Await(ctx context.Context, done func() bool) error {
 	for ctx.Err() == nil {
-		rung := b.Next()
+		next := s.Next()
 		if done() {
 			return nil
 		}
 		select {
-		case <-rung:
+		case <-next:
 		case <-ctx.Done():
 		}
 	}

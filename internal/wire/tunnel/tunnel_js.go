@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// maxUnread bounds what a server can make the browser hold, which reads a
-	// WebSocket whether or not we do. It is more than the largest round.
+	// maxUnread bounds what a server can make the browser hold, since the browser reads a WebSocket
+	// whether or not we do. The limit is more than the largest round.
 	maxUnread = 32 << 20
-	// maxUnsent keeps the browser from swallowing a whole upload, which on a thin
-	// uplink would look finished seconds before it is.
+	// maxUnsent keeps the browser from buffering a whole upload, which on a slow uplink would look
+	// finished seconds before it is.
 	maxUnsent = 64 << 10
 	// Each message costs a call from the browser, and empty ones would never reach the limits
 	// on bytes. So messages must average minAverage bytes, but for a shortfall of maxShortfall.
@@ -42,7 +42,7 @@ func Dial(ctx context.Context, url string) (_ net.Conn, err error) {
 		case "open":
 			close(opened)
 		case "message":
-			c.take(event.Get("data"))
+			c.receive(event.Get("data"))
 		default:
 			c.Close()
 		}
@@ -70,8 +70,8 @@ type conn struct {
 	closed    chan struct{}
 	closing   sync.Once
 
-	readBy  *time.Timer
-	writeBy time.Time
+	readTimer     *time.Timer
+	writeDeadline time.Time
 }
 
 func (c *conn) listen(listener any) {
@@ -80,13 +80,14 @@ func (c *conn) listen(listener any) {
 	}
 }
 
-func (c *conn) take(data js.Value) {
+func (c *conn) receive(data js.Value) {
 	if !data.InstanceOf(js.Global().Get("ArrayBuffer")) || c.unread.Len()+data.Get("byteLength").Int() > maxUnread {
 		c.Close()
 		return
 	}
 	b := make([]byte, data.Get("byteLength").Int())
-	if c.shortfall = max(c.shortfall+minAverage-len(b), 0); c.shortfall > maxShortfall {
+	c.shortfall = max(c.shortfall+minAverage-len(b), 0)
+	if c.shortfall > maxShortfall {
 		c.Close()
 		return
 	}
@@ -120,7 +121,7 @@ func (c *conn) Write(p []byte) (int, error) {
 			c.socket.Call("send", message)
 			return len(p), nil
 		}
-		if !c.writeBy.IsZero() && time.Now().After(c.writeBy) {
+		if !c.writeDeadline.IsZero() && time.Now().After(c.writeDeadline) {
 			return 0, os.ErrDeadlineExceeded
 		}
 		time.Sleep(10 * time.Millisecond) // browsers do not say when there is room
@@ -141,18 +142,21 @@ func (c *conn) Close() error {
 
 // SetReadDeadline closes the connection at t, as a failed read's caller must anyway.
 func (c *conn) SetReadDeadline(t time.Time) error {
-	if c.readBy != nil {
-		c.readBy.Stop()
+	if c.readTimer != nil {
+		c.readTimer.Stop()
 	}
 	if !t.IsZero() {
-		c.readBy = time.AfterFunc(time.Until(t), func() { c.Close() })
+		c.readTimer = time.AfterFunc(time.Until(t), func() { c.Close() })
 	}
 	return nil
 }
 
-func (c *conn) SetWriteDeadline(t time.Time) error { c.writeBy = t; return nil }
+func (c *conn) SetWriteDeadline(t time.Time) error { c.writeDeadline = t; return nil }
 
-func (c *conn) SetDeadline(t time.Time) error { c.writeBy = t; return c.SetReadDeadline(t) }
+func (c *conn) SetDeadline(t time.Time) error {
+	c.writeDeadline = t
+	return c.SetReadDeadline(t)
+}
 
 func (c *conn) LocalAddr() net.Addr  { return nil }
 func (c *conn) RemoteAddr() net.Addr { return nil }

@@ -14,7 +14,7 @@ func TestHostileInputEndsABrowsersTunnel(t *testing.T) {
 		socket := js.ValueOf(map[string]any{"close": js.Global().Get("Function").New()})
 		c := &conn{socket: socket, arrived: make(chan struct{}, 1), closed: make(chan struct{})}
 		for range test.count {
-			c.take(js.Global().Get("ArrayBuffer").New(test.size))
+			c.receive(js.Global().Get("ArrayBuffer").New(test.size))
 		}
 		closed := false
 		select {

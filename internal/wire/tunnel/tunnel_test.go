@@ -36,7 +36,7 @@ func TestBytesGoThrough(t *testing.T) {
 	server, _ := echo(t)
 	conn := must.Get(Dial(t.Context(), direct, server.URL))
 	defer conn.Close()
-	sent, got := make([]byte, 10*maxWaste), make([]byte, 10*maxWaste)
+	sent, got := make([]byte, 10*maxOverhead), make([]byte, 10*maxOverhead)
 	rand.Read(sent)
 	go conn.Write(sent)
 	if _, err := io.ReadFull(conn, got); err != nil || !bytes.Equal(got, sent) {
@@ -52,9 +52,9 @@ func TestFramesThatCarryNothingEndATunnel(t *testing.T) {
 		io.WriteString(conn, "GET /socket HTTP/1.1\r\nHost: x\r\nOrigin: https://elsewhere.example\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"+
 			"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
 		conn.Read(make([]byte, 1))
-		conn.Write(bytes.Repeat([]byte(frame), maxWaste))
+		conn.Write(bytes.Repeat([]byte(frame), maxOverhead))
 		conn.(*net.TCPConn).CloseWrite()
-		if err := <-ended; !errors.Is(err, errWaste) {
+		if err := <-ended; !errors.Is(err, errOverhead) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -14,38 +14,38 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// recentBlocks are kept in memory for the engine's gossip to feed to peers that
-// are a little behind. Those further behind ask, and are served from disk.
-// It must cover the blocks made while one such answer travels, or a server on a
-// slow link never closes the gap.
+// recentBlocks are kept in memory, for the engine's gossip to send to peers that are a little
+// behind. Peers that are further behind send a request, and are served from disk. recentBlocks must
+// cover the blocks made while one such reply travels, or a server on a slow link never closes the
+// gap.
 const recentBlocks = 64
 
-// A prefix is the committed part of the log. Memory is the truth while the
-// process lives; the disk follows it at each flush.
+// A chain is the committed part of the log. The copy in memory is authoritative while the process
+// lives; the disk follows it at each flush.
 //
-// It has one writer at a time: the engine while there is one, and Run otherwise.
-type prefix struct {
+// A chain has one writer at a time: the engine while there is one, and Run otherwise.
+type chain struct {
 	cfg        Config
 	app        App
-	id         string
+	chainID    string
 	validators *types.ValidatorSet // never changes; copied for each use
 	disk       *disk
-	state      sm.State // the writer's
+	state      sm.State // belongs to the writer
 
 	mu     sync.Mutex
-	last   head
-	recent []*decided // consecutive, ending at last.height
+	latest head
+	recent []*decidedBlock // consecutive, ending at latest.height
 }
 
-// A head is the newest block of a prefix.
+// A head describes the newest block of a chain.
 type head struct {
-	loaded bool // false until the disk has been read
-	height int64
-	commit *types.Commit // nil at height 0
-	at     time.Time     // when it was applied, by the real clock
+	loaded    bool // false until the disk has been read
+	height    int64
+	commit    *types.Commit // nil at height 0
+	appliedAt time.Time     // by the real clock, not Config.Now
 }
 
-func newPrefix(cfg Config, app App) (*prefix, error) {
+func newChain(cfg Config, app App) (*chain, error) {
 	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), cfg.ID[:]...))
 	genesis := &types.GenesisDoc{
 		ChainID:         base64.RawURLEncoding.EncodeToString(id[:]),
@@ -60,64 +60,66 @@ func newPrefix(cfg Config, app App) (*prefix, error) {
 			return nil, errors.New("two servers have the same ordering key")
 		}
 		seen[string(key)] = true
-		// At power 1 an older rule for the median, which the engine still
+		// With a voting power of 1, an older rule for the median time, which the engine still
 		// accepts, would let two servers set the time.
-		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: cmted25519.PubKey(key), Power: 10})
+		validator := types.GenesisValidator{PubKey: cmted25519.PubKey(key), Power: 10}
+		genesis.Validators = append(genesis.Validators, validator)
 	}
 	state, err := sm.MakeGenesisState(genesis)
 	if err != nil {
 		return nil, err
 	}
-	return &prefix{cfg: cfg, app: app, id: state.ChainID, validators: state.Validators.Copy(),
+	return &chain{cfg: cfg, app: app, chainID: state.ChainID, validators: state.Validators.Copy(),
 		disk: &disk{dir: cfg.Dir}, state: state}, nil
 }
 
-func (c *prefix) head() head {
+func (c *chain) head() head {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.last
+	return c.latest
 }
 
-// index returns a server's place among the engine's validators.
-func (c *prefix) index(server int) int32 {
+// validatorIndex returns a server's place among the engine's validators.
+func (c *chain) validatorIndex(server int) int32 {
 	index, _ := c.validators.GetByAddress(cmted25519.PubKey(c.cfg.Keys[server-1]).Address())
 	return index
 }
 
-// serverAt is the inverse of index.
-func (c *prefix) serverAt(index int32) int {
-	return c.cfg.server(c.validators.Validators[index].PubKey.Bytes())
+// serverAt is the inverse of validatorIndex.
+func (c *chain) serverAt(index int32) int {
+	return c.cfg.serverWithKey(c.validators.Validators[index].PubKey.Bytes())
 }
 
-// verify checks that five servers signed a commit. It checks every signature
-// and address, because the engine panics on a stored commit with a bad one.
-func (c *prefix) verify(commit *types.Commit) error {
+// verify checks that five servers signed a commit. It checks every signature and address, because
+// the engine panics on a stored commit in which any is wrong.
+func (c *chain) verify(commit *types.Commit) error {
 	validators := c.validators.Copy()
-	if err := validators.VerifyCommit(c.id, commit.BlockID, commit.Height, commit); err != nil {
+	if err := validators.VerifyCommit(c.chainID, commit.BlockID, commit.Height, commit); err != nil {
 		return err
 	}
 	for i, s := range commit.Signatures {
-		if s.BlockIDFlag != types.BlockIDFlagAbsent && !bytes.Equal(s.ValidatorAddress, validators.Validators[i].Address) {
+		if s.BlockIDFlag != types.BlockIDFlagAbsent &&
+			!bytes.Equal(s.ValidatorAddress, validators.Validators[i].Address) {
 			return errors.New("a signature in the commit has the wrong address")
 		}
 	}
 	return nil
 }
 
-// load restores the newest whole snapshot on disk and replays the whole blocks
-// after it. What is torn or damaged is left for catching up to replace.
-func (c *prefix) load() error {
+// load restores the newest intact snapshot on disk and replays the intact blocks after it. What is
+// torn or corrupt is left for catching up to replace.
+func (c *chain) load() error {
 	var from *snapshot
 	err := c.disk.load(func(body, commit []byte) (err error) {
 		if from, err = parseSnapshot(body, commit); err != nil {
 			return err
 		}
-		if from.state.ChainID != c.id {
+		if from.state.ChainID != c.chainID {
 			return errors.New("it belongs to another federation")
 		}
 		return c.restore(from)
 	}, func(record []byte) bool {
-		d, err := parseDecided(record)
+		d, err := parseDecidedBlock(record)
 		if err != nil {
 			return false
 		}
@@ -128,7 +130,8 @@ func (c *prefix) load() error {
 		return err == nil
 	}, c.cfg.Damaged)
 	if err != nil {
-		return fmt.Errorf("cannot read the log in %s; check the folder, or move it away to fetch the log from the other servers: %w", c.cfg.Dir, err)
+		return fmt.Errorf("cannot read the log in %s; check the folder, "+
+			"or move it away to fetch the log from the other servers: %w", c.cfg.Dir, err)
 	}
 	checkWAL(c.cfg.Dir, c.state.LastBlockHeight, c.cfg.Damaged)
 	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
@@ -136,12 +139,12 @@ func (c *prefix) load() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.last.loaded = true
+	c.latest.loaded = true
 	return nil
 }
 
 // restore jumps to a snapshot.
-func (c *prefix) restore(s *snapshot) error {
+func (c *chain) restore(s *snapshot) error {
 	if s.state.LastBlockHeight == 0 {
 		return nil
 	}
@@ -157,7 +160,7 @@ func (c *prefix) restore(s *snapshot) error {
 }
 
 // extend applies the next block, and queues it for the disk.
-func (c *prefix) extend(d *decided, next sm.State) {
+func (c *chain) extend(d *decidedBlock, next sm.State) {
 	c.advance(d, next)
 	c.disk.queueBlock(d.bytes())
 	if d.block.Height%c.cfg.SnapshotEvery == 0 {
@@ -165,13 +168,13 @@ func (c *prefix) extend(d *decided, next sm.State) {
 	}
 }
 
-func (c *prefix) advance(d *decided, next sm.State) {
+func (c *chain) advance(d *decidedBlock, next sm.State) {
 	c.app.Apply(Block{Height: d.block.Height, Time: d.block.Time, Statements: d.block.Txs.ToSliceOfBytes()})
 	c.state = next
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The parts hold the statements already.
-	c.recent = append(c.recent, &decided{&types.Block{Header: d.block.Header}, d.commit, d.parts})
+	c.recent = append(c.recent, &decidedBlock{&types.Block{Header: d.block.Header}, d.commit, d.parts})
 	if len(c.recent) > recentBlocks {
 		c.recent[0] = nil
 		c.recent = c.recent[1:]
@@ -179,11 +182,11 @@ func (c *prefix) advance(d *decided, next sm.State) {
 	c.setHead(d.commit)
 }
 
-func (c *prefix) setHead(commit *types.Commit) {
-	c.last = head{loaded: c.last.loaded, height: commit.Height, commit: commit, at: time.Now()}
+func (c *chain) setHead(commit *types.Commit) {
+	c.latest = head{loaded: c.latest.loaded, height: commit.Height, commit: commit, appliedAt: time.Now()}
 }
 
-func (c *prefix) takeSnapshot(commit *types.Commit) {
+func (c *chain) takeSnapshot(commit *types.Commit) {
 	s := snapshot{state: c.state}
 	if commit != nil {
 		s.app = c.app.Snapshot()
@@ -192,10 +195,10 @@ func (c *prefix) takeSnapshot(commit *types.Commit) {
 }
 
 // block returns a recent block, or nil.
-func (c *prefix) block(height int64) *decided {
+func (c *chain) block(height int64) *decidedBlock {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if back := c.last.height - height; 0 <= back && back < int64(len(c.recent)) {
+	if back := c.latest.height - height; 0 <= back && back < int64(len(c.recent)) {
 		return c.recent[int64(len(c.recent))-1-back]
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/spool"
 )
 
-func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
+func TestCorruptionIsReportedAndATornEndIsNot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)
 	for i := range c.configs {
@@ -41,7 +41,7 @@ func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
 		harm()
 		cfg, reports := c.configs[0], ""
 		cfg.Damaged = func(what string) { reports += what + "; " }
-		err := must.Get(New(cfg, &testApp{cluster: c, applied: map[[32]byte]bool{}})).prefix.load()
+		err := must.Get(New(cfg, &testApp{cluster: c, applied: map[[32]byte]bool{}})).chain.load()
 		if err != nil || !strings.Contains(reports, want) || want == "" && reports != "" {
 			t.Errorf("%s: reported %q, want %q (%v)", name, reports, want, err)
 		}
@@ -50,7 +50,7 @@ func TestDamageIsReportedAndATornEndIsNot(t *testing.T) {
 	check("a torn block", change(d.path(0), func(b []byte) []byte { return b[:len(b)-1] }), "")
 	check("a torn vote", change(walPath(d.dir), func(b []byte) []byte { return b[:len(b)-1] }), "")
 	for seed := range uint64(10) {
-		check("lost power", func() { c.tear(1, rand.New(rand.NewPCG(seed, 0))) }, "")
+		check("lost power", func() { c.tearFiles(1, rand.New(rand.NewPCG(seed, 0))) }, "")
 	}
 	check("a snapshot", flip(d.path(0), spool.HeaderSize), "the snapshot in")
 	check("a block", flip(d.path(0), firstBlock+spool.HeaderSize), "a block in")
