@@ -113,7 +113,7 @@ func TestEngineVersionWasReviewed(t *testing.T) {
 func TestEngineCallsOnlyWhatWeDefine(t *testing.T) {
 	t.Parallel()
 	standsFor := map[string]string{
-		"p2p.Peer": "link", "p2p.Switcher": "switchboard",
+		"p2p.Peer": "link", "p2p.Switcher": "p2pSwitch",
 		"state.BlockStore": "blockStore", "state.Store": "stateStore", "proxy.AppConnConsensus": "application",
 	}
 	// The calls that never happen here, by the function that makes them.
