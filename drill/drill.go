@@ -210,17 +210,17 @@ func Merge(w *workload.Workload, out string, parts ...string) (*report.Report, e
 	)
 }
 
-// closeHistory makes the end the last event. The readers write it, but clients
-// may see the last round a moment after them, and keepers outlast them all.
+// closeHistory makes the end the last event. The readers write the end, but clients may see the
+// last round a moment after that. Keepers outlast them all, so the faults after that are dropped.
 func closeHistory(events []history.Event) []history.Event {
 	i := slices.IndexFunc(events, func(e history.Event) bool { return e.Event == history.End })
 	if i < 0 {
 		return events
 	}
 	end := events[i]
-	late := slices.DeleteFunc(slices.Clone(events[i+1:]), func(e history.Event) bool { return e.Event == history.Fault })
-	if len(late) > 0 {
-		end.T = late[len(late)-1].T
+	for events[len(events)-1].Event == history.Fault {
+		events = events[:len(events)-1]
 	}
-	return append(append(events[:i], late...), end)
+	end.T = events[len(events)-1].T
+	return append(slices.Delete(events, i, i+1), end)
 }

@@ -1,12 +1,13 @@
 // Package check holds the history of a drill against Lanternwall's five
 // promises. It knows nothing of the protocol, and sees only what clients and
-// readers saw. docs/drill.md lists its rules.
+// readers saw. Each rule is one method. docs/drill.md describes them all.
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
@@ -25,111 +26,134 @@ const (
 	Drill     = "drill"     // not a promise: the run was not the one asked for, so it shows nothing
 )
 
-const (
-	// Rejoin is how long, in seconds, a server still counts as faulty after
-	// its fault has ended, while it starts and gets level.
-	Rejoin = 8
-	// clockSlack is how far, in seconds, two machines' clocks may differ.
-	clockSlack = 0.5
-	// perRule bounds the violations listed for one rule.
-	perRule = 10
-)
-
-type checker struct {
-	*history.Index
-	w          *workload.Workload
-	violations []string
-	broken     map[[2]string]int // by promise and rule
+// A rule is one thing that a promise demands of a history.
+type rule struct {
+	promise, name string
+	check         func(*checker)
 }
 
-// History returns one sentence for each way in which a history, given in order
-// of time, breaks a promise. Each begins with the promise's name and a colon.
-// Three rules need the run's measures; without those they find nothing.
+// rules judge every history. None is optional.
+var rules = []rule{
+	{Drill, "all_was_played", (*checker).allWasPlayed},
+
+	{Sequence, "in_order", (*checker).inOrder},
+	{Sequence, "same_for_all", (*checker).sameForAll},
+	{Sequence, "five_signers", (*checker).fiveSigners},
+	{Sequence, "all_or_nothing", (*checker).allOrNothing},
+	{Sequence, "true_date", (*checker).trueDate},
+	{Sequence, "eras", (*checker).eras},
+	{Sequence, "catches_up", (*checker).catchesUp},
+
+	{Delivery, "five_receipts", (*checker).fiveReceipts},
+	{Delivery, "never_silent", (*checker).neverSilent},
+	{Delivery, "saved_is_kept", (*checker).savedIsKept},
+	{Delivery, "no_early_word", (*checker).noEarlyWord},
+	{Delivery, "no_jam", (*checker).noJam},
+	{Delivery, "exactly_once", (*checker).exactlyOnce},
+	{Delivery, "texts_add_up", (*checker).textsAddUp},
+
+	{Progress, "two_periods", (*checker).twoPeriods},
+	{Progress, "keeps_coming", (*checker).keepsComing},
+	{Progress, "no_needless_abort", (*checker).noNeedlessAbort},
+	{Progress, "nobody_shut_out", (*checker).nobodyShutOut},
+	{Progress, "no_starvation", (*checker).noStarvation},
+	{Progress, "stalls", (*checker).stalls},
+	{Progress, "no_crash", (*checker).noCrash},
+
+	{Anonymity, "crowd", (*checker).crowd},
+	{Anonymity, "sorted_posts", (*checker).sortedPosts},
+	{Anonymity, "patient_retry", (*checker).patientRetry},
+	{Anonymity, "one_a_round", (*checker).oneARound},
+
+	{Exclusion, "convicts", (*checker).convicts},
+	{Exclusion, "stays_out", (*checker).staysOut},
+	{Exclusion, "spares_the_honest", (*checker).sparesTheHonest},
+
+	{Naming, "names_liars", (*checker).namesLiars},
+	{Naming, "names_only_liars", (*checker).namesOnlyLiars},
+}
+
+const (
+	// clockSlack is how far, in seconds, two machines' clocks may differ. It also
+	// covers the delay between noting a fault and inflicting it.
+	clockSlack = 0.5
+	// maxAlike bounds how many violations of one wording are listed.
+	maxAlike = 10
+)
+
+// A checker is a history, with the lookups that several rules share.
+type checker struct {
+	*history.Index
+	w        *workload.Workload
+	measures []history.Measure
+
+	factored  bool
+	judged    []history.Event            // the rounds from period 1 to the end
+	posts     []*history.Journey         // those that were handed over exactly once, in order
+	attacks   map[uint64][]history.Event // by round
+	convicted map[uint32]uint64          // for each client, the first round that convicts it
+
+	rule       rule           // the one being applied
+	found      map[string]int // that rule's violations, by format
+	violations []string
+}
+
+// History returns one sentence for each way in which a history, given in order of
+// time, breaks a promise. Each has the form "promise: what happened (rule)".
+//
+// Without the run's measures, no_starvation, no_crash and the rules of [Naming] find
+// nothing, and nobody_shut_out can only estimate how many clients dropped out.
 func History(w *workload.Workload, events []history.Event, measures []history.Measure) []string {
-	c := &checker{Index: history.NewIndex(events), w: w, violations: []string{}, broken: map[[2]string]int{}}
-	if c.Start == nil || c.End == nil {
-		c.fail(Drill, "the history has no start or no end")
-		return c.violations
+	index := history.NewIndex(events)
+	if index.Start == nil || index.End == nil {
+		return []string{Drill + ": the history has no start or no end (all_was_played)"}
 	}
-	c.completeness()
-	c.sequence()
-	c.delivery()
-	if w.Tables == federation.Factored {
-		c.noJam()
-	}
-	c.progress()
-	c.exits(measures)
-	c.access(measures)
-	c.anonymity()
-	c.exclusion()
-	c.naming(measures)
-	unlisted := map[string]int{}
-	for rule, n := range c.broken {
-		unlisted[rule[0]] += max(n-perRule, 0)
-	}
-	for _, promise := range slices.Sorted(maps.Keys(unlisted)) {
-		if n := unlisted[promise]; n > 0 {
-			c.fail(promise, "and %d more like the above", n)
+	c := newChecker(w, index, measures)
+	for _, c.rule = range rules {
+		c.found = map[string]int{}
+		c.rule.check(c)
+		unlisted := 0
+		for _, n := range c.found {
+			unlisted += max(n-maxAlike, 0)
+		}
+		if unlisted > 0 {
+			c.fail("and %d more like the above", unlisted)
 		}
 	}
 	return c.violations
 }
 
-func (c *checker) fail(promise, format string, args ...any) {
-	rule := [2]string{promise, format}
-	if c.broken[rule]++; c.broken[rule] <= perRule {
-		c.violations = append(c.violations, promise+": "+fmt.Sprintf(format, args...))
+func newChecker(w *workload.Workload, index *history.Index, measures []history.Measure) *checker {
+	c := &checker{
+		Index: index, w: w, measures: measures,
+		factored:   cmp.Or(federation.Tables(index.Start.Tables), w.Tables) == federation.Factored,
+		judged:     index.Judged(),
+		attacks:    map[uint64][]history.Event{},
+		convicted:  map[uint32]uint64{},
+		violations: []string{},
 	}
-}
-
-// journeys returns the posts that were handed over exactly once, in order.
-func (c *checker) journeys() []*history.Journey {
-	var all []*history.Journey
-	for _, number := range slices.Sorted(maps.Keys(c.Posts)) {
-		if j := c.Posts[number]; len(j.Handed) == 1 {
-			all = append(all, j)
+	for _, post := range inKeyOrder(c.Posts) {
+		if len(post.Handed) == 1 {
+			c.posts = append(c.posts, post)
 		}
 	}
-	return all
-}
-
-// completeness makes sure that the whole workload was played, so that a drill
-// cannot pass because one of its parts died.
-func (c *checker) completeness() {
-	planned := 0
-	for _, n := range c.w.Posts {
-		planned += n
-	}
-	if handed := len(c.journeys()); handed != planned || len(c.Posts) != planned {
-		c.fail(Drill, "%d posts were planned, but %d appear and %d were handed over once", planned, len(c.Posts), handed)
-	}
-	if c.End.T < c.Start.T+c.w.Length().Seconds() {
-		c.fail(Drill, "the run ended before its last period did")
-	}
-	for _, f := range c.w.Faults {
-		on, _ := c.w.Span(f)
-		due := c.Start.T + on.Seconds()
-		for _, server := range f.Servers {
-			played := slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
-				return s.Server == server && s.Kind == f.Kind && math.Abs(s.From-due) < c.w.PeriodS
-			})
-			if !played && on <= c.w.Length() {
-				c.fail(Drill, "fault %s of server %d in period %d was not played", f.Kind, server, f.Period)
-			}
-		}
-	}
-	opening := slices.DeleteFunc(c.Judged(), func(r history.Event) bool { return r.Why != history.Opening })
-	if want := len(c.w.Replacements); len(opening) != 2*want {
-		c.fail(Drill, "%d servers were to be replaced, which takes two opening rounds each, and the run has %d", want, len(opening))
-	}
-	sent := map[string]bool{}
 	for _, a := range c.Attacks {
-		sent[a.Kind] = true
+		c.attacks[a.Round] = append(c.attacks[a.Round], a)
 	}
-	for _, a := range c.w.Attacks {
-		if from := c.Start.T + c.w.Periods(a.Period-1).Seconds(); !sent[a.Kind] && a.Period <= len(c.w.Posts) && !c.excused(from, c.End.T) {
-			c.fail(Drill, "attack %s was not played", a.Kind)
+	for _, r := range slices.Backward(c.Rounds) {
+		for _, client := range r.Excluded {
+			c.convicted[client] = r.Round
 		}
+	}
+	return c
+}
+
+// fail records a violation of the rule that is being applied.
+func (c *checker) fail(format string, args ...any) {
+	c.found[format]++
+	if c.found[format] <= maxAlike {
+		what := fmt.Sprintf(format, args...)
+		c.violations = append(c.violations, fmt.Sprintf("%s: %s (%s)", c.rule.promise, what, c.rule.name))
 	}
 }
 
@@ -137,4 +161,20 @@ func (c *checker) completeness() {
 func quorum(servers []int) bool {
 	distinct := slices.Compact(slices.Sorted(slices.Values(servers)))
 	return len(distinct) >= 5 && distinct[0] >= 1 && distinct[len(distinct)-1] <= 7
+}
+
+// inRound reports whether any of the events belongs to the round.
+func inRound(events []history.Event, round uint64) bool {
+	return slices.ContainsFunc(events, func(e history.Event) bool { return e.Round == round })
+}
+
+// inKeyOrder iterates over a map so that violations always come in the same order.
+func inKeyOrder[K cmp.Ordered, V any](m map[K]V) iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
+		for _, key := range slices.Sorted(maps.Keys(m)) {
+			if !yield(key, m[key]) {
+				return
+			}
+		}
+	}
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // A story is a history to be broken. In the sound one the period is 10 s, round
@@ -152,118 +154,249 @@ func (s *story) exit(server int, at float64) {
 	s.measures = append(s.measures, history.Measure{T: at, Exit: &history.Exit{Server: server}})
 }
 
+// replace has a server replaced, with round n and the next as the opening rounds.
+func (s *story) replace(server int, n uint64) {
+	s.w.Replacements = append(s.w.Replacements, workload.Replacement{Period: 1, Server: server})
+	for _, number := range []uint64{n, n + 1} {
+		s.round(number, abort(history.Opening, 0))
+		s.round(number, func(e *history.Event) { e.Deadline, e.Participants = 0, 0 })
+	}
+}
+
+// earlyWord has post 1 called published before the date of its round.
+func (s *story) earlyWord() { s.edit(history.Published, 2, func(e *history.Event) { e.T = 16 }) }
+
+// spamOf has round n publish all the texts that one spammer sent.
+func (s *story) spamOf(client uint32, n uint64, texts ...string) {
+	s.add(history.Event{Event: history.Attack, T: 10*float64(n) - 8, Client: client, Round: n, Kind: "spam", Texts: texts})
+	s.round(n, func(e *history.Event) { e.Posts = texts })
+}
+
+func (s *story) participants(round uint64, n int) {
+	s.round(round, func(e *history.Event) { e.Participants = n })
+}
+
+func (s *story) dropouts(round uint64, n int) {
+	s.measures = append(s.measures, history.Measure{Uploads: &history.Uploads{Round: round, Dropped: n}})
+}
+
+// thinCrowd has 80 of 100 clients in a round, give or take 4, and needs 78. Round 5 aborts with so many.
+func (s *story) thinCrowd(participants int) {
+	s.w.Clients, s.w.Dropout, s.w.MinCrowd = 100, 0.2, 78
+	for n := range uint64(lastRound + 1) {
+		s.participants(n, 80)
+	}
+	s.round(5, abort(history.TooFew, 0))
+	s.participants(5, participants)
+}
+
+// neverAdmitted has the attacker begin in the given round, and get into none.
+func (s *story) neverAdmitted(first uint64) {
+	s.w.Attacks[0].Period = int(first) - 1
+	s.round(3, func(e *history.Event) { e.Excluded = nil })
+	for n := range first {
+		s.edit(history.Attack, n, remove)
+	}
+}
+
+// unfinishedPost adds a post that is saved in the round after the last.
+func (s *story) unfinishedPost() {
+	s.w.Posts[1]++
+	s.add(history.Event{Event: history.Post, T: 29, Client: 3, Post: 3, Text: "c"},
+		history.Event{Event: history.Saved, T: 91, Client: 3, Post: 3, Round: lastRound + 1, Servers: five})
+}
+
+func (s *story) planKill(period int, at float64) {
+	s.w.Faults = append(s.w.Faults, workload.Fault{Period: period, At: at, Servers: []int{2}, Kind: "kill"})
+}
+
 func (s *story) check() []string {
 	slices.SortStableFunc(s.events, func(a, b history.Event) int { return cmp.Compare(a.T, b.T) })
 	return History(s.w, s.events, s.measures)
 }
 
-func TestBrokenHistories(t *testing.T) {
-	for _, test := range []struct {
-		promise, says string
-		damage        func(*story)
-	}{
-		{Sequence, "saw round 6 when round 5 was next", func(s *story) { s.round(5, atServer(3, remove)) }},
-		{Sequence, "differ on round 5", func(s *story) { s.round(5, atServer(3, func(e *history.Event) { e.Digest = "other" })) }},
-		{Sequence, "differ on round 2", func(s *story) { s.round(2, atServer(3, func(e *history.Event) { e.Posts = nil })) }},
-		{Drill, "two opening rounds each, and the run has 1", func(s *story) { s.round(5, abort(history.Opening, 0)) }},
-		{Drill, "1 servers were to be replaced", func(s *story) { s.w.Replacements = []workload.Replacement{{Period: 1, Server: 1}} }},
-		{Sequence, "signed only by", func(s *story) { s.round(5, func(e *history.Event) { e.Signers = []int{1, 2, 3, 4, 4} }) }},
-		{Sequence, "aborted, yet has posts", func(s *story) { s.round(2, abort(history.Overfull, 99)) }},
-		{Sequence, "server 3 is well, but never served", func(s *story) { s.round(lastRound, atServer(3, remove)) }},
+// A breach is damage to a sound history, the rule that must catch it, and words of the violation.
+type breach struct {
+	rule, says string
+	damage     func(*story)
+}
 
-		{Delivery, "receipts from only", func(s *story) { s.edit(history.Saved, 2, func(e *history.Event) { e.Servers = five[:4] }) }},
-		{Delivery, "never heard", func(s *story) { s.edit(history.Published, 2, remove) }},
-		{Delivery, "post 2 of client 2 was not published", func(s *story) {
-			s.edit(history.Saved, 3, remove)
-			s.edit(history.Published, 3, remove)
-			s.round(3, func(e *history.Event) { e.Posts = nil })
-		}},
-		{Delivery, "which does not have it", func(s *story) { s.round(2, func(e *history.Event) { e.Posts = nil }) }},
-		{Delivery, `"a", which is doubled`, func(s *story) { s.round(6, func(e *history.Event) { e.Posts = []string{"a"} }) }},
-		{Delivery, `"z", which is doubled or invented`, func(s *story) { s.round(6, func(e *history.Event) { e.Posts = []string{"z"} }) }},
-		{Delivery, `round 3 has "x"`, func(s *story) { s.round(3, func(e *history.Event) { e.Posts = []string{"b", "x"} }) }},
-		{Delivery, "published 2 times", func(s *story) {
-			s.add(history.Event{Event: history.Published, T: 61, Post: 1, Round: 6})
-			s.round(6, func(e *history.Event) { e.Posts = []string{"a"} })
-		}},
-		{Delivery, "left out 1 saved posts", func(s *story) {
-			s.add(history.Event{Event: history.Saved, T: 13, Post: 2, Round: 2, Servers: five})
-		}},
+var breaches = []breach{
+	{"in_order", "saw round 6 when round 5 was next", func(s *story) { s.round(5, atServer(3, remove)) }},
+	{"same_for_all", "differ on round 5", func(s *story) { s.round(5, atServer(3, func(e *history.Event) { e.Digest = "other" })) }},
+	{"same_for_all", "differ on round 2", func(s *story) { s.round(2, atServer(3, func(e *history.Event) { e.Posts = nil })) }},
+	{"all_was_played", "two opening rounds each, and the run has 1", func(s *story) { s.round(5, abort(history.Opening, 0)) }},
+	{"all_was_played", "1 servers were to be replaced", func(s *story) { s.w.Replacements = []workload.Replacement{{Period: 1, Server: 1}} }},
+	{"five_signers", "signed only by", func(s *story) { s.round(5, func(e *history.Event) { e.Signers = []int{1, 2, 3, 4, 4} }) }},
+	{"all_or_nothing", "aborted, yet has posts", func(s *story) { s.round(2, abort(history.Overfull, 99)) }},
+	{"catches_up", "server 3 is well, but never served", func(s *story) { s.round(lastRound, atServer(3, remove)) }},
 
-		{Progress, "took 21.0 s", func(s *story) { s.round(lastRound, func(e *history.Event) { e.T += 20 }) }},
-		{Progress, "aborted (gave_up)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.GaveUp, 0)) }},
-		{Progress, "published with only 1 participants", func(s *story) {
-			s.fault("kill", 45, 55, 1, 2, 3)
-			s.round(5, func(e *history.Event) { e.Participants = 1 })
-		}},
-		{Progress, "published with only 1 participants", func(s *story) {
-			s.fault("lie", 0, 100, 1, 2)
-			s.round(5, func(e *history.Event) { e.Participants = 1 })
-		}},
-		{Progress, "published with only 1 participants", func(s *story) { // never three at once
-			s.fault("lie", 0, 100, 1)
-			s.fault("kill", 25, 33, 2)
-			s.fault("kill", 45, 55, 3)
-			s.round(5, func(e *history.Event) { e.Participants = 1 })
-		}},
-		{Progress, "aborted (stalled)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.Stalled, 0)) }},
-		{Progress, "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
-		{Delivery, "left posts unrecovered", func(s *story) {
-			s.w.Tables = federation.Factored
-			s.round(5, func(e *history.Event) { e.Unrecovered = 1 })
-		}},
-		{Delivery, "did not publish it", func(s *story) { s.w.Tables = federation.Factored; s.add(spam(attacker + 1)) }},
-		{Progress, "aborted (overfull)", func(s *story) { s.overfill(2) }},
-		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Client-- })},
-		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Admitted = false })},
-		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Round++ })},
-		{Progress, "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Texts = nil })},
-		{Progress, "aborted (overfull)", func(s *story) { s.round(5, abort(history.Overfull, 14)) }},
-		{Progress, "round 9 aborted", func(s *story) { s.fault("kill", 45, 55, 1, 2, 3); s.round(9, abort(history.TooFew, 0)) }},
-		{Progress, "no round came out", func(s *story) { s.fault("kill", 45, 70, 1, 2); s.pauseAfter(5, 30) }},
-		{Progress, "no round came out", func(s *story) { s.fault("kill", 45, 50, 1, 2, 3); s.pauseAfter(5, 60) }},
-		{Progress, "ended by itself", func(s *story) { s.exit(1, 50) }},
-		{Progress, "ended by itself", func(s *story) { s.fault("cut", 45, 55, 1); s.exit(1, 50) }},
-		{Progress, "ended by itself", func(s *story) { s.fault("full-disk", 45, 55, 2); s.exit(1, 50) }},
-		{Progress, "ended by itself", func(s *story) { s.fault("full-disk", 45, 55, 1); s.exit(1, 56) }},
-		{Progress, "four rounds in a row", func(s *story) { s.miss(4, 5, 6, 7) }},
-		{Progress, "while a server censored", func(s *story) { s.w.PeriodS = 30; s.fault("censor", 45, 55, 1); s.miss(5) }},
+	{"five_receipts", "receipts from only", func(s *story) { s.edit(history.Saved, 2, func(e *history.Event) { e.Servers = five[:4] }) }},
+	{"never_silent", "never heard", func(s *story) { s.edit(history.Published, 2, remove) }},
+	{"exactly_once", "post 2 of client 2 was not published", func(s *story) {
+		s.edit(history.Saved, 3, remove)
+		s.edit(history.Published, 3, remove)
+		s.round(3, func(e *history.Event) { e.Posts = nil })
+	}},
+	{"texts_add_up", "which does not have it", func(s *story) { s.round(2, func(e *history.Event) { e.Posts = nil }) }},
+	{"texts_add_up", `"a", which is doubled`, func(s *story) { s.round(6, func(e *history.Event) { e.Posts = []string{"a"} }) }},
+	{"texts_add_up", `"z", which is doubled or invented`, func(s *story) { s.round(6, func(e *history.Event) { e.Posts = []string{"z"} }) }},
+	{"texts_add_up", `round 3 has "x"`, func(s *story) { s.round(3, func(e *history.Event) { e.Posts = []string{"b", "x"} }) }},
+	{"exactly_once", "published 2 times", func(s *story) {
+		s.add(history.Event{Event: history.Published, T: 61, Post: 1, Round: 6})
+		s.round(6, func(e *history.Event) { e.Posts = []string{"a"} })
+	}},
+	{"saved_is_kept", "left out 1 saved posts", func(s *story) {
+		s.add(history.Event{Event: history.Saved, T: 13, Post: 2, Round: 2, Servers: five})
+	}},
 
-		{Anonymity, "only 4 participants", func(s *story) { s.round(2, func(e *history.Event) { e.Participants = 4 }) }},
-		{Anonymity, "not sorted", func(s *story) { s.round(2, func(e *history.Event) { e.Posts = []string{"b", "a"} }) }},
-		{Anonymity, "before that round was decided", func(s *story) { s.edit(history.Retry, 2, func(e *history.Event) { e.T = 16 }) }},
-		{Anonymity, "sent again", func(s *story) {
-			s.edit(history.Retry, 2, func(e *history.Event) { e.Event, e.Servers = history.Saved, five })
-		}},
+	{"two_periods", "took 21.0 s", func(s *story) { s.round(lastRound, func(e *history.Event) { e.T += 20 }) }},
+	{"no_needless_abort", "aborted (gave_up)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.GaveUp, 0)) }},
+	{"nobody_shut_out", "published with only 1 participants", func(s *story) {
+		s.fault("kill", 45, 55, 1, 2, 3)
+		s.round(5, func(e *history.Event) { e.Participants = 1 })
+	}},
+	{"nobody_shut_out", "published with only 1 participants", func(s *story) {
+		s.fault("lie", 0, 100, 1, 2)
+		s.round(5, func(e *history.Event) { e.Participants = 1 })
+	}},
+	{"nobody_shut_out", "published with only 1 participants", func(s *story) { // never three at once
+		s.fault("lie", 0, 100, 1)
+		s.fault("kill", 25, 33, 2)
+		s.fault("kill", 45, 55, 3)
+		s.round(5, func(e *history.Event) { e.Participants = 1 })
+	}},
+	{"no_needless_abort", "aborted (stalled)", func(s *story) { s.fault("kill", 45, 55, 1, 2); s.round(5, abort(history.Stalled, 0)) }},
+	{"no_needless_abort", "aborted (too_few)", func(s *story) { s.round(5, abort(history.TooFew, 0)) }},
+	{"no_jam", "left posts unrecovered", func(s *story) {
+		s.w.Tables = federation.Factored
+		s.round(5, func(e *history.Event) { e.Unrecovered = 1 })
+	}},
+	{"no_jam", "did not publish it", func(s *story) { s.w.Tables = federation.Factored; s.add(spam(attacker + 1)) }},
+	{"no_needless_abort", "aborted (overfull)", func(s *story) { s.overfill(2) }},
+	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Client-- })},
+	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Admitted = false })},
+	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Round++ })},
+	{"no_needless_abort", "aborted (overfull)", nearlyOverfill(func(e *history.Event) { e.Texts = nil })},
+	{"no_needless_abort", "aborted (overfull)", func(s *story) { s.round(5, abort(history.Overfull, 14)) }},
+	{"no_needless_abort", "round 9 aborted", func(s *story) { s.fault("kill", 45, 55, 1, 2, 3); s.round(9, abort(history.TooFew, 0)) }},
+	{"keeps_coming", "no round came out", func(s *story) { s.fault("kill", 45, 70, 1, 2); s.pauseAfter(5, 30) }},
+	{"keeps_coming", "no round came out", func(s *story) { s.fault("kill", 45, 50, 1, 2, 3); s.pauseAfter(5, 60) }},
+	{"no_crash", "ended by itself", func(s *story) { s.exit(1, 50) }},
+	{"no_crash", "ended by itself", func(s *story) { s.fault("cut", 45, 55, 1); s.exit(1, 50) }},
+	{"no_crash", "ended by itself", func(s *story) { s.fault("full-disk", 45, 55, 2); s.exit(1, 50) }},
+	{"no_crash", "ended by itself", func(s *story) { s.fault("full-disk", 45, 55, 1); s.exit(1, 56) }},
+	{"no_starvation", "four rounds in a row", func(s *story) { s.miss(4, 5, 6, 7) }},
+	{"no_starvation", "while a server censored", func(s *story) { s.w.PeriodS = 30; s.fault("censor", 45, 55, 1); s.miss(5) }},
 
-		{Exclusion, "client 1, which was honest", func(s *story) { s.round(5, func(e *history.Event) { e.Excluded = []uint32{1} }) }},
-		{Exclusion, "client 99, which was honest", func(s *story) { s.round(2, func(e *history.Event) { e.Excluded = []uint32{attacker} }) }},
-		{Exclusion, "did not convict it", func(s *story) { s.round(3, func(e *history.Event) { e.Excluded = nil }) }},
-		{Exclusion, "for three rounds", func(s *story) {
-			s.round(3, func(e *history.Event) { e.Excluded = nil })
-			s.edit(history.Attack, 3, func(e *history.Event) { e.Admitted = false })
-		}},
-		{Exclusion, "was still in round 5", func(s *story) { s.round(5, func(e *history.Event) { e.Excluded = []uint32{attacker} }) }},
-		{Exclusion, "got receipts for round 8", func(s *story) { s.edit(history.Attack, 8, func(e *history.Event) { e.Admitted = true }) }},
+	{"crowd", "only 4 participants", func(s *story) { s.round(2, func(e *history.Event) { e.Participants = 4 }) }},
+	{"sorted_posts", "not sorted", func(s *story) { s.round(2, func(e *history.Event) { e.Posts = []string{"b", "a"} }) }},
+	{"patient_retry", "before that round was decided", func(s *story) { s.edit(history.Retry, 2, func(e *history.Event) { e.T = 16 }) }},
+	{"patient_retry", "sent again", func(s *story) {
+		s.edit(history.Retry, 2, func(e *history.Event) { e.Event, e.Servers = history.Saved, five })
+	}},
 
-		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("kill", 45, 55, 5); s.name(50, 5, 2) }},
-		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("pry", 65, 75, 5); s.name(50, 5, 2) }},
-		{Naming, "server 7 did not name server 5", func(s *story) { s.fault("lie", 40, 59, 5); s.name(52, 5, 1, 2, 3, 4, 6); s.name(52, 0, 7) }},
-		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("kill", 45, 55, 5); s.nameTwice(60, 5, 2) }},
-		{Naming, "server 2 named server 5, which was honest", func(s *story) { s.fault("wipe", 45, 55, 5); s.name(60, 5, 2) }},
-		{Naming, "server 7 did not name server 5", func(s *story) { s.fault("obstruct", 20, 59, 5); s.nameTwice(52, 5, 1); s.name(52, 0, 7) }},
+	{"spares_the_honest", "client 1, which was honest", func(s *story) { s.round(5, func(e *history.Event) { e.Excluded = []uint32{1} }) }},
+	{"spares_the_honest", "client 99, which was honest", func(s *story) { s.round(2, func(e *history.Event) { e.Excluded = []uint32{attacker} }) }},
+	{"convicts", "did not convict it", func(s *story) { s.round(3, func(e *history.Event) { e.Excluded = nil }) }},
+	{"convicts", "for three rounds", func(s *story) {
+		s.round(3, func(e *history.Event) { e.Excluded = nil })
+		s.edit(history.Attack, 3, func(e *history.Event) { e.Admitted = false })
+	}},
+	{"stays_out", "was still in round 5", func(s *story) { s.round(5, func(e *history.Event) { e.Excluded = []uint32{attacker} }) }},
+	{"stays_out", "got receipts for round 8", func(s *story) { s.edit(history.Attack, 8, func(e *history.Event) { e.Admitted = true }) }},
 
-		{Drill, "no start or no end", func(s *story) { s.edit(history.End, lastRound, remove) }},
-		{Drill, "3 posts were planned", func(s *story) { s.w.Posts[1] = 1 }},
-		{Drill, "attack flood was not played", func(s *story) { s.w.Attacks[0].Kind = "flood" }},
-		{Drill, "fault kill of server 2", func(s *story) { s.w.Faults = []workload.Fault{{Period: 1, Servers: []int{2}, Kind: "kill"}} }},
-	} {
+	{"names_only_liars", "server 2 named server 5, which was honest", func(s *story) { s.fault("kill", 45, 55, 5); s.name(50, 5, 2) }},
+	{"names_only_liars", "server 2 named server 5, which was honest", func(s *story) { s.fault("pry", 65, 75, 5); s.name(50, 5, 2) }},
+	{"names_liars", "server 7 did not name server 5", func(s *story) { s.fault("lie", 40, 59, 5); s.name(52, 5, 1, 2, 3, 4, 6); s.name(52, 0, 7) }},
+	{"names_only_liars", "server 2 named server 5, which was honest", func(s *story) { s.fault("kill", 45, 55, 5); s.nameTwice(60, 5, 2) }},
+	{"names_only_liars", "server 2 named server 5, which was honest", func(s *story) { s.fault("wipe", 45, 55, 5); s.name(60, 5, 2) }},
+	{"names_liars", "server 7 did not name server 5", func(s *story) { s.fault("obstruct", 20, 59, 5); s.nameTwice(52, 5, 1); s.name(52, 0, 7) }},
+
+	{"all_was_played", "no start or no end", func(s *story) { s.edit(history.End, lastRound, remove) }},
+	{"all_was_played", "3 posts were planned", func(s *story) { s.w.Posts[1] = 1 }},
+	{"all_was_played", "attack flood was not played", func(s *story) { s.w.Attacks[0].Kind = "flood" }},
+	{"all_was_played", "fault kill of server 2", func(s *story) { s.w.Faults = []workload.Fault{{Period: 1, Servers: []int{2}, Kind: "kill"}} }},
+
+	{"true_date", "before its deadline", func(s *story) { s.round(5, func(e *history.Event) { e.Closed-- }) }},
+	{"true_date", "after a reader saw it", func(s *story) { s.round(5, func(e *history.Event) { e.T -= 2 }) }},
+	{"five_receipts", "before it was written", func(s *story) { s.edit(history.Saved, 2, func(e *history.Event) { e.T = 10 }) }},
+	{"never_silent", "never heard", func(s *story) { s.fault("kill", 75, 80, 1, 2, 3); s.edit(history.Published, 2, remove) }},
+	{"exactly_once", "was not published", func(s *story) { s.w.Drain = 10; s.fault("kill", 75, 80, 1, 2, 3); s.unfinishedPost() }},
+	{"all_or_nothing", "has the status", func(s *story) { s.round(5, func(e *history.Event) { e.Status = "partial" }) }},
+	{"eras", "round 5 opens an era", func(s *story) {
+		s.w.Replacements = []workload.Replacement{{Period: 1, Server: 1}}
+		s.round(5, abort(history.Opening, 0))
+		s.round(7, abort(history.Opening, 0))
+	}},
+	{"eras", "only opens an era", func(s *story) { s.replace(1, 3) }},
+	{"no_early_word", "no reader saw", func(s *story) { s.edit(history.Published, 3, func(e *history.Event) { e.Round = 20 }) }},
+	{"no_early_word", "was not out", func(s *story) { s.round(2, abort(history.Overfull, 15)) }},
+	{"no_early_word", "was not out", func(s *story) { s.fault("skew", 15, 25, 1, 2); s.earlyWord() }},
+	{"texts_add_up", "doubled or invented", func(s *story) { s.spamOf(98, 6, "buy", "sell") }},
+	{"texts_add_up", "doubled or invented", func(s *story) { s.spamOf(attacker, 5, "buy") }},
+	{"texts_add_up", "doubled or invented", func(s *story) { s.round(4, func(e *history.Event) { e.Posts = []string{"x"} }) }},
+	{"two_periods", "took 21.0 s", func(s *story) { // it closes late, and is then quick
+		s.round(lastRound, func(e *history.Event) { e.T, e.Closed = e.T+20, e.Closed+20 })
+	}},
+	{"two_periods", "took 31.0 s", func(s *story) { // the outage comes when it is overdue
+		s.round(lastRound, func(e *history.Event) { e.T += 30 })
+		s.fault("kill", 115, 116, 1, 2, 3)
+	}},
+	{"no_needless_abort", "aborted (too_few)", func(s *story) { s.thinCrowd(59) }},
+	{"no_needless_abort", "aborted (too_few)", func(s *story) { s.thinCrowd(78) }},
+	{"nobody_shut_out", "without 26 clients", func(s *story) { s.thinCrowd(77); s.dropouts(7, 0); s.participants(7, 74) }},
+	{"stalls", "written and saved", func(s *story) { s.fault("kill", 10, 15, 1, 2); s.fault("full-disk", 10, 15, 3) }},
+	{"stalls", "round 5 closed and came out", func(s *story) { // by turns, but never fewer than three
+		s.fault("kill", 45, 55, 1, 2)
+		s.fault("pause", 45, 50.5, 3)
+		s.fault("cut-peers", 50, 55, 4)
+	}},
+	{"stalls", "round 5 closed and came out", func(s *story) { s.fault("kill", 45, 999, 1, 2, 3); s.replace(1, 6) }},
+	{"convicts", "never convicted", func(s *story) { s.neverAdmitted(lastRound) }},
+	{"convicts", "never convicted", func(s *story) { s.neverAdmitted(lastRound - 2); s.fault("pause", 0, 999, 1) }},
+	{"all_was_played", "ended before its last period", func(s *story) { s.w.Posts = append(s.w.Posts, make([]int, 9)...) }},
+	{"all_was_played", "did not see every round", func(s *story) { s.round(lastRound, remove) }},
+	{"all_was_played", "by 1 of its 2 clients", func(s *story) { s.w.Attacks[0].Clients++ }},
+	{"all_was_played", "in period 5 was not played", func(s *story) { s.planKill(5, 0) }},
+	{"all_was_played", "in period 1 was not played", func(s *story) { s.planKill(1, 0); s.planKill(1, 0.5); s.fault("kill", 10, 11, 2) }},
+}
+
+// try requires that each breach is caught, when it is done to a new sound story.
+func try(t *testing.T, sound func() *story, breaches []breach) {
+	for i, b := range breaches {
 		s := sound()
-		test.damage(s)
+		b.damage(s)
+		promise := rules[slices.IndexFunc(rules, func(r rule) bool { return r.name == b.rule })].promise
 		violations := s.check()
-		if !slices.ContainsFunc(violations, func(v string) bool { return strings.HasPrefix(v, test.promise+": ") && strings.Contains(v, test.says) }) {
-			t.Errorf("want %s: … %s …, got %q", test.promise, test.says, violations)
+		if !slices.ContainsFunc(violations, func(v string) bool {
+			return strings.HasPrefix(v, promise+": ") && strings.Contains(v, b.says) && strings.HasSuffix(v, "("+b.rule+")")
+		}) {
+			t.Errorf("case %d: want %s: … %s … (%s), got %q", i, promise, b.says, b.rule, violations)
 		}
+	}
+}
+
+func TestBrokenHistories(t *testing.T) { try(t, sound, breaches) }
+
+func TestEveryRuleIsSeenToFailAndIsDocumented(t *testing.T) {
+	guide := string(must.Get(os.ReadFile("../../docs/drill.md")))
+	for _, r := range rules {
+		if !slices.ContainsFunc(slices.Concat(breaches, usualBreaches), func(b breach) bool { return b.rule == r.name }) {
+			t.Errorf("no test breaks the rule %s", r.name)
+		}
+		if row := fmt.Sprintf("| `%s` | %s |", r.name, r.promise); !strings.Contains(guide, row) {
+			t.Errorf("docs/drill.md has no row %s", row)
+		}
+	}
+}
+
+func TestManyViolationsAreCounted(t *testing.T) {
+	s := sound()
+	s.round(5, func(e *history.Event) { e.Signers = nil })
+	s.round(6, func(e *history.Event) { e.Signers = nil })
+	if got := s.check(); len(got) != maxAlike+1 || got[maxAlike] != "sequence: and 4 more like the above (five_signers)" {
+		t.Errorf("got %q", got)
 	}
 }
 
@@ -301,7 +434,29 @@ func TestSoundHistories(t *testing.T) {
 		"jammed, and told": func(s *story) {
 			s.add(history.Event{Event: history.Saved, T: 13, Post: 2, Round: 2, Servers: five})
 			s.round(2, func(e *history.Event) { e.Unrecovered = 4 })
+			s.edit(history.Saved, 3, func(e *history.Event) { e.T, e.Round = 33, 4 })
+			s.edit(history.Published, 3, func(e *history.Event) { e.T, e.Round = 41, 4 })
+			s.round(3, func(e *history.Event) { e.Posts = nil })
+			s.round(4, func(e *history.Event) { e.Posts = []string{"b"} })
 		},
+		"spam just after a conviction": func(s *story) { s.spamOf(attacker, 4, "buy") },
+		"three clocks ahead":           func(s *story) { s.fault("skew", 15, 25, 1, 2, 3); s.earlyWord() },
+		"thinned by dropouts":          func(s *story) { s.thinCrowd(77) },
+		"a change of operator":         func(s *story) { s.replace(1, 5) },
+		"a dead server is replaced": func(s *story) {
+			s.fault("kill", 25, 999, 1)
+			s.replace(1, 5)
+			s.fault("kill", 65, 999, 2, 3)
+		},
+		"three liars":           func(s *story) { s.fault("lie", 0, 999, 1, 2, 3) },
+		"a fault after the run": func(s *story) { s.planKill(12, 0) },
+		"an attack after the run": func(s *story) {
+			s.w.Attacks = append(s.w.Attacks, workload.Attack{Period: 9, Clients: 1, Kind: "spam"})
+		},
+		"turned away by a faulty server":    func(s *story) { s.neverAdmitted(lastRound - 1); s.fault("pause", 0, 999, 1) },
+		"two clients that are not enrolled": func(s *story) { s.edit(history.Post, 0, func(e *history.Event) { e.Client = 0 }) },
+		"the run ends in an outage":         func(s *story) { s.w.Drain = 10; s.fault("kill", 91.2, 999, 1, 2, 3); s.unfinishedPost() },
+		"the drain ends just after one":     func(s *story) { s.fault("kill", 75, 80, 1, 2, 3); s.unfinishedPost() },
 		"spam": func(s *story) {
 			s.add(history.Event{Event: history.Attack, T: 55, Client: 98, Round: 6, Kind: "spam", Admitted: true, Texts: []string{"buy"}})
 			s.round(6, func(e *history.Event) { e.Posts = []string{"buy"} })

@@ -1,75 +1,81 @@
 package check
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
-const signedTwice = "signed-twice-or-lost-disk"
+// What a server's metrics can accuse another of.
+const (
+	falseShare  = "share"
+	signedTwice = "signed-twice-or-lost-disk"
+)
 
-// naming: a server that has not been hostile is never named as a liar, whatever
-// else befalls it or its clients do, but for signing twice after it lost its disk.
-// One that lies through the end of a round is named, for its shares, by every
-// server that is well. So is one that obstructs for long, for signing twice.
-func (c *checker) naming(measures []history.Measure) {
-	caught := map[int][]int{}  // by accuser: those named for their shares
-	twice := map[[2]int]bool{} // by accuser and accused
-	for _, m := range measures {
+// namesOnlyLiars: a server that has not been hostile is never named as a liar, whatever else
+// befalls it or its clients do. The exception is signing twice, after it lost its disk.
+func (c *checker) namesOnlyLiars() {
+	for _, m := range c.measures {
 		if m.Server == nil {
 			continue
 		}
-		accuser := m.Server.Number
-		liars := caught[accuser]
 		for _, lie := range m.Server.Named {
-			if lie.About == "share" {
-				liars = append(liars, lie.Server)
-			}
 			causes := workload.Hostile
 			if lie.About == signedTwice {
-				twice[[2]int{accuser, lie.Server}] = true
 				causes = []string{"obstruct", "bloat", "wipe", "rollback"}
 			}
-			if !slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
-				return s.Server == lie.Server && s.From < m.T+clockSlack && slices.Contains(causes, s.Kind)
+			if !slices.ContainsFunc(c.Faults, func(f history.Spell) bool {
+				return f.Server == lie.Server && f.From < m.T+clockSlack && slices.Contains(causes, f.Kind)
 			}) {
-				c.fail(Naming, "server %d named server %d, which was honest, for its %s", accuser, lie.Server, lie.About)
-			}
-		}
-		caught[accuser] = liars
-	}
-	for _, spell := range c.Faults {
-		for _, accuser := range slices.Sorted(maps.Keys(caught)) {
-			if c.sawObstruct(spell, accuser) && !twice[[2]int{accuser, spell.Server}] {
-				c.fail(Naming, "server %d did not name server %d, which obstructed from %.1f s of the run", accuser, spell.Server, spell.From-c.Start.T)
-			}
-			heard := spell.Kind == "lie" && slices.ContainsFunc(c.Judged(), func(r history.Event) bool { return c.overheard(spell, accuser, r) })
-			if heard && !slices.Contains(caught[accuser], spell.Server) {
-				c.fail(Naming, "server %d did not name server %d, which lied from %.1f s of the run", accuser, spell.Server, spell.From-c.Start.T)
+				c.fail("server %d named server %d, which was honest, for its %s", m.Server.Number, lie.Server, lie.About)
 			}
 		}
 	}
 }
 
-// sawObstruct reports whether the accuser must have seen a server sign twice: it
-// obstructed for 30 s, which is several turns as proposer, and both were well.
-func (c *checker) sawObstruct(spell history.Spell, accuser int) bool {
-	from, to := spell.From-Rejoin, spell.From+30
-	return spell.Kind == "obstruct" && accuser != spell.Server && to < min(spell.To, c.End.T) &&
-		!slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
-			return from < s.To && s.From < to && (s.Server == accuser || s.Server == spell.Server && s != spell)
+// namesLiars: a server that lies through the end of a round is named, for its shares, by every
+// server that is well. So is one that obstructs for long, for signing twice.
+func (c *checker) namesLiars() {
+	named := map[int][]history.Lie{} // by accuser, for each that was sampled
+	for _, m := range c.measures {
+		if s := m.Server; s != nil {
+			named[s.Number] = append(named[s.Number], s.Named...)
+		}
+	}
+	for _, f := range c.Faults {
+		since := f.From - c.Start.T
+		for accuser, lies := range inKeyOrder(named) {
+			namedFor := func(about string) bool { return slices.Contains(lies, history.Lie{Server: f.Server, About: about}) }
+			if c.sawObstruct(f, accuser) && !namedFor(signedTwice) {
+				c.fail("server %d did not name server %d, which obstructed from %.1f s of the run", accuser, f.Server, since)
+			}
+			sawLie := func(r history.Event) bool { return c.sawLie(f, accuser, r) }
+			if slices.ContainsFunc(c.judged, sawLie) && !namedFor(falseShare) {
+				c.fail("server %d did not name server %d, which lied from %.1f s of the run", accuser, f.Server, since)
+			}
+		}
+	}
+}
+
+// sawObstruct reports whether the accuser must have seen the faulty server sign twice: the
+// server obstructed for 30 s, which is several turns as proposer, and neither had another fault.
+func (c *checker) sawObstruct(fault history.Spell, accuser int) bool {
+	from, to := fault.From-Rejoin, fault.From+30
+	return fault.Kind == "obstruct" && accuser != fault.Server && to < min(fault.To, c.End.T) &&
+		!slices.ContainsFunc(c.Faults, func(f history.Spell) bool {
+			return from < f.To && f.From < to && (f.Server == accuser || f.Server == fault.Server && f != fault)
 		})
 }
 
-// overheard reports whether a liar's shares of a round must have reached the
-// accuser: nothing else was wrong with either, and the run went on long enough
-// to tell.
-func (c *checker) overheard(lie history.Spell, accuser int, r history.Event) bool {
+// sawLie reports whether the faulty server's false shares of a round must have reached the
+// accuser: neither had another fault, and the run went on for long enough to tell.
+func (c *checker) sawLie(fault history.Spell, accuser int, r history.Event) bool {
 	from, to := c.opened(r)-Rejoin, r.T+c.w.PeriodS/2
-	return r.Status == history.Published && lie.From < r.Closed-clockSlack && r.T < lie.To && to < c.End.T &&
-		!slices.ContainsFunc(c.Faults, func(s history.Spell) bool {
-			return from < s.To && (s.Server == accuser && s.From < to || s.Server == lie.Server && s != lie && s.From < r.T)
+	lied := fault.Kind == "lie" && fault.From < r.Closed-clockSlack && r.T < fault.To
+	return lied && r.Status == history.Published && to < c.End.T &&
+		!slices.ContainsFunc(c.Faults, func(f history.Spell) bool {
+			ofAccuser, ofLiar := f.Server == accuser, f.Server == fault.Server && f != fault
+			return from < f.To && (ofAccuser && f.From < to || ofLiar && f.From < r.T)
 		})
 }

@@ -76,15 +76,15 @@ func (r *Recorder) Close() error {
 }
 
 // Gather reads the files of all parts in and below the given folders, and
-// returns their lines in order of time.
+// returns their lines in order of time. A history file may stand in for a folder.
 func Gather(dirs ...string) (events []Event, measures []Measure, err error) {
-	visit := func(path string, _ fs.DirEntry, err error) error {
+	visit := func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
-		case strings.HasSuffix(path, EventsEnding):
-			events, err = appendLines(events, path)
 		case strings.HasSuffix(path, MeasuresEnding):
 			measures, err = appendLines(measures, path)
+		case strings.HasSuffix(path, EventsEnding), entry.Type().IsRegular() && slices.Contains(dirs, path):
+			events, err = appendLines(events, path)
 		}
 		return err
 	}

@@ -51,6 +51,15 @@ func TestGatherJoinsPartsInOrderOfTime(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(events, want) || len(measures) != 3 {
 		t.Fatalf("got %+v, %d measures, %v", events, len(measures), err)
 	}
+	whole := filepath.Join(dir, "history.jsonl")
+	if err := Write(whole, want); err != nil {
+		t.Fatal(err)
+	}
+	for _, named := range []string{whole, dir} { // a history is read only if it is named
+		if events, _, err := Gather(named); err != nil || !reflect.DeepEqual(events, want) {
+			t.Errorf("%s: got %+v, %v", named, events, err)
+		}
+	}
 	if err := os.WriteFile(filepath.Join(dir, "cut"+EventsEnding), []byte(`{"event":"en`), 0o644); err != nil {
 		t.Fatal(err)
 	}

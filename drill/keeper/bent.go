@@ -20,8 +20,6 @@ import (
 // bentKinds are the faults that cannot be inflicted from another process.
 var bentKinds = append([]string{"skew"}, workload.Hostile...)
 
-const skew = 20 * time.Second
-
 // activeFile is where a keeper lists the faults that are on, for its bent server.
 func activeFile(r *run.Run, n int) string { return filepath.Join(r.Home(n), "faults") }
 
@@ -55,7 +53,7 @@ func bentForAnEra(ctx context.Context, r *run.Run, n int) error {
 	active := watchFaults(ctx, activeFile(r, n))
 	config.Now = func() time.Time {
 		if active("skew") {
-			return time.Now().Add(skew)
+			return time.Now().Add(workload.ClockSkew)
 		}
 		return time.Now()
 	}

@@ -87,6 +87,9 @@ var (
 	Hostile     = []string{"lie", "equivocate", "withhold", "censor", "frame", "pry", "obstruct", "exhaust", "bloat"}
 )
 
+// ClockSkew is how far ahead the fault "skew" sets a server's clock.
+const ClockSkew = 20 * time.Second
+
 // Load reads a workload file.
 func Load(path string) (*Workload, error) {
 	data, err := os.ReadFile(path)

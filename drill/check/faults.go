@@ -1,0 +1,145 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
+)
+
+// This file is the fault model: when the promises about time are made, and when not.
+// An outage is a moment at which more than maxFaulty servers are faulty.
+
+const (
+	maxFaulty = 2
+	// Rejoin is how long, in seconds, a server still counts as faulty after
+	// its fault has ended, while it starts and catches up.
+	Rejoin = 8
+)
+
+// recovery is how long, in seconds, the federation has to get going again
+// once five servers are back.
+func (c *checker) recovery() float64 { return max(2*c.w.PeriodS, 10) }
+
+// outage reports whether there was an outage at some moment between two times.
+func (c *checker) outage(from, to float64) bool {
+	// The number of faulty servers peaks when a fault begins.
+	for _, f := range c.Faults {
+		at := max(f.From, from)
+		if at > to {
+			continue
+		}
+		if len(c.Faulty(at, at)) > maxFaulty || f.From >= from && len(c.Faulty(at-Rejoin, at)) > maxFaulty {
+			return true
+		}
+	}
+	return false
+}
+
+// excused reports whether, at some moment between two times, there was an outage
+// or the federation was still recovering from one.
+func (c *checker) excused(from, to float64) bool { return c.outage(from-c.recovery(), to) }
+
+// sendersCutOff reports whether an outage between the last round and the end of the
+// run may have kept senders from hearing of their posts.
+func (c *checker) sendersCutOff() bool {
+	last, _ := c.Round(c.End.Round)
+	return c.outage(max(last.T, c.End.T-c.recovery()), c.End.T)
+}
+
+// cutShort reports whether an outage kept the run from finishing its posts.
+func (c *checker) cutShort() bool {
+	drainOver := c.End.T >= c.periodBegins(len(c.w.Posts)+c.w.Drain+1)
+	return c.sendersCutOff() || drainOver && c.excused(c.End.T, c.End.T)
+}
+
+// afterTheEnd reports whether an outage put a round off until the readers had stopped.
+func (c *checker) afterTheEnd(round uint64) bool { return round > c.End.Round && c.cutShort() }
+
+// deadline returns when a round was to close. An opening round has no terms, and so only a close.
+func deadline(r history.Event) float64 {
+	if r.Why == history.Opening {
+		return r.Closed
+	}
+	return r.Deadline
+}
+
+// opened returns when a round's window opened.
+func (c *checker) opened(r history.Event) float64 { return deadline(r) - c.w.PeriodS }
+
+// due returns when a round must be out.
+func (c *checker) due(r history.Event) float64 { return deadline(r) + 2*c.w.PeriodS }
+
+// timed reports whether the promises about time cover a round. An outage that
+// begins when the round is already overdue excuses nothing.
+func (c *checker) timed(r history.Event) bool { return !c.excused(c.opened(r), min(r.T, c.due(r))) }
+
+// neededALiar reports whether, at one moment while a round filled, there was an outage and a
+// server was hostile. A quorum then needs that server, so it can keep out any client.
+func (c *checker) neededALiar(r history.Event) bool {
+	hostile := c.ofKind(workload.Hostile...)
+	for _, begun := range c.Faults {
+		at := max(begun.From, c.opened(r))
+		if at < r.Closed && len(c.Faulty(at-Rejoin, at)) > maxFaulty && len(hostile.Faulty(at, at)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// ofKind returns an index that holds only the faults of the given kinds.
+func (c *checker) ofKind(kinds ...string) *history.Index {
+	other := func(f history.Spell) bool { return !slices.Contains(kinds, f.Kind) }
+	return &history.Index{Faults: slices.DeleteFunc(slices.Clone(c.Faults), other)}
+}
+
+// noQuorum reports whether, all the time between two moments, more than maxFaulty
+// servers had a fault of one of the given kinds.
+func (c *checker) noQuorum(from, to float64, kinds []string) bool {
+	from, to = min(from, to)-clockSlack, to+clockSlack
+	down := c.ofKind(kinds...)
+	moments := []float64{from} // the number of faulty servers drops only when a fault ends
+	for i, f := range down.Faults {
+		end := min(f.To, c.replaced(f.Server))
+		down.Faults[i].To = end
+		if from < end && end <= to {
+			moments = append(moments, end)
+		}
+	}
+	return !slices.ContainsFunc(moments, func(at float64) bool { return len(down.Faulty(at, at)) <= maxFaulty })
+}
+
+// replaced returns the earliest time at which a server can have been replaced, or infinity.
+// Faults befall only the founders, so from then on they do not keep that server down.
+func (c *checker) replaced(server int) float64 {
+	for _, replacement := range c.w.Replacements {
+		for _, r := range c.judged {
+			if replacement.Server == server && r.Why == history.Opening && r.T > c.periodBegins(replacement.Period) {
+				return r.Closed
+			}
+		}
+	}
+	return math.Inf(1)
+}
+
+// periodBegins returns when a period of the workload begins.
+func (c *checker) periodBegins(period int) float64 {
+	return c.Start.T + c.w.Periods(period-1).Seconds()
+}
+
+// attacking reports whether an attack has begun by a round. That goes by the clock,
+// because in an outage periods pass and rounds do not.
+func (c *checker) attacking(a workload.Attack, r history.Event) bool {
+	return deadline(r) > c.periodBegins(a.Period)+c.w.PeriodS/2 // deadlines are whole periods from the start
+}
+
+// beforeClose reports whether an event came before its round had closed. A round
+// is dated by the servers' clocks, so more than maxFaulty that run ahead can date it late.
+func (c *checker) beforeClose(e, r history.Event) bool {
+	closed, ahead := r.Closed, workload.ClockSkew.Seconds()
+	if len(c.ofKind("skew").Faulty(e.T-ahead, e.T)) > maxFaulty {
+		closed -= ahead
+	}
+	return e.T < closed-clockSlack
+}

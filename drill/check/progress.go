@@ -1,0 +1,227 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
+)
+
+// usualPeriod is the shortest period, in seconds, that gives a client time to try three servers.
+const usualPeriod = 30
+
+// twoPeriods: a round is out within two periods, at every server that is well. The time
+// runs from the deadline, so that a late close counts too.
+func (c *checker) twoPeriods() {
+	for _, r := range c.judged {
+		if c.timed(r) && r.T > c.due(r) {
+			c.fail("round %d took %.1f s from its deadline to be co-signed", r.Round, r.T-deadline(r))
+		}
+		if c.excused(c.opened(r), c.due(r)) {
+			continue
+		}
+		faulty := c.Faulty(c.opened(r)-Rejoin, c.due(r))
+		inTime := func(seen history.Event) bool { return seen.Round == r.Round && seen.T <= c.due(r) }
+		for server := 1; server <= 7; server++ {
+			if !slices.Contains(faulty, server) && !slices.ContainsFunc(c.Readers[server], inTime) {
+				c.fail("server %d was well, and had not served round %d within two periods", server, r.Round)
+			}
+		}
+	}
+}
+
+// keepsComing: three periods never pass without a round: one for it to fill, and two to finalize it.
+func (c *checker) keepsComing() {
+	last := c.Start.T
+	for _, next := range append(slices.Clone(c.judged), *c.End) {
+		// The clock starts at the last round, or else just after an excuse runs out.
+		starts := []float64{last}
+		for _, f := range c.Faults {
+			starts = append(starts, f.From+c.recovery()+0.001, f.To+c.recovery()+0.001)
+		}
+		if slices.ContainsFunc(starts, func(from float64) bool {
+			to := from + 3*c.w.PeriodS
+			return last <= from && to < next.T && !c.excused(from, to)
+		}) {
+			c.fail("no round came out between %.1f s and %.1f s of the run", last-c.Start.T, next.T-c.Start.T)
+		}
+		last = next.T
+	}
+}
+
+// noNeedlessAbort: a round aborts only if the workload overfilled it or thinned its crowd.
+func (c *checker) noNeedlessAbort() {
+	for _, r := range c.judged {
+		switch {
+		case r.Status == history.Published || !c.timed(r):
+		case r.Why == history.Opening: // eras judges these
+		case r.Why == history.Overfull && c.overfull(r):
+		case r.Why == history.TooFew && c.thinnedByWorkload(r):
+		default:
+			c.fail("round %d aborted (%s) with %d participants and %d posts", r.Round, r.Why, r.Participants, r.Count)
+		}
+	}
+}
+
+// overfull reports whether a round had more posts than its table must carry. A factored
+// table that fails gives no count, so there the clients' own word is taken.
+func (c *checker) overfull(r history.Event) bool {
+	if !c.factored {
+		return 10*r.Count > 14*r.Capacity
+	}
+	honest := 0
+	for _, post := range c.posts {
+		if inRound(post.Saved, r.Round) {
+			honest++
+		}
+	}
+	attackers := map[uint32]bool{} // a round takes one post from each, however many it sends
+	for _, a := range c.attacks[r.Round] {
+		if a.Admitted && len(a.Texts) > 0 && !slices.Contains(workload.Convictable, a.Kind) {
+			attackers[a.Client] = true
+		}
+	}
+	return honest+len(attackers) > 3*r.Capacity
+}
+
+// present returns the share of the clients that dropouts and churn leave for a round, if a client
+// that stops misses so many rounds. That is at most three on average, and never more than four.
+func (c *checker) present(roundsMissed float64) float64 {
+	return (1 - c.w.Dropout) * max(1-roundsMissed*c.w.Churn, 0)
+}
+
+// binomial returns the number of successes in n trials of chance p that is so many
+// standard deviations from the mean.
+func binomial(n int, p, deviations float64) float64 {
+	mean := float64(n) * p
+	return mean + deviations*math.Sqrt(mean*(1-p))
+}
+
+// thinnedByWorkload reports whether dropouts and churn can explain a round with too few participants.
+func (c *checker) thinnedByWorkload(r history.Event) bool {
+	nearMinimum := c.present(4) < 1 && 0.9*c.present(4)*float64(c.w.Clients) < float64(c.w.MinCrowd)
+	fewest := binomial(c.w.Clients, c.present(3), -4)
+	return nearMinimum && fewest <= float64(r.Participants) && r.Participants < c.w.MinCrowd
+}
+
+// nobodyShutOut: a published round has every client that kept trying. Below the usual period
+// a quarter may be missing. An outage is no excuse, because the round could have aborted instead.
+func (c *checker) nobodyShutOut() {
+	allowed := 0
+	if c.w.PeriodS < usualPeriod {
+		allowed = c.w.Clients / 4
+	}
+	for _, r := range c.judged {
+		if r.Status != history.Published || c.neededALiar(r) {
+			continue
+		}
+		if float64(r.Participants) < 0.75*c.present(4)*float64(c.w.Clients) {
+			c.fail("round %d was published with only %d participants", r.Round, r.Participants)
+		} else if n := c.expected(r) - r.Participants; n > allowed {
+			c.fail("round %d was published without %d clients that kept trying", r.Round, n)
+		}
+	}
+}
+
+// expected returns how many clients, at least, kept trying to take part in a round.
+// It is exact if the dropouts were measured and the workload has no churn.
+func (c *checker) expected(r history.Event) int {
+	atMost := func(p float64) int { return int(math.Ceil(binomial(c.w.Clients, min(p, 1), 5))) }
+	uploads, measured := c.uploads(r.Round)
+	if !measured {
+		uploads.Dropped = atMost(c.w.Dropout)
+	}
+	n := c.w.Clients - uploads.Dropped - atMost(3*c.w.Churn)
+
+	for _, a := range c.w.Attacks {
+		// Until it attacks, an attacker is honest. But it tries only three times, so an outage can stop it.
+		if !c.attacking(a, r) && c.timed(r) {
+			n += a.Clients
+		}
+	}
+	admitted := map[uint32]bool{}
+	for _, a := range c.attacks[r.Round] {
+		if a.Admitted && !slices.Contains(r.Excluded, a.Client) {
+			admitted[a.Client] = true
+		}
+	}
+	return n + len(admitted)
+}
+
+// uploads adds up which clients dropped out of a round or missed it, and reports
+// whether the swarms measured any round at all.
+func (c *checker) uploads(round uint64) (sum history.Uploads, measured bool) {
+	for _, m := range c.measures {
+		measured = measured || m.Uploads != nil
+		if m.Uploads != nil && m.Uploads.Round == round {
+			sum.Dropped += m.Uploads.Dropped
+			sum.Missed = append(sum.Missed, m.Uploads.Missed...)
+		}
+	}
+	return sum, measured
+}
+
+// noStarvation: a client that keeps trying gets a receipt within four rounds, whatever two
+// servers do to it. At the usual period a censor costs it no round at all.
+func (c *checker) noStarvation() {
+	var streaks map[int]int // by client: how many rounds in a row it has missed
+	for _, r := range c.judged {
+		if r.Why == history.Opening {
+			continue // a streak runs on across a change of era
+		}
+		before := streaks
+		streaks = map[int]int{}
+		if !c.timed(r) {
+			continue
+		}
+		censored := slices.ContainsFunc(c.Faults, func(f history.Spell) bool {
+			return f.Kind == "censor" && f.From < r.Closed && c.opened(r) < f.To
+		})
+		uploads, _ := c.uploads(r.Round)
+		for _, client := range slices.Sorted(slices.Values(uploads.Missed)) {
+			streaks[client] = before[client] + 1
+			if streaks[client] == 4 {
+				c.fail("the client of index %d was left out of four rounds in a row, up to round %d", client, r.Round)
+			}
+			if censored && c.w.PeriodS >= usualPeriod {
+				c.fail("the client of index %d was left out of round %d while a server censored", client, r.Round)
+			}
+		}
+	}
+}
+
+var (
+	// silencing are the faults in which a server takes no part in the log.
+	silencing = []string{"kill", "pause", "cut", "cut-peers", "wipe", "rollback", "power", "upgrade"}
+	// unableToSave are the faults in which a server can give no receipt.
+	unableToSave = append([]string{"full-disk"}, silencing...)
+)
+
+// stalls: while three servers are down, no round closes and comes out, and no new post is saved.
+func (c *checker) stalls() {
+	for _, r := range c.judged {
+		if c.noQuorum(deadline(r), r.T, silencing) {
+			c.fail("round %d closed and came out with three servers down", r.Round)
+		}
+	}
+	for _, post := range c.posts {
+		for _, s := range post.Saved {
+			if c.noQuorum(post.Handed[0].T, s.T, unableToSave) {
+				c.fail("post %d was written and saved with three servers down", s.Post)
+			}
+		}
+	}
+}
+
+// noCrash: no server ends by itself, unless its disk is full. The keeper may notice
+// the exit up to a second after the write that failed.
+func (c *checker) noCrash() {
+	for _, m := range c.measures {
+		if m.Exit != nil && !slices.ContainsFunc(c.Faults, func(f history.Spell) bool {
+			return f.Server == m.Exit.Server && f.Kind == "full-disk" && f.From <= m.T && m.T < f.To+1
+		}) {
+			c.fail("server %d ended by itself (%s)", m.Exit.Server, m.Exit.How)
+		}
+	}
+}
