@@ -395,7 +395,7 @@ slowly. When the network itself added the delay it carried only 1.75 Gbit/s, les
 [the first collapse](#the-first-collapse). Clients had no added delay. The runs on many machines all came before [the rules for late forwards](#three-slow-links-late-or-missing), which were tried on one.
 
 To repeat a run, follow [the recipe for many machines](../docs/drill.md#on-many-machines) with the workload named. Every figure is a field of the
-`report.json` that `lanternwall-drill merge` writes. `python3 drill/outside/check.py WORKLOAD history.jsonl` gives a second, independent verdict.
+`report.json` that `lanternwall-drill merge` writes. `python3 drill/outside/check.py WORKLOAD history.jsonl` gave a second, independent verdict.
 
 ### The targets, of which two were missed
 

@@ -20,7 +20,7 @@ Each section is its tester's own account, and "I" is that tester.
 
 The drill's checker was written by those who wrote the drill, and the public workloads are the ones that the code was
 tuned on. A mistake that they share would pass. So someone who had written none of it listed the promises from the documents, and wrote
-a second checker before reading the first: [`outside/`](../drill/outside).
+a second checker before reading the first: `check.py`, whose rules are now part of [the drill's checker](../drill/check).
 
 ### How the second checker differs
 
@@ -341,7 +341,7 @@ It takes from the drill's report how many clients were made to drop out, and dem
 Given old records, it failed the run of [the later cut-off](uploading.md#a-later-cut-off-and-smaller-holdings), in which two rounds lacked 10 clients.
 
 Seven workloads are new: *gauntlet* and *pincer* at full size; *brownout*, *swell* and *handover* at 30 s with thousands of clients; and *unveiling* and *hearsay*.
-The drill cannot move a server, withhold a post or expire a member. [`upkeep.py`](../drill/outside/upkeep.py) does those with the real commands.
+The drill cannot move a server, withhold a post or expire a member. [`upkeep.py`](../drill/blackbox/upkeep.py) does those with the real commands.
 
 ### Three faults, and short periods
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Repeats the outside checks on one machine: the black-box test, and each workload, judged by both the
-# drill's checker and check.py. It builds the committed HEAD, so that the result belongs to a commit.
+# Plays the black-box tests and the small workloads of workloads/outside, on one machine.
+# It builds the committed HEAD, so that the result belongs to a commit.
 #
-#   drill/outside/run.sh [OUT [NAME...]]      NAME is blackbox, upkeep or a workload; JOBS sets how many run at once
+#   drill/replay.sh [OUT [NAME...]]      NAME is blackbox, upkeep or a workload; JOBS sets how many run at once
 #
 # TABLES=whole plays the workloads with whole tables.
 set -euo pipefail
@@ -16,28 +16,26 @@ fi
 
 commit=$(git -C "$here" rev-parse --short HEAD)
 mkdir "$out/source"
-git -C "$here/../.." archive "$commit" | tar -x -C "$out/source"
+git -C "$here/.." archive "$commit" | tar -x -C "$out/source"
 (cd "$out/source" && go build -o ../ ./cmd/...)
 rm -r "$out/source"
-python3 -B "$here/check_test.py"
 
 play() {
 	local status=0
-	if [ -f "$here/$1.py" ]; then
-		python3 -B "$here/$1.py" "$out/lanternwall" "$out/$1" || status=1
+	if [ -f "$here/blackbox/$1.py" ]; then
+		python3 -B "$here/blackbox/$1.py" "$out/lanternwall" "$out/$1" || status=1
 	else
-		if ! "$out/lanternwall-drill" "$here/../workloads/outside/$1.json" --tables "${TABLES:-factored}" --out "$out/$1" >"$out/$1.log" 2>&1; then
-			echo "FAIL $1: the drill itself says so, in $out/$1.log"
+		if ! "$out/lanternwall-drill" "$here/workloads/outside/$1.json" --tables "${TABLES:-factored}" --out "$out/$1" >"$out/$1.log" 2>&1; then
+			echo "FAIL $1: see $out/$1.log"
 			status=1
 		fi
-		# The drill lets a server end while its disk is full. The operator's guide says that it recovers by itself.
+		# The checker lets a server end while its disk is full, since it cannot start on one. None of these has to.
 		if ! python3 -c 'import json, sys; sys.exit(bool(json.load(sys.stdin)["server_exits"]))' <"$out/$1/report.json"; then
 			echo "FAIL $1: a server ended by itself"
 			status=1
 		fi
-		python3 -B "$here/check.py" "$here/../workloads/outside/$1.json" "$out/$1/history.jsonl" || status=1
 	fi
-	echo "  $1 ended at a load of $(cut -d' ' -f1 /proc/loadavg) on $(nproc) cores"
+	echo "$1 ended with status $status, at a load of $(cut -d' ' -f1 /proc/loadavg) on $(nproc) cores"
 	return $status
 }
 export -f play
