@@ -70,7 +70,7 @@ func bentForAnEra(ctx context.Context, r *run.Run, n int) error {
 	if len(colluders) > 0 {
 		// A workload has no kind for a server's floods: whoever pries, floods too.
 		on := func(kind string) bool { return active(kind) || kind == traitor.Flood && active(traitor.Pry) }
-		config = traitor.Bend(ctx, config, traitor.Plot{Keys: colluders, On: on, Seed: r.Workload.Seed, RTT: r.Workload.RTT()})
+		config = traitor.Wrap(ctx, config, traitor.Options{Keys: colluders, On: on, Seed: r.Workload.Seed, RTT: r.Workload.RTT()})
 	}
 	return server.Run(ctx, config)
 }

@@ -41,8 +41,8 @@ const (
 	Bloat      = "bloat"      // full blocks of junk, at each turn to propose
 )
 
-// A Plot is what a traitor knows.
-type Plot struct {
+// A Options is what a traitor knows.
+type Options struct {
 	Keys map[int]*federation.ServerKey // of the colluders, this server among them
 	On   func(kind string) bool
 	Seed int64         // of its random choices
@@ -50,7 +50,7 @@ type Plot struct {
 }
 
 type traitor struct {
-	Plot
+	Options
 	ctx    context.Context
 	config server.Config // as it was before it was bent
 	fed    *federation.Federation
@@ -72,11 +72,11 @@ type traitor struct {
 	impersonation impersonation
 }
 
-// Bend returns the configuration of a server that is hostile whenever the plot
+// Wrap returns the configuration of a server that is hostile whenever the plot
 // says so, until ctx ends. The original wrappers stay next to the network, so
 // they see all that the traitor sends and receives.
-func Bend(ctx context.Context, config server.Config, plot Plot) server.Config {
-	t := &traitor{Plot: plot, ctx: ctx, config: config, fed: config.Federation, self: must.Get(config.Federation.Number(config.Key))}
+func Wrap(ctx context.Context, config server.Config, plot Options) server.Config {
+	t := &traitor{Options: plot, ctx: ctx, config: config, fed: config.Federation, self: must.Get(config.Federation.Number(config.Key))}
 	t.tables = kindsOfTable[t.fed.Tables](t)
 	t.hostileFiles = sync.OnceValue(func() [][]byte {
 		return slices.Collect(maps.Values(federationtest.HostileFiles(t.fed)))

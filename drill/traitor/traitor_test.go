@@ -17,8 +17,8 @@ import (
 func link(self, peer int) *peerConn {
 	fed := federationtest.New(federationtest.Options{Seed: "traitors"})
 	return &peerConn{peer: peer, t: &traitor{
-		Plot:   Plot{Keys: map[int]*federation.ServerKey{3: fed.Key(3), 4: fed.Key(4)}},
-		config: server.Config{Key: fed.Key(self)}, fed: fed.Federation, self: self, honest: []int{1, 2, 5, 6, 7},
+		Options: Options{Keys: map[int]*federation.ServerKey{3: fed.Key(3), 4: fed.Key(4)}},
+		config:  server.Config{Key: fed.Key(self)}, fed: fed.Federation, self: self, honest: []int{1, 2, 5, 6, 7},
 	}}
 }
 

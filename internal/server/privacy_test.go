@@ -133,13 +133,13 @@ func newStage(t *testing.T, tables federation.Tables) *stage {
 	g := layOutWith(t, federation.Federation{Period: 2 * time.Second, Tables: tables, Capacity: 4, Ceiling: 4, MinCrowd: 3})
 	s := &stage{rig: g, recording: newRecording(g)}
 	s.kinds.Store(new([]string))
-	plot := traitor.Plot{
+	plot := traitor.Options{
 		Keys: map[int]*federation.ServerKey{6: g.Secrets.Key(6), 7: g.Secrets.Key(7)},
 		On:   func(kind string) bool { return kind == traitor.Pry || slices.Contains(*s.kinds.Load(), kind) },
 	}
 	g.adjust = func(ctx context.Context, n int, config server.Config) server.Config {
 		if config = s.tap(n, config); slices.Contains(hostile, n) {
-			config = traitor.Bend(ctx, config, plot)
+			config = traitor.Wrap(ctx, config, plot)
 		}
 		return config
 	}
