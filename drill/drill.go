@@ -1,10 +1,10 @@
-// Package drill plays a workload against seven real servers, and checks what
-// the clients and readers saw against Lanternwall's promises.
+// Package drill plays a workload against seven real servers, and checks what the clients and
+// readers saw against Lanternwall's promises.
 //
-// A drill is made of parts that share nothing but a prepared folder (package
-// run): a keeper beside each server, swarms of clients, and [Watch], the
-// readers. Each writes its own files, which [Merge] joins and judges. The parts
-// may run on any machines; [Local] runs them all on this one. See docs/drill.md.
+// A drill is made of parts that share nothing but a prepared folder (package run): a keeper beside
+// each server, swarms of clients, and [Watch], the readers. Each part writes its own files, which
+// [Merge] joins and checks. The parts may run on any machines; [Local] runs them all on this
+// machine. See docs/drill.md.
 package drill
 
 import (
@@ -38,7 +38,7 @@ const (
 	PageFile    = "report.html"
 
 	runDir   = "run"   // keys and the servers' data
-	partsDir = "parts" // each part's events, measures and log
+	partsDir = "parts" // each part's events, measurements and log
 )
 
 // Readers is the name of the part that runs [Watch].
@@ -47,9 +47,11 @@ const Readers = "readers"
 // Local plays a workload on loopback, with every part but the readers as a child
 // process of the given lanternwall-drill program, and leaves the results in out. The
 // servers' folders are removed, unless there is a failure to look into. For builds, see [run.Setup].
-func Local(ctx context.Context, w *workload.Workload, program string, builds []string, out string, progress io.Writer) (*report.Report, error) {
+func Local(
+	ctx context.Context, w *workload.Workload, program string, builds []string, out string, progress io.Writer,
+) (*report.Report, error) {
 	dir, parts := filepath.Join(out, runDir), filepath.Join(out, partsDir)
-	unlock, err := claim(out)
+	unlock, err := lockFolder(out)
 	if err != nil {
 		return nil, err
 	}
@@ -59,10 +61,11 @@ func Local(ctx context.Context, w *workload.Workload, program string, builds []s
 		return nil, err
 	}
 	defer release()
-	if err := run.Prepare(dir, w, run.Setup{Addresses: addresses, Builds: builds, SlowLog: runtime.NumCPU() < 4}); err != nil {
+	setup := run.Setup{Addresses: addresses, Builds: builds, SlowLog: runtime.NumCPU() < 4}
+	if err := run.Prepare(dir, w, setup); err != nil {
 		return nil, err
 	}
-	if err := Play(dir, parts, Readers, func(r *run.Run, recorder *history.Recorder) error {
+	if err := RunPart(dir, parts, Readers, func(r *run.Run, recorder *history.Recorder) error {
 		return playLocally(ctx, r, program, parts, recorder, progress)
 	}); err != nil {
 		return nil, err
@@ -74,12 +77,12 @@ func Local(ctx context.Context, w *workload.Workload, program string, builds []s
 	return result, err
 }
 
-// claim locks a folder for one drill, and clears out what an earlier one left.
-func claim(out string) (unlock func(), err error) {
+// lockFolder locks a folder for one drill, and clears out what an earlier one left.
+func lockFolder(out string) (unlock func(), err error) {
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(out, partsDir, Readers+history.EventsEnding)); err != nil {
+	if _, err := os.Stat(filepath.Join(out, partsDir, Readers+history.EventsSuffix)); err != nil {
 		for _, name := range []string{runDir, partsDir} {
 			if _, err := os.Stat(filepath.Join(out, name)); err == nil {
 				return nil, fmt.Errorf("%s is in the way: move it, or name another folder", filepath.Join(out, name))
@@ -100,14 +103,14 @@ func claim(out string) (unlock func(), err error) {
 	return unlock, nil
 }
 
-// Play runs one part of the drill that was prepared in dir, with a recorder
+// RunPart runs one part of the drill that was prepared in dir, with a recorder
 // that writes to out.
-func Play(dir, out, part string, play func(*run.Run, *history.Recorder) error) error {
+func RunPart(dir, out, part string, play func(*run.Run, *history.Recorder) error) error {
 	r, err := run.Open(dir)
 	if err != nil {
 		return err
 	}
-	if err := dedicate(out, r); err != nil {
+	if err := markFolder(out, r); err != nil {
 		return err
 	}
 	recorder, err := history.NewRecorder(out, part)
@@ -121,9 +124,9 @@ func Play(dir, out, part string, play func(*run.Run, *history.Recorder) error) e
 	return cmp.Or(err, recorder.Close())
 }
 
-// dedicate marks a folder as one run's. Parts add to the files that they find,
-// so without this two runs would be merged as one that broke every promise.
-func dedicate(out string, r *run.Run) error {
+// markFolder marks a folder as belonging to one run. Parts append to the files that they find, so
+// without the mark two runs would be merged into one history that breaks every promise.
+func markFolder(out string, r *run.Run) error {
 	const prefix = "results-of-"
 	id := r.Federation.ID()
 	mark := fmt.Sprintf("%s%x", prefix, id[:8])
@@ -142,7 +145,9 @@ func dedicate(out string, r *run.Run) error {
 	return os.WriteFile(filepath.Join(out, mark), nil, 0o644)
 }
 
-func playLocally(ctx context.Context, r *run.Run, program, parts string, recorder *history.Recorder, progress io.Writer) error {
+func playLocally(
+	ctx context.Context, r *run.Run, program, parts string, recorder *history.Recorder, progress io.Writer,
+) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var children []*localnet.Process
@@ -153,7 +158,9 @@ func playLocally(ctx context.Context, r *run.Run, program, parts string, recorde
 	}()
 	var keepers, swarms sync.WaitGroup
 	launch := func(group *sync.WaitGroup, name string, args ...string) {
-		child := &localnet.Process{Path: program, Args: append(args, "--run", r.Dir, "--out", parts), Log: filepath.Join(parts, name+".log")}
+		child := &localnet.Process{
+			Path: program, Args: append(args, "--run", r.Dir, "--out", parts), Log: filepath.Join(parts, name+".log"),
+		}
 		if err := child.Start(); err != nil {
 			fail(err)
 			return
@@ -188,18 +195,20 @@ func lastLine(path string) string {
 // Merge joins the files of the parts found in and below the given folders,
 // checks them, and writes the history and the reports into out.
 func Merge(w *workload.Workload, out string, parts ...string) (*report.Report, error) {
-	events, measures, err := history.Gather(parts...)
+	events, measurements, err := history.Gather(parts...)
 	if err != nil {
 		return nil, err
 	}
 	if len(events) == 0 {
-		return nil, fmt.Errorf("no part of a drill has left events in %s: name the folders that the parts were given as --out", strings.Join(parts, ", "))
+		return nil, fmt.Errorf("no part of a drill has left events in %s: "+
+			"name the folders that the parts were given as --out", strings.Join(parts, ", "))
 	}
-	if starts := slices.DeleteFunc(slices.Clone(events), func(e history.Event) bool { return e.Event != history.Start }); len(starts) > 1 {
+	starts := slices.DeleteFunc(slices.Clone(events), func(e history.Event) bool { return e.Event != history.Start })
+	if len(starts) > 1 {
 		return nil, fmt.Errorf("the folders hold %d runs, or copies of one: name only those of one", len(starts))
 	}
-	events = closeHistory(events)
-	result := report.New(w, events, measures)
+	events = moveEndLast(events)
+	result := report.New(w, events, measurements)
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return nil, err
 	}
@@ -210,9 +219,10 @@ func Merge(w *workload.Workload, out string, parts ...string) (*report.Report, e
 	)
 }
 
-// closeHistory makes the end the last event. The readers write the end, but clients may see the
-// last round a moment after that. Keepers outlast them all, so the faults after that are dropped.
-func closeHistory(events []history.Event) []history.Event {
+// moveEndLast makes the end the last event. The readers write the end, but clients may see the last
+// round a moment later. Keepers outlast the clients, so fault events after the clients' last event
+// are dropped.
+func moveEndLast(events []history.Event) []history.Event {
 	i := slices.IndexFunc(events, func(e history.Event) bool { return e.Event == history.End })
 	if i < 0 {
 		return events

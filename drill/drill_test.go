@@ -34,21 +34,21 @@ func wanted(t *testing.T, name string) (out string) {
 	return t.TempDir()
 }
 
-// played is what a drill leaves behind.
-type played struct {
-	workload *workload.Workload
-	out      string // the folder with its results
-	report   *report.Report
-	history  *history.Index
-	measures []history.Measure
+// outcome is what a drill leaves behind.
+type outcome struct {
+	workload     *workload.Workload
+	out          string // the folder with its results
+	report       *report.Report
+	history      *history.Index
+	measurements []history.Measurement
 }
 
-// A demand is what a drill must show, beyond that every promise held.
-type demand func(*testing.T, played)
+// An expectation is what a drill must show, beyond that every promise held.
+type expectation func(*testing.T, outcome)
 
 // play runs those of a workload's drills that are wanted. The one with the workload's own
 // name has factored tables. Unless the workload insists on those, NAME-whole has whole ones.
-func play(t *testing.T, folder, name string, ofFactored, ofWhole demand) {
+func play(t *testing.T, folder, name string, ofFactored, ofWhole expectation) {
 	path := filepath.Join("workloads", folder, name+".json")
 	t.Run(name, func(t *testing.T) { playOne(t, name, path, federation.Factored, ofFactored) })
 	if !bytes.Contains(must.Get(os.ReadFile(path)), []byte(`"tables": "factored"`)) {
@@ -56,7 +56,7 @@ func play(t *testing.T, folder, name string, ofFactored, ofWhole demand) {
 	}
 }
 
-func playOne(t *testing.T, name, path string, tables federation.Tables, more demand) {
+func playOne(t *testing.T, name, path string, tables federation.Tables, more expectation) {
 	out := wanted(t, name)
 	w, err := workload.Load(path)
 	if err != nil {
@@ -74,12 +74,12 @@ func playOne(t *testing.T, name, path string, tables federation.Tables, more dem
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, measures, err := history.Gather(out)
+	_, measurements, err := history.Gather(out)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if more != nil {
-		more(t, played{w, out, result, history.NewIndex(events), measures})
+		more(t, outcome{w, out, result, history.NewIndex(events), measurements})
 	}
 }
 
@@ -87,7 +87,7 @@ func playOne(t *testing.T, name, path string, tables federation.Tables, more dem
 func TestWorkloads(t *testing.T) {
 	for _, test := range []struct {
 		folder, name        string
-		ofFactored, ofWhole demand
+		ofFactored, ofWhole expectation
 	}{
 		{"standard", "smoke", smoke, smoke},
 		{"standard", "overfull", bursts, overfull},
@@ -123,7 +123,7 @@ func sum(r *report.Report, of func(report.Round) int) (total int) {
 	return total
 }
 
-func smoke(t *testing.T, d played) {
+func smoke(t *testing.T, d outcome) {
 	r := d.report
 	convicted := sum(r, func(round report.Round) int { return round.Convicted })
 	dropped := sum(r, func(round report.Round) int { return round.Dropped })
@@ -134,21 +134,21 @@ func smoke(t *testing.T, d played) {
 
 // browsers makes sure that the tabs had posts. The drill's rules demand the rest: it
 // starts only once every tab has been in a round, and each post must come out once.
-func browsers(t *testing.T, d played) {
+func browsers(t *testing.T, d outcome) {
 	if !slices.ContainsFunc(d.workload.Plan().Posts, func(p workload.Post) bool { return p.Client < d.workload.Browsers }) {
 		t.Error("no browser posted")
 	}
 }
 
 // stalls makes sure that the stalls were long enough to have thinned a round.
-func stalls(t *testing.T, d played) {
+func stalls(t *testing.T, d outcome) {
 	r := d.report
 	if r.Aborted[history.Stalled] < 3 {
 		t.Errorf("the aborted rounds are %v", r.Aborted)
 	}
 }
 
-func steady(t *testing.T, d played) {
+func steady(t *testing.T, d outcome) {
 	r := d.report
 	for _, round := range r.Rounds {
 		if round.Capacity != d.workload.FirstCapacity() || round.Chance != 1 {
@@ -157,9 +157,9 @@ func steady(t *testing.T, d played) {
 	}
 }
 
-// attacks makes sure that the attackers' tables reached the audit: a drill in
-// which all were turned away at the door would show nothing about it.
-func attacks(t *testing.T, d played) {
+// attacks makes sure that the attackers' tables reached the audit: a drill in which none was
+// admitted would show nothing about the audit.
+func attacks(t *testing.T, d outcome) {
 	x := d.history
 	for _, kind := range slices.Concat(workload.Convictable, []string{"bad-shares", "split", "cancel", "collide", "spam"}) {
 		if !slices.ContainsFunc(x.Attacks, func(a history.Event) bool { return a.Kind == kind && a.Admitted }) {

@@ -2,15 +2,15 @@ package drill_test
 
 import "testing"
 
-// TestExhaust measures the five honest servers from outside, while two others send
-// whatever costs them most. It judges bytes. CPU is for drill/benchmarks/liars.py.
+// TestExhaust measures the five honest servers from outside, while two liars send whatever costs
+// the honest most. It checks memory and traffic. CPU is for drill/benchmarks/liars.py.
 func TestExhaust(t *testing.T) { play(t, "tests", "exhaust", exhaust, exhaust) }
 
-func exhaust(t *testing.T, d played) {
+func exhaust(t *testing.T, d outcome) {
 	on, off := d.workload.Span(d.workload.Faults[0])
 	from, to := d.history.Start.T+on.Seconds(), d.history.Start.T+off.Seconds()
 	var calm, peak, in, out [5]float64
-	for _, m := range d.measures {
+	for _, m := range d.measurements {
 		if s := m.Server; s != nil && s.Number <= 5 {
 			i := s.Number - 1
 			if peak[i] = max(peak[i], s.RSS); m.T < from {

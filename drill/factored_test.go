@@ -12,21 +12,21 @@ import (
 // published round has every post that it saved or admitted, and convicts every malformed
 // submission that it admitted. So where no round aborts, nobody has cost anyone a round.
 
-func noAbort(t *testing.T, d played) {
+func noAbort(t *testing.T, d outcome) {
 	if len(d.report.Aborted) > 0 {
 		t.Errorf("the aborted rounds are %v", d.report.Aborted)
 	}
 }
 
 // hasRoundOf demands that one round carried a burst.
-func hasRoundOf(t *testing.T, d played, posts int) {
+func hasRoundOf(t *testing.T, d outcome, posts int) {
 	if !slices.ContainsFunc(d.report.Rounds, func(r report.Round) bool { return r.Posts >= posts }) {
 		t.Errorf("no round has %d posts", posts)
 	}
 }
 
 // admitted counts the attackers of a kind that ever got receipts.
-func admitted(d played, kind string) int {
+func admitted(d outcome, kind string) int {
 	clients := map[uint32]bool{}
 	for _, a := range d.history.Attacks {
 		if a.Kind == kind && a.Admitted {
@@ -37,18 +37,18 @@ func admitted(d played, kind string) int {
 }
 
 // fewKilobytes counts all that goes over TCP, handshakes and dropouts too. No client reads.
-func fewKilobytes(t *testing.T, d played) {
+func fewKilobytes(t *testing.T, d outcome) {
 	if r := d.report; r.ClientUp == 0 || r.ClientUp > 9000 || r.ClientDown == 0 || r.ClientDown > 5000 {
 		t.Errorf("a client sends %v bytes a round, and receives %v", r.ClientUp, r.ClientDown)
 	}
 }
 
-func bursts(t *testing.T, d played) {
+func bursts(t *testing.T, d outcome) {
 	noAbort(t, d)
 	hasRoundOf(t, d, 4000)
 }
 
-func surge(t *testing.T, d played) {
+func surge(t *testing.T, d outcome) {
 	noAbort(t, d)
 	hasRoundOf(t, d, 4500) // the burst less its dropouts, and the colluders
 	if colluders, malformed := admitted(d, "collide"), admitted(d, "one-word"); colluders < 600 || malformed < 40 {
@@ -56,19 +56,19 @@ func surge(t *testing.T, d played) {
 	}
 }
 
-func everyone(t *testing.T, d played) {
+func everyone(t *testing.T, d outcome) {
 	if aborted := d.report.Aborted; aborted[history.Overfull] > 2 || len(aborted) > min(aborted[history.Overfull], 1) {
 		t.Errorf("the aborted rounds are %v", aborted)
 	}
 	hasRoundOf(t, d, 10000)
 }
 
-func harmless(t *testing.T, d played) {
+func harmless(t *testing.T, d outcome) {
 	attacks(t, d)
 	noAbort(t, d)
 }
 
-func noJam(t *testing.T, d played) {
+func noJam(t *testing.T, d outcome) {
 	if noAbort(t, d); admitted(d, "blanket") == 0 {
 		t.Error("no jammer was admitted")
 	}
@@ -76,13 +76,13 @@ func noJam(t *testing.T, d played) {
 
 // restart demands that server 3 finished the round that was filling when it was killed,
 // from what it had on its own disk.
-func restart(t *testing.T, d played) {
+func restart(t *testing.T, d outcome) {
 	r, _ := d.history.Round(d.history.Start.Round + 1)
 	if r.Status != history.Published || r.Participants != d.workload.Clients || len(r.Posts) == 0 || !slices.Equal(r.Signers, []int{1, 2, 3, 4, 5}) {
 		t.Errorf("round %d is %s, with %d participants and %d posts, and signed by %v", r.Round, r.Status, r.Participants, len(r.Posts), r.Signers)
 	}
 	repaired := 0.0
-	for _, m := range d.measures {
+	for _, m := range d.measurements {
 		if m.Server != nil && m.Server.Number == 3 && m.T > d.history.Faults[0].From && m.T < r.T+d.workload.PeriodS/3 {
 			repaired += m.Server.Repaired
 		}

@@ -11,10 +11,10 @@ import (
 // every flood that clients and two peers can make.
 func TestFloods(t *testing.T) { play(t, "tests", "floods", floods, floods) }
 
-func floods(t *testing.T, d played) {
+func floods(t *testing.T, d outcome) {
 	start := d.history.Start.T
-	peak := func(first, last int) (most history.Server) {
-		for _, m := range d.measures {
+	peak := func(first, last int) (most history.ServerSample) {
+		for _, m := range d.measurements {
 			period := 1 + (m.T-start)/d.workload.PeriodS
 			if s := m.Server; s != nil && s.Number <= 5 && float64(first) <= period && period < float64(last+1) {
 				most.RSS, most.Files, most.DiskBytes = max(most.RSS, s.RSS), max(most.Files, s.Files), max(most.DiskBytes, s.DiskBytes)
@@ -27,8 +27,8 @@ func floods(t *testing.T, d played) {
 	}
 	calm, early, late, after := peak(1, 2), peak(4, 7), peak(8, 11), peak(13, 14)
 
-	// Each connection that the attackers hold may cost a file and 128 KiB, and
-	// one that is in the middle of a message, that message. No more may pile up.
+	// Each connection that the attackers hold may cost a file and 128 KiB. A connection in the
+	// middle of a message may also cost that message. No more may pile up.
 	const clients, peers = 10 * 200, 2 * 160
 	if most := calm.Files + clients + peers; max(early.Files, late.Files, after.Files) > most {
 		t.Errorf("a server had more than %d files open", most)
@@ -42,7 +42,7 @@ func floods(t *testing.T, d played) {
 	if late.DiskBytes > calm.DiskBytes+50e6 {
 		t.Error("spam took more than 50 MB of a server's disk")
 	}
-	// Those whose entry is a flooder may lose a round in leaving it.
+	// Clients whose entry server floods may lose a round in leaving it.
 	missed := 0
 	for _, round := range d.report.Rounds {
 		missed += round.Missed
@@ -52,13 +52,14 @@ func floods(t *testing.T, d played) {
 	}
 }
 
-// TestStrangers has 1,008 strangers' connections at a time, of every kind, on one server after another.
+// TestStrangers holds 1,008 unauthenticated connections at a time, of every kind, to one server
+// after another.
 func TestStrangers(t *testing.T) { play(t, "tests", "strangers", strangers, strangers) }
 
-func strangers(t *testing.T, d played) {
+func strangers(t *testing.T, d outcome) {
 	attack := d.history.Start.T + float64(d.workload.Attacks[0].Period-1)*d.workload.PeriodS
-	var calm, most [federation.Size]history.Server
-	for _, m := range d.measures {
+	var calm, most [federation.Size]history.ServerSample
+	for _, m := range d.measurements {
 		if s := m.Server; s != nil {
 			peak := &most[s.Number-1]
 			if m.T < attack-d.workload.PeriodS {

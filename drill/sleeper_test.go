@@ -14,7 +14,7 @@ import (
 // really was that case.
 func TestSleeper(t *testing.T) { play(t, "tests", "sleeper", sleeper, sleeper) }
 
-func sleeper(t *testing.T, d played) {
+func sleeper(t *testing.T, d outcome) {
 	if log, _ := os.ReadFile(filepath.Join(d.out, "parts", "server6.log")); !bytes.Contains(log, []byte("restored a snapshot")) {
 		t.Error("server 6 needed no snapshot, so it did not sleep for long enough")
 	}

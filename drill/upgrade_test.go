@@ -26,14 +26,14 @@ func builds(t *testing.T, w *workload.Workload) []string {
 
 // upgraded demands that no round aborted, and that each server's status showed the
 // seven at one version, then at two, and last all at the second.
-func upgraded(t *testing.T, d played) {
+func upgraded(t *testing.T, d outcome) {
 	noAbort(t, d)
 	if len(d.report.Exits) > 0 {
 		t.Errorf("servers ended badly: %v", d.report.Exits)
 	}
 	for n := 1; n <= federation.Size; n++ {
 		var seen [][]string // the distinct versions, at each change
-		for _, m := range d.measures {
+		for _, m := range d.measurements {
 			if s := m.Server; s != nil && s.Number == n && len(s.Versions) == federation.Size && !slices.Contains(s.Versions, "") {
 				seen = append(seen, slices.Compact(slices.Sorted(slices.Values(s.Versions))))
 			}

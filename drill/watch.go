@@ -24,9 +24,9 @@ type watcher struct {
 	recorder *history.Recorder
 	progress io.Writer
 
-	mu   sync.Mutex
-	next [federation.Size]uint64 // for each reader
-	told uint64                  // the rounds before this one are in the progress
+	mu          sync.Mutex
+	next        [federation.Size]uint64 // for each reader
+	nextToPrint uint64                  // earlier rounds have been printed
 }
 
 // Watch follows each server with a reader of its own until the run is over,
@@ -44,14 +44,16 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	if err != nil {
 		return err
 	}
-	recorder.Event(history.Event{Event: history.Start, T: history.Seconds(start), Round: first, Tables: string(r.Workload.Tables)})
+	recorder.Event(history.Event{
+		Event: history.Start, T: history.Seconds(start), Round: first, Tables: string(r.Workload.Tables),
+	})
 	select {
 	case <-w.timeline.Ended:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	last, _ := w.timeline.Last()
-	for limit := time.Now().Add(r.Linger()); !w.level(last, start) && time.Now().Before(limit); {
+	for limit := time.Now().Add(r.GracePeriod()); !w.caughtUp(last, start) && time.Now().Before(limit); {
 		time.Sleep(50 * time.Millisecond)
 	}
 	wait.SleepUntil(ctx, start.Add(r.Workload.Length()))
@@ -61,14 +63,14 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	return ctx.Err()
 }
 
-// level reports whether every server has served the last round, apart from
-// those with a fault that will outlast the waiting.
-func (w *watcher) level(last uint64, start time.Time) bool {
+// caughtUp reports whether every server has served the last round, apart from servers whose fault
+// will outlast the grace period.
+func (w *watcher) caughtUp(last uint64, start time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	excused := map[int]bool{}
 	for _, f := range w.Workload.Faults {
-		if on, off := w.Workload.Span(f); on <= time.Since(start) && time.Since(start)+w.Linger() < off {
+		if on, off := w.Workload.Span(f); on <= time.Since(start) && time.Since(start)+w.GracePeriod() < off {
 			for _, server := range f.Servers {
 				excused[server] = true
 			}
@@ -86,7 +88,7 @@ func (w *watcher) read(ctx context.Context, server int) {
 	var terms [2]record.Terms // of the next even and the next odd round
 	reader := bulletin.NewReader(w.Federation, w.Federation.Server(server).URL)
 	// The reader stays with the seat, wherever its holder is.
-	reader.Transport = detour(func(req *http.Request) {
+	reader.Transport = rewritingTransport(func(req *http.Request) {
 		if at, err := url.Parse(reader.Federation().Server(server).URL); err == nil {
 			req.URL.Host = at.Host
 		}
@@ -101,32 +103,33 @@ func (w *watcher) read(ctx context.Context, server int) {
 		if last, known := w.timeline.Last(); known && round.Number > last {
 			return
 		}
-		e := event(reader.Federation(), round, terms[round.Number%2])
+		e := roundEvent(reader.Federation(), round, terms[round.Number%2])
 		e.Server, terms[round.Number%2] = server, round.Next
 		w.recorder.Event(e)
 		w.mu.Lock()
-		if w.next[server-1]++; e.Round == w.told {
-			w.told++
-			w.tell(e)
+		w.next[server-1]++
+		if e.Round == w.nextToPrint {
+			w.nextToPrint++
+			w.printProgress(e)
 		}
 		w.mu.Unlock()
 	}
 }
 
-// A detour changes each request before it is sent.
-type detour func(*http.Request)
+// A rewritingTransport changes each request before it is sent.
+type rewritingTransport func(*http.Request)
 
-func (d detour) RoundTrip(req *http.Request) (*http.Response, error) {
+func (d rewritingTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
 	d(req)
 	return http.DefaultTransport.RoundTrip(req)
 }
 
-func event(fed *federation.Federation, r *record.Round, terms record.Terms) history.Event {
+func roundEvent(fed *federation.Federation, r *record.Round, terms record.Terms) history.Event {
 	e := history.Event{
-		Event: history.Round, T: history.Now(), Round: r.Number, Status: r.Outcome.Status(), Closed: history.Seconds(r.Closed),
+		Event: history.Round, T: history.Now(), Round: r.Number, Status: r.Outcome.Status(),
 		Participants: r.Participants, Count: r.Count, Unrecovered: r.Unrecovered, Excluded: r.Convicted,
-		Signers: r.Signers(), Digest: r.Digest(fed),
+		Closed: history.Seconds(r.Closed), Signers: r.Signers(), Digest: r.Digest(fed),
 		Capacity: terms.Capacity, Chance: float64(terms.Chance) / record.Certain,
 	}
 	if r.Outcome != record.Opening {
@@ -141,13 +144,14 @@ func event(fed *federation.Federation, r *record.Round, terms record.Terms) hist
 	return e
 }
 
-func (w *watcher) tell(e history.Event) {
+func (w *watcher) printProgress(e history.Event) {
 	stage := "warming up"
 	if start, first, known := w.timeline.Start(); known && e.Round >= first && e.Why == history.Opening {
 		stage = "a new era"
 	} else if known && e.Round >= first {
 		period := int((e.Deadline-history.Seconds(start))/w.Workload.PeriodS + 0.5)
-		if stage = fmt.Sprintf("period %d/%d", period, len(w.Workload.Posts)); period > len(w.Workload.Posts) {
+		stage = fmt.Sprintf("period %d/%d", period, len(w.Workload.Posts))
+		if period > len(w.Workload.Posts) {
 			stage = "draining"
 		}
 	}
@@ -161,5 +165,6 @@ func (w *watcher) tell(e history.Event) {
 	if len(e.Excluded) > 0 {
 		outcome += fmt.Sprintf(", %d convicted", len(e.Excluded))
 	}
-	fmt.Fprintf(w.progress, "%-13s round %-3d %6d clients  %5.2f s after the close  %s\n", stage, e.Round, e.Participants, e.T-e.Closed, outcome)
+	fmt.Fprintf(w.progress, "%-13s round %-3d %6d clients  %5.2f s after the close  %s\n",
+		stage, e.Round, e.Participants, e.T-e.Closed, outcome)
 }

@@ -9,7 +9,7 @@ import (
 
 // These are the demands on whole tables.
 
-func overfull(t *testing.T, d played) {
+func overfull(t *testing.T, d outcome) {
 	r, x := d.report, d.history
 	// Posts are numbered in order of time: the burst follows the first 900.
 	rounds := map[uint64]int{}
@@ -29,14 +29,14 @@ func overfull(t *testing.T, d played) {
 	uploadAtCapacity(t, d)
 }
 
-func uploadAtCapacity(t *testing.T, d played) {
+func uploadAtCapacity(t *testing.T, d outcome) {
 	r := d.report
 	if r.AtCapacity == nil || r.AtCapacity.ClientUp > 300_000 || r.Rounds[0].UploadBytes > 300_000 {
 		t.Errorf("a client uploads more than 300 KB: %+v, %+v", r.AtCapacity, r.Rounds[0])
 	}
 }
 
-func quiet(t *testing.T, d played) {
+func quiet(t *testing.T, d outcome) {
 	r := d.report
 	if upload := r.Rounds[19].UploadBytes; upload > 50_000 {
 		t.Errorf("in the twentieth round a client uploads %v bytes", upload)
@@ -46,11 +46,11 @@ func quiet(t *testing.T, d played) {
 	}
 }
 
-// jam makes sure that the drill reached what it is for. Honest cells are drawn by
-// the real client, so no seed decides this. The gangs cover 60 of a lane's 89 cells
-// for the first 50 posts, and of its 118 for the rest, and a post is caught if all five
-// of its cells are covered. All 300 escape less than once in 10⁷ runs.
-func jam(t *testing.T, d played) {
+// jam makes sure that the drill reached what it is for. Honest cells are drawn by the real client,
+// so no seed decides this. The colluders cover 60 of a lane's 89 cells for the first 50 posts, and
+// 60 of 118 for the rest. A post is caught if all five of its cells are covered. All 300 escape
+// less than once in 10⁷ runs.
+func jam(t *testing.T, d outcome) {
 	x := d.history
 	for _, post := range x.Posts {
 		for _, retry := range post.Retried {

@@ -222,7 +222,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 
 | trap | test | what was taken out | how it failed |
 | --- | --- | --- | --- |
-| Strangers fill a server's memory, on any port | `TestAThousandStrangersGrowAProcessByUnder100MB` in drill/attack | all the limits below | 100 connections took 2.4 GB |
+| Strangers fill a server's memory, on any port | `TestAThousandUnauthenticatedConnectionsGrowAProcessByUnder100MB` in drill/attack | all the limits below | 100 connections took 2.4 GB |
 | A handshake carries more than it needs | `TestAHandshakeCarriesOnlyWhatItNeeds` in internal/wire | the limit on a certificate's length; on its extensions; on the list of protocols | each handshake succeeded |
 | A stranger sends or announces much after its handshake | `TestAnUnauthenticatedClientMaySendLittle` in internal/wire | the allowance; separately, the limit on a message | an eleventh message was read; room was made for a long one |
 | A member stays under the limits on strangers | `TestTrustEndsEveryLimitEvenDuringAReceive` in internal/wire | lifting the limits of the layers below | its message was refused |

@@ -52,7 +52,7 @@ func drillCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return judge(c, result, out)
+			return printVerdict(c, result, out)
 		},
 	}
 	tablesFlag(c)
@@ -60,12 +60,13 @@ func drillCommand() *cobra.Command {
 	requiredFolder(c, &out, "out", "the folder for the history and the report")
 	honest := serve.Command() // for keepers to run
 	honest.Hidden = true
-	c.AddCommand(prepareCommand(), keepCommand(), watchCommand(), swarmCommand(), mergeCommand(), honest, bentCommand())
+	c.AddCommand(prepareCommand(), keepCommand(), watchCommand(), swarmCommand(), mergeCommand(),
+		honest, faultyServerCommand())
 	return c
 }
 
-// judge prints a drill's report, and fails if a promise was broken.
-func judge(c *cobra.Command, result *report.Report, out string) error {
+// printVerdict prints a drill's report, and fails if a promise was broken.
+func printVerdict(c *cobra.Command, result *report.Report, out string) error {
 	result.Print(c.OutOrStdout())
 	page := filepath.Join(out, drill.PageFile)
 	if len(result.Violations) > 0 {
@@ -82,7 +83,8 @@ func requiredFolder(c *cobra.Command, value *string, name, usage string) {
 }
 
 func buildsFlag(c *cobra.Command, builds *[]string) {
-	c.Flags().StringSliceVar(builds, "builds", nil, "the paths `OLD,NEW` of the lanternwall programs that servers run before and after an upgrade")
+	c.Flags().StringSliceVar(builds, "builds", nil,
+		"the paths `OLD,NEW` of the lanternwall programs that servers run before and after an upgrade")
 }
 
 // partFlags adds the two flags that every part of a drill has.
@@ -119,7 +121,8 @@ func prepareCommand() *cobra.Command {
 	c.Flags().StringSliceVar(&hosts, "hosts", nil, "the machines of servers 1 to 7")
 	c.Flags().IntVar(&setup.Addresses.BasePort, "port", 7400, "the first of 256 ports to use")
 	c.Flags().BoolVar(&setup.RealRTT, "real-rtt", false, "add no delay: the network has the workload's rtt_ms")
-	c.Flags().IntVar(&setup.Ready, "ready", 0, "start after a round with this many participants (default: every client)")
+	c.Flags().IntVar(&setup.Ready, "ready", 0,
+		"start after a round with this many participants (default: every client)")
 	return c
 }
 
@@ -138,7 +141,7 @@ func keepCommand() *cobra.Command {
 				return err
 			}
 			name := "server" + strconv.Itoa(n)
-			return drill.Play(dir, out, name, func(r *run.Run, recorder *history.Recorder) error {
+			return drill.RunPart(dir, out, name, func(r *run.Run, recorder *history.Recorder) error {
 				return keeper.Run(c.Context(), r, n, program, filepath.Join(out, name+".log"), recorder)
 			})
 		},
@@ -156,7 +159,7 @@ func watchCommand() *cobra.Command {
 		Short: "Run the seven readers of a prepared drill, and show its progress",
 		Args:  cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error {
-			return drill.Play(dir, out, drill.Readers, func(r *run.Run, recorder *history.Recorder) error {
+			return drill.RunPart(dir, out, drill.Readers, func(r *run.Run, recorder *history.Recorder) error {
 				return drill.Watch(c.Context(), r, recorder, c.OutOrStdout())
 			})
 		},
@@ -165,8 +168,9 @@ func watchCommand() *cobra.Command {
 	return c
 }
 
-// bentCommand is what a keeper runs in place of a server that is to be skewed or hostile.
-func bentCommand() *cobra.Command {
+// faultyServerCommand is what a keeper runs in place of a server whose clock is to be skewed, or
+// that is to turn hostile.
+func faultyServerCommand() *cobra.Command {
 	var (
 		dir string
 		n   int
@@ -180,7 +184,7 @@ func bentCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return keeper.Bent(c.Context(), r, n)
+			return keeper.RunFaulty(c.Context(), r, n)
 		},
 	}
 	requiredFolder(c, &dir, "run", "the prepared folder")

@@ -24,7 +24,7 @@ func mergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return judge(c, result, out)
+			return printVerdict(c, result, out)
 		},
 	}
 	tablesFlag(c)

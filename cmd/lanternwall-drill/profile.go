@@ -8,11 +8,12 @@ import (
 	"time"
 )
 
-// profile writes a CPU profile of each minute of this process to a folder. The drill's
-// parts, its servers too, all do so if LANTERNWALL_PROFILE names one.
+// profile writes a CPU profile of each minute of this process to a folder. Every process of a
+// drill, servers included, does so if LANTERNWALL_PROFILE names a folder.
 func profile(dir, part string) {
 	for minute := 0; ; minute++ {
-		file, err := os.Create(filepath.Join(dir, fmt.Sprintf("%s-%d-%02d.prof", filepath.Base(part), os.Getpid(), minute)))
+		name := fmt.Sprintf("%s-%d-%02d.prof", filepath.Base(part), os.Getpid(), minute)
+		file, err := os.Create(filepath.Join(dir, name))
 		if err == nil {
 			err = pprof.StartCPUProfile(file)
 		}

@@ -21,7 +21,8 @@ func swarmCommand() *cobra.Command {
 		Short: "Host one slice of the clients of a drill on many machines",
 		Args:  cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error {
-			return drill.Play(dir, out, "swarm"+strconv.Itoa(slice), func(r *run.Run, recorder *history.Recorder) error {
+			name := "swarm" + strconv.Itoa(slice)
+			return drill.RunPart(dir, out, name, func(r *run.Run, recorder *history.Recorder) error {
 				return swarm.Run(c.Context(), r, slice, of, recorder)
 			})
 		},

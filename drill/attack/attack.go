@@ -1,7 +1,6 @@
-// Package attack plays hostile clients. Each enrols like any other and sends
-// honest, empty tables until its period; from then on it attacks in every round,
-// convicted or not. They speak the wire protocol themselves, so the real client
-// has no code for misbehaving.
+// Package attack plays hostile clients. Each enrols like any other client, and sends honest, empty
+// tables until its attack's period. From then on it attacks in every round, convicted or not.
+// Attackers speak the wire protocol themselves, so the real client has no code for misbehaving.
 package attack
 
 import (
@@ -23,19 +22,19 @@ import (
 
 type attacker struct {
 	workload.Attacker
-	run       *run.Run
-	key       ed25519.PrivateKey
-	number    uint32
-	overheard func() *submission.Submission // an honest client's, or nil
-	previous  *submission.Submission        // its own last honest one
+	run         *run.Run
+	key         ed25519.PrivateKey
+	number      uint32
+	intercepted func() *submission.Submission // returns an honest client's submission, or nil
+	previous    *submission.Submission        // the attacker's own last honest submission
 }
 
 // Run plays one attacker until ctx ends.
 func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.Attacker,
-	overheard func() *submission.Submission, recorder *history.Recorder) {
+	intercepted func() *submission.Submission, recorder *history.Recorder) {
 	_, key, _ := ed25519.GenerateKey(nil) // crypto/rand does not fail
-	a := &attacker{Attacker: who, run: r, key: key, overheard: overheard}
-	timeline.Terms(ctx, 2) // the federation is open
+	a := &attacker{Attacker: who, run: r, key: key, intercepted: intercepted}
+	timeline.Terms(ctx, 2) // wait until the federation is open
 	for try := a.Index; a.enrol(ctx, try%federation.Size+1) != nil; try++ {
 		if !wait.Sleep(ctx, 200*time.Millisecond) {
 			return
@@ -50,10 +49,13 @@ func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.A
 		if time.Now().After(terms.Deadline) {
 			continue
 		}
-		f := &forgery{attacker: a, round: round, terms: terms, plot: r.Workload.Conspire(who, round)}
+		f := &roundAttack{attacker: a, round: round, terms: terms, groupRand: r.Workload.GroupRand(who, round)}
 		window, cancel := context.WithDeadline(ctx, terms.Deadline)
-		if start, _, started := timeline.Start(); started && terms.Deadline.After(start.Add(r.Workload.Periods(a.Period-1))) {
-			event := history.Event{Event: history.Attack, T: history.Now(), Client: a.number, Round: round, Kind: a.Kind}
+		start, _, started := timeline.Start()
+		if started && terms.Deadline.After(start.Add(r.Workload.Periods(a.Period-1))) {
+			event := history.Event{
+				Event: history.Attack, T: history.Now(), Client: a.number, Round: round, Kind: a.Kind,
+			}
 			event.Admitted, event.Texts = a.attack(window, f), f.texts
 			recorder.Event(event)
 		} else {
@@ -64,14 +66,14 @@ func Run(ctx context.Context, r *run.Run, timeline *run.Timeline, who workload.A
 	}
 }
 
-// entry returns the server to try first. A gang uses one, to land in one bucket.
-func (a *attacker) entry(round uint64) int { return (a.Gang+int(round))%federation.Size + 1 }
+// entry returns the server to try first. A group uses the same entry, to land in one bucket.
+func (a *attacker) entry(round uint64) int { return (a.Group+int(round))%federation.Size + 1 }
 
-// after returns the server so many places after the given one.
-func after(server, places int) int { return (server-1+places)%federation.Size + 1 }
+// serverAfter returns the server so many places after the given one.
+func serverAfter(server, places int) int { return (server-1+places)%federation.Size + 1 }
 
 // attack reports whether any of the attack's submissions was admitted.
-func (a *attacker) attack(ctx context.Context, f *forgery) bool {
+func (a *attacker) attack(ctx context.Context, f *roundAttack) bool {
 	entry := a.entry(f.round)
 	if a.Kind == "flood" {
 		a.flood(ctx, entry, f.empty())
@@ -82,7 +84,7 @@ func (a *attacker) attack(ctx context.Context, f *forgery) bool {
 	var sending sync.WaitGroup
 	for i, s := range submissions {
 		sending.Go(func() {
-			if a.deliver(ctx, after(entry, i), s) && s.Header.Client == a.number && s.Header.Round == f.round {
+			if a.deliver(ctx, serverAfter(entry, i), s) && s.Header.Client == a.number && s.Header.Round == f.round {
 				admitted <- true
 			}
 		})
@@ -91,12 +93,13 @@ func (a *attacker) attack(ctx context.Context, f *forgery) bool {
 	return len(admitted) > 0
 }
 
-// deliver tries three servers, of which one is not faulty, until it has receipts.
+// deliver tries up to three servers, of which at least one is not faulty, and reports whether it
+// got receipts.
 func (a *attacker) deliver(ctx context.Context, entry int, s *submission.Submission) bool {
-	patience := max(a.run.Workload.Period()/4, 1500*time.Millisecond)
+	timeout := max(a.run.Workload.Period()/4, 1500*time.Millisecond)
 	for try := range 3 {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		err := a.submit(ctx, nil, after(entry, 2*try), s)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		err := a.submit(ctx, nil, serverAfter(entry, 2*try), s)
 		cancel()
 		if err == nil {
 			return true
@@ -106,7 +109,9 @@ func (a *attacker) deliver(ctx context.Context, entry int, s *submission.Submiss
 }
 
 // connect returns a connection that is closed when ctx ends.
-func (a *attacker) connect(ctx context.Context, dial wire.DialFunc, server int, key ed25519.PrivateKey) (wire.Conn, error) {
+func (a *attacker) connect(
+	ctx context.Context, dial wire.DialFunc, server int, key ed25519.PrivateKey,
+) (wire.Conn, error) {
 	card := a.run.Federation.Server(server)
 	conn, err := wire.Dial(ctx, dial, card.ClientAddress, key, card.Identity)
 	if err == nil {
@@ -134,7 +139,7 @@ func (a *attacker) enrol(ctx context.Context, server int) error {
 	return err
 }
 
-var errTurnedAway = errors.New("the server does not want the submission")
+var errRefused = errors.New("the server does not want the submission")
 
 // submit returns nil once it holds five receipts.
 func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s *submission.Submission) error {
@@ -150,12 +155,13 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 			if message.Reply == wire.Send {
 				err = sendBody(conn, s)
 			} else if message.Reply != wire.Admitted {
-				err = errTurnedAway
+				err = errRefused
 			}
 		case *wire.Receipt:
 			r, err := receipt.Parse(message.Bytes)
 			if err == nil {
-				_, err = r.Verify(a.run.Federation, s.Header.Round, receipt.Member{Client: s.Header.Client, Header: s.Header.Hash()})
+				member := receipt.Member{Client: s.Header.Client, Header: s.Header.Hash()}
+				_, err = r.Verify(a.run.Federation, s.Header.Round, member)
 			}
 			return err
 		}

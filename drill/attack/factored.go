@@ -11,69 +11,69 @@ import (
 	"github.com/lanternwall/lanternwall/internal/submission"
 )
 
-// factored forges factors. They are masked by XOR, so a bit that is flipped in a
-// claim is flipped in the secret.
+// factored forges factored tables. Factors are masked by XOR, so a bit that is flipped in a claim
+// is flipped in the secret.
 type factored struct {
-	*forgery
+	*roundAttack
 	width table.Width
 }
 
-func forgeFactored(f *forgery) forger { return factored{f, table.Width(f.terms.Capacity)} }
+func forgeFactored(f *roundAttack) tableForger { return factored{f, table.Width(f.terms.Capacity)} }
 
-// The words that a client states after its text: its tag, the tag's cube, the
-// products of its triples, and K.
+// The masked field elements that follow a client's text are its tag, the tag's cube, the products
+// of its triples, and K.
 const (
-	cubeWord    = 1
-	statedWords = 2 + claim.Triples + 1
+	cubeElement    = 1
+	maskedElements = 2 + claim.Triples + 1
 )
 
 func (f factored) malformed() *submission.Draft {
 	if f.Kind == "cancel" { // two well-formed posts under one tag, which would vanish from the table of tags
-		return f.tagged(f.draw(), gf.Element(f.plot.Uint64()))
+		return f.tagged(f.newDraft(), gf.Element(f.groupRand.Uint64()))
 	}
 	d := f.honest(f.post())
-	picks, stated := claim.Split(d.Header.Claim)
-	spoil := func(word int) { stated[table.TextSize+word*gf.ElementSize+f.plot.IntN(gf.ElementSize)] ^= 1 }
+	selectors, masked := claim.Split(d.Header.Claim)
+	corrupt := func(element int) { masked[table.TextSize+element*gf.ElementSize+f.groupRand.IntN(gf.ElementSize)] ^= 1 }
 	more := func(posts int) {
 		for range posts {
-			f.width.Select(picks, gf.Element(rand.Uint64()), 1)
+			f.width.Select(selectors, gf.Element(rand.Uint64()), 1)
 		}
 	}
 	switch f.Kind {
 	case "garbage":
 		crand.Read(d.Header.Claim)
 	case "one-word":
-		if f.plot.IntN(2) == 0 {
-			picks[f.plot.IntN(len(picks))] ^= 1 << f.plot.IntN(8)
+		if f.groupRand.IntN(2) == 0 {
+			selectors[f.groupRand.IntN(len(selectors))] ^= 1 << f.groupRand.IntN(8)
 		} else {
-			spoil(f.plot.IntN(statedWords))
+			corrupt(f.groupRand.IntN(maskedElements))
 		}
 	case "two-posts":
 		more(1)
 	case "stuff":
 		more(5*f.run.Workload.Capacity - 1)
 	case "negative": // a false cube jams its cells, and a false product makes a check reject the true table
-		spoil(cubeWord + f.plot.IntN(2)*(1+f.plot.IntN(claim.Triples)))
+		corrupt(cubeElement + f.groupRand.IntN(2)*(1+f.groupRand.IntN(claim.Triples)))
 	case "wrong-key":
 		d.Redraw()
 	}
 	return d
 }
 
-// jam gives the members of a gang different tags that name the same cells.
+// jam gives the members of a group different tags that name the same cells.
 func (f factored) jam(choose func(cells int) int) *submission.Draft {
 	var tag gf.Element
 	for lane := range table.Lanes {
-		spare := f.Member >> lane & 1 * int(table.MaxWidth) // no cell's number has this bit
+		spare := f.IndexInGroup >> lane & 1 * int(table.MaxWidth) // no cell's number has this bit
 		tag |= gf.Element(choose(int(f.width))|spare) << (16 * lane)
 	}
-	return f.tagged(f.draw(), tag)
+	return f.tagged(f.newDraft(), tag)
 }
 
-// split signs two headers over the same seeds. The victims can open only their packets
-// of the second, and the others only those of the first.
+// split signs two headers over the same seeds. The victims can open only their packets of the
+// second header, and the other servers only their packets of the first.
 func (f factored) split(victims []int) (both []*submission.Submission) {
-	seeds := f.draw()
+	seeds := f.newDraft()
 	for _, forVictims := range []bool{false, true} {
 		d, header := *seeds, *seeds.Header
 		d.Header = &header
@@ -88,7 +88,7 @@ func (f factored) split(victims []int) (both []*submission.Submission) {
 	return both
 }
 
-func (factored) adopt(*submission.Draft) {}
+func (factored) rebind(*submission.Draft) {}
 
 // tagged fills a draft with a new, well-formed post under a chosen tag.
 func (f factored) tagged(d *submission.Draft, tag gf.Element) *submission.Draft {

@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	floodConnections = 200
-	floodStrangers   = 144 // so that seven attackers make 1,000
-	oversize         = 8 << 20
+	floodConnections     = 200
+	floodUnauthenticated = 144 // so that seven attackers make 1,000
+	oversize             = 8 << 20
 )
 
-// flood abuses every server with a submission that is too large, cut short or
-// never finished, then opens connections by the hundred to one of them, and
-// holds all it can until the round closes. All attackers also come as strangers to
-// every public port of one server, which changes with the round.
+// flood sends every server submissions that are too large, cut short or never finished. It then
+// opens connections by the hundred to the target, and holds them until the round closes. All
+// attackers also open unauthenticated connections to every public port of one server, which changes
+// with the round.
 func (a *attacker) flood(ctx context.Context, target int, s *submission.Submission) {
 	var abuse sync.WaitGroup
 	defer abuse.Wait()
@@ -40,7 +40,7 @@ func (a *attacker) flood(ctx context.Context, target int, s *submission.Submissi
 		})
 	}
 	abuses := OnServer(a.run.Federation, int(s.Header.Round%federation.Size)+1)
-	for i := range floodStrangers {
+	for i := range floodUnauthenticated {
 		abuse.Go(func() { abuses[(i+a.Index)%len(abuses)].Do(ctx) })
 	}
 	card := a.run.Federation.Server(target)
@@ -50,22 +50,22 @@ func (a *attacker) flood(ctx context.Context, target int, s *submission.Submissi
 			case 0:
 				a.connect(ctx, nil, target, a.key)
 			case 1:
-				_, stranger, _ := ed25519.GenerateKey(nil)
-				a.connect(ctx, nil, target, stranger)
+				_, unknownKey, _ := ed25519.GenerateKey(nil)
+				a.connect(ctx, nil, target, unknownKey)
 			case 2:
-				loiter(ctx, card.ClientAddress, "")
+				holdOpen(ctx, card.ClientAddress, "")
 			case 3:
-				loiter(ctx, card.ClientAddress, rand.Text())
+				holdOpen(ctx, card.ClientAddress, rand.Text())
 			case 4:
-				loiter(ctx, card.PeerAddress, "\x16\x03\x01\x3f\xff") // the start of a long TLS record
+				holdOpen(ctx, card.PeerAddress, "\x16\x03\x01\x3f\xff") // the start of a long TLS record
 			}
 		})
 	}
 	<-ctx.Done()
 }
 
-// loiter connects, says something that is no handshake, and stays.
-func loiter(ctx context.Context, address, says string) {
+// holdOpen connects, sends bytes that are no handshake, and stays connected until ctx ends.
+func holdOpen(ctx context.Context, address, says string) {
 	if conn, err := new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
 		context.AfterFunc(ctx, func() { conn.Close() })
 		conn.Write([]byte(says))
@@ -92,7 +92,8 @@ type shortConn struct {
 
 func (c *shortConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p[:min(len(p), c.left)])
-	if c.left -= n; c.left == 0 && c.hangUp {
+	c.left -= n
+	if c.left == 0 && c.hangUp {
 		c.Close()
 	}
 	return len(p), err

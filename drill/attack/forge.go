@@ -10,32 +10,34 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A forger makes the attacks that depend on the kind of table. Its drafts have the
+// A tableForger makes the attacks that depend on the kind of table. Its drafts have the
 // right hashes, so that nothing but the audit can find fault with them.
-type forger interface {
+type tableForger interface {
 	// malformed returns a draft for a convictable attack, or for cancel.
 	malformed() *submission.Draft
-	// jam returns a draft of a well-formed post in cells that choose picks, lane by lane.
+	// jam returns a draft of a well-formed post. In each lane, choose picks its cell.
 	jam(choose func(cells int) int) *submission.Draft
 	// split returns submissions that give the victims another table than the rest.
 	split(victims []int) []*submission.Submission
-	// adopt makes another's claim fit a header that now names this client and round.
-	adopt(*submission.Draft)
+	// rebind makes a replayed claim fit a header that now names this client and round.
+	rebind(*submission.Draft)
 }
 
-var forgers = map[federation.Tables]func(*forgery) forger{federation.Factored: forgeFactored, federation.Whole: forgeWhole}
+var forgers = map[federation.Tables]func(*roundAttack) tableForger{
+	federation.Factored: forgeFactored, federation.Whole: forgeWhole,
+}
 
-// A forgery makes what one attacker sends in one round.
-type forgery struct {
+// A roundAttack makes what one attacker sends in one round.
+type roundAttack struct {
 	*attacker
-	round uint64
-	terms record.Terms
-	plot  *rand.Rand // the same for all of a gang
-	texts []string   // of the well-formed posts made so far
+	round     uint64
+	terms     record.Terms
+	groupRand *rand.Rand // the same for every member of the attacker's group
+	texts     []string   // of the well-formed posts made so far
 }
 
-// make returns the attack's submissions, each for another entry.
-func (f *forgery) make() []*submission.Submission {
+// make returns the attack's submissions. Each goes to a different entry server.
+func (f *roundAttack) make() []*submission.Submission {
 	tables := forgers[f.run.Federation.Tables](f)
 	var d *submission.Draft
 	switch f.Kind {
@@ -49,9 +51,9 @@ func (f *forgery) make() []*submission.Submission {
 	case "bad-shares":
 		return []*submission.Submission{f.badShares()}
 	case "collide":
-		d = tables.jam(f.plot.IntN)
+		d = tables.jam(f.groupRand.IntN)
 	case "blanket":
-		d = tables.jam(func(cells int) int { return f.Gang / 3 % cells }) // no two gangs waste a cell on each other
+		d = tables.jam(func(cells int) int { return f.Group / 3 % cells }) // no two groups waste a cell on each other
 	case "spam":
 		d = f.honest(f.post())
 	default:
@@ -60,23 +62,23 @@ func (f *forgery) make() []*submission.Submission {
 	return []*submission.Submission{f.finish(d)}
 }
 
-// badShares gives one to seven servers a root that the others do not get. With
-// up to two it is admitted, and they must repair it.
-func (f *forgery) badShares() *submission.Submission {
+// badShares gives between one and seven servers a root that the other servers do not get. With up
+// to two victims the submission is admitted, and the victims must repair it.
+func (f *roundAttack) badShares() *submission.Submission {
 	d := f.honest(f.post())
 	s := f.finish(d)
 	for _, server := range f.victims() {
 		other, pairs := *d, submission.PairsOf(server)
-		other.Roots[pairs[f.plot.IntN(len(pairs))]][0] ^= 1
+		other.Roots[pairs[f.groupRand.IntN(len(pairs))]][0] ^= 1
 		s.Packets[server-1] = other.Packet(server, f.terms.SealingKeys[server-1])
 	}
 	return s
 }
 
-// replay sends its own old submission or an honest client's latest, either as
-// it was or signed anew as its own for this round.
-func (f *forgery) replay(tables forger) *submission.Submission {
-	old := f.overheard()
+// replay returns the attacker's own old submission or an honest client's latest. It is either
+// unchanged, or signed anew as the attacker's for this round.
+func (f *roundAttack) replay(tables tableForger) *submission.Submission {
+	old := f.intercepted()
 	if old == nil || f.round%2 == 0 {
 		old = f.previous
 	}
@@ -88,15 +90,16 @@ func (f *forgery) replay(tables forger) *submission.Submission {
 	}
 	header := *old.Header
 	header.Round, header.Client = f.round, f.number
-	tables.adopt(&submission.Draft{Header: &header, Body: old.Body})
+	tables.rebind(&submission.Draft{Header: &header, Body: old.Body})
 	header.Sign(f.key)
 	return &submission.Submission{Header: &header, Body: old.Body, Packets: old.Packets}
 }
 
-// victims picks servers to cheat: mostly one or two, which leaves enough to be admitted.
-func (f *forgery) victims() []int {
+// victims picks servers to cheat: mostly one or two, so that enough are left to admit the
+// submission.
+func (f *roundAttack) victims() []int {
 	counts := []int{1, 2, 2, 2, 3, federation.Size}
-	servers := f.plot.Perm(federation.Size)[:counts[f.plot.IntN(len(counts))]]
+	servers := f.groupRand.Perm(federation.Size)[:counts[f.groupRand.IntN(len(counts))]]
 	for i := range servers {
 		servers[i]++
 	}
@@ -104,28 +107,28 @@ func (f *forgery) victims() []int {
 }
 
 // post returns a new post, with a text that no other has.
-func (f *forgery) post() record.Post {
+func (f *roundAttack) post() record.Post {
 	text := fmt.Sprintf("%s by attacker %d, round %d, no. %d", f.Kind, f.Index, f.round, len(f.texts)+1)
 	f.texts = append(f.texts, text)
 	return record.Post{Text: text, Nonce: uint64(rand.Uint32())}
 }
 
-// draw returns a draft with nothing in it but fresh seeds.
-func (f *forgery) draw() *submission.Draft {
+// newDraft returns a draft with nothing in it but fresh seeds.
+func (f *roundAttack) newDraft() *submission.Draft {
 	return submission.NewDraft(f.run.Federation.ID(), f.round, f.number)
 }
 
 // honest returns the draft that the real client would make of a post.
-func (f *forgery) honest(post record.Post) *submission.Draft {
-	d, padded := f.draw(), record.Pad(post)
+func (f *roundAttack) honest(post record.Post) *submission.Draft {
+	d, padded := f.newDraft(), record.Pad(post)
 	encoder.For(f.run.Federation, f.round, f.terms).Fill(d, &padded)
 	return d
 }
 
 // empty returns an honest submission with no post.
-func (f *forgery) empty() *submission.Submission { return f.finish(f.honest(record.Post{})) }
+func (f *roundAttack) empty() *submission.Submission { return f.finish(f.honest(record.Post{})) }
 
-func (f *forgery) finish(d *submission.Draft) *submission.Submission {
+func (f *roundAttack) finish(d *submission.Draft) *submission.Submission {
 	d.Header.Sign(f.key)
 	return d.Seal(f.terms.SealingKeys)
 }

@@ -57,7 +57,7 @@ func (c *checker) oneARound() {
 	}
 	sent := map[slot]int{} // the post's number
 	for _, post := range c.posts {
-		client := post.Handed[0].Client
+		client := post.Posted[0].Client
 		if client == 0 {
 			continue // 0 stands for every client that had not yet enrolled
 		}

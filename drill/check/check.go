@@ -84,12 +84,12 @@ const (
 // A checker is a history, with the lookups that several rules share.
 type checker struct {
 	*history.Index
-	w        *workload.Workload
-	measures []history.Measure
+	w            *workload.Workload
+	measurements []history.Measurement
 
 	factored  bool
-	judged    []history.Event            // the rounds from period 1 to the end
-	posts     []*history.Journey         // those that were handed over exactly once, in order
+	runRounds []history.Event            // the rounds from period 1 to the end
+	posts     []*history.PostEvents      // those that were handed over exactly once, in order
 	attacks   map[uint64][]history.Event // by round
 	convicted map[uint32]uint64          // for each client, the first round that convicts it
 
@@ -101,14 +101,14 @@ type checker struct {
 // History returns one sentence for each way in which a history, given in order of
 // time, breaks a promise. Each has the form "promise: what happened (rule)".
 //
-// Without the run's measures, no_starvation, no_crash and the rules of [Naming] find
+// Without the run's measurements, no_starvation, no_crash and the rules of [Naming] find
 // nothing, and nobody_shut_out can only estimate how many clients dropped out.
-func History(w *workload.Workload, events []history.Event, measures []history.Measure) []string {
+func History(w *workload.Workload, events []history.Event, measurements []history.Measurement) []string {
 	index := history.NewIndex(events)
 	if index.Start == nil || index.End == nil {
 		return []string{Drill + ": the history has no start or no end (all_was_played)"}
 	}
-	c := newChecker(w, index, measures)
+	c := newChecker(w, index, measurements)
 	for _, c.rule = range rules {
 		c.found = map[string]int{}
 		c.rule.check(c)
@@ -123,17 +123,17 @@ func History(w *workload.Workload, events []history.Event, measures []history.Me
 	return c.violations
 }
 
-func newChecker(w *workload.Workload, index *history.Index, measures []history.Measure) *checker {
+func newChecker(w *workload.Workload, index *history.Index, measurements []history.Measurement) *checker {
 	c := &checker{
-		Index: index, w: w, measures: measures,
+		Index: index, w: w, measurements: measurements,
 		factored:   cmp.Or(federation.Tables(index.Start.Tables), w.Tables) == federation.Factored,
-		judged:     index.Judged(),
+		runRounds:  index.RunRounds(),
 		attacks:    map[uint64][]history.Event{},
 		convicted:  map[uint32]uint64{},
 		violations: []string{},
 	}
 	for _, post := range inKeyOrder(c.Posts) {
-		if len(post.Handed) == 1 {
+		if len(post.Posted) == 1 {
 			c.posts = append(c.posts, post)
 		}
 	}

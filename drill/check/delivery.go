@@ -14,7 +14,7 @@ func (c *checker) fiveReceipts() {
 			if !quorum(s.Servers) {
 				c.fail("post %d was called saved with receipts from only %v", s.Post, s.Servers)
 			}
-			if s.T < post.Handed[0].T-clockSlack {
+			if s.T < post.Posted[0].T-clockSlack {
 				c.fail("post %d was called saved before it was written", s.Post)
 			}
 		}
@@ -93,7 +93,7 @@ func (c *checker) noJam() {
 // exactlyOnce: every post is published by the end of the run, and none twice.
 func (c *checker) exactlyOnce() {
 	for _, post := range c.posts {
-		handed := post.Handed[0]
+		handed := post.Posted[0]
 		if n := len(post.Published); n > 1 {
 			c.fail("post %d was published %d times", handed.Post, n)
 		} else if c.unconfirmed(post) && !c.cutShort() {
@@ -103,7 +103,7 @@ func (c *checker) exactlyOnce() {
 }
 
 // unconfirmed reports whether a post's sender did not find it in any round of the run.
-func (c *checker) unconfirmed(post *history.Journey) bool {
+func (c *checker) unconfirmed(post *history.PostEvents) bool {
 	return len(post.Published) == 0 || post.Published[0].Round > c.End.Round
 }
 
@@ -114,7 +114,7 @@ func (c *checker) textsAddUp() {
 	confirmed := map[uint64][]string{} // by round
 	unconfirmed := map[string]int{}    // by text
 	for _, post := range c.posts {
-		text := post.Handed[0].Text
+		text := post.Posted[0].Text
 		for _, p := range post.Published {
 			confirmed[p.Round] = append(confirmed[p.Round], text)
 		}

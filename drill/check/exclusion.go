@@ -12,7 +12,7 @@ import (
 func (c *checker) convicts() {
 	// For each client, the rounds that it attacked before its conviction: those
 	// that the promises about time cover, and those with no faulty server at all.
-	timed, faultless := map[uint32]int{}, map[uint32]int{}
+	budgetRounds, faultlessRounds := map[uint32]int{}, map[uint32]int{}
 	for _, a := range c.Attacks {
 		r, seen := c.Round(a.Round)
 		unaudited := r.Status == history.Aborted && (r.Why == history.GaveUp || r.Why == history.Stalled)
@@ -25,19 +25,19 @@ func (c *checker) convicts() {
 		if first, caught := c.convicted[a.Client]; caught && first <= a.Round {
 			continue
 		}
-		if c.timed(r) {
-			timed[a.Client]++
+		if c.inBudget(r) {
+			budgetRounds[a.Client]++
 		}
 		if len(c.Faulty(c.opened(r)-Rejoin, r.T)) == 0 {
-			faultless[a.Client]++
-			if faultless[a.Client] == 3 {
+			faultlessRounds[a.Client]++
+			if faultlessRounds[a.Client] == 3 {
 				c.fail("client %d sent %s tables for three rounds and was not convicted", a.Client, a.Kind)
 			}
 		}
 	}
-	for client, rounds := range inKeyOrder(timed) {
+	for client, rounds := range inKeyOrder(budgetRounds) {
 		// Beside faulty servers, an attacker's three tries may all fail in a round or two.
-		if _, caught := c.convicted[client]; !caught && (rounds >= 3 || faultless[client] > 0) {
+		if _, caught := c.convicted[client]; !caught && (rounds >= 3 || faultlessRounds[client] > 0) {
 			c.fail("client %d sent malformed tables and was never convicted", client)
 		}
 	}
@@ -59,7 +59,7 @@ func (c *checker) staysOut() {
 		}
 	}
 	for _, r := range c.Rounds {
-		eligible := c.w.Crowd()
+		eligible := c.w.TotalClients()
 		for client, first := range inKeyOrder(c.convicted) {
 			barred, convictedNow := c.barred(client, r.Round), slices.Contains(r.Excluded, client)
 			if barred && convictedNow {
@@ -70,7 +70,8 @@ func (c *checker) staysOut() {
 			}
 		}
 		if r.Participants > eligible {
-			c.fail("round %d has %d participants, and only %d clients were not excluded", r.Round, r.Participants, eligible)
+			c.fail("round %d has %d participants, and only %d clients were not excluded",
+				r.Round, r.Participants, eligible)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // This file is the fault model: when the promises about time are made, and when not.
-// An outage is a moment at which more than maxFaulty servers are faulty.
+// The budget is maxFaulty faulty servers. An outage is a moment at which more are faulty.
 
 const (
 	maxFaulty = 2
@@ -71,13 +71,13 @@ func (c *checker) opened(r history.Event) float64 { return deadline(r) - c.w.Per
 // due returns when a round must be out.
 func (c *checker) due(r history.Event) float64 { return deadline(r) + 2*c.w.PeriodS }
 
-// timed reports whether the promises about time cover a round. An outage that
+// inBudget reports whether the promises about time cover a round. An outage that
 // begins when the round is already overdue excuses nothing.
-func (c *checker) timed(r history.Event) bool { return !c.excused(c.opened(r), min(r.T, c.due(r))) }
+func (c *checker) inBudget(r history.Event) bool { return !c.excused(c.opened(r), min(r.T, c.due(r))) }
 
-// neededALiar reports whether, at one moment while a round filled, there was an outage and a
+// quorumNeededLiar reports whether, at one moment while a round filled, there was an outage and a
 // server was hostile. A quorum then needs that server, so it can keep out any client.
-func (c *checker) neededALiar(r history.Event) bool {
+func (c *checker) quorumNeededLiar(r history.Event) bool {
 	hostile := c.ofKind(workload.Hostile...)
 	for _, begun := range c.Faults {
 		at := max(begun.From, c.opened(r))
@@ -90,7 +90,7 @@ func (c *checker) neededALiar(r history.Event) bool {
 
 // ofKind returns an index that holds only the faults of the given kinds.
 func (c *checker) ofKind(kinds ...string) *history.Index {
-	other := func(f history.Spell) bool { return !slices.Contains(kinds, f.Kind) }
+	other := func(f history.FaultSpan) bool { return !slices.Contains(kinds, f.Kind) }
 	return &history.Index{Faults: slices.DeleteFunc(slices.Clone(c.Faults), other)}
 }
 
@@ -111,10 +111,10 @@ func (c *checker) noQuorum(from, to float64, kinds []string) bool {
 }
 
 // replaced returns the earliest time at which a server can have been replaced, or infinity.
-// Faults befall only the founders, so from then on they do not keep that server down.
+// Faults affect only the founders, so from then on they do not keep that server down.
 func (c *checker) replaced(server int) float64 {
 	for _, replacement := range c.w.Replacements {
-		for _, r := range c.judged {
+		for _, r := range c.runRounds {
 			if replacement.Server == server && r.Why == history.Opening && r.T > c.periodBegins(replacement.Period) {
 				return r.Closed
 			}

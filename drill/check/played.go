@@ -22,7 +22,7 @@ func (c *checker) allWasPlayed() {
 	if c.End.T < c.Start.T+c.w.Length().Seconds() {
 		c.fail("the run ended before its last period did")
 	}
-	if c.Start.Round+uint64(len(c.judged)) <= c.End.Round {
+	if c.Start.Round+uint64(len(c.runRounds)) <= c.End.Round {
 		c.fail("the readers did not see every round of the run")
 	}
 	if want, got := len(c.w.Replacements), len(c.openingRounds()); got != 2*want {
@@ -45,7 +45,7 @@ func (c *checker) faultsWerePlayed() {
 	unmatched := slices.Clone(c.Faults)
 	for _, f := range planned {
 		for _, server := range slices.Compact(slices.Sorted(slices.Values(f.Servers))) {
-			i := slices.IndexFunc(unmatched, func(played history.Spell) bool {
+			i := slices.IndexFunc(unmatched, func(played history.FaultSpan) bool {
 				return played.Server == server && played.Kind == f.Kind && math.Abs(played.From-begins(f)) < c.w.PeriodS
 			})
 			if i >= 0 {
@@ -61,8 +61,8 @@ func (c *checker) faultsWerePlayed() {
 func (c *checker) attacksWerePlayed() {
 	planned := map[string]int{} // by kind
 	for _, a := range c.w.Attacks {
-		if slices.ContainsFunc(c.judged, func(r history.Event) bool {
-			return r.Why != history.Opening && c.attacking(a, r) && c.timed(r)
+		if slices.ContainsFunc(c.runRounds, func(r history.Event) bool {
+			return r.Why != history.Opening && c.attacking(a, r) && c.inBudget(r)
 		}) {
 			planned[a.Kind] += a.Clients
 		}

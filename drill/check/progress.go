@@ -14,8 +14,8 @@ const usualPeriod = 30
 // twoPeriods: a round is out within two periods, at every server that is well. The time
 // runs from the deadline, so that a late close counts too.
 func (c *checker) twoPeriods() {
-	for _, r := range c.judged {
-		if c.timed(r) && r.T > c.due(r) {
+	for _, r := range c.runRounds {
+		if c.inBudget(r) && r.T > c.due(r) {
 			c.fail("round %d took %.1f s from its deadline to be co-signed", r.Round, r.T-deadline(r))
 		}
 		if c.excused(c.opened(r), c.due(r)) {
@@ -34,7 +34,7 @@ func (c *checker) twoPeriods() {
 // keepsComing: three periods never pass without a round: one for it to fill, and two to finalize it.
 func (c *checker) keepsComing() {
 	last := c.Start.T
-	for _, next := range append(slices.Clone(c.judged), *c.End) {
+	for _, next := range append(slices.Clone(c.runRounds), *c.End) {
 		// The clock starts at the last round, or else just after an excuse runs out.
 		starts := []float64{last}
 		for _, f := range c.Faults {
@@ -52,9 +52,9 @@ func (c *checker) keepsComing() {
 
 // noNeedlessAbort: a round aborts only if the workload overfilled it or thinned its crowd.
 func (c *checker) noNeedlessAbort() {
-	for _, r := range c.judged {
+	for _, r := range c.runRounds {
 		switch {
-		case r.Status == history.Published || !c.timed(r):
+		case r.Status == history.Published || !c.inBudget(r):
 		case r.Why == history.Opening: // eras judges these
 		case r.Why == history.Overfull && c.overfull(r):
 		case r.Why == history.TooFew && c.thinnedByWorkload(r):
@@ -112,8 +112,8 @@ func (c *checker) nobodyShutOut() {
 	if c.w.PeriodS < usualPeriod {
 		allowed = c.w.Clients / 4
 	}
-	for _, r := range c.judged {
-		if r.Status != history.Published || c.neededALiar(r) {
+	for _, r := range c.runRounds {
+		if r.Status != history.Published || c.quorumNeededLiar(r) {
 			continue
 		}
 		if float64(r.Participants) < 0.75*c.present(4)*float64(c.w.Clients) {
@@ -136,7 +136,7 @@ func (c *checker) expected(r history.Event) int {
 
 	for _, a := range c.w.Attacks {
 		// Until it attacks, an attacker is honest. But it tries only three times, so an outage can stop it.
-		if !c.attacking(a, r) && c.timed(r) {
+		if !c.attacking(a, r) && c.inBudget(r) {
 			n += a.Clients
 		}
 	}
@@ -152,7 +152,7 @@ func (c *checker) expected(r history.Event) int {
 // uploads adds up which clients dropped out of a round or missed it, and reports
 // whether the swarms measured any round at all.
 func (c *checker) uploads(round uint64) (sum history.Uploads, measured bool) {
-	for _, m := range c.measures {
+	for _, m := range c.measurements {
 		measured = measured || m.Uploads != nil
 		if m.Uploads != nil && m.Uploads.Round == round {
 			sum.Dropped += m.Uploads.Dropped
@@ -166,16 +166,16 @@ func (c *checker) uploads(round uint64) (sum history.Uploads, measured bool) {
 // servers do to it. At the usual period a censor costs it no round at all.
 func (c *checker) noStarvation() {
 	var streaks map[int]int // by client: how many rounds in a row it has missed
-	for _, r := range c.judged {
+	for _, r := range c.runRounds {
 		if r.Why == history.Opening {
 			continue // a streak runs on across a change of era
 		}
 		before := streaks
 		streaks = map[int]int{}
-		if !c.timed(r) {
+		if !c.inBudget(r) {
 			continue
 		}
-		censored := slices.ContainsFunc(c.Faults, func(f history.Spell) bool {
+		censored := slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
 			return f.Kind == "censor" && f.From < r.Closed && c.opened(r) < f.To
 		})
 		uploads, _ := c.uploads(r.Round)
@@ -200,14 +200,14 @@ var (
 
 // stalls: while three servers are down, no round closes and comes out, and no new post is saved.
 func (c *checker) stalls() {
-	for _, r := range c.judged {
+	for _, r := range c.runRounds {
 		if c.noQuorum(deadline(r), r.T, silencing) {
 			c.fail("round %d closed and came out with three servers down", r.Round)
 		}
 	}
 	for _, post := range c.posts {
 		for _, s := range post.Saved {
-			if c.noQuorum(post.Handed[0].T, s.T, unableToSave) {
+			if c.noQuorum(post.Posted[0].T, s.T, unableToSave) {
 				c.fail("post %d was written and saved with three servers down", s.Post)
 			}
 		}
@@ -217,8 +217,8 @@ func (c *checker) stalls() {
 // noCrash: no server ends by itself, unless its disk is full. The keeper may notice
 // the exit up to a second after the write that failed.
 func (c *checker) noCrash() {
-	for _, m := range c.measures {
-		if m.Exit != nil && !slices.ContainsFunc(c.Faults, func(f history.Spell) bool {
+	for _, m := range c.measurements {
+		if m.Exit != nil && !slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
 			return f.Server == m.Exit.Server && f.Kind == "full-disk" && f.From <= m.T && m.T < f.To+1
 		}) {
 			c.fail("server %d ended by itself (%s)", m.Exit.Server, m.Exit.How)

@@ -76,7 +76,7 @@ func (c *checker) trueDate() {
 		}
 	}
 	for _, post := range c.posts {
-		written := post.Handed[0].T
+		written := post.Posted[0].T
 		for _, p := range post.Published {
 			if r, seen := c.Round(p.Round); seen && r.Closed < written-clockSlack {
 				c.fail("round %d is dated %.1f s before post %d was written", r.Round, written-r.Closed, p.Post)
@@ -104,7 +104,7 @@ func (c *checker) eras() {
 }
 
 func (c *checker) openingRounds() (numbers []uint64) {
-	for _, r := range c.judged {
+	for _, r := range c.runRounds {
 		if r.Why == history.Opening {
 			numbers = append(numbers, r.Round)
 		}

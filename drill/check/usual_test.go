@@ -8,10 +8,10 @@ import (
 	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
-// usual returns a sound story at the usual period, at which no client may be left out. Round n closes
+// usual returns a valid scenario at the usual period, at which no client may be left out. Round n closes
 // at 30n. Client 11 is convicted in round 2. That round jams post 2, which comes out in round 4.
-func usual() *story {
-	s := &story{w: &workload.Workload{Clients: 10, MinCrowd: 5, Capacity: 10, PeriodS: 30, Posts: []int{2},
+func usual() *scenario {
+	s := &scenario{w: &workload.Workload{Clients: 10, MinCrowd: 5, Capacity: 10, PeriodS: 30, Posts: []int{2},
 		Attacks: []workload.Attack{{Period: 1, Clients: 1, Kind: "garbage"}}}}
 	s.add(
 		history.Event{Event: history.Start, T: 30, Round: 2, Tables: "whole"},
@@ -44,26 +44,26 @@ func usual() *story {
 	return s
 }
 
-type damage = func(*story)
+type mutation = func(*scenario)
 
-func both(damages ...damage) damage {
-	return func(s *story) {
-		for _, d := range damages {
+func both(mutations ...mutation) mutation {
+	return func(s *scenario) {
+		for _, d := range mutations {
 			d(s)
 		}
 	}
 }
 
-func edit(kind string, round uint64, change func(*history.Event)) damage {
-	return func(s *story) { s.edit(kind, round, change) }
+func edit(kind string, round uint64, change func(*history.Event)) mutation {
+	return func(s *scenario) { s.edit(kind, round, change) }
 }
 
-func round(n uint64, change func(*history.Event)) damage { return edit(history.Round, n, change) }
+func round(n uint64, change func(*history.Event)) mutation { return edit(history.Round, n, change) }
 
-func add(e history.Event) damage { return func(s *story) { s.add(e) } }
+func add(e history.Event) mutation { return func(s *scenario) { s.add(e) } }
 
-func fault(kind string, from, to float64, servers ...int) damage {
-	return func(s *story) { s.fault(kind, from, to, servers...) }
+func fault(kind string, from, to float64, servers ...int) mutation {
+	return func(s *scenario) { s.fault(kind, from, to, servers...) }
 }
 
 func ofPost(post int, change func(*history.Event)) func(*history.Event) {
@@ -79,8 +79,8 @@ func participants(n int) func(*history.Event)    { return func(e *history.Event)
 func at(t float64) func(*history.Event)          { return func(e *history.Event) { e.T = t } }
 
 // spammers has so many get into round 3.
-func spammers(n uint32) damage {
-	return func(s *story) {
+func spammers(n uint32) mutation {
+	return func(s *scenario) {
 		for i := range n {
 			s.add(history.Event{Event: history.Attack, T: 70, Client: 20 + i, Round: 3, Kind: "spam", Admitted: true,
 				Texts: []string{"y"}})
@@ -99,8 +99,8 @@ var (
 	overfull = round(3, abort(history.Overfull, 0))
 	thin     = round(3, participants(9))
 
-	// biding adds an attacker that is honest in rounds 2 and 3, and spams round 4.
-	biding = func(s *story) {
+	// lateAttacker adds an attacker that is honest in rounds 2 and 3, and spams round 4.
+	lateAttacker = func(s *scenario) {
 		s.w.Attacks = append(s.w.Attacks, workload.Attack{Period: 3, Clients: 1, Kind: "spam"})
 		s.add(history.Event{Event: history.Attack, T: 100, Client: 12, Round: 4, Kind: "spam", Admitted: true})
 		for n := uint64(2); n <= 4; n++ {
@@ -109,9 +109,9 @@ var (
 	}
 )
 
-func dropouts(n int) damage { return func(s *story) { s.w.Dropout = 0.1; s.dropouts(3, n) } }
+func dropouts(n int) mutation { return func(s *scenario) { s.w.Dropout = 0.1; s.dropouts(3, n) } }
 
-var usualBreaches = []breach{
+var usualViolationCases = []violationCase{
 	{"in_order", "was next", round(3, atServer(6, remove))},
 	{"in_order", "closed before", round(3, func(e *history.Event) { e.Closed = 59 })},
 	{"true_date", "before post 1 was written", round(2, func(e *history.Event) { e.Closed = 30 })},
@@ -148,7 +148,7 @@ var usualBreaches = []breach{
 		both(thin, fault("lie", 35, never, 7), fault("kill", 61, 62, 1), fault("kill", 80, never, 2))},
 	{"nobody_shut_out", "without 1", spammers(1)},
 	{"nobody_shut_out", "without 1", both(thin, dropouts(0))},
-	{"nobody_shut_out", "without 1", both(biding, round(3, participants(10)))},
+	{"nobody_shut_out", "without 1", both(lateAttacker, round(3, participants(10)))},
 	{"stalls", "round 4 closed and came out", fault("kill", 100, never, 1, 2, 3)},
 
 	{"crowd", "only 4", round(3, participants(4))},
@@ -166,22 +166,22 @@ var usualBreaches = []breach{
 	{"all_was_played", "attack garbage", edit(history.Attack, 2, remove)},
 }
 
-func TestBrokenHistoriesAtTheUsualPeriod(t *testing.T) { try(t, usual, usualBreaches) }
+func TestBrokenHistoriesAtTheUsualPeriod(t *testing.T) { requireCaught(t, usual, usualViolationCases) }
 
-func TestSoundHistoriesAtTheUsualPeriod(t *testing.T) {
-	for name, change := range map[string]damage{
-		"plain":                           both(),
-		"factored":                        factored,
-		"overfull factored table":         both(factored, overfull, spammers(31)),
-		"thinned by a liar who is needed": both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
-		"a measured dropout":              both(thin, dropouts(1)),
-		"a dropout, not measured":         both(thin, func(s *story) { s.w.Dropout = 0.1 }),
-		"churn":                           both(thin, func(s *story) { s.w.Churn = 0.01 }),
-		"an attacker bides its time":      biding,
-		"and gives up in an outage":       both(biding, round(3, participants(10)), fault("kill", 65, 70, 1, 2, 3)),
+func TestValidHistoriesAtTheUsualPeriod(t *testing.T) {
+	for name, change := range map[string]mutation{
+		"plain":                               both(),
+		"factored":                            factored,
+		"overfull factored table":             both(factored, overfull, spammers(31)),
+		"thinned by a liar who is needed":     both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
+		"a measured dropout":                  both(thin, dropouts(1)),
+		"a dropout, not measured":             both(thin, func(s *scenario) { s.w.Dropout = 0.1 }),
+		"churn":                               both(thin, func(s *scenario) { s.w.Churn = 0.01 }),
+		"an attacker that is honest at first": lateAttacker,
+		"and gives up in an outage":           both(lateAttacker, round(3, participants(10)), fault("kill", 65, 70, 1, 2, 3)),
 		"and attacks in an earlier round than planned, after an outage": both(
-			biding, fault("kill", 62, 210, 1, 2, 3),
-			func(s *story) {
+			lateAttacker, fault("kill", 62, 210, 1, 2, 3),
+			func(s *scenario) {
 				s.w.Attacks[1].Period = 9
 				for i, e := range s.events {
 					if e.Round == 4 {

@@ -15,17 +15,17 @@ import (
 	"sync"
 )
 
-// The endings of the two files that each part writes.
+// The suffixes of the two files that each part writes.
 const (
-	EventsEnding   = ".events.jsonl"
-	MeasuresEnding = ".measures.jsonl"
+	EventsSuffix       = ".events.jsonl"
+	MeasurementsSuffix = ".measures.jsonl"
 )
 
 // A Recorder appends to the files of one part of a drill. It may be used from
 // any goroutine. The first error is kept, and returned by Close.
 type Recorder struct {
-	part             string
-	events, measures *os.File
+	part                 string
+	events, measurements *os.File
 
 	mu  sync.Mutex
 	err error
@@ -38,16 +38,16 @@ func NewRecorder(dir, part string) (*Recorder, error) {
 		return nil, err
 	}
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	events, err := os.OpenFile(filepath.Join(dir, part+EventsEnding), flags, 0o644)
+	events, err := os.OpenFile(filepath.Join(dir, part+EventsSuffix), flags, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	measures, err := os.OpenFile(filepath.Join(dir, part+MeasuresEnding), flags, 0o644)
+	measurements, err := os.OpenFile(filepath.Join(dir, part+MeasurementsSuffix), flags, 0o644)
 	if err != nil {
 		events.Close()
 		return nil, err
 	}
-	return &Recorder{part: part, events: events, measures: measures}, nil
+	return &Recorder{part: part, events: events, measurements: measurements}, nil
 }
 
 // Event records an event, at the present time unless it has its own.
@@ -57,9 +57,9 @@ func (r *Recorder) Event(e Event) {
 }
 
 // Measure records a measurement at the present time.
-func (r *Recorder) Measure(m Measure) {
+func (r *Recorder) Measure(m Measurement) {
 	m.T, m.Part = Now(), r.part
-	r.write(r.measures, m)
+	r.write(r.measurements, m)
 }
 
 func (r *Recorder) write(f *os.File, v any) {
@@ -72,18 +72,18 @@ func (r *Recorder) write(f *os.File, v any) {
 func (r *Recorder) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return errors.Join(r.err, r.events.Close(), r.measures.Close())
+	return errors.Join(r.err, r.events.Close(), r.measurements.Close())
 }
 
 // Gather reads the files of all parts in and below the given folders, and
 // returns their lines in order of time. A history file may stand in for a folder.
-func Gather(dirs ...string) (events []Event, measures []Measure, err error) {
+func Gather(dirs ...string) (events []Event, measurements []Measurement, err error) {
 	visit := func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
-		case strings.HasSuffix(path, MeasuresEnding):
-			measures, err = appendLines(measures, path)
-		case strings.HasSuffix(path, EventsEnding), entry.Type().IsRegular() && slices.Contains(dirs, path):
+		case strings.HasSuffix(path, MeasurementsSuffix):
+			measurements, err = appendLines(measurements, path)
+		case strings.HasSuffix(path, EventsSuffix), entry.Type().IsRegular() && slices.Contains(dirs, path):
 			events, err = appendLines(events, path)
 		}
 		return err
@@ -94,8 +94,8 @@ func Gather(dirs ...string) (events []Event, measures []Measure, err error) {
 		}
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.T, b.T) })
-	slices.SortStableFunc(measures, func(a, b Measure) int { return cmp.Compare(a.T, b.T) })
-	return events, measures, nil
+	slices.SortStableFunc(measurements, func(a, b Measurement) int { return cmp.Compare(a.T, b.T) })
+	return events, measurements, nil
 }
 
 // Read reads a history file.

@@ -38,7 +38,7 @@ type Event struct {
 	Event string  `json:"event"`
 	T     float64 `json:"t"`
 
-	Client  uint32 `json:"client"` // the ledger's number for it
+	Client  uint32 `json:"client"` // the client's number in the ledger
 	Post    int    `json:"post"`
 	Text    string `json:"text"`
 	Round   uint64 `json:"round"`
@@ -55,7 +55,7 @@ type Event struct {
 	Excluded     []uint32 `json:"excluded"`
 	Signers      []int    `json:"signers"`
 	Digest       string   `json:"digest"`
-	Count        int      `json:"count"`    // of real contributions
+	Count        int      `json:"count"`    // how many submissions held a post
 	Deadline     float64  `json:"deadline"` // this and the next two are the round's own terms
 	Capacity     int      `json:"capacity"`
 	Chance       float64  `json:"chance"`
@@ -83,12 +83,13 @@ func (e Event) MarshalJSON() ([]byte, error) {
 	case Retry:
 		fields = append(fields, "client", e.Client, "post", e.Post, "round", e.Round, "why", e.Why)
 	case Round:
-		fields = append(fields, "server", e.Server, "round", e.Round, "status", e.Status, "why", e.Why, "closed", e.Closed,
-			"deadline", e.Deadline, "capacity", e.Capacity, "chance", e.Chance, "participants", e.Participants,
-			"count", e.Count, "unrecovered", e.Unrecovered, "excluded", list(e.Excluded), "signers", list(e.Signers),
-			"digest", e.Digest, "posts", list(e.Posts))
+		fields = append(fields, "server", e.Server, "round", e.Round, "status", e.Status, "why", e.Why,
+			"closed", e.Closed, "deadline", e.Deadline, "capacity", e.Capacity, "chance", e.Chance,
+			"participants", e.Participants, "count", e.Count, "unrecovered", e.Unrecovered,
+			"excluded", list(e.Excluded), "signers", list(e.Signers), "digest", e.Digest, "posts", list(e.Posts))
 	case Attack:
-		fields = append(fields, "client", e.Client, "round", e.Round, "kind", e.Kind, "admitted", e.Admitted, "texts", list(e.Texts))
+		fields = append(fields, "client", e.Client, "round", e.Round, "kind", e.Kind, "admitted", e.Admitted,
+			"texts", list(e.Texts))
 	case Fault:
 		fields = append(fields, "servers", list(e.Servers), "kind", e.Kind, "state", e.State)
 	}
@@ -113,16 +114,16 @@ func Seconds(t time.Time) float64 { return float64(t.UnixMicro()) / 1e6 }
 // Now returns the present time as Unix seconds.
 func Now() float64 { return Seconds(time.Now()) }
 
-// A Measure is one line of a part's measurements. One of its pointers is set.
-type Measure struct {
+// A Measurement is one line of a part's measurements. One of its pointers is set.
+type Measurement struct {
 	T    float64 `json:"t"`
 	Part string  `json:"part"`
 
-	Machine *Machine `json:"machine,omitempty"`
-	Server  *Server  `json:"server,omitempty"`
-	Exit    *Exit    `json:"exit,omitempty"`
-	Swarm   *Swarm   `json:"swarm,omitempty"`
-	Uploads *Uploads `json:"uploads,omitempty"`
+	Machine *Machine      `json:"machine,omitempty"`
+	Server  *ServerSample `json:"server,omitempty"`
+	Exit    *Exit         `json:"exit,omitempty"`
+	Swarm   *SwarmSample  `json:"swarm,omitempty"`
+	Uploads *Uploads      `json:"uploads,omitempty"`
 }
 
 // Machine describes where a part runs.
@@ -131,8 +132,8 @@ type Machine struct {
 	SHA256GB float64 `json:"sha256_gb_s"` // on one core
 }
 
-// Server is a sample of a server. Its costs are those since the last sample.
-type Server struct {
+// ServerSample is a sample of a server. Its costs are those since the last sample.
+type ServerSample struct {
 	Number    int     `json:"number"`
 	Seconds   float64 `json:"seconds"` // since the last sample
 	CPU       float64 `json:"cpu_s"`
@@ -146,14 +147,15 @@ type Server struct {
 	DiskBytes float64 `json:"disk_bytes"`
 	Repaired  float64 `json:"repaired"` // submissions that it had to fetch from its peers
 
-	Named []Lie `json:"named,omitempty"` // in its metrics, since the last sample
+	Accusations []Accusation `json:"named,omitempty"` // in its metrics, since the last sample
 
-	// Versions has all seven, as its status shows them. Only a run with two builds asks.
+	// Versions has the builds of all seven servers, as this server's status shows them. It is set
+	// only in a run with two builds.
 	Versions []string `json:"versions,omitempty"`
 }
 
-// A Lie is one server's word that another lied.
-type Lie struct {
+// An Accusation is one server's report that another server lied.
+type Accusation struct {
 	Server int    `json:"server"`
 	About  string `json:"about"`
 }
@@ -164,22 +166,22 @@ type Exit struct {
 	How    string `json:"how"`
 }
 
-// Swarm is a sample of a swarm process. Its costs are those since the last sample.
-type Swarm struct {
+// SwarmSample is a sample of a swarm process. Its costs are those since the last sample.
+type SwarmSample struct {
 	Seconds float64 `json:"seconds"`
-	Late    float64 `json:"late_s"`  // of this sample: how long a goroutine waits for a core
+	Late    float64 `json:"late_s"`  // how late this sample was, for want of a core
 	Running int     `json:"running"` // honest clients
 	CPU     float64 `json:"cpu_s"`
 	Up      float64 `json:"up_bytes"`
 	Down    float64 `json:"down_bytes"`
 }
 
-// Uploads tells of a swarm's honest submissions to one round.
+// Uploads sums up a swarm's honest submissions to one round.
 type Uploads struct {
 	Round     uint64 `json:"round"`
-	Whole     int    `json:"whole"` // sent to the last byte, repeats included
+	Complete  int    `json:"whole"` // uploads sent to the last byte, repeats included
 	Dropped   int    `json:"dropped"`
-	Bytes     int64  `json:"bytes"`      // of the whole ones, above TCP
+	Bytes     int64  `json:"bytes"`      // of the complete uploads, above TCP
 	Missed    []int  `json:"missed"`     // indexes of clients that should have got a receipt, and got none
 	ReceiptMS []int  `json:"receipt_ms"` // for each client, from its first upload's last byte to five receipts
 }

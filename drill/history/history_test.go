@@ -42,14 +42,14 @@ func TestGatherJoinsPartsInOrderOfTime(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.Event(want[i])
-		r.Measure(Measure{Exit: &Exit{Server: 1}})
+		r.Measure(Measurement{Exit: &Exit{Server: 1}})
 		if err := r.Close(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	events, measures, err := Gather(dir)
-	if err != nil || !reflect.DeepEqual(events, want) || len(measures) != 3 {
-		t.Fatalf("got %+v, %d measures, %v", events, len(measures), err)
+	events, measurements, err := Gather(dir)
+	if err != nil || !reflect.DeepEqual(events, want) || len(measurements) != 3 {
+		t.Fatalf("got %+v, %d measures, %v", events, len(measurements), err)
 	}
 	whole := filepath.Join(dir, "history.jsonl")
 	if err := Write(whole, want); err != nil {
@@ -60,7 +60,7 @@ func TestGatherJoinsPartsInOrderOfTime(t *testing.T) {
 			t.Errorf("%s: got %+v, %v", named, events, err)
 		}
 	}
-	if err := os.WriteFile(filepath.Join(dir, "cut"+EventsEnding), []byte(`{"event":"en`), 0o644); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, "cut"+EventsSuffix), []byte(`{"event":"en`), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	if _, _, err := Gather(dir); err == nil {

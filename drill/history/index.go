@@ -5,26 +5,26 @@ import (
 	"slices"
 )
 
-// An Index is a history sorted for the questions that are asked of it.
+// An Index is a history, grouped for the checker's and the report's lookups.
 type Index struct {
 	Start, End *Event
-	Rounds     []Event          // each round as it was first seen, in order
-	Readers    map[int][]Event  // by server, in the order seen
-	Posts      map[int]*Journey // by number
+	Rounds     []Event             // each round as it was first seen, in order
+	Readers    map[int][]Event     // by server, in the order seen
+	Posts      map[int]*PostEvents // by number
 	Attacks    []Event
-	Faults     []Spell
+	Faults     []FaultSpan
 
 	byNumber map[uint64]Event
 }
 
-// A Journey is all that happened to one post.
-type Journey struct {
-	Handed                    []Event // one, in a sound history
+// PostEvents are all the events of one post.
+type PostEvents struct {
+	Posted                    []Event // exactly one, in a valid history
 	Saved, Retried, Published []Event
 }
 
-// A Spell is a time during which one server had one fault.
-type Spell struct {
+// A FaultSpan is a time during which one server had one fault.
+type FaultSpan struct {
 	Server   int
 	Kind     string
 	From, To float64 // To is infinite if the fault never ended
@@ -32,7 +32,7 @@ type Spell struct {
 
 // NewIndex indexes events that are in order of time.
 func NewIndex(events []Event) *Index {
-	x := &Index{Readers: map[int][]Event{}, Posts: map[int]*Journey{}, byNumber: map[uint64]Event{}}
+	x := &Index{Readers: map[int][]Event{}, Posts: map[int]*PostEvents{}, byNumber: map[uint64]Event{}}
 	for _, e := range events {
 		switch e.Event {
 		case Start:
@@ -46,7 +46,7 @@ func NewIndex(events []Event) *Index {
 				x.Rounds = append(x.Rounds, e)
 			}
 		case Post, Saved, Retry, Published:
-			x.addToJourney(e)
+			x.addPostEvent(e)
 		case Attack:
 			x.Attacks = append(x.Attacks, e)
 		case Fault:
@@ -59,19 +59,19 @@ func NewIndex(events []Event) *Index {
 	return x
 }
 
-func (x *Index) addToJourney(e Event) {
+func (x *Index) addPostEvent(e Event) {
 	j := x.Posts[e.Post]
 	if j == nil {
-		j = new(Journey)
+		j = new(PostEvents)
 		x.Posts[e.Post] = j
 	}
-	to := map[string]*[]Event{Post: &j.Handed, Saved: &j.Saved, Retry: &j.Retried, Published: &j.Published}[e.Event]
+	to := map[string]*[]Event{Post: &j.Posted, Saved: &j.Saved, Retry: &j.Retried, Published: &j.Published}[e.Event]
 	*to = append(*to, e)
 }
 
 func (x *Index) addFault(server int, e Event) {
 	if e.State == "on" {
-		x.Faults = append(x.Faults, Spell{server, e.Kind, e.T, math.Inf(1)})
+		x.Faults = append(x.Faults, FaultSpan{server, e.Kind, e.T, math.Inf(1)})
 		return
 	}
 	for i, s := range x.Faults {
@@ -88,8 +88,8 @@ func (x *Index) Round(number uint64) (Event, bool) {
 	return e, ok
 }
 
-// Judged returns the rounds from period 1 to the end of the run.
-func (x *Index) Judged() []Event {
+// RunRounds returns the rounds from period 1 to the end of the run.
+func (x *Index) RunRounds() []Event {
 	return slices.DeleteFunc(slices.Clone(x.Rounds), func(r Event) bool {
 		return r.Round < x.Start.Round || r.Round > x.End.Round
 	})

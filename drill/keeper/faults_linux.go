@@ -10,7 +10,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 )
 
-// pause stops a process, and waits until all its threads have, or lets it go on.
+// pause stops a process and waits until all its threads have stopped. If paused is false, it
+// resumes the process.
 func pause(p *localnet.Process, paused bool) error {
 	if !paused {
 		p.Signal(unix.SIGCONT)
@@ -43,7 +44,7 @@ func fillDisk(p *localnet.Process, full bool) error {
 	if full {
 		limit.Cur = 0
 	}
-	// Process 0 would be this one.
+	// PID 0 would mean the keeper's own process.
 	if pid := p.PID(); pid != 0 {
 		if err := unix.Prlimit(pid, unix.RLIMIT_FSIZE, &limit, nil); !errors.Is(err, unix.ESRCH) {
 			return err

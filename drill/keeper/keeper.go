@@ -1,6 +1,6 @@
-// Package keeper stands beside one server of a drill. It runs the server as a
-// real process, restarts it as a service manager would, inflicts the workload's
-// faults on it from outside, and measures what it costs.
+// Package keeper supervises one server of a drill. The keeper runs the server as a real process,
+// and restarts it as a service manager would. It also inflicts the workload's faults from outside,
+// and measures the server's costs.
 package keeper
 
 import (
@@ -27,19 +27,19 @@ import (
 // restartAfter is how long a server that ended by itself stays down.
 const restartAfter = time.Second
 
-// A keeper's fields belong to the goroutine of Run, but for the processes, which the
-// sampler also reads.
+// A keeper's fields belong to the goroutine of Run, except for the processes, which the sampler
+// also reads.
 type keeper struct {
 	*run.Run
 	number   int
 	recorder *history.Recorder
 	process  localnet.Process
-	newcomer localnet.Process // that replaces it, if the workload has one
+	newcomer localnet.Process // the server's replacement, if the workload has one
 
 	clients, peers relay.Gate
-	active         []string  // the kinds of fault that are on, once for each
-	up             bool      // the server was started and not killed by us
-	notBefore      time.Time // of a restart
+	active         []string  // the kind of each active fault, so a kind may repeat
+	started        bool      // the server was started, and the keeper has not killed it
+	restartAt      time.Time // the earliest time for a restart
 }
 
 // Run keeps server n, from the given lanternwall-drill program, until ctx ends or the
@@ -51,18 +51,18 @@ func Run(ctx context.Context, r *run.Run, n int, program, log string, recorder *
 	k := &keeper{Run: r, number: n, recorder: recorder}
 	k.process.Path, k.process.Log = program, log
 	k.process.Args = []string{"server", "--home", r.Home(n)}
-	if len(r.Workload.Befalls(n, bentKinds...)) > 0 {
+	if len(r.Workload.FaultsOf(n, inProcessKinds...)) > 0 {
 		k.process.Args = []string{"bent", "--run", r.Dir, "--server", strconv.Itoa(n)}
 	} else if len(r.Builds) > 0 {
 		k.process.Path = r.Builds[0]
 	}
-	recorder.Measure(history.Measure{Machine: measureMachine()})
+	recorder.Measure(history.Measurement{Machine: measureMachine()})
 
 	ctx, cancel := context.WithCancel(ctx)
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
 	defer cancel()
-	defer k.process.Kill() // it may be paused, and has nothing to save
+	defer k.process.Kill() // the server may be paused, and has nothing to save
 	defer k.newcomer.Kill()
 	sampling.Go(func() { k.sample(ctx) })
 	if err := cmp.Or(k.startRelays(ctx), k.startNewcomer()); err != nil {
@@ -81,19 +81,19 @@ func exists(path string) bool {
 }
 
 func (k *keeper) startRelays(ctx context.Context) error {
-	var intake *relay.Pace
+	var limiter *relay.Limiter
 	if thin := k.Workload.Thin; thin.Server == k.number {
-		intake = relay.NewPace(thin.MbitS)
+		limiter = relay.NewLimiter(thin.MbitS)
 	}
-	for _, d := range k.Detours(k.number) {
+	for _, d := range k.RelayRoutes(k.number) {
 		r := relay.Relay{From: d.From, To: d.To, RTT: d.RTT, Gate: &k.peers}
 		switch {
-		case !d.Peers:
+		case !d.BetweenServers:
 			r.Gate = &k.clients
 		case d.Outbound:
-			r.Back = intake
+			r.Downstream = limiter
 		default:
-			r.Forth = intake
+			r.Upstream = limiter
 		}
 		if err := r.Start(ctx); err != nil {
 			return err
@@ -104,27 +104,27 @@ func (k *keeper) startRelays(ctx context.Context) error {
 
 func (k *keeper) keep(ctx context.Context, timeline *run.Timeline) error {
 	var (
-		agenda         []action
-		leave          <-chan time.Time
+		schedule       []action
+		exit           <-chan time.Time
 		started, ended = timeline.Started, timeline.Ended
 		tick           = time.NewTicker(20 * time.Millisecond)
 	)
 	defer tick.Stop()
-	err := k.enforce()
+	err := k.applyFaults()
 	for err == nil {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-leave:
+		case <-exit:
 			return nil
 		case <-started:
 			start, _, _ := timeline.Start()
-			agenda, started = k.agenda(start), nil
+			schedule, started = k.schedule(start), nil
 		case <-ended:
-			leave, ended = time.After(k.Linger()+5*time.Second), nil
+			exit, ended = time.After(k.GracePeriod()+5*time.Second), nil
 		case now := <-tick.C:
-			for ; err == nil && len(agenda) > 0 && !now.Before(agenda[0].at); agenda = agenda[1:] {
-				err = agenda[0].do()
+			for ; err == nil && len(schedule) > 0 && !now.Before(schedule[0].at); schedule = schedule[1:] {
+				err = schedule[0].do()
 			}
 			err = cmp.Or(err, k.supervise())
 		}
@@ -134,48 +134,48 @@ func (k *keeper) keep(ctx context.Context, timeline *run.Timeline) error {
 
 // supervise notices a server that has ended by itself, and restarts it.
 func (k *keeper) supervise() error {
-	if k.up && !k.process.Running() {
+	if k.started && !k.process.Running() {
 		how := cmp.Or(k.process.Wait(), errors.New("exit status 0"))
-		k.recorder.Measure(history.Measure{Exit: &history.Exit{Server: k.number, How: how.Error()}})
-		k.up, k.notBefore = false, time.Now().Add(restartAfter)
+		k.recorder.Measure(history.Measurement{Exit: &history.Exit{Server: k.number, How: how.Error()}})
+		k.started, k.restartAt = false, time.Now().Add(restartAfter)
 	}
-	if !k.up && !k.down() && time.Now().After(k.notBefore) {
-		return k.enforce()
+	if !k.started && !k.isDown() && time.Now().After(k.restartAt) {
+		return k.applyFaults()
 	}
 	return nil
 }
 
-func (k *keeper) has(kinds ...string) bool {
+func (k *keeper) hasFault(kinds ...string) bool {
 	return slices.ContainsFunc(k.active, func(kind string) bool { return slices.Contains(kinds, kind) })
 }
 
-func (k *keeper) down() bool { return k.has("kill", "wipe", "rollback", "upgrade") }
+func (k *keeper) isDown() bool { return k.hasFault("kill", "wipe", "rollback", "upgrade") }
 
-// enforce brings the server and its surroundings into the state that the active
+// applyFaults brings the server and its surroundings into the state that the active
 // faults call for. Working from that set lets faults overlap in any way.
-func (k *keeper) enforce() error {
-	k.clients.Set(k.has("cut"))
-	k.peers.Set(k.has("cut", "cut-peers"))
-	if k.down() {
-		k.up = false
+func (k *keeper) applyFaults() error {
+	k.clients.Set(k.hasFault("cut"))
+	k.peers.Set(k.hasFault("cut", "cut-peers"))
+	if k.isDown() {
+		k.started = false
 		k.process.Kill()
 		return nil
 	}
-	if len(k.Workload.Befalls(k.number, bentKinds...)) > 0 {
+	if len(k.Workload.FaultsOf(k.number, inProcessKinds...)) > 0 {
 		if err := durable.WriteFile(activeFile(k.Run, k.number), []byte(strings.Join(k.active, "\n"))); err != nil {
 			return err
 		}
 	}
-	if !k.up {
+	if !k.started {
 		if err := k.process.Start(); err != nil {
 			return err
 		}
-		k.up = true
+		k.started = true
 	}
-	if len(k.Workload.Befalls(k.number, "full-disk", "pause")) == 0 {
+	if len(k.Workload.FaultsOf(k.number, "full-disk", "pause")) == 0 {
 		return nil
 	}
-	return errors.Join(fillDisk(&k.process, k.has("full-disk")), pause(&k.process, k.has("pause")))
+	return errors.Join(fillDisk(&k.process, k.hasFault("full-disk")), pause(&k.process, k.hasFault("pause")))
 }
 
 type action struct {
@@ -183,10 +183,10 @@ type action struct {
 	do func() error
 }
 
-// agenda lists what is to be done to the server, in order of time. A keeper
+// schedule lists what is to be done to the server, in order of time. A keeper
 // that is itself restarted during a run leaves out the faults that are over.
-func (k *keeper) agenda(start time.Time) []action {
-	var agenda []action
+func (k *keeper) schedule(start time.Time) []action {
+	var schedule []action
 	for i, f := range k.Workload.Faults {
 		on, off := k.Workload.Span(f)
 		if !slices.Contains(f.Servers, k.number) || time.Since(start) > off+k.Workload.Period() {
@@ -194,50 +194,51 @@ func (k *keeper) agenda(start time.Time) []action {
 		}
 		oldDisk := filepath.Join(k.Home(k.number), "data-before-fault-"+strconv.Itoa(i+1))
 		if f.Kind == "rollback" {
-			agenda = append(agenda, action{start.Add(on - k.Workload.Periods(2)), func() error { return k.copyDisk(oldDisk) }})
+			copyAt := start.Add(on - k.Workload.Periods(2))
+			schedule = append(schedule, action{copyAt, func() error { return k.copyDisk(oldDisk) }})
 		}
-		agenda = append(agenda,
-			action{start.Add(on), func() error { return k.begin(f.Kind, oldDisk) }},
-			action{start.Add(off), func() error { return k.end(f.Kind) }})
+		schedule = append(schedule,
+			action{start.Add(on), func() error { return k.beginFault(f.Kind, oldDisk) }},
+			action{start.Add(off), func() error { return k.endFault(f.Kind) }})
 	}
-	slices.SortStableFunc(agenda, func(a, b action) int { return a.at.Compare(b.at) })
-	return agenda
+	slices.SortStableFunc(schedule, func(a, b action) int { return a.at.Compare(b.at) })
+	return schedule
 }
 
-func (k *keeper) data() string { return filepath.Join(k.Home(k.number), server.DataDir) }
+func (k *keeper) dataDir() string { return filepath.Join(k.Home(k.number), server.DataDir) }
 
-func (k *keeper) begin(kind, oldDisk string) error {
+func (k *keeper) beginFault(kind, oldDisk string) error {
 	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "on"})
 	if kind == "upgrade" {
 		k.upgrade()
 	}
 	k.active = append(k.active, kind)
-	err := k.enforce()
+	err := k.applyFaults()
 	if err == nil && (kind == "wipe" || kind == "rollback") {
-		err = os.RemoveAll(k.data())
+		err = os.RemoveAll(k.dataDir())
 	}
 	if err == nil && kind == "rollback" {
-		err = os.Rename(oldDisk, k.data())
+		err = os.Rename(oldDisk, k.dataDir())
 	}
 	return err
 }
 
-// upgrade stops the server as a service manager would, and installs the new build. A
-// server that is ever bent has only the drill's program, and restarts with that.
+// upgrade stops the server as a service manager would, and installs the new build. A server with
+// any of the inProcessKinds can run only the drill's program, and restarts with that.
 func (k *keeper) upgrade() {
 	k.process.Stop()
-	if err := k.process.Wait(); k.up && err != nil {
-		k.recorder.Measure(history.Measure{Exit: &history.Exit{Server: k.number, How: err.Error()}})
+	if err := k.process.Wait(); k.started && err != nil {
+		k.recorder.Measure(history.Measurement{Exit: &history.Exit{Server: k.number, How: err.Error()}})
 	}
 	if k.process.Path == k.Builds[0] {
 		k.process.Path = k.Builds[1]
 	}
 }
 
-func (k *keeper) end(kind string) error {
+func (k *keeper) endFault(kind string) error {
 	i := slices.Index(k.active, kind)
 	k.active = slices.Delete(k.active, i, i+1)
-	err := k.enforce()
+	err := k.applyFaults()
 	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "off"})
 	return err
 }
@@ -245,8 +246,8 @@ func (k *keeper) end(kind string) error {
 // copyDisk copies the data folder as it is at one instant, as a snapshot of a
 // disk would. For that the server is stopped while the copy takes.
 func (k *keeper) copyDisk(to string) error {
-	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(k.data(), 0o700), pause(&k.process, true)); err != nil {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(k.dataDir(), 0o700), pause(&k.process, true)); err != nil {
 		return err
 	}
-	return errors.Join(os.CopyFS(to, os.DirFS(k.data())), pause(&k.process, k.has("pause")))
+	return errors.Join(os.CopyFS(to, os.DirFS(k.dataDir())), pause(&k.process, k.hasFault("pause")))
 }

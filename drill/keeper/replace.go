@@ -21,15 +21,17 @@ type holder struct {
 	home, private string
 }
 
-// holder returns the newcomer once the seat's founder has retired. Faults befall only the founder.
+// holder returns the newcomer once the seat's founder has retired. Faults affect only the founder.
 func (k *keeper) holder() holder {
 	if exists(filepath.Join(k.Home(k.number), server.RetiredFile)) {
-		return holder{&k.newcomer, k.NewcomerHome(k.number), k.Addresses.Local(k.number, run.NewcomerPorts+localnet.Private)}
+		private := k.Addresses.Local(k.number, run.NewcomerPorts+localnet.Private)
+		return holder{&k.newcomer, k.NewcomerHome(k.number), private}
 	}
 	return holder{&k.process, k.Home(k.number), k.Addresses.Local(k.number, localnet.Private)}
 }
 
-// startNewcomer starts the server that will take this seat, if there is one. It waits by itself.
+// startNewcomer starts the server that will take this seat, if there is one. The newcomer waits for
+// its era by itself.
 func (k *keeper) startNewcomer() error {
 	if !exists(k.NewcomerHome(k.number)) {
 		return nil
@@ -39,22 +41,24 @@ func (k *keeper) startNewcomer() error {
 	return k.newcomer.Start()
 }
 
-// vote is the seat's operator, who votes for each replacement from when it is due until
-// it has happened. A founder that is ever hostile never votes.
+// vote acts as the seat's operator, who votes for a replacement from when it is due until it has
+// happened. A founder that is ever hostile never votes.
 func (k *keeper) vote(ctx context.Context, timeline *run.Timeline, r workload.Replacement) {
 	start, _, err := timeline.AwaitStart(ctx)
 	path := filepath.Join(k.NewcomerHome(r.Server), operator.CardFile)
 	card, unreadable := server.ReadFile(path, federation.ParseServer, "prepare the run again")
-	if err != nil || unreadable != nil { // the checker misses the replacement
+	if err != nil || unreadable != nil { // the checker then reports the missing replacement
 		return
 	}
 	for pause := time.Until(start.Add(k.Workload.Periods(r.Period - 1))); wait.Sleep(ctx, pause); pause = time.Second {
 		home := k.holder().home
-		if fed, err := federation.Load(filepath.Join(home, server.FederationFile)); err == nil && fed.Server(r.Server).Identity.Equal(card.Identity) {
+		fed, err := federation.Load(filepath.Join(home, server.FederationFile))
+		if err == nil && fed.Server(r.Server).Identity.Equal(card.Identity) {
 			return
 		}
-		if home != k.Home(k.number) || len(k.Workload.Befalls(k.number, workload.Hostile...)) == 0 {
-			operator.VoteForChange(ctx, home, operator.ChangeRequest{Seat: r.Server, Card: path, Fingerprint: card.Fingerprint()}) // it may be too early, or down
+		if home != k.Home(k.number) || len(k.Workload.FaultsOf(k.number, workload.Hostile...)) == 0 {
+			change := operator.ChangeRequest{Seat: r.Server, Card: path, Fingerprint: card.Fingerprint()}
+			operator.VoteForChange(ctx, home, change) // fails if it is too early, or if the server is down
 		}
 	}
 }

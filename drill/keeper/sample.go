@@ -35,14 +35,14 @@ func measureMachine() *history.Machine {
 	return &history.Machine{Cores: runtime.NumCPU(), SHA256GB: float64(len(block)) / float64(best.Nanoseconds())}
 }
 
-// counters turns the totals of one process into what is new since last time.
+// counters turns the running totals of one process into increases since the last sample.
 type counters map[string]float64
 
-// advance returns zero for a total that could not be read.
+// advance returns the increase of a total, or zero if the total could not be read.
 func (c counters) advance(name string, total float64) float64 {
-	fresh := max(total-c[name], 0)
-	c[name] += fresh
-	return fresh
+	increase := max(total-c[name], 0)
+	c[name] += increase
+	return increase
 }
 
 // sample records the server's costs until ctx ends. CPU, memory, files and disk
@@ -55,7 +55,10 @@ func (k *keeper) sample(ctx context.Context) {
 		if pid != lastPID {
 			clear(totals)
 		}
-		s := &history.Server{Number: k.number, Seconds: now.Sub(last).Seconds(), DiskBytes: folderSize(filepath.Join(holder.home, server.DataDir))}
+		s := &history.ServerSample{
+			Number: k.number, Seconds: now.Sub(last).Seconds(),
+			DiskBytes: folderSize(filepath.Join(holder.home, server.DataDir)),
+		}
 		last, lastPID = now, pid
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ := p.Stat()
@@ -72,16 +75,16 @@ func (k *keeper) sample(ctx context.Context) {
 		s.Out = totals.advance("out", metrics["lanternwall_sent_bytes_total"])
 		s.Repaired = totals.advance("repaired", metrics["lanternwall_repaired_total"])
 		for _, series := range slices.Sorted(maps.Keys(metrics)) {
-			var lie history.Lie
+			var lie history.Accusation
 			_, err := fmt.Sscanf(series, `lanternwall_lies_total{about=%q,server="%d"}`, &lie.About, &lie.Server)
 			if err == nil && totals.advance(series, metrics[series]) > 0 {
-				s.Named = append(s.Named, lie)
+				s.Accusations = append(s.Accusations, lie)
 			}
 		}
 		if len(k.Builds) > 0 {
 			s.Versions = k.versions(ctx, holder.private)
 		}
-		k.recorder.Measure(history.Measure{Server: s})
+		k.recorder.Measure(history.Measurement{Server: s})
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package relay passes TCP connections on, as a network would that is long, thin,
-// or for a while cut. It needs no privileges.
+// Package relay forwards TCP connections, and simulates a network that is distant, slow, or for a
+// while cut. It needs no privileges.
 package relay
 
 import (
@@ -11,48 +11,47 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Gate cuts the relays that share it. Like a cut cable, it closes nothing
-// and refuses nothing: bytes just stop, and move again when it is mended.
-// Its zero value is open.
+// A Gate cuts the relays that share it. Like a cut cable, it closes nothing and refuses nothing:
+// bytes just stop, and move again when the gate reopens. The zero value is open.
 type Gate struct {
-	mu     sync.Mutex
-	mended chan struct{} // nil while open
+	mu       sync.Mutex
+	reopened chan struct{} // closed when the gate reopens; nil while the gate is open
 }
 
-// Set cuts or mends.
+// Set cuts the relays, or reopens them.
 func (g *Gate) Set(cut bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if cut && g.mended == nil {
-		g.mended = make(chan struct{})
-	} else if !cut && g.mended != nil {
-		close(g.mended)
-		g.mended = nil
+	if cut && g.reopened == nil {
+		g.reopened = make(chan struct{})
+	} else if !cut && g.reopened != nil {
+		close(g.reopened)
+		g.reopened = nil
 	}
 }
 
-func (g *Gate) pass(ctx context.Context) {
+func (g *Gate) wait(ctx context.Context) {
 	g.mu.Lock()
-	mended := g.mended
+	reopened := g.reopened
 	g.mu.Unlock()
-	if mended != nil {
+	if reopened != nil {
 		select {
-		case <-mended:
+		case <-reopened:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// A Pace is the speed of a link, of which each busy connection gets an equal part.
-// A nil Pace has no limit.
-type Pace struct{ bytes *rate.Limiter }
+// A Limiter bounds the bandwidth of a link. Each busy connection gets an equal part. A nil Limiter
+// has no limit.
+type Limiter struct{ bytes *rate.Limiter }
 
-// NewPace returns a link of that many megabits a second.
-func NewPace(mbit float64) *Pace {
-	return &Pace{rate.NewLimiter(rate.Limit(mbit*1e6/8), 16*chunkSize)}
+// NewLimiter returns a limit of mbit megabits a second.
+func NewLimiter(mbit float64) *Limiter {
+	return &Limiter{rate.NewLimiter(rate.Limit(mbit*1e6/8), 16*chunkSize)}
 }
 
-func (p *Pace) pass(ctx context.Context, bytes int) {
+func (p *Limiter) wait(ctx context.Context, bytes int) {
 	if p != nil {
 		p.bytes.WaitN(ctx, bytes)
 	}
@@ -63,8 +62,8 @@ type Relay struct {
 	From, To string
 	RTT      time.Duration
 	Gate     *Gate
-	// Forth paces the bytes of whoever dialled, and Back the replies.
-	Forth, Back *Pace
+	// Upstream limits the bytes of whoever dialled, and Downstream the replies.
+	Upstream, Downstream *Limiter
 }
 
 // Start listens, and forwards in the background until ctx ends.
@@ -86,22 +85,22 @@ func (r Relay) Start(ctx context.Context) error {
 	return nil
 }
 
-func (r Relay) forward(ctx context.Context, near net.Conn) {
+func (r Relay) forward(ctx context.Context, client net.Conn) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	context.AfterFunc(ctx, func() { near.Close() })
+	context.AfterFunc(ctx, func() { client.Close() })
 	time.Sleep(r.RTT) // TCP's own handshake
-	r.Gate.pass(ctx)
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", r.To)
+	r.Gate.wait(ctx)
+	server, err := new(net.Dialer).DialContext(ctx, "tcp", r.To)
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() { far.Close() })
+	context.AfterFunc(ctx, func() { server.Close() })
 	go func() {
-		r.carry(ctx, near, far, r.Back)
+		r.pipe(ctx, client, server, r.Downstream)
 		hangUp()
 	}()
-	r.carry(ctx, far, near, r.Forth)
+	r.pipe(ctx, server, client, r.Upstream)
 }
 
 // At most inFlight reads of chunkSize bytes are on their way in each direction
@@ -119,30 +118,30 @@ type chunk struct {
 
 var chunks = sync.Pool{New: func() any { return new(chunk) }}
 
-// carry moves one direction's bytes, and at last its end, half a round trip late.
-func (r Relay) carry(ctx context.Context, to, from net.Conn, pace *Pace) {
+// pipe copies one direction's bytes, and finally its end of stream, each half a round trip late.
+func (r Relay) pipe(ctx context.Context, to, from net.Conn, limiter *Limiter) {
 	window := 0
 	if r.RTT > 0 {
 		window = inFlight
 	}
-	line := make(chan *chunk, window)
+	queue := make(chan *chunk, window)
 	go func() {
-		defer close(line)
+		defer close(queue)
 		for err := error(nil); err == nil; {
 			c := chunks.Get().(*chunk)
 			c.n, err = from.Read(c.bytes[:])
 			c.due = time.Now().Add(r.RTT / 2)
 			select {
-			case line <- c:
+			case queue <- c:
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
-	for c := range line {
+	for c := range queue {
 		time.Sleep(time.Until(c.due))
-		pace.pass(ctx, c.n)
-		r.Gate.pass(ctx)
+		limiter.wait(ctx, c.n)
+		r.Gate.wait(ctx)
 		if _, err := to.Write(c.bytes[:c.n]); err != nil {
 			return
 		}

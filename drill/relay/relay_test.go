@@ -62,7 +62,7 @@ func TestRoundTrip(t *testing.T) {
 }
 
 func TestPace(t *testing.T) {
-	for _, r := range []Relay{{Gate: new(Gate), Forth: NewPace(80)}, {Gate: new(Gate), Back: NewPace(80)}} {
+	for _, r := range []Relay{{Gate: new(Gate), Upstream: NewLimiter(80)}, {Gate: new(Gate), Downstream: NewLimiter(80)}} {
 		if took := exchange(t, echo(t, r), 3e6); took < 250*time.Millisecond {
 			t.Errorf("3 MB took only %v at 10 MB a second", took)
 		}
@@ -83,6 +83,6 @@ func TestCutHoldsBytesAndLosesNone(t *testing.T) {
 	gate.Set(false)
 	conn.SetReadDeadline(time.Time{})
 	if _, err := conn.Read(got); err != nil || got[0] != 7 {
-		t.Fatalf("the mended link gave %v, %v", got, err)
+		t.Fatalf("the reopened link gave %v, %v", got, err)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/lanternwall/lanternwall/drill/history"
 )
 
-// Costs are what a round takes: of servers, each figure for the one with the
-// most; of clients, the mean over those that were running.
+// Costs are what a round takes. Each figure for servers is that of the server with the most. Each
+// figure for clients is the mean over the clients that were running.
 type Costs struct {
 	ServerCPU     float64 `json:"server_cpu_s_per_round"`
 	AuditCPU      float64 `json:"audit_cpu_s_per_round"`
@@ -26,9 +26,9 @@ type Costs struct {
 // A span of time, in Unix seconds.
 type span struct{ from, to float64 }
 
-// share returns how much of a sample, which covers the seconds before t, lies
+// overlapShare returns how much of a sample, which covers the seconds before t, lies
 // in the spans.
-func share(spans []span, t, seconds float64) (sum float64) {
+func overlapShare(spans []span, t, seconds float64) (sum float64) {
 	for _, s := range spans {
 		if overlap := min(s.to, t) - max(s.from, t-seconds); overlap > 0 {
 			sum += overlap / seconds
@@ -44,13 +44,13 @@ func (r *Report) costs(spans ...span) (c Costs) {
 		rounds += (s.to - s.from) / period
 	}
 	var (
-		servers      = map[int]history.Server{}
-		clients      history.Swarm
+		servers      = map[int]history.ServerSample{}
+		clients      history.SwarmSample
 		clientRounds float64
 	)
-	for _, m := range r.measures {
+	for _, m := range r.measurements {
 		if s := m.Server; s != nil {
-			if part := share(spans, m.T, s.Seconds); part > 0 {
+			if part := overlapShare(spans, m.T, s.Seconds); part > 0 {
 				sum := servers[s.Number]
 				sum.CPU += part * s.CPU
 				sum.AuditCPU += part * s.AuditCPU
@@ -58,14 +58,14 @@ func (r *Report) costs(spans ...span) (c Costs) {
 				sum.Out += part * s.Out
 				sum.Written += part * s.Written
 				servers[s.Number] = sum
-				c.ServerPeakRSS = max(c.ServerPeakRSS, round(s.PeakRSS/1e6))
-				c.ServerRSS = max(c.ServerRSS, round(s.RSS/1e6))
-				c.ServerDisk = max(c.ServerDisk, round(s.DiskBytes/1e6))
+				c.ServerPeakRSS = max(c.ServerPeakRSS, roundTo3(s.PeakRSS/1e6))
+				c.ServerRSS = max(c.ServerRSS, roundTo3(s.RSS/1e6))
+				c.ServerDisk = max(c.ServerDisk, roundTo3(s.DiskBytes/1e6))
 				c.ServerFiles = max(c.ServerFiles, s.Files)
 			}
 		}
 		if s := m.Swarm; s != nil {
-			part := share(spans, m.T, s.Seconds)
+			part := overlapShare(spans, m.T, s.Seconds)
 			clients.CPU += part * s.CPU
 			clients.Up += part * s.Up
 			clients.Down += part * s.Down
@@ -73,15 +73,15 @@ func (r *Report) costs(spans ...span) (c Costs) {
 		}
 	}
 	for _, sum := range servers {
-		c.ServerCPU = max(c.ServerCPU, round(sum.CPU/rounds))
-		c.AuditCPU = max(c.AuditCPU, round(sum.AuditCPU/rounds))
+		c.ServerCPU = max(c.ServerCPU, roundTo3(sum.CPU/rounds))
+		c.AuditCPU = max(c.AuditCPU, roundTo3(sum.AuditCPU/rounds))
 		c.ServerIn = max(c.ServerIn, math.Round(sum.In/rounds))
 		c.ServerOut = max(c.ServerOut, math.Round(sum.Out/rounds))
 		c.ServerWritten = max(c.ServerWritten, math.Round(sum.Written/rounds))
 	}
 	if clientRounds > 0 {
 		c.ClientUp, c.ClientDown = math.Round(clients.Up/clientRounds), math.Round(clients.Down/clientRounds)
-		c.ClientCPU = round(1000 * clients.CPU / clientRounds)
+		c.ClientCPU = roundTo3(1000 * clients.CPU / clientRounds)
 	}
 	return c
 }

@@ -81,7 +81,8 @@ func (r *Report) x(t float64) float64 {
 // bands marks the faults, each server's in a row of its own.
 func (r *Report) bands() (bands []band) {
 	for _, s := range r.index.Faults {
-		bands = append(bands, band{r.x(s.From), max(r.x(s.To)-r.x(s.From), 1), 14 * (s.Server - 1), fmt.Sprintf("%d: %s", s.Server, s.Kind)})
+		label := fmt.Sprintf("%d: %s", s.Server, s.Kind)
+		bands = append(bands, band{r.x(s.From), max(r.x(s.To)-r.x(s.From), 1), 14 * (s.Server - 1), label})
 	}
 	return bands
 }
@@ -90,7 +91,7 @@ func (r *Report) plots() []plot {
 	var waits []point
 	at, took := r.waits()
 	for i := range at {
-		// If there are too many, every slow one is kept, and a sample of the rest.
+		// If there are too many waits to plot, every slow wait is kept, and a sample of the rest.
 		if i%(len(at)/maxDots+1) == 0 || took[i] > r.Wait.P99 {
 			waits = append(waits, point{at[i], took[i]})
 		}
@@ -110,16 +111,19 @@ func (r *Report) plots() []plot {
 		r.draw("Participants", rounds("", func(row Round) float64 { return float64(row.Participants) })),
 		r.draw("Posts",
 			rounds("published", func(row Round) float64 { return float64(row.Posts) }),
-			rounds("the table's capacity", func(row Round) float64 { return float64(r.workload.Holds(row.Capacity)) })),
-		r.draw("Servers' CPU (cores)", r.servers(func(s *history.Server) float64 { return s.CPU / s.Seconds })...),
-		r.draw("Servers' intake (MB/s)", r.servers(func(s *history.Server) float64 { return s.In / s.Seconds / 1e6 })...),
-		r.draw("Servers' memory (MB)", r.servers(func(s *history.Server) float64 { return s.RSS / 1e6 })...),
+			rounds("the table's capacity",
+				func(row Round) float64 { return float64(r.workload.PostsSizedFor(row.Capacity)) })),
+		r.draw("Servers' CPU (cores)",
+			r.servers(func(s *history.ServerSample) float64 { return s.CPU / s.Seconds })...),
+		r.draw("Servers' intake (MB/s)",
+			r.servers(func(s *history.ServerSample) float64 { return s.In / s.Seconds / 1e6 })...),
+		r.draw("Servers' memory (MB)", r.servers(func(s *history.ServerSample) float64 { return s.RSS / 1e6 })...),
 	}
 }
 
-func (r *Report) servers(value func(*history.Server) float64) []series {
+func (r *Report) servers(value func(*history.ServerSample) float64) []series {
 	all := make([]series, 7)
-	for _, m := range r.measures {
+	for _, m := range r.measurements {
 		if m.Server != nil && r.index.Start.T <= m.T && m.T <= r.index.End.T {
 			s := &all[m.Server.Number-1]
 			s.Name, s.points = fmt.Sprint(m.Server.Number), append(s.points, point{m.T, value(m.Server)})

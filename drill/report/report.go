@@ -22,14 +22,14 @@ type Report struct {
 	Tables     string   `json:"tables"`
 	Violations []string `json:"violations"`
 
-	Posts          int    `json:"posts"`
-	Retries        int    `json:"retries"`
-	Wait           Spread `json:"wait_s"`
-	Finalize       Spread `json:"finalize_s"`
-	FinalizeWell   Spread `json:"finalize_all_well_s"`
-	FinalizeFaulty Spread `json:"finalize_faulty_s"`
-	ReceiptWell    Spread `json:"receipt_all_well_s"`
-	ReceiptFaulty  Spread `json:"receipt_faulty_s"`
+	Posts          int       `json:"posts"`
+	Retries        int       `json:"retries"`
+	Wait           Quantiles `json:"wait_s"`
+	Finalize       Quantiles `json:"finalize_s"`
+	FinalizeWell   Quantiles `json:"finalize_all_well_s"`
+	FinalizeFaulty Quantiles `json:"finalize_faulty_s"`
+	ReceiptWell    Quantiles `json:"receipt_all_well_s"`
+	ReceiptFaulty  Quantiles `json:"receipt_faulty_s"`
 
 	Costs
 	// AtCapacity covers only the rounds with the workload's own table, and
@@ -41,65 +41,66 @@ type Report struct {
 	SHA256GB  float64        `json:"sha256_gb_s"` // the servers' mean
 	Cores     int            `json:"server_cores"`
 	Swarms    int            `json:"swarms"`
-	SwarmLate float64        `json:"swarm_late_s"` // the longest that one was kept waiting for a core
+	SwarmLate float64        `json:"swarm_late_s"` // the longest that a swarm waited for a core
 	Rounds    []Round        `json:"rounds"`
 
-	workload *workload.Workload
-	index    *history.Index
-	measures []history.Measure
+	workload     *workload.Workload
+	index        *history.Index
+	measurements []history.Measurement
 }
 
 // A Round is one row of a report. Its costs are those of the period in which
 // it filled, which include finishing the round before.
 type Round struct {
-	Round        uint64  `json:"round"`
-	Closed       float64 `json:"closed_s"` // from the start
-	Status       string  `json:"status"`
-	Why          string  `json:"why,omitempty"`
-	Capacity     int     `json:"capacity"` // of a factored table, its width
-	Chance       float64 `json:"chance"`
-	Participants int     `json:"participants"`
-	Dropped      int     `json:"dropped"`
-	Missed       int     `json:"missed"` // clients that tried and got no receipt
-	Uploads      int     `json:"uploads"`
-	UploadBytes  float64 `json:"upload_bytes"` // of one whole upload
-	Posts        int     `json:"posts"`
-	Unrecovered  int     `json:"unrecovered"`
-	Convicted    int     `json:"convicted"`
-	Faulty       []int   `json:"faulty"`
-	Finalize     float64 `json:"finalize_s"`
-	Receipt      Spread  `json:"receipt_s"`
+	Round        uint64    `json:"round"`
+	Closed       float64   `json:"closed_s"` // from the start
+	Status       string    `json:"status"`
+	Why          string    `json:"why,omitempty"`
+	Capacity     int       `json:"capacity"` // of a factored table, its width
+	Chance       float64   `json:"chance"`
+	Participants int       `json:"participants"`
+	Dropped      int       `json:"dropped"`
+	Missed       int       `json:"missed"` // clients that tried and got no receipt
+	Uploads      int       `json:"uploads"`
+	UploadBytes  float64   `json:"upload_bytes"` // of one complete upload
+	Posts        int       `json:"posts"`
+	Unrecovered  int       `json:"unrecovered"`
+	Convicted    int       `json:"convicted"`
+	Faulty       []int     `json:"faulty"`
+	Finalize     float64   `json:"finalize_s"`
+	Receipt      Quantiles `json:"receipt_s"`
 	Costs
 }
 
-// A Spread sums up a list of times, in seconds.
-type Spread struct {
+// Quantiles sum up a list of times, in seconds.
+type Quantiles struct {
 	P50 float64 `json:"p50"`
 	P99 float64 `json:"p99"`
 	Max float64 `json:"max"`
 	N   int     `json:"n"`
 }
 
-func spread(values []float64) Spread {
+func quantilesOf(values []float64) Quantiles {
 	if len(values) == 0 {
-		return Spread{}
+		return Quantiles{}
 	}
 	values = slices.Sorted(slices.Values(values))
-	rank := func(p float64) float64 { return round(values[int(math.Ceil(p*float64(len(values))))-1]) }
-	return Spread{rank(0.5), rank(0.99), rank(1), len(values)}
+	rank := func(p float64) float64 { return roundTo3(values[int(math.Ceil(p*float64(len(values))))-1]) }
+	return Quantiles{rank(0.5), rank(0.99), rank(1), len(values)}
 }
 
-func (s Spread) String() string {
+func (s Quantiles) String() string {
 	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, max %.2f s", s.P50, s.P99, s.Max)
 }
 
-func round(x float64) float64 { return math.Round(1000*x) / 1000 }
+func roundTo3(x float64) float64 { return math.Round(1000*x) / 1000 }
 
 // New checks a history, given in order of time, and works out its figures.
-func New(w *workload.Workload, events []history.Event, measures []history.Measure) *Report {
+func New(w *workload.Workload, events []history.Event, measurements []history.Measurement) *Report {
 	r := &Report{
-		Name: w.Name, Tables: string(w.Tables), Violations: check.History(w, events, measures), Aborted: map[string]int{}, Exits: []history.Exit{},
-		workload: w, index: history.NewIndex(events), measures: measures,
+		Name: w.Name, Tables: string(w.Tables), Violations: check.History(w, events, measurements),
+		Aborted: map[string]int{}, Exits: []history.Exit{},
+		workload: w, index: history.NewIndex(events), measurements: measurements,
 	}
 	r.addMachines()
 	if start := r.index.Start; start != nil && r.index.End != nil {
@@ -112,7 +113,7 @@ func New(w *workload.Workload, events []history.Event, measures []history.Measur
 
 func (r *Report) addMachines() {
 	machines, swarms := 0.0, map[string]bool{}
-	for _, m := range r.measures {
+	for _, m := range r.measurements {
 		switch {
 		case m.Machine != nil:
 			machines++
@@ -123,18 +124,18 @@ func (r *Report) addMachines() {
 		case m.Swarm != nil:
 			swarms[m.Part] = true
 			if start := r.index.Start; start != nil && m.T > start.T {
-				r.SwarmLate = max(r.SwarmLate, round(m.Swarm.Late))
+				r.SwarmLate = max(r.SwarmLate, roundTo3(m.Swarm.Late))
 			}
 		}
 	}
-	r.SHA256GB, r.Swarms = round(r.SHA256GB), len(swarms)
+	r.SHA256GB, r.Swarms = roundTo3(r.SHA256GB), len(swarms)
 }
 
 // waits returns, for each published post, when it was handed over and how long it took.
 func (r *Report) waits() (at, took []float64) {
 	for _, j := range r.index.Posts {
-		if len(j.Handed) > 0 && len(j.Published) > 0 {
-			at, took = append(at, j.Handed[0].T), append(took, j.Published[0].T-j.Handed[0].T)
+		if len(j.Posted) > 0 && len(j.Published) > 0 {
+			at, took = append(at, j.Posted[0].T), append(took, j.Published[0].T-j.Posted[0].T)
 		}
 	}
 	return at, took
@@ -142,23 +143,25 @@ func (r *Report) waits() (at, took []float64) {
 
 func (r *Report) addWaits() {
 	_, took := r.waits()
-	r.Posts, r.Wait = len(r.index.Posts), spread(took)
+	r.Posts, r.Wait = len(r.index.Posts), quantilesOf(took)
 	for _, j := range r.index.Posts {
 		r.Retries += len(j.Retried)
 	}
 }
 
 func (r *Report) addRounds() {
-	var finalize, receipts [2][]float64 // all well, and not
+	var finalize, receipts [2][]float64 // at 0 with every server well, at 1 with some faulty
 	var atCapacity []span
-	for _, e := range r.index.Judged() {
+	for _, e := range r.index.RunRounds() {
 		window := span{e.Deadline - r.workload.PeriodS, e.Deadline}
 		uploads, waits := r.uploads(e.Round)
 		row := Round{
-			Round: e.Round, Closed: round(e.Closed - r.index.Start.T), Status: e.Status, Why: e.Why, Capacity: e.Capacity, Chance: round(e.Chance),
+			Round: e.Round, Closed: roundTo3(e.Closed - r.index.Start.T), Status: e.Status, Why: e.Why,
+			Capacity: e.Capacity, Chance: roundTo3(e.Chance),
 			Participants: e.Participants, Dropped: uploads.Dropped, Missed: len(uploads.Missed),
-			Uploads: uploads.Whole, UploadBytes: float64(uploads.Bytes / int64(max(uploads.Whole, 1))),
-			Posts: len(e.Posts), Unrecovered: e.Unrecovered, Convicted: len(e.Excluded), Finalize: round(e.T - e.Closed), Receipt: spread(waits),
+			Uploads: uploads.Complete, UploadBytes: float64(uploads.Bytes / int64(max(uploads.Complete, 1))),
+			Posts: len(e.Posts), Unrecovered: e.Unrecovered, Convicted: len(e.Excluded),
+			Finalize: roundTo3(e.T - e.Closed), Receipt: quantilesOf(waits),
 			Faulty: append([]int{}, r.index.Faulty(window.from-check.Rejoin, e.T)...), Costs: r.costs(window),
 		}
 		r.Rounds = append(r.Rounds, row)
@@ -172,8 +175,9 @@ func (r *Report) addRounds() {
 			atCapacity = append(atCapacity, window)
 		}
 	}
-	r.Finalize, r.FinalizeWell, r.FinalizeFaulty = spread(slices.Concat(finalize[:]...)), spread(finalize[0]), spread(finalize[1])
-	r.ReceiptWell, r.ReceiptFaulty = spread(receipts[0]), spread(receipts[1])
+	r.Finalize = quantilesOf(slices.Concat(finalize[:]...))
+	r.FinalizeWell, r.FinalizeFaulty = quantilesOf(finalize[0]), quantilesOf(finalize[1])
+	r.ReceiptWell, r.ReceiptFaulty = quantilesOf(receipts[0]), quantilesOf(receipts[1])
 	if len(atCapacity) > 0 {
 		r.AtCapacity = new(r.costs(atCapacity...))
 	}
@@ -181,9 +185,9 @@ func (r *Report) addRounds() {
 
 // uploads adds up what the swarms sent to a round, and lists the waits for receipts.
 func (r *Report) uploads(number uint64) (sum history.Uploads, waits []float64) {
-	for _, m := range r.measures {
+	for _, m := range r.measurements {
 		if u := m.Uploads; u != nil && u.Round == number {
-			sum.Whole, sum.Dropped, sum.Bytes = sum.Whole+u.Whole, sum.Dropped+u.Dropped, sum.Bytes+u.Bytes
+			sum.Complete, sum.Dropped, sum.Bytes = sum.Complete+u.Complete, sum.Dropped+u.Dropped, sum.Bytes+u.Bytes
 			sum.Missed = append(sum.Missed, u.Missed...)
 			for _, ms := range u.ReceiptMS {
 				waits = append(waits, float64(ms)/1000)
@@ -213,15 +217,19 @@ func (r *Report) Summary() [][2]string {
 	}
 	return [][2]string{
 		{"tables", r.Tables},
-		{"rounds", fmt.Sprintf("%d, %d aborted; %d posts, %d retries; %d submissions missed their round", len(r.Rounds), aborted, r.Posts, r.Retries, missed)},
+		{"rounds", fmt.Sprintf("%d, %d aborted; %d posts, %d retries; %d submissions missed their round",
+			len(r.Rounds), aborted, r.Posts, r.Retries, missed)},
 		{"post to published", r.Wait.String()},
 		{"close to co-signed", r.Finalize.String()},
 		{"last byte to receipt", r.ReceiptWell.String() + " (all well)"},
-		{"a client, a round", fmt.Sprintf("%.1f KB up, %.1f KB down, %.1f ms of CPU", r.ClientUp/1e3, r.ClientDown/1e3, r.ClientCPU)},
-		{"busiest server, a round", fmt.Sprintf("%.1f s of CPU (audit %.2f s), %.0f MB in, %.0f MB out, %.0f MB written; peak %.0f MB",
-			r.ServerCPU, r.AuditCPU, r.ServerIn/1e6, r.ServerOut/1e6, r.ServerWritten/1e6, r.ServerPeakRSS)},
+		{"a client, a round",
+			fmt.Sprintf("%.1f KB up, %.1f KB down, %.1f ms of CPU", r.ClientUp/1e3, r.ClientDown/1e3, r.ClientCPU)},
+		{"busiest server, a round",
+			fmt.Sprintf("%.1f s of CPU (audit %.2f s), %.0f MB in, %.0f MB out, %.0f MB written; peak %.0f MB",
+				r.ServerCPU, r.AuditCPU, r.ServerIn/1e6, r.ServerOut/1e6, r.ServerWritten/1e6, r.ServerPeakRSS)},
 		{"swarms", fmt.Sprintf("%d, running at most %.1f s late for want of a core", r.Swarms, r.SwarmLate)},
-		{"servers' machines", fmt.Sprintf("%d cores, SHA-256 at %.2f GB/s; servers ended by themselves %d times", r.Cores, r.SHA256GB, len(r.Exits))},
+		{"servers' machines", fmt.Sprintf("%d cores, SHA-256 at %.2f GB/s; servers ended by themselves %d times",
+			r.Cores, r.SHA256GB, len(r.Exits))},
 	}
 }
 

@@ -25,14 +25,14 @@ func example() *Report {
 	for post := 1; post <= 100; post++ {
 		events = append(events, history.Event{Event: history.Post, T: 100, Post: post}, history.Event{Event: history.Published, T: 100 + float64(post), Post: post})
 	}
-	measures := []history.Measure{{Uploads: &history.Uploads{Round: 2, Whole: 2, Bytes: 600, ReceiptMS: []int{100, 300}}}}
+	measurements := []history.Measurement{{Uploads: &history.Uploads{Round: 2, Complete: 2, Bytes: 600, ReceiptMS: []int{100, 300}}}}
 	for t := 93.0; t < 130; t += 4 {
-		measures = append(measures, history.Measure{T: t, Swarm: &history.Swarm{Seconds: 4, Running: 50, CPU: 0.1, Up: 20_000}})
+		measurements = append(measurements, history.Measurement{T: t, Swarm: &history.SwarmSample{Seconds: 4, Running: 50, CPU: 0.1, Up: 20_000}})
 		for n := 1; n <= 7; n++ {
-			measures = append(measures, history.Measure{T: t, Server: &history.Server{Number: n, Seconds: 4, CPU: 0.4 * float64(n), PeakRSS: 5e6}})
+			measurements = append(measurements, history.Measurement{T: t, Server: &history.ServerSample{Number: n, Seconds: 4, CPU: 0.4 * float64(n), PeakRSS: 5e6}})
 		}
 	}
-	return New(w, events, measures)
+	return New(w, events, measurements)
 }
 
 func TestFigures(t *testing.T) {
@@ -40,7 +40,7 @@ func TestFigures(t *testing.T) {
 	if want := (Costs{ServerCPU: 7, ServerPeakRSS: 5, ClientUp: 1000, ClientCPU: 5}); r.Costs != want || *r.AtCapacity != want {
 		t.Errorf("costs %+v and %+v, want %+v", r.Costs, r.AtCapacity, want)
 	}
-	if want := (Spread{50, 99, 100, 100}); r.Wait != want {
+	if want := (Quantiles{50, 99, 100, 100}); r.Wait != want {
 		t.Errorf("waits %+v, want %+v", r.Wait, want)
 	}
 	if r.FinalizeWell.Max != 1 || r.FinalizeFaulty.Max != 3 || r.ReceiptWell.P99 != 0.3 || r.Aborted[history.Overfull] != 1 || r.Rounds[0].UploadBytes != 300 {

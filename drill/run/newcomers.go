@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 )
 
-// NewcomerPorts is the first of a newcomer's five ports. It runs on the machine of the
-// server that it replaces, beyond that one's detours.
+// NewcomerPorts is the first of a newcomer's five ports. A newcomer runs on the machine of the
+// server that it replaces, so its ports lie beyond those of that server's relays.
 const NewcomerPorts localnet.Port = 24
 
 // NewcomerHome returns the home folder of the server that is to replace server n.
@@ -21,7 +21,10 @@ func (r *Run) NewcomerHome(n int) string { return filepath.Join(r.Dir, "newcomer
 func (r *Run) prepareNewcomers(fed *federation.Federation) error {
 	for _, replacement := range r.Workload.Replacements {
 		n := replacement.Server
-		site := operator.Site{Name: "Newcomer " + strconv.Itoa(n), Host: r.Addresses.Hosts[n-1], Port: r.Addresses.Number(n, NewcomerPorts)}
+		site := operator.Site{
+			Name: "Newcomer " + strconv.Itoa(n), Host: r.Addresses.Hosts[n-1],
+			Port: r.Addresses.Number(n, NewcomerPorts),
+		}
 		if err := operator.Init(r.NewcomerHome(n), site); err != nil {
 			return err
 		}

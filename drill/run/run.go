@@ -61,7 +61,7 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 	if (upgrades || len(setup.Builds) > 0) && len(setup.Builds) != 2 {
 		return errors.New("an upgrade needs two lanternwall programs: name them with --builds OLD,NEW")
 	}
-	setup.Ready = cmp.Or(setup.Ready, w.Crowd())
+	setup.Ready = cmp.Or(setup.Ready, w.TotalClients())
 	r := &Run{Setup: setup, Dir: dir, Workload: w}
 	net, err := localnet.Create(dir, localnet.Plan{
 		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Tables: w.Tables, Capacity: w.Capacity,

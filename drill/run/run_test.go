@@ -40,7 +40,7 @@ func TestRelaysOnlyWhereNeeded(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got := len(r.Detours(i + 1)); got != relays || len(config.Settings.Routes) != min(relays, 6) {
+			if got := len(r.RelayRoutes(i + 1)); got != relays || len(config.Settings.Routes) != min(relays, 6) {
 				t.Errorf("real RTT %v: server %d has %d relays and routes %v", realRTT, i+1, got, config.Settings.Routes)
 			}
 		}
@@ -59,7 +59,7 @@ func TestTimeline(t *testing.T) {
 			if n == postedIn {
 				round.Posts = []record.Post{{Text: r.Plan.Posts[0].Text}}
 			}
-			timeline.see(round)
+			timeline.observe(round)
 		}
 		start, first, _ := timeline.Start()
 		last, _ := timeline.Last()

@@ -26,7 +26,7 @@ type Timeline struct {
 	run *Run
 
 	mu      sync.Mutex
-	changed wait.Signal // rings at every round
+	changed wait.Signal // broadcast at every round
 	next    uint64
 	terms   map[uint64]record.Terms
 	start   time.Time
@@ -41,13 +41,13 @@ func (r *Run) Timeline(ctx context.Context) *Timeline {
 	go func() {
 		for round, err := range bulletin.NewReader(r.Federation).Follow(ctx, 0) {
 			if err == nil {
-				t.see(round)
+				t.observe(round)
 			}
 		}
 	}()
 	go func() {
 		start, _, err := t.AwaitStart(ctx)
-		if err == nil && wait.SleepUntil(ctx, t.drained(start).Add(r.Workload.Periods(3))) {
+		if err == nil && wait.SleepUntil(ctx, t.drainEnd(start).Add(r.Workload.Periods(3))) {
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			t.end()
@@ -67,12 +67,12 @@ func (r *Run) newTimeline() *Timeline {
 	return t
 }
 
-func (t *Timeline) drained(start time.Time) time.Time {
+func (t *Timeline) drainEnd(start time.Time) time.Time {
 	w := t.run.Workload
 	return start.Add(w.Length() + w.Periods(w.Drain))
 }
 
-func (t *Timeline) see(r *record.Round) {
+func (t *Timeline) observe(r *record.Round) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.next = r.Number + 1
@@ -88,12 +88,13 @@ func (t *Timeline) see(r *record.Round) {
 		return
 	}
 	for _, post := range r.Posts {
-		if t.missing[post.Text]--; t.missing[post.Text] <= 0 {
+		t.missing[post.Text]--
+		if t.missing[post.Text] <= 0 {
 			delete(t.missing, post.Text)
 		}
 	}
 	deadline := t.terms[r.Number].Deadline
-	if !deadline.Before(t.start.Add(w.Length())) && len(t.missing) == 0 || !deadline.Before(t.drained(t.start)) {
+	if !deadline.Before(t.start.Add(w.Length())) && len(t.missing) == 0 || !deadline.Before(t.drainEnd(t.start)) {
 		t.end()
 	}
 }
@@ -133,34 +134,36 @@ func (t *Timeline) Last() (round uint64, known bool) {
 // AwaitStart waits until the start is known. It gives up if the crowd has not
 // gathered after many rounds.
 func (t *Timeline) AwaitStart(ctx context.Context) (start time.Time, round uint64, err error) {
-	patience := 5*time.Minute + t.run.Workload.Periods(20)
+	timeout := 5*time.Minute + t.run.Workload.Periods(20)
 	select {
 	case <-t.Started:
 		return t.start, t.first, nil
 	case <-ctx.Done():
 		return start, 0, context.Cause(ctx)
-	case <-time.After(patience):
-		return start, 0, fmt.Errorf("no round had %d participants within %v: see the logs of the servers and the swarms", t.run.Ready, patience)
+	case <-time.After(timeout):
+		return start, 0,
+			fmt.Errorf("no round had %d participants within %v: see the logs of the servers and the swarms",
+				t.run.Ready, timeout)
 	}
 }
 
 // Terms waits for the terms of a round from 2 on. It returns false if ctx ends first.
 func (t *Timeline) Terms(ctx context.Context, round uint64) (terms record.Terms, known bool) {
-	look := func() bool {
+	lookUp := func() bool {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		terms, known = t.terms[round]
 		return known
 	}
-	if !look() { // terms that are known are returned even if ctx has ended
-		t.changed.Await(ctx, look)
+	if !lookUp() { // terms that are known are returned even if ctx has ended
+		t.changed.Await(ctx, lookUp)
 	}
 	return terms, known
 }
 
-// Linger is how long clients and readers may go on after the last round is
-// known, to see it for themselves.
-func (r *Run) Linger() time.Duration { return max(r.Workload.Periods(2), 10*time.Second) }
+// GracePeriod is how long clients and readers may go on after the last round is known, to see that
+// round for themselves.
+func (r *Run) GracePeriod() time.Duration { return max(r.Workload.Periods(2), 10*time.Second) }
 
 // SampleEvery is how often the parts measure their costs.
 func (r *Run) SampleEvery() time.Duration { return max(r.Workload.Period()/15, 500*time.Millisecond) }

@@ -23,9 +23,9 @@ type fault string
 
 const (
 	delayTexts   fault = "delay-texts"   // the network holds back the server's shares of the texts
-	delayRepairs fault = "delay-repairs" // and its answers to repairs of clients' seeds
-	cutOff       fault = "cut-off"       // no client reaches it, and no client's seeds do
-	lie          fault = "lie"           // it commits a false hash of the texts, and helps no further
+	delayRepairs fault = "delay-repairs" // the network holds back the server's replies to repairs of clients' seeds
+	cutOff       fault = "cut-off"       // no client reaches the server, and no client's seeds do
+	lie          fault = "lie"           // the server commits a false hash of the texts, and helps no further
 )
 
 func (f fault) on(home string) bool {
@@ -78,7 +78,8 @@ func (c faultyConn) Send(m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Share:
 		if int(m.Step) >= tally.Texts.ProductShareStep() {
-			if c.wait(delayTexts); lie.on(c.home) {
+			c.wait(delayTexts)
+			if lie.on(c.home) {
 				return nil
 			}
 		}

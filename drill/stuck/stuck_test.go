@@ -23,8 +23,8 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// patience bounds waits for what must happen. No test passes by being quick.
-const patience = 3 * time.Minute
+// waitTimeout bounds waits for what must happen. No test passes by being quick.
+const waitTimeout = 3 * time.Minute
 
 var everyone = []int{1, 2, 3, 4, 5, 6, 7}
 
@@ -41,7 +41,7 @@ func TestALostSeed(t *testing.T) {
 	f.set(cutOff, false, 6, 7)
 	f.set(delayRepairs, false, everyone...)
 	f.set(delayTexts, false, everyone...)
-	f.blocks(10)
+	f.waitForBlocks(10)
 	f.wantOutput("repairing", 3, "status")
 	f.wantOutput(fmt.Sprint("This server lacks a seed of round ", stuck), 3, "status")
 	f.void(stuck, 7, 1, 4, 2, 6)
@@ -49,7 +49,7 @@ func TestALostSeed(t *testing.T) {
 }
 
 // Servers 6 and 7 commit false hashes of the texts, and server 5 is lost for good before its
-// point arrives. Server 6 is then mended, and server 7 goes on lying.
+// product share arrives. Server 6 is then made honest, and server 7 goes on lying.
 func TestFalseHashesAndALostKey(t *testing.T) {
 	f := start(t)
 	f.set(lie, true, 6, 7)
@@ -133,7 +133,7 @@ func (f *fixture) set(what fault, on bool, servers ...int) {
 func (f *fixture) until(what string, done func() bool) {
 	f.t.Helper()
 	for began := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > waitTimeout {
 			f.t.Fatalf("gave up waiting until %s", what)
 		}
 	}
@@ -147,8 +147,8 @@ func (f *fixture) status(n int) server.Status {
 	return *status
 }
 
-// blocks gives what must not happen a fair chance to.
-func (f *fixture) blocks(count int64) {
+// waitForBlocks lets the log advance, so that what must not happen has a fair chance to.
+func (f *fixture) waitForBlocks(count int64) {
 	from := f.status(4).Height
 	f.until("the log has advanced", func() bool { return f.status(4).Height >= from+count })
 }
@@ -230,14 +230,14 @@ func (f *fixture) void(stuck uint64, operators ...int) {
 	for i, n := range operators[:4] {
 		f.wantOutput(fmt.Sprintf("%d of the 5 votes", i+1), n, "vote", "void", number, "--lost-for-good")
 	}
-	f.blocks(10)
+	f.waitForBlocks(10)
 	if round, still := f.stuck(4); round != stuck || !still {
 		f.t.Fatalf("four operators have ended round %d", stuck)
 	}
 	f.wantOutput("voided", operators[4], "vote", "void", number, "--lost-for-good")
 
 	// The same faults may have caught the next round too.
-	f.blocks(10)
+	f.waitForBlocks(10)
 	f.until("the next round has ended", func() bool {
 		round, again := f.stuck(4)
 		if round == stuck+1 && again {
@@ -251,7 +251,7 @@ func (f *fixture) void(stuck uint64, operators ...int) {
 
 // read returns a server's first rounds, verified as a reader verifies them.
 func (f *fixture) read(n int, count uint64) (rounds []*record.Round) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 	defer cancel()
 	for round, err := range bulletin.NewReader(f.Federation, f.Federation.Server(n).URL).Follow(ctx, 0) {
 		if err == nil {

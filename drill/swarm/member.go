@@ -14,15 +14,15 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// A member is one honest client, through all its restarts, and the person who
-// uses it. Only the swarm's agenda calls join, start, stop and hand.
+// A member is one honest client, through all its restarts, and the person who uses it. Only the
+// goroutine that plays the swarm's schedule calls join, start, stop and addPost.
 type member struct {
 	swarm  *swarm
 	index  int
 	slow   bool
 	folder client.Memory
 
-	client  atomic.Pointer[client.Client] // the latest
+	client  atomic.Pointer[client.Client] // the latest instance
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	uplink  uplink
@@ -34,7 +34,10 @@ type member struct {
 }
 
 func (m *member) config() client.Config {
-	return client.Config{Folder: &m.folder, Read: m.swarm.Workload.Reads(m.index), Dial: m.dial, Guards: client.Unguarded, OnEvent: m.onEvent}
+	return client.Config{
+		Folder: &m.folder, Read: m.swarm.Workload.Reads(m.index), Dial: m.dial, Guards: client.Unguarded,
+		OnEvent: m.onEvent,
+	}
 }
 
 func (m *member) join(ctx context.Context) error {
@@ -57,7 +60,7 @@ func (m *member) start(ctx context.Context) {
 	}
 	m.client.Store(c)
 	hooks := &trace.Hooks{Conn: func(_ int, _ ed25519.PrivateKey, conn wire.Conn) wire.Conn {
-		return &watchedConn{Conn: conn, member: m}
+		return &uploadConn{Conn: conn, member: m}
 	}}
 	m.running.Go(func() {
 		m.swarm.running.Add(1)
@@ -73,7 +76,7 @@ func (m *member) start(ctx context.Context) {
 
 func (m *member) stop() { m.cancel() }
 
-func (m *member) hand(post workload.Post) {
+func (m *member) addPost(post workload.Post) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if status := m.client.Load().Status(); status.Enrolled {
@@ -97,7 +100,9 @@ func (m *member) flush() {
 	}
 }
 
-var postEvents = map[client.Kind]string{client.Saved: history.Saved, client.Retry: history.Retry, client.Published: history.Published}
+var postEvents = map[client.Kind]string{
+	client.Saved: history.Saved, client.Retry: history.Retry, client.Published: history.Published,
+}
 
 func (m *member) onEvent(e client.Event) {
 	kind, ok := postEvents[e.Kind]

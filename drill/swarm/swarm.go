@@ -32,24 +32,23 @@ const (
 
 type swarm struct {
 	*run.Run
-	timeline *run.Timeline
-	recorder *history.Recorder
-	members  map[int]*member // by index; fixed before any starts
-	tabs     map[int]*tab    // likewise, for those in browsers
-	victim   *member         // the one whose submissions attackers overhear
-	fail     context.CancelCauseFunc
+	timeline      *run.Timeline
+	recorder      *history.Recorder
+	members       map[int]*member // by index; fixed before any starts
+	tabs          map[int]*tab    // likewise, for those in browsers
+	interceptFrom *member         // the member whose submissions attackers replay
+	fail          context.CancelCauseFunc
 
-	up, down   atomic.Int64 // bytes since the last sample
-	running    atomic.Int64 // clients
-	unfinished atomic.Int64 // posts handed over and not yet published
-	overheard  atomic.Pointer[submission.Submission]
+	up, down    atomic.Int64 // bytes since the last sample
+	running     atomic.Int64 // clients
+	unfinished  atomic.Int64 // posts handed over and not yet published
+	intercepted atomic.Pointer[submission.Submission]
 
 	mu      sync.Mutex
 	uploads map[uint64]*history.Uploads
 }
 
-// Run plays the clients whose index is slice modulo of, attackers included,
-// until the run is over.
+// Run plays the clients, attackers included, for which index % of == slice, until the run is over.
 func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recorder) error {
 	if slice < 0 || slice >= of {
 		return fmt.Errorf("there is no slice %d of %d: slices count from 0", slice, of)
@@ -66,14 +65,14 @@ func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recor
 			continue
 		}
 		s.members[index] = &member{swarm: s, index: index, slow: r.Workload.IsSlow(index)}
-		s.victim = cmp.Or(s.victim, s.members[index])
+		s.interceptFrom = cmp.Or(s.interceptFrom, s.members[index])
 	}
 	var background sync.WaitGroup
 	background.Go(func() { s.sample(ctx) })
 	background.Go(func() { s.playTabs(ctx) })
 	for _, a := range r.Workload.Attackers() {
 		if a.Index%of == slice {
-			background.Go(func() { attack.Run(ctx, r, s.timeline, a, s.overheard.Load, recorder) })
+			background.Go(func() { attack.Run(ctx, r, s.timeline, a, s.intercepted.Load, recorder) })
 		}
 	}
 	err := s.play(ctx)
@@ -82,9 +81,9 @@ func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recor
 	for _, m := range s.members {
 		m.running.Wait()
 	}
-	s.tallyMissed()
+	s.recordMissed()
 	for _, round := range slices.Sorted(maps.Keys(s.uploads)) {
-		recorder.Measure(history.Measure{Uploads: s.uploads[round]})
+		recorder.Measure(history.Measurement{Uploads: s.uploads[round]})
 	}
 	return err
 }
@@ -93,7 +92,7 @@ func Run(ctx context.Context, r *run.Run, slice, of int, recorder *history.Recor
 func Processes(clients int) int { return (clients + MaxClients - 1) / MaxClients }
 
 func (s *swarm) play(ctx context.Context) error {
-	s.timeline.Terms(ctx, 2) // the federation is open
+	s.timeline.Terms(ctx, 2) // wait until the federation is open
 	opened := time.Now()
 	for _, index := range slices.Sorted(maps.Keys(s.members)) {
 		if !wait.SleepUntil(ctx, opened.Add(time.Duration(index)*joinEvery)) {
@@ -107,7 +106,7 @@ func (s *swarm) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, a := range s.agenda(ctx) {
+	for _, a := range s.schedule(ctx) {
 		select {
 		case <-time.After(time.Until(start.Add(a.at))):
 		case <-s.timeline.Ended: // clients that are still stopped come back now
@@ -121,7 +120,7 @@ func (s *swarm) play(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	// The last round is out, but not every sender has seen it yet.
-	limit := time.Now().Add(s.Linger())
+	limit := time.Now().Add(s.GracePeriod())
 	for s.unfinished.Load() > 0 && time.Now().Before(limit) && ctx.Err() == nil {
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -133,27 +132,27 @@ type action struct {
 	do func()
 }
 
-// agenda returns this slice's part of the plan, in order of time.
-func (s *swarm) agenda(ctx context.Context) []action {
-	var agenda []action
+// schedule returns this slice's part of the plan, in order of time.
+func (s *swarm) schedule(ctx context.Context) []action {
+	var schedule []action
 	for index, m := range s.members {
 		for _, a := range s.Plan.Absences[index] {
-			agenda = append(agenda, action{a.From, m.stop}, action{a.To, func() { m.start(ctx) }})
+			schedule = append(schedule, action{a.From, m.stop}, action{a.To, func() { m.start(ctx) }})
 		}
 	}
 	for _, post := range s.Plan.Posts {
 		if m := s.members[post.Client]; m != nil {
-			agenda = append(agenda, action{post.At, func() { m.hand(post) }})
+			schedule = append(schedule, action{post.At, func() { m.addPost(post) }})
 		} else if t := s.tabs[post.Client]; t != nil {
-			agenda = append(agenda, action{post.At, func() { t.hand(post) }})
+			schedule = append(schedule, action{post.At, func() { t.addPost(post) }})
 		}
 	}
-	slices.SortStableFunc(agenda, func(a, b action) int { return cmp.Compare(a.at, b.at) })
-	return agenda
+	slices.SortStableFunc(schedule, func(a, b action) int { return cmp.Compare(a.at, b.at) })
+	return schedule
 }
 
-// tally changes the figures of a round.
-func (s *swarm) tally(round uint64, change func(*history.Uploads)) {
+// updateUploads changes the figures of a round.
+func (s *swarm) updateUploads(round uint64, change func(*history.Uploads)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.uploads[round] == nil {
@@ -162,15 +161,15 @@ func (s *swarm) tally(round uint64, change func(*history.Uploads)) {
 	change(s.uploads[round])
 }
 
-// tallyMissed notes, once the clients have stopped, which of them were left out
+// recordMissed notes, once the clients have stopped, which of them were left out
 // of a round though they ran all through its window and were not to drop out.
-func (s *swarm) tallyMissed() {
+func (s *swarm) recordMissed() {
 	start, first, _ := s.timeline.Start()
 	last, ended := s.timeline.Last()
 	for round := first; ended && round <= last; round++ {
 		terms, _ := s.timeline.Terms(context.Background(), round) // known, since the round is out
 		if terms.None() {
-			continue // it opens an era, and nobody takes part
+			continue // the round opens an era, and nobody takes part
 		}
 		closes := terms.Deadline.Sub(start)
 		for index, m := range s.members {
@@ -179,7 +178,7 @@ func (s *swarm) tallyMissed() {
 			absent := s.Plan.Absent(index, closes-s.Workload.Period()) || s.Plan.Absent(index, closes)
 			m.uplink.mu.Lock()
 			if !drops && !absent && !m.uplink.receipts[round] {
-				s.tally(round, func(u *history.Uploads) { u.Missed = append(u.Missed, index) })
+				s.updateUploads(round, func(u *history.Uploads) { u.Missed = append(u.Missed, index) })
 			}
 			m.uplink.mu.Unlock()
 		}
@@ -191,7 +190,7 @@ func (s *swarm) sample(ctx context.Context) {
 	for more := true; more; {
 		more = wait.SleepUntil(ctx, last.Add(s.SampleEvery()))
 		cpu, now := cputime.Seconds(), time.Now()
-		s.recorder.Measure(history.Measure{Swarm: &history.Swarm{
+		s.recorder.Measure(history.Measurement{Swarm: &history.SwarmSample{
 			Seconds: now.Sub(last).Seconds(), Late: max(now.Sub(last)-s.SampleEvery(), 0).Seconds(),
 			Running: int(s.running.Load()), CPU: cpu - lastCPU,
 			Up: float64(s.up.Swap(0)), Down: float64(s.down.Swap(0)),

@@ -23,9 +23,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
 
-// A tab is an honest client in a Chromium of its own, which joins from a link. It
-// never drops out or stops. The history has only what its page is told, so not
-// which servers saved a post.
+// A tab is an honest client in a Chromium of its own, which joins from a link. A tab never drops
+// out or stops. The history has only what the page is told, which leaves out the servers that saved
+// a post.
 type tab struct {
 	*swarm
 	index  int
@@ -33,7 +33,7 @@ type tab struct {
 	posts  chan workload.Post // with room for all
 }
 
-func (t *tab) hand(post workload.Post) {
+func (t *tab) addPost(post workload.Post) {
 	t.unfinished.Add(1)
 	t.recorder.Event(history.Event{Event: history.Post, Client: t.number.Load(), Post: post.Number, Text: post.Text})
 	t.posts <- post
@@ -51,7 +51,7 @@ func (s *swarm) playTabs(ctx context.Context) {
 		s.fail(err)
 		return
 	}
-	s.timeline.Terms(ctx, 2) // the federation is open
+	s.timeline.Terms(ctx, 2) // wait until the federation is open
 	for _, t := range s.tabs {
 		running.Go(func() { s.fail(fmt.Errorf("browser %d: %w", t.index, t.play(ctx, page))) })
 	}
@@ -87,7 +87,7 @@ func (t *tab) play(ctx context.Context, page string) error {
 	if err != nil {
 		return err
 	}
-	status, err := ask[struct{ Number uint32 }](ctx, "GET", "status", "")
+	status, err := fetch[struct{ Number uint32 }](ctx, "GET", "status", "")
 	t.number.Store(status.Number)
 	watched := map[string]watchedPost{} // by ID
 	for err == nil && wait.Sleep(ctx, 100*time.Millisecond) {
@@ -97,33 +97,36 @@ func (t *tab) play(ctx context.Context, page string) error {
 }
 
 type watchedPost struct {
-	number int
-	told   int // how many of its steps
+	number        int
+	stepsRecorded int // how many of the post's steps are in the history
 }
 
-// step gives the client the next post, and notes what has become of the others.
+// step gives the client the next post, and records what has become of the earlier posts.
 func (t *tab) step(ctx context.Context, watched map[string]watchedPost) error {
 	if len(t.posts) > 0 {
 		post := <-t.posts
-		reply, err := ask[view.Reply](ctx, "POST", "posts?tell", post.Text)
+		reply, err := fetch[view.Reply](ctx, "POST", "posts?tell", post.Text)
 		if err != nil || reply.Error != "" {
 			return cmp.Or(err, errors.New(reply.Error))
 		}
 		watched[reply.IDs[0]] = watchedPost{number: post.Number}
 	}
-	state, err := ask[view.State](ctx, "GET", "state", "")
+	state, err := fetch[view.State](ctx, "GET", "state", "")
 	for _, p := range state.Posts {
 		post := watched[p.ID]
-		for ; post.told < len(p.Steps); post.told++ {
-			reply, err := ask[view.Reply](ctx, "POST", "round", p.ID) // of the next step
+		for ; post.stepsRecorded < len(p.Steps); post.stepsRecorded++ {
+			reply, err := fetch[view.Reply](ctx, "POST", "round", p.ID) // of the next step
 			if err != nil {
 				return err
 			}
-			switch p.Steps[post.told] {
+			e := history.Event{Client: t.number.Load(), Post: post.number, Round: reply.Round}
+			switch p.Steps[post.stepsRecorded] {
 			case client.Retry:
-				t.recorder.Event(history.Event{Event: history.Retry, Client: t.number.Load(), Post: post.number, Round: reply.Round})
+				e.Event = history.Retry
+				t.recorder.Event(e)
 			case client.Published:
-				t.recorder.Event(history.Event{Event: history.Published, Client: t.number.Load(), Post: post.number, Round: reply.Round})
+				e.Event = history.Published
+				t.recorder.Event(e)
 				t.unfinished.Add(-1)
 			}
 		}
@@ -132,7 +135,7 @@ func (t *tab) step(ctx context.Context, watched map[string]watchedPost) error {
 	return err
 }
 
-func ask[T any](ctx context.Context, method, target, body string) (T, error) {
-	request, _ := json.Marshal([]any{target, map[string]string{"method": method, "body": body}}) // which cannot fail for these types
+func fetch[T any](ctx context.Context, method, target, body string) (T, error) {
+	request, _ := json.Marshal([]any{target, map[string]string{"method": method, "body": body}}) // cannot fail
 	return chromium.Eval[T](ctx, fmt.Sprintf("lanternwall.fetch(...%s).then((r) => r.json())", request))
 }

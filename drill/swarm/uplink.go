@@ -16,17 +16,17 @@ import (
 
 var errDropped = errors.New("the drill has dropped this client from the round")
 
-// An uplink is the state of a member's way to the network, which all its
-// connections share.
+// An uplink is the state of a member's access to the network, which all the member's connections
+// share.
 type uplink struct {
 	sent atomic.Int64
 
-	mu        sync.Mutex
-	busyUntil time.Time       // of a thin uplink
-	downUntil time.Time       // the deadline of the last round that it dropped out of
-	round     uint64          // of its latest whole upload
-	lastByte  time.Time       // of the first whole upload to that round; zero once there is a receipt
-	receipts  map[uint64]bool // by round
+	mu         sync.Mutex
+	busyUntil  time.Time       // when a slow uplink is free again
+	downUntil  time.Time       // the deadline of the last round that the member dropped out of
+	round      uint64          // of the latest complete upload
+	lastByteAt time.Time       // of the first complete upload to that round; zero once there is a receipt
+	receipts   map[uint64]bool // by round
 }
 
 func (u *uplink) down() bool {
@@ -46,8 +46,8 @@ func (m *member) dial(ctx context.Context, network, address string) (net.Conn, e
 	return &meteredConn{conn.(*net.TCPConn), m}, nil
 }
 
-// A meteredConn lies under TLS. It counts bytes and, once the run has started,
-// holds those of a slow client back.
+// A meteredConn lies under TLS. It counts bytes and, once the run has started, throttles a slow
+// client's writes.
 type meteredConn struct {
 	*net.TCPConn
 	member *member
@@ -67,17 +67,18 @@ func (c *meteredConn) Write(p []byte) (written int, err error) {
 	const segment = 4 << 10
 	for piece := range slices.Chunk(p, segment) {
 		takes := time.Duration(float64(8*len(piece)) / m.swarm.Workload.Slow.KbitS * float64(time.Millisecond))
-		time.Sleep(m.uplink.occupy(takes))
+		time.Sleep(m.uplink.reserve(takes))
 		n, err := c.write(piece)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}
 	return written, nil
 }
 
-// occupy books the uplink for a time, and returns how long until that is over.
-func (u *uplink) occupy(d time.Duration) time.Duration {
+// reserve occupies the uplink for d, and returns how long it is until the uplink is free.
+func (u *uplink) reserve(d time.Duration) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	// Oversleeping a little is made up for; standing idle earns nothing.
@@ -95,19 +96,19 @@ func (c *meteredConn) write(p []byte) (int, error) {
 	return n, err
 }
 
-// A watchedConn lies over TLS. It cuts the uploads that are to drop out, and
-// times the others.
-type watchedConn struct {
+// An uploadConn lies over TLS. It cuts off the uploads of a client that is to drop out, and times
+// all other uploads.
+type uploadConn struct {
 	wire.Conn
 	member *member
 
-	mu         sync.Mutex // guards the upload under way
-	upload     submission.Submission
-	repeats    submission.PacketCache
-	sentBefore int64
+	mu          sync.Mutex // guards the upload under way
+	upload      submission.Submission
+	packetCache submission.PacketCache
+	sentBefore  int64
 }
 
-func (c *watchedConn) Send(message wire.Message) (err error) {
+func (c *uploadConn) Send(message wire.Message) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	m := c.member
@@ -122,7 +123,7 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 			return err
 		}
 	case *wire.Body:
-		if m.eavesdropped() {
+		if m.isIntercepted() {
 			c.upload.Body = slices.Clone(message.Bytes)
 		}
 	case *wire.Packets:
@@ -133,9 +134,9 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 			c.Close()
 			return errDropped
 		}
-		if m.eavesdropped() {
+		if m.isIntercepted() {
 			for i, sent := range message.Sealed {
-				c.upload.Packets[i] = c.repeats.Restore(i+1, sent)
+				c.upload.Packets[i] = c.packetCache.Restore(i+1, sent)
 			}
 		}
 		return c.sendLast(message)
@@ -143,12 +144,12 @@ func (c *watchedConn) Send(message wire.Message) (err error) {
 	return c.Conn.Send(message)
 }
 
-// eavesdropped reports whether the swarm's attackers get this member's
+// isIntercepted reports whether the swarm's attackers get this member's
 // submissions to replay, as they would from a hostile entry.
-func (m *member) eavesdropped() bool { return m == m.swarm.victim }
+func (m *member) isIntercepted() bool { return m == m.swarm.interceptFrom }
 
-// dropsOut reports whether the member is to drop out of a round, and after how many
-// packets. If so it keeps the member away until that round has closed.
+// dropsOut reports whether the member is to drop out of a round, and after how many packets. If so,
+// the member is kept offline until that round has closed.
 func (m *member) dropsOut(round uint64) (after int, drops bool) {
 	_, first, started := m.swarm.timeline.Start()
 	if !started || round < first {
@@ -157,7 +158,7 @@ func (m *member) dropsOut(round uint64) (after int, drops bool) {
 	if after, drops = m.swarm.Workload.Drops(m.index, int(round-first)); !drops {
 		return 0, false
 	}
-	m.swarm.tally(round, func(u *history.Uploads) { u.Dropped++ })
+	m.swarm.updateUploads(round, func(u *history.Uploads) { u.Dropped++ })
 	if status := m.client.Load().Status(); status.Round == round {
 		m.uplink.mu.Lock()
 		defer m.uplink.mu.Unlock()
@@ -166,38 +167,40 @@ func (m *member) dropsOut(round uint64) (after int, drops bool) {
 	return after, true
 }
 
-func (c *watchedConn) sendLast(packets *wire.Packets) error {
+func (c *uploadConn) sendLast(packets *wire.Packets) error {
 	if err := c.Conn.Send(packets); err != nil {
 		return err
 	}
 	m, round := c.member, c.upload.Header.Round
-	m.swarm.tally(round, func(u *history.Uploads) {
-		u.Whole++
+	m.swarm.updateUploads(round, func(u *history.Uploads) {
+		u.Complete++
 		u.Bytes += m.uplink.sent.Load() - c.sentBefore
 	})
-	if m.eavesdropped() {
+	if m.isIntercepted() {
 		upload := c.upload
-		m.swarm.overheard.Store(&upload)
+		m.swarm.intercepted.Store(&upload)
 	}
 	m.uplink.mu.Lock()
 	defer m.uplink.mu.Unlock()
 	if m.uplink.round != round {
-		m.uplink.round, m.uplink.lastByte = round, time.Now()
+		m.uplink.round, m.uplink.lastByteAt = round, time.Now()
 	}
 	return nil
 }
 
-func (c *watchedConn) Receive(limit int) (wire.Message, error) {
+func (c *uploadConn) Receive(limit int) (wire.Message, error) {
 	message, err := c.Conn.Receive(limit)
 	if receipt, ok := message.(*wire.Receipt); ok {
 		u := &c.member.uplink
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.receipts[receipt.Round] = true
-		if u.round == receipt.Round && !u.lastByte.IsZero() {
-			took := int(time.Since(u.lastByte).Milliseconds())
-			u.lastByte = time.Time{}
-			c.member.swarm.tally(receipt.Round, func(u *history.Uploads) { u.ReceiptMS = append(u.ReceiptMS, took) })
+		if u.round == receipt.Round && !u.lastByteAt.IsZero() {
+			took := int(time.Since(u.lastByteAt).Milliseconds())
+			u.lastByteAt = time.Time{}
+			c.member.swarm.updateUploads(receipt.Round, func(u *history.Uploads) {
+				u.ReceiptMS = append(u.ReceiptMS, took)
+			})
 		}
 	}
 	return message, err

@@ -17,19 +17,19 @@ import (
 type clientConn struct {
 	wire.Conn
 	t      *traitor
-	client atomic.Uint32 // its number, once the server inside has said it
+	client atomic.Uint32 // the client's number, once the wrapped server has said it
 
-	wantsFile atomic.Bool // it has asked about a later era
+	wantsFile atomic.Bool // the client has asked about a later era
 
-	swallowing int  // messages of a body that the server inside must not see
-	swallowed  bool // some, so that the server inside cannot restore short packets
+	toDiscard int  // messages of a body that the wrapped server must not see
+	discarded bool // some were discarded, so the wrapped server cannot restore short packets
 }
 
-// Receive strings a censored client along for as long as it will wait: a refusal
-// would only send it to an honest server sooner. The answer comes at the last
-// moment, asks for the body, and the body goes nowhere.
+// Receive keeps a censored client waiting for as long as it will: a refusal would only send the
+// client to an honest server sooner. The reply to its offer comes at the last moment and asks for
+// the body, which is then discarded.
 func (c *clientConn) Receive(limit int) (wire.Message, error) {
-	for ; c.swallowing > 0; c.swallowing-- {
+	for ; c.toDiscard > 0; c.toDiscard-- {
 		if _, err := c.Conn.Receive(record.MaxRound); err != nil {
 			return nil, err
 		}
@@ -40,8 +40,8 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 	}
 	offer, ok := m.(*wire.Offer)
 	if !ok || !c.t.censored(c.client.Load()) {
-		if ok && c.swallowed {
-			return nil, net.ErrClosed // a censor that has reformed starts afresh
+		if ok && c.discarded {
+			return nil, net.ErrClosed // once censoring stops, start on a new connection
 		}
 		return m, err
 	}
@@ -49,12 +49,12 @@ func (c *clientConn) Receive(limit int) (wire.Message, error) {
 	if !ok {
 		return m, nil
 	}
-	patience := max(c.t.fed.Period/7, 2*time.Second) // the client's; it waits half that for an answer
-	wait.Sleep(c.t.ctx, patience*45/100)
+	timeout := max(c.t.fed.Period/7, 2*time.Second) // the client's; it waits half that for a reply
+	wait.Sleep(c.t.ctx, timeout*45/100)
 	if err := c.Conn.Send(&wire.OfferReply{Round: round, Reply: wire.Send}); err != nil {
 		return nil, err
 	}
-	c.swallowing, c.swallowed = 1+len(c.t.fed.Servers), true
+	c.toDiscard, c.discarded = 1+len(c.t.fed.Servers), true
 	return c.Receive(limit)
 }
 
@@ -78,8 +78,8 @@ func (c *clientConn) Send(m wire.Message) error {
 	return c.Conn.Send(m)
 }
 
-// mislead tries to make a client believe that a post is saved when it is not,
-// send it again when it is, or lose track of the time, its number or its honest servers.
+// mislead tries to make a client believe that an unsaved post is saved, or send a saved post again.
+// It also tries to confuse the client about the time, its number, and which servers are honest.
 func (c *clientConn) mislead(m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Status:
@@ -87,19 +87,20 @@ func (c *clientConn) mislead(m wire.Message) wire.Message {
 		wrong.Now += uint64(c.t.fed.Period.Milliseconds() / 2)
 		wrong.Next += rand.Uint64N(3)
 		switch rand.N(6) {
-		case 0: // a number that a careless client takes for no number, on which the silent servers agree
+		case 0: // a careless client takes 0 for no number, and so counts the silent servers as agreeing
 			wrong.Client = 0
 		case 1: // news of an era, so that the client asks for the file
 			return &wire.Era{Number: uint32(c.t.fed.Era()) + 1}
-		case 2: // a recovery, which takes the entry's place from a server that was asked for a late record
+		case 2: // a stall and a recovery, to displace a server that the client asked for a late record
 			wrong.Stalled = true
 			time.AfterFunc(rand.N(c.t.fed.Period), func() { c.Conn.Send(m) })
 		}
 		return &wrong
 	case *wire.OfferReply:
-		return &wire.OfferReply{Round: m.Round, Reply: []wire.Reply{m.Reply, m.Reply, wire.Admitted, wire.Closed}[rand.N(4)]}
+		replies := []wire.Reply{m.Reply, m.Reply, wire.Admitted, wire.Closed}
+		return &wire.OfferReply{Round: m.Round, Reply: replies[rand.N(len(replies))]}
 	case *wire.Receipt:
-		return &wire.Receipt{Round: m.Round, Bytes: spoilt(m.Bytes)}
+		return &wire.Receipt{Round: m.Round, Bytes: flipLastBit(m.Bytes)}
 	case *wire.Update:
 		return c.t.forgeUpdate(m)
 	}

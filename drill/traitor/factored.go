@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/factored/claim"
 	"github.com/lanternwall/lanternwall/internal/factored/gf"
+	"github.com/lanternwall/lanternwall/internal/factored/share"
 	"github.com/lanternwall/lanternwall/internal/factored/table"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
 	"github.com/lanternwall/lanternwall/internal/receipt"
@@ -17,29 +18,31 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// factored is a traitor's [tables] when they are factored. It also abuses its
-// contributions, asks for checks out of turn, and lies about points (factored_points.go).
+// factored is the [tableAttacks] for factored tables. It also abuses the server's contributions,
+// asks for checks too early, and lies about product shares (factored_shares.go).
 type factored struct {
 	*traitor
 
-	mu     sync.Mutex
-	rounds map[uint64]*scheme
-	news   wait.Signal // rings when a scheme has changed
+	mu      sync.Mutex
+	rounds  map[uint64]*roundState
+	changed wait.Signal // broadcast when a roundState has changed
 }
 
-func betrayFactored(t *traitor) tables { return &factored{traitor: t, rounds: map[uint64]*scheme{}} }
-
-// A scheme is what a traitor has learned and made in one round.
-type scheme struct {
-	shares  map[int]*points                // the true ones, by step
-	lies    [2]*falsePoint                 // by payload
-	forgery map[int]*submission.Submission // contributions, by the server that they name
+func newFactored(t *traitor) tableAttacks {
+	return &factored{traitor: t, rounds: map[uint64]*roundState{}}
 }
 
-// scheme returns a round's scheme, and forgets old ones. The caller holds mu.
-func (f *factored) scheme(round uint64) *scheme {
+// A roundState is what a traitor has learned and made in one round.
+type roundState struct {
+	shares        map[int]*share.Shares          // the true shares, by step
+	lies          [2]*pendingLie                 // by payload
+	contributions map[int]*submission.Submission // forged, by the server that they name
+}
+
+// state returns a round's state, and forgets that of old rounds. The caller holds mu.
+func (f *factored) state(round uint64) *roundState {
 	if f.rounds[round] == nil {
-		f.rounds[round] = &scheme{shares: map[int]*points{}, forgery: map[int]*submission.Submission{}}
+		f.rounds[round] = &roundState{shares: map[int]*share.Shares{}, contributions: map[int]*submission.Submission{}}
 		for old := range f.rounds {
 			if old+5 < round {
 				delete(f.rounds, old)
@@ -57,7 +60,7 @@ func (*factored) convicts(step uint8) bool {
 }
 func (*factored) piece([]byte, int) []byte { return nil }
 
-// payloadAt returns the payload whose point is sent at a step, if there is one.
+// payloadAt returns the payload whose product share is sent at a step, if there is one.
 func payloadAt(step uint8) (tally.Payload, bool) {
 	if int(step) == tally.Texts.ProductShareStep() {
 		return tally.Texts, true
@@ -66,11 +69,11 @@ func payloadAt(step uint8) (tally.Payload, bool) {
 }
 
 func isCheck(step uint8) bool {
-	_, point := payloadAt(step)
-	return !point && int(step) > tally.Tags.ProductShareStep()
+	_, productShare := payloadAt(step)
+	return !productShare && int(step) > tally.Tags.ProductShareStep()
 }
 
-// vanishing returns this server's value of the polynomial that has those roots.
+// vanishing evaluates, at this server's point, the monic polynomial with the given roots.
 func (f *factored) vanishing(roots []int) byte {
 	value := byte(1)
 	for _, root := range roots {
@@ -79,18 +82,18 @@ func (f *factored) vanishing(roots []int) byte {
 	return value
 }
 
-func (f *factored) tilt(round uint64, m *wire.Share, through []int) []byte {
+func (f *factored) falseShare(round uint64, m *wire.Share, through []int) []byte {
 	degree := 2
-	if _, point := payloadAt(m.Step); point {
+	if _, productShare := payloadAt(m.Step); productShare {
 		degree = 4
 	}
-	by, tilted := f.vanishing(through[:min(degree, len(through))]), slices.Clone(m.Bytes)
-	for i := range tilted {
-		if round%2 == 0 || i == len(tilted)-1 {
-			tilted[i] ^= by
+	by, wrong := f.vanishing(through[:min(degree, len(through))]), slices.Clone(m.Bytes)
+	for i := range wrong {
+		if round%2 == 0 || i == len(wrong)-1 {
+			wrong[i] ^= by
 		}
 	}
-	return tilted
+	return wrong
 }
 
 func (f *factored) forge(h *submission.Header, _ record.Terms) *submission.Draft {
@@ -101,22 +104,22 @@ func (f *factored) forge(h *submission.Header, _ record.Terms) *submission.Draft
 	return d
 }
 
-// falsify flips a pick. There is nothing but the header to change.
+// falsify flips a bit of a selector. There is nothing but the header to change.
 func (*factored) falsify(part *wire.Forward, _ int, _ bool) {
 	h := header(part.Header)
 	h.Claim[0] ^= 1
 	part.Header = h.Bytes()
 }
 
-func (f *factored) bend(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {
+func (f *factored) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {
 	switch m := m.(type) {
 	case *wire.Forward:
 		if h := header(m.Header); h.Client == receipt.Contributor(f.self) {
 			return f.contribute(c, kind, h, m)
 		}
 	case *wire.Share:
-		if payload, point := payloadAt(m.Step); point && kind == Lie {
-			return f.sendPoint(c, payload)
+		if payload, productShare := payloadAt(m.Step); productShare && kind == Lie {
+			return f.sendProductShare(c, payload)
 		}
 		if kind == Pry {
 			return f.prompt(c, m), true
@@ -129,8 +132,8 @@ func (f *factored) bend(c *peerConn, kind string, m wire.Message) ([]wire.Messag
 	return nil, false
 }
 
-// prompt opens a feed with a share of every step of every check, long before any is
-// allowed. That is how a server asks for its peer's.
+// prompt opens a feed with a share of every step of every check, long before any is allowed.
+// Sending a share is how a server asks for its peer's share.
 func (f *factored) prompt(c *peerConn, m wire.Message) (messages []wire.Message) {
 	if !c.prompted.Swap(true) {
 		for step, s := range factoredSteps {
@@ -146,22 +149,25 @@ func (f *factored) prompt(c *peerConn, m wire.Message) (messages []wire.Message)
 }
 
 // contribute returns what to send in place of the server's own contribution.
-func (f *factored) contribute(c *peerConn, kind string, h *submission.Header, m *wire.Forward) (parts []wire.Message, ok bool) {
+func (f *factored) contribute(
+	c *peerConn, kind string, h *submission.Header, m *wire.Forward,
+) (parts []wire.Message, ok bool) {
 	add := func(server int) {
-		// Until the terms are published there is none, and the server inside tries again.
+		// Until the terms are published there is no contribution, and the wrapped server tries
+		// again.
 		if s := f.contribution(h, server); s != nil {
 			parts = append(parts, &wire.Forward{Header: s.Header.Bytes(), Packet: s.Packets[c.peer-1]})
 		}
 	}
 	switch kind {
-	case Lie: // one with a post in it
+	case Lie: // a contribution with a post in it
 		add(f.self)
-	case Equivocate: // the true one to just enough to have it admitted, and another to the rest
-		if c.favoured(h) {
-			return just(m), true
+	case Equivocate: // the true contribution to just enough peers to admit it, and a second to the rest
+		if c.inMinimalQuorum(h) {
+			return list(m), true
 		}
 		add(f.self)
-	case Frame: // one in the name of each honest server, so as to know every coin
+	case Frame: // a contribution in the name of each honest server, so as to know every coin
 		for _, victim := range f.honest {
 			add(victim)
 		}
@@ -172,7 +178,7 @@ func (f *factored) contribute(c *peerConn, kind string, h *submission.Header, m 
 	return parts, true
 }
 
-// contribution returns a contribution in a server's name, signed by this one. Its claim
+// contribution returns a contribution in the given server's name, signed by the traitor. Its claim
 // is that of a well-formed post, which must never reach the table.
 func (f *factored) contribution(like *submission.Header, server int) *submission.Submission {
 	terms, ok := f.terms(like.Round)
@@ -181,7 +187,7 @@ func (f *factored) contribution(like *submission.Header, server int) *submission
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	made := f.scheme(like.Round).forgery
+	made := f.state(like.Round).contributions
 	if made[server] == nil {
 		d := submission.NewDraft(like.Federation, like.Round, receipt.Contributor(server))
 		post := record.Pad(record.Post{Text: fmt.Sprintf("smuggled in by server %d", f.self)})

@@ -18,7 +18,7 @@ func TestSixServersAgreeOnAFalsePoint(t *testing.T) {
 	}
 	for _, liar := range []int{3, 4} {
 		traitor := link(liar, 1).t
-		p[liar-1] = betrayFactored(traitor).tilt(0, &wire.Share{Step: uint8(tally.Tags.ProductShareStep()), Bytes: p[liar-1]}, traitor.honest)
+		p[liar-1] = newFactored(traitor).falseShare(0, &wire.Share{Step: uint8(tally.Tags.ProductShareStep()), Bytes: p[liar-1]}, traitor.honest)
 	}
 	if five := []int{1, 2, 3, 4, 5}; !p.Fits([]int{6}, five) || bytes.Equal(p.At(five, 0), []byte{0}) {
 		t.Error("the lies are not on a wrong quartic through four honest points")
@@ -29,7 +29,7 @@ func TestEarlierChecksAreBlindToAnErrorAndTheNextIsNot(t *testing.T) {
 	var checks []*reveal.Check
 	for k := range tally.Checks + 1 {
 		next, wrong := reveal.NewCheck([32]byte{byte(k)}, table.MinWidth.Cells(), 1), make([]byte, table.MinWidth.Cells())
-		copy(wrong, unseen(checks))
+		copy(wrong, undetectableError(checks))
 		for i, check := range checks {
 			if check.Sketch(wrong) != 0 {
 				t.Errorf("check %d of %d sees the error", i, k)

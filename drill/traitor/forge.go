@@ -28,15 +28,15 @@ func (t *traitor) serveReader(w http.ResponseWriter, req *http.Request) {
 		honest.ServeHTTP(w, req)
 		return
 	}
-	truth := httptest.NewRecorder()
-	honest.ServeHTTP(truth, req)
-	if truth.Code == http.StatusOK && t.On(Equivocate) {
-		w.Write(t.forge(truth.Body.Bytes()))
+	genuine := httptest.NewRecorder()
+	honest.ServeHTTP(genuine, req)
+	if genuine.Code == http.StatusOK && t.On(Equivocate) {
+		w.Write(t.forge(genuine.Body.Bytes()))
 		return
 	}
-	maps.Copy(w.Header(), truth.Header())
-	w.WriteHeader(truth.Code)
-	w.Write(truth.Body.Bytes())
+	maps.Copy(w.Header(), genuine.Header())
+	w.WriteHeader(genuine.Code)
+	w.Write(genuine.Body.Bytes())
 }
 
 // hostileFile returns one of the federation files that cost most to refuse.
@@ -66,9 +66,9 @@ func (t *traitor) forge(encoded []byte) []byte {
 	case 0: // no posts, so that their senders send them again
 		round.Posts = nil
 	case 1: // a fork with only the colluders' signatures
-		return t.sign(t.invent(round.Number), nil)
+		return t.sign(t.abortedRecord(round.Number), nil)
 	case 2: // a fork with the true round's signatures
-		return t.sign(t.invent(round.Number), signatures)
+		return t.sign(t.abortedRecord(round.Number), signatures)
 	case 3: // an older round, all true
 		if old := t.published(round.Number - 1); old != nil {
 			return old.Bytes()
@@ -84,15 +84,15 @@ func (t *traitor) forge(encoded []byte) []byte {
 	return round.Bytes()
 }
 
-// forgeUpdate returns something to pass off as a true update. Without its digests,
-// or with others, a client could think that its post is missing.
+// forgeUpdate returns something to pass off as a true update. With no digests, or with wrong
+// digests, a client could think that its post is missing.
 func (t *traitor) forgeUpdate(m *wire.Update) *wire.Update {
 	forged := *m
 	switch round := t.published(m.Round); {
 	case len(m.Details) > 0 && rand.N(3) == 0:
 		forged.Detail, forged.Details = wire.NoDetail, nil
 	case len(m.Details) > 0 && rand.N(2) == 0:
-		forged.Details = spoilt(m.Details)
+		forged.Details = flipLastBit(m.Details)
 	case round != nil:
 		if round, err := record.ParseRound(t.forge(round.Bytes())); err == nil {
 			return update.NewSource(t.fed, round, false).Message(nil, min(m.Detail, wire.Posts))
@@ -101,9 +101,9 @@ func (t *traitor) forgeUpdate(m *wire.Update) *wire.Update {
 	return &forged
 }
 
-// invent returns a record which says that a round aborted. Whoever believed it
-// would send a post a second time, and so give it away.
-func (t *traitor) invent(number uint64) *record.Record {
+// abortedRecord returns a false record which says that a round aborted. A client that believed it
+// would send its post a second time, and so reveal that the post is its own.
+func (t *traitor) abortedRecord(number uint64) *record.Record {
 	r := &record.Record{Number: number, Verdict: record.Verdict{Outcome: record.GaveUp}, Closed: time.Now()}
 	if previous := t.published(number - 1); previous != nil {
 		r.Next = previous.Next
@@ -112,8 +112,8 @@ func (t *traitor) invent(number uint64) *record.Record {
 	return r
 }
 
-// draft returns the checkpoint of the true bulletin with r added, or nothing if
-// the server inside is too far behind.
+// draft returns the checkpoint of the true bulletin with r added, or nothing if the wrapped server
+// is too far behind.
 func (t *traitor) draft(r *record.Record) ([]byte, record.Proof) {
 	body, proof, _ := record.Draft(t.fed, t.published(r.Number-1), r)
 	return body, proof

@@ -14,10 +14,10 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// newObstructor returns what bends the links of the log itself.
+// newObstructor returns the attacker of the log's own links.
 func (t *traitor) newObstructor() *obstruct.Obstructor {
 	c := obstruct.Config{ID: t.fed.EraID(), Self: t.self, Keys: map[int]ed25519.PrivateKey{},
-		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.any(Obstruct, Bloat) },
+		RTT: t.RTT, Seed: t.Seed, On: func() bool { return t.anyOn(Obstruct, Bloat) },
 		Exhaust: func() bool { return t.On(Exhaust) }, Bloat: func() bool { return t.On(Bloat) },
 		Statement: t.costlyStatement}
 	for i, card := range t.fed.Servers {
@@ -29,41 +29,42 @@ func (t *traitor) newObstructor() *obstruct.Obstructor {
 	return obstruct.New(c)
 }
 
-// A logger is a traitor's way into the log.
-type logger struct {
+// A submitter submits a traitor's statements to the log.
+type submitter struct {
 	*traitor
 	submit func([]byte)
 }
 
-func (l logger) post(e ledger.Statement) { l.submit(ledger.Sign(l.fed, l.config.Key, e)) }
+func (l submitter) signAndSubmit(e ledger.Statement) { l.submit(ledger.Sign(l.fed, l.config.Key, e)) }
 
-// postAsAll posts a statement in the name of every colluder.
-func (l logger) postAsAll(e ledger.Statement) {
+// submitAsAll submits a statement in the name of every colluder.
+func (l submitter) submitAsAll(e ledger.Statement) {
 	for _, key := range l.Keys {
 		l.submit(ledger.Sign(l.fed, key, e))
 	}
 }
 
-// bend takes a statement from the server inside.
-func (l logger) bend(raw []byte) {
+// rewrite takes a statement from the wrapped server, and submits it, changes it or drops it.
+func (l submitter) rewrite(raw []byte) {
 	signed, _ := ledger.Parse(l.fed, raw)
-	if l.tables.bendStatement(signed.Statement) {
+	if l.tables.interceptStatement(signed.Statement) {
 		return
 	}
 	switch e := signed.Statement.(type) {
 	case ledger.Holdings:
 		for _, m := range e.Members {
 			if _, contributor := receipt.ContributorOf(m.Client); !contributor {
-				l.clients.Store(max(l.clients.Load(), m.Client))
+				l.maxClient.Store(max(l.maxClient.Load(), m.Client))
 			}
 		}
 		e.Members = slices.DeleteFunc(e.Members, func(m receipt.Member) bool { return l.censored(m.Client) })
-		l.post(e)
+		l.signAndSubmit(e)
 	case ledger.VerdictVote:
 		l.vote(e)
 	case ledger.SuccessionSignature:
-		if e.Signature[0]++; l.any(Lie, Withhold) {
-			l.post(e)
+		e.Signature[0]++
+		if l.anyOn(Lie, Withhold) {
+			l.signAndSubmit(e)
 		} else {
 			l.submit(raw)
 		}
@@ -76,59 +77,61 @@ func (l logger) bend(raw []byte) {
 	}
 }
 
-func (l logger) vote(truth ledger.VerdictVote) {
-	wrong := truth
+func (l submitter) vote(genuine ledger.VerdictVote) {
+	wrong := genuine
 	switch v := &wrong.Verdict; {
 	case l.On(Frame):
 		v.Convicted = nil
-		for client := range l.clients.Load() {
+		for client := range l.maxClient.Load() {
 			v.Convicted = append(v.Convicted, client+1)
 		}
-		l.postAsAll(wrong)
+		l.submitAsAll(wrong)
 	case l.On(Lie):
 		v.Sum[0]++
-		l.postAsAll(wrong)
+		l.submitAsAll(wrong)
 	case l.On(Equivocate):
 		v.Outcome, v.Sum = record.Overfull, [32]byte{}
-		l.post(wrong)
-		l.post(truth)
+		l.signAndSubmit(wrong)
+		l.signAndSubmit(genuine)
 	case !l.On(Withhold):
-		l.post(truth)
+		l.signAndSubmit(genuine)
 	}
 }
 
-// meddle says all that could end a round early or wrongly, as soon as the log
-// will hear it: that it has closed or stalled, that it should be given up, that it is
+// submitPremature submits every statement that could end a round early or wrongly, as soon as the
+// log will take it. They say that the round has closed or stalled, should be given up, or is
 // published and may be forgotten, and that clients sent other headers than they did.
-func (l logger) meddle(ctx context.Context) {
-	for _, round := range l.live() {
-		l.postAsAll([]ledger.Statement{ledger.Close{Round: round}, ledger.Stall{Round: round}}[round%2])
-		l.postAsAll(ledger.GiveUp{Round: round})
-		l.postAsAll(ledger.Published{Round: round})
-		if l.any(Lie, Frame) {
+func (l submitter) submitPremature(ctx context.Context) {
+	for _, round := range l.liveRounds() {
+		l.submitAsAll([]ledger.Statement{ledger.Close{Round: round}, ledger.Stall{Round: round}}[round%2])
+		l.submitAsAll(ledger.GiveUp{Round: round})
+		l.submitAsAll(ledger.Published{Round: round})
+		if l.anyOn(Lie, Frame) {
 			var members []receipt.Member
-			for client := uint32(3); client <= l.clients.Load(); client += 3 {
+			for client := uint32(3); client <= l.maxClient.Load(); client += 3 {
 				members = append(members, receipt.Member{Client: client, Header: [32]byte{1}})
 			}
 			for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
-				l.postAsAll(ledger.Holdings{Round: round, Members: chunk})
+				l.submitAsAll(ledger.Holdings{Round: round, Members: chunk})
 			}
 		}
 	}
-	wait.Sleep(ctx, 3*glance)
+	wait.Sleep(ctx, 3*pollInterval)
 }
 
-// spam posts the largest and the most statements that pass the ledger's checks.
-func (l logger) spam(ctx context.Context) {
+// spam submits the largest and the most statements that pass the ledger's checks.
+func (l submitter) spam(ctx context.Context) {
 	members := make([]receipt.Member, ledger.MaxHoldings)
-	for client := uint32(1); ctx.Err() == nil; client = client%max(l.clients.Load(), 1) + 1 {
-		members[0].Client = client // the only one that counts
-		for _, round := range l.live()[1:] {
+	for client := uint32(1); ctx.Err() == nil; client = client%max(l.maxClient.Load(), 1) + 1 {
+		members[0].Client = client // the only member that counts
+		for _, round := range l.liveRounds()[1:] {
 			rand.Read(members[1].Header[:])
-			l.post(ledger.Holdings{Round: round, Members: members})
+			l.signAndSubmit(ledger.Holdings{Round: round, Members: members})
 		}
 		newsroom, _, _ := ed25519.GenerateKey(nil)
-		l.post(ledger.NewsroomVote{Newsroom: newsroom, Name: "Spam", Quota: 1000, Version: 1, Expires: time.Now().Add(l.fed.Period)})
+		l.signAndSubmit(ledger.NewsroomVote{
+			Newsroom: newsroom, Name: "Spam", Quota: 1000, Version: 1, Expires: time.Now().Add(l.fed.Period),
+		})
 		wait.Sleep(ctx, 10*time.Millisecond)
 	}
 }

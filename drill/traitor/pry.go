@@ -24,10 +24,11 @@ func (t *traitor) route(peer int) string {
 	return address
 }
 
-// talk connects to a peer as this server, and runs f until it returns or ctx ends.
-func (t *traitor) talk(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
+// withPeer connects to a peer as this server, and runs f until it returns or ctx ends.
+func (t *traitor) withPeer(ctx context.Context, peer int, dial wire.DialFunc, f func(wire.Conn)) {
 	address, identity := t.route(peer), t.fed.Server(peer).Identity
-	if conn, err := wire.PeerProtocol(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, identity); err == nil {
+	conn, err := wire.PeerProtocol(t.fed.Era()).Dial(ctx, dial, address, t.config.Key.Identity, identity)
+	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		f(t.config.WrapPeer(peer, conn))
@@ -46,18 +47,19 @@ func call(conn wire.Conn, request wire.Message) bool {
 	return false
 }
 
-// pry asks a peer all that can be asked, at every stage of every round: for its
-// shares before they are due, for the sum before the verdict, and for the parts
-// of every client, admitted or not. It also prompts the peer with shares of its
-// own, in case one is answered in kind.
+// pry asks a peer all that can be asked, at every stage of every round: for its shares before they
+// are due, for the sum before the verdict, and for the parts of every client, admitted or not. It
+// also sends shares of its own, in case the peer replies with the matching share.
 func (t *traitor) pry(ctx context.Context, peer int) {
 	ctx, cancel := context.WithTimeout(ctx, t.fed.Period/2)
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, round := range t.live() {
-		calls.Go(func() { t.talk(ctx, peer, nil, func(conn wire.Conn) { call(conn, &wire.Subscribe{Round: round}) }) })
+	for _, round := range t.liveRounds() {
 		calls.Go(func() {
-			t.talk(ctx, peer, nil, func(conn wire.Conn) {
+			t.withPeer(ctx, peer, nil, func(conn wire.Conn) { call(conn, &wire.Subscribe{Round: round}) })
+		})
+		calls.Go(func() {
+			t.withPeer(ctx, peer, nil, func(conn wire.Conn) {
 				ok := call(conn, &wire.WantSum{Round: round}) && call(conn, &wire.WantRounds{From: round})
 				for bucket := uint32(0); ok && bucket < 4; bucket++ {
 					ok = call(conn, &wire.WantBucket{Round: round, Bucket: bucket})
@@ -68,7 +70,7 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 				}
 				ok = ok && call(conn, contributions)
 				const batch = 32 // the most that a server answers
-				for first := uint32(0); ok && first <= t.clients.Load(); first += batch {
+				for first := uint32(0); ok && first <= t.maxClient.Load(); first += batch {
 					request := &wire.WantHeld{Round: round, Attachments: true}
 					for client := range uint32(batch) {
 						request.Clients = append(request.Clients, first+client)
@@ -78,7 +80,7 @@ func (t *traitor) pry(ctx context.Context, peer int) {
 			})
 		})
 	}
-	t.talk(ctx, peer, nil, func(conn wire.Conn) {
+	t.withPeer(ctx, peer, nil, func(conn wire.Conn) {
 		_, texts := t.tables.steps()
 		call(conn, &wire.Share{Step: uint8(texts), Bytes: make([]byte, 168)})
 	})
@@ -106,15 +108,15 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 			if i%4 == 3 {
 				dial = dialSlowly
 			}
-			t.talk(ctx, peer, dial, func(conn wire.Conn) {
-				switch old := t.forward.Load(); {
+			t.withPeer(ctx, peer, dial, func(conn wire.Conn) {
+				switch old := t.sampleForward.Load(); {
 				case i == 0:
 					conn.Send(&wire.Forward{Attachment: make([]byte, 8<<20)})
 				case dial != nil && old != nil:
 					conn.Send(old)
 				case i <= 5 && old != nil: // parts that take a signature check to refuse
 					h := header(old.Header)
-					h.Round = t.newest.Load()
+					h.Round = t.newestRound.Load()
 					h.Claim[0]++
 					again(conn, &wire.Forward{Header: h.Bytes(), Packet: old.Packet, Attachment: old.Attachment})
 				case i%4 == 0: // large replies that nobody reads
@@ -126,8 +128,8 @@ func (t *traitor) flood(ctx context.Context, peer int) {
 	}
 }
 
-// babble repeats a part of the feed for as long as the peer listens.
-func (c *peerConn) babble(m wire.Message) (err error) {
+// repeatMessage repeats a part of the feed for as long as the peer listens.
+func (c *peerConn) repeatMessage(m wire.Message) (err error) {
 	switch m.(type) {
 	case *wire.Share, *wire.BucketSignature:
 		for until := time.Now().Add(c.t.fed.Period); err == nil && c.t.On(Flood) && time.Now().Before(until); {
@@ -146,18 +148,18 @@ func dialSlowly(ctx context.Context, network, address string) (net.Conn, error) 
 
 type slowConn struct {
 	net.Conn
-	quick int // bytes left
+	fastBytes int // how many more bytes go at full speed
 }
 
 func (c *slowConn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		if c.quick == 0 {
-			time.Sleep(trickle)
-			c.quick++
+		if c.fastBytes == 0 {
+			time.Sleep(slowPace)
+			c.fastBytes++
 		}
 		var n int
-		n, err = c.Conn.Write(p[written:min(len(p), written+c.quick)])
-		written, c.quick = written+n, c.quick-n
+		n, err = c.Conn.Write(p[written:min(len(p), written+c.fastBytes)])
+		written, c.fastBytes = written+n, c.fastBytes-n
 	}
 	return written, err
 }

@@ -1,10 +1,9 @@
-// Package traitor turns a real server hostile, from outside: it stands at the
-// seams of [server.Config] and bends what crosses them. The server inside stays
-// honest, and so always knows the truth from which the best lie is made.
+// Package traitor makes a real server Byzantine, from outside: it sets the hooks of
+// [server.Config], and rewrites what passes through them. The wrapped server stays honest, and so
+// always has the true values from which the best lie is made.
 //
-// Colluders hold each other's keys and tell each other the truth. They need no
-// channel of their own, because every joint choice is a function of the round,
-// the victim and the client.
+// Colluders hold each other's keys and tell each other the truth. They need no channel of their
+// own, because every joint choice is a function of the round, the victim and the client.
 package traitor
 
 import (
@@ -27,12 +26,12 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// The kinds of treachery. Any of them may be on together.
+// The kinds of attack. Any of them may be on together.
 const (
 	Lie        = "lie"        // wrong shares, sums, repairs, signatures and votes, the same to all
 	Equivocate = "equivocate" // a different story for each party, and forged rounds
 	Withhold   = "withhold"   // the least forwarding that gets a client admitted, and no help after
-	Censor     = "censor"     // a tenth of the clients are strung along
+	Censor     = "censor"     // a tenth of the clients are kept waiting, and never served
 	Frame      = "frame"      // honest clients are made to look malformed
 	Pry        = "pry"        // every request, about every round and client
 	Flood      = "flood"      // as many connections, bytes and log statements as peers will take
@@ -41,7 +40,7 @@ const (
 	Bloat      = "bloat"      // full blocks of junk, at each turn to propose
 )
 
-// A Options is what a traitor knows.
+// Options are what a traitor knows, and when it attacks.
 type Options struct {
 	Keys map[int]*federation.ServerKey // of the colluders, this server among them
 	On   func(kind string) bool
@@ -52,37 +51,40 @@ type Options struct {
 type traitor struct {
 	Options
 	ctx    context.Context
-	config server.Config // as it was before it was bent
+	config server.Config // the original, without the traitor's hooks
 	fed    *federation.Federation
 	self   int
 	honest []int
-	tables tables
-	log    logger
+	tables tableAttacks
+	log    submitter
 
 	hostileFiles func() [][]byte
 	obstructor   *obstruct.Obstructor
 
-	// What it has picked up from the server inside.
-	newest   atomic.Uint64 // round
-	clients  atomic.Uint32 // the highest number seen
-	forward  atomic.Pointer[wire.Forward]
-	unsent   atomic.Pointer[wire.Forward] // one that no honest server holds
-	bulletin atomic.Pointer[http.Handler]
+	// What the traitor has learned from the wrapped server.
+	newestRound   atomic.Uint64 // the highest round subscribed to
+	maxClient     atomic.Uint32 // the highest client number seen
+	sampleForward atomic.Pointer[wire.Forward]
+	unheldForward atomic.Pointer[wire.Forward] // a forward that no honest server holds
+	bulletin      atomic.Pointer[http.Handler]
 
 	impersonation impersonation
 }
 
-// Wrap returns the configuration of a server that is hostile whenever the plot
-// says so, until ctx ends. The original wrappers stay next to the network, so
-// they see all that the traitor sends and receives.
-func Wrap(ctx context.Context, config server.Config, plot Options) server.Config {
-	t := &traitor{Options: plot, ctx: ctx, config: config, fed: config.Federation, self: must.Get(config.Federation.Number(config.Key))}
-	t.tables = kindsOfTable[t.fed.Tables](t)
+// Wrap returns the configuration of a server that is hostile whenever the options say so, until ctx
+// ends. The original wrappers stay next to the network, so they see all that the traitor sends and
+// receives.
+func Wrap(ctx context.Context, config server.Config, options Options) server.Config {
+	t := &traitor{
+		Options: options, ctx: ctx, config: config, fed: config.Federation,
+		self: must.Get(config.Federation.Number(config.Key)),
+	}
+	t.tables = tableAttacksByKind[t.fed.Tables](t)
 	t.hostileFiles = sync.OnceValue(func() [][]byte {
 		return slices.Collect(maps.Values(federationtest.HostileFiles(t.fed)))
 	})
 	for n := 1; n <= federation.Size; n++ {
-		if plot.Keys[n] == nil {
+		if options.Keys[n] == nil {
 			t.honest = append(t.honest, n)
 		}
 	}
@@ -101,11 +103,11 @@ func Wrap(ctx context.Context, config server.Config, plot Options) server.Config
 		return t.config.WrapWeb(http.HandlerFunc(t.serveReader))
 	}
 	config.WrapSubmit = func(submit func([]byte)) func([]byte) {
-		t.log = logger{t, t.config.WrapSubmit(submit)}
-		go t.repeat(t.log.meddle, Lie, Equivocate, Frame)
+		t.log = submitter{t, t.config.WrapSubmit(submit)}
+		go t.repeat(t.log.submitPremature, Lie, Equivocate, Frame)
 		go t.repeat(t.log.spam, Flood)
-		go t.repeat(t.log.trickle, Bloat)
-		return t.log.bend
+		go t.repeat(t.log.keepBlocksComing, Bloat)
+		return t.log.rewrite
 	}
 	for _, victim := range t.honest {
 		go t.repeat(func(ctx context.Context) { t.pry(ctx, victim) }, Pry)
@@ -116,44 +118,43 @@ func Wrap(ctx context.Context, config server.Config, plot Options) server.Config
 	return config
 }
 
-func (t *traitor) any(kinds ...string) bool { return slices.ContainsFunc(kinds, t.On) }
+func (t *traitor) anyOn(kinds ...string) bool { return slices.ContainsFunc(kinds, t.On) }
 
-// glance is how often a traitor looks whether a kind has been turned on or off.
-const glance = 50 * time.Millisecond
+// pollInterval is how often a traitor checks whether a kind of attack has been turned on or off.
+const pollInterval = 50 * time.Millisecond
 
-// repeat calls attack again and again while one of the kinds is on, with a
-// context that ends when none is.
+// repeat calls attack again and again while any of the kinds is on. The attack's context ends when
+// they are all off.
 func (t *traitor) repeat(attack func(context.Context), kinds ...string) {
-	for wait.Sleep(t.ctx, glance) {
-		if t.any(kinds...) {
+	for wait.Sleep(t.ctx, pollInterval) {
+		if t.anyOn(kinds...) {
 			ctx, cancel := context.WithCancel(t.ctx)
-			go func() { t.hang(ctx, kinds...); cancel() }()
+			go func() { t.waitUntilOff(ctx, kinds...); cancel() }()
 			attack(ctx)
 			cancel()
 		}
 	}
 }
 
-// hang waits until none of the kinds is on.
-func (t *traitor) hang(ctx context.Context, kinds ...string) {
-	for t.any(kinds...) && wait.Sleep(ctx, glance) {
+// waitUntilOff waits until none of the kinds is on.
+func (t *traitor) waitUntilOff(ctx context.Context, kinds ...string) {
+	for t.anyOn(kinds...) && wait.Sleep(ctx, pollInterval) {
 	}
 }
 
-// live returns the rounds that may be unpublished: the two that have terms and
-// no verdict, and the one before.
-func (t *traitor) live() []uint64 {
-	n := max(t.newest.Load(), 2)
+// liveRounds returns the rounds that may be unpublished: the two that have terms and no verdict,
+// and the round before those.
+func (t *traitor) liveRounds() []uint64 {
+	n := max(t.newestRound.Load(), 2)
 	return []uint64{n - 2, n - 1, n}
 }
 
-// rank returns a server's place among the honest, counted from a place that
-// moves with turn.
+// rank returns a server's index among the honest servers, rotated by turn.
 func (t *traitor) rank(server int, turn uint64) int {
 	return int((uint64(slices.Index(t.honest, server)) + turn) % uint64(len(t.honest)))
 }
 
-// honestFrom returns the honest servers, starting with one of them.
+// honestFrom returns the honest servers, rotated to start with the given server.
 func (t *traitor) honestFrom(server int) []int {
 	i := slices.Index(t.honest, server)
 	return slices.Concat(t.honest[i:], t.honest[:i])
@@ -162,9 +163,10 @@ func (t *traitor) honestFrom(server int) []int {
 // censored reports whether a client is being censored now.
 func (t *traitor) censored(client uint32) bool { return client != 0 && client%10 == 0 && t.On(Censor) }
 
-// spoilt returns a copy of b with its last bit flipped.
-func spoilt(b []byte) []byte {
-	if b = slices.Clone(b); len(b) > 0 {
+// flipLastBit returns a copy of b with its last bit flipped.
+func flipLastBit(b []byte) []byte {
+	b = slices.Clone(b)
+	if len(b) > 0 {
 		b[len(b)-1] ^= 1
 	}
 	return b

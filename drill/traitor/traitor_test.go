@@ -24,12 +24,12 @@ func link(self, peer int) *peerConn {
 
 // The drill shows something only if the lies are the best there are.
 func TestFourServersAgreeOnTheLie(t *testing.T) {
-	truth := func(n int) field.Vector { return field.Vector{field.Element(9 + 5*n + 2*n*n)} }
+	genuine := func(n int) field.Vector { return field.Vector{field.Element(9 + 5*n + 2*n*n)} }
 	lie := func(n int) field.Vector {
-		return field.Elements(betrayWhole(link(n, 5).t).tilt(0, &wire.Share{Bytes: truth(n).Bytes()}, []int{5, 6}))
+		return field.Elements(newWhole(link(n, 5).t).falseShare(0, &wire.Share{Bytes: genuine(n).Bytes()}, []int{5, 6}))
 	}
-	wrong := map[int]field.Vector{3: lie(3), 4: lie(4), 5: truth(5)}
-	if !slices.Equal(share.Rebuild(wrong, 6), truth(6)) || share.Rebuild(wrong, 0)[0] == 9 {
+	wrong := map[int]field.Vector{3: lie(3), 4: lie(4), 5: genuine(5)}
+	if !slices.Equal(share.Rebuild(wrong, 6), genuine(6)) || share.Rebuild(wrong, 0)[0] == 9 {
 		t.Error("the lies are not on a wrong quadratic through the points of servers 5 and 6")
 	}
 }
@@ -38,7 +38,7 @@ func TestWithholdersForwardToExactlyThree(t *testing.T) {
 	for i := range 20 {
 		h, favoured := &submission.Header{Round: uint64(i % 4), Client: uint32(i)}, 0
 		for _, peer := range link(3, 1).t.honest {
-			if link(3, peer).favoured(h) {
+			if link(3, peer).inMinimalQuorum(h) {
 				favoured++
 			}
 		}

@@ -15,11 +15,11 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// whole is a traitor's [tables] when they are whole. It also lies about fragments,
-// and about the sums of buckets.
+// whole is the [tableAttacks] for whole tables. It also lies about fragments, and about the sums of
+// buckets.
 type whole struct{ *traitor }
 
-func betrayWhole(t *traitor) tables { return whole{t} }
+func newWhole(t *traitor) tableAttacks { return whole{t} }
 
 func (whole) steps() (all, texts int) { return int(tally.Steps), int(tally.Texts) }
 
@@ -27,20 +27,21 @@ func (whole) convicts(step uint8) bool {
 	return tally.Claims <= tally.Step(step) && tally.Step(step) <= tally.Singles
 }
 
-func (w whole) tilt(round uint64, m *wire.Share, through []int) []byte {
+func (w whole) falseShare(round uint64, m *wire.Share, through []int) []byte {
 	j := field.Element(w.self)
 	by := field.Mul(field.Sub(j, field.Element(through[0])), field.Sub(j, field.Element(through[1])))
-	words := slices.Clone(field.Elements(m.Bytes))
-	for i := range words {
-		if round%2 == 0 || i == len(words)-1 {
-			words[i] = field.Add(words[i], by)
+	elements := slices.Clone(field.Elements(m.Bytes))
+	for i := range elements {
+		if round%2 == 0 || i == len(elements)-1 {
+			elements[i] = field.Add(elements[i], by)
 		}
 	}
-	return words.Bytes()
+	return elements.Bytes()
 }
 
 func (w whole) forge(h *submission.Header, terms record.Terms) *submission.Draft {
-	d := upload.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(terms.Capacity)}.NewDraft(h.Client)
+	scheme := upload.Scheme{Federation: h.Federation, Round: h.Round, Shape: table.ShapeFor(terms.Capacity)}
+	d := scheme.NewDraft(h.Client)
 	d.Ciphertext = make(field.Vector, d.Scheme.Shape.Len()) // without its pad, so it decrypts to noise
 	d.Commit()
 	d.Sign(w.config.Key.Identity)
@@ -54,33 +55,35 @@ func (whole) piece(body []byte, server int) []byte {
 }
 
 func (whole) falsify(part *wire.Forward, server int, thorough bool) {
-	words := slices.Clone(field.Elements(part.Attachment))
-	if len(words) > 0 {
-		words[len(words)-1] = field.Add(words[len(words)-1], 1)
+	elements := slices.Clone(field.Elements(part.Attachment))
+	if len(elements) > 0 {
+		elements[len(elements)-1] = field.Add(elements[len(elements)-1], 1)
 	}
-	if part.Attachment = words.Bytes(); thorough {
+	part.Attachment = elements.Bytes()
+	if thorough {
 		h := header(part.Header)
 		s, _ := upload.ParseDeclaration(h.Claim)
-		s.FragmentHashes[server-1] = upload.HashFragment(h, server, words)
+		s.FragmentHashes[server-1] = upload.HashFragment(h, server, elements)
 		h.Claim = s.Bytes()
 		part.Header = h.Bytes()
 	}
 }
 
-func (whole) overhear(uint64, int, *wire.Share)   {}
-func (whole) bendStatement(ledger.Statement) bool { return false }
+func (whole) observeShare(uint64, int, *wire.Share)    {}
+func (whole) interceptStatement(ledger.Statement) bool { return false }
 
-// bend deals with the sums of buckets, which are sent as parts with no header.
-func (w whole) bend(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {
+// rewrite deals with the sums of buckets, which are sent as parts with no header.
+func (w whole) rewrite(c *peerConn, kind string, m wire.Message) ([]wire.Message, bool) {
 	sum, ok := m.(*wire.Held)
 	if !ok || len(sum.Header) > 0 {
 		return nil, false
 	}
 	switch kind {
-	case Lie, Frame: // through the points of two servers other than the peer, which has none
-		m = &wire.Held{Attachment: w.tilt(c.round.Load(), &wire.Share{Bytes: sum.Attachment}, w.honestFrom(c.peer)[1:])}
+	case Lie, Frame: // through the shares of two servers other than the peer, which has no share
+		through := w.honestFrom(c.peer)[1:]
+		m = &wire.Held{Attachment: w.falseShare(c.round.Load(), &wire.Share{Bytes: sum.Attachment}, through)}
 	case Withhold:
 		wait.Sleep(w.ctx, c.delay())
 	}
-	return just(m), true
+	return list(m), true
 }

@@ -34,9 +34,9 @@ type Post struct {
 // An Absence is a time during which a client is not running.
 type Absence struct{ From, To time.Duration }
 
-// draw returns the random stream for one purpose, so that changing one field
+// randFor returns the random stream for one purpose, so that changing one field
 // of a workload leaves the draws for the others as they were.
-func (w *Workload) draw(purpose string, indexes ...int) *rand.Rand {
+func (w *Workload) randFor(purpose string, indexes ...int) *rand.Rand {
 	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, w.Seed, " ", purpose, indexes))))
 }
 
@@ -44,15 +44,16 @@ func (w *Workload) draw(purpose string, indexes ...int) *rand.Rand {
 func (w *Workload) Plan() *Plan {
 	p := &Plan{Absences: map[int][]Absence{}}
 	p.planChurn(w)
-	when, writer, text := w.draw("arrival"), w.writers(), w.texts()
+	when, writer, text := w.randFor("arrival"), w.writers(), w.texts()
 	for period, count := range w.Posts {
 		window := w.Period()
 		if w.Arrival == "together" {
 			window = min(window, time.Second)
 		}
 		for range count {
-			post := Post{At: w.Periods(period+1) - 1 - time.Duration(when.Int64N(int64(window))), Client: writer(), Text: text()}
-			// Nobody writes at a client that is not running, if another is.
+			at := w.Periods(period+1) - 1 - time.Duration(when.Int64N(int64(window)))
+			post := Post{At: at, Client: writer(), Text: text()}
+			// A post goes to a stopped client only if no running client can be found.
 			for tries := 0; p.Absent(post.Client, post.At) && tries < w.Clients; tries++ {
 				post.Client = writer()
 			}
@@ -70,7 +71,7 @@ func (p *Plan) planChurn(w *Workload) {
 	if w.Churn == 0 {
 		return
 	}
-	r := w.draw("churn")
+	r := w.randFor("churn")
 	for period := range w.Posts {
 		for client := range w.Clients {
 			if r.Float64() >= w.Churn {
@@ -89,10 +90,10 @@ func (p *Plan) Absent(client int, at time.Duration) bool {
 	return slices.ContainsFunc(p.Absences[client], func(a Absence) bool { return a.From <= at && at < a.To })
 }
 
-// writers returns a source of the clients that write. Without skew they take
-// turns, so that each post goes to the client that has been idle for longest.
+// writers returns a source of the clients that write. Without skew they write in rotation, so that
+// each post goes to the client that has been idle for longest.
 func (w *Workload) writers() func() int {
-	r := w.draw("writers")
+	r := w.randFor("writers")
 	byRank := r.Perm(w.Clients)
 	if w.Skew == 0 {
 		turn := -1
@@ -116,9 +117,9 @@ var scripts = [][2]rune{{'a', 'z'}, {'α', 'ω'}, {'а', 'я'}, {'ا', 'غ'}, {'
 // texts returns a source of texts that, unless they are all to be the same,
 // are all different, so that a history shows which post a round carried.
 func (w *Workload) texts() func() string {
-	r, used := w.draw("texts"), map[string]bool{}
+	r, used := w.randFor("texts"), map[string]bool{}
 	if w.Texts == "same" {
-		text := drawText(r, 40)
+		text := randomText(r, 40)
 		return func() string { return text }
 	}
 	return func() string {
@@ -127,7 +128,7 @@ func (w *Workload) texts() func() string {
 			if w.Texts == "mixed" {
 				length = 1 + r.IntN(record.MaxText)
 			}
-			if text := drawText(r, length); !used[text] {
+			if text := randomText(r, length); !used[text] {
 				used[text] = true
 				return text
 			}
@@ -135,8 +136,8 @@ func (w *Workload) texts() func() string {
 	}
 }
 
-// drawText returns words in one script, of exactly the given number of bytes.
-func drawText(r *rand.Rand, length int) string {
+// randomText returns words in one script, of exactly the given number of bytes.
+func randomText(r *rand.Rand, length int) string {
 	var b strings.Builder
 	script := scripts[r.IntN(len(scripts))]
 	for b.Len() < length {
@@ -155,7 +156,7 @@ func drawText(r *rand.Rand, length int) string {
 // Drops reports whether a client drops out of the run's nth round and, if so,
 // after how many of its seven key shares.
 func (w *Workload) Drops(client, nth int) (shares int, drops bool) {
-	r := w.draw("dropout", client, nth)
+	r := w.randFor("dropout", client, nth)
 	if r.Float64() >= w.Dropout {
 		return 0, false
 	}
@@ -163,17 +164,17 @@ func (w *Workload) Drops(client, nth int) (shares int, drops bool) {
 }
 
 // IsSlow reports whether a client is on the thin uplink.
-func (w *Workload) IsSlow(client int) bool { return w.draw("slow", client).Float64() < w.Slow.Share }
+func (w *Workload) IsSlow(client int) bool { return w.randFor("slow", client).Float64() < w.Slow.Share }
 
 // Reads reports whether a client is sent every round's posts.
-func (w *Workload) Reads(client int) bool { return w.draw("reads", client).Float64() < w.Readers }
+func (w *Workload) Reads(client int) bool { return w.randFor("reads", client).Float64() < w.Readers }
 
 // An Attacker is one of the clients that an Attack adds.
 type Attacker struct {
 	Attack
-	Index  int // among all clients: attackers come after the honest
-	Gang   int // the Index of the first of those it acts with
-	Member int // its place in that gang
+	Index        int // among all clients: attackers come after the honest
+	Group        int // the Index of the first attacker in its group
+	IndexInGroup int // from 0
 }
 
 // Attackers lists the attackers: in pairs for "cancel", in threes for "collide" and "blanket".
@@ -189,8 +190,8 @@ func (w *Workload) Attackers() []Attacker {
 	return all
 }
 
-// Conspire returns the randomness that a gang shares in a round, wherever its
+// GroupRand returns the randomness that a group of attackers shares in a round, wherever its
 // members run.
-func (w *Workload) Conspire(a Attacker, round uint64) *rand.Rand {
-	return w.draw("gang", a.Gang, int(round))
+func (w *Workload) GroupRand(a Attacker, round uint64) *rand.Rand {
+	return w.randFor("gang", a.Group, int(round))
 }

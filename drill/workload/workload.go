@@ -64,7 +64,7 @@ type Attack struct {
 	Kind    string `json:"kind"`
 }
 
-// A Fault befalls some servers for a time.
+// A Fault affects some servers for a time.
 type Fault struct {
 	Period  int      `json:"period"`
 	At      float64  `json:"at"`
@@ -113,7 +113,9 @@ func Parse(data []byte) (*Workload, error) {
 	if err := json.Unmarshal(data, &given); err != nil {
 		return nil, err
 	}
-	w := &Workload{Tables: federation.DefaultTables, Capacity: 1000, PeriodS: 30, Arrival: "spread", Texts: "mixed", Drain: 10}
+	w := &Workload{
+		Tables: federation.DefaultTables, Capacity: 1000, PeriodS: 30, Arrival: "spread", Texts: "mixed", Drain: 10,
+	}
 	strict := json.NewDecoder(bytes.NewReader(data))
 	strict.DisallowUnknownFields()
 	if err := strict.Decode(w); err != nil {
@@ -150,9 +152,11 @@ func (w *Workload) validate() error {
 	need(w.Arrival == "spread" || w.Arrival == "together", `"arrival" must be "spread" or "together"`)
 	need(w.Texts == "mixed" || w.Texts == "full" || w.Texts == "same", `"texts" must be "mixed", "full" or "same"`)
 	need(w.Skew >= 0 && w.RTTMillis >= 0 && w.Drain >= 0, `"skew", "rtt_ms" and "drain" cannot be negative`)
-	need(share(w.Dropout) && share(w.Churn) && share(w.Readers) && share(w.Slow.Share), `"dropout", "churn", "readers" and the share of "slow" must be between 0 and 1`)
+	need(share(w.Dropout) && share(w.Churn) && share(w.Readers) && share(w.Slow.Share),
+		`"dropout", "churn", "readers" and the share of "slow" must be between 0 and 1`)
 	need(w.Slow.Share == 0 || w.Slow.KbitS > 0, `"slow" needs a positive "kbit_s"`)
-	need(w.Thin == Thin{} || 1 <= w.Thin.Server && w.Thin.Server <= 7 && w.Thin.MbitS > 0, `"thin" needs a "server" from 1 to 7 and a positive "mbit_s"`)
+	need(w.Thin == Thin{} || 1 <= w.Thin.Server && w.Thin.Server <= 7 && w.Thin.MbitS > 0,
+		`"thin" needs a "server" from 1 to 7 and a positive "mbit_s"`)
 	for _, a := range w.Attacks {
 		kinds := slices.Concat(Convictable, Harmless)
 		need(slices.Contains(kinds, a.Kind), "attack kind %q is none of %v", a.Kind, kinds)
@@ -161,17 +165,21 @@ func (w *Workload) validate() error {
 	for _, f := range w.Faults {
 		kinds := slices.Concat(Benign, Hostile)
 		need(slices.Contains(kinds, f.Kind), "fault kind %q is none of %v", f.Kind, kinds)
-		need(f.Period >= 1 && share(f.At), `fault %q needs a "period" of at least 1 and an "at" between 0 and 1`, f.Kind)
-		need(len(f.Servers) > 0 && slices.Min(f.Servers) >= 1 && slices.Max(f.Servers) <= 7, `fault %q needs "servers" from 1 to 7`, f.Kind)
+		need(f.Period >= 1 && share(f.At),
+			`fault %q needs a "period" of at least 1 and an "at" between 0 and 1`, f.Kind)
+		need(len(f.Servers) > 0 && slices.Min(f.Servers) >= 1 && slices.Max(f.Servers) <= 7,
+			`fault %q needs "servers" from 1 to 7`, f.Kind)
 		need(f.ForS == nil || *f.ForS >= 0, `fault %q cannot have a negative "for_s"`, f.Kind)
 	}
 	replaced := map[int]bool{}
 	for _, r := range w.Replacements {
-		need(r.Period >= 1 && 1 <= r.Server && r.Server <= 7 && !replaced[r.Server], `a replacement needs a "period" of at least 1, and a "server" from 1 to 7 that no other has`)
+		need(r.Period >= 1 && 1 <= r.Server && r.Server <= 7 && !replaced[r.Server],
+			`a replacement needs a "period" of at least 1, and a "server" from 1 to 7 that no other has`)
 		replaced[r.Server] = true
 		// Relays and attackers know only the founders' addresses.
 		cut := slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == "cut" || f.Kind == "cut-peers" })
-		need(!cut && w.RTTMillis == 0 && w.Thin == Thin{} && len(w.Attacks) == 0, `"replacements" cannot go with "rtt_ms", "thin", "attacks" or cuts`)
+		need(!cut && w.RTTMillis == 0 && w.Thin == Thin{} && len(w.Attacks) == 0,
+			`"replacements" cannot go with "rtt_ms", "thin", "attacks" or cuts`)
 	}
 	return first
 }
@@ -195,9 +203,9 @@ func (w *Workload) FirstCapacity() int {
 	return w.Capacity
 }
 
-// Holds returns the posts that a table is sized for, given the capacity in its terms. For a
-// factored table that is the width.
-func (w *Workload) Holds(capacity int) int {
+// PostsSizedFor returns how many posts a table is sized for, given the capacity in its terms. The
+// capacity of a factored table is its width.
+func (w *Workload) PostsSizedFor(capacity int) int {
 	if w.Tables == federation.Factored {
 		return federation.PostsPerWidth * capacity
 	}
@@ -207,8 +215,8 @@ func (w *Workload) Holds(capacity int) int {
 // RTT is the round trip between servers.
 func (w *Workload) RTT() time.Duration { return seconds(w.RTTMillis / 1000) }
 
-// Crowd is the number of clients, attackers included.
-func (w *Workload) Crowd() int {
+// TotalClients is the number of clients, attackers included.
+func (w *Workload) TotalClients() int {
 	n := w.Clients
 	for _, a := range w.Attacks {
 		n += a.Clients
@@ -228,8 +236,8 @@ func (w *Workload) Span(f Fault) (on, off time.Duration) {
 	return on, on + seconds(*f.ForS)
 }
 
-// Befalls returns the faults of a server that are of one of the given kinds.
-func (w *Workload) Befalls(server int, kinds ...string) []Fault {
+// FaultsOf returns the faults of a server that are of one of the given kinds.
+func (w *Workload) FaultsOf(server int, kinds ...string) []Fault {
 	var faults []Fault
 	for _, f := range w.Faults {
 		if slices.Contains(f.Servers, server) && slices.Contains(kinds, f.Kind) {
@@ -243,7 +251,7 @@ func (w *Workload) Befalls(server int, kinds ...string) []Fault {
 // given one, itself included.
 func (w *Workload) Colluders(server int) []int {
 	var colluders []int
-	for _, mine := range w.Befalls(server, Hostile...) {
+	for _, mine := range w.FaultsOf(server, Hostile...) {
 		on, off := w.Span(mine)
 		for _, f := range w.Faults {
 			if from, to := w.Span(f); slices.Contains(Hostile, f.Kind) && from <= off && on <= to {

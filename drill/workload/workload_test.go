@@ -137,7 +137,7 @@ func TestGangsAndColluders(t *testing.T) {
 			{"period": 2, "servers": [3], "kind": "kill"}, {"period": 3, "servers": [4], "kind": "lie"}]`)
 	var gangs []int
 	for _, a := range w.Attackers() {
-		gangs = append(gangs, a.Gang)
+		gangs = append(gangs, a.Group)
 	}
 	if want := []int{1000, 1001, 1001, 1001, 1004}; !slices.Equal(gangs, want) {
 		t.Errorf("gangs %v, want %v", gangs, want)

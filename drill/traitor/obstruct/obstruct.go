@@ -1,10 +1,9 @@
-// Package obstruct tries to keep the ordering log from deciding. It stands on a
-// real server's links to its peers. While it is on it swallows that server's
-// votes and proposals, and sends its own, signed with the colluders' keys.
+// Package obstruct tries to keep the ordering log from deciding. It wraps a real server's links to
+// its peers. While it is on, it drops that server's votes and proposals, and sends its own, signed
+// with the colluders' keys.
 //
-// It uses only those keys, what honest servers say on the links, and
-// docs/protocol.md. It cannot delay what honest servers send to each other.
-// The strategies are in strategies.go.
+// It uses only those keys, what honest servers say on the links, and docs/protocol.md. It cannot
+// delay what honest servers send to each other. The strategies are in strategies.go.
 package obstruct
 
 import (
@@ -30,7 +29,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 )
 
-// Config is what an obstructor knows. Colluders need the same, but for Self.
+// Config is what an obstructor knows. Colluders need the same Config, except for Self.
 type Config struct {
 	ID     [32]byte
 	Self   int
@@ -46,21 +45,21 @@ type Config struct {
 	// These may be nil. See exhaust.go.
 	Exhaust   func() bool           // whether to send junk, while not On
 	Bloat     func() bool           // whether to propose full blocks in place of any strategy, while On
-	Statement func(size int) []byte // a new signed statement: of at most size bytes, or with 0 one that passes Check
+	Statement func(size int) []byte // returns a new signed statement of at most size bytes; with 0, a valid one
 }
 
-// An Obstructor bends the links of one server.
+// An Obstructor rewrites the traffic on the log's links of one server.
 type Obstructor struct {
 	Config
 	chainID    string
 	validators []int // the servers, in the order in which they propose
 
-	mu        sync.Mutex
-	links     map[int]chan<- []byte // frames to send
-	at        map[int]position      // of each honest server
-	begun     position              // the last round for which a play was started
-	proposals map[position]*proposal
-	sizes     [64]uint32 // parts of the latest proposals, by height
+	mu          sync.Mutex
+	links       map[int]chan<- []byte // frames to send
+	positions   map[int]position      // of each honest server
+	lastStarted position              // the last round for which an attack was started
+	proposals   map[position]*proposal
+	sizes       [64]uint32 // how many parts the latest proposals have, by height
 }
 
 // A position is a step of a round, or with step 0 the round itself.
@@ -74,7 +73,7 @@ func (p position) before(q position) bool {
 	return cmp.Or(cmp.Compare(p.height, q.height), cmp.Compare(p.round, q.round), cmp.Compare(p.step, q.step)) < 0
 }
 
-// A proposal is one that was overheard, with as much of its block as has been.
+// A proposal is a proposed block's ID, with those of the block's parts that have been seen.
 type proposal struct {
 	id    types.BlockID
 	parts *types.PartSet
@@ -87,7 +86,7 @@ func New(c Config) *Obstructor {
 	}
 	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), c.ID[:]...))
 	o := &Obstructor{Config: c, chainID: base64.RawURLEncoding.EncodeToString(id[:]),
-		links: map[int]chan<- []byte{}, at: map[int]position{}, proposals: map[position]*proposal{}}
+		links: map[int]chan<- []byte{}, positions: map[int]position{}, proposals: map[position]*proposal{}}
 	for server := 1; server <= federation.Size; server++ {
 		o.validators = append(o.validators, server)
 	}
@@ -103,25 +102,25 @@ func (o *Obstructor) proposer(height int64, round int32) int {
 	return o.validators[(height-1+int64(round))%federation.Size]
 }
 
-// Wrap returns the end of a link that the server inside is to use.
+// Wrap returns the end of a link that the wrapped server is to use.
 func (o *Obstructor) Wrap(peer int, outside net.Conn) net.Conn {
-	theirs, inside := net.Pipe()
+	forServer, inside := net.Pipe()
 	out, closed := make(chan []byte, 4096), make(chan struct{})
 	hangUp := sync.OnceFunc(func() { close(closed); inside.Close(); outside.Close() })
 	o.mu.Lock()
 	o.links[peer] = out
-	delete(o.at, peer) // it may have restarted
+	delete(o.positions, peer) // the peer may have restarted
 	o.mu.Unlock()
-	attack := o.attackOn(peer)
+	attack := o.exhaustionOf(peer)
 	if attack != nil && attack.junk != nil {
 		go func() { o.exhaust(peer, attack, outside); hangUp() }()
 	}
 	go func() {
 		defer hangUp()
 		for frame, m := range frames(outside) {
-			o.overhear(m)
+			o.observe(m)
 			if step := m.GetNewRoundStep(); step != nil && o.Keys[peer] == nil {
-				o.follow(peer, position{step.Height, step.Round, cstypes.RoundStepType(step.Step)})
+				o.track(peer, position{step.Height, step.Round, cstypes.RoundStepType(step.Step)})
 			}
 			if _, err := inside.Write(frame); err != nil {
 				return
@@ -130,19 +129,19 @@ func (o *Obstructor) Wrap(peer int, outside net.Conn) net.Conn {
 	}()
 	go func() {
 		defer hangUp()
-		swallowed := false
+		dropped := false
 		for frame, m := range frames(inside) {
-			o.overhear(m)
-			if o.attackOn(peer) != attack {
+			o.observe(m)
+			if o.exhaustionOf(peer) != attack {
 				return // an attack begins or ends with a new link
 			} else if attack != nil && attack.replays && frame[0] > statementChannel {
-				continue // it would show where this server really is
+				continue // the frame would show this server's real height
 			}
 			if on := o.On(); on && (frame[0] == consensus.DataChannel || frame[0] == consensus.VoteChannel) {
-				swallowed = true
+				dropped = true
 				continue
-			} else if swallowed && !on {
-				return // on a new link the server, now honest again, sends it all afresh
+			} else if dropped && !on {
+				return // on a new link the server, now honest again, sends everything afresh
 			}
 			select {
 			case out <- frame:
@@ -163,7 +162,7 @@ func (o *Obstructor) Wrap(peer int, outside net.Conn) net.Conn {
 			}
 		}
 	}()
-	return theirs
+	return forServer
 }
 
 // frames yields each frame that is read, and the consensus message in it or nil.
@@ -189,8 +188,8 @@ func frames(r io.Reader) func(func([]byte, *cmtcons.Message) bool) {
 	}
 }
 
-// overhear collects proposals and their blocks, the inner server's among them.
-func (o *Obstructor) overhear(m *cmtcons.Message) {
+// observe collects proposals and their blocks, including the wrapped server's own.
+func (o *Obstructor) observe(m *cmtcons.Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if m := m.GetProposal(); m != nil {
@@ -210,24 +209,24 @@ func (o *Obstructor) overhear(m *cmtcons.Message) {
 	}
 }
 
-// follow notes where an honest server is, and starts a play for each new round.
-// One colluder plays for both: the proposer, or else the first.
-func (o *Obstructor) follow(peer int, now position) {
+// track notes an honest server's position, and starts an attack on each new round. One colluder
+// acts for both: the proposer, or else the one with the lower number.
+func (o *Obstructor) track(peer int, now position) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.at[peer].before(now) {
-		o.at[peer] = now
+	if o.positions[peer].before(now) {
+		o.positions[peer] = now
 	}
 	round := position{height: now.height, round: now.round}
-	if now.step < cstypes.RoundStepPropose || !o.begun.before(round) || now.height < 2 {
+	if now.step < cstypes.RoundStepPropose || !o.lastStarted.before(round) || now.height < 2 {
 		return
 	}
-	o.begun = round
-	player := o.proposer(round.height, round.round)
-	if o.Keys[player] == nil {
-		player = slices.Min(slices.Collect(maps.Keys(o.Keys)))
+	o.lastStarted = round
+	actor := o.proposer(round.height, round.round)
+	if o.Keys[actor] == nil {
+		actor = slices.Min(slices.Collect(maps.Keys(o.Keys)))
 	}
-	if player == o.Self && o.On() {
-		go newPlay(o, round).run()
+	if actor == o.Self && o.On() {
+		go newRoundAttack(o, round).run()
 	}
 }

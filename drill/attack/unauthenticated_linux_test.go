@@ -41,7 +41,7 @@ var (
 const budget = 100e6 // bytes, for 1,000 connections
 
 // Each abuse gets a fresh process, whose peak of resident memory is compared with its size before.
-func TestAThousandStrangersGrowAProcessByUnder100MB(t *testing.T) {
+func TestAThousandUnauthenticatedConnectionsGrowAProcessByUnder100MB(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it measures another process, which has no race detector")
 	}

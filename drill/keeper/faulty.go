@@ -17,35 +17,36 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// bentKinds are the faults that cannot be inflicted from another process.
-var bentKinds = append([]string{"skew"}, workload.Hostile...)
+// inProcessKinds are the faults that cannot be inflicted from another process.
+var inProcessKinds = append([]string{"skew"}, workload.Hostile...)
 
-// activeFile is where a keeper lists the faults that are on, for its bent server.
+// activeFile is where a keeper lists the active faults, for [RunFaulty] to read.
 func activeFile(r *run.Run, n int) string { return filepath.Join(r.Home(n), "faults") }
 
-// Bent runs the real server n in this process, with its clock and its messages
-// bent for as long as its keeper says so.
-func Bent(ctx context.Context, r *run.Run, n int) (err error) {
+// RunFaulty runs the real server n in this process. It skews the server's clock and rewrites its
+// messages for as long as the keeper lists such faults.
+func RunFaulty(ctx context.Context, r *run.Run, n int) (err error) {
 	for err == nil && ctx.Err() == nil {
-		err = bentForAnEra(ctx, r, n)
+		err = runFaultyForEra(ctx, r, n)
 	}
 	return err
 }
 
-// bentForAnEra ends with the era, because a traitor signs its lies for one.
-func bentForAnEra(ctx context.Context, r *run.Run, n int) error {
+// runFaultyForEra returns when the era ends, because a traitor signs its lies for one era.
+func runFaultyForEra(ctx context.Context, r *run.Run, n int) error {
 	config, err := server.Load(r.Home(n))
 	if err != nil {
 		return err
 	}
 	if _, err := config.Federation.Number(config.Key); err != nil {
-		return server.Run(ctx, config) // it has retired
+		return server.Run(ctx, config) // the server has retired
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func(era int) {
 		for len(r.Workload.Replacements) > 0 && wait.Sleep(ctx, 100*time.Millisecond) {
-			if fed, err := federation.Load(filepath.Join(r.Home(n), server.FederationFile)); err == nil && fed.Era() > era {
+			fed, err := federation.Load(filepath.Join(r.Home(n), server.FederationFile))
+			if err == nil && fed.Era() > era {
 				stop()
 			}
 		}
@@ -70,7 +71,8 @@ func bentForAnEra(ctx context.Context, r *run.Run, n int) error {
 	if len(colluders) > 0 {
 		// A workload has no kind for a server's floods: whoever pries, floods too.
 		on := func(kind string) bool { return active(kind) || kind == traitor.Flood && active(traitor.Pry) }
-		config = traitor.Wrap(ctx, config, traitor.Options{Keys: colluders, On: on, Seed: r.Workload.Seed, RTT: r.Workload.RTT()})
+		options := traitor.Options{Keys: colluders, On: on, Seed: r.Workload.Seed, RTT: r.Workload.RTT()}
+		config = traitor.Wrap(ctx, config, options)
 	}
 	return server.Run(ctx, config)
 }

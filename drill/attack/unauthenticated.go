@@ -32,8 +32,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
-// This file is what somebody without any key can send. Most attacks come in two sizes: the
-// most that Go's libraries would take, and the most that a server's limits let through.
+// This file has the attacks that need no key. Most come in two sizes: the most that Go's libraries
+// would take, and the most that a server's limits let through.
 
 // An Abuse is one way to misuse one connection.
 type Abuse struct {
@@ -42,7 +42,8 @@ type Abuse struct {
 	send func(net.Conn)
 }
 
-// Do connects and sends what it has, whatever the answer. The connection stays open until ctx ends.
+// Do connects and sends the abuse's bytes, whatever the reply. The connection stays open until ctx
+// ends.
 func (a Abuse) Do(ctx context.Context) error {
 	conn, err := a.dial(ctx)
 	if err == nil {
@@ -53,7 +54,7 @@ func (a Abuse) Do(ctx context.Context) error {
 
 // OnServer returns the abuses of all of a server's public ports.
 func OnServer(fed *federation.Federation, server int) []Abuse {
-	card, peer := fed.Server(server), fed.Server(after(server, 1))
+	card, peer := fed.Server(server), fed.Server(serverAfter(server, 1))
 	socket := func(ctx context.Context) (net.Conn, error) {
 		dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dialSite(card.URL)(ctx)
@@ -79,20 +80,21 @@ func OnTLS(name, address, protocol string) []Abuse {
 	return onTLS(name, dialTCP(address), protocol, nil)
 }
 
-// onTLS takes the public key of a peer, if the port lets in only those.
+// onTLS returns the abuses of a TLS port. If the port admits only peers, peer is the public key to
+// claim.
 func onTLS(port string, dial func(context.Context) (net.Conn, error), protocol string, peer ed25519.PublicKey) []Abuse {
 	var all []Abuse
 	add := func(name string, send func(net.Conn)) { all = append(all, Abuse{port + "/" + name, dial, send}) }
 	for _, names := range []int{130_000, 150} {
-		config := strangersTLS(protocol, peer, names)
+		config := unauthenticatedTLS(protocol, peer, names)
 		add(fmt.Sprintf("certificate of %d names", names), func(conn net.Conn) {
 			if peer != nil {
-				conn = &unfinished{Conn: conn, flight: 2}
+				conn = &truncatedHandshake{Conn: conn, flight: 2}
 			}
 			tls.Client(conn, config).Handshake()
 		})
 	}
-	config := strangersTLS(protocol, peer, 0)
+	config := unauthenticatedTLS(protocol, peer, 0)
 	for _, count := range []int{30_000, 1_000} {
 		add(fmt.Sprintf("hello with %d protocols", count), func(conn net.Conn) { longHello(conn, config, count) })
 	}
@@ -108,11 +110,11 @@ func onTLS(port string, dial func(context.Context) (net.Conn, error), protocol s
 		})
 	}
 	add("asks for rounds and never reads", func(conn net.Conn) {
-		var asks bytes.Buffer
+		var requests bytes.Buffer
 		for round := range uint64(200) {
-			wire.Write(&asks, &wire.Follow{From: round % 20, Detail: wire.Posts})
+			wire.Write(&requests, &wire.Follow{From: round % 20, Detail: wire.Posts})
 		}
-		tls.Client(conn, config).Write(asks.Bytes())
+		tls.Client(conn, config).Write(requests.Bytes())
 	})
 	return all
 }
@@ -164,7 +166,7 @@ func OnSite(port, site string) []Abuse {
 	return all
 }
 
-// numbered returns so many short, distinct names, each followed by after.
+// numbered returns count short, distinct names, each followed by the string after.
 func numbered(count int, after string) string {
 	var b strings.Builder
 	for i := range int64(count) {
@@ -212,9 +214,10 @@ func dialSite(site string) func(context.Context) (net.Conn, error) {
 	}
 }
 
-// strangersTLS shows a certificate for claimed, or for a fresh key if that is nil. Each of
-// its names is an empty URI: two bytes to send, and a url.URL once parsed.
-func strangersTLS(protocol string, claimed ed25519.PublicKey, names int) *tls.Config {
+// unauthenticatedTLS presents a certificate for the claimed key, or for a fresh key if claimed is
+// nil. Each of the certificate's names is an empty URI: two bytes to send, and a url.URL once
+// parsed.
+func unauthenticatedTLS(protocol string, claimed ed25519.PublicKey, names int) *tls.Config {
 	public, key, _ := ed25519.GenerateKey(nil)
 	if claimed != nil {
 		public = claimed
@@ -234,15 +237,17 @@ func strangersTLS(protocol string, claimed ed25519.PublicKey, names int) *tls.Co
 	}
 }
 
-// An unfinished connection stops a client's handshake short of its last proof.
-type unfinished struct {
+// A truncatedHandshake is a connection that cuts off a client's last flight of the handshake,
+// before the proof that it holds its key.
+type truncatedHandshake struct {
 	net.Conn
-	flight int // writes to go, up to the one that is cut
+	flight int // writes to go, up to and including the truncated write
 }
 
-func (u *unfinished) Write(p []byte) (int, error) {
+func (u *truncatedHandshake) Write(p []byte) (int, error) {
 	const proof = 100 // all of Finished, and half of CertificateVerify
-	if u.flight--; u.flight > 0 || len(p) < 10 {
+	u.flight--
+	if u.flight > 0 || len(p) < 10 {
 		u.flight = max(u.flight, 1)
 		return u.Conn.Write(p)
 	}
@@ -250,8 +255,9 @@ func (u *unfinished) Write(p []byte) (int, error) {
 	return 0, io.ErrClosedPipe
 }
 
-// hellos has each long ClientHello, by its protocols. Encoding one takes far longer than refusing
-// it, and in a drill that time would be taken from the honest clients in the same process.
+// hellos caches each long ClientHello, by its list of protocols. Encoding a hello takes far longer
+// than refusing it, and in a drill that time would be taken from the honest clients in the same
+// process.
 var hellos sync.Map
 
 // longHello offers so many protocols, and never answers the server's reply.
@@ -298,7 +304,8 @@ func endlessHandshakeMessage(conn net.Conn, config *tls.Config) {
 	for sequence := range byte(125) {
 		const certificate, handshake = 11, 22
 		content, nonce := append(make([]byte, 2000), handshake), expand("iv", 12)
-		if nonce[11] ^= sequence; sequence == 0 {
+		nonce[11] ^= sequence
+		if sequence == 0 {
 			copy(content, []byte{certificate, 4, 0, 0})
 		}
 		header := binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(len(content)+aead.Overhead()))
