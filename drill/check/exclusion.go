@@ -10,37 +10,46 @@ import (
 // convicts: a malformed table is convicted by the round that admits it, if that round is audited.
 // A sender that the servers turn away must be convicted all the same, once it has had its chance.
 func (c *checker) convicts() {
-	// For each client, the rounds that it attacked before its conviction: those
-	// that the promises about time cover, and those with no faulty server at all.
-	budgetRounds, faultlessRounds := map[uint32]int{}, map[uint32]int{}
+	began := map[uint32]history.Event{} // each client's first malformed table
 	for _, a := range c.Attacks {
 		r, seen := c.Round(a.Round)
-		unaudited := r.Status == history.Aborted && (r.Why == history.GaveUp || r.Why == history.Stalled)
-		if !seen || unaudited || !slices.Contains(workload.Convictable, a.Kind) {
+		if !seen || !slices.Contains(workload.Convictable, a.Kind) {
 			continue
 		}
-		if a.Admitted && !slices.Contains(r.Excluded, a.Client) {
+		if _, before := began[a.Client]; !before {
+			began[a.Client] = a
+		}
+		if a.Admitted && audited(r) && !slices.Contains(r.Excluded, a.Client) {
 			c.fail("round %d admitted the %s table of client %d and did not convict it", a.Round, a.Kind, a.Client)
 		}
-		if first, caught := c.convicted[a.Client]; caught && first <= a.Round {
-			continue
-		}
-		if c.inBudget(r) {
-			budgetRounds[a.Client]++
-		}
-		if len(c.Faulty(c.opened(r)-Rejoin, r.T)) == 0 {
-			faultlessRounds[a.Client]++
-			if faultlessRounds[a.Client] == 3 {
-				c.fail("client %d sent %s tables for three rounds and was not convicted", a.Client, a.Kind)
+	}
+	for client, a := range inKeyOrder(began) {
+		convictedIn, caught := c.convicted[client]
+		inBudget, faultless := 0, 0 // of the audited rounds that the client outlasted
+		for _, r := range c.Rounds {
+			if r.Round < a.Round || caught && r.Round >= convictedIn || !audited(r) {
+				continue
+			}
+			if c.inBudget(r) {
+				inBudget++
+			}
+			if len(c.Faulty(c.opened(r)-Rejoin, r.T)) == 0 {
+				faultless++
 			}
 		}
-	}
-	for client, rounds := range inKeyOrder(budgetRounds) {
-		// Beside faulty servers, an attacker's three tries may all fail in a round or two.
-		if _, caught := c.convicted[client]; !caught && (rounds >= 3 || faultlessRounds[client] > 0) {
-			c.fail("client %d sent malformed tables and was never convicted", client)
+		if faultless >= 3 {
+			c.fail("client %d sent %s tables for three rounds and was not convicted", client, a.Kind)
+		}
+		// Beside faulty servers, an attacker may fail to get into a round or two.
+		if !caught && (faultless > 0 || inBudget >= 3) {
+			c.fail("client %d sent %s tables and was never convicted", client, a.Kind)
 		}
 	}
+}
+
+// audited reports whether a round got as far as a verdict on its clients.
+func audited(r history.Event) bool {
+	return r.Status != history.Aborted || r.Why != history.GaveUp && r.Why != history.Stalled
 }
 
 // barred reports whether a client was convicted two or more rounds before the given one.

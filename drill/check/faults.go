@@ -44,8 +44,11 @@ func (c *checker) excused(from, to float64) bool { return c.outage(from-c.recove
 // sendersCutOff reports whether an outage between the last round and the end of the
 // run may have kept senders from hearing of their posts.
 func (c *checker) sendersCutOff() bool {
-	last, _ := c.Round(c.End.Round)
-	return c.outage(max(last.T, c.End.T-c.recovery()), c.End.T)
+	since := c.End.T - c.recovery()
+	if len(c.Rounds) > 0 {
+		since = max(since, c.Rounds[len(c.Rounds)-1].T)
+	}
+	return c.outage(since, c.End.T)
 }
 
 // cutShort reports whether an outage kept the run from finishing its posts.

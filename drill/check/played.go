@@ -67,15 +67,17 @@ func (c *checker) attacksWerePlayed() {
 			planned[a.Kind] += a.Clients
 		}
 	}
+	kinds := map[uint32]string{} // by attacker
+	for _, a := range c.Attacks {
+		kinds[a.Client] = a.Kind
+	}
+	played := map[string]int{}
+	for _, kind := range kinds {
+		played[kind]++
+	}
 	for kind, want := range inKeyOrder(planned) {
-		attackers := map[uint32]bool{}
-		for _, a := range c.Attacks {
-			if a.Kind == kind {
-				attackers[a.Client] = true
-			}
-		}
-		if len(attackers) < want {
-			c.fail("attack %s was not played by %d of its %d clients", kind, want-len(attackers), want)
+		if played[kind] < want {
+			c.fail("attack %s was not played by %d of its %d clients", kind, want-played[kind], want)
 		}
 	}
 }
