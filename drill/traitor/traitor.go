@@ -113,7 +113,9 @@ func Wrap(ctx context.Context, config server.Config, options Options) server.Con
 		go t.repeat(func(ctx context.Context) { t.pry(ctx, victim) }, Pry)
 		go t.repeat(func(ctx context.Context) { t.flood(ctx, victim) }, Flood)
 		go t.repeat(func(ctx context.Context) { t.exhaust(ctx, victim) }, Exhaust)
-		go t.repeat(func(ctx context.Context) { t.obstructor.Relink(ctx, victim, t.route(victim), config.Key.Identity) }, Exhaust)
+		go t.repeat(func(ctx context.Context) {
+			t.obstructor.Relink(ctx, victim, t.route(victim), config.Key.Identity)
+		}, Exhaust)
 	}
 	return config
 }
