@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -151,6 +152,7 @@ var behaviours = map[string]behaviour{
 }
 
 func TestTwoBadServers(t *testing.T) {
+	slowtest.Mark(t)
 	for name, bad := range behaviours {
 		t.Run(name, func(t *testing.T) {
 			// Neighbours, so that some reader starts with both.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -53,6 +54,7 @@ var faults = map[string]serverBehaviour{
 
 // The client's first and second choices turn bad together, which is the worst case.
 func TestTwoBadServersCostNoRound(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	for seed := range seeds() {
 		bad := firstChoices(t, seed)
@@ -78,6 +80,7 @@ func TestTwoBadServersCostNoRound(t *testing.T) {
 // A censor does best to use up every wait to the last moment. That tells only on
 // a client whose upload time is late in the window, so this takes many rounds.
 func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	const rounds = 60
 	bad := firstChoices(t, 0)
@@ -105,6 +108,7 @@ func TestTwoDawdlingCensorsCostNoRound(t *testing.T) {
 // Two liars use up most of the time after a late upload, and then the honest servers are
 // busy for an instant. There must be time to ask again.
 func TestADeclineNearTheDeadlineCostsNoRound(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	const rounds = 60
 	for seed := range seeds() {
@@ -156,6 +160,7 @@ func TestAThinUplinkFinishesItsSecondUploadAlone(t *testing.T) {
 }
 
 func TestAtShortPeriodsTwoBadServersCostAtMostTwoRounds(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	for seed := range seeds() {
 		bad := firstChoices(t, seed)

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/client/outbox"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 func TestAFolderKeepsNoTraceOfAPublishedPost(t *testing.T) {
@@ -185,6 +186,7 @@ func TestJoinRefusesAnotherFederation(t *testing.T) {
 // Of an invitation's three servers, one publishes altered addresses, one publishes
 // old ones, and the honest one is slow.
 func TestJoinUsesTheNewestSignedAddressesAndKeepsItsKey(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	var late sync.Once
 	fed := publishing(t, func(fed *federationtest.Federation, server int) []byte {

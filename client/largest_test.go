@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -19,6 +20,7 @@ import (
 // Nobody can pass over a round. So one that is too large for any part of the way
 // would stop the bulletin, or a reader of it, for good.
 func TestTrapTheLargestRoundIsTooLarge(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	const posts = 4 * federation.MaxWidth // one in every cell: more than the table's limit of 98,304
 	var log *recordtest.Log

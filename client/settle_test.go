@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -134,6 +135,7 @@ func TestTrapReadingCannotBeTurnedOn(t *testing.T) {
 // Whenever a client sends, and however late its entry gives it the terms or it is
 // restarted, the round takes just the posts written before the cut-off.
 func TestTrapOneCutOffForAll(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	for s, cutOff := range map[testConfig]float64{whole: 0.1, factored: 0.4} {
 		for seed := range 2 * seeds() {
@@ -199,6 +201,7 @@ func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 // A post misses round 3. Its entry, with a second liar, then chooses whether to hand
 // over that round's record and digests. The post must go in the same round either way.
 func TestTrapAnEntryCannotChooseTheRoundOfARetry(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	for _, c := range []struct {
 		testConfig

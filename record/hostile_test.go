@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
@@ -27,6 +28,7 @@ func TestHostileInputIsRefusedBeforeJSONIsDecoded(t *testing.T) {
 }
 
 func TestTheRoundWithTheMostValuesIsReadFromJSON(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("it takes seconds")
 	}

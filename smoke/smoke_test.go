@@ -1,4 +1,4 @@
-// Package smoke plays the drill "smoke", with both kinds of table, as part of "go test ./...".
+// Package smoke plays the drill "smoke", with both kinds of table, as part of "go test -tags slow ./...".
 //
 // A drill runs in real time, and this one needs most of two cores. "go test" takes
 // packages in the order of their names, so this one comes when the compiler and the
@@ -12,9 +12,12 @@ import (
 	"testing"
 
 	_ "github.com/lanternwall/lanternwall/drill" // so that a change to the system outdates a cached result
+
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 func TestSmoke(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
 	}

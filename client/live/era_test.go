@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	home "github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // replace does what docs/operators.md says, with the votes of servers 3 to 7.
@@ -56,6 +57,7 @@ func only(addresses ...string) client.Config {
 }
 
 func TestClientsFollowReplacedServers(t *testing.T) {
+	slowtest.Mark(t)
 	n := startServers(t, federation.DefaultTables)
 	var sources [5]*source
 	for i := range sources {
@@ -111,6 +113,7 @@ func TestClientsFollowReplacedServers(t *testing.T) {
 }
 
 func TestRetiredKeysCannotMisleadSomeoneWhoIsJoining(t *testing.T) {
+	slowtest.Mark(t)
 	founded := federationtest.New(federationtest.Options{})
 	genuine, forged := founded.Replaced(1, 10), founded.Replaced(1, 10).Replaced(2, 20)
 	cfg := client.Config{Folder: new(client.Memory)}

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/trace"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -148,6 +149,7 @@ func join(t *testing.T, cfg client.Config, invitation *federation.Invitation) *s
 }
 
 func TestWithRealServers(t *testing.T) {
+	slowtest.Mark(t)
 	for tables, plain := range map[federation.Tables]int{
 		federation.Factored: 3, // a sync, an offer, the packets
 		federation.Whole:    4, // and a ciphertext

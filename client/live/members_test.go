@@ -17,12 +17,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // Three members go away. One is removed meanwhile. One comes back to two liars, and one with
 // a post in its queue and two servers down. Then a newcomer gets one of their old numbers.
 func TestMembersComeAndGo(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	home "github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // A relayProxy relays connections to the true servers, until it cuts them all.
@@ -77,6 +78,7 @@ func startServers(t *testing.T, tables federation.Tables) *localnet.Net {
 // The attacker serves the true federation, with its own relays for addresses. A
 // client that took them could be watched, and switched off, by it alone.
 func TestTrapNobodyBecomesAClientsOnlyWayIn(t *testing.T) {
+	slowtest.Mark(t)
 	n, m := startServers(t, federation.DefaultTables), newRelayProxy(t)
 	forged := *n.Federation
 	for i, s := range forged.Servers {
@@ -119,6 +121,7 @@ func moveServer(t *testing.T, n *localnet.Net, number int) federation.Server {
 }
 
 func TestEveryServerMovesUnderARunningClient(t *testing.T) {
+	slowtest.Mark(t)
 	n := startServers(t, federation.DefaultTables)
 	s := join(t, client.Config{}, n.Invite(1))
 	s.run(client.Config{})

@@ -14,10 +14,12 @@ import (
 	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // A client that starts again is sent the last two rounds that it used, whatever has become of them.
 func TestAReadingClientFindsATextThatSixRealServersWithhold(t *testing.T) {
+	slowtest.Mark(t)
 	n := startServers(t, federation.DefaultTables)
 	s := join(t, client.Config{}, n.Invite(1))
 	const text = "an unlawful text"

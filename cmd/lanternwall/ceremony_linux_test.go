@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // A ceremonyTest is seven operators, each with a folder that init has made, and a terminal.
@@ -118,6 +119,7 @@ func (c *ceremonyTest) crash(n int) {
 
 // The guide's three commands each, init, ceremony and server, lead to a published post.
 func TestACeremonyWithoutFiles(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("skipped: runs seven servers")
 	}
@@ -148,6 +150,7 @@ func TestACeremonyWithoutFiles(t *testing.T) {
 }
 
 func TestACeremonyCutShortByCrashes(t *testing.T) {
+	slowtest.Mark(t)
 	c := newCeremonyTest(t)
 	first := c.open(1)
 	c.join(first, 2, 3, 4, 5, 6, 7)
@@ -183,6 +186,7 @@ func TestACeremonyCutShortByCrashes(t *testing.T) {
 }
 
 func TestTwoCeremoniesAtOnce(t *testing.T) {
+	slowtest.Mark(t)
 	c := newCeremonyTest(t)
 	one, other := c.open(1), c.open(2)
 	c.join(one, 3, 4, 5)
@@ -198,6 +202,7 @@ func TestTwoCeremoniesAtOnce(t *testing.T) {
 }
 
 func TestWaysToEndACeremony(t *testing.T) {
+	slowtest.Mark(t)
 	c := newCeremonyTest(t)
 	c.run(false, "minimum crowd must be", "ceremony", "open", "--home", home(1), "--name", "Wall", "--min-crowd", "0")
 	c.run(false, "run `lanternwall init` first", "ceremony", "open", "--name", "Wall", "--min-crowd", "1")

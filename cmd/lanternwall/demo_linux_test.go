@@ -22,6 +22,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
@@ -138,6 +139,7 @@ func download(url string) string {
 }
 
 func TestDemoFromALink(t *testing.T) {
+	slowtest.Mark(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	tab, stop, err := chromium.Start(ctx)
@@ -231,6 +233,7 @@ func TestDemoFromPostToMirror(t *testing.T) {
 
 // The second half of what the demo says to try.
 func TestDemoSurvivesItsOwnAdvice(t *testing.T) {
+	slowtest.Mark(t)
 	term := terminal{t, t.TempDir()}
 	demo, _ := term.demo("lanternwall")
 	advice := term.await(demo, `(?s)kill (\d+) (\d+)\n.*kill (\d+)\n.*server --home (\S+)`)
@@ -257,6 +260,7 @@ func TestDemoSurvivesItsOwnAdvice(t *testing.T) {
 }
 
 func TestDemoLeavesNothingRunning(t *testing.T) {
+	slowtest.Mark(t)
 	term := terminal{t, t.TempDir()} // one folder for every run
 	for _, c := range []struct {
 		signal  syscall.Signal
@@ -281,6 +285,7 @@ func TestDemoSparesOtherFolders(t *testing.T) {
 }
 
 func TestDemoInABrowser(t *testing.T) {
+	slowtest.Mark(t)
 	ctx := browsertest.Open(t)
 	_, urls := terminal{t, t.TempDir()}.demo("lanternwall")
 	browsertest.Do(t, ctx, chromedp.Navigate(urls.Client), chromedp.SendKeys(chromedp.CSS("textarea"), "typed <b>here</b>"),

@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
@@ -103,6 +104,7 @@ func (c *ceremonyTest) serial(a *authority, url string) (serial string) {
 }
 
 func TestHTTPSServesReadersAndKeepsNothingOfThem(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("skipped: runs seven servers")
 	}
@@ -185,6 +187,7 @@ func TestHTTPSServesReadersAndKeepsNothingOfThem(t *testing.T) {
 }
 
 func TestHTTPSRenewsByItself(t *testing.T) {
+	slowtest.Mark(t)
 	c := newCeremonyTest(t)
 	a := c.authority(c.addresses.Number(1, localnet.Web), 15)
 	url := c.secureFirst(a)
@@ -194,6 +197,7 @@ func TestHTTPSRenewsByItself(t *testing.T) {
 }
 
 func TestHTTPSSaysWhatToDoWithoutACertificate(t *testing.T) {
+	slowtest.Mark(t)
 	c := newCeremonyTest(t)
 	c.run(false, "needs a host name.*point one at this machine", "init", "--home", "bad", "--name", "Bad", "--host", "192.0.2.1", "--https")
 	c.run(false, "add --https", "init", "--home", "bad", "--name", "Bad", "--host", "wall.example.org", "--authority", "https://ca.example")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 func TestMain(m *testing.M) {
@@ -22,6 +23,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestScripts(t *testing.T) {
+	slowtest.Mark(t)
 	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: scriptCommands})
 }
 
@@ -41,6 +43,7 @@ func TestItLinksNoAttacker(t *testing.T) {
 
 // The sources' guide again, with the small program in the place of this one.
 func TestTheSmallProgramDoesAllThatASourceNeeds(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("skipped: builds a program, and runs seven servers")
 	}

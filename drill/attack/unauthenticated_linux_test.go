@@ -30,6 +30,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
@@ -42,6 +43,7 @@ const budget = 100e6 // bytes, for 1,000 connections
 
 // Each abuse gets a fresh process, whose peak of resident memory is compared with its size before.
 func TestAThousandUnauthenticatedConnectionsGrowAProcessByUnder100MB(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("it measures another process, which has no race detector")
 	}

@@ -10,7 +10,7 @@ seconds=${1:-120} at_once=${2:-$((($(nproc) + 1) / 2))} seed=${3:-1}
 
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
-go test -c -o "$dir/order.test" ./internal/order
+go test -tags slow -c -o "$dir/order.test" ./internal/order
 
 for rtt in 0s 150ms; do
 	for a in {1..6}; do

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -31,6 +32,7 @@ var everyone = []int{1, 2, 3, 4, 5, 6, 7}
 // Nobody lies. Servers 6 and 7 get no client's seeds. After the verdict servers 1 to 3 are
 // rebuilt, without waiting for each to be serving. Nobody then has the seeds of the pair {4, 5}.
 func TestALostSeed(t *testing.T) {
+	slowtest.Mark(t)
 	f := start(t)
 	f.set(cutOff, true, 6, 7)
 	f.set(delayRepairs, true, everyone...)
@@ -51,6 +53,7 @@ func TestALostSeed(t *testing.T) {
 // Servers 6 and 7 commit false hashes of the texts, and server 5 is lost for good before its
 // product share arrives. Server 6 is then made honest, and server 7 goes on lying.
 func TestFalseHashesAndALostKey(t *testing.T) {
+	slowtest.Mark(t)
 	f := start(t)
 	f.set(lie, true, 6, 7)
 	stuck := f.postUntilStuck()
@@ -66,6 +69,7 @@ func TestFalseHashesAndALostKey(t *testing.T) {
 // One server is rebuilt while the texts are delayed. Its operator's advice is to wait, and
 // the round then comes out whole.
 func TestARebuiltServerIsServingOnlyOnceItHasRepaired(t *testing.T) {
+	slowtest.Mark(t)
 	f := start(t)
 	f.set(delayRepairs, true, everyone...)
 	stuck := f.postUntilStuck()

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -194,6 +195,7 @@ func randomStatement(w *testLedger, r *rand.Rand) Statement {
 // block, and is fed every statement of the block twice. It must stay the same as
 // one that is not, and what was fixed about a round must stay fixed.
 func TestTrapReplaysAndRestoresChangeNothing(t *testing.T) {
+	slowtest.Mark(t)
 	seeds := uint64(20)
 	if testing.Short() {
 		seeds = 3

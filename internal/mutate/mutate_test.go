@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 const (
@@ -72,6 +74,7 @@ func problems(t *testing.T, o options) string {
 }
 
 func TestOnlyATestThatFailsWithoutTheCheckCounts(t *testing.T) {
+	slowtest.Mark(t)
 	for _, test := range []struct{ name, list, file, text, want string }{
 		{name: "all is well", list: settled},
 		{name: "a new check", list: length, want: "b[0] != 1: no test"},
@@ -95,6 +98,7 @@ func TestOnlyATestThatFailsWithoutTheCheckCounts(t *testing.T) {
 }
 
 func TestUpdateFindsTestsAndFollowsMoves(t *testing.T) {
+	slowtest.Mark(t)
 	repository(t, version+exempt+"a reason\n")
 	if err := os.Rename("record", "bulletin"); err != nil {
 		t.Fatal(err)
@@ -124,6 +128,7 @@ func TestEveryDefenceIsStillInTheCode(t *testing.T) {
 }
 
 func TestOnlyATrialThatShowsTheHarmCounts(t *testing.T) {
+	slowtest.Mark(t)
 	repository(t, settled)
 	write(t, "record/harm_test.go", harmTest)
 	length := []edit{{"record/parse.go", "len(b) != 2 || ", ""}}

@@ -18,6 +18,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // allocated returns how many bytes f allocates. The test must not be parallel.
@@ -50,6 +51,7 @@ func TestALinksQueueHoldsNoCopies(t *testing.T) {
 
 // A slower machine only makes the bound easier to keep.
 func TestAPeerGetsFewNewLinks(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c, n := loneServer(t)
 	began := time.Now()

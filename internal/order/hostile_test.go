@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // loneServer returns a cluster of which only server 7 still runs, stuck at a height.
@@ -94,6 +95,7 @@ func TestANonCanonicalBlockIsNotTakenWhenCatchingUp(t *testing.T) {
 // While the log is stalled, a server sends junk that the engine would write to
 // disk, and connects afresh in the hope of a new allowance.
 func TestJunkCannotFillTheDisk(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c, n := loneServer(t)
 	part := must.Get(types.NewPartSetFromData(make([]byte, types.BlockPartSizeBytes), types.BlockPartSizeBytes).GetPart(0).ToProto())
@@ -116,6 +118,7 @@ func TestJunkCannotFillTheDisk(t *testing.T) {
 // The engine deletes the start of its log, and with it our votes, once the folder
 // that holds it has a gibibyte of anything. Hostile servers can see to that.
 func TestLongHeightKeepsItsVotes(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c, n := loneServer(t)
 	height := n.Status().Height

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/drill/traitor/obstruct"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // An obstructedCluster is a cluster in which two servers try to stop the log.
@@ -56,6 +57,7 @@ func newObstructedCluster(t testing.TB, roundTrip time.Duration, pair func(propo
 // Each colluder gets two turns as a block's first proposer. The test judges that
 // the log goes on, and leaves how quickly to BenchmarkObstruct.
 func TestTwoServersCannotStopTheLog(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	for _, strategy := range obstruct.All {
 		t.Run(strategy.Name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -43,6 +44,7 @@ func TestFiveCommitAndFourDoNot(t *testing.T) {
 
 // Ten megabytes at once, in snapshots too large for one reply.
 func TestBulk(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := newCluster(t, 0)
 	c.padding = MaxReply + 1000
@@ -99,6 +101,7 @@ func (c *cluster) corrupt(server int, random *rand.Rand) {
 // Power fails on all while they save a block that some have applied. Their
 // write-ahead logs must make them decide the same block again.
 func TestBlockLostFromEveryDisk(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := newCluster(t, 0)
 	for i := range c.configs {
@@ -129,6 +132,7 @@ var chaosSteps = flag.Int("chaos", 12, "the number of faults in TestChaos")
 // TestChaos checks, after each random fault under load, that the log goes on
 // with any five servers. The apps check throughout that nobody ever disagrees.
 func TestChaos(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	seed := rand.Uint64()
 	random := rand.New(rand.NewPCG(seed, 0))

@@ -26,6 +26,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -35,6 +36,7 @@ func (c *cluster) setLie(lie func(peer int, r request, honest []byte) []byte) { 
 // Two liars offer a snapshot with a true commit and a false state, newer than any
 // honest one. Then they offer the true one, and are the first to serve it, changed.
 func TestTrapForgedSnapshot(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, all...)
 	c.commitUntilPruned(0, all...)
@@ -80,6 +82,7 @@ func TestTrapForgedSnapshot(t *testing.T) {
 }
 
 func TestTrapBehindPruning(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, all...)
 	c.stop(6)
@@ -103,6 +106,7 @@ func TestTrapBehindPruning(t *testing.T) {
 // With a snapshot at every height, every start is from a snapshot with no block
 // after it.
 func TestTrapStartFromBareSnapshot(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := newCluster(t, 0)
 	for i := range c.configs {
@@ -118,6 +122,7 @@ func TestTrapStartFromBareSnapshot(t *testing.T) {
 // A wiped server may have voted on the block that the others are deciding. It
 // gives them time to decide it alone.
 func TestTrapLostVotes(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, all...)
 	height := c.freeze(all...)
@@ -145,6 +150,7 @@ func ownVotes(dir string) (steps []step) {
 }
 
 func TestTrapSignsOnceAcrossRestarts(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, all...)
 	height := c.freeze(all...)
@@ -173,6 +179,7 @@ func TestTrapSignsOnceAcrossRestarts(t *testing.T) {
 // is lost, and wait for its precommit. It is the proposer, so it hears from them
 // before it votes.
 func TestTrapOwnOldPrevote(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, all...)
 	height := c.freeze(all...)
@@ -210,6 +217,7 @@ func TestTrapOwnOldPrevote(t *testing.T) {
 }
 
 func TestTrapLiesAboutHeightsAndBlocks(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	lies := map[string]func(r request, honest []byte) []byte{
 		"far ahead": func(r request, honest []byte) []byte {
@@ -274,6 +282,7 @@ func (n *node) hasPending(from int, statement []byte) bool {
 
 // A peer that restarts has forgotten our statements, and gets them again.
 func TestTrapStatementsAreResent(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, all...)
 	c.freeze(all...)
@@ -335,6 +344,7 @@ func TestTrapOnlyPeersCanConnect(t *testing.T) {
 
 // Of five servers that commit, two have clocks a year ahead; then a year behind.
 func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := newCluster(t, 0)
 	for _, skew := range []time.Duration{365 * 24 * time.Hour, -365 * 24 * time.Hour} {
@@ -363,6 +373,7 @@ func TestTrapTwoClocksCannotSetTheTime(t *testing.T) {
 }
 
 func TestTrapDiskUseStaysBounded(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	c := startedCluster(t, 1, 2, 3, 4, 5)
 	const blocks, size = 10 * keptSegments * 2, MaxStatement

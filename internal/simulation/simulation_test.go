@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/factored/tally"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 var (
@@ -161,6 +162,7 @@ func work(t *testing.T, n int) {
 // An event log ends with a hash of every byte that was sent, and when. A schedule that is played
 // second must not differ from one that is played first, or in a process of its own.
 func TestOneSeedGivesOneTrace(t *testing.T) {
+	slowtest.Mark(t)
 	var eventLogs [][]string
 	for _, seed := range []int{1, 2, 2, 1} {
 		eventLog, _ := play(t, seed, federation.Faulty)

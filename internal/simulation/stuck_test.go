@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -24,6 +25,7 @@ import (
 // Nobody lies. Servers 6 and 7 get no client's seeds, and after the verdict servers 1 to 3 are
 // rebuilt in turn. Nobody then has the seeds of the pair {4, 5}.
 func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
+	slowtest.Mark(t)
 	for seed := 1; seed <= 4; seed++ { // both kinds of table
 		playScript(t, seed, func(w *testCluster) {
 			w.servers[5].noClients, w.servers[6].noClients = true, true
@@ -45,6 +47,7 @@ func TestFiveOperatorsEndARoundWhoseSeedIsLost(t *testing.T) {
 // Servers 6 and 7 commit false hashes of the texts, and server 5 is lost for good before its
 // product share arrives. Server 6 is then rebuilt, and server 7 goes on lying.
 func TestFiveOperatorsEndARoundWithFalseHashesAndALostKey(t *testing.T) {
+	slowtest.Mark(t)
 	for seed := 1; seed <= 5; seed += 2 { // factored tables
 		playScript(t, seed, func(w *testCluster) {
 			w.commitFalseHashes()
@@ -60,6 +63,7 @@ func TestFiveOperatorsEndARoundWithFalseHashesAndALostKey(t *testing.T) {
 // do not sign it, so it cannot be voided. Servers 4 and 6 must get its record from the disks
 // of the other three.
 func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
+	slowtest.Mark(t)
 	for seed := 1; seed <= 5; seed += 2 {
 		playScript(t, seed, func(w *testCluster) {
 			w.commitFalseHashes()

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/kinds/encoder"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -57,6 +58,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
 		return
 	}
+	slowtest.Mark(t) // only here, because the run below has no tag
 	if testing.Short() {
 		t.Skip("compiles the package again")
 	}

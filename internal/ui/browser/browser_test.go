@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
@@ -29,6 +30,7 @@ const folder = `(async () => {
 })()`
 
 func TestInBrowsers(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	r := newTestFederation(t, 3*time.Second)
 	for name, test := range map[string]func(*testing.T, *testFederation){

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -28,6 +29,7 @@ import (
 // every fuzz target, and each test named TestHostileInput..., of the packages in the client for browsers.
 // It compiles them as that client is compiled, and gives them less stack than a worker has in Chromium.
 func TestParsersUnderWebAssembly(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("it compiles for WebAssembly")
 	}
@@ -60,7 +62,7 @@ func TestParsersUnderWebAssembly(t *testing.T) {
 	}
 	node := fmt.Sprintf("node --stack-size=250 '%s/lib/wasm/wasm_exec_node.js'", goJS("env", "GOROOT"))
 	const tests = "^Fuzz|^TestHostileInput"
-	flags := []string{"test", "-trimpath", "-gcflags=all=-l", "-vet=off", "-exec", node, "-run", tests}
+	flags := []string{"test", "-tags=slow", "-trimpath", "-gcflags=all=-l", "-vet=off", "-exec", node, "-run", tests}
 	out := goJS(append(flags, packages...)...)
 	t.Log(out)
 	if !strings.Contains(out, "lanternwall/federation\t") {
@@ -70,6 +72,7 @@ func TestParsersUnderWebAssembly(t *testing.T) {
 
 // A liar sends its file to whoever fetches it, and to whoever asks about a later era because its key is wrong.
 func TestABrowserJoinsInSpiteOfALiar(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	r := newTestFederation(t, 3*time.Second)
 	invitation := r.Invite(r.serials.Add(1))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 )
 
@@ -27,6 +28,7 @@ var (
 // it had shown as cancelled must not. The period is the real one, so that a round's
 // write seldom comes to the rescue.
 func TestThePageKeepsItsWordThroughInterruptions(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	r := newTestFederation(t, 30*time.Second)
 	var browsers sync.WaitGroup

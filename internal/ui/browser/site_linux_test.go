@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
@@ -41,6 +42,7 @@ func TestTheSiteIsPublicWhateverTheUmask(t *testing.T) {
 }
 
 func TestTheGuidesNginxSaysWhenItCannotRead(t *testing.T) {
+	slowtest.Mark(t)
 	if _, err := exec.LookPath("nginx"); err != nil {
 		browsertest.Missing(t, "nginx")
 	}

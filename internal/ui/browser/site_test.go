@@ -25,11 +25,13 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
 func TestTheProgramIsTheSameFromAnotherFolder(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("it builds the program twice")
 	}
@@ -50,6 +52,7 @@ func TestTheProgramIsTheSameFromAnotherFolder(t *testing.T) {
 // The guide's nginx serves the written files. They must be what the manifest
 // says, with its policy, and come to 2 MB at most.
 func TestAFirstLoadFromTheGuidesNginx(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("it compresses the program")
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browser/chromium"
 )
 
@@ -27,6 +28,7 @@ type upload struct {
 // TestOnTheWire is a measurement, whose results are in docs/browser.md. Each
 // condition has a browser of its own, and all run through the same rounds.
 func TestOnTheWire(t *testing.T) {
+	slowtest.Mark(t)
 	if *wireRounds == 0 {
 		t.Skip("give -wire 100 to run this")
 	}

@@ -14,11 +14,13 @@ import (
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
 
 // A newcomer in a crowd of two, with the guards on, on a phone.
 func TestInABrowser(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 func post(ctx context.Context, dir, text string, progress func(string)) error {
@@ -185,6 +186,7 @@ func TestPostTellsAnImpostorNothing(t *testing.T) {
 }
 
 func TestWithRealServers(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("skipped: starts seven servers")
 	}

@@ -10,12 +10,14 @@ import (
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
 
 func TestAFoundTextReplacesItsNoticeInAnOpenTab(t *testing.T) {
+	slowtest.Mark(t)
 	tab := browsertest.Open(t)
 	fed, v := federationtest.New(federationtest.Options{}), view.New(view.Options{})
 	cfg := client.Config{Folder: new(client.Memory), Read: true}

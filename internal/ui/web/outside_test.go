@@ -21,6 +21,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 	"github.com/lanternwall/lanternwall/record"
@@ -107,6 +108,7 @@ json.dump(dict(error=str(feed.get("bozo_exception", "")), version=feed.version, 
 `
 
 func TestFeedParser(t *testing.T) {
+	slowtest.Mark(t)
 	pythons := []string{"python3", "/usr/bin/python3"}
 	i := slices.IndexFunc(pythons, func(python string) bool { return exec.Command(python, "-c", "import feedparser").Run() == nil })
 	if i < 0 {
@@ -166,6 +168,7 @@ func fillPlausibly(f *fixture) {
 }
 
 func TestBrowser(t *testing.T) {
+	slowtest.Mark(t)
 	ctx := browsertest.Open(t)
 	f := newFixture(t)
 	fillPlausibly(f)

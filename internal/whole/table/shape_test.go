@@ -4,6 +4,8 @@ import (
 	"flag"
 	"math"
 	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 var trials = flag.Int("trials", 40, "tables decoded for each point of TestFailureRates")
@@ -40,6 +42,7 @@ func TestFailureBounds(t *testing.T) {
 // TestFailureRates holds failureRate against the real decoder, at loads where
 // failures are common enough to count, and at each shape's limit.
 func TestFailureRates(t *testing.T) {
+	slowtest.Mark(t)
 	type point struct{ width, posts int }
 	points := []point{{6, 12}, {34, 156}, {34, 160}, {108, 524}, {108, 528}}
 	if !testing.Short() {

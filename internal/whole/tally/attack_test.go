@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/whole/audit"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
@@ -338,6 +339,7 @@ func TestHundredsOfCulprits(t *testing.T) {
 
 // Whatever two servers send, the honest stay in and the culprit goes.
 func TestTwoLiars(t *testing.T) {
+	slowtest.Mark(t)
 	lies := map[string]func(liars []int, server int, honest field.Vector) field.Vector{
 		"silent": func([]int, int, field.Vector) field.Vector { return nil },
 		"short":  func(_ []int, _ int, v field.Vector) field.Vector { return v[1:] },

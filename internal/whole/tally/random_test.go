@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/pad"
 )
@@ -84,6 +85,7 @@ func TestSubmissionLooksRandom(t *testing.T) {
 
 // A culprit makes the servers test the honest client alone.
 func TestOpenedValuesLookRandom(t *testing.T) {
+	slowtest.Mark(t)
 	skipIfShort(t)
 	for _, text := range []string{"", "a post"} {
 		w := newTestCluster(t, 2)

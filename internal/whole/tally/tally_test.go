@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/whole/table"
@@ -69,6 +70,7 @@ func TestTrapSmallCrowdOpensNothing(t *testing.T) {
 }
 
 func TestBurstOverCapacity(t *testing.T) {
+	slowtest.Mark(t)
 	skipIfShort(t)
 	w := newTestCluster(t, 1000)
 	for range 7 {
