@@ -20,14 +20,14 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	home "github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // replace does what docs/operators.md says, with the votes of servers 3 to 7.
 func replace(t *testing.T, n *localnet.Net, a operator.ChangeRequest, port localnet.Port) federation.Server {
-	dir, file := filepath.Join(n.Dir, "newcomer"+strconv.Itoa(a.Seat)), filepath.Join(n.Home(3), home.FederationFile)
+	dir, file := filepath.Join(n.Dir, "newcomer"+strconv.Itoa(a.Seat)), filepath.Join(n.Home(3), homedir.FederationFile)
 	if err := operator.Init(dir, operator.Site{Name: "Newcomer", Host: "127.0.0.1", Port: n.Addresses.Number(a.Seat, port)}); err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	home "github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -111,10 +111,10 @@ func moveServer(t *testing.T, n *localnet.Net, number int) federation.Server {
 	if err := operator.Move(t.Output(), dir, operator.Site{Port: must.Get(strconv.Atoi(port))}, time.Now()); err != nil {
 		t.Fatal(err)
 	}
-	config := must.Get(home.Load(dir))
+	config := must.Get(homedir.Load(dir))
 	l := &config.Settings.Listen
 	l.Clients, l.Peers, l.Web = at(localnet.Clients), at(localnet.Peers), at(localnet.Web)
-	if err := errors.Join(home.WriteHome(dir, config.Key, config.Settings), n.Server(number).Start()); err != nil {
+	if err := errors.Join(homedir.WriteHome(dir, config.Key, config.Settings), n.Server(number).Start()); err != nil {
 		t.Fatal(err)
 	}
 	return config.Federation.Server(number)
@@ -133,7 +133,7 @@ func TestEveryServerMovesUnderARunningClient(t *testing.T) {
 		}
 		for _, number := range servers {
 			eventually(t, "a move in the file of a server that was not told", func() bool {
-				return must.Get(federation.Load(filepath.Join(n.Home(number%7+1), home.FederationFile))).Server(number).Addresses == want.Server(number).Addresses
+				return must.Get(federation.Load(filepath.Join(n.Home(number%7+1), homedir.FederationFile))).Server(number).Addresses == want.Server(number).Addresses
 			})
 		}
 	}

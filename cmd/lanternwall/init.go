@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
 
 func initCommand() *cobra.Command {
@@ -43,7 +43,7 @@ With --https the bulletin is on port 443 instead.`,
 			return err
 		}
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), "Back up %s, and show it to nobody.\nNext, one operator runs `lanternwall ceremony open`, and six `lanternwall ceremony join`.\nSend %s to the others only if you use files, or join a running federation.\n",
-			filepath.Join(*home, server.KeyFile), filepath.Join(*home, operator.CardFile))
+			filepath.Join(*home, homedir.KeyFile), filepath.Join(*home, operator.CardFile))
 		return err
 	}
 	return cmd

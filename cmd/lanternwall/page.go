@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/ui/browser"
 )
 
@@ -29,7 +29,7 @@ See docs/browser.md.`,
 	card := cmd.Flags().String("card", "", "the newsroom's public card, the `FILE` card.toml in its folder")
 	cmd.MarkFlagRequired("card")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		newsroom, err := server.ReadFile(*card, federation.ParseNewsroom, "give the card.toml in the newsroom's folder")
+		newsroom, err := homedir.ReadFile(*card, federation.ParseNewsroom, "give the card.toml in the newsroom's folder")
 		if err != nil {
 			return err
 		}

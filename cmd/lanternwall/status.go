@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
@@ -43,7 +43,7 @@ newsrooms and the motions on them. It exits with 0 only if this server is servin
 		} else {
 			err = report.Print(cmd.OutOrStdout())
 		}
-		if err == nil && status.State != server.Serving {
+		if err == nil && status.State != health.Serving {
 			return fmt.Errorf("server %d is not serving: see the advice above", status.Server)
 		}
 		return err

@@ -27,7 +27,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
@@ -57,13 +57,13 @@ func TestAThousandUnauthenticatedConnectionsGrowAProcessByUnder100MB(t *testing.
 	}
 	defer release()
 	const plain, secure, ceremony, mirror = 1, 2, 3, 4 // whose ports each one uses
-	plan := localnet.Plan{Addresses: addresses, Adjust: func(n int, s *server.Settings) {
+	plan := localnet.Plan{Addresses: addresses, Adjust: func(n int, s *homedir.Settings) {
 		if n == secure {
 			s.HTTPS = &https.Settings{Host: "wall.example", Authority: "https://127.0.0.1:1/"}
 		}
 	}}
 	n := must.Get(localnet.Create(t.TempDir(), plan))
-	writeCertificate(filepath.Join(n.Home(secure), server.HTTPSDir))
+	writeCertificate(filepath.Join(n.Home(secure), homedir.HTTPSDir))
 	fed := *n.Federation
 	fed.Servers[secure-1].URL = "https://" + addresses.Of(secure, localnet.Web)
 	play := func(name string, ready func() bool, abuses []Abuse, args ...string) {

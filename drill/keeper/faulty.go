@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -45,7 +46,7 @@ func runFaultyForEra(ctx context.Context, r *run.Run, n int) error {
 	defer stop()
 	go func(era int) {
 		for len(r.Workload.Replacements) > 0 && wait.Sleep(ctx, 100*time.Millisecond) {
-			fed, err := federation.Load(filepath.Join(r.Home(n), server.FederationFile))
+			fed, err := federation.Load(filepath.Join(r.Home(n), homedir.FederationFile))
 			if err == nil && fed.Era() > era {
 				stop()
 			}

@@ -20,7 +20,7 @@ import (
 	"github.com/lanternwall/lanternwall/drill/relay"
 	"github.com/lanternwall/lanternwall/drill/run"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -205,7 +205,7 @@ func (k *keeper) schedule(start time.Time) []action {
 	return schedule
 }
 
-func (k *keeper) dataDir() string { return filepath.Join(k.Home(k.number), server.DataDir) }
+func (k *keeper) dataDir() string { return filepath.Join(k.Home(k.number), homedir.DataDir) }
 
 func (k *keeper) beginFault(kind, oldDisk string) error {
 	k.recorder.Event(history.Event{Event: history.Fault, Servers: []int{k.number}, Kind: kind, State: "on"})

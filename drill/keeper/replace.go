@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -23,7 +23,7 @@ type holder struct {
 
 // holder returns the newcomer once the seat's founder has retired. Faults affect only the founder.
 func (k *keeper) holder() holder {
-	if exists(filepath.Join(k.Home(k.number), server.RetiredFile)) {
+	if exists(filepath.Join(k.Home(k.number), homedir.RetiredFile)) {
 		private := k.Addresses.Local(k.number, run.NewcomerPorts+localnet.Private)
 		return holder{&k.newcomer, k.NewcomerHome(k.number), private}
 	}
@@ -46,13 +46,13 @@ func (k *keeper) startNewcomer() error {
 func (k *keeper) vote(ctx context.Context, timeline *run.Timeline, r workload.Replacement) {
 	start, _, err := timeline.AwaitStart(ctx)
 	path := filepath.Join(k.NewcomerHome(r.Server), operator.CardFile)
-	card, unreadable := server.ReadFile(path, federation.ParseServer, "prepare the run again")
+	card, unreadable := homedir.ReadFile(path, federation.ParseServer, "prepare the run again")
 	if err != nil || unreadable != nil { // the checker then reports the missing replacement
 		return
 	}
 	for pause := time.Until(start.Add(k.Workload.Periods(r.Period - 1))); wait.Sleep(ctx, pause); pause = time.Second {
 		home := k.holder().home
-		fed, err := federation.Load(filepath.Join(home, server.FederationFile))
+		fed, err := federation.Load(filepath.Join(home, homedir.FederationFile))
 		if err == nil && fed.Server(r.Server).Identity.Equal(card.Identity) {
 			return
 		}

@@ -19,7 +19,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -57,7 +57,7 @@ func (k *keeper) sample(ctx context.Context) {
 		}
 		s := &history.ServerSample{
 			Number: k.number, Seconds: now.Sub(last).Seconds(),
-			DiskBytes: folderSize(filepath.Join(holder.home, server.DataDir)),
+			DiskBytes: folderSize(filepath.Join(holder.home, homedir.DataDir)),
 		}
 		last, lastPID = now, pid
 		if p, err := procfs.NewProc(pid); err == nil {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
 
 // A RelayRoute takes some of a server's traffic through a relay on its machine.
@@ -18,11 +18,11 @@ type RelayRoute struct {
 
 // RelayRoutes lists the relays that server n needs: none, unless it is to be cut
 // off, its link is thin, or the round trip is to be simulated.
-func (r *Run) RelayRoutes(n int) []RelayRoute { return r.reroute(n, new(server.Settings)) }
+func (r *Run) RelayRoutes(n int) []RelayRoute { return r.reroute(n, new(homedir.Settings)) }
 
 // reroute changes a server's settings to use its relays, and returns those relays. The round trip
 // is added where a link is dialled, so once for each link.
-func (r *Run) reroute(n int, settings *server.Settings) (relays []RelayRoute) {
+func (r *Run) reroute(n int, settings *homedir.Settings) (relays []RelayRoute) {
 	a, spare := r.Addresses, localnet.Spare-1
 	nextSpare := func() string {
 		spare++
@@ -53,7 +53,7 @@ func (r *Run) reroute(n int, settings *server.Settings) (relays []RelayRoute) {
 	}
 	for peer := 1; peer <= federation.Size; peer++ {
 		if peer != n && (allPeers || rtt > 0) {
-			route := server.Route{Server: peer, Peer: outbound(peer, localnet.Peers)}
+			route := homedir.Route{Server: peer, Peer: outbound(peer, localnet.Peers)}
 			settings.Routes = append(settings.Routes, route)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -67,7 +67,7 @@ func Prepare(dir string, w *workload.Workload, setup Setup) error {
 		Rules: federation.Federation{Name: "Drill", Period: w.Period(), Tables: w.Tables, Capacity: w.Capacity,
 			QuietCapacity: w.QuietCapacity, MinCrowd: w.MinCrowd},
 		Addresses: setup.Addresses,
-		Adjust: func(n int, settings *server.Settings) {
+		Adjust: func(n int, settings *homedir.Settings) {
 			settings.SlowLog = setup.SlowLog
 			r.reroute(n, settings)
 		},
@@ -106,7 +106,7 @@ func Open(dir string) (*Run, error) {
 	if r.Workload, err = workload.Load(filepath.Join(dir, workloadFile)); err != nil {
 		return nil, err
 	}
-	if r.Federation, err = federation.Load(filepath.Join(dir, server.FederationFile)); err != nil {
+	if r.Federation, err = federation.Load(filepath.Join(dir, homedir.FederationFile)); err != nil {
 		return nil, err
 	}
 	key, err := os.ReadFile(filepath.Join(dir, newsroomFile))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -36,7 +36,7 @@ func TestRelaysOnlyWhereNeeded(t *testing.T) {
 	for realRTT, want := range map[bool][]int{true: {9, 7, 0}, false: {9, 7, 6}} {
 		r := prepared(t, faults, realRTT)
 		for i, relays := range want {
-			config, err := server.Load(r.Home(i + 1))
+			config, err := homedir.Load(r.Home(i + 1))
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -18,7 +18,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet/localnettest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/record"
@@ -77,7 +78,7 @@ func TestARebuiltServerIsServingOnlyOnceItHasRepaired(t *testing.T) {
 	f.wantOutput("no other should be rebuilt", 2, "status")
 	f.set(delayRepairs, false, everyone...)
 	f.set(delayTexts, false, everyone...)
-	f.until("it is serving", func() bool { return f.status(2).State == server.Serving })
+	f.until("it is serving", func() bool { return f.status(2).State == health.Serving })
 	if round := f.read(2, stuck+1)[stuck]; round.Outcome != record.Published || len(round.Posts) == 0 {
 		t.Errorf("round %d is %v, with %d posts", stuck, round.Outcome, len(round.Posts))
 	}
@@ -143,10 +144,10 @@ func (f *fixture) until(what string, done func() bool) {
 	}
 }
 
-func (f *fixture) status(n int) server.Status {
+func (f *fixture) status(n int) health.Status {
 	status, err := must.Get(operator.PrivatePortOf(f.Home(n))).Status(f.t.Context())
 	if err != nil {
-		return server.Status{}
+		return health.Status{}
 	}
 	return *status
 }
@@ -160,7 +161,7 @@ func (f *fixture) waitForBlocks(count int64) {
 // stuck returns the first round that a server lacks, and whether it calls that round stuck.
 func (f *fixture) stuck(n int) (uint64, bool) {
 	s := f.status(n)
-	return s.NextRound, s.State.TakesPart() && len(s.Rounds) > 0 && s.Rounds[0].Stage == server.Stuck
+	return s.NextRound, s.State.TakesPart() && len(s.Rounds) > 0 && s.Rounds[0].Stage == health.Stuck
 }
 
 // seen returns the posts that have had an event of that kind, and the round of the last such event.
@@ -203,14 +204,14 @@ func (f *fixture) postUntilStuck() (round uint64) {
 // rebuild kills a server, and starts it with nothing but its key. It must not say that it is serving.
 func (f *fixture) rebuild(n int) {
 	f.Server(n).Kill()
-	must.Get(0, os.RemoveAll(filepath.Join(f.Home(n), server.DataDir)))
+	must.Get(0, os.RemoveAll(filepath.Join(f.Home(n), homedir.DataDir)))
 	must.Get(0, f.Server(n).Start())
 	f.until("the rebuilt server is repairing", func() bool {
 		state := f.status(n).State
-		if state == server.Serving {
+		if state == health.Serving {
 			f.t.Fatalf("server %d says that it is serving, without its seeds", n)
 		}
-		return state == server.Repairing
+		return state == health.Repairing
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
@@ -18,7 +19,7 @@ func link(self, peer int) *peerConn {
 	fed := federationtest.New(federationtest.Options{Seed: "traitors"})
 	return &peerConn{peer: peer, t: &traitor{
 		Options: Options{Keys: map[int]*federation.ServerKey{3: fed.Key(3), 4: fed.Key(4)}},
-		config:  server.Config{Key: fed.Key(self)}, fed: fed.Federation, self: self, honest: []int{1, 2, 5, 6, 7},
+		config:  server.Config{Contents: homedir.Contents{Key: fed.Key(self)}}, fed: fed.Federation, self: self, honest: []int{1, 2, 5, 6, 7},
 	}}
 }
 

@@ -59,6 +59,8 @@ var leftOut = map[string]string{
 	"internal/round/roundtest":  "for tests",
 	"internal/round/task":       "it takes no input from outside",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
+	"internal/server/health":    "it only defines types",
+	"internal/server/homedir":   "it reads its owner's files",
 	"internal/server/https":     "it leaves what comes from outside to the TLS and ACME libraries",
 	"internal/server/keyring":   "it reads the server's own disk",
 	"internal/simulation":       "for tests",

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -86,7 +87,7 @@ func (s *server) followMoves(ctx context.Context) {
 				s.logger.Warn("the log has newer addresses for this server than its own files had: if they are wrong, run `lanternwall federation move`")
 			}
 			// The ledger has it too, so a home folder that is read-only loses little.
-			if err := SaveFederation(filepath.Join(s.Home, FederationFile), saved.Federation()); err != nil {
+			if err := homedir.SaveFederation(filepath.Join(s.Home, homedir.FederationFile), saved.Federation()); err != nil {
 				s.logger.Warn("cannot keep the new addresses in the federation file", "err", err)
 			}
 		}

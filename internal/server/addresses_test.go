@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -38,18 +38,18 @@ func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
 
 func TestAnOldBackupDoesNotMoveAServerBack(t *testing.T) {
 	g := newRig(t, federation.DefaultTables)
-	file := func(n int) string { return filepath.Join(g.Home(n), server.FederationFile) }
+	file := func(n int) string { return filepath.Join(g.Home(n), homedir.FederationFile) }
 	moved := g.Secrets.Moved(7, federationtest.Addresses{URL: "http://elsewhere.example"})
 	knows := func(n int) bool {
 		return must.Get(federation.Load(file(n))).Server(7).Addresses == moved.Server(7).Addresses
 	}
 	g.stop(7)
-	must.Get(0, server.SaveFederation(file(7), moved.Federation))
+	must.Get(0, homedir.SaveFederation(file(7), moved.Federation))
 	g.start(7)
 	g.until("server 1 has kept the move", func() bool { return knows(1) })
 
 	g.stop(7)
-	must.Get(0, os.RemoveAll(filepath.Join(g.Home(7), server.DataDir)))
+	must.Get(0, os.RemoveAll(filepath.Join(g.Home(7), homedir.DataDir)))
 	must.Get(0, os.WriteFile(file(7), g.fed.Marshal(), 0o600))
 	g.start(7)
 	g.until("server 7 has learnt its own move", func() bool { return knows(7) })

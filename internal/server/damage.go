@@ -1,15 +1,13 @@
 package server
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
 
 // A server mends a damaged data folder by itself. But a disk that has lost data
@@ -41,18 +39,13 @@ func (s *server) warnOfDamage(part, found, remedy string) {
 	}
 }
 
-func missing(path string) bool {
-	_, err := os.Stat(path)
-	return errors.Is(err, fs.ErrNotExist)
-}
-
 // checkFolder runs once the archive is open, and before the log is.
 func (s *server) checkFolder() {
 	s.damage.archived = s.archive.Next()
 	if s.archive.Dropped() > 0 {
 		s.warnOfDamage("archive", fmt.Sprintf("the rounds from %d on are corrupt or cut short", s.archive.Next()), refetchRounds)
 	}
-	if s.archive.Next() > 0 && missing(filepath.Join(s.data, "log")) {
+	if s.archive.Next() > 0 && homedir.Missing(filepath.Join(s.data, "log")) {
 		s.warnOfDamage("log", "the folder is missing", refetchLog)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -139,7 +139,7 @@ func testDamagedSumIsFetchedAgain(t *testing.T, g *rig) {
 	})
 	g.set(func() { g.delay = nil })
 	g.until("the verdict", func() bool {
-		return slices.ContainsFunc(g.status(1).Rounds, func(r server.RoundStatus) bool { return r.Number == number && r.Stage == "decided" })
+		return slices.ContainsFunc(g.status(1).Rounds, func(r health.RoundStatus) bool { return r.Number == number && r.Stage == "decided" })
 	})
 	g.stop(everyone...)
 	g.rewrite(1, "rounds/*/sum", flipLast)

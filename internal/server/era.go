@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -28,10 +29,6 @@ import (
 // that nothing in its memory outlives an era. See "Eras" in docs/protocol.md.
 
 const (
-	// EraFile, in the data folder, is the federation's file for the era that the log and
-	// the secrets there belong to. The founding era has none.
-	EraFile = "era.toml"
-
 	askEvery    = 500 * time.Millisecond // for news of a later era, while there may be some
 	askWait     = 10 * time.Second
 	doubtAfter  = 3 * time.Second // of not serving, a server wonders whether the others have gone on
@@ -48,13 +45,13 @@ const (
 // only if it cannot start.
 func Run(ctx context.Context, config Config) error {
 	known := federation.NewDirectory(config.Federation)
-	if saved, err := federation.Load(filepath.Join(config.Home, DataDir, EraFile)); err == nil {
+	if saved, err := federation.Load(filepath.Join(config.Home, homedir.DataDir, homedir.EraFile)); err == nil {
 		if err := known.Merge(saved); err != nil { // the home's file may be from a backup
 			return err
 		}
 	}
 	if settings := config.Settings.HTTPS; settings != nil {
-		config.https = https.Open(filepath.Join(config.Home, HTTPSDir), *settings, config.Logger)
+		config.https = https.Open(filepath.Join(config.Home, homedir.HTTPSDir), *settings, config.Logger)
 	}
 	for {
 		config.Federation = known.Federation()
@@ -70,11 +67,11 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		config.Logger.Info("the federation has changed", "era", next.Era(), "first_round", next.LastSuccession().First, "era_fingerprint", next.EraFingerprint())
-		if seat := next.LastSuccession().Seat; slices.ContainsFunc(config.Settings.Routes, func(r Route) bool { return r.Server == seat }) {
-			config.Logger.Warn("a route in "+SettingsFile+" may still lead to the departed server: correct it, and restart this one", "route", seat)
+		if seat := next.LastSuccession().Seat; slices.ContainsFunc(config.Settings.Routes, func(r homedir.Route) bool { return r.Server == seat }) {
+			config.Logger.Warn("a route in "+homedir.SettingsFile+" may still lead to the departed server: correct it, and restart this one", "route", seat)
 		}
 		// The data folder will have it too, so a home folder that is read-only loses little.
-		if err := SaveFederation(filepath.Join(config.Home, FederationFile), known.Federation()); err != nil {
+		if err := homedir.SaveFederation(filepath.Join(config.Home, homedir.FederationFile), known.Federation()); err != nil {
 			config.Logger.Warn("cannot keep the change in the federation file", "err", err)
 		}
 	}
@@ -163,7 +160,7 @@ func (s *server) bequestFile(era int) string {
 // enterEra clears the data folder of earlier eras, if it has not been. A crash at any
 // point leaves it to be done again.
 func (s *server) enterEra() error {
-	path := filepath.Join(s.data, EraFile)
+	path := filepath.Join(s.data, homedir.EraFile)
 	if saved, err := federation.Load(path); s.fed.Era() == 0 || err == nil && saved.EraID() == s.fed.EraID() {
 		return nil
 	}

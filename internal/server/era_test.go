@@ -20,13 +20,15 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // sealingSecrets returns the contents of a server's sealing keys.
 func (g *rig) sealingSecrets(n int) (keys []string) {
-	for _, path := range must.Get(filepath.Glob(filepath.Join(g.Home(n), server.DataDir, "keys", "*.key"))) {
+	for _, path := range must.Get(filepath.Glob(filepath.Join(g.Home(n), homedir.DataDir, "keys", "*.key"))) {
 		if key, err := os.ReadFile(path); err == nil {
 			keys = append(keys, string(key))
 		}
@@ -61,7 +63,7 @@ func TestASeatChangesHands(t *testing.T) {
 	g.published(2, 2)
 	g.stop(2)
 	sleepersKeys := g.sealingSecrets(2)
-	leftover := filepath.Join(g.Home(2), server.DataDir, "rounds", "1000000", "held")
+	leftover := filepath.Join(g.Home(2), homedir.DataDir, "rounds", "1000000", "held")
 	if os.MkdirAll(filepath.Dir(leftover), 0o700) != nil || os.WriteFile(leftover, nil, 0o600) != nil || len(sleepersKeys) == 0 {
 		t.Fatal("the sleeper has no secrets")
 	}
@@ -121,12 +123,12 @@ func TestASeatChangesHands(t *testing.T) {
 	})
 	g.until("the departed server has retired", func() bool { return bytes.Contains(g.private(1, "/status"), []byte("has retired")) })
 	g.start(2)
-	g.until("the sleeper serves in the new era", func() bool { s := g.status(2); return s.Era == 1 && s.State == server.Serving })
-	fed := must.Get(federation.Load(filepath.Join(g.Home(2), server.FederationFile)))
+	g.until("the sleeper serves in the new era", func() bool { s := g.status(2); return s.Era == 1 && s.State == health.Serving })
+	fed := must.Get(federation.Load(filepath.Join(g.Home(2), homedir.FederationFile)))
 	g.fed = fed
 	g.published(began+3, 1)
 
-	if bequest := must.Get(os.ReadFile(filepath.Join(home, server.DataDir, "bequest-1"))); sha256.Sum256(bequest) != fed.LastSuccession().SnapshotHash {
+	if bequest := must.Get(os.ReadFile(filepath.Join(home, homedir.DataDir, "bequest-1"))); sha256.Sum256(bequest) != fed.LastSuccession().SnapshotHash {
 		t.Error("the newcomer took a false bequest")
 	}
 	if _, err := os.Stat(leftover); err == nil || slices.ContainsFunc(g.sealingSecrets(2), func(key string) bool { return slices.Contains(sleepersKeys, key) }) {
@@ -175,11 +177,11 @@ func TestASeatChangesHands(t *testing.T) {
 
 	// A backup of the home folder from before the change does not take the server back.
 	g.stop(4)
-	if err := os.WriteFile(filepath.Join(g.Home(4), server.FederationFile), fed.At(0).Marshal(), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(g.Home(4), homedir.FederationFile), fed.At(0).Marshal(), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	g.start(4)
-	g.until("it serves again", func() bool { s := g.status(4); return s.Era == 1 && s.State == server.Serving })
+	g.until("it serves again", func() bool { s := g.status(4); return s.Era == 1 && s.State == health.Serving })
 	if strings.Count(g.logs[4].String(), "the federation has changed") != 1 {
 		t.Error("it went back to the old era")
 	}
@@ -197,7 +199,7 @@ func TestAServerDoesNotStartWithoutASeatOrWithTwoHistories(t *testing.T) {
 	if server.Run(ctx, stranger) == nil {
 		t.Error("it ran with a key that has no seat, and has not applied for one")
 	}
-	data := filepath.Join(g.Home(2), server.DataDir)
+	data := filepath.Join(g.Home(2), homedir.DataDir)
 	if os.MkdirAll(data, 0o700) != nil || os.WriteFile(filepath.Join(data, "era.toml"), g.Secrets.Replaced(1, 10).Marshal(), 0o600) != nil {
 		t.Fatal("cannot write")
 	}
@@ -219,7 +221,7 @@ func TestAServerPassesOverAnEraThatItMissed(t *testing.T) {
 	}
 	g.start(2, 3)
 	g.until("it has heard", func() bool {
-		return must.Get(federation.Load(filepath.Join(g.Home(2), server.FederationFile))).Era() == 2
+		return must.Get(federation.Load(filepath.Join(g.Home(2), homedir.FederationFile))).Era() == 2
 	})
 	if strings.Contains(g.logs[2].String(), "msg=starting") {
 		t.Error("it started a log without the bequest")

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -84,7 +85,7 @@ func (g *factoredRig) submitMalformed() *source {
 func (g *rig) awaitContributions(n int, saved *submission.Header) {
 	g.saved = append(slices.DeleteFunc(g.saved, func(h *submission.Header) bool { return h.Round != saved.Round || h.Client == saved.Client }), saved)
 	g.until("three contributions are admitted", func() bool {
-		return slices.ContainsFunc(g.status(n).Rounds, func(r server.RoundStatus) bool {
+		return slices.ContainsFunc(g.status(n).Rounds, func(r health.RoundStatus) bool {
 			return r.Number == saved.Round && r.Admitted >= len(g.saved) && r.Contributions >= 3
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -58,41 +59,27 @@ func (s *server) persist(ctx context.Context, write func() error) error {
 	return ctx.Err()
 }
 
-// A State says whether a server is well, and if not, why.
-type State string
-
-const (
-	Serving     State = "serving"
-	DiskFailing State = "disk-failing" // it cannot write; the disk is probably full
-	CatchingUp  State = "catching-up"  // its log or its archive is behind its peers'
-	LogStalled  State = "log-stalled"  // no blocks: fewer than five servers reach each other
-	Repairing   State = "repairing"    // it takes submissions, but may still lack seeds that it lost or missed
-)
-
-// TakesPart reports whether a server in this state takes submissions, and can vote.
-func (s State) TakesPart() bool { return s == Serving || s == Repairing }
-
-func (s *server) state() (State, error) {
+func (s *server) state() (health.State, error) {
 	log := s.log.Status()
 	behind, silent := s.rounds.Health()
 	switch disk := s.disk.problem(); {
 	case disk != nil:
-		return DiskFailing, disk
+		return health.DiskFailing, disk
 	case log.Err != nil:
-		return DiskFailing, log.Err
+		return health.DiskFailing, log.Err
 	case !log.CaughtUp || behind:
-		return CatchingUp, nil
+		return health.CatchingUp, nil
 	case silent:
-		return LogStalled, nil
+		return health.LogStalled, nil
 	case s.rounds.Repairing():
-		return Repairing, nil
+		return health.Repairing, nil
 	}
-	return Serving, nil
+	return health.Serving, nil
 }
 
 // watchHealth tells the operator and the clients when the state changes.
 func (s *server) watchHealth(ctx context.Context) {
-	for last := CatchingUp; wait.Sleep(ctx, tick); {
+	for last := health.CatchingUp; wait.Sleep(ctx, tick); {
 		state, err := s.state()
 		if state == last {
 			continue
@@ -102,11 +89,11 @@ func (s *server) watchHealth(ctx context.Context) {
 		s.news.Broadcast()
 		s.rounds.Recheck()
 		switch state {
-		case Serving:
+		case health.Serving:
 			s.logger.Info("serving")
-		case Repairing:
+		case health.Repairing:
 			s.logger.Info("repairing unpublished rounds; no other server should be rebuilt until this one is serving")
-		case DiskFailing:
+		case health.DiskFailing:
 			s.logger.Error("cannot write to disk, so acknowledging nothing: make room, and the server will recover by itself", "error", err)
 		default:
 			s.logger.Warn("not taking submissions", "state", string(state))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 )
@@ -24,7 +25,7 @@ func (s *server) servePrivate(ctx context.Context, l net.Listener) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		state, _ := s.state()
-		if state != Serving {
+		if state != health.Serving {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		fmt.Fprintln(w, state)

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -77,7 +78,7 @@ func newMetrics(s *server) *metrics {
 			live("peer_height", "The height that a peer's log reports.", labels, func() float64 { return float64(s.log.Status().Peers[i].Height) })
 		}
 	}
-	for _, state := range []State{Serving, DiskFailing, CatchingUp, LogStalled, Repairing} {
+	for _, state := range []health.State{health.Serving, health.DiskFailing, health.CatchingUp, health.LogStalled, health.Repairing} {
 		live("state", "1 for the state that the server is in.", prometheus.Labels{"state": string(state)}, func() float64 {
 			now, _ := s.state()
 			return one(now == state)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/cputime"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -14,14 +15,9 @@ import (
 // lieLog is a height or block of the log that five servers did not sign.
 const lieLog round.Lie = "log"
 
-// SignedTwice is the lie of two different votes or proposals at one step of the log.
-// It is the only one that an honest server can tell: once, on coming back with a
-// lost or an old disk. Its name says so wherever an operator reads it.
-const SignedTwice = "signed-twice-or-lost-disk"
-
 var allLies = []round.Lie{
 	round.LieShare, round.LieVerdict, round.LieReceipt, round.LieCosignature, round.LieRepair, round.LieSum,
-	round.LieRound, round.LieRequest, lieLog, SignedTwice,
+	round.LieRound, round.LieRequest, lieLog, health.SignedTwice,
 }
 
 var errLied = errors.New("the peer lied")
@@ -34,7 +30,7 @@ func (s *server) caught(server int, about round.Lie, round uint64) error {
 	defer p.mu.Unlock()
 	record := p.lies[about]
 	if record == nil {
-		record = &Lie{About: string(about)}
+		record = &health.Lie{About: string(about)}
 		p.lies[about] = record
 	}
 	if record.Count == 0 || round > record.Round { // once a round, so that it cannot fill the log

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -25,8 +26,8 @@ type peerState struct {
 	replying chan struct{} // one token for each large reply that it has yet to read
 
 	mu      sync.Mutex
-	lies    map[round.Lie]*Lie
-	gaps    Gaps
+	lies    map[round.Lie]*health.Lie
+	gaps    health.Gaps
 	version string
 }
 
@@ -35,7 +36,7 @@ func (p *peerState) init() {
 	p.replying = make(chan struct{}, 4)
 	p.requests = rate.NewLimiter(100, 200)
 	p.replies = newBulkLimiter()
-	p.lies = map[round.Lie]*Lie{}
+	p.lies = map[round.Lie]*health.Lie{}
 }
 
 // Bulk data goes to a peer at bulkRate, counting each message as at least minBulkCost bytes.

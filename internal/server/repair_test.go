@@ -13,6 +13,8 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -287,8 +289,8 @@ func forwardsOutlastASilence(t *testing.T) (arrived bool) {
 		t.Fatalf("the entry answered %d", reply)
 	}
 	g.stop(5, 6, 7)
-	var silent server.Status
-	g.until("the log has stalled", func() bool { silent = g.status(entry); return silent.State == server.LogStalled })
+	var silent health.Status
+	g.until("the log has stalled", func() bool { silent = g.status(entry); return silent.State == health.LogStalled })
 	lost := g.lost.Load()
 	sendBody(conn, sub)
 	g.until("the entry has queued its forwards, and holds its own part", func() bool { return g.onDisk(entry, sub.Header.Bytes()) })
@@ -306,7 +308,7 @@ func forwardsOutlastASilence(t *testing.T) (arrived bool) {
 func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
 	g := newRig(t, federation.Whole)
 	g.stop(7)
-	if err := os.RemoveAll(filepath.Join(g.Home(7), server.DataDir)); err != nil {
+	if err := os.RemoveAll(filepath.Join(g.Home(7), homedir.DataDir)); err != nil {
 		t.Fatal(err)
 	}
 	g.start(7)

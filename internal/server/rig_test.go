@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -308,7 +309,7 @@ func (g *rig) private(n int, path string) []byte {
 	return body
 }
 
-func (g *rig) status(n int) (status server.Status) {
+func (g *rig) status(n int) (status health.Status) {
 	json.Unmarshal(g.private(n, "/status"), &status)
 	return status
 }
@@ -317,7 +318,7 @@ func (g *rig) status(n int) (status server.Status) {
 func (g *rig) serving(servers ...int) {
 	g.t.Helper()
 	for _, n := range servers {
-		g.until("a server is serving", func() bool { s := g.status(n); return s.State == server.Serving && s.NextRound == g.round })
+		g.until("a server is serving", func() bool { s := g.status(n); return s.State == health.Serving && s.NextRound == g.round })
 	}
 }
 

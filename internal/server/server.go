@@ -24,6 +24,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/kinds"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/submission"
@@ -81,7 +83,7 @@ func runSeated(ctx context.Context, config Config) (*federation.Federation, erro
 		Config:        config,
 		fed:           config.Federation,
 		self:          self,
-		data:          filepath.Join(config.Home, DataDir),
+		data:          filepath.Join(config.Home, homedir.DataDir),
 		logger:        config.Logger.With("server", self),
 		seats:         seatsFor(openFiles()),
 		clients:       clients{byNumber: map[uint32]*clientState{}},
@@ -97,7 +99,7 @@ func runSeated(ctx context.Context, config Config) (*federation.Federation, erro
 		s.peers[i].init()
 	}
 
-	s.damage.empty = missing(filepath.Join(s.data, ownerFile))
+	s.damage.empty = homedir.Missing(filepath.Join(s.data, ownerFile))
 	unlock, err := claimData(s.data, s.fed, self)
 	if err != nil {
 		return nil, err
@@ -164,7 +166,7 @@ func (s *server) connect() (err error) {
 		Damaged: func(what string) { s.warnOfDamage("log", what, refetchLog) },
 
 		Wrap:        s.WrapOrder,
-		SignedTwice: func(server int) { s.caught(server, SignedTwice, s.archive.Next()) },
+		SignedTwice: func(server int) { s.caught(server, health.SignedTwice, s.archive.Next()) },
 	}
 	for i, card := range s.fed.Servers {
 		links.Keys[i], log.Keys[i] = card.Identity, card.Order

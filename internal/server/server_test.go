@@ -20,6 +20,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
@@ -29,7 +31,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-func (g *rig) data(n int) string { return filepath.Join(g.Home(n), server.DataDir) }
+func (g *rig) data(n int) string { return filepath.Join(g.Home(n), homedir.DataDir) }
 
 // onDisk reports whether any file of server n contains secret.
 func (g *rig) onDisk(n int, secret []byte) (found bool) {
@@ -107,7 +109,7 @@ func testTwoDownGoOnAndThreeStall(t *testing.T, g *rig) {
 	g.until("clients are told of the stall, and declined", func() bool {
 		before, conn := g.status(1), g.dial(1, s.key)
 		defer conn.Close()
-		if before.State != server.LogStalled || !expect[*wire.Status](t, conn).Stalled {
+		if before.State != health.LogStalled || !expect[*wire.Status](t, conn).Stalled {
 			return false
 		}
 		// A last block may have been on its way, if the log was slow before it was stopped.
@@ -471,19 +473,19 @@ func TestBadStartSaysWhatToDo(t *testing.T) {
 	os.RemoveAll(g.data(2))
 	os.Rename(g.data(1), g.data(2))
 	refuses(2, "move it aside")
-	os.WriteFile(filepath.Join(g.Home(3), server.FederationFile), federationtest.New(federationtest.Options{}).Marshal(), 0o600)
+	os.WriteFile(filepath.Join(g.Home(3), homedir.FederationFile), federationtest.New(federationtest.Options{}).Marshal(), 0o600)
 	refuses(3, "copy the right federation's file")
-	os.WriteFile(filepath.Join(g.Home(4), server.SettingsFile), []byte("version = 1\nport = 3\n"), 0o600)
+	os.WriteFile(filepath.Join(g.Home(4), homedir.SettingsFile), []byte("version = 1\nport = 3\n"), 0o600)
 	refuses(4, "no setting called port")
-	os.Remove(filepath.Join(g.Home(5), server.KeyFile))
+	os.Remove(filepath.Join(g.Home(5), homedir.KeyFile))
 	refuses(5, "lanternwall init")
 }
 
 func FuzzParseSettings(f *testing.F) {
 	f.Add([]byte("version = 1\n[listen]\nclients=':1'\npeers=':2'\norder=':3'\nweb=':4'\nprivate=':5'\n[[route]]\nserver=2\npeer='a:1'\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		settings, err := server.ParseSettings(text)
-		if err == nil && slices.ContainsFunc(settings.Routes, func(r server.Route) bool { return r.Server < 1 || r.Server > 7 }) {
+		settings, err := homedir.ParseSettings(text)
+		if err == nil && slices.ContainsFunc(settings.Routes, func(r homedir.Route) bool { return r.Server < 1 || r.Server > 7 }) {
 			t.Fatal("accepted a route to no server")
 		}
 	})

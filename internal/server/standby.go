@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
@@ -20,12 +21,6 @@ import (
 
 // This file is a server without a seat: a newcomer before its era, or a departed server
 // after its last. It holds no secret of any round, and only passes on the federation's file.
-
-// Empty files in a home folder, which say why its key has no seat.
-const (
-	WaitingFile = "waiting"
-	RetiredFile = "retired"
-)
 
 // What such a server tells its operator.
 const (
@@ -37,18 +32,13 @@ const (
 // retiredAskEvery is how often a departed server looks for later eras to pass on.
 const retiredAskEvery = time.Minute
 
-// mayRun reports whether a home's key has a seat, has had one, or is known to be without.
-func (c Config) mayRun() bool {
-	return c.Federation.EverHadSeat(c.Key) || !missing(filepath.Join(c.Home, WaitingFile)) || !missing(filepath.Join(c.Home, RetiredFile))
-}
-
 // runUnseated stands by until ctx ends, or there is a later era.
 func runUnseated(ctx context.Context, c Config) (*federation.Federation, error) {
-	if !c.mayRun() {
+	if !c.MayRun() {
 		_, err := c.Federation.Number(c.Key)
 		return nil, err
 	}
-	if !c.Federation.EverHadSeat(c.Key) && missing(filepath.Join(c.Home, RetiredFile)) {
+	if !c.Federation.EverHadSeat(c.Key) && homedir.Missing(filepath.Join(c.Home, homedir.RetiredFile)) {
 		return standBy(ctx, c, waitingForSeat, askEvery)
 	}
 	if err := retire(c); err != nil {
@@ -60,12 +50,12 @@ func runUnseated(ctx context.Context, c Config) (*federation.Federation, error) 
 // retire destroys the server's secrets. Five retired keys of one era could deceive
 // whoever knows no later one. Fresh keys take their place, which mean nothing to anyone.
 func retire(c Config) error {
-	data, path := filepath.Join(c.Home, DataDir), filepath.Join(c.Home, KeyFile)
+	data, path := filepath.Join(c.Home, homedir.DataDir), filepath.Join(c.Home, homedir.KeyFile)
 	erased := eraseEras(data, federation.MaxEras+1)
 	if !c.Federation.EverHadSeat(c.Key) {
 		return erased
 	}
-	err := durable.WriteFile(filepath.Join(c.Home, RetiredFile), nil)
+	err := durable.WriteFile(filepath.Join(c.Home, homedir.RetiredFile), nil)
 	if err == nil {
 		err = durable.Shred(path, func() error { return durable.WriteFile(path, federation.NewServerKey().Marshal()) })
 	}
@@ -134,7 +124,7 @@ func listen(ports ...port) (unlisten func(), err error) {
 			if errors.Is(err, os.ErrPermission) {
 				advice = "start the server with its systemd unit, which may use ports below 1024"
 			}
-			return nil, fmt.Errorf("cannot open the %s port (%w): %s, or choose another in %s", p.name, err, advice, SettingsFile)
+			return nil, fmt.Errorf("cannot open the %s port (%w): %s, or choose another in %s", p.name, err, advice, homedir.SettingsFile)
 		}
 		open = append(open, *p.listener)
 	}

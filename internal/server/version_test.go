@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
 )
 
@@ -14,6 +14,6 @@ func TestStatusHasEachPeersVersion(t *testing.T) {
 	g.until("server 3 has heard every version", func() bool {
 		s := g.status(3)
 		return s.Build == version.String() && len(s.Peers) == federation.Size-1 &&
-			!slices.ContainsFunc(s.Peers, func(p server.PeerStatus) bool { return p.Build != s.Build })
+			!slices.ContainsFunc(s.Peers, func(p health.PeerStatus) bool { return p.Build != s.Build })
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/update"
@@ -22,12 +23,6 @@ const (
 	textsWait = 2 * time.Minute // for one round, which may be the largest
 	maxGaps   = 16 + wire.MaxVersion + wire.MaxGaps*(16+record.MaxReason)
 )
-
-// Gaps are the posts whose texts a server lacks, by its own word.
-type Gaps struct {
-	Total  int           `json:"total"`
-	Newest []archive.Gap `json:"newest"`
-}
 
 // obeyList erases what the operator withholds, and goes on doing so until stop is called.
 func (s *server) obeyList(ctx context.Context) (stop func(), err error) {
@@ -61,7 +56,7 @@ func (s *server) watchGaps(ctx context.Context, from int) {
 		ctx, cancel := context.WithTimeout(ctx, askWait)
 		m, err := callOnce[*wire.Gaps](ctx, s, from, &wire.WantGaps{}, maxGaps)
 		if cancel(); err == nil {
-			gaps := Gaps{Total: int(min(m.Total, math.MaxInt32))}
+			gaps := health.Gaps{Total: int(min(m.Total, math.MaxInt32))}
 			for _, g := range m.Newest {
 				gaps.Newest = append(gaps.Newest, archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)})
 			}
@@ -73,7 +68,7 @@ func (s *server) watchGaps(ctx context.Context, from int) {
 	}
 }
 
-func (s *server) gaps() (gaps Gaps) {
+func (s *server) gaps() (gaps health.Gaps) {
 	gaps.Newest, gaps.Total = s.archive.Gaps(wire.MaxGaps)
 	return gaps
 }
@@ -102,13 +97,4 @@ func (c *session) sendTexts(ctx context.Context, m *wire.WantTexts) {
 	if m.Round < c.s.archive.Next() {
 		c.sendNext(ctx, &update.Follower{Follow: wire.Follow{From: m.Round, Detail: wire.Posts}})
 	}
-}
-
-// HomeOf returns the home folder whose data folder is dir, or else dir. A newcomer runs
-// a mirror there, which must obey the same list as its server will.
-func HomeOf(dir string) string {
-	if abs, _ := filepath.Abs(dir); filepath.Base(abs) == DataDir && !missing(filepath.Join(filepath.Dir(abs), SettingsFile)) {
-		return filepath.Dir(abs)
-	}
-	return dir
 }

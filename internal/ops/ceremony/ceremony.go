@@ -31,7 +31,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
@@ -90,7 +90,7 @@ func Open(ctx context.Context, o Operator, rules federation.Federation, timeout 
 	}
 	if names := t.uninformed(); err == nil && len(names) > 0 {
 		fmt.Fprintf(o.Out, "No word from %s. If they lack it, send them %s, for `lanternwall federation accept`.\n",
-			strings.Join(names, ", "), filepath.Join(o.Home, server.FederationFile))
+			strings.Join(names, ", "), filepath.Join(o.Home, homedir.FederationFile))
 	}
 	if err == nil {
 		p.printNextStep()
@@ -139,16 +139,16 @@ func throwawayKey() ed25519.PrivateKey { return federation.NewServerKey().Identi
 func (o Operator) newParticipant() (p *participant, release func(), err error) {
 	const advice = "run `lanternwall init` first, or give its folder with --home"
 	p = &participant{Operator: o, input: bufio.NewScanner(o.In)}
-	p.key, err = server.ReadFile(filepath.Join(o.Home, server.KeyFile), federation.ParseServerKey, advice)
+	p.key, err = homedir.ReadFile(filepath.Join(o.Home, homedir.KeyFile), federation.ParseServerKey, advice)
 	if err != nil {
 		return nil, nil, err
 	}
-	p.card, err = server.ReadFile(filepath.Join(o.Home, operator.CardFile), federation.ParseServer, advice)
+	p.card, err = homedir.ReadFile(filepath.Join(o.Home, operator.CardFile), federation.ParseServer, advice)
 	if err != nil {
 		return nil, nil, err
 	}
-	path := filepath.Join(o.Home, server.SettingsFile)
-	settings, err := server.ReadFile(path, server.ParseSettings, "correct it")
+	path := filepath.Join(o.Home, homedir.SettingsFile)
+	settings, err := homedir.ReadFile(path, homedir.ParseSettings, "correct it")
 	if err != nil {
 		return nil, nil, err
 	}

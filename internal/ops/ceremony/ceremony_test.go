@@ -20,7 +20,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -150,7 +150,7 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 			v := c.view(p.card)
 			err := runFor(t, p, func(context.Context, request) (reply, error) { return v, nil })
 			wantError(t, err, c.want)
-			if _, err := os.Stat(filepath.Join(p.Home, server.FederationFile)); err == nil {
+			if _, err := os.Stat(filepath.Join(p.Home, homedir.FederationFile)); err == nil {
 				t.Error("it was installed")
 			}
 			v.describe(out)
@@ -165,7 +165,7 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 		if err := runFor(t, p, func(context.Context, request) (reply, error) { return honest(p.card), nil }); err != nil {
 			t.Fatal(err)
 		}
-		installed := must.Get(federation.Load(filepath.Join(p.Home, server.FederationFile)))
+		installed := must.Get(federation.Load(filepath.Join(p.Home, homedir.FederationFile)))
 		if !strings.Contains(out.String(), installed.Fingerprint()) || strings.Count(out.String(), "Fingerprint") != 1 {
 			t.Errorf("it installed %s after showing:\n%s", installed.Fingerprint(), out)
 		}

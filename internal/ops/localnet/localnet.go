@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -21,7 +21,7 @@ type Plan struct {
 	Rules     federation.Federation
 	Addresses Addresses
 	// Adjust, if set, may change a server's settings before they are written.
-	Adjust func(n int, settings *server.Settings)
+	Adjust func(n int, settings *homedir.Settings)
 }
 
 // A Net is a federation laid out in a folder.
@@ -51,17 +51,17 @@ func Create(dir string, p Plan) (*Net, error) {
 	}
 	file := secrets.Federation.Marshal()
 	for n := 1; n <= federation.Size; n++ {
-		settings := server.Settings{Listen: server.Listen{
+		settings := homedir.Settings{Listen: homedir.Listen{
 			Clients: a.Listen(n, Clients), Peers: a.Listen(n, Peers),
 			Web: a.Listen(n, Web), Private: a.Local(n, Private),
 		}}
 		if p.Adjust != nil {
 			p.Adjust(n, &settings)
 		}
-		if err := server.WriteHome(Home(dir, n), secrets.Key(n), settings); err != nil {
+		if err := homedir.WriteHome(Home(dir, n), secrets.Key(n), settings); err != nil {
 			return nil, err
 		}
-		if err := durable.WriteFile(filepath.Join(Home(dir, n), server.FederationFile), file); err != nil {
+		if err := durable.WriteFile(filepath.Join(Home(dir, n), homedir.FederationFile), file); err != nil {
 			return nil, err
 		}
 	}
@@ -76,7 +76,7 @@ func Home(dir string, n int) string { return filepath.Join(dir, "server"+strconv
 func (l *Net) Home(n int) string { return Home(l.Dir, n) }
 
 // FederationFile returns the path of the federation's file.
-func (l *Net) FederationFile() string { return filepath.Join(l.Dir, server.FederationFile) }
+func (l *Net) FederationFile() string { return filepath.Join(l.Dir, homedir.FederationFile) }
 
 // Invite returns an invitation. Serials count from 1.
 func (l *Net) Invite(serial uint32) *federation.Invitation { return l.Secrets.Invite(serial) }

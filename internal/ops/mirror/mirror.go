@@ -16,7 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
@@ -62,7 +62,7 @@ func Open(dir string, fed *federation.Federation) (*Mirror, error) {
 		return nil, fmt.Errorf("%w; check the federation file, or choose an empty folder", err)
 	}
 	m := &Mirror{archive: a, federationPath: file,
-		withholdPath: filepath.Join(server.HomeOf(dir), withhold.File), unlock: unlock}
+		withholdPath: filepath.Join(homedir.HomeOf(dir), withhold.File), unlock: unlock}
 	m.withheld, err = withhold.Apply(a, m.withholdPath)
 	if err == nil && (loadErr != nil || saved.Era() < known.Federation().Era()) {
 		err = durable.WriteFile(file, known.Federation().Marshal()) // `withhold` needs it while the mirror is stopped

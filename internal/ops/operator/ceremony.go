@@ -21,7 +21,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
@@ -103,7 +103,7 @@ func Init(home string, site Site) error {
 	if ip, _ := netip.ParseAddr(site.Host); ip.IsLoopback() {
 		bind = site.Host
 	}
-	settings := server.Settings{Contact: site.Contact, Listen: server.Listen{
+	settings := homedir.Settings{Contact: site.Contact, Listen: homedir.Listen{
 		Clients: site.address(bind, 0), Peers: site.address(bind, 1),
 		Web: site.address(bind, 3), Private: site.address("127.0.0.1", 4),
 	}}
@@ -120,13 +120,13 @@ func Init(home string, site Site) error {
 	} else if site.Authority != "" {
 		return errors.New("an authority is only for HTTPS: add --https")
 	}
-	return createHome(home, card.Marshal(), func() error { return server.WriteHome(home, key, settings) })
+	return createHome(home, card.Marshal(), func() error { return homedir.WriteHome(home, key, settings) })
 }
 
 // createHome fills a folder that has no key yet. writeRest must write the key last,
 // so that an interrupted attempt can simply be repeated.
 func createHome(home string, card []byte, writeRest func() error) error {
-	for _, name := range []string{server.KeyFile, newsroomKeyFile} {
+	for _, name := range []string{homedir.KeyFile, newsroomKeyFile} {
 		if _, err := os.Lstat(filepath.Join(home, name)); err == nil {
 			return fmt.Errorf("%s already exists, and replacing it would lose it for good: choose another --home",
 				filepath.Join(home, name))
@@ -154,7 +154,7 @@ func Assemble(rules federation.Federation, paths []string) (*federation.Federati
 	}
 	for i, path := range paths {
 		var err error
-		cards[i], err = server.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
+		cards[i], err = homedir.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
 		if err != nil {
 			return nil, err
 		}
@@ -190,7 +190,7 @@ func Newsrooms(args []string) (newsrooms []federation.Newsroom, err error) {
 		if cut < 0 || err != nil {
 			return nil, fmt.Errorf("%q is not a newsroom's card and quota: write it like gazette.toml=5000", arg)
 		}
-		n, err := server.ReadFile(arg[:cut], federation.ParseNewsroom,
+		n, err := homedir.ReadFile(arg[:cut], federation.ParseNewsroom,
 			"give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return nil, err
@@ -210,12 +210,12 @@ func Save(path string, f *federation.Federation) error {
 	if err := replaceable(path, f); err != nil {
 		return err
 	}
-	return server.SaveFederation(path, f)
+	return homedir.SaveFederation(path, f)
 }
 
 // Replaceable returns an error if a server's home already has another federation than f.
 func Replaceable(home string, f *federation.Federation) error {
-	return replaceable(filepath.Join(home, server.FederationFile), f)
+	return replaceable(filepath.Join(home, homedir.FederationFile), f)
 }
 
 func replaceable(path string, f *federation.Federation) error {
@@ -232,7 +232,7 @@ func replaceable(path string, f *federation.Federation) error {
 // every address to out, and what has changed, and returns the server's number.
 func Accept(out io.Writer, home string, f *federation.Federation, fingerprint string) (int, error) {
 	// installed is nil the first time, and if the file is corrupt, which Save then reports.
-	installed, _ := federation.Load(filepath.Join(home, server.FederationFile))
+	installed, _ := federation.Load(filepath.Join(home, homedir.FederationFile))
 	// The founding fingerprint says nothing of later cards, unless the founders are known to be
 	// the right founders. Whoever assembled the file could have made up all seven.
 	if f.Era() > 0 && installed == nil && !sameDigits(fingerprint, f.EraFingerprint()) {
@@ -243,7 +243,7 @@ func Accept(out io.Writer, home string, f *federation.Federation, fingerprint st
 		return 0, errors.New("this file does not have that fingerprint: check for a typing slip, and if there is none, tell the other operators and do not use it")
 	}
 	const advice = "give the --home that `lanternwall init` made"
-	key, err := server.ReadFile(filepath.Join(home, server.KeyFile), federation.ParseServerKey, advice)
+	key, err := homedir.ReadFile(filepath.Join(home, homedir.KeyFile), federation.ParseServerKey, advice)
 	if err != nil {
 		return 0, err
 	}
@@ -252,7 +252,7 @@ func Accept(out io.Writer, home string, f *federation.Federation, fingerprint st
 		return 0, err
 	}
 	path := filepath.Join(home, CardFile)
-	card, err := server.ReadFile(path, federation.ParseServer, advice)
+	card, err := homedir.ReadFile(path, federation.ParseServer, advice)
 	if err != nil {
 		return 0, err
 	}
@@ -260,7 +260,7 @@ func Accept(out io.Writer, home string, f *federation.Federation, fingerprint st
 		return 0, fmt.Errorf("the name of server %d differs from %s: have the file assembled again with that card",
 			n, path)
 	}
-	if err := Save(filepath.Join(home, server.FederationFile), f); err != nil {
+	if err := Save(filepath.Join(home, homedir.FederationFile), f); err != nil {
 		return 0, err
 	}
 	return n, Describe(out, f, installed)

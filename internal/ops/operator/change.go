@@ -13,7 +13,8 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -34,20 +35,20 @@ func Apply(
 		return card, errors.New("this file's newest era does not have that fingerprint: ask an operator for the era's fingerprint in `lanternwall status`, and for a fresh federation.toml")
 	}
 	const advice = "give the --home that `lanternwall init` made"
-	key, err := server.ReadFile(filepath.Join(home, server.KeyFile), federation.ParseServerKey, advice)
+	key, err := homedir.ReadFile(filepath.Join(home, homedir.KeyFile), federation.ParseServerKey, advice)
 	if err != nil {
 		return card, err
 	}
-	if card, err = server.ReadFile(filepath.Join(home, CardFile), federation.ParseServer, advice); err != nil {
+	if card, err = homedir.ReadFile(filepath.Join(home, CardFile), federation.ParseServer, advice); err != nil {
 		return card, err
 	}
 	if !card.Identity.Equal(key.Card().Identity) || f.EverHadSeat(key) {
 		return card, errors.New("this folder's keys have been used already: make fresh ones with `lanternwall init`, in a new folder")
 	}
-	if err := durable.WriteFile(filepath.Join(home, server.WaitingFile), nil); err != nil {
+	if err := durable.WriteFile(filepath.Join(home, homedir.WaitingFile), nil); err != nil {
 		return card, fmt.Errorf("cannot write to %s (%w): check the disk and its permissions", home, err)
 	}
-	if err := Save(filepath.Join(home, server.FederationFile), f); err != nil {
+	if err := Save(filepath.Join(home, homedir.FederationFile), f); err != nil {
 		return card, err
 	}
 	return card, Describe(out, f, nil)
@@ -68,7 +69,7 @@ func (req ChangeRequest) change(fed *federation.Federation) (c federation.Change
 	if req.Seat == 0 {
 		return c, nil
 	}
-	c.Card, err = server.ReadFile(req.Card, federation.ParseServer,
+	c.Card, err = homedir.ReadFile(req.Card, federation.ParseServer,
 		"give the card.toml that the newcomer's `lanternwall init` made")
 	if err != nil {
 		return c, err
@@ -100,12 +101,12 @@ func VoteForChange(ctx context.Context, home string, req ChangeRequest) (string,
 	if err := cmp.Or(fed.Allows(change), v.checkReady()); err != nil {
 		return "", err
 	}
-	vote, wanted := ledger.ChangeVote{Change: change, Expires: v.expiry()}, server.StatusOf(change)
-	return v.cast(ctx, vote, func(s *server.Status) (string, bool) { return changeProgress(s, wanted) })
+	vote, wanted := ledger.ChangeVote{Change: change, Expires: v.expiry()}, health.StatusOf(change)
+	return v.cast(ctx, vote, func(s *health.Status) (string, bool) { return changeProgress(s, wanted) })
 }
 
 // changeProgress is the [progressFunc] of a vote for a change.
-func changeProgress(s *server.Status, wanted server.ChangeStatus) (sentence string, done bool) {
+func changeProgress(s *health.Status, wanted health.ChangeStatus) (sentence string, done bool) {
 	for _, c := range s.Changes {
 		switch same := c.ID == wanted.ID; {
 		case c.First != 0 && same:
@@ -121,7 +122,7 @@ func changeProgress(s *server.Status, wanted server.ChangeStatus) (sentence stri
 	return "", false
 }
 
-func describeChange(c server.ChangeStatus) string {
+func describeChange(c health.ChangeStatus) string {
 	rules := fmt.Sprintf("the period is %s and the minimum crowd %d", c.Period, c.MinCrowd)
 	if c.Seat == 0 {
 		return rules
@@ -137,7 +138,7 @@ func describeEras(w io.Writer, f *federation.Federation) {
 	fmt.Fprint(w, "\nERA\tFROM ROUND\tCHANGE\n")
 	for _, inEra := range f.Eras()[1:] {
 		fmt.Fprintf(w, "%d\t%d\t%s\n",
-			inEra.Era(), inEra.LastSuccession().First, describeChange(server.StatusOf(inEra.LastSuccession().Change)))
+			inEra.Era(), inEra.LastSuccession().First, describeChange(health.StatusOf(inEra.LastSuccession().Change)))
 	}
 	fmt.Fprintf(w, "Fingerprint of era %d: %s\n", f.Era(), f.EraFingerprint())
 }

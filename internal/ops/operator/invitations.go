@@ -18,7 +18,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -50,7 +50,7 @@ type NewsroomClient struct {
 // OpenNewsroomClient reads the newsroom's folder. It connects to nothing.
 func OpenNewsroomClient(home string, f *federation.Federation) (*NewsroomClient, error) {
 	key, err := readNewsroomKey(home)
-	next, _ := server.ReadFile(filepath.Join(home, serialFile), parseSerial, "") // without it, none counts as printed
+	next, _ := homedir.ReadFile(filepath.Join(home, serialFile), parseSerial, "") // without it, none counts as printed
 	return &NewsroomClient{f, key, max(next-1, 0)}, err
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -18,7 +18,7 @@ import (
 // federation file, and writes what has changed to out. The zero fields of to
 // change nothing. The server announces the addresses when it next starts.
 func Move(out io.Writer, home string, to Site, now time.Time) error {
-	config, err := server.Load(home)
+	config, err := homedir.Load(home)
 	if err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func Move(out io.Writer, home string, to Site, now time.Time) error {
 	if after.Servers[n-1].Addresses, err = to.sign(config.Key, nextVersion(old.Version, now)); err != nil {
 		return err
 	}
-	if err := Save(filepath.Join(home, server.FederationFile), &after); err != nil {
+	if err := Save(filepath.Join(home, homedir.FederationFile), &after); err != nil {
 		return err
 	}
 	if err := durable.WritePublicFile(filepath.Join(home, CardFile), after.Server(n).Marshal()); err != nil {

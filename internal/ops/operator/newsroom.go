@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 )
 
@@ -40,7 +40,7 @@ func InitNewsroom(home, name string) (federation.Newsroom, error) {
 }
 
 func readNewsroomKey(home string) (ed25519.PrivateKey, error) {
-	return server.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey,
+	return homedir.ReadFile(filepath.Join(home, newsroomKeyFile), federation.ParseNewsroomKey,
 		"give the --home that `lanternwall newsroom init` made")
 }
 
@@ -70,7 +70,7 @@ func Invite(home string, f *federation.Federation, from, count int) ([]*federati
 	}
 	defer unlock()
 
-	next, err := server.ReadFile(filepath.Join(home, serialFile), parseSerial,
+	next, err := homedir.ReadFile(filepath.Join(home, serialFile), parseSerial,
 		"say where to go on with --from, above every serial ever printed")
 	switch {
 	case from == 0 && err != nil:

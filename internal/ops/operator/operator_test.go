@@ -11,25 +11,25 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 )
 
 func newsroom(name string, key byte) ledger.Newsroom {
 	return ledger.Newsroom{Newsroom: federation.Newsroom{Name: name, Key: []byte{key}}}
 }
 
-func healthy() *server.Status {
+func healthy() *health.Status {
 	now := time.Now()
-	s := &server.Status{Server: 1, State: server.Serving, Time: now, Height: 900, Tip: 900, NextRound: 10,
-		Rounds: []server.RoundStatus{{Number: 10, Stage: "open", Deadline: now}}, Newsrooms: []ledger.Newsroom{newsroom("Gazette", 1)}}
+	s := &health.Status{Server: 1, State: health.Serving, Time: now, Height: 900, Tip: 900, NextRound: 10,
+		Rounds: []health.RoundStatus{{Number: 10, Stage: "open", Deadline: now}}, Newsrooms: []ledger.Newsroom{newsroom("Gazette", 1)}}
 	for n := 2; n <= federation.Size; n++ {
-		s.Peers = append(s.Peers, server.PeerStatus{Server: n, Name: "Group", Connected: true, Height: 899, Published: 9})
+		s.Peers = append(s.Peers, health.PeerStatus{Server: n, Name: "Group", Connected: true, Height: 899, Published: 9})
 	}
 	return s
 }
 
 func TestAdvice(t *testing.T) {
-	cut := func(s *server.Status, peers int) {
+	cut := func(s *health.Status, peers int) {
 		for i := range peers {
 			s.Peers[i].Connected = false
 		}
@@ -37,31 +37,31 @@ func TestAdvice(t *testing.T) {
 	for _, c := range []struct {
 		want   string
 		advice int
-		change func(*server.Status)
+		change func(*health.Status)
 	}{
-		{"All is well", 0, func(*server.Status) {}},
-		{"Round 9 was aborted because too few", 1, func(s *server.Status) { s.TooFew = true }},
-		{"Version: v1.1.0\n", 0, func(s *server.Status) { s.Build = "v1.1.0" }},
-		{"ok         v1.0.0\n", 0, func(s *server.Status) { s.Peers[0].Build = "v1.0.0" }},
-		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *server.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
-		{"Make room", 1, func(s *server.Status) { s.State = server.DiskFailing }},
-		{"needs no help", 1, func(s *server.Status) { s.State = server.CatchingUp }},
-		{"agree on nothing", 1, func(s *server.Status) { s.State = server.LogStalled }},
-		{"Round 10 is still open, 2m0s", 1, func(s *server.Status) { s.Time = s.Time.Add(2 * time.Minute) }},
-		{"no other should be rebuilt", 1, func(s *server.Status) { s.State = server.Repairing }},
-		{"`lanternwall vote void 10`", 2, func(s *server.Status) { s.Rounds[0].Stage, s.Time = server.Stuck, s.Time.Add(time.Hour) }},
-		{"lacks a seed of round 10", 3, func(s *server.Status) { s.Rounds[0].Stage, s.Rounds[0].LacksSeeds = server.Stuck, true }},
-		{"It has 2 of the 5 votes", 2, func(s *server.Status) { s.Rounds[0].Stage, s.Rounds[0].VoidVotes = server.Stuck, []int{1, 4} }},
-		{"agree on nothing", 1, func(s *server.Status) { s.Rounds[0].Stage, s.State = server.Stuck, server.LogStalled }},
-		{"Server 2 (Group) cannot be reached", 1, func(s *server.Status) { cut(s, 1) }},
-		{"no server to spare", 3, func(s *server.Status) { cut(s, 2) }},
-		{"Only 4 servers", 4, func(s *server.Status) { cut(s, 3); s.State = server.LogStalled }},
-		{"reaches no other", 1, func(s *server.Status) { cut(s, 6); s.State = server.CatchingUp }},
-		{"Server 3 (Group) is behind", 1, func(s *server.Status) { s.Peers[1].Height = 1 }},
-		{"Server 4 (Group) is behind", 1, func(s *server.Status) { s.Peers[2].Published = 1 }},
-		{"come back without its disk", 1, func(s *server.Status) { s.Peers[5].Lies = []server.Lie{{About: server.SignedTwice, Count: 1}} }},
-		{"LIED: share ×2, last in round 8", 1, func(s *server.Status) { s.Peers[5].Lies = []server.Lie{{About: "share", Count: 2, Round: 8}} }},
-		{"is open", 1, func(s *server.Status) { s.Motions = []ledger.NewsroomMotion{{Servers: []int{2}}, {Servers: []int{1}}} }},
+		{"All is well", 0, func(*health.Status) {}},
+		{"Round 9 was aborted because too few", 1, func(s *health.Status) { s.TooFew = true }},
+		{"Version: v1.1.0\n", 0, func(s *health.Status) { s.Build = "v1.1.0" }},
+		{"ok         v1.0.0\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1.0.0" }},
+		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
+		{"Make room", 1, func(s *health.Status) { s.State = health.DiskFailing }},
+		{"needs no help", 1, func(s *health.Status) { s.State = health.CatchingUp }},
+		{"agree on nothing", 1, func(s *health.Status) { s.State = health.LogStalled }},
+		{"Round 10 is still open, 2m0s", 1, func(s *health.Status) { s.Time = s.Time.Add(2 * time.Minute) }},
+		{"no other should be rebuilt", 1, func(s *health.Status) { s.State = health.Repairing }},
+		{"`lanternwall vote void 10`", 2, func(s *health.Status) { s.Rounds[0].Stage, s.Time = health.Stuck, s.Time.Add(time.Hour) }},
+		{"lacks a seed of round 10", 3, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].LacksSeeds = health.Stuck, true }},
+		{"It has 2 of the 5 votes", 2, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].VoidVotes = health.Stuck, []int{1, 4} }},
+		{"agree on nothing", 1, func(s *health.Status) { s.Rounds[0].Stage, s.State = health.Stuck, health.LogStalled }},
+		{"Server 2 (Group) cannot be reached", 1, func(s *health.Status) { cut(s, 1) }},
+		{"no server to spare", 3, func(s *health.Status) { cut(s, 2) }},
+		{"Only 4 servers", 4, func(s *health.Status) { cut(s, 3); s.State = health.LogStalled }},
+		{"reaches no other", 1, func(s *health.Status) { cut(s, 6); s.State = health.CatchingUp }},
+		{"Server 3 (Group) is behind", 1, func(s *health.Status) { s.Peers[1].Height = 1 }},
+		{"Server 4 (Group) is behind", 1, func(s *health.Status) { s.Peers[2].Published = 1 }},
+		{"come back without its disk", 1, func(s *health.Status) { s.Peers[5].Lies = []health.Lie{{About: health.SignedTwice, Count: 1}} }},
+		{"LIED: share ×2, last in round 8", 1, func(s *health.Status) { s.Peers[5].Lies = []health.Lie{{About: "share", Count: 2, Round: 8}} }},
+		{"is open", 1, func(s *health.Status) { s.Motions = []ledger.NewsroomMotion{{Servers: []int{2}}, {Servers: []int{1}}} }},
 	} {
 		s := healthy()
 		c.change(s)
@@ -118,12 +118,12 @@ func FuzzParseSerial(f *testing.F) {
 // Whatever the private port answers, status can be assessed and printed.
 func FuzzStatus(f *testing.F) {
 	s := healthy()
-	s.Peers[0].Lies = []server.Lie{{About: "share", Count: 1, Round: 9}}
+	s.Peers[0].Lies = []health.Lie{{About: "share", Count: 1, Round: 9}}
 	s.Motions = []ledger.NewsroomMotion{{Servers: []int{2}}}
 	seed, _ := json.Marshal(s)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		var status server.Status
+		var status health.Status
 		if json.Unmarshal(body, &status) != nil {
 			return
 		}

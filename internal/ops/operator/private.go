@@ -14,7 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
@@ -23,7 +24,7 @@ type PrivatePort string
 
 // PrivatePortOf returns the private port of the server that runs from home.
 func PrivatePortOf(home string) (PrivatePort, error) {
-	settings, err := server.ReadFile(filepath.Join(home, server.SettingsFile), server.ParseSettings,
+	settings, err := homedir.ReadFile(filepath.Join(home, homedir.SettingsFile), homedir.ParseSettings,
 		"give the server's folder with --home")
 	if err != nil {
 		return "", err
@@ -60,12 +61,12 @@ func (p PrivatePort) call(ctx context.Context, method, path string, body []byte)
 }
 
 // Status fetches the server's status.
-func (p PrivatePort) Status(ctx context.Context) (*server.Status, error) {
+func (p PrivatePort) Status(ctx context.Context) (*health.Status, error) {
 	body, err := p.call(ctx, http.MethodGet, "/status", nil)
 	if err != nil {
 		return nil, err
 	}
-	var status server.Status
+	var status health.Status
 	if json.Unmarshal(body, &status) != nil || status.Version != 1 {
 		return nil, fmt.Errorf("cannot read the status from %s: use the same version of lanternwall as the server", p)
 	}

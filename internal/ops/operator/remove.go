@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 )
 
 // VoteToRemove casts the vote of the server that runs from home, to remove the member who joined with
@@ -23,7 +23,7 @@ func VoteToRemove(ctx context.Context, home, newsroom string, serial uint32) (st
 		return "", err
 	}
 	same := func(r ledger.Removal) bool { return r.Newsroom.Equal(n.Newsroom) && r.Serial == serial }
-	progress := func(s *server.Status) (sentence string, done bool) {
+	progress := func(s *health.Status) (sentence string, done bool) {
 		if slices.ContainsFunc(s.Removed, same) {
 			return fmt.Sprintf("Carried: the member who joined with invitation %d of %s is removed for good.",
 				serial, n.Name), true

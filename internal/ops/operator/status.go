@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
 )
 
@@ -30,12 +30,12 @@ const overdueAfter = time.Minute
 
 // A Report is a server's status, and what its operator should do about it.
 type Report struct {
-	*server.Status
+	*health.Status
 	Advice []string `json:"advice"` // empty if all is well
 }
 
 // Assess works out the advice for a status.
-func Assess(s *server.Status) Report {
+func Assess(s *health.Status) Report {
 	r := Report{s, []string{}}
 	r.assessSelf()
 	r.assessStuck()
@@ -60,7 +60,7 @@ func Assess(s *server.Status) Report {
 				p.Serial, p.Name)
 		}
 	}
-	if s.State == server.Serving && len(s.Newsrooms) == 0 {
+	if s.State == health.Serving && len(s.Newsrooms) == 0 {
 		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
 	}
 	if r.TooFew {
@@ -82,20 +82,20 @@ func (r *Report) assessSelf() {
 		}
 	}
 	switch {
-	case r.State == server.DiskFailing:
+	case r.State == health.DiskFailing:
 		r.advise("This server cannot write (%s). Make room on its disk; it recovers by itself.", plain.Text(r.Problem))
 	case reached == 1:
 		r.advise("This server reaches no other. Check its network and firewall, and that the others run with this fingerprint.")
 	case reached < federation.Quorum:
 		r.advise("Only %d servers reach each other, and rounds need %d. Nothing is lost: they resume when enough are back.",
 			reached, federation.Quorum)
-	case r.State == server.CatchingUp:
+	case r.State == health.CatchingUp:
 		r.advise("This server is catching up, and needs no help. Until it is serving it counts as faulty: no other should be stopped.")
-	case r.State == server.LogStalled:
+	case r.State == health.LogStalled:
 		r.advise("The servers are connected but agree on nothing. Compare `lanternwall status` with the others, and check every clock.")
-	case r.State == server.Repairing:
+	case r.State == health.Repairing:
 		r.advise("This server takes part, but is still repairing rounds that began before it started. Until it is serving, no other should be rebuilt.")
-	case len(r.Rounds) > 0 && r.Rounds[0].Stage != server.Stuck && !r.Rounds[0].Deadline.IsZero() &&
+	case len(r.Rounds) > 0 && r.Rounds[0].Stage != health.Stuck && !r.Rounds[0].Deadline.IsZero() &&
 		r.Time.Sub(r.Rounds[0].Deadline) > overdueAfter:
 		r.advise("Round %d is still %s, %v after its deadline. Check this machine's clock, then compare with the others.",
 			r.Rounds[0].Number, r.Rounds[0].Stage, r.Time.Sub(r.Rounds[0].Deadline).Round(time.Second))
@@ -103,7 +103,7 @@ func (r *Report) assessSelf() {
 }
 
 func (r *Report) assessPeers() {
-	alone := !slices.ContainsFunc(r.Peers, func(p server.PeerStatus) bool { return p.Connected })
+	alone := !slices.ContainsFunc(r.Peers, func(p health.PeerStatus) bool { return p.Connected })
 	faulty := 0
 	for _, p := range r.Peers {
 		switch {
@@ -114,7 +114,7 @@ func (r *Report) assessPeers() {
 			r.advise("Server %d (%s) is behind. If it has not caught up in a few minutes, tell its operator.",
 				p.Server, p.Name)
 		}
-		if len(p.Lies) == 1 && p.Lies[0].About == server.SignedTwice {
+		if len(p.Lies) == 1 && p.Lies[0].About == health.SignedTwice {
 			r.advise("Server %d (%s) has signed two different votes. Ask its operator whether it has just come back without its disk. If not, it has lied.",
 				p.Server, p.Name)
 		} else if len(p.Lies) > 0 {
@@ -125,16 +125,16 @@ func (r *Report) assessPeers() {
 			faulty++
 		}
 	}
-	if r.State == server.Serving && faulty >= federation.Faulty {
+	if r.State == health.Serving && faulty >= federation.Faulty {
 		r.advise("There is no server to spare. Do not stop or upgrade this one now.")
 	}
 }
 
-func (r *Report) lags(p server.PeerStatus) bool {
+func (r *Report) lags(p health.PeerStatus) bool {
 	return p.Height+lagBlocks < r.Tip || p.Published+lagRounds < r.NextRound
 }
 
-func (r *Report) peerCondition(p server.PeerStatus) string {
+func (r *Report) peerCondition(p health.PeerStatus) string {
 	var words []string
 	if !p.Connected {
 		words = append(words, "unreachable")
@@ -160,11 +160,11 @@ func (r *Report) Print(out io.Writer) error {
 	}
 	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled, %d expired.\n",
 		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled, r.Away)
-	printTable(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round server.RoundStatus) string {
+	printTable(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round health.RoundStatus) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d",
 			round.Number, round.Stage, relativeTime(round.Deadline, r.Time), round.Capacity, round.Admitted)
 	})
-	printTable(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p server.PeerStatus) string {
+	printTable(w, "PEER\tNAME\tHEIGHT\tROUNDS OUT\tCONDITION\tVERSION", r.Peers, func(p health.PeerStatus) string {
 		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s",
 			p.Server, p.Name, p.Height, p.Published, r.peerCondition(p), printableVersion(p.Build))
 	})
@@ -187,7 +187,7 @@ func (r *Report) Print(out io.Writer) error {
 		}
 		return fmt.Sprintf("%s\t%d\t%s\t%s", p.Name, p.Serial, votes, KeyText(p.Newsroom))
 	})
-	printTable(w, "CHANGE\tVOTES OF\tCARD", r.Changes, func(c server.ChangeStatus) string {
+	printTable(w, "CHANGE\tVOTES OF\tCARD", r.Changes, func(c health.ChangeStatus) string {
 		votes := fmt.Sprint(c.Servers)
 		if c.First != 0 {
 			votes = "carried"

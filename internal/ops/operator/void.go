@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
 )
 
 // VoteToVoid casts the vote of the server that runs from home, to end a stuck round without its
@@ -17,21 +17,21 @@ func VoteToVoid(ctx context.Context, home string, number uint64) (string, error)
 	if err != nil {
 		return "", err
 	}
-	progress := func(s *server.Status) (sentence string, done bool) { return voidProgress(s, number) }
-	if _, done := progress(v.status); !done && roundOf(v.status, number).Stage != server.Stuck {
+	progress := func(s *health.Status) (sentence string, done bool) { return voidProgress(s, number) }
+	if _, done := progress(v.status); !done && roundOf(v.status, number).Stage != health.Stuck {
 		return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
 	}
 	return v.cast(ctx, ledger.VoidVote{Round: number}, progress)
 }
 
 // voidProgress is the [progressFunc] of a vote to void a round.
-func voidProgress(s *server.Status, number uint64) (sentence string, done bool) {
+func voidProgress(s *health.Status, number uint64) (sentence string, done bool) {
 	switch round := roundOf(s, number); {
 	case number < s.NextRound:
 		return fmt.Sprintf("Round %d has ended. The bulletin shows whether it was voided or published.", number), true
-	case round.Stage == server.Voided:
+	case round.Stage == health.Voided:
 		return fmt.Sprintf("Carried: round %d is voided. Its senders will send their posts again.", number), true
-	case round.Stage == server.Confirmed:
+	case round.Stage == health.Confirmed:
 		return fmt.Sprintf("Nothing to vote on: five servers have opened round %d, so it can only be published.",
 			number), true
 	case slices.Contains(round.VoidVotes, s.Server):
@@ -42,18 +42,18 @@ func voidProgress(s *server.Status, number uint64) (sentence string, done bool) 
 }
 
 // roundOf returns an unpublished round, or the zero value.
-func roundOf(s *server.Status, number uint64) server.RoundStatus {
-	if i := slices.IndexFunc(s.Rounds, func(r server.RoundStatus) bool { return r.Number == number }); i >= 0 {
+func roundOf(s *health.Status, number uint64) health.RoundStatus {
+	if i := slices.IndexFunc(s.Rounds, func(r health.RoundStatus) bool { return r.Number == number }); i >= 0 {
 		return s.Rounds[i]
 	}
-	return server.RoundStatus{}
+	return health.RoundStatus{}
 }
 
 // assessStuck says what to do about each stuck round. Two liars who control the network can
 // make a round look stuck, and gain by its voiding. So the advice asks for a cause.
 func (r *Report) assessStuck() {
 	for _, round := range r.Rounds {
-		if round.Stage != server.Stuck || !r.State.TakesPart() {
+		if round.Stage != health.Stuck || !r.State.TakesPart() {
 			continue
 		}
 		r.advise("Round %d is stuck: its posts cannot be opened, and no later round can come out. "+

@@ -8,7 +8,8 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
 
 // VoteOnNewsroom casts the vote of the server that runs from home, for a change to the
@@ -32,7 +33,7 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 		return fmt.Sprintf("Nothing to vote on: %s already has %s.", motion.Name, describeQuota(motion)), nil
 	}
 	motion.Expires = v.expiry()
-	return v.cast(ctx, motion, func(s *server.Status) (string, bool) { return newsroomProgress(s, motion) })
+	return v.cast(ctx, motion, func(s *health.Status) (string, bool) { return newsroomProgress(s, motion) })
 }
 
 // draftNewsroomVote returns the next motion on a newsroom, with nothing changed. A name is
@@ -42,7 +43,7 @@ func draftNewsroomVote(known []ledger.Newsroom, nameOrPath string) (ledger.Newsr
 	found := slices.DeleteFunc(slices.Clone(known),
 		func(n ledger.Newsroom) bool { return n.Name != nameOrPath && KeyText(n.Key) != nameOrPath })
 	if _, err := os.Stat(nameOrPath); len(found) == 0 && err == nil {
-		card, err := server.ReadFile(nameOrPath, federation.ParseNewsroom,
+		card, err := homedir.ReadFile(nameOrPath, federation.ParseNewsroom,
 			"give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return ledger.NewsroomVote{}, err
@@ -66,7 +67,7 @@ func draftNewsroomVote(known []ledger.Newsroom, nameOrPath string) (ledger.Newsr
 }
 
 // newsroomProgress is the [progressFunc] of a vote on a newsroom.
-func newsroomProgress(s *server.Status, m ledger.NewsroomVote) (sentence string, done bool) {
+func newsroomProgress(s *health.Status, m ledger.NewsroomVote) (sentence string, done bool) {
 	var cancelledAfter ledger.Serials // what would be cancelled once the motion carried
 	for _, n := range s.Newsrooms {
 		if !n.Key.Equal(m.Newsroom) {

@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 )
 
 const (
@@ -18,14 +19,14 @@ const (
 
 // A voter is the running server through which an operator casts every kind of vote.
 type voter struct {
-	config  server.Config
+	config  homedir.Contents
 	private PrivatePort
-	status  *server.Status // from before the vote
+	status  *health.Status // from before the vote
 }
 
 // findVoter finds the server that runs from home, whatever its state.
 func findVoter(ctx context.Context, home string) (v voter, err error) {
-	if v.config, err = server.Load(home); err != nil {
+	if v.config, err = homedir.Load(home); err != nil {
 		return v, err
 	}
 	if v.private, err = PrivatePortOf(home); err != nil {
@@ -57,7 +58,7 @@ func (v voter) expiry() time.Time { return v.status.Time.Add(voteLifetime) }
 
 // A progressFunc reads a server's status. Once that server's vote is in the log, or is no longer
 // needed, it returns true and a sentence on where the motion stands.
-type progressFunc func(*server.Status) (sentence string, done bool)
+type progressFunc func(*health.Status) (sentence string, done bool)
 
 // cast submits a vote, unless progress is done already. It waits until progress is done, and
 // returns its sentence.

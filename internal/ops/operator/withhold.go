@@ -11,7 +11,8 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
-	"github.com/lanternwall/lanternwall/internal/server"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/plain"
@@ -34,10 +35,10 @@ func (h archiveHome) archivePath() string { return filepath.Join(h.data, "archiv
 // lockArchiveHome finds out whether home is a server's or a mirror's, and locks its list of
 // withheld posts against other commands.
 func lockArchiveHome(home string) (h archiveHome, unlock func(), err error) {
-	home = server.HomeOf(home)
+	home = homedir.HomeOf(home)
 	h = archiveHome{home, home}
-	if _, err := os.Stat(filepath.Join(home, server.SettingsFile)); err == nil {
-		h.data = filepath.Join(home, server.DataDir)
+	if _, err := os.Stat(filepath.Join(home, homedir.SettingsFile)); err == nil {
+		h.data = filepath.Join(home, homedir.DataDir)
 	}
 	info, err := os.Stat(h.archivePath())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -99,7 +100,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 func (h archiveHome) awaitPublished(ctx context.Context, round uint64) error {
 	private, err := PrivatePortOf(h.home)
 	for deadline := time.Now().Add(publishTimeout); err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
-		var status *server.Status
+		var status *health.Status
 		if status, err = private.Status(ctx); err != nil || round < status.Shared {
 			break
 		}
@@ -130,12 +131,12 @@ func (h archiveHome) erase(ctx context.Context, place archive.Place, reason stri
 }
 
 func (h archiveHome) applyList() error {
-	fed, err := federation.Load(filepath.Join(h.home, server.FederationFile))
+	fed, err := federation.Load(filepath.Join(h.home, homedir.FederationFile))
 	if err != nil {
 		return err
 	}
 	known := federation.NewDirectory(fed)
-	if later, err := federation.Load(filepath.Join(h.data, server.EraFile)); err == nil {
+	if later, err := federation.Load(filepath.Join(h.data, homedir.EraFile)); err == nil {
 		known.Merge(later) // if they disagree, the archive says so
 	}
 	a, err := archive.Open(h.archivePath(), known.Federation())
@@ -170,7 +171,7 @@ func Restore(home string, place archive.Place) (string, error) {
 
 // missingTextRows lists the texts that this server and its peers say that they lack.
 func (r *Report) missingTextRows() (rows []string) {
-	add := func(n int, gaps server.Gaps) {
+	add := func(n int, gaps health.Gaps) {
 		for _, gap := range gaps.Newest {
 			why := "(not withheld: it is asking the others)"
 			if gap.Reason != "" {

@@ -1,0 +1,145 @@
+// Package health defines what a server reports about itself on its private port.
+// The server fills in these types, and the operator's commands read them as JSON.
+package health
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+)
+
+// A State says whether a server is well, and if not, why.
+type State string
+
+const (
+	Serving     State = "serving"
+	DiskFailing State = "disk-failing" // it cannot write; the disk is probably full
+	CatchingUp  State = "catching-up"  // its log or its archive is behind its peers'
+	LogStalled  State = "log-stalled"  // no blocks: fewer than five servers reach each other
+	Repairing   State = "repairing"    // it takes submissions, but may still lack seeds that it lost or missed
+)
+
+// TakesPart reports whether a server in this state takes submissions, and can vote.
+func (s State) TakesPart() bool { return s == Serving || s == Repairing }
+
+// Status is what the private port's /status reports. It has totals only.
+type Status struct {
+	Version     int       `json:"version"`
+	Build       string    `json:"build"` // the version of this program
+	Federation  string    `json:"federation"`
+	Fingerprint string    `json:"fingerprint"`
+	Server      int       `json:"server"`
+	Time        time.Time `json:"time"`
+	State       State     `json:"state"`
+	Problem     string    `json:"problem,omitempty"`
+	Height      int64     `json:"height"`     // of this server's log
+	Tip         int64     `json:"tip"`        // of its peers' logs
+	NextRound   uint64    `json:"next_round"` // the first not yet published here
+	Shared      uint64    `json:"shared"`     // the first that the log does not know five servers to have
+	Connections int       `json:"connections"`
+	Seats       int       `json:"seats"` // the most connections that it takes
+
+	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
+	TooFew         bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
+
+	HTTPSProblem string `json:"https_problem,omitempty"` // why the last attempt to get a certificate failed
+
+	Era            int            `json:"era"` // how many times the federation has changed
+	EraFingerprint string         `json:"era_fingerprint"`
+	Changes        []ChangeStatus `json:"changes,omitempty"`
+
+	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
+	Peers  []PeerStatus  `json:"peers"`
+
+	Gaps Gaps `json:"gaps,omitzero"`
+
+	Enrolled  int                     `json:"enrolled"` // members that have a number
+	Away      int                     `json:"away"`     // those that have lost theirs
+	Newsrooms []ledger.Newsroom       `json:"newsrooms"`
+	Motions   []ledger.NewsroomMotion `json:"motions"`
+	Removals  []ledger.Removal        `json:"removals,omitempty"` // that have votes
+	Removed   []ledger.Removal        `json:"removed,omitempty"`
+}
+
+// RoundStatus is an unpublished round.
+type RoundStatus struct {
+	Number   uint64    `json:"number"`
+	Stage    Stage     `json:"stage"`
+	Deadline time.Time `json:"deadline"`
+	Capacity int       `json:"capacity"`
+	Admitted int       `json:"admitted"` // clients
+
+	// Contributions is how many servers' own contributions to a factored table are admitted.
+	Contributions int `json:"contributions"`
+
+	VoidVotes  []int `json:"void_votes,omitempty"`  // the servers whose operators have voted to void it
+	LacksSeeds bool  `json:"lacks_seeds,omitempty"` // of a stuck round
+}
+
+// A Stage says how far an unpublished round has come.
+type Stage string
+
+const (
+	Open      Stage = "open"
+	Closed    Stage = "closed"
+	Decided   Stage = "decided"
+	Stuck     Stage = "stuck"     // decided two periods ago, and five servers still have not opened its texts
+	Confirmed Stage = "confirmed" // five servers have opened them
+	Voided    Stage = "voided"    // five operators have ended it without them
+)
+
+// ChangeStatus is a change of servers or rules that has votes, or has carried.
+type ChangeStatus struct {
+	ID       string `json:"id"`
+	Seat     int    `json:"seat,omitempty"`
+	Name     string `json:"name,omitempty"` // of the seat's new holder
+	Card     string `json:"card,omitempty"` // its fingerprint
+	Host     string `json:"host,omitempty"` // its address for clients
+	Period   string `json:"period"`
+	MinCrowd int    `json:"min_crowd"`
+
+	Servers []int  `json:"servers,omitempty"`     // that have voted for it, until it carries
+	First   uint64 `json:"first_round,omitempty"` // of the next era, once it has carried
+}
+
+// StatusOf describes a change, without its votes.
+func StatusOf(c federation.Change) ChangeStatus {
+	s := ChangeStatus{ID: fmt.Sprintf("%x", c.ID()), Seat: c.Seat, Period: c.Period.String(), MinCrowd: c.MinCrowd}
+	if c.Seat != 0 {
+		s.Name, s.Card, s.Host = c.Card.Name, c.Card.Fingerprint(), c.Card.ClientAddress
+	}
+	return s
+}
+
+// PeerStatus is another server, as this one sees it.
+type PeerStatus struct {
+	Server    int    `json:"server"`
+	Name      string `json:"name"`
+	Build     string `json:"build,omitempty"` // the version that it last said it runs
+	Connected bool   `json:"connected"`
+	Height    int64  `json:"height"`
+	Published uint64 `json:"published"`      // how many rounds it has told the log that it has
+	Lies      []Lie  `json:"lies,omitempty"` // since this server started
+	Gaps      Gaps   `json:"gaps,omitzero"`
+}
+
+// A Lie counts the times that a peer was caught at one thing.
+type Lie struct {
+	About string `json:"about"`
+	Count int    `json:"count"`
+	Round uint64 `json:"round"` // the latest
+}
+
+// SignedTwice is the lie of two different votes or proposals at one step of the log.
+// It is the only one that an honest server can tell: once, on coming back with a
+// lost or an old disk. Its name says so wherever an operator reads it.
+const SignedTwice = "signed-twice-or-lost-disk"
+
+// Gaps are the posts whose texts a server lacks, by its own word.
+type Gaps struct {
+	Total  int           `json:"total"`
+	Newest []archive.Gap `json:"newest"`
+}

@@ -1,0 +1,94 @@
+package homedir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/https"
+)
+
+// Settings are an operator's own choices, kept in server.toml.
+type Settings struct {
+	// UplinkMbit, if set, is the most megabits a second of fragments to send to
+	// peers. Kept a little under what the link carries, it stops a full round
+	// from costing the log its packets.
+	UplinkMbit int `toml:"uplink_mbit,omitempty"`
+	// SlowLog makes fewer blocks. It is for seven servers that share a small machine:
+	// with no delay between them, the log would otherwise take most of two cores.
+	SlowLog bool `toml:"slow_log,omitempty"`
+
+	// Contact is where readers can report an unlawful post. Every page shows it.
+	Contact string `toml:"contact,omitempty"`
+	// Index lets search engines index the bulletin.
+	Index bool `toml:"index,omitempty"`
+
+	Listen Listen          `toml:"listen"`
+	HTTPS  *https.Settings `toml:"https,omitempty"` // if set, the web port speaks HTTPS
+	Routes []Route         `toml:"route,omitempty"`
+}
+
+// Listen holds the host:port addresses on which a server listens.
+type Listen struct {
+	Clients string `toml:"clients"`
+	Peers   string `toml:"peers"`
+	Web     string `toml:"web"`
+	Private string `toml:"private"` // health, metrics and status; not for the public
+
+	Order string `toml:"order,omitempty"` // ignored: older files name a port for the log, which now shares the peers'
+}
+
+// A Route reaches a peer at another address than that on its card, for
+// instance over a private link. An empty address leaves the card's. A route
+// stays as it is when that peer moves.
+type Route struct {
+	Server int    `toml:"server"`
+	Peer   string `toml:"peer,omitempty"`
+	Order  string `toml:"order,omitempty"` // ignored, as in Listen
+}
+
+const settingsVersion = 1
+
+type settingsFile struct {
+	Version int `toml:"version"`
+	Settings
+}
+
+// ParseSettings reads the contents of server.toml.
+func ParseSettings(text []byte) (Settings, error) {
+	var file settingsFile
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return Settings{}, fmt.Errorf("there is no setting called %s", strings.Join(unknown.Errors[0].Key(), "."))
+	} else if err != nil {
+		return Settings{}, err
+	}
+	if file.Version != settingsVersion {
+		return Settings{}, fmt.Errorf("its version is %d, and this program reads version %d", file.Version, settingsVersion)
+	}
+	if file.UplinkMbit < 0 {
+		return Settings{}, errors.New("uplink_mbit is negative")
+	}
+	if file.HTTPS != nil {
+		if err := file.HTTPS.Validate(); err != nil {
+			return Settings{}, err
+		}
+	}
+	l := file.Listen
+	for _, address := range []string{l.Clients, l.Peers, l.Web, l.Private} {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return Settings{}, fmt.Errorf("clients, peers, web and private under [listen] must each be host:port, not %q", address)
+		}
+	}
+	for _, route := range file.Routes {
+		if route.Server < 1 || route.Server > federation.Size {
+			return Settings{}, fmt.Errorf("a route names server %d, but servers are numbered 1 to %d", route.Server, federation.Size)
+		}
+	}
+	return file.Settings, nil
+}
