@@ -30,7 +30,7 @@ hostile entry could make every server hold 94 KB for each of them, every round. 
 unless already admitted. `TestAnExcludedClientGetsNoSeatAndNoRoom`.
 
 **Each client could take four seats.** So 1,250 hostile clients filled what 10,000 honest ones leave of a server. Spare seats are now
-512 in all. `TestFewClientsCannotTakeManySeats`: 2,000 clients had 8,000.
+512 in all. `TestFewClientsCannotTakeManySlots`: 2,000 clients had 8,000.
 
 **One address could empty a lobby.** Dropping the oldest stranger stops silent sockets, but at the peer port 256 connections within
 one handshake's time push out every honest peer that is dialling, and a firewall lets the two hostile servers through. The address with

@@ -3,60 +3,129 @@ package server
 import (
 	"context"
 	"errors"
-	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
-	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/round"
-	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/monitor"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-var errUnexpected = errors.New("unexpected message")
-
-// peerState is what a server keeps about one peer, across rounds. The limits
-// are far above what an honest peer needs, and far below what would do harm.
-type peerState struct {
-	forwards *rate.Limiter // set by paceForwards
-	requests *rate.Limiter
-	replies  *rate.Limiter // bytes of the rounds, blocks, sums and snapshots sent to it
-	replying chan struct{} // one token for each large reply that it has yet to read
-
-	mu      sync.Mutex
-	lies    map[round.Lie]*health.Lie
-	gaps    health.Gaps
-	version string
+// A peerHandler handles what the other servers send, within each server's limits.
+type peerHandler struct {
+	period    time.Duration // the federation's
+	limits    [federation.Size]peerLimits
+	replica   *replica.Replica
+	log       *replica.Log
+	rounds    *round.Manager
+	archive   *archive.Archive
+	monitor   *monitor.Monitor
+	moves     *moves
+	snapshots *eraSnapshots
 }
 
-func (p *peerState) init() {
-	p.forwards = rate.NewLimiter(spareForwards, spareForwards)
-	p.replying = make(chan struct{}, 4)
-	p.requests = rate.NewLimiter(100, 200)
-	p.replies = newBulkLimiter()
-	p.lies = map[round.Lie]*health.Lie{}
+// peerLimits are one peer's limits, across rounds. They are far above what an honest peer
+// needs, and far below what would do harm.
+type peerLimits struct {
+	forwards     *rate.Limiter // its rate is set by throttleForward
+	requests     *rate.Limiter
+	replyBytes   *rate.Limiter // of the rounds, blocks, sums and snapshots that the peer is sent
+	largeReplies chan struct{} // a semaphore for the large replies that the peer has yet to read
 }
 
-// Bulk data goes to a peer at bulkRate, counting each message as at least minBulkCost bytes.
-const (
-	bulkRate    = 4 << 20  // bytes a second
-	bulkBurst   = 64 << 20 // more than any message
-	minBulkCost = 16 << 10
-)
+// spareForwards allows for clients whose enrolment this server has not yet seen.
+const spareForwards = 64
 
-func newBulkLimiter() *rate.Limiter { return rate.NewLimiter(bulkRate, bulkBurst) }
+func newPeerLimits() (limits [federation.Size]peerLimits) {
+	for i := range limits {
+		limits[i] = peerLimits{
+			forwards:     rate.NewLimiter(spareForwards, spareForwards),
+			requests:     rate.NewLimiter(100, 200),
+			replyBytes:   newBulkLimiter(),
+			largeReplies: make(chan struct{}, 4),
+		}
+	}
+	return limits
+}
 
-// A pacedConn holds back the replies that a peer can ask for without end. A round's
-// feed and repairs pass, because they are urgent: package round limits those.
-type pacedConn struct {
+// handle is the peer.Handler: it deals with one message from a peer.
+func (h *peerHandler) handle(ctx context.Context, from int, request wire.Message, conn wire.Conn) error {
+	limits := &h.limits[from-1]
+	if m, ok := request.(*wire.Forward); ok {
+		if err := h.throttleForward(ctx, limits.forwards, m); err != nil {
+			return err
+		}
+		h.rounds.HandleForward(from, m)
+		return nil
+	}
+	if err := wait.Tokens(ctx, limits.requests, 1); err != nil {
+		return err
+	}
+	switch request.(type) {
+	case *wire.WantSum, *wire.WantRecord, *wire.WantRounds, *wire.WantTexts, *wire.WantEraSnapshot, *wire.LogRequest:
+		limits.largeReplies <- struct{}{}
+		defer func() { <-limits.largeReplies }()
+	}
+	if err := h.reply(ctx, from, request, throttledConn{conn, ctx, limits.replyBytes}); err != nil {
+		return err
+	}
+	return conn.Send(&wire.Done{})
+}
+
+var errLied = errors.New("the peer lied")
+
+// reply sends the replies to a request.
+func (h *peerHandler) reply(ctx context.Context, from int, request wire.Message, conn wire.Conn) (err error) {
+	switch m := request.(type) {
+	case *wire.Moved:
+		if h.moves.learnFromPeer(from, m) != nil {
+			h.monitor.Lied(from, round.LieRequest, h.archive.Next())
+			return errLied
+		}
+	case *wire.WantEraSnapshot:
+		err = h.snapshots.send(conn)
+	case *wire.WantTexts:
+		err = sendTexts(conn, h.archive, m)
+	case *wire.WantGaps:
+		err = sendReport(conn, h.archive)
+	case *wire.LogRequest:
+		if reply, refused := h.log.HandleRequest(from, m.Bytes); refused == nil {
+			err = conn.Send(&wire.Data{Bytes: reply})
+		}
+	default:
+		err = h.rounds.HandleRequest(ctx, from, request, conn)
+	}
+	return err
+}
+
+// throttleForward holds a peer to the most that an honest entry could forward: every upload
+// that every client is allowed. So hostile clients cannot use up an honest entry's limit.
+// A forward that is too long counts as several.
+func (h *peerHandler) throttleForward(ctx context.Context, limiter *rate.Limiter, m *wire.Forward) error {
+	perPeriod := spareForwards
+	h.replica.View(func(l *ledger.Ledger) { perPeriod += wire.MaxUploads * l.Clients() })
+	if limiter.Burst() != perPeriod {
+		limiter.SetBurst(perPeriod)
+		limiter.SetLimit(rate.Limit(float64(perPeriod) / h.period.Seconds()))
+	}
+	return wait.Tokens(ctx, limiter, min(h.rounds.ForwardCost(m), spareForwards))
+}
+
+// A throttledConn limits the rate of the replies that a peer can ask for without end. A
+// round's feed and repairs pass at once, because they are urgent: package round limits those.
+type throttledConn struct {
 	wire.Conn
 	ctx     context.Context
 	limiter *rate.Limiter
 }
 
-func (c pacedConn) Send(m wire.Message) (err error) {
+func (c throttledConn) Send(m wire.Message) (err error) {
 	switch m := m.(type) {
 	case *wire.Round:
 		err = wait.Tokens(c.ctx, c.limiter, max(len(m.Bytes), minBulkCost))
@@ -69,91 +138,4 @@ func (c pacedConn) Send(m wire.Message) (err error) {
 		return err
 	}
 	return c.Conn.Send(m)
-}
-
-// answerPeer deals with one message from a peer, within that peer's limits.
-func (s *server) answerPeer(ctx context.Context, from int, request wire.Message, conn wire.Conn) error {
-	p := &s.peers[from-1]
-	if m, ok := request.(*wire.Forward); ok {
-		if err := s.paceForwards(ctx, p, m); err != nil {
-			return err
-		}
-		s.rounds.HandleForward(from, m)
-		return nil
-	}
-	if err := wait.Tokens(ctx, p.requests, 1); err != nil {
-		return err
-	}
-	switch request.(type) {
-	case *wire.WantSum, *wire.WantRecord, *wire.WantRounds, *wire.WantTexts, *wire.WantEraSnapshot, *wire.LogRequest:
-		p.replying <- struct{}{}
-		defer func() { <-p.replying }()
-	}
-	if err := s.reply(ctx, from, request, pacedConn{conn, ctx, p.replies}); err != nil {
-		return err
-	}
-	return conn.Send(&wire.Done{})
-}
-
-// reply sends the replies to a request.
-func (s *server) reply(ctx context.Context, from int, request wire.Message, conn wire.Conn) (err error) {
-	switch m := request.(type) {
-	case *wire.Moved:
-		err = s.hearMove(from, m)
-	case *wire.WantEraSnapshot:
-		err = s.sendBequest(conn)
-	case *wire.WantTexts:
-		err = s.sendTexts(conn, m)
-	case *wire.WantGaps:
-		err = s.sendGaps(conn)
-	case *wire.LogRequest:
-		if answer, none := s.log.HandleRequest(from, m.Bytes); none == nil {
-			err = conn.Send(&wire.Data{Bytes: answer})
-		}
-	default:
-		err = s.rounds.HandleRequest(ctx, from, request, conn)
-	}
-	return err
-}
-
-// spareForwards allows for clients whose enrolment this server has not yet seen.
-const spareForwards = 64
-
-// paceForwards holds a peer to the most that an honest entry could forward:
-// every upload that every client is allowed. So hostile clients cannot use up an
-// honest entry's share. A forward that is too long counts as several.
-func (s *server) paceForwards(ctx context.Context, p *peerState, m *wire.Forward) error {
-	most := spareForwards
-	s.replica.view(func(l *ledger.Ledger) { most += wire.MaxUploads * l.Clients() })
-	if p.forwards.Burst() != most {
-		p.forwards.SetBurst(most)
-		p.forwards.SetLimit(rate.Limit(float64(most) / s.fed.Period.Seconds()))
-	}
-	return wait.Tokens(ctx, p.forwards, min(s.rounds.ForwardCost(m), spareForwards))
-}
-
-// ask carries a question from this server's log to a peer's.
-func (s *server) ask(ctx context.Context, to int, question []byte) ([]byte, error) {
-	data, err := callOnce[*wire.Data](ctx, s, to, &wire.LogRequest{Bytes: question}, order.ReplyLimit(question))
-	if err != nil {
-		return nil, err
-	}
-	return data.Bytes, nil
-}
-
-// callOnce makes a request that must have exactly one reply.
-func callOnce[M wire.Message](ctx context.Context, s *server, to int, request wire.Message, limit int) (reply M, err error) {
-	replied := false
-	err = s.links.Call(ctx, to, request, limit+wire.Small, func(m wire.Message) error {
-		first, ok := m.(M)
-		if !ok || replied {
-			return errUnexpected
-		}
-		reply, replied = first, true
-		return nil
-	})
-	if err == nil && !replied {
-		err = errors.New("the peer has no answer")
-	}
-	return reply, err
 }

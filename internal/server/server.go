@@ -1,144 +1,110 @@
-// Package server is one of a federation's seven servers: the sockets, files and
-// clocks around the pure packages ledger and round.
-//
-//	session.go  a client connects and follows the bulletin (enrol.go, seats.go)
-//	peers.go    what other servers send, and how fast they may
-//	replica.go  the ledger, as the log's application
-//	disk.go     the rounds' files (damage.go, health.go)
-//	publish.go  the archive (withheld.go)
-//	keys.go     the files of sealing keys
-//	era.go      changes of servers or rules (standby.go)
-//	monitor.go  what the operator is told (metrics.go, status.go)
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/kinds"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/clientport"
+	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
+	"github.com/lanternwall/lanternwall/internal/server/monitor"
 	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/internal/withhold"
 )
 
-const tick = round.Tick
-
+// A server holds the parts of a server that has a seat, for one era. Its methods only build
+// and run those parts, and are all in this file.
 type server struct {
 	Config
-	fed    *federation.Federation
-	self   int
-	data   string // the data folder
-	logger *slog.Logger
-
+	fed       *federation.Federation
+	self      int
+	logger    *slog.Logger
+	webPort   webPort
 	directory *federation.Directory // fed, with the newest addresses
-	file      func() []byte         // fed's
-	gcPercent int                   // the garbage collector's, while there are no strangers
 
-	replica *replica
-	log     *order.Log
-	submit  func(statement []byte)
-	links   *peer.Links
-	archive *archive.Archive
+	// Set by runSeated.
+	data    *datadir.Dir
 	keys    *keyring.Keyring
-	metrics *metrics
-	peers   [federation.Size]peerState
-	rounds  *round.Manager
+	archive *archive.Archive
 
-	seats         int
-	clients       clients
-	enrolments    chan federation.Enrolment
-	returns       chan federation.RejoinRequest
-	cancellations chan federation.Cancellation
-
-	// news rings when a round is published, and when the server
-	// stalls or recovers.
-	news    wait.Signal
-	stalled atomic.Bool
-	disk    diskHealth
-	damage  damage
-	sources sources
-	unread  unread
+	// Set by connect.
+	gcPercent int // the garbage collector's, while there are no unauthenticated connections
+	monitor   *monitor.Monitor
+	replica   *replica.Replica
+	links     *peer.Links
+	log       *replica.Log
+	rounds    *round.Manager
+	snapshots *eraSnapshots
+	news      clientport.News
 }
 
-// runSeated runs a server for one era. It returns the next, or nil if ctx ends first.
-func runSeated(ctx context.Context, config Config) (*federation.Federation, error) {
-	self, err := config.Federation.Number(config.Key)
+// runSeated runs a server for one era. It returns the next era, or nil if ctx ends first.
+func runSeated(ctx context.Context, config Config, webPort webPort) (*federation.Federation, error) {
+	fed := config.Federation
+	self, err := fed.Number(config.Key)
 	if err != nil {
 		return nil, err
 	}
 	s := &server{
-		Config:        config,
-		fed:           config.Federation,
-		self:          self,
-		data:          filepath.Join(config.Home, homedir.DataDir),
-		logger:        config.Logger.With("server", self),
-		seats:         seatsFor(openFiles()),
-		clients:       clients{byNumber: map[uint32]*clientState{}},
-		enrolments:    make(chan federation.Enrolment, maxStrangers),
-		returns:       make(chan federation.RejoinRequest, maxStrangers),
-		cancellations: make(chan federation.Cancellation, 16),
+		Config: config, fed: fed, self: self, logger: config.Logger.With("server", self), webPort: webPort,
+		directory: federation.NewDirectory(fed),
 	}
-	s.directory, s.file = federation.NewDirectory(s.fed), sync.OnceValue(s.fed.Marshal)
-	s.stalled.Store(true)
-	s.metrics = newMetrics(s)
-	s.replica = newReplica(s.fed)
-	for i := range s.peers {
-		s.peers[i].init()
-	}
-
-	s.damage.empty = homedir.Missing(filepath.Join(s.data, ownerFile))
-	unlock, err := claimData(s.data, s.fed, self)
-	if err != nil {
+	if s.data, err = datadir.Open(s.Path(homedir.DataDir), fed, self, s.logger); err != nil {
 		return nil, err
 	}
-	defer unlock()
-	if err := s.enterEra(); err != nil {
-		return nil, err
+	defer s.data.Close()
+	if s.keys, err = keyring.Open(s.data.Path(datadir.KeysDir)); err != nil {
+		return nil, s.data.Unusable(err)
 	}
-	if s.keys, err = keyring.Open(filepath.Join(s.data, "keys")); err != nil {
-		return nil, damaged(s.data, err)
-	}
-	if s.archive, err = archive.Open(filepath.Join(s.data, "archive"), s.fed); err != nil {
-		return nil, damaged(s.data, err)
+	if s.archive, err = archive.Open(s.data.Path(datadir.ArchiveDir), fed); err != nil {
+		return nil, s.data.Unusable(err)
 	}
 	defer s.archive.Close()
-	stop, err := s.obeyList(ctx)
+	stopWithholding, err := startWithholding(ctx, s.archive, s.Path(withhold.File), s.logger)
 	if err != nil {
 		return nil, err
 	}
-	defer stop()
-	s.checkFolder()
+	defer stopWithholding()
+	s.data.CheckArchive(s.archive)
 	if err := s.connect(); err != nil {
 		return nil, err
 	}
-	if next, err := s.inherit(ctx); next != nil || err != nil || ctx.Err() != nil {
+	if next, err := s.loadFirstLedger(ctx); next != nil || err != nil || ctx.Err() != nil {
 		return next, err
 	}
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	err = s.run(ctx, end)
+	ctx, endEra := context.WithCancelCause(ctx)
+	defer endEra(nil)
+	err = s.run(ctx, endEra)
 	return successor(ctx), err
 }
 
-// connect prepares the links to the other servers, the log and the rounds.
+// connect prepares the links to the other servers, the log and the rounds. It starts nothing.
 func (s *server) connect() (err error) {
+	s.monitor = monitor.New(s.fed, s.self, s.data, s.logger, s.Now)
+	s.replica = replica.New(s.fed)
+	s.news.SetStalled(true)
 	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
-	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap
-	// double would waste memory. Without them it is small, and collecting is what costs.
-	if s.gcPercent = 150; kind.MaxAttachment() > 0 {
+	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap double
+	// would waste memory. Without pieces the heap is small, and collecting is what costs.
+	s.gcPercent = 150
+	if kind.MaxAttachment() > 0 {
 		s.gcPercent = 40
 	}
 	links := peer.Config{
@@ -150,23 +116,23 @@ func (s *server) connect() (err error) {
 		Locate:     s.peerAddress,
 		Renew:      round.KeyRounds / 2 * s.fed.Period,
 		ServeLog:   func(from int, conn net.Conn) { s.log.Serve(from, conn) },
-		Meter:      s.metrics.meter,
+		Meter:      s.monitor.Meter,
 		Wrap:       s.WrapPeer,
 	}
 	log := order.Config{
 		Slow:    s.Settings.SlowLog,
-		Dir:     filepath.Join(s.data, "log"),
+		Dir:     s.data.Path(datadir.LogDir),
 		ID:      s.fed.EraID(),
 		Self:    s.self,
 		Key:     s.Key.Order,
 		Logger:  s.logger,
 		Now:     s.Now,
-		Request: s.ask,
-		Lied:    func(server int) { s.caught(server, lieLog, s.archive.Next()) },
-		Damaged: func(what string) { s.warnOfDamage("log", what, refetchLog) },
+		Request: func(ctx context.Context, to int, m []byte) ([]byte, error) { return callLog(ctx, s.links, to, m) },
+		Lied:    func(server int) { s.monitor.Lied(server, monitor.LieLog, s.archive.Next()) },
+		Damaged: s.data.WarnCorruptLog,
 
 		Wrap:        s.WrapOrder,
-		SignedTwice: func(server int) { s.caught(server, health.SignedTwice, s.archive.Next()) },
+		SignedTwice: func(server int) { s.monitor.Lied(server, health.SignedTwice, s.archive.Next()) },
 	}
 	for i, card := range s.fed.Servers {
 		links.Keys[i], log.Keys[i] = card.Identity, card.Order
@@ -175,55 +141,147 @@ func (s *server) connect() (err error) {
 		return err
 	}
 	log.Dial = s.links.DialLog
-	if s.log, err = order.New(log, s.replica); err != nil {
+	common, err := order.New(log, s.replica)
+	if err != nil {
 		return err
 	}
-	s.submit = s.WrapSubmit(s.log.Submit)
+	s.log = replica.NewLog(common, s.WrapSubmit(common.Submit), s.fed, s.Key)
+	s.snapshots = &eraSnapshots{fed: s.fed, data: s.data, links: s.links}
+
+	archived := s.archive.Next()
+	checkDisk := sync.OnceFunc(func() { s.data.CheckAgainstLedger(s.replica.View, s.keys, archived) })
 	s.rounds, err = round.New(round.Config{
 		Federation: s.fed, Key: s.Key, Kind: kind, Scheduler: new(wait.Scheduler), Clock: s.Now, Secret: s.keys.Secret,
-		Log: commonLog{s}, Peers: s.links, Disk: &roundFiles{s: s}, Archive: shelf{s}, Monitor: monitor{s},
+		Log:     roundLog{s.replica, s.log, checkDisk},
+		Peers:   s.links,
+		Disk:    s.data.RoundFiles(s.Key.Identity),
+		Archive: s.roundArchive(),
+		Monitor: s.monitor,
 	})
-	s.replica.series = s.rounds
+	s.replica.Notify(s.rounds)
 	return err
 }
 
-func (s *server) run(ctx context.Context, end context.CancelCauseFunc) error {
-	var clients, peers, web, private net.Listener
+// peerAddress returns the address at which to reach server n.
+func (s *server) peerAddress(n int) string {
+	address := s.directory.Federation().Server(n).PeerAddress
+	for _, route := range s.Settings.Routes {
+		if route.Server == n {
+			address = cmp.Or(route.Peer, address)
+		}
+	}
+	return address
+}
+
+func (s *server) roundArchive() roundArchive {
+	return roundArchive{s.archive, s.data, &s.news, s.logger}
+}
+
+// loadFirstLedger gives the replica the era's first ledger, from the disk or from a peer.
+// If a still later era turns up meanwhile, it returns that era instead.
+func (s *server) loadFirstLedger(ctx context.Context) (next *federation.Federation, err error) {
+	if s.fed.Era() == 0 {
+		return nil, nil
+	}
+	if first := s.snapshots.load(); first != nil {
+		s.replica.StartFrom(first)
+		return nil, nil
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	defer stop()
+	fetching.Go(func() {
+		s.snapshots.fetchFromAny(ctx, func(first *ledger.Ledger) {
+			s.replica.StartFrom(first)
+			stop()
+		})
+	})
+	// The servers that have the snapshot may have yet to hear, from this one, that the era has begun.
+	return standBy(ctx, s.Config, s.webPort, fetchingSnapshot, eraPollInterval)
+}
+
+// run opens the ports and runs every part, until ctx ends. A part that learns of the next
+// era calls endEra.
+func (s *server) run(ctx context.Context, endEra context.CancelCauseFunc) error {
+	var clients, peers, public, private net.Listener
 	at := s.Settings.Listen
-	unlisten, err := listen(port{"clients", at.Clients, &clients}, port{"peers", at.Peers, &peers}, port{"web", at.Web, &web}, port{"private", at.Private, &private})
+	closePorts, err := listen(
+		port{"clients", at.Clients, &clients},
+		port{"peers", at.Peers, &peers},
+		port{"web", at.Web, &public},
+		port{"private", at.Private, &private},
+	)
 	if err != nil {
 		return err
 	}
-	defer unlisten()
-	door, err := wire.NewAcceptor(s.Key.Identity, anyKey)
+	defer closePorts()
+	acceptor, err := clientport.NewAcceptor(s.Key.Identity)
 	if err != nil {
 		return err
 	}
 
-	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(), "next_round", s.archive.Next(), "seats", s.seats)
+	clientPort := clientport.New(clientport.Config{
+		Federation: s.fed, Replica: s.replica, Log: s.log, Rounds: s.rounds, Archive: s.roundArchive(), News: &s.news,
+		MaxConnections: clientport.MaxConnections(), Now: s.Now, Wrap: s.WrapClient,
+	})
+	moves := &moves{
+		fed: s.fed, self: s.self, directory: s.directory, file: s.Path(homedir.FederationFile),
+		replica: s.replica, log: s.log, links: s.links, logger: s.logger,
+	}
+	handler := s.peerHandler(moves)
+	reports := &peerReports{links: s.links, interval: s.fed.Period}
+	state := &stateChecker{log: s.log, rounds: s.rounds, data: s.data}
+	status := &statusReporter{
+		fed: s.fed, self: s.self, now: s.Now, state: state, replica: s.replica, log: s.log, rounds: s.rounds,
+		archive: s.archive, clients: clientPort, webPort: s.webPort, monitor: s.monitor, reports: reports,
+	}
+	status.addGauges()
+	privatePort := &privatePort{
+		fed: s.fed, self: s.self, replica: s.replica, log: s.log,
+		state: state, status: status, metrics: s.monitor.Handler(),
+	}
+	handover := &handover{
+		fed: s.fed, key: s.Key, directory: s.directory, replica: s.replica, log: s.log, archive: s.archive,
+		snapshots: s.snapshots, news: &s.news, endEra: endEra,
+	}
+	site := bulletinSite(s.directory, s.archive, s.replica, web.Options{
+		Contact: cmp.Or(s.Settings.Contact, s.fed.Server(s.self).Name), Index: s.Settings.Index,
+	})
+	tunnels := s.webPort.newTunnels()
+	connlimit.LimitUnsent(public)
+
+	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(),
+		"next_round", s.archive.Next(), "seats", clientPort.MaxConnections())
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { s.links.Run(ctx, peers, s.answerPeer) })
-	tunnels := s.newTunnels()
-	tasks.Go(func() { s.serveClients(ctx, clients, tunnels, door) })
-	tasks.Go(func() { s.serveWeb(ctx, web, tunnels) })
-	tasks.Go(func() { s.servePrivate(ctx, private) })
+	tasks.Go(func() { s.links.Run(ctx, peers, handler.handle) })
+	tasks.Go(func() { clientPort.Serve(ctx, s.monitor.MeterListener(clients), tunnels, acceptor) })
+	tasks.Go(func() { s.webPort.serve(ctx, s.monitor.MeterListener(public), s.WrapWeb(site), tunnels) })
+	tasks.Go(func() { privatePort.serve(ctx, private) })
 	tasks.Go(func() { connlimit.TuneGC(ctx, s.gcPercent) })
 	tasks.Go(func() { s.rounds.Run(ctx) })
-	tasks.Go(func() { s.watchHealth(ctx) })
-	tasks.Go(func() { s.rounds.RotateKeys(ctx, keyFiles{s}) })
-	tasks.Go(func() { s.postRequests(ctx) })
-	tasks.Go(func() { s.announceMove(ctx) })
-	tasks.Go(func() { s.followMoves(ctx) })
-	tasks.Go(func() { s.handOver(ctx, end) })
-	tasks.Go(func() { s.lookForSuccessor(ctx, end) })
+	tasks.Go(func() { state.watch(ctx, &s.news, s.logger) })
+	tasks.Go(func() { s.rounds.RotateKeys(ctx, roundKeyring{s.keys, s.data}) })
+	tasks.Go(func() { clientPort.SubmitRequests(ctx) })
+	tasks.Go(func() { moves.announceInLog(ctx) })
+	tasks.Go(func() { moves.followLog(ctx) })
+	tasks.Go(func() { handover.signSuccession(ctx) })
+	tasks.Go(func() { handover.watchForSuccessor(ctx) })
 	for _, n := range s.links.Others() {
-		tasks.Go(func() { s.introduce(ctx, n) })
-		tasks.Go(func() { s.seekTexts(ctx, n) })
-		tasks.Go(func() { s.watchGaps(ctx, n) })
+		tasks.Go(func() { moves.announceToPeer(ctx, n) })
+		tasks.Go(func() { fetchMissingTexts(ctx, s.archive, s.links, n) })
+		tasks.Go(func() { reports.poll(ctx, n) })
 	}
 	err = s.log.Run(ctx)
 	stop()
 	tasks.Wait()
 	return err
+}
+
+func (s *server) peerHandler(moves *moves) *peerHandler {
+	return &peerHandler{
+		period: s.fed.Period, limits: newPeerLimits(), replica: s.replica, log: s.log, rounds: s.rounds,
+		archive: s.archive, monitor: s.monitor, moves: moves, snapshots: s.snapshots,
+	}
 }

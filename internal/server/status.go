@@ -1,30 +1,123 @@
 package server
 
 import (
-	"slices"
-	"strings"
+	"strconv"
+	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/clientport"
 	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/monitor"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/record"
 )
 
-func (s *server) stage(round ledger.View) health.Stage {
+// A statusReporter reads the other parts for the status and the gauges. It changes none of them.
+type statusReporter struct {
+	fed     *federation.Federation
+	self    int
+	now     func() time.Time
+	state   *stateChecker
+	replica *replica.Replica
+	log     *replica.Log
+	rounds  *round.Manager
+	archive *archive.Archive
+	clients *clientport.Port
+	webPort webPort
+	monitor *monitor.Monitor
+	reports *peerReports
+}
+
+func (r *statusReporter) current() health.Status {
+	log := r.log.Status()
+	state, problem := r.state.current()
+	status := health.Status{
+		Version: 1, Build: version.String(), Server: r.self, Time: r.now(), State: state,
+		Federation: r.fed.Name, Fingerprint: r.fed.Fingerprint(),
+		Era: r.fed.Era(), EraFingerprint: r.fed.EraFingerprint(),
+		Height: log.Height, Tip: log.Tip,
+		NextRound: r.archive.Next(), ArchiveDamaged: r.archive.Damaged(), Gaps: gapsOf(r.archive),
+		Connections: r.clients.Connections(), Seats: r.clients.MaxConnections(),
+		HTTPSProblem: r.webPort.certificateProblem(),
+	}
+	if problem != nil {
+		status.Problem = problem.Error()
+	}
+	if leaves, err := r.archive.Leaves(status.NextRound-1, 1); err == nil { // fails before the first round
+		newest, _ := record.Summarize(leaves[0])
+		status.TooFew = newest.Outcome == record.TooFew
+	}
+	r.replica.View(func(l *ledger.Ledger) {
+		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.NewsroomMotions()
+		status.Changes = changes(l)
+		if rounds := l.Rounds(); len(rounds) > 0 {
+			status.Shared = rounds[0].Number
+		}
+		status.Away, status.Removals, status.Removed = l.ExpiredClients(), l.PendingRemovals(), l.Removals()
+	})
+	var views []ledger.View
+	r.replica.View(func(l *ledger.Ledger) { views = l.Rounds() })
+	for _, view := range views {
+		if view.Number >= status.NextRound && !view.InNextEra() {
+			status.Rounds = append(status.Rounds, r.roundStatus(view))
+		}
+	}
+	for i, link := range log.Peers {
+		if n := i + 1; n != r.self {
+			status.Peers = append(status.Peers, r.peerStatus(n, link))
+		}
+	}
+	return status
+}
+
+func (r *statusReporter) roundStatus(view ledger.View) health.RoundStatus {
+	status := health.RoundStatus{
+		Number: view.Number, Stage: r.stage(view), Deadline: view.Terms.Deadline, Capacity: view.Terms.Capacity,
+		VoidVotes: view.VoidVotes,
+	}
+	status.LacksSeeds = status.Stage == health.Stuck && r.rounds.LacksSeeds(view.Number)
+	for _, members := range view.Buckets {
+		for _, m := range members {
+			if _, isServer := receipt.ContributorOf(m.Client); isServer {
+				status.Contributions++
+			} else {
+				status.Admitted++
+			}
+		}
+	}
+	return status
+}
+
+func (r *statusReporter) stage(view ledger.View) health.Stage {
 	switch {
-	case round.Closed.IsZero():
+	case view.Closed.IsZero():
 		return health.Open
-	case round.Verdict == nil:
+	case view.Verdict == nil:
 		return health.Closed
-	case round.Voided():
+	case view.Voided():
 		return health.Voided
-	case round.Confirmed():
+	case view.Confirmed():
 		return health.Confirmed
-	case !round.Aborted() && s.Now().Sub(round.Decided) > 2*s.fed.Period:
+	case !view.Aborted() && r.now().Sub(view.Decided) > 2*r.fed.Period:
 		return health.Stuck
 	}
 	return health.Decided
+}
+
+func (r *statusReporter) peerStatus(n int, link order.PeerStatus) health.PeerStatus {
+	status := health.PeerStatus{
+		Server: n, Name: r.fed.Server(n).Name, Connected: link.Connected, Height: link.Height,
+		Lies: r.monitor.LiesOf(n),
+	}
+	r.replica.View(func(l *ledger.Ledger) { status.Published = l.PublishedBy(n) })
+	status.Gaps, status.Build = r.reports.of(n)
+	return status
 }
 
 func changes(l *ledger.Ledger) (all []health.ChangeStatus) {
@@ -39,64 +132,40 @@ func changes(l *ledger.Ledger) (all []health.ChangeStatus) {
 	return all
 }
 
-func (s *server) status() health.Status {
-	log := s.log.Status()
-	state, problem := s.state()
-	status := health.Status{
-		Version: 1, Build: version.String(), Federation: s.fed.Name, Fingerprint: s.fed.Fingerprint(), Server: s.self, Time: s.Now(),
-		State: state, Height: log.Height, Tip: log.Tip, NextRound: s.archive.Next(), Connections: s.clients.count(), Seats: s.seats,
-		ArchiveDamaged: s.archive.Damaged(), Gaps: s.gaps(), Era: s.fed.Era(), EraFingerprint: s.fed.EraFingerprint(),
-	}
-	if s.https != nil {
-		status.HTTPSProblem = s.https.Problem()
-	}
-	if problem != nil {
-		status.Problem = problem.Error()
-	}
-	if leaves, err := s.archive.Leaves(status.NextRound-1, 1); err == nil { // it fails before the first round
-		newest, _ := record.Summarize(leaves[0])
-		status.TooFew = newest.Outcome == record.TooFew
-	}
-	s.replica.view(func(l *ledger.Ledger) {
-		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.NewsroomMotions()
-		status.Changes = changes(l)
-		if rounds := l.Rounds(); len(rounds) > 0 {
-			status.Shared = rounds[0].Number
-		}
-		status.Away, status.Removals, status.Removed = l.ExpiredClients(), l.PendingRemovals(), l.Removals()
-	})
-	for _, view := range s.replica.rounds() {
-		if view.Number < status.NextRound || view.InNextEra() {
+// addGauges adds to the metrics those that are read from the other parts at each scrape.
+func (r *statusReporter) addGauges() {
+	gauge := r.monitor.Gauge
+	for i := range r.fed.Servers {
+		if i+1 == r.self {
 			continue
 		}
-		r := health.RoundStatus{
-			Number: view.Number, Stage: s.stage(view), Deadline: view.Terms.Deadline, Capacity: view.Terms.Capacity,
-			VoidVotes: view.VoidVotes,
-		}
-		r.LacksSeeds = r.Stage == health.Stuck && s.rounds.LacksSeeds(view.Number)
-		for _, members := range view.Buckets {
-			for _, m := range members {
-				if _, isServer := receipt.ContributorOf(m.Client); isServer {
-					r.Contributions++
-				} else {
-					r.Admitted++
-				}
-			}
-		}
-		status.Rounds = append(status.Rounds, r)
+		labels := map[string]string{"server": strconv.Itoa(i + 1)}
+		gauge("peer_connected", "1 if the log is connected to that peer.", labels,
+			func() float64 { return oneIf(r.log.Status().Peers[i].Connected) })
+		gauge("peer_height", "The height that a peer's log reports.", labels,
+			func() float64 { return float64(r.log.Status().Peers[i].Height) })
 	}
-	for _, n := range s.links.Others() {
-		peer := health.PeerStatus{Server: n, Name: s.fed.Server(n).Name, Connected: log.Peers[n-1].Connected, Height: log.Peers[n-1].Height}
-		s.replica.view(func(l *ledger.Ledger) { peer.Published = l.PublishedBy(n) })
-		p := &s.peers[n-1]
-		p.mu.Lock()
-		peer.Gaps, peer.Build = p.gaps, p.version
-		for _, l := range p.lies {
-			peer.Lies = append(peer.Lies, *l)
-		}
-		p.mu.Unlock()
-		slices.SortFunc(peer.Lies, func(a, b health.Lie) int { return strings.Compare(a.About, b.About) })
-		status.Peers = append(status.Peers, peer)
+	states := []health.State{health.Serving, health.DiskFailing, health.CatchingUp, health.LogStalled, health.Repairing}
+	for _, state := range states {
+		labels := map[string]string{"state": string(state)}
+		gauge("state", "1 for the state that the server is in.", labels, func() float64 {
+			current, _ := r.state.current()
+			return oneIf(current == state)
+		})
 	}
-	return status
+	gauge("height", "The height of this server's log.", nil,
+		func() float64 { return float64(r.log.Status().Height) })
+	gauge("next_round", "The first round not yet published here.", nil,
+		func() float64 { return float64(r.archive.Next()) })
+	gauge("connections", "Connections from enrolled clients.", nil,
+		func() float64 { return float64(r.clients.Connections()) })
+	gauge("seats", "The most connections that this server takes from clients.", nil,
+		func() float64 { return float64(r.clients.MaxConnections()) })
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
 }

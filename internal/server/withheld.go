@@ -2,16 +2,17 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"math"
-	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/internal/withhold"
 	"github.com/lanternwall/lanternwall/record"
@@ -20,29 +21,30 @@ import (
 // This file is the server's part in "Withholding", in docs/protocol.md.
 
 const (
-	textsWait = 2 * time.Minute // for one round, which may be the largest
-	maxGaps   = 16 + wire.MaxVersion + wire.MaxGaps*(16+record.MaxReason)
+	textsTimeout  = 2 * time.Minute // for one round, which may be the largest
+	reportTimeout = 10 * time.Second
+	maxReport     = 16 + wire.MaxVersion + wire.MaxGaps*(16+record.MaxReason) // bytes
 )
 
-// obeyList erases what the operator withholds, and goes on doing so until stop is called.
-func (s *server) obeyList(ctx context.Context) (stop func(), err error) {
-	path := filepath.Join(s.Home, withhold.File)
-	list, err := withhold.Apply(s.archive, path)
+// startWithholding erases the posts that are in the operator's list at path. It goes on
+// applying changes to the list until stop is called.
+func startWithholding(ctx context.Context, a *archive.Archive, path string, log *slog.Logger) (stop func(), err error) {
+	list, err := withhold.Apply(a, path)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup
-	watching.Go(func() { withhold.Watch(ctx, s.archive, path, list, s.logger) })
+	watching.Go(func() { withhold.Watch(ctx, a, path, list, log) })
 	return func() { cancel(); watching.Wait() }, nil
 }
 
-// seekTexts keeps asking one peer for the texts that the archive lacks.
-func (s *server) seekTexts(ctx context.Context, from int) {
-	withhold.FetchMissing(ctx, s.archive, func(ctx context.Context, n uint64) (*record.Round, error) {
-		ctx, cancel := context.WithTimeout(ctx, textsWait)
+// fetchMissingTexts keeps asking one peer for the texts that the archive lacks.
+func fetchMissingTexts(ctx context.Context, a *archive.Archive, links *peer.Links, from int) {
+	withhold.FetchMissing(ctx, a, func(ctx context.Context, n uint64) (*record.Round, error) {
+		ctx, cancel := context.WithTimeout(ctx, textsTimeout)
 		defer cancel()
-		m, err := callOnce[*wire.Round](ctx, s, from, &wire.WantTexts{Round: n}, record.MaxRound)
+		m, err := callOnce[*wire.Round](ctx, links, from, &wire.WantTexts{Round: n}, record.MaxRound)
 		if err != nil {
 			return nil, err
 		}
@@ -50,31 +52,24 @@ func (s *server) seekTexts(ctx context.Context, from int) {
 	})
 }
 
-// watchGaps asks one peer, each period, which texts it lacks and which build it runs.
-func (s *server) watchGaps(ctx context.Context, from int) {
-	for wait.Sleep(ctx, s.fed.Period) {
-		ctx, cancel := context.WithTimeout(ctx, askWait)
-		m, err := callOnce[*wire.Gaps](ctx, s, from, &wire.WantGaps{}, maxGaps)
-		if cancel(); err == nil {
-			gaps := health.Gaps{Total: int(min(m.Total, math.MaxInt32))}
-			for _, g := range m.Newest {
-				gaps.Newest = append(gaps.Newest, archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)})
-			}
-			p := &s.peers[from-1]
-			p.mu.Lock()
-			p.gaps, p.version = gaps, string(m.Version)
-			p.mu.Unlock()
-		}
+// sendTexts sends a peer a round with its texts, if the archive has that round.
+func sendTexts(conn wire.Conn, a *archive.Archive, m *wire.WantTexts) error {
+	encoded, err := a.Bytes(m.Round)
+	if err != nil {
+		return nil
 	}
+	return conn.Send(&wire.Round{Bytes: encoded})
 }
 
-func (s *server) gaps() (gaps health.Gaps) {
-	gaps.Newest, gaps.Total = s.archive.Gaps(wire.MaxGaps)
+// gapsOf returns the posts whose texts the archive lacks.
+func gapsOf(a *archive.Archive) (gaps health.Gaps) {
+	gaps.Newest, gaps.Total = a.Gaps(wire.MaxGaps)
 	return gaps
 }
 
-func (s *server) sendGaps(conn wire.Conn) error {
-	gaps := s.gaps()
+// sendReport tells a peer which texts the archive lacks, and which build this server runs.
+func sendReport(conn wire.Conn, a *archive.Archive) error {
+	gaps := gapsOf(a)
 	build := []byte(version.String())
 	m := &wire.Gaps{Version: build[:min(len(build), wire.MaxVersion)], Total: uint32(min(gaps.Total, math.MaxInt32))}
 	for _, g := range gaps.Newest {
@@ -83,18 +78,41 @@ func (s *server) sendGaps(conn wire.Conn) error {
 	return conn.Send(m)
 }
 
-// sendTexts answers a peer.
-func (s *server) sendTexts(conn wire.Conn, m *wire.WantTexts) error {
-	encoded, err := s.archive.Bytes(m.Round)
-	if err != nil {
-		return nil
+// peerReports keeps what each peer last said in [sendReport].
+type peerReports struct {
+	links    *peer.Links
+	interval time.Duration
+	latest   [federation.Size]struct {
+		mu    sync.Mutex
+		gaps  health.Gaps
+		build string
 	}
-	return conn.Send(&wire.Round{Bytes: encoded})
 }
 
-// sendTexts answers a client, within the limits on following. It asks again if nothing comes.
-func (c *session) sendTexts(ctx context.Context, m *wire.WantTexts) {
-	if m.Round < c.s.archive.Next() {
-		c.sendNext(ctx, &update.Follower{Follow: wire.Follow{From: m.Round, Detail: wire.Posts}})
+// poll asks one peer for its report at each interval, until ctx ends.
+func (r *peerReports) poll(ctx context.Context, from int) {
+	for wait.Sleep(ctx, r.interval) {
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		m, err := callOnce[*wire.Gaps](ctx, r.links, from, &wire.WantGaps{}, maxReport)
+		cancel()
+		if err == nil {
+			gaps := health.Gaps{Total: int(min(m.Total, math.MaxInt32))}
+			for _, g := range m.Newest {
+				gap := archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)}
+				gaps.Newest = append(gaps.Newest, gap)
+			}
+			latest := &r.latest[from-1]
+			latest.mu.Lock()
+			latest.gaps, latest.build = gaps, string(m.Version)
+			latest.mu.Unlock()
+		}
 	}
+}
+
+// of returns a peer's latest report.
+func (r *peerReports) of(server int) (gaps health.Gaps, build string) {
+	latest := &r.latest[server-1]
+	latest.mu.Lock()
+	defer latest.mu.Unlock()
+	return latest.gaps, latest.build
 }

@@ -1,0 +1,52 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+var errUnexpected = errors.New("unexpected message")
+
+// Bulk data passes between two servers at bulkRate, counting each message as at least
+// minBulkCost bytes.
+const (
+	bulkRate    = 4 << 20  // bytes a second
+	bulkBurst   = 64 << 20 // more than any message
+	minBulkCost = 16 << 10
+)
+
+func newBulkLimiter() *rate.Limiter { return rate.NewLimiter(bulkRate, bulkBurst) }
+
+// callLog carries a request from this server's log to a peer's log.
+func callLog(ctx context.Context, links *peer.Links, to int, request []byte) ([]byte, error) {
+	data, err := callOnce[*wire.Data](ctx, links, to, &wire.LogRequest{Bytes: request}, order.ReplyLimit(request))
+	if err != nil {
+		return nil, err
+	}
+	return data.Bytes, nil
+}
+
+// callOnce makes a request that must have exactly one reply, of type M.
+func callOnce[M wire.Message](
+	ctx context.Context, links *peer.Links, to int, request wire.Message, limit int,
+) (reply M, err error) {
+	replied := false
+	err = links.Call(ctx, to, request, limit+wire.Small, func(m wire.Message) error {
+		first, ok := m.(M)
+		if !ok || replied {
+			return errUnexpected
+		}
+		reply, replied = first, true
+		return nil
+	})
+	if err == nil && !replied {
+		err = errors.New("the peer has no answer")
+	}
+	return reply, err
+}

@@ -1,0 +1,54 @@
+package clientport
+
+import (
+	"crypto/ed25519"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// Config is what a [Port] needs of the rest of the server.
+type Config struct {
+	Federation *federation.Federation
+	Replica    *replica.Replica
+	Log        *replica.Log
+	Rounds     *round.Manager
+	Archive    Archive
+	News       *News
+
+	MaxConnections int
+	Now            func() time.Time
+	// Wrap is applied to each connection after its handshake.
+	Wrap func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
+}
+
+// Archive holds the published rounds. Package archive describes its methods.
+type Archive interface {
+	Next() uint64
+	Bytes(n uint64) ([]byte, error)
+	Revision() uint64
+}
+
+// News wakes every session when there is something to tell the clients. The zero value
+// is ready to use, and is not stalled.
+type News struct {
+	signal  wait.Signal
+	stalled atomic.Bool
+}
+
+// Published announces that a round has joined the archive.
+func (n *News) Published() { n.signal.Broadcast() }
+
+// SetStalled announces whether the server has stopped taking submissions.
+func (n *News) SetStalled(stalled bool) {
+	n.stalled.Store(stalled)
+	n.signal.Broadcast()
+}
+
+// Stalled returns what was last given to SetStalled.
+func (n *News) Stalled() bool { return n.stalled.Load() }

@@ -1,0 +1,39 @@
+package clientport
+
+import "testing"
+
+func TestFewClientsCannotTakeManySlots(t *testing.T) {
+	const hostile = 2000
+	var table slotTable
+	var all, ended []*session
+	for i := range hostile * maxPerClient {
+		c := new(session)
+		c.slot = table.acquire(uint32(i/maxPerClient), func() { ended = append(ended, c) })
+		all = append(all, c)
+		for _, old := range ended {
+			if old == c {
+				t.Fatal("a client's newest connection was ended")
+			}
+			table.release(old.slot)
+			old.slot = nil
+		}
+		ended = nil
+	}
+	if got := table.count(); got < hostile || got > hostile+maxSpare {
+		t.Errorf("%d clients have %d slots", hostile, got)
+	}
+	for _, c := range all {
+		table.release(c.slot)
+	}
+	if table.used != 0 || table.spare != 0 {
+		t.Errorf("all have left, yet %d slots and %d spare ones are counted", table.used, table.spare)
+	}
+}
+
+func TestSlotsFollowTheLimitOnOpenFiles(t *testing.T) {
+	for files, want := range map[uint64]int{1024: 512, 20_000: 15_000, 65_536: 60_536, 1<<64 - 1: 500_000} {
+		if got := maxConnectionsFor(files); got != want {
+			t.Errorf("%d files give %d slots, want %d", files, got, want)
+		}
+	}
+}

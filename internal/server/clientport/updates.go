@@ -1,0 +1,103 @@
+package clientport
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/update"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+var errNotEntitled = errors.New("old rounds are only for clients in good standing, and posts only for members")
+
+// An updateSender sends clients the rounds that they follow.
+// See "What a client is sent" in docs/protocol.md.
+type updateSender struct {
+	cache  roundCache
+	unread unreadBudget
+}
+
+// sendNext sends a follower its next round, which must be published.
+func (u *updateSender) sendNext(ctx context.Context, s *session, f *update.Follower) error {
+	s.mu.Lock()
+	slot := s.slot
+	hasSlot := slot != nil
+	unknown := !hasSlot && (s.lastStatus == nil || s.lastStatus.Standing == federation.Unknown)
+	s.mu.Unlock()
+	if unknown && f.Detail != wire.NoDetail {
+		return errNotEntitled // a few bytes would buy megabytes
+	}
+	// A round's size is known only once it is prepared, so the client pays for each round
+	// before it gets the next.
+	if hasSlot {
+		if err := slot.download.WaitN(ctx, 0); err != nil {
+			return err
+		}
+	}
+	old := false
+	m, err := f.Next(func(n uint64) (*update.Source, error) {
+		old = !u.cache.isRecent(n)
+		if old && !hasSlot {
+			return nil, errNotEntitled // or anyone could keep returning clients waiting
+		}
+		return u.cache.get(ctx, n)
+	})
+	if err != nil {
+		return err
+	}
+	size := len(m.Brief) + len(m.Details)
+	if hasSlot {
+		slot.download.ReserveN(time.Now(), size)
+	}
+	if old {
+		release := u.unread.reserve(size, s.disconnect)
+		defer release()
+	}
+	return s.conn.Send(m)
+}
+
+// maxUnread is how many bytes of old rounds may be waiting for clients to read them.
+const maxUnread = 256 << 20
+
+// An unreadBudget counts the old rounds that are being sent. Unlike a recent round, each
+// is a copy for one client, who can keep the copy in memory by not reading.
+type unreadBudget struct {
+	mu     sync.Mutex
+	copies []*unreadCopy // oldest first
+	bytes  int
+}
+
+type unreadCopy struct {
+	size       int
+	disconnect func()
+}
+
+// reserve counts a copy until release is called. To stay within the budget it disconnects
+// the client with the largest copy. So readers are dropped before a source, which needs
+// only digests to take part.
+func (u *unreadBudget) reserve(size int, disconnect func()) (release func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	own := &unreadCopy{size, disconnect}
+	u.copies, u.bytes = append(u.copies, own), u.bytes+size
+	for u.bytes > maxUnread {
+		largest := slices.MaxFunc(u.copies, func(a, b *unreadCopy) int { return a.size - b.size })
+		largest.disconnect()
+		u.remove(largest)
+	}
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.remove(own)
+	}
+}
+
+func (u *unreadBudget) remove(c *unreadCopy) {
+	if i := slices.Index(u.copies, c); i >= 0 {
+		u.copies, u.bytes = slices.Delete(u.copies, i, i+1), u.bytes-c.size
+	}
+}

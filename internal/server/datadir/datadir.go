@@ -1,0 +1,155 @@
+// Package datadir is a server's data folder. It locks the folder, retries writes that
+// fail, keeps each round's files, erases past eras, and warns the operator of corruption.
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/server/keyring"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+)
+
+// The contents of a data folder, besides [homedir.EraFile] and the era snapshots.
+const (
+	ArchiveDir = "archive"
+	KeysDir    = "keys"
+	LogDir     = "log"
+	roundsDir  = "rounds"
+	ownerFile  = "owner" // names the server and the federation that the folder belongs to
+)
+
+// A Dir is a data folder that this process has locked. It is safe for concurrent use.
+type Dir struct {
+	Retrier
+
+	path   string
+	self   int
+	logger *slog.Logger
+	unlock func()
+
+	wasEmpty bool     // there was no data folder at the start
+	warned   sync.Map // the parts of the folder that have had their warning
+}
+
+// Open locks the data folder, makes sure that it is this server's, and clears it of
+// earlier eras than fed's.
+func Open(path string, fed *federation.Federation, self int, logger *slog.Logger) (*Dir, error) {
+	d := &Dir{path: path, self: self, logger: logger, wasEmpty: homedir.Missing(filepath.Join(path, ownerFile))}
+	if err := durable.MkdirAll(path); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder (%w): check the disk and its permissions", err)
+	}
+	var err error
+	d.unlock, err = durable.Lock(path)
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("another server is already using %s: stop it first", path)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot lock the data folder (%w): check the disk and its permissions", err)
+	}
+	if err = d.checkOwner(fed); err == nil {
+		err = d.enterEra(fed)
+	}
+	if err != nil {
+		d.unlock()
+		return nil, err
+	}
+	return d, nil
+}
+
+// Close unlocks the folder.
+func (d *Dir) Close() { d.unlock() }
+
+// Path returns the path of a file or folder in the data folder.
+func (d *Dir) Path(name string) string { return filepath.Join(d.path, name) }
+
+// Unusable wraps an error that stops the server from starting with this folder.
+func (d *Dir) Unusable(err error) error {
+	return fmt.Errorf("cannot use %s (%w): move it aside, and the server will rebuild it from its peers", d.path, err)
+}
+
+// checkOwner fails if the owner file names another server. It writes the file if there is none.
+func (d *Dir) checkOwner(fed *federation.Federation) error {
+	want := fmt.Appendf(nil, "lanternwall/v1 data of server %d in federation %x\n", d.self, fed.ID())
+	have, err := os.ReadFile(d.Path(ownerFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		if err := durable.WriteFile(d.Path(ownerFile), want); err != nil {
+			return fmt.Errorf("cannot write to the data folder (%w): make room on its disk", err)
+		}
+	case err != nil:
+		return d.Unusable(err)
+	case !bytes.Equal(have, want):
+		return d.Unusable(errors.New("it is damaged, or belongs to another server or federation"))
+	}
+	return nil
+}
+
+func roundDir(round uint64) string { return filepath.Join(roundsDir, strconv.FormatUint(round, 10)) }
+
+// EraSnapshotPath returns the path of the snapshot of the ledger from which an era starts.
+func (d *Dir) EraSnapshotPath(era int) string { return d.Path(eraSnapshotFile(era)) }
+
+func eraSnapshotFile(era int) string { return fmt.Sprint("bequest-", era) }
+
+// enterEra erases earlier eras than fed's, unless that has been done. A crash at any
+// point leaves it to be done again.
+func (d *Dir) enterEra(fed *federation.Federation) error {
+	path := d.Path(homedir.EraFile)
+	if saved, err := federation.Load(path); fed.Era() == 0 || err == nil && saved.EraID() == fed.EraID() {
+		return nil
+	}
+	err := EraseErasBefore(d.path, fed.Era())
+	if err == nil {
+		err = durable.MkdirAll(d.Path(LogDir)) // or the log would seem to have been lost
+	}
+	if err == nil {
+		err = durable.WriteFile(path, fed.Marshal())
+	}
+	if err != nil {
+		return fmt.Errorf("cannot prepare %s for the federation's new era (%w): check the disk and its permissions",
+			d.path, err)
+	}
+	return nil
+}
+
+// EraseErasBefore destroys the sealing keys, seeds and log in the data folder at path,
+// and the snapshots of the eras before era.
+func EraseErasBefore(path string, era int) error {
+	keys, err := keyring.Open(filepath.Join(path, KeysDir))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(
+		keys.Erase(math.MaxUint64, nil),
+		durable.Remove(filepath.Join(path, roundsDir)),
+		durable.Remove(filepath.Join(path, LogDir)),
+	)
+	for earlier := range era {
+		err = errors.Join(err, durable.Remove(filepath.Join(path, eraSnapshotFile(earlier))))
+	}
+	return err
+}
+
+// warn logs that a part of the folder is corrupt, once for each part.
+//
+// A server repairs its data folder by itself. But a disk that has lost data will lose
+// more, so the operator is told. The torn end of a write that a crash interrupted is not
+// corruption, and gets no warning.
+func (d *Dir) warn(part, found, remedy string) {
+	if _, again := d.warned.LoadOrStore(part, true); !again {
+		d.logger.Warn("the data folder is damaged, and the server is mending it",
+			"where", d.Path(part), "found", found, "remedy", remedy,
+			"check", "unless you deleted or restored these files yourself, check the disk, its mount and "+
+				"the kernel's log; then see that lanternwall status says serving")
+	}
+}

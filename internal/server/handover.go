@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/clientport"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
+)
+
+// pollAfterStall is how long a server is stalled before it asks whether the others have
+// gone on to a later era.
+const pollAfterStall = 3 * time.Second
+
+// A handover ends an era at a server that has a seat in it. See "Eras" in docs/protocol.md.
+type handover struct {
+	fed       *federation.Federation
+	key       *federation.ServerKey
+	directory *federation.Directory
+	replica   *replica.Replica
+	log       *replica.Log
+	archive   *archive.Archive
+	snapshots *eraSnapshots
+	news      *clientport.News // says whether the server is stalled
+	endEra    context.CancelCauseFunc
+}
+
+// signSuccession signs the succession once the next era could begin from this disk alone,
+// and ends this era once five servers have signed. Three of those five are honest, and two
+// of the three stay.
+func (h *handover) signSuccession(ctx context.Context) {
+	var snapshot []byte
+	err := h.replica.Await(ctx, func() bool {
+		h.replica.View(func(l *ledger.Ledger) {
+			if l.Frozen() {
+				snapshot = l.NextEraSnapshot()
+			}
+		})
+		return snapshot != nil
+	})
+	if err != nil || h.snapshots.save(ctx, h.fed.Era()+1, snapshot) != nil {
+		return
+	}
+	signed := false
+	h.replica.Await(ctx, func() bool {
+		var succession federation.Succession
+		h.replica.View(func(l *ledger.Ledger) { succession, _ = l.Succession() })
+		if next, err := h.directory.Federation().NextEra(succession); err == nil {
+			h.endEra(eraEnded{next})
+		} else if !signed && h.archive.Next() >= succession.First {
+			signed = true
+			signature := h.fed.SignSuccession(h.key, succession)
+			h.log.SignAndSubmit(ledger.SuccessionSignature{Signature: [64]byte(signature)})
+		}
+		return false
+	})
+}
+
+// watchForSuccessor ends the era if other servers have left it. They erase the old log, so
+// a server that missed its last block can learn of the next era in no other way.
+func (h *handover) watchForSuccessor(ctx context.Context) {
+	var mu sync.Mutex
+	lastServing := time.Now()
+	pollForSuccessor(ctx, h.endEra, h.directory.Federation, eraPollInterval, func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if !h.news.Stalled() {
+			lastServing = time.Now()
+		}
+		var frozen bool
+		h.replica.View(func(l *ledger.Ledger) { frozen = l.Frozen() })
+		return frozen || time.Since(lastServing) > pollAfterStall
+	})
+}

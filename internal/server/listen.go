@@ -1,0 +1,39 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+)
+
+// A port is a TCP port for [listen] to open.
+type port struct {
+	name, address string
+	listener      *net.Listener // is set by listen
+}
+
+// listen opens all of the ports, or none.
+func listen(ports ...port) (closeAll func(), err error) {
+	var open []net.Listener
+	closeAll = func() {
+		for _, l := range open {
+			l.Close()
+		}
+	}
+	for _, p := range ports {
+		if *p.listener, err = net.Listen("tcp", p.address); err != nil {
+			closeAll()
+			advice := "stop what is using it"
+			if errors.Is(err, os.ErrPermission) {
+				advice = "start the server with its systemd unit, which may use ports below 1024"
+			}
+			return nil, fmt.Errorf("cannot open the %s port (%w): %s, or choose another in %s",
+				p.name, err, advice, homedir.SettingsFile)
+		}
+		open = append(open, *p.listener)
+	}
+	return closeAll, nil
+}

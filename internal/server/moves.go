@@ -1,0 +1,106 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	announceInterval = time.Second
+	announceTimeout  = 10 * time.Second
+)
+
+// moves announces this server's new addresses, and learns those of the other servers.
+// See "Moving" in docs/protocol.md.
+type moves struct {
+	fed       *federation.Federation // as it was when the server started
+	self      int
+	directory *federation.Directory // fed, with the newest addresses
+	file      string                // the path of the federation's file
+	replica   *replica.Replica
+	log       *replica.Log
+	links     *peer.Links
+	logger    *slog.Logger
+}
+
+// ownAddresses returns this server's addresses, and whether the log lacks them.
+func (m *moves) ownAddresses() (own federation.Addresses, unannounced bool) {
+	own = m.directory.Federation().Server(m.self).Addresses
+	return own, own.Version > max(federation.FirstVersion, m.replica.Moves()[m.self-1].Version)
+}
+
+// announceInLog keeps this server's newest addresses in the log.
+func (m *moves) announceInLog(ctx context.Context) {
+	var retryRound uint64 // the round in which to try again, should the ledger's quota refuse the move
+	m.replica.Await(ctx, func() bool {
+		var round uint64
+		m.replica.View(func(l *ledger.Ledger) { round = l.NextToClose() })
+		if own, unannounced := m.ownAddresses(); unannounced && round >= retryRound && m.log.CaughtUp() {
+			m.logger.Info("announcing this server's new addresses",
+				"clients", own.ClientAddress, "version", own.Version)
+			m.log.SignAndSubmit(ledger.Move{To: own})
+			retryRound = round + 1
+		}
+		return false
+	})
+}
+
+// announceToPeer tells a peer where this server has moved to, for as long as the log cannot.
+// The log may need this very link before it can decide anything.
+func (m *moves) announceToPeer(ctx context.Context, to int) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, announceInterval) {
+		own, unannounced := m.ownAddresses()
+		if unannounced || own.Version > federation.FirstVersion && !m.log.Status().Peers[to-1].Connected {
+			ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+			noReply := func(wire.Message) error { return errUnexpected }
+			m.links.Call(ctx, to, wire.NewMoved(m.self, own), wire.Small, noReply)
+			cancel()
+		}
+	}
+}
+
+// learnFromPeer takes in the addresses that a peer announces for itself. They are kept only
+// in memory, because such announcements have no quota. An error means that the peer lied.
+func (m *moves) learnFromPeer(from int, moved *wire.Moved) error {
+	addresses, err := federation.ParseAddresses(moved.Addresses)
+	if err == nil && int(moved.Server) == from {
+		if _, err := m.directory.Learn(from, addresses); err == nil {
+			return nil
+		}
+	}
+	return errors.New("the addresses are invalid, or another server's")
+}
+
+// followLog learns each move that is in the log, and saves it in the federation's file.
+func (m *moves) followLog(ctx context.Context) {
+	saved := federation.NewDirectory(m.fed)
+	m.replica.Await(ctx, func() bool {
+		for i, a := range m.replica.Moves() {
+			if learnt, _ := saved.Learn(i+1, a); !learnt {
+				continue
+			}
+			m.directory.Learn(i+1, a)
+			m.logger.Info("a server has moved", "moved", i+1, "clients", a.ClientAddress, "peers", a.PeerAddress,
+				"url", a.URL, "version", a.Version)
+			if i+1 == m.self {
+				m.logger.Warn("the log has newer addresses for this server than its own files had: " +
+					"if they are wrong, run `lanternwall federation move`")
+			}
+			// The ledger has the move too, so a home folder that is read-only loses little.
+			if err := homedir.SaveFederation(m.file, saved.Federation()); err != nil {
+				m.logger.Warn("cannot keep the new addresses in the federation file", "err", err)
+			}
+		}
+		return false
+	})
+}

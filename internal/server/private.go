@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
+)
+
+// A privatePort serves the operator: health, status, metrics and votes.
+type privatePort struct {
+	fed     *federation.Federation
+	self    int
+	replica *replica.Replica
+	log     *replica.Log
+	state   *stateChecker
+	status  *statusReporter
+	metrics http.Handler
+}
+
+func (p *privatePort) serve(ctx context.Context, l net.Listener) {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", p.metrics)
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		state, _ := p.state.current()
+		if state != health.Serving {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprintln(w, state)
+	})
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(p.status.current())
+	})
+	mux.HandleFunc("POST /motion", p.handleMotion)
+	web.Serve(ctx, l, mux)
+}
+
+// handleMotion submits the operator's vote on a newsroom, a member, a change or a stuck
+// round. The port gives no authority: the statement must come signed with this server's key.
+func (p *privatePort) handleMotion(w http.ResponseWriter, req *http.Request) {
+	raw, _ := io.ReadAll(io.LimitReader(req.Body, order.MaxStatement))
+	statement, err := ledger.Parse(p.fed, raw)
+	if err != nil || !castByOperator(statement.Statement) || statement.From != p.self {
+		http.Error(w, "that is not a motion signed with this server's key", http.StatusForbidden)
+	} else if _, err := p.replica.Check(raw); err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+	} else {
+		p.log.Submit(raw)
+		w.WriteHeader(http.StatusAccepted)
+	}
+}
+
+func castByOperator(statement ledger.Statement) bool {
+	switch statement.(type) {
+	case ledger.NewsroomVote, ledger.ChangeVote, ledger.RemovalVote, ledger.VoidVote:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
+)
+
+// A Log is the common log, as one server submits to it.
+type Log struct {
+	*order.Log
+
+	fed    *federation.Federation
+	key    *federation.ServerKey
+	submit func(statement []byte)
+}
+
+// NewLog returns a Log that signs with key. Statements reach log through submit, which is
+// log.Submit unless a test or a drill has wrapped that method.
+func NewLog(log *order.Log, submit func([]byte), fed *federation.Federation, key *federation.ServerKey) *Log {
+	return &Log{Log: log, fed: fed, key: key, submit: submit}
+}
+
+// Submit sends a signed statement to the log, which repeats it until it has been
+// committed or the ledger no longer needs it.
+func (l *Log) Submit(statement []byte) { l.submit(statement) }
+
+// SignAndSubmit submits a statement in this server's name.
+func (l *Log) SignAndSubmit(statement ledger.Statement) {
+	l.submit(ledger.Sign(l.fed, l.key, statement))
+}
+
+// CaughtUp reports whether this server's log has caught up with its peers' logs.
+func (l *Log) CaughtUp() bool { return l.Status().CaughtUp }
+
+// Queued returns how many bytes of this server's statements are waiting for a block.
+func (l *Log) Queued() int { return l.Status().Queued }

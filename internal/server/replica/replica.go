@@ -1,0 +1,99 @@
+// Package replica is a server's copy of the ledger, and its way to change the ledger.
+// The rest of the server reads from a [Replica], and submits statements to a [Log].
+package replica
+
+import (
+	"context"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+)
+
+// A Replica is the ledger as the log's application. Only the log writes to it.
+type Replica struct {
+	fed     *federation.Federation
+	rounds  *round.Manager // is told of each change
+	changed wait.Signal    // is broadcast after every block
+
+	mu     sync.RWMutex
+	ledger *ledger.Ledger
+}
+
+// New returns a replica with an empty ledger.
+func New(fed *federation.Federation) *Replica {
+	return &Replica{fed: fed, ledger: ledger.New(fed)}
+}
+
+// Notify makes the replica tell rounds of each change. It must be called before the log runs.
+func (r *Replica) Notify(rounds *round.Manager) { r.rounds = rounds }
+
+// StartFrom replaces the empty ledger with a later era's first. It must be called before
+// the log runs, and before anything else reads the replica.
+func (r *Replica) StartFrom(first *ledger.Ledger) { r.ledger = first }
+
+// View calls f with the ledger, which f must neither change nor keep.
+func (r *Replica) View(f func(*ledger.Ledger)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	f(r.ledger)
+}
+
+// Await calls done now and after every block, until done returns true or ctx ends. No lock
+// is held during the call.
+func (r *Replica) Await(ctx context.Context, done func() bool) error {
+	return r.changed.Await(ctx, done)
+}
+
+// Moves returns the newest addresses that each server has announced in the log.
+func (r *Replica) Moves() (moves [federation.Size]federation.Addresses) {
+	r.View(func(l *ledger.Ledger) { moves = l.Moves() })
+	return moves
+}
+
+// Check implements [order.App].
+func (r *Replica) Check(raw []byte) (urgent bool, err error) {
+	statement, err := ledger.Parse(r.fed, raw)
+	if err == nil {
+		r.View(func(l *ledger.Ledger) { urgent, err = l.Check(statement) })
+	}
+	return urgent, err
+}
+
+// Apply implements [order.App].
+func (r *Replica) Apply(block order.Block) {
+	var statements []ledger.Signed
+	for _, raw := range block.Statements {
+		if statement, err := ledger.Parse(r.fed, raw); err == nil { // a proposer can include anything
+			statements = append(statements, statement)
+		}
+	}
+	r.mu.Lock()
+	r.ledger.Apply(block.Time, statements)
+	r.mu.Unlock()
+	r.rounds.BlockApplied(statements)
+	r.changed.Broadcast()
+}
+
+// Snapshot implements [order.App].
+func (r *Replica) Snapshot() (snapshot []byte) {
+	r.View(func(l *ledger.Ledger) { snapshot = l.Snapshot() })
+	return snapshot
+}
+
+// Restore implements [order.App].
+func (r *Replica) Restore(snapshot []byte) error {
+	restored, err := ledger.Restore(r.fed, snapshot)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	r.ledger = restored
+	r.mu.Unlock()
+	r.rounds.Restored()
+	r.changed.Broadcast()
+	return nil
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+)
+
+// Run runs a server until ctx ends, and then returns nil. It returns an error only if the
+// server cannot start.
+//
+// A server passes from one era to the next as it would restart, so that nothing in its
+// memory outlives an era. See "Eras" in docs/protocol.md.
+func Run(ctx context.Context, config Config) error {
+	known := federation.NewDirectory(config.Federation)
+	if saved, err := federation.Load(filepath.Join(config.Home, homedir.DataDir, homedir.EraFile)); err == nil {
+		if err := known.Merge(saved); err != nil { // the home folder's file may be from a backup
+			return err
+		}
+	}
+	webPort := newWebPort(config)
+	for {
+		config.Federation = known.Federation()
+		runEra := runSeated
+		if _, err := config.Federation.Number(config.Key); err != nil {
+			runEra = runUnseated
+		}
+		next, err := runEra(ctx, config, webPort)
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if err := known.Merge(next); err != nil {
+			return err
+		}
+		succession := next.LastSuccession()
+		config.Logger.Info("the federation has changed",
+			"era", next.Era(), "first_round", succession.First, "era_fingerprint", next.EraFingerprint())
+		if slices.ContainsFunc(config.Settings.Routes, func(r homedir.Route) bool { return r.Server == succession.Seat }) {
+			config.Logger.Warn("a route in "+homedir.SettingsFile+
+				" may still lead to the departed server: correct it, and restart this one", "route", succession.Seat)
+		}
+		// The data folder will have the new era too, so a home folder that is read-only loses little.
+		if err := homedir.SaveFederation(config.Path(homedir.FederationFile), known.Federation()); err != nil {
+			config.Logger.Warn("cannot keep the change in the federation file", "err", err)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/datadir"
+	"github.com/lanternwall/lanternwall/internal/server/peer"
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+const (
+	snapshotTimeout = 5 * time.Minute // to fetch one copy
+	maxSnapshot     = 64<<20 + 40*ledger.MaxEnrolled
+	snapshotChunk   = 256 << 10
+)
+
+// eraSnapshots stores, fetches and serves era snapshots. An era's snapshot is the state of
+// the ledger from which that era starts. The founding era has none.
+type eraSnapshots struct {
+	fed   *federation.Federation
+	data  *datadir.Dir
+	links *peer.Links
+}
+
+// save writes an era's snapshot to the disk. It fails only if ctx ends.
+func (e *eraSnapshots) save(ctx context.Context, era int, snapshot []byte) error {
+	return e.data.Retry(ctx, func() error { return durable.WriteFile(e.data.EraSnapshotPath(era), snapshot) })
+}
+
+// load returns this era's first ledger from the disk, or nil if there is no valid snapshot.
+func (e *eraSnapshots) load() *ledger.Ledger {
+	saved, _ := os.ReadFile(e.data.EraSnapshotPath(e.fed.Era())) // unreadable is as good as absent
+	if first, err := ledger.NewEra(e.fed, saved); err == nil {
+		return first
+	}
+	return nil
+}
+
+// fetchFromAny asks every peer for this era's snapshot until ctx ends. It saves the first
+// valid snapshot, and calls found, once, with the ledger.
+func (e *eraSnapshots) fetchFromAny(ctx context.Context, found func(*ledger.Ledger)) {
+	var fetching sync.WaitGroup
+	var once sync.Once
+	for i, from := range e.links.Others() {
+		fetching.Go(func() {
+			budget := newBulkLimiter()
+			for delay := time.Duration(i) * eraPollInterval / 2; wait.Sleep(ctx, delay); delay = eraPollInterval {
+				if first, snapshot := e.fetch(ctx, from, budget); first != nil {
+					once.Do(func() {
+						e.save(ctx, e.fed.Era(), snapshot)
+						found(first)
+					})
+				}
+			}
+		})
+	}
+	fetching.Wait()
+}
+
+// fetch has a peer send the snapshot twice. The succession names only the snapshot's hash,
+// so the first copy is hashed and dropped. That proves the size, and a liar cannot make the
+// server hold more than the true size.
+func (e *eraSnapshots) fetch(ctx context.Context, from int, budget *rate.Limiter) (*ledger.Ledger, []byte) {
+	hash := sha256.New()
+	size := e.download(ctx, from, budget, hash, maxSnapshot)
+	if [sha256.Size]byte(hash.Sum(nil)) != e.fed.LastSuccession().SnapshotHash {
+		return nil, nil
+	}
+	snapshot := bytes.NewBuffer(make([]byte, 0, size))
+	e.download(ctx, from, budget, snapshot, size)
+	first, _ := ledger.NewEra(e.fed, snapshot.Bytes()) // nil if the second copy is invalid
+	return first, snapshot.Bytes()
+}
+
+// download copies at most limit bytes of a peer's snapshot, and returns how many it copied.
+func (e *eraSnapshots) download(ctx context.Context, from int, budget *rate.Limiter, to io.Writer, limit int) int {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	size := 0
+	e.links.Call(ctx, from, &wire.WantEraSnapshot{}, snapshotChunk+wire.Small, func(m wire.Message) error {
+		data, ok := m.(*wire.Data)
+		if !ok || size+len(data.Bytes) > limit {
+			return errUnexpected
+		}
+		size += len(data.Bytes)
+		to.Write(data.Bytes)
+		return budget.WaitN(ctx, max(len(data.Bytes), minBulkCost))
+	})
+	return size
+}
+
+// send sends a peer this era's snapshot, in chunks.
+func (e *eraSnapshots) send(conn wire.Conn) error {
+	file, err := os.Open(e.data.EraSnapshotPath(e.fed.Era()))
+	if err != nil {
+		return nil // the founding era has none
+	}
+	defer file.Close()
+	for chunk := make([]byte, snapshotChunk); ; {
+		n, _ := io.ReadFull(file, chunk) // the peer sees by the hash if some is missing
+		if n == 0 {
+			return nil
+		}
+		if err := conn.Send(&wire.Data{Bytes: chunk[:n]}); err != nil {
+			return err
+		}
+	}
+}

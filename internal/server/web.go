@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/server/homedir"
+	"github.com/lanternwall/lanternwall/internal/server/https"
+	"github.com/lanternwall/lanternwall/internal/server/replica"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
+	"github.com/lanternwall/lanternwall/internal/ui/web"
+)
+
+// A webPort serves the public web port, over HTTPS if the settings ask for it. It outlasts eras.
+type webPort struct {
+	https *https.Site // nil without HTTPS
+}
+
+func newWebPort(c Config) webPort {
+	if c.Settings.HTTPS == nil {
+		return webPort{}
+	}
+	return webPort{https.Open(c.Path(homedir.HTTPSDir), *c.Settings.HTTPS, c.Logger)}
+}
+
+// newTunnels returns the listener for clients that connect through the web port.
+func (w webPort) newTunnels() *connlimit.ChanListener {
+	tunnels := connlimit.NewChanListener()
+	if w.https != nil {
+		tunnels.Weight = 8 // with TLS inside TLS, 1,000 unauthenticated connections could take over 100 MB
+	}
+	return tunnels
+}
+
+// serve serves site until ctx ends, and hands clients' WebSockets to tunnels.
+func (w webPort) serve(ctx context.Context, l net.Listener, site http.Handler, tunnels *connlimit.ChanListener) {
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	if w.https != nil {
+		l = w.https.Listener(l)
+		renewing.Go(func() { w.https.Keep(ctx) })
+	}
+	web.Serve(ctx, l, web.WithTunnels(site, tunnels))
+}
+
+// certificateProblem says why the last attempt to get a certificate failed, or is empty.
+func (w webPort) certificateProblem() string {
+	if w.https == nil {
+		return ""
+	}
+	return w.https.Problem()
+}
+
+// bulletinSite returns the bulletin's web site, with the list of removed members.
+func bulletinSite(directory *federation.Directory, a *archive.Archive, r *replica.Replica, o web.Options) http.Handler {
+	return web.WithRemovals(web.Handler(directory.Federation, a, o), func() (removals any) {
+		r.View(func(l *ledger.Ledger) { removals = l.Removals() })
+		return removals
+	})
+}
