@@ -1,11 +1,11 @@
 // Package archive keeps every published round on disk, in order, for good.
 //
 // It is two append-only files of [spool] records. "rounds" has the encoded rounds,
-// each salted with its number so that it cannot be taken for another.
-// "index" has one fixed-size locator a round: where it lies, its leaf, and the
-// hashes that tiles need. A round is in the archive once its locator is synced,
-// which happens after its bytes are. Memory and open files do not grow with
-// the number of rounds, and opening reads only the newest.
+// each with a checksum that is salted with its number, so that no round can be taken for
+// another. "index" has one fixed-size entry for each round: where the round lies, its
+// Merkle leaf, and the hashes that the Merkle tree's tiles need. A round is in the archive
+// once its index entry is synced, which happens after its bytes are. Memory and open files
+// do not grow with the number of rounds, and opening reads only the newest round.
 //
 // The exception is a round from which a post is withheld: see withheld.go.
 package archive
@@ -31,9 +31,9 @@ import (
 // ErrNotFound is returned for a round that the archive does not have yet.
 var ErrNotFound = errors.New("the round has not been published yet")
 
-// cached is how many of the newest rounds stay in memory, encoded. Each is
+// cachedRounds is how many of the newest rounds stay in memory, encoded. Each is
 // sent to every connected client.
-const cached = 4
+const cachedRounds = 4
 
 // file is the part of *os.File that the archive uses.
 type file interface {
@@ -49,26 +49,26 @@ type Archive struct {
 	dir           string
 	directory     *federation.Directory
 	rounds, index file
-	damaged       atomic.Bool
-	dropped       uint64 // set by Open
+	corrupt       atomic.Bool
+	dropped       uint64 // how many corrupt rounds Open forgot
 
-	appending sync.Mutex // held across Append's writes, so that readers need not wait for the disk
-	end       int64      // of the newest round in rounds; guarded by appending
-	withheld  Withheld   // guarded by appending
+	appendMu  sync.Mutex // held across Append's writes, so that readers need not wait for the disk
+	roundsEnd int64      // of the newest round in rounds; guarded by appendMu
+	withheld  Withheld   // guarded by appendMu
 
-	revising sync.RWMutex // keeps readers from the disk while a round's file is replaced
-	revision atomic.Uint64
+	rewriteMu sync.RWMutex  // keeps readers from the disk while a round's file is replaced
+	revision  atomic.Uint64 // see Revision
 
-	mu     sync.Mutex
-	next   uint64
-	newest *record.Round
-	recent [cached][]byte // round n is at n%cached, if appended since Open
-	gaps   map[uint64]roundGaps
-	grown  wait.Signal // rings at each Append
+	mu       sync.Mutex
+	next     uint64
+	newest   *record.Round
+	recent   [cachedRounds][]byte // round n is at n%cachedRounds, if appended since Open
+	gaps     map[uint64]roundGaps
+	appended wait.Signal // is broadcast at each Append
 }
 
 // Open opens or creates the archive in dir. Rounds at the end that are torn or
-// damaged are forgotten, to be fetched again.
+// corrupt are forgotten, to be fetched again.
 func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
@@ -85,9 +85,10 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	a := &Archive{dir: dir, directory: federation.NewDirectory(fed), rounds: rounds, index: index}
 	size, err := index.Seek(0, io.SeekEnd)
 	if err == nil {
-		err = a.recover(uint64(size / locatorSize))
+		err = a.recover(uint64(size / indexEntrySize))
 	}
-	if a.damaged.Store(false); err == nil { // what recover met, it has dropped
+	a.corrupt.Store(false) // recover has dropped the corrupt rounds that it met
+	if err == nil {
 		// What a killed process wrote may still be only in the page cache.
 		err = errors.Join(a.findGaps(), rounds.Sync(), index.Sync(), durable.SyncDir(dir))
 	}
@@ -98,18 +99,18 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 	return a, nil
 }
 
-// recover finds the newest whole round among the first n locators.
+// recover finds the newest intact round among the first n index entries.
 func (a *Archive) recover(n uint64) error {
-	// A crash can tear the last locator and nothing else, since all that comes
-	// before it has been synced, its own round's bytes included.
+	// A crash can tear the last index entry and nothing else. All that comes before that
+	// entry has been synced, including the bytes of its own round.
 	if n > 0 {
-		if _, err := a.locators(n-1, 1); errors.Is(err, errDamaged) {
+		if _, err := a.readIndex(n-1, 1); errors.Is(err, errCorrupt) {
 			n--
 		}
 	}
 	for ; n > 0; n-- {
 		e, b, err := a.read(n - 1)
-		if errors.Is(err, errDamaged) {
+		if errors.Is(err, errCorrupt) {
 			a.dropped++
 			continue
 		} else if err != nil {
@@ -118,7 +119,7 @@ func (a *Archive) recover(n uint64) error {
 		if a.newest, err = record.ParseRound(b); err != nil {
 			return err
 		}
-		a.next, a.end = n, e.Offset+int64(e.Length)
+		a.next, a.roundsEnd = n, e.Offset+int64(e.Length)
 		_, err = a.newest.Verify(a.Federation())
 		return err
 	}
@@ -128,17 +129,18 @@ func (a *Archive) recover(n uint64) error {
 // Federation returns the federation by which the archive verifies rounds.
 func (a *Archive) Federation() *federation.Federation { return a.directory.Federation() }
 
-// Learn lets the archive take the rounds of later eras. From then on it must be opened
-// with that federation.
+// Learn lets the archive take the rounds of later eras. From then on the archive must be
+// opened with the later federation.
 func (a *Archive) Learn(later *federation.Federation) error { return a.directory.Merge(later) }
 
 // Close releases the files.
 func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.Close()) }
 
-// Damaged reports whether a read since Open has met a round that is damaged on disk.
-func (a *Archive) Damaged() bool { return a.damaged.Load() }
+// Damaged reports whether a read since Open has met a round that is corrupt on disk.
+func (a *Archive) Damaged() bool { return a.corrupt.Load() }
 
-// Dropped returns how many rounds Open forgot that no crash can have torn.
+// Dropped returns how many rounds Open forgot because they were corrupt, and not merely
+// torn by a crash.
 func (a *Archive) Dropped() uint64 { return a.dropped }
 
 // Next returns the number of the first round that the archive lacks.
@@ -153,18 +155,18 @@ func (a *Archive) Wait(ctx context.Context, n uint64) error {
 	if n < a.Next() {
 		return nil // even if ctx has ended
 	}
-	return a.grown.Await(ctx, func() bool { return n < a.Next() })
+	return a.appended.Await(ctx, func() bool { return n < a.Next() })
 }
 
 // Bytes returns round n, encoded. The caller must not modify it.
 func (a *Archive) Bytes(n uint64) ([]byte, error) {
 	a.mu.Lock()
-	next, b := a.next, a.recent[n%cached]
+	next, b := a.next, a.recent[n%cachedRounds]
 	a.mu.Unlock()
 	switch {
 	case n >= next:
 		return nil, ErrNotFound
-	case n+cached >= next && b != nil:
+	case n+cachedRounds >= next && b != nil:
 		return b, nil
 	}
 	_, b, err := a.read(n)
@@ -180,25 +182,24 @@ func (a *Archive) Draft(r *record.Record) (body []byte, proof record.Proof, err 
 	return record.Draft(a.Federation(), newest, r)
 }
 
-// Append verifies a round and, if it is the next, stores it durably, less
-// the posts that are withheld here. A round
-// that the archive has already is ignored. After an error the archive is as it
-// was, and the call may be repeated.
+// Append verifies a round and, if it is the next, stores it durably, without the texts
+// that are withheld here. A round that the archive already has is ignored. After an error
+// the archive is unchanged, and the call may be repeated.
 func (a *Archive) Append(r *record.Round) error {
 	if _, err := r.VerifyForLog(a.Federation()); err != nil {
 		return err
 	}
-	a.appending.Lock()
-	defer a.appending.Unlock()
-	own := *r
-	own.Posts = slices.Clone(r.Posts)
-	a.conform(&own)
-	b := own.Bytes()
+	a.appendMu.Lock()
+	defer a.appendMu.Unlock()
+	stored := *r
+	stored.Posts = slices.Clone(r.Posts)
+	a.applyWithheld(&stored)
+	b := stored.Bytes()
 	r, err := record.ParseRound(b) // a copy to keep, and proof that it can be read back
 	if err != nil {
 		return err
 	}
-	switch { // next and newest change only under appending
+	switch { // next and newest change only under appendMu
 	case r.Number < a.next:
 		return nil
 	case r.Number > a.next:
@@ -210,23 +211,24 @@ func (a *Archive) Append(r *record.Round) error {
 	var framed []byte
 	if r.Complete() {
 		framed = spool.Salt(r.Number).Frame(nil, b)
-		err = errors.Join(durable.Remove(apartPath(a.dir, r.Number)), writeSynced(a.rounds, framed, a.end))
+		err = errors.Join(durable.Remove(separatePath(a.dir, r.Number)), writeSynced(a.rounds, framed, a.roundsEnd))
 	} else {
-		err = errors.Join(a.setApart(r.Number, b), a.rounds.Truncate(a.end))
+		err = errors.Join(a.writeSeparate(r.Number, b), a.rounds.Truncate(a.roundsEnd))
 	}
 	if err != nil {
 		return err
 	}
-	if err := writeSynced(a.index, a.locatorFor(r, framed).bytes(), int64(r.Number)*locatorSize); err != nil {
+	entry := a.indexEntryFor(r, framed)
+	if err := writeSynced(a.index, entry.bytes(), int64(r.Number)*indexEntrySize); err != nil {
 		return err
 	}
-	a.end += int64(len(framed))
+	a.roundsEnd += int64(len(framed))
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.next, a.newest, a.recent[r.Number%cached] = r.Number+1, r, b
-	a.noteGaps(r)
-	a.grown.Broadcast()
+	a.next, a.newest, a.recent[r.Number%cachedRounds] = r.Number+1, r, b
+	a.recordGaps(r)
+	a.appended.Broadcast()
 	return nil
 }
 

@@ -101,17 +101,17 @@ func TestWait(t *testing.T) {
 	}
 }
 
-// A disk fails one step, and remembers what a loss of power would leave.
-type disk struct {
+// A faultyFile fails one step, and remembers what a loss of power would leave.
+type faultyFile struct {
 	*os.File
 	steps  *int // until the failure
 	landed bool // the failing step takes effect all the same
 	synced []byte
 }
 
-func (d *disk) fails() bool { *d.steps--; return *d.steps == -1 }
+func (d *faultyFile) fails() bool { *d.steps--; return *d.steps == -1 }
 
-func (d *disk) WriteAt(b []byte, offset int64) (int, error) {
+func (d *faultyFile) WriteAt(b []byte, offset int64) (int, error) {
 	if !d.fails() {
 		return d.File.WriteAt(b, offset)
 	}
@@ -122,7 +122,7 @@ func (d *disk) WriteAt(b []byte, offset int64) (int, error) {
 	return n, syscall.ENOSPC
 }
 
-func (d *disk) Sync() (err error) {
+func (d *faultyFile) Sync() (err error) {
 	if d.fails() {
 		err = syscall.EIO
 	}
@@ -138,7 +138,7 @@ func TestFailedWritesAndPowerLoss(t *testing.T) {
 		for _, landed := range []bool{false, true} {
 			t.Run(fmt.Sprint(step, landed), func(t *testing.T) {
 				a, steps := open(t, t.TempDir()), 2*4+step
-				rounds, index := &disk{a.rounds.(*os.File), &steps, landed, nil}, &disk{a.index.(*os.File), &steps, landed, nil}
+				rounds, index := &faultyFile{a.rounds.(*os.File), &steps, landed, nil}, &faultyFile{a.index.(*os.File), &steps, landed, nil}
 				a.rounds, a.index = rounds, index
 				afterPowerLoss := func() *Archive {
 					dir := t.TempDir()
@@ -191,7 +191,7 @@ func TestDamageIsNeverServed(t *testing.T) {
 		b[100] ^= 1
 		os.WriteFile(filepath.Join(dir, name), b, 0o600)
 		a := open(t, dir)
-		if _, err := a.Bytes(0); !errors.Is(err, errDamaged) || a.Next() != 3 {
+		if _, err := a.Bytes(0); !errors.Is(err, errCorrupt) || a.Next() != 3 {
 			t.Errorf("with %s damaged: %v, and %d rounds", name, err, a.Next())
 		}
 	}
@@ -201,9 +201,9 @@ func TestARoundIsNotServedForAnother(t *testing.T) {
 	dir := t.TempDir()
 	fill(t, open(t, dir), logOf(3).Rounds)
 	b, _ := os.ReadFile(filepath.Join(dir, "index"))
-	copy(b, b[locatorSize:2*locatorSize])
+	copy(b, b[indexEntrySize:2*indexEntrySize])
 	os.WriteFile(filepath.Join(dir, "index"), b, 0o600)
-	if _, err := open(t, dir).Bytes(0); !errors.Is(err, errDamaged) {
+	if _, err := open(t, dir).Bytes(0); !errors.Is(err, errCorrupt) {
 		t.Errorf("round 0, with round 1's place in the index: %v", err)
 	}
 }
@@ -218,7 +218,7 @@ func TestUpperTileLevels(t *testing.T) {
 		r.Proof[i][0] = byte(i)
 		want = tlog.NodeHash(r.Proof[i], want)
 	}
-	a.index.WriteAt(a.locatorFor(r, nil).bytes(), int64(r.Number)*locatorSize) // a sparse file
+	a.index.WriteAt(a.indexEntryFor(r, nil).bytes(), int64(r.Number)*indexEntrySize) // a sparse file
 	a.next = r.Number + 1
 	if got, err := a.Hashes(2, 2, 1); err != nil || got[0] != want {
 		t.Errorf("Hashes = %v, %v", got, err)
@@ -232,10 +232,10 @@ func TestUpperTileLevels(t *testing.T) {
 
 func FuzzParseLocator(f *testing.F) {
 	r := logOf(1).Rounds[0]
-	f.Add((&Archive{directory: federation.NewDirectory(secrets.Federation)}).locatorFor(r, r.Bytes()).bytes())
+	f.Add((&Archive{directory: federation.NewDirectory(secrets.Federation)}).indexEntryFor(r, r.Bytes()).bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		b = append(b, make([]byte, locatorSize)...)[:locatorSize]
-		if e, err := parseLocator(b); err == nil && !bytes.Equal(e.bytes(), b) {
+		b = append(b, make([]byte, indexEntrySize)...)[:indexEntrySize]
+		if e, err := parseIndexEntry(b); err == nil && !bytes.Equal(e.bytes(), b) {
 			t.Fatal("two encodings of one locator")
 		}
 	})
@@ -253,10 +253,10 @@ func TestOpenTellsDamageFromATornAppend(t *testing.T) {
 	}{
 		{"a torn round", "rounds", func(b []byte) []byte { return append(b, b[:100]...) }, 3, 0},
 		{"a torn locator", "index", func(b []byte) []byte { return b[:len(b)-1] }, 2, 0},
-		{"a locator of zeros", "index", func(b []byte) []byte { return append(b, make([]byte, locatorSize)...) }, 3, 0},
+		{"a locator of zeros", "index", func(b []byte) []byte { return append(b, make([]byte, indexEntrySize)...) }, 3, 0},
 		{"a corrupt round", "rounds", flip(1), 2, 1},
 		{"no rounds", "rounds", func([]byte) []byte { return nil }, 0, 3},
-		{"two corrupt locators", "index", func(b []byte) []byte { return flip(1)(flip(1 + int(locatorSize))(b)) }, 1, 1},
+		{"two corrupt locators", "index", func(b []byte) []byte { return flip(1)(flip(1 + int(indexEntrySize))(b)) }, 1, 1},
 	} {
 		dir := t.TempDir()
 		fill(t, open(t, dir), log.Rounds)

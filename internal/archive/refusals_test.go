@@ -47,28 +47,28 @@ func TestTilesAreNotMadeFromADamagedIndex(t *testing.T) {
 	dir := t.TempDir()
 	a := open(t, dir)
 	fill(t, a, logOf(2).Rounds)
-	if err := os.WriteFile(filepath.Join(dir, "index"), make([]byte, 2*locatorSize), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, "index"), make([]byte, 2*indexEntrySize), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := a.Leaves(0, 2); !errors.Is(err, errDamaged) {
+	if _, err := a.Leaves(0, 2); !errors.Is(err, errCorrupt) {
 		t.Errorf("leaves: %v", err)
 	}
-	if _, err := a.Hashes(0, 0, 2); !errors.Is(err, errDamaged) {
+	if _, err := a.Hashes(0, 0, 2); !errors.Is(err, errCorrupt) {
 		t.Errorf("hashes: %v", err)
 	}
 }
 
 func TestLocatorsWithAGoodChecksumAndBadContents(t *testing.T) {
 	leaf := make([]byte, record.LeafSize)
-	later := (&locator{Leaf: leaf}).bytes()[spool.HeaderSize:]
+	later := (&indexEntry{Leaf: leaf}).bytes()[spool.HeaderSize:]
 	later[0]++
 	for name, b := range map[string][]byte{
 		"a later version":   spool.Plain.Frame(nil, later),
-		"a negative offset": (&locator{Leaf: leaf, Offset: -1}).bytes(),
-		"a far offset":      (&locator{Leaf: leaf, Offset: 1 << 62}).bytes(),
-		"a long round":      (&locator{Leaf: leaf, Length: 2 * record.MaxRound}).bytes(),
+		"a negative offset": (&indexEntry{Leaf: leaf, Offset: -1}).bytes(),
+		"a far offset":      (&indexEntry{Leaf: leaf, Offset: 1 << 62}).bytes(),
+		"a long round":      (&indexEntry{Leaf: leaf, Length: 2 * record.MaxRound}).bytes(),
 	} {
-		if _, err := parseLocator(b); err == nil {
+		if _, err := parseIndexEntry(b); err == nil {
 			t.Errorf("%s: it parses", name)
 		}
 	}

@@ -18,10 +18,10 @@ import (
 )
 
 // This file keeps the rounds that lack a text, or once did. Such a round changes its
-// length, so it lives apart, in a file of its own that is replaced whole. Once that file
-// is synced it is the round, and the round's old place in "rounds" is overwritten.
+// length, so it is kept in a separate file that is replaced whole. Once that file is synced,
+// readers use it, and the round's original copy in "rounds" is overwritten.
 
-const apartDir = "apart"
+const separateDir = "apart"
 
 // A Place names a post. Post counts from 1.
 type Place struct {
@@ -29,14 +29,14 @@ type Place struct {
 	Post  int
 }
 
-// Withheld are the posts that the archive's keeper withholds, each with the reason.
+// Withheld are the posts that the archive's operator withholds, each with the reason.
 type Withheld map[Place]string
 
 // A Gap is a post whose text the archive lacks.
 type Gap struct {
 	Round  uint64 `json:"round"`
 	Post   int    `json:"post"`
-	Reason string `json:"reason,omitempty"` // empty unless the keeper withholds it
+	Reason string `json:"reason,omitempty"` // empty unless the operator withholds it
 }
 
 // Gaps returns every gap, newest round first, up to limit, and how many there are.
@@ -44,8 +44,9 @@ func (a *Archive) Gaps(limit int) (gaps []Gap, total int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(a.gaps))) {
-		in := a.gaps[n]
-		gaps, total = append(gaps, in.first[:min(len(in.first), limit-len(gaps))]...), total+in.total
+		round := a.gaps[n]
+		gaps = append(gaps, round.first[:min(len(round.first), limit-len(gaps))]...)
+		total += round.total
 	}
 	return gaps, total
 }
@@ -53,19 +54,19 @@ func (a *Archive) Gaps(limit int) (gaps []Gap, total int) {
 // MaxGaps is the most that [Archive.Gaps] lists of one round.
 const MaxGaps = 100
 
-// roundGaps is what stays in memory of a round with notices.
+// roundGaps is what stays in memory of a round that lacks texts.
 type roundGaps struct {
-	first  []Gap
-	total  int
-	wanted bool // it lacks a text that is not withheld here
+	first      []Gap // at most MaxGaps
+	total      int
+	needsFetch bool // the round lacks a text that is not withheld here
 }
 
 // Wanted returns the rounds that lack a text which is not withheld here, oldest first.
 func (a *Archive) Wanted() (rounds []uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for n, in := range a.gaps {
-		if in.wanted {
+	for n, gaps := range a.gaps {
+		if gaps.needsFetch {
 			rounds = append(rounds, n)
 		}
 	}
@@ -73,18 +74,20 @@ func (a *Archive) Wanted() (rounds []uint64) {
 	return rounds
 }
 
-// noteGaps needs mu.
-func (a *Archive) noteGaps(r *record.Round) {
-	var in roundGaps
+// recordGaps notes which texts r lacks. The caller holds mu.
+func (a *Archive) recordGaps(r *record.Round) {
+	var gaps roundGaps
 	for i, post := range r.Posts {
 		if notice := post.Withheld; notice != nil {
-			in.total, in.wanted = in.total+1, in.wanted || notice.Reason == ""
-			if len(in.first) < MaxGaps {
-				in.first = append(in.first, Gap{r.Number, i + 1, notice.Reason})
+			gaps.total++
+			gaps.needsFetch = gaps.needsFetch || notice.Reason == ""
+			if len(gaps.first) < MaxGaps {
+				gaps.first = append(gaps.first, Gap{r.Number, i + 1, notice.Reason})
 			}
 		}
 	}
-	if a.gaps[r.Number] = in; in.total == 0 {
+	a.gaps[r.Number] = gaps
+	if gaps.total == 0 {
 		delete(a.gaps, r.Number)
 	}
 }
@@ -94,11 +97,11 @@ func (a *Archive) noteGaps(r *record.Round) {
 func (a *Archive) Revision() uint64 { return a.revision.Load() }
 
 // Withhold erases the texts of these posts, and keeps them out of every round that
-// comes later. The list replaces the last, and is not stored. After an error the archive
-// is sound, some texts may be left, and the call may be repeated.
+// comes later. The list replaces the previous list, and is not stored. After an error the
+// archive is intact, some texts may be left, and the call may be repeated.
 func (a *Archive) Withhold(list Withheld) (err error) {
-	a.appending.Lock()
-	defer a.appending.Unlock()
+	a.appendMu.Lock()
+	defer a.appendMu.Unlock()
 	a.withheld = list
 	a.mu.Lock()
 	rounds := slices.Collect(maps.Keys(a.gaps))
@@ -109,7 +112,7 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 	slices.Sort(rounds)
 	for _, n := range slices.Compact(rounds) {
 		if n < a.next {
-			err = errors.Join(err, a.revise(n, nil))
+			err = errors.Join(err, a.rewrite(n, nil))
 		}
 	}
 	return err
@@ -118,14 +121,15 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 // Fill takes from another copy of a stored round the texts that the archive lacks and
 // does not withhold. The copy need not have been verified.
 func (a *Archive) Fill(other *record.Round) error {
-	a.appending.Lock()
-	defer a.appending.Unlock()
-	return a.revise(other.Number, other.Posts)
+	a.appendMu.Lock()
+	defer a.appendMu.Unlock()
+	return a.rewrite(other.Number, other.Posts)
 }
 
-// conform makes r's notices those of the archive's keeper. Another's reason is never
-// kept, or a liar could have honest servers publish words of its choice.
-func (a *Archive) conform(r *record.Round) {
+// applyWithheld replaces each withheld or missing post of r with this operator's notice.
+// Another operator's reason is never kept, or a liar could have honest servers publish
+// words of its choice.
+func (a *Archive) applyWithheld(r *record.Round) {
 	for i, post := range r.Posts {
 		if reason, listed := a.withheld[Place{r.Number, i + 1}]; listed || post.Withheld != nil {
 			r.Posts[i] = r.Notice(a.Federation(), i, reason)
@@ -133,8 +137,8 @@ func (a *Archive) conform(r *record.Round) {
 	}
 }
 
-// revise brings round n up to date with the list, and with any texts that are offered.
-func (a *Archive) revise(n uint64, offered []record.Post) error {
+// rewrite brings round n up to date with the list, and with any texts that are offered.
+func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 	old, err := a.Bytes(n)
 	if err != nil {
 		return err
@@ -144,84 +148,85 @@ func (a *Archive) revise(n uint64, offered []record.Post) error {
 		return err
 	}
 	r.Fill(a.Federation(), offered)
-	a.conform(r)
+	a.applyWithheld(r)
 	b := r.Bytes()
 	// The texts of the first copy share memory with those erased.
 	if r, err = record.ParseRound(b); err != nil {
 		return err
 	}
 	if !bytes.Equal(b, old) {
-		a.revising.Lock()
-		err = a.setApart(n, b)
-		a.revising.Unlock()
+		a.rewriteMu.Lock()
+		err = a.writeSeparate(n, b)
+		a.rewriteMu.Unlock()
 	} else if r.Complete() || offered != nil {
 		return nil
 	} else { // a crash or a failure may have left the rest undone
-		err = durable.SyncDir(filepath.Join(a.dir, apartDir))
+		err = durable.SyncDir(filepath.Join(a.dir, separateDir))
 	}
 	if err != nil {
 		return err
 	}
 	a.mu.Lock()
-	if a.noteGaps(r); n+cached >= a.next {
-		a.recent[n%cached] = b
+	a.recordGaps(r)
+	if n+cachedRounds >= a.next {
+		a.recent[n%cachedRounds] = b
 	}
 	if n+1 == a.next {
 		a.newest = r
 	}
 	a.mu.Unlock()
 	a.revision.Add(1)
-	return a.vacate(n)
+	return a.eraseOriginal(n)
 }
 
-func apartPath(dir string, n uint64) string {
-	return filepath.Join(dir, apartDir, strconv.FormatUint(n, 10))
+func separatePath(dir string, n uint64) string {
+	return filepath.Join(dir, separateDir, strconv.FormatUint(n, 10))
 }
 
-func (a *Archive) setApart(n uint64, b []byte) error {
-	path := apartPath(a.dir, n)
+func (a *Archive) writeSeparate(n uint64, b []byte) error {
+	path := separatePath(a.dir, n)
 	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return durable.Shred(path, func() error { return durable.WriteFile(path, spool.Salt(n).Frame(nil, b)) })
 }
 
-// vacate overwrites the place that a round had in "rounds", and drops whatever a failed
-// or forgotten Append has left at the end.
-func (a *Archive) vacate(n uint64) error {
-	e, old, err := a.slot(n)
+// eraseOriginal overwrites a round's original copy in "rounds". It also drops whatever a
+// failed or forgotten Append has left at the end of that file.
+func (a *Archive) eraseOriginal(n uint64) error {
+	e, old, err := a.readOriginal(n)
 	if err != nil {
 		return err
 	}
-	if !blank(old) {
+	if !allZero(old) {
 		clear(old)
 		_, err = a.rounds.WriteAt(old, e.Offset)
 	}
-	return cmp.Or(err, a.rounds.Truncate(a.end), a.rounds.Sync())
+	return cmp.Or(err, a.rounds.Truncate(a.roundsEnd), a.rounds.Sync())
 }
 
-func blank(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
+func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
-// findGaps looks through the rounds that live apart, and removes the files that are
-// not among them: those of rounds that have been forgotten, and of torn writes.
+// findGaps looks through the separate files for gaps. It removes the files of rounds that
+// Open has forgotten, and of torn writes.
 func (a *Archive) findGaps() error {
 	a.gaps = map[uint64]roundGaps{}
-	files, err := os.ReadDir(filepath.Join(a.dir, apartDir))
+	files, err := os.ReadDir(filepath.Join(a.dir, separateDir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, file := range files {
-		path := filepath.Join(a.dir, apartDir, file.Name())
-		if n, bad := strconv.ParseUint(file.Name(), 10, 64); bad != nil || n >= a.next {
+		path := filepath.Join(a.dir, separateDir, file.Name())
+		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil || n >= a.next {
 			err = errors.Join(err, durable.Shred(path, func() error { return durable.Remove(path) }))
-		} else if r, damaged := a.round(n); damaged == nil { // or Damaged will say so
-			a.noteGaps(r)
+		} else if r, readErr := a.readRound(n); readErr == nil { // otherwise Damaged reports it
+			a.recordGaps(r)
 		}
 	}
 	return err
 }
 
-func (a *Archive) round(n uint64) (*record.Round, error) {
+func (a *Archive) readRound(n uint64) (*record.Round, error) {
 	_, b, err := a.read(n)
 	if err != nil {
 		return nil, err
@@ -230,8 +235,8 @@ func (a *Archive) round(n uint64) (*record.Round, error) {
 }
 
 // Peek reads round n from the archive in dir, which may be in use, and changes nothing.
-// It also reports whether the round's first copy, with all its texts, has been overwritten.
-func Peek(dir string, n uint64) (r *record.Round, vacated bool, err error) {
+// It also reports whether the round's original copy, with all its texts, has been overwritten.
+func Peek(dir string, n uint64) (r *record.Round, originalErased bool, err error) {
 	rounds, err := os.Open(filepath.Join(dir, "rounds"))
 	if err != nil {
 		return nil, false, err
@@ -242,13 +247,13 @@ func Peek(dir string, n uint64) (r *record.Round, vacated bool, err error) {
 		return nil, false, err
 	}
 	defer index.Close()
-	if info, err := index.Stat(); err != nil || n >= uint64(info.Size()/locatorSize) {
+	if info, err := index.Stat(); err != nil || n >= uint64(info.Size()/indexEntrySize) {
 		return nil, false, cmp.Or(err, ErrNotFound)
 	}
 	a := &Archive{dir: dir, rounds: rounds, index: index}
-	if r, err = a.round(n); err != nil {
+	if r, err = a.readRound(n); err != nil {
 		return nil, false, fmt.Errorf("cannot read the archive in %s: %w", dir, err)
 	}
-	_, old, err := a.slot(n)
-	return r, blank(old), err
+	_, old, err := a.readOriginal(n)
+	return r, allZero(old), err
 }

@@ -52,14 +52,14 @@ func TestAWithheldTextLeavesTheDisk(t *testing.T) {
 		dir, log := t.TempDir(), postsLog(9)
 		a, text := open(t, dir), fmt.Sprint("unlawful ", n)
 		fill(t, a, log.Rounds[:8])
-		a.rounds.WriteAt([]byte(text), a.end+5000) // as a forgotten round leaves it
-		if _, vacated, err := Peek(dir, n); vacated || err != nil || !onDisk(dir, text) {
+		a.rounds.WriteAt([]byte(text), a.roundsEnd+5000) // as a forgotten round leaves it
+		if _, originalErased, err := Peek(dir, n); originalErased || err != nil || !onDisk(dir, text) {
 			t.Fatal("nothing to erase:", err)
 		}
 		check(t, a.Withhold(Withheld{{n, 2}: "why"}))
 		check(t, a.Fill(log.Rounds[n]))
 		wantRound(t, a, log.Without(log.Rounds[n], "why", 2))
-		if _, vacated, err := Peek(dir, n); !vacated || err != nil || onDisk(dir, text) || a.Wanted() != nil {
+		if _, originalErased, err := Peek(dir, n); !originalErased || err != nil || onDisk(dir, text) || a.Wanted() != nil {
 			t.Fatalf("round %d is not erased: %v", n, err)
 		}
 		check(t, a.Withhold(Withheld{{n, 2}: "why", {n, 3}: "why"}))
@@ -108,9 +108,9 @@ func TestACrashWhileWithholding(t *testing.T) {
 			dir := t.TempDir()
 			a, steps, path := open(t, dir), step, filepath.Join(dir, "rounds")
 			fill(t, a, log.Rounds)
-			rounds := &disk{a.rounds.(*os.File), &steps, landed, must.Get(os.ReadFile(path))}
+			rounds := &faultyFile{a.rounds.(*os.File), &steps, landed, must.Get(os.ReadFile(path))}
 			if a.rounds = rounds; step < 0 { // the round's own file is not finished
-				os.MkdirAll(apartPath(dir, 1)+".new/x", 0o700)
+				os.MkdirAll(separatePath(dir, 1)+".new/x", 0o700)
 			}
 			if a.Withhold(list) == nil {
 				t.Fatalf("step %d: the failure went unreported", step)
@@ -118,10 +118,10 @@ func TestACrashWhileWithholding(t *testing.T) {
 			if !landed {
 				os.WriteFile(path, rounds.synced, 0o600)
 			}
-			os.WriteFile(apartPath(dir, 2)+".new", []byte("unlawful 1"), 0o600)
+			os.WriteFile(separatePath(dir, 2)+".new", []byte("unlawful 1"), 0o600)
 
 			a = open(t, dir)
-			if r, err := a.round(1); err != nil || a.Next() != 3 || r.Digest(secrets.Federation) != want.Digest(secrets.Federation) {
+			if r, err := a.readRound(1); err != nil || a.Next() != 3 || r.Digest(secrets.Federation) != want.Digest(secrets.Federation) {
 				t.Fatalf("step %d: after the crash: %v", step, err)
 			}
 			check(t, a.Withhold(list))
@@ -140,9 +140,9 @@ func TestADamagedRoundApartIsNeverServed(t *testing.T) {
 	a := open(t, dir)
 	fill(t, a, log.Rounds)
 	check(t, a.Withhold(Withheld{{0, 2}: "why", {2, 2}: "why"}))
-	os.Rename(apartPath(dir, 2), apartPath(dir, 0))
+	os.Rename(separatePath(dir, 2), separatePath(dir, 0))
 	a = open(t, dir)
-	if _, _, err := Peek(dir, 0); !errors.Is(err, errDamaged) || !a.Damaged() || a.Next() != 2 || !errors.Is(a.Withhold(Withheld{{0, 1}: "why"}), errDamaged) {
+	if _, _, err := Peek(dir, 0); !errors.Is(err, errCorrupt) || !a.Damaged() || a.Next() != 2 || !errors.Is(a.Withhold(Withheld{{0, 1}: "why"}), errCorrupt) {
 		t.Errorf("%v, with %d rounds", err, a.Next())
 	}
 }
@@ -165,11 +165,11 @@ func TestForgottenRoundsLeaveNoFileApart(t *testing.T) {
 	a := open(t, dir)
 	fill(t, a, log.Rounds)
 	check(t, a.Withhold(Withheld{{1, 2}: "why"}))
-	os.Truncate(filepath.Join(dir, "index"), locatorSize)
-	if err := a.vacate(1); err == nil {
+	os.Truncate(filepath.Join(dir, "index"), indexEntrySize)
+	if err := a.eraseOriginal(1); err == nil {
 		t.Error("it overwrote a place that it could not find")
 	}
-	if open(t, dir); len(must.Get(os.ReadDir(filepath.Join(dir, apartDir)))) > 0 {
+	if open(t, dir); len(must.Get(os.ReadDir(filepath.Join(dir, separateDir)))) > 0 {
 		t.Error("the file is left")
 	}
 }
@@ -182,7 +182,7 @@ func TestNothingUnreadableIsStored(t *testing.T) {
 		t.Error("a reason that is not UTF-8")
 	}
 	wantRound(t, open(t, dir), log.Rounds[0])
-	check(t, a.setApart(0, []byte("junk")))
+	check(t, a.writeSeparate(0, []byte("junk")))
 	if open(t, dir).Withhold(Withheld{{0, 2}: "why"}) == nil {
 		t.Error("a round that does not parse")
 	}

@@ -95,7 +95,7 @@ func (h *peerHandler) reply(ctx context.Context, from int, request wire.Message,
 	case *wire.WantGaps:
 		err = sendReport(conn, h.archive)
 	case *wire.LogRequest:
-		if reply, refused := h.log.HandleRequest(from, m.Bytes); refused == nil {
+		if reply, refusal := h.log.HandleRequest(from, m.Bytes); refusal == nil {
 			err = conn.Send(&wire.Data{Bytes: reply})
 		}
 	default:

@@ -38,7 +38,8 @@ func Run(ctx context.Context, config Config) error {
 		succession := next.LastSuccession()
 		config.Logger.Info("the federation has changed",
 			"era", next.Era(), "first_round", succession.First, "era_fingerprint", next.EraFingerprint())
-		if slices.ContainsFunc(config.Settings.Routes, func(r homedir.Route) bool { return r.Server == succession.Seat }) {
+		toChangedSeat := func(r homedir.Route) bool { return r.Server == succession.Seat }
+		if slices.ContainsFunc(config.Settings.Routes, toChangedSeat) {
 			config.Logger.Warn("a route in "+homedir.SettingsFile+
 				" may still lead to the departed server: correct it, and restart this one", "route", succession.Seat)
 		}

@@ -97,7 +97,8 @@ func standBy(
 	tasks.Go(func() { connlimit.TuneGC(ctx, 100) })
 	tasks.Go(func() { webPort.serve(ctx, public, web.StandbyHandler(file), tunnels) })
 	tasks.Go(func() { web.Serve(ctx, private, http.HandlerFunc(explain)) })
-	pollForSuccessor(ctx, endEra, func() *federation.Federation { return fed }, pollInterval, func() bool { return true })
+	always := func() bool { return true }
+	pollForSuccessor(ctx, endEra, func() *federation.Federation { return fed }, pollInterval, always)
 	tasks.Wait()
 	return successor(ctx), nil
 }

@@ -43,7 +43,7 @@ func (w webPort) serve(ctx context.Context, l net.Listener, site http.Handler, t
 	defer renewing.Wait()
 	if w.https != nil {
 		l = w.https.Listener(l)
-		renewing.Go(func() { w.https.Keep(ctx) })
+		renewing.Go(func() { w.https.KeepRenewed(ctx) })
 	}
 	web.Serve(ctx, l, web.WithTunnels(site, tunnels))
 }

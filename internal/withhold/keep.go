@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// look is how often the list and the archive's gaps are looked at.
-	look = time.Second
-	// A source that lacked a text is asked again after twice as long each time, up to this.
-	longestRest = time.Hour
+	// pollInterval is how often the list and the archive's gaps are checked.
+	pollInterval = time.Second
+	// maxBackoff limits the delay, which doubles each time, before a server that lacked a
+	// text is asked again.
+	maxBackoff = time.Hour
 )
 
 // Apply makes an archive obey the list at path. It must succeed before the archive is
@@ -27,14 +28,15 @@ func Apply(a *archive.Archive, path string) (archive.Withheld, error) {
 		return nil, err
 	}
 	if err := a.Withhold(list); err != nil {
-		return nil, fmt.Errorf("cannot erase the posts in %s (%w): make room on the disk, or if the archive is damaged, delete its folder", path, err)
+		return nil, fmt.Errorf("cannot erase the posts in %s (%w): "+
+			"make room on the disk, or if the archive is damaged, delete its folder", path, err)
 	}
 	return list, nil
 }
 
-// Watch applies the list whenever it differs from the one applied, until ctx ends.
+// Watch applies the list whenever it differs from applied, until ctx ends.
 func Watch(ctx context.Context, a *archive.Archive, path string, applied archive.Withheld, log *slog.Logger) {
-	for failing := false; wait.Sleep(ctx, look); {
+	for failing := false; wait.Sleep(ctx, pollInterval); {
 		if list, err := Load(path); err == nil && !failing && maps.Equal(list, applied) {
 			continue
 		}
@@ -48,27 +50,28 @@ func Watch(ctx context.Context, a *archive.Archive, path string, applied archive
 	}
 }
 
-// FetchMissing asks one source for the rounds that lack a text which is not withheld here, until
-// ctx ends. No answer is final. Each source needs a Seek of its own, so that a slow
-// one holds up no other.
+// FetchMissing asks one server for the rounds that lack a text which is not withheld here,
+// until ctx ends. No reply is final. Call it once for each server, concurrently, so that a
+// slow server holds up no other.
 func FetchMissing(ctx context.Context, a *archive.Archive, fetch func(context.Context, uint64) (*record.Round, error)) {
-	type attempt struct {
-		next time.Time
-		rest time.Duration
+	type retryState struct {
+		retryAt time.Time
+		backoff time.Duration
 	}
-	var attempts map[uint64]attempt
-	for wait.Sleep(ctx, look) {
-		earlier := attempts
-		attempts = map[uint64]attempt{}
+	var retries map[uint64]retryState
+	for wait.Sleep(ctx, pollInterval) {
+		previous := retries
+		retries = map[uint64]retryState{}
 		for _, n := range a.Wanted() {
-			if attempts[n] = earlier[n]; time.Now().Before(attempts[n].next) || ctx.Err() != nil {
+			retries[n] = previous[n]
+			if time.Now().Before(retries[n].retryAt) || ctx.Err() != nil {
 				continue
 			}
 			if r, err := fetch(ctx, n); err == nil && r.Number == n {
-				a.Fill(r) // if it fails, the round is still wanted
+				a.Fill(r) // if Fill fails, the round is still wanted
 			}
-			rest := min(max(2*attempts[n].rest, look), longestRest)
-			attempts[n] = attempt{time.Now().Add(rest), rest}
+			backoff := min(max(2*retries[n].backoff, pollInterval), maxBackoff)
+			retries[n] = retryState{time.Now().Add(backoff), backoff}
 		}
 	}
 }

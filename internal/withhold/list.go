@@ -1,9 +1,9 @@
 // Package withhold is what a server and a mirror share about posts whose texts they do
-// not hold (docs/protocol.md, "Withholding"). It keeps the list of those that their
-// operator withholds, and asks others for the rest.
+// not hold (docs/protocol.md, "Withholding"). It keeps the list of the posts that the
+// operator withholds, and asks other servers for the remaining texts.
 //
-// The list is a file beside the data, so that it outlives it. Whoever may write that
-// file may withhold: no port gives that power.
+// The list is a file beside the data, so that the list outlives the data. Whoever may
+// write that file may withhold: no port gives that power.
 package withhold
 
 import (
@@ -69,12 +69,14 @@ func Load(path string) (list archive.Withheld, err error) {
 // Save replaces a list.
 func Save(path string, list archive.Withheld) error {
 	var file listFile
-	for _, p := range slices.SortedFunc(maps.Keys(list), func(a, b archive.Place) int { return cmp.Or(cmp.Compare(a.Round, b.Round), a.Post-b.Post) }) {
+	byPlace := func(a, b archive.Place) int { return cmp.Or(cmp.Compare(a.Round, b.Round), a.Post-b.Post) }
+	for _, p := range slices.SortedFunc(maps.Keys(list), byPlace) {
 		file.Withheld = append(file.Withheld, entry{p.Round, p.Post, list[p]})
 	}
 	text, err := toml.Marshal(file)
 	if err == nil {
-		err = durable.WriteFile(path, append([]byte("# Written by `lanternwall withhold`. Back it up: without it, these posts come back.\n"), text...))
+		const header = "# Written by `lanternwall withhold`. Back it up: without it, these posts come back.\n"
+		err = durable.WriteFile(path, append([]byte(header), text...))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot write %s (%w): check the disk and its permissions", path, err)

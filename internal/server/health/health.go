@@ -16,7 +16,7 @@ type State string
 
 const (
 	Serving     State = "serving"
-	DiskFailing State = "disk-failing" // it cannot write; the disk is probably full
+	DiskFailing State = "disk-failing" // the server cannot write; the disk is probably full
 	CatchingUp  State = "catching-up"  // its log or its archive is behind its peers'
 	LogStalled  State = "log-stalled"  // no blocks: fewer than five servers reach each other
 	Repairing   State = "repairing"    // it takes submissions, but may still lack seeds that it lost or missed
@@ -36,11 +36,11 @@ type Status struct {
 	State       State     `json:"state"`
 	Problem     string    `json:"problem,omitempty"`
 	Height      int64     `json:"height"`     // of this server's log
-	Tip         int64     `json:"tip"`        // of its peers' logs
-	NextRound   uint64    `json:"next_round"` // the first not yet published here
-	Shared      uint64    `json:"shared"`     // the first that the log does not know five servers to have
+	Tip         int64     `json:"tip"`        // the height of its peers' logs
+	NextRound   uint64    `json:"next_round"` // the first round not yet published here
+	Shared      uint64    `json:"shared"`     // the first round that five servers are not yet known to have
 	Connections int       `json:"connections"`
-	Seats       int       `json:"seats"` // the most connections that it takes
+	Seats       int       `json:"seats"` // the most connections that the server takes from clients
 
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
 	TooFew         bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
@@ -57,10 +57,10 @@ type Status struct {
 	Gaps Gaps `json:"gaps,omitzero"`
 
 	Enrolled  int                     `json:"enrolled"` // members that have a number
-	Away      int                     `json:"away"`     // those that have lost theirs
+	Away      int                     `json:"away"`     // members whose number has expired
 	Newsrooms []ledger.Newsroom       `json:"newsrooms"`
 	Motions   []ledger.NewsroomMotion `json:"motions"`
-	Removals  []ledger.Removal        `json:"removals,omitempty"` // that have votes
+	Removals  []ledger.Removal        `json:"removals,omitempty"` // pending, with some votes
 	Removed   []ledger.Removal        `json:"removed,omitempty"`
 }
 
@@ -87,8 +87,8 @@ const (
 	Closed    Stage = "closed"
 	Decided   Stage = "decided"
 	Stuck     Stage = "stuck"     // decided two periods ago, and five servers still have not opened its texts
-	Confirmed Stage = "confirmed" // five servers have opened them
-	Voided    Stage = "voided"    // five operators have ended it without them
+	Confirmed Stage = "confirmed" // five servers have opened its texts
+	Voided    Stage = "voided"    // five operators have ended it without its texts
 )
 
 // ChangeStatus is a change of servers or rules that has votes, or has carried.
@@ -96,8 +96,8 @@ type ChangeStatus struct {
 	ID       string `json:"id"`
 	Seat     int    `json:"seat,omitempty"`
 	Name     string `json:"name,omitempty"` // of the seat's new holder
-	Card     string `json:"card,omitempty"` // its fingerprint
-	Host     string `json:"host,omitempty"` // its address for clients
+	Card     string `json:"card,omitempty"` // the fingerprint of the new holder's card
+	Host     string `json:"host,omitempty"` // the new holder's address for clients
 	Period   string `json:"period"`
 	MinCrowd int    `json:"min_crowd"`
 
@@ -114,31 +114,31 @@ func StatusOf(c federation.Change) ChangeStatus {
 	return s
 }
 
-// PeerStatus is another server, as this one sees it.
+// PeerStatus is a peer, as this server sees it.
 type PeerStatus struct {
 	Server    int    `json:"server"`
 	Name      string `json:"name"`
-	Build     string `json:"build,omitempty"` // the version that it last said it runs
+	Build     string `json:"build,omitempty"` // the version that the peer last reported
 	Connected bool   `json:"connected"`
 	Height    int64  `json:"height"`
-	Published uint64 `json:"published"`      // how many rounds it has told the log that it has
+	Published uint64 `json:"published"`      // how many rounds the peer has reported to the log
 	Lies      []Lie  `json:"lies,omitempty"` // since this server started
 	Gaps      Gaps   `json:"gaps,omitzero"`
 }
 
-// A Lie counts the times that a peer was caught at one thing.
+// A Lie counts the times that a peer was caught at one kind of lie.
 type Lie struct {
 	About string `json:"about"`
 	Count int    `json:"count"`
-	Round uint64 `json:"round"` // the latest
+	Round uint64 `json:"round"` // the latest in which the peer was caught
 }
 
 // SignedTwice is the lie of two different votes or proposals at one step of the log.
-// It is the only one that an honest server can tell: once, on coming back with a
-// lost or an old disk. Its name says so wherever an operator reads it.
+// It is the only lie that an honest server can tell: once, on coming back with a
+// lost or an old disk. The constant's value says so wherever an operator reads it.
 const SignedTwice = "signed-twice-or-lost-disk"
 
-// Gaps are the posts whose texts a server lacks, by its own word.
+// Gaps are the posts whose texts a server says that it lacks.
 type Gaps struct {
 	Total  int           `json:"total"`
 	Newest []archive.Gap `json:"newest"`

@@ -110,8 +110,8 @@ func ReadFile[T any](path string, parse func([]byte) (T, error), advice string) 
 	return value, nil
 }
 
-// SaveFederation writes a federation's file, which is public. Where the file that
-// it replaces has newer addresses, or a later era, it keeps those.
+// SaveFederation writes a federation's file, which is public. If the existing file has
+// newer addresses, or a later era, they are kept.
 func SaveFederation(path string, f *federation.Federation) error {
 	newest := federation.NewDirectory(f)
 	if old, err := federation.Load(path); err == nil && old.ID() == f.ID() {
@@ -127,9 +127,10 @@ func SaveFederation(path string, f *federation.Federation) error {
 }
 
 // HomeOf returns the home folder whose data folder is dir, or else dir. A newcomer runs
-// a mirror there, which must obey the same list as its server will.
+// a mirror there, which must obey the same list of withheld posts as its server will.
 func HomeOf(dir string) string {
-	if abs, _ := filepath.Abs(dir); filepath.Base(abs) == DataDir && !Missing(filepath.Join(filepath.Dir(abs), SettingsFile)) {
+	abs, _ := filepath.Abs(dir)
+	if filepath.Base(abs) == DataDir && !Missing(filepath.Join(filepath.Dir(abs), SettingsFile)) {
 		return filepath.Dir(abs)
 	}
 	return dir

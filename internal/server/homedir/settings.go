@@ -44,7 +44,7 @@ type Listen struct {
 }
 
 // A Route reaches a peer at another address than that on its card, for
-// instance over a private link. An empty address leaves the card's. A route
+// instance over a private link. An empty address keeps the card's. A route
 // stays as it is when that peer moves.
 type Route struct {
 	Server int    `toml:"server"`
@@ -69,7 +69,8 @@ func ParseSettings(text []byte) (Settings, error) {
 		return Settings{}, err
 	}
 	if file.Version != settingsVersion {
-		return Settings{}, fmt.Errorf("its version is %d, and this program reads version %d", file.Version, settingsVersion)
+		return Settings{}, fmt.Errorf("its version is %d, and this program reads version %d",
+			file.Version, settingsVersion)
 	}
 	if file.UplinkMbit < 0 {
 		return Settings{}, errors.New("uplink_mbit is negative")
@@ -82,12 +83,14 @@ func ParseSettings(text []byte) (Settings, error) {
 	l := file.Listen
 	for _, address := range []string{l.Clients, l.Peers, l.Web, l.Private} {
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return Settings{}, fmt.Errorf("clients, peers, web and private under [listen] must each be host:port, not %q", address)
+			return Settings{}, fmt.Errorf("clients, peers, web and private under [listen] "+
+				"must each be host:port, not %q", address)
 		}
 	}
 	for _, route := range file.Routes {
 		if route.Server < 1 || route.Server > federation.Size {
-			return Settings{}, fmt.Errorf("a route names server %d, but servers are numbered 1 to %d", route.Server, federation.Size)
+			return Settings{}, fmt.Errorf("a route names server %d, but servers are numbered 1 to %d",
+				route.Server, federation.Size)
 		}
 	}
 	return file.Settings, nil

@@ -1,8 +1,8 @@
 // Package https puts TLS on a server's web port, with a certificate that it gets and
 // renews by ACME (RFC 8555). It proves its name on that same port (RFC 8737).
 //
-// Only [Site.Keep] talks to the authority, on a timetable of its own. So no reader can
-// make the server use up the authority's limits, and no error here names a reader.
+// Only [Site.KeepRenewed] talks to the authority, on a timetable of its own. So no reader
+// can make the server use up the authority's limits, and no error here names a reader.
 package https
 
 import (
@@ -37,10 +37,10 @@ const (
 	accountFile     = "account.key"
 	certificateFile = "certificate.pem" // its key, and then the chain
 
-	// The pause after a failure doubles. Let's Encrypt allows five failures an hour.
-	firstPause, longestPause = 2 * time.Minute, time.Hour
-	orderWait                = 5 * time.Minute
-	closeWait                = 50 * time.Millisecond
+	// The backoff after a failure doubles. Let's Encrypt allows five failures an hour.
+	minBackoff, maxBackoff = 2 * time.Minute, time.Hour
+	orderTimeout           = 5 * time.Minute
+	closeTimeout           = 50 * time.Millisecond
 )
 
 // Settings are the [https] table of server.toml.
@@ -52,7 +52,8 @@ type Settings struct {
 // Validate says what to change, if anything.
 func (s Settings) Validate() error {
 	if _, err := netip.ParseAddr(s.Host); err == nil || s.Host == "" || strings.ContainsAny(s.Host, ":/") {
-		return fmt.Errorf("HTTPS needs a host name, like wall.example.org, and not %q: point one at this machine, and use that", s.Host)
+		return fmt.Errorf("HTTPS needs a host name, like wall.example.org, and not %q: "+
+			"point one at this machine, and use that", s.Host)
 	}
 	if s.Authority != "" && !strings.HasPrefix(s.Authority, "https://") {
 		return fmt.Errorf("the authority must be the URL of an ACME directory: write it like %s", acme.LetsEncryptURL)
@@ -66,9 +67,9 @@ type Site struct {
 	dir      string
 	logger   *slog.Logger
 
-	certificate atomic.Pointer[tls.Certificate]
-	proof       atomic.Pointer[tls.Certificate] // for the authority, while it checks the name
-	problem     atomic.Pointer[string]
+	certificate   atomic.Pointer[tls.Certificate]
+	challengeCert atomic.Pointer[tls.Certificate] // set while the authority checks the name
+	problem       atomic.Pointer[string]
 }
 
 // Open starts from the certificate in dir, if there is one for that name.
@@ -89,12 +90,14 @@ func (s *Site) parse(file []byte) (*tls.Certificate, error) {
 	return &c, c.Leaf.VerifyHostname(s.settings.Host)
 }
 
-// Problem says why the last attempt to get a certificate failed, and what to do. It is empty if none did.
+// Problem says why the last attempt to get a certificate failed, and what to do. It is empty
+// if there has been no attempt, or the last succeeded.
 func (s *Site) Problem() string {
 	return *cmp.Or(s.problem.Load(), new(string))
 }
 
-// Listener returns l with TLS on it. A handshake happens at the first read, under that read's deadline.
+// Listener returns l with TLS on it. A handshake happens at the first read,
+// under that read's deadline.
 func (s *Site) Listener(l net.Listener) net.Listener {
 	return listener{l, &tls.Config{
 		NextProtos:             []string{"http/1.1", acme.ALPNProto}, // WebSockets need HTTP/1.1
@@ -102,7 +105,7 @@ func (s *Site) Listener(l net.Listener) net.Listener {
 		GetConfigForClient:     wire.AfterHello(maxRecords),
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			if len(hello.SupportedProtos) == 1 && hello.SupportedProtos[0] == acme.ALPNProto {
-				return s.proof.Load(), nil
+				return s.challengeCert.Load(), nil
 			}
 			return s.certificate.Load(), nil // nil fails the handshake
 		},
@@ -123,7 +126,7 @@ func (l listener) Accept() (net.Conn, error) {
 	return conn{tls.Server(limiter, l.config), limiter}, nil
 }
 
-// What a stranger may send, in bytes of TLS records.
+// What an unauthenticated connection may send, in bytes of TLS records.
 const (
 	maxHello   = 4 << 10 // a browser's ClientHello takes about half of this
 	maxRecords = 8 << 10 // after that, and between any two reads that yield part of a request
@@ -142,32 +145,34 @@ func (c conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Close does not wait long to send TLS's farewell to a reader who has stopped reading.
+// Close does not wait long to send TLS's close_notify to a reader who has stopped reading.
 func (c conn) Close() error {
-	defer time.AfterFunc(closeWait, func() { c.NetConn().Close() }).Stop()
+	defer time.AfterFunc(closeTimeout, func() { c.NetConn().Close() }).Stop()
 	return c.Conn.Close()
 }
 
-// Keep gets a certificate whenever one is due, until ctx ends. The listener must be served meanwhile.
-func (s *Site) Keep(ctx context.Context) {
-	for pause := firstPause; s.awaitRenewal(ctx); {
+// KeepRenewed gets a certificate whenever one is due, until ctx ends. The listener must be
+// served meanwhile.
+func (s *Site) KeepRenewed(ctx context.Context) {
+	for backoff := minBackoff; s.awaitRenewal(ctx); {
 		err := s.renew(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		if err == nil {
-			pause = firstPause
+			backoff = minBackoff
 			s.problem.Store(nil)
-			s.logger.Info("there is a new certificate for HTTPS", "host", s.settings.Host, "expires", s.certificate.Load().Leaf.NotAfter)
+			s.logger.Info("there is a new certificate for HTTPS",
+				"host", s.settings.Host, "expires", s.certificate.Load().Leaf.NotAfter)
 		} else {
 			problem := plain.Text(err.Error())
 			s.problem.Store(&problem)
-			s.logger.Warn("cannot get a certificate for HTTPS", "err", problem, "next_try_in", pause)
+			s.logger.Warn("cannot get a certificate for HTTPS", "err", problem, "next_try_in", backoff)
 		}
-		// A certificate that is due as soon as it comes means a wrong clock, and another would not help.
+		// A certificate that is due as soon as it comes means a wrong clock. A new one would not help.
 		if err != nil || s.untilRenewal() <= 0 {
-			wait.Sleep(ctx, pause)
-			pause = min(2*pause, longestPause)
+			wait.Sleep(ctx, backoff)
+			backoff = min(2*backoff, maxBackoff)
 		}
 	}
 }
@@ -179,7 +184,7 @@ func (s *Site) awaitRenewal(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// untilRenewal leaves a third of the certificate's life in which to mend any trouble.
+// untilRenewal leaves a third of the certificate's life in which to fix any trouble.
 func (s *Site) untilRenewal() time.Duration {
 	c := s.certificate.Load()
 	if c == nil {
@@ -189,21 +194,24 @@ func (s *Site) untilRenewal() time.Duration {
 }
 
 func (s *Site) renew(ctx context.Context) error {
-	account := s.account()
+	account := s.accountKey()
 	// Written every time, so that no certificate is asked for which could not be kept.
 	if err := s.write(accountFile, encodeKey(account)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, orderWait)
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	client := &acme.Client{Key: account, DirectoryURL: s.settings.Authority}
-	if _, err := client.Register(ctx, new(acme.Account), acme.AcceptTOS); err != nil && !errors.Is(err, acme.ErrAccountAlreadyExists) {
-		return fmt.Errorf("cannot register with the authority (%w): check that this machine can reach it, and [https] in server.toml", err)
+	_, err := client.Register(ctx, new(acme.Account), acme.AcceptTOS)
+	if err != nil && !errors.Is(err, acme.ErrAccountAlreadyExists) {
+		return fmt.Errorf("cannot register with the authority (%w): "+
+			"check that this machine can reach it, and [https] in server.toml", err)
 	}
 	key := newKey()
 	chain, err := s.order(ctx, client, key)
 	if err != nil {
-		return fmt.Errorf("the authority gave none (%w): check that %s leads to this machine, and that its port 443 is open to all and leads to the web port", err, s.settings.Host)
+		return fmt.Errorf("the authority gave none (%w): check that %s leads to this machine, "+
+			"and that its port 443 is open to all and leads to the web port", err, s.settings.Host)
 	}
 	file := encodeKey(key)
 	for _, der := range chain {
@@ -223,14 +231,15 @@ func (s *Site) order(ctx context.Context, client *acme.Client, key *ecdsa.Privat
 		return nil, err
 	}
 	for _, url := range order.AuthzURLs {
-		if err := s.prove(ctx, client, url); err != nil {
+		if err := s.authorize(ctx, client, url); err != nil {
 			return nil, err
 		}
 	}
 	if _, err := client.WaitOrder(ctx, order.URI); err != nil {
 		return nil, err
 	}
-	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{s.settings.Host}}, key)
+	template := &x509.CertificateRequest{DNSNames: []string{s.settings.Host}}
+	request, err := x509.CreateCertificateRequest(rand.Reader, template, key)
 	if err != nil {
 		return nil, err
 	}
@@ -238,8 +247,9 @@ func (s *Site) order(ctx context.Context, client *acme.Client, key *ecdsa.Privat
 	return chain, err
 }
 
-// prove has the authority call at the site's name, unless it has done so lately.
-func (s *Site) prove(ctx context.Context, client *acme.Client, url string) error {
+// authorize answers the authority's tls-alpn-01 challenge, unless an earlier answer is
+// still valid.
+func (s *Site) authorize(ctx context.Context, client *acme.Client, url string) error {
 	authorization, err := client.GetAuthorization(ctx, url)
 	if err != nil || authorization.Status == acme.StatusValid {
 		return err
@@ -248,12 +258,12 @@ func (s *Site) prove(ctx context.Context, client *acme.Client, url string) error
 		if challenge.Type != "tls-alpn-01" {
 			continue
 		}
-		proof, err := client.TLSALPN01ChallengeCert(challenge.Token, s.settings.Host)
+		cert, err := client.TLSALPN01ChallengeCert(challenge.Token, s.settings.Host)
 		if err != nil {
 			return err
 		}
-		s.proof.Store(&proof)
-		defer s.proof.Store(nil)
+		s.challengeCert.Store(&cert)
+		defer s.challengeCert.Store(nil)
 		if _, err = client.Accept(ctx, challenge); err == nil {
 			_, err = client.WaitAuthorization(ctx, url)
 		}
@@ -262,8 +272,8 @@ func (s *Site) prove(ctx context.Context, client *acme.Client, url string) error
 	return errors.New("it does not offer the tls-alpn-01 challenge")
 }
 
-// account returns the saved key, or a new one. An account is worth nothing by itself.
-func (s *Site) account() *ecdsa.PrivateKey {
+// accountKey returns the saved key, or a new one. An account is worth nothing by itself.
+func (s *Site) accountKey() *ecdsa.PrivateKey {
 	saved, _ := os.ReadFile(filepath.Join(s.dir, accountFile))
 	if block, _ := pem.Decode(saved); block != nil {
 		if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {

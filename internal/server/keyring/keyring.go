@@ -19,12 +19,12 @@ import (
 const suffix = ".v1.key"
 
 // A Keyring holds at most one key for each serial number. Secret may be called
-// from any goroutine, and the other methods from one.
+// from any goroutine, and the other methods from only one goroutine.
 type Keyring struct {
 	dir string
 
 	mu   sync.RWMutex
-	keys []key // replaced, never changed
+	keys []key // copy-on-write
 }
 
 type key struct {
@@ -33,8 +33,8 @@ type key struct {
 	secret *submission.SealingSecret
 }
 
-// Open reads the keys in dir. A file that is not a key is removed: a lost key
-// is replaced within two rounds, and half of one is still a secret.
+// Open reads the keys in dir. A file that is not a valid key is shredded: a lost key
+// is replaced within two rounds, and half of a key is still a secret.
 func Open(dir string) (*Keyring, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
@@ -53,14 +53,14 @@ func Open(dir string) (*Keyring, error) {
 		serial, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), suffix), 10, 64)
 		if secret, err := submission.ParseSealingSecret(data); err == nil && path == k.path(serial) {
 			k.keys = append(k.keys, key{serial, secret.Public(), secret})
-		} else if err := destroy(path); err != nil {
+		} else if err := shred(path); err != nil {
 			return nil, err
 		}
 	}
 	return k, nil
 }
 
-func destroy(path string) error {
+func shred(path string) error {
 	return durable.Shred(path, func() error { return durable.Remove(path) })
 }
 
@@ -68,7 +68,7 @@ func (k *Keyring) path(serial uint64) string {
 	return filepath.Join(k.dir, fmt.Sprint(serial, suffix))
 }
 
-func (k *Keyring) all() []key {
+func (k *Keyring) snapshot() []key {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	return k.keys
@@ -82,7 +82,7 @@ func (k *Keyring) set(keys []key) {
 
 // Secret returns the secret of a public key, or nil.
 func (k *Keyring) Secret(public []byte) *submission.SealingSecret {
-	for _, key := range k.all() {
+	for _, key := range k.snapshot() {
 		if bytes.Equal(key.public, public) {
 			return key.secret
 		}
@@ -90,10 +90,10 @@ func (k *Keyring) Secret(public []byte) *submission.SealingSecret {
 	return nil
 }
 
-// Public returns the public key with that serial number, which it first makes
-// and saves if there is none.
+// Public returns the public key with that serial number. If there is no such key, Public
+// first generates and saves one.
 func (k *Keyring) Public(serial uint64) ([]byte, error) {
-	for _, key := range k.all() {
+	for _, key := range k.snapshot() {
 		if key.serial == serial {
 			return key.public, nil
 		}
@@ -107,17 +107,19 @@ func (k *Keyring) Public(serial uint64) ([]byte, error) {
 	if err := durable.WriteFile(k.path(serial), data); err != nil {
 		return nil, err
 	}
-	k.set(append(slices.Clone(k.all()), key{serial, public, secret}))
+	k.set(append(slices.Clone(k.snapshot()), key{serial, public, secret}))
 	return public, nil
 }
 
-// Erase destroys the keys with a serial number below newest, except those named.
+// Erase destroys the keys with a serial number below newest, except those whose public
+// key is in named.
 func (k *Keyring) Erase(newest uint64, named [][]byte) error {
 	var kept []key
-	for _, key := range k.all() {
-		if key.serial >= newest || slices.ContainsFunc(named, func(p []byte) bool { return bytes.Equal(p, key.public) }) {
+	for _, key := range k.snapshot() {
+		isNamed := slices.ContainsFunc(named, func(p []byte) bool { return bytes.Equal(p, key.public) })
+		if key.serial >= newest || isNamed {
 			kept = append(kept, key)
-		} else if err := destroy(k.path(key.serial)); err != nil {
+		} else if err := shred(k.path(key.serial)); err != nil {
 			return err
 		}
 	}
