@@ -27,7 +27,7 @@ Hostile readings and [the drill's traitors](testing.md#what-broke) each found an
 
 **Exclusion gave nothing back.** Excluded and suspended clients kept their connections, counted against the 15,000, for good. And a
 hostile entry could make every server hold 94 KB for each of them, every round. They now wait with the strangers, and are not held for
-unless already admitted. `TestAnExcludedClientGetsNoSeatAndNoRoom`.
+unless already admitted. `TestAnExcludedClientGetsNoSlotAndNoRoom`.
 
 **Each client could take four seats.** So 1,250 hostile clients filled what 10,000 honest ones leave of a server. Spare seats are now
 512 in all. `TestFewClientsCannotTakeManySlots`: 2,000 clients had 8,000.

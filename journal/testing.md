@@ -353,7 +353,7 @@ servers, many of them at once. No round aborted and the slowest took 1.2 s. It i
 | No log, metric or file has a client's address | `TestNothingKeptHasAClientsAddress` | a failed handshake logged its address at the debug level |
 | Another version is refused on the wire | `TestAnotherVersionIsRefused` | the agreed protocol was not checked, so a client that named none was served |
 | Sealed seeds are masked throughout | `TestEveryBitOfTheSealedSeedsVaries` | the last seed was left in the clear |
-| Exclusion outlasts a restart of all servers, and two wipes | `TestWipedFifthServerGetsLevelAndKeepsExclusions` | a conviction excluded nobody |
+| Exclusion outlasts a restart of all servers, and two wipes | `TestWipedFifthServerCatchesUpAndKeepsExclusions` | a conviction excluded nobody |
 | A liar is named in the metrics | `TestLiarIsNamed` | none: it asked only that the counter was not 0, which a missing counter satisfies |
 
 `go test ./...` without `-v` drops what a passing package prints, so it did not say that it had skipped the browser. A skipped test now
@@ -503,7 +503,7 @@ A model of the queue, with each drill's time varied by about 10 s, gives 672 s o
 With `GOGC=300`, 500 schedules took 70 s of CPU on eight cores, against 87 s.
 
 **Not done.** The tests are not run beside the race tests, or beside drills. With the race detector on eight cores, two tests already failed for want
-of CPU: `TestAFloodSparesAPeersHandshake`, whose flood then outlasts the lobby's three seconds, and `TestReturningServerBorrowsSums`.
+of CPU: `TestAFloodSparesAPeersHandshake`, whose flood then outlasts the lobby's three seconds, and `TestReturningServerFetchesSums`.
 Both have since been mended, and the replacements checked by someone else.
 
 These figures add up to about 14.5 minutes. The first real run on 32 cores took 15 min 7 s, and failed: the race detector itself crashed in the client's tests, by a known
@@ -511,7 +511,7 @@ bug of Go's with virtual clocks (golang/go#78156). Those tests now run on one th
 
 The next two runs failed under the detector too, each in a test that assumed a brisk log. With a test for every core, and seven servers in each, a first block took up to 30 s.
 `TestForwardsWaitForASilentLog` enrolled before the log had started; it now waits, and has a period of two minutes so that its round cannot close under it.
-`TestAnExcludedClientGetsNoSeatAndNoRoom` asked a server that had the round from a peer before its own ledger had the verdict; it now waits for that block.
+`TestAnExcludedClientGetsNoSlotAndNoRoom` asked a server that had the round from a peer before its own ledger had the verdict; it now waits for that block.
 We also ran fewer tests at once (d2b951b), and took that back: the load is what showed these two mistakes.
 
 ### Failing by chance

@@ -252,11 +252,11 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | Six points that agree can be wrong | `TestTrapSixThatAgreeCanBeWrong` in internal/factored/reveal | the wait for the seventh | liars 1 and 2 were believed |
 | One triple under two challenges shows who had no post | `TestTrapNoMaskOrCoinIsOpenedTwice` in internal/factored/tally | a table's checks shared a triple; separately, a coin | the first factor of a client with no post repeated; the coin repeated |
 | A liar learns a check's coin before it commits | `TestTrapNoCheckBeforeItsHashes` in internal/server | the count of hashes, when a peer asks | with four hashes in the log, all seven gave away the coin of check 5 |
-| A liar sends another point than it committed | `TestTrapACheckJudgesOnlyCommittedPoints` in internal/server | the comparison with the hash | an error that the check could not see made a round with one post overfull |
-| The first five hashes include the liars' | `TestFalsePointsAreOutvoted` in internal/server | checks 6 and 7 | the round was not published in 50 s |
+| A liar sends another point than it committed | `TestTrapACheckVerifiesOnlyCommittedProductShares` in internal/server | the comparison with the hash | an error that the check could not see made a round with one post overfull |
+| The first five hashes include the liars' | `TestFalseProductSharesAreOutvoted` in internal/server | checks 6 and 7 | the round was not published in 50 s |
 | A server that has the table leaves four that cannot get it | `TestTrapAServerWithTheTableStillHelps` in internal/server | taking part in a peer's check | the round was not published in 50 s |
 | Two liars frame an honest server | `TestTrapLiarsCannotFrame` in internal/factored/reveal | five on a quartic were enough to name the rest; separately, six points at hand | server 4 was named, both times |
-| A point of the texts leaves before the verdict | `TestTrapNoPointOfTheTextsBeforeTheVerdict` in internal/server | the point went with its hash | all seven gave it in a round that then aborted |
+| A point of the texts leaves before the verdict | `TestTrapNoProductShareOfTheTextsBeforeTheVerdict` in internal/server | the point went with its hash | all seven gave it in a round that then aborted |
 | After the verdict the coin cannot be opened again | `TestTrapTextsNeedOnlyTheSumAndTheSeeds` in internal/server | a returning server opened the coin | the round was not published in 50 s |
 | The ledger drops late votes, and honest hashes with them | the same | a server that had not voted did not commit | the round was not published in 50 s |
 

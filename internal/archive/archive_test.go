@@ -209,7 +209,7 @@ func TestARoundIsNotServedForAnother(t *testing.T) {
 }
 
 // Level 2 begins at 65,536 rounds, too many to sign here, so this checks the
-// locators of made-up rounds at those positions.
+// index entries of made-up rounds at those positions.
 func TestUpperTileLevels(t *testing.T) {
 	a := open(t, t.TempDir())
 	r := &record.Round{Record: record.Record{Number: 3<<16 - 1}, Proof: make(record.Proof, 17)}

@@ -58,7 +58,7 @@ func TestTilesAreNotMadeFromADamagedIndex(t *testing.T) {
 	}
 }
 
-func TestLocatorsWithAGoodChecksumAndBadContents(t *testing.T) {
+func TestIndexEntriesWithAGoodChecksumAndBadContents(t *testing.T) {
 	leaf := make([]byte, record.LeafSize)
 	later := (&indexEntry{Leaf: leaf}).bytes()[spool.HeaderSize:]
 	later[0]++

@@ -75,7 +75,8 @@ func TestAWithheldTextLeavesTheDisk(t *testing.T) {
 			t.Fatalf("off the list, it wants %v", a.Wanted())
 		}
 		check(t, a.Fill(log.Rounds[n]))
-		if fill(t, open(t, dir), log.Rounds); a.Wanted() != nil {
+		fill(t, open(t, dir), log.Rounds)
+		if a.Wanted() != nil {
 			t.Fatalf("it still wants %v", a.Wanted())
 		}
 	}
@@ -109,7 +110,8 @@ func TestACrashWhileWithholding(t *testing.T) {
 			a, steps, path := open(t, dir), step, filepath.Join(dir, "rounds")
 			fill(t, a, log.Rounds)
 			rounds := &faultyFile{a.rounds.(*os.File), &steps, landed, must.Get(os.ReadFile(path))}
-			if a.rounds = rounds; step < 0 { // the round's own file is not finished
+			a.rounds = rounds
+			if step < 0 { // the round's own file is not finished
 				os.MkdirAll(separatePath(dir, 1)+".new/x", 0o700)
 			}
 			if a.Withhold(list) == nil {
@@ -154,7 +156,8 @@ func TestWhatChangesNothingWritesNothing(t *testing.T) {
 	check(t, a.Withhold(Withheld{{0, 2}: "why", {1, 9}: "no such post"}))
 	revision := a.Revision()
 	check(t, a.Fill(log.Rounds[0]))
-	if wantRound(t, open(t, dir), log.Rounds[1]); a.Revision() != revision {
+	wantRound(t, open(t, dir), log.Rounds[1])
+	if a.Revision() != revision {
 		t.Error("a copy with nothing new was stored")
 	}
 }
@@ -169,7 +172,8 @@ func TestForgottenRoundsLeaveNoFileApart(t *testing.T) {
 	if err := a.eraseOriginal(1); err == nil {
 		t.Error("it overwrote a place that it could not find")
 	}
-	if open(t, dir); len(must.Get(os.ReadDir(filepath.Join(dir, separateDir)))) > 0 {
+	open(t, dir)
+	if len(must.Get(os.ReadDir(filepath.Join(dir, separateDir)))) > 0 {
 		t.Error("the file is left")
 	}
 }

@@ -15,13 +15,13 @@ import (
 // A start reads only the newest round, so it is a reader who meets damage to
 // an older one. The operator must hear of it, and the advice must work.
 func TestDamagedArchiveIsReported(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
-	g.published(1, 1)
+	g := startCluster(t, federation.DefaultTables)
+	g.waitPublished(1, 1)
 	reported := func() bool {
 		status := g.status(1)
 		return strings.Contains(strings.Join(operator.Assess(&status).Advice, " "), "delete data/archive")
 	}
-	archive := filepath.Join(g.data(1), "archive")
+	archive := filepath.Join(g.dataDir(1), "archive")
 
 	for _, name := range []string{"rounds", "index"} {
 		g.stop(1)
@@ -29,7 +29,7 @@ func TestDamagedArchiveIsReported(t *testing.T) {
 		b[100] ^= 1
 		os.WriteFile(filepath.Join(archive, name), b, 0o600)
 		g.start(1)
-		g.serving(1)
+		g.waitServing(1)
 		reply := must.Get(http.Get(g.fed.Server(1).URL + "/api/v1/rounds/0"))
 		reply.Body.Close()
 		if reply.StatusCode != http.StatusInternalServerError || !reported() {
@@ -39,10 +39,10 @@ func TestDamagedArchiveIsReported(t *testing.T) {
 		g.stop(1)
 		os.RemoveAll(archive)
 		g.start(1)
-		g.published(0, 1)
-		g.published(1, 1)
+		g.waitPublished(0, 1)
+		g.waitPublished(1, 1)
 		if reported() {
-			t.Fatal("a mended archive is still reported")
+			t.Fatal("a repaired archive is still reported")
 		}
 	}
 }

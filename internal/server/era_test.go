@@ -27,7 +27,7 @@ import (
 )
 
 // sealingSecrets returns the contents of a server's sealing keys.
-func (g *rig) sealingSecrets(n int) (keys []string) {
+func (g *testCluster) sealingSecrets(n int) (keys []string) {
 	for _, path := range must.Get(filepath.Glob(filepath.Join(g.Home(n), homedir.DataDir, "keys", "*.key"))) {
 		if key, err := os.ReadFile(path); err == nil {
 			keys = append(keys, string(key))
@@ -39,8 +39,8 @@ func (g *rig) sealingSecrets(n int) (keys []string) {
 // Server 1 departs. Server 2 sleeps through the change, and all restart twice in the middle of it.
 func TestASeatChangesHands(t *testing.T) {
 	t.Parallel()
-	g := layOut(t, federation.DefaultTables)
-	var endorsed atomic.Int32
+	g := createCluster(t, federation.DefaultTables)
+	var signatures atomic.Int32
 	var paused atomic.Bool // no round closes
 	g.adjust = func(_ context.Context, _ int, config server.Config) server.Config {
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) { // rounds run by the clock
@@ -48,7 +48,7 @@ func TestASeatChangesHands(t *testing.T) {
 				signed, _ := ledger.Parse(g.Federation, raw)
 				switch signed.Statement.(type) {
 				case ledger.SuccessionSignature:
-					endorsed.Add(1)
+					signatures.Add(1)
 				case ledger.Close, ledger.Stall:
 					if paused.Load() {
 						return
@@ -59,8 +59,8 @@ func TestASeatChangesHands(t *testing.T) {
 		}
 		return config
 	}
-	g.start(everyone...)
-	g.published(2, 2)
+	g.start(allServers...)
+	g.waitPublished(2, 2)
 	g.stop(2)
 	sleepersKeys := g.sealingSecrets(2)
 	leftover := filepath.Join(g.Home(2), homedir.DataDir, "rounds", "1000000", "held")
@@ -83,14 +83,14 @@ func TestASeatChangesHands(t *testing.T) {
 	paused.Store(true)
 	amendment := operator.ChangeRequest{Seat: 1, Card: filepath.Join(home, operator.CardFile), Fingerprint: card.Fingerprint()}
 	for n := 3; n <= 7; n++ {
-		g.until("a vote is cast", func() bool { _, err := operator.VoteForChange(t.Context(), g.Home(n), amendment); return err == nil })
+		g.waitUntil("a vote is cast", func() bool { _, err := operator.VoteForChange(t.Context(), g.Home(n), amendment); return err == nil })
 	}
-	g.until("the change has carried", func() bool { c := g.status(3).Changes; return len(c) == 1 && c[0].First != 0 })
+	g.waitUntil("the change has carried", func() bool { c := g.status(3).Changes; return len(c) == 1 && c[0].First != 0 })
 	began := g.status(3).Changes[0].First
-	restartWith := func(bend func(from, to int, m wire.Message) wire.Message) {
-		g.stop(everyone...)
+	restartWith := func(intercept func(from, to int, m wire.Message) wire.Message) {
+		g.stop(allServers...)
 		paused.Store(false)
-		g.set(func() { g.bend = bend })
+		g.update(func() { g.intercept = intercept })
 		g.start(1, 3, 4, 5, 6, 7)
 	}
 
@@ -101,15 +101,16 @@ func TestASeatChangesHands(t *testing.T) {
 		}
 		return m
 	})
-	g.until("the last round is decided", func() bool {
+	g.waitUntil("the last round is decided", func() bool {
 		r := g.status(3).Rounds
 		return len(r) == 1 && r[0].Number == began-1 && r[0].Stage == "decided"
 	})
-	if g.blocks(3, 10); endorsed.Load() > 0 {
+	g.waitBlocks(3, 10)
+	if signatures.Load() > 0 {
 		t.Error("the succession was signed before the last round was published")
 	}
 
-	// Servers 3 and 4 are the first that the newcomer reaches for the bequest. Neither gives the true one.
+	// Servers 3 and 4 are the first that the newcomer reaches for the snapshot. Neither gives the true one.
 	restartWith(func(from, _ int, m wire.Message) wire.Message {
 		data, ok := m.(*wire.Data)
 		if id := g.Federation.ID(); !ok || len(data.Bytes) < 1+len(id) || !bytes.Equal(data.Bytes[1:1+len(id)], id[:]) {
@@ -121,15 +122,15 @@ func TestASeatChangesHands(t *testing.T) {
 		}
 		return m
 	})
-	g.until("the departed server has retired", func() bool { return bytes.Contains(g.private(1, "/status"), []byte("has retired")) })
+	g.waitUntil("the departed server has retired", func() bool { return bytes.Contains(g.getPrivate(1, "/status"), []byte("has retired")) })
 	g.start(2)
-	g.until("the sleeper serves in the new era", func() bool { s := g.status(2); return s.Era == 1 && s.State == health.Serving })
+	g.waitUntil("the sleeper serves in the new era", func() bool { s := g.status(2); return s.Era == 1 && s.State == health.Serving })
 	fed := must.Get(federation.Load(filepath.Join(g.Home(2), homedir.FederationFile)))
 	g.fed = fed
-	g.published(began+3, 1)
+	g.waitPublished(began+3, 1)
 
-	if bequest := must.Get(os.ReadFile(filepath.Join(home, homedir.DataDir, "bequest-1"))); sha256.Sum256(bequest) != fed.LastSuccession().SnapshotHash {
-		t.Error("the newcomer took a false bequest")
+	if snapshot := must.Get(os.ReadFile(filepath.Join(home, homedir.DataDir, "bequest-1"))); sha256.Sum256(snapshot) != fed.LastSuccession().SnapshotHash {
+		t.Error("the newcomer took a false snapshot")
 	}
 	if _, err := os.Stat(leftover); err == nil || slices.ContainsFunc(g.sealingSecrets(2), func(key string) bool { return slices.Contains(sleepersKeys, key) }) {
 		t.Error("the sleeper has kept secrets of the old era")
@@ -140,7 +141,7 @@ func TestASeatChangesHands(t *testing.T) {
 	// It can be restarted, although its keys are gone.
 	g.stop(1)
 	g.start(1)
-	g.until("it hands out the file again", func() bool {
+	g.waitUntil("it hands out the file again", func() bool {
 		next, err := wire.FetchEra(t.Context(), nil, g.Federation.Server(1).ClientAddress, g.Federation)
 		return err == nil && next.EraID() == fed.EraID()
 	})
@@ -151,7 +152,7 @@ func TestASeatChangesHands(t *testing.T) {
 			return 0, false
 		}
 		defer conn.Close()
-		conn.SetReadDeadline(time.Now().Add(patience))
+		conn.SetReadDeadline(time.Now().Add(waitTimeout))
 		for conn.Send(request); ; n++ {
 			m, err := conn.Receive(1 << 20)
 			if _, done := m.(*wire.Done); done || err != nil {
@@ -161,7 +162,7 @@ func TestASeatChangesHands(t *testing.T) {
 	}
 	old := &wire.WantHeld{Round: began - 1, Clients: []uint32{0xffffff03}}
 	if n, admitted := replies(1, newcomer.Key, old); n > 0 || !admitted {
-		t.Errorf("the newcomer: admitted %v, and lent %d", admitted, n)
+		t.Errorf("the newcomer: admitted %v, and was served %d", admitted, n)
 	}
 	if _, admitted := replies(1, g.Secrets.Key(1), old); admitted {
 		t.Error("the retired key is let in")
@@ -181,7 +182,7 @@ func TestASeatChangesHands(t *testing.T) {
 		t.Fatal(err)
 	}
 	g.start(4)
-	g.until("it serves again", func() bool { s := g.status(4); return s.Era == 1 && s.State == health.Serving })
+	g.waitUntil("it serves again", func() bool { s := g.status(4); return s.Era == 1 && s.State == health.Serving })
 	if strings.Count(g.logs[4].String(), "the federation has changed") != 1 {
 		t.Error("it went back to the old era")
 	}
@@ -189,14 +190,14 @@ func TestASeatChangesHands(t *testing.T) {
 
 func TestAServerDoesNotStartWithoutASeatOrWithTwoHistories(t *testing.T) {
 	t.Parallel()
-	g := layOut(t, federation.DefaultTables)
+	g := createCluster(t, federation.DefaultTables)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // for a server that does start
 	defer cancel()
 	config := must.Get(server.Load(g.Home(2)))
 	config.Logger = slog.New(slog.DiscardHandler)
-	stranger := config
-	stranger.Key = federation.NewServerKey()
-	if server.Run(ctx, stranger) == nil {
+	outsider := config
+	outsider.Key = federation.NewServerKey()
+	if server.Run(ctx, outsider) == nil {
 		t.Error("it ran with a key that has no seat, and has not applied for one")
 	}
 	data := filepath.Join(g.Home(2), homedir.DataDir)
@@ -209,10 +210,10 @@ func TestAServerDoesNotStartWithoutASeatOrWithTwoHistories(t *testing.T) {
 	}
 }
 
-// By the time that a server hears of an era, that may be over, and its bequest gone.
+// By the time that a server hears of an era, that may be over, and its snapshot gone.
 func TestAServerPassesOverAnEraThatItMissed(t *testing.T) {
 	t.Parallel()
-	g := layOut(t, federation.DefaultTables)
+	g := createCluster(t, federation.DefaultTables)
 	second := g.Secrets.Replaced(1, 10)
 	third := second.Replaced(3, 20)
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
@@ -220,10 +221,10 @@ func TestAServerPassesOverAnEraThatItMissed(t *testing.T) {
 		return config
 	}
 	g.start(2, 3)
-	g.until("it has heard", func() bool {
+	g.waitUntil("it has heard", func() bool {
 		return must.Get(federation.Load(filepath.Join(g.Home(2), homedir.FederationFile))).Era() == 2
 	})
 	if strings.Contains(g.logs[2].String(), "msg=starting") {
-		t.Error("it started a log without the bequest")
+		t.Error("it started a log without the snapshot")
 	}
 }

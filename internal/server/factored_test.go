@@ -26,32 +26,33 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A factoredRig is a rig with factored tables. It notes every share that a server gives.
-type factoredRig struct {
-	*rig
-	given      map[given][]byte
-	submitters [8]func(statement []byte) // each server's way into the log, past the rig's delays
-	// lie may change or drop a share, on its way to one server.
-	lie func(from, to, step int, share []byte) []byte
+// A factoredCluster is a cluster with factored tables. It notes every share that a server releases.
+type factoredCluster struct {
+	*testCluster
+	released   map[shareID][]byte
+	submitters [8]func(statement []byte) // each server's way into the log, past the cluster's delays
+	// alterShare may change or drop a share, on its way to one server.
+	alterShare func(from, to, step int, share []byte) []byte
 }
 
-type given struct{ from, step int }
+type shareID struct{ from, step int }
 
 var payloads = []tally.Payload{tally.Tags, tally.Texts}
 
-func newFactoredRig(t *testing.T) *factoredRig {
+func startFactoredCluster(t *testing.T) *factoredCluster {
 	t.Parallel()
 	rules := federation.Federation{Period: 2 * time.Second, Tables: federation.Factored, Capacity: 10, MinCrowd: 1}
-	g := &factoredRig{rig: layOutWith(t, rules), given: map[given][]byte{}}
-	g.bend = func(from, to int, m wire.Message) wire.Message {
+	g := &factoredCluster{testCluster: createClusterWith(t, rules), released: map[shareID][]byte{}}
+	g.intercept = func(from, to int, m wire.Message) wire.Message {
 		s, ok := m.(*wire.Share)
 		if !ok {
 			return m
 		}
-		if g.given[given{from, int(s.Step)}] = s.Bytes; g.lie == nil {
+		g.released[shareID{from, int(s.Step)}] = s.Bytes
+		if g.alterShare == nil {
 			return m
 		}
-		if share := g.lie(from, to, int(s.Step), slices.Clone(s.Bytes)); share != nil {
+		if share := g.alterShare(from, to, int(s.Step), slices.Clone(s.Bytes)); share != nil {
 			return &wire.Share{Step: s.Step, Bytes: share}
 		}
 		return nil
@@ -59,78 +60,78 @@ func newFactoredRig(t *testing.T) *factoredRig {
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
 		wrap := config.WrapSubmit
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
-			g.set(func() { g.submitters[n] = submit })
+			g.update(func() { g.submitters[n] = submit })
 			return wrap(submit)
 		}
 		return config
 	}
-	g.start(everyone...)
-	g.untilAllKeys()
+	g.start(allServers...)
+	g.waitForAllKeys()
 	return g
 }
 
 // submit has a new client send a post, or nothing.
-func (g *factoredRig) submit(text string) {
+func (g *factoredCluster) submit(text string) {
 	s := g.enrol()
 	s.save(1, s.build(text, nil))
 }
 
-func (g *factoredRig) submitMalformed() *source {
+func (g *factoredCluster) submitMalformed() *manualClient {
 	s := g.enrol()
 	s.save(1, s.malformed())
 	return s
 }
 
 // awaitContributions waits until the round of a saved header will not abort for want of them.
-func (g *rig) awaitContributions(n int, saved *submission.Header) {
+func (g *testCluster) awaitContributions(n int, saved *submission.Header) {
 	g.saved = append(slices.DeleteFunc(g.saved, func(h *submission.Header) bool { return h.Round != saved.Round || h.Client == saved.Client }), saved)
-	g.until("three contributions are admitted", func() bool {
+	g.waitUntil("three contributions are admitted", func() bool {
 		return slices.ContainsFunc(g.status(n).Rounds, func(r health.RoundStatus) bool {
 			return r.Number == saved.Round && r.Admitted >= len(g.saved) && r.Contributions >= 3
 		})
 	})
 }
 
-// commitFalsely has a liar put in the log the hash of a point that it has changed.
-func (g *factoredRig) commitFalsely(liar int, number uint64, p tally.Payload, change func(point []byte)) {
-	var point []byte
+// commitFalsely has a liar put in the log the hash of a product share that it has changed.
+func (g *factoredCluster) commitFalsely(liar int, number uint64, p tally.Payload, change func(productShare []byte)) {
+	var productShare []byte
 	var ballot [32]byte
-	g.until("the liar has its point", func() bool {
-		g.set(func() { point = slices.Clone(g.given[given{liar, p.ProductShareStep()}]) })
-		return point != nil && (p == tally.Tags || len(submitted(g.rig, func(e ledger.CommitTexts) bool { ballot = e.Ballot; return true })) > 0)
+	g.waitUntil("the liar has its product share", func() bool {
+		g.update(func() { productShare = slices.Clone(g.released[shareID{liar, p.ProductShareStep()}]) })
+		return productShare != nil && (p == tally.Tags || len(submitted(g.testCluster, func(e ledger.CommitTexts) bool { ballot = e.Ballot; return true })) > 0)
 	})
-	change(point)
+	change(productShare)
 	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: table.MinWidth}
-	hash := r.Audit(claim.Coin{}).Table(p, table.Width(len(point)/p.Size()/table.Lanes), nil).Hash(liar, point)
+	hash := r.Audit(claim.Coin{}).Table(p, table.Width(len(productShare)/p.Size()/table.Lanes), nil).Hash(liar, productShare)
 	statements := []ledger.Statement{tally.Tags: ledger.CommitTags{Round: number, Hash: hash}, tally.Texts: ledger.CommitTexts{Round: number, Ballot: ballot, Hash: hash}}
 	var submit func([]byte)
-	g.set(func() { submit = g.submitters[liar] })
+	g.update(func() { submit = g.submitters[liar] })
 	submit(ledger.Sign(g.fed, g.Secrets.Key(liar), statements[p]))
 }
 
 // inject adds a share to what a liar tells each of its peers.
-func (g *factoredRig) inject(liar int, number uint64, step int, share []byte) {
-	for _, peer := range g.following(liar, number) {
+func (g *factoredCluster) inject(liar int, number uint64, step int, share []byte) {
+	for _, peer := range g.waitSubscribed(liar, number) {
 		var conn wire.Conn
-		g.set(func() { conn = g.subscriptions[subscription{peer, liar, number}] })
+		g.update(func() { conn = g.subscriptions[subscription{peer, liar, number}] })
 		if conn != nil {
 			conn.Send(&wire.Share{Step: uint8(step), Bytes: share})
 		}
 	}
 }
 
-// givers returns the servers that have given a share of any of some steps.
-func (g *factoredRig) givers(steps ...int) (servers []int) {
-	g.set(func() {
-		servers = slices.DeleteFunc(slices.Clone(everyone), func(n int) bool {
-			return !slices.ContainsFunc(steps, func(step int) bool { return g.given[given{n, step}] != nil })
+// releasers returns the servers that have released a share of any of some steps.
+func (g *factoredCluster) releasers(steps ...int) (servers []int) {
+	g.update(func() {
+		servers = slices.DeleteFunc(slices.Clone(allServers), func(n int) bool {
+			return !slices.ContainsFunc(steps, func(step int) bool { return g.released[shareID{n, step}] != nil })
 		})
 	})
 	return servers
 }
 
 // accused returns the servers that server n has named.
-func (g *factoredRig) accused(n int) (servers []int) {
+func (g *factoredCluster) accused(n int) (servers []int) {
 	for _, peer := range g.status(n).Peers {
 		if len(peer.Lies) > 0 {
 			servers = append(servers, peer.Server)
@@ -139,7 +140,7 @@ func (g *factoredRig) accused(n int) (servers []int) {
 	return servers
 }
 
-// commitment reports whether an entry is the hash of a point of that table.
+// commitment reports whether a statement is the hash of a product share of that table.
 func commitment(e ledger.Signed, p tally.Payload) bool {
 	_, tags := e.Statement.(ledger.CommitTags)
 	_, texts := e.Statement.(ledger.CommitTexts)
@@ -147,22 +148,23 @@ func commitment(e ledger.Signed, p tally.Payload) bool {
 }
 
 func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
-	g := newFactoredRig(t)
+	g := startFactoredCluster(t)
 	g.submit("first")
 	bad := g.submitMalformed()
 	g.submit("")
 	g.submit("second")
-	round := g.published(g.close())
-	if wantPosts(t, round, "first", "second"); !slices.Equal(round.Convicted, []uint32{bad.id}) || round.Participants != 3 || round.Count != 2 {
+	round := g.waitPublished(g.closeRound())
+	wantPosts(t, round, "first", "second")
+	if !slices.Equal(round.Convicted, []uint32{bad.id}) || round.Participants != 3 || round.Count != 2 {
 		t.Errorf("the verdict is %+v", round.Verdict)
 	}
 
 	g.submit("")
-	wantPosts(t, g.published(g.close()))
+	wantPosts(t, g.waitPublished(g.closeRound()))
 
-	g.stop(6, 7) // five points always need a check
+	g.stop(6, 7) // five productShares always need a check
 	g.submit("with five")
-	wantPosts(t, g.published(g.close()), "with five")
+	wantPosts(t, g.waitPublished(g.closeRound()), "with five")
 	for n := 1; n <= 5; n++ {
 		if accused := g.accused(n); accused != nil {
 			t.Errorf("server %d names %v", n, accused)
@@ -172,27 +174,27 @@ func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
 
 // The crowd is counted after the convictions, or bad clients could make up its number.
 func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
-	g := newFactoredRig(t)
+	g := startFactoredCluster(t)
 	g.submitMalformed()
-	if round := g.finish(); round.Outcome != record.TooFew || len(g.givers(tally.Tags.ProductShareStep())) > 0 {
-		t.Errorf("the round is %v, and %v gave their points", round.Outcome, g.givers(tally.Tags.ProductShareStep()))
+	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(tally.Tags.ProductShareStep())) > 0 {
+		t.Errorf("the round is %v, and %v released their product shares", round.Outcome, g.releasers(tally.Tags.ProductShareStep()))
 	}
 }
 
 func TestFactoredRoundLosesNothingInARestartOfAllSeven(t *testing.T) {
-	g := newFactoredRig(t)
+	g := startFactoredCluster(t)
 	g.submit("before")
-	g.stop(everyone...)
-	g.start(everyone...)
-	g.serving(everyone...)
+	g.stop(allServers...)
+	g.start(allServers...)
+	g.waitServing(allServers...)
 	g.submit("later")
-	wantPosts(t, g.published(g.close()), "before", "later")
+	wantPosts(t, g.waitPublished(g.closeRound()), "before", "later")
 }
 
 // Each time, the round is held up at one step until all seven have stopped. Two of them are
 // silent in the reveals, so that the checks are needed.
 func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
-	g := newFactoredRig(t)
+	g := startFactoredCluster(t)
 	g.submit("resumed")
 	g.submitMalformed()
 	steps := []int{tally.StepCoin, tally.StepClaims, tally.StepTests}
@@ -202,12 +204,12 @@ func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
 	}
 	var number uint64
 	for i, stuck := range steps {
-		g.set(func() {
-			clear(g.given)
-			g.delay = func(e ledger.Signed) bool {
+		g.update(func() {
+			clear(g.released)
+			g.holdBack = func(e ledger.Signed) bool {
 				return e.From >= 6 && (commitment(e, tally.Tags) || commitment(e, tally.Texts))
 			}
-			g.lie = func(from, _, step int, share []byte) []byte {
+			g.alterShare = func(from, _, step int, share []byte) []byte {
 				if step == stuck || from >= 6 && step > tally.StepTests {
 					return nil
 				}
@@ -215,39 +217,39 @@ func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
 			}
 		})
 		if i == 0 {
-			number = g.close()
+			number = g.closeRound()
 		} else {
-			g.start(everyone...)
+			g.start(allServers...)
 		}
-		g.until(fmt.Sprint("five have reached step ", stuck), func() bool { return len(g.givers(stuck)) >= 5 })
-		g.stop(everyone...)
+		g.waitUntil(fmt.Sprint("five have reached step ", stuck), func() bool { return len(g.releasers(stuck)) >= 5 })
+		g.stop(allServers...)
 	}
-	g.set(func() { g.lie = nil })
+	g.update(func() { g.alterShare = nil })
 	g.start(1, 2, 3, 4, 5)
-	wantPosts(t, g.published(number), "resumed")
+	wantPosts(t, g.waitPublished(number), "resumed")
 }
 
 func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
-	g := newFactoredRig(t)
-	next, noting := g.round+2, g.bend // no server has begun on that round
-	g.set(func() {
-		g.bend = func(from, to int, m wire.Message) wire.Message {
+	g := startFactoredCluster(t)
+	next, recordShares := g.round+2, g.intercept // no server has begun on that round
+	g.update(func() {
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			if f, ok := m.(*wire.Forward); ok {
 				h := must.Get(submission.ParseHeader(f.Header))
 				if server, ok := receipt.ContributorOf(h.Client); ok && server <= 5 && h.Round == next {
 					return nil
 				}
 			}
-			return noting(from, to, m)
+			return recordShares(from, to, m)
 		}
 	})
-	g.finish()
-	g.finish()
+	g.finishRound()
+	g.finishRound()
 	s := g.enrol()
 	sub := s.build("among liars", nil)
 	s.signers(s.deliver(1, sub), sub)
-	if round := g.finish(); round.Outcome != record.TooFew || len(g.givers(tally.StepCoin)) > 0 {
-		t.Errorf("the round is %v, and %v gave shares of its coin", round.Outcome, g.givers(tally.StepCoin))
+	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(tally.StepCoin)) > 0 {
+		t.Errorf("the round is %v, and %v gave shares of its coin", round.Outcome, g.releasers(tally.StepCoin))
 	}
 }
 
@@ -256,22 +258,22 @@ func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
 func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
 	for p, name := range []string{tally.Tags: "tags", tally.Texts: "texts"} {
 		t.Run(name, func(t *testing.T) {
-			g, p := newFactoredRig(t), tally.Payload(p)
+			g, p := startFactoredCluster(t), tally.Payload(p)
 			g.submit("checked")
 			allow := func(hashes int) {
-				g.set(func() { g.delay = func(e ledger.Signed) bool { return commitment(e, p) && e.From > hashes } })
+				g.update(func() { g.holdBack = func(e ledger.Signed) bool { return commitment(e, p) && e.From > hashes } })
 			}
 			allow(4)
-			g.set(func() {
-				g.lie = func(from, _, step int, share []byte) []byte {
+			g.update(func() {
+				g.alterShare = func(from, _, step int, share []byte) []byte {
 					if step == p.ProductShareStep() {
 						return nil // nobody ever gets the table
 					}
 					return share
 				}
 			})
-			number := g.close()
-			g.until("all have their points", func() bool { return len(g.givers(p.ProductShareStep())) == 7 })
+			number := g.closeRound()
+			g.waitUntil("all have their product shares", func() bool { return len(g.releasers(p.ProductShareStep())) == 7 })
 			for _, liar := range hostile {
 				for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
 					coin, _, _ := p.CheckSteps(k)
@@ -280,54 +282,55 @@ func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
 			}
 			for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
 				coin, _, truth := p.CheckSteps(k)
-				if g.blocks(1, 4); len(g.givers(coin)) > 0 {
-					t.Fatalf("with %d hashes in the log, %v gave away the coin of check %d", k-1, g.givers(coin), k)
+				g.waitBlocks(1, 4)
+				if len(g.releasers(coin)) > 0 {
+					t.Fatalf("with %d hashes in the log, %v gave away the coin of check %d", k-1, g.releasers(coin), k)
 				}
 				allow(k)
-				g.until("the check is run", func() bool { return len(g.givers(truth)) >= 5 })
+				g.waitUntil("the check is run", func() bool { return len(g.releasers(truth)) >= 5 })
 			}
 		})
 	}
 }
 
-// The liars commit to their true points, first of all. Once check 5 is open they send other
-// points, with an error that it cannot see.
-func TestTrapACheckJudgesOnlyCommittedPoints(t *testing.T) {
-	g := newFactoredRig(t)
+// The liars commit to their true product shares, first of all. Once check 5 is open they send other
+// product shares, with an error that it cannot see.
+func TestTrapACheckVerifiesOnlyCommittedProductShares(t *testing.T) {
+	g := startFactoredCluster(t)
 	g.submit("true")
-	coinStep, _, truthStep := tally.Tags.CheckSteps(5)
-	g.set(func() {
-		g.delay = func(e ledger.Signed) bool { return commitment(e, tally.Tags) && (e.From == 4 || e.From == 5) }
-		g.lie = func(from, _, step int, share []byte) []byte {
-			if step == tally.Tags.ProductShareStep() && from >= 6 && g.given[given{1, truthStep}] == nil {
+	coinStep, _, sketchStep := tally.Tags.CheckSteps(5)
+	g.update(func() {
+		g.holdBack = func(e ledger.Signed) bool { return commitment(e, tally.Tags) && (e.From == 4 || e.From == 5) }
+		g.alterShare = func(from, _, step int, share []byte) []byte {
+			if step == tally.Tags.ProductShareStep() && from >= 6 && g.released[shareID{1, sketchStep}] == nil {
 				return nil
 			}
 			return share
 		}
 	})
-	width, number := table.Width(g.terms().Capacity), g.close()
-	g.until("check 5 is run", func() bool { return len(g.givers(truthStep)) == 7 })
+	width, number := table.Width(g.terms().Capacity), g.closeRound()
+	g.waitUntil("check 5 is run", func() bool { return len(g.releasers(sketchStep)) == 7 })
 
 	var coin claim.Coin
-	var points [8][]byte
-	g.set(func() {
+	var productShares [8][]byte
+	g.update(func() {
 		for _, n := range []int{1, 2, 3} { // at zero, each of these three has the factor 1
-			subtle.XORBytes(coin[:], coin[:], g.given[given{n, coinStep}])
+			subtle.XORBytes(coin[:], coin[:], g.released[shareID{n, coinStep}])
 		}
 		for _, liar := range hostile {
-			points[liar] = slices.Clone(g.given[given{liar, tally.Tags.ProductShareStep()}])
+			productShares[liar] = slices.Clone(g.released[shareID{liar, tally.Tags.ProductShareStep()}])
 		}
 	})
 	r := &tally.Round{Federation: g.fed.ID(), Number: number, Width: width}
 	check := r.Audit(claim.Coin{}).Table(tally.Tags, width, nil).Check(5, coin)
 	for _, liar := range hostile {
-		subtle.XORBytes(points[liar], points[liar], blindTo(check.R[liar*16:], liar*16))
-		g.inject(liar, number, tally.Tags.ProductShareStep(), points[liar])
+		subtle.XORBytes(productShares[liar], productShares[liar], blindTo(check.R[liar*16:], liar*16))
+		g.inject(liar, number, tally.Tags.ProductShareStep(), productShares[liar])
 	}
-	g.blocks(1, 4)
-	g.set(func() { g.delay = nil })
-	wantPosts(t, g.published(number), "true")
-	g.until("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
+	g.waitBlocks(1, 4)
+	g.update(func() { g.holdBack = nil })
+	wantPosts(t, g.waitPublished(number), "true")
+	g.waitUntil("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
 }
 
 // blindTo returns some zeros, and then bytes, not all zero, whose inner product with r is zero.
@@ -356,47 +359,47 @@ func blindTo(r []gf.Element, zeros int) []byte {
 // The liars give server 1 all that it needs, and then help nobody. It has both tables at once,
 // and the other four can get them only if it goes on taking part in their checks.
 func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
-	g := newFactoredRig(t)
+	g := startFactoredCluster(t)
 	g.submit("helped")
-	noting := g.bend
-	g.set(func() {
+	recordShares := g.intercept
+	g.update(func() {
 		// The hashes come late, so that server 1 has no need of any check.
-		g.delay = func(e ledger.Signed) bool { return commitment(e, tally.Texts) }
-		g.lie = func(from, to, step int, share []byte) []byte {
+		g.holdBack = func(e ledger.Signed) bool { return commitment(e, tally.Texts) }
+		g.alterShare = func(from, to, step int, share []byte) []byte {
 			if from >= 6 && step >= tally.Texts.ProductShareStep() && (to != 1 || step != tally.Texts.ProductShareStep()) {
 				return nil
 			}
 			return share
 		}
-		g.bend = func(from, to int, m wire.Message) wire.Message {
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			if _, ok := m.(*wire.Cosignature); ok && from >= 6 {
 				return nil
 			} else if _, ok := m.(*wire.Round); ok && from >= 6 {
 				return nil
 			}
-			return noting(from, to, m)
+			return recordShares(from, to, m)
 		}
 	})
-	number := g.close()
-	g.until("all have sent their points", func() bool { return len(g.givers(tally.Texts.ProductShareStep())) == 7 })
-	g.blocks(1, 3)
-	g.set(func() { g.delay = nil })
-	wantPosts(t, g.published(number, 2), "helped")
+	number := g.closeRound()
+	g.waitUntil("all have sent their product shares", func() bool { return len(g.releasers(tally.Texts.ProductShareStep())) == 7 })
+	g.waitBlocks(1, 3)
+	g.update(func() { g.holdBack = nil })
+	wantPosts(t, g.waitPublished(number, 2), "helped")
 }
 
-// The liars' points are false, and so are the hashes that they commit, before or after the
+// The liars' product shares are false, and so are the hashes that they commit, before or after the
 // honest servers'. Server 5 never gets them at all.
-func TestFalsePointsAreOutvoted(t *testing.T) {
+func TestFalseProductSharesAreOutvoted(t *testing.T) {
 	for _, order := range []string{"first", "last"} {
 		t.Run(order, func(t *testing.T) {
-			g := newFactoredRig(t)
+			g := startFactoredCluster(t)
 			g.submit("true")
 			var released [2]bool
-			g.set(func() {
-				g.delay = func(e ledger.Signed) bool {
+			g.update(func() {
+				g.holdBack = func(e ledger.Signed) bool {
 					return slices.ContainsFunc(payloads, func(p tally.Payload) bool { return commitment(e, p) && (e.From >= 6 || !released[p]) })
 				}
-				g.lie = func(from, to, step int, share []byte) []byte {
+				g.alterShare = func(from, to, step int, share []byte) []byte {
 					if from < 6 || step != tally.Tags.ProductShareStep() && step != tally.Texts.ProductShareStep() {
 						return share
 					} else if to == 5 {
@@ -406,42 +409,42 @@ func TestFalsePointsAreOutvoted(t *testing.T) {
 					return share
 				}
 			})
-			number := g.close()
+			number := g.closeRound()
 			for _, p := range payloads {
 				// The five honest hashes alone are enough, so the round may be over before the liars commit.
-				g.set(func() { released[p] = order == "last" })
+				g.update(func() { released[p] = order == "last" })
 				for _, liar := range hostile {
 					if order == "first" || p == tally.Tags {
-						g.commitFalsely(liar, number, p, func(point []byte) { point[liar] ^= 1 })
+						g.commitFalsely(liar, number, p, func(productShare []byte) { productShare[liar] ^= 1 })
 					}
 				}
-				g.blocks(1, 3)
-				g.set(func() { released[p] = true })
+				g.waitBlocks(1, 3)
+				g.update(func() { released[p] = true })
 			}
-			wantPosts(t, g.published(number, 5), "true")
-			g.until("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
+			wantPosts(t, g.waitPublished(number, 5), "true")
+			g.waitUntil("both liars are named", func() bool { return slices.Equal(g.accused(1), hostile) })
 			if accused := g.accused(5); accused != nil {
-				t.Errorf("server 5 saw no false point, and names %v", accused)
+				t.Errorf("server 5 saw no false product share, and names %v", accused)
 			}
 		})
 	}
 }
 
-func TestTrapNoPointOfTheTextsBeforeTheVerdict(t *testing.T) {
-	g := newFactoredRig(t)
+func TestTrapNoProductShareOfTheTextsBeforeTheVerdict(t *testing.T) {
+	g := startFactoredCluster(t)
 	g.submit("must stay secret")
-	g.set(func() { g.delay = isVote })
-	number := g.close()
-	g.until("all have their points of the texts", func() bool {
-		return len(submitted(g.rig, func(e ledger.CommitTexts) bool { return e.Round == number })) == 7
+	g.update(func() { g.holdBack = isVote })
+	number := g.closeRound()
+	g.waitUntil("all have their product shares of the texts", func() bool {
+		return len(submitted(g.testCluster, func(e ledger.CommitTexts) bool { return e.Round == number })) == 7
 	})
-	g.blocks(1, 5)
-	g.set(func() { g.giveUp = true })
-	if round := g.published(number); round.Outcome != record.GaveUp {
+	g.waitBlocks(1, 5)
+	g.update(func() { g.allowGiveUp = true })
+	if round := g.waitPublished(number); round.Outcome != record.GaveUp {
 		t.Errorf("the round is %v", round.Outcome)
 	}
 	for step, s := range tally.Steps(table.MinWidth) {
-		if givers := g.givers(step); strings.HasPrefix(s.Name, "texts") && len(givers) > 0 {
+		if givers := g.releasers(step); strings.HasPrefix(s.Name, "texts") && len(givers) > 0 {
 			t.Errorf("%v gave their shares of %s, in a round that could still abort", givers, s.Name)
 		}
 	}
@@ -450,29 +453,29 @@ func TestTrapNoPointOfTheTextsBeforeTheVerdict(t *testing.T) {
 // Servers 4 and 5 have no part in the audit, and the liars who voted in their place are then gone.
 // No share of the audit is heard again, and two honest hashes come with no vote.
 func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
-	g := newFactoredRig(t)
+	g := startFactoredCluster(t)
 	g.submitMalformed()
 	g.submit("decided")
-	g.until("servers 4 and 5 have the contributions", func() bool {
-		return len(submitted(g.rig, func(e ledger.Holdings) bool { return e.Round == g.round })) == 7
+	g.waitUntil("servers 4 and 5 have the contributions", func() bool {
+		return len(submitted(g.testCluster, func(e ledger.Holdings) bool { return e.Round == g.round })) == 7
 	})
 	g.stop(4, 5)
-	g.set(func() {
-		g.lie = func(_, _, step int, share []byte) []byte {
+	g.update(func() {
+		g.alterShare = func(_, _, step int, share []byte) []byte {
 			if step >= tally.Texts.ProductShareStep() {
 				return nil
 			}
 			return share
 		}
 	})
-	number := g.close()
-	g.until("the verdict is in", func() bool { return len(g.givers(tally.Texts.ProductShareStep())) == 5 })
-	g.stop(everyone...)
-	if err := os.Remove(filepath.Join(g.data(1), "rounds", fmt.Sprint(number), "sum")); err != nil {
+	number := g.closeRound()
+	g.waitUntil("the verdict is in", func() bool { return len(g.releasers(tally.Texts.ProductShareStep())) == 5 })
+	g.stop(allServers...)
+	if err := os.Remove(filepath.Join(g.dataDir(1), "rounds", fmt.Sprint(number), "sum")); err != nil {
 		t.Fatal(err)
 	}
-	g.set(func() {
-		g.lie = func(_, _, step int, share []byte) []byte {
+	g.update(func() {
+		g.alterShare = func(_, _, step int, share []byte) []byte {
 			if step < tally.Texts.ProductShareStep() {
 				return nil
 			}
@@ -480,5 +483,5 @@ func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
 		}
 	})
 	g.start(1, 2, 3, 4, 5)
-	wantPosts(t, g.published(number), "decided")
+	wantPosts(t, g.waitPublished(number), "decided")
 }

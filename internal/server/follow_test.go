@@ -14,13 +14,13 @@ import (
 // Each Follow gets what it asks for, of old rounds and of new. A round that follows
 // one that the client has does not bring the sealing keys again.
 func TestFollowersGetWhatTheyAskFor(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	conn := g.dial(1, g.enrol().key)
 	var newest uint64
 	for newest < 6 {
-		newest = g.published(g.close(), 1).Number
+		newest = g.waitPublished(g.closeRound(), 1).Number
 	}
-	// A stranger's request for an old round waits for the first round after it has enrolled.
+	// An unenrolled client's request for an old round waits for the first round after it has enrolled.
 	_, key, _ := ed25519.GenerateKey(nil)
 	late := g.dial(1, key)
 	g.invited++
@@ -28,7 +28,7 @@ func TestFollowersGetWhatTheyAskFor(t *testing.T) {
 	late.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
 	for expect[*wire.Status](t, late).Standing != federation.Enrolled {
 	}
-	newest = g.published(g.close(), 1).Number
+	newest = g.waitPublished(g.closeRound(), 1).Number
 	if m := expect[*wire.Update](t, late); m.Round != 0 {
 		t.Errorf("once enrolled, it is first sent round %d", m.Round)
 	}
@@ -39,7 +39,7 @@ func TestFollowersGetWhatTheyAskFor(t *testing.T) {
 		conn.Send(&follow)
 		var previous *record.Brief
 		if follow.Chained && follow.From > 0 {
-			previous = g.published(follow.From-1, 1).Brief(g.fed)
+			previous = g.waitPublished(follow.From-1, 1).Brief(g.fed)
 		}
 		for n, detail := follow.From, follow.Detail; n <= newest; n++ {
 			m := expect[*wire.Update](t, conn)
@@ -56,7 +56,8 @@ func TestFollowersGetWhatTheyAskFor(t *testing.T) {
 			if previous != nil && rest > 600 {
 				t.Errorf("after %+v, round %d takes %d bytes beside its new keys", follow, n, rest)
 			}
-			if previous = v.Brief; detail == wire.Digests {
+			previous = v.Brief
+			if detail == wire.Digests {
 				detail = wire.NoDetail
 			}
 		}

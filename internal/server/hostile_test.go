@@ -16,11 +16,11 @@ import (
 // Five good cosignatures satisfy a client, but the archive also wants the log
 // signatures. A server must not take its refusal for a failing disk.
 func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	g.stop(7)
-	missed := g.finish()
-	g.set(func() {
-		g.bend = func(from, to int, m wire.Message) wire.Message {
+	missed := g.finishRound()
+	g.update(func() {
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			switch m := m.(type) {
 			case *wire.Cosignature:
 				return nil
@@ -38,40 +38,40 @@ func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
 		}
 	})
 	g.start(7)
-	g.until("the liar is named", func() bool {
+	g.waitUntil("the liar is named", func() bool {
 		if strings.Contains(g.logs[7].String(), "cannot write to disk") {
 			t.Fatal("a peer made the server believe that its disk is full")
 		}
 		return strings.Contains(g.logs[7].String(), "liar=1")
 	})
-	g.set(func() { g.bend = nil })
-	g.published(missed.Number, 7)
+	g.update(func() { g.intercept = nil })
+	g.waitPublished(missed.Number, 7)
 }
 
 // A feed that could repeat itself would keep a core of each subscriber busy.
 func TestFeedThatRepeatsItselfIsCutOff(t *testing.T) { eachKind(t, testFeedThatRepeatsItselfIsCutOff) }
 
-func testFeedThatRepeatsItselfIsCutOff(t *testing.T, g *rig) {
+func testFeedThatRepeatsItselfIsCutOff(t *testing.T, g *testCluster) {
 	s := g.enrol()
-	g.set(func() {
-		g.bend = func(from, _ int, m wire.Message) wire.Message {
+	g.update(func() {
+		g.intercept = func(from, _ int, m wire.Message) wire.Message {
 			if _, ok := m.(*wire.Share); ok && from == 3 {
 				return &wire.Share{}
 			}
 			return m
 		}
-		g.delay = isVote
+		g.holdBack = isVote
 	})
 	s.save(1, s.build("heard once", nil))
-	number := g.close()
-	g.until("it is named", func() bool { return strings.Contains(g.logs[1].String(), "about=request") })
-	g.set(func() { g.delay = nil })
-	wantPosts(t, g.published(number), "heard once")
+	number := g.closeRound()
+	g.waitUntil("it is named", func() bool { return strings.Contains(g.logs[1].String(), "about=request") })
+	g.update(func() { g.holdBack = nil })
+	wantPosts(t, g.waitPublished(number), "heard once")
 }
 
 // A slower machine only makes the bound easier to keep.
 func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) {
-	g := newRig(t, federation.Whole)
+	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("past the flood", nil)
 	card, began := g.fed.Server(1), time.Now()
@@ -82,8 +82,8 @@ func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) 
 		}
 	}()
 	var rejected float64
-	g.until("the flood is under way", func() bool {
-		_, value, _ := strings.Cut(string(g.private(1, "/metrics")), "\nlanternwall_rejected_parts_total ")
+	g.waitUntil("the flood is under way", func() bool {
+		_, value, _ := strings.Cut(string(g.getPrivate(1, "/metrics")), "\nlanternwall_rejected_parts_total ")
 		fmt.Sscan(value, &rejected)
 		return rejected > 100
 	})
@@ -92,5 +92,5 @@ func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) 
 		t.Errorf("%v parts were checked in %v", rejected, time.Since(began))
 	}
 	s.save(2, sub)
-	wantPosts(t, g.finish(), "past the flood")
+	wantPosts(t, g.finishRound(), "past the flood")
 }

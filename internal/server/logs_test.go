@@ -26,13 +26,13 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 	}
 	t.Parallel()
 	const address = "127.201.202.203"
-	g := layOut(t, federation.DefaultTables)
+	g := createCluster(t, federation.DefaultTables)
 	g.adjust = func(_ context.Context, n int, config server.Config) server.Config {
 		config.Logger = slog.New(slog.NewJSONHandler(&g.logs[n], &slog.HandlerOptions{Level: slog.LevelDebug}))
 		return config
 	}
-	g.start(everyone...)
-	g.untilAllKeys()
+	g.start(allServers...)
+	g.waitForAllKeys()
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}}
 	g.dialWith = dialer.DialContext
 
@@ -52,12 +52,12 @@ func TestNothingKeptHasAClientsAddress(t *testing.T) {
 			conn.Close()
 		}
 	}
-	wantPosts(t, g.finish(), "a post")
-	g.serving(1)
-	kept := map[string]string{"the status": string(g.private(1, "/status")), "the metrics": string(g.private(1, "/metrics"))}
-	g.stop(everyone...)
+	wantPosts(t, g.finishRound(), "a post")
+	g.waitServing(1)
+	kept := map[string]string{"the status": string(g.getPrivate(1, "/status")), "the metrics": string(g.getPrivate(1, "/metrics"))}
+	g.stop(allServers...)
 
-	for _, n := range everyone {
+	for _, n := range allServers {
 		kept["the logs"] += g.logs[n].String()
 	}
 	for line := range strings.Lines(kept["the logs"]) {

@@ -9,10 +9,10 @@ import (
 )
 
 func TestStatusCountsOnlyClientsAsAdmitted(t *testing.T) {
-	g := newRig(t, federation.Factored)
+	g := startCluster(t, federation.Factored)
 	s := g.enrol()
 	s.save(1, s.build("the only client", nil))
-	g.until("the round has its contributions", func() bool {
+	g.waitUntil("the round has its contributions", func() bool {
 		r := g.status(1).Rounds[0]
 		if r.Admitted > 1 {
 			t.Fatalf("%d are admitted, with one enrolled", r.Admitted)
@@ -22,17 +22,17 @@ func TestStatusCountsOnlyClientsAsAdmitted(t *testing.T) {
 }
 
 func TestARemovedMembersAdmittedPostComesOut(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	s := g.enrol()
 	s.save(1, s.build("admitted before the vote", nil))
 	for n := 1; n <= federation.Quorum; n++ {
-		g.until("a vote is cast", func() bool {
+		g.waitUntil("a vote is cast", func() bool {
 			_, err := operator.VoteToRemove(t.Context(), g.Home(n), g.fed.Newsrooms[0].Name, g.invited)
 			return err == nil
 		})
 	}
-	g.until("it has carried", func() bool { return len(g.status(1).Removed) == 1 })
-	wantPosts(t, g.finish(), "admitted before the vote")
+	g.waitUntil("it has carried", func() bool { return len(g.status(1).Removed) == 1 })
+	wantPosts(t, g.finishRound(), "admitted before the vote")
 	if _, reply := s.upload(1, s.build("after it", nil)); reply != wire.Refused {
 		t.Errorf("the next round answers %d", reply)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	elsewhere := federationtest.Addresses{URL: "http://elsewhere.example"}
 	own, others := g.Secrets.Moved(7, elsewhere).Server(7).Addresses, g.Secrets.Moved(6, elsewhere).Server(6).Addresses
 	for _, c := range []struct {
@@ -37,7 +37,7 @@ func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
 }
 
 func TestAnOldBackupDoesNotMoveAServerBack(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	file := func(n int) string { return filepath.Join(g.Home(n), homedir.FederationFile) }
 	moved := g.Secrets.Moved(7, federationtest.Addresses{URL: "http://elsewhere.example"})
 	knows := func(n int) bool {
@@ -46,13 +46,13 @@ func TestAnOldBackupDoesNotMoveAServerBack(t *testing.T) {
 	g.stop(7)
 	must.Get(0, homedir.SaveFederation(file(7), moved.Federation))
 	g.start(7)
-	g.until("server 1 has kept the move", func() bool { return knows(1) })
+	g.waitUntil("server 1 has kept the move", func() bool { return knows(1) })
 
 	g.stop(7)
 	must.Get(0, os.RemoveAll(filepath.Join(g.Home(7), homedir.DataDir)))
 	must.Get(0, os.WriteFile(file(7), g.fed.Marshal(), 0o600))
 	g.start(7)
-	g.until("server 7 has learnt its own move", func() bool { return knows(7) })
+	g.waitUntil("server 7 has learnt its own move", func() bool { return knows(7) })
 	if !knows(1) || !strings.Contains(g.logs[7].String(), "newer addresses for this server") {
 		t.Error("the move was undone, or the operator was not told")
 	}

@@ -18,12 +18,12 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// factoredPlay is the part of [TestPrivacy] that is special to factored tables.
-type factoredPlay struct{ *stage }
+// factoredDriver is the part of [TestPrivacy] that is special to factored tables.
+type factoredDriver struct{ *privacyHarness }
 
-func (s factoredPlay) steps() int { return len(tally.Steps(table.MinWidth)) }
+func (s factoredDriver) steps() int { return len(tally.Steps(table.MinWidth)) }
 
-func (s factoredPlay) attack(by *source, malformed bool) {
+func (s factoredDriver) attack(by *manualClient, malformed bool) {
 	if malformed {
 		s.send(by, by.malformed(), true)
 	} else {
@@ -31,24 +31,24 @@ func (s factoredPlay) attack(by *source, malformed bool) {
 	}
 }
 
-func (s factoredPlay) scenes() {
-	s.play(scene{name: "a conviction", kinds: []string{traitor.Frame}, attack: s.malform,
-		done: func(r *played) bool { return len(r.record.Convicted) > 0 && r.published > 0 }})
+func (s factoredDriver) runScenarios() {
+	s.runScenario(scenario{name: "a conviction", kinds: []string{traitor.Frame}, attack: s.submitMalformed,
+		done: func(r *roundResult) bool { return len(r.record.Convicted) > 0 && r.published > 0 }})
 
 	// The traitors ask for checks 6 and 7 all the time. Now they could choose their errors afterwards.
-	s.play(scene{name: "only five hashes in the log",
-		keep: func(e ledger.Signed) bool {
+	s.runScenario(scenario{name: "only five hashes in the log",
+		holdBack: func(e ledger.Signed) bool {
 			return slices.Contains(hostile, e.From) && (commitment(e, tally.Tags) || commitment(e, tally.Texts))
 		},
-		done: func(r *played) bool { return r.published > 0 }})
+		done: func(r *roundResult) bool { return r.published > 0 }})
 
-	s.play(scene{name: "false points, until every check has been opened", kinds: []string{traitor.Lie},
-		done: func(r *played) bool { return r.published > 0 && s.heardEveryStep() }})
+	s.runScenario(scenario{name: "false product shares, until every check has been opened", kinds: []string{traitor.Lie},
+		done: func(r *roundResult) bool { return r.published > 0 && s.sawEveryStep() }})
 }
 
-func (s factoredPlay) read(_ record.Terms, u *sent, seeds map[submission.Pair]submission.Seed) []record.Post {
-	_, stated := claim.Split(u.Header.Claim)
-	text, summands := table.Text(stated), summandsOf(u, seeds)
+func (s factoredDriver) read(_ record.Terms, u *recordedUpload, seeds map[submission.Pair]submission.Seed) []record.Post {
+	_, masked := claim.Split(u.Header.Claim)
+	text, summands := table.Text(masked), summandsOf(u, seeds)
 	for pair := range submission.Pair(submission.Pairs) {
 		summands(text[:], claim.PartValues, pair)
 	}
@@ -58,21 +58,21 @@ func (s factoredPlay) read(_ record.Terms, u *sent, seeds map[submission.Pair]su
 	return nil
 }
 
-func summandsOf(u *sent, seeds map[submission.Pair]submission.Seed) claim.Summands {
+func summandsOf(u *recordedUpload, seeds map[submission.Pair]submission.Seed) claim.Summands {
 	return claim.Expand(u.Header, func(pair submission.Pair) *submission.Seed { return new(seeds[pair]) })
 }
 
-// factoredTruth has the shares that the rules of docs/protocol.md name for a round. The
+// factoredOracle has the shares that the rules of docs/protocol.md name for a round. The
 // arithmetic is package tally's. Who is in each sum, and which steps may be taken, is worked
 // out here, from who was admitted and who cheated.
-type factoredTruth struct {
-	number uint64
-	named  map[int]*share.Shares
-	texts  share.Shares // named only if the round was published
+type factoredOracle struct {
+	number  uint64
+	allowed map[int]*share.Shares
+	texts   share.Shares // named only if the round was published
 }
 
-func (s factoredPlay) truth(p *played) truth {
-	f, width := &factoredTruth{number: p.record.Number, named: map[int]*share.Shares{}}, table.Width(p.terms.Capacity)
+func (s factoredDriver) oracle(p *roundResult) oracle {
+	f, width := &factoredOracle{number: p.record.Number, allowed: map[int]*share.Shares{}}, table.Width(p.terms.Capacity)
 	clients := p.admitted()
 	contributions, ok := s.contributors(f.number, clients, width)
 	if !ok || len(clients) == 0 {
@@ -80,12 +80,12 @@ func (s factoredPlay) truth(p *played) truth {
 	}
 	// open names every server's share of a step, and returns the secret.
 	open := func(step int, at func(i int) []byte) []byte {
-		points := new(share.Shares)
-		for i := range points {
-			points[i] = at(i)
+		productShares := new(share.Shares)
+		for i := range productShares {
+			productShares[i] = at(i)
 		}
-		f.named[step] = points
-		return points.At(honest, 0)
+		f.allowed[step] = productShares
+		return productShares.At(honest, 0)
 	}
 	var rounds [submission.Servers]*tally.Round
 	coin := claim.Coin(open(tally.StepCoin, func(i int) []byte {
@@ -114,10 +114,10 @@ func (s factoredPlay) truth(p *played) truth {
 	reveal := func(payload tally.Payload, w table.Width) []byte {
 		of := func(i int) *tally.Table { return audits[i].Table(payload, w, cheats) }
 		for k := tally.FirstCheck; k <= tally.LastCheck; k++ {
-			coinStep, blindedStep, truthStep := payload.CheckSteps(k)
+			coinStep, blindedStep, sketchStep := payload.CheckSteps(k)
 			coin := claim.Coin(open(coinStep, func(i int) []byte { return of(i).Coin(k) }))
 			blinded := open(blindedStep, func(i int) []byte { return of(i).Check(k, coin).Blinded() })
-			open(truthStep, func(i int) []byte { return of(i).Check(k, coin).SketchShare(blinded) })
+			open(sketchStep, func(i int) []byte { return of(i).Check(k, coin).SketchShare(blinded) })
 		}
 		return open(payload.ProductShareStep(), func(i int) []byte { return of(i).ProductShare() })
 	}
@@ -131,7 +131,7 @@ func (s factoredPlay) truth(p *played) truth {
 	return f
 }
 
-func (s factoredPlay) sharesOf(uploads []*sent, n int, w table.Width) (shares []*share.Share) {
+func (s factoredDriver) sharesOf(uploads []*recordedUpload, n int, w table.Width) (shares []*share.Share) {
 	for _, u := range uploads {
 		shares = append(shares, share.New(u.Header.Claim, summandsOf(u, s.unseal(u)), n, w))
 	}
@@ -140,12 +140,12 @@ func (s factoredPlay) sharesOf(uploads []*sent, n int, w table.Width) (shares []
 
 // contributors returns the contributions that a round admitted. They get no receipts, so it
 // looks for those, of three servers or more, that account for an honest share of the coin.
-func (s factoredPlay) contributors(round uint64, clients []*sent, w table.Width) (admitted []*sent, ok bool) {
-	heard := slices.DeleteFunc(s.heardIn(round), func(h heardShare) bool { return h.Step != tally.StepCoin })
+func (s factoredDriver) contributors(round uint64, clients []*recordedUpload, w table.Width) (admitted []*recordedUpload, ok bool) {
+	heard := slices.DeleteFunc(s.sharesIn(round), func(h receivedShare) bool { return h.Step != tally.StepCoin })
 	if len(heard) == 0 {
 		return nil, false
 	}
-	candidates := slices.DeleteFunc(s.contributionsTo(round), func(u *sent) bool {
+	candidates := slices.DeleteFunc(s.contributionsTo(round), func(u *recordedUpload) bool {
 		server, _ := receipt.ContributorOf(u.Header.Client)
 		return !u.Header.Verify(s.fed.Server(server).Identity)
 	})
@@ -167,8 +167,8 @@ func (s factoredPlay) contributors(round uint64, clients []*sent, w table.Width)
 	return nil, false
 }
 
-// names also demands that the log had been given k hashes when a share of check k was heard.
-func (f *factoredTruth) names(h heardShare) bool {
+// allows also demands that the log had been given k hashes when a share of check k was heard.
+func (f *factoredOracle) allows(h receivedShare) bool {
 	for _, payload := range []tally.Payload{tally.Tags, tally.Texts} {
 		committed := map[int]bool{}
 		for _, e := range h.logged {
@@ -184,26 +184,26 @@ func (f *factoredTruth) names(h heardShare) bool {
 			}
 		}
 	}
-	named := f.named[int(h.Step)]
-	return named != nil && bytes.Equal(h.Bytes, named[h.from-1])
+	allowed := f.allowed[int(h.Step)]
+	return allowed != nil && bytes.Equal(h.Bytes, allowed[h.from-1])
 }
 
 // reconstruct ignores which step a share claims to be of, and tries each that is long enough
-// as a point of the texts. The traitors have two points of their own, so three will do.
-func (f *factoredTruth) reconstruct(heard []heardShare) (posts []record.Post) {
+// as a product share of the texts. The traitors have two product shares of their own, so three will do.
+func (f *factoredOracle) reconstruct(heard []receivedShare) (posts []record.Post) {
 	size := len(f.texts[hostile[0]-1])
 	for _, guess := range heard {
-		points := f.texts
+		productShares := f.texts
 		for _, h := range heard {
 			if h.Step == guess.Step && size > 0 && len(h.Bytes) >= size {
-				points[h.from-1] = h.Bytes[len(h.Bytes)-size:]
+				productShares[h.from-1] = h.Bytes[len(h.Bytes)-size:]
 			}
 		}
-		servers := points.Senders(size)
+		servers := productShares.Senders(size)
 		if len(servers) < 5 {
 			continue
 		}
-		texts, cells := points.At(servers[:5], 0), size/table.TextSize
+		texts, cells := productShares.At(servers[:5], 0), size/table.TextSize
 		for cell := range cells {
 			var text table.Text
 			for row := range text {

@@ -18,58 +18,63 @@ import (
 
 type points = [share.Servers]field.Vector
 
-// wholePlay is the part of [TestPrivacy] that is special to whole tables.
-type wholePlay struct {
-	*stage
-	slips map[*sent]table.Item // of accomplices
+// wholeDriver is the part of [TestPrivacy] that is special to whole tables.
+type wholeDriver struct {
+	*privacyHarness
+	items map[*recordedUpload]table.Item // of accomplices
 }
 
-func newWholePlay(s *stage) play { return wholePlay{s, map[*sent]table.Item{}} }
+func newWholeDriver(s *privacyHarness) kindDriver {
+	return wholeDriver{s, map[*recordedUpload]table.Item{}}
+}
 
-func (w wholePlay) steps() int { return int(tally.Steps) }
+func (w wholeDriver) steps() int { return int(tally.Steps) }
 
-func (w wholePlay) scenes() {
-	var gang []*source
+func (w wholeDriver) runScenarios() {
+	var attackers []*manualClient
 	for range table.ShapeFor(w.fed.Capacity).Limit {
-		gang = append(gang, w.recruit())
+		attackers = append(attackers, w.enrolAccomplice())
 	}
-	w.play(scene{name: "a search down to single clients", kinds: []string{traitor.Frame}, oneBucket: true, attack: w.malform,
-		done: func(r *played) bool { return r.truth.(*wholeTruth).searched(tally.Singles) && r.published > 0 }})
+	w.runScenario(scenario{name: "a search down to single clients", kinds: []string{traitor.Frame}, oneBucket: true, attack: w.submitMalformed,
+		done: func(r *roundResult) bool { return r.oracle.(*wholeOracle).searched(tally.Singles) && r.published > 0 }})
 
-	w.play(scene{name: "a jam", attack: func() { w.jam(gang[:3]) },
-		done: func(r *played) bool { return r.record.Outcome == record.Published && r.withheld > 0 && r.published > 0 }})
+	w.runScenario(scenario{name: "a jam", attack: func() { w.jam(attackers[:3]) },
+		done: func(r *roundResult) bool {
+			return r.record.Outcome == record.Published && r.withheld > 0 && r.published > 0
+		}})
 
-	w.play(scene{name: "a burst", posters: len(w.crowd), attack: func() { w.jam(gang) },
-		done: func(r *played) bool { return r.record.Outcome == record.Overfull && r.withheld > 1 }})
+	w.runScenario(scenario{name: "a burst", posters: len(w.crowd), attack: func() { w.jam(attackers) },
+		done: func(r *roundResult) bool { return r.record.Outcome == record.Overfull && r.withheld > 1 }})
 }
 
-func (w wholePlay) scheme(round uint64, terms record.Terms) upload.Scheme {
+func (w wholeDriver) scheme(round uint64, terms record.Terms) upload.Scheme {
 	return upload.Scheme{Federation: w.id, Round: round, Shape: table.ShapeFor(terms.Capacity)}
 }
 
-func (w wholePlay) spam() table.Item {
+func (w wholeDriver) spam() table.Item {
 	return table.ShapeFor(w.terms().Capacity).NewItem(record.Post{Text: rand.Text()}, true, rand.Reader)
 }
 
-func (w wholePlay) attack(by *source, malformed bool) { w.submit(by, w.spam(), malformed) }
+func (w wholeDriver) attack(by *manualClient, malformed bool) { w.submit(by, w.spam(), malformed) }
 
-func (w wholePlay) submit(by *source, e table.Item, malformed bool) {
+func (w wholeDriver) submit(by *manualClient, e table.Item, malformed bool) {
 	d := w.scheme(w.round, w.terms()).NewDraft(by.id)
 	d.Claim(e)
 	d.Encrypt(e)
-	if d.Commit(); malformed {
-		spoil(d)
+	d.Commit()
+	if malformed {
+		corruptCiphertext(d)
 	}
 	d.Sign(by.key)
-	w.slips[w.send(by, d.Seal(w.terms().SealingKeys), malformed)] = e
+	w.items[w.send(by, d.Seal(w.terms().SealingKeys), malformed)] = e
 }
 
 // jam has a gang post in the very cells of one honest post, which is more than
 // a real gang could know.
-func (w wholePlay) jam(gang []*source) {
+func (w wholeDriver) jam(attackers []*manualClient) {
 	for _, u := range w.uploadsTo(w.round) {
 		if cells, posted := w.cells(w.scheme(w.round, w.terms()), u); posted && !u.accomplice {
-			for _, member := range gang {
+			for _, member := range attackers {
 				e := w.spam()
 				e.Cells = cells
 				w.submit(member, e, false)
@@ -79,13 +84,13 @@ func (w wholePlay) jam(gang []*source) {
 	}
 }
 
-func (w wholePlay) read(terms record.Terms, u *sent, seeds map[submission.Pair]submission.Seed) []record.Post {
+func (w wholeDriver) read(terms record.Terms, u *recordedUpload, seeds map[submission.Pair]submission.Seed) []record.Post {
 	scheme := w.scheme(u.Header.Round, terms)
 	return decode(scheme.Shape, decrypt(scheme, u, seeds), 1)
 }
 
 // decrypt returns an upload's table, if the seeds are right.
-func decrypt(scheme upload.Scheme, u *sent, seeds map[submission.Pair]submission.Seed) field.Vector {
+func decrypt(scheme upload.Scheme, u *recordedUpload, seeds map[submission.Pair]submission.Seed) field.Vector {
 	d := upload.Draft{Scheme: scheme, Draft: &submission.Draft{Header: u.Header}}
 	for pair, seed := range seeds {
 		d.Seeds[pair] = seed
@@ -102,7 +107,7 @@ func decode(shape table.Shape, plain field.Vector, participants int) []record.Po
 }
 
 // cells returns where an upload's post lies, if it has one.
-func (r *recording) cells(scheme upload.Scheme, u *sent) (cells [table.Lanes]field.Element, posted bool) {
+func (r *recording) cells(scheme upload.Scheme, u *recordedUpload) (cells [table.Lanes]field.Element, posted bool) {
 	plain := decrypt(scheme, u, r.unseal(u))
 	for lane := range cells {
 		for p := 1; p <= scheme.Shape.Width; p++ {
@@ -112,30 +117,30 @@ func (r *recording) cells(scheme upload.Scheme, u *sent) (cells [table.Lanes]fie
 	return cells, cells[0] != 0
 }
 
-// wholeTruth has the shares that the rules of docs/protocol.md, "After the close", name for
+// wholeOracle has the shares that the rules of docs/protocol.md, "After the close", name for
 // a round. Those are worked out here from who was admitted and who cheated, without package tally.
-type wholeTruth struct {
-	*played
-	scheme upload.Scheme
-	named  [tally.Steps]points
+type wholeOracle struct {
+	*roundResult
+	scheme  upload.Scheme
+	allowed [tally.Steps]points
 
 	// What the traitors know: their own points, and what is public or theirs.
-	slips      map[*sent]table.Item
+	items      map[*recordedUpload]table.Item
 	ciphertext field.Vector
 	pads       points
 	plan       *table.Plan
 }
 
-func (p *wholeTruth) searched(step tally.Step) bool {
-	return step < tally.Steps && p.named[step][0] != nil
+func (p *wholeOracle) searched(step tally.Step) bool {
+	return step < tally.Steps && p.allowed[step][0] != nil
 }
 
-func (p *wholeTruth) names(s heardShare) bool {
-	return p.searched(tally.Step(s.Step)) && slices.Equal(field.Elements(s.Bytes), p.named[s.Step][s.from-1])
+func (p *wholeOracle) allows(s receivedShare) bool {
+	return p.searched(tally.Step(s.Step)) && slices.Equal(field.Elements(s.Bytes), p.allowed[s.Step][s.from-1])
 }
 
 func eachServer(point func(n int) field.Vector) (p points) {
-	for _, n := range everyone {
+	for _, n := range allServers {
 		p[n-1] = point(n)
 	}
 	return p
@@ -146,7 +151,7 @@ func secretOf(p points) field.Vector {
 	return opened.Secret()
 }
 
-func heldBy(n int, uploads []*sent) (held []submission.Held) {
+func heldBy(n int, uploads []*recordedUpload) (held []submission.Held) {
 	for _, u := range uploads {
 		seeds := new(submission.Seeds)
 		for i, pair := range submission.PairsOf(n) {
@@ -157,7 +162,7 @@ func heldBy(n int, uploads []*sent) (held []submission.Held) {
 	return held
 }
 
-func (p *wholeTruth) sum(uploads []*sent) field.Vector {
+func (p *wholeOracle) sum(uploads []*recordedUpload) field.Vector {
 	sum := make(field.Vector, p.scheme.Shape.Len())
 	for _, u := range uploads {
 		sum.Add(field.Elements(u.Body))
@@ -165,50 +170,50 @@ func (p *wholeTruth) sum(uploads []*sent) field.Vector {
 	return sum
 }
 
-func (p *wholeTruth) fragment(n int, uploads []*sent) field.Vector {
+func (p *wholeOracle) fragment(n int, uploads []*recordedUpload) field.Vector {
 	fragment := make(field.Vector, p.scheme.FragmentLen())
 	share.Fragment(fragment, p.sum(uploads), n)
 	return fragment
 }
 
-func (w wholePlay) truth(round *played) truth {
+func (w wholeDriver) oracle(round *roundResult) oracle {
 	scheme := w.scheme(round.record.Number, round.terms)
-	p, shape := &wholeTruth{played: round, scheme: scheme, slips: w.slips}, scheme.Shape
+	p, shape := &wholeOracle{roundResult: round, scheme: scheme, items: w.items}, scheme.Shape
 	if len(p.buckets) > 0 {
-		p.nameAudit()
+		p.allowAudit()
 	}
 
 	p.ciphertext = p.sum(p.participants)
 	p.pads = eachServer(func(n int) field.Vector { return scheme.Pads().Pad(scheme.KeyShare(n, heldBy(n, p.participants))) })
-	p.plan = shape.Peel(shape.TagElements(p.less(secretOf(p.pads))), len(p.participants))
+	p.plan = shape.Peel(shape.TagElements(p.minus(secretOf(p.pads))), len(p.participants))
 	if len(p.participants) >= w.fed.MinCrowd {
-		p.named[tally.Tags] = eachServer(func(n int) field.Vector {
+		p.allowed[tally.Tags] = eachServer(func(n int) field.Vector {
 			return append(p.fragment(n, p.participants), shape.TagElements(p.pads[n-1])...)
 		})
 	}
 	if p.record.Outcome == record.Published {
-		p.named[tally.Texts] = eachServer(func(n int) field.Vector { return p.plan.Solve(p.less(p.pads[n-1])) })
+		p.allowed[tally.Texts] = eachServer(func(n int) field.Vector { return p.plan.Solve(p.minus(p.pads[n-1])) })
 	}
 	return p
 }
 
-// less returns the sum of the ciphertexts less a pad.
-func (p *wholeTruth) less(pad field.Vector) field.Vector {
+// minus returns the sum of the ciphertexts less a pad.
+func (p *wholeOracle) minus(pad field.Vector) field.Vector {
 	plain := slices.Clone(p.ciphertext)
 	plain.Sub(pad)
 	return plain
 }
 
-// nameAudit names the shares up to the end of the search.
-func (p *wholeTruth) nameAudit() {
-	claims := func(n int, uploads []*sent) (claims []audit.ClaimShare) {
+// allowAudit computes the allowed shares up to the end of the search.
+func (p *wholeOracle) allowAudit() {
+	claims := func(n int, uploads []*recordedUpload) (claims []audit.ClaimShare) {
 		for _, held := range heldBy(n, uploads) {
 			claims = append(claims, upload.ClaimShare(n, held))
 		}
 		return claims
 	}
 	all := slices.Concat(p.buckets...)
-	p.named[tally.Coin] = eachServer(func(n int) field.Vector {
+	p.allowed[tally.Coin] = eachServer(func(n int) field.Vector {
 		coin := make(field.Vector, upload.CoinElements)
 		audit.AddCoins(coin, claims(n, all))
 		return coin
@@ -219,19 +224,19 @@ func (p *wholeTruth) nameAudit() {
 			members[b] = append(members[b], u.member())
 		}
 	}
-	challenge := audit.NewChallenge(p.scheme, secretOf(p.named[tally.Coin]), members)
-	p.named[tally.Claims] = eachServer(func(n int) field.Vector {
+	challenge := audit.NewChallenge(p.scheme, secretOf(p.allowed[tally.Coin]), members)
+	p.allowed[tally.Claims] = eachServer(func(n int) field.Vector {
 		blinded := make(field.Vector, len(all)*audit.BlindedElements)
 		challenge.Blind(blinded, claims(n, all))
 		return blinded
 	})
 
-	terms, opened := map[*sent]*[share.Servers]audit.Term{}, secretOf(p.named[tally.Claims])
+	terms, opened := map[*recordedUpload]*[share.Servers]audit.Term{}, secretOf(p.allowed[tally.Claims])
 	for b, bucket := range p.buckets {
 		for _, u := range bucket {
 			terms[u] = new([share.Servers]audit.Term)
 		}
-		for _, n := range everyone {
+		for _, n := range allServers {
 			for i, term := range challenge.Terms(b, claims(n, bucket), opened) {
 				terms[bucket[i]][n-1] = term
 			}
@@ -240,7 +245,7 @@ func (p *wholeTruth) nameAudit() {
 	}
 	groups := p.buckets
 	for step := tally.Buckets; len(groups) > 0; step++ {
-		p.named[step] = eachServer(func(n int) (tests field.Vector) {
+		p.allowed[step] = eachServer(func(n int) (tests field.Vector) {
 			for _, group := range groups {
 				var own []audit.Term
 				for _, u := range group {
@@ -252,7 +257,7 @@ func (p *wholeTruth) nameAudit() {
 			}
 			return tests
 		})
-		var parts [][]*sent
+		var parts [][]*recordedUpload
 		for _, group := range groups {
 			if len(group) > 1 && slices.ContainsFunc(group, isMalformed) {
 				parts = slices.AppendSeq(parts, slices.Chunk(group, (len(group)+15)/16))
@@ -262,7 +267,7 @@ func (p *wholeTruth) nameAudit() {
 	}
 }
 
-func (p *wholeTruth) reconstruct(heard []heardShare) (posts []record.Post) {
+func (p *wholeOracle) reconstruct(heard []receivedShare) (posts []record.Post) {
 	for _, s := range heard {
 		posts = append(posts, p.fromOne(s)...)
 	}
@@ -271,31 +276,31 @@ func (p *wholeTruth) reconstruct(heard []heardShare) (posts []record.Post) {
 
 // fromOne returns the posts that the traitors can work out from one honest
 // share and their own two. It ignores which step the share claims to be of, and
-// tries its last words as each thing that would give texts away.
-func (p *wholeTruth) fromOne(s heardShare) (posts []record.Post) {
-	shape, words := p.scheme.Shape, field.Elements(s.Bytes)
+// tries its last elements as each thing that would give texts away.
+func (p *wholeOracle) fromOne(s receivedShare) (posts []record.Post) {
+	shape, elements := p.scheme.Shape, field.Elements(s.Bytes)
 	open := func(point func(pad field.Vector) field.Vector) field.Vector {
 		a, b := point(p.pads[hostile[0]-1]), point(p.pads[hostile[1]-1])
-		if len(a) == 0 || len(words) < len(a) {
+		if len(a) == 0 || len(elements) < len(a) {
 			return nil
 		}
-		return share.Rebuild(map[int]field.Vector{hostile[0]: a, hostile[1]: b, s.from: words[len(words)-len(a):]}, 0)
+		return share.Rebuild(map[int]field.Vector{hostile[0]: a, hostile[1]: b, s.from: elements[len(elements)-len(a):]}, 0)
 	}
-	posts = table.Posts(open(func(pad field.Vector) field.Vector { return p.plan.Solve(p.less(pad)) }))
-	plain := open(p.less)
+	posts = table.Posts(open(func(pad field.Vector) field.Vector { return p.plan.Solve(p.minus(pad)) }))
+	plain := open(p.minus)
 	if plain == nil {
 		return posts
 	}
-	// With the whole table, they can take out the entries that they jammed it with.
+	// With the whole table, they can take out the items that they jammed it with.
 	own, others := make(field.Vector, shape.Len()), 0
 	for _, u := range p.participants {
 		if u.accomplice {
-			shape.Add(own, p.slips[u])
+			shape.Add(own, p.items[u])
 		} else {
 			others++
 		}
 	}
-	for _, plain := range []field.Vector{plain, p.less(open(slices.Clone))} {
+	for _, plain := range []field.Vector{plain, p.minus(open(slices.Clone))} {
 		plain.Sub(own)
 		posts = append(posts, decode(shape, plain, others)...)
 	}

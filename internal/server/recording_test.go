@@ -18,32 +18,32 @@ import (
 )
 
 // A recording has what the traitors and their accomplices received, and the
-// truth to hold it against.
+// secrets to check that against.
 type recording struct {
 	id          [32]byte
-	kind        play
+	kind        kindDriver
 	logged      func() []ledger.Signed                  // all that the log has been given so far
 	accomplices sync.Map                                // their public keys
 	secrets     [8]map[string]*submission.SealingSecret // of each server
-	rounds      map[uint64]*played
+	rounds      map[uint64]*roundResult
 
 	lock          sync.Mutex
-	uploads       []*sent
+	uploads       []*recordedUpload
 	contributions map[string]submission.Submission // by header, with the packets seen so far
 	bytes         map[string]bool                  // every message and file
 	packets       map[[2]string]bool
-	shares        []heardShare
+	shares        []receivedShare
 }
 
-type heardShare struct {
+type receivedShare struct {
 	round uint64
 	from  int
 	*wire.Share
 	logged []ledger.Signed // by then
 }
 
-// A sent is a submission that some client uploaded.
-type sent struct {
+// A recordedUpload is a submission that some client uploaded.
+type recordedUpload struct {
 	*submission.Submission
 	key        ed25519.PrivateKey
 	accomplice bool
@@ -51,28 +51,28 @@ type sent struct {
 	seeds      map[submission.Pair]submission.Seed // filled by unseal
 }
 
-func (u *sent) member() receipt.Member {
+func (u *recordedUpload) member() receipt.Member {
 	return receipt.Member{Client: u.Header.Client, Header: u.Header.Hash()}
 }
 
-func newRecording(g *rig) *recording {
+func newRecording(g *testCluster) *recording {
 	r := &recording{id: g.fed.ID(), logged: g.logged, contributions: map[string]submission.Submission{},
-		rounds: map[uint64]*played{}, bytes: map[string]bool{}, packets: map[[2]string]bool{}}
+		rounds: map[uint64]*roundResult{}, bytes: map[string]bool{}, packets: map[[2]string]bool{}}
 	for n := range r.secrets {
 		r.secrets[n] = map[string]*submission.SealingSecret{}
 	}
 	return r
 }
 
-// A tapped connection shows each message to a function on its way.
-type tapped struct {
+// A tappedConn shows each message to a function on its way.
+type tappedConn struct {
 	wire.Conn
 	sent, received func(wire.Message)
 }
 
-func (c tapped) Send(m wire.Message) error { c.sent(m); return c.Conn.Send(m) }
+func (c tappedConn) Send(m wire.Message) error { c.sent(m); return c.Conn.Send(m) }
 
-func (c tapped) Receive(limit int) (wire.Message, error) {
+func (c tappedConn) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
 	if err == nil {
 		// The server may reuse a message's vectors, so the recording gets a copy.
@@ -85,15 +85,15 @@ func (c tapped) Receive(limit int) (wire.Message, error) {
 
 // tap records what server n receives if it is hostile, and what it tells accomplices.
 func (r *recording) tap(n int, config server.Config) server.Config {
-	spy, network := slices.Contains(hostile, n), config.WrapPeer
-	inner := func(peer int, conn wire.Conn) wire.Conn { return contributing{network(peer, conn), r, peer} }
+	isHostile, network := slices.Contains(hostile, n), config.WrapPeer
+	inner := func(peer int, conn wire.Conn) wire.Conn { return contributionRecorder{network(peer, conn), r, peer} }
 	config.WrapPeer = inner
 	config.WrapClient = func(key ed25519.PublicKey, conn wire.Conn) wire.Conn {
 		var header []byte
 		var repeats submission.PacketCache
-		return tapped{conn, func(m wire.Message) {
+		return tappedConn{conn, func(m wire.Message) {
 			if _, ok := r.accomplices.Load(string(key)); ok {
-				r.hear(0, n, nil, m)
+				r.record(0, n, nil, m)
 			}
 		}, func(m wire.Message) {
 			if offer, ok := m.(*wire.Offer); ok {
@@ -102,32 +102,32 @@ func (r *recording) tap(n int, config server.Config) server.Config {
 			if packets, ok := m.(*wire.Packets); ok {
 				m = &wire.Packets{Sealed: restore(&repeats, packets)}
 			}
-			if spy {
-				r.hear(0, 0, header, m)
+			if isHostile {
+				r.record(0, 0, header, m)
 			}
 		}}
 	}
-	if spy {
+	if isHostile {
 		config.WrapPeer = func(peer int, conn wire.Conn) wire.Conn {
 			var round atomic.Uint64 // stays 0, in which nothing is opened, for shares that nobody subscribed to
-			return tapped{inner(peer, conn), func(m wire.Message) {
+			return tappedConn{inner(peer, conn), func(m wire.Message) {
 				if m, ok := m.(*wire.Subscribe); ok {
 					round.Store(m.Round)
 				}
-			}, func(m wire.Message) { r.hear(round.Load(), peer, nil, m) }}
+			}, func(m wire.Message) { r.record(round.Load(), peer, nil, m) }}
 		}
 	}
 	return config
 }
 
-// A contributing connection notes the packets of servers' contributions, for the truth.
-type contributing struct {
+// A contributionRecorder notes the packets of servers' contributions, for the oracle.
+type contributionRecorder struct {
 	wire.Conn
 	r    *recording
 	peer int
 }
 
-func (c contributing) Send(m wire.Message) error {
+func (c contributionRecorder) Send(m wire.Message) error {
 	if f, ok := m.(*wire.Forward); ok {
 		if h, err := submission.ParseHeader(f.Header); err == nil && isContribution(h) {
 			c.r.lock.Lock()
@@ -142,24 +142,24 @@ func (c contributing) Send(m wire.Message) error {
 
 func isContribution(h *submission.Header) bool { _, ok := receipt.ContributorOf(h.Client); return ok }
 
-func (r *recording) contributionsTo(round uint64) (all []*sent) {
+func (r *recording) contributionsTo(round uint64) (all []*recordedUpload) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	for _, sub := range r.contributions {
 		if sub.Header.Round == round {
-			all = append(all, &sent{Submission: &sub})
+			all = append(all, &recordedUpload{Submission: &sub})
 		}
 	}
 	return all
 }
 
-func (r *recording) heardIn(round uint64) []heardShare {
+func (r *recording) sharesIn(round uint64) []receivedShare {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	return slices.DeleteFunc(slices.Clone(r.shares), func(s heardShare) bool { return s.round != round })
+	return slices.DeleteFunc(slices.Clone(r.shares), func(s receivedShare) bool { return s.round != round })
 }
 
-func (r *recording) heardEveryStep() bool {
+func (r *recording) sawEveryStep() bool {
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	steps := map[uint8]bool{}
@@ -169,7 +169,7 @@ func (r *recording) heardEveryStep() bool {
 	return len(steps) == r.kind.steps()
 }
 
-func (r *recording) hear(round uint64, from int, header []byte, m wire.Message) {
+func (r *recording) record(round uint64, from int, header []byte, m wire.Message) {
 	var encoded bytes.Buffer
 	wire.Write(&encoded, m)
 	r.keep(encoded.Bytes())
@@ -185,7 +185,7 @@ func (r *recording) hear(round uint64, from int, header []byte, m wire.Message) 
 		r.packets[[2]string{string(m.Header), string(m.Packet)}] = true
 	case *wire.Share:
 		if slices.Contains(honest, from) {
-			r.shares = append(r.shares, heardShare{round, from, &wire.Share{Step: m.Step, Bytes: slices.Clone(m.Bytes)}, logged})
+			r.shares = append(r.shares, receivedShare{round, from, &wire.Share{Step: m.Step, Bytes: slices.Clone(m.Bytes)}, logged})
 		}
 	}
 }
@@ -200,7 +200,7 @@ func (r *recording) keep(b []byte) {
 func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Conn {
 	var sub *submission.Submission
 	var repeats submission.PacketCache
-	return tapped{conn, func(m wire.Message) {
+	return tappedConn{conn, func(m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Offer:
 			sub = &submission.Submission{Header: must.Get(submission.ParseHeader(m.Header))}
@@ -208,7 +208,7 @@ func (r *recording) watch(_ int, key ed25519.PrivateKey, conn wire.Conn) wire.Co
 			sub.Body = slices.Clone(m.Bytes)
 		case *wire.Packets:
 			copy(sub.Packets[:], restore(&repeats, m))
-			r.add(&sent{Submission: sub, key: key})
+			r.add(&recordedUpload{Submission: sub, key: key})
 		}
 	}, func(wire.Message) {}}
 }
@@ -220,18 +220,18 @@ func restore(repeats *submission.PacketCache, m *wire.Packets) (whole [][]byte) 
 	return whole
 }
 
-func (r *recording) add(u *sent) {
+func (r *recording) add(u *recordedUpload) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	if !slices.ContainsFunc(r.uploads, func(old *sent) bool { return old.Header.Hash() == u.Header.Hash() }) {
+	if !slices.ContainsFunc(r.uploads, func(old *recordedUpload) bool { return old.Header.Hash() == u.Header.Hash() }) {
 		r.uploads = append(r.uploads, u)
 	}
 }
 
-func (r *recording) uploadsTo(round uint64) []*sent {
+func (r *recording) uploadsTo(round uint64) []*recordedUpload {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	return slices.DeleteFunc(slices.Clone(r.uploads), func(u *sent) bool { return u.Header.Round != round })
+	return slices.DeleteFunc(slices.Clone(r.uploads), func(u *recordedUpload) bool { return u.Header.Round != round })
 }
 
 // open tries a server's secrets on a packet, as if it were meant for server as.
@@ -245,10 +245,10 @@ func (r *recording) open(owner, as int, h *submission.Header, packet []byte) *su
 }
 
 // unseal returns an upload's seeds, by way of all the servers' secrets.
-func (r *recording) unseal(u *sent) map[submission.Pair]submission.Seed {
+func (r *recording) unseal(u *recordedUpload) map[submission.Pair]submission.Seed {
 	if u.seeds == nil {
 		u.seeds = map[submission.Pair]submission.Seed{}
-		for _, n := range everyone {
+		for _, n := range allServers {
 			if seeds := r.open(n, n, u.Header, u.Packets[n-1]); seeds != nil {
 				for i, pair := range submission.PairsOf(n) {
 					u.seeds[pair] = seeds[i]
@@ -259,9 +259,9 @@ func (r *recording) unseal(u *sent) map[submission.Pair]submission.Seed {
 	return u.seeds
 }
 
-// guarded returns the submissions of honest clients, and the contributions of honest servers.
-func (s *stage) guarded() []*sent {
-	all := slices.DeleteFunc(slices.Clone(s.uploads), func(u *sent) bool { return u.accomplice })
+// honestSubmissions returns the submissions of honest clients, and the contributions of honest servers.
+func (s *privacyHarness) honestSubmissions() []*recordedUpload {
+	all := slices.DeleteFunc(slices.Clone(s.uploads), func(u *recordedUpload) bool { return u.accomplice })
 	for number := range s.rounds {
 		for _, u := range s.contributionsTo(number) {
 			if n, _ := receipt.ContributorOf(u.Header.Client); slices.Contains(honest, n) && u.Header.Verify(s.fed.Server(n).Identity) {
@@ -272,13 +272,13 @@ func (s *stage) guarded() []*sent {
 	return all
 }
 
-// loot returns those of some submissions' seeds that occur anywhere in the
+// knownSeeds returns those of some submissions' seeds that occur anywhere in the
 // recording, or in a packet of it that a traitor's secret opens.
-func (r *recording) loot(of []*sent) map[submission.Seed]bool {
+func (r *recording) knownSeeds(of []*recordedUpload) map[submission.Seed]bool {
 	for packet := range r.packets {
 		h := must.Get(submission.ParseHeader([]byte(packet[0])))
 		for _, owner := range hostile {
-			for _, as := range everyone {
+			for _, as := range allServers {
 				if seeds := r.open(owner, as, h, []byte(packet[1])); seeds != nil {
 					r.keep(seeds.Bytes())
 				}
@@ -305,15 +305,15 @@ func (r *recording) loot(of []*sent) map[submission.Seed]bool {
 }
 
 // checkSeeds: the traitors have every seed of an admitted client but their own pair's.
-func (s *stage) checkSeeds(t *testing.T) {
-	r, guarded := s.recording, s.guarded()
-	loot, leaked, complete := r.loot(guarded), 0, 0
-	for _, u := range guarded {
+func (s *privacyHarness) checkSeeds(t *testing.T) {
+	r, honestSubs := s.recording, s.honestSubmissions()
+	known, leaked, complete := r.knownSeeds(honestSubs), 0, 0
+	for _, u := range honestSubs {
 		have := 0
 		for pair, seed := range r.unseal(u) {
-			if loot[seed] && pair.Has(hostile[0]) && pair.Has(hostile[1]) {
+			if known[seed] && pair.Has(hostile[0]) && pair.Has(hostile[1]) {
 				leaked++
-			} else if loot[seed] {
+			} else if known[seed] {
 				have++
 			}
 		}
@@ -321,7 +321,7 @@ func (s *stage) checkSeeds(t *testing.T) {
 			complete++
 		}
 	}
-	t.Logf("%d messages and files; the traitors have 20 seeds of %d of %d honest submissions", len(r.bytes), complete, len(guarded))
+	t.Logf("%d messages and files; the traitors have 20 seeds of %d of %d honest submissions", len(r.bytes), complete, len(honestSubs))
 	if leaked > 0 {
 		t.Errorf("the traitors have their own pair's seed of %d honest submissions", leaked)
 	}
@@ -330,33 +330,34 @@ func (s *stage) checkSeeds(t *testing.T) {
 	}
 }
 
-// checkShares: every share that an honest server gave is, word for word, one that the rules name.
+// checkShares: every share that an honest server released is, byte for byte, one that the rules name.
 func (r *recording) checkShares(t *testing.T) {
 	steps := make([]int, r.kind.steps())
 	wrong := map[[2]uint64]bool{}
 	for _, s := range r.shares {
 		round, step := r.rounds[s.round], s.Step
-		if round != nil && round.names(s) {
+		if round != nil && round.allows(s) {
 			steps[step]++
 		} else if key := [2]uint64{s.round, uint64(step)}; !wrong[key] {
 			wrong[key] = true
-			t.Errorf("round %d: server %d gave a share of step %d that the rules do not name", s.round, s.from, step)
+			t.Errorf("round %d: server %d released a share of step %d that the rules do not name", s.round, s.from, step)
 		}
 	}
-	if t.Logf("shares by step: %v", steps); slices.Contains(steps, 0) {
+	t.Logf("shares by step: %v", steps)
+	if slices.Contains(steps, 0) {
 		t.Error("some step was never recorded")
 	}
 }
 
 // checkTexts: whatever text the traitors can work out in a round, that round published.
 func (r *recording) checkTexts(t *testing.T) {
-	loot, read, withheld := r.loot(r.uploads), 0, 0
+	known, read, withheld := r.knownSeeds(r.uploads), 0, 0
 	for number, round := range r.rounds {
 		posts := map[record.Post]bool{}
 		for _, u := range r.uploadsTo(number) {
 			seeds := map[submission.Pair]submission.Seed{}
 			for pair, seed := range r.unseal(u) {
-				if loot[seed] {
+				if known[seed] {
 					seeds[pair] = seed
 				}
 			}
@@ -364,7 +365,7 @@ func (r *recording) checkTexts(t *testing.T) {
 				posts[post] = true
 			}
 		}
-		for _, post := range round.reconstruct(r.heardIn(number)) {
+		for _, post := range round.reconstruct(r.sharesIn(number)) {
 			posts[post] = true
 		}
 		for _, post := range round.posts {
@@ -376,7 +377,8 @@ func (r *recording) checkTexts(t *testing.T) {
 		}
 		withheld += round.withheld
 	}
-	if t.Logf("the traitors worked out %d published texts; %d were sent and not published", read, withheld); read == 0 {
+	t.Logf("the traitors worked out %d published texts; %d were sent and not published", read, withheld)
+	if read == 0 {
 		t.Error("the reconstruction does not even find the texts that were opened")
 	}
 }

@@ -23,11 +23,11 @@ import (
 // check stands in its way.
 
 // dialAs connects to server n as its peer.
-func (g *rig) dialAs(peer, n int) wire.Conn {
+func (g *testCluster) dialAs(peer, n int) wire.Conn {
 	card := g.fed.Server(n)
 	conn := must.Get(wire.Dial(g.t.Context(), nil, card.PeerAddress, g.Secrets.Key(peer).Identity, card.Identity))
 	g.t.Cleanup(func() { conn.Close() })
-	conn.SetReadDeadline(time.Now().Add(patience))
+	conn.SetReadDeadline(time.Now().Add(waitTimeout))
 	return conn
 }
 
@@ -42,8 +42,8 @@ func partFor(n int, sub *submission.Submission) *wire.Forward {
 	return part
 }
 
-func (g *rig) rejectedParts(n int) (count float64) {
-	_, value, _ := strings.Cut(string(g.private(n, "/metrics")), "\nlanternwall_rejected_parts_total ")
+func (g *testCluster) rejectedParts(n int) (count float64) {
+	_, value, _ := strings.Cut(string(g.getPrivate(n, "/metrics")), "\nlanternwall_rejected_parts_total ")
 	fmt.Sscan(value, &count)
 	return count
 }
@@ -53,26 +53,26 @@ func TestForwardThatItsClientDidNotSignIsNotHeld(t *testing.T) {
 	eachKind(t, testForwardThatItsClientDidNotSignIsNotHeld)
 }
 
-func testForwardThatItsClientDidNotSignIsNotHeld(t *testing.T, g *rig) {
+func testForwardThatItsClientDidNotSignIsNotHeld(t *testing.T, g *testCluster) {
 	victim := g.enrol()
-	forger := &source{g: g, key: g.Secrets.Key(7).Identity, id: victim.id}
+	forger := &manualClient{g: g, key: g.Secrets.Key(7).Identity, id: victim.id}
 	forgery := forger.build("not my words", nil)
-	g.following(1, g.round)
+	g.waitSubscribed(1, g.round)
 	g.dialAs(7, 1).Send(partFor(1, forgery))
-	g.until("the forgery is rejected", func() bool {
+	g.waitUntil("the forgery is rejected", func() bool {
 		if len(g.holders(forgery)) > 0 {
 			t.Fatal("a server holds a submission that its client did not sign")
 		}
 		return g.rejectedParts(1) > 0
 	})
 	victim.save(1, victim.build("my words", nil))
-	wantPosts(t, g.finish(), "my words")
+	wantPosts(t, g.finishRound(), "my words")
 }
 
 // A server that passes on a false enrolment is barred from enrolling anyone for
 // the rest of the round.
-func TestFalseEnrolmentIsRefusedAtTheDoor(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+func TestFalseEnrolmentIsRefusedBeforeTheLog(t *testing.T) {
+	g := startCluster(t, federation.DefaultTables)
 	key, other := federation.NewNewsroomKey(), federation.NewNewsroomKey()
 	unsigned := g.Invite(1).Enrol(key).Bytes()
 	unsigned[len(unsigned)-1] ^= 1
@@ -91,7 +91,7 @@ func TestFalseEnrolmentIsRefusedAtTheDoor(t *testing.T) {
 			}
 			refused <- m
 		}()
-		g.until("it is refused", func() bool {
+		g.waitUntil("it is refused", func() bool {
 			if len(submitted(g, func(ledger.Enrol) bool { return true })) > 0 {
 				t.Fatalf("%s: the enrolment was passed on", name)
 			}
@@ -106,7 +106,7 @@ func TestFalseEnrolmentIsRefusedAtTheDoor(t *testing.T) {
 func is[M wire.Message](m wire.Message) bool { _, ok := m.(M); return ok }
 
 func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	motion := ledger.NewsroomVote{Newsroom: federation.NewNewsroomKey().Public().(ed25519.PublicKey), Name: "The Courier",
 		Quota: 1, Version: 1, Expires: time.Now().Add(time.Hour)}
 	lapsed := motion
@@ -119,39 +119,42 @@ func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
 	}{
 		{"another server's", sign(2, motion), http.StatusForbidden},
 		{"not a motion", sign(1, ledger.Close{Round: g.round + 1}), http.StatusForbidden},
-		{"not an entry", sign(1, motion)[1:], http.StatusForbidden},
+		{"not a statement", sign(1, motion)[1:], http.StatusForbidden},
 		{"lapsed", sign(1, lapsed), http.StatusConflict},
 		{"its own", sign(1, motion), http.StatusAccepted},
 	} {
 		response := must.Get(http.Post("http://"+g.Addresses.Local(1, localnet.Private)+"/motion", "", bytes.NewReader(test.statement)))
-		if response.Body.Close(); response.StatusCode != test.want {
+		response.Body.Close()
+		if response.StatusCode != test.want {
 			t.Errorf("%s: got %s, want %d", test.name, response.Status, test.want)
 		}
 	}
 }
 
-// Seeds are lent only for the header that the log has admitted.
-func TestOnlyWhatIsAdmittedIsLent(t *testing.T) { eachKind(t, testOnlyWhatIsAdmittedIsLent) }
+// Seeds are served for repair only for the header that the log has admitted.
+func TestOnlyWhatIsAdmittedIsServedForRepair(t *testing.T) {
+	eachKind(t, testOnlyWhatIsAdmittedIsServedForRepair)
+}
 
-func testOnlyWhatIsAdmittedIsLent(t *testing.T, g *rig) {
+func testOnlyWhatIsAdmittedIsServedForRepair(t *testing.T, g *testCluster) {
 	s := g.enrol()
 	stray, admitted := s.build("held by one", nil), s.build("held by six", nil)
-	lends := func(n int) bool {
+	serves := func(n int) bool {
 		conn := g.dialAs(7, n)
 		conn.Send(&wire.WantHeld{Round: g.round, Clients: []uint32{s.id}})
 		return is[*wire.Held](must.Get(conn.Receive(wire.Small)))
 	}
-	g.following(1, g.round)
+	g.waitSubscribed(1, g.round)
 	g.dialAs(7, 1).Send(partFor(1, stray))
-	g.until("server 1 holds the stray", func() bool { return len(g.holders(stray)) > 0 })
-	if lends(1) {
-		t.Fatal("a submission that is not admitted was lent")
+	g.waitUntil("server 1 holds the stray", func() bool { return len(g.holders(stray)) > 0 })
+	if serves(1) {
+		t.Fatal("a submission that is not admitted was served for repair")
 	}
 
 	// Server 1 asks for a repair once it has seen the other header admitted.
 	repairing := false
-	g.set(func() {
-		g.bend = func(from, to int, m wire.Message) wire.Message {
+	g.update(func() {
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			repairing = repairing || from == 1 && (is[*wire.WantHeld](m) || is[*wire.WantBucket](m))
 			if to == 1 && (is[*wire.Forward](m) || is[*wire.Held](m)) {
 				return nil
@@ -160,20 +163,21 @@ func testOnlyWhatIsAdmittedIsLent(t *testing.T, g *rig) {
 		}
 	})
 	s.save(2, admitted)
-	g.until("server 1 knows what is admitted", func() (ok bool) { g.set(func() { ok = repairing }); return ok })
-	if lends(1) {
-		t.Error("a submission was lent though another of its client is admitted")
+	g.waitUntil("server 1 knows what is admitted", func() (ok bool) { g.update(func() { ok = repairing }); return ok })
+	if serves(1) {
+		t.Error("a submission was served for repair though another of its client is admitted")
 	}
-	g.until("the admitted one is lent", func() bool { return lends(2) })
+	g.waitUntil("the admitted one is served for repair", func() bool { return serves(2) })
 }
 
 func TestAClientThatSendsNoBodyIsHungUpOn(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	s := g.enrol()
 	sub := s.build("at the second try", nil)
-	g.following(1, g.round)
-	conn, reply := s.askUnstalled(1, sub)
-	if conn.Send(&wire.Follow{}); reply != wire.Send {
+	g.waitSubscribed(1, g.round)
+	conn, reply := s.sendOfferUnstalled(1, sub)
+	conn.Send(&wire.Follow{})
+	if reply != wire.Send {
 		t.Fatalf("the reply is %d", reply)
 	}
 	for m, err := conn.Receive(wire.Small); err == nil; m, err = conn.Receive(wire.Small) {

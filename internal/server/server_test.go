@@ -31,10 +31,10 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-func (g *rig) data(n int) string { return filepath.Join(g.Home(n), homedir.DataDir) }
+func (g *testCluster) dataDir(n int) string { return filepath.Join(g.Home(n), homedir.DataDir) }
 
 // onDisk reports whether any file of server n contains secret.
-func (g *rig) onDisk(n int, secret []byte) (found bool) {
+func (g *testCluster) onDisk(n int, secret []byte) (found bool) {
 	filepath.WalkDir(g.Home(n), func(path string, _ fs.DirEntry, _ error) error {
 		data, _ := os.ReadFile(path)
 		found = found || bytes.Contains(data, secret)
@@ -43,7 +43,7 @@ func (g *rig) onDisk(n int, secret []byte) (found bool) {
 	return found
 }
 
-func spoil(d *upload.Draft) {
+func corruptCiphertext(d *upload.Draft) {
 	d.Ciphertext[9] = field.Add(d.Ciphertext[9], 1)
 	d.Commit()
 }
@@ -51,7 +51,7 @@ func spoil(d *upload.Draft) {
 func isVote(e ledger.Signed) bool { _, ok := e.Statement.(ledger.VerdictVote); return ok }
 
 // isTexts reports whether a message is a share that would show the texts.
-func (g *rig) isTexts(m wire.Message) bool {
+func (g *testCluster) isTexts(m wire.Message) bool {
 	s, ok := m.(*wire.Share)
 	if g.fed.Tables == federation.Factored {
 		return ok && int(s.Step) == factored.Texts.ProductShareStep()
@@ -63,50 +63,50 @@ func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
 	eachKind(t, testSeedsAreOnDiskUntilPublishedAndNoLonger)
 }
 
-func testSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T, g *rig) {
+func testSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T, g *testCluster) {
 	s := g.enrol()
 	d := s.draft("hello")
 	seeds, signers := d.Seeds, s.save(3, s.seal(d))
 	for _, n := range signers {
 		for pair, seed := range seeds {
 			entitled := !submission.Pair(pair).Has(n)
-			g.until("a server has saved its seeds and no others", func() bool { return g.onDisk(n, seed[:]) == entitled })
+			g.waitUntil("a server has saved its seeds and no others", func() bool { return g.onDisk(n, seed[:]) == entitled })
 		}
 	}
 	g.stop(7) // it will find the round published when it is back
-	wantPosts(t, g.finish(), "hello")
+	wantPosts(t, g.finishRound(), "hello")
 	g.start(7)
-	for _, n := range everyone {
+	for _, n := range allServers {
 		for _, seed := range seeds {
-			g.until("the seeds are gone", func() bool { return !g.onDisk(n, seed[:]) })
+			g.waitUntil("the seeds are gone", func() bool { return !g.onDisk(n, seed[:]) })
 		}
 	}
 }
 
 func TestSealingKeysAreReplacedAndErased(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
-	files := must.Get(filepath.Glob(filepath.Join(g.data(1), "keys", "*")))
+	g := startCluster(t, federation.DefaultTables)
+	files := must.Get(filepath.Glob(filepath.Join(g.dataDir(1), "keys", "*")))
 	secret, public := must.Get(os.ReadFile(files[0])), g.terms().SealingKeys[0]
 	for bytes.Equal(g.terms().SealingKeys[0], public) {
 		if !g.onDisk(1, secret) || g.round > 30 {
 			t.Fatalf("round %d still names the first key; on disk: %v", g.round, g.onDisk(1, secret))
 		}
-		g.finish()
+		g.finishRound()
 	}
-	g.until("the old key is gone", func() bool { return !g.onDisk(1, secret) })
+	g.waitUntil("the old key is gone", func() bool { return !g.onDisk(1, secret) })
 }
 
 func TestTwoDownGoOnAndThreeStall(t *testing.T) { eachKind(t, testTwoDownGoOnAndThreeStall) }
 
-func testTwoDownGoOnAndThreeStall(t *testing.T, g *rig) {
+func testTwoDownGoOnAndThreeStall(t *testing.T, g *testCluster) {
 	s := g.enrol()
 	g.stop(6, 7)
 	s.save(1, s.build("with five", nil))
-	wantPosts(t, g.finish(), "with five")
+	wantPosts(t, g.finishRound(), "with five")
 
 	sub := s.build("after the stall", nil)
 	g.stop(5)
-	g.until("clients are told of the stall, and declined", func() bool {
+	g.waitUntil("clients are told of the stall, and declined", func() bool {
 		before, conn := g.status(1), g.dial(1, s.key)
 		defer conn.Close()
 		if before.State != health.LogStalled || !expect[*wire.Status](t, conn).Stalled {
@@ -120,30 +120,30 @@ func testTwoDownGoOnAndThreeStall(t *testing.T, g *rig) {
 		return reply == wire.Stalled
 	})
 	g.start(7)
-	g.serving(1, 2, 3, 4, 7)
+	g.waitServing(1, 2, 3, 4, 7)
 	s.save(1, sub)
-	wantPosts(t, g.finish(), "after the stall")
+	wantPosts(t, g.finishRound(), "after the stall")
 }
 
 // The client names false fragments for servers 6 and 7, and the other five hold
 // it. When two of those fail, the round needs what 6 and 7 rebuilt.
 func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
-	g := newRig(t, federation.Whole)
+	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("lied about", func(d *upload.Draft) { d.Declaration.FragmentHashes[5][0]++; d.Declaration.FragmentHashes[6][0]++ })
 	s.save(1, sub)
 	g.stop(1, 2)
-	wantPosts(t, g.finish(), "lied about")
+	wantPosts(t, g.finishRound(), "lied about")
 }
 
-// The entry forwards only to five, and the two hostile ones then spoil every
+// The entry forwards only to five, and the two hostile ones then corrupt every
 // repair. The two left out must get by on the three honest holders.
 func TestRepairDespiteTwoLiars(t *testing.T) { eachKind(t, testRepairDespiteTwoLiars) }
 
-func testRepairDespiteTwoLiars(t *testing.T, g *rig) {
+func testRepairDespiteTwoLiars(t *testing.T, g *testCluster) {
 	good, bad := g.enrol(), g.enrol()
-	g.set(func() {
-		g.bend = func(from, to int, m wire.Message) wire.Message {
+	g.update(func() {
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			switch m := m.(type) {
 			case *wire.Forward:
 				if to >= 6 {
@@ -163,32 +163,33 @@ func testRepairDespiteTwoLiars(t *testing.T, g *rig) {
 	})
 	good.save(1, good.build("repaired", nil))
 	bad.save(2, bad.malformed())
-	round := g.published(g.close(), 7)
-	if wantPosts(t, round, "repaired"); !slices.Equal(round.Convicted, []uint32{bad.id}) {
+	round := g.waitPublished(g.closeRound(), 7)
+	wantPosts(t, round, "repaired")
+	if !slices.Equal(round.Convicted, []uint32{bad.id}) {
 		t.Errorf("convicted %v", round.Convicted)
 	}
 }
 
 func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
-	g := newRig(t, federation.Whole)
+	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	s.save(1, s.build("must stay secret", nil))
-	g.set(func() {
-		g.delay = isVote
-		g.bend = func(from, _ int, m wire.Message) wire.Message {
+	g.update(func() {
+		g.holdBack = isVote
+		g.intercept = func(from, _ int, m wire.Message) wire.Message {
 			if g.isTexts(m) {
-				t.Errorf("server %d gave its share of the texts of a round that could still abort", from)
+				t.Errorf("server %d released its share of the texts of a round that could still abort", from)
 			}
 			return m
 		}
 	})
-	number := g.close()
-	g.until("all have audited", func() bool {
+	number := g.closeRound()
+	g.waitUntil("all have audited", func() bool {
 		return len(submitted(g, func(v ledger.VerdictVote) bool { return v.Round == number })) == 7
 	})
-	g.blocks(1, 5)
-	g.set(func() { g.giveUp = true })
-	if round := g.published(number); round.Outcome != record.GaveUp || len(round.Posts) != 0 {
+	g.waitBlocks(1, 5)
+	g.update(func() { g.allowGiveUp = true })
+	if round := g.waitPublished(number); round.Outcome != record.GaveUp || len(round.Posts) != 0 {
 		t.Errorf("the round is %v", round.Outcome)
 	}
 }
@@ -197,12 +198,12 @@ func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
 // takes, through a restart of all seven, and though two have lost the sum.
 func TestTrapDecidedRoundNeverAborts(t *testing.T) { eachKind(t, testTrapDecidedRoundNeverAborts) }
 
-func testTrapDecidedRoundNeverAborts(t *testing.T, g *rig) {
+func testTrapDecidedRoundNeverAborts(t *testing.T, g *testCluster) {
 	s := g.enrol()
 	s.save(1, s.build("decided", nil))
 	sharing := map[int]bool{}
-	g.set(func() {
-		g.bend = func(from, _ int, m wire.Message) wire.Message {
+	g.update(func() {
+		g.intercept = func(from, _ int, m wire.Message) wire.Message {
 			if g.isTexts(m) {
 				sharing[from] = true
 				return nil
@@ -210,86 +211,87 @@ func testTrapDecidedRoundNeverAborts(t *testing.T, g *rig) {
 			return m
 		}
 	})
-	number := g.close()
-	g.until("all give their shares", func() (all bool) { g.set(func() { all = len(sharing) == 7 }); return all })
-	g.set(func() { g.giveUp = true })
-	g.blocks(1, 15)
-	g.stop(everyone...)
+	number := g.closeRound()
+	g.waitUntil("all release their shares", func() (all bool) { g.update(func() { all = len(sharing) == 7 }); return all })
+	g.update(func() { g.allowGiveUp = true })
+	g.waitBlocks(1, 15)
+	g.stop(allServers...)
 	for _, n := range []int{1, 2} {
-		if err := os.Remove(filepath.Join(g.data(n), "rounds", fmt.Sprint(number), "sum")); err != nil {
+		if err := os.Remove(filepath.Join(g.dataDir(n), "rounds", fmt.Sprint(number), "sum")); err != nil {
 			t.Fatal(err)
 		}
 	}
-	g.set(func() { g.bend = nil })
+	g.update(func() { g.intercept = nil })
 	g.start(1, 2, 3, 4, 5)
-	wantPosts(t, g.published(number), "decided")
+	wantPosts(t, g.waitPublished(number), "decided")
 }
 
 func TestSavedPostOutlivesARestartOfAllSeven(t *testing.T) {
 	eachKind(t, testSavedPostOutlivesARestartOfAllSeven)
 }
 
-func testSavedPostOutlivesARestartOfAllSeven(t *testing.T, g *rig) {
+func testSavedPostOutlivesARestartOfAllSeven(t *testing.T, g *testCluster) {
 	s := g.enrol()
 	s.save(4, s.build("saved", nil))
-	g.stop(everyone...)
-	g.start(everyone...)
-	wantPosts(t, g.finish(), "saved")
+	g.stop(allServers...)
+	g.start(allServers...)
+	wantPosts(t, g.finishRound(), "saved")
 }
 
 // A holding promises a fragment, and a restart loses those.
 func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
-	g := newRig(t, federation.Whole)
+	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("sent twice", nil)
 	holders := func() []int { return submitted(g, func(ledger.Holdings) bool { return true }) }
-	g.set(func() { g.delay = func(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Holdings); return ok } })
-	g.serving(everyone...)
+	g.update(func() { g.holdBack = func(e ledger.Signed) bool { _, ok := e.Statement.(ledger.Holdings); return ok } })
+	g.waitServing(allServers...)
 	s.deliver(1, sub)
-	g.until("all hold it", func() bool { return len(holders()) == 7 })
-	g.stop(everyone...)
-	g.set(func() { g.delay, g.delayed, g.statements = nil, nil, nil })
-	g.start(everyone...)
-	g.serving(everyone...)
-	if g.blocks(1, 5); len(holders()) > 0 {
+	g.waitUntil("all hold it", func() bool { return len(holders()) == 7 })
+	g.stop(allServers...)
+	g.update(func() { g.holdBack, g.heldBack, g.statements = nil, nil, nil })
+	g.start(allServers...)
+	g.waitServing(allServers...)
+	g.waitBlocks(1, 5)
+	if len(holders()) > 0 {
 		t.Fatalf("servers %v announced a submission whose fragment they lost", holders())
 	}
 	s.save(2, sub)
-	wantPosts(t, g.finish(), "sent twice")
+	wantPosts(t, g.finishRound(), "sent twice")
 }
 
 // The wiped server is needed for every quorum from its first moment.
-func TestWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T) {
-	eachKind(t, testWipedFifthServerGetsLevelAndKeepsExclusions)
+func TestWipedFifthServerCatchesUpAndKeepsExclusions(t *testing.T) {
+	eachKind(t, testWipedFifthServerCatchesUpAndKeepsExclusions)
 }
 
-func testWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T, g *rig) {
+func testWipedFifthServerCatchesUpAndKeepsExclusions(t *testing.T, g *testCluster) {
 	good, bad := g.enrol(), g.enrol()
 	good.save(1, good.build("before", nil))
 	bad.save(1, bad.malformed())
-	before := g.finish()
-	g.finish()
+	before := g.finishRound()
+	g.finishRound()
 	g.stop(5, 6, 7)
-	os.RemoveAll(g.data(5))
+	os.RemoveAll(g.dataDir(5))
 	g.start(5)
-	wantPosts(t, g.published(before.Number, 5), "before")
-	g.serving(5)
+	wantPosts(t, g.waitPublished(before.Number, 5), "before")
+	g.waitServing(5)
 	if _, reply := bad.upload(5, bad.build("again", nil)); reply != wire.Refused {
 		t.Errorf("an excluded client was answered %d", reply)
 	}
 	for range 3 { // until a round names its new sealing key
-		g.finish()
+		g.finishRound()
 	}
 	good.save(5, good.build("after", nil))
-	wantPosts(t, g.finish(), "after")
+	wantPosts(t, g.finishRound(), "after")
 
 	// Nobody's memory is left now, and two of the six disks have been wiped since the conviction.
-	g.stop(everyone...)
-	os.RemoveAll(g.data(6))
+	g.stop(allServers...)
+	os.RemoveAll(g.dataDir(6))
 	g.start(1, 2, 3, 4, 5, 6)
-	g.serving(1, 2, 3, 4, 5, 6)
+	g.waitServing(1, 2, 3, 4, 5, 6)
 	for n := 1; n <= 6; n++ {
-		for s, want := range map[*source]federation.Standing{good: federation.Enrolled, bad: federation.Excluded} {
+		for s, want := range map[*manualClient]federation.Standing{good: federation.Enrolled, bad: federation.Excluded} {
 			if got := expect[*wire.Status](t, g.dial(n, s.key)).Standing; got != want {
 				t.Errorf("server %d gives client %d the standing %d, want %d", n, s.id, got, want)
 			}
@@ -299,11 +301,11 @@ func testWipedFifthServerGetsLevelAndKeepsExclusions(t *testing.T, g *rig) {
 
 func TestLiarIsNamed(t *testing.T) { eachKind(t, testLiarIsNamed) }
 
-func testLiarIsNamed(t *testing.T, g *rig) {
+func testLiarIsNamed(t *testing.T, g *testCluster) {
 	s := g.enrol()
 	g.stop(6, 7) // so that nothing is finished without hearing the liar out
-	g.set(func() {
-		g.bend = func(from, to int, m wire.Message) wire.Message {
+	g.update(func() {
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			if e, ok := m.(*wire.BucketSignature); ok && from == 3 && to == 1 {
 				return &wire.BucketSignature{Bucket: e.Bucket, Signature: make([]byte, len(e.Signature))}
 			}
@@ -314,15 +316,15 @@ func testLiarIsNamed(t *testing.T, g *rig) {
 		}
 	})
 	s.save(2, s.build("true", nil))
-	number := g.close()
-	g.until("the audit has begun", func() bool { return g.status(1).Rounds[0].Stage == "closed" })
-	g.blocks(1, 3)
+	number := g.closeRound()
+	g.waitUntil("the audit has begun", func() bool { return g.status(1).Rounds[0].Stage == "closed" })
+	g.waitBlocks(1, 3)
 	g.start(6)
-	wantPosts(t, g.published(number, 1), "true")
+	wantPosts(t, g.waitPublished(number, 1), "true")
 	for _, about := range []string{"receipt", "share"} {
-		g.until("the liar is named", func() bool {
+		g.waitUntil("the liar is named", func() bool {
 			return strings.Contains(g.logs[1].String(), fmt.Sprintf(`liar=3 name=%q about=%s`, g.fed.Server(3).Name, about)) &&
-				regexp.MustCompile(fmt.Sprintf(`lanternwall_lies_total\{about=%q,server="3"\} [1-9]`, about)).Match(g.private(1, "/metrics"))
+				regexp.MustCompile(fmt.Sprintf(`lanternwall_lies_total\{about=%q,server="3"\} [1-9]`, about)).Match(g.getPrivate(1, "/metrics"))
 		})
 	}
 	for _, n := range []int{1, 2, 3, 4, 5, 6} {
@@ -335,28 +337,28 @@ func testLiarIsNamed(t *testing.T, g *rig) {
 }
 
 func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
-	eachKind(t, func(t *testing.T, g *rig) { testFailingDisk(t, g, false) })
+	eachKind(t, func(t *testing.T, g *testCluster) { testFailingDisk(t, g, false) })
 }
 
 // Whoever makes room may delete the very folder that the server is trying to write to.
 func TestFailingDiskRecoversThoughItsRoundsWereDeleted(t *testing.T) {
-	eachKind(t, func(t *testing.T, g *rig) { testFailingDisk(t, g, true) })
+	eachKind(t, func(t *testing.T, g *testCluster) { testFailingDisk(t, g, true) })
 }
 
-func testFailingDisk(t *testing.T, g *rig, deleted bool) {
+func testFailingDisk(t *testing.T, g *testCluster, deleted bool) {
 	s := g.enrol()
 	g.stop(6, 7)
-	g.serving(1, 2, 3, 4, 5)
+	g.waitServing(1, 2, 3, 4, 5)
 	// A link to nowhere reads as an empty folder, and fails every write.
-	rounds := filepath.Join(g.data(5), "rounds")
+	rounds := filepath.Join(g.dataDir(5), "rounds")
 	os.Rename(rounds, rounds+".aside") // it may have contributions already, and a full disk loses nothing
 	if err := os.Symlink(filepath.Join(t.TempDir(), "no", "such"), rounds); err != nil {
 		t.Skip(err)
 	}
 	sub := s.build("waited for room", nil)
 	s.deliver(1, sub)
-	g.until("the server says so", func() bool { return strings.Contains(g.logs[5].String(), "cannot write to disk") })
-	g.blocks(1, 5)
+	g.waitUntil("the server says so", func() bool { return strings.Contains(g.logs[5].String(), "cannot write to disk") })
+	g.waitBlocks(1, 5)
 	if slices.Contains(g.holders(sub), 5) {
 		t.Error("a server announced what it could not save")
 	}
@@ -368,14 +370,14 @@ func testFailingDisk(t *testing.T, g *rig, deleted bool) {
 		os.Rename(rounds+".aside", rounds)
 	}
 	s.save(5, sub)
-	wantPosts(t, g.finish(), "waited for room")
+	wantPosts(t, g.finishRound(), "waited for room")
 }
 
-func TestEntryTakesNothingFromTheUnruly(t *testing.T) {
-	eachKind(t, testEntryTakesNothingFromTheUnruly)
+func TestEntryTakesNothingFromMisbehavingClients(t *testing.T) {
+	eachKind(t, testEntryTakesNothingFromMisbehavingClients)
 }
 
-func testEntryTakesNothingFromTheUnruly(t *testing.T, g *rig) {
+func testEntryTakesNothingFromMisbehavingClients(t *testing.T, g *testCluster) {
 	s, other := g.enrol(), g.enrol()
 	sub := s.build("", nil)
 	hangsUp := func(what string, conn wire.Conn, messages ...wire.Message) {
@@ -390,20 +392,21 @@ func testEntryTakesNothingFromTheUnruly(t *testing.T, g *rig) {
 			}
 		}
 	}
-	_, stranger, _ := ed25519.GenerateKey(nil)
-	hangsUp("an oversized message", g.dial(1, stranger), &wire.Offer{Header: make([]byte, 1<<20)})
+	_, outsider, _ := ed25519.GenerateKey(nil)
+	hangsUp("an oversized message", g.dial(1, outsider), &wire.Offer{Header: make([]byte, 1<<20)})
 	hangsUp("a body without an offer", g.dial(1, s.key), &wire.Body{Bytes: sub.Body})
 	hangsUp("a peer's request", g.dial(1, s.key), &wire.Subscribe{Round: g.round})
 	first := g.dial(2, s.key)
 	for conn := first; ; conn = g.dial(2, s.key) {
-		if expect[*wire.Status](t, conn); g.status(2).Connections >= 4 {
+		expect[*wire.Status](t, conn)
+		if g.status(2).Connections >= 4 {
 			break
 		}
 	}
 	expect[*wire.Status](t, g.dial(2, s.key))
 	hangsUp("the oldest of five connections", first)
 
-	for who, source := range map[string]*source{"a stranger": {g: g, key: stranger}, "another client": other} {
+	for who, source := range map[string]*manualClient{"an outsider": {g: g, key: outsider}, "another client": other} {
 		if _, reply := source.upload(1, sub); reply != wire.Refused {
 			t.Errorf("%s offered a client's header, and was answered %d", who, reply)
 		}
@@ -422,9 +425,9 @@ func testEntryTakesNothingFromTheUnruly(t *testing.T, g *rig) {
 		t.Errorf("a fourth upload was answered %d", reply)
 	}
 
-	conn := g.dial(3, stranger)
+	conn := g.dial(3, outsider)
 	for reason, enrolment := range map[wire.Reason][]byte{
-		wire.Used:    g.Invite(1).Enrol(stranger).Bytes(),
+		wire.Used:    g.Invite(1).Enrol(outsider).Bytes(),
 		wire.Invalid: g.Invite(9).Enrol(s.key).Bytes(),
 	} {
 		conn.Send(&wire.Enrol{Enrolment: enrolment})
@@ -434,10 +437,10 @@ func testEntryTakesNothingFromTheUnruly(t *testing.T, g *rig) {
 	}
 
 	s.save(3, sub)
-	if round := g.finish(); round.Participants != 1 {
+	if round := g.finishRound(); round.Participants != 1 {
 		t.Errorf("%d participants", round.Participants)
 	}
-	for _, n := range everyone {
+	for _, n := range allServers {
 		if log := g.logs[n].String(); strings.Contains(log, "->127.") {
 			t.Errorf("server %d logged the ends of a connection:\n%s", n, log)
 		}
@@ -446,10 +449,10 @@ func testEntryTakesNothingFromTheUnruly(t *testing.T, g *rig) {
 
 func TestBadStartSaysWhatToDo(t *testing.T) {
 	t.Parallel()
-	g := layOut(t, federation.DefaultTables)
+	g := createCluster(t, federation.DefaultTables)
 	refuses := func(n int, advice string) {
 		t.Helper()
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 		defer cancel()
 		config, err := server.Load(g.Home(n))
 		if err == nil {
@@ -460,7 +463,7 @@ func TestBadStartSaysWhatToDo(t *testing.T) {
 		}
 	}
 	g.start(1)
-	g.until("it runs", func() bool { return g.status(1).Server == 1 })
+	g.waitUntil("it runs", func() bool { return g.status(1).Server == 1 })
 	refuses(1, "stop it first")
 	g.stop(1)
 
@@ -470,8 +473,8 @@ func TestBadStartSaysWhatToDo(t *testing.T) {
 		busy.Close()
 	}
 
-	os.RemoveAll(g.data(2))
-	os.Rename(g.data(1), g.data(2))
+	os.RemoveAll(g.dataDir(2))
+	os.Rename(g.dataDir(1), g.dataDir(2))
 	refuses(2, "move it aside")
 	os.WriteFile(filepath.Join(g.Home(3), homedir.FederationFile), federationtest.New(federationtest.Options{}).Marshal(), 0o600)
 	refuses(3, "copy the right federation's file")
@@ -491,38 +494,39 @@ func FuzzParseSettings(f *testing.F) {
 	})
 }
 
-func TestAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T) {
-	eachKind(t, testAnExcludedClientGetsNoSeatAndNoRoom)
+func TestAnExcludedClientGetsNoSlotAndNoRoom(t *testing.T) {
+	eachKind(t, testAnExcludedClientGetsNoSlotAndNoRoom)
 }
 
-func testAnExcludedClientGetsNoSeatAndNoRoom(t *testing.T, g *rig) {
+func testAnExcludedClientGetsNoSlotAndNoRoom(t *testing.T, g *testCluster) {
 	good, bad := g.enrol(), g.enrol()
 	good.save(1, good.build("", nil))
 	bad.save(2, bad.malformed())
-	g.published(g.close(), 2)
+	g.waitPublished(g.closeRound(), 2)
 	// It may have had the round from a peer, a block before its own ledger has the verdict.
 	var height int64
-	for _, n := range everyone {
+	for _, n := range allServers {
 		height = max(height, g.status(n).Height)
 	}
-	g.until("server 2 is level", func() bool { return g.status(2).Height >= height })
+	g.waitUntil("server 2 has caught up", func() bool { return g.status(2).Height >= height })
 	if status := expect[*wire.Status](t, g.dial(2, bad.key)); status.Standing != federation.Excluded {
 		t.Fatalf("its standing is %d", status.Standing)
 	}
-	g.until("neither its old connection nor its new one has a seat", func() bool { return g.status(2).Connections == 0 })
+	g.waitUntil("neither its old connection nor its new one has a slot", func() bool { return g.status(2).Connections == 0 })
 
 	// Server 1 forwards for it all the same, and then for a client in good standing.
 	card := g.fed.Server(2)
 	conn := must.Get(wire.Dial(t.Context(), nil, card.PeerAddress, must.Get(server.Load(g.Home(1))).Key.Identity, card.Identity))
 	defer conn.Close()
-	forward := func(s *source) []byte {
+	forward := func(s *manualClient) []byte {
 		sub := s.build("", nil)
 		conn.Send(partFor(2, sub))
 		return sub.Header.Bytes()
 	}
-	g.serving(2)
+	g.waitServing(2)
 	unwanted, wanted := forward(bad), forward(good)
-	if g.until("the second is held", func() bool { return g.onDisk(2, wanted) }); g.onDisk(2, unwanted) {
+	g.waitUntil("the second is held", func() bool { return g.onDisk(2, wanted) })
+	if g.onDisk(2, unwanted) {
 		t.Error("a server holds a submission that can never be admitted")
 	}
 }

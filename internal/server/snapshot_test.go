@@ -100,7 +100,8 @@ type tenMessageConn struct {
 }
 
 func (c *tenMessageConn) Send(m wire.Message) error {
-	if c.sizes = append(c.sizes, len(m.(*wire.Data).Bytes)); len(c.sizes) == 10 {
+	c.sizes = append(c.sizes, len(m.(*wire.Data).Bytes))
+	if len(c.sizes) == 10 {
 		return net.ErrClosed
 	}
 	return nil

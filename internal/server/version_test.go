@@ -10,8 +10,8 @@ import (
 )
 
 func TestStatusHasEachPeersVersion(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
-	g.until("server 3 has heard every version", func() bool {
+	g := startCluster(t, federation.DefaultTables)
+	g.waitUntil("server 3 has heard every version", func() bool {
 		s := g.status(3)
 		return s.Build == version.String() && len(s.Peers) == federation.Size-1 &&
 			!slices.ContainsFunc(s.Peers, func(p health.PeerStatus) bool { return p.Build != s.Build })

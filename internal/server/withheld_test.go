@@ -18,18 +18,18 @@ import (
 )
 
 func TestWithholding(t *testing.T) {
-	g := newRig(t, federation.DefaultTables)
+	g := startCluster(t, federation.DefaultTables)
 	const text = "an unlawful text"
 	s := g.enrol()
 	s.save(1, s.build(text, nil))
-	g.set(func() { g.delay = func(e ledger.Signed) bool { _, is := e.Statement.(ledger.Published); return is } })
-	n := g.finish().Number
+	g.update(func() { g.holdBack = func(e ledger.Signed) bool { _, is := e.Statement.(ledger.Published); return is } })
+	n := g.finishRound().Number
 	place := archive.Place{Round: n, Post: 1}
-	g.published(n, 1)
+	g.waitPublished(n, 1)
 	if _, err := operator.Withhold(t.Context(), g.Home(1), place, "why"); err == nil || !strings.Contains(err.Error(), "fewer than five") {
 		t.Fatalf("before five had the round: %v", err)
 	}
-	g.set(func() { g.delay = nil })
+	g.update(func() { g.holdBack = nil })
 
 	// Clients get the notice, though the round was ready to send, and can still get its digests.
 	sent := func(server int, request wire.Message) *update.Verified {
@@ -53,10 +53,10 @@ func TestWithholding(t *testing.T) {
 
 	// Server 2 catches up from server 1 alone, and the others' first answers about texts are wrong.
 	g.stop(2)
-	os.RemoveAll(filepath.Join(g.data(2), "archive"))
+	os.RemoveAll(filepath.Join(g.dataDir(2), "archive"))
 	wrong := map[int]int{}
-	g.set(func() {
-		g.bend = func(from, to int, m wire.Message) wire.Message {
+	g.update(func() {
+		g.intercept = func(from, to int, m wire.Message) wire.Message {
 			if _, ok := m.(*wire.WantRounds); ok && from == 2 && to != 1 {
 				return &wire.WantRounds{From: 1 << 40}
 			}
@@ -71,23 +71,23 @@ func TestWithholding(t *testing.T) {
 		}
 	})
 	g.start(2)
-	g.published(g.finish().Number, 2)
-	if notice := g.published(n, 2).Posts[0].Withheld; notice == nil || notice.Reason != "" {
+	g.waitPublished(g.finishRound().Number, 2)
+	if notice := g.waitPublished(n, 2).Posts[0].Withheld; notice == nil || notice.Reason != "" {
 		t.Fatalf("server 2 has the notice %v", notice)
 	}
-	g.until("server 3 knows who lacks what, and server 2 has asked twice", func() (done bool) {
+	g.waitUntil("server 3 knows who lacks what, and server 2 has asked twice", func() (done bool) {
 		peers := g.status(3).Peers
-		g.set(func() { done = wrong[4] > 1 })
+		g.update(func() { done = wrong[4] > 1 })
 		return done && peers[0].Gaps.Total == 1 && peers[0].Gaps.Newest[0].Reason == "why" && peers[1].Gaps.Total == 1
 	})
-	g.set(func() { g.bend = nil })
-	g.until("server 2 has the text", func() bool { return g.published(n, 2).Complete() })
+	g.update(func() { g.intercept = nil })
+	g.waitUntil("server 2 has the text", func() bool { return g.waitPublished(n, 2).Complete() })
 
 	// The list outlives the data.
 	g.stop(1)
-	os.RemoveAll(g.data(1))
+	os.RemoveAll(g.dataDir(1))
 	g.start(1)
-	if r := g.published(n, 1); *r.Posts[0].Withheld != (record.Notice{Hash: r.Posts[0].Withheld.Hash, Reason: "why"}) || g.onDisk(1, []byte(text)) {
+	if r := g.waitPublished(n, 1); *r.Posts[0].Withheld != (record.Notice{Hash: r.Posts[0].Withheld.Hash, Reason: "why"}) || g.onDisk(1, []byte(text)) {
 		t.Error("catching up brought the text back")
 	}
 }

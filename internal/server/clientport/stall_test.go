@@ -47,7 +47,8 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 		told := int64(0)
 		for tenth := range 10 {
 			n := toldIn(fed.Period / 4 / 10)
-			if told += n; n >= crowd/2 {
+			told += n
+			if n >= crowd/2 {
 				t.Errorf("%d of %d clients were told in tenth %d of a quarter period", n, crowd, tenth+1)
 			}
 		}

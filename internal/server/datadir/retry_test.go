@@ -16,7 +16,8 @@ func TestDiskThatFailsSlowlyIsFailingThroughout(t *testing.T) {
 		const slow, tick = 5 * time.Second, round.Tick
 		disk, recovery := new(Retrier), time.Now().Add(4*slow)
 		write := func() error {
-			if time.Sleep(slow); time.Now().Before(recovery) {
+			time.Sleep(slow)
+			if time.Now().Before(recovery) {
 				return errors.New("input/output error")
 			}
 			return nil
@@ -29,7 +30,8 @@ func TestDiskThatFailsSlowlyIsFailingThroughout(t *testing.T) {
 				t.Fatalf("the disk passes for healthy %v before it is", time.Until(recovery))
 			}
 		}
-		if time.Sleep(slow); disk.Err() != nil {
+		time.Sleep(slow)
+		if disk.Err() != nil {
 			t.Error("the disk is still blamed after the write")
 		}
 	})

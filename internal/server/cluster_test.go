@@ -27,18 +27,18 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// patience bounds waits for what must happen. No test passes by being quick.
-const patience = 3 * time.Minute
+// waitTimeout bounds waits for what must happen. No test passes by being quick.
+const waitTimeout = 3 * time.Minute
 
-// lobbyPatience is how long a server keeps a connection whose key is not enrolled.
-const lobbyPatience = 30 * time.Second
+// unauthenticatedTimeout is how long a server keeps a connection whose key is not enrolled.
+const unauthenticatedTimeout = 30 * time.Second
 
-var everyone = []int{1, 2, 3, 4, 5, 6, 7}
+var allServers = []int{1, 2, 3, 4, 5, 6, 7}
 
-// A rig is seven real servers in this process, with the test standing at their
+// A testCluster is seven real servers in this process, with the test standing at their
 // boundaries. It delays their votes to close and to give up, as a network
 // might, so that a test moves a round on step by step at any machine's speed.
-type rig struct {
+type testCluster struct {
 	*localnet.Net
 	t   *testing.T
 	fed *federation.Federation
@@ -48,25 +48,25 @@ type rig struct {
 	// adjust, if set, has the last word on a server's configuration.
 	adjust func(ctx context.Context, n int, config server.Config) server.Config
 
-	mu         sync.Mutex
-	closable   uint64                   // rounds below this may close
-	delay      func(ledger.Signed) bool // further entries to keep from the log
-	giveUp     bool                     // whether votes to give up get through
-	delayed    []delayedEntry
-	statements []ledger.Signed // all that servers have submitted
-	released   []ledger.Signed // those that have gone on to the log
-	// bend sees each message from one server to another, and may change or drop it.
-	bend func(from, to int, m wire.Message) wire.Message
-	// forwards has those that have arrived, and those that bend has dropped.
+	mu          sync.Mutex
+	closable    uint64                   // rounds below this may close
+	holdBack    func(ledger.Signed) bool // further statements to keep from the log
+	allowGiveUp bool                     // whether votes to give up get through
+	heldBack    []heldStatement
+	statements  []ledger.Signed // all that servers have submitted
+	released    []ledger.Signed // those that have gone on to the log
+	// intercept sees each message from one server to another, and may change or drop it.
+	intercept func(from, to int, m wire.Message) wire.Message
+	// forwards has those that have arrived, and those that intercept has dropped.
 	forwards map[forward]bool
 	// subscriptions has those that have arrived and not ended, with their connections.
 	subscriptions map[subscription]wire.Conn
 
-	// stalls lets servers say that they were stalled. Otherwise the rig takes that for a
+	// allowStalls lets servers say that they were stalled. Otherwise the cluster takes that for a
 	// vote to close, since it holds rounds up far beyond their deadlines itself.
-	stalls atomic.Bool
+	allowStalls atomic.Bool
 
-	lost atomic.Int64 // the time for which this process was kept waiting
+	lostTime atomic.Int64 // the time for which this process was kept waiting
 
 	dialWith wire.DialFunc // for sources; nil is the default
 
@@ -85,7 +85,7 @@ type subscription struct {
 	round    uint64
 }
 
-type delayedEntry struct {
+type heldStatement struct {
 	ledger.Signed
 	submit func()
 }
@@ -107,29 +107,29 @@ func (l *lockedBuffer) String() string {
 	return l.b.String()
 }
 
-// layOut makes a federation's folders, and starts nothing.
-func layOut(t *testing.T, tables federation.Tables) *rig {
-	return layOutWith(t, federation.Federation{Period: 2 * time.Second, Tables: tables, Capacity: 10, MinCrowd: 1})
+// createCluster makes a federation's folders, and starts nothing.
+func createCluster(t *testing.T, tables federation.Tables) *testCluster {
+	return createClusterWith(t, federation.Federation{Period: 2 * time.Second, Tables: tables, Capacity: 10, MinCrowd: 1})
 }
 
-// rigs has a place for each rig that may run at once. One has up to 1,900 files open, and
+// clusterSlots has a place for each cluster that may run at once. One has up to 1,900 files open, and
 // a process may be allowed only 20,000.
-var rigs = make(chan struct{}, 9)
+var clusterSlots = make(chan struct{}, 9)
 
-func layOutWith(t *testing.T, rules federation.Federation) *rig {
-	rigs <- struct{}{}
-	t.Cleanup(func() { <-rigs })
+func createClusterWith(t *testing.T, rules federation.Federation) *testCluster {
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	addresses, release, err := localnet.Reserve()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
 	net := must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses}))
-	g := &rig{Net: net, t: t, fed: net.Federation, round: 2, forwards: map[forward]bool{}, subscriptions: map[subscription]wire.Conn{}}
+	g := &testCluster{Net: net, t: t, fed: net.Federation, round: 2, forwards: map[forward]bool{}, subscriptions: map[subscription]wire.Conn{}}
 	go g.countLostTime()
 	t.Cleanup(func() {
-		g.stop(everyone...)
-		for _, n := range everyone {
+		g.stop(allServers...)
+		for _, n := range allServers {
 			if t.Failed() {
 				t.Logf("server %d:\n%s", n, &g.logs[n])
 			}
@@ -139,57 +139,57 @@ func layOutWith(t *testing.T, rules federation.Federation) *rig {
 }
 
 // countLostTime adds up by how much short sleeps are too long, where that is by much.
-func (g *rig) countLostTime() {
-	const nap = 50 * time.Millisecond
-	for began := time.Now(); wait.Sleep(g.t.Context(), nap); began = time.Now() {
-		if late := time.Since(began) - nap; late > nap {
-			g.lost.Add(int64(late))
+func (g *testCluster) countLostTime() {
+	const interval = 50 * time.Millisecond
+	for began := time.Now(); wait.Sleep(g.t.Context(), interval); began = time.Now() {
+		if late := time.Since(began) - interval; late > interval {
+			g.lostTime.Add(int64(late))
 		}
 	}
 }
 
-// newRig starts a federation, and moves it on to a round that names every
+// startCluster starts a federation, and moves it on to a round that names every
 // server's sealing key.
-func newRig(t *testing.T, tables federation.Tables) *rig {
+func startCluster(t *testing.T, tables federation.Tables) *testCluster {
 	t.Parallel()
-	g := layOut(t, tables)
-	g.start(everyone...)
-	g.untilAllKeys()
+	g := createCluster(t, tables)
+	g.start(allServers...)
+	g.waitForAllKeys()
 	return g
 }
 
-// eachKind runs a test on a new rig for each kind of table.
-func eachKind(t *testing.T, test func(*testing.T, *rig)) {
+// eachKind runs a test on a new cluster for each kind of table.
+func eachKind(t *testing.T, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	for _, tables := range []federation.Tables{federation.Factored, federation.Whole} {
-		t.Run(string(tables), func(t *testing.T) { test(t, newRig(t, tables)) })
+		t.Run(string(tables), func(t *testing.T) { test(t, startCluster(t, tables)) })
 	}
 }
 
-func (g *rig) untilAllKeys() {
-	for slices.ContainsFunc(everyone, func(n int) bool { return g.terms().SealingKeys[n-1] == nil }) {
-		g.finish()
+func (g *testCluster) waitForAllKeys() {
+	for slices.ContainsFunc(allServers, func(n int) bool { return g.terms().SealingKeys[n-1] == nil }) {
+		g.finishRound()
 	}
 }
 
-func (g *rig) start(servers ...int) {
+func (g *testCluster) start(servers ...int) {
 	for _, n := range servers {
-		g.set(func() {
+		g.update(func() {
 			maps.DeleteFunc(g.subscriptions, func(s subscription, _ wire.Conn) bool { return s.from == n || s.to == n })
 		})
 		config := must.Get(server.Load(g.Home(n)))
 		config.Logger = slog.New(slog.NewTextHandler(&g.logs[n], nil))
-		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn { return bentConn{conn, g, n, to} }
+		config.WrapPeer = func(to int, conn wire.Conn) wire.Conn { return interceptedConn{conn, g, n, to} }
 		config.WrapSubmit = func(submit func([]byte)) func([]byte) {
 			return func(raw []byte) {
 				statement := must.Get(ledger.Parse(g.fed, raw))
-				if stall, ok := statement.Statement.(ledger.Stall); ok && !g.stalls.Load() {
+				if stall, ok := statement.Statement.(ledger.Stall); ok && !g.allowStalls.Load() {
 					statement.Statement = ledger.Close(stall)
 					raw = ledger.Sign(g.fed, config.Key, statement.Statement)
 				}
-				g.set(func() {
+				g.update(func() {
 					g.statements = append(g.statements, statement)
-					g.delayed = append(g.delayed, delayedEntry{statement, func() { submit(raw) }})
+					g.heldBack = append(g.heldBack, heldStatement{statement, func() { submit(raw) }})
 				})
 			}
 		}
@@ -208,7 +208,7 @@ func (g *rig) start(servers ...int) {
 	}
 }
 
-func (g *rig) stop(servers ...int) {
+func (g *testCluster) stop(servers ...int) {
 	for _, n := range servers {
 		if g.stops[n] != nil {
 			g.stops[n]()
@@ -217,15 +217,15 @@ func (g *rig) stop(servers ...int) {
 	}
 }
 
-// set changes the rig's rules, and lets through the entries that they now allow.
-func (g *rig) set(change func()) {
+// update changes the cluster's rules, and lets through the statements that they now allow.
+func (g *testCluster) update(change func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	change()
-	g.delayed = slices.DeleteFunc(g.delayed, func(e delayedEntry) bool {
+	g.heldBack = slices.DeleteFunc(g.heldBack, func(e heldStatement) bool {
 		vote, closing := e.Statement.(ledger.Close)
 		_, givingUp := e.Statement.(ledger.GiveUp)
-		if closing && vote.Round >= g.closable || givingUp && !g.giveUp || g.delay != nil && g.delay(e.Signed) {
+		if closing && vote.Round >= g.closable || givingUp && !g.allowGiveUp || g.holdBack != nil && g.holdBack(e.Signed) {
 			return false
 		}
 		g.released = append(g.released, e.Signed)
@@ -235,14 +235,14 @@ func (g *rig) set(change func()) {
 }
 
 // logged returns all that the log has been given so far.
-func (g *rig) logged() []ledger.Signed {
+func (g *testCluster) logged() []ledger.Signed {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.released
 }
 
-// submitted returns the servers that have submitted an entry that matches.
-func submitted[E ledger.Statement](g *rig, match func(E) bool) (servers []int) {
+// submitted returns the servers that have submitted a statement that matches.
+func submitted[E ledger.Statement](g *testCluster, match func(E) bool) (servers []int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, statement := range g.statements {
@@ -253,20 +253,20 @@ func submitted[E ledger.Statement](g *rig, match func(E) bool) (servers []int) {
 	return servers
 }
 
-type bentConn struct {
+type interceptedConn struct {
 	wire.Conn
-	g        *rig
+	g        *testCluster
 	from, to int
 }
 
-func (c bentConn) Send(m wire.Message) error {
+func (c interceptedConn) Send(m wire.Message) error {
 	c.g.mu.Lock()
 	if _, ok := m.(*wire.Done); ok {
 		maps.DeleteFunc(c.g.subscriptions, func(_ subscription, conn wire.Conn) bool { return conn == c.Conn })
 	}
 	f, forwarding := m.(*wire.Forward)
-	if c.g.bend != nil {
-		m = c.g.bend(c.from, c.to, m)
+	if c.g.intercept != nil {
+		m = c.g.intercept(c.from, c.to, m)
 	}
 	if forwarding && m == nil {
 		c.g.forwards[forward{c.from, c.to, string(f.Header)}] = true
@@ -278,28 +278,28 @@ func (c bentConn) Send(m wire.Message) error {
 	return c.Conn.Send(m)
 }
 
-func (c bentConn) Receive(limit int) (wire.Message, error) {
+func (c interceptedConn) Receive(limit int) (wire.Message, error) {
 	m, err := c.Conn.Receive(limit)
 	switch m := m.(type) {
 	case *wire.Forward:
-		c.g.set(func() { c.g.forwards[forward{c.to, c.from, string(m.Header)}] = true })
+		c.g.update(func() { c.g.forwards[forward{c.to, c.from, string(m.Header)}] = true })
 	case *wire.Subscribe:
-		c.g.set(func() { c.g.subscriptions[subscription{c.to, c.from, m.Round}] = c.Conn })
+		c.g.update(func() { c.g.subscriptions[subscription{c.to, c.from, m.Round}] = c.Conn })
 	}
 	return m, err
 }
 
-func (g *rig) until(what string, done func() bool) {
+func (g *testCluster) waitUntil(what string, done func() bool) {
 	g.t.Helper()
 	for start := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Since(start) > patience {
+		if time.Since(start) > waitTimeout {
 			g.t.Fatalf("gave up waiting until %s", what)
 		}
 	}
 }
 
-// private returns a page of a server's private port, or nothing.
-func (g *rig) private(n int, path string) []byte {
+// getPrivate returns a page of a server's private port, or nothing.
+func (g *testCluster) getPrivate(n int, path string) []byte {
 	response, err := http.Get("http://" + g.Addresses.Local(n, localnet.Private) + path)
 	if err != nil {
 		return nil
@@ -309,34 +309,34 @@ func (g *rig) private(n int, path string) []byte {
 	return body
 }
 
-func (g *rig) status(n int) (status health.Status) {
-	json.Unmarshal(g.private(n, "/status"), &status)
+func (g *testCluster) status(n int) (status health.Status) {
+	json.Unmarshal(g.getPrivate(n, "/status"), &status)
 	return status
 }
 
-// serving waits until the servers are level and have the filling round.
-func (g *rig) serving(servers ...int) {
+// waitServing waits until the servers have caught up and have the filling round.
+func (g *testCluster) waitServing(servers ...int) {
 	g.t.Helper()
 	for _, n := range servers {
-		g.until("a server is serving", func() bool { s := g.status(n); return s.State == health.Serving && s.NextRound == g.round })
+		g.waitUntil("a server is serving", func() bool { s := g.status(n); return s.State == health.Serving && s.NextRound == g.round })
 	}
 }
 
-// blocks waits until server n has seen some more blocks. It gives what must not
+// waitBlocks waits until server n has seen some more blocks. It gives what must not
 // happen a fair chance to.
-func (g *rig) blocks(n int, count int64) {
+func (g *testCluster) waitBlocks(n int, count int64) {
 	from := g.status(n).Height
-	g.until("the log has advanced", func() bool { return g.status(n).Height >= from+count })
+	g.waitUntil("the log has advanced", func() bool { return g.status(n).Height >= from+count })
 }
 
-// published waits for a round, from the given server or from any.
-func (g *rig) published(number uint64, from ...int) *record.Round {
+// waitPublished waits for a round, from the given server or from any.
+func (g *testCluster) waitPublished(number uint64, from ...int) *record.Round {
 	g.t.Helper()
 	var urls []string
 	for _, n := range from {
 		urls = append(urls, g.fed.Server(n).URL)
 	}
-	ctx, cancel := context.WithTimeout(g.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(g.t.Context(), waitTimeout)
 	defer cancel()
 	for round, err := range bulletin.NewReader(g.fed, urls...).Follow(ctx, number) {
 		if err == nil {
@@ -347,16 +347,16 @@ func (g *rig) published(number uint64, from ...int) *record.Round {
 	return nil
 }
 
-func (g *rig) terms() record.Terms { return g.published(g.round - 2).Next }
+func (g *testCluster) terms() record.Terms { return g.waitPublished(g.round - 2).Next }
 
-// close lets the filling round close, and returns its number.
-func (g *rig) close() uint64 {
+// closeRound lets the filling round close, and returns its number.
+func (g *testCluster) closeRound() uint64 {
 	g.round++
-	g.set(func() { g.closable = g.round })
+	g.update(func() { g.closable = g.round })
 	return g.round - 1
 }
 
-func (g *rig) finish() *record.Round { return g.published(g.close()) }
+func (g *testCluster) finishRound() *record.Round { return g.waitPublished(g.closeRound()) }
 
 func wantPosts(t *testing.T, round *record.Round, texts ...string) {
 	t.Helper()
