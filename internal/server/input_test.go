@@ -22,9 +22,9 @@ import (
 
 // These tests give malformed input to a server that is put together, but does not run.
 
-func idleServer(t *testing.T) (*server, *federationtest.Federation) {
+func idleServer(t *testing.T) (*seatedServer, *federationtest.Federation) {
 	fed := federationtest.New(federationtest.Options{})
-	s := &server{fed: fed.Federation, self: 1, logger: slog.New(slog.DiscardHandler)}
+	s := &seatedServer{fed: fed.Federation, self: 1, logger: slog.New(slog.DiscardHandler)}
 	s.Key, s.Now, s.WrapSubmit = fed.Key(1), time.Now, func(submit func([]byte)) func([]byte) { return submit }
 	s.data = must.Get(datadir.Open(t.TempDir(), s.fed, s.self, s.logger))
 	t.Cleanup(s.data.Close)

@@ -29,9 +29,9 @@ import (
 	"github.com/lanternwall/lanternwall/internal/withhold"
 )
 
-// A server holds the parts of a server that has a seat, for one era. Its methods only build
-// and run those parts, and are all in this file.
-type server struct {
+// A seatedServer holds the parts of a server that has a seat, for one era. Its methods only
+// build and run those parts, and are all in this file.
+type seatedServer struct {
 	Config
 	fed       *federation.Federation
 	self      int
@@ -62,7 +62,7 @@ func runSeated(ctx context.Context, config Config, webPort webPort) (*federation
 	if err != nil {
 		return nil, err
 	}
-	s := &server{
+	s := &seatedServer{
 		Config: config, fed: fed, self: self, logger: config.Logger.With("server", self), webPort: webPort,
 		directory: federation.NewDirectory(fed),
 	}
@@ -96,7 +96,7 @@ func runSeated(ctx context.Context, config Config, webPort webPort) (*federation
 }
 
 // connect prepares the links to the other servers, the log and the rounds. It starts nothing.
-func (s *server) connect() (err error) {
+func (s *seatedServer) connect() (err error) {
 	s.monitor = monitor.New(s.fed, s.self, s.data, s.logger, s.Now)
 	s.replica = replica.New(s.fed)
 	s.news.SetStalled(true)
@@ -163,7 +163,7 @@ func (s *server) connect() (err error) {
 }
 
 // peerAddress returns the address at which to reach server n.
-func (s *server) peerAddress(n int) string {
+func (s *seatedServer) peerAddress(n int) string {
 	address := s.directory.Federation().Server(n).PeerAddress
 	for _, route := range s.Settings.Routes {
 		if route.Server == n {
@@ -173,13 +173,13 @@ func (s *server) peerAddress(n int) string {
 	return address
 }
 
-func (s *server) roundArchive() roundArchive {
+func (s *seatedServer) roundArchive() roundArchive {
 	return roundArchive{s.archive, s.data, &s.news, s.logger}
 }
 
 // loadFirstLedger gives the replica the era's first ledger, from the disk or from a peer.
 // If a still later era turns up meanwhile, it returns that era instead.
-func (s *server) loadFirstLedger(ctx context.Context) (next *federation.Federation, err error) {
+func (s *seatedServer) loadFirstLedger(ctx context.Context) (next *federation.Federation, err error) {
 	if s.fed.Era() == 0 {
 		return nil, nil
 	}
@@ -203,7 +203,7 @@ func (s *server) loadFirstLedger(ctx context.Context) (next *federation.Federati
 
 // run opens the ports and runs every part, until ctx ends. A part that learns of the next
 // era calls endEra.
-func (s *server) run(ctx context.Context, endEra context.CancelCauseFunc) error {
+func (s *seatedServer) run(ctx context.Context, endEra context.CancelCauseFunc) error {
 	var clients, peers, public, private net.Listener
 	at := s.Settings.Listen
 	closePorts, err := listen(
@@ -279,7 +279,7 @@ func (s *server) run(ctx context.Context, endEra context.CancelCauseFunc) error 
 	return err
 }
 
-func (s *server) peerHandler(moves *moves) *peerHandler {
+func (s *seatedServer) peerHandler(moves *moves) *peerHandler {
 	return &peerHandler{
 		period: s.fed.Period, limits: newPeerLimits(), replica: s.replica, log: s.log, rounds: s.rounds,
 		archive: s.archive, monitor: s.monitor, moves: moves, snapshots: s.snapshots,
