@@ -185,8 +185,8 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A liar asks for repairs and feeds again and again | `TestAPartIsServedAgainOnlySlowly`, `TestAFeedIsSentAgainOnlySlowly`, `TestFewRoundsWaitForASubscriberThatDoesNotRead` in internal/round | each limit | 10,000 parts in a second; 200 MB in two; 50 copies waited |
 | A liar answers with junk, and is asked again | `TestAFeedThatKeepsBreakingIsAskedForLessOften`, `TestUselessRoundsAreReadSlowly` in internal/round | each pause | it was asked 101 times in 20 s; 31 times in 15 s |
 | A liar hangs up after each batch | `TestAPeerThatHangsUpGetsFewHandshakes` in internal/server/peer | the limit | 88 handshakes in half a second |
-| A peer or a member downloads without end | `TestAPeersDownloadsArePaced`, `TestAClientsDownloadsArePacedAcrossConnections` in internal/server | each limit | all 200 MB were sent; all 80 MB |
-| A false bequest fills a newcomer's memory | `TestAFalseBequestIsNotHeld` in internal/server | the first copy was kept; separately, the second had no limit | 48 MB of junk grew it by 67 MB; by 71 MB |
+| A peer or a member downloads without end | `TestAPeersDownloadsArePaced` in internal/server, `TestAClientsDownloadsArePacedAcrossConnections` in internal/server/clientport | each limit | all 200 MB were sent; all 80 MB |
+| A false bequest fills a newcomer's memory | `TestAFalseEraSnapshotIsNotHeld` in internal/server | the first copy was kept; separately, the second had no limit | 48 MB of junk grew it by 67 MB; by 71 MB |
 | A false federation file, twice a second | `TestWhoeverSendsAFalseFileIsLeftAloneForAWhile` in internal/server | the pause | the liar was asked as often as an honest server |
 
 ## What a client receives, and when it sends
@@ -228,8 +228,8 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | A member stays under the limits on strangers | `TestTrustEndsEveryLimitEvenDuringAReceive` in internal/wire | lifting the limits of the layers below | its message was refused |
 | Anyone with a key shakes hands without limit | `TestConnectionsUseUpTheRateEvenIfTheyAuthenticate` in internal/sys/lobby | the rate; separately, counting those that become known | 100 were handled, not 30 |
 | A flood takes the whole rate | `TestAFloodDelaysAnotherSubnetByOneTurn`, `TestEvictedConnectionsLeaveNoQueueBehind` | the networks' turns; the one waiter at the limiter | the newcomer waited behind the flood, both times |
-| Each new key has a rate of its own | `TestStrangersShareOneLimitOnMessages` in internal/server | the shared limit | 24,000 messages were read at once |
-| Any key can fetch the newest posts | `TestAnUnknownKeyIsSentNoPostsOrDigests` in internal/server | the check | it was sent them |
+| Each new key has a rate of its own | `TestUnauthenticatedConnectionsShareOneLimitOnMessages` in internal/server/clientport | the shared limit | 24,000 messages were read at once |
+| Any key can fetch the newest posts | `TestAnUnknownKeyIsSentNoPostsOrDigests` in internal/server/clientport | the check | it was sent them |
 | The collector multiplies what strangers hold | `TestPendingConnectionsEarnNoRoomForGarbage` in internal/sys/lobby | the slow return to the usual percentage | 150% just after they left |
 | The kernel queues megabytes for a reader | `TestTheKernelQueuesLittleForWhoeverDoesNotRead` in internal/sys/lobby | the socket option | it took 3,828 KiB |
 | Error pages are drawn outside the lanes | `TestErrorPagesAreDrawnOneAtATime` in internal/ui/web | the turn | three at once |

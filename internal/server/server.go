@@ -101,8 +101,8 @@ func (s *seatedServer) connect() (err error) {
 	s.replica = replica.New(s.fed)
 	s.news.SetStalled(true)
 	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
-	// Pieces fill gigabytes and cost the collector nothing to scan, so letting the heap double
-	// would waste memory. Without pieces the heap is small, and collecting is what costs.
+	// Attachments fill gigabytes and cost the collector nothing to scan, so letting the heap double
+	// would waste memory. Without attachments the heap is small, and collecting is what costs.
 	s.gcPercent = 150
 	if kind.MaxAttachment() > 0 {
 		s.gcPercent = 40
