@@ -119,7 +119,7 @@ So a limit of three posts for each unit of width is just under the cliff.
 ## Opening a product with seven servers, two of which lie
 
 If all seven points agree, a table is accepted after one exchange. If not, it is checked against the clients' own shares, which takes one
-block and three more exchanges. There is no timer. [The protocol](../docs/protocol.md#revealing-a-table) has the steps.
+block and three more exchanges. There is no timer. [The protocol](../docs/factored-tables.md#revealing-a-table) has the steps.
 
 ### Why five points are not enough
 

@@ -2,7 +2,7 @@
 
 **With whole tables the network gives way first.** A round of 50,000 clients brings each server about 6 GB. The first run at that size collapsed, and so did several later ones.
 Servers now decline second uploads while they are behind, borrow sums, finish the older round first, and send no peer what it already holds.
-[The protocol](../docs/protocol.md#a-full-link) has the rules.
+[The protocol](../docs/whole-tables.md#a-full-link) has the rules.
 
 With 10,000 clients and three slow links, they took the slowest round from 32 s to 1.5 s. On good links `full`, with 50,000 clients, had every round out within 2 s of its close. 75,000 is the largest crowd that was carried.
 

@@ -1,5 +1,5 @@
 // Package factored is the kind of table of which each client sends only two factors,
-// for the servers to multiply (docs/protocol.md, "Factored tables"). This package is the
+// for the servers to multiply (docs/factored-tables.md, "Factored tables"). This package is the
 // server's side of it, as package round needs it: it says what is sent, and when. The
 // folders beneath have the arithmetic:
 //

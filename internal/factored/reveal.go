@@ -21,7 +21,7 @@ func (f *factoredTable) commit(t *tally.Table, statement func(hash [32]byte) led
 	return productShare
 }
 
-// A tableReveal is a server's work on one table (docs/protocol.md, "Revealing a table").
+// A tableReveal is a server's work on one table (docs/factored-tables.md, "Revealing a table").
 type tableReveal struct {
 	*factoredTable
 	table     *tally.Table

@@ -62,7 +62,7 @@ func summandsOf(u *recordedUpload, seeds map[submission.Pair]submission.Seed) cl
 	return claim.Expand(u.Header, func(pair submission.Pair) *submission.Seed { return new(seeds[pair]) })
 }
 
-// factoredOracle has the shares that the rules of docs/protocol.md name for a round. The
+// factoredOracle has the shares that the rules of docs/factored-tables.md name for a round. The
 // arithmetic is package tally's. Who is in each sum, and which steps may be taken, is worked
 // out here, from who was admitted and who cheated.
 type factoredOracle struct {

@@ -117,7 +117,7 @@ func (r *recording) cells(scheme upload.Scheme, u *recordedUpload) (cells [table
 	return cells, cells[0] != 0
 }
 
-// wholeOracle has the shares that the rules of docs/protocol.md, "After the close", name for
+// wholeOracle has the shares that the rules of docs/whole-tables.md, "After the close", name for
 // a round. Those are worked out here from who was admitted and who cheated, without package tally.
 type wholeOracle struct {
 	*roundResult

@@ -17,7 +17,7 @@ import (
 
 // An upload's body is the client's encrypted table. The entry cuts it into seven fragments, and
 // attaches each server's fragment to its forward. A fragment is ciphertext, and so no secret. It is
-// held in memory only. See "Repair" in docs/protocol.md.
+// held in memory only. See "Repair" in docs/whole-tables.md.
 
 // fragmentsToRebuild is how many servers' fragments give any other server's. That many honest
 // servers hold each admitted submission.

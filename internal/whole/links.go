@@ -11,7 +11,7 @@ import (
 // A server whose link is full lacks admitted submissions because they are still in its peers'
 // queues. Repairing them would move three times the bytes over that same link, and make more of
 // them late. So the server must tell late forwards from withheld ones. Only the senders know, and
-// two of them may lie. See "A full link" in docs/protocol.md.
+// two of them may lie. See "A full link" in docs/whole-tables.md.
 
 const (
 	// lateAfter is how long a forward may take, from the upload until a peer confirms it.

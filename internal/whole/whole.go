@@ -1,5 +1,5 @@
 // Package whole is the kind of table that each client sends whole, encrypted
-// (docs/protocol.md, "Whole tables"). This package is the server's side of it, as
+// (docs/whole-tables.md, "Whole tables"). This package is the server's side of it, as
 // package round needs it. The folders beneath have the arithmetic:
 //
 //	upload  what a client sends     audit  the test on shares

@@ -8,7 +8,7 @@ import (
 )
 
 // This file has the ways in which a post is held back or cancelled
-// (docs/protocol.md, "Holding and cancelling a post"). They change only which
+// (docs/protocol.md, "Delaying and cancelling a post"). They change only which
 // post Take returns, so none of them can show on the wire.
 
 // A Level is the smallest crowd in which a post may go. There are only a few,

@@ -1,5 +1,5 @@
 // Package audit tests, on shares, that a client selected one post's cells or none, and then moves
-// its post to cells that nobody chose (docs/protocol.md, "The audit of factors").
+// its post to cells that nobody chose (docs/factored-tables.md, "The audit of factors").
 //
 // A server opens [Challenge.Claims], and then [Challenge.Test], for each client. The
 // claims are uniform whatever the post. An honest client's test is zero.

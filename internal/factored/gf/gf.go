@@ -1,4 +1,4 @@
-// Package gf is the arithmetic of factored tables (docs/protocol.md, "Bytes and words"). A byte is
+// Package gf is the arithmetic of factored tables (docs/factored-tables.md, "Bytes and field elements"). A byte is
 // in GF(2⁸), and an [Element] is in GF(2⁶⁴). In both, addition is XOR.
 //
 // Nothing here branches on a value or uses one as an address, so a client may use

@@ -1,5 +1,5 @@
 // Package share turns what a server holds of a factored submission into its shares, and opens
-// shared values when up to two servers lie (docs/protocol.md, "Shares of bytes").
+// shared values when up to two servers lie (docs/factored-tables.md, "Shares of bytes").
 //
 // A share of a byte is the value, at the server's number, of a quadratic whose value
 // at zero is the secret. Servers are numbered 1 to 7, and arrays of seven are indexed

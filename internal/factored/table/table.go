@@ -1,5 +1,5 @@
 // Package table is the invertible Bloom lookup table that factored submissions add
-// up to (docs/protocol.md, "The factored table").
+// up to (docs/factored-tables.md, "The factored table").
 //
 // A post has a tag, which names one cell in each of four lanes. The servers first
 // open a table of tags, and [Peel] it. They then open a table of texts that is only

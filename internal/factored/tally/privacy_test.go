@@ -106,7 +106,7 @@ func difference(a, b share.Shares) share.Shares {
 	return seven(func(i int) []byte { return xor(a[i], b[i]) })
 }
 
-// This is the privacy argument of docs/protocol.md, carried out. For any two servers, the
+// This is the privacy argument of docs/factored-tables.md, carried out. For any two servers, the
 // posts can be dealt to other clients by changing only the summand and the zero share that those
 // two lack, and then every header, share and point is the same as before.
 func TestTrapTwoServersCannotTellWhoPosted(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package tally works out a server's shares of a closed round of factored tables, over all its
-// clients and on all cores (docs/protocol.md, "After the close of a factored round").
+// clients and on all cores (docs/factored-tables.md, "After the close of a factored round").
 //
 // Each function goes from values that have been opened to the next share. Every
 // honest server gets the same results from the same ledger, also after a restart.

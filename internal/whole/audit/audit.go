@@ -1,5 +1,5 @@
 // Package audit tests, on secret shares, that a sum of encrypted tables holds
-// one well-formed item for each client in it (docs/protocol.md, "The audit").
+// one well-formed item for each client in it (docs/whole-tables.md, "The audit").
 //
 // A well-formed lane has one non-zero cell p. Weigh cell p by 1/(α − p), for a random α, and the
 // lane adds up to Z/(α − p), where Z is a random combination of the cell's elements. No other lane

@@ -17,7 +17,7 @@ const (
 )
 
 // A Challenge is the random numbers of one round's audit, which nobody can know
-// before the close (docs/protocol.md, "Challenges"). Goroutines may share it.
+// before the close (docs/whole-tables.md, "Challenges"). Goroutines may share it.
 type Challenge struct {
 	shape      table.Shape
 	seed       [32]byte

@@ -1,5 +1,5 @@
 // Package field is arithmetic modulo the prime Q = 2^64 − 2^32 + 1, on single
-// elements and on vectors of them (docs/protocol.md, "Words").
+// elements and on vectors of them (docs/whole-tables.md, "Field elements").
 //
 // Nothing here branches on an element's value or uses it as an index, except to
 // reject it: Parse refuses elements that are not below Q, and a Stream

@@ -7,7 +7,7 @@ import (
 )
 
 // A Stream is an endless list of uniform elements, fixed by a key
-// (docs/protocol.md, "Streams").
+// (docs/whole-tables.md, "Streams").
 type Stream struct{ keystream cipher.Stream }
 
 // NewStream returns the stream of a key: AES-256 in counter mode from zero, read

@@ -1,5 +1,5 @@
 // Package pad is the key-homomorphic pad that hides a client's table
-// (docs/protocol.md, "The pad").
+// (docs/whole-tables.md, "The pad").
 //
 // In the ring Z_Q[X]/(X^4096 + 1), with public uniform polynomials a₁, a₂, …,
 // the pad of a key (s, e) is (a₁·s ‖ a₂·s ‖ …) + e. When s and e are small that

@@ -14,7 +14,7 @@ const maxTerms = 4096
 
 // A Sum adds up the small keys that stream keys expand to, in small integers,
 // so that the field's arithmetic is paid once for a bucket and not once for each
-// client (docs/protocol.md, "Small keys").
+// client (docs/whole-tables.md, "Small keys").
 type Sum struct {
 	elements, terms int
 	tiles           []tile

@@ -3,7 +3,7 @@
 //
 // Secrets are dealt as one summand for each pair of servers, which a server turns into its point
 // with Weight. Ciphertexts, which are not secret, are cut into fragments. Open recovers either. See
-// docs/protocol.md, "Shares", "Fragments" and "Open".
+// docs/whole-tables.md, "Shares", "Fragments" and "Open".
 //
 // Servers are numbered 1 to 7, and arrays of seven are indexed by server−1.
 package share

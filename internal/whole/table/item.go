@@ -61,7 +61,7 @@ func Posts(solved field.Vector) []record.Post {
 }
 
 // A post is laid out as its length, its text padded with zeros, and its nonce,
-// and that is cut into elements of 63 bits (docs/protocol.md, "Slips").
+// and that is cut into elements of 63 bits (docs/whole-tables.md, "Items").
 const (
 	elementBits = 63
 	nonceOffset = 1 + record.MaxText

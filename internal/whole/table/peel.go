@@ -21,7 +21,7 @@ type Plan struct {
 }
 
 // Peel decodes the tag elements of a sum of items, one for each participant
-// (docs/protocol.md, "Tags"). It accepts any input. Counts that no such sum has
+// (docs/whole-tables.md, "Tags"). It accepts any input. Counts that no such sum has
 // are taken for a post from every participant, all of them unrecovered.
 func (s Shape) Peel(tagElements field.Vector, participants int) *Plan {
 	cells, count, ok := s.readTags(tagElements, participants)
@@ -59,7 +59,7 @@ func (s Shape) Peel(tagElements field.Vector, participants int) *Plan {
 }
 
 // Solve returns the TextElements elements of each determined text, in order of tag,
-// and nothing else (docs/protocol.md, "Texts"). It is a linear map that depends
+// and nothing else (docs/whole-tables.md, "Texts"). It is a linear map that depends
 // only on the tags: given a share of the table, it returns a share of the texts.
 // It returns nothing for a table of the wrong length.
 func (p *Plan) Solve(table field.Vector) field.Vector {

@@ -22,7 +22,7 @@ type Shape struct {
 }
 
 // ShapeFor returns the narrowest table for a capacity of 1 to MaxCapacity
-// (docs/protocol.md, "Shapes"). Other capacities get the nearest of those.
+// (docs/whole-tables.md, "Shapes"). Other capacities get the nearest of those.
 func ShapeFor(capacity int) Shape {
 	capacity = min(max(capacity, 1), MaxCapacity)
 	width := 1 + sort.Search(maxWidth, func(i int) bool {

@@ -72,7 +72,7 @@ func TestFailureRates(t *testing.T) {
 }
 
 // failureRate estimates, from above, the chance that some of n honest posts are
-// not recovered (docs/protocol.md, "Shapes").
+// not recovered (docs/whole-tables.md, "Shapes").
 func failureRate(posts, width int) float64 {
 	n, w := float64(posts), float64(width)
 	collisions := n * (n - 1) / 2 / math.Pow(w, Lanes)

@@ -7,7 +7,7 @@ import (
 )
 
 // A system is a sparse set of linear equations, each giving the sum of a few unknowns, prepared for
-// solving with any right-hand side (docs/protocol.md, "Pivots").
+// solving with any right-hand side (docs/whole-tables.md, "Pivots").
 //
 // It uses the inactivation decoding of fountain codes. Most unknowns follow by
 // substitution, one equation each, once a few others are set aside as

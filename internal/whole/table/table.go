@@ -1,5 +1,5 @@
 // Package table is the invertible Bloom lookup table that carries a round's
-// posts (docs/protocol.md, "The table").
+// posts (docs/whole-tables.md, "The table").
 //
 // A client turns its post, or the lack of one, into an [Item] and adds the item to
 // a table of zeros. Tables add up element by element. The sum is decoded in two

@@ -15,7 +15,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
-// A decodeVector is described in docs/protocol.md, "Test vectors for the table".
+// A decodeVector is described in docs/whole-tables.md, "Test vectors for the table".
 type decodeVector struct {
 	Width, Posts, Empty, Unrecovered int
 	Table, TagWords, Texts, Share    string

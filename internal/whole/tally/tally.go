@@ -1,6 +1,6 @@
 // Package tally is what a server does with a round after its close: audit it,
 // open the tags, and, once the verdict is decided, open the texts
-// (docs/protocol.md, "After the close").
+// (docs/whole-tables.md, "After the close").
 //
 // This is the only code of whole tables that releases a share to another server. Whatever it
 // opens follows from the log and from earlier openings, never from a request,

@@ -22,7 +22,7 @@ const (
 
 // A Claim is a client's declaration of what its table holds, with the random
 // elements that let it be tested in secret; or it is a server's share of all that.
-// The names are those of docs/protocol.md, "The claim".
+// The names are those of docs/whole-tables.md, "The claim".
 type Claim struct {
 	// These come from the seeds.
 	Rho  [table.Lanes]field.Element // hides a cell; not zero

@@ -1,5 +1,5 @@
 // Package upload is a client's whole table: how it is encrypted, what the header declares about the
-// table, and how a server checks its fragment (docs/protocol.md, "Submissions").
+// table, and how a server checks its fragment (docs/whole-tables.md, "Submissions").
 //
 // A client's seeds give the key that encrypts its table, and the masks of its claim
 // about what the table holds. A client uses a Scheme as its [submission.Encoder]. A
