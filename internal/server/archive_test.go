@@ -10,11 +10,13 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
 // A start reads only the newest round, so it is a reader who meets damage to
 // an older one. The operator must hear of it, and the advice must work.
 func TestDamagedArchiveIsReported(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	g.waitPublished(1, 1)
 	reported := func() bool {

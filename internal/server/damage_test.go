@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -47,6 +48,7 @@ func flipFirst(b []byte) []byte { b[0] ^= 1; return b }
 func flipLast(b []byte) []byte  { b[len(b)-1] ^= 1; return b }
 
 func TestEachDamageGetsOneWarning(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	g.finishRound()
 	g.waitUntil("the log knows that server 1 has every round", func() bool { return g.status(2).Peers[0].Published == g.round })
@@ -74,7 +76,10 @@ func TestEachDamageGetsOneWarning(t *testing.T) {
 	wantPosts(t, g.waitPublished(g.closeRound(), 1), "repaired")
 }
 
-func TestPowerCutGetsNoWarning(t *testing.T) { eachKind(t, testPowerCutGetsNoWarning) }
+func TestPowerCutGetsNoWarning(t *testing.T) {
+	slowtest.Mark(t)
+	eachKind(t, testPowerCutGetsNoWarning)
+}
 
 func testPowerCutGetsNoWarning(t *testing.T, g *testCluster) {
 	s := g.enrol()
@@ -99,6 +104,7 @@ func testPowerCutGetsNoWarning(t *testing.T, g *testCluster) {
 // Every server loses the first record of each spool. The post is in the second,
 // and must not be lost with it.
 func TestDamagedRecordDoesNotTakeLaterOnesWithIt(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	s.save(1, s.build("saved", nil))
@@ -119,7 +125,10 @@ func TestDamagedRecordDoesNotTakeLaterOnesWithIt(t *testing.T) {
 	wantPosts(t, g.finishRound(), "saved")
 }
 
-func TestDamagedSumIsFetchedAgain(t *testing.T) { eachKind(t, testDamagedSumIsFetchedAgain) }
+func TestDamagedSumIsFetchedAgain(t *testing.T) {
+	slowtest.Mark(t)
+	eachKind(t, testDamagedSumIsFetchedAgain)
+}
 
 func testDamagedSumIsFetchedAgain(t *testing.T, g *testCluster) {
 	s := g.enrol()

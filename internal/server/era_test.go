@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -38,6 +39,7 @@ func (g *testCluster) sealingSecrets(n int) (keys []string) {
 
 // Server 1 departs. Server 2 sleeps through the change, and all restart twice in the middle of it.
 func TestASeatChangesHands(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	g := createCluster(t, federation.DefaultTables)
 	var signatures atomic.Int32

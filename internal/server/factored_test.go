@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -174,6 +175,7 @@ func TestFactoredRoundConvictsAndPublishes(t *testing.T) {
 
 // The crowd is counted after the convictions, or bad clients could make up its number.
 func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submitMalformed()
 	if round := g.finishRound(); round.Outcome != record.TooFew || len(g.releasers(tally.Tags.ProductShareStep())) > 0 {
@@ -182,6 +184,7 @@ func TestTrapNoTableIsRevealedForTooSmallACrowd(t *testing.T) {
 }
 
 func TestFactoredRoundLosesNothingInARestartOfAllSeven(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submit("before")
 	g.stop(allServers...)
@@ -194,6 +197,7 @@ func TestFactoredRoundLosesNothingInARestartOfAllSeven(t *testing.T) {
 // Each time, the round is held up at one step until all seven have stopped. Two of them are
 // silent in the reveals, so that the checks are needed.
 func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submit("resumed")
 	g.submitMalformed()
@@ -230,6 +234,7 @@ func TestFactoredRoundResumesAtEveryStep(t *testing.T) {
 }
 
 func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	next, recordShares := g.round+2, g.intercept // no server has begun on that round
 	g.update(func() {
@@ -256,6 +261,7 @@ func TestTrapNothingIsOpenedWithoutThreeContributions(t *testing.T) {
 // Two liars ask for every check, by sending shares of its coin, while their own hashes are not
 // yet in the log.
 func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
+	slowtest.Mark(t)
 	for p, name := range []string{tally.Tags: "tags", tally.Texts: "texts"} {
 		t.Run(name, func(t *testing.T) {
 			g, p := startFactoredCluster(t), tally.Payload(p)
@@ -296,6 +302,7 @@ func TestTrapNoCheckBeforeItsHashes(t *testing.T) {
 // The liars commit to their true product shares, first of all. Once check 5 is open they send other
 // product shares, with an error that it cannot see.
 func TestTrapACheckVerifiesOnlyCommittedProductShares(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submit("true")
 	coinStep, _, sketchStep := tally.Tags.CheckSteps(5)
@@ -359,6 +366,7 @@ func blindTo(r []gf.Element, zeros int) []byte {
 // The liars give server 1 all that it needs, and then help nobody. It has both tables at once,
 // and the other four can get them only if it goes on taking part in their checks.
 func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submit("helped")
 	recordShares := g.intercept
@@ -390,6 +398,7 @@ func TestTrapAServerWithTheTableStillHelps(t *testing.T) {
 // The liars' product shares are false, and so are the hashes that they commit, before or after the
 // honest servers'. Server 5 never gets them at all.
 func TestFalseProductSharesAreOutvoted(t *testing.T) {
+	slowtest.Mark(t)
 	for _, order := range []string{"first", "last"} {
 		t.Run(order, func(t *testing.T) {
 			g := startFactoredCluster(t)
@@ -431,6 +440,7 @@ func TestFalseProductSharesAreOutvoted(t *testing.T) {
 }
 
 func TestTrapNoProductShareOfTheTextsBeforeTheVerdict(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submit("must stay secret")
 	g.update(func() { g.holdBack = isVote })
@@ -453,6 +463,7 @@ func TestTrapNoProductShareOfTheTextsBeforeTheVerdict(t *testing.T) {
 // Servers 4 and 5 have no part in the audit, and the liars who voted in their place are then gone.
 // No share of the audit is heard again, and two honest hashes come with no vote.
 func TestTrapTextsNeedOnlyTheSumAndTheSeeds(t *testing.T) {
+	slowtest.Mark(t)
 	g := startFactoredCluster(t)
 	g.submitMalformed()
 	g.submit("decided")

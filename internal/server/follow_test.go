@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -14,6 +15,7 @@ import (
 // Each Follow gets what it asks for, of old rounds and of new. A round that follows
 // one that the client has does not bring the sealing keys again.
 func TestFollowersGetWhatTheyAskFor(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	conn := g.dial(1, g.enrol().key)
 	var newest uint64

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -16,6 +17,7 @@ import (
 // Five good cosignatures satisfy a client, but the archive also wants the log
 // signatures. A server must not take its refusal for a failing disk.
 func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	g.stop(7)
 	missed := g.finishRound()
@@ -49,7 +51,10 @@ func TestRoundWithAFalseLogSignatureIsALie(t *testing.T) {
 }
 
 // A feed that could repeat itself would keep a core of each subscriber busy.
-func TestFeedThatRepeatsItselfIsCutOff(t *testing.T) { eachKind(t, testFeedThatRepeatsItselfIsCutOff) }
+func TestFeedThatRepeatsItselfIsCutOff(t *testing.T) {
+	slowtest.Mark(t)
+	eachKind(t, testFeedThatRepeatsItselfIsCutOff)
+}
 
 func testFeedThatRepeatsItselfIsCutOff(t *testing.T, g *testCluster) {
 	s := g.enrol()
@@ -71,6 +76,7 @@ func testFeedThatRepeatsItselfIsCutOff(t *testing.T, g *testCluster) {
 
 // A slower machine only makes the bound easier to keep.
 func TestFloodOfBadPartsIsCheckedNoFasterThanClientsCouldSendThem(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("past the flood", nil)

@@ -15,12 +15,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 // A client with an address of its own behaves well and badly at every port, while
 // the servers log all that they can.
 func TestNothingKeptHasAClientsAddress(t *testing.T) {
+	slowtest.Mark(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("needs a second loopback address")
 	}

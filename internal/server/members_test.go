@@ -5,10 +5,12 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 func TestStatusCountsOnlyClientsAsAdmitted(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.Factored)
 	s := g.enrol()
 	s.save(1, s.build("the only client", nil))
@@ -22,6 +24,7 @@ func TestStatusCountsOnlyClientsAsAdmitted(t *testing.T) {
 }
 
 func TestARemovedMembersAdmittedPostComesOut(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	s := g.enrol()
 	s.save(1, s.build("admitted before the vote", nil))

@@ -10,10 +10,12 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	elsewhere := federationtest.Addresses{URL: "http://elsewhere.example"}
 	own, others := g.Secrets.Moved(7, elsewhere).Server(7).Addresses, g.Secrets.Moved(6, elsewhere).Server(6).Addresses
@@ -37,6 +39,7 @@ func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
 }
 
 func TestAnOldBackupDoesNotMoveAServerBack(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	file := func(n int) string { return filepath.Join(g.Home(n), homedir.FederationFile) }
 	moved := g.Secrets.Moved(7, federationtest.Addresses{URL: "http://elsewhere.example"})

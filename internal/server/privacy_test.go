@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -35,6 +36,7 @@ var honest, hostile = []int{1, 2, 3, 4, 5}, []int{6, 7}
 // Each scenario is run until it has had its effect, so a slow machine only makes
 // for more rounds. All of them are checked.
 func TestPrivacy(t *testing.T) {
+	slowtest.Mark(t)
 	if testing.Short() {
 		t.Skip("takes a minute")
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/localnet"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/share"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -50,6 +51,7 @@ func (g *testCluster) rejectedParts(n int) (count float64) {
 
 // Otherwise one server could get any honest client excluded.
 func TestForwardThatItsClientDidNotSignIsNotHeld(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testForwardThatItsClientDidNotSignIsNotHeld)
 }
 
@@ -72,6 +74,7 @@ func testForwardThatItsClientDidNotSignIsNotHeld(t *testing.T, g *testCluster) {
 // A server that passes on a false enrolment is barred from enrolling anyone for
 // the rest of the round.
 func TestFalseEnrolmentIsRefusedBeforeTheLog(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	key, other := federation.NewNewsroomKey(), federation.NewNewsroomKey()
 	unsigned := g.Invite(1).Enrol(key).Bytes()
@@ -133,6 +136,7 @@ func TestPrivatePortTakesOnlyThisServersMotions(t *testing.T) {
 
 // Seeds are served for repair only for the header that the log has admitted.
 func TestOnlyWhatIsAdmittedIsServedForRepair(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testOnlyWhatIsAdmittedIsServedForRepair)
 }
 

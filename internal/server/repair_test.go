@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -121,6 +122,7 @@ func (g *testCluster) until7HasAll(e *bucketSignatures) {
 // A server that missed a whole round takes its sums from its peers' sums, though
 // the first to answer lies, and is then good for the quorum.
 func TestReturningServerFetchesSums(t *testing.T) {
+	slowtest.Mark(t)
 	lied, lie := context.WithCancel(t.Context())
 	defer lie()
 	g := startSlowCluster(t, func(ctx context.Context, from int, m wire.Message) {
@@ -156,6 +158,7 @@ func TestReturningServerFetchesSums(t *testing.T) {
 // A server on a full link hears late that five have signed a bucket, and has
 // begun to repair it by then. It must change to fetching sums, which it can afford.
 func TestSlowServerTurnsFromRepairToFetchingSums(t *testing.T) {
+	slowtest.Mark(t)
 	repairing, began := context.WithCancel(t.Context())
 	defer began()
 	g := startSlowCluster(t, func(ctx context.Context, _ int, m wire.Message) {
@@ -191,6 +194,7 @@ func TestSlowServerTurnsFromRepairToFetchingSums(t *testing.T) {
 // behind. If they could keep that attempt alive with a piece now and then, server
 // 7 would not ask again, and they would decide how long its repairs take.
 func TestLiarsCannotDrawOutARepair(t *testing.T) {
+	slowtest.Mark(t)
 	const submissions = 24
 	g := startSlowCluster(t, func(ctx context.Context, from int, m wire.Message) {
 		if held, ok := m.(*wire.Held); ok && from <= 2 && len(held.Header) > 0 {
@@ -238,6 +242,7 @@ func TestLiarsCannotDrawOutARepair(t *testing.T) {
 
 // On a full link, second copies of what has come would crowd out what has not.
 func TestASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testASecondCopyGoesOnlyToThoseWhoLackIt)
 }
 
@@ -271,6 +276,7 @@ func testASecondCopyGoesOnlyToThoseWhoLackIt(t *testing.T, g *testCluster) {
 // A stalled machine can lose the forwards. A second upload would then prove nothing
 // about the first, so the test starts afresh until it has seen them wait and arrive.
 func TestForwardsWaitForASilentLog(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	for arrived := false; !arrived && !t.Failed(); {
 		arrived = forwardsOutlastASilence(t)
@@ -310,6 +316,7 @@ func forwardsOutlastASilence(t *testing.T) (arrived bool) {
 // A wiped server cannot open its packets until the terms name its new key. It must
 // not throw away the fragments too, and fetch three for each.
 func TestServerWithoutItsKeyRepairsOnlySeeds(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	g.stop(7)
 	if err := os.RemoveAll(filepath.Join(g.Home(7), homedir.DataDir)); err != nil {

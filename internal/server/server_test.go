@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/whole/field"
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
@@ -60,6 +61,7 @@ func (g *testCluster) isTexts(m wire.Message) bool {
 }
 
 func TestSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testSeedsAreOnDiskUntilPublishedAndNoLonger)
 }
 
@@ -84,6 +86,7 @@ func testSeedsAreOnDiskUntilPublishedAndNoLonger(t *testing.T, g *testCluster) {
 }
 
 func TestSealingKeysAreReplacedAndErased(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	files := must.Get(filepath.Glob(filepath.Join(g.dataDir(1), "keys", "*")))
 	secret, public := must.Get(os.ReadFile(files[0])), g.terms().SealingKeys[0]
@@ -96,7 +99,10 @@ func TestSealingKeysAreReplacedAndErased(t *testing.T) {
 	g.waitUntil("the old key is gone", func() bool { return !g.onDisk(1, secret) })
 }
 
-func TestTwoDownGoOnAndThreeStall(t *testing.T) { eachKind(t, testTwoDownGoOnAndThreeStall) }
+func TestTwoDownGoOnAndThreeStall(t *testing.T) {
+	slowtest.Mark(t)
+	eachKind(t, testTwoDownGoOnAndThreeStall)
+}
 
 func testTwoDownGoOnAndThreeStall(t *testing.T, g *testCluster) {
 	s := g.enrol()
@@ -128,6 +134,7 @@ func testTwoDownGoOnAndThreeStall(t *testing.T, g *testCluster) {
 // The client names false fragments for servers 6 and 7, and the other five hold
 // it. When two of those fail, the round needs what 6 and 7 rebuilt.
 func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("lied about", func(d *upload.Draft) { d.Declaration.FragmentHashes[5][0]++; d.Declaration.FragmentHashes[6][0]++ })
@@ -138,7 +145,10 @@ func TestTrapRebuiltFragmentIsNotChecked(t *testing.T) {
 
 // The entry forwards only to five, and the two hostile ones then corrupt every
 // repair. The two left out must get by on the three honest holders.
-func TestRepairDespiteTwoLiars(t *testing.T) { eachKind(t, testRepairDespiteTwoLiars) }
+func TestRepairDespiteTwoLiars(t *testing.T) {
+	slowtest.Mark(t)
+	eachKind(t, testRepairDespiteTwoLiars)
+}
 
 func testRepairDespiteTwoLiars(t *testing.T, g *testCluster) {
 	good, bad := g.enrol(), g.enrol()
@@ -171,6 +181,7 @@ func testRepairDespiteTwoLiars(t *testing.T, g *testCluster) {
 }
 
 func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	s.save(1, s.build("must stay secret", nil))
@@ -196,7 +207,10 @@ func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
 
 // Once a text's share is out, the round may only publish: however long that
 // takes, through a restart of all seven, and though two have lost the sum.
-func TestTrapDecidedRoundNeverAborts(t *testing.T) { eachKind(t, testTrapDecidedRoundNeverAborts) }
+func TestTrapDecidedRoundNeverAborts(t *testing.T) {
+	slowtest.Mark(t)
+	eachKind(t, testTrapDecidedRoundNeverAborts)
+}
 
 func testTrapDecidedRoundNeverAborts(t *testing.T, g *testCluster) {
 	s := g.enrol()
@@ -227,6 +241,7 @@ func testTrapDecidedRoundNeverAborts(t *testing.T, g *testCluster) {
 }
 
 func TestSavedPostOutlivesARestartOfAllSeven(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testSavedPostOutlivesARestartOfAllSeven)
 }
 
@@ -240,6 +255,7 @@ func testSavedPostOutlivesARestartOfAllSeven(t *testing.T, g *testCluster) {
 
 // A holding promises a fragment, and a restart loses those.
 func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.Whole)
 	s := g.enrol()
 	sub := s.build("sent twice", nil)
@@ -262,6 +278,7 @@ func TestRestartedServerAnnouncesOnlyWhatItTakesAgain(t *testing.T) {
 
 // The wiped server is needed for every quorum from its first moment.
 func TestWipedFifthServerCatchesUpAndKeepsExclusions(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testWipedFifthServerCatchesUpAndKeepsExclusions)
 }
 
@@ -299,7 +316,10 @@ func testWipedFifthServerCatchesUpAndKeepsExclusions(t *testing.T, g *testCluste
 	}
 }
 
-func TestLiarIsNamed(t *testing.T) { eachKind(t, testLiarIsNamed) }
+func TestLiarIsNamed(t *testing.T) {
+	slowtest.Mark(t)
+	eachKind(t, testLiarIsNamed)
+}
 
 func testLiarIsNamed(t *testing.T, g *testCluster) {
 	s := g.enrol()
@@ -337,11 +357,13 @@ func testLiarIsNamed(t *testing.T, g *testCluster) {
 }
 
 func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, func(t *testing.T, g *testCluster) { testFailingDisk(t, g, false) })
 }
 
 // Whoever makes room may delete the very folder that the server is trying to write to.
 func TestFailingDiskRecoversThoughItsRoundsWereDeleted(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, func(t *testing.T, g *testCluster) { testFailingDisk(t, g, true) })
 }
 
@@ -374,6 +396,7 @@ func testFailingDisk(t *testing.T, g *testCluster, deleted bool) {
 }
 
 func TestEntryTakesNothingFromMisbehavingClients(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testEntryTakesNothingFromMisbehavingClients)
 }
 
@@ -495,6 +518,7 @@ func FuzzParseSettings(f *testing.F) {
 }
 
 func TestAnExcludedClientGetsNoSlotAndNoRoom(t *testing.T) {
+	slowtest.Mark(t)
 	eachKind(t, testAnExcludedClientGetsNoSlotAndNoRoom)
 }
 

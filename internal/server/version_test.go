@@ -6,10 +6,12 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/health"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/sys/version"
 )
 
 func TestStatusHasEachPeersVersion(t *testing.T) {
+	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	g.waitUntil("server 3 has heard every version", func() bool {
 		s := g.status(3)
