@@ -56,7 +56,7 @@ func newTestServers(t *testing.T, rounds int) *testServers {
 }
 
 func (w *testServers) publish() {
-	if err := w.archive.Append(w.log.Rounds[w.archive.Next()]); err != nil {
+	if err := w.archive.Append(w.log.Rounds[w.archive.NextRound()]); err != nil {
 		w.t.Error(err)
 	}
 }
@@ -178,7 +178,7 @@ func TestTwoBadServers(t *testing.T) {
 						t.Errorf("a future round: %v", err)
 					}
 					for _, wait := range []time.Duration{0, 7 * time.Second, 30 * time.Second} {
-						next, got := w.archive.Next(), make(chan *record.Round)
+						next, got := w.archive.NextRound(), make(chan *record.Round)
 						go func() { r, _ := w.reader().Wait(ctx, next); got <- r }()
 						time.Sleep(wait)
 						w.publish()

@@ -84,7 +84,7 @@ func TestJoinBelievesThreeServersAndNotTwo(t *testing.T) {
 	fed := publishing(t, func(fed *federationtest.Federation, _ int) []byte { return fed.Marshal() })
 	for answering, want := range map[int]string{2: "too few servers", 3: "already been used"} {
 		cfg := client.Config{Folder: new(client.Memory), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-			n := 1 + slices.IndexFunc(fed.Servers[:], func(s federation.Server) bool { return s.ClientAddress == address })
+			n := 1 + slices.IndexFunc(fed.Servers[:], func(s federation.ServerCard) bool { return s.ClientAddress == address })
 			if n == 0 {
 				return new(net.Dialer).DialContext(ctx, network, address)
 			} else if n > answering {

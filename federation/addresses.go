@@ -51,7 +51,7 @@ func (k *ServerKey) Sign(a Addresses) (Addresses, error) {
 }
 
 // VerifyAddresses returns an error unless a is well formed, and signed by s.
-func (s Server) VerifyAddresses(a Addresses) error {
+func (s ServerCard) VerifyAddresses(a Addresses) error {
 	if err := a.check(); err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (a Addresses) body() []byte {
 // Bytes encodes the addresses and their signature.
 func (a Addresses) Bytes() []byte { return append(a.body(), a.Signature[:]...) }
 
-// ParseAddresses decodes addresses without verifying them: see [Server.VerifyAddresses].
+// ParseAddresses decodes addresses without verifying them: see [ServerCard.VerifyAddresses].
 func ParseAddresses(b []byte) (a Addresses, err error) {
 	s := cryptobyte.String(b)
 	ok := s.ReadUint64(&a.Version)

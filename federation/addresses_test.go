@@ -92,7 +92,7 @@ func FuzzParseAddresses(f *testing.F) {
 		// Whatever a lying server signs, the file that others then write must load.
 		card := e.Server(1)
 		card.Addresses = must.Get(e.Key(1).Sign(a))
-		if again, err := federation.ParseServer(card.Marshal()); err != nil || again.Addresses != card.Addresses {
+		if again, err := federation.ParseServerCard(card.Marshal()); err != nil || again.Addresses != card.Addresses {
 			t.Fatalf("%+v came back as %+v: %v", card, again, err)
 		}
 	})

@@ -57,14 +57,14 @@ type Federation struct {
 	// Absence is how long a member may be away before it expires. Zero means [DefaultAbsence].
 	Absence time.Duration
 
-	Servers   [Size]Server // server n is at n-1
-	Newsrooms []Newsroom   // the newsrooms that have a quota from the start
+	Servers   [Size]ServerCard // server n is at n-1
+	Newsrooms []Newsroom       // the newsrooms that have a quota from the start
 
 	era *era // nil until the federation has changed; see [Federation.NextEra]
 }
 
-// A Server is one organisation's public card.
-type Server struct {
+// A ServerCard is one organisation's public card.
+type ServerCard struct {
 	Name string
 	Addresses
 
@@ -82,7 +82,7 @@ type Newsroom struct {
 }
 
 // Server returns the card of server n, from 1 to [Size].
-func (f *Federation) Server(n int) Server { return f.Servers[n-1] }
+func (f *Federation) Server(n int) ServerCard { return f.Servers[n-1] }
 
 // ID identifies a valid federation. It covers everything but the servers'
 // [Addresses], which each server signs for itself. The ID is that of the founding
@@ -114,7 +114,7 @@ func (f *Federation) ID() [32]byte {
 	return sha256.Sum256(b.BytesOrPanic())
 }
 
-func (s Server) addTo(b *cryptobyte.Builder) {
+func (s ServerCard) addTo(b *cryptobyte.Builder) {
 	addString(b, s.Name)
 	for _, key := range s.keys() {
 		b.AddBytes(key)
@@ -201,12 +201,12 @@ func (f *Federation) validateCards() error {
 	return nil
 }
 
-func (s Server) keys() []ed25519.PublicKey {
+func (s ServerCard) keys() []ed25519.PublicKey {
 	return []ed25519.PublicKey{s.Identity, s.Order, s.Log, s.Witness}
 }
 
 // Validate reports the first thing that is wrong with the card.
-func (s Server) Validate() error {
+func (s ServerCard) Validate() error {
 	if err := CheckName(s.Name); err != nil {
 		return fmt.Errorf("the %w", err)
 	}

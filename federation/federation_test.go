@@ -153,7 +153,7 @@ func TestKeys(t *testing.T) {
 	if _, err := f.Number(&mixed); err == nil {
 		t.Error("a card with someone else's witness key was taken for ours")
 	}
-	if _, err := federation.ParseServer(f.Key(4).Marshal()); err == nil {
+	if _, err := federation.ParseServerCard(f.Key(4).Marshal()); err == nil {
 		t.Error("a secret key was taken for a card")
 	}
 }
@@ -220,7 +220,7 @@ func FuzzFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		stable(t, data, federation.Parse, (*federation.Federation).Marshal)
-		stable(t, data, federation.ParseServer, federation.Server.Marshal)
+		stable(t, data, federation.ParseServerCard, federation.ServerCard.Marshal)
 		stable(t, data, federation.ParseServerKey, (*federation.ServerKey).Marshal)
 		stable(t, data, federation.ParseNewsroom, federation.Newsroom.Marshal)
 		stable(t, data, federation.ParseNewsroomKey, federation.MarshalNewsroomKey)

@@ -90,13 +90,13 @@ func (k base64Key) bytes() []byte {
 	return key
 }
 
-func (s Server) file() serverFile {
+func (s ServerCard) file() serverFile {
 	return serverFile{s.Name, s.ClientAddress, s.PeerAddress, s.OrderAddress, s.URL,
 		s.Version, base64.StdEncoding.EncodeToString(s.Signature[:]),
 		encodeKey(s.Identity), encodeKey(s.Order), encodeKey(s.Log), encodeKey(s.Witness)}
 }
 
-func (s serverFile) server() Server {
+func (s serverFile) server() ServerCard {
 	// A version or signature that is left out, or cut short, fails as a wrong value does.
 	a := Addresses{Version: max(s.Version, FirstVersion), ClientAddress: s.ClientAddress,
 		PeerAddress: s.PeerAddress, OrderAddress: s.OrderAddress, URL: s.URL}
@@ -104,7 +104,7 @@ func (s serverFile) server() Server {
 	if err == nil && len(signature) == len(a.Signature) && s.Version != 0 {
 		a.Signature = [ed25519.SignatureSize]byte(signature)
 	}
-	return Server{s.Name, a, s.Identity.bytes(), s.Order.bytes(), s.Log.bytes(), s.Witness.bytes()}
+	return ServerCard{s.Name, a, s.Identity.bytes(), s.Order.bytes(), s.Log.bytes(), s.Witness.bytes()}
 }
 
 // Load reads and validates a federation file.
@@ -200,15 +200,15 @@ func (f *Federation) Marshal() []byte {
 }
 
 // Marshal returns the server's public card, as a file.
-func (s Server) Marshal() []byte {
+func (s ServerCard) Marshal() []byte {
 	return encode("A server's public card. Send it to whoever assembles the federation.", cardFormat, s.file())
 }
 
-// ParseServer reads and validates a server's public card.
-func ParseServer(data []byte) (Server, error) {
+// ParseServerCard reads and validates a server's public card.
+func ParseServerCard(data []byte) (ServerCard, error) {
 	var file serverFile
 	if err := decode(data, cardFormat, &file); err != nil {
-		return Server{}, err
+		return ServerCard{}, err
 	}
 	return file.server(), file.server().Validate()
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// A ServerKey is the secret half of a [Server]'s card. Each use has a key of its own, because
+// A ServerKey is the secret half of a [ServerCard]'s card. Each use has a key of its own, because
 // three of the keys sign other projects' formats, to which we can add no domain separator.
 type ServerKey struct {
 	Identity, Order, Log, Witness ed25519.PrivateKey
@@ -30,8 +30,8 @@ func newKey() ed25519.PrivateKey {
 func publicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 // Card returns a card with k's public keys, and no name or addresses yet.
-func (k *ServerKey) Card() Server {
-	return Server{
+func (k *ServerKey) Card() ServerCard {
+	return ServerCard{
 		Identity: publicKey(k.Identity), Order: publicKey(k.Order),
 		Log: publicKey(k.Log), Witness: publicKey(k.Witness),
 	}

@@ -60,8 +60,8 @@ func (r RejoinRequest) Verify(f *Federation) bool {
 	return ed25519.Verify(r.Client[:], r.signedMessage(f), r.Signature[:])
 }
 
-// Walk writes the request, or reads it.
-func (r *RejoinRequest) Walk(c *coder.Coder) {
+// Serialize writes the request, or reads it.
+func (r *RejoinRequest) Serialize(c *coder.Coder) {
 	c.Fixed(r.Client[:])
 	c.Fixed(r.Ticket[:])
 	c.Fixed(r.Signature[:])
@@ -92,8 +92,8 @@ func (c Cancellation) Verify(f *Federation) bool {
 	return ed25519.Verify(c.Newsroom[:], c.signedMessage(f), c.Signature[:])
 }
 
-// Walk writes the cancellation, or reads it.
-func (c *Cancellation) Walk(w *coder.Coder) {
+// Serialize writes the cancellation, or reads it.
+func (c *Cancellation) Serialize(w *coder.Coder) {
 	w.Fixed(c.Newsroom[:])
 	coder.Number(w, &c.First, 4)
 	coder.Number(w, &c.Last, 4)

@@ -34,7 +34,7 @@ func TestTheAbsenceIsOneOfTheRules(t *testing.T) {
 
 func TestACancellationNamesSerialsThatCanBe(t *testing.T) {
 	for _, c := range []federation.Cancellation{{First: 0, Last: 1}, {First: 2, Last: 1}, {First: 1, Last: federation.MaxQuota + 1}} {
-		if coder.Parse(coder.Append(nil, c.Walk), new(federation.Cancellation).Walk) {
+		if coder.Parse(coder.Append(nil, c.Serialize), new(federation.Cancellation).Serialize) {
 			t.Errorf("%d to %d parses", c.First, c.Last)
 		}
 	}

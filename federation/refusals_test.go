@@ -68,7 +68,7 @@ func TestEveryKindOfFileIsReadStrictly(t *testing.T) {
 		parse func([]byte) error
 	}{
 		"federation":     {f.Marshal(), errorOf(load)},
-		"server's card":  {f.Server(1).Marshal(), errorOf(federation.ParseServer)},
+		"server's card":  {f.Server(1).Marshal(), errorOf(federation.ParseServerCard)},
 		"server's key":   {f.Key(1).Marshal(), errorOf(federation.ParseServerKey)},
 		"newsroom":       {f.Newsrooms[0].Marshal(), errorOf(federation.ParseNewsroom)},
 		"newsroom's key": {federation.MarshalNewsroomKey(f.NewsroomKey), errorOf(federation.ParseNewsroomKey)},

@@ -20,8 +20,8 @@ const MaxEras = 256
 
 // A Change is what the operators vote on. It names all that can differ between eras.
 type Change struct {
-	Seat int    // the server to replace, from 1 to 7, or 0 for none
-	Card Server // of that seat's new holder
+	Seat int        // the server to replace, from 1 to 7, or 0 for none
+	Card ServerCard // of that seat's new holder
 
 	Period   time.Duration
 	MinCrowd int
@@ -102,7 +102,7 @@ func (f *Federation) EverHadSeat(key *ServerKey) bool {
 }
 
 // Fingerprint identifies a card by its name and keys, for people to compare.
-func (s Server) Fingerprint() string {
+func (s ServerCard) Fingerprint() string {
 	b := cryptobyte.NewBuilder([]byte("lanternwall/v1 card"))
 	s.addTo(b)
 	return fingerprint(sha256.Sum256(b.BytesOrPanic()))
@@ -146,7 +146,7 @@ func (f *Federation) Allows(c Change) error {
 }
 
 // checkNewCard refuses a key that the federation has ever had. A retired key may have leaked.
-func (f *Federation) checkNewCard(card Server) error {
+func (f *Federation) checkNewCard(card ServerCard) error {
 	if err := card.Validate(); err != nil {
 		return fmt.Errorf("the new card is not valid (%w): ask for the card.toml that `lanternwall init` made", err)
 	}
@@ -227,7 +227,7 @@ func (f *Federation) NextEra(s Succession) (*Federation, error) {
 }
 
 // currentCard returns a card of any era, with its present addresses if it still has its seat.
-func (f *Federation) currentCard(seat int, card Server) Server {
+func (f *Federation) currentCard(seat int, card ServerCard) ServerCard {
 	if current := f.Server(seat); current.Identity.Equal(card.Identity) {
 		return current
 	}

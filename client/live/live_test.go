@@ -199,7 +199,7 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 
 	t.Run("with only the web ports open", func(t *testing.T) {
 		cfg := client.Config{WebSocket: true, Dial: func(ctx context.Context, network, to string) (net.Conn, error) {
-			if !slices.ContainsFunc(n.Federation.Servers[:], func(s federation.Server) bool { return s.URL == "http://"+to }) {
+			if !slices.ContainsFunc(n.Federation.Servers[:], func(s federation.ServerCard) bool { return s.URL == "http://"+to }) {
 				t.Errorf("dialled %s, which is no web port", to)
 			}
 			return new(net.Dialer).DialContext(ctx, network, to)

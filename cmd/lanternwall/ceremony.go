@@ -63,8 +63,8 @@ func joinCeremonyCommand() *cobra.Command {
 	return cmd
 }
 
-func terminalOperator(cmd *cobra.Command, home string) ceremony.Operator {
-	return ceremony.Operator{Home: home, In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}
+func terminalOperator(cmd *cobra.Command, home string) ceremony.Terminal {
+	return ceremony.Terminal{Home: home, In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}
 }
 
 // addressCommand returns a command whose one argument is a ceremony's address.

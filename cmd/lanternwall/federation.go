@@ -111,7 +111,7 @@ differ from the file already installed. Of two versions it keeps the newer.`,
 		if err != nil {
 			return err
 		}
-		n, err := operator.Accept(cmd.OutOrStdout(), *home, fed, *fingerprint)
+		n, err := operator.InstallFederation(cmd.OutOrStdout(), *home, fed, *fingerprint)
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server/health"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
 func statusCommand() *cobra.Command {
@@ -38,7 +38,7 @@ newsrooms and the motions on them. It exits with 0 only if this server is servin
 		if report := operator.Assess(status); *asJSON {
 			var encoded []byte
 			if encoded, err = json.Marshal(report); err == nil {
-				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", plain.JSON(encoded)) // peers wrote some of it
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", sanitize.JSON(encoded)) // peers wrote some of it
 			}
 		} else {
 			err = report.Print(cmd.OutOrStdout())

@@ -46,7 +46,7 @@ func (k *keeper) startNewcomer() error {
 func (k *keeper) vote(ctx context.Context, timeline *run.Timeline, r workload.Replacement) {
 	start, _, err := timeline.AwaitStart(ctx)
 	path := filepath.Join(k.NewcomerHome(r.Server), operator.CardFile)
-	card, unreadable := homedir.ReadFile(path, federation.ParseServer, "prepare the run again")
+	card, unreadable := homedir.ReadFile(path, federation.ParseServerCard, "prepare the run again")
 	if err != nil || unreadable != nil { // the checker then reports the missing replacement
 		return
 	}

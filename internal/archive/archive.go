@@ -143,8 +143,8 @@ func (a *Archive) Damaged() bool { return a.corrupt.Load() }
 // torn by a crash.
 func (a *Archive) Dropped() uint64 { return a.dropped }
 
-// Next returns the number of the first round that the archive lacks.
-func (a *Archive) Next() uint64 {
+// NextRound returns the number of the first round that the archive lacks.
+func (a *Archive) NextRound() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.next
@@ -152,10 +152,10 @@ func (a *Archive) Next() uint64 {
 
 // Wait blocks until the archive has round n, or ctx ends.
 func (a *Archive) Wait(ctx context.Context, n uint64) error {
-	if n < a.Next() {
+	if n < a.NextRound() {
 		return nil // even if ctx has ended
 	}
-	return a.appended.Await(ctx, func() bool { return n < a.Next() })
+	return a.appended.Await(ctx, func() bool { return n < a.NextRound() })
 }
 
 // Bytes returns round n, encoded. The caller must not modify it.

@@ -62,7 +62,7 @@ func TestReopen(t *testing.T) {
 	for _, n := range []int{0, 1, 7, 12} {
 		a := open(t, dir)
 		if n > 0 {
-			r := log.Rounds[a.Next()]
+			r := log.Rounds[a.NextRound()]
 			if body, _, err := a.Draft(&r.Record); err != nil || !bytes.HasPrefix(r.Checkpoint, body) {
 				t.Fatalf("wrong draft of round %d: %v", r.Number, err)
 			}
@@ -148,15 +148,15 @@ func TestFailedWritesAndPowerLoss(t *testing.T) {
 				}
 				fill(t, a, log.Rounds[:2])
 				// The failed attempt is longer than the one that replaces it.
-				if a.Append(log.Sign(log.Rounds[2].Record, 1, 2, 3, 4, 5, 6, 7)) == nil || a.Next() != 2 {
+				if a.Append(log.Sign(log.Rounds[2].Record, 1, 2, 3, 4, 5, 6, 7)) == nil || a.NextRound() != 2 {
 					t.Fatal("the failure went unreported")
 				}
-				if next := afterPowerLoss().Next(); next < 2 {
+				if next := afterPowerLoss().NextRound(); next < 2 {
 					t.Fatalf("%d rounds are left of 2", next)
 				}
 				fill(t, a, log.Rounds)
-				if b := afterPowerLoss(); b.Next() != 4 {
-					t.Fatalf("%d rounds are left of 4", b.Next())
+				if b := afterPowerLoss(); b.NextRound() != 4 {
+					t.Fatalf("%d rounds are left of 4", b.NextRound())
 				} else {
 					fill(t, b, log.Rounds)
 				}
@@ -175,8 +175,8 @@ func TestFilesCutShort(t *testing.T) {
 			info, _ := os.Stat(filepath.Join(dir, name))
 			os.Truncate(filepath.Join(dir, name), info.Size()*tenths/10)
 			a := open(t, dir)
-			if a.Next() != uint64(tenths/2) {
-				t.Errorf("%d tenths of %s hold %d rounds", tenths, name, a.Next())
+			if a.NextRound() != uint64(tenths/2) {
+				t.Errorf("%d tenths of %s hold %d rounds", tenths, name, a.NextRound())
 			}
 			fill(t, a, log.Rounds)
 		}
@@ -191,8 +191,8 @@ func TestDamageIsNeverServed(t *testing.T) {
 		b[100] ^= 1
 		os.WriteFile(filepath.Join(dir, name), b, 0o600)
 		a := open(t, dir)
-		if _, err := a.Bytes(0); !errors.Is(err, errCorrupt) || a.Next() != 3 {
-			t.Errorf("with %s damaged: %v, and %d rounds", name, err, a.Next())
+		if _, err := a.Bytes(0); !errors.Is(err, errCorrupt) || a.NextRound() != 3 {
+			t.Errorf("with %s damaged: %v, and %d rounds", name, err, a.NextRound())
 		}
 	}
 }
@@ -263,8 +263,8 @@ func TestOpenTellsDamageFromATornAppend(t *testing.T) {
 		b, _ := os.ReadFile(filepath.Join(dir, test.file))
 		os.WriteFile(filepath.Join(dir, test.file), test.change(b), 0o600)
 		a := open(t, dir)
-		if a.Next() != test.next || a.Dropped() != test.dropped {
-			t.Errorf("%s: %d rounds are left, and %d count as damaged", test.name, a.Next(), a.Dropped())
+		if a.NextRound() != test.next || a.Dropped() != test.dropped {
+			t.Errorf("%s: %d rounds are left, and %d count as damaged", test.name, a.NextRound(), a.Dropped())
 		}
 		fill(t, a, log.Rounds)
 	}

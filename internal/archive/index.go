@@ -46,8 +46,8 @@ func (a *Archive) indexEntryFor(r *record.Round, b []byte) *indexEntry {
 	return e
 }
 
-// walk encodes or decodes the entry's fields.
-func (e *indexEntry) walk(c *coder.Coder) {
+// serialize encodes or decodes the entry's fields.
+func (e *indexEntry) serialize(c *coder.Coder) {
 	coder.Number(c, &e.Offset, 8)
 	c.Uint32(&e.Length)
 	c.Require(0 <= e.Offset && e.Offset < 1<<62 && e.Length <= spool.HeaderSize+record.MaxRound)
@@ -58,7 +58,7 @@ func (e *indexEntry) walk(c *coder.Coder) {
 }
 
 func (e *indexEntry) bytes() []byte {
-	return spool.Plain.Frame(nil, coder.Append([]byte{indexVersion}, e.walk))
+	return spool.Plain.Frame(nil, coder.Append([]byte{indexVersion}, e.serialize))
 }
 
 // parseIndexEntry reads the indexEntrySize bytes of b.
@@ -68,7 +68,7 @@ func parseIndexEntry(b []byte) (*indexEntry, error) {
 		return nil, fmt.Errorf("of version %d; upgrade lanternwall", b[0])
 	}
 	e := &indexEntry{Leaf: make([]byte, record.LeafSize)}
-	if len(b) == 0 || !coder.Parse(b[1:], e.walk) {
+	if len(b) == 0 || !coder.Parse(b[1:], e.serialize) {
 		return nil, errCorrupt
 	}
 	return e, nil
@@ -125,7 +125,7 @@ func (a *Archive) read(n uint64) (*indexEntry, []byte, error) {
 
 // Leaves returns the Merkle leaves of count rounds, starting at from.
 func (a *Archive) Leaves(from uint64, count int) ([][]byte, error) {
-	if !inRange(from, count, a.Next()) {
+	if !inRange(from, count, a.NextRound()) {
 		return nil, ErrNotFound
 	}
 	entries, err := a.readIndex(from, count)
@@ -142,7 +142,7 @@ func (a *Archive) Leaves(from uint64, count int) ([][]byte, error) {
 // Hashes returns count hashes of a tile level, starting at from. Hash i of
 // level l covers the 256^l leaves from i·256^l on.
 func (a *Archive) Hashes(level int, from uint64, count int) ([]tlog.Hash, error) {
-	if level < 0 || level > tileLevels || !inRange(from, count, a.Next()>>(tileHeight*level)) {
+	if level < 0 || level > tileLevels || !inRange(from, count, a.NextRound()>>(tileHeight*level)) {
 		return nil, ErrNotFound
 	}
 	hashes := make([]tlog.Hash, count)

@@ -19,8 +19,8 @@ import (
 func TestRoundsOutOfTurn(t *testing.T) {
 	a, log := open(t, t.TempDir()), logOf(4)
 	fill(t, a, log.Rounds[:2])
-	if err := a.Append(log.Rounds[0]); err != nil || a.Next() != 2 {
-		t.Errorf("an old round: %v, and the next is %d", err, a.Next())
+	if err := a.Append(log.Rounds[0]); err != nil || a.NextRound() != 2 {
+		t.Errorf("an old round: %v, and the next is %d", err, a.NextRound())
 	}
 	if err := a.Append(log.Rounds[3]); err == nil || !strings.Contains(err.Error(), "not the next") {
 		t.Errorf("a gap: %v", err)

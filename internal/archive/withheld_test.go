@@ -123,7 +123,7 @@ func TestACrashWhileWithholding(t *testing.T) {
 			os.WriteFile(separatePath(dir, 2)+".new", []byte("unlawful 1"), 0o600)
 
 			a = open(t, dir)
-			if r, err := a.readRound(1); err != nil || a.Next() != 3 || r.Digest(secrets.Federation) != want.Digest(secrets.Federation) {
+			if r, err := a.readRound(1); err != nil || a.NextRound() != 3 || r.Digest(secrets.Federation) != want.Digest(secrets.Federation) {
 				t.Fatalf("step %d: after the crash: %v", step, err)
 			}
 			check(t, a.Withhold(list))
@@ -144,8 +144,8 @@ func TestADamagedRoundApartIsNeverServed(t *testing.T) {
 	check(t, a.Withhold(Withheld{{0, 2}: "why", {2, 2}: "why"}))
 	os.Rename(separatePath(dir, 2), separatePath(dir, 0))
 	a = open(t, dir)
-	if _, _, err := Peek(dir, 0); !errors.Is(err, errCorrupt) || !a.Damaged() || a.Next() != 2 || !errors.Is(a.Withhold(Withheld{{0, 1}: "why"}), errCorrupt) {
-		t.Errorf("%v, with %d rounds", err, a.Next())
+	if _, _, err := Peek(dir, 0); !errors.Is(err, errCorrupt) || !a.Damaged() || a.NextRound() != 2 || !errors.Is(a.Withhold(Withheld{{0, 1}: "why"}), errCorrupt) {
+		t.Errorf("%v, with %d rounds", err, a.NextRound())
 	}
 }
 

@@ -96,9 +96,9 @@ func (l *Ledger) commitmentsAfterVerdict(c commitments, round uint64, verdict re
 	return settled
 }
 
-func (m *commitments) walk(c *coder.Coder, decided bool) {
+func (m *commitments) serialize(c *coder.Coder, decided bool) {
 	var seen serverSet
-	walkOne := func(p *Commitment) {
+	serializeOne := func(p *Commitment) {
 		coder.Number(c, &p.Server, 1)
 		c.Fixed(p.Hash[:])
 		c.Require(1 <= p.Server && p.Server <= federation.Size && !seen.has(p.Server))
@@ -106,14 +106,14 @@ func (m *commitments) walk(c *coder.Coder, decided bool) {
 			seen |= setOf(p.Server)
 		}
 	}
-	coder.List(c, &m.tags, federation.Size, 1, walkOne)
+	coder.List(c, &m.tags, federation.Size, 1, serializeOne)
 	seen = 0
 	if decided {
-		coder.List(c, &m.texts, federation.Size, 1, walkOne)
+		coder.List(c, &m.texts, federation.Size, 1, serializeOne)
 		return
 	}
 	coder.List(c, &m.earlyTexts, federation.Size, 1, func(e *earlyCommitment) {
-		walkOne(&e.Commitment)
+		serializeOne(&e.Commitment)
 		c.Fixed(e.ballot[:])
 	})
 }

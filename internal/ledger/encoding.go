@@ -10,30 +10,30 @@ import (
 
 // The layouts that statements and snapshots have in common.
 
-func walkMembers(c *coder.Coder, p *[]receipt.Member, limit int) {
-	coder.List(c, p, limit, 1, func(m *receipt.Member) { walkMember(c, m) })
+func serializeMembers(c *coder.Coder, p *[]receipt.Member, limit int) {
+	coder.List(c, p, limit, 1, func(m *receipt.Member) { serializeMember(c, m) })
 }
 
-func walkMember(c *coder.Coder, m *receipt.Member) {
+func serializeMember(c *coder.Coder, m *receipt.Member) {
 	coder.Number(c, &m.Client, 4)
 	c.Fixed(m.Header[:])
 }
 
-func walkVerdict(c *coder.Coder, v *record.Verdict) {
+func serializeVerdict(c *coder.Coder, v *record.Verdict) {
 	coder.Number(c, &v.Outcome, 1)
 	for _, n := range []*int{&v.Participants, &v.Count, &v.Unrecovered} {
 		coder.Number(c, n, 4)
 		c.Require(*n >= 0)
 	}
 	c.Fixed(v.Sum[:])
-	walkClients(c, &v.Convicted)
+	serializeClients(c, &v.Convicted)
 	c.Require(v.Outcome.Valid())
 }
 
-// walkClients encodes an ascending set of clients as a bitmap with no trailing zero
+// serializeClients encodes an ascending set of clients as a bitmap with no trailing zero
 // byte. A list would be shorter for one culprit, but a vote must fit in a
 // statement even if every client is convicted.
-func walkClients(c *coder.Coder, p *[]uint32) {
+func serializeClients(c *coder.Coder, p *[]uint32) {
 	var bitmap []byte
 	if !c.Reading() && len(*p) > 0 {
 		bitmap = make([]byte, slices.Max(*p)/8+1)

@@ -103,7 +103,7 @@ func (l *Ledger) nextTicket(r *round) federation.Ticket {
 // Ticket returns what an expired member must sign to rejoin.
 func (l *Ledger) Ticket() federation.Ticket { return l.ticket }
 
-func (n *numberPool) walk(c *coder.Coder, members int) {
+func (n *numberPool) serialize(c *coder.Coder, members int) {
 	coder.List(c, &n.leases, MaxClients, 1, func(p *lease) {
 		c.Uint32(&p.member)
 		coder.Enum(c, &p.idleSweeps, sweepsPerAbsence+1)
@@ -141,8 +141,8 @@ type Rejoin struct{ Requests []federation.RejoinRequest }
 
 func (Rejoin) kind() uint8 { return 22 }
 
-func (e Rejoin) walk(c *coder.Coder) Statement {
-	coder.List(c, &e.Requests, MaxRejoins, 1, func(r *federation.RejoinRequest) { r.Walk(c) })
+func (e Rejoin) serialize(c *coder.Coder) Statement {
+	coder.List(c, &e.Requests, MaxRejoins, 1, func(r *federation.RejoinRequest) { r.Serialize(c) })
 	return e
 }
 

@@ -16,18 +16,18 @@ const (
 	roundsPerMove = 1000
 )
 
-// moveState is what the log has said of a server's addresses. The addresses in the
-// federation file play no part, because the servers' copies of that file may differ.
+// moveState is a server's last committed change of address. The federation file is ignored:
+// every replica of the ledger must agree, and the servers' copies of that file may differ.
 type moveState struct {
-	addresses       federation.Addresses // zero until the server first moves
-	refilledAtRound uint64               // the round in which its token bucket is full again
+	addresses         federation.Addresses // zero until the server first moves
+	bucketFullAtRound uint64               // when the server's token bucket will be full again
 }
 
 func (Move) kind() uint8 { return 11 }
 
-func (e Move) walk(c *coder.Coder) Statement { walkAddresses(c, &e.To); return e }
+func (e Move) serialize(c *coder.Coder) Statement { serializeAddresses(c, &e.To); return e }
 
-func walkAddresses(c *coder.Coder, a *federation.Addresses) {
+func serializeAddresses(c *coder.Coder, a *federation.Addresses) {
 	b := a.Bytes()
 	c.Bytes(&b, federation.MaxAddresses)
 	if c.Reading() {
@@ -37,31 +37,31 @@ func walkAddresses(c *coder.Coder, a *federation.Addresses) {
 	}
 }
 
-func (w *moveState) walk(c *coder.Coder) {
-	moved := w.addresses.Version != 0
+func (state *moveState) serialize(c *coder.Coder) {
+	moved := state.addresses.Version != 0
 	c.Bool(&moved)
 	if moved {
-		walkAddresses(c, &w.addresses)
-		c.Uint64(&w.refilledAtRound)
+		serializeAddresses(c, &state.addresses)
+		c.Uint64(&state.bucketFullAtRound)
 	}
 }
 
 func (e Move) check(l *Ledger, from int) error {
-	switch w := &l.servers[from-1].moves; {
-	case e.To.Version <= max(w.addresses.Version, federation.FirstVersion):
+	switch state := &l.servers[from-1].moves; {
+	case e.To.Version <= max(state.addresses.Version, federation.FirstVersion):
 		return errNoEffect
-	case w.refilledAtRound > l.NextToClose()+(moveBurst-1)*roundsPerMove:
+	case state.bucketFullAtRound > l.NextToClose()+(moveBurst-1)*roundsPerMove:
 		return errRateLimited
 	}
 	return l.fed.Server(from).VerifyAddresses(e.To)
 }
 
 func (e Move) apply(l *Ledger, from int) {
-	w := &l.servers[from-1].moves
-	w.addresses, w.refilledAtRound = e.To, max(w.refilledAtRound, l.NextToClose())+roundsPerMove
+	state := &l.servers[from-1].moves
+	state.addresses, state.bucketFullAtRound = e.To, max(state.bucketFullAtRound, l.NextToClose())+roundsPerMove
 }
 
-// NextToClose returns the number of the oldest open round, or 0 before the founding era opens.
+// NextToClose returns the number of the oldest open round, or 0 before the first round opens.
 func (l *Ledger) NextToClose() uint64 { return l.firstRound + uint64(l.numClosed) }
 
 // Moves returns the newest addresses that each server has announced. They are

@@ -136,7 +136,7 @@ func TestImpossibleSnapshots(t *testing.T) {
 
 func TestSerialsHaveOneForm(t *testing.T) {
 	for _, serials := range []Serials{{{0, 1}}, {{1, 2}, {3, 4}}, {{2, 1}}, {{1, federation.MaxQuota + 1}}} {
-		if coder.Parse(coder.Append(nil, serials.walk), new(Serials).walk) {
+		if coder.Parse(coder.Append(nil, serials.serialize), new(Serials).serialize) {
 			t.Errorf("%v parses", serials)
 		}
 	}

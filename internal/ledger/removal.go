@@ -24,7 +24,7 @@ type Cancel struct{ federation.Cancellation }
 
 func (Cancel) kind() uint8 { return 23 }
 
-func (e Cancel) walk(c *coder.Coder) Statement { e.Walk(c); return e }
+func (e Cancel) serialize(c *coder.Coder) Statement { e.Serialize(c); return e }
 
 // CanCancel reports whether c is still to be done, or why c is refused. It does not check
 // c's signature.
@@ -91,7 +91,7 @@ type RemovalVote struct {
 
 func (RemovalVote) kind() uint8 { return 24 }
 
-func (e RemovalVote) walk(c *coder.Coder) Statement {
+func (e RemovalVote) serialize(c *coder.Coder) Statement {
 	c.Fixed(e.Newsroom[:])
 	c.Uint32(&e.Serial)
 	c.Time(&e.Expires)

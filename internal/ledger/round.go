@@ -191,7 +191,7 @@ func (e VerdictVote) check(l *Ledger, from int) error {
 func (e VerdictVote) Ballot(fed *federation.Federation) [32]byte {
 	id := fed.ID()
 	prefix := append([]byte("lanternwall/v1 ledger ballot"), id[:]...)
-	return sha256.Sum256(coder.Append(prefix, func(c *coder.Coder) { e.walk(c) }))
+	return sha256.Sum256(coder.Append(prefix, func(c *coder.Coder) { e.serialize(c) }))
 }
 
 func (e VerdictVote) apply(l *Ledger, from int) {

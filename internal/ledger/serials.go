@@ -53,7 +53,7 @@ func (s Serials) String() string {
 	return strings.Join(ranges, ", ")
 }
 
-func (s *Serials) walk(c *coder.Coder) {
+func (s *Serials) serialize(c *coder.Coder) {
 	least := 1
 	coder.List(c, (*[]SerialRange)(s), federation.MaxQuota/2, 8, func(serialRange *SerialRange) {
 		coder.Number(c, &serialRange.First, 4)

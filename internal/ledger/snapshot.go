@@ -16,27 +16,27 @@ import (
 
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
-	return coder.Append(make([]byte, 0, 64<<10+40*len(l.clients)+96*len(l.leases)), l.walk)
+	return coder.Append(make([]byte, 0, 64<<10+40*len(l.clients)+96*len(l.leases)), l.serialize)
 }
 
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
 // crash the ledger, but cannot detect a false state: for that, three servers must vouch for it.
 func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
 	l := &Ledger{fed: fed, sizer: newSizer(fed)}
-	if !coder.Parse(snapshot, l.walk) || !l.reindex() {
+	if !coder.Parse(snapshot, l.serialize) || !l.reindex() {
 		return nil, errors.New("the ledger's snapshot is damaged, or of another federation or version")
 	}
 	return l, nil
 }
 
-func (l *Ledger) walk(c *coder.Coder) {
+func (l *Ledger) serialize(c *coder.Coder) {
 	v, id := uint8(version), l.fed.ID()
 	coder.Number(c, &v, 1)
 	c.Fixed(id[:])
 	c.Require(v == version && id == l.fed.ID())
 	c.Time(&l.now)
 	for n := 1; n <= federation.Size; n++ {
-		l.walkServer(c, n)
+		l.serializeServer(c, n)
 	}
 	coder.List(c, &l.newsrooms, federation.MaxNewsrooms, 1, func(n *Newsroom) {
 		c.Bytes((*[]byte)(&n.Key), ed25519.PublicKeySize)
@@ -44,7 +44,7 @@ func (l *Ledger) walk(c *coder.Coder) {
 		coder.Number(c, &n.Quota, 4)
 		c.Bool(&n.Suspended)
 		coder.Number(c, &n.Version, 8)
-		n.Cancelled.walk(c)
+		n.Cancelled.serialize(c)
 		c.Require(n.Validate() == nil)
 	})
 	coder.List(c, &l.clients, MaxEnrolled, 1, func(member *client) {
@@ -63,28 +63,28 @@ func (l *Ledger) walk(c *coder.Coder) {
 		c.Uint64(&r.round)
 		c.Require(int64(r.member) < int64(len(l.clients)))
 	})
-	l.numberPool.walk(c, len(l.clients))
-	l.sizer.walk(c)
-	l.walkRounds(c)
-	l.eraChange.walk(c, l.fed)
-	l.walkEndVotes(c)
+	l.numberPool.serialize(c, len(l.clients))
+	l.sizer.serialize(c)
+	l.serializeRounds(c)
+	l.eraChange.serialize(c, l.fed)
+	l.serializeEndVotes(c)
 }
 
-func (l *Ledger) walkServer(c *coder.Coder, n int) {
+func (l *Ledger) serializeServer(c *coder.Coder, n int) {
 	s := &l.servers[n-1]
 	c.Bytes(&s.key, MaxSealingKey)
 	coder.Number(c, &s.keySerial, 8)
 	coder.Number(c, &s.keyRound, 8)
 	coder.Number(c, &s.numPublished, 8)
-	l.newsroomVotes.walk(c, n, maxPendingVotes)
-	l.removalVotes.walk(c, n, maxPendingVotes)
+	l.newsroomVotes.serialize(c, n, maxPendingVotes)
+	l.removalVotes.serialize(c, n, maxPendingVotes)
 	coder.Number(c, &s.spent.keys, 1)
 	coder.Number(c, &s.spent.votes, 1)
 	c.Bool(&s.spent.relayedForgery)
-	s.moves.walk(c)
+	s.moves.serialize(c)
 }
 
-func (l *Ledger) walkRounds(c *coder.Coder) {
+func (l *Ledger) serializeRounds(c *coder.Coder) {
 	coder.Number(c, &l.firstRound, 8)
 	coder.Number(c, &l.numClosed, 1)
 	coder.Length(c, &l.rounds, maxUnpublished+2, 1)
@@ -95,35 +95,35 @@ func (l *Ledger) walkRounds(c *coder.Coder) {
 			l.rounds[i] = new(round)
 		}
 		r := l.rounds[i]
-		walkTerms(c, &r.terms)
+		serializeTerms(c, &r.terms)
 		coder.List(c, &r.buckets, maxMembers, 1, func(b *[]receipt.Member) {
-			walkMembers(c, b, receipt.MaxMembers)
+			serializeMembers(c, b, receipt.MaxMembers)
 			c.Require(len(*b) > 0)
 		})
 		switch {
 		case i < l.numDecided():
 			c.Time(&r.closedAt)
 			c.Time(&r.decidedAt)
-			walkOptionalVerdict(c, &r.verdict)
+			serializeOptionalVerdict(c, &r.verdict)
 			c.Require(r.verdict != nil)
-			r.commitments.walk(c, true)
+			r.commitments.serialize(c, true)
 		case i < l.numClosed:
 			c.Time(&r.closedAt)
 			coder.Number(c, &r.giveUpVotes, 1)
 			for k := range r.ballots {
 				c.Fixed(r.ballots[k][:])
 			}
-			walkOptionalVerdict(c, &r.agreedVerdict)
-			r.commitments.walk(c, false)
+			serializeOptionalVerdict(c, &r.agreedVerdict)
+			r.commitments.serialize(c, false)
 		default:
 			coder.Number(c, &r.closeVotes, 1)
 			coder.Number(c, &r.vouchers, 1)
-			r.admission.walk(c)
+			r.admission.serialize(c)
 		}
 	}
 }
 
-func walkTerms(c *coder.Coder, t *record.Terms) {
+func serializeTerms(c *coder.Coder, t *record.Terms) {
 	c.Time(&t.Deadline)
 	coder.Number(c, &t.Capacity, 2)
 	coder.Number(c, &t.Chance, 4)
@@ -132,7 +132,7 @@ func walkTerms(c *coder.Coder, t *record.Terms) {
 	}
 }
 
-func walkOptionalVerdict(c *coder.Coder, p **record.Verdict) {
+func serializeOptionalVerdict(c *coder.Coder, p **record.Verdict) {
 	present := *p != nil
 	c.Bool(&present)
 	if !present {
@@ -141,10 +141,10 @@ func walkOptionalVerdict(c *coder.Coder, p **record.Verdict) {
 	if c.Reading() {
 		*p = new(record.Verdict)
 	}
-	walkVerdict(c, *p)
+	serializeVerdict(c, *p)
 }
 
-func (a *admission) walk(c *coder.Coder) {
+func (a *admission) serialize(c *coder.Coder) {
 	for i := range a.cost {
 		coder.Number(c, &a.cost[i], 4)
 	}
@@ -159,7 +159,7 @@ func (a *admission) walk(c *coder.Coder) {
 		a.holders = make(map[receipt.Member]serverSet)
 	}
 	for i := 0; i < len(members) && !c.Failed(); i++ {
-		walkMember(c, &members[i])
+		serializeMember(c, &members[i])
 		c.Require(i == 0 || compareMembers(members[i-1], members[i]) < 0)
 		holders := a.holders[members[i]]
 		coder.Number(c, &holders, 1)

@@ -29,8 +29,8 @@ const MaxEnrolled = 10_000_000
 // value of one of the types in statementKinds, never a pointer.
 type Statement interface {
 	kind() uint8
-	// walk writes the statement, or reads a statement of the same type, and returns it.
-	walk(*coder.Coder) Statement
+	// serialize writes the statement, or reads a statement of the same type, and returns it.
+	serialize(*coder.Coder) Statement
 	// check returns an error unless the statement would change the ledger. It
 	// changes nothing itself.
 	check(l *Ledger, from int) error
@@ -105,45 +105,45 @@ func (CommitTags) kind() uint8   { return 9 }
 func (CommitTexts) kind() uint8  { return 10 }
 func (Stall) kind() uint8        { return 12 }
 
-func (e Close) walk(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
-func (e Stall) walk(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
-func (e GiveUp) walk(c *coder.Coder) Statement    { coder.Number(c, &e.Round, 8); return e }
-func (e Published) walk(c *coder.Coder) Statement { coder.Number(c, &e.Round, 8); return e }
+func (e Close) serialize(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
+func (e Stall) serialize(c *coder.Coder) Statement     { coder.Number(c, &e.Round, 8); return e }
+func (e GiveUp) serialize(c *coder.Coder) Statement    { coder.Number(c, &e.Round, 8); return e }
+func (e Published) serialize(c *coder.Coder) Statement { coder.Number(c, &e.Round, 8); return e }
 
-func (e Holdings) walk(c *coder.Coder) Statement {
+func (e Holdings) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
-	walkMembers(c, &e.Members, MaxHoldings)
+	serializeMembers(c, &e.Members, MaxHoldings)
 	return e
 }
 
-func (e VerdictVote) walk(c *coder.Coder) Statement {
+func (e VerdictVote) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
-	walkVerdict(c, &e.Verdict)
+	serializeVerdict(c, &e.Verdict)
 	c.Require(!decidedByLedger(e.Verdict.Outcome))
 	return e
 }
 
-func (e CommitTags) walk(c *coder.Coder) Statement {
+func (e CommitTags) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	c.Fixed(e.Hash[:])
 	return e
 }
 
-func (e CommitTexts) walk(c *coder.Coder) Statement {
+func (e CommitTexts) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
 	c.Fixed(e.Ballot[:])
 	c.Fixed(e.Hash[:])
 	return e
 }
 
-func (e SealingKey) walk(c *coder.Coder) Statement {
+func (e SealingKey) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Serial, 8)
 	c.Bytes(&e.Key, MaxSealingKey)
 	c.Require(len(e.Key) > 0)
 	return e
 }
 
-func (e Enrol) walk(c *coder.Coder) Statement {
+func (e Enrol) serialize(c *coder.Coder) Statement {
 	coder.List(c, &e.Enrolments, MaxEnrolments, 1, func(p *federation.Enrolment) {
 		if !c.Reading() {
 			c.Fixed(p.Bytes())
@@ -158,7 +158,7 @@ func (e Enrol) walk(c *coder.Coder) Statement {
 	return e
 }
 
-func (e NewsroomVote) walk(c *coder.Coder) Statement {
+func (e NewsroomVote) serialize(c *coder.Coder) Statement {
 	c.Bytes((*[]byte)(&e.Newsroom), ed25519.PublicKeySize)
 	c.String(&e.Name, federation.MaxName)
 	coder.Number(c, &e.Quota, 4)
@@ -183,7 +183,7 @@ func Sign(fed *federation.Federation, key *federation.ServerKey, e Statement) []
 	if err != nil {
 		panic(err)
 	}
-	body := coder.Append([]byte{version, uint8(from), e.kind()}, func(c *coder.Coder) { e.walk(c) })
+	body := coder.Append([]byte{version, uint8(from), e.kind()}, func(c *coder.Coder) { e.serialize(c) })
 	return append(body, ed25519.Sign(key.Identity, signedBytes(fed, body))...)
 }
 
@@ -216,7 +216,7 @@ func Parse(fed *federation.Federation, raw []byte) (Signed, error) {
 		return Signed{}, errors.New("the statement is not signed by a server of this federation")
 	}
 	var e Statement
-	if !coder.Parse(body[3:], func(c *coder.Coder) { e = statementKinds[kind].walk(c) }) {
+	if !coder.Parse(body[3:], func(c *coder.Coder) { e = statementKinds[kind].serialize(c) }) {
 		return Signed{}, errMalformed
 	}
 	return Signed{from, e}, nil

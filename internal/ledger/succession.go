@@ -39,15 +39,15 @@ type SuccessionSignature struct {
 func (ChangeVote) kind() uint8          { return 20 }
 func (SuccessionSignature) kind() uint8 { return 21 }
 
-func (e ChangeVote) walk(c *coder.Coder) Statement {
-	walkChange(c, &e.Change)
+func (e ChangeVote) serialize(c *coder.Coder) Statement {
+	serializeChange(c, &e.Change)
 	c.Time(&e.Expires)
 	return e
 }
 
-func (e SuccessionSignature) walk(c *coder.Coder) Statement { c.Fixed(e.Signature[:]); return e }
+func (e SuccessionSignature) serialize(c *coder.Coder) Statement { c.Fixed(e.Signature[:]); return e }
 
-func walkChange(c *coder.Coder, change *federation.Change) {
+func serializeChange(c *coder.Coder, change *federation.Change) {
 	ms := change.Period.Milliseconds()
 	coder.Number(c, &ms, 4)
 	if c.Reading() {
@@ -63,7 +63,7 @@ func walkChange(c *coder.Coder, change *federation.Change) {
 	for _, key := range []*ed25519.PublicKey{&card.Identity, &card.Order, &card.Log, &card.Witness} {
 		c.Bytes((*[]byte)(key), ed25519.PublicKeySize)
 	}
-	walkAddresses(c, &card.Addresses)
+	serializeAddresses(c, &card.Addresses)
 }
 
 // eraChange is the ledger's part in changes of era.
@@ -75,11 +75,11 @@ type eraChange struct {
 	succession *federation.Succession
 }
 
-func (h *eraChange) walk(c *coder.Coder, fed *federation.Federation) {
+func (h *eraChange) serialize(c *coder.Coder, fed *federation.Federation) {
 	c.Time(&h.keyQuorumAt)
 	coder.Number(c, &h.lastCapacity, 2)
 	for n := 1; n <= federation.Size; n++ {
-		h.changeVotes.walk(c, n, maxPendingChanges)
+		h.changeVotes.serialize(c, n, maxPendingChanges)
 	}
 	carried := h.succession != nil
 	c.Bool(&carried)
@@ -90,7 +90,7 @@ func (h *eraChange) walk(c *coder.Coder, fed *federation.Federation) {
 		h.succession = new(federation.Succession)
 	}
 	s := h.succession
-	walkChange(c, &s.Change)
+	serializeChange(c, &s.Change)
 	c.Require(!c.Reading() || fed.Allows(s.Change) == nil)
 	c.Uint64(&s.First)
 	c.Fixed(s.SnapshotHash[:])

@@ -18,8 +18,8 @@ type tableSizer interface {
 	// next is called once for each verdict, in order, with the terms of the decided
 	// round N (own) and of round N+1 (newest). It sizes round N+2.
 	next(v *record.Verdict, own, newest record.Terms) (capacity int, chance uint32)
-	// walk writes the sizer's state to a snapshot, or reads it.
-	walk(*coder.Coder)
+	// serialize writes the sizer's state to a snapshot, or reads it.
+	serialize(*coder.Coder)
 }
 
 func newSizer(fed *federation.Federation) tableSizer {

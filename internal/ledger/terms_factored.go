@@ -51,7 +51,7 @@ func (s *factoredSizer) next(v *record.Verdict, own, newest record.Terms) (capac
 	return max(width, s.minWidth), record.Certain
 }
 
-func (s *factoredSizer) walk(c *coder.Coder) {
+func (s *factoredSizer) serialize(c *coder.Coder) {
 	coder.Number(c, &s.wideRoundsLeft, 1)
 	coder.Number(c, &s.quietStreak, 1)
 	c.Require(s.wideRoundsLeft <= minWideRounds && s.quietStreak <= quietRounds)

@@ -62,7 +62,7 @@ func (s *wholeSizer) capacity(now, needed int) int {
 	return now
 }
 
-func (s *wholeSizer) walk(c *coder.Coder) {
+func (s *wholeSizer) serialize(c *coder.Coder) {
 	coder.Number(c, &s.demand, 4)
 	c.Require(0 <= s.demand && s.demand <= MaxClients)
 }

@@ -26,14 +26,14 @@ type VoidVote struct{ Round uint64 }
 func (Opened) kind() uint8   { return 13 }
 func (VoidVote) kind() uint8 { return 14 }
 
-func (e Opened) walk(c *coder.Coder) Statement {
+func (e Opened) serialize(c *coder.Coder) Statement {
 	c.Uint64(&e.Round)
 	c.Fixed(e.Hash[:])
 	c.Require(e.Hash != [32]byte{})
 	return e
 }
 
-func (e VoidVote) walk(c *coder.Coder) Statement { c.Uint64(&e.Round); return e }
+func (e VoidVote) serialize(c *coder.Coder) Statement { c.Uint64(&e.Round); return e }
 
 // endVotes are the votes on how a round with a verdict to publish ends. Votes are refused
 // once either kind has five, so the first to reach five is final.
@@ -76,9 +76,9 @@ func (e VoidVote) check(l *Ledger, from int) error {
 
 func (e VoidVote) apply(l *Ledger, from int) { l.unconfirmedRound(e.Round).voidVotes |= setOf(from) }
 
-// walkEndVotes writes or reads the last part of a snapshot. That part is left out if it has no votes,
+// serializeEndVotes writes or reads the last part of a snapshot. That part is left out if it has no votes,
 // so snapshots from before these votes existed are still valid.
-func (l *Ledger) walkEndVotes(c *coder.Coder) {
+func (l *Ledger) serializeEndVotes(c *coder.Coder) {
 	voted := func(r *round) bool { return r.endVotes != endVotes{} }
 	if c.Failed() || !c.More(slices.ContainsFunc(l.rounds, voted)) {
 		return

@@ -74,12 +74,12 @@ func (p *pendingVotes[V]) motions() iter.Seq2[V, []int] {
 	}
 }
 
-// walk writes one server's votes, or reads at most limit of them.
-func (p *pendingVotes[V]) walk(c *coder.Coder, server, limit int) {
+// serialize writes one server's votes, or reads at most limit of them.
+func (p *pendingVotes[V]) serialize(c *coder.Coder, server, limit int) {
 	coder.List(c, &p[server-1], limit, 1, func(vote *V) {
-		walked := (*vote).walk(c).(V)
+		decoded := (*vote).serialize(c).(V)
 		if c.Reading() {
-			*vote = walked
+			*vote = decoded
 		}
 	})
 }

@@ -71,7 +71,7 @@ var leftOut = map[string]string{
 	"internal/sys/...":          "the rest take no input from outside",
 	"internal/ui/browser/...":   "it writes static files, which only the demo and the drill serve",
 	"internal/ui/browsertest":   "for tests",
-	"internal/ui/plain":         "it escapes text, and refuses none",
+	"internal/ui/sanitize":      "it escapes text, and refuses none",
 	"internal/withhold":         "it reads its owner's list, and leaves the rest to the archive",
 	"internal/ui/style":         "it takes no input",
 	"internal/ui/words":         "it takes no input",

@@ -248,8 +248,8 @@ func TestTrueRoundsAreReadWithoutAPause(t *testing.T) {
 		})
 		s.log(ledger.Published{Round: 1}, five...)
 		time.Sleep(time.Second)
-		if s.archive.Next() != number {
-			s.T.Errorf("one call brought %d rounds", s.archive.Next())
+		if s.archive.NextRound() != number {
+			s.T.Errorf("one call brought %d rounds", s.archive.NextRound())
 		}
 	})
 }

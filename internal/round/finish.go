@@ -123,7 +123,7 @@ func (r *Round) serveSum(conn wire.Sender) error {
 // once five servers have signed. The log allows a round only one record, so even a server
 // with an old disk cannot sign two records.
 func (r *Round) cosign(result record.Record) error {
-	if err := r.Until(r.Alive, &r.hostChanged, func() bool { return r.Archive.Next() >= r.Number }); err != nil {
+	if err := r.Until(r.Alive, &r.hostChanged, func() bool { return r.Archive.NextRound() >= r.Number }); err != nil {
 		return err
 	}
 	out := &record.Round{Record: result}
@@ -135,7 +135,7 @@ func (r *Round) cosign(result record.Record) error {
 		}
 		return err
 	})
-	if r.Archive.Next() > r.Number {
+	if r.Archive.NextRound() > r.Number {
 		return nil
 	} else if err != nil {
 		return err

@@ -85,9 +85,9 @@ type Disk interface {
 	Erase(ctx context.Context, floor uint64) error
 }
 
-// Archive holds the published rounds. Only Next is called with the lock.
+// Archive holds the published rounds. Only NextRound is called with the lock.
 type Archive interface {
-	Next() uint64
+	NextRound() uint64
 	Bytes(n uint64) ([]byte, error)
 	// Draft returns the checkpoint that would end in this record, and its proof.
 	Draft(*record.Record) (body []byte, proof record.Proof, err error)
@@ -206,7 +206,7 @@ func (h *Host) enrolledClients() (clients int) {
 
 // firstUnpublished returns the first round not known to be published: by this server, or by five
 // servers, whose statements make the ledger drop a round.
-func (h *Host) firstUnpublished() uint64 { return max(h.Archive.Next(), h.firstInLedger()) }
+func (h *Host) firstUnpublished() uint64 { return max(h.Archive.NextRound(), h.firstInLedger()) }
 
 // firstInLedger returns the first round that the ledger has not dropped.
 func (h *Host) firstInLedger() uint64 {
@@ -217,7 +217,7 @@ func (h *Host) firstInLedger() uint64 {
 }
 
 // archiveBehind reports whether the archive lacks rounds that clients need.
-func (h *Host) archiveBehind() bool { return h.Archive.Next()+1 < h.firstUnpublished() }
+func (h *Host) archiveBehind() bool { return h.Archive.NextRound()+1 < h.firstUnpublished() }
 
 // updateHealth counts the server as healthy up to the last block, if it can take uploads. Only a
 // block can show health: without blocks, uploads can be taken but not admitted.

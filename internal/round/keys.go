@@ -68,7 +68,7 @@ func (h *Host) ownKeys() (k ownKeys) {
 		views = l.Rounds()
 	})
 	for _, view := range views {
-		if view.Number >= h.Archive.Next() {
+		if view.Number >= h.Archive.NextRound() {
 			k.inUse = append(k.inUse, view.Terms.SealingKeys[h.Self-1])
 		}
 		k.round = view.Number

@@ -48,7 +48,7 @@ func (mgr *Manager) run(ctx context.Context) {
 	h.retryEachPeer(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
 	var erased, reported uint64
 	h.Until(ctx, &h.hostChanged, func() bool {
-		views, next, floor := h.ledgerRounds(), h.Archive.Next(), h.firstUnpublished()
+		views, next, floor := h.ledgerRounds(), h.Archive.NextRound(), h.firstUnpublished()
 		if floor > erased {
 			erased = floor
 			h.Start(&tasks, func() {
@@ -278,7 +278,7 @@ func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Me
 			return r.table.ServeBucket(from, m.Bucket, conn)
 		}
 	default:
-		return mgr.h.ReportLie(from, LieRequest, mgr.h.Archive.Next())
+		return mgr.h.ReportLie(from, LieRequest, mgr.h.Archive.NextRound())
 	}
 	return nil
 }
@@ -287,6 +287,6 @@ func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Me
 func (mgr *Manager) awaitRound(ctx context.Context, n uint64) (r *Round) {
 	ctx, cancel := mgr.h.Timeout(ctx, time.Second)
 	defer cancel()
-	mgr.h.Until(ctx, &mgr.h.hostChanged, func() bool { r = mgr.round(n); return r != nil || n < mgr.h.Archive.Next() })
+	mgr.h.Until(ctx, &mgr.h.hostChanged, func() bool { r = mgr.round(n); return r != nil || n < mgr.h.Archive.NextRound() })
 	return r
 }

@@ -29,7 +29,7 @@ func (h *Host) publish(ctx context.Context, round *record.Round) error {
 		return ctx.Err()
 	}
 	defer h.archiveLock.Release()
-	if round.Number != h.Archive.Next() {
+	if round.Number != h.Archive.NextRound() {
 		return nil
 	}
 	r := h.runningRound(round.Number) // first, because a block may end the Round as soon as it is published
@@ -46,7 +46,7 @@ func (h *Host) publish(ctx context.Context, round *record.Round) error {
 
 // publishFromPeer publishes a round that a peer sent.
 func (h *Host) publishFromPeer(ctx context.Context, from int, m *wire.Round) error {
-	next := h.Archive.Next()
+	next := h.Archive.NextRound()
 	var round *record.Round
 	if h.tryUnlocked(func() (err error) {
 		if round, err = record.ParseRound(m.Bytes); err == nil && round.Number == next {
@@ -75,16 +75,16 @@ func (h *Host) publishFromPeer(ctx context.Context, from int, m *wire.Round) err
 // for all but the quickest peer soon find that they are fetching what the archive already has, and
 // back off.
 func (h *Host) catchUp(ctx context.Context, from int) bool {
-	if h.Until(ctx, &h.hostChanged, func() bool { return h.Archive.Next() < h.firstUnpublished() }) != nil {
+	if h.Until(ctx, &h.hostChanged, func() bool { return h.Archive.NextRound() < h.firstUnpublished() }) != nil {
 		return false
 	}
 	call, cancel := h.Timeout(ctx, callTimeout)
 	defer cancel()
-	next, wasted := h.Archive.Next(), 0
+	next, wasted := h.Archive.NextRound(), 0
 	err := Call(call, h, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m *wire.Round) error {
-		wanted := h.Archive.Next()
+		wanted := h.Archive.NextRound()
 		err := h.publishFromPeer(call, from, m)
-		if err == nil && h.Archive.Next() > wanted {
+		if err == nil && h.Archive.NextRound() > wanted {
 			return nil
 		}
 		wasted = len(m.Bytes)
@@ -96,13 +96,13 @@ func (h *Host) catchUp(ctx context.Context, from int) bool {
 	if wasted > 0 {
 		h.Sleep(ctx, time.Duration(wasted)*time.Second/uselessReadRate)
 	}
-	return err == nil && h.Archive.Next() > next
+	return err == nil && h.Archive.NextRound() > next
 }
 
 // serveRounds sends up to count published rounds.
 func (h *Host) serveRounds(conn wire.Sender, from uint64, count int) error {
 	return h.tryUnlocked(func() error {
-		for n := from; n < h.Archive.Next() && n-from < uint64(count); n++ {
+		for n := from; n < h.Archive.NextRound() && n-from < uint64(count); n++ {
 			encoded, err := h.Archive.Bytes(n)
 			if err == nil {
 				err = conn.Send(&wire.Round{Bytes: encoded})

@@ -520,11 +520,11 @@ func TestARoundNeedsFiveServersTrueCosignatures(t *testing.T) {
 		s.feed(3, signed(3))
 		s.feed(4, signed(4))
 		s.feed(5, signed(6))
-		if s.archive.Next() != number {
+		if s.archive.NextRound() != number {
 			s.T.Fatal("it was published with four signatures")
 		}
 		s.feed(6, signed(6))
-		if s.archive.Next() != number+1 {
+		if s.archive.NextRound() != number+1 {
 			s.T.Error("it was not published with five")
 		}
 		s.WantLies("5 cosignature", "7 verdict")
@@ -538,11 +538,11 @@ func TestOnlyTheNextRoundIsAdoptedAndOnlyIfCosigned(t *testing.T) {
 		s.feed(3, &wire.Round{Bytes: s.bulletin.Sign(result, 1, 2, 3, 4).Bytes()})
 		s.feed(4, &wire.Round{Bytes: s.bulletin.Sign(s.bulletin.Rounds[0].Record, 1).Bytes()}) // not worth checking
 		s.WantLies("2 round", "3 round")
-		if !slices.Equal(s.HungUp, []int{2, 3, 4}) || s.archive.Next() != number {
-			s.T.Fatalf("it hung up on %v, and the next round is %d", s.HungUp, s.archive.Next())
+		if !slices.Equal(s.HungUp, []int{2, 3, 4}) || s.archive.NextRound() != number {
+			s.T.Fatalf("it hung up on %v, and the next round is %d", s.HungUp, s.archive.NextRound())
 		}
 		s.feed(5, &wire.Round{Bytes: s.bulletin.Sign(result).Bytes()})
-		if s.archive.Next() != number+1 {
+		if s.archive.NextRound() != number+1 {
 			s.T.Error("the true round was not adopted")
 		}
 	})

@@ -30,7 +30,7 @@ func (s *testServer) signs(r record.Record) bool {
 	for _, by := range five[:4] {
 		s.feed(by, &wire.Cosignature{Lines: must.Get(record.Cosign(fed.Federation, fed.Key(by), body, time.Now()))})
 	}
-	return s.archive.Next() > number
+	return s.archive.NextRound() > number
 }
 
 func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
@@ -44,7 +44,7 @@ func TestTrapPostsAreSignedOnlyOnceTheLogConfirmsThem(t *testing.T) {
 			s.T.Fatal("it signed posts that five operators can still void")
 		}
 		s.confirm(result)
-		if s.archive.Next() != number+1 {
+		if s.archive.NextRound() != number+1 {
 			s.T.Error("it did not sign the confirmed record")
 		}
 	})
@@ -115,7 +115,7 @@ func TestOnlyTheConfirmedRecordIsFetchedAndSigned(t *testing.T) {
 		s.WantLies("7 round")
 		s.Do(func() { offered = confirmed })
 		s.quiesce()
-		if s.archive.Next() != number+1 {
+		if s.archive.NextRound() != number+1 {
 			s.T.Error("it did not sign the confirmed record")
 		}
 	})

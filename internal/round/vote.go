@@ -15,7 +15,7 @@ func (r *Round) voteToClose() {
 	period := r.Federation.Period
 	// Clients learn a round's terms from the record of two rounds before. Waiting for that record
 	// also keeps the ledger from running ahead of the bulletin.
-	if r.Until(r.Undecided, &r.hostChanged, func() bool { return r.Archive.Next()+1 >= r.Number }) != nil {
+	if r.Until(r.Undecided, &r.hostChanged, func() bool { return r.Archive.NextRound()+1 >= r.Number }) != nil {
 		return
 	}
 	termsInTime := r.timeLeft() >= period/2

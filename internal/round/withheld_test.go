@@ -19,7 +19,7 @@ func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 			s.decide(toPublish)
 			s.feed(2, &wire.Round{Bytes: less.Bytes()})
 			time.Sleep(time.Minute)
-			if s.archive.Next() != number {
+			if s.archive.NextRound() != number {
 				s.T.Fatal("it gave up its own work on the round for a copy without the text")
 			}
 
@@ -27,7 +27,7 @@ func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 				s.replies = func(from int, request wire.Message) []wire.Message {
 					if _, ok := request.(*wire.WantRounds); ok && from == 2 {
 						return []wire.Message{&wire.Round{Bytes: less.Bytes()}}
-					} else if ok && from == 7 && honest && s.archive.Next() == number {
+					} else if ok && from == 7 && honest && s.archive.NextRound() == number {
 						s.Mu.Unlock()
 						defer s.Mu.Lock()
 						time.Sleep(500 * time.Millisecond)

@@ -51,7 +51,7 @@ func (h *handover) signSuccession(ctx context.Context) {
 		h.replica.View(func(l *ledger.Ledger) { succession, _ = l.Succession() })
 		if next, err := h.directory.Federation().NextEra(succession); err == nil {
 			h.endEra(eraEnded{next})
-		} else if !signed && h.archive.Next() >= succession.First {
+		} else if !signed && h.archive.NextRound() >= succession.First {
 			signed = true
 			signature := h.fed.SignSuccession(h.key, succession)
 			h.log.SignAndSubmit(ledger.SuccessionSignature{Signature: [64]byte(signature)})

@@ -85,7 +85,7 @@ func (h *peerHandler) reply(ctx context.Context, from int, request wire.Message,
 	switch m := request.(type) {
 	case *wire.Moved:
 		if h.moves.learnFromPeer(from, m) != nil {
-			h.monitor.Lied(from, round.LieRequest, h.archive.Next())
+			h.monitor.Lied(from, round.LieRequest, h.archive.NextRound())
 			return errLied
 		}
 	case *wire.WantEraSnapshot:

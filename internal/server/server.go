@@ -128,11 +128,11 @@ func (s *seatedServer) connect() (err error) {
 		Logger:  s.logger,
 		Now:     s.Now,
 		Request: func(ctx context.Context, to int, m []byte) ([]byte, error) { return callLog(ctx, s.links, to, m) },
-		Lied:    func(server int) { s.monitor.Lied(server, monitor.LieLog, s.archive.Next()) },
+		Lied:    func(server int) { s.monitor.Lied(server, monitor.LieLog, s.archive.NextRound()) },
 		Damaged: s.data.WarnCorruptLog,
 
 		Wrap:        s.WrapOrder,
-		SignedTwice: func(server int) { s.monitor.Lied(server, health.SignedTwice, s.archive.Next()) },
+		SignedTwice: func(server int) { s.monitor.Lied(server, health.SignedTwice, s.archive.NextRound()) },
 	}
 	for i, card := range s.fed.Servers {
 		links.Keys[i], log.Keys[i] = card.Identity, card.Order
@@ -148,7 +148,7 @@ func (s *seatedServer) connect() (err error) {
 	s.log = replica.NewLog(common, s.WrapSubmit(common.Submit), s.fed, s.Key)
 	s.snapshots = &eraSnapshots{fed: s.fed, data: s.data, links: s.links}
 
-	archived := s.archive.Next()
+	archived := s.archive.NextRound()
 	checkDisk := sync.OnceFunc(func() { s.data.CheckAgainstLedger(s.replica.View, s.keys, archived) })
 	s.rounds, err = round.New(round.Config{
 		Federation: s.fed, Key: s.Key, Kind: kind, Scheduler: new(wait.Scheduler), Clock: s.Now, Secret: s.keys.Secret,
@@ -252,7 +252,7 @@ func (s *seatedServer) run(ctx context.Context, endEra context.CancelCauseFunc) 
 	connlimit.LimitUnsent(public)
 
 	s.logger.Info("starting", "federation", s.fed.Name, "fingerprint", s.fed.Fingerprint(),
-		"next_round", s.archive.Next(), "seats", clientPort.MaxConnections())
+		"next_round", s.archive.NextRound(), "seats", clientPort.MaxConnections())
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.links.Run(ctx, peers, handler.handle) })

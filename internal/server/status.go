@@ -42,7 +42,7 @@ func (r *statusReporter) current() health.Status {
 		Federation: r.fed.Name, Fingerprint: r.fed.Fingerprint(),
 		Era: r.fed.Era(), EraFingerprint: r.fed.EraFingerprint(),
 		Height: log.Height, Tip: log.Tip,
-		NextRound: r.archive.Next(), ArchiveDamaged: r.archive.Damaged(), Gaps: gapsOf(r.archive),
+		NextRound: r.archive.NextRound(), ArchiveDamaged: r.archive.Damaged(), Gaps: gapsOf(r.archive),
 		Connections: r.clients.Connections(), Seats: r.clients.MaxConnections(),
 		HTTPSProblem: r.webPort.certificateProblem(),
 	}
@@ -156,7 +156,7 @@ func (r *statusReporter) addGauges() {
 	gauge("height", "The height of this server's log.", nil,
 		func() float64 { return float64(r.log.Status().Height) })
 	gauge("next_round", "The first round not yet published here.", nil,
-		func() float64 { return float64(r.archive.Next()) })
+		func() float64 { return float64(r.archive.NextRound()) })
 	gauge("connections", "Connections from enrolled clients.", nil,
 		func() float64 { return float64(r.clients.Connections()) })
 	gauge("seats", "The most connections that this server takes from clients.", nil,

@@ -142,20 +142,20 @@ func (k keyring) Erase(ctx context.Context, newest uint64, named [][]byte) error
 // fakeArchive is one run's [round.Archive].
 type fakeArchive struct{ *serverRun }
 
-func (s fakeArchive) Next() uint64 { return uint64(len(s.disk.archive)) }
+func (s fakeArchive) NextRound() uint64 { return uint64(len(s.disk.archive)) }
 
 func (s fakeArchive) Bytes(n uint64) ([]byte, error) {
-	if n >= s.Next() {
+	if n >= s.NextRound() {
 		return nil, errors.New("no such round")
 	}
 	return s.disk.archive[n].Bytes(), nil
 }
 
 func (s fakeArchive) newest() *record.Round {
-	if s.Next() == 0 {
+	if s.NextRound() == 0 {
 		return nil
 	}
-	return s.disk.archive[s.Next()-1].Round
+	return s.disk.archive[s.NextRound()-1].Round
 }
 
 func (s fakeArchive) Draft(r *record.Record) ([]byte, record.Proof, error) {
@@ -170,7 +170,7 @@ func (s fakeArchive) Publish(ctx context.Context, round *record.Round) error {
 	signers, err := round.Verify(fed)
 	w.require(err == nil,
 		"promise 1: server %d publishes round %d, signed by %v: %v", s.number, round.Number, signers, err)
-	w.require(round.Number == s.Next() && (round.Number == 0 || round.Follows(fed, s.newest())),
+	w.require(round.Number == s.NextRound() && (round.Number == 0 || round.Follows(fed, s.newest())),
 		"promise 1: server %d publishes round %d out of sequence", s.number, round.Number)
 	if round.Number > s.drafted {
 		w.logf("took a record: server %d, round %d", s.number, round.Number)

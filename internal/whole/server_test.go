@@ -210,8 +210,8 @@ func (s *testServer) NewTable(r *round.Round) round.Table {
 	return table
 }
 
-// Next is the archive's.
-func (s *testServer) Next() uint64 { return locked(s, func() uint64 { return s.next }) }
+// NextRound is the archive's.
+func (s *testServer) NextRound() uint64 { return locked(s, func() uint64 { return s.next }) }
 
 // reply speaks for a peer.
 func (s *testServer) reply(from int, request wire.Message) []wire.Message {

@@ -10,8 +10,8 @@ import (
 // buffers spares the server from clearing, collecting and faulting in that much memory.
 var bufferPools sync.Map // from length to *sync.Pool of *[]byte
 
-// walkBuffer is walkBytes for a buffer that the receiver may pass to [Recycle].
-func walkBuffer(c *coder.Coder, p *[]byte) {
+// serializeBuffer is serializeBytes for a buffer that the receiver may pass to [Recycle].
+func serializeBuffer(c *coder.Coder, p *[]byte) {
 	if n := c.Count(len(*p), coder.Any, 1); c.Reading() {
 		*p = NewBuffer(n)
 	}

@@ -13,7 +13,7 @@ func Write(w io.Writer, m Message) error {
 	return coder.Write(w, func(c *coder.Coder) {
 		k := m.kind()
 		coder.Number(c, &k, 1)
-		m.walk(c)
+		m.serialize(c)
 	})
 }
 
@@ -31,7 +31,7 @@ func Read(r io.Reader, limit int) (Message, error) {
 		c.Require(known)
 		if known {
 			m = create()
-			m.walk(c)
+			m.serialize(c)
 		}
 	})
 	if err != nil && m != nil {
@@ -42,9 +42,9 @@ func Read(r io.Reader, limit int) (Message, error) {
 	return m, nil
 }
 
-// walkBytes reads or writes a byte string. A string that was read is never nil, so a receiver can
+// serializeBytes reads or writes a byte string. A string that was read is never nil, so a receiver can
 // tell a peer that sent an empty string from a peer that has sent no message.
-func walkBytes(c *coder.Coder, p *[]byte) {
+func serializeBytes(c *coder.Coder, p *[]byte) {
 	if n := c.Count(len(*p), coder.Any, 1); c.Reading() {
 		*p = make([]byte, n)
 	}

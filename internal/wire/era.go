@@ -30,21 +30,21 @@ func LogProtocol(eraID [32]byte) Protocol { return Protocol(fmt.Sprintf("%s log 
 // Era is a server's first message to a client, once the federation has changed.
 type Era struct{ Number uint32 }
 
-func (*Era) kind() kind            { return 20 }
-func (m *Era) walk(c *coder.Coder) { c.Uint32(&m.Number) }
+func (*Era) kind() kind                 { return 20 }
+func (m *Era) serialize(c *coder.Coder) { c.Uint32(&m.Number) }
 
 // WantFederation asks, on the client port, for the federation's file. The reply is Data if the
 // server knows a later era than the one given, and otherwise Done.
 type WantFederation struct{ Era uint32 }
 
-func (*WantFederation) kind() kind            { return 21 }
-func (m *WantFederation) walk(c *coder.Coder) { c.Uint32(&m.Era) }
+func (*WantFederation) kind() kind                 { return 21 }
+func (m *WantFederation) serialize(c *coder.Coder) { c.Uint32(&m.Era) }
 
 // WantEraSnapshot asks a peer for the first ledger of this era. The replies are Data, to be joined.
 type WantEraSnapshot struct{}
 
-func (*WantEraSnapshot) kind() kind        { return 50 }
-func (*WantEraSnapshot) walk(*coder.Coder) {}
+func (*WantEraSnapshot) kind() kind             { return 50 }
+func (*WantEraSnapshot) serialize(*coder.Coder) {}
 
 // maxUnsolicited is more messages than an honest server sends before it reads any.
 const maxUnsolicited = 2 * federation.Size

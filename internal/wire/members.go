@@ -11,15 +11,15 @@ import (
 // Status once it is there, or a Refusal if there is no number to be had.
 type Rejoin struct{ federation.RejoinRequest }
 
-func (*Rejoin) kind() kind            { return 22 }
-func (m *Rejoin) walk(c *coder.Coder) { m.Walk(c) }
+func (*Rejoin) kind() kind                 { return 22 }
+func (m *Rejoin) serialize(c *coder.Coder) { m.Serialize(c) }
 
 // Cancel asks a server to put a newsroom's cancellation in the log. The reply is
 // Done once it is there, or a Refusal.
 type Cancel struct{ federation.Cancellation }
 
-func (*Cancel) kind() kind            { return 23 }
-func (m *Cancel) walk(c *coder.Coder) { m.Walk(c) }
+func (*Cancel) kind() kind                 { return 23 }
+func (m *Cancel) serialize(c *coder.Coder) { m.Serialize(c) }
 
 // MaxInvitationStates is how many invitations one message can describe.
 const MaxInvitationStates = 10_000
@@ -29,7 +29,7 @@ const MaxInvitationStates = 10_000
 type WantInvitationStates struct{ First, Count int }
 
 func (*WantInvitationStates) kind() kind { return 24 }
-func (m *WantInvitationStates) walk(c *coder.Coder) {
+func (m *WantInvitationStates) serialize(c *coder.Coder) {
 	coder.Number(c, &m.First, 4)
 	coder.Number(c, &m.Count, 2)
 	c.Require(m.Count <= MaxInvitationStates)
@@ -43,7 +43,7 @@ type InvitationStates struct {
 }
 
 func (*InvitationStates) kind() kind { return 25 }
-func (m *InvitationStates) walk(c *coder.Coder) {
+func (m *InvitationStates) serialize(c *coder.Coder) {
 	coder.Number(c, &m.Quota, 4)
 	c.Bool(&m.Suspended)
 	coder.List(c, &m.States, MaxInvitationStates, 1, func(state *federation.InvitationState) {

@@ -8,13 +8,13 @@ import (
 )
 
 // A Message is a pointer to one of the structs in this package. Each lists its
-// fields once, in walk, which serves for both reading and writing.
+// fields once, in serialize, which serves for both reading and writing.
 //
 // Nothing in a message is to be trusted merely because it arrived: headers, rounds, receipts and
 // shares are carried as bytes, and checked by whoever uses them.
 type Message interface {
 	kind() kind
-	walk(c *coder.Coder)
+	serialize(c *coder.Coder)
 }
 
 // kind is the first byte of a message.
@@ -84,7 +84,7 @@ type Status struct {
 }
 
 func (*Status) kind() kind { return 1 }
-func (m *Status) walk(c *coder.Coder) {
+func (m *Status) serialize(c *coder.Coder) {
 	coder.Enum(c, &m.Standing, federation.Expired)
 	c.Uint32(&m.Client)
 	c.Uint64(&m.Next)
@@ -99,8 +99,8 @@ func (m *Status) walk(c *coder.Coder) {
 // Status once it is there, or a Refusal.
 type Enrol struct{ Enrolment []byte }
 
-func (*Enrol) kind() kind            { return 2 }
-func (m *Enrol) walk(c *coder.Coder) { walkBytes(c, &m.Enrolment) }
+func (*Enrol) kind() kind                 { return 2 }
+func (m *Enrol) serialize(c *coder.Coder) { serializeBytes(c, &m.Enrolment) }
 
 // Reason says why an enrolment was refused.
 type Reason uint8
@@ -118,8 +118,8 @@ const (
 // Refusal is the reply to an Enrol, or a newsroom's request, that cannot succeed.
 type Refusal struct{ Reason Reason }
 
-func (*Refusal) kind() kind            { return 3 }
-func (m *Refusal) walk(c *coder.Coder) { coder.Enum(c, &m.Reason, TooManyRanges) }
+func (*Refusal) kind() kind                 { return 3 }
+func (m *Refusal) serialize(c *coder.Coder) { coder.Enum(c, &m.Reason, TooManyRanges) }
 
 // Detail says what a client is sent of a round, beside its brief.
 type Detail uint8
@@ -140,7 +140,7 @@ type Follow struct {
 }
 
 func (*Follow) kind() kind { return 4 }
-func (m *Follow) walk(c *coder.Coder) {
+func (m *Follow) serialize(c *coder.Coder) {
 	c.Uint64(&m.From)
 	c.Bool(&m.Chained)
 	coder.Enum(c, &m.Detail, Posts)
@@ -156,19 +156,19 @@ type Update struct {
 }
 
 func (*Update) kind() kind { return 11 }
-func (m *Update) walk(c *coder.Coder) {
+func (m *Update) serialize(c *coder.Coder) {
 	c.Uint64(&m.Round)
 	c.Bool(&m.Chained)
-	walkBytes(c, &m.Brief)
+	serializeBytes(c, &m.Brief)
 	coder.Enum(c, &m.Detail, DeflatedPosts)
-	walkBytes(c, &m.Details)
+	serializeBytes(c, &m.Details)
 }
 
 // Round carries an encoded, co-signed round from one server to another.
 type Round struct{ Bytes []byte }
 
-func (*Round) kind() kind            { return 5 }
-func (m *Round) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
+func (*Round) kind() kind                 { return 5 }
+func (m *Round) serialize(c *coder.Coder) { serializeBytes(c, &m.Bytes) }
 
 // Offer shows a server a submission's header, and asks if it wants the body.
 type Offer struct {
@@ -177,8 +177,8 @@ type Offer struct {
 }
 
 func (*Offer) kind() kind { return 6 }
-func (m *Offer) walk(c *coder.Coder) {
-	walkBytes(c, &m.Header)
+func (m *Offer) serialize(c *coder.Coder) {
+	serializeBytes(c, &m.Header)
 	c.Bool(&m.Again)
 }
 
@@ -205,7 +205,7 @@ type OfferReply struct {
 }
 
 func (*OfferReply) kind() kind { return 7 }
-func (m *OfferReply) walk(c *coder.Coder) {
+func (m *OfferReply) serialize(c *coder.Coder) {
 	c.Uint64(&m.Round)
 	coder.Enum(c, &m.Reply, Refused)
 }
@@ -213,15 +213,15 @@ func (m *OfferReply) walk(c *coder.Coder) {
 // Body is the part of a submission that does not fit in its header: a whole table, encrypted.
 type Body struct{ Bytes []byte }
 
-func (*Body) kind() kind            { return 8 }
-func (m *Body) walk(c *coder.Coder) { walkBuffer(c, &m.Bytes) }
+func (*Body) kind() kind                 { return 8 }
+func (m *Body) serialize(c *coder.Coder) { serializeBuffer(c, &m.Bytes) }
 
 // Packets end an upload. They are the servers' sealed roots, in the servers' order.
 type Packets struct{ Sealed [][]byte }
 
 func (*Packets) kind() kind { return 9 }
-func (m *Packets) walk(c *coder.Coder) {
-	coder.List(c, &m.Sealed, federation.Size, 4, func(p *[]byte) { walkBytes(c, p) })
+func (m *Packets) serialize(c *coder.Coder) {
+	coder.List(c, &m.Sealed, federation.Size, 4, func(p *[]byte) { serializeBytes(c, p) })
 }
 
 // Receipt carries the proof that a submission was admitted.
@@ -231,9 +231,9 @@ type Receipt struct {
 }
 
 func (*Receipt) kind() kind { return 10 }
-func (m *Receipt) walk(c *coder.Coder) {
+func (m *Receipt) serialize(c *coder.Coder) {
 	c.Uint64(&m.Round)
-	walkBytes(c, &m.Bytes)
+	serializeBytes(c, &m.Bytes)
 }
 
 // Moved carries a server's signed addresses. A server sends its clients a Moved for each move in
@@ -247,7 +247,7 @@ type Moved struct {
 func NewMoved(server int, a federation.Addresses) *Moved { return &Moved{uint8(server), a.Bytes()} }
 
 func (*Moved) kind() kind { return 12 }
-func (m *Moved) walk(c *coder.Coder) {
+func (m *Moved) serialize(c *coder.Coder) {
 	coder.Enum(c, &m.Server, federation.Size)
 	c.Require(m.Server > 0)
 	c.Bytes(&m.Addresses, federation.MaxAddresses)
@@ -268,11 +268,11 @@ type Forward struct {
 }
 
 func (*Forward) kind() kind { return 32 }
-func (m *Forward) walk(c *coder.Coder) {
-	walkBytes(c, &m.Header)
-	walkBytes(c, &m.Packet)
+func (m *Forward) serialize(c *coder.Coder) {
+	serializeBytes(c, &m.Header)
+	serializeBytes(c, &m.Packet)
 	c.Uint32(&m.Delay)
-	walkBuffer(c, &m.Attachment)
+	serializeBuffer(c, &m.Attachment)
 }
 
 // Subscribe asks for all that a server has sent, and will send, about a round: BucketSignatures,
@@ -280,8 +280,8 @@ func (m *Forward) walk(c *coder.Coder) {
 // opened.
 type Subscribe struct{ Round uint64 }
 
-func (*Subscribe) kind() kind            { return 33 }
-func (m *Subscribe) walk(c *coder.Coder) { c.Uint64(&m.Round) }
+func (*Subscribe) kind() kind                 { return 33 }
+func (m *Subscribe) serialize(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // BucketSignature is a server's signature on a bucket, from which receipts are made.
 type BucketSignature struct {
@@ -290,9 +290,9 @@ type BucketSignature struct {
 }
 
 func (*BucketSignature) kind() kind { return 34 }
-func (m *BucketSignature) walk(c *coder.Coder) {
+func (m *BucketSignature) serialize(c *coder.Coder) {
 	c.Uint32(&m.Bucket)
-	walkBytes(c, &m.Signature)
+	serializeBytes(c, &m.Signature)
 }
 
 // Share is a server's share of one of the steps after the close.
@@ -302,16 +302,16 @@ type Share struct {
 }
 
 func (*Share) kind() kind { return 35 }
-func (m *Share) walk(c *coder.Coder) {
+func (m *Share) serialize(c *coder.Coder) {
 	coder.Enum(c, &m.Step, 255)
-	walkBytes(c, &m.Bytes)
+	serializeBytes(c, &m.Bytes)
 }
 
 // Cosignature is a server's signature lines for a round's checkpoint.
 type Cosignature struct{ Lines []byte }
 
-func (*Cosignature) kind() kind            { return 36 }
-func (m *Cosignature) walk(c *coder.Coder) { walkBytes(c, &m.Lines) }
+func (*Cosignature) kind() kind                 { return 36 }
+func (m *Cosignature) serialize(c *coder.Coder) { serializeBytes(c, &m.Lines) }
 
 // WantHeld asks for parts of admitted submissions, to repair them. The replies are a Held for each
 // client of whose submission the server has any part.
@@ -322,7 +322,7 @@ type WantHeld struct {
 }
 
 func (*WantHeld) kind() kind { return 37 }
-func (m *WantHeld) walk(c *coder.Coder) {
+func (m *WantHeld) serialize(c *coder.Coder) {
 	c.Uint64(&m.Round)
 	c.Bool(&m.Attachments)
 	coder.List(c, &m.Clients, coder.Any, 4, c.Uint32)
@@ -336,10 +336,10 @@ type Held struct {
 }
 
 func (*Held) kind() kind { return 38 }
-func (m *Held) walk(c *coder.Coder) {
-	walkBytes(c, &m.Header)
-	walkBytes(c, &m.Seeds)
-	walkBuffer(c, &m.Attachment)
+func (m *Held) serialize(c *coder.Coder) {
+	serializeBytes(c, &m.Header)
+	serializeBytes(c, &m.Seeds)
+	serializeBuffer(c, &m.Attachment)
 }
 
 // WantBucket asks for a server's sum of a bucket's attachments. The reply is a
@@ -350,7 +350,7 @@ type WantBucket struct {
 }
 
 func (*WantBucket) kind() kind { return 44 }
-func (m *WantBucket) walk(c *coder.Coder) {
+func (m *WantBucket) serialize(c *coder.Coder) {
 	c.Uint64(&m.Round)
 	c.Uint32(&m.Bucket)
 }
@@ -359,37 +359,37 @@ func (m *WantBucket) walk(c *coder.Coder) {
 // hash. The reply is a Data, if the server has it.
 type WantSum struct{ Round uint64 }
 
-func (*WantSum) kind() kind            { return 39 }
-func (m *WantSum) walk(c *coder.Coder) { c.Uint64(&m.Round) }
+func (*WantSum) kind() kind                 { return 39 }
+func (m *WantSum) serialize(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // WantRecord asks for the record of a round that is confirmed, but not yet co-signed.
 // The reply is a Data, if the server has that record.
 type WantRecord struct{ Round uint64 }
 
-func (*WantRecord) kind() kind            { return 47 }
-func (m *WantRecord) walk(c *coder.Coder) { c.Uint64(&m.Round) }
+func (*WantRecord) kind() kind                 { return 47 }
+func (m *WantRecord) serialize(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // WantRounds asks for published rounds from From on. The replies are some Rounds, in order.
 type WantRounds struct{ From uint64 }
 
-func (*WantRounds) kind() kind            { return 40 }
-func (m *WantRounds) walk(c *coder.Coder) { c.Uint64(&m.From) }
+func (*WantRounds) kind() kind                 { return 40 }
+func (m *WantRounds) serialize(c *coder.Coder) { c.Uint64(&m.From) }
 
 // LogRequest carries a request from one server's log to another's. The reply is a Data, unless the
 // log has nothing to send.
 type LogRequest struct{ Bytes []byte }
 
-func (*LogRequest) kind() kind            { return 41 }
-func (m *LogRequest) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
+func (*LogRequest) kind() kind                 { return 41 }
+func (m *LogRequest) serialize(c *coder.Coder) { serializeBytes(c, &m.Bytes) }
 
 // Data is the reply to a WantSum, a WantRecord or a LogRequest.
 type Data struct{ Bytes []byte }
 
-func (*Data) kind() kind            { return 42 }
-func (m *Data) walk(c *coder.Coder) { walkBytes(c, &m.Bytes) }
+func (*Data) kind() kind                 { return 42 }
+func (m *Data) serialize(c *coder.Coder) { serializeBytes(c, &m.Bytes) }
 
 // Done ends the replies to a request.
 type Done struct{}
 
-func (*Done) kind() kind        { return 43 }
-func (*Done) walk(*coder.Coder) {}
+func (*Done) kind() kind             { return 43 }
+func (*Done) serialize(*coder.Coder) {}

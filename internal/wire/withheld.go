@@ -10,14 +10,14 @@ import (
 // round sends neither.
 type WantTexts struct{ Round uint64 }
 
-func (*WantTexts) kind() kind            { return 60 }
-func (m *WantTexts) walk(c *coder.Coder) { c.Uint64(&m.Round) }
+func (*WantTexts) kind() kind                 { return 60 }
+func (m *WantTexts) serialize(c *coder.Coder) { c.Uint64(&m.Round) }
 
 // WantGaps asks a peer which texts it lacks. The reply is a Gaps.
 type WantGaps struct{}
 
-func (*WantGaps) kind() kind        { return 61 }
-func (*WantGaps) walk(*coder.Coder) {}
+func (*WantGaps) kind() kind             { return 61 }
+func (*WantGaps) serialize(*coder.Coder) {}
 
 // MaxGaps is the most that a Gaps lists.
 const MaxGaps = 100
@@ -41,7 +41,7 @@ type Gap struct {
 }
 
 func (*Gaps) kind() kind { return 62 }
-func (m *Gaps) walk(c *coder.Coder) {
+func (m *Gaps) serialize(c *coder.Coder) {
 	c.Bytes(&m.Version, MaxVersion)
 	c.Uint32(&m.Total)
 	coder.List(c, &m.Newest, MaxGaps, 8+4+1, func(g *Gap) {

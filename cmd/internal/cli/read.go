@@ -16,7 +16,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -47,7 +47,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		// OnError is set before the first request, because Latest leaves some running.
 		var following atomic.Bool
 		warn := RateLimitErrors(func(url string, err error) {
-			cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, plain.Text(err.Error()))
+			cmd.PrintErrf("lanternwall: %s: %s; still trying\n", url, sanitize.Text(err.Error()))
 		})
 		reader.OnError = func(url string, err error) {
 			if following.Load() {
@@ -116,10 +116,10 @@ func (s *BulletinFlags) explain(err error) error {
 		return errors.New("interrupted before the newest round")
 	case len(s.servers) > 0:
 		return fmt.Errorf("cannot read the bulletin there (%s): "+
-			"name another server, or leave out --server to ask all seven", plain.Text(err.Error()))
+			"name another server, or leave out --server to ask all seven", sanitize.Text(err.Error()))
 	}
 	return fmt.Errorf("cannot read the bulletin (%s): "+
-		"check your connection, or name a server or mirror with --server", plain.Text(err.Error()))
+		"check your connection, or name a server or mirror with --server", sanitize.Text(err.Error()))
 }
 
 // RateLimitErrors passes on at most one error every five minutes for each server.
@@ -140,7 +140,7 @@ func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 	if asJSON {
 		b, err := r.MarshalJSON()
 		if err == nil {
-			_, err = fmt.Fprintf(w, "%s\n", plain.JSON(b))
+			_, err = fmt.Fprintf(w, "%s\n", sanitize.JSON(b))
 		}
 		return err
 	}
@@ -164,12 +164,12 @@ func printRound(w io.Writer, r *record.Round, asJSON bool) error {
 	for i, post := range r.Posts {
 		switch notice := post.Withheld; {
 		case notice == nil:
-			fmt.Fprintf(&b, "  | %s\n", plain.Text(post.Text))
+			fmt.Fprintf(&b, "  | %s\n", sanitize.Text(post.Text))
 		case notice.Reason == "":
 			fmt.Fprintf(&b, "  ! Post %d is missing from this copy. Another server or mirror may have it.\n", i+1)
 		default:
 			fmt.Fprintf(&b, "  ! Post %d is withheld. Another server or mirror may have it. "+
-				"The reason given, which nobody has signed: %s\n", i+1, plain.Text(notice.Reason))
+				"The reason given, which nobody has signed: %s\n", i+1, sanitize.Text(notice.Reason))
 		}
 	}
 	_, err := w.Write(b.Bytes())

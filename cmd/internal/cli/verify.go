@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -49,7 +49,7 @@ from "read --json" or a server's page, or one round in binary. "-" is standard i
 				return err
 			} else if err != nil {
 				return fmt.Errorf("%s does NOT verify (%s): do not rely on it; "+
-					"check the federation file, or save the round again", file, plain.Text(err.Error()))
+					"check the federation file, or save the round again", file, sanitize.Text(err.Error()))
 			}
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "\nVerified for %q, whose fingerprint is\n%s\n",
@@ -74,7 +74,7 @@ func eachSavedRound(path string, use func(*record.Round) error) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if first[0] < '\t' { // a version number, which cannot begin JSON
+	if first[0] < '\t' { // a binary round begins with its format's version; JSON never begins below a tab
 		b, err := io.ReadAll(io.LimitReader(in, record.MaxRound+1))
 		if err != nil {
 			return err

@@ -1,7 +1,7 @@
 // Package abfile keeps a file in a browser's private file system, which can
 // overwrite but cannot rename (docs/protocol.md, "The folder in a browser").
 //
-// It is an A/B file: the data is in one of two halves. A new version goes into the other half. The
+// It is an A/B file: the data is in one of two slots. A new version goes into the other slot. The
 // old version is then overwritten with zeros, because it would say which texts this client
 // published. A database would keep old versions in its logs, for a time that we cannot choose.
 package abfile
@@ -13,53 +13,53 @@ import (
 	"slices"
 )
 
-// A Half is one file in the browser's file system.
-type Half interface {
+// A Slot is one file in the browser's file system.
+type Slot interface {
 	Read() ([]byte, error)
 	// Overwrite writes from the start, in place. It is durable on return, and
 	// a crash may leave any part of the data written.
 	Overwrite([]byte) error
 }
 
-// A File is two halves.
-type File [2]Half
+// A SlotPair is one logical file. Each of its slots can hold a complete version.
+type SlotPair [2]Slot
 
 const (
-	blockSize  = 4 << 10 // a half's size is a multiple of this
+	blockSize  = 4 << 10 // a slot's size is a multiple of this
 	headerSize = sha256.Size + 8 + 4
 )
 
-// A version is what a half holds. The number 0 means that the half is empty, or its write was torn.
+// A version is what a slot holds. The number 0 means that the slot is empty, or its write was torn.
 type version struct {
 	number uint64
 	data   []byte
-	size   int // of the half
+	size   int // of the slot
 }
 
-func parse(half []byte) version {
-	if len(half) < headerSize || [sha256.Size]byte(half) != sha256.Sum256(half[sha256.Size:]) {
-		return version{size: len(half)}
+func parse(slot []byte) version {
+	if len(slot) < headerSize || [sha256.Size]byte(slot) != sha256.Sum256(slot[sha256.Size:]) {
+		return version{size: len(slot)}
 	}
-	length := min(int(binary.BigEndian.Uint32(half[sha256.Size+8:])), len(half)-headerSize)
-	return version{binary.BigEndian.Uint64(half[sha256.Size:]), half[headerSize:][:length], len(half)}
+	length := min(int(binary.BigEndian.Uint32(slot[sha256.Size+8:])), len(slot)-headerSize)
+	return version{binary.BigEndian.Uint64(slot[sha256.Size:]), slot[headerSize:][:length], len(slot)}
 }
 
 func (v version) bytes() []byte {
-	half := make([]byte, v.size)
-	binary.BigEndian.PutUint64(half[sha256.Size:], v.number)
-	binary.BigEndian.PutUint32(half[sha256.Size+8:], uint32(len(v.data)))
-	copy(half[headerSize:], v.data)
-	sum := sha256.Sum256(half[sha256.Size:])
-	copy(half, sum[:])
-	return half
+	slot := make([]byte, v.size)
+	binary.BigEndian.PutUint64(slot[sha256.Size:], v.number)
+	binary.BigEndian.PutUint32(slot[sha256.Size+8:], uint32(len(v.data)))
+	copy(slot[headerSize:], v.data)
+	sum := sha256.Sum256(slot[sha256.Size:])
+	copy(slot, sum[:])
+	return slot
 }
 
-// newest returns the latest intact version, and the index of its half. v.size is the larger half's
+// newest returns the latest intact version, and the index of its slot. v.size is the larger slot's
 // size.
-func (f File) newest() (v version, at int, err error) {
+func (f SlotPair) newest() (v version, at int, err error) {
 	size := 0
-	for i, half := range f {
-		content, err := half.Read()
+	for i, slot := range f {
+		content, err := slot.Read()
 		if err != nil {
 			return v, 0, err
 		}
@@ -73,7 +73,7 @@ func (f File) newest() (v version, at int, err error) {
 }
 
 // Read returns fs.ErrNotExist if nothing has been written.
-func (f File) Read() ([]byte, error) {
+func (f SlotPair) Read() ([]byte, error) {
 	v, _, err := f.newest()
 	if err == nil && v.number == 0 {
 		err = fs.ErrNotExist
@@ -82,7 +82,7 @@ func (f File) Read() ([]byte, error) {
 }
 
 // Write replaces the file, all or nothing. It is durable on return.
-func (f File) Write(data []byte) error {
+func (f SlotPair) Write(data []byte) error {
 	old, at, err := f.newest()
 	if err != nil {
 		return err

@@ -16,15 +16,15 @@ import (
 
 var errCrash = errors.New("the power is off")
 
-// A half writes until its budget of bytes, which two share, has run out.
-type half struct {
+// A slot writes until its budget of bytes, which two share, has run out.
+type slot struct {
 	content []byte
 	budget  *int
 }
 
-func (h *half) Read() ([]byte, error) { return slices.Clone(h.content), nil }
+func (h *slot) Read() ([]byte, error) { return slices.Clone(h.content), nil }
 
-func (h *half) Overwrite(b []byte) error {
+func (h *slot) Overwrite(b []byte) error {
 	n := min(len(b), *h.budget)
 	*h.budget -= n
 	h.content = append(slices.Clone(b[:n]), h.content[min(n, len(h.content)):]...)
@@ -37,8 +37,8 @@ func (h *half) Overwrite(b []byte) error {
 func TestACrashLeavesTheOldVersionOrTheNew(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var budget int
-		a, b := &half{budget: &budget}, &half{budget: &budget}
-		file := File{a, b}
+		a, b := &slot{budget: &budget}, &slot{budget: &budget}
+		file := SlotPair{a, b}
 		var kept []byte
 		for i := range byte(8) {
 			next := bytes.Repeat([]byte{'a' + i}, rapid.SampledFrom([]int{100, 100, blockSize}).Draw(t, "size"))
@@ -51,21 +51,21 @@ func TestACrashLeavesTheOldVersionOrTheNew(t *testing.T) {
 				t.Fatalf("write %d (%v) left %.10q (%v)", i, failure, got, err)
 			}
 			if failure == nil && (len(a.content) != len(b.content) || kept != nil && bytes.Contains(slices.Concat(a.content, b.content), kept[:100])) {
-				t.Fatalf("write %d left the old version, or halves of two sizes", i)
+				t.Fatalf("write %d left the old version, or slots of two sizes", i)
 			}
 			kept = got
 		}
 	})
 }
 
-// The changes are written every few seconds, so each half must be one block of the disk.
+// The changes are written every few seconds, so each slot must be one block of the disk.
 func TestTheChangesTakeOneBlock(t *testing.T) {
 	budget := 1 << 20
-	a, b := &half{budget: &budget}, &half{budget: &budget}
+	a, b := &slot{budget: &budget}, &slot{budget: &budget}
 	id := &folder.Identity{Key: make([]byte, ed25519.PrivateKeySize)}
 	changes := id.SealChanges(id.SealState(new(folder.State)), make([]byte, outbox.ChangesSize))
-	if err := (File{a, b}).Write(changes); err != nil || len(a.content) != 4096 || len(b.content) != 4096 {
-		t.Errorf("halves of %d and %d bytes, and %v", len(a.content), len(b.content), err)
+	if err := (SlotPair{a, b}).Write(changes); err != nil || len(a.content) != 4096 || len(b.content) != 4096 {
+		t.Errorf("slots of %d and %d bytes, and %v", len(a.content), len(b.content), err)
 	}
 }
 

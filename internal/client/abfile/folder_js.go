@@ -13,26 +13,26 @@ import (
 // ErrStorage means that the browser does not let the page keep files.
 var ErrStorage = errors.New("the browser's storage cannot be used")
 
-// A Folder is a client's folder in the private file system of a page's origin. It
-// works only in a dedicated worker. The browser lets one worker at a time have a
-// file open, and a Folder never closes one.
+// A Folder is a client's folder in the browser's origin private file system (OPFS). Each file is a
+// [SlotPair], whose two slots are written alternately. A Folder works only in a dedicated worker.
+// Its access handles are exclusive and are never closed, so no other worker can use the files.
 type Folder struct {
 	mu    sync.Mutex
-	files map[string]File
+	files map[string]SlotPair
 }
 
 // ReadFile implements client.Folder.
 func (f *Folder) ReadFile(name string) (data []byte, err error) {
-	err = f.with(name, func(file File) error { data, err = file.Read(); return err })
+	err = f.with(name, func(file SlotPair) error { data, err = file.Read(); return err })
 	return data, err
 }
 
 // WriteFile implements client.Folder.
 func (f *Folder) WriteFile(name string, data []byte) error {
-	return f.with(name, func(file File) error { return file.Write(data) })
+	return f.with(name, func(file SlotPair) error { return file.Write(data) })
 }
 
-func (f *Folder) with(name string, use func(File) error) (err error) {
+func (f *Folder) with(name string, use func(SlotPair) error) (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer func() {
@@ -41,7 +41,7 @@ func (f *Folder) with(name string, use func(File) error) (err error) {
 		}
 	}()
 	if f.files == nil {
-		f.files = map[string]File{}
+		f.files = map[string]SlotPair{}
 	}
 	file := f.files[name]
 	for i := range file {
@@ -55,7 +55,7 @@ func (f *Folder) with(name string, use func(File) error) (err error) {
 	return use(file)
 }
 
-func open(name string) (Half, error) {
+func open(name string) (Slot, error) {
 	root, err := promise.Await(js.Global().Get("navigator").Get("storage").Call("getDirectory"))
 	if err != nil {
 		return nil, err

@@ -40,8 +40,9 @@ const (
 	lingerTimeout = 10 * time.Second // how long an opener stays, to tell the others why the ceremony has failed
 )
 
-// An Operator is a person at a terminal, with a folder that [operator.Init] made.
-type Operator struct {
+// A Terminal is where an operator runs a ceremony: its input and output, and the folder that
+// [operator.Init] made.
+type Terminal struct {
 	Home string
 	In   io.Reader
 	Out  io.Writer
@@ -49,7 +50,7 @@ type Operator struct {
 
 // Open holds a ceremony on the server's port for clients, and takes part in it. The
 // rules are a federation without servers. It returns nil once the federation is installed.
-func Open(ctx context.Context, o Operator, rules federation.Federation, timeout time.Duration) error {
+func Open(ctx context.Context, o Terminal, rules federation.Federation, timeout time.Duration) error {
 	p, release, err := o.newParticipant()
 	if err != nil {
 		return err
@@ -100,7 +101,7 @@ func Open(ctx context.Context, o Operator, rules federation.Federation, timeout 
 
 // Join takes part in another operator's ceremony. It returns nil once the federation is
 // installed. After an interruption it can be called again, and finds its seat kept.
-func Join(ctx context.Context, o Operator, address Address) error {
+func Join(ctx context.Context, o Terminal, address Address) error {
 	p, release, err := o.newParticipant()
 	if err != nil {
 		return err
@@ -136,14 +137,14 @@ func throwawayKey() ed25519.PrivateKey { return federation.NewServerKey().Identi
 
 // newParticipant reads the operator's folder, and locks it against any other ceremony until
 // release is called.
-func (o Operator) newParticipant() (p *participant, release func(), err error) {
+func (o Terminal) newParticipant() (p *participant, release func(), err error) {
 	const advice = "run `lanternwall init` first, or give its folder with --home"
-	p = &participant{Operator: o, input: bufio.NewScanner(o.In)}
+	p = &participant{Terminal: o, input: bufio.NewScanner(o.In)}
 	p.key, err = homedir.ReadFile(filepath.Join(o.Home, homedir.KeyFile), federation.ParseServerKey, advice)
 	if err != nil {
 		return nil, nil, err
 	}
-	p.card, err = homedir.ReadFile(filepath.Join(o.Home, operator.CardFile), federation.ParseServer, advice)
+	p.card, err = homedir.ReadFile(filepath.Join(o.Home, operator.CardFile), federation.ParseServerCard, advice)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -29,11 +29,11 @@ const code = "aaaaaaaaaaaaaaaaaaaaaaaaaa"
 
 var rules = federation.Federation{Name: "Wall", Period: time.Second, Capacity: 10, MinCrowd: 100}
 
-func newCard(name string) federation.Server {
+func newCard(name string) federation.ServerCard {
 	return must.Get(operator.Site{Name: name, Host: name + ".example", Port: 7401}.Card(federation.NewServerKey()))
 }
 
-func (t *coordinator) join(card federation.Server) reply {
+func (t *coordinator) join(card federation.ServerCard) reply {
 	return t.handle(card.Identity, request{Code: code, Card: string(card.Marshal())}, time.Now())
 }
 
@@ -58,7 +58,7 @@ func wantError(t *testing.T, err error, text string) {
 
 func TestWhoGetsASeat(t *testing.T) {
 	table, card := newCoordinator(6), newCard("last")
-	refused := func(want refusal, from federation.Server, r request) {
+	refused := func(want refusal, from federation.ServerCard, r request) {
 		t.Helper()
 		seats := len(table.seats)
 		if v := table.handle(from.Identity, r, time.Now()); v.Refusal != want || len(table.seats) != seats || table.finalStage != "" {
@@ -112,14 +112,14 @@ func TestItTakesAllSevenAndEndsOnlyOnce(t *testing.T) {
 
 // An operator, who types the given text, faces an opener that answers as it likes.
 func TestADishonestOpenerInstallsNothing(t *testing.T) {
-	file := func(rules federation.Federation, cards ...federation.Server) string {
+	file := func(rules federation.Federation, cards ...federation.ServerCard) string {
 		return string(must.Get(draftFederation(rules, cards)).Marshal())
 	}
-	always := func(v reply) func(federation.Server) reply { return func(federation.Server) reply { return v } }
-	honest := func(own federation.Server) reply { return reply{Stage: founded, Federation: file(rules, own)} }
+	always := func(v reply) func(federation.ServerCard) reply { return func(federation.ServerCard) reply { return v } }
+	honest := func(own federation.ServerCard) reply { return reply{Stage: founded, Federation: file(rules, own)} }
 	hostile := "\x1b[2J\r\u202e\u200b\nFingerprint: 0000"
 	for name, c := range map[string]struct {
-		view        func(own federation.Server) reply
+		view        func(own federation.ServerCard) reply
 		typed, want string
 	}{
 		"left out":    {always(reply{Stage: founded, Federation: file(rules)}), "yes\n", "does not have your card"},
@@ -132,14 +132,14 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 		"full":        {always(reply{Refusal: noSeatLeft}), "", "someone has yours"},
 		"clash":       {always(reply{Refusal: duplicateCard}), "", "has your name"},
 		"own words":   {always(reply{Refusal: refusal(hostile)}), "", "refuses your card"},
-		"founded by the opener alone": {func(own federation.Server) reply {
+		"founded by the opener alone": {func(own federation.ServerCard) reply {
 			return reply{Stage: founded, Federation: string(usurped(own).Marshal())}
 		}, "yes\n", "as a new one cannot have"},
-		"renamed": {func(own federation.Server) reply {
+		"renamed": {func(own federation.ServerCard) reply {
 			own.Name += " (spies)"
 			return honest(own)
 		}, "yes\n", "does not have your card"},
-		"invisible name": {func(own federation.Server) reply {
+		"invisible name": {func(own federation.ServerCard) reply {
 			other := newCard("other")
 			other.Name = own.Name + "\u200b"
 			return reply{Stage: comparing, Federation: file(rules, own, other)}
@@ -177,7 +177,7 @@ func TestADishonestOpenerInstallsNothing(t *testing.T) {
 
 // usurped returns a federation whose founding keys are all one liar's, and which has then
 // seated a card. Its fingerprint is the same for any card.
-func usurped(card federation.Server) *federation.Federation {
+func usurped(card federation.ServerCard) *federation.Federation {
 	f := federationtest.New(federationtest.Options{Seed: "the opener"})
 	change := federation.Change{Seat: 7, Card: card, Period: f.Period, MinCrowd: f.MinCrowd}
 	return f.Succeeded(federation.Succession{Change: change, First: 1}, nil).Federation
@@ -189,11 +189,11 @@ func TestTheFoundingFingerprintDoesNotVouchForLaterCards(t *testing.T) {
 	if f.Fingerprint() != usurped(newCard("another")).Fingerprint() {
 		t.Fatal("two operators would see different fingerprints")
 	}
-	_, err := operator.Accept(io.Discard, p.Home, f, f.Fingerprint())
+	_, err := operator.InstallFederation(io.Discard, p.Home, f, f.Fingerprint())
 	wantError(t, err, "has already changed")
 	// A server is restored by its era's fingerprint. After that either will do.
 	for _, fingerprint := range []string{f.EraFingerprint(), f.Fingerprint()} {
-		if _, err := operator.Accept(io.Discard, p.Home, f, fingerprint); err != nil {
+		if _, err := operator.InstallFederation(io.Discard, p.Home, f, fingerprint); err != nil {
 			t.Error(err)
 		}
 	}
@@ -202,7 +202,7 @@ func TestTheFoundingFingerprintDoesNotVouchForLaterCards(t *testing.T) {
 // With spaces to the end of the line, a seat's address would pass for a line of ours.
 func TestAnOpenerWritesNothingBelowTheFingerprint(t *testing.T) {
 	p, out := newTestParticipant(t, "yes\n")
-	v := reply{Stage: comparing, Federation: string(must.Get(draftFederation(rules, []federation.Server{p.card})).Marshal())}
+	v := reply{Stage: comparing, Federation: string(must.Get(draftFederation(rules, []federation.ServerCard{p.card})).Marshal())}
 	forged := strings.Repeat(" ", 75) + "Fingerprint: 0000"
 	err := runFor(t, p, func(context.Context, request) (reply, error) {
 		sent := v
@@ -215,7 +215,7 @@ func TestAnOpenerWritesNothingBelowTheFingerprint(t *testing.T) {
 }
 
 func newTestParticipant(t *testing.T, typed string) (*participant, *bytes.Buffer) {
-	o, out := Operator{Home: t.TempDir(), In: strings.NewReader(typed)}, new(bytes.Buffer)
+	o, out := Terminal{Home: t.TempDir(), In: strings.NewReader(typed)}, new(bytes.Buffer)
 	o.Out = out
 	must.Get(0, operator.Init(o.Home, operator.Site{Name: "own", Host: "127.0.0.1", Port: 7401}))
 	p, release, err := o.newParticipant()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
 // A stage is how far a ceremony has got. It goes from gathering through comparing to
@@ -63,7 +63,7 @@ type seat struct {
 	Confirmed bool   `json:"confirmed,omitempty"`
 	Installed bool   `json:"installed,omitempty"`
 
-	card           federation.Server
+	card           federation.ServerCard
 	knowsOfFailure bool // it has been sent the stage aborted or expired
 }
 
@@ -143,11 +143,11 @@ func (c *coordinator) addSeat(from ed25519.PublicKey, file string) refusal {
 	if len(c.seats) == federation.Size {
 		return noSeatLeft
 	}
-	card, err := federation.ParseServer([]byte(file))
+	card, err := federation.ParseServerCard([]byte(file))
 	if err != nil || !from.Equal(card.Identity) {
 		return badCard
 	}
-	cards := []federation.Server{card}
+	cards := []federation.ServerCard{card}
 	for _, s := range c.seats {
 		cards = append(cards, s.card)
 	}
@@ -168,7 +168,7 @@ func (c *coordinator) uninformed() (names []string) {
 	defer c.mu.Unlock()
 	for _, s := range c.seats {
 		if !s.knowsOfFailure && !s.Installed {
-			names = append(names, plain.Text(s.Name))
+			names = append(names, sanitize.Text(s.Name))
 		}
 	}
 	return names
@@ -176,7 +176,7 @@ func (c *coordinator) uninformed() (names []string) {
 
 // draftFederation makes the federation, with made-up cards in any empty seats. So a bad rule or
 // card is refused at once, and not when the last operator arrives.
-func draftFederation(rules federation.Federation, cards []federation.Server) (*federation.Federation, error) {
+func draftFederation(rules federation.Federation, cards []federation.ServerCard) (*federation.Federation, error) {
 	for len(cards) < federation.Size {
 		name := rand.Text()
 		card, err := operator.Site{Name: name, Host: name, Port: 1}.Card(federation.NewServerKey())
@@ -185,5 +185,5 @@ func draftFederation(rules federation.Federation, cards []federation.Server) (*f
 		}
 		cards = append(cards, card)
 	}
-	return operator.Found(rules, [federation.Size]federation.Server(cards))
+	return operator.Found(rules, [federation.Size]federation.ServerCard(cards))
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
 // A callFunc sends one request to the opener.
@@ -21,14 +21,14 @@ type callFunc func(context.Context, request) (reply, error)
 
 // A participant is one operator's side of a ceremony.
 type participant struct {
-	Operator
+	Terminal
 	key           *federation.ServerKey
-	card          federation.Server
+	card          federation.ServerCard
 	listenAddress string
 	input         *bufio.Scanner
 
 	printed map[string]bool
-	fed     *federation.Federation // what the operator was shown, and all that can be installed
+	fed     *federation.Federation // as shown to the operator; no other may be installed
 	number  int
 }
 
@@ -73,7 +73,7 @@ func (p *participant) run(ctx context.Context, call callFunc) error {
 		}
 	}
 	var err error
-	if p.number, err = operator.Accept(io.Discard, p.Home, p.fed, r.Confirmed); err != nil {
+	if p.number, err = operator.InstallFederation(io.Discard, p.Home, p.fed, r.Confirmed); err != nil {
 		return err
 	}
 	r.Installed = true
@@ -88,8 +88,9 @@ func (p *participant) showFederation(file string) error {
 	if err != nil {
 		return errors.New("the opener sent a federation that is not valid. " + distrust)
 	}
-	// The fingerprint covers only the founders. They could be seven keys of the opener's,
-	// which then seat each operator among six others of the opener's.
+	// The fingerprint covers only a federation's first seven servers (era 0). A hostile opener could
+	// own all seven, and then replace a different one for each operator. All the operators would
+	// see the same fingerprint, but each would have six of the opener's servers as its peers.
 	if fed.Era() > 0 {
 		return errors.New("the opener sent a federation that has already changed its servers or rules, as a new one cannot have. " + distrust)
 	}
@@ -97,7 +98,7 @@ func (p *participant) showFederation(file string) error {
 	if err != nil || !bytes.Equal(fed.Server(n).Marshal(), p.card.Marshal()) {
 		return errors.New("the opener's federation does not have your card as you made it. " + distrust)
 	}
-	if err := operator.Replaceable(p.Home, fed); err != nil {
+	if err := operator.CheckNoOtherFederation(p.Home, fed); err != nil {
 		return err
 	}
 	p.fed = fed
@@ -119,9 +120,9 @@ func (p *participant) readAnswer() string {
 	return ""
 }
 
-// printProgress writes what is new in v. It says two things of each seat at most, so that an
-// opener cannot push the fingerprint off the screen. After the fingerprint it prints no
-// words of the opener's, which could be padded to look like another fingerprint.
+// printProgress writes what is new in v. It prints at most two lines for each participant, so that
+// the opener cannot push the fingerprint off the screen. Once the fingerprint is shown it prints no
+// new text that the opener chose, because such text could be padded to look like another fingerprint.
 func (p *participant) printProgress(v reply) {
 	if p.printed == nil {
 		p.printed = make(map[string]bool)
@@ -129,7 +130,7 @@ func (p *participant) printProgress(v reply) {
 	once := func(key, name, address, what string) {
 		if !p.printed[key] {
 			p.printed[key] = true
-			fmt.Fprintf(p.Out, "%s (%s) has %s.\n", plain.Text(name), plain.Text(address), what)
+			fmt.Fprintf(p.Out, "%s (%s) has %s.\n", sanitize.Text(name), sanitize.Text(address), what)
 		}
 	}
 	for i, s := range v.Seats {
@@ -147,7 +148,7 @@ func (p *participant) printProgress(v reply) {
 
 func (p *participant) printNextStep() {
 	fmt.Fprintf(p.Out, "\nAll seven have confirmed. This is server %d of %s. Start it with: lanternwall server --home %s\n",
-		p.number, plain.Text(p.fed.Name), p.Home)
+		p.number, sanitize.Text(p.fed.Name), p.Home)
 }
 
 // fatalError returns an error if the ceremony cannot go on for whoever was given v.
@@ -157,7 +158,7 @@ func (v reply) fatalError() error {
 	case v.Stage == aborted && v.AbortedBy == "":
 		return errors.New("the ceremony was aborted. " + again)
 	case v.Stage == aborted:
-		return fmt.Errorf("the ceremony was aborted by %s. %s", plain.Text(v.AbortedBy), again)
+		return fmt.Errorf("the ceremony was aborted by %s. %s", sanitize.Text(v.AbortedBy), again)
 	case v.Stage == expired:
 		return errors.New("the ceremony ran out of time. " + again)
 	case v.Refusal == noSeatLeft:
@@ -181,7 +182,7 @@ func (v reply) describe(out io.Writer) {
 		} else if s.Confirmed {
 			has = "confirmed"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\n", plain.Text(s.Name), plain.Text(s.Address), has)
+		fmt.Fprintf(w, "%s\t%s\t%s\n", sanitize.Text(s.Name), sanitize.Text(s.Address), has)
 	}
 	switch v.Stage {
 	case gathering:

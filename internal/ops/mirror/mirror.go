@@ -105,7 +105,7 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 
 func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) error {
 	for {
-		round, err := reader.Wait(ctx, m.archive.Next())
+		round, err := reader.Wait(ctx, m.archive.NextRound())
 		if err != nil {
 			return err
 		}
@@ -121,7 +121,7 @@ func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *s
 func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) {
 	for ctx.Err() == nil {
 		latest, err := reader.Latest(ctx)
-		switch have := m.archive.Next(); {
+		switch have := m.archive.NextRound(); {
 		case err != nil:
 			wait.Sleep(ctx, 10*time.Second)
 		case have > latest.Number:

@@ -24,7 +24,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/https"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
 // CardFile is the public card in a server's or a newsroom's folder.
@@ -80,7 +80,7 @@ func (s Site) sign(key *federation.ServerKey, version uint64) (federation.Addres
 }
 
 // Card returns the first public card of a server at this site.
-func (s Site) Card(key *federation.ServerKey) (card federation.Server, err error) {
+func (s Site) Card(key *federation.ServerKey) (card federation.ServerCard, err error) {
 	card = key.Card()
 	card.Name = s.Name
 	if card.Addresses, err = s.sign(key, federation.FirstVersion); err != nil {
@@ -147,14 +147,14 @@ func createHome(home string, card []byte, writeRest func() error) error {
 
 // Assemble makes a federation of rules, and of the files of seven servers' cards.
 func Assemble(rules federation.Federation, paths []string) (*federation.Federation, error) {
-	var cards [federation.Size]federation.Server
+	var cards [federation.Size]federation.ServerCard
 	if len(paths) != len(cards) {
 		return nil, fmt.Errorf("a federation needs the cards of %d servers, and you gave %d: name one card from each organisation",
 			len(cards), len(paths))
 	}
 	for i, path := range paths {
 		var err error
-		cards[i], err = homedir.ReadFile(path, federation.ParseServer, "give the card.toml that `lanternwall init` made")
+		cards[i], err = homedir.ReadFile(path, federation.ParseServerCard, "give the card.toml that `lanternwall init` made")
 		if err != nil {
 			return nil, err
 		}
@@ -164,7 +164,7 @@ func Assemble(rules federation.Federation, paths []string) (*federation.Federati
 
 // Found seats seven servers under rules. They are sorted by name, so whoever has
 // the same cards and rules gets the same fingerprint.
-func Found(rules federation.Federation, cards [federation.Size]federation.Server) (*federation.Federation, error) {
+func Found(rules federation.Federation, cards [federation.Size]federation.ServerCard) (*federation.Federation, error) {
 	seen := make(map[string]string)
 	for _, s := range cards {
 		for _, value := range []string{s.Name, s.ClientAddress, s.PeerAddress, s.URL} {
@@ -177,7 +177,7 @@ func Found(rules federation.Federation, cards [federation.Size]federation.Server
 	}
 	f := &rules
 	f.Servers = cards
-	slices.SortFunc(f.Servers[:], func(a, b federation.Server) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(f.Servers[:], func(a, b federation.ServerCard) int { return cmp.Compare(a.Name, b.Name) })
 	f.SetDefaults()
 	return f, f.Validate()
 }
@@ -213,8 +213,8 @@ func Save(path string, f *federation.Federation) error {
 	return homedir.SaveFederation(path, f)
 }
 
-// Replaceable returns an error if a server's home already has another federation than f.
-func Replaceable(home string, f *federation.Federation) error {
+// CheckNoOtherFederation returns an error if a server's home already has another federation than f.
+func CheckNoOtherFederation(home string, f *federation.Federation) error {
 	return replaceable(filepath.Join(home, homedir.FederationFile), f)
 }
 
@@ -227,10 +227,10 @@ func replaceable(path string, f *federation.Federation) error {
 	return nil
 }
 
-// Accept installs a federation in a server's home, if it has the fingerprint
+// InstallFederation installs a federation in a server's home, if it has the fingerprint
 // that the operators compared and the server's card as it was made. It writes
 // every address to out, and what has changed, and returns the server's number.
-func Accept(out io.Writer, home string, f *federation.Federation, fingerprint string) (int, error) {
+func InstallFederation(out io.Writer, home string, f *federation.Federation, fingerprint string) (int, error) {
 	// installed is nil the first time, and if the file is corrupt, which Save then reports.
 	installed, _ := federation.Load(filepath.Join(home, homedir.FederationFile))
 	// The founding fingerprint says nothing of later cards, unless the founders are known to be
@@ -252,7 +252,7 @@ func Accept(out io.Writer, home string, f *federation.Federation, fingerprint st
 		return 0, err
 	}
 	path := filepath.Join(home, CardFile)
-	card, err := homedir.ReadFile(path, federation.ParseServer, advice)
+	card, err := homedir.ReadFile(path, federation.ParseServerCard, advice)
 	if err != nil {
 		return 0, err
 	}
@@ -274,7 +274,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s\nA round every %v, opened only for a crowd of %d or more.\n",
-		plain.Text(f.Name), f.Period, f.MinCrowd)
+		sanitize.Text(f.Name), f.Period, f.MinCrowd)
 	fmt.Fprintf(w, "A member that is away for %v expires, and rejoins by itself.\n", f.MaxAbsence())
 	if f.Tables == federation.Whole {
 		fmt.Fprintf(w, "Tables are whole, and made for %d posts: %d when it is quiet, and at most %d.\n",
@@ -286,7 +286,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 	fmt.Fprint(w, "\nSERVER\tNAME\tCLIENTS\tPEERS\tBULLETIN\tVERSION\n")
 	for i, s := range f.Servers {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\n",
-			i+1, plain.Text(s.Name), s.ClientAddress, s.PeerAddress, s.URL, s.Version)
+			i+1, sanitize.Text(s.Name), s.ClientAddress, s.PeerAddress, s.URL, s.Version)
 	}
 	fmt.Fprintln(w, "Each server has signed its addresses.")
 	if earlier != nil {
@@ -297,7 +297,7 @@ func Describe(out io.Writer, f, earlier *federation.Federation) error {
 		fmt.Fprint(w, "\nFOUNDING NEWSROOM\tQUOTA\tKEY\n")
 	}
 	for _, n := range f.Newsrooms {
-		fmt.Fprintf(w, "%s\t%d\t%s\n", plain.Text(n.Name), n.Quota, KeyText(n.Key))
+		fmt.Fprintf(w, "%s\t%d\t%s\n", sanitize.Text(n.Name), n.Quota, KeyText(n.Key))
 	}
 	fmt.Fprintf(w, "\nFingerprint: %s\n", f.Fingerprint())
 	return w.Flush()

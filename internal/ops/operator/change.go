@@ -29,7 +29,7 @@ func sameDigits(a, b string) bool {
 // wait for a seat. It returns the newcomer's card.
 func Apply(
 	out io.Writer, home string, f *federation.Federation, fingerprint string,
-) (card federation.Server, err error) {
+) (card federation.ServerCard, err error) {
 	// The founding fingerprint would not do: retired keys could have signed later successions.
 	if !sameDigits(fingerprint, f.EraFingerprint()) {
 		return card, errors.New("this file's newest era does not have that fingerprint: ask an operator for the era's fingerprint in `lanternwall status`, and for a fresh federation.toml")
@@ -39,7 +39,7 @@ func Apply(
 	if err != nil {
 		return card, err
 	}
-	if card, err = homedir.ReadFile(filepath.Join(home, CardFile), federation.ParseServer, advice); err != nil {
+	if card, err = homedir.ReadFile(filepath.Join(home, CardFile), federation.ParseServerCard, advice); err != nil {
 		return card, err
 	}
 	if !card.Identity.Equal(key.Card().Identity) || f.EverHadSeat(key) {
@@ -69,7 +69,7 @@ func (req ChangeRequest) change(fed *federation.Federation) (c federation.Change
 	if req.Seat == 0 {
 		return c, nil
 	}
-	c.Card, err = homedir.ReadFile(req.Card, federation.ParseServer,
+	c.Card, err = homedir.ReadFile(req.Card, federation.ParseServerCard,
 		"give the card.toml that the newcomer's `lanternwall init` made")
 	if err != nil {
 		return c, err

@@ -16,7 +16,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
 // A PrivatePort is the host:port of a server's private port.
@@ -53,7 +53,7 @@ func (p PrivatePort) call(ctx context.Context, method, path string, body []byte)
 	case err != nil:
 		return nil, fmt.Errorf("no server answers on %s: start it, or look in its log for why it stopped", p)
 	case resp.StatusCode == http.StatusConflict:
-		return nil, errors.New(plain.Text(strings.TrimSpace(string(body))))
+		return nil, errors.New(sanitize.Text(strings.TrimSpace(string(body))))
 	case resp.StatusCode/100 != 2:
 		return nil, fmt.Errorf("%s answered %d: check that it is this server's private port", p, resp.StatusCode)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/server/health"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 )
 
 // A peer lags if it is further behind than this many blocks or rounds. Both reports are a little
@@ -44,7 +44,7 @@ func Assess(s *health.Status) Report {
 	}
 	if s.HTTPSProblem != "" {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",
-			plain.Text(s.HTTPSProblem))
+			sanitize.Text(s.HTTPSProblem))
 	}
 	r.assessPeers()
 	r.assessChanges()
@@ -83,7 +83,7 @@ func (r *Report) assessSelf() {
 	}
 	switch {
 	case r.State == health.DiskFailing:
-		r.advise("This server cannot write (%s). Make room on its disk; it recovers by itself.", plain.Text(r.Problem))
+		r.advise("This server cannot write (%s). Make room on its disk; it recovers by itself.", sanitize.Text(r.Problem))
 	case reached == 1:
 		r.advise("This server reaches no other. Check its network and firewall, and that the others run with this fingerprint.")
 	case reached < federation.Quorum:
@@ -205,7 +205,7 @@ func (r *Report) Print(out io.Writer) error {
 
 // printableVersion makes a version safe to print. A peer chooses its own version string, so that
 // string comes last in its row.
-func printableVersion(version string) string { return cmp.Or(plain.Text(version), "unknown") }
+func printableVersion(version string) string { return cmp.Or(sanitize.Text(version), "unknown") }
 
 func printTable[T any](w io.Writer, head string, rows []T, format func(T) string) {
 	if len(rows) > 0 {

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/internal/withhold"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -92,7 +92,7 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 		return "", err
 	}
 	return fmt.Sprintf("Post %d of round %d is erased here, and readers see this reason: %s\nBack up %s. Others' copies are not affected.",
-		place.Post, place.Round, plain.Text(reason), h.listPath()), nil
+		place.Post, place.Round, sanitize.Text(reason), h.listPath()), nil
 }
 
 // awaitPublished keeps a running server from withholding a round that its peers may still
@@ -175,7 +175,7 @@ func (r *Report) missingTextRows() (rows []string) {
 		for _, gap := range gaps.Newest {
 			why := "(not withheld: it is asking the others)"
 			if gap.Reason != "" {
-				why = "withheld: " + plain.Text(gap.Reason)
+				why = "withheld: " + sanitize.Text(gap.Reason)
 			}
 			rows = append(rows, fmt.Sprintf("%d\t%d\t%d\t%s", n, gap.Round, gap.Post, why))
 		}

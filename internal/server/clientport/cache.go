@@ -31,7 +31,7 @@ type cacheEntry struct {
 	source   func() (*update.Source, error) // prepares the round at the first call
 }
 
-func (c *roundCache) isRecent(n uint64) bool { return n+recentRounds >= c.archive.Next() }
+func (c *roundCache) isRecent(n uint64) bool { return n+recentRounds >= c.archive.NextRound() }
 
 // get returns a published round, ready to send.
 func (c *roundCache) get(ctx context.Context, n uint64) (*update.Source, error) {

@@ -29,7 +29,7 @@ type Config struct {
 
 // Archive holds the published rounds. Package archive describes its methods.
 type Archive interface {
-	Next() uint64
+	NextRound() uint64
 	Bytes(n uint64) ([]byte, error)
 	Revision() uint64
 }

@@ -127,7 +127,7 @@ func (p *Port) readLoop(ctx context.Context, s *session) {
 // sendTexts sends one round's posts, within the limits on following. A client that gets
 // no reply asks again.
 func (p *Port) sendTexts(ctx context.Context, s *session, m *wire.WantTexts) {
-	if m.Round < p.config.Archive.Next() {
+	if m.Round < p.config.Archive.NextRound() {
 		p.updates.sendNext(ctx, s, &update.Follower{Follow: wire.Follow{From: m.Round, Detail: wire.Posts}})
 	}
 }
@@ -146,7 +146,7 @@ func (p *Port) writeLoop(ctx context.Context, s *session) {
 		if p.status.send(s) != nil {
 			return
 		}
-		if follower != nil && follower.From < p.config.Archive.Next() {
+		if follower != nil && follower.From < p.config.Archive.NextRound() {
 			if s.throttle(ctx) != nil {
 				return
 			}

@@ -29,7 +29,7 @@ type statusSender struct {
 func (st *statusSender) send(s *session) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := &wire.Status{Next: st.archive.Next(), Stalled: st.news.Stalled(), Now: uint64(st.now().UnixMilli())}
+	status := &wire.Status{Next: st.archive.NextRound(), Stalled: st.news.Stalled(), Now: uint64(st.now().UnixMilli())}
 	st.replica.View(func(l *ledger.Ledger) {
 		status.Client, status.Standing = l.Lookup(s.key)
 		if status.Standing == federation.Expired {

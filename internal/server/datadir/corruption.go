@@ -32,9 +32,9 @@ func (d *Dir) WarnCorruptRound(round uint64, found string) {
 // once the archive is open, and before the log is.
 func (d *Dir) CheckArchive(a *archive.Archive) {
 	if a.Dropped() > 0 {
-		d.warn(ArchiveDir, fmt.Sprintf("the rounds from %d on are corrupt or cut short", a.Next()), refetchRounds)
+		d.warn(ArchiveDir, fmt.Sprintf("the rounds from %d on are corrupt or cut short", a.NextRound()), refetchRounds)
 	}
-	if a.Next() > 0 && homedir.Missing(d.Path(LogDir)) {
+	if a.NextRound() > 0 && homedir.Missing(d.Path(LogDir)) {
 		d.WarnCorruptLog("the folder is missing")
 	}
 }

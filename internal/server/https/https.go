@@ -29,7 +29,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
@@ -165,7 +165,7 @@ func (s *Site) KeepRenewed(ctx context.Context) {
 			s.logger.Info("there is a new certificate for HTTPS",
 				"host", s.settings.Host, "expires", s.certificate.Load().Leaf.NotAfter)
 		} else {
-			problem := plain.Text(err.Error())
+			problem := sanitize.Text(err.Error())
 			s.problem.Store(&problem)
 			s.logger.Warn("cannot get a certificate for HTTPS", "err", problem, "next_try_in", backoff)
 		}

@@ -1,6 +1,6 @@
-// Package coder writes values as bytes, and reads them back. A layout is written once, as a walk: a
-// function that passes each field in turn to a [Coder]. The same walk serves for reading and
-// writing, so the two cannot drift apart.
+// Package coder writes values as bytes, and reads them back. A layout is written once, as a
+// function, usually named serialize, that passes each field in turn to a [Coder]. That function both
+// reads and writes, so the two cannot drift apart.
 //
 // Numbers are big-endian, and a list follows its length in four bytes. Limits and
 // requirements bind only the reader. Writing never stores into a value, so one
@@ -39,38 +39,38 @@ type Coder struct {
 	err     error
 }
 
-// Append adds to b what walk writes.
-func Append(b []byte, walk func(*Coder)) []byte {
+// Append adds to b what serialize writes.
+func Append(b []byte, serialize func(*Coder)) []byte {
 	c := &Coder{pending: b}
-	walk(c)
+	serialize(c)
 	return c.pending
 }
 
 // buffers hold short fields. A server writes 100,000 messages a round.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Write sends to w what walk writes.
-func Write(w io.Writer, walk func(*Coder)) error {
+// Write sends to w what serialize writes.
+func Write(w io.Writer, serialize func(*Coder)) error {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	c := &Coder{w: w, pending: *buffer}
-	walk(c)
+	serialize(c)
 	c.flush()
 	*buffer = c.pending[:0]
 	return c.err
 }
 
-// Read lets walk take at most limit bytes from r, and reads nothing after them.
-func Read(r io.Reader, limit int, walk func(*Coder)) error {
+// Read lets serialize take at most limit bytes from r, and reads nothing after them.
+func Read(r io.Reader, limit int, serialize func(*Coder)) error {
 	c := &Coder{r: r, left: max(limit, 0)}
-	walk(c)
+	serialize(c)
 	return c.err
 }
 
-// Parse lets walk read b, and reports whether it took all of it and found it valid.
-func Parse(b []byte, walk func(*Coder)) bool {
+// Parse lets serialize read b, and reports whether it took all of it and found it valid.
+func Parse(b []byte, serialize func(*Coder)) bool {
 	r := bytes.NewReader(b)
-	return Read(r, len(b), walk) == nil && r.Len() == 0
+	return Read(r, len(b), serialize) == nil && r.Len() == 0
 }
 
 // Reading reports whether c reads, rather than writes.

@@ -19,7 +19,7 @@ type sample struct {
 	Rest    []byte
 }
 
-func (s *sample) walk(c *Coder) {
+func (s *sample) serialize(c *Coder) {
 	Enum(c, &s.Kind, 2)
 	Number(c, &s.Size, 2)
 	c.Bool(&s.On)
@@ -33,19 +33,19 @@ var good = sample{2, 258, true, time.UnixMilli(3).UTC(), "ab", []uint32{4}, nil}
 
 func TestLayout(t *testing.T) {
 	const want = "02" + "0102" + "01" + "0000000000000003" + "000000026162" + "0000000100000004" + "00000000"
-	b := Append(nil, good.walk)
+	b := Append(nil, good.serialize)
 	if hex.EncodeToString(b) != want {
 		t.Errorf("wrote %x, want %s", b, want)
 	}
-	if got := new(sample); !Parse(b, got.walk) || !reflect.DeepEqual(*got, good) {
+	if got := new(sample); !Parse(b, got.serialize) || !reflect.DeepEqual(*got, good) {
 		t.Errorf("read %+v", got)
 	}
 	for n := range b {
-		if Parse(b[:n], new(sample).walk) {
+		if Parse(b[:n], new(sample).serialize) {
 			t.Errorf("accepted the first %d bytes", n)
 		}
 	}
-	if Parse(append(b, 0), new(sample).walk) {
+	if Parse(append(b, 0), new(sample).serialize) {
 		t.Error("accepted a byte too many")
 	}
 }
@@ -53,7 +53,7 @@ func TestLayout(t *testing.T) {
 func TestOnlyTheReaderRefuses(t *testing.T) {
 	for _, bad := range []sample{{Kind: 3}, {Name: "abc"}} {
 		var b bytes.Buffer
-		if err := Write(&b, bad.walk); err != nil || Parse(b.Bytes(), new(sample).walk) {
+		if err := Write(&b, bad.serialize); err != nil || Parse(b.Bytes(), new(sample).serialize) {
 			t.Errorf("%+v was not written (%v), or was accepted", bad, err)
 		}
 	}
@@ -68,12 +68,12 @@ func TestNoListIsMadeThatTheInputCannotFill(t *testing.T) {
 }
 
 func FuzzEachValueHasOneEncoding(f *testing.F) {
-	f.Add(Append(nil, good.walk))
-	f.Add(Append(nil, (&sample{Rest: make([]byte, 5000)}).walk)) // long enough for a write of its own
+	f.Add(Append(nil, good.serialize))
+	f.Add(Append(nil, (&sample{Rest: make([]byte, 5000)}).serialize)) // long enough for a write of its own
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var s sample
 		var again bytes.Buffer
-		if Parse(data, s.walk) && (Write(&again, s.walk) != nil || !bytes.Equal(again.Bytes(), data)) {
+		if Parse(data, s.serialize) && (Write(&again, s.serialize) != nil || !bytes.Equal(again.Bytes(), data)) {
 			t.Errorf("%+v has two encodings", s)
 		}
 	})

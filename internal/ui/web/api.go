@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -37,7 +37,7 @@ func (s *site) longPoll(r *http.Request) error {
 	if !ok && wait != "" {
 		return httpError{http.StatusBadRequest, "site.error.wait"}
 	}
-	if !ok || !numbered || n < s.source.Next() {
+	if !ok || !numbered || n < s.archive.NextRound() {
 		return nil
 	}
 	select {
@@ -48,14 +48,14 @@ func (s *site) longPoll(r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(min(seconds, uint64(maxWait.Seconds())))*time.Second)
 	defer cancel()
-	if s.source.Wait(ctx, n) != nil {
+	if s.archive.Wait(ctx, n) != nil {
 		return archive.ErrNotFound
 	}
 	return nil
 }
 
 func (s *site) latest() (uint64, error) {
-	next := s.source.Next()
+	next := s.archive.NextRound()
 	if next == 0 {
 		return 0, archive.ErrNotFound
 	}
@@ -76,7 +76,7 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 		return reply{}, errNotFound
 	}
 	if format == "bin" {
-		b, err := s.source.Bytes(n)
+		b, err := s.archive.Bytes(n)
 		return reply{binaryType, cache, b}, err
 	}
 	round, err := s.round(n)
@@ -117,13 +117,13 @@ func (s *site) info(*http.Request) (reply, error) {
 		Rounds      uint64   `json:"rounds"`
 	}{
 		1, s.fed().Name, s.fed().Fingerprint(), s.fed().Origin(), s.fed().Period.Milliseconds(),
-		string(s.fed().Tables), federation.Quorum, servers, s.source.Next(),
+		string(s.fed().Tables), federation.Quorum, servers, s.archive.NextRound(),
 	})
 }
 
 func jsonReply(cache string, value any) (reply, error) {
 	b, err := json.Marshal(value)
-	return reply{"application/json", cache, append(plain.JSON(b), '\n')}, err
+	return reply{"application/json", cache, append(sanitize.JSON(b), '\n')}, err
 }
 
 func (s *site) federationFile(*http.Request) (reply, error) {

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-// The feed has an entry for each round with posts, since a round can have
-// thousands. Its links are relative, because a mirror does not know its own
-// address and the Host header is the reader's to choose.
+// The feed has one entry for each round with posts. An entry for each post would mean thousands
+// a round. Links are relative, because a mirror does not know its own address, and the Host header
+// cannot be trusted.
 
 type atomFeed struct {
 	XMLName xml.Name    `xml:"http://www.w3.org/2005/Atom feed"`
@@ -50,7 +50,7 @@ func hashURI(hash [32]byte) string {
 }
 
 func (s *site) feed(*http.Request) (reply, error) {
-	items, _, err := s.timeline(s.source.Next(), feedLimits, matchAll)
+	items, _, err := s.timeline(s.archive.NextRound(), feedLimits, matchAll)
 	if err != nil {
 		return reply{}, err
 	}
@@ -65,7 +65,7 @@ func (s *site) feed(*http.Request) (reply, error) {
 		}
 		feed.Entries = append(feed.Entries, atomEntry{
 			ID:      hashURI(tlog.RecordHash(c.Round.Leaf(s.fed()))),
-			Title:   english.Say("round", c.Number) + ": " + english.Say("site.count", english.formatNumber(c.Posts)),
+			Title:   english.Say("round", c.Number) + ": " + english.Say("site.postcount", english.formatNumber(c.Posts)),
 			Updated: c.Closed,
 			Link:    atomLink{"alternate", fmt.Sprintf("/round/%d", c.Number)},
 			Content: atomContent{"html", html.String()},

@@ -23,7 +23,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -129,7 +129,7 @@ func TestFeedParser(t *testing.T) {
 	}
 	var posts []string
 	for _, post := range slices.Concat(f.Rounds[2].Posts, f.Rounds[0].Posts) {
-		posts = append(posts, plain.Text(post.Text))
+		posts = append(posts, sanitize.Text(post.Text))
 	}
 	if got.Error != "" || got.Version != "atom10" || got.Title != f.Federation.Name || !slices.Equal(got.Tags, []string{"li", "ol"}) ||
 		!slices.Equal(got.Links, []string{base + "/round/2", base + "/round/0"}) || !slices.Equal(got.Posts, posts) {

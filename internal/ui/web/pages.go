@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/internal/ui/words"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -56,7 +56,7 @@ var english = locales[localeKey{words.Languages[0].Code, false}]
 func newLocale(l *words.Language, chosenLanguage string) *locale {
 	e := &locale{Language: l}
 	e.templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"plain":          plain.Text,
+		"plain":          sanitize.Text,
 		"say":            l.Say,
 		"number":         e.formatNumber,
 		"why":            func(o record.Outcome) string { return l.Say(reasons[o]) },
@@ -139,7 +139,7 @@ type translation struct {
 }
 
 type signer struct {
-	federation.Server
+	federation.ServerCard
 	Signed bool
 }
 
@@ -172,7 +172,7 @@ func asset(contentType, body string) endpoint {
 
 // before reads where a page of the timeline starts: by default, at the present.
 func (s *site) before(r *http.Request) (uint64, error) {
-	next, value := s.source.Next(), r.URL.Query().Get("before")
+	next, value := s.archive.NextRound(), r.URL.Query().Get("before")
 	if value == "" {
 		return next, nil
 	}
@@ -245,7 +245,7 @@ func (s *site) pageFor(r *http.Request) (page, error) {
 	p := page{
 		Title: localeFor(r).Say("round", n), Item: newTimelineItem(round, matchAll, len(round.Posts)),
 		Digest: round.Digest(s.fed()),
-		Oldest: max(n, 1) - 1, Next: n + 1, HasNext: n+1 < s.source.Next(),
+		Oldest: max(n, 1) - 1, Next: n + 1, HasNext: n+1 < s.archive.NextRound(),
 	}
 	signers := round.Signers()
 	for i, server := range s.fed().At(n).Servers {

@@ -30,7 +30,7 @@ func TestAddressesThatNameNothing(t *testing.T) {
 func TestOnlyRequestsForFutureRoundsWait(t *testing.T) {
 	f := newFixture(t)
 	f.publish("one")
-	s := &site{fed: f.current, source: f.archive} // with no places
+	s := &site{fed: f.current, archive: f.archive} // with no places
 	mux := http.NewServeMux()
 	s.routeGroup(mux, plainError)("GET /{round}", s.apiRound)
 	f.handler = mux
@@ -45,7 +45,7 @@ func TestOnlyRequestsForFutureRoundsWait(t *testing.T) {
 
 // A failingSource source returns malformed leaves, or fails after some reads.
 type failingSource struct {
-	Source
+	Archive
 	reads     *int
 	malformed bool
 }
@@ -57,7 +57,7 @@ func (s failingSource) Leaves(from uint64, count int) ([][]byte, error) {
 	} else if *s.reads == -1 {
 		return nil, errors.New("damaged on disk")
 	}
-	return s.Source.Leaves(from, count)
+	return s.Archive.Leaves(from, count)
 }
 
 // A page with posts missing would look like a quiet day.
@@ -81,7 +81,7 @@ func TestEachLimitOnAReadersWorkHoldsAlone(t *testing.T) {
 	for range 3 {
 		f.publish(slices.Repeat([]string{"post"}, 2)...)
 	}
-	s := &site{fed: f.current, source: f.archive}
+	s := &site{fed: f.current, archive: f.archive}
 	if c := newTimelineItem(f.Rounds[0], matchAll, 1); len(c.Shown) != 1 {
 		t.Errorf("a card for one post shows %d", len(c.Shown))
 	}

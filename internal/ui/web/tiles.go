@@ -30,13 +30,13 @@ func (s *site) tile(r *http.Request) (reply, error) {
 	first := uint64(tile.N) << tile.H
 	var body []byte
 	if tile.L < 0 {
-		leaves, err := s.source.Leaves(first, tile.W)
+		leaves, err := s.archive.Leaves(first, tile.W)
 		for _, leaf := range leaves {
 			body = append(binary.BigEndian.AppendUint16(body, uint16(len(leaf))), leaf...)
 		}
 		return reply{binaryType, cacheForever, body}, err
 	}
-	hashes, err := s.source.Hashes(tile.L, first, tile.W)
+	hashes, err := s.archive.Hashes(tile.L, first, tile.W)
 	for _, hash := range hashes {
 		body = append(body, hash[:]...)
 	}

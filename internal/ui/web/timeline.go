@@ -59,7 +59,7 @@ func newTimelineItem(r *record.Round, match func(string) bool, limit int) timeli
 // summaries returns up to count rounds before the given one, newest first.
 func (s *site) summaries(before uint64, count int) ([]record.Summary, error) {
 	count = int(min(uint64(count), before))
-	leaves, err := s.source.Leaves(before-uint64(count), count)
+	leaves, err := s.archive.Leaves(before-uint64(count), count)
 	if err != nil {
 		return nil, err
 	}

@@ -22,10 +22,10 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-// A Source has verified rounds 0 to Next()-1, as an [archive.Archive] does.
+// An Archive has verified rounds 0 to NextRound()-1, as an [archive.Archive] does.
 // For anything beyond, it returns [archive.ErrNotFound].
-type Source interface {
-	Next() uint64
+type Archive interface {
+	NextRound() uint64
 	Wait(ctx context.Context, n uint64) error
 	Bytes(n uint64) ([]byte, error)
 	Leaves(from uint64, count int) ([][]byte, error)
@@ -63,14 +63,14 @@ type Options struct {
 type site struct {
 	Options
 	fed       func() *federation.Federation
-	source    Source
+	archive   Archive
 	longPolls chan struct{}
 }
 
-// Handler serves the rounds of source. It expects to be at the root of its host.
+// Handler serves the rounds of an archive. It expects to be at the root of its host.
 // It asks fed for the federation each time, because servers move.
-func Handler(fed func() *federation.Federation, source Source, o Options) http.Handler {
-	s := &site{Options: o, fed: fed, source: source, longPolls: make(chan struct{}, maxWaiting)}
+func Handler(fed func() *federation.Federation, source Archive, o Options) http.Handler {
+	s := &site{Options: o, fed: fed, archive: source, longPolls: make(chan struct{}, maxWaiting)}
 	mux := http.NewServeMux()
 	// Three route groups, so that a flood of searches starves neither the pages nor
 	// the programs that follow the log.
@@ -191,7 +191,7 @@ func (s *site) cached(e endpoint, choose func(*http.Request) *locale) endpoint {
 		if query := r.URL.RawQuery; query != "" && query != "lang="+wanted.Code {
 			return e(r)
 		}
-		if now := s.source.Next(); now != next || time.Since(cachedAt) > time.Second {
+		if now := s.archive.NextRound(); now != next || time.Since(cachedAt) > time.Second {
 			clear(cache)
 			next, cachedAt = now, time.Now()
 		}
@@ -250,7 +250,7 @@ func (res response) send(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *site) round(n uint64) (*record.Round, error) {
-	b, err := s.source.Bytes(n)
+	b, err := s.archive.Bytes(n)
 	if err != nil {
 		return nil, err
 	}

@@ -169,11 +169,11 @@ func TestHostileText(t *testing.T) {
 }
 
 type countingSource struct {
-	Source
+	Archive
 	opened int
 }
 
-func (c *countingSource) Bytes(n uint64) ([]byte, error) { c.opened++; return c.Source.Bytes(n) }
+func (c *countingSource) Bytes(n uint64) ([]byte, error) { c.opened++; return c.Archive.Bytes(n) }
 
 // However much there is, a page reads little, and its links lead to the rest.
 func TestWorkIsBoundedAndNothingIsSkipped(t *testing.T) {
@@ -182,7 +182,7 @@ func TestWorkIsBoundedAndNothingIsSkipped(t *testing.T) {
 	for n := range rounds {
 		f.publish(fmt.Sprintf("needle %d", n))
 	}
-	source := &countingSource{Source: f.archive}
+	source := &countingSource{Archive: f.archive}
 	f.handler = Handler(federation.NewDirectory(f.Federation.Federation).Federation, source, Options{})
 	onward := regexp.MustCompile(`class="onward" href="([^"]+)"`)
 	for start, want := range map[string]int{"/": rounds, "/search?q=needle": rounds, "/search?q=absent": 0} {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -152,7 +152,7 @@ func (v *View) rounds(from uint64) []round {
 	}
 	for _, r := range v.recent.Since(from) {
 		for i, text := range r.Texts {
-			r.Texts[i] = plain.Text(text)
+			r.Texts[i] = sanitize.Text(text)
 		}
 		rounds = append(rounds, round{r.Number, r.Closed.UnixMilli(), r.Texts})
 		posts += len(r.Texts)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
-	"github.com/lanternwall/lanternwall/internal/ui/plain"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -235,7 +235,7 @@ func (v *View) state() (State, <-chan struct{}) {
 		shown := *p
 		for _, w := range queue {
 			if formatID(w.ID) == p.ID {
-				shown.Text, shown.MinCrowd = plain.Text(w.Text), w.Guards.Crowd.Least()
+				shown.Text, shown.MinCrowd = sanitize.Text(w.Text), w.Guards.Crowd.Least()
 				shown.Hold = holdOf(p, w, status)
 			}
 		}

@@ -1,10 +1,10 @@
-// Package plain makes hostile text safe to show to a person.
+// Package sanitize makes hostile text safe to show to a person.
 //
 // A post can be any UTF-8. Left alone, it could move a terminal's cursor, start
 // a line that passes for ours, reverse the words around it, hide a message in
 // invisible characters, or pile accents over its neighbours. Markup is not this
 // package's concern: html/template and encoding/xml escape that.
-package plain
+package sanitize
 
 import (
 	"fmt"
