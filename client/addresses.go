@@ -162,7 +162,7 @@ func (n *network) checkForMoves() {
 			_, key, _ := ed25519.GenerateKey(nil) // it never fails
 			if conn, err := n.dialServer(ctx, dial, key, server, maxHandshakeBytes); err == nil {
 				context.AfterFunc(ctx, func() { conn.Close() })
-				conn.Receive(wire.Small)
+				conn.Receive(wire.MaxControlMessage)
 			}
 		})
 	}

@@ -538,7 +538,7 @@ func (s *fakeServer) nextMessage() (m wire.Message) {
 		return s.nextUpdate()
 	case len(s.waiting) > 0 && s.admitted[s.waiting[0]] != nil && !behaviour.withhold && !behaviour.noReceipt:
 		header := s.admitted[s.waiting[0]].Header
-		tree := receipt.NewTree(s.fed.Federation, header.Round, 0, []receipt.Member{{Client: header.Client, Header: header.Hash()}})
+		tree := receipt.NewTree(s.fed.Federation, header.Round, 0, []receipt.SubmissionID{{Client: header.Client, Header: header.Hash()}})
 		var signatures [7][]byte
 		for i := range 5 {
 			signatures[i] = tree.Sign(s.fed.Key(i + 1))
@@ -572,7 +572,7 @@ func (s *fakeServer) nextUpdate() *wire.Update {
 }
 
 func (s *fakeServer) receive(conn wire.Conn) error {
-	m, err := conn.Receive(wire.Small)
+	m, err := conn.Receive(wire.MaxControlMessage)
 	switch m := m.(type) {
 	case *wire.Follow:
 		time.Sleep(time.Microsecond) // or it would tie with the choice of the next record

@@ -304,7 +304,7 @@ func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	for asked := false; err == nil; {
 		var m wire.Message
-		m, err = conn.Receive(wire.Small)
+		m, err = conn.Receive(wire.MaxControlMessage)
 		switch m := m.(type) {
 		case *wire.Refusal:
 			return enrolResult{err: session.Refusals[m.Reason]}

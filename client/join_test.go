@@ -101,7 +101,7 @@ func (j *joinNetwork) enrol(conn wire.Conn) {
 		}
 		conn.Send(&wire.Status{})
 	})
-	switch m, _ := conn.Receive(wire.Small); m.(type) {
+	switch m, _ := conn.Receive(wire.MaxControlMessage); m.(type) {
 	case *wire.WantFederation:
 		conn.Send(&wire.Data{Bytes: j.now.Marshal()})
 	case *wire.Enrol:
@@ -136,14 +136,14 @@ func TestTrapNoServerHoldsUpAJoin(t *testing.T) {
 					publishes("", nil)(c)
 					drip(func() error { _, err := c.Write([]byte("\n")); return err })
 				}, j.serveAs(2, func(conn wire.Conn) {
-					j.running.Go(func() { conn.Receive(wire.Small) })
+					j.running.Go(func() { conn.Receive(wire.MaxControlMessage) })
 					drip(func() error { return conn.Send(&wire.Status{}) })
 				})
 		},
 		"sends the deepest file": func(j *joinNetwork) (_, _ func(net.Conn)) {
 			file := federationtest.HostileFiles(j.founded.Federation)["nested lists"]
 			return publishes("", file), j.serveAs(1, func(conn wire.Conn) { // the wrong key makes a client ask
-				conn.Receive(wire.Small)
+				conn.Receive(wire.MaxControlMessage)
 				conn.Send(&wire.Data{Bytes: file})
 			})
 		},
@@ -239,7 +239,7 @@ func TestAJoiningClientReadsLittleFromAServer(t *testing.T) {
 		replies := 0
 		j.at[j.port(1)] = j.serveAs(1, func(conn wire.Conn) {
 			for ; replies < 2000 && conn.Send(&wire.Status{Standing: federation.Expired}) == nil; replies++ {
-				conn.Receive(wire.Small)
+				conn.Receive(wire.MaxControlMessage)
 			}
 		})
 		_, err := j.join()

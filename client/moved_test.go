@@ -20,11 +20,11 @@ func TestNothingMoreIsTakenFromAnAddressThatItsServerHasLeft(t *testing.T) {
 	if c.applyMove(&wire.Moved{Server: 1}) == nil {
 		t.Error("malformed news of a move is no fault")
 	}
-	if _, err := conn.Receive(wire.Small); err != nil {
+	if _, err := conn.Receive(wire.MaxControlMessage); err != nil {
 		t.Fatal(err)
 	}
 	c.applyMove(wire.NewMoved(1, fed.Moved(1, federationtest.Addresses{Client: "new.example:1"}).Server(1).Addresses))
-	if _, err := conn.Receive(wire.Small); err != errMoved {
+	if _, err := conn.Receive(wire.MaxControlMessage); err != errMoved {
 		t.Errorf("after the move: %v", err)
 	}
 }

@@ -35,7 +35,7 @@ func TestMembersComeAndGo(t *testing.T) {
 		if err != nil {
 			return 0, 0
 		}
-		return s.Away, s.NextRound
+		return s.Expired, s.NextRound
 	}
 	for _, server := range everyone {
 		eventually(t, "the first rounds", func() bool { _, round := status(server); return round > 0 })

@@ -130,7 +130,7 @@ func (a *attacker) enrol(ctx context.Context, server int) error {
 	err = conn.Send(&wire.Enrol{Enrolment: a.run.Invite(a.Index).Enrol(a.key).Bytes()})
 	for err == nil {
 		var message wire.Message
-		message, err = conn.Receive(wire.Small)
+		message, err = conn.Receive(wire.MaxControlMessage)
 		if status, ok := message.(*wire.Status); ok && status.Standing == federation.Enrolled {
 			a.number = status.Client
 			return nil
@@ -150,7 +150,7 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 	err = conn.Send(&wire.Offer{Header: s.Header.Bytes()})
 	for err == nil {
 		var message wire.Message
-		switch message, err = conn.Receive(wire.Small); message := message.(type) {
+		switch message, err = conn.Receive(wire.MaxControlMessage); message := message.(type) {
 		case *wire.OfferReply:
 			if message.Reply == wire.Send {
 				err = sendBody(conn, s)
@@ -160,7 +160,7 @@ func (a *attacker) submit(ctx context.Context, dial wire.DialFunc, server int, s
 		case *wire.Receipt:
 			r, err := receipt.Parse(message.Bytes)
 			if err == nil {
-				member := receipt.Member{Client: s.Header.Client, Header: s.Header.Hash()}
+				member := receipt.SubmissionID{Client: s.Header.Client, Header: s.Header.Hash()}
 				_, err = r.Verify(a.run.Federation, s.Header.Round, member)
 			}
 			return err

@@ -32,8 +32,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire/tunnel"
 )
 
-// This file has the attacks that need no key. Most come in two sizes: the most that Go's libraries
-// would take, and the most that a server's limits let through.
+// This file has the attacks that need no key. Most have two variants: the largest input that Go's
+// libraries accept, and the largest that a server's own limits accept.
 
 // An Abuse is one way to misuse one connection.
 type Abuse struct {
@@ -55,7 +55,7 @@ func (a Abuse) Do(ctx context.Context) error {
 // OnServer returns the abuses of all of a server's public ports.
 func OnServer(fed *federation.Federation, server int) []Abuse {
 	card, peer := fed.Server(server), fed.Server(serverAfter(server, 1))
-	socket := func(ctx context.Context) (net.Conn, error) {
+	webSocket := func(ctx context.Context) (net.Conn, error) {
 		dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 			conn, err := dialSite(card.URL)(ctx)
 			return &withCookie{Conn: conn}, err
@@ -68,9 +68,9 @@ func OnServer(fed *federation.Federation, server int) []Abuse {
 	}
 	return slices.Concat(
 		OnTLS("clients", card.ClientAddress, "lanternwall/1"),
-		onTLS("socket", socket, "lanternwall/1", nil),
+		onTLS("websocket", webSocket, "lanternwall/1", nil),
 		onTLS("peers", dialTCP(card.PeerAddress), string(wire.PeerProtocol(fed.Era())), peer.Identity),
-		onTLS("order", dialTCP(card.PeerAddress), string(wire.LogProtocol(fed.EraID())), peer.Identity),
+		onTLS("log", dialTCP(card.PeerAddress), string(wire.LogProtocol(fed.EraID())), peer.Identity),
 		OnSite("web", card.URL),
 	)
 }
@@ -89,7 +89,7 @@ func onTLS(port string, dial func(context.Context) (net.Conn, error), protocol s
 		config := unauthenticatedTLS(protocol, peer, names)
 		add(fmt.Sprintf("certificate of %d names", names), func(conn net.Conn) {
 			if peer != nil {
-				conn = &truncatedHandshake{Conn: conn, flight: 2}
+				conn = &truncatedHandshake{Conn: conn, writesUntilCut: 2}
 			}
 			tls.Client(conn, config).Handshake()
 		})
@@ -104,7 +104,7 @@ func onTLS(port string, dial func(context.Context) (net.Conn, error), protocol s
 	add("endless handshake message", func(conn net.Conn) { endlessHandshakeMessage(conn, config) })
 	for _, size := range []int{16_000, 4_000} {
 		add(fmt.Sprintf("announces %d bytes", size), func(conn net.Conn) {
-			const offer = 6 // a kind of message
+			const offer = 6 // the first byte of a wire.Offer
 			tls.Client(conn, config).Write(binary.BigEndian.AppendUint32([]byte{offer}, uint32(size)))
 			conn.Write(binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(size))) // a record's header
 		})
@@ -185,7 +185,7 @@ func dialTCP(address string) func(context.Context) (net.Conn, error) {
 	}
 }
 
-// withCookie makes a connection's first request as long as is allowed, which leaves large buffers behind.
+// withCookie pads a connection's first request to the limit, so that the server keeps large buffers.
 type withCookie struct {
 	net.Conn
 	sent bool
@@ -241,14 +241,15 @@ func unauthenticatedTLS(protocol string, claimed ed25519.PublicKey, names int) *
 // before the proof that it holds its key.
 type truncatedHandshake struct {
 	net.Conn
-	flight int // writes to go, up to and including the truncated write
+	writesUntilCut int // counts down to the write that is truncated
 }
 
 func (u *truncatedHandshake) Write(p []byte) (int, error) {
-	const proof = 100 // all of Finished, and half of CertificateVerify
-	u.flight--
-	if u.flight > 0 || len(p) < 10 {
-		u.flight = max(u.flight, 1)
+	const proof = 100   // all of Finished, and half of CertificateVerify
+	const tooShort = 10 // such a write is only a ChangeCipherSpec
+	u.writesUntilCut--
+	if u.writesUntilCut > 0 || len(p) < tooShort {
+		u.writesUntilCut = max(u.writesUntilCut, 1)
 		return u.Conn.Write(p)
 	}
 	u.Conn.Write(p[:max(len(p)-proof, 0)])
@@ -260,7 +261,7 @@ func (u *truncatedHandshake) Write(p []byte) (int, error) {
 // process.
 var hellos sync.Map
 
-// longHello offers so many protocols, and never answers the server's reply.
+// longHello sends a ClientHello with count extra ALPN entries, and ignores the server's reply.
 func longHello(conn net.Conn, config *tls.Config, count int) {
 	hello, _ := hellos.LoadOrStore(fmt.Sprint(count, config.NextProtos), sync.OnceValue(func() []byte {
 		config := config.Clone()

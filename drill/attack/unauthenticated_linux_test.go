@@ -74,16 +74,16 @@ func TestAThousandUnauthenticatedConnectionsGrowAProcessByUnder100MB(t *testing.
 
 	private := addresses.Local(plain, localnet.Private)
 	abuses := append(OnServer(&fed, plain), OnSite("private", "http://"+private)...)
-	play("server", listens(private), only(abuses, "^(clients|socket|peers|web)/|^private/.*headers"),
+	play("server", listens(private), only(abuses, "^(clients|websocket|peers|web)/|^private/.*headers"),
 		"server", "--home", n.Home(plain))
-	play("https", listens(addresses.Local(secure, localnet.Private)), only(OnServer(&fed, secure), "^(socket|web)/"),
+	play("https", listens(addresses.Local(secure, localnet.Private)), only(OnServer(&fed, secure), "^(websocket|web)/"),
 		"server", "--home", n.Home(secure))
 
 	// The log takes no connections until its server has heard from the others.
 	must.Get(0, n.Start(*program))
 	defer n.Stop()
 	n.Server(plain).Kill()
-	play("server", serves(private), only(abuses, "^order/"), "server", "--home", n.Home(plain))
+	play("server", serves(private), only(abuses, "^log/"), "server", "--home", n.Home(plain))
 	n.Stop()
 
 	home, at := t.TempDir(), addresses.Of(ceremony, localnet.Clients)

@@ -8,7 +8,8 @@ import (
 )
 
 // convicts: a malformed table is convicted by the round that admits it, if that round is audited.
-// A sender that the servers turn away must be convicted all the same, once it has had its chance.
+// An attacker that was never admitted must still be convicted, once there has been one audited round
+// without faults, or three with at most two faulty servers.
 func (c *checker) convicts() {
 	began := map[uint32]history.Event{} // each client's first malformed table
 	for _, a := range c.Attacks {
@@ -25,15 +26,15 @@ func (c *checker) convicts() {
 	}
 	for client, a := range inKeyOrder(began) {
 		convictedIn, caught := c.convicted[client]
-		inBudget, faultless := 0, 0 // of the audited rounds that the client outlasted
+		withinFaultLimit, faultless := 0, 0 // audited rounds from its first attack to its conviction
 		for _, r := range c.Rounds {
 			if r.Round < a.Round || caught && r.Round >= convictedIn || !audited(r) {
 				continue
 			}
-			if c.inBudget(r) {
-				inBudget++
+			if c.withinFaultLimit(r) {
+				withinFaultLimit++
 			}
-			if len(c.Faulty(c.opened(r)-Rejoin, r.T)) == 0 {
+			if len(c.Faulty(c.windowStart(r)-RecoveryGrace, r.T)) == 0 {
 				faultless++
 			}
 		}
@@ -41,7 +42,7 @@ func (c *checker) convicts() {
 			c.fail("client %d sent %s tables for three rounds and was not convicted", client, a.Kind)
 		}
 		// Beside faulty servers, an attacker may fail to get into a round or two.
-		if !caught && (faultless > 0 || inBudget >= 3) {
+		if !caught && (faultless > 0 || withinFaultLimit >= 3) {
 			c.fail("client %d sent %s tables and was never convicted", client, a.Kind)
 		}
 	}
@@ -59,7 +60,7 @@ func (c *checker) barred(client uint32, round uint64) bool {
 	return caught && round >= first+2
 }
 
-// staysOut: a convicted client is in no round from two rounds later.
+// staysOut: a client that is convicted in round r is in no round from r+2 on.
 func (c *checker) staysOut() {
 	for _, a := range c.Attacks {
 		if a.Admitted && c.barred(a.Client, a.Round) {

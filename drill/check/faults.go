@@ -9,13 +9,13 @@ import (
 )
 
 // This file is the fault model: when the promises about time are made, and when not.
-// The budget is maxFaulty faulty servers. An outage is a moment at which more are faulty.
+// The limit is maxFaulty faulty servers. An outage is a moment at which more are faulty.
 
 const (
 	maxFaulty = 2
-	// Rejoin is how long, in seconds, a server still counts as faulty after
+	// RecoveryGrace is how long, in seconds, a server still counts as faulty after
 	// its fault has ended, while it starts and catches up.
-	Rejoin = 8
+	RecoveryGrace = 8
 )
 
 // recovery is how long, in seconds, the federation has to get going again
@@ -30,7 +30,7 @@ func (c *checker) outage(from, to float64) bool {
 		if at > to {
 			continue
 		}
-		if len(c.Faulty(at, at)) > maxFaulty || f.From >= from && len(c.Faulty(at-Rejoin, at)) > maxFaulty {
+		if len(c.Faulty(at, at)) > maxFaulty || f.From >= from && len(c.Faulty(at-RecoveryGrace, at)) > maxFaulty {
 			return true
 		}
 	}
@@ -68,23 +68,25 @@ func deadline(r history.Event) float64 {
 	return r.Deadline
 }
 
-// opened returns when a round's window opened.
-func (c *checker) opened(r history.Event) float64 { return deadline(r) - c.w.PeriodS }
+// windowStart returns when a round's window opened.
+func (c *checker) windowStart(r history.Event) float64 { return deadline(r) - c.w.PeriodS }
 
 // due returns when a round must be out.
 func (c *checker) due(r history.Event) float64 { return deadline(r) + 2*c.w.PeriodS }
 
-// inBudget reports whether the promises about time cover a round. An outage that
+// withinFaultLimit reports whether the promises about time cover a round. An outage that
 // begins when the round is already overdue excuses nothing.
-func (c *checker) inBudget(r history.Event) bool { return !c.excused(c.opened(r), min(r.T, c.due(r))) }
+func (c *checker) withinFaultLimit(r history.Event) bool {
+	return !c.excused(c.windowStart(r), min(r.T, c.due(r)))
+}
 
 // quorumNeededLiar reports whether, at one moment while a round filled, there was an outage and a
 // server was hostile. A quorum then needs that server, so it can keep out any client.
 func (c *checker) quorumNeededLiar(r history.Event) bool {
 	hostile := c.ofKind(workload.Hostile...)
 	for _, begun := range c.Faults {
-		at := max(begun.From, c.opened(r))
-		if at < r.Closed && len(c.Faulty(at-Rejoin, at)) > maxFaulty && len(hostile.Faulty(at, at)) > 0 {
+		at := max(begun.From, c.windowStart(r))
+		if at < r.Closed && len(c.Faulty(at-RecoveryGrace, at)) > maxFaulty && len(hostile.Faulty(at, at)) > 0 {
 			return true
 		}
 	}

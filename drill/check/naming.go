@@ -65,7 +65,7 @@ func (c *checker) namesLiars() {
 // sawObstruct reports whether the accuser must have seen the faulty server sign twice: the
 // server obstructed for 30 s, which is several turns as proposer, and neither had another fault.
 func (c *checker) sawObstruct(fault history.FaultSpan, accuser int) bool {
-	from, to := fault.From-Rejoin, fault.From+30
+	from, to := fault.From-RecoveryGrace, fault.From+30
 	return fault.Kind == "obstruct" && accuser != fault.Server && to < min(fault.To, c.End.T) &&
 		!slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
 			return from < f.To && f.From < to && (f.Server == accuser || f.Server == fault.Server && f != fault)
@@ -75,7 +75,7 @@ func (c *checker) sawObstruct(fault history.FaultSpan, accuser int) bool {
 // sawLie reports whether the faulty server's false shares of a round must have reached the
 // accuser: neither had another fault, and the run went on for long enough to tell.
 func (c *checker) sawLie(fault history.FaultSpan, accuser int, r history.Event) bool {
-	from, to := c.opened(r)-Rejoin, r.T+c.w.PeriodS/2
+	from, to := c.windowStart(r)-RecoveryGrace, r.T+c.w.PeriodS/2
 	lied := fault.Kind == "lie" && fault.From < r.Closed-clockSlack && r.T < fault.To
 	return lied && r.Status == history.Published && to < c.End.T &&
 		!slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {

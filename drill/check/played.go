@@ -62,7 +62,7 @@ func (c *checker) attacksWerePlayed() {
 	planned := map[string]int{} // by kind
 	for _, a := range c.w.Attacks {
 		if slices.ContainsFunc(c.runRounds, func(r history.Event) bool {
-			return r.Why != history.Opening && c.attacking(a, r) && c.inBudget(r)
+			return r.Why != history.Opening && c.attacking(a, r) && c.withinFaultLimit(r)
 		}) {
 			planned[a.Kind] += a.Clients
 		}

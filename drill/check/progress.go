@@ -15,13 +15,13 @@ const usualPeriod = 30
 // runs from the deadline, so that a late close counts too.
 func (c *checker) twoPeriods() {
 	for _, r := range c.runRounds {
-		if c.inBudget(r) && r.T > c.due(r) {
+		if c.withinFaultLimit(r) && r.T > c.due(r) {
 			c.fail("round %d took %.1f s from its deadline to be co-signed", r.Round, r.T-deadline(r))
 		}
-		if c.excused(c.opened(r), c.due(r)) {
+		if c.excused(c.windowStart(r), c.due(r)) {
 			continue
 		}
-		faulty := c.Faulty(c.opened(r)-Rejoin, c.due(r))
+		faulty := c.Faulty(c.windowStart(r)-RecoveryGrace, c.due(r))
 		inTime := func(seen history.Event) bool { return seen.Round == r.Round && seen.T <= c.due(r) }
 		for server := 1; server <= 7; server++ {
 			if !slices.Contains(faulty, server) && !slices.ContainsFunc(c.Readers[server], inTime) {
@@ -54,7 +54,7 @@ func (c *checker) keepsComing() {
 func (c *checker) noNeedlessAbort() {
 	for _, r := range c.runRounds {
 		switch {
-		case r.Status == history.Published || !c.inBudget(r):
+		case r.Status == history.Published || !c.withinFaultLimit(r):
 		case r.Why == history.Opening: // eras judges these
 		case r.Why == history.Overfull && c.overfull(r):
 		case r.Why == history.TooFew && c.thinnedByWorkload(r):
@@ -136,7 +136,7 @@ func (c *checker) expected(r history.Event) int {
 
 	for _, a := range c.w.Attacks {
 		// Until it attacks, an attacker is honest. But it tries only three times, so an outage can stop it.
-		if !c.attacking(a, r) && c.inBudget(r) {
+		if !c.attacking(a, r) && c.withinFaultLimit(r) {
 			n += a.Clients
 		}
 	}
@@ -172,11 +172,11 @@ func (c *checker) noStarvation() {
 		}
 		before := streaks
 		streaks = map[int]int{}
-		if !c.inBudget(r) {
+		if !c.withinFaultLimit(r) {
 			continue
 		}
 		censored := slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
-			return f.Kind == "censor" && f.From < r.Closed && c.opened(r) < f.To
+			return f.Kind == "censor" && f.From < r.Closed && c.windowStart(r) < f.To
 		})
 		uploads, _ := c.uploads(r.Round)
 		for _, client := range slices.Sorted(slices.Values(uploads.Missed)) {

@@ -36,7 +36,7 @@ const (
 // An Event is one line of a history. Which fields it has depends on its kind.
 type Event struct {
 	Event string  `json:"event"`
-	T     float64 `json:"t"`
+	T     float64 `json:"t"` // when it was recorded, in Unix seconds
 
 	Client  uint32 `json:"client"` // the client's number in the ledger
 	Post    int    `json:"post"`

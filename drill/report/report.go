@@ -162,7 +162,7 @@ func (r *Report) addRounds() {
 			Uploads: uploads.Complete, UploadBytes: float64(uploads.Bytes / int64(max(uploads.Complete, 1))),
 			Posts: len(e.Posts), Unrecovered: e.Unrecovered, Convicted: len(e.Excluded),
 			Finalize: roundTo3(e.T - e.Closed), Receipt: quantilesOf(waits),
-			Faulty: append([]int{}, r.index.Faulty(window.from-check.Rejoin, e.T)...), Costs: r.costs(window),
+			Faulty: append([]int{}, r.index.Faulty(window.from-check.RecoveryGrace, e.T)...), Costs: r.costs(window),
 		}
 		r.Rounds = append(r.Rounds, row)
 		if e.Status != history.Published {

@@ -64,7 +64,7 @@ func (t *traitor) exhaust(ctx context.Context, peer int) {
 	run(2, func(conn wire.Conn, _ uint32) bool { return call(conn, &wire.Subscribe{Round: t.liveRounds()[1]}) })
 	run(4, func(conn wire.Conn, i uint32) bool {
 		request := &wire.WantHeld{Round: t.liveRounds()[1+i%2]}
-		for range receipt.MaxMembers {
+		for range receipt.MaxBucketSize {
 			request.Clients = append(request.Clients, 1+mathrand.Uint32N(t.maxClient.Load()+1))
 		}
 		return call(conn, request)
@@ -143,13 +143,13 @@ func (t *traitor) costlyStatement(size int) []byte {
 		vote := ledger.ChangeVote{Change: change, Expires: time.Now().Add(50 * time.Millisecond)}
 		return ledger.Sign(t.fed, t.config.Key, vote)
 	}
-	members := make([]receipt.Member, ledger.MaxHoldings)
+	members := make([]receipt.SubmissionID, ledger.MaxHoldings)
 	if size > 0 {
 		members = members[:(size-100)/36]
 	}
 	members[0].Client = 1 + mathrand.Uint32N(t.maxClient.Load()+1)
 	rand.Read(members[1].Header[:])
-	return ledger.Sign(t.fed, t.config.Key, ledger.Holdings{Round: t.newestRound.Load(), Members: members})
+	return ledger.Sign(t.fed, t.config.Key, ledger.Holdings{Round: t.newestRound.Load(), Submissions: members})
 }
 
 // keepBlocksComing submits statements steadily, so that the colluders' turns to propose come often.

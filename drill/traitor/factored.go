@@ -58,7 +58,7 @@ func (*factored) steps() (all, texts int) { return len(factoredSteps), tally.Tex
 func (*factored) convicts(step uint8) bool {
 	return step == tally.StepClaims || step == tally.StepTests
 }
-func (*factored) piece([]byte, int) []byte { return nil }
+func (*factored) attachment([]byte, int) []byte { return nil }
 
 // payloadAt returns the payload whose product share is sent at a step, if there is one.
 func payloadAt(step uint8) (tally.Payload, bool) {

@@ -28,8 +28,8 @@ func (c *peerConn) impersonate(h *submission.Header) []wire.Message {
 	if f == nil || f.Header.Round != h.Round || f.Header.Client != h.Client {
 		return nil
 	}
-	piece := c.t.tables.piece(f.Body, c.peer)
-	return list(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Attachment: piece})
+	attachment := c.t.tables.attachment(f.Body, c.peer)
+	return list(&wire.Forward{Header: f.Header.Bytes(), Packet: f.Packets[c.peer-1], Attachment: attachment})
 }
 
 // forgeSubmission returns nil if the wrapped server has not published the round's terms.

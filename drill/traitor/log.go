@@ -52,12 +52,12 @@ func (l submitter) rewrite(raw []byte) {
 	}
 	switch e := signed.Statement.(type) {
 	case ledger.Holdings:
-		for _, m := range e.Members {
+		for _, m := range e.Submissions {
 			if _, contributor := receipt.ContributorOf(m.Client); !contributor {
 				l.maxClient.Store(max(l.maxClient.Load(), m.Client))
 			}
 		}
-		e.Members = slices.DeleteFunc(e.Members, func(m receipt.Member) bool { return l.censored(m.Client) })
+		e.Submissions = slices.DeleteFunc(e.Submissions, func(m receipt.SubmissionID) bool { return l.censored(m.Client) })
 		l.signAndSubmit(e)
 	case ledger.VerdictVote:
 		l.vote(e)
@@ -107,12 +107,12 @@ func (l submitter) submitPremature(ctx context.Context) {
 		l.submitAsAll(ledger.GiveUp{Round: round})
 		l.submitAsAll(ledger.Published{Round: round})
 		if l.anyOn(Lie, Frame) {
-			var members []receipt.Member
+			var members []receipt.SubmissionID
 			for client := uint32(3); client <= l.maxClient.Load(); client += 3 {
-				members = append(members, receipt.Member{Client: client, Header: [32]byte{1}})
+				members = append(members, receipt.SubmissionID{Client: client, Header: [32]byte{1}})
 			}
 			for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
-				l.submitAsAll(ledger.Holdings{Round: round, Members: chunk})
+				l.submitAsAll(ledger.Holdings{Round: round, Submissions: chunk})
 			}
 		}
 	}
@@ -121,12 +121,12 @@ func (l submitter) submitPremature(ctx context.Context) {
 
 // spam submits the largest and the most statements that pass the ledger's checks.
 func (l submitter) spam(ctx context.Context) {
-	members := make([]receipt.Member, ledger.MaxHoldings)
+	members := make([]receipt.SubmissionID, ledger.MaxHoldings)
 	for client := uint32(1); ctx.Err() == nil; client = client%max(l.maxClient.Load(), 1) + 1 {
 		members[0].Client = client // the only member that counts
 		for _, round := range l.liveRounds()[1:] {
 			rand.Read(members[1].Header[:])
-			l.signAndSubmit(ledger.Holdings{Round: round, Members: members})
+			l.signAndSubmit(ledger.Holdings{Round: round, Submissions: members})
 		}
 		newsroom, _, _ := ed25519.GenerateKey(nil)
 		l.signAndSubmit(ledger.NewsroomVote{

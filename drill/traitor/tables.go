@@ -21,8 +21,8 @@ type tableAttacks interface {
 
 	// forge returns a malformed submission in the name of a header's client, signed by this server.
 	forge(h *submission.Header, terms record.Terms) *submission.Draft
-	// piece returns a server's piece of a body.
-	piece(body []byte, server int) []byte
+	// attachment returns what is forwarded to a server of a body.
+	attachment(body []byte, server int) []byte
 	// falsify changes what a part says of its client's table. If thorough, it changes
 	// the header to match, under the old signature.
 	falsify(part *wire.Forward, server int, thorough bool)

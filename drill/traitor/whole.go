@@ -48,7 +48,7 @@ func (w whole) forge(h *submission.Header, terms record.Terms) *submission.Draft
 	return d.Draft
 }
 
-func (whole) piece(body []byte, server int) []byte {
+func (whole) attachment(body []byte, server int) []byte {
 	fragment := make(field.Vector, share.FragmentLen(len(field.Elements(body))))
 	share.Fragment(fragment, field.Elements(body), server)
 	return fragment.Bytes()

@@ -40,7 +40,7 @@ type factoredTable struct {
 	round.NoAttachments
 	width table.Width
 
-	shares map[int][]*share.Share // by bucket, in the order of its members
+	shares map[int][]*share.Share // by bucket, in the order of its submissions
 	sum    *tally.Sum             // the one that the verdict names
 	texts  *pendingTexts          // nil until work on the product share of the texts has begun
 }
@@ -71,11 +71,11 @@ func (f *factoredTable) Prepare(b *round.Bucket) bool {
 	// A server that is a little slow sees clients admitted before their forwards come.
 	// Repairing those submissions would cost the server several times the bytes, and make it slower.
 	for began := f.Now(); f.Closed.IsZero() && f.Since(began) < f.Federation.Period/30; {
-		if _, missing := f.Lookup(b.Members); len(missing) == 0 || !f.Sleep(f.Alive, round.Tick) {
+		if _, missing := f.Lookup(b.Submissions); len(missing) == 0 || !f.Sleep(f.Alive, round.Tick) {
 			break
 		}
 	}
-	held, err := f.GetOrRepair(f.Alive, b.Members)
+	held, err := f.GetOrRepair(f.Alive, b.Submissions)
 	if err != nil {
 		return false
 	}
@@ -100,7 +100,7 @@ func (f *factoredTable) clients() (clients []uint32) {
 	return clients
 }
 
-// tallyRound returns the round as package tally sees it, without its members' shares.
+// tallyRound returns the round as package tally sees it, without its submissions' shares.
 func (f *factoredTable) tallyRound() *tally.Round {
 	return &tally.Round{Federation: f.Federation.ID(), Number: f.Number, Width: f.width, Server: f.Self}
 }
@@ -111,8 +111,8 @@ func (f *factoredTable) awaitShares(ctx context.Context) (*tally.Round, error) {
 		return nil, err
 	}
 	r := f.tallyRound()
-	for b, members := range f.Buckets {
-		for i, m := range members {
+	for b, submissions := range f.Buckets {
+		for i, m := range submissions {
 			if _, contributor := receipt.ContributorOf(m.Client); contributor {
 				r.Contributions = append(r.Contributions, f.shares[b][i])
 			} else {

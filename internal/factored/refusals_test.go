@@ -42,7 +42,7 @@ func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
 func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := idleTable()
-		f.Buckets = make([][]receipt.Member, 1)
+		f.Buckets = make([][]receipt.SubmissionID, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		f.Locked(func() {
@@ -55,9 +55,9 @@ func TestTheAuditWaitsForEveryBucket(t *testing.T) {
 
 func TestNothingIsOpenedWithoutAClientAndThreeContributions(t *testing.T) {
 	one, two, three := receipt.Contributor(1), receipt.Contributor(2), receipt.Contributor(3)
-	for _, admitted := range [][]receipt.Member{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
+	for _, admitted := range [][]receipt.SubmissionID{{{Client: one}, {Client: two}, {Client: three}}, {{Client: one}, {Client: two}, {Client: 9}}} {
 		f := idleTable()
-		f.Buckets = [][]receipt.Member{admitted}
+		f.Buckets = [][]receipt.SubmissionID{admitted}
 		ended, cancel := context.WithCancel(t.Context())
 		cancel() // so that any wait fails
 		f.Locked(func() {

@@ -15,14 +15,14 @@ type admission struct {
 	// of each server counts, so a liar adds at most one header a client to holders. Once the
 	// client is admitted, its set is allServers.
 	counted              []serverSet
-	countedContributions [federation.Size]serverSet   // the same, for each server's contribution
-	holders              map[receipt.Member]serverSet // of each header that fewer than five servers hold
-	cost                 [federation.Size]uint32      // of each server's statements so far
-	newlyAdmitted        []receipt.Member             // admitted in this block; empty between blocks
+	countedContributions [federation.Size]serverSet         // the same, for each server's contribution
+	holders              map[receipt.SubmissionID]serverSet // of each header that fewer than five servers hold
+	cost                 [federation.Size]uint32            // of each server's statements so far
+	newlyAdmitted        []receipt.SubmissionID             // admitted in this block; empty between blocks
 }
 
-// maxMembers is the most clients and contributions that one round can admit.
-const maxMembers = MaxClients + federation.Size
+// maxAdmitted is the most clients and contributions that one round can admit.
+const maxAdmitted = MaxClients + federation.Size
 
 const allServers serverSet = 1<<federation.Size - 1
 
@@ -63,20 +63,20 @@ func (e Holdings) check(l *Ledger, from int) error {
 	if r.cost[from-1] >= uint32(costPerClient*len(l.leases)+costSlack) {
 		return errRateLimited
 	}
-	counts := func(m receipt.Member) bool { return l.countsHolding(r, from, m.Client) }
-	return effectIf(slices.ContainsFunc(e.Members, counts))
+	counts := func(m receipt.SubmissionID) bool { return l.countsHolding(r, from, m.Client) }
+	return effectIf(slices.ContainsFunc(e.Submissions, counts))
 }
 
 func (e Holdings) apply(l *Ledger, from int) {
 	r := l.unclosedRound(e.Round)
-	r.cost[from-1] += uint32(len(e.Members) + statementCost)
+	r.cost[from-1] += uint32(len(e.Submissions) + statementCost)
 	if missing := len(l.leases) + 1 - len(r.counted); missing > 0 {
 		r.counted = append(r.counted, make([]serverSet, missing)...)
 	}
 	if r.holders == nil {
-		r.holders = make(map[receipt.Member]serverSet)
+		r.holders = make(map[receipt.SubmissionID]serverSet)
 	}
-	for _, m := range e.Members {
+	for _, m := range e.Submissions {
 		if !l.countsHolding(r, from, m.Client) {
 			continue
 		}
@@ -94,8 +94,8 @@ func (e Holdings) apply(l *Ledger, from int) {
 	}
 }
 
-// formBuckets cuts the members that this block admitted into buckets.
+// formBuckets cuts the submissions that this block admitted into buckets.
 func (r *round) formBuckets() {
-	r.buckets = slices.AppendSeq(r.buckets, slices.Chunk(r.newlyAdmitted, receipt.MaxMembers))
+	r.buckets = slices.AppendSeq(r.buckets, slices.Chunk(r.newlyAdmitted, receipt.MaxBucketSize))
 	r.newlyAdmitted = nil
 }

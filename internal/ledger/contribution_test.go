@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwall/lanternwall/record"
 )
 
-func contributions(first, last int, header byte) []receipt.Member {
+func contributions(first, last int, header byte) []receipt.SubmissionID {
 	return members(receipt.Contributor(first), receipt.Contributor(last), header)
 }
 

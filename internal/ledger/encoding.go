@@ -10,11 +10,11 @@ import (
 
 // The layouts that statements and snapshots have in common.
 
-func serializeMembers(c *coder.Coder, p *[]receipt.Member, limit int) {
-	coder.List(c, p, limit, 1, func(m *receipt.Member) { serializeMember(c, m) })
+func serializeSubmissionIDs(c *coder.Coder, p *[]receipt.SubmissionID, limit int) {
+	coder.List(c, p, limit, 1, func(m *receipt.SubmissionID) { serializeSubmissionID(c, m) })
 }
 
-func serializeMember(c *coder.Coder, m *receipt.Member) {
+func serializeSubmissionID(c *coder.Coder, m *receipt.SubmissionID) {
 	coder.Number(c, &m.Client, 4)
 	c.Fixed(m.Header[:])
 }

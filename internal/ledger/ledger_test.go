@@ -79,7 +79,9 @@ func (w *testLedger) round(n uint64) View {
 	return View{}
 }
 
-func (w *testLedger) admitted(n uint64) []receipt.Member { return slices.Concat(w.round(n).Buckets...) }
+func (w *testLedger) admitted(n uint64) []receipt.SubmissionID {
+	return slices.Concat(w.round(n).Buckets...)
+}
 
 // finish closes round n on time, and decides it a second later.
 func (w *testLedger) finish(n uint64, v record.Verdict) View {
@@ -107,9 +109,9 @@ func (w *testLedger) refuses(want error, e Statement, server int) {
 	}
 }
 
-func members(first, last uint32, header byte) (m []receipt.Member) {
+func members(first, last uint32, header byte) (m []receipt.SubmissionID) {
 	for id := first; id <= last; id++ {
-		m = append(m, receipt.Member{Client: id, Header: [32]byte{header, byte(id)}})
+		m = append(m, receipt.SubmissionID{Client: id, Header: [32]byte{header, byte(id)}})
 	}
 	return m
 }
@@ -317,7 +319,7 @@ func TestTrapPaddedHoldingsRunOut(t *testing.T) {
 	padded := 0
 	for id := uint32(1); id <= clients; id++ {
 		m := members(id, id, 0)
-		lie := Holdings{2, append(make([]receipt.Member, MaxHoldings-1), m...)}
+		lie := Holdings{2, append(make([]receipt.SubmissionID, MaxHoldings-1), m...)}
 		if _, err := w.Check(Signed{7, lie}); err == nil {
 			padded++
 		}

@@ -229,7 +229,7 @@ func TestTrapARemovalTakesFiveAndAltersNoRound(t *testing.T) {
 	w.reload()
 	w.wantStanding(1, federation.Removed)
 	w.refuses(errNoEffect, Holdings{3, members(1, 1, 0)}, 5)
-	if c, _ := w.Client(1); c.Key == nil || !slices.Equal(w.admitted(2), members(1, 2, 0)) || !slices.Equal(w.admitted(3), []receipt.Member{}) {
+	if c, _ := w.Client(1); c.Key == nil || !slices.Equal(w.admitted(2), members(1, 2, 0)) || !slices.Equal(w.admitted(3), []receipt.SubmissionID{}) {
 		t.Errorf("admitted %v, then %v", w.admitted(2), w.admitted(3))
 	}
 	if done, open := w.Removals(), w.PendingRemovals(); len(done) != 1 || done[0].Serial != 1 || done[0].Round != 2 || len(open) != 1 || open[0].Serial != 2 {

@@ -102,7 +102,7 @@ func TestImpossibleSnapshots(t *testing.T) {
 		"decided, yet not closed":   {whole, func(l *Ledger) { l.numClosed = 1 }},
 		"more closed than are":      {whole, func(l *Ledger) { l.numClosed = 5 }},
 		"decided with no verdict":   {whole, func(l *Ledger) { l.rounds[0].verdict = nil }},
-		"an empty bucket":           {whole, func(l *Ledger) { l.rounds[2].buckets = [][]receipt.Member{nil} }},
+		"an empty bucket":           {whole, func(l *Ledger) { l.rounds[2].buckets = [][]receipt.SubmissionID{nil} }},
 		"too much demand":           {whole, func(l *Ledger) { l.sizer.(*wholeSizer).demand = MaxClients + 1 }},
 		"too long a stay":           {factored, func(l *Ledger) { l.sizer.(*factoredSizer).wideRoundsLeft = minWideRounds + 1 }},
 		"too long a quiet":          {factored, func(l *Ledger) { l.sizer.(*factoredSizer).quietStreak = quietRounds + 1 }},

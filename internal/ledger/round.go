@@ -20,11 +20,11 @@ const maxUnpublished = 16
 // its verdict are shared with the ledger, which never changes them.
 type View struct {
 	Number  uint64
-	Terms   record.Terms       // none for the two rounds that open this era or the next
-	Buckets [][]receipt.Member // who is admitted; only ever appended to, until the close
-	Closed  time.Time          // zero until it closes
-	Agreed  bool               // its verdict is known, but may still wait for the previous round's verdict
-	Verdict *record.Verdict    // nil until it is decided
+	Terms   record.Terms             // none for the two rounds that open this era or the next
+	Buckets [][]receipt.SubmissionID // who is admitted; only ever appended to, until the close
+	Closed  time.Time                // zero until it closes
+	Agreed  bool                     // its verdict is known, but may still wait for the previous round's verdict
+	Verdict *record.Verdict          // nil until it is decided
 	Decided time.Time
 	Next    record.Terms // of round Number+2, once decided
 
@@ -85,7 +85,7 @@ func (r View) Record() record.Record {
 
 type round struct {
 	terms     record.Terms
-	buckets   [][]receipt.Member
+	buckets   [][]receipt.SubmissionID
 	closedAt  time.Time
 	verdict   *record.Verdict
 	decidedAt time.Time

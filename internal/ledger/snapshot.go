@@ -96,8 +96,8 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 		}
 		r := l.rounds[i]
 		serializeTerms(c, &r.terms)
-		coder.List(c, &r.buckets, maxMembers, 1, func(b *[]receipt.Member) {
-			serializeMembers(c, b, receipt.MaxMembers)
+		coder.List(c, &r.buckets, maxAdmitted, 1, func(b *[]receipt.SubmissionID) {
+			serializeSubmissionIDs(c, b, receipt.MaxBucketSize)
 			c.Require(len(*b) > 0)
 		})
 		switch {
@@ -154,12 +154,12 @@ func (a *admission) serialize(c *coder.Coder) {
 	coder.List(c, &a.counted, MaxClients+1, 1, func(s *serverSet) { coder.Number(c, s, 1) })
 
 	members := slices.SortedFunc(maps.Keys(a.holders), compareMembers)
-	coder.Length(c, &members, federation.Size*maxMembers, 1)
+	coder.Length(c, &members, federation.Size*maxAdmitted, 1)
 	if c.Reading() {
-		a.holders = make(map[receipt.Member]serverSet)
+		a.holders = make(map[receipt.SubmissionID]serverSet)
 	}
 	for i := 0; i < len(members) && !c.Failed(); i++ {
-		serializeMember(c, &members[i])
+		serializeSubmissionID(c, &members[i])
 		c.Require(i == 0 || compareMembers(members[i-1], members[i]) < 0)
 		holders := a.holders[members[i]]
 		coder.Number(c, &holders, 1)
@@ -169,7 +169,7 @@ func (a *admission) serialize(c *coder.Coder) {
 	}
 }
 
-func compareMembers(a, b receipt.Member) int {
+func compareMembers(a, b receipt.SubmissionID) int {
 	if a.Client != b.Client {
 		return cmp.Compare(a.Client, b.Client)
 	}

@@ -16,7 +16,7 @@ import (
 // These limits keep every statement within MaxStatement.
 const (
 	MaxStatement  = 64 << 10
-	MaxHoldings   = 1800    // members in one [Holdings]
+	MaxHoldings   = 1800    // submissions in one [Holdings]
 	MaxEnrolments = 224     // enrolments in one [Enrol]
 	MaxSealingKey = 1216    // bytes: ML-KEM-768 and X25519
 	MaxClients    = 500_000 // client numbers: one bit each in a [VerdictVote]
@@ -41,8 +41,8 @@ type Statement interface {
 // Holdings says that the server has checked these submissions, and has their
 // headers and seeds on disk.
 type Holdings struct {
-	Round   uint64
-	Members []receipt.Member
+	Round       uint64
+	Submissions []receipt.SubmissionID
 }
 
 // Close says that the round's deadline has passed by the server's clock, and that
@@ -112,7 +112,7 @@ func (e Published) serialize(c *coder.Coder) Statement { coder.Number(c, &e.Roun
 
 func (e Holdings) serialize(c *coder.Coder) Statement {
 	coder.Number(c, &e.Round, 8)
-	serializeMembers(c, &e.Members, MaxHoldings)
+	serializeSubmissionIDs(c, &e.Submissions, MaxHoldings)
 	return e
 }
 

@@ -186,7 +186,7 @@ func (l *Ledger) NextEraSnapshot() []byte {
 // NewEra returns the ledger before the first block of any era but the founding era.
 func NewEra(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
 	if sha256.Sum256(snapshot) != fed.LastSuccession().SnapshotHash {
-		return nil, errors.New("that is not the bequest that the succession names")
+		return nil, errors.New("that is not the snapshot that the succession names")
 	}
 	return Restore(fed, snapshot)
 }

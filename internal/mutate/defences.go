@@ -77,7 +77,7 @@ var defences = []defence{
 	}, drill(attack("bad-shares", 2)), halted + "|" + falselyAccused},
 	{"drill/split", []edit{
 		{"internal/round/hold.go", "h != nil && h.hash == m.Header && h.Seeds", "h != nil && h.Seeds"},
-		{"internal/round/hold.go", "return p.member() == m //", "return p.member() == m && have == nil //"},
+		{"internal/round/hold.go", "return p.submissionID() == m //", "return p.submissionID() == m && have == nil //"},
 	}, drill(attack("split", 2)), halted + "|" + falselyAccused},
 	{"drill/replay", []edit{
 		{"internal/submission/seed.go", "AppendUint64(b, h.Round)", "AppendUint64(b, 0)"},

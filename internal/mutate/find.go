@@ -241,7 +241,8 @@ func (f *finder) search(fn *function, signature *ast.FuncType, body *ast.BlockSt
 		case *ast.ReturnStmt:
 			if len(n.Results) > 0 {
 				last := n.Results[len(n.Results)-1]
-				if f.passedOn(fn, last); isCount(fn, last) {
+				f.passedOn(fn, last)
+				if isCount(fn, last) {
 					f.split(fn, last, requires)
 				}
 			}

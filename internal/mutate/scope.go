@@ -81,7 +81,7 @@ var leftOut = map[string]string{
 // wire and the statements of the ledger.
 var outsideTypes = regexp.MustCompile(`^(net\.Conn|crypto/tls\.ConnectionState|net/http\.(Request|Response)|internal/wire\.(Message|Sender|TLSConn)|internal/ledger\.Signed|` +
 	`internal/round\.Shares|internal/factored/share\.Shares|internal/ledger\.(Commitment|eraChange)|` +
-	`internal/submission\.Header|internal/receipt\.(Receipt|Endorsement)|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
+	`internal/submission\.Header|internal/receipt\.Receipt|record\.(Round|Brief)|federation\.(Enrolment|Invitation)|` +
 	`github\.com/cometbft/cometbft/(p2p\.Envelope|types\.(Block|Vote|Proposal|Commit|Part)|proto/.*))$`)
 
 // reporters are the functions and values that make an error, or tell someone of one.

@@ -145,7 +145,7 @@ func testKeys() (keys [servers]ed25519.PublicKey) {
 // newLinks returns what dials and accepts for a server. One key serves it and the log.
 func newLinks(cfg Config, locate func(peer int) string, serve func(peer int, conn net.Conn)) *peer.Links {
 	return must.Get(peer.New(peer.Config{
-		Self: cfg.Self, EraID: cfg.ID, Key: cfg.Key, Keys: cfg.Keys, Renew: time.Hour, Locate: locate, ServeLog: serve,
+		Self: cfg.Self, EraID: cfg.ID, Key: cfg.Key, Keys: cfg.Keys, MaxConnAge: time.Hour, Locate: locate, ServeLog: serve,
 		Meter: func(conn net.Conn) net.Conn { return conn },
 	}))
 }

@@ -63,7 +63,7 @@ func (l *Log) startEngine(ctx context.Context) (*engine, error) {
 	host := &host{chain: l.chain, pool: l.pool, fail: e.fail}
 
 	settings := engineConfig(l.cfg.Dir)
-	if l.cfg.Slow {
+	if l.cfg.FewerBlocks {
 		settings.TimeoutCommit, settings.PeerGossipSleepDuration = 160*time.Millisecond, 4*gossipInterval
 	}
 	e.state = consensus.NewState(settings, l.chain.state.Copy(),

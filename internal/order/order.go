@@ -102,8 +102,8 @@ type Config struct {
 	// Wrap, if set, is applied to each link, to record or alter its frames.
 	Wrap func(peer int, conn net.Conn) net.Conn
 
-	// Slow makes fewer blocks, which spares the processor and delays each statement.
-	Slow bool
+	// FewerBlocks makes fewer blocks, which spares the processor and delays each statement.
+	FewerBlocks bool
 	// SnapshotEvery is the number of blocks between snapshots, the same on all
 	// servers; default 200. Between three and four times as many are kept.
 	SnapshotEvery int64

@@ -1,8 +1,8 @@
 // Package receipt proves to a client that its submission is in a round.
 //
 // Servers admit clients in buckets. Once a server has a bucket's sums on disk
-// it signs the root of a Merkle tree over the bucket's members: one signature
-// for up to 256 clients. A [Receipt] is one member's path to that root, with
+// it signs the root of a Merkle tree over the bucket's submissions: one signature
+// for up to 256 clients. A [Receipt] is one submission's path to that root, with
 // five or more of the signatures.
 //
 // See docs/protocol.md, "Receipts".
@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// MaxMembers is the size of a full bucket.
-	MaxMembers = 1 << maxDepth
+	// MaxBucketSize is the size of a full bucket.
+	MaxBucketSize = 1 << maxDepth
 	// maxSize is the longest encoding of a receipt.
 	maxSize = 1 + 4 + 1 + 1 + maxDepth*sha256.Size + 1 + federation.Size*ed25519.SignatureSize
 
@@ -32,8 +32,8 @@ const (
 	version  = 1
 )
 
-// A Member is one submission: a client, and the hash of its header.
-type Member struct {
+// A SubmissionID names one submission by its client and the hash of its header.
+type SubmissionID struct {
 	Client uint32
 	Header [32]byte
 }
@@ -52,7 +52,7 @@ func (p bucketID) message(label string, a, b []byte) []byte {
 	return append(append(m, a...), b...)
 }
 
-func (p bucketID) leaf(m Member) [32]byte {
+func (p bucketID) leaf(m SubmissionID) [32]byte {
 	client := binary.BigEndian.AppendUint32(nil, m.Client)
 	return sha256.Sum256(p.message("lanternwall/v1 receipt leaf", client, m.Header[:]))
 }
@@ -72,11 +72,11 @@ type Tree struct {
 	levels [][][32]byte // the leaves, padded with zero hashes to a power of two, up to the root
 }
 
-// NewTree hashes a bucket of 1 to [MaxMembers] members.
-func NewTree(fed *federation.Federation, round uint64, bucket int, members []Member) *Tree {
+// NewTree hashes a bucket of 1 to [MaxBucketSize] submissions.
+func NewTree(fed *federation.Federation, round uint64, bucket int, submissions []SubmissionID) *Tree {
 	t := &Tree{fed: fed, id: bucketID{fed.ID(), round, uint32(bucket)}}
-	level := make([][32]byte, 1<<bits.Len(uint(len(members)-1)))
-	for i, m := range members {
+	level := make([][32]byte, 1<<bits.Len(uint(len(submissions)-1)))
+	for i, m := range submissions {
 		level[i] = t.id.leaf(m)
 	}
 	t.levels = append(t.levels, level)
@@ -103,7 +103,7 @@ func (t *Tree) Verify(server int, sig []byte) bool {
 	return ed25519.Verify(t.fed.Server(server).Identity, t.signedMessage(), sig)
 }
 
-// Receipt returns the receipt of the member at that position in the bucket.
+// Receipt returns the receipt of the submission at that position in the bucket.
 // Each of sigs is nil, or has passed [Tree.Verify].
 func (t *Tree) Receipt(position int, sigs [federation.Size][]byte) *Receipt {
 	r := &Receipt{bucket: t.id.bucket, position: uint8(position), signatures: sigs}
@@ -113,8 +113,8 @@ func (t *Tree) Receipt(position int, sigs [federation.Size][]byte) *Receipt {
 	return r
 }
 
-// A Receipt is a member's path to a signed root. It names neither the round
-// nor the member: the client that checks a receipt knows its own submission.
+// A Receipt is a submission's path to a signed root. It names neither the round
+// nor the submission: the client that checks a receipt knows which is its own.
 type Receipt struct {
 	bucket     uint32
 	position   uint8
@@ -125,7 +125,7 @@ type Receipt struct {
 // Verify checks that five or more servers vouch for m being in that round, and
 // returns them in ascending order. A bad signature beside five good signatures is
 // ignored: the five are still proof.
-func (r *Receipt) Verify(fed *federation.Federation, round uint64, m Member) (servers []int, err error) {
+func (r *Receipt) Verify(fed *federation.Federation, round uint64, m SubmissionID) (servers []int, err error) {
 	p := bucketID{fed.ID(), round, r.bucket}
 	hash := p.leaf(m)
 	for depth, sibling := range r.path {

@@ -16,15 +16,15 @@ type Attachments interface {
 	// server's forward, once. Both are called without the lock.
 	Split(body []byte) (attachmentFor func(server int) []byte, err error)
 	// KeepAttachment stores this server's attachment, which has passed [Table.Check].
-	KeepAttachment(m receipt.Member, attachment []byte)
+	KeepAttachment(m receipt.SubmissionID, attachment []byte)
 	// Attachment returns this server's attachment of a submission, or nil. A restart may lose it.
-	Attachment(m receipt.Member) []byte
+	Attachment(m receipt.SubmissionID) []byte
 	// ReleaseAttachments is called once the round and its tasks have ended.
 	ReleaseAttachments()
 
 	// AttachToRepair returns a function that makes the attachment of a repair reply, which
 	// may be empty. That function is called without the lock. See also [Collector].
-	AttachToRepair(to int, m receipt.Member, header *submission.Header) (attachment func() []byte)
+	AttachToRepair(to int, m receipt.SubmissionID, header *submission.Header) (attachment func() []byte)
 	// ServeBucket answers a peer's request about all the attachments of a bucket.
 	ServeBucket(to int, bucket uint32, conn wire.Sender) error
 
@@ -45,22 +45,22 @@ func (NoAttachments) Split([]byte) (func(int) []byte, error) {
 	return func(int) []byte { return nil }, nil
 }
 
-func (NoAttachments) AttachToRepair(int, receipt.Member, *submission.Header) func() []byte {
+func (NoAttachments) AttachToRepair(int, receipt.SubmissionID, *submission.Header) func() []byte {
 	return noAttachment
 }
 
-func (NoAttachments) KeepAttachment(receipt.Member, []byte)      {}
-func (NoAttachments) Attachment(receipt.Member) []byte           { return nil }
-func (NoAttachments) ReleaseAttachments()                        {}
-func (NoAttachments) ServeBucket(int, uint32, wire.Sender) error { return nil }
-func (NoAttachments) AcceptUpload(bool) wire.Reply               { return wire.Send }
-func (NoAttachments) WaitToForward()                             {}
-func (NoAttachments) WaitToSend(int, []byte) bool                { return true }
-func (NoAttachments) WaitToCheck(int, time.Duration)             {}
+func (NoAttachments) KeepAttachment(receipt.SubmissionID, []byte) {}
+func (NoAttachments) Attachment(receipt.SubmissionID) []byte      { return nil }
+func (NoAttachments) ReleaseAttachments()                         {}
+func (NoAttachments) ServeBucket(int, uint32, wire.Sender) error  { return nil }
+func (NoAttachments) AcceptUpload(bool) wire.Reply                { return wire.Send }
+func (NoAttachments) WaitToForward()                              {}
+func (NoAttachments) WaitToSend(int, []byte) bool                 { return true }
+func (NoAttachments) WaitToCheck(int, time.Duration)              {}
 
 func noAttachment() []byte { return nil }
 
 // hasAttachment reports whether the table has its attachment of a submission, or needs none.
-func (r *Round) hasAttachment(m receipt.Member) bool {
+func (r *Round) hasAttachment(m receipt.SubmissionID) bool {
 	return len(r.table.Attachment(m)) == r.layout.Attachment
 }

@@ -8,11 +8,11 @@ import (
 
 // A Bucket is up to 256 clients that the log admitted together.
 type Bucket struct {
-	Index    int
-	Members  []receipt.Member
-	SignedBy int // how many servers
+	Index       int
+	Submissions []receipt.SubmissionID
+	SignedBy    int // how many servers
 
-	prepared   bool // this server has every member's seeds
+	prepared   bool // this server has every submission's seeds
 	tree       *receipt.Tree
 	signatures [federation.Size][]byte
 }
@@ -23,15 +23,15 @@ type bucketPosition struct {
 	position int
 }
 
-func (p bucketPosition) member() receipt.Member { return p.bucket.Members[p.position] }
+func (p bucketPosition) submissionID() receipt.SubmissionID { return p.bucket.Submissions[p.position] }
 
 // watchBuckets starts work on each bucket that appears in the ledger.
 func (r *Round) watchBuckets() {
 	for r.Await(r.Alive, func() bool { return len(r.buckets) < len(r.Buckets) }) == nil {
-		b := &Bucket{Index: len(r.buckets), Members: r.Buckets[len(r.buckets)]}
-		r.Unlocked(func() { b.tree = receipt.NewTree(r.Federation, r.Number, b.Index, b.Members) })
+		b := &Bucket{Index: len(r.buckets), Submissions: r.Buckets[len(r.buckets)]}
+		r.Unlocked(func() { b.tree = receipt.NewTree(r.Federation, r.Number, b.Index, b.Submissions) })
 		r.buckets = append(r.buckets, b)
-		for i, m := range b.Members {
+		for i, m := range b.Submissions {
 			r.admitted[m.Client] = bucketPosition{b, i}
 		}
 		r.Changed.Broadcast()
@@ -74,7 +74,7 @@ func (r *Round) addBucketSignature(b *Bucket, server int, signature []byte) {
 	b.signatures[server-1] = signature
 	b.SignedBy++
 	if b.SignedBy == federation.Quorum {
-		for _, m := range b.Members {
+		for _, m := range b.Submissions {
 			r.sendReceipt(m.Client)
 		}
 	}

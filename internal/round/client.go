@@ -59,13 +59,13 @@ func (c *Client) readUpload(header *submission.Header, size int, deadline time.T
 	defer c.Conn.SetReadDeadline(time.Time{})
 	sub := &submission.Submission{Header: header}
 	if size > 0 {
-		body, err := expect[*wire.Body](c.Conn, wire.Small+size)
+		body, err := expect[*wire.Body](c.Conn, wire.MaxControlMessage+size)
 		if err != nil {
 			return nil, err
 		}
 		sub.Body = body.Bytes
 	}
-	packets, err := expect[*wire.Packets](c.Conn, wire.Small+submission.Servers*submission.PacketSize)
+	packets, err := expect[*wire.Packets](c.Conn, wire.MaxControlMessage+submission.Servers*submission.PacketSize)
 	if err != nil {
 		return nil, err
 	}

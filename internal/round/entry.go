@@ -19,7 +19,7 @@ func (r *Round) replyToOffer(
 	switch accept := r.table.AcceptUpload(again); {
 	case accept == wire.Early:
 		return accept
-	case admitted && p.member().Header == hash:
+	case admitted && p.submissionID().Header == hash:
 		return wire.Admitted
 	case r.closed():
 		return wire.Closed
@@ -37,7 +37,7 @@ func (r *Round) replyToOffer(
 func (r *Round) forward(sub *submission.Submission) error {
 	var attachmentFor func(server int) []byte
 	var header []byte
-	m, received := receipt.Member{Client: sub.Header.Client}, r.Now()
+	m, received := receipt.SubmissionID{Client: sub.Header.Client}, r.Now()
 	if err := r.tryUnlocked(func() (err error) {
 		header, m.Header = sub.Header.Bytes(), sub.Header.Hash()
 		attachmentFor, err = r.table.Split(sub.Body)
@@ -79,7 +79,7 @@ func (r *Round) forward(sub *submission.Submission) error {
 
 // peerNeeds reports whether a peer has a use for a submission: the submission is or can be in the
 // audit, and no other entry's copy has reached the peer first.
-func (r *Round) peerNeeds(to int, m receipt.Member) bool {
+func (r *Round) peerNeeds(to int, m receipt.SubmissionID) bool {
 	if header, ok := r.peerStates[to-1].holds[m.Client]; ok && header == m.Header {
 		return false
 	}
@@ -97,7 +97,7 @@ func (r *Round) recordHoldings(from int, e ledger.Holdings) {
 	if peer.holds == nil {
 		peer.holds = map[uint32][32]byte{}
 	}
-	for _, m := range e.Members {
+	for _, m := range e.Submissions {
 		if int64(m.Client) <= int64(enrolled) { // or a liar could make the map grow without end
 			peer.holds[m.Client] = m.Header
 		}

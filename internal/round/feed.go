@@ -147,7 +147,7 @@ func (r *Round) followFeed(from int) bool {
 		limit = max(limit, r.layout.Share(step, enrolled))
 	}
 	seen := map[topic]bool{}
-	err := Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit+wire.Small, func(m wire.Message) error {
+	err := Call(ctx, r.Host, from, &wire.Subscribe{Round: r.Number}, limit+wire.MaxControlMessage, func(m wire.Message) error {
 		if seen[topicOf(m)] {
 			return r.ReportLie(from, LieRequest, r.Number)
 		}

@@ -97,7 +97,7 @@ func (r *Round) fetch(
 	var requests task.Group
 	var found []byte
 	r.retryEachPeer(requestCtx, &requests, 2*Tick, func(from int) bool {
-		Call(requestCtx, r.Host, from, request, wire.Small+limit, func(m *wire.Data) error {
+		Call(requestCtx, r.Host, from, request, wire.MaxControlMessage+limit, func(m *wire.Data) error {
 			if !check(m.Bytes) {
 				return r.ReportLie(from, lie, r.Number)
 			}

@@ -26,8 +26,8 @@ type Holding struct {
 	fromDisk bool     // so it need not be saved again
 }
 
-func (h *Holding) member() receipt.Member {
-	return receipt.Member{Client: h.Header.Client, Header: h.hash}
+func (h *Holding) submissionID() receipt.SubmissionID {
+	return receipt.SubmissionID{Client: h.Header.Client, Header: h.hash}
 }
 
 var (
@@ -75,7 +75,7 @@ func (r *Round) handleForward(from int, header *submission.Header, hash [32]byte
 		return nil
 	}
 	defer slots.Release()
-	if !r.wants(receipt.Member{Client: header.Client, Header: hash}) {
+	if !r.wants(receipt.SubmissionID{Client: header.Client, Header: hash}) {
 		return nil
 	}
 	client := r.lookupClient(header.Client)
@@ -139,14 +139,14 @@ func (r *Round) hold(header *submission.Header, hash [32]byte, packet, attachmen
 	}); err != nil {
 		return err
 	}
-	if r.Await(r.Alive, func() bool { return r.loaded }) != nil || !r.wants(h.member()) {
+	if r.Await(r.Alive, func() bool { return r.loaded }) != nil || !r.wants(h.submissionID()) {
 		return nil
 	}
 	if h.Seeds != nil {
 		r.unannounced = append(r.unannounced, h)
 	}
 	r.storeHolding(*h)
-	r.table.KeepAttachment(h.member(), attachment)
+	r.table.KeepAttachment(h.submissionID(), attachment)
 	return nil
 }
 
@@ -160,7 +160,7 @@ func (r *Round) storeHolding(h Holding) {
 }
 
 // wants reports whether the server has a use for a submission.
-func (r *Round) wants(m receipt.Member) bool {
+func (r *Round) wants(m receipt.SubmissionID) bool {
 	if r.Verdict != nil {
 		return false
 	}
@@ -169,7 +169,7 @@ func (r *Round) wants(m receipt.Member) bool {
 		return !r.hasAttachment(m) // lost in a restart
 	}
 	if p, ok := r.admitted[m.Client]; ok {
-		return p.member() == m // whatever else this client sent us
+		return p.submissionID() == m // whatever else this client sent us
 	}
 	return have == nil // one submission a client and round
 }
@@ -184,14 +184,14 @@ func (r *Round) announce() {
 			return
 		}
 		// Holdings that other servers have got admitted meanwhile need no announcing.
-		var members []receipt.Member
+		var submissions []receipt.SubmissionID
 		for _, h := range batch {
 			if _, in := r.admitted[h.Header.Client]; !in && !r.closed() {
-				members = append(members, h.member())
+				submissions = append(submissions, h.submissionID())
 			}
 		}
-		for chunk := range slices.Chunk(members, ledger.MaxHoldings) {
-			r.Submit(ledger.Holdings{Round: r.Number, Members: chunk})
+		for chunk := range slices.Chunk(submissions, ledger.MaxHoldings) {
+			r.Submit(ledger.Holdings{Round: r.Number, Submissions: chunk})
 		}
 	}
 }
@@ -230,20 +230,20 @@ func (r *Round) loadHeld() error {
 		r.held[h.Header.Client] = h
 	}
 	r.unannounced = slices.DeleteFunc(held, func(h *Holding) bool {
-		return r.held[h.Header.Client] != h || !r.hasAttachment(h.member())
+		return r.held[h.Header.Client] != h || !r.hasAttachment(h.submissionID())
 	})
 	return err
 }
 
 // hasSeeds reports whether the server has its seeds of a submission.
-func (r *Round) hasSeeds(m receipt.Member) bool {
+func (r *Round) hasSeeds(m receipt.SubmissionID) bool {
 	h := r.held[m.Client]
 	return h != nil && h.hash == m.Header && h.Seeds != nil
 }
 
-// Lookup returns the holdings of those members whose seeds the server has, and the other members.
-func (r *Round) Lookup(members []receipt.Member) (held []*Holding, missing []receipt.Member) {
-	for _, m := range members {
+// Lookup returns the holdings of those submissions whose seeds the server has, and the other submissions.
+func (r *Round) Lookup(submissions []receipt.SubmissionID) (held []*Holding, missing []receipt.SubmissionID) {
+	for _, m := range submissions {
 		if r.hasSeeds(m) {
 			held = append(held, r.held[m.Client])
 		} else {

@@ -52,12 +52,12 @@ func TestWhatAPeerHasAnnouncedSparesItOnlyThatForward(t *testing.T) {
 		}
 		r, next := s.rounds[5], s.rounds[6]
 		// Nobody is enrolled here, so 0 is the only number in range.
-		held, unknown := receipt.Member{Client: 0, Header: [32]byte{1}}, receipt.Member{Client: 1, Header: [32]byte{1}}
-		s.BlockApplied([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Members: []receipt.Member{held, unknown}}}})
+		held, unknown := receipt.SubmissionID{Client: 0, Header: [32]byte{1}}, receipt.SubmissionID{Client: 1, Header: [32]byte{1}}
+		s.BlockApplied([]ledger.Signed{{From: 1, Statement: ledger.Holdings{Round: r.Number, Submissions: []receipt.SubmissionID{held, unknown}}}})
 		if r.peerNeeds(1, held) {
 			t.Error("the peer is sent what it holds")
 		}
-		if !r.peerNeeds(2, held) || !r.peerNeeds(1, receipt.Member{Header: [32]byte{2}}) || !next.peerNeeds(1, held) {
+		if !r.peerNeeds(2, held) || !r.peerNeeds(1, receipt.SubmissionID{Header: [32]byte{2}}) || !next.peerNeeds(1, held) {
 			t.Error("its announcement counted for another peer, header or round")
 		}
 		if !r.peerNeeds(1, unknown) {

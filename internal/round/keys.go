@@ -6,8 +6,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ledger"
 )
 
-// KeyRounds is how many rounds a sealing key is the newest for.
-const KeyRounds = 10
+// KeyRotationRounds is how many rounds a sealing key is the newest for.
+const KeyRotationRounds = 10
 
 // A Keyring has a server's sealing keys on disk. Its methods are called without the lock. A method
 // that fails tries again until ctx ends.
@@ -20,7 +20,7 @@ type Keyring interface {
 
 // keyEpoch returns a round's key epoch. Keys are replaced once an epoch. The epochs are the same
 // for every server, because any new key makes each client deal all its roots again.
-func keyEpoch(round uint64) uint64 { return round / KeyRounds }
+func keyEpoch(round uint64) uint64 { return round / KeyRotationRounds }
 
 // RotateKeys keeps a usable, young sealing key in the log, and erases each old key as soon as no
 // unpublished round names it. It returns when ctx ends. See "Sealing keys" in docs/protocol.md.

@@ -81,7 +81,7 @@ func (h *Host) catchUp(ctx context.Context, from int) bool {
 	call, cancel := h.Timeout(ctx, callTimeout)
 	defer cancel()
 	next, wasted := h.Archive.NextRound(), 0
-	err := Call(call, h, from, &wire.WantRounds{From: next}, record.MaxRound+wire.Small, func(m *wire.Round) error {
+	err := Call(call, h, from, &wire.WantRounds{From: next}, record.MaxRound+wire.MaxControlMessage, func(m *wire.Round) error {
 		wanted := h.Archive.NextRound()
 		err := h.publishFromPeer(call, from, m)
 		if err == nil && h.Archive.NextRound() > wanted {

@@ -167,7 +167,7 @@ func TestForwardsThatAreOfNoUseAreNotHeld(t *testing.T) {
 func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		p := newSubmission(3, 'a')
-		holds := ledger.Holdings{Round: number, Members: []receipt.Member{p.member()}}
+		holds := ledger.Holdings{Round: number, Submissions: []receipt.SubmissionID{p.submissionID()}}
 		s.log(holds, 2)
 		s.enrol(3)
 		s.log(holds, 3)
@@ -214,7 +214,7 @@ func TestAReceiptNeedsFiveServersTrueSignatures(t *testing.T) {
 		if len(late.messages) != 1 {
 			s.T.Fatalf("%d receipts were sent", len(late.messages))
 		}
-		must.Get(must.Get(receipt.Parse(late.messages[0].(*wire.Receipt).Bytes)).Verify(fed.Federation, number, p.member()))
+		must.Get(must.Get(receipt.Parse(late.messages[0].(*wire.Receipt).Bytes)).Verify(fed.Federation, number, p.submissionID()))
 	})
 }
 

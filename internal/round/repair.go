@@ -25,15 +25,15 @@ func repairBatch(attachments bool) int {
 	if attachments {
 		return 32
 	}
-	return receipt.MaxMembers
+	return receipt.MaxBucketSize
 }
 
 // A RepairGoal says what a repair must get of each submission. Every repair gets the seeds.
 type RepairGoal struct {
 	// Reached reports whether a submission needs no repair.
-	Reached func(receipt.Member) bool
+	Reached func(receipt.SubmissionID) bool
 	// NewCollector, if set, makes the repair ask for the peers' attachments too.
-	NewCollector func(receipt.Member) Collector
+	NewCollector func(receipt.SubmissionID) Collector
 }
 
 // A Collector is given each peer's checked attachment of one submission. It reports whether it
@@ -42,9 +42,9 @@ type Collector func(from int, attachment []byte) (done bool)
 
 func (g RepairGoal) wantsAttachments() bool { return g.NewCollector != nil }
 
-// Missing returns the members that need repair.
-func (g RepairGoal) Missing(members []receipt.Member) (missing []receipt.Member) {
-	for _, m := range members {
+// Missing returns the submissions that need repair.
+func (g RepairGoal) Missing(submissions []receipt.SubmissionID) (missing []receipt.SubmissionID) {
+	for _, m := range submissions {
 		if !g.Reached(m) {
 			missing = append(missing, m)
 		}
@@ -55,20 +55,20 @@ func (g RepairGoal) Missing(members []receipt.Member) (missing []receipt.Member)
 // SeedsGoal returns the goal of a repair that gets only the seeds.
 func (r *Round) SeedsGoal() RepairGoal { return RepairGoal{Reached: r.hasSeeds} }
 
-// GetOrRepair returns the holdings of admitted members, in order. It first repairs those whose
+// GetOrRepair returns the holdings of admitted submissions, in order. It first repairs those whose
 // seeds the server lacks.
-func (r *Round) GetOrRepair(ctx context.Context, members []receipt.Member) ([]*Holding, error) {
-	if err := r.RepairAll(ctx, members, r.SeedsGoal()); err != nil {
+func (r *Round) GetOrRepair(ctx context.Context, submissions []receipt.SubmissionID) ([]*Holding, error) {
+	if err := r.RepairAll(ctx, submissions, r.SeedsGoal()); err != nil {
 		return nil, err
 	}
-	held, _ := r.Lookup(members)
+	held, _ := r.Lookup(submissions)
 	return held, nil
 }
 
-// RepairAll retries until the goal is reached for all these admitted members, or ctx ends.
-func (r *Round) RepairAll(ctx context.Context, members []receipt.Member, goal RepairGoal) error {
+// RepairAll retries until the goal is reached for all these admitted submissions, or ctx ends.
+func (r *Round) RepairAll(ctx context.Context, submissions []receipt.SubmissionID, goal RepairGoal) error {
 	for first := true; ; first = false {
-		missing := goal.Missing(members)
+		missing := goal.Missing(submissions)
 		if len(missing) == 0 {
 			return nil
 		}
@@ -80,7 +80,7 @@ func (r *Round) RepairAll(ctx context.Context, members []receipt.Member, goal Re
 }
 
 // Repair makes one attempt at each batch that is still worthwhile once it may start.
-func (r *Round) Repair(ctx context.Context, missing []receipt.Member, goal RepairGoal, worthwhile func() bool) {
+func (r *Round) Repair(ctx context.Context, missing []receipt.SubmissionID, goal RepairGoal, worthwhile func() bool) {
 	var batches task.Group
 	for batch := range slices.Chunk(missing, repairBatch(goal.wantsAttachments())) {
 		if r.Acquire(ctx, &r.RepairSlots) {
@@ -102,7 +102,7 @@ type partialRepair struct {
 	collect Collector // nil if only the seeds are wanted
 }
 
-func (r *Round) repair(ctx context.Context, batch []receipt.Member, goal RepairGoal) {
+func (r *Round) repair(ctx context.Context, batch []receipt.SubmissionID, goal RepairGoal) {
 	batch = goal.Missing(batch)
 	pending := map[uint32]*partialRepair{} // by client; removed when complete
 	for _, m := range batch {
@@ -128,7 +128,7 @@ func (r *Round) repair(ctx context.Context, batch []receipt.Member, goal RepairG
 	})
 	// These seeds are on other honest disks, so one try at saving them is enough.
 	held, _ := r.Lookup(batch)
-	held = slices.DeleteFunc(held, func(h *Holding) bool { return !goal.Reached(h.member()) })
+	held = slices.DeleteFunc(held, func(h *Holding) bool { return !goal.Reached(h.submissionID()) })
 	oneAttempt, cancel := context.WithCancel(ctx)
 	cancel()
 	r.saveHeld(oneAttempt, held)
@@ -160,7 +160,7 @@ func (r *Round) fetchForRepair(
 	if len(asked) == 0 {
 		return 0, nil
 	}
-	err = Call(ctx, r.Host, from, request, wire.Small+r.layout.Claim+r.layout.Attachment, func(m *wire.Held) error {
+	err = Call(ctx, r.Host, from, request, wire.MaxControlMessage+r.layout.Claim+r.layout.Attachment, func(m *wire.Held) error {
 		var header *submission.Header
 		r.Unlocked(func() { header = r.checkRepairReply(from, m, asked) })
 		if header == nil {
@@ -213,18 +213,18 @@ func (r *Round) checkRepairReply(from int, m *wire.Held, asked map[[32]byte]bool
 func (r *Round) serveRepair(to int, m *wire.WantHeld, conn wire.Sender) error {
 	for _, client := range m.Clients {
 		p, h := r.admitted[client], r.held[client]
-		if p.bucket == nil || h == nil || h.member() != p.member() || h.Seeds == nil {
+		if p.bucket == nil || h == nil || h.submissionID() != p.submissionID() || h.Seeds == nil {
 			continue
 		}
 		// An honest peer needs each submission's seeds once, and its attachment once.
 		peer := &r.peerStates[to-1]
 		peer.repairsServed++
-		if peer.repairsServed > 2*len(r.admitted) && !r.waitToResend(r.Alive, to, len(r.table.Attachment(h.member()))) {
+		if peer.repairsServed > 2*len(r.admitted) && !r.waitToResend(r.Alive, to, len(r.table.Attachment(h.submissionID()))) {
 			return nil
 		}
 		reply, attachment := new(wire.Held), noAttachment
 		if m.Attachments {
-			attachment = r.table.AttachToRepair(to, h.member(), h.Header)
+			attachment = r.table.AttachToRepair(to, h.submissionID(), h.Header)
 		}
 		r.Unlocked(func() {
 			reply.Header, reply.Seeds, reply.Attachment = h.Header.Bytes(), h.Seeds.For(r.Self, to), attachment()

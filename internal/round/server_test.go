@@ -112,7 +112,7 @@ func (s *testServer) suspendAll() {
 func (s *testServer) admit(parts ...testSubmission) {
 	e := ledger.Holdings{Round: number}
 	for _, p := range parts {
-		e.Members = append(e.Members, p.member())
+		e.Submissions = append(e.Submissions, p.submissionID())
 	}
 	s.log(e, five...)
 }
@@ -148,9 +148,9 @@ type holding struct {
 // holding returns nil unless the server has the submission's attachment.
 func (s *testServer) holding(p testSubmission) (h *holding) {
 	s.round.Locked(func() {
-		if attachment := s.table.Attachment(p.member()); attachment != nil {
+		if attachment := s.table.Attachment(p.submissionID()); attachment != nil {
 			h = &holding{Attachment: attachment}
-			if held, _ := s.round.Lookup([]receipt.Member{p.member()}); len(held) > 0 {
+			if held, _ := s.round.Lookup([]receipt.SubmissionID{p.submissionID()}); len(held) > 0 {
 				h.Seeds = held[0].Seeds
 			}
 		}
@@ -160,11 +160,11 @@ func (s *testServer) holding(p testSubmission) (h *holding) {
 
 // repair makes one attempt to repair some submissions.
 func (s *testServer) repair(goal round.RepairGoal, parts ...testSubmission) {
-	var members []receipt.Member
+	var submissions []receipt.SubmissionID
 	for _, p := range parts {
-		members = append(members, p.member())
+		submissions = append(submissions, p.submissionID())
 	}
-	s.round.Locked(func() { s.round.Repair(s.T.Context(), members, goal, func() bool { return true }) })
+	s.round.Locked(func() { s.round.Repair(s.T.Context(), submissions, goal, func() bool { return true }) })
 }
 
 type inbox struct{ messages []wire.Message }
@@ -186,8 +186,8 @@ func newSubmissionFor(federation [32]byte, round uint64, client uint32, claim ..
 	return testSubmission{d}
 }
 
-func (p testSubmission) member() receipt.Member {
-	return receipt.Member{Client: p.Header.Client, Header: p.Header.Hash()}
+func (p testSubmission) submissionID() receipt.SubmissionID {
+	return receipt.SubmissionID{Client: p.Header.Client, Header: p.Header.Hash()}
 }
 
 func (p testSubmission) attachment(server int) []byte {
@@ -213,8 +213,8 @@ type byteTable struct {
 }
 
 type memberAttachment struct {
-	member receipt.Member
-	bytes  []byte
+	submissionID receipt.SubmissionID
+	bytes        []byte
 }
 
 func (s *testServer) MaxAttachment() int { return 1 }
@@ -245,12 +245,12 @@ func (byteTable) Split(body []byte) (func(int) []byte, error) {
 	return func(server int) []byte { return []byte{body[0] + byte(server)} }, nil
 }
 
-func (l byteTable) KeepAttachment(m receipt.Member, attachment []byte) {
+func (l byteTable) KeepAttachment(m receipt.SubmissionID, attachment []byte) {
 	l.attachments[m.Client] = memberAttachment{m, attachment}
 }
 
-func (l byteTable) Attachment(m receipt.Member) []byte {
-	if a := l.attachments[m.Client]; a.member == m {
+func (l byteTable) Attachment(m receipt.SubmissionID) []byte {
+	if a := l.attachments[m.Client]; a.submissionID == m {
 		return a.bytes
 	}
 	return nil
@@ -259,8 +259,8 @@ func (l byteTable) Attachment(m receipt.Member) []byte {
 // attachmentsGoal makes this server's attachment of the mean of three peers'.
 func (l byteTable) attachmentsGoal() round.RepairGoal {
 	return round.RepairGoal{
-		Reached: func(m receipt.Member) bool { return l.Attachment(m) != nil },
-		NewCollector: func(m receipt.Member) round.Collector {
+		Reached: func(m receipt.SubmissionID) bool { return l.Attachment(m) != nil },
+		NewCollector: func(m receipt.SubmissionID) round.Collector {
 			sum, peers := 0, 0
 			return func(from int, attachment []byte) bool {
 				sum, peers = sum+int(attachment[0])-from, peers+1
@@ -280,7 +280,7 @@ func (l byteTable) UploadsInFlight() (backlog bool) {
 
 func (l byteTable) Prepare(b *round.Bucket) bool {
 	if l.s.repairs {
-		l.r.GetOrRepair(l.r.Alive, b.Members)
+		l.r.GetOrRepair(l.r.Alive, b.Submissions)
 	}
 	return true
 }

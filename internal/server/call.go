@@ -37,7 +37,7 @@ func callOnce[M wire.Message](
 	ctx context.Context, links *peer.Links, to int, request wire.Message, limit int,
 ) (reply M, err error) {
 	replied := false
-	err = links.Call(ctx, to, request, limit+wire.Small, func(m wire.Message) error {
+	err = links.Call(ctx, to, request, limit+wire.MaxControlMessage, func(m wire.Message) error {
 		first, ok := m.(M)
 		if !ok || replied {
 			return errUnexpected

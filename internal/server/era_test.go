@@ -87,8 +87,8 @@ func TestASeatChangesHands(t *testing.T) {
 	for n := 3; n <= 7; n++ {
 		g.waitUntil("a vote is cast", func() bool { _, err := operator.VoteForChange(t.Context(), g.Home(n), amendment); return err == nil })
 	}
-	g.waitUntil("the change has carried", func() bool { c := g.status(3).Changes; return len(c) == 1 && c[0].First != 0 })
-	began := g.status(3).Changes[0].First
+	g.waitUntil("the change has carried", func() bool { c := g.status(3).Changes; return len(c) == 1 && c[0].FirstRound != 0 })
+	began := g.status(3).Changes[0].FirstRound
 	restartWith := func(intercept func(from, to int, m wire.Message) wire.Message) {
 		g.stop(allServers...)
 		paused.Store(false)

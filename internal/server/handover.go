@@ -25,7 +25,7 @@ type handover struct {
 	log       *replica.Log
 	archive   *archive.Archive
 	snapshots *eraSnapshots
-	news      *clientport.News // says whether the server is stalled
+	notifier  *clientport.Notifier // says whether the server is stalled
 	endEra    context.CancelCauseFunc
 }
 
@@ -68,7 +68,7 @@ func (h *handover) watchForSuccessor(ctx context.Context) {
 	pollForSuccessor(ctx, h.endEra, h.directory.Federation, eraPollInterval, func() bool {
 		mu.Lock()
 		defer mu.Unlock()
-		if !h.news.Stalled() {
+		if !h.notifier.Stalled() {
 			lastServing = time.Now()
 		}
 		var frozen bool

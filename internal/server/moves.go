@@ -20,9 +20,9 @@ const (
 	announceTimeout  = 10 * time.Second
 )
 
-// moves announces this server's new addresses, and learns those of the other servers.
+// addressUpdater announces this server's new addresses, and learns those of the other servers.
 // See "Moving" in docs/protocol.md.
-type moves struct {
+type addressUpdater struct {
 	fed       *federation.Federation // as it was when the server started
 	self      int
 	directory *federation.Directory // fed, with the newest addresses
@@ -34,13 +34,13 @@ type moves struct {
 }
 
 // ownAddresses returns this server's addresses, and whether the log lacks them.
-func (m *moves) ownAddresses() (own federation.Addresses, unannounced bool) {
+func (m *addressUpdater) ownAddresses() (own federation.Addresses, unannounced bool) {
 	own = m.directory.Federation().Server(m.self).Addresses
 	return own, own.Version > max(federation.FirstVersion, m.replica.Moves()[m.self-1].Version)
 }
 
 // announceInLog keeps this server's newest addresses in the log.
-func (m *moves) announceInLog(ctx context.Context) {
+func (m *addressUpdater) announceInLog(ctx context.Context) {
 	var retryRound uint64 // the round in which to try again, should the ledger's quota refuse the move
 	m.replica.Await(ctx, func() bool {
 		var round uint64
@@ -57,13 +57,13 @@ func (m *moves) announceInLog(ctx context.Context) {
 
 // announceToPeer tells a peer where this server has moved to, for as long as the log cannot.
 // The log may need this very link before it can decide anything.
-func (m *moves) announceToPeer(ctx context.Context, to int) {
+func (m *addressUpdater) announceToPeer(ctx context.Context, to int) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, announceInterval) {
 		own, unannounced := m.ownAddresses()
 		if unannounced || own.Version > federation.FirstVersion && !m.log.Status().Peers[to-1].Connected {
 			ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 			noReply := func(wire.Message) error { return errUnexpected }
-			m.links.Call(ctx, to, wire.NewMoved(m.self, own), wire.Small, noReply)
+			m.links.Call(ctx, to, wire.NewMoved(m.self, own), wire.MaxControlMessage, noReply)
 			cancel()
 		}
 	}
@@ -71,7 +71,7 @@ func (m *moves) announceToPeer(ctx context.Context, to int) {
 
 // learnFromPeer takes in the addresses that a peer announces for itself. They are kept only
 // in memory, because such announcements have no quota. An error means that the peer lied.
-func (m *moves) learnFromPeer(from int, moved *wire.Moved) error {
+func (m *addressUpdater) learnFromPeer(from int, moved *wire.Moved) error {
 	addresses, err := federation.ParseAddresses(moved.Addresses)
 	if err == nil && int(moved.Server) == from {
 		if _, err := m.directory.Learn(from, addresses); err == nil {
@@ -82,7 +82,7 @@ func (m *moves) learnFromPeer(from int, moved *wire.Moved) error {
 }
 
 // followLog learns each move that is in the log, and saves it in the federation's file.
-func (m *moves) followLog(ctx context.Context) {
+func (m *addressUpdater) followLog(ctx context.Context) {
 	saved := federation.NewDirectory(m.fed)
 	m.replica.Await(ctx, func() bool {
 		for i, a := range m.replica.Moves() {

@@ -20,8 +20,8 @@ func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
 	elsewhere := federationtest.Addresses{URL: "http://elsewhere.example"}
 	own, others := g.Secrets.Moved(7, elsewhere).Server(7).Addresses, g.Secrets.Moved(6, elsewhere).Server(6).Addresses
 	for _, c := range []struct {
-		news  *wire.Moved
-		taken bool
+		notifier *wire.Moved
+		taken    bool
 	}{
 		{&wire.Moved{Server: 7, Addresses: []byte{1}}, false},
 		{wire.NewMoved(7, others), false},
@@ -30,9 +30,9 @@ func TestAPeerCanIntroduceOnlyItself(t *testing.T) {
 	} {
 		card := g.fed.Server(1)
 		conn := must.Get(wire.Dial(t.Context(), nil, card.PeerAddress, g.Secrets.Key(7).Identity, card.Identity))
-		must.Get(0, conn.Send(c.news))
-		if _, err := conn.Receive(wire.Small); (err == nil) != c.taken {
-			t.Errorf("%+v: %v", c.news, err)
+		must.Get(0, conn.Send(c.notifier))
+		if _, err := conn.Receive(wire.MaxControlMessage); (err == nil) != c.taken {
+			t.Errorf("%+v: %v", c.notifier, err)
 		}
 		conn.Close()
 	}

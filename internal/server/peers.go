@@ -19,15 +19,15 @@ import (
 
 // A peerHandler handles what the other servers send, within each server's limits.
 type peerHandler struct {
-	period    time.Duration // the federation's
-	limits    [federation.Size]peerLimits
-	replica   *replica.Replica
-	log       *replica.Log
-	rounds    *round.Manager
-	archive   *archive.Archive
-	monitor   *monitor.Monitor
-	moves     *moves
-	snapshots *eraSnapshots
+	period         time.Duration // the federation's
+	limits         [federation.Size]peerLimits
+	replica        *replica.Replica
+	log            *replica.Log
+	rounds         *round.Manager
+	archive        *archive.Archive
+	monitor        *monitor.Monitor
+	addressUpdater *addressUpdater
+	snapshots      *eraSnapshots
 }
 
 // peerLimits are one peer's limits, across rounds. They are far above what an honest peer
@@ -84,7 +84,7 @@ var errLied = errors.New("the peer lied")
 func (h *peerHandler) reply(ctx context.Context, from int, request wire.Message, conn wire.Conn) (err error) {
 	switch m := request.(type) {
 	case *wire.Moved:
-		if h.moves.learnFromPeer(from, m) != nil {
+		if h.addressUpdater.learnFromPeer(from, m) != nil {
 			h.monitor.Lied(from, round.LieRequest, h.archive.NextRound())
 			return errLied
 		}
@@ -130,7 +130,7 @@ func (c throttledConn) Send(m wire.Message) (err error) {
 	case *wire.Round:
 		err = wait.Tokens(c.ctx, c.limiter, max(len(m.Bytes), minBulkCost))
 	case *wire.Data:
-		if len(m.Bytes) > wire.Small { // the log's reports must not wait behind a download
+		if len(m.Bytes) > wire.MaxControlMessage { // the log's reports must not wait behind a download
 			err = wait.Tokens(c.ctx, c.limiter, max(len(m.Bytes), minBulkCost))
 		}
 	}

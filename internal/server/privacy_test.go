@@ -310,7 +310,7 @@ func (s *privacyHarness) findBuckets(round uint64) (buckets [][]*recordedUpload)
 			// The client itself may ask too, and so take the receipt.
 			conn.SetReadDeadline(time.Now().Add(time.Second))
 			for reply == wire.Admitted {
-				m, err := conn.Receive(wire.Small)
+				m, err := conn.Receive(wire.MaxControlMessage)
 				if err != nil {
 					return false
 				}

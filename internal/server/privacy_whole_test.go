@@ -218,7 +218,7 @@ func (p *wholeOracle) allowAudit() {
 		audit.AddCoins(coin, claims(n, all))
 		return coin
 	})
-	members := make([][]receipt.Member, len(p.buckets))
+	members := make([][]receipt.SubmissionID, len(p.buckets))
 	for b, bucket := range p.buckets {
 		for _, u := range bucket {
 			members[b] = append(members[b], u.member())

@@ -51,8 +51,8 @@ type recordedUpload struct {
 	seeds      map[submission.Pair]submission.Seed // filled by unseal
 }
 
-func (u *recordedUpload) member() receipt.Member {
-	return receipt.Member{Client: u.Header.Client, Header: u.Header.Hash()}
+func (u *recordedUpload) member() receipt.SubmissionID {
+	return receipt.SubmissionID{Client: u.Header.Client, Header: u.Header.Hash()}
 }
 
 func newRecording(g *testCluster) *recording {

@@ -88,9 +88,9 @@ func TestFalseEnrolmentIsRefusedBeforeTheLog(t *testing.T) {
 		conn.Send(&wire.Enrol{Enrolment: enrolment})
 		refused := make(chan wire.Message, 1)
 		go func() {
-			m, _ := conn.Receive(wire.Small)
+			m, _ := conn.Receive(wire.MaxControlMessage)
 			for is[*wire.Status](m) {
-				m, _ = conn.Receive(wire.Small)
+				m, _ = conn.Receive(wire.MaxControlMessage)
 			}
 			refused <- m
 		}()
@@ -146,7 +146,7 @@ func testOnlyWhatIsAdmittedIsServedForRepair(t *testing.T, g *testCluster) {
 	serves := func(n int) bool {
 		conn := g.dialAs(7, n)
 		conn.Send(&wire.WantHeld{Round: g.round, Clients: []uint32{s.id}})
-		return is[*wire.Held](must.Get(conn.Receive(wire.Small)))
+		return is[*wire.Held](must.Get(conn.Receive(wire.MaxControlMessage)))
 	}
 	g.waitSubscribed(1, g.round)
 	g.dialAs(7, 1).Send(partFor(1, stray))
@@ -184,7 +184,7 @@ func TestAClientThatSendsNoBodyIsHungUpOn(t *testing.T) {
 	if reply != wire.Send {
 		t.Fatalf("the reply is %d", reply)
 	}
-	for m, err := conn.Receive(wire.Small); err == nil; m, err = conn.Receive(wire.Small) {
+	for m, err := conn.Receive(wire.MaxControlMessage); err == nil; m, err = conn.Receive(wire.MaxControlMessage) {
 		if !is[*wire.Status](m) {
 			t.Fatalf("it was sent %T", m)
 		}

@@ -32,9 +32,9 @@ func (l roundLog) CaughtUp() bool {
 // roundArchive implements round.Archive and [clientport.Archive].
 type roundArchive struct {
 	*archive.Archive
-	data   *datadir.Dir
-	news   *clientport.News
-	logger *slog.Logger
+	data     *datadir.Dir
+	notifier *clientport.Notifier
+	logger   *slog.Logger
 }
 
 // Bytes returns a published round, encoded. It tells the operator if it cannot.
@@ -51,7 +51,7 @@ func (a roundArchive) Publish(ctx context.Context, round *record.Round) error {
 	if err := a.data.Retry(ctx, func() error { return a.Append(round) }); err != nil {
 		return err
 	}
-	a.news.Published()
+	a.notifier.Published()
 	return nil
 }
 

@@ -29,7 +29,8 @@ import (
 	"github.com/lanternwall/lanternwall/internal/withhold"
 )
 
-// A seatedServer holds the parts of a server that has a seat, for one era. Its methods only
+// A seatedServer holds the parts of a server that is one of the seven, for one era (a
+// configuration epoch). Its methods only
 // build and run those parts, and are all in this file.
 type seatedServer struct {
 	Config
@@ -45,14 +46,14 @@ type seatedServer struct {
 	archive *archive.Archive
 
 	// Set by connect.
-	gcPercent int // the garbage collector's, while there are no unauthenticated connections
+	gcPercent int // the usual GOGC, which connlimit.TuneGC lowers during a flood
 	monitor   *monitor.Monitor
 	replica   *replica.Replica
 	links     *peer.Links
 	log       *replica.Log
 	rounds    *round.Manager
 	snapshots *eraSnapshots
-	news      clientport.News
+	notifier  clientport.Notifier
 }
 
 // runSeated runs a server for one era. It returns the next era, or nil if ctx ends first.
@@ -99,10 +100,10 @@ func runSeated(ctx context.Context, config Config, webPort webPort) (*federation
 func (s *seatedServer) connect() (err error) {
 	s.monitor = monitor.New(s.fed, s.self, s.data, s.logger, s.Now)
 	s.replica = replica.New(s.fed)
-	s.news.SetStalled(true)
+	s.notifier.SetStalled(true)
 	kind := kinds.For(s.fed, s.Settings.UplinkMbit)
-	// Attachments fill gigabytes and cost the collector nothing to scan, so letting the heap double
-	// would waste memory. Without attachments the heap is small, and collecting is what costs.
+	// With whole tables the heap holds gigabytes without pointers, so collecting often is cheap and
+	// saves memory. With factored tables the heap is small, and collecting less often saves CPU.
 	s.gcPercent = 150
 	if kind.MaxAttachment() > 0 {
 		s.gcPercent = 40
@@ -112,24 +113,24 @@ func (s *seatedServer) connect() (err error) {
 		Era:        s.fed.Era(),
 		EraID:      s.fed.EraID(),
 		Key:        s.Key.Identity,
-		MaxRequest: 2*wire.Small + submission.MaxClaim + kind.MaxAttachment(),
+		MaxRequest: 2*wire.MaxControlMessage + submission.MaxClaim + kind.MaxAttachment(),
 		Locate:     s.peerAddress,
-		Renew:      round.KeyRounds / 2 * s.fed.Period,
+		MaxConnAge: round.KeyRotationRounds / 2 * s.fed.Period,
 		ServeLog:   func(from int, conn net.Conn) { s.log.Serve(from, conn) },
 		Meter:      s.monitor.Meter,
 		Wrap:       s.WrapPeer,
 	}
 	log := order.Config{
-		Slow:    s.Settings.SlowLog,
-		Dir:     s.data.Path(datadir.LogDir),
-		ID:      s.fed.EraID(),
-		Self:    s.self,
-		Key:     s.Key.Order,
-		Logger:  s.logger,
-		Now:     s.Now,
-		Request: func(ctx context.Context, to int, m []byte) ([]byte, error) { return callLog(ctx, s.links, to, m) },
-		Lied:    func(server int) { s.monitor.Lied(server, monitor.LieLog, s.archive.NextRound()) },
-		Damaged: s.data.WarnCorruptLog,
+		FewerBlocks: s.Settings.SlowLog,
+		Dir:         s.data.Path(datadir.LogDir),
+		ID:          s.fed.EraID(),
+		Self:        s.self,
+		Key:         s.Key.Order,
+		Logger:      s.logger,
+		Now:         s.Now,
+		Request:     func(ctx context.Context, to int, m []byte) ([]byte, error) { return callLog(ctx, s.links, to, m) },
+		Lied:        func(server int) { s.monitor.Lied(server, monitor.LieLog, s.archive.NextRound()) },
+		Damaged:     s.data.WarnCorruptLog,
 
 		Wrap:        s.WrapOrder,
 		SignedTwice: func(server int) { s.monitor.Lied(server, health.SignedTwice, s.archive.NextRound()) },
@@ -141,11 +142,11 @@ func (s *seatedServer) connect() (err error) {
 		return err
 	}
 	log.Dial = s.links.DialLog
-	common, err := order.New(log, s.replica)
+	consensusLog, err := order.New(log, s.replica)
 	if err != nil {
 		return err
 	}
-	s.log = replica.NewLog(common, s.WrapSubmit(common.Submit), s.fed, s.Key)
+	s.log = replica.NewLog(consensusLog, s.WrapSubmit(consensusLog.Submit), s.fed, s.Key)
 	s.snapshots = &eraSnapshots{fed: s.fed, data: s.data, links: s.links}
 
 	archived := s.archive.NextRound()
@@ -174,10 +175,10 @@ func (s *seatedServer) peerAddress(n int) string {
 }
 
 func (s *seatedServer) roundArchive() roundArchive {
-	return roundArchive{s.archive, s.data, &s.news, s.logger}
+	return roundArchive{s.archive, s.data, &s.notifier, s.logger}
 }
 
-// loadFirstLedger gives the replica the era's first ledger, from the disk or from a peer.
+// loadFirstLedger gives the replica the ledger as it was at the era's start, from the disk or a peer.
 // If a still later era turns up meanwhile, it returns that era instead.
 func (s *seatedServer) loadFirstLedger(ctx context.Context) (next *federation.Federation, err error) {
 	if s.fed.Era() == 0 {
@@ -197,7 +198,7 @@ func (s *seatedServer) loadFirstLedger(ctx context.Context) (next *federation.Fe
 			stop()
 		})
 	})
-	// The servers that have the snapshot may have yet to hear, from this one, that the era has begun.
+	// Serve the federation's file meanwhile. Peers with the snapshot may need that file to learn of the new era.
 	return standBy(ctx, s.Config, s.webPort, fetchingSnapshot, eraPollInterval)
 }
 
@@ -222,14 +223,14 @@ func (s *seatedServer) run(ctx context.Context, endEra context.CancelCauseFunc) 
 	}
 
 	clientPort := clientport.New(clientport.Config{
-		Federation: s.fed, Replica: s.replica, Log: s.log, Rounds: s.rounds, Archive: s.roundArchive(), News: &s.news,
+		Federation: s.fed, Replica: s.replica, Log: s.log, Rounds: s.rounds, Archive: s.roundArchive(), Notifier: &s.notifier,
 		MaxConnections: clientport.MaxConnections(), Now: s.Now, Wrap: s.WrapClient,
 	})
-	moves := &moves{
+	addressUpdater := &addressUpdater{
 		fed: s.fed, self: s.self, directory: s.directory, file: s.Path(homedir.FederationFile),
 		replica: s.replica, log: s.log, links: s.links, logger: s.logger,
 	}
-	handler := s.peerHandler(moves)
+	handler := s.peerHandler(addressUpdater)
 	reports := &peerReports{links: s.links, interval: s.fed.Period}
 	state := &stateChecker{log: s.log, rounds: s.rounds, data: s.data}
 	status := &statusReporter{
@@ -243,10 +244,10 @@ func (s *seatedServer) run(ctx context.Context, endEra context.CancelCauseFunc) 
 	}
 	handover := &handover{
 		fed: s.fed, key: s.Key, directory: s.directory, replica: s.replica, log: s.log, archive: s.archive,
-		snapshots: s.snapshots, news: &s.news, endEra: endEra,
+		snapshots: s.snapshots, notifier: &s.notifier, endEra: endEra,
 	}
 	site := bulletinSite(s.directory, s.archive, s.replica, web.Options{
-		Contact: cmp.Or(s.Settings.Contact, s.fed.Server(s.self).Name), Index: s.Settings.Index,
+		Contact: cmp.Or(s.Settings.Contact, s.fed.Server(s.self).Name), AllowIndexing: s.Settings.AllowIndexing,
 	})
 	tunnels := s.webPort.newTunnels()
 	connlimit.LimitUnsent(public)
@@ -261,15 +262,15 @@ func (s *seatedServer) run(ctx context.Context, endEra context.CancelCauseFunc) 
 	tasks.Go(func() { privatePort.serve(ctx, private) })
 	tasks.Go(func() { connlimit.TuneGC(ctx, s.gcPercent) })
 	tasks.Go(func() { s.rounds.Run(ctx) })
-	tasks.Go(func() { state.watch(ctx, &s.news, s.logger) })
+	tasks.Go(func() { state.watch(ctx, &s.notifier, s.logger) })
 	tasks.Go(func() { s.rounds.RotateKeys(ctx, roundKeyring{s.keys, s.data}) })
-	tasks.Go(func() { clientPort.SubmitRequests(ctx) })
-	tasks.Go(func() { moves.announceInLog(ctx) })
-	tasks.Go(func() { moves.followLog(ctx) })
+	tasks.Go(func() { clientPort.SubmitMembershipRequests(ctx) })
+	tasks.Go(func() { addressUpdater.announceInLog(ctx) })
+	tasks.Go(func() { addressUpdater.followLog(ctx) })
 	tasks.Go(func() { handover.signSuccession(ctx) })
 	tasks.Go(func() { handover.watchForSuccessor(ctx) })
 	for _, n := range s.links.Others() {
-		tasks.Go(func() { moves.announceToPeer(ctx, n) })
+		tasks.Go(func() { addressUpdater.announceToPeer(ctx, n) })
 		tasks.Go(func() { fetchMissingTexts(ctx, s.archive, s.links, n) })
 		tasks.Go(func() { reports.poll(ctx, n) })
 	}
@@ -279,9 +280,9 @@ func (s *seatedServer) run(ctx context.Context, endEra context.CancelCauseFunc) 
 	return err
 }
 
-func (s *seatedServer) peerHandler(moves *moves) *peerHandler {
+func (s *seatedServer) peerHandler(addressUpdater *addressUpdater) *peerHandler {
 	return &peerHandler{
 		period: s.fed.Period, limits: newPeerLimits(), replica: s.replica, log: s.log, rounds: s.rounds,
-		archive: s.archive, monitor: s.monitor, moves: moves, snapshots: s.snapshots,
+		archive: s.archive, monitor: s.monitor, addressUpdater: addressUpdater, snapshots: s.snapshots,
 	}
 }

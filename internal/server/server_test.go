@@ -408,7 +408,7 @@ func testEntryTakesNothingFromMisbehavingClients(t *testing.T, g *testCluster) {
 			conn.Send(m)
 		}
 		for {
-			if _, err := conn.Receive(wire.Small); os.IsTimeout(err) {
+			if _, err := conn.Receive(wire.MaxControlMessage); os.IsTimeout(err) {
 				t.Fatalf("%s: still connected", what)
 			} else if err != nil {
 				return

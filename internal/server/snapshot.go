@@ -89,7 +89,7 @@ func (e *eraSnapshots) download(ctx context.Context, from int, budget *rate.Limi
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	size := 0
-	e.links.Call(ctx, from, &wire.WantEraSnapshot{}, snapshotChunk+wire.Small, func(m wire.Message) error {
+	e.links.Call(ctx, from, &wire.WantEraSnapshot{}, snapshotChunk+wire.MaxControlMessage, func(m wire.Message) error {
 		data, ok := m.(*wire.Data)
 		if !ok || size+len(data.Bytes) > limit {
 			return errUnexpected

@@ -63,7 +63,7 @@ func (g *testCluster) enrol() *manualClient {
 		defer conn.Close()
 		conn.Send(&wire.Enrol{Enrolment: g.Invite(g.invited).Enrol(key).Bytes()})
 		for s.id == 0 {
-			m, err := conn.Receive(wire.Small)
+			m, err := conn.Receive(wire.MaxControlMessage)
 			if err != nil && time.Since(began) < unauthenticatedTimeout {
 				g.t.Fatalf("the server hung up on an enrolment: %v", err)
 			} else if err != nil {
@@ -190,8 +190,8 @@ func (g *testCluster) awaitForwards(n int, sub *submission.Submission, lostBefor
 
 // holders returns the servers that have announced a submission.
 func (g *testCluster) holders(sub *submission.Submission) []int {
-	member := receipt.Member{Client: sub.Header.Client, Header: sub.Header.Hash()}
-	return submitted(g, func(e ledger.Holdings) bool { return slices.Contains(e.Members, member) })
+	member := receipt.SubmissionID{Client: sub.Header.Client, Header: sub.Header.Hash()}
+	return submitted(g, func(e ledger.Holdings) bool { return slices.Contains(e.Submissions, member) })
 }
 
 // waitSubscribed waits until server n's running peers have subscribed to its feed of a round, and returns them.
@@ -241,5 +241,5 @@ func (s *manualClient) save(n int, sub *submission.Submission) []int {
 func (s *manualClient) signers(conn wire.Conn, sub *submission.Submission) []int {
 	s.g.t.Helper()
 	proof := must.Get(receipt.Parse(expect[*wire.Receipt](s.g.t, conn).Bytes))
-	return must.Get(proof.Verify(s.g.fed, sub.Header.Round, receipt.Member{Client: s.id, Header: sub.Header.Hash()}))
+	return must.Get(proof.Verify(s.g.fed, sub.Header.Round, receipt.SubmissionID{Client: s.id, Header: sub.Header.Hash()}))
 }

@@ -39,14 +39,14 @@ func (c *stateChecker) current() (health.State, error) {
 }
 
 // watch tells the clients, the rounds and the operator when the state changes, until ctx ends.
-func (c *stateChecker) watch(ctx context.Context, news *clientport.News, logger *slog.Logger) {
+func (c *stateChecker) watch(ctx context.Context, notifier *clientport.Notifier, logger *slog.Logger) {
 	for last := health.CatchingUp; wait.Sleep(ctx, round.Tick); {
 		state, err := c.current()
 		if state == last {
 			continue
 		}
 		last = state
-		news.SetStalled(!state.TakesPart())
+		notifier.SetStalled(!state.TakesPart())
 		c.rounds.Recheck()
 		switch state {
 		case health.Serving:

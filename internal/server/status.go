@@ -41,9 +41,9 @@ func (r *statusReporter) current() health.Status {
 		Version: 1, Build: version.String(), Server: r.self, Time: r.now(), State: state,
 		Federation: r.fed.Name, Fingerprint: r.fed.Fingerprint(),
 		Era: r.fed.Era(), EraFingerprint: r.fed.EraFingerprint(),
-		Height: log.Height, Tip: log.Tip,
-		NextRound: r.archive.NextRound(), ArchiveDamaged: r.archive.Damaged(), Gaps: gapsOf(r.archive),
-		Connections: r.clients.Connections(), Seats: r.clients.MaxConnections(),
+		Height: log.Height, PeerHeight: log.Tip,
+		NextRound: r.archive.NextRound(), ArchiveDamaged: r.archive.Damaged(), MissingTexts: gapsOf(r.archive),
+		Connections: r.clients.Connections(), MaxConnections: r.clients.MaxConnections(),
 		HTTPSProblem: r.webPort.certificateProblem(),
 	}
 	if problem != nil {
@@ -51,15 +51,15 @@ func (r *statusReporter) current() health.Status {
 	}
 	if leaves, err := r.archive.Leaves(status.NextRound-1, 1); err == nil { // fails before the first round
 		newest, _ := record.Summarize(leaves[0])
-		status.TooFew = newest.Outcome == record.TooFew
+		status.CrowdTooSmall = newest.Outcome == record.TooFew
 	}
 	r.replica.View(func(l *ledger.Ledger) {
-		status.Enrolled, status.Newsrooms, status.Motions = l.Clients(), l.Newsrooms(), l.NewsroomMotions()
+		status.Enrolled, status.Newsrooms, status.NewsroomMotions = l.Clients(), l.Newsrooms(), l.NewsroomMotions()
 		status.Changes = changes(l)
 		if rounds := l.Rounds(); len(rounds) > 0 {
-			status.Shared = rounds[0].Number
+			status.FirstUnreplicated = rounds[0].Number
 		}
-		status.Away, status.Removals, status.Removed = l.ExpiredClients(), l.PendingRemovals(), l.Removals()
+		status.Expired, status.Removals, status.Removed = l.ExpiredClients(), l.PendingRemovals(), l.Removals()
 	})
 	var views []ledger.View
 	r.replica.View(func(l *ledger.Ledger) { views = l.Rounds() })
@@ -116,7 +116,7 @@ func (r *statusReporter) peerStatus(n int, link order.PeerStatus) health.PeerSta
 		Lies: r.monitor.LiesOf(n),
 	}
 	r.replica.View(func(l *ledger.Ledger) { status.Published = l.PublishedBy(n) })
-	status.Gaps, status.Build = r.reports.of(n)
+	status.MissingTexts, status.Build = r.reports.of(n)
 	return status
 }
 
@@ -127,12 +127,12 @@ func changes(l *ledger.Ledger) (all []health.ChangeStatus) {
 	}
 	if s, carried := l.Succession(); carried {
 		all = append(all, health.StatusOf(s.Change))
-		all[len(all)-1].First = s.First
+		all[len(all)-1].FirstRound = s.First
 	}
 	return all
 }
 
-// addGauges adds to the metrics those that are read from the other parts at each scrape.
+// addGauges registers the gauges that are computed at each scrape.
 func (r *statusReporter) addGauges() {
 	gauge := r.monitor.Gauge
 	for i := range r.fed.Servers {

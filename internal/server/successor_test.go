@@ -29,7 +29,7 @@ func TestWhoeverSendsAFalseFileIsLeftAloneForAWhile(t *testing.T) {
 		go func() {
 			for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
 				if conn, _, err := acceptor.Accept(ctx, raw); err == nil {
-					conn.Receive(wire.Small)
+					conn.Receive(wire.MaxControlMessage)
 					conn.Send(reply)
 					conn.Close()
 					asked[i].Add(1)

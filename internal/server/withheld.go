@@ -62,7 +62,7 @@ func sendTexts(conn wire.Conn, a *archive.Archive, m *wire.WantTexts) error {
 }
 
 // gapsOf returns the posts whose texts the archive lacks.
-func gapsOf(a *archive.Archive) (gaps health.Gaps) {
+func gapsOf(a *archive.Archive) (gaps health.MissingTexts) {
 	gaps.Newest, gaps.Total = a.Gaps(wire.MaxGaps)
 	return gaps
 }
@@ -84,7 +84,7 @@ type peerReports struct {
 	interval time.Duration
 	latest   [federation.Size]struct {
 		mu    sync.Mutex
-		gaps  health.Gaps
+		gaps  health.MissingTexts
 		build string
 	}
 }
@@ -96,7 +96,7 @@ func (r *peerReports) poll(ctx context.Context, from int) {
 		m, err := callOnce[*wire.Gaps](ctx, r.links, from, &wire.WantGaps{}, maxReport)
 		cancel()
 		if err == nil {
-			gaps := health.Gaps{Total: int(min(m.Total, math.MaxInt32))}
+			gaps := health.MissingTexts{Total: int(min(m.Total, math.MaxInt32))}
 			for _, g := range m.Newest {
 				gap := archive.Gap{Round: g.Round, Post: int(g.Post), Reason: string(g.Reason)}
 				gaps.Newest = append(gaps.Newest, gap)
@@ -110,7 +110,7 @@ func (r *peerReports) poll(ctx context.Context, from int) {
 }
 
 // of returns a peer's latest report.
-func (r *peerReports) of(server int) (gaps health.Gaps, build string) {
+func (r *peerReports) of(server int) (gaps health.MissingTexts, build string) {
 	latest := &r.latest[server-1]
 	latest.mu.Lock()
 	defer latest.mu.Unlock()

@@ -80,7 +80,7 @@ func TestWithholding(t *testing.T) {
 	g.waitUntil("server 3 knows who lacks what, and server 2 has asked twice", func() (done bool) {
 		peers := g.status(3).Peers
 		g.update(func() { done = wrong[4] > 1 })
-		return done && peers[0].Gaps.Total == 1 && peers[0].Gaps.Newest[0].Reason == "why" && peers[1].Gaps.Total == 1
+		return done && peers[0].MissingTexts.Total == 1 && peers[0].MissingTexts.Newest[0].Reason == "why" && peers[1].MissingTexts.Total == 1
 	})
 	g.update(func() { g.intercept = nil })
 	g.waitUntil("server 2 has the text", func() bool { return g.waitPublished(n, 2).Complete() })

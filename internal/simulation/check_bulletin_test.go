@@ -68,7 +68,7 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 }
 
 func (w *testCluster) recordUpload(u *upload) {
-	u.member = receipt.Member{Client: u.client.number, Header: u.Header.Hash()}
+	u.member = receipt.SubmissionID{Client: u.client.number, Header: u.Header.Hash()}
 	t := w.round(u.Header.Round)
 	w.uploads[u.member.Header], t.uploads = u, append(t.uploads, u)
 }

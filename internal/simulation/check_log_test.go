@@ -108,7 +108,7 @@ func (w *testCluster) checkBlock(b block) {
 	for _, s := range b.statements {
 		switch e := s.Statement.(type) {
 		case ledger.Holdings:
-			for _, m := range e.Members {
+			for _, m := range e.Submissions {
 				w.round(e.Round).count(m, s.From)
 			}
 		case ledger.Close:
@@ -176,7 +176,7 @@ func (w *testCluster) checkAdmission(was, r ledger.View) {
 			w.require(!w.excluded[m.Client],
 				"promise 5: round %d has admitted client %d, which is excluded", r.Number, m.Client)
 			before := slices.Concat(append(r.Buckets[:kept+b:kept+b], members[:i])...)
-			w.require(!slices.ContainsFunc(before, func(o receipt.Member) bool { return o.Client == m.Client }),
+			w.require(!slices.ContainsFunc(before, func(o receipt.SubmissionID) bool { return o.Client == m.Client }),
 				"invariant 4: round %d has admitted client %d twice", r.Number, m.Client)
 		}
 	}
@@ -196,8 +196,8 @@ func (w *testCluster) checkAdmission(was, r ledger.View) {
 	}
 }
 
-func admits(r ledger.View, m receipt.Member) bool {
-	return slices.ContainsFunc(r.Buckets, func(members []receipt.Member) bool { return slices.Contains(members, m) })
+func admits(r ledger.View, m receipt.SubmissionID) bool {
+	return slices.ContainsFunc(r.Buckets, func(members []receipt.SubmissionID) bool { return slices.Contains(members, m) })
 }
 
 // checkDecision checks that closes and verdicts have five votes, come in order,

@@ -13,7 +13,7 @@ import (
 )
 
 // holds reports whether a submission's header and seeds are on a disk.
-func (d *disk) holds(round uint64, m receipt.Member) bool {
+func (d *disk) holds(round uint64, m receipt.SubmissionID) bool {
 	return slices.ContainsFunc(d.files[fileName{round, "held"}], func(b []byte) bool {
 		header, err := submission.ParseHeader(b[submission.SeedsSize:])
 		return err == nil && header.Client == m.Client && header.Hash() == m.Header
@@ -25,7 +25,7 @@ func (d *disk) holds(round uint64, m receipt.Member) bool {
 func (w *testCluster) checkStatement(s *server, statement ledger.Statement) {
 	switch e := statement.(type) {
 	case ledger.Holdings:
-		for _, m := range e.Members {
+		for _, m := range e.Submissions {
 			w.require(s.disk.holds(e.Round, m), "holding: server %d announces client %d in round %d before it is on disk", s.number, m.Client, e.Round)
 			t, key := w.round(e.Round), holder{s.number, m.Client}
 			before, again := t.holdings[key]
@@ -161,7 +161,7 @@ func (w *testCluster) checkShare(r *serverRun, round uint64, step int, mine []by
 func (w *testCluster) checkRepairReply(from, to int, m *wire.Held) {
 	header, err := submission.ParseHeader(m.Header)
 	w.require(err == nil &&
-		admits(w.rounds[header.Round], receipt.Member{Client: header.Client, Header: header.Hash()}),
+		admits(w.rounds[header.Round], receipt.SubmissionID{Client: header.Client, Header: header.Hash()}),
 		"repair: server %d serves a submission that is not admitted", from)
 	seeds := m.Seeds
 	for pair := range submission.Pair(submission.Pairs) {

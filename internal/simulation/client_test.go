@@ -38,7 +38,7 @@ type client struct {
 // An upload is a real submission, and the truth about it.
 type upload struct {
 	*submission.Submission
-	member receipt.Member
+	member receipt.SubmissionID
 	client *client
 	roots  submission.Roots
 	seeds  [submission.Pairs]submission.Seed

@@ -107,7 +107,7 @@ func (k *factoredTables) expect(r ledger.View, buckets [][]*upload) *expectation
 		}
 	}
 	v.Outcome, v.Participants = record.TooFew, len(clients)
-	contributions := slices.DeleteFunc(slices.Concat(r.Buckets...), func(m receipt.Member) bool { return k.uploads[m.Header] != nil })
+	contributions := slices.DeleteFunc(slices.Concat(r.Buckets...), func(m receipt.SubmissionID) bool { return k.uploads[m.Header] != nil })
 	if len(contributions) <= federation.Faulty {
 		k.logf("too few contributions: round %d", r.Number)
 		return e

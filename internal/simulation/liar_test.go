@@ -185,7 +185,7 @@ func (r *serverRun) submitFalseStatements() {
 		n := oneOf(w, real, real, real, real+2, real-2, 1<<64-1)
 		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void") {
 		case "holdings":
-			r.submitUnchecked(ledger.Holdings{Round: n, Members: w.falseHoldings(real)})
+			r.submitUnchecked(ledger.Holdings{Round: n, Submissions: w.falseHoldings(real)})
 		case "close":
 			r.submitUnchecked([]ledger.Statement{ledger.Close{Round: n}, ledger.Stall{Round: n}}[n%2])
 		case "vote":
@@ -210,12 +210,12 @@ func (r *serverRun) submitFalseStatements() {
 
 // falseHoldings names headers that a liar may not hold, that are another round's
 // or another client's, or that do not exist.
-func (w *testCluster) falseHoldings(round uint64) (members []receipt.Member) {
+func (w *testCluster) falseHoldings(round uint64) (members []receipt.SubmissionID) {
 	for _, u := range slices.Concat(w.round(round).uploads, w.round(max(round, 1)-1).uploads) {
 		m := u.member
-		members = append(members, oneOf(w, m, m, m, receipt.Member{Client: m.Client}, receipt.Member{Client: m.Client + 1, Header: m.Header}))
+		members = append(members, oneOf(w, m, m, m, receipt.SubmissionID{Client: m.Client}, receipt.SubmissionID{Client: m.Client + 1, Header: m.Header}))
 	}
-	members = append(members, receipt.Member{Client: oneOf(w, 0, 1, receipt.Contributor(1), 1<<32-1)})
+	members = append(members, receipt.SubmissionID{Client: oneOf(w, 0, 1, receipt.Contributor(1), 1<<32-1)})
 	members = slices.Repeat(members, 1+w.IntN(5))
 	shuffle(w, members)
 	return members

@@ -222,7 +222,7 @@ func (r *serverRun) serveClient(c *client, conn *connEnd) {
 		}
 	})
 	for uploader := (&round.Client{Key: c.public(), Conn: conn}); ; {
-		switch m, _ := conn.Receive(wire.Small + submission.MaxClaim); m := m.(type) {
+		switch m, _ := conn.Receive(wire.MaxControlMessage + submission.MaxClaim); m := m.(type) {
 		case *wire.Follow:
 			follower = &update.Follower{Follow: *m}
 			r.changed.Broadcast()

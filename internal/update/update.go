@@ -17,9 +17,9 @@ import (
 // Limit returns the length of the longest update, for a client that reads or not.
 func Limit(reads bool) int {
 	if reads {
-		return record.MaxRound + wire.Small
+		return record.MaxRound + wire.MaxControlMessage
 	}
-	return record.MaxBrief + record.MaxPosts*record.DigestSize + wire.Small
+	return record.MaxBrief + record.MaxPosts*record.DigestSize + wire.MaxControlMessage
 }
 
 // A Source is a published round, made ready to send. It is safe for concurrent use.

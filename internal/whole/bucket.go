@@ -38,7 +38,7 @@ func (w *wholeTable) Prepare(admitted *round.Bucket) bool {
 	if !saved {
 		b.fragment = w.fragmentSum(admitted)
 	}
-	held, err := w.GetOrRepair(w.Alive, admitted.Members)
+	held, err := w.GetOrRepair(w.Alive, admitted.Submissions)
 	if err != nil {
 		return false
 	}
@@ -79,13 +79,13 @@ func (w *wholeTable) loadSums() {
 func (w *wholeTable) fragmentSum(b *round.Bucket) (sum field.Vector) {
 	began, goal := w.Now(), w.fragmentsGoal()
 	for {
-		missing := goal.Missing(b.Members)
+		missing := goal.Missing(b.Submissions)
 		// Six sums are as many bytes as the repair of two submissions.
 		shouldFetchSum := func() bool { return len(missing) > 2 && w.mayFetchSum(b) }
 		shouldRepair := func() bool { return !shouldFetchSum() && !w.expectsForwards(began) && !w.yields() }
 		switch {
 		case len(missing) == 0:
-			fragments := w.fragmentsOf(b.Members)
+			fragments := w.fragmentsOf(b.Submissions)
 			w.Unlocked(func() { sum = w.addFragments(fragments) })
 			return sum
 		case w.Since(began) < repairGrace || w.yields():

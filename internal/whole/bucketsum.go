@@ -40,7 +40,7 @@ func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
 		Peers: w.Others, Initial: len(w.Others), Grace: round.HedgeDelay,
 		Done: func() bool { return own != nil },
 		Request: func(ctx context.Context, from int, _ func()) bool {
-			round.Call(ctx, w.Host, from, request, wire.Small+field.ElementSize*size, func(m *wire.Held) error {
+			round.Call(ctx, w.Host, from, request, wire.MaxControlMessage+field.ElementSize*size, func(m *wire.Held) error {
 				if peerSums[from-1] != nil {
 					return errors.New("a second sum")
 				}

@@ -56,7 +56,7 @@ func (w *wholeTable) Split(body []byte) (func(server int) []byte, error) {
 }
 
 // KeepAttachment stores a forwarded fragment.
-func (w *wholeTable) KeepAttachment(m receipt.Member, fragment []byte) {
+func (w *wholeTable) KeepAttachment(m receipt.SubmissionID, fragment []byte) {
 	w.keepFragment(m, fragment, false)
 	if w.IsAdmitted(m.Client) {
 		w.inbound.lastLate = w.Now()
@@ -65,25 +65,25 @@ func (w *wholeTable) KeepAttachment(m receipt.Member, fragment []byte) {
 
 // keepFragment stores a submission's first fragment. It replaces the fragment of any other
 // submission of the same client.
-func (w *wholeTable) keepFragment(m receipt.Member, fragment []byte, rebuilt bool) {
+func (w *wholeTable) keepFragment(m receipt.SubmissionID, fragment []byte, rebuilt bool) {
 	if !w.hasFragment(m) {
 		w.fragments[m.Client] = heldFragment{m.Header, fragment, rebuilt}
 	}
 }
 
 // Attachment returns this server's fragment of a submission, or nil.
-func (w *wholeTable) Attachment(m receipt.Member) []byte {
+func (w *wholeTable) Attachment(m receipt.SubmissionID) []byte {
 	if f := w.fragments[m.Client]; f.header == m.Header {
 		return f.bytes
 	}
 	return nil
 }
 
-func (w *wholeTable) hasFragment(m receipt.Member) bool { return w.Attachment(m) != nil }
+func (w *wholeTable) hasFragment(m receipt.SubmissionID) bool { return w.Attachment(m) != nil }
 
-// fragmentsOf returns the fragments that the server has of these members.
-func (w *wholeTable) fragmentsOf(members []receipt.Member) (fragments []field.Vector) {
-	for _, m := range members {
+// fragmentsOf returns the fragments that the server has of these submissions.
+func (w *wholeTable) fragmentsOf(submissions []receipt.SubmissionID) (fragments []field.Vector) {
+	for _, m := range submissions {
 		if w.hasFragment(m) {
 			fragments = append(fragments, field.Elements(w.Attachment(m)))
 		}
@@ -101,7 +101,7 @@ func (w *wholeTable) ReleaseAttachments() {
 
 // AttachToRepair serves a fragment, within the peer's rate limit. A rebuilt fragment is served only
 // if its header names it. Otherwise the peer would take this server for a liar.
-func (w *wholeTable) AttachToRepair(to int, m receipt.Member, header *submission.Header) func() []byte {
+func (w *wholeTable) AttachToRepair(to int, m receipt.SubmissionID, header *submission.Header) func() []byte {
 	var fragment []byte
 	if w.repairLimits[to-1].AllowN(w.Now(), 1) {
 		fragment = slices.Clone(w.Attachment(m)) // the round may end, and reuse its memory
@@ -121,7 +121,7 @@ func (w *wholeTable) fragmentsGoal() round.RepairGoal {
 }
 
 // newCollector returns a collector that rebuilds this server's fragment from those of three peers.
-func (w *wholeTable) newCollector(m receipt.Member) round.Collector {
+func (w *wholeTable) newCollector(m receipt.SubmissionID) round.Collector {
 	collected := map[int]field.Vector{} // by peer; not changed once there are three
 	return func(from int, fragment []byte) bool {
 		if len(collected) < fragmentsToRebuild {

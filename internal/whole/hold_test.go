@@ -70,7 +70,7 @@ func TestTheFirstFragmentOfOneSubmissionStays(t *testing.T) {
 		"another header's fragment goes": {heldFragment{[32]byte{1}, first, true},
 			heldFragment{[32]byte{2}, second, false}, true},
 	} {
-		s, m, want := &wholeTable{fragments: map[uint32]heldFragment{1: test.old}}, receipt.Member{Client: 1,
+		s, m, want := &wholeTable{fragments: map[uint32]heldFragment{1: test.old}}, receipt.SubmissionID{Client: 1,
 			Header: test.added.header}, test.old
 		if test.replaced {
 			want = test.added
@@ -94,7 +94,7 @@ func TestARebuiltFragmentIsServedOnlyIfItsHeaderNamesIt(t *testing.T) {
 			p.Sign(roundtest.ClientKey(1))
 		}
 		withServer(t, func(s *testServer) {
-			s.admit(s.older, p.member())
+			s.admit(s.older, p.submissionID())
 			time.Sleep(time.Second)
 			var served []byte
 			request := &wire.WantHeld{Round: s.older.Number, Attachments: true, Clients: []uint32{1}}
@@ -116,7 +116,7 @@ func TestNoRepairIsServedWithoutItsSeeds(t *testing.T) {
 			return served
 		}
 		s.HandleForward(1, p.forward())
-		s.admit(s.older, p.member())
+		s.admit(s.older, p.submissionID())
 		if s.fragment(p) == nil || serves() {
 			t.Error("a holding without seeds was served")
 		}
@@ -136,7 +136,7 @@ func TestNoRepairIsServedWithoutItsSeeds(t *testing.T) {
 func TestRepairSavesNothingWithoutItsSeeds(t *testing.T) {
 	p := newSubmission(testScheme, 1)
 	withServer(t, func(s *testServer) {
-		s.admit(s.older, p.member())
+		s.admit(s.older, p.submissionID())
 		time.Sleep(time.Second)
 		if s.fragment(p) == nil {
 			s.T.Fatal("the forward never came")
@@ -153,7 +153,7 @@ func TestRepairSavesNothingWithoutItsSeeds(t *testing.T) {
 func TestFailedRepairSavesNothingAgain(t *testing.T) {
 	p := newSubmission(testScheme, 1)
 	withServer(t, func(s *testServer) {
-		s.admit(s.older, p.member())
+		s.admit(s.older, p.submissionID())
 		if s.timeToRepair(s.older) > 0 || s.holding(p) == nil {
 			s.T.Fatal("the seeds were not read, or the fragment was not asked for")
 		}
@@ -168,7 +168,7 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 	p := newSubmission(testScheme, 1)
 	for set := range uint(1 << (self - 1)) {
 		withServer(t, func(s *testServer) {
-			s.admit(s.older, p.member())
+			s.admit(s.older, p.submissionID())
 			time.Sleep(time.Second)
 			h, fragment, enough := s.holding(p), s.fragment(p), bits.OnesCount(set) >= 3
 			if (fragment != nil) != enough || enough &&
@@ -205,7 +205,7 @@ func TestAnyThreeHelpersSuffice(t *testing.T) {
 // help. If not, server 1 must have been named.
 func offered(t *testing.T, p testSubmission, m *wire.Held) (taken bool) {
 	withServer(t, func(s *testServer) {
-		s.admit(s.older, p.member())
+		s.admit(s.older, p.submissionID())
 		time.Sleep(time.Second)
 		if taken = s.fragment(p) != nil; taken || len(m.Attachment) == 0 && bytes.Equal(m.Seeds, p.repairReply(1, self).Seeds) {
 			s.WantLies()
@@ -244,7 +244,7 @@ func TestAFragmentMustFitTheRound(t *testing.T) {
 	for _, pieces := range []bool{true, false} {
 		withServer(t, func(s *testServer) {
 			s.older.Locked(func() {
-				s.older.Repair(s.T.Context(), []receipt.Member{p.member()}, s.older.SeedsGoal(), func() bool { return true })
+				s.older.Repair(s.T.Context(), []receipt.SubmissionID{p.submissionID()}, s.older.SeedsGoal(), func() bool { return true })
 			})
 			if taken := s.holding(p) != nil; taken == pieces {
 				t.Errorf("with fragments of another size of table %v, the seeds are taken: %v", pieces, taken)
@@ -287,7 +287,7 @@ func FuzzRoundFiles(f *testing.F) {
 			var held []*round.Holding
 			if header, err := submission.ParseHeader(record[min(submission.SeedsSize, len(record)):]); err == nil {
 				s.older.Locked(func() {
-					held, _ = s.older.Lookup([]receipt.Member{{Client: header.Client, Header: header.Hash()}})
+					held, _ = s.older.Lookup([]receipt.SubmissionID{{Client: header.Client, Header: header.Hash()}})
 				})
 			}
 			for _, h := range held {

@@ -12,7 +12,7 @@ import (
 )
 
 // absent is a client whose submission never comes.
-var absent = receipt.Member{Client: 1}
+var absent = receipt.SubmissionID{Client: 1}
 
 // lag has some peers send late forwards for a while.
 func (s *testServer) lag(r *wholeTable, d time.Duration, peers ...int) {

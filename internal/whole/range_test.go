@@ -87,7 +87,7 @@ func TestTrapElementOfQInARepairHeader(t *testing.T) {
 	p := claimingQ()
 	withServer(t, func(s *testServer) {
 		s.older.Locked(func() {
-			s.older.Repair(s.T.Context(), []receipt.Member{p.member()}, s.older.SeedsGoal(), func() bool { return true })
+			s.older.Repair(s.T.Context(), []receipt.SubmissionID{p.submissionID()}, s.older.SeedsGoal(), func() bool { return true })
 		})
 		if s.holding(p) != nil {
 			t.Error("it passed")

@@ -102,7 +102,7 @@ func TestTheAuditWaitsForABucketsSums(t *testing.T) {
 		s := &wholeTable{Round: &round.Round{Host: &round.Host{Tasks: task.Tasks{Scheduler: new(wait.Scheduler)}}}}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if (tallyStore{s, make([][]receipt.Member, 1)}).Await(ctx, []tally.Span{{}}, false) == nil {
+		if (tallyStore{s, make([][]receipt.SubmissionID, 1)}).Await(ctx, []tally.Span{{}}, false) == nil {
 			t.Error("it went on without them")
 		}
 	})

@@ -127,8 +127,8 @@ func (s *testServer) log(e ledger.Statement) {
 	synctest.Wait()
 }
 
-func (s *testServer) admit(r *wholeTable, members ...receipt.Member) {
-	s.log(ledger.Holdings{Round: r.Number, Members: members})
+func (s *testServer) admit(r *wholeTable, submissions ...receipt.SubmissionID) {
+	s.log(ledger.Holdings{Round: r.Number, Submissions: submissions})
 	if underLock(r, func() int { return len(r.Buckets) }) == 0 {
 		s.T.Fatal("nobody was admitted")
 	}
@@ -145,14 +145,14 @@ func (s *testServer) publishOlder() {
 // holding returns the older round's header and seeds of a submission, or nil.
 func (s *testServer) holding(p testSubmission) *round.Holding {
 	return underLock(s.older, func() *round.Holding {
-		held, _ := s.older.Lookup([]receipt.Member{p.member()})
+		held, _ := s.older.Lookup([]receipt.SubmissionID{p.submissionID()})
 		return append(held, nil)[0]
 	})
 }
 
 // fragment returns the older round's fragment of a submission, or nil.
 func (s *testServer) fragment(p testSubmission) []byte {
-	return underLock(s.older, func() []byte { return s.older.Attachment(p.member()) })
+	return underLock(s.older, func() []byte { return s.older.Attachment(p.submissionID()) })
 }
 
 func (s *testServer) records(file string) int {
@@ -180,8 +180,8 @@ func newSubmission(scheme upload.Scheme, client uint32) testSubmission {
 	return testSubmission{d}
 }
 
-func (p testSubmission) member() receipt.Member {
-	return receipt.Member{Client: p.Header.Client, Header: p.Header.Hash()}
+func (p testSubmission) submissionID() receipt.SubmissionID {
+	return receipt.SubmissionID{Client: p.Header.Client, Header: p.Header.Hash()}
 }
 
 func (p testSubmission) fragment(server int) []byte {

@@ -12,81 +12,82 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 )
 
-// A tallyStore is a closed round, as [tally.Store] and [tally.Peers]. Its methods take the lock.
+// A tallyStore implements [tally.Store] and [tally.Peers] for a closed round. Its exported methods
+// take the rounds' lock.
 type tallyStore struct {
-	table   *wholeTable
-	members [][]receipt.Member
+	state       *wholeTable
+	submissions [][]receipt.SubmissionID
 }
 
-// partialBucket returns a span's members, unless they are a whole bucket.
-func (s tallyStore) partialBucket(span tally.Span) []receipt.Member {
-	if all := s.members[span.Bucket]; span.To-span.From < len(all) {
+// partialBucket returns a span's submissions, or nil if the span covers its entire bucket.
+func (s tallyStore) partialBucket(span tally.Span) []receipt.SubmissionID {
+	if all := s.submissions[span.Bucket]; span.To-span.From < len(all) {
 		return all[span.From:span.To]
 	}
 	return nil
 }
 
 func (s tallyStore) Await(ctx context.Context, spans []tally.Span, fragments bool) (err error) {
-	s.table.Locked(func() {
-		var parts []receipt.Member
+	s.state.Locked(func() {
+		var parts []receipt.SubmissionID
 		for _, span := range spans {
-			if err = s.table.Await(ctx, func() bool { return s.table.buckets[span.Bucket] != nil }); err != nil {
+			if err = s.state.Await(ctx, func() bool { return s.state.buckets[span.Bucket] != nil }); err != nil {
 				return
 			}
-			if fragments && s.table.buckets[span.Bucket].fragment == nil {
-				err = context.Canceled // the verdict has overtaken the audit
+			if fragments && s.state.buckets[span.Bucket].fragment == nil {
+				err = context.Canceled // the verdict came first, so this sum will never be made
 				return
 			}
 			parts = append(parts, s.partialBucket(span)...)
 		}
-		goal := s.table.SeedsGoal()
+		goal := s.state.SeedsGoal()
 		if fragments {
-			goal = s.table.fragmentsGoal()
+			goal = s.state.fragmentsGoal()
 		}
-		err = s.table.RepairAll(ctx, parts, goal)
+		err = s.state.RepairAll(ctx, parts, goal)
 	})
 	return err
 }
 
 // find returns a span's bucket and, if the span is only a part of the bucket, the span's holdings.
 func (s tallyStore) find(span tally.Span) (b *bucketSums, held []*round.Holding) {
-	s.table.Locked(func() {
-		b = s.table.buckets[span.Bucket]
-		held, _ = s.table.Lookup(s.partialBucket(span))
+	s.state.Locked(func() {
+		b = s.state.buckets[span.Bucket]
+		held, _ = s.state.Lookup(s.partialBucket(span))
 	})
 	return b, held
 }
 
-func (s tallyStore) Claims(index int) []audit.ClaimShare {
+func (s tallyStore) ClaimShares(index int) []audit.ClaimShare {
 	b, _ := s.find(tally.Span{Bucket: index})
 	return b.claims
 }
 
-func (s tallyStore) Key(span tally.Span) pad.Key {
+func (s tallyStore) KeyShare(span tally.Span) pad.Key {
 	b, held := s.find(span)
 	if held == nil {
 		return b.key
 	}
-	return s.table.addKeys(held)
+	return s.state.addKeys(held)
 }
 
-func (s tallyStore) Fragment(span tally.Span) field.Vector {
+func (s tallyStore) FragmentSum(span tally.Span) field.Vector {
 	var b *bucketSums
 	var fragments []field.Vector
-	s.table.Locked(func() { b, fragments = s.table.buckets[span.Bucket], s.table.fragmentsOf(s.partialBucket(span)) })
+	s.state.Locked(func() { b, fragments = s.state.buckets[span.Bucket], s.state.fragmentsOf(s.partialBucket(span)) })
 	if fragments == nil {
 		return b.fragment
 	}
-	return s.table.addFragments(fragments)
+	return s.state.addFragments(fragments)
 }
 
 func (s tallyStore) Open(ctx context.Context, step tally.Step, mine field.Vector) (opened *share.Opened, err error) {
-	s.table.Locked(func() {
+	s.state.Locked(func() {
 		open := func(shares round.Shares) (verifier round.ShareVerifier) {
 			opened, verifier = openVectors(shares, len(mine))
 			return verifier
 		}
-		err = s.table.OpenShares(ctx, int(step), mine.Bytes(), open)
+		err = s.state.OpenShares(ctx, int(step), mine.Bytes(), open)
 	})
 	return opened, err
 }

@@ -102,7 +102,7 @@ func TestNoPeerGetsMoreThanItsPartOfACutPace(t *testing.T) {
 
 // linked returns a server's links, on which every peer is at address.
 func linked(server int, address string, meter func(net.Conn) net.Conn) *peer.Links {
-	config := peer.Config{Self: server, Key: testFed.Key(server).Identity, MaxRequest: 1 << 20, Renew: testPeriod,
+	config := peer.Config{Self: server, Key: testFed.Key(server).Identity, MaxRequest: 1 << 20, MaxConnAge: testPeriod,
 		Meter: meter}
 	config.Wrap = func(_ int, c wire.Conn) wire.Conn { return c }
 	for i, card := range testFed.Servers {

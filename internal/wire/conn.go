@@ -23,9 +23,9 @@ import (
 // protocol is the name and version agreed in the TLS handshake.
 const protocol Protocol = "lanternwall/1"
 
-// Small is a limit for [Conn.Receive] that fits any message except those that carry a header, a
-// body, a share, a round, an update or Data.
-const Small = 4 << 10
+// MaxControlMessage is a limit for [Conn.Receive]. It fits any message except those that carry
+// a header, a body, a share, a round, an update or Data.
+const MaxControlMessage = 4 << 10
 
 // A Sender is the half of a [Conn] that sends.
 type Sender interface{ Send(Message) error }

@@ -73,7 +73,7 @@ func FetchEra(
 		return nil, err
 	}
 	for range maxUnsolicited {
-		switch m, err := conn.Receive(federation.MaxFile + Small); m := m.(type) {
+		switch m, err := conn.Receive(federation.MaxFile + MaxControlMessage); m := m.(type) {
 		case nil:
 			return nil, err
 		case *Era, *Moved, *Status:

@@ -23,7 +23,7 @@ func dialFakeServer(t *testing.T, replies ...Message) DialFunc {
 			defer far.Close()
 			conn, _, err := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true })).Accept(t.Context(), far)
 			if err == nil {
-				_, err = conn.Receive(Small)
+				_, err = conn.Receive(MaxControlMessage)
 			}
 			for i := 0; err == nil && i < len(replies); i++ {
 				err = conn.Send(replies[i])
@@ -73,7 +73,7 @@ func TestAFileInTinyRecordsIsNotReadToItsEnd(t *testing.T) {
 			acceptor := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true }))
 			c, _, err := acceptor.Accept(t.Context(), far)
 			if err == nil {
-				_, err = c.Receive(Small)
+				_, err = c.Receive(MaxControlMessage)
 			}
 			for err == nil && message.Len() > 0 {
 				_, err = c.tls.Write(message.Next(1))

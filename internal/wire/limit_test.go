@@ -101,7 +101,7 @@ func TestAnUnauthenticatedClientMaySendLittle(t *testing.T) {
 		}
 	})
 	for i := range 11 {
-		if _, err := conn.Receive(Small); (err == nil) != (i < 10) {
+		if _, err := conn.Receive(MaxControlMessage); (err == nil) != (i < 10) {
 			t.Fatalf("message %d: %v", i, err)
 		}
 	}
@@ -109,7 +109,7 @@ func TestAnUnauthenticatedClientMaySendLittle(t *testing.T) {
 		c.Write(encode(t, &Data{Bytes: make([]byte, 2000)})[:5])
 		c.Close()
 	})
-	if _, err := conn.Receive(Small); !errors.Is(err, coder.ErrTooLarge) {
+	if _, err := conn.Receive(MaxControlMessage); !errors.Is(err, coder.ErrTooLarge) {
 		t.Errorf("memory was allocated for a message over the allowance: %v", err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func TestUnknownKindIsRefused(t *testing.T) {
-	if m, err := Read(bytes.NewReader([]byte{0xff}), Small); err == nil {
+	if m, err := Read(bytes.NewReader([]byte{0xff}), MaxControlMessage); err == nil {
 		t.Errorf("got %v", m)
 	}
 }
@@ -50,7 +50,7 @@ func TestAPortForAnyKeyTakesOnlyOneKeyOfTheRightKind(t *testing.T) {
 
 func TestOnlyAServerCanHaveMoved(t *testing.T) {
 	for _, server := range []uint8{0, 8} {
-		if _, err := Read(bytes.NewReader(encode(t, &Moved{Server: server})), Small); err == nil {
+		if _, err := Read(bytes.NewReader(encode(t, &Moved{Server: server})), MaxControlMessage); err == nil {
 			t.Errorf("server %d has moved", server)
 		}
 	}
@@ -59,7 +59,7 @@ func TestOnlyAServerCanHaveMoved(t *testing.T) {
 // The reader of a message that breaks off has spent memory on it. Silence costs nothing.
 func TestOnlyAMessageThatBeganIsBad(t *testing.T) {
 	for input, bad := range map[string]bool{"": false, "\x05": true, "\x05\xff\xff\xff\xff": true} {
-		if _, err := Read(bytes.NewReader([]byte(input)), Small); err == nil || errors.Is(err, ErrBadMessage) != bad {
+		if _, err := Read(bytes.NewReader([]byte(input)), MaxControlMessage); err == nil || errors.Is(err, ErrBadMessage) != bad {
 			t.Errorf("%q: %v", input, err)
 		}
 	}

@@ -69,7 +69,7 @@ func zeros(n int) string { return hex.EncodeToString(make([]byte, n)) }
 func TestOnlyAnExpiredClientIsSentATicket(t *testing.T) {
 	m := &Status{Standing: federation.Expired, Ticket: federation.Ticket{7}}
 	b := encode(t, m)
-	if got, _ := Read(bytes.NewReader(b), Small); !reflect.DeepEqual(got, m) || len(b) != len(encode(t, new(Status)))+len(m.Ticket) {
+	if got, _ := Read(bytes.NewReader(b), MaxControlMessage); !reflect.DeepEqual(got, m) || len(b) != len(encode(t, new(Status)))+len(m.Ticket) {
 		t.Errorf("%x decodes as %+v", b, got)
 	}
 }
@@ -120,7 +120,7 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte{8, 255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := bytes.NewReader(data)
-		m, err := Read(r, Small)
+		m, err := Read(r, MaxControlMessage)
 		if err == nil && !bytes.Equal(encode(t, m), data[:len(data)-r.Len()]) {
 			t.Fatalf("%T has two encodings", m)
 		}
@@ -194,7 +194,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
 		if err == nil {
 			Write(c, &Offer{Header: []byte("header")})
-			_, err = Read(c, Small)
+			_, err = Read(c, MaxControlMessage)
 			c.Close()
 		}
 		if want := slices.Contains(offered, "lanternwall/1"); (err == nil) != want {

@@ -31,9 +31,9 @@ func TestRecordNeedsFiveCosignatures(t *testing.T) {
 func offered() (*testSession, *upload, func(signers ...int) *wire.Receipt) {
 	s := start()
 	r := s.uploader.uploadTo(s.schedule.next)
-	r.member = receipt.Member{Client: 9, Header: [32]byte{1}}
+	r.submissionID = receipt.SubmissionID{Client: 9, Header: [32]byte{1}}
 	return s, r, func(signers ...int) *wire.Receipt {
-		tree := receipt.NewTree(s.fed, r.round.number, 0, []receipt.Member{r.member})
+		tree := receipt.NewTree(s.fed, r.round.number, 0, []receipt.SubmissionID{r.submissionID})
 		var signatures [federation.Size][]byte
 		for _, n := range signers {
 			signatures[n-1] = tree.Sign(s.log.Federation.Key(n))

@@ -21,7 +21,7 @@ func (s *settler) result(v *update.Verified) (res Result, settled bool) {
 	r := v.Record
 	res = Result{Record: r, Digests: v.Digests, Why: s.whyMissing(r)}
 	res.Included = s.uploader.hasReceipt(r.Number) && r.Outcome == record.Published && r.Unrecovered == 0 &&
-		!slices.Contains(r.Convicted, s.uploader.uploadTo(r.Number).member.Client)
+		!slices.Contains(r.Convicted, s.uploader.uploadTo(r.Number).submissionID.Client)
 	if following := s.schedule.round(r.Number + 1); following != nil {
 		res.InTime = s.retriesInNextRound() && s.clock.now.Before(s.schedule.cutOffOf(following))
 	}

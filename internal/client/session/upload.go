@@ -33,10 +33,10 @@ type uploader struct {
 
 // An upload is the client's part in one pending round.
 type upload struct {
-	round      *pendingRound
-	submission *submission.Submission // nil before it is built, and once it is of no use
-	member     receipt.Member         // what a receipt must prove to be in the round
-	hasReceipt bool
+	round        *pendingRound
+	submission   *submission.Submission // nil before it is built, and once it is of no use
+	submissionID receipt.SubmissionID   // what a receipt must prove to be in the round
+	hasReceipt   bool
 
 	// Offers go round the servers in passes.
 	firstServer *peer           // had the round's first offer
@@ -142,7 +142,7 @@ func (u *uploader) build(up *upload) {
 	up.nextOfferAt = u.firstOfferTime(r)
 	up.submission, u.buildErr = u.queue.Build(r.number, r.terms, u.schedule.cutOffOf(r), number)
 	if u.buildErr == nil {
-		up.member = receipt.Member{Client: number, Header: up.submission.Header.Hash()}
+		up.submissionID = receipt.SubmissionID{Client: number, Header: up.submission.Header.Hash()}
 	}
 }
 
@@ -342,12 +342,12 @@ func (u *uploader) onReceipt(l *Link, m *wire.Receipt) error {
 	if err != nil {
 		return err
 	}
-	signers, err := proof.Verify(u.fed, up.round.number, up.member)
+	signers, err := proof.Verify(u.fed, up.round.number, up.submissionID)
 	if err != nil {
 		return err
 	}
 	up.hasReceipt, l.peer.failures = true, 0
-	u.membership.confirmNumber(up.member.Client)
+	u.membership.confirmNumber(up.submissionID.Client)
 	u.queue.Saved(up.round.number, u.membership.number, signers)
 	return nil
 }

@@ -109,11 +109,11 @@ func VoteForChange(ctx context.Context, home string, req ChangeRequest) (string,
 func changeProgress(s *health.Status, wanted health.ChangeStatus) (sentence string, done bool) {
 	for _, c := range s.Changes {
 		switch same := c.ID == wanted.ID; {
-		case c.First != 0 && same:
-			return fmt.Sprintf("Carried: from round %d, %s.", c.First, describeChange(c)), true
-		case c.First != 0:
+		case c.FirstRound != 0 && same:
+			return fmt.Sprintf("Carried: from round %d, %s.", c.FirstRound, describeChange(c)), true
+		case c.FirstRound != 0:
 			return fmt.Sprintf("Not counted: another change has carried (%s). Vote again once round %d is out.",
-				describeChange(c), c.First), true
+				describeChange(c), c.FirstRound), true
 		case same && slices.Contains(c.Servers, s.Server):
 			return fmt.Sprintf("Voted that %s: %d of the %d votes it needs. Each lasts a week, and cannot be taken back.",
 				describeChange(c), len(c.Servers), federation.Quorum), true
@@ -145,8 +145,8 @@ func describeEras(w io.Writer, f *federation.Federation) {
 
 func (r *Report) assessChanges() {
 	for _, c := range r.Changes {
-		if c.First != 0 {
-			r.advise("A change has carried. Keep this server running: it goes on by itself at round %d.", c.First)
+		if c.FirstRound != 0 {
+			r.advise("A change has carried. Keep this server running: it goes on by itself at round %d.", c.FirstRound)
 		} else if !slices.Contains(c.Servers, r.Server) {
 			r.advise("A vote is open that %s. If you agree, and have checked any card with its owner, cast the same `lanternwall vote`.",
 				describeChange(c))

@@ -98,7 +98,7 @@ func requestAll[T any](
 func request[M wire.Message](conn wire.Conn, message wire.Message) (reply M, err error) {
 	for err = conn.Send(message); err == nil; {
 		var m wire.Message
-		m, err = conn.Receive(wire.Small + wire.MaxInvitationStates)
+		m, err = conn.Receive(wire.MaxControlMessage + wire.MaxInvitationStates)
 		switch m := m.(type) {
 		case M:
 			return m, nil

@@ -20,7 +20,7 @@ func newsroom(name string, key byte) ledger.Newsroom {
 
 func healthy() *health.Status {
 	now := time.Now()
-	s := &health.Status{Server: 1, State: health.Serving, Time: now, Height: 900, Tip: 900, NextRound: 10,
+	s := &health.Status{Server: 1, State: health.Serving, Time: now, Height: 900, PeerHeight: 900, NextRound: 10,
 		Rounds: []health.RoundStatus{{Number: 10, Stage: "open", Deadline: now}}, Newsrooms: []ledger.Newsroom{newsroom("Gazette", 1)}}
 	for n := 2; n <= federation.Size; n++ {
 		s.Peers = append(s.Peers, health.PeerStatus{Server: n, Name: "Group", Connected: true, Height: 899, Published: 9})
@@ -40,7 +40,7 @@ func TestAdvice(t *testing.T) {
 		change func(*health.Status)
 	}{
 		{"All is well", 0, func(*health.Status) {}},
-		{"Round 9 was aborted because too few", 1, func(s *health.Status) { s.TooFew = true }},
+		{"Round 9 was aborted because too few", 1, func(s *health.Status) { s.CrowdTooSmall = true }},
 		{"Version: v1.1.0\n", 0, func(s *health.Status) { s.Build = "v1.1.0" }},
 		{"ok         v1.0.0\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1.0.0" }},
 		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
@@ -61,7 +61,9 @@ func TestAdvice(t *testing.T) {
 		{"Server 4 (Group) is behind", 1, func(s *health.Status) { s.Peers[2].Published = 1 }},
 		{"come back without its disk", 1, func(s *health.Status) { s.Peers[5].Lies = []health.Lie{{About: health.SignedTwice, Count: 1}} }},
 		{"LIED: share ×2, last in round 8", 1, func(s *health.Status) { s.Peers[5].Lies = []health.Lie{{About: "share", Count: 2, Round: 8}} }},
-		{"is open", 1, func(s *health.Status) { s.Motions = []ledger.NewsroomMotion{{Servers: []int{2}}, {Servers: []int{1}}} }},
+		{"is open", 1, func(s *health.Status) {
+			s.NewsroomMotions = []ledger.NewsroomMotion{{Servers: []int{2}}, {Servers: []int{1}}}
+		}},
 	} {
 		s := healthy()
 		c.change(s)
@@ -119,7 +121,7 @@ func FuzzParseSerial(f *testing.F) {
 func FuzzStatus(f *testing.F) {
 	s := healthy()
 	s.Peers[0].Lies = []health.Lie{{About: "share", Count: 1, Round: 9}}
-	s.Motions = []ledger.NewsroomMotion{{Servers: []int{2}}}
+	s.NewsroomMotions = []ledger.NewsroomMotion{{Servers: []int{2}}}
 	seed, _ := json.Marshal(s)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -48,7 +48,7 @@ func Assess(s *health.Status) Report {
 	}
 	r.assessPeers()
 	r.assessChanges()
-	for _, p := range s.Motions {
+	for _, p := range s.NewsroomMotions {
 		if !slices.Contains(p.Servers, s.Server) {
 			r.advise("A motion on %s is open. If you agree, and have checked its key with the newsroom, cast the same `lanternwall vote`.",
 				p.Name)
@@ -63,7 +63,7 @@ func Assess(s *health.Status) Report {
 	if s.State == health.Serving && len(s.Newsrooms) == 0 {
 		r.advise("No newsroom can invite sources yet. Five operators must run `lanternwall vote quota CARD NUMBER`.")
 	}
-	if r.TooFew {
+	if r.CrowdTooSmall {
 		r.advise("Round %d was aborted because too few took part, and no post comes out until more do. If the clients can reach the servers, ask the newsrooms for more members.",
 			s.NextRound-1)
 	}
@@ -131,7 +131,7 @@ func (r *Report) assessPeers() {
 }
 
 func (r *Report) lags(p health.PeerStatus) bool {
-	return p.Height+lagBlocks < r.Tip || p.Published+lagRounds < r.NextRound
+	return p.Height+lagBlocks < r.PeerHeight || p.Published+lagRounds < r.NextRound
 }
 
 func (r *Report) peerCondition(p health.PeerStatus) string {
@@ -159,7 +159,7 @@ func (r *Report) Print(out io.Writer) error {
 		fmt.Fprintf(w, "Fingerprint of era %d: %s\n", r.Era, r.EraFingerprint)
 	}
 	fmt.Fprintf(w, "Rounds out: %d. Log height: %d (peers: %d). Clients: %d connected here, %d enrolled, %d expired.\n",
-		r.NextRound, r.Height, r.Tip, r.Connections, r.Enrolled, r.Away)
+		r.NextRound, r.Height, r.PeerHeight, r.Connections, r.Enrolled, r.Expired)
 	printTable(w, "ROUND\tSTAGE\tDEADLINE\tCAPACITY\tADMITTED", r.Rounds, func(round health.RoundStatus) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%d\t%d",
 			round.Number, round.Stage, relativeTime(round.Deadline, r.Time), round.Capacity, round.Admitted)
@@ -176,7 +176,7 @@ func (r *Report) Print(out io.Writer) error {
 		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s\t%s",
 			n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(n.Cancelled.String(), "none"))
 	})
-	printTable(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.Motions, func(p ledger.NewsroomMotion) string {
+	printTable(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.NewsroomMotions, func(p ledger.NewsroomMotion) string {
 		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, describeQuota(p.NewsroomVote), p.Servers, KeyText(p.Newsroom))
 	})
 	removals := slices.Concat(r.Removed[max(len(r.Removed)-maxRemovalsShown, 0):], r.Removals)
@@ -189,7 +189,7 @@ func (r *Report) Print(out io.Writer) error {
 	})
 	printTable(w, "CHANGE\tVOTES OF\tCARD", r.Changes, func(c health.ChangeStatus) string {
 		votes := fmt.Sprint(c.Servers)
-		if c.First != 0 {
+		if c.FirstRound != 0 {
 			votes = "carried"
 		}
 		return fmt.Sprintf("%s\t%s\t%s", describeChange(c), votes, cmp.Or(c.Card, "none"))

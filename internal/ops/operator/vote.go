@@ -83,7 +83,7 @@ func newsroomProgress(s *health.Status, m ledger.NewsroomVote) (sentence string,
 		return fmt.Sprintf("Carried: %s has %s.%s",
 			m.Name, describeQuota(m), describeCancelled("are", n.Cancelled)), true
 	}
-	for _, p := range s.Motions {
+	for _, p := range s.NewsroomMotions {
 		if p.SameMotion(m) && slices.Contains(p.Servers, s.Server) {
 			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.%s",
 				m.Name, KeyText(m.Newsroom), describeQuota(m), len(p.Servers), federation.Quorum,

@@ -101,7 +101,7 @@ func (h archiveHome) awaitPublished(ctx context.Context, round uint64) error {
 	private, err := PrivatePortOf(h.home)
 	for deadline := time.Now().Add(publishTimeout); err == nil; wait.Sleep(ctx, 100*time.Millisecond) {
 		var status *health.Status
-		if status, err = private.Status(ctx); err != nil || round < status.Shared {
+		if status, err = private.Status(ctx); err != nil || round < status.FirstUnreplicated {
 			break
 		}
 		if time.Now().After(deadline) {
@@ -171,7 +171,7 @@ func Restore(home string, place archive.Place) (string, error) {
 
 // missingTextRows lists the texts that this server and its peers say that they lack.
 func (r *Report) missingTextRows() (rows []string) {
-	add := func(n int, gaps health.Gaps) {
+	add := func(n int, gaps health.MissingTexts) {
 		for _, gap := range gaps.Newest {
 			why := "(not withheld: it is asking the others)"
 			if gap.Reason != "" {
@@ -183,9 +183,9 @@ func (r *Report) missingTextRows() (rows []string) {
 			rows = append(rows, fmt.Sprintf("%d\t\t\tand %d more", n, more))
 		}
 	}
-	add(r.Server, r.Gaps)
+	add(r.Server, r.MissingTexts)
 	for _, p := range r.Peers {
-		add(p.Server, p.Gaps)
+		add(p.Server, p.MissingTexts)
 	}
 	return rows
 }

@@ -141,7 +141,7 @@ var Truncated = &wire.Data{Bytes: []byte("truncated")}
 func (h *Host) Call(ctx context.Context, to int, request wire.Message, _ int, handle func(wire.Message) error) error {
 	deliver := func(m wire.Message) error {
 		if m == Truncated {
-			_, err := wire.Read(strings.NewReader("\x05\x00"), wire.Small)
+			_, err := wire.Read(strings.NewReader("\x05\x00"), wire.MaxControlMessage)
 			return err
 		}
 		return handle(m)

@@ -30,7 +30,7 @@ func ServeStandby(ctx context.Context, l, tunnels net.Listener, acceptor *wire.A
 	limits := connlimit.Limits{Unauthenticated: most, Total: most, Timeout: unauthenticatedTimeout}
 	connlimit.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, _ func()) {
 		if conn, _, _, err := acceptor.AcceptUnauthenticated(ctx, raw, unauthenticatedBytes); err == nil {
-			m, _ := conn.Receive(wire.Small)
+			m, _ := conn.Receive(wire.MaxControlMessage)
 			if m, ok := m.(*wire.WantFederation); ok {
 				sendFederation(conn, m, era, file)
 			}

@@ -19,7 +19,7 @@ type Config struct {
 	Log        *replica.Log
 	Rounds     *round.Manager
 	Archive    Archive
-	News       *News
+	Notifier   *Notifier
 
 	MaxConnections int
 	Now            func() time.Time
@@ -34,21 +34,21 @@ type Archive interface {
 	Revision() uint64
 }
 
-// News wakes every session when there is something to tell the clients. The zero value
+// Notifier wakes every session when there is something to tell the clients. The zero value
 // is ready to use, and is not stalled.
-type News struct {
+type Notifier struct {
 	signal  wait.Signal
 	stalled atomic.Bool
 }
 
 // Published announces that a round has joined the archive.
-func (n *News) Published() { n.signal.Broadcast() }
+func (n *Notifier) Published() { n.signal.Broadcast() }
 
 // SetStalled announces whether the server has stopped taking submissions.
-func (n *News) SetStalled(stalled bool) {
+func (n *Notifier) SetStalled(stalled bool) {
 	n.stalled.Store(stalled)
 	n.signal.Broadcast()
 }
 
 // Stalled returns what was last given to SetStalled.
-func (n *News) Stalled() bool { return n.stalled.Load() }
+func (n *Notifier) Stalled() bool { return n.stalled.Load() }

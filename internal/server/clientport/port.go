@@ -33,7 +33,7 @@ type Port struct {
 // New returns a port that is not yet serving.
 func New(c Config) *Port {
 	p := &Port{config: c, federationFile: sync.OnceValue(c.Federation.Marshal)}
-	p.status = statusSender{replica: c.Replica, archive: c.Archive, news: c.News, slots: &p.slots, now: c.Now}
+	p.status = statusSender{replica: c.Replica, archive: c.Archive, notifier: c.Notifier, slots: &p.slots, now: c.Now}
 	p.requests = requestHandler{
 		fed: c.Federation, replica: c.Replica, log: c.Log, status: &p.status,
 		enrolments:    make(chan federation.Enrolment, maxUnauthenticated),
@@ -50,9 +50,9 @@ func (p *Port) Connections() int { return p.slots.count() }
 // MaxConnections returns the most connections that the port takes.
 func (p *Port) MaxConnections() int { return p.config.MaxConnections }
 
-// SubmitRequests submits the clients' enrolments, rejoin requests and cancellations to the
+// SubmitMembershipRequests submits the clients' enrolments, rejoin requests and cancellations to the
 // log, until ctx ends.
-func (p *Port) SubmitRequests(ctx context.Context) { p.requests.submitQueued(ctx) }
+func (p *Port) SubmitMembershipRequests(ctx context.Context) { p.requests.submitQueued(ctx) }
 
 // Serve serves the connections of both listeners until ctx ends. It never learns more of a
 // connection's failure than that it failed, because network errors name addresses.
@@ -96,7 +96,7 @@ func (p *Port) readLoop(ctx context.Context, s *session) {
 	uploader := &round.Client{Key: s.key, Conn: s.conn}
 	for err := error(nil); err == nil; err = errors.Join(err, s.throttle(ctx)) {
 		var m wire.Message
-		m, err = s.conn.Receive(wire.Small + submission.MaxClaim)
+		m, err = s.conn.Receive(wire.MaxControlMessage + submission.MaxClaim)
 		switch m := m.(type) {
 		case *wire.Enrol:
 			err = p.requests.enrol(ctx, s, m)
@@ -107,7 +107,7 @@ func (p *Port) readLoop(ctx context.Context, s *session) {
 		case *wire.WantInvitationStates:
 			err = p.requests.sendInvitationStates(ctx, s, m)
 		case *wire.Offer:
-			err = p.config.Rounds.HandleOffer(uploader, m, p.config.News.Stalled())
+			err = p.config.Rounds.HandleOffer(uploader, m, p.config.Notifier.Stalled())
 		case *wire.WantFederation:
 			sendFederation(s.conn, m, p.config.Federation.Era(), p.federationFile)
 			return // one file for one handshake
@@ -134,15 +134,15 @@ func (p *Port) sendTexts(ctx context.Context, s *session, m *wire.WantTexts) {
 
 // writeLoop sends the client each change of status, and the rounds that the client follows.
 func (p *Port) writeLoop(ctx context.Context, s *session) {
-	news := p.config.News
+	notifier := p.config.Notifier
 	var follower *update.Follower // nil until the client follows
-	wasStalled := news.Stalled()
+	wasStalled := notifier.Stalled()
 	for {
-		wake := news.signal.Next() // before reading the state, or a change in between is missed
-		if news.Stalled() && !wasStalled {
+		wake := notifier.signal.Next() // before reading the state, or a change in between is missed
+		if notifier.Stalled() && !wasStalled {
 			p.delayStallNotice(ctx)
 		}
-		wasStalled = news.Stalled()
+		wasStalled = notifier.Stalled()
 		if p.status.send(s) != nil {
 			return
 		}
@@ -172,7 +172,7 @@ func (p *Port) writeLoop(ctx context.Context, s *session) {
 func (p *Port) delayStallNotice(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, rand.N(p.config.Federation.Period/4))
 	defer cancel()
-	p.config.News.signal.Await(ctx, func() bool { return !p.config.News.Stalled() })
+	p.config.Notifier.signal.Await(ctx, func() bool { return !p.config.Notifier.Stalled() })
 }
 
 var closedChan = func() <-chan struct{} { ch := make(chan struct{}); close(ch); return ch }()

@@ -43,7 +43,7 @@ func idlePort(t *testing.T) (*Port, *federationtest.Federation) {
 		}{ledgerCopy, log},
 	}))
 	return New(Config{
-		Federation: fed.Federation, Replica: ledgerCopy, Log: log, Rounds: rounds, Archive: published, News: new(News),
+		Federation: fed.Federation, Replica: ledgerCopy, Log: log, Rounds: rounds, Archive: published, Notifier: new(Notifier),
 		MaxConnections: 1000, Now: time.Now, Wrap: func(_ ed25519.PublicKey, c wire.Conn) wire.Conn { return c },
 	}), fed
 }

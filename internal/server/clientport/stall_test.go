@@ -29,7 +29,7 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 		fed := federationtest.New(federationtest.Options{Period: 30 * time.Second}).Federation
 		published := must.Get(archive.Open(t.TempDir(), fed))
 		defer published.Close()
-		p := New(Config{Federation: fed, Replica: replica.New(fed), Archive: published, News: new(News), Now: time.Now})
+		p := New(Config{Federation: fed, Replica: replica.New(fed), Archive: published, Notifier: new(Notifier), Now: time.Now})
 		clients := new(countingConn)
 		for range crowd {
 			go p.writeLoop(t.Context(), &session{conn: clients})
@@ -40,7 +40,7 @@ func TestNewsOfAStallIsSpreadOut(t *testing.T) {
 			synctest.Wait()
 			return clients.sent.Swap(0)
 		}
-		stall := p.config.News.SetStalled
+		stall := p.config.Notifier.SetStalled
 		toldIn(0) // the first status
 
 		stall(true)

@@ -14,11 +14,11 @@ var errLostStanding = errors.New("the client has lost its standing")
 
 // A statusSender tells clients their standing, the server's state and other servers' moves.
 type statusSender struct {
-	replica *replica.Replica
-	archive Archive
-	news    *News
-	slots   *slotTable
-	now     func() time.Time
+	replica  *replica.Replica
+	archive  Archive
+	notifier *Notifier
+	slots    *slotTable
+	now      func() time.Time
 }
 
 // send sends a client its status, if the status has changed.
@@ -29,7 +29,7 @@ type statusSender struct {
 func (st *statusSender) send(s *session) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := &wire.Status{Next: st.archive.NextRound(), Stalled: st.news.Stalled(), Now: uint64(st.now().UnixMilli())}
+	status := &wire.Status{Next: st.archive.NextRound(), Stalled: st.notifier.Stalled(), Now: uint64(st.now().UnixMilli())}
 	st.replica.View(func(l *ledger.Ledger) {
 		status.Client, status.Standing = l.Lookup(s.key)
 		if status.Standing == federation.Expired {

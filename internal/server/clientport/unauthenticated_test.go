@@ -53,7 +53,7 @@ func TestUnauthenticatedConnectionsShareOneLimitOnMessages(t *testing.T) {
 		for range 12 * unauthenticatedRate / each { // the burst, and two seconds' worth
 			senders.Go(func() {
 				conn := must.Get(wire.Dial(t.Context(), dial, "", key, fed.Server(1).Identity))
-				must.Get(conn.Receive(wire.Small))
+				must.Get(conn.Receive(wire.MaxControlMessage))
 				for range each {
 					must.Get(0, conn.Send(&wire.WantTexts{}))
 				}

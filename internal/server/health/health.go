@@ -27,23 +27,23 @@ func (s State) TakesPart() bool { return s == Serving || s == Repairing }
 
 // Status is what the private port's /status reports. It has totals only.
 type Status struct {
-	Version     int       `json:"version"`
-	Build       string    `json:"build"` // the version of this program
-	Federation  string    `json:"federation"`
-	Fingerprint string    `json:"fingerprint"`
-	Server      int       `json:"server"`
-	Time        time.Time `json:"time"`
-	State       State     `json:"state"`
-	Problem     string    `json:"problem,omitempty"`
-	Height      int64     `json:"height"`     // of this server's log
-	Tip         int64     `json:"tip"`        // the height of its peers' logs
-	NextRound   uint64    `json:"next_round"` // the first round not yet published here
-	Shared      uint64    `json:"shared"`     // the first round that five servers are not yet known to have
-	Connections int       `json:"connections"`
-	Seats       int       `json:"seats"` // the most connections that the server takes from clients
+	Version           int       `json:"version"`
+	Build             string    `json:"build"` // the version of this program
+	Federation        string    `json:"federation"`
+	Fingerprint       string    `json:"fingerprint"`
+	Server            int       `json:"server"`
+	Time              time.Time `json:"time"`
+	State             State     `json:"state"`
+	Problem           string    `json:"problem,omitempty"`
+	Height            int64     `json:"height"`     // of this server's log
+	PeerHeight        int64     `json:"tip"`        // the height of its peers' logs
+	NextRound         uint64    `json:"next_round"` // the first round not yet published here
+	FirstUnreplicated uint64    `json:"shared"`     // the first round that five servers are not yet known to have
+	Connections       int       `json:"connections"`
+	MaxConnections    int       `json:"seats"` // the most connections that the server takes from clients
 
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
-	TooFew         bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
+	CrowdTooSmall  bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
 	HTTPSProblem string `json:"https_problem,omitempty"` // why the last attempt to get a certificate failed
 
@@ -54,14 +54,14 @@ type Status struct {
 	Rounds []RoundStatus `json:"rounds"` // not yet published, oldest first
 	Peers  []PeerStatus  `json:"peers"`
 
-	Gaps Gaps `json:"gaps,omitzero"`
+	MissingTexts MissingTexts `json:"gaps,omitzero"`
 
-	Enrolled  int                     `json:"enrolled"` // members that have a number
-	Away      int                     `json:"away"`     // members whose number has expired
-	Newsrooms []ledger.Newsroom       `json:"newsrooms"`
-	Motions   []ledger.NewsroomMotion `json:"motions"`
-	Removals  []ledger.Removal        `json:"removals,omitempty"` // pending, with some votes
-	Removed   []ledger.Removal        `json:"removed,omitempty"`
+	Enrolled        int                     `json:"enrolled"` // members that have a number
+	Expired         int                     `json:"away"`     // members whose number has expired
+	Newsrooms       []ledger.Newsroom       `json:"newsrooms"`
+	NewsroomMotions []ledger.NewsroomMotion `json:"motions"`
+	Removals        []ledger.Removal        `json:"removals,omitempty"` // pending, with some votes
+	Removed         []ledger.Removal        `json:"removed,omitempty"`
 }
 
 // RoundStatus is an unpublished round.
@@ -101,8 +101,8 @@ type ChangeStatus struct {
 	Period   string `json:"period"`
 	MinCrowd int    `json:"min_crowd"`
 
-	Servers []int  `json:"servers,omitempty"`     // that have voted for it, until it carries
-	First   uint64 `json:"first_round,omitempty"` // of the next era, once it has carried
+	Servers    []int  `json:"servers,omitempty"`     // that have voted for it, until it carries
+	FirstRound uint64 `json:"first_round,omitempty"` // of the next era, once it has carried
 }
 
 // StatusOf describes a change, without its votes.
@@ -116,14 +116,14 @@ func StatusOf(c federation.Change) ChangeStatus {
 
 // PeerStatus is a peer, as this server sees it.
 type PeerStatus struct {
-	Server    int    `json:"server"`
-	Name      string `json:"name"`
-	Build     string `json:"build,omitempty"` // the version that the peer last reported
-	Connected bool   `json:"connected"`
-	Height    int64  `json:"height"`
-	Published uint64 `json:"published"`      // how many rounds the peer has reported to the log
-	Lies      []Lie  `json:"lies,omitempty"` // since this server started
-	Gaps      Gaps   `json:"gaps,omitzero"`
+	Server       int          `json:"server"`
+	Name         string       `json:"name"`
+	Build        string       `json:"build,omitempty"` // the version that the peer last reported
+	Connected    bool         `json:"connected"`
+	Height       int64        `json:"height"`
+	Published    uint64       `json:"published"`      // how many rounds the peer has reported to the log
+	Lies         []Lie        `json:"lies,omitempty"` // since this server started
+	MissingTexts MissingTexts `json:"gaps,omitzero"`
 }
 
 // A Lie counts the times that a peer was caught at one kind of lie.
@@ -138,8 +138,8 @@ type Lie struct {
 // lost or an old disk. The constant's value says so wherever an operator reads it.
 const SignedTwice = "signed-twice-or-lost-disk"
 
-// Gaps are the posts whose texts a server says that it lacks.
-type Gaps struct {
+// MissingTexts are the posts whose texts a server says that it lacks.
+type MissingTexts struct {
 	Total  int           `json:"total"`
 	Newest []archive.Gap `json:"newest"`
 }

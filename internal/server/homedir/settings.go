@@ -25,8 +25,8 @@ type Settings struct {
 
 	// Contact is where readers can report an unlawful post. Every page shows it.
 	Contact string `toml:"contact,omitempty"`
-	// Index lets search engines index the bulletin.
-	Index bool `toml:"index,omitempty"`
+	// AllowIndexing lets search engines index the bulletin.
+	AllowIndexing bool `toml:"index,omitempty"`
 
 	Listen Listen          `toml:"listen"`
 	HTTPS  *https.Settings `toml:"https,omitempty"` // if set, the web port speaks HTTPS

@@ -50,10 +50,10 @@ type Config struct {
 	Locate func(peer int) string
 	// MaxRequest is the size of the largest request or pushed message.
 	MaxRequest int
-	// Renew is how long a connection is kept for further calls. The connection is closed within
+	// MaxConnAge is how long a connection is kept for further calls. The connection is closed within
 	// twice that time, or when its last call ends. Calls carry seeds, and a connection's keys
 	// decrypt all that it ever carried.
-	Renew time.Duration
+	MaxConnAge time.Duration
 	// ServeLog serves a link of the log that a peer has dialled. It must return when that peer
 	// dials another, because these links do not count towards maxIncoming.
 	ServeLog func(from int, conn net.Conn)
@@ -102,7 +102,7 @@ func New(config Config) (*Links, error) {
 		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].ackLimiter = rate.NewLimiter(200, 1000)
 		l.peers[i].redialLimiter = rate.NewLimiter(4, 4*streams)
-		l.peers[i].maxBatch = max(minBatch, batchBytes/max(config.MaxRequest, wire.Small))
+		l.peers[i].maxBatch = max(minBatch, batchBytes/max(config.MaxRequest, wire.MaxControlMessage))
 		l.peers[i].collecting = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan queuedSend, maxQueue)
 	}
@@ -252,7 +252,7 @@ func (l *Links) call(
 		}
 		err = handle(reply)
 	}
-	if stopWatching() && err == nil && time.Since(conn.dialledAt) < l.config.Renew {
+	if stopWatching() && err == nil && time.Since(conn.dialledAt) < l.config.MaxConnAge {
 		select {
 		case l.peers[to-1].idle <- conn:
 			return replied, nil
@@ -263,12 +263,12 @@ func (l *Links) call(
 	return replied, err
 }
 
-// closeIdlePeriodically closes the idle connections to a peer, so that none outlives Config.Renew
+// closeIdlePeriodically closes the idle connections to a peer, so that none outlives Config.MaxConnAge
 // by much.
 func (l *Links) closeIdlePeriodically(ctx context.Context, to int) {
 	for {
 		select {
-		case <-time.After(l.config.Renew):
+		case <-time.After(l.config.MaxConnAge):
 			l.closeIdle(to)
 		case <-ctx.Done():
 			return

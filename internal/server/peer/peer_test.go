@@ -20,7 +20,7 @@ const renew = 50 * time.Millisecond
 // links returns server self's links, on which every peer is at address.
 func links(t *testing.T, self int, address string) *Links {
 	config := Config{
-		Self: self, Key: fed.Key(self).Identity, MaxRequest: wire.Small, Renew: renew,
+		Self: self, Key: fed.Key(self).Identity, MaxRequest: wire.MaxControlMessage, MaxConnAge: renew,
 		Meter: func(c net.Conn) net.Conn { return c },
 		Wrap:  func(_ int, c wire.Conn) wire.Conn { return c },
 	}
@@ -53,7 +53,7 @@ func run(t *testing.T, l *Links, address string, handle Handler) (bound string, 
 func callInTime(t *testing.T, l *Links, to int, request wire.Message, handle func(wire.Message) error) (err error) {
 	for range 10 {
 		began := time.Now()
-		if err = l.Call(t.Context(), to, request, wire.Small, handle); err == nil || time.Since(began) < dialTimeout {
+		if err = l.Call(t.Context(), to, request, wire.MaxControlMessage, handle); err == nil || time.Since(began) < dialTimeout {
 			break
 		}
 	}

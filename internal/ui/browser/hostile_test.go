@@ -88,9 +88,9 @@ func TestABrowserJoinsInSpiteOfALiar(t *testing.T) {
 		} else if raw, err := tunnel.Accept(w, req); err == nil {
 			defer raw.Close()
 			if conn, _, err := door.Accept(t.Context(), raw); err == nil {
-				conn.Receive(wire.Small)
+				conn.Receive(wire.MaxControlMessage)
 				conn.Send(&wire.Data{Bytes: file})
-				conn.Receive(wire.Small)
+				conn.Receive(wire.MaxControlMessage)
 			}
 		}
 	})}

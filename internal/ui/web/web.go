@@ -56,8 +56,8 @@ const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; 
 
 // Options are the choices of whoever serves a site.
 type Options struct {
-	Contact string // where readers can report an unlawful post
-	Index   bool   // search engines may index the site
+	Contact       string // where readers can report an unlawful post
+	AllowIndexing bool   // search engines may index the site
 }
 
 type site struct {
@@ -164,7 +164,7 @@ func (s *site) routeGroup(
 	return func(pattern string, e endpoint) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			setSecurityHeaders(w.Header())
-			if !s.Index {
+			if !s.AllowIndexing {
 				w.Header().Set("X-Robots-Tag", "noindex, noarchive")
 			}
 			w.Header().Set("Cache-Control", cacheNever)

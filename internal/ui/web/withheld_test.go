@@ -27,7 +27,7 @@ func TestContactAndIndexing(t *testing.T) {
 	f := newFixture(t)
 	f.publish("one")
 	for _, index := range []bool{false, true} {
-		f.handler = Handler(f.archive.Federation, f.archive, Options{Contact: "abuse@wall.example", Index: index})
+		f.handler = Handler(f.archive.Federation, f.archive, Options{Contact: "abuse@wall.example", AllowIndexing: index})
 		for _, path := range []string{"/", "/round/0", "/round/0/post/1", "/search?q=one", "/nothing"} {
 			f.wants(path, "abuse@wall.example", map[bool]string{false: "noindex", true: "!noindex"}[index])
 		}

@@ -121,8 +121,8 @@ func rank(rows []field.Vector) (n int) {
 
 func TestChallengeDependsOnEverything(t *testing.T) {
 	coin := field.Vector{1, 2, 3, 4}
-	a, b := receipt.Member{Header: [32]byte{1}}, receipt.Member{Header: [32]byte{2}}
-	buckets := [][]receipt.Member{{a, b}}
+	a, b := receipt.SubmissionID{Header: [32]byte{1}}, receipt.SubmissionID{Header: [32]byte{2}}
+	buckets := [][]receipt.SubmissionID{{a, b}}
 	next, foreign := scheme, scheme
 	next.Round++
 	foreign.Federation[31]++
@@ -132,8 +132,8 @@ func TestChallengeDependsOnEverything(t *testing.T) {
 		NewChallenge(next, coin, buckets),
 		NewChallenge(foreign, coin, buckets),
 		NewChallenge(scheme, field.Vector{1, 2, 3, 5}, buckets),
-		NewChallenge(scheme, coin, [][]receipt.Member{{b, a}}),
-		NewChallenge(scheme, coin, [][]receipt.Member{{a}, {b}}),
+		NewChallenge(scheme, coin, [][]receipt.SubmissionID{{b, a}}),
+		NewChallenge(scheme, coin, [][]receipt.SubmissionID{{a}, {b}}),
 	} {
 		for _, x := range slices.Concat(field.Vector{ch.alpha, ch.tau}, ch.gamma, ch.lambda, ch.nu(0, 2), ch.nu(1, 2)) {
 			if seen[x] {

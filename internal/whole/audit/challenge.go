@@ -30,7 +30,7 @@ type Challenge struct {
 
 // NewChallenge derives the challenge from the opened coin and from everything
 // that the round admitted.
-func NewChallenge(s upload.Scheme, coin field.Vector, buckets [][]receipt.Member) *Challenge {
+func NewChallenge(s upload.Scheme, coin field.Vector, buckets [][]receipt.SubmissionID) *Challenge {
 	ch := &Challenge{
 		shape:  s.Shape,
 		seed:   challengeSeed(s, coin, buckets),
@@ -51,7 +51,7 @@ func NewChallenge(s upload.Scheme, coin field.Vector, buckets [][]receipt.Member
 	return ch
 }
 
-func challengeSeed(s upload.Scheme, coin field.Vector, buckets [][]receipt.Member) [32]byte {
+func challengeSeed(s upload.Scheme, coin field.Vector, buckets [][]receipt.SubmissionID) [32]byte {
 	h := sha256.New()
 	b := append([]byte(labelChallenge), s.Federation[:]...)
 	b = binary.BigEndian.AppendUint64(b, s.Round)

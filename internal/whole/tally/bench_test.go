@@ -79,17 +79,17 @@ func (w *testCluster) readyStore(server int) *readyStore {
 			}
 			s.claims[b] = append(s.claims[b], claims[c])
 		}
-		key := s.Key(Span{b, 0, len(bucket)})
+		key := s.KeyShare(Span{b, 0, len(bucket)})
 		s.keys = append(s.keys, pad.Key{S: slices.Clone(key.S), E: slices.Clone(key.E)})
-		s.sums = append(s.sums, s.Fragment(Span{b, 0, len(bucket)}))
+		s.sums = append(s.sums, s.FragmentSum(Span{b, 0, len(bucket)}))
 	}
 	return s
 }
 
 func (s *readyStore) Await(context.Context, []Span, bool) error { return nil }
-func (s *readyStore) Claims(bucket int) []audit.ClaimShare      { return s.claims[bucket] }
+func (s *readyStore) ClaimShares(bucket int) []audit.ClaimShare { return s.claims[bucket] }
 
-func (s *readyStore) Key(span Span) pad.Key {
+func (s *readyStore) KeyShare(span Span) pad.Key {
 	clients := s.buckets[span.Bucket][span.From:span.To]
 	if len(clients) == benchBucket && span.Bucket < len(s.keys) {
 		return s.keys[span.Bucket]
@@ -112,7 +112,7 @@ func (s *readyStore) Key(span Span) pad.Key {
 	return key
 }
 
-func (s *readyStore) Fragment(span Span) field.Vector {
+func (s *readyStore) FragmentSum(span Span) field.Vector {
 	clients := s.buckets[span.Bucket][span.From:span.To]
 	if len(clients) == benchBucket && span.Bucket < len(s.sums) {
 		return s.sums[span.Bucket]

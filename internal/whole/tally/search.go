@@ -43,7 +43,7 @@ func (r *Round) openClaims(ctx context.Context) (*auditor, error) {
 	claims := make([][]audit.ClaimShare, len(r.Buckets))
 	starts := make([]int, len(r.Buckets)+1) // of each bucket's blinded elements
 	for b := range claims {
-		claims[b] = r.Store.Claims(b)
+		claims[b] = r.Store.ClaimShares(b)
 		audit.AddCoins(coin, claims[b])
 		starts[b+1] = starts[b] + len(claims[b])*audit.BlindedElements
 	}
@@ -85,7 +85,7 @@ func (a *auditor) search(ctx context.Context) (convicted []Span, err error) {
 		}
 	}
 	if len(suspects) > 0 {
-		panic("tally: a bucket has more than 256 members")
+		panic("tally: a bucket has more than 256 submissions")
 	}
 	return convicted, nil
 }
@@ -100,7 +100,7 @@ func (a *auditor) test(ctx context.Context, step Step, spans []Span) (failed []S
 	if err := parallel(ctx, len(spans), func(i int) {
 		s := spans[i]
 		terms := a.terms[s.Bucket][s.From:s.To]
-		a.challenge.Test(mine[i*audit.TestElements:], terms, a.Store.Key(s), a.Store.Fragment(s))
+		a.challenge.Test(mine[i*audit.TestElements:], terms, a.Store.KeyShare(s), a.Store.FragmentSum(s))
 	}); err != nil {
 		return nil, err
 	}

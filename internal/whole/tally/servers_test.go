@@ -83,9 +83,9 @@ func (w *testCluster) crowd(n, posts int) []*client {
 	return bucket
 }
 
-// members finishes every submission, and returns the log's view of them.
-func (w *testCluster) members() [][]receipt.Member {
-	members := make([][]receipt.Member, len(w.buckets))
+// submissions finishes every submission, and returns the log's view of them.
+func (w *testCluster) submissions() [][]receipt.SubmissionID {
+	submissions := make([][]receipt.SubmissionID, len(w.buckets))
 	hashes := map[*client][32]byte{}
 	for b, bucket := range w.buckets {
 		for _, c := range bucket {
@@ -94,10 +94,10 @@ func (w *testCluster) members() [][]receipt.Member {
 				c.Sign(clientKey)
 				hashes[c] = c.Header.Hash()
 			}
-			members[b] = append(members[b], receipt.Member{Client: c.Header.Client, Header: hashes[c]})
+			submissions[b] = append(submissions[b], receipt.SubmissionID{Client: c.Header.Client, Header: hashes[c]})
 		}
 	}
-	return members
+	return submissions
 }
 
 // A store is one server's Store. It fails the test if read without an Await.
@@ -126,7 +126,7 @@ func (s *store) read(span Span, fragments bool) []*client {
 	return s.buckets[span.Bucket][span.From:span.To]
 }
 
-func (s *store) Claims(bucket int) (claims []audit.ClaimShare) {
+func (s *store) ClaimShares(bucket int) (claims []audit.ClaimShare) {
 	for _, c := range s.read(Span{bucket, 0, len(s.buckets[bucket])}, false) {
 		claims = append(claims, upload.ClaimShare(s.server, c.Held(s.server)))
 		if c.bend != nil {
@@ -136,7 +136,7 @@ func (s *store) Claims(bucket int) (claims []audit.ClaimShare) {
 	return claims
 }
 
-func (s *store) Key(span Span) pad.Key {
+func (s *store) KeyShare(span Span) pad.Key {
 	var held []submission.Held
 	for _, c := range s.read(span, false) {
 		held = append(held, c.Held(s.server))
@@ -144,7 +144,7 @@ func (s *store) Key(span Span) pad.Key {
 	return s.scheme.KeyShare(s.server, held)
 }
 
-func (s *store) Fragment(span Span) field.Vector {
+func (s *store) FragmentSum(span Span) field.Vector {
 	if n := span.To - span.From; n < len(s.buckets[span.Bucket]) {
 		s.reread.Add(int64(n))
 	}
@@ -222,9 +222,9 @@ func (w *testCluster) audit() *result {
 func (w *testCluster) auditWith(newStore func(server int) Store) *result {
 	res := &result{network: &network{testCluster: w}}
 	res.changed = sync.NewCond(&res.mu)
-	members := w.members()
+	submissions := w.submissions()
 	for i := range res.rounds {
-		res.rounds[i] = Round{w.scheme, i + 1, w.minCrowd, members, newStore(i + 1), link{res.network, i + 1}}
+		res.rounds[i] = Round{w.scheme, i + 1, w.minCrowd, submissions, newStore(i + 1), link{res.network, i + 1}}
 	}
 	res.verdict = agree(res, func(r *Round) (record.Verdict, error) {
 		v, sum, err := r.Audit(w.tb.Context())

@@ -57,7 +57,7 @@ func MaxShare(shape table.Shape, admitted int) int {
 	return max(admitted*audit.BlindedElements, tags, texts)
 }
 
-// A Span is the members of a bucket from position From up to, but without, To.
+// A Span is the submissions of a bucket from position From up to, but without, To.
 type Span struct{ Bucket, From, To int }
 
 // A Store has a server's part of the admitted submissions. Claims, Key and
@@ -68,12 +68,12 @@ type Store interface {
 	// Await returns when the seeds of the spans are at hand, and their
 	// fragments too if asked.
 	Await(ctx context.Context, spans []Span, fragments bool) error
-	// Claims returns the shares of a bucket's claims, in the order of its members.
-	Claims(bucket int) []audit.ClaimShare
-	// Key returns the share of the sum of a span's keys.
-	Key(Span) pad.Key
-	// Fragment returns the sum of a span's fragments.
-	Fragment(Span) field.Vector
+	// ClaimShares returns the shares of a bucket's claims, in the order of its submissions.
+	ClaimShares(bucket int) []audit.ClaimShare
+	// KeyShare returns the share of the sum of a span's keys.
+	KeyShare(Span) pad.Key
+	// FragmentSum returns the sum of a span's fragments.
+	FragmentSum(Span) field.Vector
 }
 
 // Peers are the other servers.
@@ -88,7 +88,7 @@ type Round struct {
 	Scheme   upload.Scheme
 	Server   int
 	MinCrowd int
-	Buckets  [][]receipt.Member // as the log admitted them
+	Buckets  [][]receipt.SubmissionID // as the log admitted them
 	Store    Store
 	Peers    Peers
 }
@@ -132,7 +132,7 @@ func (r *Round) openTags(ctx context.Context, convicted []Span) (*Sum, error) {
 	}
 	shape, n := r.Scheme.Shape, r.Scheme.FragmentLen()
 	fragment := make(field.Vector, n)
-	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.Fragment, fragment); err != nil {
+	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.FragmentSum, fragment); err != nil {
 		return nil, err
 	}
 	pads, err := r.padShare(ctx, convicted)
@@ -193,7 +193,7 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 // padShare returns this server's share of the sum of the participants' pads.
 func (r *Round) padShare(ctx context.Context, convicted []Span) (field.Vector, error) {
 	key := pad.NewKey(r.Scheme.Shape.Len())
-	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.Key, key); err != nil {
+	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.KeyShare, key); err != nil {
 		return nil, err
 	}
 	return r.Scheme.Pads().Pad(key), nil
@@ -222,8 +222,8 @@ func sumSpans[T summable[T]](ctx context.Context, buckets, convicted []Span, get
 }
 
 func (r *Round) admitted() (n int) {
-	for _, members := range r.Buckets {
-		n += len(members)
+	for _, submissions := range r.Buckets {
+		n += len(submissions)
 	}
 	return n
 }
@@ -231,16 +231,16 @@ func (r *Round) admitted() (n int) {
 // bucketSpans returns a span for each bucket.
 func (r *Round) bucketSpans() []Span {
 	spans := make([]Span, len(r.Buckets))
-	for b, members := range r.Buckets {
-		spans[b] = Span{b, 0, len(members)}
+	for b, submissions := range r.Buckets {
+		spans[b] = Span{b, 0, len(submissions)}
 	}
 	return spans
 }
 
 // spansOf returns a span of one for each of some clients, given in ascending order.
 func (r *Round) spansOf(clients []uint32) (spans []Span) {
-	for b, members := range r.Buckets {
-		for i, m := range members {
+	for b, submissions := range r.Buckets {
+		for i, m := range submissions {
 			if _, ok := slices.BinarySearch(clients, m.Client); ok {
 				spans = append(spans, Span{b, i, i + 1})
 			}
