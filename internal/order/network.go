@@ -96,6 +96,7 @@ func (n *network) dial(server int) {
 		return
 	}
 	defer conn.Close()
+	defer context.AfterFunc(n.ctx, func() { conn.Close() })()
 	// A peer with no engine hangs up, and any other peer writes first. Waiting for its first byte
 	// spares a peer that is catching up the statements and votes that we send on each new link.
 	first := make([]byte, 1)

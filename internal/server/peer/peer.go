@@ -83,6 +83,7 @@ type peerState struct {
 	queue         chan queuedSend // waiting to be pushed
 	maxBatch      int             // the most messages to push at once
 	collecting    chan struct{}   // a semaphore, held by the stream that is taking from the queue
+	diallingLog   chan struct{}   // a semaphore, held while the log's link is being dialled
 
 	oldest      atomic.Pointer[time.Time] // nothing in the queue is older than this
 	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
@@ -104,6 +105,7 @@ func New(config Config) (*Links, error) {
 		l.peers[i].redialLimiter = rate.NewLimiter(4, 4*streams)
 		l.peers[i].maxBatch = max(minBatch, batchBytes/max(config.MaxRequest, wire.MaxControlMessage))
 		l.peers[i].collecting = make(chan struct{}, 1)
+		l.peers[i].diallingLog = make(chan struct{}, 1)
 		l.peers[i].queue = make(chan queuedSend, maxQueue)
 	}
 	var err error
@@ -197,6 +199,19 @@ func (l *Links) serve(ctx context.Context, from int, conn wire.Conn, handle Hand
 func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol) (*wire.TLSConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	// No other handshake starts during the log's. A flooded port drops the oldest handshake of
+	// the network that has the most, so our own streams and calls would push the log's out.
+	diallingLog := l.peers[to-1].diallingLog
+	select {
+	case diallingLog <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if protocol == wire.LogProtocol(l.config.EraID) {
+		defer func() { <-diallingLog }()
+	} else {
+		<-diallingLog
+	}
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		raw, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, network, address)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -273,4 +274,32 @@ func TestBulkConnectionsCannotKeepTheLogOut(t *testing.T) {
 	if got, _ := io.ReadAll(conn); string(got) != "\x05" {
 		t.Errorf("read %q from the log's link", got)
 	}
+}
+
+// In a flood, the peer's port would drop the log's handshake as the oldest of several from one network.
+func TestTrapNoOtherHandshakeStartsDuringTheLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := links(t, 1, "")
+		dialled, proceed := make(chan int, 3), make(chan struct{})
+		caller.config.Locate = func(peer int) string {
+			dialled <- peer
+			<-proceed
+			return "" // so the dial fails
+		}
+		call := func(to int) { caller.Call(t.Context(), to, &wire.LogRequest{}, wire.MaxControlMessage, nil) }
+
+		go caller.DialLog(t.Context(), 2)
+		<-dialled
+		go call(2)
+		go call(3)
+		synctest.Wait()
+		if len(dialled) != 1 || <-dialled != 3 {
+			t.Error("while the log dials server 2, only the call to server 3 may dial")
+		}
+		close(proceed)
+		synctest.Wait()
+		if len(dialled) != 1 {
+			t.Error("the call to server 2 did not dial after the log had")
+		}
+	})
 }
