@@ -33,7 +33,7 @@ Each file is about one decision. It gives the result first, and then the problem
 
 The result at the top is what holds today. The sections below it were written with the code, so their "now" and their figures are of that moment, mostly on a shared and busy machine.
 
-**Names are those of their time.** Many in the code have since been changed to standard ones, and commands and paths have moved: `lanternwall drill` is now `lanternwall-drill`. Older sections say "table" for a whole table.
+**Names are those of their time.** Many in the code have since been [changed to standard ones](names.md), and commands and paths have moved: `lanternwall drill` is now `lanternwall-drill`. Older sections say "table" for a whole table.
 
 | name | what it means |
 | --- | --- |
@@ -68,8 +68,9 @@ The result at the top is what holds today. The sections below it were written wi
 | [records.md](records.md) | How rounds are published, read and withheld | A transparency log. A round verifies offline, even with a post erased |
 | [founding.md](founding.md) | How seven organisations set up, with no dealer | One call and one fingerprint: 24 commands in place of 39 |
 | [changing-servers.md](changing-servers.md) | How a server moves, or is replaced | Each signs its own addresses. Five can replace one, usually for one idle period |
-| [structure.md](structure.md) | How much code a source must trust | A small program of its own, a pure session, one coder and one file format |
-| [testing.md](testing.md) | How to know that a test can fail | Drills, traitors, each defence taken out in turn, and five hostile readings |
+| [structure.md](structure.md) | How much code a source must trust | A small program of its own, a pure session, and parts whose use of each other runs one way |
+| [names.md](names.md) | Which words the code and the protocol use | The usual terms of Go and cryptography. Users keep their everyday words |
+| [testing.md](testing.md) | How to know that a test can fail | Drills under one checker, traitors, each defence taken out in turn, and five hostile readings |
 | [outside.md](outside.md) | Whether the promises hold for someone who did not write the code | Five faults were found and mended. On thin links, censors can still cost a client a round |
 | [baseline.md](baseline.md) | What later versions are measured against | Commit 22d7d86. A client's traffic has since fallen from 381 KB a round to 4.9 |
 

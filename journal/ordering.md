@@ -1,6 +1,6 @@
 # Ordering: CometBFT's consensus, without its node
 
-**The servers' log runs CometBFT's consensus engine, with our own links, files and catching up.** A server rejoins unaided from an empty, old or full disk.
+**The servers' log runs CometBFT's consensus engine, with our own links, files and catching up.** A server rejoins unaided from an empty, old or full disk. The log's links share the peer port.
 At a round trip of 100 ms an urgent entry is applied in 242 ms at the median, or 426 ms under the load of 50,000 clients.
 
 The engine alone was not safe against two liars. They could stop the log for as long as they liked, crash two honest servers, or make one forget its votes. Reviews found each of these, after our tests had missed them.
@@ -12,6 +12,7 @@ All are mended, and the longest that two liars have since kept the log without a
 - [What went wrong](#what-went-wrong)
 - [Twin blocks, forgotten votes and junk](#twin-blocks-forgotten-votes-and-junk)
 - [Two servers could stop the log](#two-servers-could-stop-the-log)
+- [One port for the log and the peers](#one-port-for-the-log-and-the-peers)
 - [Limits that remain](#limits-that-remain)
 
 ## Why not the stock node
@@ -219,6 +220,46 @@ Without them no round came out for 84 s, and again for 54 s, and two were aborte
 
 The attacker had a fault of its own at first. When it was turned off, the votes that it had swallowed were never sent again, so the old
 code stayed stuck for good. It now closes its links at that moment.
+
+## One port for the log and the peers
+
+**The log shares the peer port.** Operators open one port fewer. One listener, one dialler and one set of limits serve all links between servers.
+
+The log and the peer links each listened, dialled, pinned keys and limited handshakes. We built the merger as a trial, and kept it.
+
+| | two ports | one |
+| --- | --- | --- |
+| ports open to peers; addresses in a route | 2 | 1 |
+| unauthenticated connections let in; handshakes a second | 512; 400 | 256; 200 |
+| uses of the order key | votes and TLS | votes |
+| lines of Go, without tests | | 28 fewer, with the merger of two write buffers; 13 fewer after the fix below |
+
+The guess was 160 lines fewer. `order` lost 47 and the server 23, but `wire` gained 45.
+
+The TLS handshake names the protocol. Each link of the log is still its own TCP connection, and does not count among a peer's 128.
+
+Cards keep `order_address`, because it is signed. New cards repeat the peer address there. An empty field would be tidier, but clients that have not upgraded would refuse it.
+
+**Costs.** Old and new servers cannot link their logs, so all seven must stop for this upgrade. The log can no longer have a route of its own. A server that is catching up now finishes a handshake before it hangs up, so the dialler waits for a first byte before it sends anything.
+
+A federation founded with 7c67781 was stopped and restarted with the new program. It kept its posts and members, old clients went on posting, and servers moved before and after. `upkeep.py` rewrote settings by position, and had to change.
+
+**Not merged:** `LimitReads` counts plain bytes, also under HTTP. `RecordLimiter` counts TLS records when they are announced. They share no logic.
+
+### The merger opened a hole
+
+We had guessed that a flood would only make the log's handshake wait. A hostile reading showed that it could keep the log from linking at all.
+A flooded port drops the oldest handshake of the network that has the most. On a port of its own, the log's was the only one from its server.
+Now it stood among those of 16 streams that redial five times a second, so the honest server had the most.
+
+| addresses that open 500 silent connections a second in all | the log's dials that succeeded, alone | beside the streams | after the fix |
+| ---: | ---: | ---: | ---: |
+| 64 | 75 of 75 | **0 of 88** | 70 of 70 |
+| 128 | 54 of 54 | **0 of 101** | 48 of 48 |
+| 250 | 36 of 36 | not run | 34 of 35 |
+
+The fix is that a server starts no other handshake with a peer during the log's. So the log's is the newest, and the last to be dropped. That costs nothing while the log is linked.
+Another fix was tried: one handshake at a time with each peer, besides the log's. It gave 73 of 73 and 51 of 53. But it would make every burst of calls wait in line, flood or no flood.
 
 ## Limits that remain
 

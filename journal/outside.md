@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **Testers who had written none of the code checked the system against its documents, six times here, with a second checker, harder workloads and a black box.** No fault that they found lost a post, or published one twice.
-[The list of promises](../docs/promises.md) has the last runs. All these testers were inside the project.
+[The list of promises](../docs/promises.md) has the last runs. All these testers were inside the project. The second checker has since been [merged into the first](testing.md#one-checker).
 
 They found five faults in the product, which are mended: a record dated before its posts, padded rounds that cost a client its CPU, a restart that counted as a fault after a change of operator, a server that did not recover from a full disk, and a stranded reader.
 They also caught several changed tests that had become weaker.

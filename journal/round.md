@@ -10,6 +10,7 @@ A server also tells a damaged disk from a power cut, and warns only of the first
 
 - [One path for starting, restarting and catching up](#one-path-for-starting-restarting-and-catching-up)
 - [A package of its own for the round](#a-package-of-its-own-for-the-round)
+- [Whole tables leave the round](#whole-tables-leave-the-round)
 - [A damaged disk, or only a power cut?](#a-damaged-disk-or-only-a-power-cut)
 - [The simulation](#the-simulation)
 
@@ -168,6 +169,26 @@ The median time to co-sign is 9 ms longer and the whole run 0.8 s longer, but in
 and the third before it. That widens the parent's range, so a few percent more CPU would not have shown.
 
 Both commits wait longer than [the baseline](baseline.md), whose slowest 1% is 56 s. That loss came before the move. [The smaller download](outbox.md#what-a-client-receives) cost whole tables about as much.
+
+## Whole tables leave the round
+
+**Package `round` knows a whole table's fragments only as opaque attachments.** A table may attach bytes to an upload, a forward
+and a repair reply. Package `whole` stores the fragments, rebuilds one from three, limits how fast they are served, and frees them.
+
+About 110 lines on fragments were in `round`, where every reader of the default kind met them.
+
+- Chosen: one interface, `Attachments`, of ten methods, which factored tables leave to `NoAttachments`. A repair takes a `RepairGoal`
+  in place of a flag. The goal of whole tables adds a collector of fragments to the repair of seeds.
+- Not built: a repair loop of its own in `whole`. It would repeat the hedged request, the batches and the checks of seeds.
+- Not built: checking a rebuilt fragment when it is rebuilt, and not when it is served. The interface would be a little simpler,
+  but each repair would check four fragments and not three. Not measured.
+
+Two things about attachments stay in `round`, because they bound a peer's messages under either kind: the largest attachment, and the
+limit of 32 submissions in a request that asks for attachments.
+
+The simulation's trace, a hash of every byte sent and its time, was the same before and after for seeds 1 to 300, half of each kind.
+
+This overturns [our first choice](#what-belongs-to-a-kind-of-table), which kept the pieces in `round`.
 
 ## A damaged disk, or only a power cut?
 

@@ -3,11 +3,16 @@
 **A source runs a small program of its own, and the rules that decide when a client speaks are a pure package that cannot name a post.** When that program was split off it had 9,396 lines of our Go and 11 other modules,
 against 26,396 and 110 before. There is one coder and one file format, in place of two and three. [The architecture](../docs/architecture.md) shows the result.
 
+The session and the server are now made of parts whose use of each other runs one way, and operators' votes share one mechanism. With [the new names](names.md), that made the product 2,000 lines longer.
+
 None of the tidying made the code shorter, though we expected it to. What an auditor saves is a second and third set of rules. Each rewriting of the client was compared with the one before, to the nanosecond.
 
 - [The first pass](#the-first-pass)
 - [The second pass: a program for sources, and a pure session](#the-second-pass-a-program-for-sources-and-a-pure-session)
 - [Merging what was written several times](#merging-what-was-written-several-times)
+- [The session in thirteen parts](#the-session-in-thirteen-parts)
+- [The server in parts](#the-server-in-parts)
+- [One mechanism for votes](#one-mechanism-for-votes)
 
 ## The first pass
 
@@ -189,3 +194,64 @@ A search for runs of six like lines found 57 pairs. Nearly all were lists of imp
 "Entry" had three meanings, "chain" four, and nine types were called round. Now an *entry* is the server that a client uploads to. What a
 server says in the log is a *statement*, and one client's part of a whole table is a *slip*. A *chain* is the one that seals. A *round* is the
 bulletin's, and what CometBFT calls a round is an *attempt*. Older pages of this journal, and two labels inside hashes, keep the old words.
+
+## The session in thirteen parts
+
+**The session is now thirteen parts whose use of each other runs one way, and it behaves as before.** It grew from 1,633 lines to 1,985.
+
+`Session` had 87 methods in 11 files. By `go/types`, 22 pairs of files used each other, and 10 of the 11 were in or above a cycle. Now there are 17 files and no cycle.
+`Session` has 6 methods. The largest parts are `uploader` (28) and `serverPool` (18). There is no new interface or callback.
+
+Three things had made the cycles.
+
+- Backing off needs the next deadline, and whether a server disputes the client's number. So `schedule` and `membership` lie below `serverPool`, and dial nobody.
+- The clock both told the time and dialled servers to check it. Those are now `clock`, at the bottom, and `clockSync`.
+- A link and a round held the state of every rule, and hanging up threw that away. Now each part keeps its own in a `perLink`, whose slot starts afresh when it is asked about a new link. So a lower part never has to tell a higher one that a link has closed.
+
+No other design was built.
+
+**Is it the same client?** The pass before, two runs were compared, and the scheduler made some differ. This time the old session ran in lockstep inside the new one.
+It was given each step's input and the answers that the new one had got. Every dial, message, close, call of the queue, status and wake time had to be equal.
+
+| driver | steps, at least | differences |
+| --- | ---: | ---: |
+| the tests of `client` and `client/live` | 133,000 | 0 |
+| 300 schedules of the simulation | 86,000 | 0 |
+| 1,000 seeds of random hostile servers and clock jumps | 3,657,000 | 0 |
+
+The random servers reached all but three statements of the package. Five faults planted in the new session were each caught. The harness needs both versions, and is not kept.
+
+The search for checks found four more than before. One of them had no test: a server that does not know the client is not followed.
+
+## The server in parts
+
+The server is a set of parts whose use of each other runs one way. One type, `seatedServer`, builds and starts them, and no part refers to it.
+
+**The problem.** One struct had methods in twenty files. Counting an arrow wherever a file uses a name that another declares (go/types, without tests), all 117 arrows between the 23 files lay on a cycle. The operator's commands linked the whole server, and CometBFT with it, to read its settings and status.
+
+**What was done.** A part with a narrow interface became a package: `homedir`, `health`, `datadir`, `monitor`, `replica` and `clientport`. The peer handler, moves, the handover of eras, and the web and private ports each got a type, and stayed in `server`. They are small, and would each have exported nearly all that they have. `server` now has 39 arrows between 18 files, and `clientport` 20 between 10. None lies on a cycle.
+
+**The cost.** About 800 more lines: imports, wrapped lines, and each part's list of what it needs.
+
+**What still runs in a circle** is the running system. The log applies blocks to the replica, the replica tells the rounds, and the rounds submit to the log. So the replica is told of the rounds after both are built, as it was before.
+
+No other layout was built, and speed was not measured.
+
+## One mechanism for votes
+
+Votes on newsrooms, removals and changes share one generic type, `pendingVotes`, and all four kinds of vote are cast through one
+function, `voter.cast`. That saved no lines: the ledger grew by 14, and the operators' commands by 8. We kept it because each rule is now stated once.
+
+**The problem.** Casting, refusing a repeated or expired vote, counting to five, listing and encoding were written three times in the ledger.
+Sending a vote and waiting for it were written four times in `operator`.
+
+**A wrong guess.** We expected to save about 130 lines. The copies were short. A generic type needs its own declarations and comments, and two methods on each kind of vote.
+
+**What stayed apart.**
+- A vote to void a round is one bit in that round, with no expiry and no limit. In the ledger it shares only the test for five.
+- Each kind keeps its own limit on pending votes. The messages differ, and for newsrooms another refusal comes between the shared ones and the limit.
+- A vote for a change stops waiting when the era changes, and has its own message for that.
+
+**The check.** A throw-away test ran the old and the new ledger side by side over 19,400 random blocks and 129 changes of era. It compared each statement's bytes
+and refusal, and after each block the lists and the snapshot. Every refusal of every kind of vote occurred. It also restored 58,200 damaged snapshots: both ledgers refused 17,578, and agreed on the
+rest, also after one more block. There was no difference. With a planted change to the order of the lists, the test failed.

@@ -3,8 +3,9 @@
 **A test counts only once it has been seen to fail.** Ours passed too easily, again and again, so each kind is now tried with its defence taken out.
 
 - **A drill** runs real servers and clients under faults, on one machine or many, with no coordinator. Two of its servers can be traitors. No lie of theirs gave a wrong result, but they broke progress three times.
-- **Every check on input is removed in turn,** and a test must fail. At first none did for 366 of 593. Now 853 are either caught or among 91 exemptions.
-- **Each of 27 attacks and faults does harm** once its defence is taken out.
+- **Every check on input is removed in turn,** and a test must fail. At first none did for 366 of 593. Now 1,078 are either caught or among 98 exemptions.
+- **Each of 42 attacks and faults does harm** once its defence is taken out. One tool does that, and removes the checks.
+- **One checker** of 31 rules judges every drill. The quick tests take four minutes on two cores, and CI runs the slow ones too.
 - **Hostile readings** found the worst faults, which every test had missed. Five of them covered large parts of the code. All were made inside the project.
 
 CI misses its aim of 15 minutes, because tests that judge real time fail when they are short of cores.
@@ -18,6 +19,9 @@ Other files have [the simulation](round.md#the-simulation), [the checks from out
 - [The five hostile readings](#the-five-hostile-readings)
 - [Following the guides as a newcomer](#following-the-guides-as-a-newcomer)
 - [Fitting it all into CI](#fitting-it-all-into-ci)
+- [One checker](#one-checker)
+- [One tool that takes defences out](#one-tool-that-takes-defences-out)
+- [Quick tests](#quick-tests)
 
 ## A drill with no coordinator
 
@@ -584,3 +588,58 @@ longer, and CI misses its aim of 15 minutes.
 
 The same run found four tests that nobody had run since a change elsewhere. On two cores, the client's tests had also outgrown Go's limit of ten minutes
 for a package. Those with real servers are now in `client/live`.
+
+## One checker
+
+**One checker, in Go, now has every rule of both, and judges every drill.** Before, CI gave no drill to `check.py`.
+
+**Options.** CI could have run `check.py` too. But `lanternwall-drill` would still have judged by fewer rules, and `check.py` fails some runs in which nothing goes wrong. Merging costs the second opinion.
+
+**The comparison.** Real histories were corrupted 12,300 times: events dropped, doubled, moved in time or altered.
+
+| | flagged |
+| --- | ---: |
+| the old Go checker | 5,164 |
+| `check.py` (258 of them by crashing) | 6,060 |
+| the merged checker | 6,549 |
+
+The merged checker missed none that the old one flagged, and 17 that `check.py` flagged. All 17 put faults on founders in *succession*, where faults stop counting once a founder can have been replaced.
+
+**Where `check.py` was wrong.** Small workloads were written to show each of these. The merged checker allows them.
+
+- It demanded faults and attacks that were planned for after the run's end.
+- It demanded every post in a run that ends with three servers dead.
+- It counted a dead founder as down after its replacement.
+- It trusted a round's date when three or more clocks ran ahead. The same allowance now applies to a retry that seems to come before its round closed.
+- It counted attackers as honest by the round's number, which falls behind the clock in an outage. It also demanded them in an outage, though they try only three times.
+
+Three more are allowed from reading alone: an attacker's well-formed post in the round after its conviction; an attacker that two faulty servers keep out of the run's last two rounds; and several clients that are all numbered 0, with `--ready`.
+
+**What the comparison found in the Go checker.** It excused all lost posts if a run ended within two periods of an outage. *restart* does, so a post lost there would have passed. The first merge kept that hole.
+
+**What failed.** The machine froze three times, for 7, 7 and 65 s. The drills then playing failed by both old checkers, and were played again.
+
+Someone who had not written it then compared the merged checker with both old ones, rule by rule, and found each allowance sound.
+
+## One tool that takes defences out
+
+**`internal/mutate` removes each of 1,078 checks, and each of 42 defences that are written by hand.** There were three tools: `guards`, a Python script for the drill's 28 cases, and 14 faults planted by the simulation's own test.
+Each built its own overlay. The cases are the same, and a quick test fails when a line that one quotes has changed.
+
+Its first version ran the simulation's worker, which reports a broken invariant and then exits with success. The old test had read only the output. The new one also demands a failure, so it noticed, and it now runs the real test.
+
+## Quick tests
+
+**From a fresh clone on two cores, with an empty build cache, `go test ./...` takes about four minutes.** It took 14.5 minutes at 7c67781, and more after that. A slow test now begins with `slowtest.Mark(t)`, and runs only with the tag `slow`, which CI sets.
+
+Building is most of what is left. With no test run at all, the command took 187 s and 233 s on a busy machine. Of 360 s of work, compiling was 245, linking 59 and vetting 55. CometBFT brings libp2p, QUIC and WebRTC with it, and the test that sends a post through seven real servers needs CometBFT.
+
+| option | for | against |
+| --- | --- | --- |
+| Move slow tests to files, or a folder, behind the tag | saves about 2 s of linking for each of eight packages | Slow and quick tests share their fixtures. Tagged files are not vetted or compiled by default, and so rot |
+| Give the server's tests a log in memory | an earlier trial cut that package from 338 s to 122 s | Still half the budget. CI would have to run them twice |
+| **One line at the top of each slow test** | every test is always compiled, and `-v` says what was skipped | nothing enforces the rule of two seconds |
+
+We built only the third. The price is that most tests of real servers, 52 of the 67 in `internal/server`, run only with the tag. So does the drill `smoke`.
+
+One trap: a test that runs `go test` on itself must be marked after the point where the child returns. The child has no tag, and would skip, and two runs that both did nothing compare equal.

@@ -235,6 +235,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | Error pages are drawn outside the lanes | `TestErrorPagesAreDrawnOneAtATime` in internal/ui/web | the turn | three at once |
 | Requests that no lane limits | `TestReadersTogetherAreReadAtALimitedRate`, `TestARequestHasFewHeaderLines` in internal/ui/web | the rate; the count of lines | all was read at once; 65 lines were taken |
 | Small replies that nobody reads | `TestSmallRepliesThatAreNotReadMakeWay` in internal/ui/web | hanging up on the oldest | it was still held |
+| A flood pushes the log's handshake off the peer port, because its own server has others waiting | `TestTrapNoOtherHandshakeStartsDuringTheLogs` in internal/server/peer | other dials did not wait | a call dialled during the log's handshake; in a real flood, 0 of 88 dials succeeded |
 
 ## Factored tables
 
