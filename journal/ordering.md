@@ -261,6 +261,9 @@ Now it stood among those of 16 streams that redial five times a second, so the h
 The fix is that a server starts no other handshake with a peer during the log's. So the log's is the newest, and the last to be dropped. That costs nothing while the log is linked.
 Another fix was tried: one handshake at a time with each peer, besides the log's. It gave 73 of 73 and 51 of 53. But it would make every burst of calls wait in line, flood or no flood.
 
+An independent run of faults found a second slip, which no checker could see. The deadline for a link's first byte was never cleared. An honest link replaces it, but the drill's hostile servers wrap their links.
+So every link that they dialled died after 5 s, and their attacks were weaker than meant. It is cleared now.
+
 ## Limits that remain
 
 Of the engine and its files:

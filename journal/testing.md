@@ -4,7 +4,7 @@
 
 - **A drill** runs real servers and clients under faults, on one machine or many, with no coordinator. Two of its servers can be traitors. No lie of theirs gave a wrong result, but they broke progress three times.
 - **Every check on input is removed in turn,** and a test must fail. At first none did for 366 of 593. Now 1,078 are either caught or among 98 exemptions.
-- **Each of 42 attacks and faults does harm** once its defence is taken out. One tool does that, and removes the checks.
+- **Each of 41 attacks and faults does harm** once its defence is taken out. One tool does that, and removes the checks.
 - **One checker** of 31 rules judges every drill. The quick tests take four minutes on two cores, and CI runs the slow ones too.
 - **Hostile readings** found the worst faults, which every test had missed. Five of them covered large parts of the code. All were made inside the project.
 
@@ -623,10 +623,12 @@ Someone who had not written it then compared the merged checker with both old on
 
 ## One tool that takes defences out
 
-**`internal/mutate` removes each of 1,078 checks, and each of 42 defences that are written by hand.** There were three tools: `guards`, a Python script for the drill's 28 cases, and 14 faults planted by the simulation's own test.
+**`internal/mutate` removes each of 1,078 checks, and each of 41 defences that are written by hand.** There were three tools: `guards`, a Python script for the drill's 27 cases, and 14 faults planted by the simulation's own test.
 Each built its own overlay. The cases are the same, and a quick test fails when a line that one quotes has changed.
 
 Its first version ran the simulation's worker, which reports a broken invariant and then exits with success. The old test had read only the output. The new one also demands a failure, so it noticed, and it now runs the real test.
+
+CI runs the 14 of the simulation. The 27 of the drill take 4 min 24 s on 16 cores, and all showed their harm. CI does not run those, because it is already too long.
 
 ## Quick tests
 

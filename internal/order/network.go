@@ -102,6 +102,7 @@ func (n *network) dial(server int) {
 	first := make([]byte, 1)
 	conn.SetReadDeadline(time.Now().Add(linkTimeout))
 	if _, err := io.ReadFull(conn, first); err == nil {
+		conn.SetReadDeadline(time.Time{}) // a wrapped connection may not pass on the link's own deadlines
 		n.serve(server, peekedConn{conn, io.MultiReader(bytes.NewReader(first), conn)})
 	}
 }
