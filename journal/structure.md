@@ -13,6 +13,7 @@ None of the tidying made the code shorter, though we expected it to. What an aud
 - [The session in thirteen parts](#the-session-in-thirteen-parts)
 - [The server in parts](#the-server-in-parts)
 - [One mechanism for votes](#one-mechanism-for-votes)
+- [Did it cost anything?](#did-it-cost-anything)
 
 ## The first pass
 
@@ -255,3 +256,21 @@ Sending a vote and waiting for it were written four times in `operator`.
 **The check.** A throw-away test ran the old and the new ledger side by side over 19,400 random blocks and 129 changes of era. It compared each statement's bytes
 and refusal, and after each block the lists and the snapshot. Every refusal of every kind of vote occurred. It also restored 58,200 damaged snapshots: both ledgers refused 17,578, and agreed on the
 rest, also after one more block. There was no difference. With a planted change to the order of the lists, the test failed.
+
+## Did it cost anything?
+
+**We found no cost in a steady round, but the median of `bench` is 14% worse.** These runs alternated on one machine.
+
+| `bench` | 8602c57, before | 860fb65, after |
+| --- | --- | --- |
+| a server's CPU a round, s | 6.97, 6.80, 6.88 | 6.93, **10.85**, **7.83** |
+| a client's upload a round, KB | 3.19, 3.19, 3.19 | 3.19, **4.27**, **4.52** |
+| the slowest 1% of waits, s | 50.9, 51.2, 50.9 | 50.9, 51.8, 51.0 |
+
+In the run of 10.85 s the host withheld 727 s of CPU from the machine. The extra upload has another cause, which shows in round 4 alone: there every client deals its roots again.
+An era opens as soon as five servers have sealing keys, so the first terms can lack the other two. Those keys come in round 4's, which is the first round that `bench` measures.
+
+That race is not new, but it may be lost more often now: in 5 of 8 small runs, against 2 of 8 before. We did not find out whether that is chance. It costs each client one large upload at a founding.
+In two more pairs of runs, rounds 5 to 11 had the same bytes and about the same CPU in both builds. Our first guess was the change of keys in every tenth round, and was wrong.
+
+*siege-whole* left out 103 submissions at 7699c83 and 27 at 8602c57, beside three faulty servers. That was chance: three more pairs gave 84, 111 and 197 at 860fb65, against 165, 101 and 105.
