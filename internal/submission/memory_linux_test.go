@@ -3,20 +3,18 @@
 package submission_test
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/gob"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/submission"
+	"github.com/lanternwall/lanternwall/internal/sys/memorytest"
 )
 
 // A parting is what the suspect tells the test before it is searched.
@@ -47,7 +45,7 @@ func searchSuspect(t *testing.T, f *client) {
 	if gob.NewEncoder(in).Encode(f.terms.SealingKeys) != nil || gob.NewDecoder(out).Decode(&p) != nil {
 		t.Fatal("the suspect did not run")
 	}
-	memory := readMemory(t, suspect.Process.Pid)
+	memory := memorytest.Read(t, suspect.Process.Pid)
 	if !bytes.Contains(memory, p.Decoy[:]) {
 		t.Fatal("the search does not find even what is there")
 	}
@@ -83,32 +81,4 @@ func playSuspect(f *client) {
 	gob.NewEncoder(os.Stdout).Encode(p)
 	io.Copy(io.Discard, os.Stdin)
 	runtime.KeepAlive(f)
-}
-
-// readMemory returns a process's writable pages, but for those that are all zero.
-func readMemory(t *testing.T, pid int) (memory []byte) {
-	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
-	file, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
-	if err != nil {
-		t.Skip("this system does not let a process read its child's memory")
-	}
-	defer file.Close()
-	var page, zero [4096]byte
-	for line := range strings.Lines(string(maps)) {
-		var from, to int64
-		var mode string
-		fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode)
-		if !strings.HasPrefix(mode, "rw") {
-			continue
-		}
-		for r := bufio.NewReaderSize(io.NewSectionReader(file, from, to-from), 1<<20); ; {
-			if _, err := io.ReadFull(r, page[:]); err != nil {
-				break
-			}
-			if page != zero {
-				memory = append(memory, page[:]...)
-			}
-		}
-	}
-	return memory
 }
