@@ -47,7 +47,7 @@ func TestTheReadmeListsExactlyTheMarkedBugs(t *testing.T) {
 	marks := regexp.MustCompile(`knownbug\.Mark\w*\(\w+, "([^"]+)"\)`)
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
-			if err == nil && (entry.Name() == ".git" || entry.Name() == "node_modules" || path == filepath.Join(root, "out")) {
+			if err == nil && entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "node_modules" || path == filepath.Join(root, "out")) {
 				return fs.SkipDir
 			}
 			return err
