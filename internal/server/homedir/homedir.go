@@ -44,6 +44,7 @@ type Contents struct {
 // Load reads a home folder.
 func Load(dir string) (c Contents, err error) {
 	c.Home = dir
+	durable.SyncDir(dir) // in case a writer was killed just after a rename. A read-only home may refuse
 	c.Key, err = ReadFile(c.Path(KeyFile), federation.ParseServerKey,
 		"run `lanternwall init`, or restore it from your backup")
 	if err != nil {

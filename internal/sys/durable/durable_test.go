@@ -40,3 +40,47 @@ func TestLock(t *testing.T) {
 	}
 	unlock()
 }
+
+// watchSyncs notes each path that is synced. Syncs fail while *failure is not nil.
+func watchSyncs(t *testing.T) (synced map[string]bool, failure *error) {
+	synced, failure = map[string]bool{}, new(error)
+	original := syncPath
+	t.Cleanup(func() { syncPath = original })
+	syncPath = func(path string) error {
+		synced[path] = *failure == nil
+		return *failure
+	}
+	return synced, failure
+}
+
+func TestAFolderThatExistsIsStillSyncedIfItsMakerDidNotGetThatFar(t *testing.T) {
+	synced, failure := watchSyncs(t)
+	parent := t.TempDir()
+	*failure = errors.New("the disk failed")
+	if err := MkdirAll(filepath.Join(parent, "a")); err == nil {
+		t.Fatal("a failed sync was no error")
+	}
+	*failure = nil
+	if err := MkdirAll(filepath.Join(parent, "a", "b")); err != nil || !synced[parent] {
+		t.Errorf("synced %v, and %v", synced, err)
+	}
+}
+
+func TestLockSyncsWhatAKilledOwnerLeft(t *testing.T) {
+	synced, _ := watchSyncs(t)
+	dir := t.TempDir()
+	inner, file := filepath.Join(dir, "inner"), filepath.Join(dir, "inner", "file")
+	if err := errors.Join(os.Mkdir(inner, 0o700), os.WriteFile(file, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	unlock, err := Lock(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unlock()
+	for _, path := range []string{filepath.Dir(dir), dir, inner, file} {
+		if !synced[path] {
+			t.Errorf("%s is not synced", path)
+		}
+	}
+}
