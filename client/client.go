@@ -118,6 +118,9 @@ func Open(cfg Config) (*Client, error) {
 		guards: cfg.Guards, autosaves: cfg.Autosave, lastWrite: new(outboxWrite),
 	}
 	if c.fed, err = readFederation(cfg.Folder, id); err != nil {
+		if neverReachedServers(cfg.Folder) {
+			err = ErrNotJoined
+		}
 		return nil, err
 	}
 	if c.state, err = readState(cfg.Folder, id); err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,11 @@ func Join(ctx context.Context, cfg Config, invitation string) error {
 	dial, err := dialer(cfg.Dial, id.Proxy)
 	if err != nil {
 		return err
+	}
+	if id.Proxy != "" { // before the first dial, so that no later try can forget the proxy
+		if err := cfg.Folder.WriteFile(folder.IdentityFile, id.Seal(cfg.Passphrase)); err != nil {
+			return err
+		}
 	}
 	err = join(ctx, cfg, inv, id, dial, lastCopyTimeout)
 	if errors.Is(err, errLastCopy) {
@@ -127,24 +133,31 @@ func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, erro
 	}
 	id, err := readIdentity(cfg.Folder, cfg.Passphrase)
 	if errors.Is(err, ErrNotJoined) {
-		id = &folder.Identity{Federation: inv.Federation}
-		_, id.Key, err = ed25519.GenerateKey(nil)
-	} else if err == nil {
-		state, stateErr := readState(cfg.Folder, id)
-		if stateErr != nil || state.Confirmed || id.Federation != inv.Federation {
-			err = errors.New("the folder already holds a client: start it with lanternwall client, or join in another folder")
-		}
-	}
-	if err != nil {
+		id = new(folder.Identity)
+	} else if err != nil {
 		return nil, err
+	}
+	if id.Key == nil || id.Federation != inv.Federation && neverReachedServers(cfg.Folder) {
+		id.Federation = inv.Federation
+		_, id.Key, _ = ed25519.GenerateKey(nil) // it never fails
+	} else if state, err := readState(cfg.Folder, id); err != nil || state.Confirmed || id.Federation != inv.Federation {
+		return nil, errors.New("the folder already holds a client: start it with lanternwall client, or join in another folder")
 	}
 	id.Enrolment, id.Reads = inv.Enrol(id.Key).Bytes(), cfg.Read
 	id.Proxy = cmp.Or(cfg.Proxy, id.Proxy)
 	return id, nil
 }
 
+// neverReachedServers reports whether a folder lacks both files that [create] writes before the
+// identity. An identity in such a folder only keeps the proxy of a join that failed.
+func neverReachedServers(f Folder) bool {
+	_, noFederation := f.ReadFile(folder.FederationFile)
+	_, noOutbox := f.ReadFile(folder.OutboxFile)
+	return errors.Is(noFederation, fs.ErrNotExist) && errors.Is(noOutbox, fs.ErrNotExist)
+}
+
 // create writes a folder. The identity file comes last, because a folder counts as a client's once
-// it has that file.
+// it has that file and another.
 func create(cfg Config, fed *federation.Federation, id *folder.Identity) error {
 	state, err := readState(cfg.Folder, id)
 	if err != nil {

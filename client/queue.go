@@ -151,6 +151,9 @@ func (q *queue) Build(
 		err = q.save()
 	}
 	if err != nil {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.state.Outbox.SatOut(round)
 		return nil, err
 	}
 	q.posts[round%2] = PostID(post.ID)

@@ -3,7 +3,7 @@
 // scripts around it.
 //
 // The tab sends it requests as messages, and each gets one reply. This program handles "start",
-// "lock" and "status". It passes the rest to package view, which both clients share.
+// "lock", "discard" and "status". It passes the rest to package view, which both clients share.
 package main
 
 import (
@@ -11,11 +11,13 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"syscall/js"
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/client/abfile"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
 
@@ -62,7 +64,7 @@ type outcome struct {
 
 func (p *program) answer(method, target string, body []byte) (status int, reply []byte) {
 	switch target {
-	case "start", "lock":
+	case "start", "lock", "discard":
 	case "status": // for the drill, and for measuring how late a table leaves
 		s := p.client.Status()
 		reply, _ = json.Marshal(map[string]any{"number": s.Number, "moment": s.UploadAt.Add(-s.ClockError).UnixMicro()})
@@ -75,8 +77,10 @@ func (p *program) answer(method, target string, body []byte) (status int, reply 
 	err := json.Unmarshal(body, &r)
 	if err == nil && target == "start" {
 		o.Unspent, err = p.start(r)
-	} else if err == nil {
+	} else if err == nil && target == "lock" {
 		err = p.lock(r.Passphrase)
+	} else if err == nil {
+		err = p.discardQueue()
 	}
 	if err != nil {
 		o.Problem, o.Detail = problemName(err), err.Error()
@@ -91,6 +95,15 @@ func (p *program) lock(passphrase string) error {
 		return err
 	}
 	return errors.Join(p.stop(), client.SetPassphrase(&p.folder, p.passphrase, passphrase))
+}
+
+// discardQueue deletes the files of a damaged queue. The outbox goes first, because without its
+// changes it could send a post that was cancelled.
+func (p *program) discardQueue() error {
+	if err := p.folder.WriteFile(folder.OutboxFile, nil); err != nil {
+		return err
+	}
+	return p.folder.WriteFile(folder.ChangesFile, nil)
 }
 
 var (
@@ -148,11 +161,15 @@ func (p *program) start(r request) (unspent bool, err error) {
 
 // problemName returns the name of the sentence in loader-words.js that explains err.
 func problemName(err error) string {
+	if file, ok := errors.AsType[*fs.PathError](err); ok && file.Err == abfile.ErrDamaged &&
+		(file.Path == folder.OutboxFile || file.Path == folder.ChangesFile) {
+		return "queueDamaged"
+	}
 	for known, name := range map[error]string{
 		errLink: "damaged", errForeign: "foreign",
 		client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
 		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused",
-		client.ErrSuspended:   "refused",
+		client.ErrSuspended: "refused", abfile.ErrDamaged: "keyDamaged",
 		client.ErrUnreachable: "unreachable", abfile.ErrStorage: "storage", client.ErrShortPassphrase: "short",
 	} {
 		if errors.Is(err, known) {

@@ -7,8 +7,10 @@
 package abfile
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"io/fs"
 	"slices"
 )
@@ -54,36 +56,50 @@ func (v version) bytes() []byte {
 	return slot
 }
 
-// newest returns the latest intact version, and the index of its slot. v.size is the larger slot's
-// size.
-func (f SlotPair) newest() (v version, at int, err error) {
-	size := 0
+// ErrDamaged means that a file was once written whole, and that neither slot is intact now.
+var ErrDamaged = errors.New("the browser's storage is damaged")
+
+// newest returns the latest intact version, the index of its slot, and what both slots hold.
+// v.size is the larger slot's size.
+func (f SlotPair) newest() (v version, at int, contents [2][]byte, err error) {
 	for i, slot := range f {
-		content, err := slot.Read()
-		if err != nil {
-			return v, 0, err
+		if contents[i], err = slot.Read(); err != nil {
+			return v, 0, contents, err
 		}
-		if stored := parse(content); stored.number > v.number {
+		if stored := parse(contents[i]); stored.number > v.number {
 			v, at = stored, i
 		}
-		size = max(size, len(content))
 	}
-	v.size = size
-	return v, at, nil
+	v.size = max(len(contents[0]), len(contents[1]))
+	return v, at, contents, nil
 }
 
-// Read returns fs.ErrNotExist if nothing has been written.
+// Read returns fs.ErrNotExist if nothing has been written, or if the last write was of no bytes.
 func (f SlotPair) Read() ([]byte, error) {
-	v, _, err := f.newest()
-	if err == nil && v.number == 0 {
-		err = fs.ErrNotExist
+	v, at, contents, err := f.newest()
+	if err != nil {
+		return nil, err
 	}
-	return slices.Clone(v.data), err
+	zeros := make([]byte, v.size)
+	if v.number == 0 {
+		// The first write fills slot 1, and only then touches slot 0. Zeros in slot 1 come later still.
+		if len(contents[0]) > 0 || v.size >= blockSize && bytes.Equal(contents[1], zeros) {
+			return nil, ErrDamaged
+		}
+	} else if !bytes.Equal(contents[1-at], zeros) && f[at].Overwrite(contents[at]) == nil {
+		// A write was interrupted. Its version is flushed now, so the other can go. If that
+		// fails, the next Read or Write sees to it.
+		f[1-at].Overwrite(zeros)
+	}
+	if len(v.data) == 0 {
+		return nil, fs.ErrNotExist
+	}
+	return slices.Clone(v.data), nil
 }
 
 // Write replaces the file, all or nothing. It is durable on return.
 func (f SlotPair) Write(data []byte) error {
-	old, at, err := f.newest()
+	old, at, _, err := f.newest()
 	if err != nil {
 		return err
 	}

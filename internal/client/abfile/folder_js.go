@@ -3,6 +3,7 @@ package abfile
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"syscall/js"
 	"time"
@@ -24,7 +25,10 @@ type Folder struct {
 // ReadFile implements client.Folder.
 func (f *Folder) ReadFile(name string) (data []byte, err error) {
 	err = f.with(name, func(file SlotPair) error { data, err = file.Read(); return err })
-	return data, err
+	if err != nil {
+		return nil, &fs.PathError{Op: "read", Path: name, Err: err}
+	}
+	return data, nil
 }
 
 // WriteFile implements client.Folder.

@@ -49,10 +49,13 @@ func TestChangesApplyOnlyToTheirOwnOutbox(t *testing.T) {
 		posts           int
 		err             error
 	}{
-		"their own": {base, file, 1, nil},
-		"another":   {older, file, 0, nil},
-		"damaged":   {base, flipped, 0, errChanges},
-		"emptied":   {base, nil, 0, errChanges},
+		"their own":                {base, file, 1, nil},
+		"another":                  {older, file, 0, nil},
+		"damaged":                  {base, flipped, 0, errChanges},
+		"emptied":                  {base, nil, 0, errChanges},
+		"zeroed":                   {older, make([]byte, len(file)), 0, errChanges},
+		"cut short":                {older, file[:len(file)-1], 0, errChanges},
+		"from before the checksum": {base, file[:uncheckedSize], 1, nil},
 		// Whoever has the identity and the changes, but not their outbox, cannot read them.
 		"only its tag": {outboxTag(base), file, 0, errChanges},
 	} {

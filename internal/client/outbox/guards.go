@@ -62,6 +62,14 @@ func (o *Outbox) Start(random uint64) {
 	o.newcomerWait, o.firstRound = MinWait+random%(MaxWait-MinWait+1), 0
 }
 
+// SatOut says that no header left for a round that was taken. Nobody saw the client in that
+// round, so the newcomer's wait does not begin with it.
+func (o *Outbox) SatOut(round uint64) {
+	if o.firstRound == round {
+		o.firstRound = 0
+	}
+}
+
 // Wait returns how many more rounds the newcomer's wait lasts.
 func (o *Outbox) Wait() int {
 	if o.firstRound == 0 {

@@ -36,6 +36,7 @@ func TestInBrowsers(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testFederation){
 		"from the link to the bulletin": fromLinkToBulletin,
 		"a newsroom's page has guards":  guards,
+		"a damaged queue":               damagedQueue,
 		"two tabs":                      twoTabs,
 		"a passphrase":                  passphrase,
 		"links that do not work":        badLinks,
@@ -159,6 +160,30 @@ func guards(t *testing.T, r *testFederation) {
 	if !eval[bool](p, `document.querySelector("#bulletin").hidden`) {
 		t.Error("a light link made a client that reads")
 	}
+}
+
+func damagedQueue(t *testing.T, r *testFederation) {
+	p := newPhone(t)
+	p.open(r.link())
+	p.await(chromium.Connected)
+	p.visit("about:blank")
+	p.visit(r.page)
+	// It is tried until the worker has let go of the files.
+	p.await(`navigator.storage.getDirectory().then(async (root) => {
+		for (const name of ["outbox.0", "outbox.1"]) {
+			const file = await (await root.getFileHandle(name)).createWritable({keepExistingData: true});
+			await file.write("damage");
+			await file.close();
+		}
+		return true;
+	}).catch(() => false)`)
+	p.press("#begin")
+	p.sees("are damaged, and cannot be sent")
+	browsertest.Screenshots(t, p.tab, "browser-damaged")
+	p.press("#discard")
+	p.await(chromium.Connected)
+	p.post("after the damage")
+	p.reads("after the damage")
 }
 
 func twoTabs(t *testing.T, r *testFederation) {

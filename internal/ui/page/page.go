@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
 )
 
@@ -77,6 +78,7 @@ func RunWatched(
 		return fmt.Errorf("cannot write to the folder (%w): make room on its disk", err)
 	}
 	defer os.Remove(filepath.Join(dir, addressFile))
+	defer hideReads(filepath.Join(dir, addressFile))()
 
 	server := &http.Server{
 		Handler: handler(v, host, secret), ReadHeaderTimeout: 10 * time.Second, ErrorLog: log.New(io.Discard, "", 0),
@@ -85,6 +87,21 @@ func RunWatched(
 	go server.Serve(listener)
 	ready(url)
 	return c.Run(ctx)
+}
+
+// hideReads keeps a file's access time from saying when the file was read, until stop is called.
+// Only a command that posts or cancels reads the page's address. Most systems leave alone an access
+// time that lies ahead. On the others, it is set again within three seconds.
+func hideReads(path string) (stop func()) {
+	hide := func() { os.Chtimes(path, time.Now().Add(366*24*time.Hour), time.Time{}) }
+	hide()
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for wait.Sleep(ctx, 3*time.Second) {
+			hide()
+		}
+	}()
+	return stop
 }
 
 func listenOnLoopback(address string) (net.Listener, error) {

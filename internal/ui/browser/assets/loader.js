@@ -29,7 +29,7 @@
     $("sentence").dataset.word = word;
     $("detail").textContent = detail ?? "";
     $("detail").hidden = !detail;
-    for (const id of ["progress", "unlock", "begin", "again"]) $(id).hidden = id !== control;
+    for (const id of ["progress", "unlock", "begin", "discard", "again"]) $(id).hidden = id !== control;
     $("step").hidden = false;
     translate();
   }
@@ -98,6 +98,13 @@
     if (problem === "locked" || problem === "wrong") {
       show(problem, "unlock");
       $("passphrase").focus();
+    } else if (problem === "queueDamaged") {
+      show(problem, "discard");
+      $("discard").onclick = async () => {
+        showWait("starting");
+        await command("discard", {}); // if that fails, so does the start
+        start(passphrase);
+      };
     } else if (problem) {
       show(problem, ["failed", "unreachable"].includes(problem) && "again", problem === "failed" && detail);
     } else {
