@@ -62,7 +62,7 @@ var leftOut = map[string]string{
 	"internal/round/task":       "it takes no input from outside",
 	"internal/ops/...":          "they read their owner's files, and leave the rest to other packages",
 	"internal/server/datadir":   "it reads the server's own disk",
-	"internal/server/health":    "it only defines types",
+	"internal/server/health":    "it defines types, and takes no input from outside",
 	"internal/server/homedir":   "it reads its owner's files",
 	"internal/server/https":     "it leaves what comes from outside to the TLS and ACME libraries",
 	"internal/server/keyring":   "it reads the server's own disk",

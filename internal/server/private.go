@@ -38,11 +38,21 @@ func (p *privatePort) serve(ctx context.Context, l net.Listener) {
 		fmt.Fprintln(w, state)
 	})
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(p.status.current())
+		sendJSON(w, p.status.current())
 	})
 	mux.HandleFunc("POST /motion", p.handleMotion)
 	web.Serve(ctx, l, mux)
+}
+
+// sendJSON sends a whole value, or an error.
+func sendJSON(w http.ResponseWriter, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Write(append(body, '\n'))
 }
 
 // handleMotion submits the operator's vote on a newsroom, a member, a change or a stuck

@@ -14,14 +14,14 @@ import (
 	"github.com/lanternwall/lanternwall/internal/server/health"
 )
 
-func newsroom(name string, key byte) ledger.Newsroom {
-	return ledger.Newsroom{Newsroom: federation.Newsroom{Name: name, Key: []byte{key}}}
+func newsroom(name string, key byte) health.Newsroom {
+	return health.Newsroom{Newsroom: ledger.Newsroom{Newsroom: federation.Newsroom{Name: name, Key: []byte{key}}}}
 }
 
 func healthy() *health.Status {
 	now := time.Now()
 	s := &health.Status{Server: 1, State: health.Serving, Time: now, Height: 900, PeerHeight: 900, NextRound: 10,
-		Rounds: []health.RoundStatus{{Number: 10, Stage: "open", Deadline: now}}, Newsrooms: []ledger.Newsroom{newsroom("Gazette", 1)}}
+		Rounds: []health.RoundStatus{{Number: 10, Stage: "open", Deadline: now}}, Newsrooms: []health.Newsroom{newsroom("Gazette", 1)}}
 	for n := 2; n <= federation.Size; n++ {
 		s.Peers = append(s.Peers, health.PeerStatus{Server: n, Name: "Group", Connected: true, Height: 899, Published: 9})
 	}
@@ -76,7 +76,7 @@ func TestAdvice(t *testing.T) {
 }
 
 func TestAmbiguousNameIsRefused(t *testing.T) {
-	known := []ledger.Newsroom{newsroom("Gazette", 1), newsroom("Gazette", 2)}
+	known := []health.Newsroom{newsroom("Gazette", 1), newsroom("Gazette", 2)}
 	if _, err := draftNewsroomVote(known, "Gazette"); err == nil {
 		t.Error("picked one of two newsrooms")
 	}

@@ -47,13 +47,20 @@ func (p PrivatePort) call(ctx context.Context, method, path string, body []byte)
 	resp, err := directClient.Do(req)
 	if err == nil {
 		defer resp.Body.Close()
-		body, err = io.ReadAll(io.LimitReader(resp.Body, 4<<20))
+		body, err = io.ReadAll(io.LimitReader(resp.Body, health.MaxStatus+1))
 	}
-	switch {
+	said := func() string { return sanitize.Text(strings.TrimSpace(string(body[:min(len(body), 1<<10)]))) }
+	switch netErr, _ := errors.AsType[*net.OpError](err); {
+	case netErr != nil && netErr.Op == "dial":
+		return nil, fmt.Errorf("no server answers on %s (%w): start it, or look in its log for why it stopped", p, netErr.Err)
 	case err != nil:
-		return nil, fmt.Errorf("no server answers on %s: start it, or look in its log for why it stopped", p)
+		return nil, fmt.Errorf("the server on %s gave no whole answer (%w): try again, or look in its log", p, err)
+	case len(body) > health.MaxStatus:
+		return nil, fmt.Errorf("the answer from %s is too long: check that it is this server's private port", p)
 	case resp.StatusCode == http.StatusConflict:
-		return nil, errors.New(sanitize.Text(strings.TrimSpace(string(body))))
+		return nil, errors.New(said())
+	case resp.StatusCode == http.StatusInternalServerError:
+		return nil, fmt.Errorf("the server on %s could not make its answer (%s): report this as a bug", p, said())
 	case resp.StatusCode/100 != 2:
 		return nil, fmt.Errorf("%s answered %d: check that it is this server's private port", p, resp.StatusCode)
 	}

@@ -22,7 +22,7 @@ const (
 	lagRounds = 2
 )
 
-// maxRemovalsShown is how many removals that have carried are printed. The JSON has them all.
+// maxRemovalsShown is how many removals that have carried are printed. The JSON has more.
 const maxRemovalsShown = 5
 
 // overdueAfter is how long after its deadline an unpublished round gets advice.
@@ -168,13 +168,13 @@ func (r *Report) Print(out io.Writer) error {
 		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s",
 			p.Server, p.Name, p.Height, p.Published, r.peerCondition(p), printableVersion(p.Build))
 	})
-	printTable(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n ledger.Newsroom) string {
+	printTable(w, "NEWSROOM\tUSED\tQUOTA\tSTANDING\tKEY\tCANCELLED", r.Newsrooms, func(n health.Newsroom) string {
 		standing := "active"
 		if n.Suspended {
 			standing = "suspended"
 		}
 		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s\t%s",
-			n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(n.Cancelled.String(), "none"))
+			n.Name, n.Used, n.Quota, standing, KeyText(n.Key), cmp.Or(listCancelled(n), "none"))
 	})
 	printTable(w, "MOTION ON\tFOR\tVOTES OF\tKEY", r.NewsroomMotions, func(p ledger.NewsroomMotion) string {
 		return fmt.Sprintf("%s\t%s\t%v\t%s", p.Name, describeQuota(p.NewsroomVote), p.Servers, KeyText(p.Newsroom))

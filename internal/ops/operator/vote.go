@@ -39,17 +39,17 @@ func VoteOnNewsroom(ctx context.Context, home, newsroom string, change func(*led
 // draftNewsroomVote returns the next motion on a newsroom, with nothing changed. A name is
 // never looked up among pending motions: any one server can put a name there,
 // with a key of its own.
-func draftNewsroomVote(known []ledger.Newsroom, nameOrPath string) (ledger.NewsroomVote, error) {
+func draftNewsroomVote(known []health.Newsroom, nameOrPath string) (ledger.NewsroomVote, error) {
 	found := slices.DeleteFunc(slices.Clone(known),
-		func(n ledger.Newsroom) bool { return n.Name != nameOrPath && KeyText(n.Key) != nameOrPath })
+		func(n health.Newsroom) bool { return n.Name != nameOrPath && KeyText(n.Key) != nameOrPath })
 	if _, err := os.Stat(nameOrPath); len(found) == 0 && err == nil {
 		card, err := homedir.ReadFile(nameOrPath, federation.ParseNewsroom,
 			"give the card.toml that `lanternwall newsroom init` made")
 		if err != nil {
 			return ledger.NewsroomVote{}, err
 		}
-		found = []ledger.Newsroom{{Newsroom: card}}
-		if i := slices.IndexFunc(known, func(n ledger.Newsroom) bool { return n.Key.Equal(card.Key) }); i >= 0 {
+		found = []health.Newsroom{{Newsroom: ledger.Newsroom{Newsroom: card}}}
+		if i := slices.IndexFunc(known, func(n health.Newsroom) bool { return n.Key.Equal(card.Key) }); i >= 0 {
 			found[0] = known[i]
 		}
 	}
@@ -68,36 +68,44 @@ func draftNewsroomVote(known []ledger.Newsroom, nameOrPath string) (ledger.Newsr
 
 // newsroomProgress is the [progressFunc] of a vote on a newsroom.
 func newsroomProgress(s *health.Status, m ledger.NewsroomVote) (sentence string, done bool) {
-	var cancelledAfter ledger.Serials // what would be cancelled once the motion carried
+	var after health.Newsroom // with what would be cancelled once the motion carried
 	for _, n := range s.Newsrooms {
 		if !n.Key.Equal(m.Newsroom) {
 			continue
 		}
 		if n.Version < m.Version {
-			cancelledAfter = n.Cancelled.With(ledger.SerialRange{First: m.Quota + 1, Last: n.Quota})
+			after = n
+			after.Cancelled = n.Cancelled.With(ledger.SerialRange{First: m.Quota + 1, Last: n.Quota})
 			continue
 		}
 		if n.Quota != m.Quota || n.Suspended != m.Suspended {
 			return fmt.Sprintf("Another motion on %s carried first: see `lanternwall status`.", m.Name), true
 		}
 		return fmt.Sprintf("Carried: %s has %s.%s",
-			m.Name, describeQuota(m), describeCancelled("are", n.Cancelled)), true
+			m.Name, describeQuota(m), describeCancelled("are", n)), true
 	}
 	for _, p := range s.NewsroomMotions {
 		if p.SameMotion(m) && slices.Contains(p.Servers, s.Server) {
 			return fmt.Sprintf("Voted for %s (key %s) to have %s: %d of the %d votes it needs. Each lasts a week.%s",
 				m.Name, KeyText(m.Newsroom), describeQuota(m), len(p.Servers), federation.Quorum,
-				describeCancelled("would be", cancelledAfter)), true
+				describeCancelled("would be", after)), true
 		}
 	}
 	return "", false
 }
 
-func describeCancelled(verb string, serials ledger.Serials) string {
-	if len(serials) == 0 {
+func describeCancelled(verb string, n health.Newsroom) string {
+	if len(n.Cancelled) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" Its unused invitations numbered %s %s cancelled for good.", serials, verb)
+	return fmt.Sprintf(" Its unused invitations numbered %s %s cancelled for good.", listCancelled(n), verb)
+}
+
+func listCancelled(n health.Newsroom) string {
+	if n.MoreCancelled > 0 {
+		return fmt.Sprintf("%s (and lower ranges: %d)", n.Cancelled, n.MoreCancelled)
+	}
+	return n.Cancelled.String()
 }
 
 func describeQuota(m ledger.NewsroomVote) string {

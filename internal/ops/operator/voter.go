@@ -70,14 +70,19 @@ func (v voter) cast(ctx context.Context, vote ledger.Statement, progress progres
 		}
 	}
 	_, isChange := vote.(ledger.ChangeVote) // the status of the next era no longer shows a change
+	var err error
 	for deadline := time.Now().Add(voteTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		status, err := v.private.Status(ctx)
+		var status *health.Status
+		status, err = v.private.Status(ctx)
 		if err != nil || isChange && status.Era != v.status.Era {
 			break
 		}
 		if sentence, done := progress(status); done {
 			return sentence, nil
 		}
+	}
+	if err != nil && !isChange { // a change restarts the private port
+		return "", fmt.Errorf("the vote was sent, and voting again does no harm, but %w", err)
 	}
 	problem := "the vote was sent but is not in the log yet"
 	if isChange {

@@ -58,10 +58,47 @@ type Status struct {
 
 	Enrolled        int                     `json:"enrolled"` // members that have a number
 	Expired         int                     `json:"away"`     // members whose number has expired
-	Newsrooms       []ledger.Newsroom       `json:"newsrooms"`
+	Newsrooms       []Newsroom              `json:"newsrooms"`
 	NewsroomMotions []ledger.NewsroomMotion `json:"motions"`
 	Removals        []ledger.Removal        `json:"removals,omitempty"` // pending, with some votes
-	Removed         []ledger.Removal        `json:"removed,omitempty"`
+	Removed         []ledger.Removal        `json:"removed,omitempty"`  // the newest MaxRemoved
+}
+
+// Every vote begins by reading the status. So nothing in the ledger may make a status too large to
+// read, or impossible to encode.
+const (
+	MaxRemoved   = 1000     // removals that have carried
+	MaxCancelled = 32       // ranges of each newsroom's cancelled invitations
+	MaxStatus    = 16 << 20 // bytes of JSON; several times what the fullest ledger gives
+)
+
+// A Newsroom is the ledger's, with only the highest MaxCancelled ranges of its cancelled invitations.
+type Newsroom struct {
+	ledger.Newsroom
+	MoreCancelled int `json:"more_cancelled,omitempty"` // how many lower ranges are left out
+}
+
+// SetMembers fills in what the ledger says of newsrooms and removals, as far as a status can hold
+// it. It keeps and changes the lists.
+func (s *Status) SetMembers(newsrooms []ledger.Newsroom, motions []ledger.NewsroomMotion, removed []ledger.Removal) {
+	for _, n := range newsrooms {
+		more := max(len(n.Cancelled)-MaxCancelled, 0)
+		n.Cancelled = n.Cancelled[more:]
+		s.Newsrooms = append(s.Newsrooms, Newsroom{n, more})
+	}
+	for i := range motions {
+		motions[i].Expires = Encodable(motions[i].Expires)
+	}
+	s.NewsroomMotions, s.Removed = motions, removed[max(len(removed)-MaxRemoved, 0):]
+}
+
+// Encodable returns a time from the ledger, or else the year 9999, after which JSON has no times.
+// The ledger has none before the year 1.
+func Encodable(t time.Time) time.Time {
+	if latest := time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC); t.After(latest) {
+		return latest
+	}
+	return t
 }
 
 // RoundStatus is an unpublished round.

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
@@ -207,11 +208,16 @@ func (s *site) front(r *http.Request) (reply, error) {
 	return s.render(r, "front", cacheOneSecond, p)
 }
 
+// foldCase gives all the forms of a letter one spelling. Lower case alone keeps ς apart from σ, and ı from i.
+func foldCase(s string) string {
+	return strings.Map(func(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }, s)
+}
+
 // search finds the posts that hold every word of the query, in any case.
 func (s *site) search(r *http.Request) (reply, error) {
 	const maxWords = 8 // as the sentence below says
 	query := strings.TrimSpace(r.URL.Query().Get("q"))
-	terms := strings.Fields(strings.ToLower(query))
+	terms := strings.Fields(foldCase(query))
 	if record.CheckText(query) != nil || len(terms) > maxWords {
 		return reply{}, httpError{http.StatusBadRequest, "site.error.search"}
 	}
@@ -220,7 +226,7 @@ func (s *site) search(r *http.Request) (reply, error) {
 		return reply{}, err
 	}
 	items, oldest, err := s.timeline(before, searchLimits, func(text string) bool {
-		text = strings.ToLower(text)
+		text = foldCase(text)
 		return !slices.ContainsFunc(terms, func(word string) bool { return !strings.Contains(text, word) })
 	})
 	if err != nil {

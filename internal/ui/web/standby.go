@@ -16,5 +16,9 @@ func StandbyHandler(file func() []byte) http.Handler {
 		http.Error(w, "This server is not serving the bulletin. "+
 			"Those that are have their addresses in /federation.toml.", http.StatusGone)
 	})
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		setSecurityHeaders(w.Header())
+		w.Header().Set("X-Robots-Tag", "noindex, noarchive")
+		mux.ServeHTTP(w, r)
+	})
 }

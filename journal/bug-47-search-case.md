@@ -1,0 +1,21 @@
+# Search missed some Greek and Turkish words
+
+## How it showed
+
+A search for `ΥΠΟΥΡΓΌΣ` did not find `υπουργός`, and `KIRIKKALE` did not find `Kırıkkale`. The API's guide promises a match in any case.
+
+## Cause
+
+Both sides were put in lower case. But Σ has two small forms, and so has I.
+
+## Fix
+
+Each letter is put in upper case, and then in lower case.
+
+## Cost
+
+A search no longer tells ı from i. The time of a search was not measured. Forms of different lengths, such as ß and SS, still do not match.
+
+## Test
+
+`TestASearchFindsAWordInAnyCase`.
