@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/client"
-	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -57,14 +56,6 @@ func TestRetries(t *testing.T) {
 	}
 }
 
-// retryOf returns the round in which a post goes that merely missed this one.
-func (w *testFederation) retryOf(round uint64) uint64 {
-	if w.fed.Tables == federation.Whole {
-		return round + 2
-	}
-	return round + 1
-}
-
 func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 	t.Parallel()
 	simulateBoth(t, period, 1, func(w *testFederation) {
@@ -79,7 +70,7 @@ func TestAnothersPostWithTheSameTextIsNotOurs(t *testing.T) {
 		w.run()
 		w.post("popular")
 		w.until(6, 0.05)
-		w.wantPublished("popular", 2, w.retryOf(2))
+		w.wantPublished("popular", 2, 4)
 	})
 }
 
@@ -203,7 +194,7 @@ func TestAFailedWriteSendsNothing(t *testing.T) {
 				if crash && lose { // nothing says that it ever built a submission
 					w.wantPublished("second", 4)
 				} else {
-					w.wantPublished("second", w.retryOf(3))
+					w.wantPublished("second", 5)
 				}
 			})
 		}

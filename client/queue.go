@@ -176,7 +176,7 @@ func (q *queue) Settle(res session.Result) {
 	defer q.mu.Unlock()
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})
 	id, published := q.state.Outbox.Settle(r, outbox.Evidence{
-		Federation: q.id.Federation, Included: res.Included, Digests: res.Digests, InTime: res.InTime,
+		Federation: q.id.Federation, Included: res.Included, Digests: res.Digests,
 	})
 	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
 	if published {

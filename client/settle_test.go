@@ -206,10 +206,9 @@ func TestTrapAnEntryCannotChooseTheRoundOfARetry(t *testing.T) {
 	for _, c := range []struct {
 		testConfig
 		period time.Duration
-		want   uint64
 	}{
-		{factored, period, 4}, {reading, period, 4}, {factored, 15 * time.Second, 4}, {factored, 10 * time.Second, 4},
-		{factored, 4 * time.Second, 5}, {whole, period, 5},
+		{factored, period}, {reading, period}, {factored, 15 * time.Second}, {factored, 10 * time.Second},
+		{factored, 4 * time.Second}, {whole, period},
 	} {
 		for name, liar := range map[string]serverBehaviour{"prompt": {}, "hides": {sendsNoRecords: true}, "stingy": {sendsNoDetails: true}} {
 			for _, second := range everyone {
@@ -225,7 +224,7 @@ func TestTrapAnEntryCannotChooseTheRoundOfARetry(t *testing.T) {
 					w.until(4, 0.9)
 					w.set(serverBehaviour{}, everyone...)
 					w.until(7, 0.05)
-					if got := w.published("again"); !slices.Equal(got, []uint64{c.want}) {
+					if got := w.published("again"); !slices.Equal(got, []uint64{5}) {
 						t.Errorf("%+v, %s with server %d: published in %v", c, name, second, got)
 					}
 				})

@@ -202,9 +202,8 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | Reading is turned on after posting | `TestTrapReadingCannotBeTurnedOn` | `Open` obeyed `Config.Read` | the client became a reader |
 | The time of sending shows the time of writing | `TestTrapOneCutOffForAll` | the cut-off; separately, the time of writing was not saved | a post written 30 ms too late made the round; then only after a restart |
 | Whole tables fail over as eagerly as factored ones | `TestTrapWholeTablesKeepTheirOwnTimes`, `TestTrapOneSlowBlockCausesNoSecondUpload` | both kinds had the factored times | a block of four seconds, or a thin uplink, caused a second upload |
-| An entry chooses the round of a retry | `TestTrapAnEntryCannotChooseTheRoundOfARetry` | asking two more servers before the cut-off; separately, the wait for N+2 at short periods | round 5 in place of 4 when the entry hid the record; round 4 in place of 5 when it did not |
-| A liar takes the entry's place from the one honest server of three | `TestTrapLiarsCannotEndAnUrgentFetch` in internal/client/session | keeping the entry's link; this was a real fault | for the last 4 s before the cut-off, only the liars were followed |
-| A lost link still counts as one of three | `TestAnUrgentFetchReplacesEachLostLinkButAsksNobodyTwice`, there | asking another server in its place | only the liars were followed |
+| An entry chooses the round of a retry | `TestTrapAnEntryCannotChooseTheRoundOfARetry` | the wait for N+2 | round 4 in place of 5 when the entry did not hide the record |
+| A liar takes the entry's place from the one honest server of three | `TestTrapLiarsCannotEndTheFetchOfALateRecord` in internal/client/session | keeping the entry's link; this was a real fault | only the liars were followed |
 | After an outage, a lying entry is the only server that is asked for a late record | `TestTrapALateRecordIsAskedOfServersThatWereUnreachable`, there | ignoring back-offs; this was a real fault | the client asked nobody else |
 | Six silent servers agree on the number zero | `TestTrapOneLiarCannotGiveAClientTheNumberZero`, there | telling no number from zero; this was a real fault | one server's word changed the client's number |
 | One server holds up a join | `TestTrapNoServerHoldsUpAJoin` | the short wait for the last copy, and acting on news at once | 45 s, or 135 s after a move or a new era |

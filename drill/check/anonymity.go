@@ -27,17 +27,16 @@ func (c *checker) sortedPosts() {
 }
 
 // patientRetry: a client sends a post again only on the word of a co-signed round, never because it
-// tired of waiting. If the servers may have counted the post, the client first skips a round.
+// tired of waiting. The client first skips a round.
 func (c *checker) patientRetry() {
 	for _, post := range c.posts {
 		sent := slices.Concat(post.Saved, post.Retried, post.Published)
 		for _, retry := range post.Retried {
 			r, seen := c.Round(retry.Round)
-			mayBeCounted := r.Status == history.Aborted || r.Unrecovered > 0
 			if seen && c.beforeClose(retry, r) || !seen && !c.afterTheEnd(retry.Round) {
 				c.fail("post %d was given up for round %d before that round was decided", retry.Post, retry.Round)
-			} else if mayBeCounted && inRound(sent, retry.Round+1) {
-				c.fail("post %d may have been counted in round %d, and went in the very next", retry.Post, retry.Round)
+			} else if inRound(sent, retry.Round+1) {
+				c.fail("post %d was not in round %d, and went in the very next", retry.Post, retry.Round)
 			}
 		}
 		for _, first := range post.Saved {

@@ -36,8 +36,8 @@ func valid() *scenario {
 		history.Event{Event: history.Saved, T: 13, Client: 1, Post: 1, Round: 2, Servers: five},
 		history.Event{Event: history.Published, T: 21, Client: 1, Post: 1, Round: 2},
 		history.Event{Event: history.Retry, T: 21, Client: 2, Post: 2, Round: 2},
-		history.Event{Event: history.Saved, T: 23, Client: 2, Post: 2, Round: 3, Servers: five},
-		history.Event{Event: history.Published, T: 31, Client: 2, Post: 2, Round: 3},
+		history.Event{Event: history.Saved, T: 33, Client: 2, Post: 2, Round: 4, Servers: five},
+		history.Event{Event: history.Published, T: 41, Client: 2, Post: 2, Round: 4},
 		history.Event{Event: history.End, T: 10*lastRound + 2, Round: lastRound},
 	)
 	for n := uint64(0); n <= lastRound; n++ {
@@ -46,7 +46,7 @@ func valid() *scenario {
 			s.add(history.Event{Event: history.Round, T: closed + 1, Server: server, Round: n,
 				Status: history.Published,
 				Closed: closed, Deadline: closed, Capacity: 10, Participants: 10, Signers: five, Digest: fmt.Sprint(n),
-				Posts: map[uint64][]string{2: {"a"}, 3: {"b"}}[n], Excluded: map[uint64][]uint32{3: {attacker}}[n]})
+				Posts: map[uint64][]string{2: {"a"}, 4: {"b"}}[n], Excluded: map[uint64][]uint32{3: {attacker}}[n]})
 		}
 		if n >= 3 {
 			s.add(history.Event{
@@ -180,7 +180,7 @@ func (s *scenario) spamOf(client uint32, n uint64, texts ...string) {
 	s.add(history.Event{
 		Event: history.Attack, T: 10*float64(n) - 8, Client: client, Round: n, Kind: "spam", Texts: texts,
 	})
-	s.round(n, func(e *history.Event) { e.Posts = texts })
+	s.round(n, func(e *history.Event) { e.Posts = slices.Concat(e.Posts, texts) })
 }
 
 func (s *scenario) participants(round uint64, n int) {
@@ -257,9 +257,9 @@ var violationCases = []violationCase{
 	}},
 	{"never_silent", "never heard", func(s *scenario) { s.edit(history.Published, 2, remove) }},
 	{"exactly_once", "post 2 of client 2 was not published", func(s *scenario) {
-		s.edit(history.Saved, 3, remove)
-		s.edit(history.Published, 3, remove)
-		s.round(3, func(e *history.Event) { e.Posts = nil })
+		s.edit(history.Saved, 4, remove)
+		s.edit(history.Published, 4, remove)
+		s.round(4, func(e *history.Event) { e.Posts = nil })
 	}},
 	{"texts_add_up", "which does not have it", func(s *scenario) { s.round(2, func(e *history.Event) { e.Posts = nil }) }},
 	{"texts_add_up", `"a", which is doubled`, func(s *scenario) {
@@ -269,7 +269,7 @@ var violationCases = []violationCase{
 		s.round(6, func(e *history.Event) { e.Posts = []string{"z"} })
 	}},
 	{"texts_add_up", `round 3 has "x"`, func(s *scenario) {
-		s.round(3, func(e *history.Event) { e.Posts = []string{"b", "x"} })
+		s.round(3, func(e *history.Event) { e.Posts = []string{"x"} })
 	}},
 	{"exactly_once", "published 2 times", func(s *scenario) {
 		s.add(history.Event{Event: history.Published, T: 61, Post: 1, Round: 6})
@@ -337,6 +337,12 @@ var violationCases = []violationCase{
 	}},
 	{"patient_retry", "before that round was decided", func(s *scenario) {
 		s.edit(history.Retry, 2, func(e *history.Event) { e.T = 16 })
+	}},
+	{"patient_retry", "the very next", func(s *scenario) {
+		s.edit(history.Saved, 4, func(e *history.Event) { e.T, e.Round = 23, 3 })
+		s.edit(history.Published, 4, func(e *history.Event) { e.T, e.Round = 31, 3 })
+		s.round(3, func(e *history.Event) { e.Posts = []string{"b"} })
+		s.round(4, func(e *history.Event) { e.Posts = nil })
 	}},
 	{"patient_retry", "sent again", func(s *scenario) {
 		s.edit(history.Retry, 2, func(e *history.Event) { e.Event, e.Servers = history.Saved, five })
@@ -418,7 +424,7 @@ var violationCases = []violationCase{
 	}},
 	{"eras", "only opens an era", func(s *scenario) { s.replace(1, 3) }},
 	{"no_early_word", "no reader saw", func(s *scenario) {
-		s.edit(history.Published, 3, func(e *history.Event) { e.Round = 20 })
+		s.edit(history.Published, 4, func(e *history.Event) { e.Round = 20 })
 	}},
 	{"no_early_word", "was not out", func(s *scenario) { s.round(2, abort(history.Overfull, 15)) }},
 	{"no_early_word", "was not out", func(s *scenario) { s.fault("skew", 15, 25, 1, 2); s.earlyWord() }},
@@ -541,15 +547,11 @@ func TestValidHistories(t *testing.T) {
 		"exit on a full disk":  func(s *scenario) { s.fault("full-disk", 45, 55, 1); s.exit(1, 55.02) },
 		"one text twice": func(s *scenario) {
 			s.edit(history.Post, 0, func(e *history.Event) { e.Text = "a" })
-			s.round(3, func(e *history.Event) { e.Posts = []string{"a"} })
+			s.round(4, func(e *history.Event) { e.Posts = []string{"a"} })
 		},
 		"jammed, and told": func(s *scenario) {
 			s.add(history.Event{Event: history.Saved, T: 13, Post: 2, Round: 2, Servers: five})
 			s.round(2, func(e *history.Event) { e.Unrecovered = 4 })
-			s.edit(history.Saved, 3, func(e *history.Event) { e.T, e.Round = 33, 4 })
-			s.edit(history.Published, 3, func(e *history.Event) { e.T, e.Round = 41, 4 })
-			s.round(3, func(e *history.Event) { e.Posts = nil })
-			s.round(4, func(e *history.Event) { e.Posts = []string{"b"} })
 		},
 		"spam just after a conviction": func(s *scenario) { s.spamOf(attacker, 4, "buy") },
 		"three clocks ahead":           func(s *scenario) { s.fault("skew", 15, 25, 1, 2, 3); s.earlyWord() },

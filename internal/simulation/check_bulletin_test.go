@@ -91,6 +91,9 @@ func (w *testCluster) checkBuilt(u *upload, encoder submission.Encoder) {
 		"invariant 3: the submission of client %d has a size of its own", u.client.number)
 	w.require(w.sent(u.client, u.Header.Round) == nil,
 		"invariant 3: client %d makes two headers for round %d", u.client.number, u.Header.Round)
+	previous := w.sent(u.client, u.Header.Round-1)
+	w.require(!u.counts || previous == nil || previous.post.Text != u.post.Text,
+		"promise 4: client %d sends a post again in the very next round, %d", u.client.number, u.Header.Round)
 	w.recordUpload(u)
 }
 

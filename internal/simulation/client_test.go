@@ -173,7 +173,7 @@ func (s *clientRun) Saved(round uint64, _ uint32, servers []int) {
 }
 
 func (s *clientRun) Settle(res session.Result) {
-	id, published := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests, InTime: res.InTime})
+	id, published := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests})
 	s.w.checkSettled(s.client, res.Record, id != 0, published)
 }
 

@@ -158,12 +158,11 @@ type Evidence struct {
 	Federation [32]byte
 	Included   bool           // a receipt and the record show that the submission was published,
 	Digests    record.Digests // or else these are all the round's digests
-	InTime     bool           // the record came in time for a retry in the very next round
 }
 
 // Settle applies a verified record. It returns the ID of the post that was sent
 // in that round, or zero. If published, the post is overwritten; if not, it waits
-// to be sent again.
+// for the round after next.
 func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool) {
 	o.forecasts[r.Number%2] = forecast{r.Number + 2, uint64(r.Participants)}
 	var sent Post
@@ -175,13 +174,9 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	if e.Included {
 		listed = 1
 	}
-	sent.sent, sent.round, sent.Nonce = 0, r.Number+1, 0
-	if !e.InTime || r.Outcome != record.Published || r.Unrecovered > 0 {
-		// A post that comes back in the next round shows that its sender had this record
-		// in time, which its entry must not decide. And the servers may have counted the post, and
-		// can watch for its return. Everyone in the round after has the record.
-		sent.round++
-	}
+	// A post that came back in the next round would show that its sender had this record in time,
+	// which the network can decide. Everyone in the round after has the record, for its terms.
+	sent.sent, sent.round, sent.Nonce = 0, r.Number+2, 0
 	shifting := 0
 	for i := range o.slots {
 		p, next := &o.slots[i], new(Post)

@@ -23,9 +23,9 @@ func anyRound(round, nonce uint64) NextRound {
 	return NextRound{Round: round, Chance: record.Certain, CutOff: later, Now: later, Nonce: nonce}
 }
 
-// byDigests is the evidence of a record that came in time.
+// byDigests is the evidence of a record with its digests.
 func byDigests(r *record.Record) Evidence {
-	return Evidence{Federation: fed.ID(), Digests: r.Digests(fed), InTime: true}
+	return Evidence{Federation: fed.ID(), Digests: r.Digests(fed)}
 }
 
 // Whatever becomes of each round, and wherever the client crashes, every post
@@ -120,6 +120,7 @@ func FuzzParse(f *testing.F) {
 // must not depend on whether its sender's entry handed over the record in time.
 func TestTrapRetryDoesNotShowWhoHadTheRecord(t *testing.T) {
 	for _, verdict := range []record.Verdict{
+		{Outcome: record.Published},
 		{Outcome: record.Published, Count: 4, Unrecovered: 4},
 		{Outcome: record.GaveUp},
 		{Outcome: record.TooFew},

@@ -10,41 +10,28 @@ type backupSet struct {
 	jitter   jitter
 	schedule *schedule
 	servers  *serverPool
-	settler  *settler
 
-	isBackup    perLink[bool]
-	wasAsked    perServer[bool] // since the backups were last released, though the link may be gone
-	cursor      int             // the place in the client's order after which to go on asking
-	notBefore   time.Time       // a late record causes no new choice before then
-	gotRecord   bool            // a current record has come since the last choice
-	urgentRound *pendingRound   // the last round whose cut-off made a record urgent
+	isBackup  perLink[bool]
+	wasAsked  perServer[bool] // since the backups were last released, though the link may be gone
+	cursor    int             // the place in the client's order after which to go on asking
+	notBefore time.Time       // a late record causes no new choice before then
+	gotRecord bool            // a current record has come since the last choice
 }
 
 // has reports whether a server is connected as a backup.
 func (b *backupSet) has(p *peer) bool { return p.link != nil && *b.isBackup.of(p.link) }
 
-// choose picks new backups if the next record is late or urgent. It ignores back-offs, or after
+// choose picks new backups if the next record is late. It ignores back-offs, or after
 // an outage a lying entry could be the only server that is asked.
-//
-// A client without an entry needs no backups for a late record, because entryChooser is already
-// trying every server. But entryChooser tries one at a time, and keeps to each back-off. An urgent
-// record leaves no time for that. While a record is urgent, a lost backup is also replaced.
+// A client without an entry needs no backups, because entryChooser is already trying every server.
 func (b *backupSet) choose() {
-	urgent, following := b.settler.isUrgent(), b.schedule.round(b.schedule.next+1)
-	becameUrgent := urgent && b.urgentRound != following
-	if becameUrgent {
-		b.urgentRound = following
-	}
-	if becameUrgent || b.recordIsLate() && b.servers.entry != nil {
-		b.notBefore = b.clock.after(b.jitter.between(b.period/2, b.period) + b.longTimeout)
-		b.release()
-		b.gotRecord = false
-		if entry := b.servers.entry; entry != nil {
-			b.add(entry.peer) // so that its link is kept if a liar becomes the entry
-		}
-	} else if !urgent {
+	if !b.recordIsLate() || b.servers.entry == nil {
 		return
 	}
+	b.notBefore = b.clock.after(b.jitter.between(b.period/2, b.period) + b.longTimeout)
+	b.release()
+	b.gotRecord = false
+	b.add(b.servers.entry.peer) // so that its link is kept if a liar becomes the entry
 	peers := b.servers.peers
 	for tried := 0; tried < len(peers) && b.servers.count(b.has) < MinAgreeing; tried++ {
 		b.cursor = (b.cursor + 1) % len(peers)

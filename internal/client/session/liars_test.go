@@ -12,44 +12,40 @@ import (
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// An urgentSession is a client that will have no receipt for its next round, among two liars.
-type urgentSession struct {
+// A lateSession is a client whose next record is late, among two liars.
+type lateSession struct {
 	*testSession
 	liars   []*peer
 	stalled map[*peer]bool
-	cutOff  time.Time // of the round after
-	dials   int
 }
 
-func (h *urgentSession) Dial(*Link, int) Socket { h.dials++; return nopSocket{} }
-
-// startUrgent returns a client whose next record has just become urgent. The liars are at those
+// startLate returns a client whose next record has just become late. The liars are at those
 // places in its order, and have called themselves stalled. The client asks others from the place
 // after asked.
-func startUrgent(first, second, asked int) *urgentSession {
-	h := &urgentSession{testSession: start()}
-	h.servers.network, *h.timing, h.backups.cursor = h, timingFor(period, federation.Factored), asked
+func startLate(first, second, asked int) *lateSession {
+	h := &lateSession{testSession: start()}
+	*h.timing, h.backups.cursor = timingFor(period, federation.Factored), asked
 	h.liars = []*peer{h.servers.peers[first], h.servers.peers[second]}
 	h.stalled = map[*peer]bool{h.liars[0]: true, h.liars[1]: true}
-	next := h.schedule.round(h.schedule.next + 1)
-	next.urgentWindow, h.cutOff = h.longTimeout, h.schedule.cutOffOf(next)
+	next := h.schedule.nextRound()
+	lateAt := h.schedule.deadlineOf(next).Add(next.grace)
 	h.sendStatus(h.servers.peers[0])
-	h.advance(h.cutOff.Sub(h.clock.now) - h.longTimeout - time.Second)
-	for h.clock.now.Before(h.cutOff.Add(-h.longTimeout)) {
+	h.advance(lateAt.Sub(h.clock.now) - time.Second)
+	for h.clock.now.Before(lateAt) {
 		h.tick()
 	}
 	return h
 }
 
 // sendStatus takes in a server's status, if the server is connected.
-func (h *urgentSession) sendStatus(p *peer) {
+func (h *lateSession) sendStatus(p *peer) {
 	now := uint64(h.time.Wall.UnixMilli())
 	status := &wire.Status{Standing: federation.Enrolled, Next: h.schedule.next, Stalled: h.stalled[p], Now: now}
 	h.step(Event{Link: p.link, Message: status})
 }
 
 // tick lets a moment pass, in which every server that was dialled sends a Status.
-func (h *urgentSession) tick() {
+func (h *lateSession) tick() {
 	h.advance(100 * time.Millisecond)
 	for range h.servers.peers {
 		if i := slices.IndexFunc(h.servers.peers, func(p *peer) bool { return p.link != nil && !p.link.hasStatus() }); i >= 0 {
@@ -59,7 +55,7 @@ func (h *urgentSession) tick() {
 }
 
 // honestFollowed returns an honest server that has been asked for the record and is still connected, or nil.
-func (h *urgentSession) honestFollowed() *peer {
+func (h *lateSession) honestFollowed() *peer {
 	for _, p := range h.servers.peers {
 		if p.link != nil && *h.follower.lastFollow.of(p.link) != nil && !slices.Contains(h.liars, p) {
 			return p
@@ -68,16 +64,15 @@ func (h *urgentSession) honestFollowed() *peer {
 	return nil
 }
 
-// A client that has missed a round follows three servers until the next cut-off, so that no liar decides in
-// which round its post goes again. Here liars come and go, and take the entry's place whenever they can.
-func TestTrapLiarsCannotEndAnUrgentFetch(t *testing.T) {
+// A client follows three servers while a record is late, so that no liar keeps the record from it.
+// Here liars come and go, and take the entry's place whenever they can.
+func TestTrapLiarsCannotEndTheFetchOfALateRecord(t *testing.T) {
 	for _, places := range [][2]int{{0, 1}, {0, 2}, {0, 6}, {1, 2}} {
 		for asked := range federation.Size {
-			h, random := startUrgent(places[0], places[1], asked), rand.New(rand.NewPCG(uint64(asked), 0))
-			for ; h.clock.now.Before(h.cutOff); h.tick() {
+			h, random := startLate(places[0], places[1], asked), rand.New(rand.NewPCG(uint64(asked), 0))
+			for end := h.clock.after(period / 2); h.clock.now.Before(end); h.tick() {
 				if h.honestFollowed() == nil {
-					t.Errorf("liars at %v, asking from %d: only they are followed, %v before the cut-off",
-						places, asked, h.cutOff.Sub(h.clock.now))
+					t.Errorf("liars at %v, asking from %d: only they are followed", places, asked)
 					break
 				}
 				if liar := h.liars[random.IntN(2)]; random.IntN(10) == 0 {
@@ -88,26 +83,6 @@ func TestTrapLiarsCannotEndAnUrgentFetch(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-// A connection can break with no fault of its server's, as when a liar brings news that the server has moved.
-func TestAnUrgentFetchReplacesEachLostLinkButAsksNobodyTwice(t *testing.T) {
-	h := startUrgent(0, 6, 5)
-	h.stalled[h.liars[0]] = false // so that the client has a fit entry, and looks for no other
-	h.sendStatus(h.liars[0])
-	for lost := range federation.Quorum {
-		h.tick()
-		p := h.honestFollowed()
-		if p == nil {
-			t.Fatalf("after losing %d honest servers, the client follows only the liars", lost)
-		}
-		h.step(Event{Link: p.link, Err: io.EOF})
-	}
-	dials := h.dials
-	h.tick()
-	if h.dials != dials || h.honestFollowed() != nil {
-		t.Error("having lost every honest server, the client asks one again")
 	}
 }
 

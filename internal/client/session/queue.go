@@ -30,6 +30,5 @@ type Result struct {
 	Included bool
 	Digests  record.Digests
 
-	InTime bool   // a missing post may go in the very next round
-	Why    string // why a post would be missing
+	Why string // why a post would be missing
 }

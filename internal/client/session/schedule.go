@@ -25,10 +25,6 @@ type pendingRound struct {
 	learnedAt time.Time     // when the terms arrived
 	uploadAt  time.Time     // by the federation's clock
 	grace     time.Duration // how long after the deadline the record is late
-
-	// If a retry in this round may depend on the previous round's record, that record is
-	// urgent for this long before the cut-off. Zero means never.
-	urgentWindow time.Duration
 }
 
 // round returns the pending round with that number, or nil.
@@ -59,9 +55,6 @@ func (s *schedule) learnTerms(number uint64, terms record.Terms) {
 		number: number, terms: terms, learnedAt: s.clock.now,
 		uploadAt: terms.Deadline.Add(s.jitter.between(0, s.spread) - s.cutOff),
 		grace:    s.jitter.between(s.period/2, s.period*3/4),
-	}
-	if s.retriesInNextRound() {
-		r.urgentWindow = s.jitter.between(s.longTimeout, s.longTimeout*5/4) // so that clients differ
 	}
 	s.rounds[number%2] = r
 	if s.nextRound() == nil {

@@ -22,9 +22,6 @@ func (s *settler) result(v *update.Verified) (res Result, settled bool) {
 	res = Result{Record: r, Digests: v.Digests, Why: s.whyMissing(r)}
 	res.Included = s.uploader.hasReceipt(r.Number) && r.Outcome == record.Published && r.Unrecovered == 0 &&
 		!slices.Contains(r.Convicted, s.uploader.uploadTo(r.Number).submissionID.Client)
-	if following := s.schedule.round(r.Number + 1); following != nil {
-		res.InTime = s.retriesInNextRound() && s.clock.now.Before(s.schedule.cutOffOf(following))
-	}
 	return res, !s.uploader.mayHaveBuilt(r.Number) || res.Included || v.Complete()
 }
 
@@ -49,16 +46,4 @@ func (s *settler) expectsToNeedDigests(number uint64) bool {
 	up := s.uploader.uploadTo(number)
 	return s.uploader.mayHaveBuilt(number) &&
 		(up == nil || !up.hasReceipt && !s.clock.now.Before(s.schedule.deadlineOf(up.round)))
-}
-
-// isUrgent reports whether the client may have missed the round of the next record, and has
-// just enough time left to settle that round before the cut-off of the round that follows.
-func (s *settler) isUrgent() bool {
-	next := s.schedule.next
-	following := s.schedule.round(next + 1)
-	if following == nil || following.urgentWindow == 0 || s.maySkip() || s.uploader.hasReceipt(next) {
-		return false
-	}
-	cutOff := s.schedule.cutOffOf(following)
-	return s.clock.due(cutOff.Add(-following.urgentWindow)) && s.clock.now.Before(cutOff)
 }
