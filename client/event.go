@@ -10,7 +10,7 @@ import (
 // A Kind says what an [Event] reports.
 type Kind string
 
-// The steps of a post, which is "it" below. After a crash, the last Published or Retry may be reported
+// The steps of a post, which is "it" below. After a crash, the last Published, Retry or Kept may be reported
 // a second time, for the same round.
 const (
 	Accepted  Kind = "accepted"  // it is in the queue, in memory
@@ -19,6 +19,8 @@ const (
 	Saved     Kind = "saved"     // Servers, five or more, have signed that it is in Round
 	Published Kind = "published" // it is in the co-signed record of Round
 	Retry     Kind = "retry"     // it is not in that record, for the reason Why, and will go again
+	Kept      Kind = "kept"      // it is not out, for the reason Why, and waits for Client.SendAgain or Client.Cancel
+	Released  Kind = "released"  // it will go again; until the next round's write, a crash leaves it kept
 	Withdrawn Kind = "withdrawn" // the folder says that it goes in no further round; only with Config.Autosave
 	Cancelled Kind = "cancelled" // it is gone from the folder, and was never published
 )

@@ -26,6 +26,8 @@ var (
 	ErrTooLate = outbox.ErrTooLate
 	// ErrNoSuchPost is returned by [Client.Cancel] for a post that is not in the queue.
 	ErrNoSuchPost = outbox.ErrNoSuchPost
+	// ErrNotKept is returned by [Client.SendAgain] for a post that is not kept.
+	ErrNotKept = outbox.ErrNotKept
 )
 
 // Guards say what a post waits for. The zero value is the safe one:
@@ -61,7 +63,8 @@ type PostID uint64
 // write and no message: the text is safe from a crash only after its [Queued]
 // event, which comes with the next round's write, or sooner with [Config.Autosave].
 // Posts go out one a round, oldest first, until each is published, which happens
-// exactly once. Each waits for [Config.Guards] first.
+// exactly once. Each waits for [Config.Guards] first. The exception is a post that is
+// [Kept]: it goes only after [Client.SendAgain], and later posts pass it.
 func (c *Client) Post(text string) (PostID, error) { return c.PostWith(text, c.guards) }
 
 // PostWith is [Client.Post] with guards of the post's own.
@@ -97,21 +100,53 @@ func (c *Client) Cancel(id PostID) error {
 	return c.state.Outbox.Cancel(uint64(id), time.Now())
 }
 
+// A Reason says why a post is kept until its owner has decided. The zero Reason means that it is not.
+type Reason = outbox.Reason
+
+// The reasons.
+const (
+	// Voided means that five operators ended the post's round without publishing it. Two lying
+	// servers may have read the text. If it comes back, they may see who came back with it.
+	Voided = outbox.Voided
+)
+
+var whyKept = map[Reason]string{
+	Voided: "its round was voided, and servers may have read it: sending it again could identify you",
+}
+
+// SendAgain lets a [Kept] post go, with the guards that it had. That can identify its owner, so
+// call it only on the word of a person who has been told why the post was kept. It returns at once, and
+// causes no write and no message.
+func (c *Client) SendAgain(id PostID) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopped {
+		return ErrStopped
+	}
+	if err := c.state.Outbox.Release(uint64(id), time.Now()); err != nil {
+		return err
+	}
+	c.events.add(Event{Kind: Released, Post: id})
+	return nil
+}
+
 // A Waiting post is one that has not been seen published.
 type Waiting struct {
 	ID         PostID
 	Text       string
 	Guards     Guards
-	Sent       bool // it is in a round that is not settled
-	Cancelling bool // Cancel has been called
+	Sent       bool   // it is in a round that is not settled
+	Cancelling bool   // Cancel has been called
+	Kept       Reason // unless this is zero, it waits for SendAgain or Cancel
 }
 
-// Waiting returns the queue, oldest first.
+// Waiting returns the queue, oldest first. Look at it after [Open]: a post that an earlier run
+// kept has no new event.
 func (c *Client) Waiting() (queue []Waiting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.state.Outbox.Posts() {
-		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling()})
+		queue = append(queue, Waiting{PostID(p.ID), p.Post().Text, p.Guards(), p.Sent(), p.Cancelling(), p.Kept()})
 	}
 	return queue
 }
@@ -168,19 +203,21 @@ func (q *queue) Saved(round uint64, client uint32, servers []int) {
 	q.events.add(Event{Kind: Saved, Post: q.posts[round%2], Round: round, Servers: servers})
 }
 
-// Settle is the only way in which a post is ever sent again.
+// No post is ever sent again before Settle has seen that its round lacks it.
 func (q *queue) Settle(res session.Result) {
 	r := res.Record
 	q.firstUnsettled = r.Number + 1
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.events.add(Event{Kind: Verified, Round: r.Number, Record: r})
-	id, published := q.state.Outbox.Settle(r, outbox.Evidence{
+	id, published, kept := q.state.Outbox.Settle(r, outbox.Evidence{
 		Federation: q.id.Federation, Included: res.Included, Digests: res.Digests,
 	})
 	e := Event{Kind: Retry, Post: PostID(id), Round: r.Number, Why: res.Why}
 	if published {
 		e.Kind, e.Why = Published, ""
+	} else if kept != 0 {
+		e.Kind, e.Why = Kept, whyKept[kept]
 	}
 	q.events.add(e)
 }

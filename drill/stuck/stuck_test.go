@@ -93,6 +93,7 @@ type fixture struct {
 	mu     sync.Mutex
 	events map[client.PostID][]client.Event
 	texts  map[client.PostID]string
+	owners map[client.PostID]*client.Client
 }
 
 func start(t *testing.T) *fixture {
@@ -109,6 +110,7 @@ func start(t *testing.T) *fixture {
 		Net: must.Get(localnet.Create(t.TempDir(), localnet.Plan{Rules: rules, Addresses: addresses})),
 		t:   t, program: localnettest.Binary(t, "lanternwall"),
 		events: map[client.PostID][]client.Event{}, texts: map[client.PostID]string{},
+		owners: map[client.PostID]*client.Client{},
 	}
 	t.Cleanup(func() {
 		f.Stop()
@@ -193,7 +195,8 @@ func (f *fixture) postUntilStuck() (round uint64) {
 		c := must.Get(client.Open(config))
 		for i := range 2 {
 			text := fmt.Sprintf("post %d of client %d", i, serial)
-			f.texts[must.Get(c.Post(text))] = text
+			id := must.Get(c.Post(text))
+			f.texts[id], f.owners[id] = text, c
 		}
 		running.Go(func() { c.Run(f.t.Context()) })
 	}
@@ -270,9 +273,19 @@ func (f *fixture) read(n int, count uint64) (rounds []*record.Round) {
 	return nil
 }
 
-// check requires that rounds go on, that every post comes out exactly once, and that the
-// readers of those servers see the same.
+// check requires that rounds go on, that a voided post waits for its owner's word, that every post
+// then comes out exactly once, and that the readers of those servers see the same.
 func (f *fixture) check(voided uint64, servers ...int) {
+	f.until("every post is published or kept", func() bool {
+		return len(f.seen(client.Published))+len(f.seen(client.Kept)) >= len(f.texts)
+	})
+	asked := f.status(4).NextRound + 2 // a retry would be out by then
+	f.until("rounds have passed", func() bool { return f.status(4).NextRound > asked })
+	for post := range f.seen(client.Kept) {
+		if err := f.owners[post].SendAgain(post); err != nil {
+			f.t.Fatalf("%q has not waited for its owner: %v", f.texts[post], err)
+		}
+	}
 	f.until("every post is published", func() bool { return len(f.seen(client.Published)) == len(f.texts) })
 	count := f.status(4).NextRound + 3 // a second copy would come two rounds after the first
 	rounds := f.read(4, count)
@@ -298,7 +311,12 @@ func (f *fixture) check(voided uint64, servers ...int) {
 			f.t.Errorf("%q is in the rounds %v, and its sender was told of round %d", f.texts[post], in, told)
 		}
 	}
-	if len(f.seen(client.Retry)) < rounds[voided].Count {
-		f.t.Errorf("round %d had %d posts, but only %d were retried", voided, rounds[voided].Count, len(f.seen(client.Retry)))
+	if len(f.seen(client.Kept)) < rounds[voided].Count {
+		f.t.Errorf("round %d had %d posts, but only %d were kept", voided, rounds[voided].Count, len(f.seen(client.Kept)))
+	}
+	for post, round := range f.seen(client.Kept) {
+		if rounds[round].Outcome != record.Voided {
+			f.t.Errorf("%q was kept after round %d, which is %v", f.texts[post], round, rounds[round].Outcome)
+		}
 	}
 }

@@ -33,6 +33,9 @@ type client struct {
 	outboxSnapshot []byte     // of its outbox, on disk
 	queued         []string   // every text that has been in one
 	run            *clientRun // or nil
+
+	voided    []uint64 // the posts that were in a voided round, and have not had their owner's word since
+	undecided bool     // its owner does not give that word
 }
 
 // An upload is a real submission, and the truth about it.
@@ -157,9 +160,16 @@ func (s *clientRun) Build(round uint64, terms record.Terms, cutOff time.Time, nu
 		must.Get(0, s.outbox.Add(w.Uint64()|1, text, outbox.Guards{Crowd: outbox.AnyCrowd, NoWait: true}, cutOff.Add(-time.Second)))
 		s.queued = append(s.queued, text)
 	}
+	for _, p := range s.outbox.Posts() {
+		if p.Kept() == outbox.Voided && !s.undecided {
+			must.Get(0, s.outbox.Release(p.ID, cutOff.Add(-time.Second)))
+			s.voided = slices.DeleteFunc(s.voided, func(id uint64) bool { return id == p.ID })
+		}
+	}
 	post := s.outbox.Take(outbox.NextRound{
 		Round: round, Chance: terms.Chance, CutOff: cutOff, Now: s.time().Wall, Random: uint16(w.Uint32()), Nonce: w.Uint64() & table.MaxNonce(),
 	})
+	w.require(!slices.Contains(s.voided, post.ID), "promise 4: client %d sends a voided post again unasked", number)
 	u := &upload{client: s.client, post: post.Post(), counts: post.ID != 0}
 	u.Submission = must.Get(s.sender.Build(round, number, spyEncoder{table, u}, terms.SealingKeys, &post.Padded))
 	s.outboxSnapshot = s.outbox.Snapshot()
@@ -173,7 +183,10 @@ func (s *clientRun) Saved(round uint64, _ uint32, servers []int) {
 }
 
 func (s *clientRun) Settle(res session.Result) {
-	id, published := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests})
+	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests})
+	if id != 0 && res.Record.Outcome == record.Voided {
+		s.voided = append(s.voided, id)
+	}
 	s.w.checkSettled(s.client, res.Record, id != 0, published)
 }
 

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +15,7 @@ import (
 func postCommand() *cobra.Command {
 	var flags clientFlags
 	var crowd int
-	var noWait, cancel bool
+	var noWait, cancel, kept bool
 	cmd := &cobra.Command{
 		Use:   "post [TEXT]",
 		Short: "Hand a text to your running client, and wait until it is published",
@@ -21,7 +23,9 @@ func postCommand() *cobra.Command {
 			"Without an argument the text is read from the input, which keeps it out of your shell's\n" +
 			"history, and from other users of this machine.\n\n" +
 			"The post waits while the crowd is small, and for a while after the client's first round.\n" +
-			"Ctrl-C cancels it, until the cut-off of its round. So does --cancel, from another terminal.",
+			"Ctrl-C cancels it, until the cut-off of its round. So does --cancel, from another terminal.\n\n" +
+			"A post that would be risky to send again is kept, and the command fails. --kept shows each\n" +
+			"such post, and asks what to do with it.",
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) > 1 {
 				return errors.New("that is more than one text: put quotes around the whole post")
@@ -32,6 +36,9 @@ func postCommand() *cobra.Command {
 			say := func(step string) { fmt.Fprintln(cmd.OutOrStdout(), step) }
 			if cancel {
 				return page.Cancel(cmd.Context(), flags.home, say)
+			}
+			if kept {
+				return page.Review(cmd.Context(), flags.home, askAboutKept(cmd), say)
 			}
 			text, err := argumentOrInput(cmd, args, "Your post: ")
 			if err != nil {
@@ -48,5 +55,20 @@ func postCommand() *cobra.Command {
 	cmd.Flags().IntVar(&crowd, "crowd", 100, "wait for a crowd of this many `members`: 0, 100, 1000 or 10000")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "do not wait although the client has only just started")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "post nothing, and cancel every post that is waiting")
+	cmd.Flags().BoolVar(&kept, "kept", false, "post nothing, and ask about each post that is kept until you decide")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "kept")
 	return cmd
+}
+
+// askAboutKept returns the question for [page.Review]. Any answer but the two words leaves a post kept.
+func askAboutKept(cmd *cobra.Command) func(text, why string) (page.Decision, error) {
+	input := bufio.NewReader(cmd.InOrStdin())
+	return func(text, why string) (page.Decision, error) {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s\n%s\n", text, why)
+		answer, err := promptAndRead(cmd, "Type send or erase, or press Enter to keep it: ", func() ([]byte, error) {
+			line, _ := input.ReadBytes('\n') // the end of the input is no answer
+			return line, nil
+		})
+		return map[string]page.Decision{"send": page.SendAgain, "erase": page.Erase}[strings.TrimSpace(string(answer))], err
+	}
 }

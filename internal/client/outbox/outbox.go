@@ -37,6 +37,7 @@ type Post struct {
 	cancelledAt     uint64 // in the same unit, or zero if not cancelled
 	minCrowd        uint16 // the smallest crowd that it may go in
 	hasNewcomerWait uint8  // 1 or 0
+	kept            Reason // unless this is zero, it goes in no further round
 }
 
 // setIf makes p a copy of q if when is 1, and leaves p alone if when is 0. It takes constant time.
@@ -51,6 +52,7 @@ func (p *Post) setIf(when int, q *Post) {
 	p.cancelledAt ^= (p.cancelledAt ^ q.cancelledAt) & mask
 	p.minCrowd ^= (p.minCrowd ^ q.minCrowd) & uint16(mask)
 	p.hasNewcomerWait ^= (p.hasNewcomerWait ^ q.hasNewcomerWait) & uint8(mask)
+	p.kept ^= (p.kept ^ q.kept) & Reason(mask)
 	for i := 0; i < record.MaxText; i += 8 {
 		a, b := binary.LittleEndian.Uint64(p.Text[i:]), binary.LittleEndian.Uint64(q.Text[i:])
 		binary.LittleEndian.PutUint64(p.Text[i:], a^(a^b)&mask)
@@ -141,7 +143,7 @@ func (o *Outbox) Take(t NextRound) (taken Post) {
 		p := &o.slots[i]
 		selected := searching & lessOrEqual(1, p.ID) & lessOrEqual(p.round, t.Round) &^ int(p.sent) &^
 			lessOrEqual(cutOff, p.writtenAt)
-		selected &^= o.held(p, t.Round) | p.cancelledBefore(cutOff, now)
+		selected &^= o.held(p, t.Round) | p.cancelledBefore(cutOff, now) | lessOrEqual(1, uint64(p.kept))
 		searching &^= selected
 		// If the clock has been set back, a post must not wait for the clock to catch up.
 		p.writtenAt ^= (p.writtenAt ^ now) & -uint64(lessOrEqual(now, p.writtenAt))
@@ -162,8 +164,8 @@ type Evidence struct {
 
 // Settle applies a verified record. It returns the ID of the post that was sent
 // in that round, or zero. If published, the post is overwritten; if not, it waits
-// for the round after next.
-func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool) {
+// for the round after next, or is kept for the reason that Settle returns.
+func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool, kept Reason) {
 	o.forecasts[r.Number%2] = forecast{r.Number + 2, uint64(r.Participants)}
 	var sent Post
 	for i := range o.slots {
@@ -177,6 +179,9 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 	// A post that came back in the next round would show that its sender had this record in time,
 	// which the network can decide. Everyone in the round after has the record, for its terms.
 	sent.sent, sent.round, sent.Nonce = 0, r.Number+2, 0
+	if r.Outcome == record.Voided {
+		sent.kept = max(sent.kept, Voided)
+	}
 	shifting := 0
 	for i := range o.slots {
 		p, next := &o.slots[i], new(Post)
@@ -188,7 +193,7 @@ func (o *Outbox) Settle(r *record.Record, e Evidence) (id uint64, published bool
 		p.setIf(selected, &sent)
 		p.setIf(shifting, next)
 	}
-	return sent.ID, listed == 1
+	return sent.ID, listed == 1, sent.kept
 }
 
 // hasDigest returns 1 if the digest of hash is among digests, and 0 if not. It always reads every
@@ -212,7 +217,7 @@ var errMalformed = errors.New("malformed outbox")
 
 func (p *Post) encode(b *cryptobyte.Builder) {
 	b.AddUint64(p.ID)
-	b.AddUint8(p.sent)
+	b.AddUint8(p.sent | uint8(p.kept)<<1)
 	b.AddUint64(p.round)
 	b.AddUint64(p.writtenAt)
 	b.AddUint64(p.cancelledAt)
@@ -230,10 +235,11 @@ func (p *Post) decode(s *cryptobyte.String) bool {
 		!s.ReadUint64(&p.Nonce) || !s.ReadUint8(&p.Length) || !s.CopyBytes(p.Text[:]) {
 		return false
 	}
+	p.sent, p.kept = p.sent&1, Reason(p.sent>>1)
 	if p.ID == 0 {
 		return true
 	}
-	if !slices.Contains(minCrowds, p.minCrowd) || p.hasNewcomerWait > 1 || p.sent > 1 ||
+	if !slices.Contains(minCrowds, p.minCrowd) || p.hasNewcomerWait > 1 || p.kept > Voided ||
 		record.CheckText(p.Post().Text) != nil {
 		return false
 	}

@@ -35,6 +35,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		"newcomer":       {{ID: 1, Padded: queued(1, "b").Padded, hasNewcomerWait: 1}},
 		"cancelled":      {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: 1}, queued(2, "c"), {ID: 3, Padded: queued(3, "d").Padded, cancelledAt: 1}, queued(4, "e")},
 		"cancelled late": {{ID: 1, Padded: queued(1, "b").Padded, cancelledAt: uint64(later.UnixMilli())}},
+		"kept":           {{ID: 1, Padded: queued(1, "b").Padded, kept: Voided}},
 		"lost":           {queued(1, "b")},
 	}
 	if name := os.Getenv("LANTERNWALL_QUEUE"); name != "" {
@@ -56,6 +57,8 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		box.Take(anyRound(6, 9))
 		box.Sweep()
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
+		box.Take(anyRound(7, 9))
+		box.Settle(&record.Record{Number: 7, Verdict: record.Verdict{Outcome: record.Voided}}, Evidence{})
 		return
 	}
 	slowtest.Mark(t) // only here, because the run below has no tag

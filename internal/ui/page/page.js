@@ -100,6 +100,11 @@ async function publish() {
 
 // The owner's posts. Each keeps its element, so that a button never moves from under a finger.
 
+// One slip of a finger must not identify anyone, so this asks first.
+function sendAgain(item) {
+  if (confirm(say("mine.sure"))) callAPI("again", item.dataset.id).catch(() => {});
+}
+
 function showPosts() {
   const list = $("#mine ul");
   for (const item of [...list.children]) {
@@ -110,19 +115,23 @@ function showPosts() {
     if (!item) {
       list.prepend(item = $("#post").content.firstElementChild.cloneNode(true));
       item.dataset.id = post.id;
-      $("button", item).addEventListener("click", () => callAPI("cancel", post.id).catch(() => {}));
+      $(".cancel", item).addEventListener("click", () => callAPI("cancel", post.id).catch(() => {}));
+      $(".again", item).addEventListener("click", () => sendAgain(item));
     }
     const step = post.steps.at(-1) ?? "accepted", ended = step === "published" || step === "cancelled";
     const figure = post.hold === "crowd" ? post.least : Math.ceil(state.newcomer / 60000);
     item.dataset.step = post.hold || step;
     setText($(".post", item), post.text);
     $(".post", item).hidden = !post.text;
-    // A post leaves the queue a moment before its last step is known.
-    if (post.text || ended) {
+    // A post leaves the queue, or is no longer kept, a moment before its step is known.
+    if (post.text && (post.hold || step !== "kept") || ended) {
       setText($(".step", item), post.hold ? say(`hold.${post.hold}`, number(figure)) : say(`step.${step}`));
     }
-    setText($("button", item), say("mine.cancel"));
-    $("button", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
+    setText($(".cancel", item), say("mine.cancel"));
+    $(".cancel", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
+    const kept = item.classList.toggle("kept", ["voided"].includes(post.hold));
+    setText($(".again", item), say("mine.again"));
+    $(".again", item).hidden = stopped || !kept;
   }
   $("#mine").hidden = state.posts.length === 0;
 }

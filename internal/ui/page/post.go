@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/lanternwall/lanternwall/client"
@@ -31,6 +32,9 @@ type Request struct {
 // ErrCancelled is returned by [Post] for a post that was cancelled in time.
 var ErrCancelled = errors.New("the post was cancelled, and will never be published")
 
+// ErrKept is returned for a post that is not out, and waits for its owner's word.
+var ErrKept = errors.New("the post is kept until you decide: send it again or erase it, on your page or with lanternwall post --kept")
+
 // Post hands over a text, and returns nil once the text is published. It talks only to the client
 // in r.Dir.
 func Post(ctx context.Context, r Request) error {
@@ -44,6 +48,9 @@ func Post(ctx context.Context, r Request) error {
 		return err
 	}
 	defer c.transport.CloseIdleConnections()
+	if kept, _ := c.kept(); len(kept) > 0 {
+		r.Progress("note: an earlier post is kept until you decide about it: see lanternwall post --kept")
+	}
 	guards := url.Values{"tell": {""}}
 	if r.Crowd != nil {
 		guards.Set("crowd", fmt.Sprint(*r.Crowd))
@@ -92,11 +99,68 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 	return late
 }
 
+// A Decision is what an owner wants done with a kept post.
+type Decision int
+
+// The decisions.
+const (
+	Keep Decision = iota
+	SendAgain
+	Erase
+)
+
+// Review asks about each post that the client in dir keeps for its owner's word. It then follows
+// the posts that were sent again or erased, until each has ended.
+func Review(ctx context.Context, dir string, ask func(text, why string) (Decision, error), progress func(string)) error {
+	c, err := connect(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer c.transport.CloseIdleConnections()
+	kept, err := c.kept()
+	if err != nil {
+		return err
+	} else if len(kept) == 0 {
+		progress("no post is being kept")
+	}
+	var decided []view.Post
+	for _, p := range kept {
+		decision, err := ask(p.Text, holdTexts[p.Hold])
+		if target := map[Decision]string{SendAgain: "again", Erase: "cancel"}[decision]; err == nil && target != "" {
+			decided, err = append(decided, p), c.call(http.MethodPost, target, p.ID, new(view.Reply))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, p := range decided {
+		earlier := len(p.Steps)
+		fromNow := func(sentence string) {
+			if earlier--; earlier < 0 {
+				progress(sentence)
+			}
+		}
+		if _, err := c.watch(p.ID, fromNow, func(_ string, step client.Kind) string { return stepTexts[step] }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// kept returns the posts that wait for their owner's word.
+func (c *apiClient) kept() ([]view.Post, error) {
+	var s view.State
+	err := c.call(http.MethodGet, "state", "", &s)
+	return slices.DeleteFunc(s.Posts, func(p view.Post) bool { return !p.Hold.Kept() }), err
+}
+
 var stepTexts = map[client.Kind]string{
 	client.Accepted:  "saving: leave the client running until it says queued",
 	client.Sent:      "sending",
 	client.Saved:     "saved by five servers or more",
 	client.Retry:     "retrying: it did not appear",
+	client.Kept:      "kept: it did not appear",
+	client.Released:  "it will go again: leave the client running",
 	client.Queued:    "queued",
 	client.Published: "published",
 	client.Cancelled: "cancelled",
@@ -108,6 +172,7 @@ var holdTexts = map[view.Hold]string{
 	view.Offline:    "held for a random number of rounds, which starts only once the client is in one",
 	view.Cancelling: "cancelling: leave the client running until it says cancelled",
 	view.Erasing:    "it will never be published: leave the client running until it has erased the text",
+	view.Voided:     "not published: its round was voided, and servers may have read it. Sending it again could identify you",
 	view.TooLate:    "too late to cancel: it will be published unless its round fails",
 }
 
@@ -146,7 +211,9 @@ func (c *apiClient) watch(
 			if p.Hold != hold && p.Hold != "" {
 				progress(holdTexts[p.Hold])
 			}
-			hold = p.Hold
+			if hold = p.Hold; hold.Kept() {
+				return "", ErrKept
+			}
 		}
 		if !s.Healthy && s.Sentence != trouble {
 			trouble = s.Sentence

@@ -21,7 +21,7 @@ const (
 	postsPerReply = 500
 )
 
-// A Reply answers a request to post or to cancel.
+// A Reply answers a request to post, to send again or to cancel.
 type Reply struct {
 	IDs   []string `json:"ids,omitempty"` // of the posts concerned
 	Round uint64   `json:"round,omitempty"`
@@ -35,6 +35,7 @@ type Reply struct {
 //	GET  rounds?from=N             the next few kept rounds; none when there are no more
 //	POST posts?crowd=N&wait=false  posts the body; both guards are optional
 //	POST cancel                    cancels the post whose ID is the body, or all if that is empty
+//	POST again                     lets the kept post whose ID is the body go again
 //	POST round                     returns and forgets the round of that post's next step, if it was made with ?tell
 func (v *View) Answer(ctx context.Context, method, target string, body []byte) (status int, reply []byte) {
 	path, rawQuery, _ := strings.Cut(target, "?")
@@ -51,6 +52,8 @@ func (v *View) Answer(ctx context.Context, method, target string, body []byte) (
 		result, err = v.post(string(body), query)
 	case "POST cancel":
 		result, err = v.cancel(string(body))
+	case "POST again":
+		result, err = v.sendAgain(string(body))
 	case "POST round":
 		result = v.popRound(string(body))
 	default:
@@ -122,6 +125,11 @@ func (v *View) popRound(id string) (r Reply) {
 		}
 	}
 	return r
+}
+
+func (v *View) sendAgain(id string) (Reply, error) {
+	number, _ := strconv.ParseUint(id, 16, 64) // no post has the ID zero
+	return Reply{IDs: []string{id}}, v.client.SendAgain(client.PostID(number))
 }
 
 func (v *View) cancel(id string) (r Reply, err error) {

@@ -37,6 +37,7 @@ func TestRefusals(t *testing.T) {
 		{"POST posts?crowd=137", "x", "must be 0, 100"},
 		{"POST posts?crowd=many", "x", "must be 0, 100"},
 		{"POST cancel", "", "nothing to cancel"},
+		{"POST again", "", "no longer waiting"},
 		{"GET posts", "x", "nothing at this address"},
 	} {
 		if status, reply := ask[Reply](t, v, c.request, c.body); status == 200 || !strings.Contains(reply.Error, c.want) {
@@ -162,16 +163,26 @@ func TestEveryStateHasItsSentence(t *testing.T) {
 	for _, name := range conditionNames {
 		names = append(names, "is."+name)
 	}
-	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate} {
+	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate, Voided} {
 		names = append(names, "hold."+string(hold))
 	}
-	for _, step := range []client.Kind{client.Accepted, client.Queued, client.Sent, client.Saved, client.Retry, client.Published, client.Cancelled} {
+	for _, step := range []client.Kind{client.Accepted, client.Queued, client.Sent, client.Saved, client.Retry, client.Released, client.Published, client.Cancelled} {
 		names = append(names, "step."+string(step))
 	}
 	for _, name := range names {
 		if words.Languages[0].Say(name) == "" {
 			t.Errorf("there is no sentence %s", name)
 		}
+	}
+}
+
+// The terminal's output may be logged, so it must not depend on whether there was a post.
+func TestEveryClientTellsOfAVoidedRound(t *testing.T) {
+	v, said := idle(false), make(chan string, 1)
+	v.options.News = func(s string) { said <- s }
+	v.Apply(client.Event{Kind: client.Verified, Record: &record.Record{Verdict: record.Verdict{Outcome: record.Voided}}})
+	if s := <-said; !strings.Contains(s, "servers may have read it") {
+		t.Errorf("it says %q", s)
 	}
 }
 

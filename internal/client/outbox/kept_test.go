@@ -1,0 +1,29 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A client uploads at a time of its own, which its entry sees and can delay.
+func TestAReleasedPostMissesARoundWhoseCutOffHasPassed(t *testing.T) {
+	for after, sent := range map[time.Duration]bool{-time.Millisecond: true, 0: false} {
+		var box Outbox
+		box.Add(1, "x", unguarded, written)
+		box.Take(anyRound(5, 0))
+		box.Settle(&record.Record{Number: 5, Verdict: record.Verdict{Outcome: record.Voided}}, Evidence{})
+		if err := box.Release(1, later.Add(after)); err != nil || (box.Take(anyRound(7, 0)).ID != 0) != sent {
+			t.Errorf("released %v after the cut-off: %v, or sent is not %v", after, err, sent)
+		}
+	}
+}
+
+func TestAnUnknownReasonIsRefused(t *testing.T) {
+	box := Outbox{slots: [Slots]Post{queued(1, "x")}}
+	box.slots[0].kept = 3
+	if _, err := Parse(box.Snapshot()); err == nil {
+		t.Error("it was taken")
+	}
+}

@@ -1,0 +1,108 @@
+package page
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/lanternwall/lanternwall/client"
+	"github.com/lanternwall/lanternwall/internal/client/folder"
+	"github.com/lanternwall/lanternwall/internal/client/outbox"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
+	"github.com/lanternwall/lanternwall/internal/ui/page/view"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// keeping runs a client without a network, whose folder keeps those texts from voided rounds.
+func keeping(t *testing.T, texts ...string) (dir, address string) {
+	dir, _, stop := offline(t, client.Config{})
+	stop()
+	id := must.Get(folder.OpenIdentity(must.Get(os.ReadFile(filepath.Join(dir, folder.IdentityFile))), ""))
+	var state folder.State
+	for i, text := range texts {
+		round := uint64(i + 2)
+		check(t, state.Outbox.Add(round, text, client.Unguarded, time.Unix(1, 0)))
+		state.Outbox.Take(outbox.NextRound{Round: round, Chance: record.Certain, CutOff: time.Now(), Now: time.Now()})
+		state.Outbox.Settle(&record.Record{Number: round, Verdict: record.Verdict{Outcome: record.Voided}}, outbox.Evidence{})
+	}
+	check(t, os.WriteFile(filepath.Join(dir, folder.OutboxFile), id.SealState(&state), 0o600))
+	address, _ = resume(t, dir, client.Config{
+		Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed },
+	})
+	return dir, address
+}
+
+func TestTheTerminalAsksAboutEachKeptPost(t *testing.T) {
+	dir, _ := keeping(t, "keep", "send", "erase")
+	c := must.Get(connect(t.Context(), dir))
+	defer c.transport.CloseIdleConnections()
+	var said []string
+	_, err := c.watch("2", func(s string) { said = append(said, s) }, c.describe)
+	if err != ErrKept || !slices.Contains(said, holdTexts[view.Voided]) {
+		t.Errorf("a command that waits for a kept post says %q, and ends with %v", said, err)
+	}
+
+	// Without a network no post ends, so each command is stopped once it has said enough.
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	Review(ctx, dir, func(text, why string) (Decision, error) {
+		if !strings.Contains(why, "servers may have read it") {
+			t.Errorf("the owner is told %q", why)
+		}
+		return map[string]Decision{"send": SendAgain, "erase": Erase}[text], nil
+	}, func(string) { stop() })
+	var s view.State
+	check(t, c.call("GET", "state", "", &s))
+	if len(s.Posts) != 3 || s.Posts[0].Hold != view.Voided || s.Posts[1].Hold != "" || s.Posts[2].Hold.Kept() ||
+		slices.Contains(s.Posts[2].Steps, client.Released) {
+		t.Errorf("the posts are %+v", s.Posts)
+	}
+
+	ctx, stop = context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	said = nil
+	post(ctx, dir, "a new one", func(s string) { said = append(said, s); stop() })
+	if len(said) == 0 || !strings.Contains(said[0], "an earlier post is kept") {
+		t.Errorf("posting says %q", said)
+	}
+}
+
+func TestThePageAsksAboutEachKeptPost(t *testing.T) {
+	slowtest.Mark(t)
+	if testing.Short() {
+		t.Skip("skipped: starts a browser")
+	}
+	tab := browsertest.Open(t)
+	_, address := keeping(t, "The inspection report was ready in March.", "Ask who signed for the lease.")
+	until := func(expression string) {
+		t.Helper()
+		for !browsertest.Eval[bool](t, tab, "!!("+expression+")") { // the tab has a time limit
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	click := func(selector string) { browsertest.Do(t, tab, chromedp.Click(chromedp.CSS(selector))) }
+	for _, code := range []string{"ar", "en"} {
+		browsertest.Do(t, tab, chromedp.Navigate(address+"?lang="+code))
+		until(`document.querySelectorAll(".kept").length == 2`)
+		browsertest.Screenshots(t, tab, "client-kept-"+code)
+	}
+	until(`$(".kept .step").textContent.includes("servers may have read it")`)
+
+	// The first press is thought better of, and that post is then cancelled.
+	until(`globalThis.confirm = () => false`)
+	click(`[data-id="2"] .again`)
+	until(`globalThis.confirm = () => true`)
+	click(`[data-id="3"] .again`)
+	until(`$('[data-id="3"][data-step=released] .again')?.hidden && $('[data-id="2"].kept')`)
+	click(`[data-id="2"] .cancel`)
+	until(`$('[data-id="2"][data-step=erasing], [data-id="2"][data-step=cancelled]')`)
+}

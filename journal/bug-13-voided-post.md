@@ -1,0 +1,33 @@
+# A post from a voided round goes again only on its owner's word
+
+## How it showed
+
+Two liars read a round's texts, and withheld their own shares. With the network they made the round look stuck, and three honest operators joined them in voiding it.
+The network then kept one client out. Every text came back but one, and that was the client's. The simulation showed it for 3 seeds of 3.
+
+## Cause
+
+A client sent a voided round's post again by itself, like the post of any round that failed. But no other failed round has had its texts opened.
+No delay helps, because the absence of a known text is what gives the sender away.
+
+## Fix
+
+The outbox marks such a post as *kept*. It goes in no round until its owner releases it, and cancelling erases it. Later posts pass it.
+The mark is in the snapshot, and follows from the record. So after a crash the client comes to the same mark again.
+
+- The page shows the post, says why it is kept, and asks before it sends it again. The client in a browser has the same page.
+- `lanternwall post` says so and fails. `lanternwall post --kept` asks about each kept post.
+- `lanternwall client` says that a round was voided, with a post or without, because its output may be logged.
+- The package `client` has the events `Kept` and `Released`, `Waiting.Kept` and `Client.SendAgain`.
+
+## Cost
+
+A voided round's posts no longer come out by themselves. A program that uses `client`, and ignores `Kept`, leaves them in its queue.
+An owner who sends such a post again takes the old risk, knowingly.
+A slot's byte for *sent* now also holds the reason. Older folders load. An older program calls an outbox with a kept post damaged.
+
+## Test
+
+`TestLiarsCannotLureOperatorsIntoExposingASender` is the attack. Every schedule of the simulation now requires that a voided post waits for its owner.
+`TestAVoidedPostGoesAgainOnlyOnItsOwnersWord` adds crashes, and `TestKeepingAPostShowsNeitherOnTheWireNorOnTheDisk` compares traces.
+`drill/stuck` voids rounds of real servers. No native speaker has read the new sentences.
