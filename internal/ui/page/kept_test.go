@@ -2,7 +2,11 @@ package page
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +47,9 @@ func keeping(t *testing.T, texts ...string) (dir, address string) {
 
 func TestTheTerminalAsksAboutEachKeptPost(t *testing.T) {
 	dir, _ := keeping(t, "keep", "send", "erase")
-	c := must.Get(connect(t.Context(), dir))
+	soon, giveUp := context.WithTimeout(t.Context(), 20*time.Second)
+	defer giveUp()
+	c := must.Get(connect(soon, dir))
 	defer c.transport.CloseIdleConnections()
 	var said []string
 	_, err := c.watch("2", func(s string) { said = append(said, s) }, c.describe)
@@ -73,6 +79,41 @@ func TestTheTerminalAsksAboutEachKeptPost(t *testing.T) {
 	post(ctx, dir, "a new one", func(s string) { said = append(said, s); stop() })
 	if len(said) == 0 || !strings.Contains(said[0], "an earlier post is kept") {
 		t.Errorf("posting says %q", said)
+	}
+}
+
+func TestReviewSaysWhatWentWrong(t *testing.T) {
+	dir, script := t.TempDir(), make(chan string, 3)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/proof" {
+			io.WriteString(w, proof("SECRET", r.Host, r.URL.RawQuery))
+		} else if len(script) > 0 {
+			io.WriteString(w, <-script)
+		} else {
+			http.Error(w, `{"error":"refused"}`, http.StatusConflict)
+		}
+	}))
+	defer server.Close()
+	review := func(answer error) string {
+		ask := func(_, _ string) (Decision, error) { return SendAgain, answer }
+		return fmt.Sprint(Review(t.Context(), dir, ask, func(string) {}))
+	}
+	if got := review(nil); !strings.Contains(got, "no client is running") {
+		t.Errorf("without a client: %s", got)
+	}
+	check(t, os.WriteFile(filepath.Join(dir, addressFile), []byte(server.URL+"/SECRET/"), 0o600))
+	replies := []string{`{"posts":[{"id":"a","hold":"voided"}]}`, `{}`, `{"posts":[{"id":"a","steps":["published"]}]}`}
+	for answered, want := range []string{"refused", "refused", "lost sight", "<nil>"} {
+		for _, reply := range replies[:answered] {
+			script <- reply
+		}
+		if got := review(nil); !strings.Contains(got, want) {
+			t.Errorf("after %d replies: %s", answered, got)
+		}
+	}
+	script <- replies[0]
+	if got := review(io.ErrClosedPipe); got != io.ErrClosedPipe.Error() {
+		t.Errorf("without an answer: %s", got)
 	}
 }
 

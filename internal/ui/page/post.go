@@ -48,9 +48,6 @@ func Post(ctx context.Context, r Request) error {
 		return err
 	}
 	defer c.transport.CloseIdleConnections()
-	if kept, _ := c.kept(); len(kept) > 0 {
-		r.Progress("note: an earlier post is kept until you decide about it: see lanternwall post --kept")
-	}
 	guards := url.Values{"tell": {""}}
 	if r.Crowd != nil {
 		guards.Set("crowd", fmt.Sprint(*r.Crowd))
@@ -61,6 +58,9 @@ func Post(ctx context.Context, r Request) error {
 	var posted view.Reply
 	if err := c.call(http.MethodPost, "posts?"+guards.Encode(), r.Text, &posted); err != nil {
 		return err
+	}
+	if posted.Kept {
+		r.Progress("note: an earlier post is kept until you decide about it: see lanternwall post --kept")
 	}
 	go func() {
 		select {
@@ -117,21 +117,27 @@ func Review(ctx context.Context, dir string, ask func(text, why string) (Decisio
 		return err
 	}
 	defer c.transport.CloseIdleConnections()
-	kept, err := c.kept()
-	if err != nil {
+	var s view.State
+	if err := c.call(http.MethodGet, "state", "", &s); err != nil {
 		return err
-	} else if len(kept) == 0 {
+	}
+	kept := slices.DeleteFunc(s.Posts, func(p view.Post) bool { return !p.Hold.Kept() })
+	if len(kept) == 0 {
 		progress("no post is being kept")
 	}
 	var decided []view.Post
 	for _, p := range kept {
 		decision, err := ask(p.Text, holdTexts[p.Hold])
-		if target := map[Decision]string{SendAgain: "again", Erase: "cancel"}[decision]; err == nil && target != "" {
-			decided, err = append(decided, p), c.call(http.MethodPost, target, p.ID, new(view.Reply))
-		}
 		if err != nil {
 			return err
+		} else if decision == Keep {
+			continue
 		}
+		target := map[Decision]string{SendAgain: "again", Erase: "cancel"}[decision]
+		if err := c.call(http.MethodPost, target, p.ID, new(view.Reply)); err != nil {
+			return err
+		}
+		decided = append(decided, p)
 	}
 	for _, p := range decided {
 		earlier := len(p.Steps)
@@ -145,13 +151,6 @@ func Review(ctx context.Context, dir string, ask func(text, why string) (Decisio
 		}
 	}
 	return nil
-}
-
-// kept returns the posts that wait for their owner's word.
-func (c *apiClient) kept() ([]view.Post, error) {
-	var s view.State
-	err := c.call(http.MethodGet, "state", "", &s)
-	return slices.DeleteFunc(s.Posts, func(p view.Post) bool { return !p.Hold.Kept() }), err
 }
 
 var stepTexts = map[client.Kind]string{

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ type Reply struct {
 	Round uint64   `json:"round,omitempty"`
 	Error string   `json:"error,omitempty"`
 	Full  bool     `json:"full,omitempty"` // the error is that the queue is full
+	Kept  bool     `json:"kept,omitempty"` // an earlier post waits for its owner's word
 }
 
 // Answer serves one request, with a status as in HTTP and a reply in JSON.
@@ -113,7 +115,8 @@ func (v *View) post(text string, query url.Values) (Reply, error) {
 		return Reply{}, err
 	}
 	v.posts = append(v.posts, &Post{ID: formatID(id), Steps: []client.Kind{}, reportsRounds: query.Has("tell")})
-	return Reply{IDs: []string{formatID(id)}}, nil
+	kept := slices.ContainsFunc(v.client.Waiting(), func(w client.Waiting) bool { return w.Kept != 0 })
+	return Reply{IDs: []string{formatID(id)}, Kept: kept}, nil
 }
 
 func (v *View) popRound(id string) (r Reply) {
