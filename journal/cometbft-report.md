@@ -1,6 +1,6 @@
-# Draft: four findings in CometBFT v0.40.1
+# Draft: five findings in CometBFT v0.40.1
 
-**This has not been sent.** Findings 3 and 4 can harm live chains. Send it through the private channel in CometBFT's security policy, and
+**This has not been sent.** Findings 3 to 5 can harm live chains. Send it through the private channel in CometBFT's security policy, and
 do so before this repository is made public.
 
 ---
@@ -8,7 +8,7 @@ do so before this repository is made public.
 We embed `consensus.State` and `consensus.Reactor` from v0.40.1, with seven validators of equal power, of which two may be Byzantine.
 Transport, stores and block sync are our own. Timeouts were shorter than your defaults: propose 500 + 200r ms, prevote 100 + 50r,
 precommit 20 + 50r; `peer_query_maj23_sleep_duration` was 500 ms. **We have run none of this against a stock node,** or any other version.
-All four lie in code that we did not change. None needs control of the network.
+All five lie in code that we did not change. Only the fifth needs control of the order of messages.
 
 ## 1. Two of seven validators can stop the chain by hiding locks
 
@@ -54,8 +54,8 @@ Byzantine validators can make any lock of their rounds rest on conflicting votes
 validator at that height then adds a third amnesiac to the two, which is enough for a fork. We have a test that shows the lost lock. We
 did not build the fork.
 
-**What we did.** We drop claims about prevotes. From `ReportConflictingVotes`, which also runs in a replay, we claim any block that
-already has over a third of the prevotes. Writing the claims to the WAL would be the direct cure.
+**What we did.** At first we dropped claims about prevotes, and made our own from `ReportConflictingVotes`, which also runs in a replay.
+We now save the lock itself, as under finding 5. Writing the claims to the WAL would be the direct cure.
 
 ## 4. One proposer can crash validators, again at every start
 
@@ -67,10 +67,25 @@ repeats the panic, outside the `recover` of `receiveRoutine`.
 **What we did.** We drop an assembled block unless it encodes back to the same parts and its `LastCommit` verifies. Comparing whole
 `BlockID`s where the code now uses `HashesTo` would be the direct cure.
 
-## Two requests
+## 5. A replay can miss a lock, because `TxsAvailable` is not in the WAL
+
+**This one bears on safety, and we built the fork.** It needs `create_empty_blocks = false`, or an interval for empty blocks.
+A validator waits for transactions in round 0. Meanwhile it gets a polka, the block and then the proposal. `handleTxsAvailable` ends the wait, and the
+validator prevotes, locks and precommits. `receiveRoutine` does not write that event to the WAL. So a replay stays in `RoundStepNewRound`, adds
+the validator's own votes, and takes no lock. In round 1 it prevotes for another block. With two Byzantine validators of seven, two honest ones then commit different blocks.
+
+There is a second way. If `LoadBlockMeta` has nothing for the last height, as after a start from a snapshot, `needProofBlock` makes the replay skip the wait.
+It then ignores the timeout that ended the wait in the live run.
+
+**What we did.** We no longer replay. Our `PrivValidator` saves each vote, the locked block and the earlier votes, and we set `RoundState` from them before
+`Start`. Logging the event would be the direct cure. Restoring the lock from the validator's own last precommit would cure the whole class.
+
+## Four requests
 
 - Our only hook between assembling a block and using it is a log message. A real one would help embedders.
 - The WAL's size limit counts every file in its folder, and pruning can delete the current height's votes. It should never do that.
+- `State` has no setter for its WAL, so we write to the field with `unsafe`.
+- A stopped WAL leaves two goroutines of `autofile.OpenAutoFile`, and `readGroupInfo` panics if the folder cannot be listed.
 
 ## To reproduce
 
@@ -80,7 +95,8 @@ In our repository, each of these fails when the defence named beside it is taken
 | --- | --- | --- |
 | 1 | `TestTwoServersCannotStopTheLog/split-lock` | `showPrevotes` in `locks.go` |
 | 2 | `TestACommitIsGossiped` | `showCommit` in `locks.go` |
-| 3 | `TestALockOutlivesARestart` | dropping `VoteSetMaj23` in `link.go`, and the claim in `ReportConflictingVotes` |
+| 3 | `TestALockOutlivesARestart` | restoring the lock in `resume.go` |
 | 4 | `TestNonCanonicalBlocks` | `refuseTwin` in `engine.go` |
+| 5 | `TestARestartCannotForkTheLog` | restoring the lock in `resume.go` |
 
 The attackers are in [`drill/traitor/obstruct`](../drill/traitor/obstruct/strategies.go).

@@ -41,6 +41,7 @@ an unexported type through a type parameter. A new version means reading those c
 
 The signer has no file. The engine syncs a vote to its write-ahead log before anyone sees it, so the log already says what was signed.
 That saves a synced write for each signature, and the lock and the last signature cannot come from different moments.
+(This was wrong about the lock, and the signer now has a file. See [bug 1](bug-01-restart-fork.md) and [bug 3](bug-03-long-height.md).)
 
 ## How fast it is
 
@@ -138,7 +139,9 @@ These attacks did not work.
 - *A false snapshot.* It takes three reports, a report cannot name a height twice, and the body is hashed before it is parsed.
 - *Raising the tip, or stopping an engine,* by a report. Both take a verified commit, and the second verified blocks.
 - *Cutting the write-ahead log short* with a message that is written but cannot be read back. Both ways pass the same validation.
-- *Losing a lock in a replay,* because the arrival of entries is not logged. The steps on either side of it treat a proposal alike.
+
+We also listed here *losing a lock in a replay,* because the arrival of entries is not logged. That was wrong: the attack works, and
+[forks the log](bug-01-restart-fork.md). The write-ahead log, its rolled files and the allowance for junk have since been [replaced](bug-03-long-height.md).
 
 ## Two servers could stop the log
 

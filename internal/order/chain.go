@@ -30,6 +30,7 @@ type chain struct {
 	chainID    string
 	validators *types.ValidatorSet // never changes; copied for each use
 	disk       *disk
+	wal        *wal     // belongs to the writer; nil until the disk has been read
 	state      sm.State // belongs to the writer
 
 	mu     sync.Mutex
@@ -129,11 +130,13 @@ func (c *chain) load() error {
 		}
 		return err == nil
 	}, c.cfg.Damaged)
+	if err == nil {
+		err = c.loadWAL()
+	}
 	if err != nil {
 		return fmt.Errorf("cannot read the log in %s; check the folder, "+
 			"or move it away to fetch the log from the other servers: %w", c.cfg.Dir, err)
 	}
-	checkWAL(c.cfg.Dir, c.state.LastBlockHeight, c.cfg.Damaged)
 	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
 		c.takeSnapshot(c.head().commit)
 	}

@@ -46,6 +46,7 @@ type disk struct {
 type pendingWrite struct {
 	snapshot *snapshotInfo
 	records  []byte
+	syncName bool // of the newest segment, too
 }
 
 func (d *disk) path(height int64) string {
@@ -67,7 +68,7 @@ func (d *disk) setSnapshots(snapshots []snapshotInfo) {
 func (d *disk) queueSnapshot(height int64, body, commit []byte) {
 	records := spool.Plain.Frame(nil, body, commit)
 	o := &snapshotInfo{height, uint32(len(body)), sha256.Sum256(body)}
-	d.queue = append(d.queue, pendingWrite{o, records})
+	d.queue = append(d.queue, pendingWrite{snapshot: o, records: records})
 }
 
 func (d *disk) queueBlock(record []byte) {
@@ -112,6 +113,11 @@ func (d *disk) appendBlocks(w pendingWrite) error {
 	snapshots := d.snapshots()
 	if err := durable.WriteTail(d.path(snapshots[len(snapshots)-1].height), d.end, w.records); err != nil {
 		return err
+	}
+	if w.syncName {
+		if err := durable.SyncDir(d.dir); err != nil {
+			return err
+		}
 	}
 	d.end += int64(len(w.records))
 	return nil
@@ -179,9 +185,9 @@ func (d *disk) load(
 		if !d.replay(s, replay) {
 			reportCorruption("a block in " + f.Name() + " is corrupt")
 		}
-		// A killed process may not have synced the last block. The next flush must sync it, before
-		// we forget our votes on that block.
-		d.queue = append(d.queue, pendingWrite{})
+		// A killed process may not have synced the last block, or the name of a new segment. The
+		// next flush must sync both, before we forget our votes on that block.
+		d.queue = append(d.queue, pendingWrite{syncName: true})
 	}
 	d.setSnapshots(snapshots)
 	return nil

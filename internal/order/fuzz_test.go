@@ -186,15 +186,21 @@ func FuzzSegment(f *testing.F) {
 
 func FuzzWAL(f *testing.F) {
 	s := newSample(f)
-	wal := bytes.NewBuffer(endOfHeight(0))
-	own := must.Get(consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: &cmtcons.MsgInfo{
-		Msg: *(&cmtcons.Vote{Vote: s.vote.ToProto()}).Wrap().(*cmtcons.Message)}}}))
-	consensus.NewWALEncoder(wal).Encode(&consensus.TimedWALMessage{Msg: own})
-	f.Add(wal.Bytes())
+	c, id := s.log.chain, s.block.commit.BlockID
+	b := &ballot{votes: map[slot]*types.Vote{}, parts: s.block.parts}
+	b.addCounted([]*types.Vote{signedVote(c, 1, step{2, 0, prevote}, id)})
+	b.addOwn(signedVote(c, 7, step{2, 0, precommit}, id))
+	f.Add(append(endOfHeight(1), b.records(c.wal.self)...))
+	must.Get(0, c.wal.rewrite(1))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		records, signed := scanWAL(b, 0)
-		again, signedAgain := scanWAL(append(endOfHeight(0), records...), 0)
-		if !bytes.Equal(again, records) || signedAgain != signed {
+		must.Get(0, os.WriteFile(walPath(c.cfg.Dir), b, 0o600))
+		var mended [2][]byte
+		for i := range mended {
+			must.Get(0, c.loadWAL())
+			must.Get(0, c.wal.rewrite(1))
+			mended[i] = must.Get(os.ReadFile(walPath(c.cfg.Dir)))
+		}
+		if !bytes.Equal(mended[0], mended[1]) {
 			t.Error("the mended log reads differently")
 		}
 	})

@@ -92,7 +92,7 @@ func TestANonCanonicalBlockIsNotTakenWhenCatchingUp(t *testing.T) {
 	}
 }
 
-// While the log is stalled, a server sends junk that the engine would write to
+// While the log is stalled, a server sends junk that CometBFT would write to
 // disk, and connects afresh in the hope of a new allowance.
 func TestJunkCannotFillTheDisk(t *testing.T) {
 	slowtest.Mark(t)
@@ -110,13 +110,13 @@ func TestJunkCannotFillTheDisk(t *testing.T) {
 		conn.NetConn().Close()
 	}
 	c.stop(7)
-	if total := c.diskUse(7); total > 12<<20 {
+	if total := c.diskUse(7); total > 1<<20 {
 		t.Errorf("a peer put %d bytes on the disk at one height", total)
 	}
 }
 
-// The engine deletes the start of its log, and with it our votes, once the folder
-// that holds it has a gibibyte of anything. Hostile servers can see to that.
+// CometBFT deletes the start of its own WAL, and with it our votes, once the folder that holds it has
+// a gibibyte of anything. Hostile servers can see to that. Ours must stay.
 func TestLongHeightKeepsItsVotes(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
@@ -134,17 +134,9 @@ func TestLongHeightKeepsItsVotes(t *testing.T) {
 	for range 200 {
 		n.currentEngine().state.AddProposalBlockPart(1, 0, part, "liar")
 	}
-	size := func() int64 {
-		if info, err := os.Stat(walPath(c.dir(7))); err == nil {
-			return info.Size()
-		}
-		return 0
-	}
-	c.await("the junk to be written", func() bool { return size() > 10<<20 || len(rotatedWALs(c.dir(7))) > 0 })
-	c.await("the engine to rotate its log", func() bool { return size() < 10<<20 })
-	time.Sleep(2 * retryInterval)
+	time.Sleep(7 * time.Second) // CometBFT would look at its files every 5 s
 	c.stop(7)
-	if signed := must.Get(prepareWAL(c.dir(7), height)); signed.height != height+1 {
+	if c.reload(c.configs[7-1]).chain.wal.ballots[height+1] == nil {
 		t.Errorf("forgot its vote at height %d", height+1)
 	}
 }

@@ -154,8 +154,8 @@ func TestALockOutlivesARestart(t *testing.T) {
 	t.Parallel()
 	s := newSingleEngine(t, 7)
 	id := s.lock()
-	s.e.stop()
-	s.startEngine()
+	s.restart(func() {})
+	s.wantLock(id)
 	if !s.e.state.GetRoundState().LockedBlock.HashesTo(id.Hash) {
 		t.Error("precommitted a block, and is not locked on it after a restart")
 	}
@@ -253,7 +253,7 @@ func TestTwoProposalsNameTheProposer(t *testing.T) {
 func TestALockComesAtHalfTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ticker := newTicker[timeout](nil, nil, nil)
-		began, wait := time.Now(), engineConfig("").Precommit(3)
+		began, wait := time.Now(), engineConfig().Precommit(3)
 		ticker.ScheduleTimeout(timeout{wait, 1, 3, cstypes.RoundStepPrecommitWait})
 		var steps []cstypes.RoundStepType
 		for _, due := range []time.Duration{roundTripTimeout + 3*roundTripDelta, 2 * (roundTripTimeout + 3*roundTripDelta)} {

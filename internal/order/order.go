@@ -1,11 +1,11 @@
 // Package order keeps the log that seven servers agree on, two of which may
 // crash or lie. It knows nothing of what the statements mean.
 //
-// Agreement is CometBFT's: its consensus state machine, gossip and write-ahead log run unchanged
+// Agreement is CometBFT's: its consensus state machine and gossip run unchanged
 // (engine.go), with a few more rules that keep two liars from stalling it (locks.go). What
 // surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
-// links between servers (network.go), the committed blocks (chain.go), the files (disk.go, wal.go)
-// and catching up (catchup.go).
+// links between servers (network.go), the committed blocks (chain.go), the files (disk.go), the record
+// of our votes (wal.go, resume.go) and catching up (catchup.go).
 //
 // The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
 // height is a block's number. A round is one attempt to decide one height, with a proposal,

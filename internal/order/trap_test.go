@@ -149,6 +149,19 @@ func ownVotes(dir string) (steps []step) {
 	}
 }
 
+// ownStep returns the step of a proposal or vote of ours, or the zero step.
+func ownStep(m consensus.WALMessage) step {
+	pb, err := consensus.WALToProto(m)
+	if info := pb.GetMsgInfo(); err == nil && info != nil && info.PeerID == "" {
+		if v := info.Msg.GetVote().GetVote(); v != nil {
+			return voteStep(v)
+		} else if p := info.Msg.GetProposal(); p != nil {
+			return step{p.Proposal.Height, p.Proposal.Round, 0}
+		}
+	}
+	return step{}
+}
+
 func TestTrapSignsOnceAcrossRestarts(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()

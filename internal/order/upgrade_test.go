@@ -36,24 +36,28 @@ var assumptions = []struct{ that, test string }{
 	{"it calls only some methods of the five interfaces that we embed as nil", "TestEngineCallsOnlyWhatWeDefine"},
 	{"it has nine kinds of message, whose cost and effect the links know", "TestEngineHasTheMessagesThatWeKnow"},
 	{"a message keeps its size when it is decoded, also by the version before", "TestFiveCommitAndFourDoNot"},
-	{"only votes, proposals and parts from peers reach its disk", "TestJunkCannotFillTheDisk"},
 	{"a server's own old prevote is the only vote that can hang it", "TestTrapOwnOldPrevote"},
 	// engine.go
 	{"it logs msgBlockComplete and msgConsensusFailure, in those words", "TestEngineSaysWhatWeListenFor"},
 	{"it logs msgBlockComplete before it looks at the block, and can then be made to forget it", "TestNonCanonicalBlocks"},
-	{"it logs a failed write with the *fs.PathError under the key err", "TestFullDisk"},
+	{"it recovers from a panic on its own goroutine, and stops", "TestAPanicIsNotRepeated"},
 	// ticker.go. The fields of its unexported timeout are checked by the compiler.
 	{"a timeout for prevotes makes it precommit, from any earlier step of the round", "TestEnginePrecommitsAtHalfTime"},
 	{"it sets the timeout for a proposal on its own goroutine, as each round begins", "TestMajoritiesFromOtherRoundsCount"},
 	// locks.go
-	{"it reports a second vote on its own goroutine, in a replay too, and counts it after a claim", "TestALockOutlivesARestart"},
+	{"it reports a second vote on its own goroutine, and counts it after a claim", "TestALockOutlivesARestart"},
 	{"it counts no second prevote without a claim", "TestSecondVotesCountOnlyNearAMajority"},
 	{"five prevotes make it take the parts of their block, and propose that block next", "TestALockIsGossipedWithItsBlock"},
 	{"a claim and five precommits make it decide, whatever other precommits it has", "TestACommitIsGossiped"},
 	{"with those rules, its locking lets five servers decide", "TestTwoServersCannotStopTheLog"},
-	// wal.go, signer.go
-	{"its own votes are in its write-ahead log, with no peer's name, before they leave", "TestTrapSignsOnceAcrossRestarts"},
-	{"it rotates that log into files named wal.NNN, and deletes them only for its folder's size", "TestLongHeightKeepsItsVotes"},
+	// wal.go, signer.go, resume.go
+	{"it keeps its write-ahead log in the field wal, and opens no file if that is set", "TestJunkCannotFillTheDisk"},
+	{"it starts without a replay if that log has nothing, so the inputs that it does not log cannot cost a lock", "TestARestartCannotForkTheLog"},
+	{"it goes on from the round, step, votes and lock that we set before it starts", "TestAReplayKeepsEveryLock"},
+	{"its peers send again the votes of the step that it is at, and each makes it look at that step", "TestAReplayKeepsEveryLock"},
+	{"its locked block is the one that it precommits, when it asks for the signature", "TestALockOutlivesARestart"},
+	{"it takes no signature from a signer that returns an error", "TestNoVoteLeavesUnsaved"},
+	{"it encodes the records of a write-ahead log as before", "TestAnOlderProgramsVotesAreTakenOver"},
 	// chain.go, encoding.go
 	{"at power 10, no rule for the median that it accepts lets two servers set the time", "TestTrapTwoClocksCannotSetTheTime"},
 	{"it encodes blocks, commits, votes and its state as before, so that old and new servers agree", "TestVectors"},

@@ -1,172 +1,359 @@
 package order
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
+	"syscall"
 
 	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
-// The engine writes every message of the current height to its write-ahead log (WAL), syncs its own
-// messages before they leave, and replays the WAL when it starts. So one file holds both our lock
-// and the record of what we have signed, and the two cannot disagree.
-
-// walLimit is the size at which the messages of past heights are dropped. Left
-// alone, the engine keeps a gibibyte of them.
+// walLimit is how many bytes the file may hold that are no longer needed.
 const walLimit = 1 << 20
+
+// A wal is our write-ahead log (WAL): what we have signed at the heights that are not yet decided.
+// The signer saves to it before a signature leaves, and [engine.resume] starts an engine from it.
+//
+// CometBFT's own WAL is switched off. That one records every input, junk too, and finds its lock
+// again only if a replay takes the path that the live engine took. This one records results.
+// It uses the same kinds of record, so it reads a file that CometBFT wrote.
+//
+// The copy in memory is authoritative while the process lives. It belongs to the chain's writer.
+type wal struct {
+	dir     string
+	self    int32    // our place among the validators
+	rotated []string // files that an older program left, until the first rewrite
+	decided int64    // the newest height whose block is durable
+	ballots map[int64]*ballot
+	size    int64 // of the file
+	slack   int   // how much of that may be needless
+}
+
+// A ballot is what we keep of one height.
+type ballot struct {
+	last  step                 // at which we signed
+	lock  *types.Vote          // our last precommit for a block, or nil
+	parts *types.PartSet       // of that block
+	votes map[slot]*types.Vote // ours, and those that the engine counted at steps before last
+
+	proposal *cmtproto.Proposal // our last, or nil
+}
+
+// A slot has room for one server's vote at one step, so a liar cannot fill a ballot.
+type slot struct {
+	step
+	validator int32
+}
+
+func slotOf(v *types.Vote) slot { return slot{step{v.Height, v.Round, v.Type}, v.ValidatorIndex} }
 
 func walPath(dir string) string { return filepath.Join(dir, "engine", "wal") }
 
-// endOfHeight is the record after which the engine expects the next height's.
-func endOfHeight(height int64) []byte {
-	var b bytes.Buffer
-	end := &consensus.TimedWALMessage{Time: time.Now().UTC(), Msg: consensus.EndHeightMessage{Height: height}}
-	return must.Get(&b, consensus.NewWALEncoder(&b).Encode(end)).Bytes()
+// ballot returns a height's ballot, which it adds if need be.
+func (w *wal) ballot(height int64) *ballot {
+	if w.ballots[height] == nil {
+		w.ballots[height] = &ballot{votes: map[slot]*types.Vote{}}
+	}
+	return w.ballots[height]
 }
 
-// moveRotatedWALs takes the WAL's rotated files out of the engine's folder. The engine rotates the
-// WAL only if one height takes over 10 MB. Once that folder holds a gibibyte the engine deletes the
-// rotated files, and our votes with them.
-func moveRotatedWALs(dir string) error {
-	for _, path := range rotatedWALs(filepath.Dir(walPath(dir))) {
-		if err := os.Rename(path, filepath.Join(dir, filepath.Base(path))); err != nil && !os.IsNotExist(err) {
+// addOwn adds a vote of ours, and reports whether it needs another block than the last lock did.
+func (b *ballot) addOwn(v *types.Vote) (newBlock bool) {
+	at := slotOf(v)
+	b.votes[at] = v
+	if b.last.before(at.step) {
+		b.last = at.step
+	}
+	if v.Type != cmtproto.PrecommitType || v.BlockID.IsZero() || b.lock != nil && b.lock.Round > v.Round {
+		return false
+	}
+	newBlock = b.lock == nil || !b.lock.BlockID.Equals(v.BlockID)
+	b.lock = v
+	return newBlock
+}
+
+func (b *ballot) addProposal(p *cmtproto.Proposal) {
+	if at := (step{p.Height, p.Round, 0}); b.last.before(at) {
+		b.last, b.proposal = at, p
+	}
+}
+
+// saveVote makes a vote of ours durable. locked is the engine's locked block, and counted the
+// peers' votes that it has counted at earlier steps.
+func (w *wal) saveVote(v *types.Vote, locked *types.PartSet, counted []*types.Vote) error {
+	b := w.ballot(v.Height)
+	records := b.addCounted(counted)
+	if before := b.parts; b.addOwn(v) {
+		b.parts = locked
+		records = append(records, b.partRecords()...)
+		w.slack += int(before.ByteSize())
+	}
+	return w.append(append(records, voteRecord(v, ownID)...))
+}
+
+// saveProposal is saveVote for a proposal. Its block is not kept: losing that costs one round.
+func (w *wal) saveProposal(p *cmtproto.Proposal, counted []*types.Vote) error {
+	b := w.ballot(p.Height)
+	b.addProposal(p)
+	return w.append(append(b.addCounted(counted), proposalRecord(p)...))
+}
+
+// addCounted adds peers' votes, and returns the records of those that are new. The engine replaces
+// a liar's vote at most once, by the one that is part of a majority.
+func (b *ballot) addCounted(votes []*types.Vote) (records []byte) {
+	for _, v := range votes {
+		if at := slotOf(v); b.votes[at] != v {
+			b.votes[at] = v
+			records = append(records, voteRecord(v, peerID)...)
+		}
+	}
+	return records
+}
+
+// endHeight forgets a height, whose block must be durable.
+func (w *wal) endHeight(height int64) error {
+	w.decided = height
+	w.slack = int(w.size)
+	delete(w.ballots, height)
+	return w.append(endOfHeight(height))
+}
+
+// append adds records that are already in the ballots.
+func (w *wal) append(records []byte) error {
+	// The size is wrong if the file was deleted under us.
+	if info, err := os.Stat(walPath(w.dir)); err != nil || info.Size() != w.size || w.slack > walLimit {
+		return w.rewrite(w.decided)
+	}
+	offset := w.size
+	w.size += int64(len(records))
+	return durable.WriteTail(walPath(w.dir), offset, records)
+}
+
+// rewrite replaces the file with the ballots after a height, whose block must be durable. Each
+// engine begins with that, since a failed write or a kill may have left a vote that is not synced.
+func (w *wal) rewrite(decided int64) error {
+	w.decided = decided
+	maps.DeleteFunc(w.ballots, func(height int64, _ *ballot) bool { return height <= decided })
+	records := endOfHeight(decided)
+	for _, height := range slices.Sorted(maps.Keys(w.ballots)) {
+		records = append(records, w.ballots[height].records(w.self)...)
+	}
+	if err := durable.MkdirAll(filepath.Dir(walPath(w.dir))); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(walPath(w.dir), records); err != nil {
+		return err
+	}
+	w.size, w.slack = int64(len(records)), 0
+	for ; len(w.rotated) > 0; w.rotated = w.rotated[1:] {
+		if err := durable.Remove(w.rotated[0]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// rotatedWALs lists the rotated files in a folder, oldest first.
-func rotatedWALs(dir string) (paths []string) {
-	files, _ := os.ReadDir(dir)
+// records encodes a ballot in the order of its steps, with the locked block first.
+func (b *ballot) records(self int32) []byte {
+	records, proposal := b.partRecords(), b.proposal
+	for _, at := range slices.SortedFunc(maps.Keys(b.votes), func(s, t slot) int {
+		return cmp.Or(s.compare(t.step), cmp.Compare(s.validator, t.validator))
+	}) {
+		if proposal != nil && at.round >= proposal.Round {
+			records, proposal = append(records, proposalRecord(proposal)...), nil
+		}
+		from := peerID
+		if at.validator == self {
+			from = ownID
+		}
+		records = append(records, voteRecord(b.votes[at], from)...)
+	}
+	if proposal != nil {
+		records = append(records, proposalRecord(proposal)...)
+	}
+	return records
+}
+
+func (b *ballot) partRecords() (records []byte) {
+	for i := range int(b.parts.Total()) {
+		if part := b.parts.GetPart(i); part != nil {
+			message := &cmtcons.BlockPart{Height: b.lock.Height, Round: b.lock.Round, Part: *must.Get(part.ToProto())}
+			records = append(records, messageRecord(message, peerID)...)
+		}
+	}
+	return records
+}
+
+// A record names where its message came from.
+const (
+	ownID  = ""
+	peerID = "peer"
+)
+
+func voteRecord(v *types.Vote, from string) []byte {
+	return messageRecord(&cmtcons.Vote{Vote: v.ToProto()}, from)
+}
+
+func proposalRecord(p *cmtproto.Proposal) []byte {
+	return messageRecord(&cmtcons.Proposal{Proposal: *p}, ownID)
+}
+
+func messageRecord(message p2p.Wrapper, from string) []byte {
+	info := &cmtcons.MsgInfo{Msg: *message.Wrap().(*cmtcons.Message), PeerID: from}
+	return walRecord(must.Get(consensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: info}})))
+}
+
+func endOfHeight(height int64) []byte { return walRecord(consensus.EndHeightMessage{Height: height}) }
+
+func walRecord(m consensus.WALMessage) []byte {
+	var b bytes.Buffer
+	return must.Get(&b, consensus.NewWALEncoder(&b).Encode(&consensus.TimedWALMessage{Msg: m})).Bytes()
+}
+
+// loadWAL reads the ballots after the chain's head. It holds one record at a time, so its memory
+// does not depend on the junk in a file that CometBFT wrote.
+//
+// It also compares the WAL with the height that the segments reach, which shows if the segments
+// have been cut short: a height is ended only when the block before is durable.
+func (c *chain) loadWAL() error {
+	height := c.state.LastBlockHeight
+	w := &wal{dir: c.cfg.Dir, self: c.validatorIndex(c.cfg.Self), decided: height, ballots: map[int64]*ballot{}}
+	for _, dir := range []string{w.dir, filepath.Dir(walPath(w.dir))} {
+		paths, err := rotatedWALs(dir)
+		if err != nil {
+			return err
+		}
+		w.rotated = append(w.rotated, paths...)
+	}
+	paths := append(slices.Clone(w.rotated), walPath(w.dir))
+
+	// Our own messages come first, because they say which of the others matter.
+	var ended int64
+	corrupt, err := readWAL(paths, func(m *cmtcons.WALMessage) {
+		ended = max(ended, m.GetEndHeight().GetHeight())
+		if info := m.GetMsgInfo(); info == nil || info.PeerID != ownID {
+			return
+		} else if p := info.Msg.GetProposal(); p != nil && p.Proposal.Height > height && c.isOwnProposal(&p.Proposal) {
+			w.ballot(p.Proposal.Height).addProposal(&p.Proposal)
+		} else if v := info.Msg.GetVote().GetVote(); v.GetHeight() > height && v.ValidatorIndex == w.self {
+			if vote := c.verifiedVote(v); vote != nil && w.ballot(v.Height).addOwn(vote) {
+				w.ballot(v.Height).parts = types.NewPartSetFromHeader(vote.BlockID.PartSetHeader)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	corruptNow, err := readWAL(paths, func(m *cmtcons.WALMessage) {
+		if info := m.GetMsgInfo(); info == nil {
+			return
+		} else if p := info.Msg.GetBlockPart(); p != nil && w.ballots[p.Height] != nil {
+			// AddPart refuses the parts of other blocks.
+			w.ballots[p.Height].parts.AddPart(must.Get(types.PartFromProto(&p.Part)))
+		} else if v := info.Msg.GetVote().GetVote(); v != nil && w.ballots[v.Height] != nil &&
+			v.ValidatorIndex != w.self && voteStep(v).before(w.ballots[v.Height].last) {
+			if vote := c.verifiedVote(v); vote != nil {
+				w.ballots[v.Height].votes[slotOf(vote)] = vote
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if corrupt || corruptNow {
+		c.cfg.Damaged("the record of this server's votes, in engine/wal, is corrupt")
+	} else if ended-1 > height {
+		c.cfg.Damaged(fmt.Sprintf("blocks that were saved after block %d are missing", height))
+	}
+	c.wal = w
+	return nil
+}
+
+func (c *chain) isOwnProposal(p *cmtproto.Proposal) bool {
+	return ed25519.Verify(c.cfg.Keys[c.cfg.Self-1], types.ProposalSignBytes(c.chainID, p), p.Signature)
+}
+
+// verifiedVote returns nil unless the vote is signed for this log by the server that it names.
+func (c *chain) verifiedVote(pb *cmtproto.Vote) *types.Vote {
+	v, err := types.VoteFromProto(pb)
+	if err != nil || v.ValidateBasic() != nil || v.ValidatorIndex >= servers || len(v.Extension)+len(v.ExtensionSignature) > 0 ||
+		v.Verify(c.chainID, c.validators.Validators[v.ValidatorIndex].PubKey) != nil {
+		return nil
+	}
+	return v
+}
+
+// rotatedWALs lists the older parts of a WAL that CometBFT wrote, oldest first.
+func rotatedWALs(dir string) (paths []string, err error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	for _, f := range files {
 		if n, ok := strings.CutPrefix(f.Name(), "wal."); ok && strings.Trim(n, "0123456789") == "" {
 			paths = append(paths, filepath.Join(dir, f.Name()))
 		}
 	}
 	slices.SortStableFunc(paths, func(a, b string) int { return len(a) - len(b) })
-	return paths
+	return paths, nil
 }
 
-func removeRotatedWALs(dir string) error {
-	for _, path := range rotatedWALs(dir) {
-		if err := durable.Remove(path); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// prepareWAL leaves in the WAL exactly the intact records of the height after the given one, and
-// returns the last step at which those records show us signing.
-func prepareWAL(dir string, height int64) (step, error) {
-	if err := moveRotatedWALs(dir); err != nil {
-		return step{}, err
-	}
-	all, err := readWAL(dir)
-	if err != nil {
-		return step{}, err
-	}
-	records, signed := scanWAL(all, height)
-	if err := durable.MkdirAll(filepath.Dir(walPath(dir))); err != nil {
-		return step{}, err
-	}
-	if err := durable.WriteFile(walPath(dir), append(endOfHeight(height), records...)); err != nil {
-		return step{}, err
-	}
-	return signed, removeRotatedWALs(dir)
-}
-
-// readWAL returns the rotated files, moved or not, and then the current file.
-func readWAL(dir string) (all []byte, err error) {
-	current := walPath(dir)
-	for _, path := range slices.Concat(rotatedWALs(dir), rotatedWALs(filepath.Dir(current)), []string{current}) {
-		b, err := os.ReadFile(path)
-		if err != nil && !os.IsNotExist(err) {
-			return nil, err
-		}
-		all = append(all, b...)
-	}
-	return all, nil
-}
-
-// checkWAL reports a corrupt record that is not the WAL's torn end. It also compares the WAL with
-// the height that the segments reach, which shows if the segments have been cut short: the engine
-// ends a height only when the block before is durable.
-func checkWAL(dir string, height int64, reportCorruption func(what string)) {
-	all, _ := readWAL(dir) // prepareWAL will meet the same error
-	decoder := consensus.NewWALDecoder(bytes.NewReader(all))
-	for sawCorrupt := false; ; {
-		m, err := decoder.Decode()
-		if err == io.EOF {
-			return
+// readWAL passes to f the records of some files, up to the first that is not intact. It reports
+// whether it met more than the torn end of an append. A bad sector counts as corruption.
+func readWAL(paths []string, f func(*cmtcons.WALMessage)) (corrupt bool, err error) {
+	torn := false
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
 		} else if err != nil {
-			sawCorrupt = true
-		} else if sawCorrupt {
-			reportCorruption("the record of this server's votes, in engine/wal, is corrupt")
-			return
-		} else if end, ok := m.Msg.(consensus.EndHeightMessage); ok && end.Height-1 > height {
-			reportCorruption(fmt.Sprintf("blocks that were saved after block %d are missing", height))
-			return
+			return false, err
 		}
-	}
-}
-
-// scanWAL returns the records of the height after the given one, and our last step among them.
-func scanWAL(all []byte, height int64) (records []byte, signed step) {
-	r := bytes.NewReader(all)
-	decoder := consensus.NewWALDecoder(r)
-	for start := -1; ; {
-		m, err := decoder.Decode()
-		if err != nil {
-			return records, signed
-		}
-		offset := len(all) - r.Len()
-		if end, ok := m.Msg.(consensus.EndHeightMessage); ok {
-			start = -1
-			if end.Height == height {
-				start = offset
-			}
-		} else if start >= 0 {
-			records = all[start:offset]
-			if s := ownStep(m.Msg); signed.before(s) {
-				signed = s
+		defer file.Close()
+		r := &stickyReader{r: bufio.NewReader(file)}
+		for decoder := consensus.NewWALDecoder(r); r.err == nil; {
+			if m, err := decoder.Decode(); err != nil {
+				torn = torn || err != io.EOF
+			} else if torn {
+				return true, nil
+			} else {
+				f(must.Get(consensus.WALToProto(m.Msg)))
 			}
 		}
-	}
-}
-
-// ownStep returns the step of a proposal or vote of ours, or the zero step.
-func ownStep(m consensus.WALMessage) step {
-	pb, err := consensus.WALToProto(m)
-	if info := pb.GetMsgInfo(); err == nil && info != nil && info.PeerID == "" {
-		if v := info.Msg.GetVote().GetVote(); v != nil {
-			return voteStep(v)
-		} else if p := info.Msg.GetProposal(); p != nil {
-			return step{p.Proposal.Height, p.Proposal.Round, 0}
+		if errors.Is(r.err, syscall.EIO) {
+			return true, nil
+		} else if r.err != io.EOF {
+			return false, r.err
 		}
 	}
-	return step{}
+	return false, nil
 }
 
-// trimWAL empties a long WAL under a running engine. The block at height must be durable, and the
-// engine's write buffer empty, as it is while the engine applies a block. The engine appends to the
-// same file, and syncs the file before it next signs.
-func trimWAL(dir string, height int64) error {
-	if info, err := os.Stat(walPath(dir)); err == nil && info.Size() < walLimit && len(rotatedWALs(dir)) == 0 {
-		return nil
-	}
-	if err := removeRotatedWALs(dir); err != nil {
-		return err
-	}
-	return os.WriteFile(walPath(dir), endOfHeight(height), 0o600)
+// A stickyReader keeps its error, which the decoder would report as a corrupt record.
+type stickyReader struct {
+	r   io.Reader
+	err error
+}
+
+func (s *stickyReader) Read(p []byte) (n int, err error) {
+	n, s.err = s.r.Read(p)
+	return n, s.err
 }

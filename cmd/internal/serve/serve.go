@@ -4,6 +4,9 @@ package serve
 
 import (
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +39,7 @@ DIR/data, and rebuilds that from its peers if it is lost.`,
 			if asJSON {
 				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
 			}
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // a server outlives its terminal
 			return server.Run(cmd.Context(), config)
 		},
 	}
