@@ -2,6 +2,11 @@ package page
 
 import (
 	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +22,31 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/browsertest"
 )
+
+// takePort listens where a stopped client's page was, until the open tab has asked three times.
+// Nothing that the tab sends may hold the page's secret.
+func takePort(t *testing.T, address string) {
+	page, err := url.Parse(address)
+	check(t, err)
+	listener, err := net.Listen("tcp", page.Host)
+	if err != nil {
+		t.Logf("something else has taken the port: %v", err)
+		return
+	}
+	requests := make(chan []byte, 100)
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request, _ := httputil.DumpRequest(r, true)
+		requests <- request
+		io.WriteString(w, proof("a guess", page.Host, r.URL.RawQuery))
+	})}
+	defer server.Close()
+	go server.Serve(listener)
+	for range 3 {
+		if request := <-requests; strings.Contains(string(request), strings.Trim(page.Path, "/")) {
+			t.Fatalf("the tab gave its secret to a stranger:\n%s", request)
+		}
+	}
+}
 
 // A newcomer in a crowd of two, with the guards on, on a phone.
 func TestInABrowser(t *testing.T) {
@@ -127,6 +157,8 @@ func TestInABrowser(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(dir, addressFile)); err == nil {
 		t.Error("the address outlived the client")
 	}
+	takePort(t, address)
+	must(`$("#condition").textContent.includes("lost touch")`)
 	address, _ = resume(t, dir, client.Config{})
 	visit(address)
 	until(`document.querySelectorAll("#rounds li").length == 4 && $("#mine").hidden`)

@@ -53,7 +53,9 @@ func RunWatched(
 	}
 	defer folder.Close()
 
-	v, onEvent := view.New(view.Options{News: news}), cfg.OnEvent
+	tell, finish := inBackground(news)
+	defer finish()
+	v, onEvent := view.New(view.Options{News: tell}), cfg.OnEvent
 	cfg.Folder, cfg.OnEvent = folder, func(e client.Event) {
 		v.Apply(e)
 		if onEvent != nil {
@@ -87,6 +89,27 @@ func RunWatched(
 	go server.Serve(listener)
 	ready(url)
 	return c.Run(ctx)
+}
+
+// inBackground returns a tell that never waits for news, which may be writing to a frozen terminal.
+// If too many sentences wait, the oldest is dropped. Calls of tell must not overlap.
+func inBackground(news func(string)) (tell func(string), finish func()) {
+	waiting, done := make(chan string, 64), make(chan struct{})
+	go func() {
+		defer close(done)
+		for sentence := range waiting {
+			news(sentence)
+		}
+	}()
+	return func(sentence string) {
+		if len(waiting) == cap(waiting) {
+			select {
+			case <-waiting:
+			default:
+			}
+		}
+		waiting <- sentence
+	}, func() { close(waiting); <-done }
 }
 
 // hideReads keeps a file's access time from saying when the file was read, until stop is called.

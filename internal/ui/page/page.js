@@ -215,7 +215,8 @@ function show() {
 
 async function pollState() {
   for (let fetched = -1, filled = 0; ;) {
-    state = await callAPI(`state?since=${state?.version ?? 0}`);
+    state = await callAPI(`state?since=${stopped ? 0 : state?.version ?? 0}`);
+    stopped = false;
     cutOff = state.cutOffIn && performance.now() + state.cutOffIn;
     show();
     if (state.filled !== filled) [filled, fetched, nextRound, rounds.length] = [state.filled, -1, 0, 0];
@@ -226,11 +227,28 @@ async function pollState() {
   }
 }
 
-// Once the program has gone, anyone may take its port, so this tab never speaks again.
-function stop() {
-  stopped = true;
-  cutOff = 0;
-  show();
+// A request also fails when the machine sleeps, while the program runs on. But once the program has
+// gone, anyone may take its port. So this tab says nothing more until the listener proves itself.
+async function keepInTouch() {
+  for (;;) {
+    await pollState().catch(() => {});
+    stopped = true;
+    cutOff = 0;
+    show();
+    if (globalThis.lanternwall) return;
+    do await new Promise((done) => setTimeout(done, 2000));
+    while (!await listenerKnowsSecret().catch(() => false));
+  }
+}
+
+// This checks what the function proof in handler.go makes.
+async function listenerKnowsSecret() {
+  const bytes = (text) => new TextEncoder().encode(text), challenge = crypto.randomUUID();
+  const reply = await fetch(`/proof?${challenge}`, { referrerPolicy: "no-referrer" }); // a referrer would have the secret
+  const key = await crypto.subtle.importKey("raw", bytes(location.pathname.split("/")[1]),
+    { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const mac = await crypto.subtle.sign("HMAC", key, bytes(`lanternwall/v1 page proof\0${location.host}\0${challenge}`));
+  return await reply.text() === Array.from(new Uint8Array(mac), (b) => b.toString(16).padStart(2, "0")).join("");
 }
 
 $("#language").append(...languages.map((l) =>
@@ -245,4 +263,4 @@ $("#search").addEventListener("input", () => { postsShown = postsAtOnce; showRou
 $("#more").addEventListener("click", () => { postsShown += postsAtOnce; showRounds(); });
 translate();
 setInterval(showCountdown, 250);
-pollState().catch(stop);
+keepInTouch();

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -14,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lanternwall/lanternwall/client"
 	"github.com/lanternwall/lanternwall/internal/ui/page/view"
@@ -87,16 +89,24 @@ func Cancel(ctx context.Context, dir string, progress func(string)) error {
 	if err := c.call(http.MethodPost, "cancel", "", &cancelled); err != nil {
 		return err
 	}
-	var late error
-	describe := func(_ string, step client.Kind) string { return stepTexts[step] }
-	for _, id := range cancelled.IDs {
-		if end, err := c.watch(id, progress, describe); err != nil {
-			return err
-		} else if end == client.Published {
-			late = errors.New("too late: a post had already left, and has been published")
-		}
+	// All are watched at once, because the client soon forgets a post that has ended.
+	var watching sync.WaitGroup
+	var printing sync.Mutex
+	say := func(sentence string) {
+		printing.Lock()
+		defer printing.Unlock()
+		progress(sentence)
 	}
-	return late
+	describe := func(_ string, step client.Kind) string { return stepTexts[step] }
+	ends, errs := make([]client.Kind, len(cancelled.IDs)), make([]error, len(cancelled.IDs))
+	for i, id := range cancelled.IDs {
+		watching.Go(func() { ends[i], errs[i] = c.watch(id, say, describe) })
+	}
+	watching.Wait()
+	if slices.Contains(ends, client.Published) {
+		return errors.New("too late: a post had already left, and has been published")
+	}
+	return cmp.Or(errs...)
 }
 
 // A Decision is what an owner wants done with a kept post.
@@ -196,6 +206,10 @@ func (c *apiClient) watch(
 			return "", errors.New("lost sight of the client: see on its page whether the post is still waiting, and do not send it again")
 		}
 		version = s.Version
+		if !slices.ContainsFunc(s.Posts, func(p view.Post) bool { return p.ID == id }) {
+			return "", errors.New("the post is no longer waiting, and the client has forgotten whether it was published or cancelled: " +
+				"look in the bulletin before you send it again")
+		}
 		for _, p := range s.Posts {
 			if p.ID != id {
 				continue
