@@ -90,7 +90,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | 1. A snapshot needs three vouchers, and must match them | `TestTrapForgedSnapshot` in internal/order | two vouchers sufficed; separately, the hash check | restored a forged snapshot, both times |
 | 2. Behind the peers' pruning | `TestTrapBehindPruning` in internal/order | the watch for missed blocks while the engine runs | the cut-off fifth server never caught up, and nothing committed |
 | 3. A start from a snapshot with no block after it | `TestTrapStartFromBareSnapshot` in internal/order | serving the snapshot's commit to the engine | panic: failed to reconstruct last commit |
-| 4. Lost or old signing state | `TestTrapLostVotes`, `TestTrapSignsOnceAcrossRestarts` in internal/order | awaitTurn; the signer's check of its last step | a wiped server voted after 12 ms on the block being decided; a restarted one signed a prevote twice |
+| 4. Lost or old signing state | `TestTrapLostVotes`, `TestTrapSignsOnceAcrossRestarts`, `TestTheSignerDoesNotRelyOnTheEngine` in internal/order | awaitTurn; the signer's check of its last step | a wiped server voted after 12 ms on the block being decided; a restarted one signed a prevote twice |
 | 5. A wiped fifth server gets its old prevote back | `TestTrapOwnOldPrevote` in internal/order | dropping prevotes with our own index | the log hung |
 | 6. Lies about heights and blocks | `TestTrapLiesAboutHeightsAndBlocks` in internal/order | verifying a report's commit; separately, a fetched block's | never became level; applied a forged block and disagreed at height 1 |
 | 7. Pending entries live in memory | `TestTrapStatementsAreResent` in internal/order | sending again on a new link | a restarted peer never got the entry |

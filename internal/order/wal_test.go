@@ -148,6 +148,11 @@ func TestTheSignerDoesNotRelyOnTheEngine(t *testing.T) {
 	try("a prevote for its block", s.round+2, prevote, id, true)
 	try("a precommit for nothing", s.round+2, precommit, types.BlockID{}, true)
 	try("a prevote after a later majority", s.round+4, prevote, other, true)
+	for round := range int32(2) {
+		if err := signer.SignVote(c.chainID, signedVote(c, 7, step{2, round, prevote}, other).ToProto()); err != nil {
+			t.Errorf("a prevote at a height with no lock: %v", err)
+		}
+	}
 }
 
 // Liars can have a server lock on another full block in every round, and decide none.
