@@ -211,7 +211,10 @@ func TestVotesAfterALostBlockAreKept(t *testing.T) {
 	later := signedVote(s.log.chain, 7, step{2, 9, precommit}, types.BlockID{})
 	s.restart(func() { must.Get(0, s.log.chain.wal.saveVote(later, nil, nil)) })
 	s.vote(precommit, s.round, id, 1, 2, 3, 4)
-	s.await("the engine to give way to one that resumes", func() bool { return s.e.ctx.Err() != nil })
+	s.until("the block", func(now *cstypes.RoundState) bool { return now.Height == 2 })
+	if s.e.ctx.Err() == nil {
+		t.Error("the engine goes on, without the votes of its new height")
+	}
 	if err := s.e.stop(); err != nil {
 		t.Fatal(err)
 	}
