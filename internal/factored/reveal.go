@@ -139,9 +139,12 @@ func (v *tableReveal) check(ctx context.Context, k int) {
 // shouldRelease reports whether this server is to release its share of a step of check k.
 func (v *tableReveal) shouldRelease(k, step int) bool {
 	// A liar who learned the coin before its hash was in the log could commit to an error that the
-	// check cannot see. So only this server's own ledger counts here, and nothing that a peer says.
-	hashes := len(v.committed())
-	if hashes < k {
+	// check cannot see. So this server's own ledger must have the hashes, and no fork may lack them.
+	hashes, fact := len(v.committed()), ledger.FactTags
+	if v.table.Payload == tally.Texts {
+		fact = ledger.FactTexts
+	}
+	if !v.Witnessed(fact + ledger.Fact(k-tally.FirstCheck)) {
 		return false
 	}
 	peerShares := v.Shares(step)

@@ -96,10 +96,7 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 		}
 		r := l.rounds[i]
 		serializeTerms(c, &r.terms)
-		coder.List(c, &r.buckets, maxAdmitted, 1, func(b *[]receipt.SubmissionID) {
-			serializeSubmissionIDs(c, b, receipt.MaxBucketSize)
-			c.Require(len(*b) > 0)
-		})
+		serializeBuckets(c, &r.buckets)
 		switch {
 		case i < l.numDecided():
 			c.Time(&r.closedAt)
@@ -121,6 +118,13 @@ func (l *Ledger) serializeRounds(c *coder.Coder) {
 			r.admission.serialize(c)
 		}
 	}
+}
+
+func serializeBuckets(c *coder.Coder, buckets *[][]receipt.SubmissionID) {
+	coder.List(c, buckets, maxAdmitted, 1, func(b *[]receipt.SubmissionID) {
+		serializeSubmissionIDs(c, b, receipt.MaxBucketSize)
+		c.Require(len(*b) > 0)
+	})
 }
 
 func serializeTerms(c *coder.Coder, t *record.Terms) {

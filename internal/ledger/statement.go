@@ -89,7 +89,7 @@ type NewsroomVote struct {
 // statementKinds has a zero value of each type of statement, at the index of its kind.
 var statementKinds = []Statement{
 	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
-	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{},
+	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
 	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
 }
 

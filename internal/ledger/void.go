@@ -38,15 +38,18 @@ func (e VoidVote) serialize(c *coder.Coder) Statement { c.Uint64(&e.Round); retu
 // endVotes are the votes on how a round with a verdict to publish ends. Votes are refused
 // once either kind has five, so the first to reach five is final.
 type endVotes struct {
-	openedHashes [federation.Size][32]byte // each server's hash, or zero
+	openedHashes hashVotes
 	voidVotes    serverSet
 }
 
-// confirmedHash returns the hash that five servers have given, or zero. (If five servers have
+// hashVotes has each server's hash, or zero.
+type hashVotes [federation.Size][32]byte
+
+// agreed returns the hash that five servers have given, or zero. (If five servers have
 // given no hash, they agree on zero, which means the same.)
-func (v *endVotes) confirmedHash() [32]byte {
-	for _, hash := range v.openedHashes {
-		if votersFor(v.openedHashes, hash).quorum() {
+func (v *hashVotes) agreed() [32]byte {
+	for _, hash := range v {
+		if votersFor(*v, hash).quorum() {
 			return hash
 		}
 	}
@@ -56,10 +59,18 @@ func (v *endVotes) confirmedHash() [32]byte {
 // unconfirmedRound returns round n if it has a verdict to publish, and is neither confirmed nor void.
 func (l *Ledger) unconfirmedRound(n uint64) *round {
 	r := l.findRound(n, 0, l.numDecided())
-	if r == nil || r.verdict.Outcome != record.Published || r.confirmedHash() != [32]byte{} || r.voidVotes.quorum() {
+	if r == nil || r.verdict.Outcome != record.Published || r.openedHashes.agreed() != [32]byte{} || r.voidVotes.quorum() {
 		return nil
 	}
 	return r
+}
+
+// voidableRound returns round n if nothing but five operators could end it without its posts.
+func (l *Ledger) voidableRound(n uint64) *round {
+	if r := l.undecidedRound(n); r != nil && r.audited() && !r.voidVotes.quorum() {
+		return r
+	}
+	return l.unconfirmedRound(n)
 }
 
 func (e Opened) check(l *Ledger, from int) error {
@@ -70,24 +81,36 @@ func (e Opened) check(l *Ledger, from int) error {
 func (e Opened) apply(l *Ledger, from int) { l.unconfirmedRound(e.Round).openedHashes[from-1] = e.Hash }
 
 func (e VoidVote) check(l *Ledger, from int) error {
-	r := l.unconfirmedRound(e.Round)
+	r := l.voidableRound(e.Round)
 	return effectIf(r != nil && !r.voidVotes.has(from))
 }
 
-func (e VoidVote) apply(l *Ledger, from int) { l.unconfirmedRound(e.Round).voidVotes |= setOf(from) }
+func (e VoidVote) apply(l *Ledger, from int) { l.voidableRound(e.Round).voidVotes |= setOf(from) }
 
-// serializeEndVotes writes or reads the last part of a snapshot. That part is left out if it has no votes,
-// so snapshots from before these votes existed are still valid.
+// serializeEndVotes writes or reads the last two parts of a snapshot. Each is left out if no vote
+// would follow, so snapshots from before these votes existed are still valid.
 func (l *Ledger) serializeEndVotes(c *coder.Coder) {
-	voted := func(r *round) bool { return r.endVotes != endVotes{} }
+	audited := func(r *round) bool { return r.auditHashes != hashVotes{} }
+	voted := func(r *round) bool { return r.endVotes != endVotes{} || audited(r) }
 	if c.Failed() || !c.More(slices.ContainsFunc(l.rounds, voted)) {
 		return
 	}
 	for _, r := range l.rounds[:l.numDecided()] {
-		for i := range r.openedHashes {
-			c.Fixed(r.openedHashes[i][:])
-		}
+		r.openedHashes.serialize(c)
 		coder.Number(c, &r.voidVotes, 1)
 	}
+	if c.More(slices.ContainsFunc(l.rounds, audited)) {
+		for _, r := range l.rounds[l.numDecided():l.numClosed] {
+			r.auditHashes.serialize(c)
+			coder.Number(c, &r.voidVotes, 1)
+		}
+		c.Require(slices.ContainsFunc(l.rounds, audited))
+	}
 	c.Require(slices.ContainsFunc(l.rounds, voted))
+}
+
+func (v *hashVotes) serialize(c *coder.Coder) {
+	for i := range v {
+		c.Fixed(v[i][:])
+	}
 }

@@ -276,3 +276,5 @@ func TestNoRepairIsServedOnceTheRoundHasEnded(t *testing.T) {
 		}
 	})
 }
+
+func (*counter) Close() error { return nil }

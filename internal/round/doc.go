@@ -10,6 +10,7 @@
 //	bucket.go   the log admits the submission, and servers sign its receipt
 //	repair.go   a server that missed its part fetches that from its peers
 //	vote.go     the round closes
+//	witness.go  five servers agree on the ledger, and on the audit, before anything is opened
 //	finish.go   the audit, the verdict, the cosignatures
 //	texts.go    after the verdict, the texts are opened and the log confirms them
 //	publish.go  the record joins the archive

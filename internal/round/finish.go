@@ -51,6 +51,9 @@ func (r *Round) reportError(what string, err error) bool {
 // audit runs the steps up to the verdict, and votes for the verdict once the sum is on disk. With
 // the sum and the seeds, a server can finish a decided round however often it is restarted.
 func (r *Round) audit() error {
+	if err := r.Await(r.Undecided, func() bool { return r.Witnessed(ledger.FactClose) }); err != nil {
+		return err
+	}
 	done := r.Monitor.Auditing()
 	verdict, sum, err := r.table.Audit(r.Undecided)
 	done()

@@ -159,6 +159,15 @@ func (mgr *Manager) LacksSeeds(number uint64) (lacks bool) {
 	return lacks
 }
 
+// HasTexts reports whether the server has opened the posts of a round that is not yet published.
+func (mgr *Manager) HasTexts(number uint64) (has bool) {
+	mgr.h.Locked(func() {
+		r := mgr.round(number)
+		has = r != nil && r.hasTexts()
+	})
+	return has
+}
+
 // CheckOffer decides the reply to a client, known by its key, that offers a header. After
 // Send, the client uploads a body of the size returned, and its packets.
 // See "Submitting" in docs/protocol.md.
@@ -238,12 +247,12 @@ func (mgr *Manager) HandleForward(from int, m *wire.Forward) {
 
 // HandleRequest sends the replies to a peer's request. This is all that a peer can ask of the
 // rounds.
-func (mgr *Manager) HandleRequest(ctx context.Context, from int, request wire.Message, conn wire.Sender) (err error) {
+func (mgr *Manager) HandleRequest(ctx context.Context, from int, request wire.Message, conn Replier) (err error) {
 	mgr.h.Locked(func() { err = mgr.handleRequest(ctx, from, request, conn) })
 	return err
 }
 
-func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Message, conn wire.Sender) error {
+func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Message, conn Replier) error {
 	switch m := request.(type) {
 	case *wire.Subscribe:
 		if r := mgr.awaitRound(ctx, m.Round); r != nil {
@@ -262,25 +271,30 @@ func (mgr *Manager) handleRequest(ctx context.Context, from int, request wire.Me
 	case *wire.WantRounds:
 		return mgr.h.serveRounds(conn, m.From, roundsPerCall)
 	case *wire.WantHeld:
-		if r := mgr.round(m.Round); r != nil && len(m.Clients) <= repairBatch(m.Attachments) {
-			return r.serveRepair(from, m, conn)
+		if len(m.Clients) > repairBatch(m.Attachments) {
+			return nil
 		}
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveRepair(from, m, conn) })
+	case *wire.WantAudit:
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveAudit(conn) })
 	case *wire.WantSum:
-		if r := mgr.round(m.Round); r != nil {
-			return r.serveSum(conn)
-		}
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveSum(conn) })
 	case *wire.WantRecord:
-		if r := mgr.round(m.Round); r != nil {
-			return r.serveRecord(conn)
-		}
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.serveRecord(conn) })
 	case *wire.WantBucket:
-		if r := mgr.round(m.Round); r != nil {
-			return r.table.ServeBucket(from, m.Bucket, conn)
-		}
-	default:
-		return mgr.h.ReportLie(from, LieRequest, mgr.h.Archive.NextRound())
+		return mgr.serve(m.Round, conn, func(r *Round) error { return r.table.ServeBucket(from, m.Bucket, conn) })
 	}
-	return nil
+	return mgr.h.ReportLie(from, LieRequest, mgr.h.Archive.NextRound())
+}
+
+// serve has a round reply to a peer, if the round is running.
+func (mgr *Manager) serve(number uint64, conn Replier, reply func(*Round) error) error {
+	r := mgr.round(number)
+	if r == nil {
+		return nil
+	}
+	defer r.hangUpAfter(r.Alive, conn)()
+	return reply(r)
 }
 
 // awaitRound is like round, but allows for the requester being a block ahead.

@@ -224,6 +224,8 @@ func TestAFeedThatBreaksTheRulesIsLeft(t *testing.T) {
 		"a step twice":     {&wire.Share{}, &wire.Share{}},
 		"no such step":     {&wire.Share{Step: 1}},
 		"too long a share": {&wire.Share{Bytes: []byte("longer")}},
+		"no such fact":     {&wire.Witness{Fact: uint8(ledger.NumFacts)}},
+		"a fact twice":     {&wire.Witness{}, &wire.Witness{}},
 		"a request":        {&wire.WantSum{}},
 	} {
 		withServer(t, name, func(s *testServer) {

@@ -121,7 +121,9 @@ func (s *testServer) close() { s.log(ledger.Close{Round: number}, five...) }
 
 func (s *testServer) decide(v record.Verdict) {
 	s.close()
+	s.witness(ledger.FactClose, five...)
 	s.log(ledger.VerdictVote{Round: number, Verdict: v}, five...)
+	s.witness(ledger.FactVerdict, five...)
 }
 
 // feed puts messages in a peer's feed.
@@ -169,6 +171,7 @@ func (s *testServer) repair(goal round.RepairGoal, parts ...testSubmission) {
 
 type inbox struct{ messages []wire.Message }
 
+func (i *inbox) Close() error              { return nil }
 func (i *inbox) Send(m wire.Message) error { i.messages = append(i.messages, m); return nil }
 
 // A testSubmission is one submission, as any server may be given it.
@@ -299,6 +302,8 @@ func (l byteTable) Audit(ctx context.Context) (v record.Verdict, sum []byte, err
 	})
 	return v, sum, err
 }
+
+func (byteTable) Forget() {}
 
 func (byteTable) Adopt(v record.Verdict, sum []byte) bool { return sha256.Sum256(sum) == v.Sum }
 

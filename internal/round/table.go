@@ -30,7 +30,8 @@ type Table interface {
 
 	// Audit runs from the close, with every bucket known, until ctx ends. Unless its
 	// verdict is to abort, it also returns the sum: all that was opened and that the
-	// texts will need. The verdict names the sum by hash.
+	// texts will need. The verdict names the sum by hash. It releases no share of the
+	// tags until [Round.AwaitAudit] has returned.
 	Audit(ctx context.Context) (v record.Verdict, sum []byte, err error)
 	// Adopt reports whether sum is the one that a decided verdict names, and if so
 	// keeps it for Texts. This server may have had no part in the audit.
@@ -38,6 +39,8 @@ type Table interface {
 	// Texts opens the posts and puts them in the record. It may also mark the record as having
 	// unrecovered posts. It is called only once the verdict is in the log.
 	Texts(ctx context.Context, result *record.Record) error
+	// Forget lets go of all that came from seeds. It is called once the round and its tasks have ended.
+	Forget()
 
 	Attachments
 }

@@ -44,6 +44,9 @@ func (r *Round) openTexts(ctx context.Context) error {
 	if err := r.loadSum(ctx, result.Verdict); err != nil {
 		return err
 	}
+	if err := r.Await(ctx, func() bool { return r.Witnessed(ledger.FactVerdict) }); err != nil {
+		return err
+	}
 	if err := r.table.Texts(ctx, &result); err != nil {
 		return err
 	}
@@ -84,6 +87,9 @@ func (r *Round) saveRecord(encoded []byte, hash [32]byte) error {
 	r.Changed.Broadcast()
 	return r.write(recordFile, encoded)
 }
+
+// hasTexts reports whether this server has opened the posts, in this run or an earlier one.
+func (r *Round) hasTexts() bool { return r.record != nil || r.read(recordFile) != nil }
 
 func (r *Round) hasConfirmedRecord() bool { return r.Confirmed() && r.recordHash == r.RecordHash }
 

@@ -449,10 +449,7 @@ func TestTrapNoProductShareOfTheTextsBeforeTheVerdict(t *testing.T) {
 		return len(submitted(g.testCluster, func(e ledger.CommitTexts) bool { return e.Round == number })) == 7
 	})
 	g.waitBlocks(1, 5)
-	g.update(func() { g.allowGiveUp = true })
-	if round := g.waitPublished(number); round.Outcome != record.GaveUp {
-		t.Errorf("the round is %v", round.Outcome)
-	}
+	g.voidUndecided(number)
 	for step, s := range tally.Steps(table.MinWidth) {
 		if givers := g.releasers(step); strings.HasPrefix(s.Name, "texts") && len(givers) > 0 {
 			t.Errorf("%v gave their shares of %s, in a round that could still abort", givers, s.Name)

@@ -101,7 +101,7 @@ func (s factoredDriver) oracle(p *roundResult) oracle {
 		return mine
 	})
 	open(tally.StepTests, func(i int) []byte { return tests[i](claims) })
-	if len(p.participants) < s.fed.MinCrowd {
+	if len(p.participants) < s.fed.MinCrowd || p.record.Outcome == record.GaveUp {
 		return f
 	}
 

@@ -91,7 +91,7 @@ func (s *privacyHarness) runAll(t *testing.T) {
 		},
 		done: func(r *roundResult) bool { return len(r.record.Convicted) > 0 && r.published > 0 }})
 
-	s.runScenario(scenario{name: "a round given up after its audit",
+	s.runScenario(scenario{name: "a round given up after its audit", unaudited: true,
 		audited: func(number uint64) {
 			s.update(func() { s.allowGiveUp = true })
 			s.waitPublished(number)
@@ -101,6 +101,9 @@ func (s *privacyHarness) runAll(t *testing.T) {
 
 	s.runScenario(scenario{name: "a crowd thinned to two", thin: true,
 		done: func(r *roundResult) bool { return r.record.Outcome == record.TooFew && r.withheld > 0 }})
+
+	s.runScenario(scenario{name: "a round voided after its tags", audited: s.voidUndecided,
+		done: func(r *roundResult) bool { return r.record.Outcome == record.Voided && r.withheld > 0 }})
 
 	s.stopClients()
 	s.stop(allServers...)
@@ -125,6 +128,7 @@ type scenario struct {
 	posters   int                      // how many clients have a post waiting; the capacity if zero
 	oneBucket bool                     // the log hears of all holdings at once
 	thin      bool                     // the network lets only two clients in
+	unaudited bool                     // the log does not hear that the audit has ended
 	holdBack  func(ledger.Signed) bool // further statements to keep from the log
 	attack    func()
 	audited   func(round uint64) // runs while the votes are kept from the log
@@ -226,7 +230,8 @@ func (s *privacyHarness) runRound(sc scenario) *roundResult {
 	holdBackFrom := func(from uint64) func(ledger.Signed) bool {
 		return func(e ledger.Signed) bool {
 			h, holdings := e.Statement.(ledger.Holdings)
-			return isVote(e) || holdings && sc.oneBucket && h.Round >= from || sc.holdBack != nil && sc.holdBack(e)
+			_, audited := e.Statement.(ledger.Audited)
+			return isVote(e) || audited && sc.unaudited || holdings && sc.oneBucket && h.Round >= from || sc.holdBack != nil && sc.holdBack(e)
 		}
 	}
 	s.update(func() { s.holdBack = holdBackFrom(number) })
@@ -239,7 +244,15 @@ func (s *privacyHarness) runRound(sc scenario) *roundResult {
 	s.update(func() { s.holdBack = holdBackFrom(number + 1) })
 	s.waitBlocks(1, 2)
 	s.closeRound()
-	s.awaitVotes(number, honest...)
+	if sc.unaudited {
+		s.waitUntil("the audit has ended", func() bool {
+			ended := submitted(s.testCluster, func(e ledger.Audited) bool { return e.Round == number })
+			voted := submitted(s.testCluster, func(e ledger.VerdictVote) bool { return e.Round == number }) // too few
+			return !slices.ContainsFunc(honest, func(n int) bool { return !slices.Contains(append(ended, voted...), n) })
+		})
+	} else {
+		s.awaitVotes(number, honest...)
+	}
 	buckets := s.findBuckets(number)
 	if sc.audited != nil {
 		sc.audited(number)

@@ -187,9 +187,10 @@ func (w wholeDriver) oracle(round *roundResult) oracle {
 	p.pads = eachServer(func(n int) field.Vector { return scheme.Pads().Pad(scheme.KeyShare(n, heldBy(n, p.participants))) })
 	p.plan = shape.Peel(shape.TagElements(p.minus(secretOf(p.pads))), len(p.participants))
 	if len(p.participants) >= w.fed.MinCrowd {
-		p.allowed[tally.Tags] = eachServer(func(n int) field.Vector {
-			return append(p.fragment(n, p.participants), shape.TagElements(p.pads[n-1])...)
-		})
+		p.allowed[tally.Ciphertext] = eachServer(func(n int) field.Vector { return p.fragment(n, p.participants) })
+		if p.record.Outcome != record.GaveUp {
+			p.allowed[tally.Tags] = eachServer(func(n int) field.Vector { return shape.TagElements(p.pads[n-1]) })
+		}
 	}
 	if p.record.Outcome == record.Published {
 		p.allowed[tally.Texts] = eachServer(func(n int) field.Vector { return p.plan.Solve(p.minus(p.pads[n-1])) })

@@ -29,7 +29,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/whole/tally"
 	"github.com/lanternwall/lanternwall/internal/whole/upload"
 	"github.com/lanternwall/lanternwall/internal/wire"
-	"github.com/lanternwall/lanternwall/record"
 )
 
 func (g *testCluster) dataDir(n int) string { return filepath.Join(g.Home(n), homedir.DataDir) }
@@ -199,10 +198,7 @@ func TestTrapNoTextShareBeforeTheVerdict(t *testing.T) {
 		return len(submitted(g, func(v ledger.VerdictVote) bool { return v.Round == number })) == 7
 	})
 	g.waitBlocks(1, 5)
-	g.update(func() { g.allowGiveUp = true })
-	if round := g.waitPublished(number); round.Outcome != record.GaveUp || len(round.Posts) != 0 {
-		t.Errorf("the round is %v", round.Outcome)
-	}
+	g.voidUndecided(number)
 }
 
 // Once a text's share is out, the round may only publish: however long that

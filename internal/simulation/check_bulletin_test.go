@@ -42,8 +42,8 @@ func (w *testCluster) checkPublished(s *server, r *record.Record) {
 		w.logf("chance below one: round %d", r.Number+2)
 	}
 	t := w.round(r.Number)
-	if r.Outcome == record.GaveUp && t.shares[slices.Index(w.kind.steps(), "tags")] != nil {
-		w.logf("gave up after tags: round %d", r.Number)
+	if r.Outcome == record.GaveUp && t.shares[w.tagsStep()-1] != nil {
+		w.logf("gave up after the audit: round %d", r.Number)
 	}
 	if r.Outcome != record.Published {
 		return

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -54,6 +55,8 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 		m = &wire.Share{Step: original.Step, Bytes: b}
 	case *wire.BucketSignature:
 		m = &wire.BucketSignature{Bucket: original.Bucket, Signature: w.flipBit(original.Signature)}
+	case *wire.Witness:
+		m = &wire.Witness{Fact: original.Fact, Hash: [32]byte(w.flipBit(original.Hash[:]))}
 	case *wire.Cosignature:
 		m = &wire.Cosignature{Lines: w.flipBit(original.Lines)}
 	case *wire.Forward:
@@ -131,7 +134,7 @@ func (r *serverRun) probePeers() {
 			everyone.Clients = append(everyone.Clients, c.number)
 		}
 		request := oneOf[wire.Message](w, everyone, everyone, &wire.WantSum{Round: n}, &wire.WantRecord{Round: n},
-			&wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
+			&wire.WantAudit{Round: n}, &wire.WantBucket{Round: n, Bucket: w.Uint32N(3)},
 			&wire.Subscribe{Round: n + 2}, &wire.WantRounds{From: n}, &wire.Share{})
 		r.spawn(func() {
 			fakePeers{r}.Call(context.Background(), to.number, request, record.MaxRound, func(wire.Message) error { return nil })
@@ -183,7 +186,7 @@ func (r *serverRun) submitFalseStatements() {
 		}
 		real := oneOf(w, rounds...).Number
 		n := oneOf(w, real, real, real, real+2, real-2, 1<<64-1)
-		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void") {
+		switch oneOf(w, "holdings", "holdings", "close", "vote", "give up", "published", "key", "motion", "opened", "void", "audited") {
 		case "holdings":
 			r.submitUnchecked(ledger.Holdings{Round: n, Submissions: w.falseHoldings(real)})
 		case "close":
@@ -194,6 +197,8 @@ func (r *serverRun) submitFalseStatements() {
 			r.submitUnchecked(ledger.GiveUp{Round: n})
 		case "opened":
 			r.submitUnchecked(ledger.Opened{Round: n, Hash: [32]byte{1}})
+		case "audited": // the true hash with factored tables, and perhaps before any audit
+			r.submitUnchecked(ledger.Audited{Round: n, Hash: sha256.Sum256(nil)})
 		case "void":
 			r.submitUnchecked(ledger.VoidVote{Round: n})
 		case "published":

@@ -39,7 +39,8 @@ var (
 var coverageGoals = []string{
 	"outcome published", "outcome too_few", "outcome overfull", "outcome gave_up", "outcome stalled", "stood still",
 	"opened groups", "opened singles", "opened texts", "convicted", "cancelled", "unrecovered", "retried", "receipt",
-	"gave up after tags", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
+	"gave up after the audit", "audited against votes to give up", "voided before its verdict", "took an audit",
+	"restarted at whole ciphertext", "chance below one", "wiped", "gone", "old disk", "all seven restarted", "erased a key",
 	"restarted at a write", "restarted at an entry", "restarted at whole claims", "restarted at whole tags", "restarted at whole texts",
 	"too few contributions", "committed to a false product share", "committed last", "withheld a product share",
 	"voided", "confirmed against votes to void", "took a confirmed record",

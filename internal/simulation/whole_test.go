@@ -144,7 +144,8 @@ func (k wholeTables) expect(r ledger.View, buckets [][]*upload) *expectation {
 		return e
 	}
 
-	e.sizes[int(tally.Tags)] = field.ElementSize * (sum.scheme.FragmentLen() + shape.TagLen())
+	e.sizes[int(tally.Ciphertext)] = field.ElementSize * sum.scheme.FragmentLen()
+	e.sizes[int(tally.Tags)] = field.ElementSize * shape.TagLen()
 	sum.plain, sum.ciphertext = make(field.Vector, shape.Len()), make(field.Vector, shape.Len())
 	for _, u := range e.participants {
 		shape.Add(sum.plain, inside(u).item)
@@ -199,12 +200,14 @@ func (k wholeTables) checkShare(r *serverRun, round uint64, at int, mine []byte)
 	opened := interpolate(t.shares[at])
 	switch sum.opened[step] = opened; {
 	case opened == nil:
+	case step == tally.Ciphertext:
+		k.require(slices.Equal(slices.Concat(opened.Coefficients[:]...)[:len(sum.ciphertext)], sum.ciphertext),
+			"invariant 1: the ciphertext of round %d is not the sum over the participants", round)
 	case step == tally.Tags:
-		n, c, shape := sum.scheme.FragmentLen(), opened.Coefficients, sum.scheme.Shape
-		ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Len()]
-		tags := shape.TagElements(ciphertext)
-		tags.Sub(c[0][n:])
-		k.require(slices.Equal(ciphertext, sum.ciphertext) && slices.Equal(tags, shape.TagElements(sum.plain)),
+		shape := sum.scheme.Shape
+		tags := shape.TagElements(sum.ciphertext)
+		tags.Sub(opened.Secret())
+		k.require(slices.Equal(tags, shape.TagElements(sum.plain)),
 			"invariant 1: the tags of round %d are not those of the sum over the participants", round)
 	case step == tally.Texts:
 		// All that is opened is whole texts of single participants, and every honest one is

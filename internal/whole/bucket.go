@@ -22,7 +22,7 @@ const (
 
 // bucketSums are this server's sums over one bucket of up to 256 clients.
 type bucketSums struct {
-	fragment field.Vector // nil if the verdict came first
+	fragment field.Vector // nil if five servers audited the round first
 	key      pad.Key
 	claims   []audit.ClaimShare
 }
@@ -73,7 +73,7 @@ func (w *wholeTable) loadSums() {
 	w.Changed.Broadcast()
 }
 
-// fragmentSum returns a bucket's fragment sum, or nil if the verdict came first.
+// fragmentSum returns a bucket's fragment sum, or nil if five servers audited the round first.
 // It gets missing fragments in the cheapest way that is open: by fetching the peers' sums,
 // by waiting for forwards, or by repair.
 func (w *wholeTable) fragmentSum(b *round.Bucket) (sum field.Vector) {
@@ -90,13 +90,13 @@ func (w *wholeTable) fragmentSum(b *round.Bucket) (sum field.Vector) {
 			return sum
 		case w.Since(began) < repairGrace || w.yields():
 		case shouldRepair():
-			w.Repair(w.Undecided, missing, goal, shouldRepair)
+			w.Repair(w.Unaudited, missing, goal, shouldRepair)
 		case shouldFetchSum():
 			if sum := w.fetchBucketSum(b); sum != nil {
 				return sum
 			}
 		}
-		if len(goal.Missing(missing)) > 0 && !w.Sleep(w.Undecided, round.Tick) {
+		if len(goal.Missing(missing)) > 0 && !w.Sleep(w.Unaudited, round.Tick) {
 			return nil
 		}
 	}

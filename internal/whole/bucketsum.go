@@ -27,7 +27,7 @@ func (w *wholeTable) mayFetchSum(b *round.Bucket) bool {
 
 // fetchBucketSum returns this server's fragment sum of a bucket from the sums of five peers, or nil.
 func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
-	if !w.Acquire(w.Undecided, &w.RepairSlots) {
+	if !w.Acquire(w.Unaudited, &w.RepairSlots) {
 		return nil
 	}
 	defer w.RepairSlots.Release()
@@ -36,7 +36,7 @@ func (w *wholeTable) fetchBucketSum(b *round.Bucket) (own field.Vector) {
 	}
 	var peerSums round.Shares
 	size, request := w.scheme.FragmentLen(), &wire.WantBucket{Round: w.Number, Bucket: uint32(b.Index)}
-	w.Hedge(w.Undecided, round.HedgedRequest{
+	w.Hedge(w.Unaudited, round.HedgedRequest{
 		Peers: w.Others, Initial: len(w.Others), Grace: round.HedgeDelay,
 		Done: func() bool { return own != nil },
 		Request: func(ctx context.Context, from int, _ func()) bool {

@@ -79,7 +79,7 @@ func TestAFetchedSumIsWhatFiveFirstSaid(t *testing.T) {
 		host := &round.Host{Config: round.Config{Peers: peers, Monitor: peers},
 			Tasks: task.Tasks{Scheduler: new(wait.Scheduler)},
 			Self:  1, Others: []int{2, 3, 4, 5, 6, 7}, RepairSlots: task.Semaphore{Free: 1}}
-		s := &wholeTable{Round: &round.Round{Host: host, Undecided: t.Context()}, scheme: smallest}
+		s := &wholeTable{Round: &round.Round{Host: host, Undecided: t.Context(), Unaudited: t.Context()}, scheme: smallest}
 		shouldFetchSum := func(signed int) (own field.Vector) {
 			s.Locked(func() { own = s.fetchBucketSum(&round.Bucket{SignedBy: signed}) })
 			return own

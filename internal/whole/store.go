@@ -35,7 +35,7 @@ func (s tallyStore) Await(ctx context.Context, spans []tally.Span, fragments boo
 				return
 			}
 			if fragments && s.state.buckets[span.Bucket].fragment == nil {
-				err = context.Canceled // the verdict came first, so this sum will never be made
+				err = context.Canceled // five servers were quicker, so this sum will never be made
 				return
 			}
 			parts = append(parts, s.partialBucket(span)...)

@@ -106,16 +106,41 @@ func (w *wholeTable) tallyRound() *tally.Round {
 	}
 }
 
+// Audit needs the fragments, which a restart loses, only until five servers have the audit's result
+// on disk. A server that has not got that far by then fetches the result.
 func (w *wholeTable) Audit(ctx context.Context) (v record.Verdict, encoded []byte, err error) {
 	closed := w.tallyRound()
+	var result *tally.Result
+	w.Unlocked(func() { result, v, err = closed.Audit(w.Unaudited) })
+	switch {
+	case result != nil:
+		err = w.SubmitAudit(result.Bytes())
+	case err == nil:
+		return v, nil, nil
+	}
+	if err != nil && !w.Audited() {
+		return v, nil, err
+	}
+	agreed, err := w.AwaitAudit(ctx)
+	if err != nil {
+		return v, nil, err
+	}
 	var sum *tally.Sum
 	w.Unlocked(func() {
-		if v, sum, err = closed.Audit(ctx); sum != nil {
+		if result, err = tally.ParseResult(w.scheme, agreed); err == nil {
+			v, sum, err = closed.Tags(ctx, result)
+		}
+		if sum != nil {
 			encoded = sum.Bytes()
 		}
 	})
 	w.sum = sum
 	return v, encoded, err
+}
+
+func (w *wholeTable) Forget() {
+	clear(w.buckets)
+	w.savedSums, w.sum = nil, nil
 }
 
 func (w *wholeTable) Adopt(v record.Verdict, encoded []byte) (matches bool) {

@@ -12,6 +12,7 @@ import (
 	"net"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,8 @@ var vectors = []struct {
 	{&Cosignature{[]byte{1}}, "24" + "0000000101"},
 	{&WantHeld{3, true, []uint32{1, 2}}, "25" + "0000000000000003" + "01" + "000000020000000100000002"},
 	{&Held{[]byte{1}, []byte{2}, []byte{}}, "26" + "0000000101" + "0000000102" + "00000000"},
+	{&Witness{2, [32]byte{31: 9}}, "30" + "02" + strings.Repeat("00", 31) + "09"},
+	{&WantAudit{3}, "31" + "0000000000000003"},
 	{&WantSum{3}, "27" + "0000000000000003"},
 	{&WantRecord{3}, "2f" + "0000000000000003"},
 	{&WantRounds{3}, "28" + "0000000000000003"},

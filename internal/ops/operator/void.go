@@ -18,8 +18,12 @@ func VoteToVoid(ctx context.Context, home string, number uint64) (string, error)
 		return "", err
 	}
 	progress := func(s *health.Status) (sentence string, done bool) { return voidProgress(s, number) }
-	if _, done := progress(v.status); !done && roundOf(v.status, number).Stage != health.Stuck {
+	_, done := progress(v.status)
+	if round := roundOf(v.status, number); !done && round.Stage != health.Stuck {
 		return "", fmt.Errorf("round %d is not stuck: `lanternwall status` names the rounds that are", number)
+	} else if !done && round.HasTexts {
+		return "", fmt.Errorf("this server has opened the posts of round %d, so they are not lost: "+
+			"help the other operators to bring back their servers, and do not void it", number)
 	}
 	return v.cast(ctx, ledger.VoidVote{Round: number}, progress)
 }
@@ -56,7 +60,12 @@ func (r *Report) assessStuck() {
 		if round.Stage != health.Stuck || !r.State.TakesPart() {
 			continue
 		}
-		r.advise("Round %d is stuck: its posts cannot be opened, and no later round can come out. "+
+		if round.HasTexts {
+			r.advise("Round %d is stuck, and no later round can come out. This server has opened its posts, so do not void it. "+
+				"Tell the other operators, and bring back every missing server.", round.Number)
+			continue
+		}
+		r.advise("Round %d is stuck: five servers have not opened its posts, and no later round can come out. "+
 			"First bring back every missing server. A copy of its server.key is enough.", round.Number)
 		if round.LacksSeeds {
 			r.advise("This server lacks a seed of round %d, and no peer has supplied it. Tell the other operators.",

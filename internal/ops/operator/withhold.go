@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/server/datadir"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -83,6 +84,10 @@ func Withhold(ctx context.Context, home string, place archive.Place, reason stri
 	}
 	if err := h.awaitPublished(ctx, place.Round); err != nil {
 		return "", err
+	}
+	// A server that was stopped just after it published the round still has this file.
+	if err := datadir.EraseTexts(h.data, place.Round); err != nil {
+		return "", fmt.Errorf("cannot erase the unsigned copy of round %d: %w", place.Round, err)
 	}
 	list[place] = reason
 	if err := withhold.Save(h.listPath(), list); err != nil {

@@ -112,6 +112,7 @@ func (h *Host) WantLies(want ...string) {
 type SendFunc func(wire.Message)
 
 func (f SendFunc) Send(m wire.Message) error { f(m); return nil }
+func (f SendFunc) Close() error              { return nil }
 
 // The log.
 

@@ -61,7 +61,8 @@ func (f *RoundFiles) Write(ctx context.Context, round uint64, file string, data 
 		if err := durable.MkdirAll(f.path(round, "")); err != nil {
 			return err
 		}
-		return durable.WriteFile(f.path(round, file), data)
+		path := f.path(round, file)
+		return durable.Shred(path, func() error { return durable.WriteFile(path, data) })
 	})
 }
 
@@ -86,9 +87,21 @@ func (f *RoundFiles) Erase(ctx context.Context, floor uint64) error {
 		}
 		for _, folder := range folders {
 			if n, parseErr := strconv.ParseUint(folder.Name(), 10, 64); parseErr == nil && n < floor {
-				err = errors.Join(err, durable.Remove(filepath.Join(parent, folder.Name())))
+				err = errors.Join(err, EraseTexts(f.dir.Path(""), n), durable.Remove(filepath.Join(parent, folder.Name())))
 			}
 		}
 		return err
 	})
+}
+
+// EraseTexts deletes and overwrites the unsigned record of a published round, in the data folder at
+// path. That file has every text in the clear, and an operator may have to withhold one.
+func EraseTexts(path string, round uint64) (err error) {
+	for _, file := range []string{"record", "record.new"} { // the second is left by a crash
+		file = filepath.Join(path, roundDir(round), file)
+		if info, absent := os.Lstat(file); absent == nil && info.Mode().IsRegular() {
+			err = errors.Join(err, durable.Shred(file, func() error { return durable.Remove(file) }))
+		}
+	}
+	return err
 }

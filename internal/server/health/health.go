@@ -114,6 +114,7 @@ type RoundStatus struct {
 
 	VoidVotes  []int `json:"void_votes,omitempty"`  // the servers whose operators have voted to void it
 	LacksSeeds bool  `json:"lacks_seeds,omitempty"` // of a stuck round
+	HasTexts   bool  `json:"has_texts,omitempty"`   // this server has opened the posts of a stuck round
 }
 
 // A Stage says how far an unpublished round has come.
@@ -123,7 +124,7 @@ const (
 	Open      Stage = "open"
 	Closed    Stage = "closed"
 	Decided   Stage = "decided"
-	Stuck     Stage = "stuck"     // decided two periods ago, and five servers still have not opened its texts
+	Stuck     Stage = "stuck"     // for two periods, five servers have not opened its tags, or its texts
 	Confirmed Stage = "confirmed" // five servers have opened its texts
 	Voided    Stage = "voided"    // five operators have ended it without its texts
 )

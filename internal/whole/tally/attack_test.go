@@ -313,7 +313,7 @@ func TestSearchInBucketsOfEverySize(t *testing.T) {
 			culprit.change(0, 1)
 			res := w.run()
 			res.expect(culprit)
-			res.expectSteps(append([]Step{Coin, Claims, Buckets, Groups, Singles}[:test.last+1], Tags, Texts)...)
+			res.expectSteps(append([]Step{Coin, Claims, Buckets, Groups, Singles}[:test.last+1], Ciphertext, Tags, Texts)...)
 			if res.reread != test.reread {
 				t.Errorf("%d submissions were read again, want %d", res.reread, test.reread)
 			}

@@ -164,7 +164,7 @@ func BenchmarkAfterClose(b *testing.B) {
 	r, _ := replay(b, 1)
 	defer reportCPU(b, cpuSeconds())
 	for b.Loop() {
-		v, sum, err := r.Audit(b.Context())
+		v, sum, err := r.verdict(b.Context())
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -97,7 +97,7 @@ func TestOpenedValuesLookRandom(t *testing.T) {
 			culprit.redraw(7)
 			culprit.change(0, 1)
 			res := w.audit()
-			res.expectSteps(Coin, Claims, Buckets, Groups, Tags)
+			res.expectSteps(Coin, Claims, Buckets, Groups, Ciphertext, Tags)
 			for _, step := range res.steps() {
 				v := res.opened[step].Secret()
 				if step == Tags { // before these is a third of the ciphertext

@@ -227,7 +227,7 @@ func (w *testCluster) auditWith(newStore func(server int) Store) *result {
 		res.rounds[i] = Round{w.scheme, i + 1, w.minCrowd, submissions, newStore(i + 1), link{res.network, i + 1}}
 	}
 	res.verdict = agree(res, func(r *Round) (record.Verdict, error) {
-		v, sum, err := r.Audit(w.tb.Context())
+		v, sum, err := r.verdict(w.tb.Context())
 		if (sum != nil) != (v.Outcome == record.Published) || sum != nil && sum.Hash() != v.Sum {
 			w.tb.Errorf("server %d: the sum does not go with the verdict %+v", r.Server, v)
 		}
@@ -326,4 +326,18 @@ func (res *result) expectSteps(want ...Step) {
 	if got := res.steps(); !slices.Equal(got, want) {
 		res.tb.Errorf("servers sent shares of %v, want %v", got, want)
 	}
+}
+
+// verdict runs one server as far as its verdict. The tags get only the encoded result of the audit.
+func (r *Round) verdict(ctx context.Context) (record.Verdict, *Sum, error) {
+	result, v, err := r.Audit(ctx)
+	if result == nil {
+		return v, nil, err
+	}
+	if result, err = ParseResult(r.Scheme, result.Bytes()); err != nil {
+		return v, nil, err
+	}
+	restarted := *r
+	restarted.Store = seedsOnly{r.Store}
+	return restarted.Tags(ctx, result)
 }

@@ -16,13 +16,44 @@ const (
 	sumVersion = 1
 )
 
-// A Sum is what the Tags step opened: the sum of the participants' ciphertexts, and the tag
+// A Result is what an audit found: who is convicted, and the sum of the other clients' ciphertexts.
+// With the result and its seeds a server can compute its share of the tags. The result shows nothing
+// of any post, and may be passed between servers.
+type Result struct {
+	convicted  []uint32 // ascending
+	ciphertext field.Vector
+}
+
+// Bytes returns the result's encoding.
+func (r *Result) Bytes() []byte {
+	b := slices.Clone(r.ciphertext.Bytes())
+	for _, client := range r.convicted {
+		b = binary.BigEndian.AppendUint32(b, client)
+	}
+	return b
+}
+
+// ParseResult decodes an audit's result, whose hash the caller has compared with the ledger's.
+func ParseResult(scheme upload.Scheme, b []byte) (*Result, error) {
+	size := min(len(b), field.ElementSize*scheme.Shape.Len())
+	ciphertext, err := field.Parse(slices.Clone(b[:size]), scheme.Shape.Len())
+	if err != nil {
+		return nil, fmt.Errorf("reading an audit's result: %w", err)
+	}
+	r := &Result{ciphertext: ciphertext}
+	for b = b[size:]; len(b) >= 4; b = b[4:] {
+		r.convicted = append(r.convicted, binary.BigEndian.Uint32(b))
+	}
+	return r, nil
+}
+
+// A Sum is what the Ciphertext and Tags steps opened: the sum of the participants' ciphertexts, and the tag
 // elements of their tables. With the sum and its seeds a server can compute its share of the texts.
 // The sum shows no text, and may be passed between servers.
 type Sum struct {
 	scheme           upload.Scheme
 	ciphertext, tags field.Vector
-	plan             *table.Plan // kept by Audit, to save peeling twice; or nil
+	plan             *table.Plan // kept by Tags, to save peeling twice; or nil
 }
 
 // Bytes returns the sum's encoding.

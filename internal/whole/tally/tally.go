@@ -33,28 +33,28 @@ import (
 type Step uint8
 
 const (
-	Coin    Step = iota // the randomness of the audit
-	Claims              // each client's blinded claim
-	Buckets             // a test of each bucket
-	Groups              // a test of each sixteenth of the buckets that failed
-	Singles             // a test of each client in the groups that failed
-	Tags                // the ciphertext sum, and the pad at the tag elements
-	Texts               // the texts that the tags determine
-	Steps               // the number of steps
+	Coin       Step = iota // the randomness of the audit
+	Claims                 // each client's blinded claim
+	Buckets                // a test of each bucket
+	Groups                 // a test of each sixteenth of the buckets that failed
+	Singles                // a test of each client in the groups that failed
+	Ciphertext             // the sum of the participants' ciphertexts
+	Tags                   // the pad at the tag elements
+	Texts                  // the texts that the tags determine
+	Steps                  // the number of steps
 )
 
 func (s Step) String() string {
 	if s >= Steps {
 		return fmt.Sprintf("step %d", uint8(s))
 	}
-	return [Steps]string{"coin", "claims", "buckets", "groups", "singles", "tags", "texts"}[s]
+	return [Steps]string{"coin", "claims", "buckets", "groups", "singles", "ciphertext", "tags", "texts"}[s]
 }
 
 // MaxShare returns the most elements that a server sends in any step of a round.
 func MaxShare(shape table.Shape, admitted int) int {
-	tags := share.FragmentLen(shape.Len()) + shape.TagLen()
 	texts := table.TextElements * table.Lanes * shape.Width // each text needs a cell
-	return max(admitted*audit.BlindedElements, tags, texts)
+	return max(admitted*audit.BlindedElements, share.FragmentLen(shape.Len()), shape.TagLen(), texts)
 }
 
 // A Span is the submissions of a bucket from position From up to, but without, To.
@@ -93,13 +93,13 @@ type Round struct {
 	Peers    Peers
 }
 
-// Audit convicts the clients whose tables are malformed, and then opens the tags
-// of the rest. It returns the verdict for which this server is to vote, and a
-// Sum unless the verdict is to abort. Only Store, Peers and ctx cause errors.
-func (r *Round) Audit(ctx context.Context) (record.Verdict, *Sum, error) {
+// Audit convicts the clients whose tables are malformed, and opens the sum of the other clients'
+// ciphertexts. That says nothing of posts. If too few are left it returns no result, and the
+// verdict for which this server is to vote. Only Store, Peers and ctx cause errors.
+func (r *Round) Audit(ctx context.Context) (*Result, record.Verdict, error) {
 	convicted, err := r.convict(ctx)
 	if err != nil {
-		return record.Verdict{}, nil, err
+		return nil, record.Verdict{}, err
 	}
 	v := record.Verdict{Outcome: record.TooFew, Participants: r.admitted() - len(convicted)}
 	for _, s := range convicted {
@@ -107,48 +107,59 @@ func (r *Round) Audit(ctx context.Context) (record.Verdict, *Sum, error) {
 	}
 	slices.Sort(v.Convicted)
 	if v.Participants < max(r.MinCrowd, 1) {
-		return v, nil, nil // in a small crowd even the count would say too much
+		return nil, v, nil // in a small crowd even the count would say too much
 	}
-
-	sum, err := r.openTags(ctx, convicted)
+	ciphertext, err := r.openCiphertext(ctx, convicted)
 	if err != nil {
-		return record.Verdict{}, nil, err
+		return nil, record.Verdict{}, err
 	}
-	sum.plan = r.Scheme.Shape.Peel(sum.tags, v.Participants)
-	v.Count, v.Unrecovered = sum.plan.Count, sum.plan.Unrecovered
-	if v.Unrecovered > 0 && v.Count > r.Scheme.Shape.Limit {
-		v.Outcome = record.Overfull
-		return v, nil, nil
-	}
-	v.Outcome, v.Sum = record.Published, sum.Hash()
-	return v, sum, nil
+	return &Result{v.Convicted, ciphertext}, record.Verdict{}, nil
 }
 
-// openTags opens the sum of the participants' ciphertexts, and decrypts its tag
-// elements. The pad of the text elements stays shared.
-func (r *Round) openTags(ctx context.Context, convicted []Span) (*Sum, error) {
+// openCiphertext opens the sum of the participants' ciphertexts.
+func (r *Round) openCiphertext(ctx context.Context, convicted []Span) (field.Vector, error) {
 	if err := r.Store.Await(ctx, convicted, true); err != nil {
 		return nil, err
 	}
-	shape, n := r.Scheme.Shape, r.Scheme.FragmentLen()
-	fragment := make(field.Vector, n)
+	fragment := make(field.Vector, r.Scheme.FragmentLen())
 	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.FragmentSum, fragment); err != nil {
 		return nil, err
 	}
-	pads, err := r.padShare(ctx, convicted)
-	if err != nil {
-		return nil, err
-	}
-	opened, err := r.Peers.Open(ctx, Tags, append(fragment, shape.TagElements(pads)...))
+	opened, err := r.Peers.Open(ctx, Ciphertext, fragment)
 	if err != nil {
 		return nil, err
 	}
 	// Elements past the table's end, which only fill the last third, are dropped.
-	c := opened.Coefficients
-	ciphertext := slices.Concat(c[0][:n], c[1][:n], c[2][:n])[:shape.Len()]
-	tags := shape.TagElements(ciphertext)
-	tags.Sub(opened.Secret()[n:])
-	return &Sum{scheme: r.Scheme, ciphertext: ciphertext, tags: tags}, nil
+	return slices.Concat(opened.Coefficients[:]...)[:r.Scheme.Shape.Len()], nil
+}
+
+// Tags decrypts the tag elements of an audit's result. The pad of the text elements stays shared.
+// It returns the verdict for which this server is to vote, and a Sum unless the verdict is to abort.
+// It needs no fragments.
+//
+// The result must be one that five servers have named in the log. Two liars can count the posts as
+// soon as one honest server has sent its share, so from then on the round may not be given up.
+func (r *Round) Tags(ctx context.Context, result *Result) (record.Verdict, *Sum, error) {
+	shape, convicted := r.Scheme.Shape, r.spansOf(result.convicted)
+	pads, err := r.padShare(ctx, convicted)
+	if err != nil {
+		return record.Verdict{}, nil, err
+	}
+	opened, err := r.Peers.Open(ctx, Tags, shape.TagElements(pads))
+	if err != nil {
+		return record.Verdict{}, nil, err
+	}
+	sum := &Sum{scheme: r.Scheme, ciphertext: result.ciphertext, tags: shape.TagElements(result.ciphertext)}
+	sum.tags.Sub(opened.Secret())
+
+	v := record.Verdict{Outcome: record.Overfull, Participants: r.admitted() - len(convicted), Convicted: result.convicted}
+	sum.plan = shape.Peel(sum.tags, v.Participants)
+	v.Count, v.Unrecovered = sum.plan.Count, sum.plan.Unrecovered
+	if v.Unrecovered > 0 && v.Count > shape.Limit {
+		return v, nil, nil
+	}
+	v.Outcome, v.Sum = record.Published, sum.Hash()
+	return v, sum, nil
 }
 
 // Texts opens the texts that the tags determine, and returns the round's posts.
@@ -172,9 +183,6 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 	if plan.Count == plan.Unrecovered {
 		return nil, nil
 	}
-	if err := r.Store.Await(ctx, append(r.bucketSpans(), convicted...), false); err != nil {
-		return nil, err
-	}
 	pads, err := r.padShare(ctx, convicted)
 	if err != nil {
 		return nil, err
@@ -192,6 +200,9 @@ func (r *Round) Texts(ctx context.Context, v record.Verdict, sum *Sum) ([]record
 
 // padShare returns this server's share of the sum of the participants' pads.
 func (r *Round) padShare(ctx context.Context, convicted []Span) (field.Vector, error) {
+	if err := r.Store.Await(ctx, append(r.bucketSpans(), convicted...), false); err != nil {
+		return nil, err
+	}
 	key := pad.NewKey(r.Scheme.Shape.Len())
 	if err := sumSpans(ctx, r.bucketSpans(), convicted, r.Store.KeyShare, key); err != nil {
 		return nil, err

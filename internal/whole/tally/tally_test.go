@@ -32,7 +32,7 @@ func TestHonestRound(t *testing.T) {
 	w.buckets = append(w.buckets, []*client{w.honest("the same"), w.honest("the same")})
 	res := w.run()
 	res.expect()
-	res.expectSteps(Coin, Claims, Buckets, Tags, Texts)
+	res.expectSteps(Coin, Claims, Buckets, Ciphertext, Tags, Texts)
 	if res.reread != 0 {
 		t.Errorf("%d submissions were read again with nobody to find", res.reread)
 	}
@@ -43,7 +43,7 @@ func TestRoundWithoutPosts(t *testing.T) {
 	w.crowd(3, 0)
 	res := w.run()
 	res.expect()
-	res.expectSteps(Coin, Claims, Buckets, Tags)
+	res.expectSteps(Coin, Claims, Buckets, Ciphertext, Tags)
 }
 
 func TestRoundWithoutClients(t *testing.T) {
@@ -84,7 +84,7 @@ func TestOverfull(t *testing.T) {
 	posts := table.Lanes*w.scheme.Shape.Width + 1 // more than there are cells
 	w.crowd(posts+3, posts)
 	res := w.run()
-	res.expectSteps(Coin, Claims, Buckets, Tags)
+	res.expectSteps(Coin, Claims, Buckets, Ciphertext, Tags)
 	if v := res.verdict; v.Outcome != record.Overfull || v.Count != posts || v.Participants != posts+3 {
 		t.Errorf("verdict %+v", v)
 	}
@@ -183,7 +183,7 @@ func TestTrapNoTextBeforeTheVerdict(t *testing.T) {
 			t.Error("a sum that is not this round's was opened")
 		}
 	}
-	res.expectSteps(Coin, Claims, Buckets, Tags)
+	res.expectSteps(Coin, Claims, Buckets, Ciphertext, Tags)
 }
 
 type openFunc func(Step, field.Vector) (*share.Opened, error)
@@ -227,7 +227,7 @@ func TestRestartSendsTheSameShares(t *testing.T) {
 	w := newTestCluster(t, small)
 	w.crowd(20, 4)[3].change(0, 1)
 	res := w.run()
-	res.expectSteps(Coin, Claims, Buckets, Groups, Singles, Tags, Texts)
+	res.expectSteps(Coin, Claims, Buckets, Groups, Singles, Ciphertext, Tags, Texts)
 	errCut := errors.New("cut off")
 	for last := range Steps {
 		r := res.rounds[2]
@@ -241,7 +241,7 @@ func TestRestartSendsTheSameShares(t *testing.T) {
 			}
 			return res.opened[step], nil
 		})
-		v, sum, err := r.Audit(t.Context())
+		v, sum, err := r.verdict(t.Context())
 		if err == nil {
 			_, err = r.Texts(t.Context(), v, sum)
 		}
@@ -268,7 +268,7 @@ func TestCancelSendsNoPartialShare(t *testing.T) {
 			}
 			return res.opened[step], nil
 		})
-		if _, _, err := r.Audit(ctx); !errors.Is(err, context.Canceled) {
+		if _, _, err := r.verdict(ctx); !errors.Is(err, context.Canceled) {
 			t.Errorf("cancelled at %v: got error %v", last, err)
 		}
 		cancel()

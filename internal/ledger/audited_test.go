@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+var audited = Audited{2, [32]byte{1}}
+
+// closedLedgerOf returns a ledger in which round 2 has closed.
+func closedLedgerOf(t *testing.T, o federationtest.Options) *testLedger {
+	w := openedLedger(t, o, 3)
+	w.submit(Close{2}, five...)
+	return w
+}
+
+func TestTrapAnAuditedRoundIsNeverGivenUp(t *testing.T) {
+	for _, o := range []federationtest.Options{factored, whole} {
+		w := closedLedgerOf(t, o)
+		w.Apply(w.clock, slices.Concat(from(GiveUp{2}, five...), from(audited, five...)))
+		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
+		w.refuses(errNoEffect, GiveUp{2}, 6)
+		w.submit(Close{3}, five...)
+		if r := w.round(2); !r.Audited() || r.Verdict != nil {
+			t.Fatalf("the round is %+v", r)
+		}
+		w.submit(VerdictVote{2, withPosts}, five...)
+		if r := w.round(2); r.Verdict == nil || r.Aborted() {
+			t.Errorf("the round is %+v", r)
+		}
+	}
+}
+
+func TestARoundIsAuditedByFiveEqualHashes(t *testing.T) {
+	w := closedLedgerOf(t, whole)
+	for _, round := range []uint64{1, 3, 9} { // decided, open and unknown
+		w.refuses(errNoEffect, Audited{round, audited.Hash}, 1)
+	}
+	w.submit(Audited{2, [32]byte{2}}, 1)
+	w.submit(audited, 2, 3, 4, 5)
+	w.refuses(errNoEffect, audited, 1)
+	w.refuses(errNoEffect, VoidVote{2}, 1)
+	if w.round(2).Audited() {
+		t.Fatal("four equal hashes were enough")
+	}
+	w.submit(audited, 6)
+	w.refuses(errNoEffect, audited, 7)
+	if w.round(2).AuditHash != audited.Hash {
+		t.Errorf("the hash is %x", w.round(2).AuditHash)
+	}
+	if _, err := Parse(w.fed.Federation, Sign(w.fed.Federation, w.fed.Key(1), Audited{Round: 2})); err == nil {
+		t.Error("a hash of zero was parsed")
+	}
+}
+
+func TestFiveOperatorsCanVoidAnAuditedRound(t *testing.T) {
+	for name, verdict := range map[string][]Signed{"no verdict": nil, "a verdict in the same block": from(VerdictVote{2, withPosts}, five...)} {
+		w := closedLedgerOf(t, factored)
+		w.submit(audited, five...)
+		w.submit(VoidVote{2}, 1, 2, 3, 4)
+		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
+		if w.round(2).Aborted() {
+			t.Fatal("four votes voided the round")
+		}
+		w.Apply(w.clock, slices.Concat(from(VoidVote{2}, 5, 6), verdict))
+		w.Ledger = must.Get(Restore(w.fed.Federation, w.Snapshot()))
+		w.refuses(errNoEffect, Opened{2, [32]byte{1}}, 1)
+		if r := w.round(2); len(r.VoidVotes) != 5 || r.Record().Outcome != record.Voided {
+			t.Errorf("%s: the round is %+v", name, r)
+		}
+	}
+}
+
+func TestASnapshotLeavesOutAnEmptyListOfAudits(t *testing.T) {
+	w := decidedLedger(t)
+	w.submit(VoidVote{2}, 1)
+	w.submit(Close{3}, five...)
+	without := w.Snapshot()
+	w.submit(Audited{3, audited.Hash}, 1)
+	with := w.Snapshot()
+	clear(with[len(without):])
+	if _, err := Restore(w.fed.Federation, with); err == nil || !bytes.HasPrefix(with, without) {
+		t.Errorf("a second encoding of the snapshot gave the error %v", err)
+	}
+}
+
+func TestTrapAFactsHashCoversAllOfTheFact(t *testing.T) {
+	hashes := func(first int) (list []Commitment) {
+		for n := range 7 {
+			list = append(list, Commitment{Server: 1 + (first+n)%7})
+		}
+		return list
+	}
+	w := openedLedger(t, factored, 3)
+	w.submit(Holdings{2, members(1, 2, 0)}, five...)
+	for f := range NumFacts {
+		if _, known := w.round(2).HashFact(f); known {
+			t.Errorf("an open round has fact %d", f)
+		}
+	}
+	w.submit(Close{2}, five...)
+	full := w.round(2)
+	full.AuditHash, full.Verdict, full.Tags, full.Texts = audited.Hash, &withPosts, hashes(0), hashes(0)
+	for name, test := range map[string]struct {
+		fork    func(*View)
+		differs []Fact
+	}{
+		"the width":   {func(v *View) { v.Terms.Capacity++ }, []Fact{FactClose}},
+		"the crowd":   {func(v *View) { v.Buckets = append(v.Buckets, members(3, 3, 0)) }, []Fact{FactClose}},
+		"the audit":   {func(v *View) { v.AuditHash[0]++ }, []Fact{FactAudit}},
+		"the verdict": {func(v *View) { v.Verdict = &published }, []Fact{FactVerdict}},
+		"the tags":    {func(v *View) { v.Tags = hashes(1) }, []Fact{FactTags, FactTags + 1, FactTags + 2}},
+		"a late text": {func(v *View) { v.Texts = hashes(0); v.Texts[5].Hash[0]++ }, []Fact{FactTexts + 1, FactTexts + 2}},
+	} {
+		forked := full
+		test.fork(&forked)
+		for f := range NumFacts {
+			a, known := full.HashFact(f)
+			if b, _ := forked.HashFact(f); !known || (a != b) != slices.Contains(test.differs, f) {
+				t.Errorf("with a fork in %s, fact %d is known: %v, and differs: %v", name, f, known, a != b)
+			}
+		}
+	}
+}
