@@ -271,3 +271,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | Liars confirm a round, and do not sign it | `TestAConfirmedRoundIsSignedByServersThatCannotOpenIt` in internal/simulation | fetching the record; separately, syncing it | the round never came out; a server confirmed what was not on its disk |
 | An era's last round cannot be voided | `TestTheLastRoundsOfAnEraCanBeConfirmedOrVoided` in internal/ledger | the two statements, from those that a frozen ledger takes | neither had any effect |
 | A rebuilt server says "serving" too soon | `TestTrapARebuiltServerIsRepairingUntilItHasWhatItMayHavePromised` in internal/round, and all of drill/stuck | the wait for the seeds; separately, for closed rounds; separately, the state | it was not repairing; it said that it was serving |
+| Liars count a round's posts, and then have it given up | `TestTrapAnAuditedRoundIsNeverGivenUp` in internal/ledger, and `TestTwoServersCannotBisectTheCrowd` in internal/simulation | the ledger's rule; separately, the wait before the tags | the round was given up after its tags |
+| A server on a fork releases shares | `TestTrapNoAuditBeginsUntilFiveLedgersHaveTheSameClose` and `TestTrapNoTextIsOpenedUntilFiveLedgersHaveTheSameVerdict` in internal/round | the count of witnesses | it went on alone |
+| A feed sends shares of a voided round | `TestTrapNoShareLeavesOnceTheRoundIsVoided` in internal/round | the check in the feed | the share was sent |
+| An operator voids posts that its server has | `TestTrapAServerThatHasTheTextsDoesNotVoteToVoid` in internal/server | the refusal | the vote was cast |

@@ -143,3 +143,14 @@ func TestOnlyTheVerdictsSumIsAdopted(t *testing.T) {
 		}
 	})
 }
+
+// A peer that reads slowly can keep the table itself for a period.
+func TestAnEndedRoundKeepsNoKeyShare(t *testing.T) {
+	withServer(t, func(s *testServer) {
+		s.older.Locked(func() { s.older.buckets[0] = new(bucketSums) })
+		s.publishOlder()
+		if underLock(s.older, func() int { return len(s.older.buckets) }) > 0 {
+			t.Error("the published round still has its shares of the keys and the claims")
+		}
+	})
+}
