@@ -31,6 +31,14 @@ var defences = []defence{
 			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict})",
 			"r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: verdict}); if sum != nil && r.table.Adopt(verdict, sum) { r.table.Texts(r.Undecided, &record.Record{Verdict: verdict}) }"},
 	}, schedules, "share of the texts .* before its log has a verdict"},
+	{"simulation/tags", []edit{
+		{"internal/factored/factored.go", "if _, err := f.AwaitAudit(ctx); err != nil {", "if false {"},
+	}, schedules, "share of the tags .* while the round can still be given up"},
+	{"simulation/tags-whole", []edit{
+		{"internal/whole/whole.go",
+			"agreed, err := w.AwaitAudit(ctx)",
+			"var agreed []byte; if result != nil { agreed = result.Bytes() } else { agreed, err = w.AwaitAudit(ctx) }"},
+	}, schedules, "share of the tags .* while the round can still be given up"},
 	{"simulation/record", []edit{
 		{"internal/round/texts.go",
 			"return r.write(recordFile, encoded)",
@@ -49,7 +57,7 @@ var defences = []defence{
 		{"internal/round/vote.go", "if termsInTime && ", "if true || termsInTime && "},
 	}, schedules, "stall: "},
 	{"simulation/early-check", []edit{
-		{"internal/factored/reveal.go", "if hashes < k {", "if hashes < tally.FirstCheck {"},
+		{"internal/factored/reveal.go", "fact + ledger.Fact(k-tally.FirstCheck)", "fact"},
 	}, schedules, "with [56] hashes in its log"},
 	{"simulation/six-points", []edit{
 		{"internal/factored/reveal/reveal.go",
@@ -61,7 +69,7 @@ var defences = []defence{
 	}, schedules, "invariant [45]: "},
 	{"simulation/small-crowd", []edit{
 		{"internal/whole/tally/tally.go", "v.Participants < max(r.MinCrowd, 1)", "v.Participants < 1"},
-	}, schedules, "share of the tags .* is not of the length"},
+	}, schedules, "share of the ciphertext .* is not of the length"},
 
 	{"drill/garbage", noAudit, drill(attack("garbage", 1)), overfull},
 	{"drill/one-word", noAudit, drill(attack("one-word", 1)), overfull},
@@ -145,7 +153,7 @@ var defences = []defence{
 		{"internal/round/hold.go", "!known && !r.isSigned(header, key)", "!known && key == nil"},
 	}, drill(hostileServers("frame")), "convicted client .* which was honest"},
 	{"drill/pry", []edit{
-		{"internal/factored/reveal.go", "if hashes < k {", "if false {"},
+		{"internal/factored/reveal.go", "if !v.Witnessed(fact + ledger.Fact(k-tally.FirstCheck)) {", "if _ = fact; false {"},
 		{"internal/factored/reveal.go", "v.committed()[:k]", "v.committed()[:min(k, len(v.committed()))]"},
 	}, trial{test: []string{"./internal/server", "-run=TestPrivacy/factored"}}, "that the rules do not name"},
 }

@@ -149,6 +149,7 @@ func TestAnEndedRoundKeepsNoKeyShare(t *testing.T) {
 	withServer(t, func(s *testServer) {
 		s.older.Locked(func() { s.older.buckets[0] = new(bucketSums) })
 		s.publishOlder()
+		synctest.Wait()
 		if underLock(s.older, func() int { return len(s.older.buckets) }) > 0 {
 			t.Error("the published round still has its shares of the keys and the claims")
 		}
