@@ -16,20 +16,28 @@ import (
 // witness tells the peers of each fact that this server's ledger has about the round. It does so
 // whether or not this server has any use for the fact.
 func (r *Round) witness() {
+	if r.Await(r.Alive, func() bool { return r.closed() && len(r.buckets) == len(r.Buckets) }) != nil {
+		return
+	}
+	// The shares come from the terms and buckets that the round began work on. If a snapshot has since
+	// taken the ledger off a fork, those are no longer the ledger's.
+	worked := ledger.View{Number: r.Number, Terms: r.Terms, Closed: r.Closed}
+	for _, b := range r.buckets {
+		worked.Buckets = append(worked.Buckets, b.Submissions)
+	}
+	var closeHash [32]byte
+	r.Unlocked(func() { closeHash, _ = worked.HashFact(ledger.FactClose) })
+
 	own := &r.peerStates[r.Self-1].facts
+	say := func(fact ledger.Fact, hash [32]byte) {
+		own[fact] = hash
+		r.appendToFeed(&wire.Witness{Fact: uint8(fact), Hash: hash})
+	}
+	say(ledger.FactClose, closeHash)
 	r.Await(r.Alive, func() bool {
-		for fact := range ledger.NumFacts {
-			if view := r.View; r.closed() && own[fact] == [32]byte{} {
-				hash, known := [32]byte{}, false
-				if fact == ledger.FactClose {
-					r.Unlocked(func() { hash, known = view.HashFact(fact) })
-				} else {
-					hash, known = view.HashFact(fact)
-				}
-				if known {
-					own[fact] = hash
-					r.appendToFeed(&wire.Witness{Fact: uint8(fact), Hash: hash})
-				}
+		for fact := ledger.FactAudit; fact < ledger.NumFacts; fact++ {
+			if hash, known := r.HashFact(fact); known && own[fact] == [32]byte{} {
+				say(fact, hash)
 			}
 		}
 		return false

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -37,6 +38,20 @@ func TestTrapNoAuditBeginsUntilFiveLedgersHaveTheSameClose(t *testing.T) {
 		}
 		if s.witness(ledger.FactClose, 6); len(s.audit) != 0 {
 			s.T.Error("it does not audit a round that five ledgers have")
+		}
+	})
+}
+
+func TestTrapWorkBegunOnAForkIsNotPassedOffAsTheLedgers(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		s.audit <- toPublish
+		before := s.Ledger.Snapshot()
+		s.admit(newSubmission(1, 'a'))
+		s.Do(func() { s.Ledger = must.Get(ledger.Restore(fed.Federation, before)) })
+		s.admit(newSubmission(2, 'b'))
+		s.close()
+		if s.witness(ledger.FactClose, five...); len(s.audit) == 0 {
+			s.T.Error("it audits a bucket of the fork")
 		}
 	})
 }
