@@ -102,7 +102,12 @@ func (s *privacyHarness) runAll(t *testing.T) {
 	s.runScenario(scenario{name: "a crowd thinned to two", thin: true,
 		done: func(r *roundResult) bool { return r.record.Outcome == record.TooFew && r.withheld > 0 }})
 
-	s.runScenario(scenario{name: "a round voided after its tags", audited: s.voidUndecided,
+	s.runScenario(scenario{name: "a round voided after its tags",
+		audited: func(number uint64) { // the first may still be too thin to open
+			if len(submitted(s.testCluster, func(e ledger.Audited) bool { return e.Round == number })) > 0 {
+				s.voidUndecided(number)
+			}
+		},
 		done: func(r *roundResult) bool { return r.record.Outcome == record.Voided && r.withheld > 0 }})
 
 	s.stopClients()
