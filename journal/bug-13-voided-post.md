@@ -20,10 +20,17 @@ The mark is in the snapshot, and follows from the record. So after a crash the c
 - `lanternwall client` says that a round was voided, with a post or without, because its output may be logged.
 - The package `client` has the events `Kept` and `Released`, `Waiting.Kept` and `Client.SendAgain`.
 
+The servers' part:
+
+- `vote void` refuses on a server that has opened the texts, in this run or an earlier one. Its `status` says that it has them.
+- Once a server has seen the void, its feed sends no share, not even one that was released before.
+- The operators' guide asked for three servers that lack a seed, and two of those could be the liars. It now asks for five. The network cannot fake that, because three honest servers had every seed.
+
 ## Cost
 
 A voided round's posts no longer come out by themselves. A program that uses `client`, and ignores `Kept`, leaves them in its queue.
 An owner who sends such a post again takes the old risk, knowingly.
+If three servers have the texts and no fifth can ever open them, an operator must delete one server's copy before it can vote.
 A slot's byte for *sent* now also holds the reason. Older folders load. An older program calls an outbox with a kept post damaged.
 
 ## Test
@@ -31,3 +38,4 @@ A slot's byte for *sent* now also holds the reason. Older folders load. An older
 `TestLiarsCannotLureOperatorsIntoExposingASender` is the attack. Every schedule of the simulation now requires that a voided post waits for its owner.
 `TestAVoidedPostGoesAgainOnlyOnItsOwnersWord` adds crashes, and `TestKeepingAPostShowsNeitherOnTheWireNorOnTheDisk` compares traces.
 `drill/stuck` voids rounds of real servers. No native speaker has read the new sentences.
+`TestTrapAServerThatHasTheTextsDoesNotVoteToVoid` and `TestTrapNoShareLeavesOnceTheRoundIsVoided` have the servers' part.

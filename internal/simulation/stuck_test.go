@@ -169,6 +169,11 @@ func (w *testCluster) commitFalseHashes() {
 func (w *testCluster) loseServer5AndRebuild6() {
 	w.servers[4].fault, w.servers[4].gone = dies, true
 	w.servers[5].liedUntil = uint64(len(w.rounds))
+	for _, raw := range w.history { // server 7 can replay the false votes that server 6 signed ahead of their rounds
+		if vote, ok := w.parse(raw).Statement.(ledger.VerdictVote); ok && w.parse(raw).From == 6 && vote.Round < uint64(len(w.rounds))+2 {
+			w.servers[5].liedUntil = max(w.servers[5].liedUntil, vote.Round+1)
+		}
+	}
 	w.servers[5].rebuild()
 	w.heal()
 	w.drops = func(from, _ int, m wire.Message) bool {
