@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -30,7 +31,8 @@ type chain struct {
 	chainID    string
 	validators *types.ValidatorSet // never changes; copied for each use
 	disk       *disk
-	wal        *wal     // belongs to the writer; nil until the disk has been read
+	wal        *wal // belongs to the writer; nil until the disk has been read
+	progress   progress
 	state      sm.State // belongs to the writer
 
 	mu     sync.Mutex
@@ -46,10 +48,14 @@ type head struct {
 	appliedAt time.Time     // by the real clock, not Config.Now
 }
 
+func chainID(logID [32]byte) string {
+	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), logID[:]...))
+	return base64.RawURLEncoding.EncodeToString(id[:])
+}
+
 func newChain(cfg Config, app App) (*chain, error) {
-	id := sha256.Sum256(append([]byte("lanternwall/v1 order"), cfg.ID[:]...))
 	genesis := &types.GenesisDoc{
-		ChainID:         base64.RawURLEncoding.EncodeToString(id[:]),
+		ChainID:         chainID(cfg.ID),
 		GenesisTime:     time.Unix(1, 0).UTC(),
 		ConsensusParams: types.DefaultConsensusParams(),
 	}
@@ -71,7 +77,7 @@ func newChain(cfg Config, app App) (*chain, error) {
 		return nil, err
 	}
 	return &chain{cfg: cfg, app: app, chainID: state.ChainID, validators: state.Validators.Copy(),
-		disk: &disk{dir: cfg.Dir}, state: state}, nil
+		disk: &disk{dir: cfg.Dir}, progress: progress{cfg: &cfg}, state: state}, nil
 }
 
 func (c *chain) head() head {
@@ -129,7 +135,7 @@ func (c *chain) load() error {
 			c.advance(d, next)
 		}
 		return err == nil
-	}, c.cfg.Damaged)
+	}, c.damaged)
 	if err == nil {
 		err = c.loadWAL()
 	}
@@ -137,6 +143,10 @@ func (c *chain) load() error {
 		return fmt.Errorf("cannot read the log in %s; check the folder, "+
 			"or move it away to fetch the log from the other servers: %w", c.cfg.Dir, err)
 	}
+	if _, err := os.Stat(walPath(c.cfg.Dir)); err != nil && c.state.LastBlockHeight > 0 {
+		c.progress.lost.Store(true)
+	}
+	c.progress.load(c.state.LastBlockHeight, from == nil)
 	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
 		c.takeSnapshot(c.head().commit)
 	}
@@ -144,6 +154,12 @@ func (c *chain) load() error {
 	defer c.mu.Unlock()
 	c.latest.loaded = true
 	return nil
+}
+
+// damaged reports corruption that no crash can have caused. Votes may have gone with it.
+func (c *chain) damaged(what string) {
+	c.progress.lost.Store(true)
+	c.cfg.Damaged(what)
 }
 
 // restore jumps to a snapshot.
@@ -164,11 +180,29 @@ func (c *chain) restore(s *snapshot) error {
 
 // extend applies the next block, and queues it for the disk.
 func (c *chain) extend(d *decidedBlock, next sm.State) {
-	c.advance(d, next)
 	c.disk.queueBlock(d.bytes())
+	c.applyQueued(d, next)
+}
+
+func (c *chain) applyQueued(d *decidedBlock, next sm.State) {
+	c.advance(d, next)
 	if d.block.Height%c.cfg.SnapshotEvery == 0 {
 		c.takeSnapshot(d.commit)
 	}
+}
+
+// flush makes the chain durable, and then marks its progress.
+func (c *chain) flush() error {
+	if err := c.progress.saveLoss(); err != nil {
+		return diskError(err)
+	}
+	if err := c.disk.flush(); err != nil {
+		return err
+	}
+	if err := c.progress.saved(c.head().height); err != nil {
+		return diskError(err)
+	}
+	return nil
 }
 
 func (c *chain) advance(d *decidedBlock, next sm.State) {

@@ -176,6 +176,8 @@ func newCluster(t testing.TB, roundTrip time.Duration) *cluster {
 	for i := range c.configs {
 		cfg := Config{Dir: filepath.Join(dir, fmt.Sprint(i+1)), Self: i + 1, Key: testKey(i + 1),
 			Keys: testKeys(), SnapshotEvery: 5, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("self", i+1)}
+		cfg.Permit = cfg.Dir + ".permit"
+		must.Get(0, os.WriteFile(cfg.Permit, nil, 0o600))
 		cfg.Request = func(ctx context.Context, peer int, raw []byte) ([]byte, error) { return c.request(ctx, i+1, peer, raw) }
 		cfg.Lied = func(peer int) {
 			if c.lies.Add(1); peer > 2 || c.lie.Load() == nil {

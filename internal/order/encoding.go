@@ -144,6 +144,7 @@ type snapshotInfo struct {
 // holds.
 type report struct {
 	voting    bool           // its engine is running
+	lost      bool           // it is not voting, and knows that it has lost votes
 	commit    *types.Commit  // of its newest block, which proves its height
 	snapshots []snapshotInfo // oldest first
 }
@@ -157,9 +158,12 @@ func (r *report) height() int64 {
 
 func (r *report) bytes() []byte {
 	var b cryptobyte.Builder
-	if r.voting {
+	switch {
+	case r.voting:
 		b.AddUint8(1)
-	} else {
+	case r.lost:
+		b.AddUint8(2)
+	default:
 		b.AddUint8(0)
 	}
 	addField(&b, commitBytes(r.commit))
@@ -175,10 +179,10 @@ func parseReport(b []byte) (r report, err error) {
 	s := cryptobyte.String(b)
 	var voting uint8
 	var commit []byte
-	if !s.ReadUint8(&voting) || voting > 1 || !readField(&s, &commit) {
+	if !s.ReadUint8(&voting) || voting > 2 || !readField(&s, &commit) {
 		return r, errMalformed
 	}
-	r.voting = voting == 1
+	r.voting, r.lost = voting == 1, voting == 2
 	for last := int64(-1); !s.Empty(); {
 		var o snapshotInfo
 		// Heights must rise, or one liar could count as three sources of a snapshot.

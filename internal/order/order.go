@@ -5,7 +5,8 @@
 // (engine.go), with a few more rules that keep two liars from stalling it (locks.go). What
 // surrounds them is ours, because the stock node cannot recover unaided: the mempool (pool.go), the
 // links between servers (network.go), the committed blocks (chain.go), the files (disk.go), the record
-// of our votes (wal.go, resume.go) and catching up (catchup.go).
+// of our votes (wal.go, resume.go), catching up (catchup.go), and when a server that starts may sign
+// (start.go, progress.go).
 //
 // The terms here are CometBFT's. A server is a validator, and a statement is a transaction. A
 // height is a block's number. A round is one attempt to decide one height, with a proposal,
@@ -83,6 +84,22 @@ type Config struct {
 	Logger *slog.Logger               // default: slog.Default
 	Now    func() time.Time           // for votes' timestamps; default: time.Now
 
+	// Permit is a file that is there only if this server has never signed in this log. Without it,
+	// an empty Dir counts as lost. The Log removes it once Dir has a log.
+	Permit string
+	// Mark, if set, is a file in which the Log keeps the height that it has saved. It should be
+	// where a loss or an old copy of Dir does not reach.
+	Mark string
+	// Patience is how long servers that have all just started wait for missing ones. A server that
+	// has lost votes gives the others twice as long to decide without it.
+	Patience time.Duration
+	// Warm says that this process has just come from the log before this one, and so need not wait
+	// for missing servers.
+	Warm bool
+	// Behind, if set, reports whether there is proof that the log has gone further than the App has.
+	// The Log then stops signing until it has caught up.
+	Behind func() bool
+
 	// Request carries a request to that peer's [Log.HandleRequest], over an authenticated
 	// channel. It is called concurrently, and must return when ctx ends.
 	Request func(ctx context.Context, peer int, request []byte) ([]byte, error)
@@ -130,6 +147,7 @@ type Log struct {
 	cfg   Config
 	chain *chain
 	pool  *pool
+	halt  context.CancelCauseFunc // ends Run
 
 	mu      sync.Mutex
 	engine  *engine // nil while not taking part
@@ -163,6 +181,9 @@ func New(cfg Config, app App) (*Log, error) {
 	if cfg.Wrap == nil {
 		cfg.Wrap = func(_ int, c net.Conn) net.Conn { return c }
 	}
+	if cfg.Behind == nil {
+		cfg.Behind = func() bool { return false }
+	}
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(string) {}
 	}
@@ -173,11 +194,11 @@ func New(cfg Config, app App) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app)}, nil
+	return &Log{cfg: cfg, chain: c, pool: newPool(cfg.Self, app), halt: func(error) {}}, nil
 }
 
-// Run takes part in the log until ctx ends, and then returns nil. It fails only at the start, if
-// the folder is unreadable or belongs to another log. After that, whatever stops the engine
+// Run takes part in the log until ctx ends, and then returns nil. It fails at the start if the folder
+// is unreadable or belongs to another log, and later only with [ErrForked]. Whatever stops the engine
 // (falling behind, a full disk) is handled by the same steps as a restart: save, catch up, start a
 // new engine.
 func (l *Log) Run(ctx context.Context) error {
@@ -188,6 +209,8 @@ func (l *Log) Run(ctx context.Context) error {
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	ctx, l.halt = context.WithCancelCause(ctx)
+	defer l.halt(nil)
 	wg.Go(func() { l.pool.run(ctx) })
 	for peer := 1; peer <= servers; peer++ {
 		if peer != l.cfg.Self {
@@ -201,6 +224,12 @@ func (l *Log) Run(ctx context.Context) error {
 			l.setErr(err)
 			wait.Sleep(ctx, retryInterval)
 		}
+		if l.cfg.Behind() {
+			l.catchUpUntil(ctx, func(time.Duration) error { return nil })
+		}
+	}
+	if err := context.Cause(ctx); errors.Is(err, ErrForked) {
+		return err
 	}
 	return nil
 }

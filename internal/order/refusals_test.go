@@ -198,7 +198,7 @@ func TestMalformedRequestsAndReports(t *testing.T) {
 	}
 	for name, b := range map[string][]byte{
 		"nothing":         {},
-		"voting twice":    append([]byte{2}, new(report).bytes()[1:]...),
+		"voting twice":    append([]byte{3}, new(report).bytes()[1:]...),
 		"an offer twice":  (&report{snapshots: []snapshotInfo{{height: 1}, {height: 1}}}).bytes(),
 		"too many offers": many.bytes(),
 	} {

@@ -58,7 +58,7 @@ func TestTrapForgedSnapshot(t *testing.T) {
 		if peer > 2 {
 			return honest
 		} else if r.kind == reportRequest {
-			return (&report{true, commit, []snapshotInfo{{height, uint32(len(body)), sha256.Sum256(body)}}}).bytes()
+			return (&report{voting: true, commit: commit, snapshots: []snapshotInfo{{height, uint32(len(body)), sha256.Sum256(body)}}}).bytes()
 		}
 		var b cryptobyte.Builder
 		addField(&b, commitBytes(commit))

@@ -279,9 +279,9 @@ func (c *chain) loadWAL() error {
 		return err
 	}
 	if corrupt || corruptNow {
-		c.cfg.Damaged("the record of this server's votes, in engine/wal, is corrupt")
+		c.damaged("the record of this server's votes, in engine/wal, is corrupt")
 	} else if ended-1 > height {
-		c.cfg.Damaged(fmt.Sprintf("blocks that were saved after block %d are missing", height))
+		c.damaged(fmt.Sprintf("blocks that were saved after block %d are missing", height))
 	}
 	c.wal = w
 	return nil

@@ -15,6 +15,7 @@ import (
 type Config struct {
 	homedir.Contents
 	Logger *slog.Logger
+	warm   bool // this process has seen the present era begin
 
 	// The rest are hooks at the server's boundary, with which a test or a drill records
 	// or alters what crosses it. Load sets each hook to change nothing.

@@ -17,12 +17,11 @@ import (
 func Run(ctx context.Context, config Config) error {
 	known := federation.NewDirectory(config.Federation)
 	if saved, err := federation.Load(filepath.Join(config.Home, homedir.DataDir, homedir.EraFile)); err == nil {
-		if err := known.Merge(saved); err != nil { // the home folder's file may be from a backup
-			return err
-		}
+		// The home folder's file may be from a backup. If the saved one is damaged, package datadir says so.
+		known.Merge(saved)
 	}
 	webPort := newWebPort(config)
-	for {
+	for ; ; config.warm = true {
 		config.Federation = known.Federation()
 		runEra := runSeated
 		if _, err := config.Federation.Number(config.Key); err != nil {

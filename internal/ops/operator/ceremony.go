@@ -120,7 +120,12 @@ func Init(home string, site Site) error {
 	} else if site.Authority != "" {
 		return errors.New("an authority is only for HTTPS: add --https")
 	}
-	return createHome(home, card.Marshal(), func() error { return homedir.WriteHome(home, key, settings) })
+	return createHome(home, card.Marshal(), func() error {
+		if err := homedir.PermitNewKey(home); err != nil {
+			return err
+		}
+		return homedir.WriteHome(home, key, settings)
+	})
 }
 
 // createHome fills a folder that has no key yet. writeRest must write the key last,

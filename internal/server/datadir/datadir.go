@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/server/homedir"
 	"github.com/lanternwall/lanternwall/internal/server/keyring"
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -103,13 +104,47 @@ func eraSnapshotFile(era int) string { return fmt.Sprint("bequest-", era) }
 
 // enterEra erases earlier eras than fed's, unless that has been done. A crash at any
 // point leaves it to be done again.
+//
+// The log says which era the folder is in. The era's file is believed only where there is no log,
+// because a file that is missing or cut short looks like an earlier era's.
 func (d *Dir) enterEra(fed *federation.Federation) error {
 	path := d.Path(homedir.EraFile)
-	if saved, err := federation.Load(path); fed.Era() == 0 || err == nil && saved.EraID() == fed.EraID() {
+	saved, unreadable := federation.Load(path)
+	missing := homedir.Missing(path)
+	if fed.Era() == 0 && missing || unreadable == nil && saved.EraID() == fed.EraID() {
 		return nil
 	}
-	err := EraseErasBefore(d.path, fed.Era())
-	if err == nil {
+	var ids [][32]byte
+	for _, era := range fed.Eras() {
+		ids = append(ids, era.EraID())
+	}
+	logEra, err := order.Identify(d.Path(LogDir), ids)
+	hasLog, earlier := err == nil, logEra < fed.Era()
+	switch {
+	case errors.Is(err, order.ErrNoLog):
+		// Entering an era erases the snapshots of those before.
+		earlier = missing || unreadable == nil && fed.Extends(saved)
+		for era := range fed.Era() {
+			earlier = earlier || !homedir.Missing(d.EraSnapshotPath(era))
+		}
+	case err != nil:
+		return d.Unusable(err)
+	case logEra < 0:
+		return fmt.Errorf("%s is damaged or missing, and the log beside it is of an era that %s lacks: "+
+			"copy a newer %[2]s from another server", path, homedir.FederationFile)
+	}
+	if !earlier || unreadable != nil && !missing {
+		d.warn(homedir.EraFile, "the file is missing, corrupt or cut short", rewriteEra)
+	}
+	err = nil
+	// A server that comes from an earlier era with all its votes has cast none in this one.
+	if hasLog && earlier && !order.HasLostVotes(d.Path(LogDir)) {
+		err = durable.WriteFile(d.Path(homedir.PermitFile), nil)
+	}
+	if err == nil && earlier {
+		err = EraseErasBefore(d.path, fed.Era())
+	}
+	if err == nil && earlier {
 		err = durable.MkdirAll(d.Path(LogDir)) // or the log would seem to have been lost
 	}
 	if err == nil {

@@ -24,6 +24,11 @@ const (
 	DataDir        = "data"
 	HTTPSDir       = "https" // outside the data, because an authority will not issue a certificate again and again
 
+	// ProgressFile says how far the log once got. It is outside the data, so that it shows when those are old.
+	ProgressFile = "progress"
+	// ForkedFile has the evidence that stopped the server: see "Two histories" in docs/protocol.md.
+	ForkedFile = "forked"
+
 	// These two files are empty. Their presence says why the key has no seat.
 	WaitingFile = "waiting"
 	RetiredFile = "retired"
@@ -32,6 +37,10 @@ const (
 // EraFile, in the data folder, is the federation's file for the era that the log and
 // the secrets there belong to. The founding era has none.
 const EraFile = "era.toml"
+
+// PermitFile, in the data folder, is empty. It is there while the key has signed nothing in the log
+// that comes next, and lets the server begin that log. No backup has it, and it is lost with the data.
+const PermitFile = "may-begin"
 
 // Contents are the parsed files of a home folder.
 type Contents struct {
@@ -94,6 +103,14 @@ func WriteHome(dir string, key *federation.ServerKey, settings Settings) error {
 		return err
 	}
 	return durable.WriteFile(filepath.Join(dir, KeyFile), key.Marshal())
+}
+
+// PermitNewKey lets the server of a home whose key is being made begin a log.
+func PermitNewKey(dir string) error {
+	if err := durable.MkdirAll(filepath.Join(dir, DataDir)); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, DataDir, PermitFile), nil)
 }
 
 // ReadFile parses one of an operator's files. If it cannot, the error ends with advice.

@@ -1,0 +1,274 @@
+package order
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+)
+
+func TestWhenAStartingServerMaySign(t *testing.T) {
+	const patience = time.Minute
+	// Each peer is voting, starting with a sound disk, or starting with a lost one.
+	at := func(height int64, peers string) (reports []peerReport) {
+		for _, p := range peers {
+			r := report{voting: p == 'v', lost: p == 'l', commit: &types.Commit{Height: height}}
+			reports = append(reports, peerReport{report: r})
+		}
+		return reports
+	}
+	const never = 1000 * time.Hour
+	for name, test := range map[string]struct {
+		start
+		signsAfter time.Duration
+		obstacle   error // until then
+	}{
+		"the others decided a block":      {start{lost: true, tip: 9, height: 10, reports: at(10, "vvvvvv")}, 0, nil},
+		"a restart":                       {start{tip: 9, height: 9, reports: at(9, "vvvvvv")}, maxSigningDelay, errOthersFirst},
+		"a restart, and needed":           {start{tip: 9, height: 9, reports: at(9, "vvvv")}, 0, nil},
+		"the last block is withheld":      {start{tip: 9, height: 8, reports: at(9, "vvvv")}, 0, nil},
+		"two blocks behind":               {start{tip: 9, height: 7, reports: at(9, "vvvv")}, never, errBehindTip},
+		"a power cut":                     {start{tip: 9, height: 9, reports: at(9, "ssssss")}, 0, nil},
+		"a power cut, and one missing":    {start{tip: 9, height: 9, reports: at(9, "sssss")}, patience, errMissing},
+		"and two who say that they vote":  {start{tip: 9, height: 9, reports: at(9, "vvss")}, patience, errMissing},
+		"three have waited already":       {start{tip: 9, height: 9, reports: at(9, "vvvs")}, 0, nil},
+		"a new era, and two missing":      {start{warm: true, reports: at(0, "ssss")}, 0, nil},
+		"lost, and five vote":             {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvvv")}, 2 * patience, errOthersFirst},
+		"lost, and five are starting":     {start{lost: true, tip: 9, height: 9, reports: at(9, "sssssl")}, 2 * patience, errOthersFirst},
+		"lost, and needed":                {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvl")}, maxSigningDelay, errOthersFirst},
+		"three lost, and two missing":     {start{lost: true, tip: 9, height: 9, reports: at(9, "vvll")}, never, errFewSound},
+		"five lost, and all heard":        {start{lost: true, marked: 9, tip: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
+		"and the marked block is nowhere": {start{lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errFewSound},
+		"seven empty disks":               {start{lost: true, reports: at(0, "llllll")}, never, errFewSound},
+		"the others are behind its mark":  {start{lost: true, marked: 11, tip: 11, height: 9, reports: at(9, "vvvvvv")}, never, errBehindMark},
+	} {
+		s := test.start
+		s.patience, s.waited = patience, test.signsAfter-1
+		if err := s.obstacle(); test.signsAfter > 0 && err != test.obstacle {
+			t.Errorf("%s: after %v: %v", name, s.waited, err)
+		}
+		s.waited = test.signsAfter
+		if err := s.obstacle(); test.signsAfter != never && err != nil {
+			t.Errorf("%s: after %v: %v", name, s.waited, err)
+		}
+	}
+}
+
+// markedCluster returns a cluster whose servers mark their progress, and have committed a statement.
+func markedCluster(t *testing.T, patience time.Duration) *cluster {
+	c := newCluster(t, 0)
+	for i := range c.configs {
+		cfg := &c.configs[i]
+		cfg.Mark, cfg.Patience, cfg.Warm, cfg.SnapshotEvery = cfg.Dir+".mark", patience, true, 1000
+	}
+	c.start(all...)
+	c.commit(all...)
+	return c
+}
+
+// wantNoVote gives the servers time to do what they must not.
+func (c *cluster) wantNoVote(servers ...int) {
+	c.t.Helper()
+	for _, s := range servers {
+		c.await("reports", func() bool { return len(c.node(s).freshReports()) >= quorum-1 })
+	}
+	time.Sleep(hedgeDelay + 2*maxSigningDelay)
+	for _, s := range servers {
+		if c.node(s).currentEngine() != nil {
+			c.t.Fatalf("server %d votes, at height %d", s, c.node(s).Status().Height+1)
+		}
+	}
+}
+
+// The six others are well, and only slow. Nor may a second restart make the server forget its loss.
+func TestAServerThatLostItsVotesLetsTheOthersDecide(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	for _, loss := range []string{"empty", "old", "votes deleted", "votes corrupt"} {
+		t.Run(loss, func(t *testing.T) {
+			t.Parallel()
+			c := markedCluster(t, time.Hour)
+			c.stop(7)
+			rollBack := c.backUp(7)
+			c.start(7)
+			c.commit(all...)
+			c.commit(all...)
+			height := c.freeze(all...)
+			switch c.stop(7); loss {
+			case "empty":
+				c.wipe(7)
+				os.Remove(c.configs[6].Mark)
+			case "old":
+				rollBack()
+			case "votes deleted":
+				os.Remove(walPath(c.dir(7)))
+			case "votes corrupt":
+				b := must.Get(os.ReadFile(walPath(c.dir(7))))
+				b[0] ^= 1
+				os.WriteFile(walPath(c.dir(7)), b, 0o600)
+			}
+			for range 2 {
+				c.start(7)
+				c.await("server 7 to catch up", func() bool { return c.node(7).Status().Height == height })
+				c.wantNoVote(7)
+				c.stop(7)
+			}
+			c.start(7)
+			c.unlinked.Store(false)
+			c.commit(all...)
+			c.await("the loss to be over", func() bool { return !HasLostVotes(c.dir(7)) })
+		})
+	}
+}
+
+// The homes are restored from backups too, so no mark helps.
+func TestEmptyDisksBeginNoLog(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := startedCluster(t, all...)
+	for _, s := range all {
+		c.wipe(s)
+	}
+	c.start(all...)
+	c.wantNoVote(all...)
+}
+
+func TestOldDisksWaitForTheBlocksThatTheyHaveMarked(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := markedCluster(t, 0)
+	c.stop(3, 4, 5, 6, 7)
+	rollBacks := []func(){c.backUp(3), c.backUp(4), c.backUp(5)}
+	c.start(3, 4, 5)
+	for range 4 {
+		c.commit(1, 2, 3, 4, 5)
+	}
+	c.stop(all...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	c.start(3, 4, 5, 6, 7)
+	c.wantNoVote(3, 4, 5)
+	c.start(1, 2)
+	c.commit(all...)
+}
+
+func TestFiveSoundServersStartAgainLate(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	const patience = 4 * time.Second
+	c := markedCluster(t, patience)
+	c.stop(all...)
+	for i := range c.configs {
+		c.configs[i].Warm = false
+	}
+	began := time.Now()
+	c.start(1, 2, 3, 4, 5)
+	c.commit(1, 2, 3, 4, 5)
+	if waited := time.Since(began); waited < patience {
+		t.Errorf("they gave the missing servers only %v", waited)
+	}
+}
+
+func TestNoSigningBehindAProof(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := newCluster(t, 0)
+	var behind atomic.Bool
+	c.configs[6].Behind = behind.Load
+	c.start(all...)
+	c.commit(all...)
+	behind.Store(true)
+	c.await("server 7 to stop voting", func() bool { return c.node(7).currentEngine() == nil })
+	c.wantNoVote(7)
+	c.stop(7)
+	c.start(7)
+	c.wantNoVote(7)
+	behind.Store(false)
+	c.commit(all...)
+}
+
+func TestAMarkOutlivesATornWrite(t *testing.T) {
+	dir := t.TempDir()
+	cfg := &Config{Dir: dir, Mark: filepath.Join(dir, "mark"), Logger: slog.New(slog.DiscardHandler)}
+	load := func(height int64) *progress {
+		p := &progress{cfg: cfg}
+		p.load(height, false)
+		return p
+	}
+	p := load(0)
+	for height := range int64(6) {
+		must.Get(0, p.saved(height))
+	}
+	sound := must.Get(os.ReadFile(cfg.Mark))
+	var reached []int64
+	for _, flipped := range [][]int{{}, {39}, {slotSpacing + 39}, {39, slotSpacing + 39}} {
+		b := slices.Clone(sound)
+		for _, at := range flipped {
+			b[at] ^= 64
+		}
+		os.WriteFile(cfg.Mark, b, 0o600)
+		p := load(5)
+		if reached = append(reached, p.reached()); p.lost.Load() != (len(flipped) == 2) {
+			t.Errorf("with damage at %v, lost is %v", flipped, p.lost.Load())
+		}
+	}
+	if slices.Sort(reached); !slices.Equal(reached, []int64{0, 4, 5, 5}) {
+		t.Errorf("the marks say %v", reached)
+	}
+
+	os.WriteFile(cfg.Mark, sound, 0o600)
+	if !load(4).lost.Load() {
+		t.Error("a folder that is behind its mark counts as sound")
+	}
+	cfg.ID[0]++
+	if load(0).lost.Load() {
+		t.Error("the mark of another log counts")
+	}
+	cfg.Mark = filepath.Join(dir, "cannot be written", "mark")
+	if err := load(0).saved(1); err != nil {
+		t.Errorf("a read-only home stops the log: %v", err)
+	}
+}
+
+// A server that has one block hears of another at that height.
+func TestOnlyFiveSignaturesProveASecondHistory(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	first, second := markedCluster(t, 0), markedCluster(t, 0)
+	first.stop(all...)
+	// Commits of the second cluster are under the same keys, and have other times from block 2 on.
+	other := second.node(1).chain.block(2).commit
+	second.stop(all...)
+	forged := other.Clone()
+	forged.BlockID.Hash = make([]byte, 32)
+	for commit, want := range map[*types.Commit]error{forged: nil, other: ErrForked} {
+		cfg := first.configs[0]
+		ctx, cancel := context.WithCancel(t.Context())
+		var asked atomic.Int64
+		cfg.Dial = unreachable
+		cfg.Request = func(_ context.Context, peer int, _ []byte) ([]byte, error) {
+			if peer != 2 {
+				return nil, errors.New("unreachable")
+			} else if asked.Add(1) > 2 {
+				cancel()
+			}
+			return (&report{commit: commit}).bytes(), nil
+		}
+		app := &testApp{cluster: first, applied: map[[32]byte]bool{}}
+		if err := must.Get(New(cfg, app)).Run(ctx); !errors.Is(err, want) {
+			t.Errorf("Run returned %v, want %v", err, want)
+		}
+		cancel()
+	}
+}
