@@ -55,6 +55,7 @@ func newSample(t testing.TB) sample {
 	if err := c.load(); err != nil {
 		t.Fatal(err)
 	}
+	c.progress.lost.Store(false) // as at a founding
 	if err := s.log.applyFetched(&fetchedLog{blocks: []*decidedBlock{s.block}}); err != nil {
 		t.Fatal(err)
 	}
@@ -73,6 +74,7 @@ func TestVectors(t *testing.T) {
 	for name, b := range map[string][]byte{
 		"request":     request{snapshotRequest, 200, 7}.bytes(),
 		"report":      must.Get(s.log.HandleRequest(1, request{}.bytes())),
+		"lost_report": (&report{lost: true}).bytes(),
 		"blocks":      must.Get(s.log.HandleRequest(1, request{kind: blocksRequest}.bytes())),
 		"snapshot":    s.snapshot.body(),
 		"entry_frame": statementFrame(1, []byte("entry")),

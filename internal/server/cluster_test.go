@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"maps"
@@ -43,8 +44,9 @@ type testCluster struct {
 	t   *testing.T
 	fed *federation.Federation
 
-	stops [8]func()
-	logs  [8]lockedBuffer
+	stops      [8]func()
+	logs       [8]lockedBuffer
+	mayEndWith error // that a test expects of a server
 	// adjust, if set, has the last word on a server's configuration.
 	adjust func(ctx context.Context, n int, config server.Config) server.Config
 
@@ -201,7 +203,7 @@ func (g *testCluster) start(servers ...int) {
 		go func() { done <- server.Run(ctx, config) }()
 		g.stops[n] = func() {
 			cancel()
-			if err := <-done; err != nil {
+			if err := <-done; err != nil && !errors.Is(err, g.mayEndWith) {
 				g.t.Errorf("server %d: %v", n, err)
 			}
 		}

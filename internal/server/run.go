@@ -10,15 +10,20 @@ import (
 )
 
 // Run runs a server until ctx ends, and then returns nil. It returns an error only if the
-// server cannot start.
+// server cannot start, or has proof of a second history.
 //
 // A server passes from one era to the next as it would restart, so that nothing in its
 // memory outlives an era. See "Eras" in docs/protocol.md.
 func Run(ctx context.Context, config Config) error {
+	if err := checkNotForked(config); err != nil {
+		return err
+	}
 	known := federation.NewDirectory(config.Federation)
 	if saved, err := federation.Load(filepath.Join(config.Home, homedir.DataDir, homedir.EraFile)); err == nil {
-		// The home folder's file may be from a backup. If the saved one is damaged, package datadir says so.
-		known.Merge(saved)
+		// The home folder's file may be from a backup. Package datadir deals with a saved one that is damaged.
+		if err := known.Merge(saved); err != nil && saved.ID() == config.Federation.ID() {
+			return err
+		}
 	}
 	webPort := newWebPort(config)
 	for ; ; config.warm = true {

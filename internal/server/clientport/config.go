@@ -23,6 +23,8 @@ type Config struct {
 
 	MaxConnections int
 	Now            func() time.Time
+	// Hear is given the first head that each connection shows.
+	Hear func(*wire.Head)
 	// Wrap is applied to each connection after its handshake.
 	Wrap func(key ed25519.PublicKey, conn wire.Conn) wire.Conn
 }

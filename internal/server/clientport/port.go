@@ -93,6 +93,7 @@ func (p *Port) serveSession(ctx context.Context, s *session) {
 
 // readLoop handles the client's messages until one is invalid or the connection ends.
 func (p *Port) readLoop(ctx context.Context, s *session) {
+	var hearOnce sync.Once
 	uploader := &round.Client{Key: s.key, Conn: s.conn}
 	for err := error(nil); err == nil; err = errors.Join(err, s.throttle(ctx)) {
 		var m wire.Message
@@ -111,6 +112,8 @@ func (p *Port) readLoop(ctx context.Context, s *session) {
 		case *wire.WantFederation:
 			sendFederation(s.conn, m, p.config.Federation.Era(), p.federationFile)
 			return // one file for one handshake
+		case *wire.Head:
+			hearOnce.Do(func() { p.config.Hear(m) })
 		case *wire.WantTexts:
 			p.sendTexts(ctx, s, m)
 		case *wire.Follow:

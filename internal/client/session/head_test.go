@@ -1,0 +1,34 @@
+package session
+
+import (
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/wire"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+type headSocket struct {
+	nopSocket
+	heads []record.Head
+}
+
+func (s *headSocket) Send(messages ...wire.Message) {
+	for _, m := range messages {
+		if head, ok := m.(*wire.Head); ok {
+			s.heads = append(s.heads, record.Head(*head))
+		}
+	}
+}
+
+func TestAServerThatLacksTheLatestRecordIsShownItsHead(t *testing.T) {
+	for next, want := range map[uint64]int{1: 1, 2: 0} {
+		s, socket := start(), new(headSocket)
+		link := s.servers.peers[0].link
+		link.socket, link.status = socket, nil
+		s.fromFirst(&wire.Status{Next: next, Stalled: true})
+		s.fromFirst(&wire.Status{Next: next})
+		if len(socket.heads) != want || want == 1 && (socket.heads[0].Round != 1 || socket.heads[0].Verify(s.fed) != nil) {
+			t.Errorf("a server that needs round %d was shown %d heads, or a false one", next, len(socket.heads))
+		}
+	}
+}
