@@ -272,7 +272,7 @@ So every link that they dialled died after 5 s, and their attacks were weaker th
 Of the engine and its files:
 
 - A wiped server that the others cannot do without may contradict its lost vote. It counts among the two faulty for that block.
-- With fewer than three servers that still hold a snapshot, the others wait, and say so. They do not start a second history unless five lose
+- (Since mended: see [bug 2](bug-02-second-history.md).) With fewer than three servers that still hold a snapshot, the others wait, and say so. They do not start a second history unless five lose
   their disks while the other two are out of reach.
 - A hostile proposer can fill its blocks with a megabyte of garbage, or propose just in time. It costs disk (under 1 GB) and half a second a turn.
 - A hostile peer can make us write 16 MB/s to the write-ahead log. It is trimmed at the next block; for stalls, see [the third fault above](#twin-blocks-forgotten-votes-and-junk).
