@@ -35,7 +35,7 @@ A client holds its newest round only in memory, so one that has restarted shows 
 
 - Each block costs one more synced write, and takes effect only after it is saved. This was not measured.
 - A start with one or two servers missing takes four periods more, which is two minutes by default. That includes a founding.
-- If no server has the marked blocks, the log stays down.
+- If no server has the marked blocks, the log stays down. After a proof of two histories, the only way on is a new federation.
 - A report has a third state, and there is a new message, Head. Each pair of servers exchanges two a period. A client sends 545 bytes to a server that is behind it.
 
 ## Test

@@ -54,9 +54,10 @@ func (p *progress) load(height int64, empty bool) {
 		p.cfg.Logger.Warn("the mark of this server's progress is damaged, and will be written again: check the disk",
 			"where", p.cfg.Mark)
 	}
-	_, noPermit := os.Stat(p.cfg.Permit)
+	_, err := os.Stat(p.cfg.Permit)
+	permitted := err == nil && height == 0
 	p.forgotten = math.MaxInt64
-	if empty && noPermit != nil || markDamaged || p.reached() > height || HasLostVotes(p.cfg.Dir) {
+	if !permitted && (empty || HasLostVotes(p.cfg.Dir)) || markDamaged || p.reached() > height {
 		p.lost.Store(true)
 	}
 }
@@ -90,12 +91,19 @@ func (p *progress) saveLoss() error {
 
 // saved records that the blocks up to height are durable.
 func (p *progress) saved(height int64) error {
+	// An operator may give the permit after a start without it.
+	if lost := p.lost.Load(); lost && height >= p.forgotten || !lost && !p.permitUsed {
+		if err := durable.Remove(filepath.Join(p.cfg.Dir, lostFile)); err != nil {
+			return err
+		}
+		p.lost.Store(false)
+	}
 	if !p.permitUsed && p.cfg.Permit != "" {
 		if err := durable.Remove(p.cfg.Permit); err != nil {
 			return err
 		}
-		p.permitUsed = true
 	}
+	p.permitUsed = true
 	if p.cfg.Mark != "" && height > p.reached() {
 		err := p.writeMark(height)
 		if err != nil && !p.markFailed {
@@ -103,12 +111,6 @@ func (p *progress) saved(height int64) error {
 				"by an old copy: let it write that file", "where", p.cfg.Mark, "err", err)
 		}
 		p.markFailed = err != nil
-	}
-	if p.lost.Load() && height >= p.forgotten {
-		if err := durable.Remove(filepath.Join(p.cfg.Dir, lostFile)); err != nil {
-			return err
-		}
-		p.lost.Store(false)
 	}
 	return nil
 }

@@ -143,6 +143,26 @@ func TestEmptyDisksBeginNoLog(t *testing.T) {
 	c.wantNoVote(all...)
 }
 
+func TestAFoundingWaitsForItsPermits(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := newCluster(t, 0)
+	for _, cfg := range c.configs {
+		os.Remove(cfg.Permit)
+	}
+	c.start(all...)
+	c.wantNoVote(all...)
+	c.stop(all...)
+	for _, cfg := range c.configs {
+		os.WriteFile(cfg.Permit, nil, 0o600)
+	}
+	c.start(all...)
+	c.commit(all...)
+	if _, err := os.Stat(c.configs[0].Permit); err == nil || HasLostVotes(c.dir(1)) {
+		t.Error("the permit or the loss has outlived the founding")
+	}
+}
+
 func TestOldDisksWaitForTheBlocksThatTheyHaveMarked(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
