@@ -29,6 +29,10 @@ import (
 // ErrNotPublished means that the servers that answered do not have the round.
 var ErrNotPublished = errors.New("not published yet")
 
+// ErrUnsure means that too few servers are up to date, or have time to answer, to say which round
+// is the newest, or that a round does not exist. [Reader.Round] may still get the rounds that they have.
+var ErrUnsure = errors.New("cannot be sure which rounds are out")
+
 const (
 	hedgeDelay     = 250 * time.Millisecond // before the next server is asked as well
 	retryDelay     = 500 * time.Millisecond // least time between two requests to a failing server
@@ -109,8 +113,8 @@ func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 	case answered == 0:
 		return nil, failure
 	case answered <= r.maxFaulty:
-		return nil, fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w",
-			answered, failure)
+		return nil, unsureError{fmt.Errorf("only %d of the servers answered, too few to tell which round is newest: %w",
+			answered, failure)}
 	case newest.round == nil:
 		return nil, ErrNotPublished
 	}
@@ -208,11 +212,20 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 	return nil, failure
 }
 
+// An unsureError is an [ErrUnsure] in its own words.
+type unsureError struct{ error }
+
+func (e unsureError) Unwrap() []error { return []error{ErrUnsure, e.error} }
+
 // moreUsefulError picks the more useful of two failures to report: a wrong federation
-// file explains more than one server's being down.
+// file explains most, and a server that is unsure explains more than one that is down.
 func moreUsefulError(earlier, later error) error {
-	if errors.Is(earlier, record.ErrOtherFederation) {
-		return earlier
+	for _, useful := range []error{record.ErrOtherFederation, ErrUnsure} {
+		if errors.Is(later, useful) {
+			break
+		} else if errors.Is(earlier, useful) {
+			return earlier
+		}
 	}
 	return later
 }

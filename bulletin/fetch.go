@@ -123,6 +123,8 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 		return b, err
 	case http.StatusNotFound:
 		return nil, ErrNotPublished
+	case http.StatusServiceUnavailable:
+		return nil, unsureError{errors.New("answered with HTTP status 503: it is busy, or not sure that it is up to date")}
 	case http.StatusGone:
 		return nil, maybeOutdatedError{errors.New("it has no seat in the federation")}
 	}

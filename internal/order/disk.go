@@ -101,9 +101,10 @@ func (d *disk) probe() error {
 	return os.WriteFile(path, []byte{formatVersion}, 0o600)
 }
 
-func diskError(err error) error {
-	return fmt.Errorf("cannot write the log; make room on the disk, or repair it: %w", err)
-}
+// ErrDisk is in each error of the log that this server's disk has caused.
+var ErrDisk = errors.New("cannot write the log; make room on the disk, or repair it")
+
+func diskError(err error) error { return fmt.Errorf("%w: %w", ErrDisk, err) }
 
 func (d *disk) appendBlocks(w pendingWrite) error {
 	// If the segment's file was deleted under us, this leaves a file that load will skip.

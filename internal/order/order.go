@@ -132,8 +132,11 @@ type Status struct {
 	Tip      int64 // the highest block known to be committed
 	Queued   int   // bytes of this server's own statements that wait for a block, except urgent ones
 	CaughtUp bool  // taking part, and within a few blocks of the tip
-	Peers    [servers]PeerStatus
-	Err      error // why this server cannot take part; Run keeps trying
+	// Current is CaughtUp, with evidence that the log has not gone on elsewhere. Only then may a
+	// server say that something is not in the log. See "Answering" in docs/protocol.md.
+	Current bool
+	Peers   [servers]PeerStatus
+	Err     error // why this server cannot take part; Run keeps trying. It wraps ErrDisk if the disk is the cause
 }
 
 // PeerStatus is what a peer says of itself.
@@ -153,6 +156,8 @@ type Log struct {
 	engine  *engine // nil while not taking part
 	reports [servers]peerReport
 	err     error
+
+	joinedAt int64 // the tip when this process first took part
 }
 
 // New returns a Log. It touches neither the disk, the network nor the app.
@@ -219,6 +224,10 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 
 	l.waitUntilSafeToSign(ctx)
+	tip := l.Status().Tip
+	l.mu.Lock()
+	l.joinedAt = tip
+	l.mu.Unlock()
 	for ctx.Err() == nil {
 		if err := l.runEngine(ctx); err != nil && ctx.Err() == nil {
 			l.setErr(err)
@@ -267,15 +276,20 @@ func (l *Log) Submit(statement []byte) {
 
 // Status never blocks for long, or calls the app.
 func (l *Log) Status() Status {
-	head := l.chain.head()
-	tip := max(head.height, highestHeight(l.freshReports()))
+	head, reports := l.chain.head(), l.freshReports()
+	tip := max(head.height, highestHeight(reports))
 	queued := l.pool.queued()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := Status{Height: head.height, Tip: tip, Queued: queued, Err: l.err}
 	if l.engine != nil {
 		s.CaughtUp = tip <= head.height+maxLag
+		s.Current = s.CaughtUp && len(reports) >= faulty && head.height > l.joinedAt
 		s.Peers = l.engine.network.status()
+	} else {
+		for _, r := range reports {
+			s.Peers[r.peer-1] = PeerStatus{Connected: true, Height: r.height()}
+		}
 	}
 	s.Peers[l.cfg.Self-1] = PeerStatus{Connected: true, Height: head.height}
 	return s

@@ -2,8 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"sync/atomic"
+	"time"
 
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/order"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server/clientport"
 	"github.com/lanternwall/lanternwall/internal/server/datadir"
@@ -12,26 +18,53 @@ import (
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 )
 
-// A stateChecker works out whether the server is healthy.
+// publishingTime is how long the archive may lack a round that others may have published, before
+// the server stops saying which round is the newest. Every round is in that state for a moment.
+const publishingTime = 5 * time.Second
+
+// A stateChecker works out whether the server is healthy, and whether it is up to date.
 type stateChecker struct {
-	log    *replica.Log
-	rounds *round.Manager
-	data   *datadir.Dir
+	log     *replica.Log
+	replica *replica.Replica
+	rounds  *round.Manager
+	archive *archive.Archive
+	data    *datadir.Dir
+
+	complete atomic.Pointer[time.Time] // when the server last lacked nothing; nil until it has caught up
 }
 
-// current returns the server's state, and the disk's error if that is the cause.
+// observe notes the time, if the log is current and the archive has every round that can be out.
+func (c *stateChecker) observe() {
+	now, current := time.Now(), c.log.Status().Current
+	var final uint64
+	c.replica.View(func(l *ledger.Ledger) { final = l.NumFinal() })
+	if current && c.archive.NextRound() >= final {
+		c.complete.Store(&now)
+	}
+}
+
+// upToDate reports whether the server may say that something does not exist, or is the newest.
+// See "Answering" in docs/protocol.md.
+func (c *stateChecker) upToDate() bool {
+	complete := c.complete.Load()
+	return complete != nil && time.Since(*complete) < publishingTime && c.log.Status().Current
+}
+
+// current returns the server's state, and the disk's or the log's error if that is the cause.
 func (c *stateChecker) current() (health.State, error) {
 	log := c.log.Status()
 	archiveBehind, logStalled := c.rounds.Health()
 	switch diskErr := c.data.Err(); {
 	case diskErr != nil:
 		return health.DiskFailing, diskErr
-	case log.Err != nil:
+	case errors.Is(log.Err, order.ErrDisk):
 		return health.DiskFailing, log.Err
-	case !log.CaughtUp || archiveBehind:
-		return health.CatchingUp, nil
+	case log.Err != nil || !log.CaughtUp || archiveBehind:
+		return health.CatchingUp, log.Err
 	case logStalled:
 		return health.LogStalled, nil
+	case c.complete.Load() == nil:
+		return health.CatchingUp, nil
 	case c.rounds.Repairing():
 		return health.Repairing, nil
 	}
@@ -41,6 +74,7 @@ func (c *stateChecker) current() (health.State, error) {
 // watch tells the clients, the rounds and the operator when the state changes, until ctx ends.
 func (c *stateChecker) watch(ctx context.Context, notifier *clientport.Notifier, logger *slog.Logger) {
 	for last := health.CatchingUp; wait.Sleep(ctx, round.Tick); {
+		c.observe()
 		state, err := c.current()
 		if state == last {
 			continue

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
 	"strconv"
 	"sync"
@@ -56,8 +57,10 @@ a round is printed only once five co-signatures have been checked on this machin
 		}
 		ctx := cmd.Context()
 		next, err := nextRound(ctx, reader)
-		// A follower can wait out an outage, unless it must know where to start.
-		if err != nil && (!follow || cmd.Flags().Changed("last") || errors.Is(err, record.ErrOtherFederation)) {
+		// A follower can wait out an outage, and anyone can read on for as long as there are rounds.
+		// But only the newest round says where --last starts.
+		unsure := errors.Is(err, bulletin.ErrUnsure)
+		if err != nil && (!follow && !unsure || cmd.Flags().Changed("last") || errors.Is(err, record.ErrOtherFederation)) {
 			return source.explain(err)
 		}
 		if cmd.Flags().Changed("last") {
@@ -68,12 +71,18 @@ a round is printed only once five co-signatures have been checked on this machin
 			following.Store(true)
 			return followRounds(ctx, reader, from, show)
 		}
-		if from >= next {
+		if unsure {
+			next = math.MaxUint64
+		} else if from >= next {
 			cmd.PrintErrf("Round %d has not been published yet; --follow waits for it.\n", from)
 		}
 		for n := from; n < next; n++ {
 			round, err := reader.Round(ctx, n)
-			if err != nil {
+			switch {
+			case unsure && errors.Is(err, bulletin.ErrNotPublished):
+				cmd.PrintErrf("Round %d has not been published yet; --follow waits for it.\n", n)
+				return nil
+			case err != nil:
 				return source.explain(err)
 			}
 			if err := show(round); err != nil {
@@ -114,6 +123,9 @@ func (s *BulletinFlags) explain(err error) error {
 		return errors.New("these servers publish another federation's bulletin: check that you have the right federation file")
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted before the newest round")
+	case errors.Is(err, bulletin.ErrUnsure):
+		return fmt.Errorf("cannot be sure which round is the newest, or get any further one (%s): "+
+			"try again later; --from shows the rounds that can be had, and --follow waits for more", sanitize.Text(err.Error()))
 	case len(s.servers) > 0:
 		return fmt.Errorf("cannot read the bulletin there (%s): "+
 			"name another server, or leave out --server to ask all seven", sanitize.Text(err.Error()))

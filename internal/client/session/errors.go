@@ -35,10 +35,10 @@ func StatusError(m *wire.Status) error {
 		return ErrExcluded
 	case m.Standing == federation.Removed:
 		return ErrRemoved
+	case m.Stalled: // its ledger may be old, and only the two standings above last for good
+		return errStalled
 	case m.Standing == federation.Suspended:
 		return ErrSuspended
-	case m.Stalled:
-		return errStalled
 	case m.Standing == federation.Expired:
 		return errExpired
 	}

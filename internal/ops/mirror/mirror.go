@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,15 @@ type Mirror struct {
 	withholdPath   string           // of the list of withheld posts
 	withheld       archive.Withheld // that list, as it was at Open
 	unlock         func()
+
+	complete atomic.Pointer[time.Time] // when the servers last said that there is no later round
 }
+
+const (
+	askInterval   = 10 * time.Second // between two questions to the servers, whether there is a later round
+	retryInterval = 2 * time.Second  // after they could not say
+	answerLife    = 3 * askInterval  // how long the mirror relies on their answer
+)
 
 // Open opens the copy in dir, or starts one.
 func Open(dir string, fed *federation.Federation) (*Mirror, error) {
@@ -81,20 +90,26 @@ func (m *Mirror) Close() error {
 }
 
 // Run copies rounds from reader and serves them on listener until ctx ends.
-// While no server can be reached, it serves what it has.
+// While no server can be reached, it serves the rounds that it has, and calls none the newest.
 func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.Listener, log *slog.Logger) error {
 	if err := reader.Learn(m.archive.Federation()); err != nil {
 		return err
 	}
 	connlimit.LimitUnsent(listener)
+	site := m.Site
+	site.UpToDate = m.upToDate
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, m.Site))
+		web.Serve(running, listener, web.Handler(reader.Federation, m.archive, site))
 		return nil
 	})
 	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
 	group.Go(func() error { return m.copyRounds(running, reader, log) })
-	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
+	group.Go(func() error {
+		m.reportProgress(running, reader, log)
+		m.watchForLaterRounds(running, reader)
+		return nil
+	})
 	group.Go(func() error { withhold.Watch(running, m.archive, m.withholdPath, m.withheld, log); return nil })
 	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -120,11 +135,13 @@ func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *s
 // reportProgress logs how many rounds are left to copy, and returns after logging that none is.
 func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) {
 	for ctx.Err() == nil {
+		asked := time.Now()
 		latest, err := reader.Latest(ctx)
 		switch have := m.archive.NextRound(); {
 		case err != nil:
-			wait.Sleep(ctx, 10*time.Second)
+			wait.Sleep(ctx, retryInterval)
 		case have > latest.Number:
+			m.complete.Store(&asked)
 			log.Info("the mirror has every round, and will copy new ones as they come", "rounds", have)
 			return
 		default:
@@ -132,6 +149,29 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 			m.archive.Wait(ctx, latest.Number) // which fails only when ctx ends
 		}
 	}
+}
+
+// watchForLaterRounds keeps asking the servers for the next round. Their silence does not show that there is none.
+func (m *Mirror) watchForLaterRounds(ctx context.Context, reader *bulletin.Reader) {
+	for pause := askInterval; wait.Sleep(ctx, pause); {
+		asked, next := time.Now(), m.archive.NextRound()
+		attempt, cancel := context.WithTimeout(ctx, askInterval)
+		_, err := reader.Round(attempt, next)
+		cancel()
+		switch pause = retryInterval; {
+		case errors.Is(err, bulletin.ErrNotPublished):
+			m.complete.Store(&asked)
+			pause = askInterval
+		case err == nil:
+			m.archive.Wait(ctx, next) // which fails only when ctx ends
+			pause = 0
+		}
+	}
+}
+
+func (m *Mirror) upToDate() bool {
+	complete := m.complete.Load()
+	return complete != nil && time.Since(*complete) < answerLife
 }
 
 // store writes the file of a new era before any of that era's rounds, which could not be

@@ -89,6 +89,9 @@ func (r *Report) assessSelf() {
 	case reached < federation.Quorum:
 		r.advise("Only %d servers reach each other, and rounds need %d. Nothing is lost: they resume when enough are back.",
 			reached, federation.Quorum)
+	case r.State == health.CatchingUp && r.Problem != "":
+		r.advise("This server cannot take part yet (%s). It keeps trying. Until it is serving it counts as faulty: no other should be stopped.",
+			sanitize.Text(r.Problem))
 	case r.State == health.CatchingUp:
 		r.advise("This server is catching up, and needs no help. Until it is serving it counts as faulty: no other should be stopped.")
 	case r.State == health.LogStalled:

@@ -83,7 +83,7 @@ func (h *requestHandler) cancel(ctx context.Context, s *session, m *wire.Cancel)
 
 // sendInvitationStates answers only the newsroom itself: when an invitation was used is not public.
 func (h *requestHandler) sendInvitationStates(ctx context.Context, s *session, m *wire.WantInvitationStates) error {
-	if err := h.replica.Await(ctx, func() bool { return h.log.CaughtUp() }); err != nil {
+	if err := h.replica.Await(ctx, func() bool { return h.log.Status().Current }); err != nil {
 		return err
 	}
 	var reply wire.Message = &wire.Refusal{Reason: wire.NoQuota}
@@ -117,17 +117,15 @@ func (h *requestHandler) awaitOutcome(
 	queued := false
 	err = h.replica.Await(ctx, func() bool {
 		var needed bool
+		log := h.log.Status() // first, so that the ledger is at least as new as this says
 		h.replica.View(func(l *ledger.Ledger) { needed, refusal = inspect(l) })
 		if !needed && refusal == nil {
 			return true
 		}
-		if !h.log.CaughtUp() {
-			return false // an old ledger may not know the newsroom, or the client
-		}
-		if refusal == nil && !queued {
+		if log.CaughtUp && refusal == nil && !queued {
 			queued = enqueue()
 		}
-		return refusal != nil
+		return log.Current && refusal != nil // an old ledger may not know the newsroom, or the client
 	})
 	return refusal, err
 }

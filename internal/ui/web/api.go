@@ -48,9 +48,7 @@ func (s *site) longPoll(r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(min(seconds, uint64(maxWait.Seconds())))*time.Second)
 	defer cancel()
-	if s.archive.Wait(ctx, n) != nil {
-		return archive.ErrNotFound
-	}
+	s.archive.Wait(ctx, n) // if the time is up, the endpoint finds no round
 	return nil
 }
 
@@ -67,8 +65,11 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 	n, ok := parseNumber(name)
 	cache := cacheFiveMinutes
 	if name == "latest" {
-		var err error
-		if n, err = s.latest(); err != nil {
+		err := s.checkUpToDate()
+		if err == nil {
+			n, err = s.latest()
+		}
+		if err != nil {
 			return reply{}, err
 		}
 		cache = cacheOneSecond

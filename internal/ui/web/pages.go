@@ -159,7 +159,11 @@ func (s *site) render(r *http.Request, name, cache string, p page) (reply, error
 
 func (s *site) errorPage(r *http.Request, p httpError) reply {
 	title := localeFor(r).Say("site.error", p.Status)
-	rep, err := s.render(r, "error", cacheNever, page{Title: title, Message: p.Message})
+	content := page{Title: title, Message: p.Message}
+	if p == errBehind {
+		content.Next = s.archive.NextRound() // for a link to the rounds that are here
+	}
+	rep, err := s.render(r, "error", cacheNever, content)
 	if err != nil {
 		return plainError(r, p)
 	}
@@ -173,15 +177,19 @@ func asset(contentType, body string) endpoint {
 
 // before reads where a page of the timeline starts: by default, at the present.
 func (s *site) before(r *http.Request) (uint64, error) {
+	behind := s.checkUpToDate()
 	next, value := s.archive.NextRound(), r.URL.Query().Get("before")
 	if value == "" {
-		return next, nil
+		return next, behind
 	}
 	n, ok := parseNumber(value)
 	if !ok || n == 0 {
 		return 0, errNotFound
 	}
-	return min(n, next), nil
+	if n > next {
+		return next, behind
+	}
+	return n, nil
 }
 
 func (s *site) front(r *http.Request) (reply, error) {

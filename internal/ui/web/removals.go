@@ -6,12 +6,12 @@ import (
 )
 
 // WithRemovals adds the list of removed members to a server's site. A mirror has none.
-func WithRemovals(handler http.Handler, removals func() any) http.Handler {
+func WithRemovals(handler http.Handler, o Options, removals func() any) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
-	new(site).routeGroup(mux, plainError)("GET /api/v1/removals", func(*http.Request) (reply, error) {
+	new(site).routeGroup(mux, plainError)("GET /api/v1/removals", o.newest(func(*http.Request) (reply, error) {
 		body, err := json.Marshal(removals())
 		return reply{"application/json", cacheNever, append(body, '\n')}, err
-	})
+	}))
 	return mux
 }

@@ -6,6 +6,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +59,28 @@ const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; 
 type Options struct {
 	Contact       string // where readers can report an unlawful post
 	AllowIndexing bool   // search engines may index the site
+
+	// UpToDate, if set, reports whether the archive is known to have every published round. While it
+	// is not, the site calls nothing the newest and no round unpublished, and answers 503 instead.
+	UpToDate func() bool
+}
+
+// checkUpToDate must be called before the archive is read, since the archive may catch up in between.
+func (o Options) checkUpToDate() error {
+	if o.UpToDate != nil && !o.UpToDate() {
+		return errBehind
+	}
+	return nil
+}
+
+// newest guards an endpoint whose answer is true only of the present.
+func (o Options) newest(e endpoint) endpoint {
+	return func(r *http.Request) (reply, error) {
+		if err := o.checkUpToDate(); err != nil {
+			return reply{}, err
+		}
+		return e(r)
+	}
 }
 
 type site struct {
@@ -75,11 +98,11 @@ func Handler(fed func() *federation.Federation, source Archive, o Options) http.
 	// Three route groups, so that a flood of searches starves neither the pages nor
 	// the programs that follow the log.
 	data := s.routeGroup(mux, plainError)
-	data("GET /api/v1/info", s.info)
+	data("GET /api/v1/info", s.newest(s.info))
 	data("GET /api/v1/rounds/{round}", s.apiRound)
 	data("GET /federation.toml", s.federationFile)
-	data("GET /checkpoint", s.checkpoint)
-	data("GET /policy", s.policy)
+	data("GET /checkpoint", s.newest(s.checkpoint))
+	data("GET /policy", s.newest(s.policy))
 	data("GET /tile/{path...}", s.tile)
 	data("GET /style.css", asset("text/css; charset=utf-8", style.CSS+bulletinCSS))
 	data("GET /live.js", asset("text/javascript; charset=utf-8", liveJS))
@@ -91,7 +114,7 @@ func Handler(fed func() *federation.Federation, source Archive, o Options) http.
 	pages("GET /", func(*http.Request) (reply, error) { return reply{}, errNotFound })
 	scans := s.routeGroup(mux, s.errorPage)
 	scans("GET /search", s.search)
-	scans("GET /feed.atom", s.cached(s.feed, func(*http.Request) *locale { return english }))
+	scans("GET /feed.atom", s.newest(s.cached(s.feed, func(*http.Request) *locale { return english })))
 	return mux
 }
 
@@ -112,6 +135,7 @@ func (p httpError) Error() string { return english.Say(p.Message) }
 var (
 	errNotFound = httpError{http.StatusNotFound, "site.error.none"}
 	errBusy     = httpError{http.StatusServiceUnavailable, "site.error.busy"}
+	errBehind   = httpError{http.StatusServiceUnavailable, "site.error.behind"}
 )
 
 func asHTTPError(err error) httpError {
@@ -150,8 +174,12 @@ func (s *site) routeGroup(
 			return response{}, errBusy
 		}
 		var rep reply
+		behind := s.checkUpToDate()
 		if err == nil {
 			rep, err = e(r)
+		}
+		if errors.Is(err, archive.ErrNotFound) {
+			err = cmp.Or(behind, err)
 		}
 		status := http.StatusOK
 		if err != nil {
