@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 const (
@@ -52,8 +53,20 @@ func (r *Reader) refreshAddresses(ctx context.Context, failed int) {
 func (r *Reader) learnFrom(ctx context.Context, base string) {
 	file, _ := r.get(ctx, base+"/federation.toml", federation.MaxFile)
 	if other, err := federation.ParseCopy(file, r.Federation().ID()); err == nil {
-		if err := r.Learn(other); err != nil && r.OnError != nil {
-			r.OnError(base, err)
+		if err := r.Learn(other); err != nil { // which only a fork can cause
+			r.forked.Store(true)
+			if r.OnError != nil {
+				r.OnError(base, err)
+			}
 		}
 	}
+}
+
+// unlessForked returns its arguments, until the Reader has been served two histories of the
+// federation. After that it cannot tell which is true, and returns no round of either.
+func (r *Reader) unlessForked(round *record.Round, err error) (*record.Round, error) {
+	if r.forked.Load() {
+		return nil, federation.ErrForked
+	}
+	return round, err
 }

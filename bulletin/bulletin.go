@@ -42,7 +42,8 @@ const (
 )
 
 // A Reader fetches and verifies rounds. It is safe for concurrent use once its
-// fields are set.
+// fields are set. Once a server has shown it a federation file that contradicts its own, every
+// call fails with [federation.ErrForked].
 type Reader struct {
 	// Transport makes the requests, through a proxy for instance. It should limit the
 	// size of response headers. If it is nil, the Reader's own does that, and takes its
@@ -58,6 +59,7 @@ type Reader struct {
 	sources   int          // how many servers or mirrors it reads from
 	maxFaulty int          // how many of the sources it can do without
 	preferred atomic.Int32 // index of the last source that served a round
+	forked    atomic.Bool  // a source has served a federation file that contradicts ours
 
 	mu          sync.Mutex
 	lastRefresh time.Time
@@ -86,6 +88,10 @@ func NewReader(fed *federation.Federation, urls ...string) *Reader {
 // the highest. From the whole federation it waits for five replies. Failing that it insists on
 // three, since two could both be stale.
 func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
+	return r.unlessForked(r.latest(ctx))
+}
+
+func (r *Reader) latest(ctx context.Context) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result, r.sources)
@@ -123,13 +129,13 @@ func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 
 // Round returns round n, or [ErrNotPublished] if it does not exist yet.
 func (r *Reader) Round(ctx context.Context, n uint64) (*record.Round, error) {
-	return r.hedgedRequest(ctx, request{number: n})
+	return r.unlessForked(r.hedgedRequest(ctx, request{number: n}))
 }
 
 // Wait returns round n as soon as it is published. It keeps trying through
-// outages and false answers, and fails only when ctx ends.
+// outages and false answers, and fails only when ctx ends, or with [federation.ErrForked].
 func (r *Reader) Wait(ctx context.Context, n uint64) (*record.Round, error) {
-	return r.hedgedRequest(ctx, request{number: n, wait: true})
+	return r.unlessForked(r.hedgedRequest(ctx, request{number: n, wait: true}))
 }
 
 // Follow yields every round, starting at from, in order and without a gap,
@@ -170,7 +176,7 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 	results := make(chan result, r.sources)
 	retryAt := make([]time.Time, r.sources)
 	var failure error
-	for inFlight, missing := 0, 0; inFlight > 0 || len(queue) > 0; {
+	for inFlight, missing := 0, 0; (inFlight > 0 || len(queue) > 0) && !r.forked.Load(); {
 		if len(queue) > 0 && inFlight < maxInFlight {
 			source, pause := queue[0], max(0, time.Until(retryAt[queue[0]]))
 			queue, inFlight = queue[1:], inFlight+1

@@ -75,7 +75,8 @@ func milliseconds(t time.Time) time.Time { return time.UnixMilli(t.UnixMilli()).
 // fields ordered, and nothing else. Otherwise a file could pass Verify while
 // showing people a "status", "signers" or "posts" that nobody signed.
 func (r *Round) UnmarshalJSON(b []byte) error {
-	if err := checkJSONLimits(b); err != nil {
+	tokens, err := countJSONTokens(b)
+	if err != nil {
 		return err
 	}
 	var j jsonRound
@@ -113,8 +114,13 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 	if err := cmp.Or(round.check(), round.checkTexts()); err != nil {
 		return err
 	}
-	if again, err := round.MarshalJSON(); err != nil || !reflect.DeepEqual(jsonValue(b), jsonValue(again)) {
+	again, err := round.MarshalJSON()
+	if err != nil || !reflect.DeepEqual(jsonValue(b), jsonValue(again)) {
 		return errors.New("the round has fields that are unknown, missing or at odds with the rest")
+	}
+	// Of a repeated field, jsonValue sees only the last. A person, or another parser, may take the first.
+	if want, _ := countJSONTokens(again); tokens != want {
+		return errors.New("the round has a field twice")
 	}
 	*r = round
 	return nil
@@ -126,24 +132,24 @@ const (
 	maxJSONTokens = 10*MaxPosts + MaxConvicted + 256
 )
 
-// checkJSONLimits refuses what is deeper than any round, or has more values, before
+// countJSONTokens refuses what is deeper than any round, or has more values, before
 // jsonValue recurses into it or anything is allocated for each.
-func checkJSONLimits(b []byte) error {
+func countJSONTokens(b []byte) (int, error) {
 	d := json.NewDecoder(bytes.NewReader(b))
 	d.UseNumber()
 	for depth, tokens := 0, 0; depth <= maxJSONDepth && tokens <= maxJSONTokens; tokens++ {
 		switch token, err := d.Token(); {
 		case err == io.EOF:
-			return nil
+			return tokens, nil
 		case err != nil:
-			return err
+			return 0, err
 		case token == json.Delim('[') || token == json.Delim('{'):
 			depth++
 		case token == json.Delim(']') || token == json.Delim('}'):
 			depth--
 		}
 	}
-	return errors.New("the round is nested too deeply, or has too many values")
+	return 0, errors.New("the round is nested too deeply, or has too many values")
 }
 
 func jsonValue(b []byte) (value any) {

@@ -76,6 +76,7 @@ a round is printed only once five co-signatures have been checked on this machin
 		} else if from >= next {
 			cmd.PrintErrf("Round %d has not been published yet; --follow waits for it.\n", from)
 		}
+		var previous *record.Round
 		for n := from; n < next; n++ {
 			round, err := reader.Round(ctx, n)
 			switch {
@@ -84,7 +85,10 @@ a round is printed only once five co-signatures have been checked on this machin
 				return nil
 			case err != nil:
 				return source.explain(err)
+			case previous != nil && !round.Follows(reader.Federation(), previous):
+				return errContradiction(n-1, n)
 			}
+			previous = round
 			if err := show(round); err != nil {
 				return err
 			}
@@ -121,6 +125,8 @@ func (s *BulletinFlags) explain(err error) error {
 	switch {
 	case errors.Is(err, record.ErrOtherFederation):
 		return errors.New("these servers publish another federation's bulletin: check that you have the right federation file")
+	case errors.Is(err, federation.ErrForked):
+		return federation.ErrForked
 	case errors.Is(err, context.Canceled):
 		return errors.New("interrupted before the newest round")
 	case errors.Is(err, bulletin.ErrUnsure):

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
@@ -31,16 +33,14 @@ from "read --json" or a server's page, or one round in binary. "-" is standard i
 		if err != nil {
 			return err
 		}
-		var previous *record.Round
+		seen := history{}
 		verify := func(r *record.Round) error {
-			if _, err := r.Verify(fed); err != nil {
+			if _, err := r.VerifyForLog(fed); err != nil {
 				return err
 			}
-			if previous != nil && r.Number == previous.Number+1 && !r.Follows(fed, previous) {
-				return fmt.Errorf("rounds %d and %d are both co-signed, yet contradict each other",
-					previous.Number, r.Number)
+			if err := seen.add(fed, r); err != nil {
+				return err
 			}
-			previous = r
 			return printRound(cmd.OutOrStdout(), r, false)
 		}
 		for _, file := range files {
@@ -57,6 +57,41 @@ from "read --json" or a server's page, or one round in binary. "-" is standard i
 		return err
 	}
 	return cmd
+}
+
+// A history has what some rounds, in any order, say of the log's subtrees. It takes a few hundred
+// bytes for each round. Rounds that are far apart may have no subtree in common, and so cannot be compared.
+type history map[subtree]subtreeClaim
+
+// A subtree is the 2^height rounds before end.
+type subtree struct {
+	end    uint64
+	height int
+}
+
+type subtreeClaim struct {
+	hash  tlog.Hash
+	round uint64 // that was signed with this hash
+}
+
+// add takes a verified round, unless it contradicts one that was added before.
+func (h history) add(fed *federation.Federation, r *record.Round) error {
+	height := bits.TrailingZeros64(r.Number + 1)
+	hashes := map[subtree]tlog.Hash{{r.Number + 1, height}: r.Subtree(fed, height)}
+	for i, end := 0, r.Number; end > 0; i, end = i+1, end&(end-1) { // the proof has a subtree for each bit
+		hashes[subtree{end, bits.TrailingZeros64(end)}] = r.Proof[i]
+	}
+	for tree, hash := range hashes {
+		if earlier, known := h[tree]; known && earlier.hash != hash {
+			return errContradiction(earlier.round, r.Number)
+		}
+		h[tree] = subtreeClaim{hash, r.Number}
+	}
+	return nil
+}
+
+func errContradiction(a, b uint64) error {
+	return fmt.Errorf("rounds %d and %d are both co-signed, yet contradict each other: the log has forked", a, b)
 }
 
 func eachSavedRound(path string, use func(*record.Round) error) (err error) {

@@ -121,10 +121,13 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 func (m *Mirror) copyRounds(ctx context.Context, reader *bulletin.Reader, log *slog.Logger) error {
 	for {
 		round, err := reader.Wait(ctx, m.archive.NextRound())
-		if err != nil {
+		// Neither a full disk nor a fork is a reason to stop serving the past.
+		if errors.Is(err, federation.ErrForked) {
+			log.Error("copying no more rounds", "error", err)
+			return nil
+		} else if err != nil {
 			return err
 		}
-		// Neither a full disk nor a fork is a reason to stop serving the past.
 		if err := m.store(reader.Federation(), round); err != nil {
 			log.Error("cannot store a round; will try again", "round", round.Number, "error", err)
 			wait.Sleep(ctx, 10*time.Second)

@@ -1,0 +1,48 @@
+package web
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, upToDate := newFixture(t), false
+		o := Options{UpToDate: func() bool { return upToDate }}
+		f.handler = WithRemovals(Handler(f.archive.Federation, f.archive, o), o, func() any { return []int{} })
+		f.publish("the first post")
+		f.publish("the second post")
+		const ok, missing, unsure = http.StatusOK, http.StatusNotFound, http.StatusServiceUnavailable
+		for path, want := range map[string][2]int{ // before and after it has caught up
+			"/": {unsure, ok}, "/?before=3": {unsure, ok}, "/search?q=post": {unsure, ok}, "/feed.atom": {unsure, ok},
+			"/api/v1/info": {unsure, ok}, "/api/v1/removals": {unsure, ok}, "/checkpoint": {unsure, ok}, "/policy": {unsure, ok},
+			"/api/v1/rounds/latest": {unsure, ok}, "/api/v1/rounds/latest.bin": {unsure, ok},
+
+			"/api/v1/rounds/2": {unsure, missing}, "/api/v1/rounds/2.bin?wait=5": {unsure, missing},
+			"/round/2": {unsure, missing}, "/round/2/post/1": {unsure, missing},
+			"/tile/0/000.p/3": {unsure, missing}, "/tile/entries/000.p/3": {unsure, missing},
+
+			"/api/v1/rounds/1": {ok, ok}, "/api/v1/rounds/1.bin?wait=5": {ok, ok}, "/round/1": {ok, ok}, "/round/1/post/1": {ok, ok},
+			"/?before=2": {ok, ok}, "/search?q=post&before=2": {ok, ok}, "/tile/0/000.p/2": {ok, ok},
+			"/federation.toml": {ok, ok}, "/style.css": {ok, ok}, "/nothing": {missing, missing},
+		} {
+			for i := range want {
+				upToDate = i == 1
+				w := f.get(path)
+				if w.Code != want[i] || w.Code == unsure &&
+					(!strings.Contains(w.Body.String(), errBehind.Error()) || w.Header().Get("Cache-Control") != cacheNever) {
+					t.Errorf("%s, up to date %v: status %d, want %d: %.80s", path, upToDate, w.Code, want[i], w.Body)
+				}
+			}
+		}
+		upToDate = false
+		time.Sleep(2 * time.Second)
+		f.wants("/", `href="/?before=2"`)
+
+		go func() { time.Sleep(time.Second); f.publish("the third post") }()
+		f.wants("/api/v1/rounds/2?wait=5", "the third post")
+	})
+}
