@@ -125,7 +125,10 @@ func (h *requestHandler) awaitOutcome(
 		if log.CaughtUp && refusal == nil && !queued {
 			queued = enqueue()
 		}
-		return log.Current && refusal != nil // an old ledger may not know the newsroom, or the client
+		if !log.Current {
+			return false // an old ledger may not know the newsroom, or the client
+		}
+		return refusal != nil
 	})
 	return refusal, err
 }
