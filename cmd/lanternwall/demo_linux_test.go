@@ -220,7 +220,7 @@ func TestDemoFromPostToMirror(t *testing.T) {
 		t.Errorf("%d processes are left", n)
 	}
 
-	// With every server gone, saved rounds still verify and the mirror still serves.
+	// With every server gone, saved rounds still verify and the mirror still serves. It cannot know that it has the newest.
 	term.run(false, "cannot read the bulletin", "read", fed)
 	term.run(true, `(?s)`+shown+`.*`+shown+`.*Verified`, "verify", fed, "all.json", "one.bin")
 	term.run(false, "does NOT verify", "verify", fed, "forged.json")
@@ -228,7 +228,7 @@ func TestDemoFromPostToMirror(t *testing.T) {
 	term.run(false, "another federation", "verify", "--federation=other.toml", "all.json")
 	term.run(false, "another federation", "mirror", "--federation=other.toml", "--dir", "copy")
 	mirror = term.start("lanternwall", "mirror", fed, "--dir", "copy", "--listen", "127.0.0.1:0")
-	term.run(true, shown, "read", fed, "--server", term.await(mirror, `http://\S+/`)[0])
+	term.run(false, `(?s)`+shown+`.*cannot be sure`, "read", fed, "--server", term.await(mirror, `http://\S+/`)[0])
 }
 
 // The second half of what the demo says to try.
