@@ -9,8 +9,8 @@ import (
 var errReadLimit = errors.New("the other side has sent too many bytes")
 
 // LimitReads returns a dial whose connections fail once n bytes have been read from them.
-// The limit of [Conn.Receive] is not enough against a server that is hostile: TLS lets
-// it pad each byte of a message to 16 KiB. A nil dial connects directly.
+// The limit of [Conn.Receive] is not enough against a server that is hostile: it can send
+// message after message, and each byte in a TLS record of its own. A nil dial connects directly.
 func LimitReads(dial DialFunc, n int64) DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial.orDirect()(ctx, network, address)

@@ -6,15 +6,18 @@ package clientport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
 	"net"
 	"sync"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/update"
 	"github.com/lanternwall/lanternwall/internal/wire"
 )
@@ -66,15 +69,31 @@ func (p *Port) Serve(ctx context.Context, l, tunnels net.Listener, acceptor *wir
 	shared := connlimit.NewThrottle(unauthenticatedRate)
 	connlimit.Serve(ctx, l, limits, func(ctx context.Context, raw net.Conn, markAuthenticated func()) {
 		conn, key, liftByteLimit, err := acceptor.AcceptUnauthenticated(ctx, raw, unauthenticatedBytes)
-		if err != nil {
+		if err != nil || p.payForHandshake(ctx, key) != nil {
 			return
 		}
 		s := &session{conn: p.config.Wrap(key, conn), key: key, follow: make(chan wire.Follow, 1), limiter: shared}
-		s.markAuthenticated = func() { markAuthenticated(); liftByteLimit() }
 		ctx, s.disconnect = context.WithCancel(ctx)
+		s.markAuthenticated = func(client *clientState) {
+			conn.ChargeReads(func(pieces int) error { return wait.Tokens(ctx, client.pieces, pieces) })
+			markAuthenticated()
+			liftByteLimit()
+		}
 		context.AfterFunc(ctx, func() { s.conn.Close() })
 		p.serveSession(ctx, s)
 	}, tunnels)
+}
+
+// payForHandshake waits until an enrolled client's budget allows a new connection. Meanwhile the
+// connection stays unauthenticated, so the client has gained nothing that a stranger lacks.
+func (p *Port) payForHandshake(ctx context.Context, key ed25519.PublicKey) error {
+	var number uint32
+	var standing federation.Standing
+	p.config.Replica.View(func(l *ledger.Ledger) { number, standing = l.Lookup(key) })
+	if standing != federation.Enrolled {
+		return nil
+	}
+	return p.slots.stateOf(number).handshakes.Wait(ctx)
 }
 
 func (p *Port) serveSession(ctx context.Context, s *session) {

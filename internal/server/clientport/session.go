@@ -13,8 +13,9 @@ import (
 type session struct {
 	conn wire.Conn
 	key  ed25519.PublicKey
-	// markAuthenticated lifts the limits that apply until the key is known to be enrolled.
-	markAuthenticated func()
+	// markAuthenticated replaces the limits that apply until the key is known to be enrolled
+	// with the client's own.
+	markAuthenticated func(*clientState)
 	disconnect        context.CancelFunc
 	follow            chan wire.Follow // from the read loop to the write loop
 

@@ -13,6 +13,14 @@ const (
 	maxPerClient = 4   // connections
 	maxSpare     = 512 // connections beyond each client's first, of all clients together
 
+	handshakeRate  = 2 // a second; an honest client backs off for longer
+	handshakeBurst = 32
+
+	// A slow line brings an upload in many short pieces. Once the client has to wait for this
+	// limit, its bytes gather in the kernel, and the pieces are long.
+	pieceRate  = 200 // a second
+	pieceBurst = 2000
+
 	downloadRate  = 2 << 20  // bytes a second, to one client
 	downloadBurst = 32 << 20 // more than the largest round
 
@@ -51,30 +59,43 @@ type slot struct {
 
 // clientState outlasts a client's connections, so that reconnecting resets no rate limit.
 type clientState struct {
-	messages *rate.Limiter // of the messages that it sends, and the rounds that it is sent
-	download *rate.Limiter // of those rounds' bytes
-	slots    []*slot       // oldest first; guarded by slotTable.mu
+	handshakes *rate.Limiter // of its new connections
+	pieces     *rate.Limiter // of the records and frames in which its messages come
+	messages   *rate.Limiter // of the messages that it sends, and the rounds that it is sent
+	download   *rate.Limiter // of those rounds' bytes
+	slots      []*slot       // oldest first; guarded by slotTable.mu
 }
 
 func newClientState() *clientState {
 	// An honest client sends a few messages a round, and fetches one round; more after a sleep.
-	return &clientState{messages: rate.NewLimiter(20, 100), download: rate.NewLimiter(downloadRate, downloadBurst)}
+	return &clientState{
+		handshakes: rate.NewLimiter(handshakeRate, handshakeBurst),
+		pieces:     rate.NewLimiter(pieceRate, pieceBurst),
+		messages:   rate.NewLimiter(20, 100),
+		download:   rate.NewLimiter(downloadRate, downloadBurst),
+	}
+}
+
+// stateOf returns the state of the client with that number.
+func (t *slotTable) stateOf(number uint32) *clientState {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.clients == nil {
+		t.clients = map[uint32]*clientState{}
+	}
+	if t.clients[number] == nil {
+		t.clients[number] = newClientState()
+	}
+	return t.clients[number]
 }
 
 // acquire gives a client's new connection a slot. If the client now has too many, it
 // disconnects the oldest, which is most likely dead already. Spare slots are few in all,
 // so that filling a server takes as many enrolled clients as the server has slots.
 func (t *slotTable) acquire(number uint32, disconnect func()) *slot {
+	client := t.stateOf(number)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.clients == nil {
-		t.clients = map[uint32]*clientState{}
-	}
-	client := t.clients[number]
-	if client == nil {
-		client = newClientState()
-		t.clients[number] = client
-	}
 	acquired := &slot{client, disconnect}
 	client.slots = append(client.slots, acquired)
 	t.used++

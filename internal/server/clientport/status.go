@@ -50,7 +50,7 @@ func (st *statusSender) send(s *session) error {
 	if status.Standing == federation.Enrolled && s.slot == nil {
 		s.slot = st.slots.acquire(status.Client, s.disconnect)
 		s.limiter = s.slot.messages
-		s.markAuthenticated()
+		s.markAuthenticated(s.slot.clientState)
 	}
 	s.lastStatus = status
 	err := s.conn.Send(status)

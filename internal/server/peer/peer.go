@@ -76,6 +76,8 @@ type Links struct {
 
 // A peerState is the connections, limits and queue for one peer.
 type peerState struct {
+	log, others linkBudget // apart, so that bulk data never delays a vote
+
 	incoming      atomic.Int32    // open connections from the peer
 	ackLimiter    *rate.Limiter   // for acknowledging the batches that the peer pushes
 	redialLimiter *rate.Limiter   // for replacing the connections that push to the peer
@@ -90,6 +92,25 @@ type peerState struct {
 	unreachable atomic.Bool               // a stream's last attempt to connect failed
 }
 
+// A linkBudget limits the work that a peer causes below its messages. A peer that is over it waits.
+type linkBudget struct {
+	handshakes *rate.Limiter // of the connections that the peer dials
+	pieces     *rate.Limiter // on all connections, whoever dialled: see [wire.TLSConn.ChargeReads]
+}
+
+// budget returns the budget for a peer's connections with that protocol.
+func (l *Links) budget(peer int, protocol wire.Protocol) *linkBudget {
+	if protocol == wire.LogProtocol(l.config.EraID) {
+		return &l.peers[peer-1].log
+	}
+	return &l.peers[peer-1].others
+}
+
+// chargeReads makes conn spend the budget. No wait is long, so none needs to be interrupted.
+func (b *linkBudget) chargeReads(conn *wire.TLSConn) {
+	conn.ChargeReads(func(pieces int) error { return wait.Tokens(context.Background(), b.pieces, pieces) })
+}
+
 // A callConn is a connection that this server dialled to make calls.
 type callConn struct {
 	wire.Conn
@@ -100,6 +121,10 @@ type callConn struct {
 func New(config Config) (*Links, error) {
 	l := &Links{config: config}
 	for i := range l.peers {
+		// An honest peer dials the log five times a second at most, and sends it 2,048 frames. One that
+		// has just started opens all its other connections at once, and may forward for every client.
+		l.peers[i].log = linkBudget{rate.NewLimiter(5, 50), rate.NewLimiter(5000, 20_000)}
+		l.peers[i].others = linkBudget{rate.NewLimiter(25, 2*maxIncoming), rate.NewLimiter(5000, 200_000)}
 		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].ackLimiter = rate.NewLimiter(200, 1000)
 		l.peers[i].redialLimiter = rate.NewLimiter(4, 4*streams)
@@ -159,8 +184,14 @@ func (l *Links) Run(ctx context.Context, listener net.Listener, handle Handler) 
 		if err != nil {
 			return
 		}
+		from := l.peerWithKey(key)
+		budget := l.budget(from, conn.Protocol())
+		if budget.handshakes.Wait(ctx) != nil { // meanwhile the connection counts as a stranger's
+			return
+		}
+		budget.chargeReads(conn)
 		markAuthenticated()
-		if from := l.peerWithKey(key); conn.Protocol() == wire.LogProtocol(l.config.EraID) {
+		if conn.Protocol() == wire.LogProtocol(l.config.EraID) {
 			l.config.ServeLog(from, conn.Hijack())
 		} else {
 			l.serve(ctx, from, l.config.Wrap(from, conn), handle)
@@ -219,7 +250,11 @@ func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol) (*wire
 		}
 		return l.config.Meter(raw), nil
 	}
-	return protocol.Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
+	conn, err := protocol.Dial(ctx, dial, l.config.Locate(to), l.config.Key, l.config.Keys[to-1])
+	if err == nil {
+		l.budget(to, protocol).chargeReads(conn)
+	}
+	return conn, err
 }
 
 // DialLog opens a link of the log, which the peer passes to its [Config.ServeLog].

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/internal/sys/must"
@@ -84,5 +85,50 @@ func TestWhatTheWebServerHasReadAheadIsKept(t *testing.T) {
 	conn.(*net.TCPConn).CloseWrite()
 	if echoed, _ := io.ReadAll(conn); !bytes.Contains(echoed, []byte("early")) {
 		t.Errorf("the server said %q", echoed)
+	}
+}
+
+func TestEveryFrameIsCounted(t *testing.T) {
+	var stream []byte
+	for range 2 {
+		stream = append(stream, "\x89\x80mask"+"\x82\x00"+"\x82\x81mask\x82"+"\x82\xfe\x01\x00mask"...)
+		stream = append(stream, bytes.Repeat([]byte{0x82}, 1<<8)...)
+		stream = append(stream, "\x82\xff\x00\x00\x00\x00\x00\x01\x00\x00mask"...)
+		stream = append(stream, make([]byte, 1<<16)...)
+	}
+	for _, size := range []int{1, 3, 7, 512, len(stream)} {
+		var counter frameCounter
+		frames := 0
+		for piece := range slices.Chunk(stream, size) {
+			frames += counter.count(piece)
+		}
+		if frames != 10 {
+			t.Errorf("in pieces of %d bytes: %d frames", size, frames)
+		}
+	}
+}
+
+func TestPingsAreCharged(t *testing.T) {
+	const pings = 1000
+	charged := make(chan int, 1)
+	ready := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		tunnel, total := must.Get(Accept(w, r)).(*conn), 0
+		defer tunnel.Close()
+		tunnel.ChargeReads(func(pieces int) error { total += pieces; return nil })
+		close(ready)
+		tunnel.Read(make([]byte, 1))
+		charged <- total
+	}))
+	defer server.Close()
+	conn := must.Get(net.Dial("tcp", server.Listener.Addr().String()))
+	defer conn.Close()
+	io.WriteString(conn, "GET /socket HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"+
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n")
+	go io.Copy(io.Discard, conn)
+	<-ready
+	conn.Write(append(bytes.Repeat([]byte("\x89\x80mask"), pings), "\x82\x81maskx"...))
+	if total := <-charged; total < pings {
+		t.Errorf("%d pings were charged as %d pieces", pings, total)
 	}
 }
