@@ -24,7 +24,7 @@ func (r *Round) replyToOffer(
 	case r.closed():
 		return wire.Closed
 	case admitted || standing != federation.Enrolled || r.uploads[header.Client] >= wire.MaxUploads ||
-		len(header.Claim) != r.layout.Claim:
+		r.forwarded[header.Client] || len(header.Claim) != r.layout.Claim:
 		return wire.Refused
 	case accept != wire.Send:
 		return accept
@@ -33,7 +33,8 @@ func (r *Round) replyToOffer(
 	return wire.Send
 }
 
-// forward sends each peer its part of a submission, and holds this server's.
+// forward sends each peer its part of a submission, and holds this server's. It does so once for
+// each client, because peers read an entry's forwards at a rate that all its clients share.
 func (r *Round) forward(sub *submission.Submission) error {
 	var attachmentFor func(server int) []byte
 	var header []byte
@@ -45,6 +46,10 @@ func (r *Round) forward(sub *submission.Submission) error {
 	}); err != nil {
 		return err
 	}
+	if r.forwarded[m.Client] {
+		return nil // the client uploaded on several connections at once
+	}
+	r.forwarded[m.Client] = m.Client != receipt.Contributor(r.Self)
 	for _, to := range r.Others {
 		queued := r.Peers.Push(to, func(conn wire.Sender) error {
 			var send bool

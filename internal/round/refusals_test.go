@@ -183,10 +183,30 @@ func TestAnEntrySkipsOnlyThePeersThatHoldASubmission(t *testing.T) {
 		}
 		s.close()
 		s.PushedTo = nil
+		p = newSubmission(1, 'a')
+		p.Body = p.Header.Claim
 		s.Upload(p.Seal(s.round.Terms.SealingKeys))
 		s.quiesce()
 		if len(s.PushedTo) > 0 {
 			s.T.Errorf("after the close it forwarded to %v", s.PushedTo)
+		}
+	})
+}
+
+// Peers read an entry's forwards at one rate for all its clients, so none may have more than its part.
+func TestAnEntryForwardsOneUploadForEachClient(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		for range wire.MaxUploads { // as on several connections at once
+			p := newSubmission(1, 'a')
+			p.Body = p.Header.Claim
+			s.Upload(p.Seal(s.round.Terms.SealingKeys))
+		}
+		s.quiesce()
+		if s.Pushes != 6 {
+			s.T.Errorf("it queued %d forwards", s.Pushes)
+		}
+		if reply := s.offer(newSubmission(1, 'b')); reply != wire.Refused {
+			s.T.Errorf("the reply to another offer is %d", reply)
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/ledger"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record/recordtest"
 )
@@ -48,4 +50,37 @@ func TestAPeersDownloadsArePaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The server has only just started, and has learned of the members since the peer's first forward.
+func TestAPeerMayForwardForThreeRoundsAtOnceAndNoMore(t *testing.T) {
+	const members = 200
+	s, fed := idleServer(t)
+	var enrolments []federation.Enrolment
+	for i := range uint32(members) {
+		enrolments = append(enrolments, fed.Invite(1+i).Enrol(federation.NewNewsroomKey()))
+	}
+	enrolled := ledger.New(fed.Federation)
+	enrolled.Apply(time.Now(), []ledger.Signed{{From: 1, Statement: ledger.Enrol{Enrolments: enrolments}}})
+	synctest.Test(t, func(t *testing.T) {
+		h := s.peerHandler(nil)
+		timeToForward := func(from, forwards int) time.Duration {
+			began := time.Now()
+			for range forwards {
+				h.handle(t.Context(), from, new(wire.Forward), discardConn{})
+			}
+			return time.Since(began)
+		}
+		timeToForward(2, spareForwards)
+		s.replica.StartFrom(enrolled)
+		if took := timeToForward(2, 3*members); took > 0 {
+			t.Errorf("what an honest entry can send at once took %v", took)
+		}
+		if took := timeToForward(2, 3*members+spareForwards); took.Round(time.Second) != fed.Period {
+			t.Errorf("as much again took %v", took)
+		}
+		if timeToForward(3, 3*members) > 0 {
+			t.Error("another peer was kept waiting")
+		}
+	})
 }

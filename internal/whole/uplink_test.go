@@ -138,10 +138,11 @@ func TestForwardSaysHowLongItTook(t *testing.T) {
 	defer s.start()()
 	running.Go(func() { links.Run(ctx, must.Get(net.Listen("tcp", "127.0.0.1:0")), nil) })
 
-	start := time.Now()
+	start, client := time.Now(), uint32(0)
 	expectDelay := func(tag byte, least time.Duration) {
 		for time.Since(start) < time.Minute { // a push is not a promise
-			body := &submission.Submission{Header: &submission.Header{Round: s.older.Number},
+			client++ // each is forwarded once
+			body := &submission.Submission{Header: &submission.Header{Round: s.older.Number, Client: client},
 				Body: make([]byte, s.older.Layout().Body)}
 			body.Packets[0] = []byte{tag}
 			s.Upload(body)
