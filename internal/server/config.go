@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,6 +17,9 @@ type Config struct {
 	homedir.Contents
 	Logger *slog.Logger
 	warm   bool // this process has seen the present era begin
+	// Restart replaces the process with a new one, and returns only if it cannot. A server calls it
+	// when it has retired. Load sets it to fail, since the process may do more than run this server.
+	Restart func() error
 
 	// The rest are hooks at the server's boundary, with which a test or a drill records
 	// or alters what crosses it. Load sets each hook to change nothing.
@@ -33,6 +37,7 @@ func Load(dir string) (Config, error) {
 	return Config{
 		Contents:   contents,
 		Logger:     slog.Default(),
+		Restart:    func() error { return errors.ErrUnsupported },
 		Now:        time.Now,
 		WrapPeer:   func(_ int, conn wire.Conn) wire.Conn { return conn },
 		WrapClient: func(_ ed25519.PublicKey, conn wire.Conn) wire.Conn { return conn },

@@ -40,6 +40,7 @@ DIR/data, and rebuilds that from its peers if it is lost.`,
 				config.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
 			}
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // a server outlives its terminal
+			config.Restart = restart
 			return server.Run(cmd.Context(), config)
 		},
 	}
@@ -47,4 +48,14 @@ DIR/data, and rebuilds that from its peers if it is lost.`,
 	cmd.Flags().BoolVar(&asJSON, "json", false, "log one JSON object a line")
 	cmd.Flags().BoolVar(&verbose, "verbose", false, "also log what only helps with debugging")
 	return cmd
+}
+
+// restart runs this command again in place of this process, which keeps its ID and loses its
+// memory. On Windows it fails.
+func restart() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
 }
