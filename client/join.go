@@ -97,7 +97,7 @@ func join(
 	}
 	progress("the servers are the ones that the invitation names; asking them to let you in")
 	number, err := c.enrol(ctx)
-	for c.enterEra() && err == errTooFew {
+	for c.enterEra() && (err == errTooFew || err == ErrOtherVersion) {
 		number, err = c.enrol(ctx)
 	}
 	if err == errTooFew && cutShort && ctx.Err() == nil {
@@ -255,6 +255,12 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 	}
 	answers, pending := make(chan answer), 0
 	results := make(map[int]enrolResult) // by server, so that none counts twice
+	failure := func() error {
+		if countAgreeing(results, enrolResult{err: ErrOtherVersion}) >= session.MinAgreeing {
+			return ErrOtherVersion
+		}
+		return errTooFew
+	}
 	for !c.eraIsOver() {
 		for i := range servers {
 			s, address, pause := &servers[i], c.address(i+1), time.Duration(0)
@@ -283,19 +289,20 @@ func (c *Client) enrol(ctx context.Context) (uint32, error) {
 		}
 		select {
 		case <-ctx.Done():
-			return 0, errTooFew
+			return 0, failure()
 		case a := <-answers:
 			pending--
 			if a.err == ErrUnreachable {
 				continue
 			}
 			results[a.server] = a.enrolResult
-			if countAgreeing(results, a.enrolResult) >= session.MinAgreeing {
+			// Three servers with another version do not keep the other four from answering.
+			if a.err != ErrOtherVersion && countAgreeing(results, a.enrolResult) >= session.MinAgreeing {
 				return a.number, a.err
 			}
 		}
 	}
-	return 0, errTooFew
+	return 0, failure()
 }
 
 func countAgreeing(results map[int]enrolResult, with enrolResult) (servers int) {
@@ -310,7 +317,9 @@ func countAgreeing(results map[int]enrolResult, with enrolResult) (servers int) 
 // enrolAt returns what one server says.
 func (c *Client) enrolAt(ctx context.Context, server int) enrolResult {
 	conn, err := c.dialServer(ctx, c.dial, c.id.Key, server, maxHandshakeBytes)
-	if err != nil {
+	if errors.Is(err, wire.ErrOtherVersion) {
+		return enrolResult{err: ErrOtherVersion}
+	} else if err != nil {
 		return enrolResult{err: ErrUnreachable}
 	}
 	defer conn.Close()

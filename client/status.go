@@ -18,6 +18,8 @@ var (
 	ErrUsed        = session.ErrUsed        // the invitation has been used
 	ErrCancelled   = session.ErrCancelled   // the invitation has been cancelled
 	ErrInvalid     = session.ErrInvalid     // the invitation is not accepted
+
+	ErrOtherVersion = session.ErrOtherVersion // three servers or more run another version of the protocol
 )
 
 // Status is how the client is doing. None of it depends on the queue.

@@ -169,7 +169,7 @@ func problemName(err error) string {
 		errLink: "damaged", errForeign: "foreign",
 		client.ErrNotJoined: "empty", client.ErrLocked: "locked", client.ErrPassphrase: "wrong",
 		client.ErrUsed: "used", client.ErrCancelled: "refused", client.ErrInvalid: "refused",
-		client.ErrSuspended: "refused", abfile.ErrDamaged: "keyDamaged",
+		client.ErrSuspended: "refused", client.ErrOtherVersion: "version", abfile.ErrDamaged: "keyDamaged",
 		client.ErrUnreachable: "unreachable", abfile.ErrStorage: "storage", client.ErrShortPassphrase: "short",
 	} {
 		if errors.Is(err, known) {

@@ -67,8 +67,8 @@ func OnServer(fed *federation.Federation, server int) []Abuse {
 		return conn, err
 	}
 	return slices.Concat(
-		OnTLS("clients", card.ClientAddress, "lanternwall/1"),
-		onTLS("websocket", webSocket, "lanternwall/1", nil),
+		OnTLS("clients", card.ClientAddress, wire.Version),
+		onTLS("websocket", webSocket, wire.Version, nil),
 		onTLS("peers", dialTCP(card.PeerAddress), string(wire.PeerProtocol(fed.Era())), peer.Identity),
 		onTLS("log", dialTCP(card.PeerAddress), string(wire.LogProtocol(fed.EraID())), peer.Identity),
 		OnSite("web", card.URL),

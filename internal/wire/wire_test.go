@@ -192,7 +192,7 @@ func TestKeysArePinnedBothWays(t *testing.T) {
 func TestAnotherVersionIsRefused(t *testing.T) {
 	_, serverKey := newKey()
 	clientPublic, clientKey := newKey()
-	for _, offered := range [][]string{{"lanternwall/1"}, {"lanternwall/2"}, nil} {
+	for _, offered := range [][]string{{"lanternwall/2"}, {"lanternwall/1"}, {"lanternwall/3"}, {"lanternwall/3", "lanternwall/1"}, nil} {
 		config, _ := PinnedTLS(clientKey, nil, protocol)
 		config.NextProtos, config.VerifyConnection = offered, nil // so only the server can refuse
 		c, err := tls.Dial("tcp", echo(t, serverKey, clientPublic), config)
@@ -201,9 +201,44 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 			_, err = Read(c, MaxControlMessage)
 			c.Close()
 		}
-		if want := slices.Contains(offered, "lanternwall/1"); (err == nil) != want {
+		if want := slices.Contains(offered, "lanternwall/2"); (err == nil) != want {
 			t.Errorf("offering %q: %v", offered, err)
 		}
+	}
+}
+
+func TestOnlyTheServerItselfCanSayThatItRunsAnotherVersion(t *testing.T) {
+	public, key := newKey()
+	_, otherKey := newKey()
+	for name, c := range map[string]struct {
+		key    ed25519.PrivateKey
+		speaks []Protocol
+		dial   Protocol
+		want   bool
+	}{
+		"the first version":      {key, []Protocol{"lanternwall/1"}, protocol, true},
+		"a later version":        {key, []Protocol{"lanternwall/3", "lanternwall/1"}, protocol, true},
+		"in a later era":         {key, []Protocol{"lanternwall/1 era 2"}, PeerProtocol(2), true},
+		"this version":           {key, withFallbacks(protocol), protocol, false},
+		"another era":            {key, withFallbacks(PeerProtocol(1)), PeerProtocol(2), false},
+		"an impostor":            {otherKey, []Protocol{"lanternwall/1"}, protocol, false},
+		"an impostor with alert": {otherKey, []Protocol{"x"}, protocol, false},
+	} {
+		config := must.Get(PinnedTLS(c.key, func(ed25519.PublicKey) bool { return true }, c.speaks...))
+		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", config))
+		go func() {
+			if conn, err := listener.Accept(); err == nil {
+				io.Copy(io.Discard, conn)
+				conn.Close()
+			}
+		}()
+		conn, err := c.dial.Dial(t.Context(), nil, listener.Addr().String(), otherKey, public)
+		if errors.Is(err, ErrOtherVersion) != c.want || (err == nil) != (name == "this version") {
+			t.Errorf("%s: %v", name, err)
+		} else if err == nil {
+			conn.Close()
+		}
+		listener.Close()
 	}
 }
 

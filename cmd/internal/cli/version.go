@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lanternwall/lanternwall/internal/sys/version"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
 func versionCommand() *cobra.Command {
@@ -15,8 +16,8 @@ func versionCommand() *cobra.Command {
 		Short: "Print the version of this program and of its protocol",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "lanternwall %s, protocol lanternwall/v1, %s %s/%s\n",
-				version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "lanternwall %s, protocol %s, %s %s/%s\n",
+				version.String(), wire.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

@@ -18,6 +18,8 @@ var (
 	ErrCancelled   = errors.New("the invitation has been cancelled: ask your newsroom for another")
 	ErrInvalid     = errors.New("the federation does not accept the invitation: ask your newsroom whether its quota covers it, or for another")
 
+	ErrOtherVersion = errors.New("some servers run another version of Lanternwall than this program: ask your newsroom which version to use")
+
 	errExpired = errors.New("this client has been away for long: leave it running, and it will rejoin")
 	errStalled = errors.New("the federation is stalled: try again later")
 

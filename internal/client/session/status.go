@@ -67,6 +67,11 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 	for _, p := range r.servers.peers {
 		count[r.servers.recentTrouble(p)]++
 	}
+	// Such a server is out of reach for every other rule, so the client keeps trying it.
+	otherVersions := r.servers.count(func(p *peer) bool { return p.otherVersion && r.servers.recentTrouble(p) != nil })
+	if otherVersions >= MinAgreeing && !r.entry.hasUsable() {
+		return false, ErrOtherVersion
+	}
 	hasEntry := r.servers.entry != nil
 	if !hasEntry && count[ErrUnreachable] >= federation.Quorum {
 		return false, ErrUnreachable

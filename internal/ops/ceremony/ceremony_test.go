@@ -296,6 +296,12 @@ func TestCallersWithoutTheCodeNeitherLearnNorBlock(t *testing.T) {
 	}
 }
 
+func TestAnOpenerThatRunsAnotherVersion(t *testing.T) {
+	call := withRetries("there", func(context.Context, request) (reply, error) { return reply{}, wire.ErrOtherVersion })
+	_, err := call(t.Context(), request{})
+	wantError(t, err, "runs another version")
+}
+
 func TestAnOpenerThatFallsSilent(t *testing.T) {
 	// The opener fails that many times, after answering first if it is to.
 	try := func(answers bool, failures int, r request) (err error) {

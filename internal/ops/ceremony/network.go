@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	protocol wire.Protocol = "lanternwall/1 ceremony"
+	protocol wire.Protocol = wire.Version + " ceremony"
 
 	maxRequest  = 8 << 10
 	maxReply    = 2 * federation.MaxFile
@@ -97,6 +97,9 @@ func withRetries(hostPort string, call callFunc) callFunc {
 				return v, nil
 			case errors.Is(err, wire.ErrWrongKey):
 				return reply{}, fmt.Errorf("the ceremony at %s has another code. %s: check for a typing slip, or ask the opener for the new address",
+					hostPort, nothingChanged)
+			case errors.Is(err, wire.ErrOtherVersion):
+				return reply{}, fmt.Errorf("the opener at %s runs another version of Lanternwall. %s: compare `lanternwall version`, and all install the same",
 					hostPort, nothingChanged)
 			case !answered:
 				return reply{}, fmt.Errorf("no ceremony answers at %s: ask the opener whether it is still open, and whether their firewall lets you in",

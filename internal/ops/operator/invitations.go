@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
@@ -63,10 +64,14 @@ func requestAll[T any](
 	defer cancel()
 	var mu sync.Mutex
 	var requests sync.WaitGroup
+	var otherVersions atomic.Int32
 	failures := map[error]int{}
 	for _, card := range c.fed.Servers {
 		requests.Go(func() {
 			conn, err := wire.Dial(ctx, new(net.Dialer).DialContext, card.ClientAddress, c.key, card.Identity)
+			if errors.Is(err, wire.ErrOtherVersion) {
+				otherVersions.Add(1)
+			}
 			if err != nil {
 				return
 			}
@@ -87,11 +92,16 @@ func requestAll[T any](
 			return nil, refusal
 		}
 	}
+	if len(results) < minAgreeing && otherVersions.Load() >= minAgreeing {
+		return nil, errOtherVersion
+	}
 	if len(results) < minAgreeing {
 		return nil, errNoAgreement
 	}
 	return results, nil
 }
+
+var errOtherVersion = errors.New("some servers run another version of Lanternwall than this program: ask the operators which version to use")
 
 // request sends a request, and returns the reply. Every error is errNoAgreement, or one of
 // the refusals.

@@ -44,6 +44,8 @@ func TestAdvice(t *testing.T) {
 		{"Version: v1.1.0\n", 0, func(s *health.Status) { s.Build = "v1.1.0" }},
 		{"ok         v1.0.0\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1.0.0" }},
 		{"ok         v1↵<U+001B>[2J x\n", 0, func(s *health.Status) { s.Peers[0].Build = "v1\n\x1b[2J\tx" }},
+		{"another version  ", 1, func(s *health.Status) { s.Peers[0].Connected, s.Peers[0].OtherVersion = false, true }},
+		{"runs another version of the protocol", 1, func(s *health.Status) { s.Peers[0].Connected, s.Peers[0].OtherVersion = false, true }},
 		{"Make room", 1, func(s *health.Status) { s.State = health.DiskFailing }},
 		{"needs no help", 1, func(s *health.Status) { s.State = health.CatchingUp }},
 		{"agree on nothing", 1, func(s *health.Status) { s.State = health.LogStalled }},

@@ -84,7 +84,7 @@ func (r *Report) assessSelf() {
 	switch {
 	case r.State == health.DiskFailing:
 		r.advise("This server cannot write (%s). Make room on its disk; it recovers by itself.", sanitize.Text(r.Problem))
-	case reached == 1:
+	case reached == 1 && !slices.ContainsFunc(r.Peers, func(p health.PeerStatus) bool { return p.OtherVersion }):
 		r.advise("This server reaches no other. Check its network and firewall, and that the others run with this fingerprint.")
 	case reached < federation.Quorum:
 		r.advise("Only %d servers reach each other, and rounds need %d. Nothing is lost: they resume when enough are back.",
@@ -110,6 +110,9 @@ func (r *Report) assessPeers() {
 	faulty := 0
 	for _, p := range r.Peers {
 		switch {
+		case p.OtherVersion:
+			r.advise("Server %d (%s) runs another version of the protocol, so the two cannot work together. Compare `lanternwall version` with its operator, and read the changelog.",
+				p.Server, p.Name)
 		case alone: // the fault is more likely here
 		case !p.Connected:
 			r.advise("Server %d (%s) cannot be reached. Tell its operator.", p.Server, p.Name)
@@ -139,7 +142,9 @@ func (r *Report) lags(p health.PeerStatus) bool {
 
 func (r *Report) peerCondition(p health.PeerStatus) string {
 	var words []string
-	if !p.Connected {
+	if p.OtherVersion {
+		words = append(words, "another version")
+	} else if !p.Connected {
 		words = append(words, "unreachable")
 	} else if r.lags(p) {
 		words = append(words, "behind")

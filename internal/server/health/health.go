@@ -158,6 +158,7 @@ type PeerStatus struct {
 	Name         string       `json:"name"`
 	Build        string       `json:"build,omitempty"` // the version that the peer last reported
 	Connected    bool         `json:"connected"`
+	OtherVersion bool         `json:"other_version,omitempty"` // it answers, but with another version of the protocol
 	Height       int64        `json:"height"`
 	Published    uint64       `json:"published"`      // how many rounds the peer has reported to the log
 	Lies         []Lie        `json:"lies,omitempty"` // since this server started

@@ -11,6 +11,7 @@ package peer
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,8 @@ type Config struct {
 	// calls or pushes, to record or alter its messages.
 	Meter func(net.Conn) net.Conn
 	Wrap  func(peer int, conn wire.Conn) wire.Conn
+	// OtherVersion, if set, is told of a peer that runs another version, once in ten minutes at most.
+	OtherVersion func(peer int)
 }
 
 // A Handler deals with one message from a peer, and writes any replies to conn.
@@ -90,6 +93,9 @@ type peerState struct {
 	oldest      atomic.Pointer[time.Time] // nothing in the queue is older than this
 	roundTrip   atomic.Int64              // of the last batch, as a time.Duration
 	unreachable atomic.Bool               // a stream's last attempt to connect failed
+
+	otherVersion atomic.Bool // the last attempt to connect found another version
+	warnings     rate.Sometimes
 }
 
 // A linkBudget limits the work that a peer causes below its messages. A peer that is over it waits.
@@ -125,6 +131,7 @@ func New(config Config) (*Links, error) {
 		// has just started opens all its other connections at once, and may forward for every client.
 		l.peers[i].log = linkBudget{rate.NewLimiter(5, 50), rate.NewLimiter(5000, 20_000)}
 		l.peers[i].others = linkBudget{rate.NewLimiter(25, 2*maxIncoming), rate.NewLimiter(5000, 200_000)}
+		l.peers[i].warnings.Interval = 10 * time.Minute
 		l.peers[i].idle = make(chan callConn, maxIdle)
 		l.peers[i].ackLimiter = rate.NewLimiter(200, 1000)
 		l.peers[i].redialLimiter = rate.NewLimiter(4, 4*streams)
@@ -254,8 +261,18 @@ func (l *Links) dial(ctx context.Context, to int, protocol wire.Protocol) (*wire
 	if err == nil {
 		l.budget(to, protocol).chargeReads(conn)
 	}
+	if protocol != wire.LogProtocol(l.config.EraID) { // whose handshake cannot tell
+		p, other := &l.peers[to-1], errors.Is(err, wire.ErrOtherVersion)
+		p.otherVersion.Store(other)
+		if other && l.config.OtherVersion != nil {
+			p.warnings.Do(func() { l.config.OtherVersion(to) })
+		}
+	}
 	return conn, err
 }
+
+// RunsOtherVersion reports whether a peer ran another version of the protocol when it was last dialled.
+func (l *Links) RunsOtherVersion(peer int) bool { return l.peers[peer-1].otherVersion.Load() }
 
 // DialLog opens a link of the log, which the peer passes to its [Config.ServeLog].
 func (l *Links) DialLog(ctx context.Context, to int) (net.Conn, error) {
