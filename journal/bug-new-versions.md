@@ -1,0 +1,31 @@
+# Programs with different rules would have disagreed in silence
+
+## How it showed
+
+By reading. Several fixes change the ledger's rules and the messages, but every link still had the name `lanternwall/1`. An old server would have joined a new one's log, and come to another ledger.
+A different name alone would have looked like a broken network.
+
+## Cause
+
+Nothing had changed the name yet, and every failed handshake was reported as "cannot be reached".
+
+## Fix
+
+Every link's protocol is now `lanternwall/2`: clients, peers, the log and the ceremony. `lanternwall version` shows it. Signed domains, federation IDs and files do not depend on it.
+
+Both sides also offer the old name, last. If that is all they share, they finish the handshake and hang up. So the dialler has proof of who runs another version. A TLS alert could be forged by anyone on the path.
+Later versions can do the same.
+
+- A server logs a warning, and `status` marks that peer with `another version`.
+- A client says so when three servers do, and it has no usable entry. Two liars are too few. The client keeps trying, and goes on by itself when the servers match.
+- `join` and a newsroom's commands say so when three servers do, and the others are too few to answer. The ceremony says so of its opener.
+
+## Cost
+
+All seven servers must upgrade together, and every client must follow. An old program cannot be taught a new sentence: it says only that it cannot reach the others.
+
+## Test
+
+`TestAnotherVersionIsRefused`, `TestOnlyTheServerItselfCanSayThatItRunsAnotherVersion`, `TestStatusNamesAPeerThatRunsAnotherVersion`, `TestAClientSaysThatTheServersRunAnotherVersionAndKeepsTrying`,
+`TestJoinSaysThatTheServersRunAnotherVersion` and `TestAnOpenerThatRunsAnotherVersion`. The drill `upgrade` plays two builds of one protocol, so it is unchanged.
+
