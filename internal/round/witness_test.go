@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
@@ -56,6 +57,21 @@ func TestTrapWorkBegunOnAForkIsNotPassedOffAsTheLedgers(t *testing.T) {
 	})
 }
 
+func TestTheBucketsOfTheClosingBlockAreWitnessedToo(t *testing.T) {
+	for range 10 { // the order of the round's tasks varies
+		withServer(t, "", func(s *testServer) {
+			s.audit <- toPublish
+			for client := uint32(1); client <= 2; client++ {
+				s.Apply(ledger.Holdings{Round: number, Submissions: []receipt.SubmissionID{{Client: client}}}, five...)
+			}
+			s.close()
+			if s.witness(ledger.FactClose, five...); len(s.audit) != 0 {
+				s.T.Error("it does not audit a round that five ledgers have")
+			}
+		})
+	}
+}
+
 func TestTrapNoTextIsOpenedUntilFiveLedgersHaveTheSameVerdict(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		s.audit <- toPublish
@@ -87,6 +103,7 @@ func TestOnlyTheAuditThatFiveHaveNamedIsTakenAndServed(t *testing.T) {
 			s.round.SubmitAudit([]byte("its own"))
 			got, _ = s.round.AwaitAudit(s.round.Undecided)
 		})
+		s.quiesce()
 		s.log(ledger.Audited{Round: number, Hash: sha256.Sum256(agreed)}, five...)
 		if replies := served(); replies != nil {
 			s.T.Errorf("with another audit, it sent %v", replies)

@@ -3,6 +3,7 @@ package tally
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -40,9 +41,12 @@ func ParseResult(scheme upload.Scheme, b []byte) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading an audit's result: %w", err)
 	}
+	if (len(b)-size)%4 != 0 {
+		return nil, errors.New("an audit's result ends in part of a client's number")
+	}
 	r := &Result{ciphertext: ciphertext}
-	for b = b[size:]; len(b) >= 4; b = b[4:] {
-		r.convicted = append(r.convicted, binary.BigEndian.Uint32(b))
+	for client := range slices.Chunk(b[size:], 4) {
+		r.convicted = append(r.convicted, binary.BigEndian.Uint32(client))
 	}
 	return r, nil
 }

@@ -307,3 +307,16 @@ func FuzzParseSum(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseResult(f *testing.F) {
+	scheme := upload.Scheme{Shape: table.ShapeFor(1)}
+	valid := (&Result{[]uint32{7}, make(field.Vector, scheme.Shape.Len())}).Bytes()
+	f.Add(valid)
+	f.Add(valid[:8])
+	f.Add(valid[:len(valid)-1])
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if r, err := ParseResult(scheme, b); err == nil && !bytes.Equal(r.Bytes(), b) {
+			t.Error("it does not encode to the same bytes")
+		}
+	})
+}
