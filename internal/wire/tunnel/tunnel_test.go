@@ -132,3 +132,20 @@ func TestPingsAreCharged(t *testing.T) {
 		t.Errorf("%d pings were charged as %d pieces", pings, total)
 	}
 }
+
+// One long frame can come a byte at a time, and each byte then wakes the server.
+func TestShortReadsAreCharged(t *testing.T) {
+	frame := append([]byte("\x82\xfe\x10\x00mask"), make([]byte, 1<<12)...)
+	for size, want := range map[int]int{1: len(frame), len(frame): 1, len(frame) / 4: 1} {
+		near, far := net.Pipe()
+		go func() { near.Write(frame); near.Close() }()
+		tunnel, charged := &conn{raw: far}, 0
+		tunnel.ChargeReads(func(pieces int) error { charged += pieces; return nil })
+		for err := error(nil); err == nil; {
+			_, err = (&overheadLimiter{far, tunnel}).Read(make([]byte, size))
+		}
+		if charged != want {
+			t.Errorf("reads of %d bytes were charged as %d pieces", size, charged)
+		}
+	}
+}
