@@ -29,3 +29,5 @@ All seven servers must upgrade together, and every client must follow. An old pr
 `TestAnotherVersionIsRefused`, `TestOnlyTheServerItselfCanSayThatItRunsAnotherVersion`, `TestStatusNamesAPeerThatRunsAnotherVersion`, `TestAClientSaysThatTheServersRunAnotherVersionAndKeepsTrying`,
 `TestJoinSaysThatTheServersRunAnotherVersion` and `TestAnOpenerThatRunsAnotherVersion`. The drill `upgrade` plays two builds of one protocol, so it is unchanged.
 
+By hand, a federation and a client were made with the program of b1f8cdc. The new client and `join` named the version, and a new server marked all six peers.
+All seven were then restarted with the new program. The fingerprint, the members and the rounds were kept, and a post that the old client had queued was published once.

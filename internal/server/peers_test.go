@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"testing"
@@ -64,10 +65,12 @@ func TestAPeerMayForwardForThreeRoundsAtOnceAndNoMore(t *testing.T) {
 	enrolled.Apply(time.Now(), []ledger.Signed{{From: 1, Statement: ledger.Enrol{Enrolments: enrolments}}})
 	synctest.Test(t, func(t *testing.T) {
 		h := s.peerHandler(nil)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*fed.Period)
+		defer cancel()
 		timeToForward := func(from, forwards int) time.Duration {
 			began := time.Now()
 			for range forwards {
-				h.handle(t.Context(), from, new(wire.Forward), discardConn{})
+				h.handle(ctx, from, new(wire.Forward), discardConn{})
 			}
 			return time.Since(began)
 		}
