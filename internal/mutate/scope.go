@@ -26,7 +26,7 @@ var scopes = []scope{
 	{dir: "internal/factored/...", ownFiles: []string{"simd_amd64.go", "simd_other.go", "stream_amd64.go", "stream_other.go"}},
 	{dir: "internal/ledger"},
 	{dir: "internal/ops/ceremony", ownFiles: []string{"ceremony.go"}},
-	{dir: "internal/order/...", ownFiles: []string{"disk.go", "resume.go", "wal.go"}},
+	{dir: "internal/order/...", ownFiles: []string{"disk.go", "progress.go", "resume.go", "wal.go"}},
 	{dir: "internal/receipt"},
 	{dir: "internal/round"},
 	{dir: "internal/server", ownFiles: []string{"config.go", "roundhost.go"}},

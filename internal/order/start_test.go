@@ -2,6 +2,7 @@ package order
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"os"
@@ -263,21 +264,23 @@ func TestAMarkOutlivesATornWrite(t *testing.T) {
 
 // A server that has one block hears of another at that height.
 func TestOnlyFiveSignaturesProveASecondHistory(t *testing.T) {
-	slowtest.Mark(t)
 	t.Parallel()
-	first, second := markedCluster(t, 0), markedCluster(t, 0)
-	first.stop(all...)
-	// Commits of the second cluster are under the same keys, and have other times from block 2 on.
-	other := second.node(1).chain.block(2).commit
-	second.stop(all...)
-	forged := other.Clone()
+	chain := newSample(t).log.chain
+	own := chain.head().commit
+	forged := own.Clone()
 	forged.BlockID.Hash = make([]byte, 32)
-	for commit, want := range map[*types.Commit]error{forged: nil, other: ErrForked} {
-		cfg := first.configs[0]
+	other := forged.Clone()
+	other.Signatures = slices.Clone(other.Signatures)
+	for i := range int32(servers) {
+		if other.Signatures[i].BlockIDFlag != types.BlockIDFlagAbsent {
+			other.Signatures[i].Signature = ed25519.Sign(testKey(chain.serverAt(i)), other.VoteSignBytes(chain.chainID, i))
+		}
+	}
+	for commit, want := range map[*types.Commit]error{own: nil, forged: nil, other: ErrForked} {
+		l := sampleLog(t, chain.cfg.Dir)
 		ctx, cancel := context.WithCancel(t.Context())
 		var asked atomic.Int64
-		cfg.Dial = unreachable
-		cfg.Request = func(_ context.Context, peer int, _ []byte) ([]byte, error) {
+		l.cfg.Request = func(_ context.Context, peer int, _ []byte) ([]byte, error) {
 			if peer != 2 {
 				return nil, errors.New("unreachable")
 			} else if asked.Add(1) > 2 {
@@ -285,8 +288,7 @@ func TestOnlyFiveSignaturesProveASecondHistory(t *testing.T) {
 			}
 			return (&report{commit: commit}).bytes(), nil
 		}
-		app := &testApp{cluster: first, applied: map[[32]byte]bool{}}
-		if err := must.Get(New(cfg, app)).Run(ctx); !errors.Is(err, want) {
+		if err := l.Run(ctx); !errors.Is(err, want) {
 			t.Errorf("Run returned %v, want %v", err, want)
 		}
 		cancel()

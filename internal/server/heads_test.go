@@ -45,6 +45,9 @@ func TestOnlyAHeadThatFiveSignedHasAnEffect(t *testing.T) {
 			t.Errorf("%x holds the server back", m.Root)
 		}
 	}
+	if *g.newest() != (wire.Head{}) {
+		t.Error("an empty archive has a head")
+	}
 	if g.hear(other); !g.behind() || *stopped != nil {
 		t.Error("a co-signed round does not hold the server back")
 	}
@@ -54,7 +57,7 @@ func TestOnlyAHeadThatFiveSignedHasAnEffect(t *testing.T) {
 	}
 
 	g, stopped = guardOf(t, fed, rounds...)
-	for _, m := range []*wire.Head{{}, ofFour, &altered, head(rounds[0]), head(rounds[2]), head(ours.Publish())} {
+	for _, m := range []*wire.Head{{}, ofFour, &altered, head(rounds[0]), head(rounds[2]), head(ours.Sign(ours.Record()))} {
 		if g.hear(m) != nil || *stopped != nil {
 			t.Fatalf("%x stops the server", m.Root)
 		}
@@ -64,6 +67,15 @@ func TestOnlyAHeadThatFiveSignedHasAnEffect(t *testing.T) {
 	}
 	if g.hear(otherLater) == nil || !errors.Is(*stopped, order.ErrForked) {
 		t.Error("a second bulletin does not stop the server")
+	}
+
+	g, stopped = guardOf(t, fed, rounds...)
+	for range 20 { // so that the first round is only on the disk
+		must.Get(0, g.archive.Append(ours.Publish()))
+	}
+	g.archive.Close()
+	if g.hear(head(rounds[0])); *stopped != nil {
+		t.Error("a round that cannot be read counts as another history")
 	}
 
 	g, stopped = guardOf(t, fed.Replaced(1, 3), rounds...)
