@@ -19,7 +19,7 @@ const (
 	Saved     Kind = "saved"     // Servers, five or more, have signed that it is in Round
 	Published Kind = "published" // it is in the co-signed record of Round
 	Retry     Kind = "retry"     // it is not in that record, for the reason Why, and will go again
-	Kept      Kind = "kept"      // it is not out, for the reason Why, and waits for Client.SendAgain or Client.Cancel
+	Kept      Kind = "kept"      // for the reason Why, it waits for Client.SendAgain or Client.Cancel
 	Released  Kind = "released"  // it will go again; until the next round's write, a crash leaves it kept
 	Withdrawn Kind = "withdrawn" // the folder says that it goes in no further round; only with Config.Autosave
 	Cancelled Kind = "cancelled" // it is gone from the folder, and was never published
@@ -30,6 +30,8 @@ const (
 	Verified Kind = "verified" // Record is the next co-signed round; it has its posts only if the client reads
 	Filled   Kind = "filled"   // Record is a Verified round again, with texts that another server withheld
 	Changed  Kind = "changed"  // Client.Status has changed
+
+	CopyFound Kind = "copy" // another copy of the folder has taken part, so every waiting post is Kept
 )
 
 // An Event is something that happened to a client. Events about posts tell who
@@ -75,7 +77,7 @@ func (q *eventQueue) drain() {
 	for len(q.pending) > 0 {
 		e := q.pending[0]
 		q.mu.Unlock()
-		if e.Post != 0 || e.Kind == Verified || e.Kind == Filled || e.Kind == Changed {
+		if e.Post != 0 || e.Kind == Verified || e.Kind == Filled || e.Kind == Changed || e.Kind == CopyFound {
 			q.deliver(e)
 		}
 		q.mu.Lock()

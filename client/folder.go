@@ -16,8 +16,8 @@ import (
 )
 
 // A Folder is where a client keeps its key and its queue. Only one client may use a folder at a
-// time, though that client may write several files at once. A folder must never go back to an
-// earlier state: a client restored from an old copy would publish the posts in that copy again.
+// time, though that client may write several files at once. A folder should never go back to an
+// earlier state. A client that finds that it has reports [CopyFound], and its posts are [Kept].
 type Folder interface {
 	// ReadFile returns an error that matches fs.ErrNotExist for a missing file.
 	ReadFile(name string) ([]byte, error)

@@ -108,10 +108,14 @@ const (
 	// Voided means that five operators ended the post's round without publishing it. Two lying
 	// servers may have read the text. If it comes back, they may see who came back with it.
 	Voided = outbox.Voided
+	// Copied means that the folder was restored from a backup, or is in use elsewhere. The other
+	// copy may have published the post, and a second one would point to its sender.
+	Copied = outbox.Copied
 )
 
 var whyKept = map[Reason]string{
 	Voided: "its round was voided, and servers may have read it: sending it again could identify you",
+	Copied: "another copy of the folder may have published it already: sending it again could identify you",
 }
 
 // SendAgain lets a [Kept] post go, with the guards that it had. That can identify its owner, so
@@ -220,6 +224,15 @@ func (q *queue) Settle(res session.Result) {
 		e.Kind, e.Why = Kept, whyKept[kept]
 	}
 	q.events.add(e)
+}
+
+func (q *queue) CopyFound() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.events.add(Event{Kind: CopyFound})
+	for _, id := range q.state.Outbox.KeepAll() {
+		q.events.add(Event{Kind: Kept, Post: PostID(id), Why: whyKept[Copied]})
+	}
 }
 
 func (q *queue) filled(r *record.Record) {

@@ -86,6 +86,7 @@ func (c *clientConn) mislead(m wire.Message) wire.Message {
 		wrong := *m
 		wrong.Now += uint64(c.t.fed.Period.Milliseconds() / 2)
 		wrong.Next += rand.Uint64N(3)
+		wrong.Last.Round = wrong.Next + 2 // as if the client's folder were an old copy
 		switch rand.N(6) {
 		case 0: // a careless client takes 0 for no number, and so counts the silent servers as agreeing
 			wrong.Client = 0

@@ -68,6 +68,11 @@ func (e Holdings) check(l *Ledger, from int) error {
 }
 
 func (e Holdings) apply(l *Ledger, from int) {
+	l.remembers = true
+	e.count(l, from)
+}
+
+func (e Holdings) count(l *Ledger, from int) {
 	r := l.unclosedRound(e.Round)
 	r.cost[from-1] += uint32(len(e.Submissions) + statementCost)
 	if missing := len(l.leases) + 1 - len(r.counted); missing > 0 {
@@ -86,6 +91,7 @@ func (e Holdings) apply(l *Ledger, from int) {
 			delete(r.holders, m)
 			if l.client(m.Client) != nil { // and not a contributor
 				l.leases[m.Client-1].idleSweeps = 0
+				l.noteAdmission(e.Round, m)
 			}
 		} else {
 			*r.countedFor(m.Client) |= setOf(from)

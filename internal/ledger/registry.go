@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 )
 
 // Why an enrolment is refused.
@@ -46,6 +47,7 @@ type registry struct {
 	clients   []client // everyone who has ever enrolled
 	removals  []carriedRemoval
 	numberPool
+	remembers bool // each member's last admission; false until the first Holdings
 
 	// The values of these maps are indexes into newsrooms and clients.
 	newsroomByKey      map[[32]byte]uint32
@@ -59,6 +61,7 @@ type client struct {
 	invitation
 	ban    federation.Standing // Excluded, Removed or zero
 	number uint32              // zero once it has expired
+	last   receipt.Admission
 }
 
 type invitation struct {

@@ -16,7 +16,7 @@ import (
 
 // Snapshot encodes the whole state (docs/protocol.md, "Snapshots").
 func (l *Ledger) Snapshot() []byte {
-	return coder.Append(make([]byte, 0, 64<<10+40*len(l.clients)+96*len(l.leases)), l.serialize)
+	return coder.Append(make([]byte, 0, 64<<10+52*len(l.clients)+96*len(l.leases)), l.serialize)
 }
 
 // Restore is the inverse of [Ledger.Snapshot]. It refuses a state that would
@@ -31,9 +31,15 @@ func Restore(fed *federation.Federation, snapshot []byte) (*Ledger, error) {
 
 func (l *Ledger) serialize(c *coder.Coder) {
 	v, id := uint8(version), l.fed.ID()
+	if l.remembers {
+		v++
+	}
 	coder.Number(c, &v, 1)
+	if c.Reading() {
+		l.remembers = v == version+1
+	}
 	c.Fixed(id[:])
-	c.Require(v == version && id == l.fed.ID())
+	c.Require((v == version || l.remembers) && id == l.fed.ID())
 	c.Time(&l.now)
 	for n := 1; n <= federation.Size; n++ {
 		l.serializeServer(c, n)
@@ -55,6 +61,10 @@ func (l *Ledger) serialize(c *coder.Coder) {
 		c.Bool(&excluded)
 		if excluded && c.Reading() {
 			member.ban = federation.Excluded
+		}
+		if l.remembers {
+			c.Uint64(&member.last.Round)
+			c.Fixed(member.last.Header[:])
 		}
 		c.Require(int(member.newsroom) < len(l.newsrooms))
 	})
@@ -183,9 +193,9 @@ func compareMembers(a, b receipt.SubmissionID) int {
 // reindex rebuilds what a snapshot leaves out, and reports whether every key
 // and invitation appears once.
 func (l *Ledger) reindex() bool {
-	newsrooms, clients, removed, numbers := l.newsrooms, l.clients, l.removals, l.numberPool
+	newsrooms, clients, removed, numbers, remembers := l.newsrooms, l.clients, l.removals, l.numberPool, l.remembers
 	l.registry = newRegistry()
-	l.removals, l.numberPool = removed, numbers
+	l.removals, l.numberPool, l.remembers = removed, numbers, remembers
 	for _, n := range newsrooms {
 		l.setNewsroom(n)
 	}

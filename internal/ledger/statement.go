@@ -22,7 +22,7 @@ const (
 	MaxClients    = 500_000 // client numbers: one bit each in a [VerdictVote]
 )
 
-// MaxEnrolled is how many invitations can ever be used. A snapshot has 39 bytes for each.
+// MaxEnrolled is how many invitations can ever be used. A snapshot has 51 bytes for each.
 const MaxEnrolled = 10_000_000
 
 // A Statement is something that one server says to all, through the log. It is a
@@ -88,12 +88,13 @@ type NewsroomVote struct {
 
 // statementKinds has a zero value of each type of statement, at the index of its kind.
 var statementKinds = []Statement{
-	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
+	1: oldHoldings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
 	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
+	19: Holdings{},
 	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
 }
 
-func (Holdings) kind() uint8     { return 1 }
+func (Holdings) kind() uint8     { return 19 }
 func (Close) kind() uint8        { return 2 }
 func (VerdictVote) kind() uint8  { return 3 }
 func (GiveUp) kind() uint8       { return 4 }
@@ -175,7 +176,7 @@ type Signed struct {
 	Statement Statement
 }
 
-const version = 1 // of statements and snapshots
+const version = 1 // of statements, and of snapshots without admissions
 
 // Sign encodes and signs a statement. The key must be one of the federation's.
 func Sign(fed *federation.Federation, key *federation.ServerKey, e Statement) []byte {

@@ -38,6 +38,16 @@ type SubmissionID struct {
 	Header [32]byte
 }
 
+// An Admission says in which round a client was admitted, and with which of the headers that its
+// key may have made. The zero Admission is none: round 0 admits nobody.
+type Admission struct {
+	Round  uint64
+	Header [4]byte // the start of the header's hash
+}
+
+// In returns the admission of m to a round.
+func (m SubmissionID) In(round uint64) Admission { return Admission{round, [4]byte(m.Header[:])} }
+
 // A bucketID names the bucket that a hash or signature belongs to.
 type bucketID struct {
 	federation [32]byte

@@ -22,7 +22,7 @@ import (
 
 const (
 	snapshotTimeout = 5 * time.Minute // to fetch one copy
-	maxSnapshot     = 64<<20 + 40*ledger.MaxEnrolled
+	maxSnapshot     = 64<<20 + 52*ledger.MaxEnrolled
 	snapshotChunk   = 256 << 10
 )
 

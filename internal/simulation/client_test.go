@@ -182,6 +182,10 @@ func (s *clientRun) Saved(round uint64, _ uint32, servers []int) {
 	s.w.checkReceipt(s.client, round, servers)
 }
 
+func (s *clientRun) CopyFound() {
+	s.w.require(false, "promise 2: client %d takes its folder for a copy, and would keep its posts back", s.number)
+}
+
 func (s *clientRun) Settle(res session.Result) {
 	id, published, _ := s.outbox.Settle(res.Record, outbox.Evidence{Federation: s.w.fed.ID(), Included: res.Included, Digests: res.Digests})
 	if id != 0 && res.Record.Outcome == record.Voided {

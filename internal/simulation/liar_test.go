@@ -100,7 +100,8 @@ func (r *serverRun) corruptClientMessages() func(wire.Message) []wire.Message {
 		switch original := m.(type) {
 		case *wire.Status:
 			m = &wire.Status{Standing: federation.Enrolled, Client: original.Client,
-				Next: original.Next + oneOf[uint64](w, 0, 0, 9), Now: original.Now + oneOf[uint64](w, 0, 20_000)}
+				Next: original.Next + oneOf[uint64](w, 0, 0, 9), Now: original.Now + oneOf[uint64](w, 0, 20_000),
+				Last: receipt.Admission{Round: original.Next + 2}} // as if the client's folder were an old copy
 		case *wire.OfferReply:
 			m = &wire.OfferReply{Round: original.Round,
 				Reply: oneOf(w, wire.Send, wire.Send, wire.Admitted, wire.Stalled, wire.Closed, wire.Refused)}

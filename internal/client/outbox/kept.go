@@ -16,6 +16,8 @@ const (
 	// Voided means that the post's round was voided. Servers may have read the text, and
 	// would see in which crowd it came back.
 	Voided Reason = 1
+	// Copied means that another copy of the folder has taken part, and may have published the post.
+	Copied Reason = 2
 )
 
 // ErrNotKept is returned by [Outbox.Release].
@@ -27,6 +29,17 @@ func (p *Post) Kept() Reason {
 		return 0
 	}
 	return p.kept
+}
+
+// KeepAll keeps every post, for the reason [Copied]. It returns the IDs of those that now wait for their
+// owner, with zeros for the other slots. A post that is in a round waits only if that round lacks it.
+func (o *Outbox) KeepAll() (ids [Slots]uint64) {
+	for i := range o.slots {
+		p := &o.slots[i]
+		p.kept = Copied & Reason(-lessOrEqual(1, p.ID))
+		ids[i] = p.ID & -uint64(equal(p.cancelledAt, 0)&^int(p.sent))
+	}
+	return ids
 }
 
 // Release lets a kept post go again. It counts as written now, so it stays out of a round

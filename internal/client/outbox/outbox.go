@@ -239,7 +239,7 @@ func (p *Post) decode(s *cryptobyte.String) bool {
 	if p.ID == 0 {
 		return true
 	}
-	if !slices.Contains(minCrowds, p.minCrowd) || p.hasNewcomerWait > 1 || p.kept > Voided ||
+	if !slices.Contains(minCrowds, p.minCrowd) || p.hasNewcomerWait > 1 || p.kept > Copied ||
 		record.CheckText(p.Post().Text) != nil {
 		return false
 	}

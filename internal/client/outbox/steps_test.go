@@ -58,6 +58,7 @@ func TestTrapQueueSteersNoBranch(t *testing.T) {
 		box.Sweep()
 		box.Settle(&record.Record{Number: 6, Verdict: r.Verdict}, Evidence{Included: true})
 		box.Take(anyRound(7, 9))
+		box.KeepAll()
 		box.Settle(&record.Record{Number: 7, Verdict: record.Verdict{Outcome: record.Voided}}, Evidence{})
 		return
 	}

@@ -19,6 +19,9 @@ type Queue interface {
 	Saved(round uint64, client uint32, servers []int)
 	// Settle hands over the result of each round that the client follows.
 	Settle(Result)
+	// CopyFound says that another copy of the folder has taken part. It may have published any post
+	// that is now waiting.
+	CopyFound()
 }
 
 // A Result is a verified record, with what it means for the client's submission.

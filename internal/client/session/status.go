@@ -31,6 +31,7 @@ type reporter struct {
 	membership *membership
 	servers    *serverPool
 	entry      *entryChooser
+	copies     *copyFinder
 	uploader   *uploader
 	follower   *follower
 
@@ -73,7 +74,8 @@ func (r *reporter) diagnose() (stalled bool, problem error) {
 		return false, ErrOtherVersion
 	}
 	hasEntry := r.servers.entry != nil
-	if !hasEntry && count[ErrUnreachable] >= federation.Quorum {
+	_, needsOthers := r.copies.awaited()
+	if (!hasEntry || needsOthers) && count[ErrUnreachable] >= federation.Quorum {
 		return false, ErrUnreachable
 	}
 	problem = r.uploader.buildErr

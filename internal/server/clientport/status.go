@@ -32,6 +32,7 @@ func (st *statusSender) send(s *session) error {
 	status := &wire.Status{Next: st.archive.NextRound(), Stalled: st.notifier.Stalled(), Now: uint64(st.now().UnixMilli())}
 	st.replica.View(func(l *ledger.Ledger) {
 		status.Client, status.Standing = l.Lookup(s.key)
+		status.Last = l.LastAdmission(s.key)
 		if status.Standing == federation.Expired {
 			status.Ticket = l.Ticket()
 		}

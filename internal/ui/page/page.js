@@ -129,7 +129,7 @@ function showPosts() {
     }
     setText($(".cancel", item), say("mine.cancel"));
     $(".cancel", item).hidden = stopped || !post.text || ["cancelling", "erasing", "late"].includes(post.hold);
-    const kept = item.classList.toggle("kept", ["voided"].includes(post.hold));
+    const kept = item.classList.toggle("kept", ["voided", "copied"].includes(post.hold));
     setText($(".again", item), say("mine.again"));
     $(".again", item).hidden = stopped || !kept;
   }
@@ -199,6 +199,7 @@ function show() {
 
   const warnings = [];
   if (state.crowd !== null && state.crowd < levels[0]) warnings.push(say("warn.crowd", number(state.crowd)));
+  if (state.copied) warnings.push(say("warn.copied"));
   if (state.newcomer && state.wait) warnings.push(say("warn.new"));
   $("#warnings").replaceChildren(...warnings.map((text) => element("p", "", text)));
   $("#warnings").hidden = warnings.length === 0;

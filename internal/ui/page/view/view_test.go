@@ -163,7 +163,7 @@ func TestEveryStateHasItsSentence(t *testing.T) {
 	for _, name := range conditionNames {
 		names = append(names, "is."+name)
 	}
-	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate, Voided} {
+	for _, hold := range []Hold{SmallCrowd, Newcomer, Offline, Cancelling, Erasing, TooLate, Voided, Copied} {
 		names = append(names, "hold."+string(hold))
 	}
 	for _, step := range []client.Kind{client.Accepted, client.Queued, client.Sent, client.Saved, client.Retry, client.Released, client.Published, client.Cancelled} {
@@ -183,6 +183,15 @@ func TestEveryClientTellsOfAVoidedRound(t *testing.T) {
 	v.Apply(client.Event{Kind: client.Verified, Record: &record.Record{Verdict: record.Verdict{Outcome: record.Voided}}})
 	if s := <-said; !strings.Contains(s, "servers may have read it") {
 		t.Errorf("it says %q", s)
+	}
+}
+
+func TestEveryClientTellsOfACopy(t *testing.T) {
+	v, said := idle(false), make(chan string, 1)
+	v.options.News = func(s string) { said <- s }
+	v.Apply(client.Event{Kind: client.CopyFound})
+	if _, s := ask[State](t, v, "GET state", ""); !s.Copied || len(s.Posts) > 0 || !strings.Contains(<-said, "an old copy") {
+		t.Errorf("the page is told %+v", s)
 	}
 }
 

@@ -1,0 +1,118 @@
+package session
+
+import (
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// A copyFinder finds out whether the client's key has been used without its folder knowing
+// (docs/protocol.md, "An old or copied folder"). A folder is written before each header leaves, so no
+// crash can bring that about. Only another copy of the folder can.
+type copyFinder struct {
+	*timing
+	clock    *clock
+	jitter   jitter
+	schedule *schedule
+	servers  *serverPool
+	fed      *federation.Federation
+	queue    Queue
+
+	reports  perServer[*wire.Status] // the latest, since a copy was last found
+	askAt    perServer[time.Time]    // a server that has been asked is not asked again before then
+	own      [2]receipt.Admission    // the last headers made, by round modulo 2
+	hasBuilt bool                    // in this session
+	found    bool                    // a copy has been found since the last header was made
+}
+
+// onStatus believes in a copy once three servers report it. Even a stalled server counts,
+// because it can only be too far behind to know.
+func (c *copyFinder) onStatus(l *Link) {
+	*c.reports.of(l.peer) = l.status
+	if c.servers.count(c.reportsCopy) >= MinAgreeing {
+		if !c.found {
+			c.queue.CopyFound()
+		}
+		c.found, c.reports, c.own = true, perServer[*wire.Status]{}, [2]receipt.Admission{}
+	}
+}
+
+// onBuild notes the header that the client has made for a round, if it made one.
+func (c *copyFinder) onBuild(round uint64, id receipt.SubmissionID) {
+	c.own[round%2], c.hasBuilt, c.found = id.In(round), true, false
+}
+
+// reportsCopy reports whether a server names an admission that was not this folder's.
+func (c *copyFinder) reportsCopy(p *peer) bool {
+	report := *c.reports.of(p)
+	if report == nil || report.Last.Round == 0 {
+		return false
+	}
+	own := c.own[report.Last.Round%2]
+	return report.Last.Round >= c.queue.Unused() || own.Round == report.Last.Round && own != report.Last
+}
+
+// clears reports whether a server knows of no copy, and is recent enough to speak for the time before a round.
+func (c *copyFinder) clears(p *peer, round uint64) bool {
+	report := *c.reports.of(p)
+	return report != nil && !report.Stalled && report.Next >= round-1 && !c.reportsCopy(p)
+}
+
+func (c *copyFinder) countClearing(round uint64) int {
+	return c.servers.count(func(p *peer) bool { return c.clears(p, round) })
+}
+
+// allows reports whether the client may make a header for a round. It must not before it knows,
+// because its own admission would replace the copy's in the ledger.
+func (c *copyFinder) allows(round uint64) bool {
+	unused, eraBegan := c.queue.Unused(), c.fed.LastSuccession().First
+	followsOn := c.hasBuilt && round <= unused
+	opensEra := round == eraBegan+2 && unused >= eraBegan // the two rounds before it admit nobody
+	return followsOn || opensEra || c.found || c.countClearing(round) >= MinAgreeing
+}
+
+// awaited returns the next round that the client could take part in, if that must wait for more reports.
+func (c *copyFinder) awaited() (round uint64, waiting bool) {
+	for round = max(c.schedule.next, c.queue.Unused()); round <= c.schedule.next+1; round++ {
+		if r := c.schedule.round(round); r != nil && !c.clock.due(c.schedule.deadlineOf(r)) {
+			return round, !c.allows(round)
+		}
+	}
+	return 0, false
+}
+
+// ask dials as many servers as could settle the question, in the client's order.
+// A client without an entry asks none, because entryChooser is already trying every server.
+func (c *copyFinder) ask() {
+	round, waiting := c.awaited()
+	if !waiting || c.servers.entry == nil {
+		return
+	}
+	isAwaited := func(p *peer) bool {
+		return p.link != nil && !p.link.hasStatus() && !c.clock.due(p.link.openedAt.Add(c.shortTimeout))
+	}
+	agreeing := max(c.countClearing(round), c.servers.count(c.reportsCopy))
+	for _, p := range c.servers.peers {
+		if agreeing+c.servers.count(isAwaited) >= MinAgreeing {
+			return
+		}
+		if c.clears(p, round) || c.reportsCopy(p) || !c.mayAsk(p) {
+			continue
+		}
+		if p.link != nil {
+			c.servers.hangUp(p.link) // a server sends no new Status for a new round
+		}
+		*c.askAt.of(p) = c.clock.after(c.jitter.between(c.longTimeout, 2*c.longTimeout))
+		c.servers.connect(p)
+	}
+}
+
+// mayAsk leaves alone a link that will bring a Status anyway, as a stalled server's does, or has just brought one.
+func (c *copyFinder) mayAsk(p *peer) bool {
+	if l := p.link; l != nil && !(l.isHealthy() && c.clock.due(l.openedAt.Add(c.shortTimeout))) {
+		return false
+	}
+	return c.clock.due(*c.askAt.of(p)) && c.servers.mayDial(p)
+}
