@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -62,8 +63,19 @@ func TestCatchingUpOnLargeRecordsIsNoWaste(t *testing.T) {
 		w.until(28, 0.05)
 		w.run()
 		time.Sleep(2 * time.Second)
-		if s := w.client.Status(); s.Round != 28 || s.Received < 48<<20 || w.dials != 1 {
-			t.Errorf("after %d dials and %d MiB, the client is at round %d", w.dials, s.Received>>20, s.Round)
+		// The others are dialled only to hear their Status.
+		s, dials, othersFollowed := w.client.Status(), 0, false
+		w.do(func() {
+			for _, step := range w.traced {
+				if strings.HasSuffix(step, fmt.Sprint(" dial ", s.Entry)) {
+					dials++
+				}
+				othersFollowed = othersFollowed || strings.Contains(step, " follow ") && !strings.HasSuffix(step, fmt.Sprint(" at ", s.Entry))
+			}
+		})
+		if s.Round != 28 || s.Received < 48<<20 || dials != 1 || othersFollowed {
+			t.Errorf("after %d dials of its entry and %d MiB, the client is at round %d; it followed others: %v",
+				dials, s.Received>>20, s.Round, othersFollowed)
 		}
 	})
 }

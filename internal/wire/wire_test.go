@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/sys/coder"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
@@ -27,7 +28,7 @@ var vectors = []struct {
 	message Message
 	hex     string
 }{
-	{&Status{federation.Enrolled, 7, 9, true, 1000, federation.Ticket{}}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8"},
+	{&Status{federation.Enrolled, 7, 9, true, 1000, receipt.Admission{Round: 8, Header: [4]byte{1, 2, 3, 4}}, federation.Ticket{}}, "01" + "01" + "00000007" + "0000000000000009" + "01" + "00000000000003e8" + "0000000000000008" + "01020304"},
 	{&Enrol{[]byte{1}}, "02" + "0000000101"},
 	{&Refusal{Used}, "0301"},
 	{&Follow{258, true, Posts}, "04" + "0000000000000102" + "01" + "02"},
