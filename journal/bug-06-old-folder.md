@@ -1,0 +1,48 @@
+# A client whose folder was restored or copied keeps its posts, and asks
+
+One case stays open. See the end.
+
+## How it showed
+
+A post was waiting when the folder was backed up. It came out in round 4. The backup was put back, and it came out again in round 8.
+Two equal posts point to whoever was present both times.
+
+## Cause
+
+Nothing outside the folder said which rounds the client had been in.
+
+## Fix
+
+The ledger keeps each member's last admission: the round, and four bytes of the header's hash. Every Status carries it.
+A folder is written before each header leaves. So an admission in a round that the folder has not used can only be another copy's, and no crash can fake one.
+
+After a start, or after rounds that it did not use, a client makes no header until three servers agree. Three that name such an admission prove a copy.
+The client then [keeps](bug-13-voided-post.md) every waiting post, tells its owner, and goes on. Three current servers that name none prove that there was none.
+Two copies that run at once make two headers for one round. The one that is refused goes round the servers anyway, and sees from the hash that the other got in.
+
+The admission belongs to the key, so it outlasts an expired number and a change of era.
+Servers that are upgraded replay older blocks from different snapshots, and must still reach one state. So Holdings has a new kind, and only that kind is remembered.
+
+## Cost
+
+- A client that starts, or comes back, makes two more handshakes. It takes part only if it can reach three servers, where one was enough.
+- A snapshot has 12 more bytes for each member, and a Status has 12 more. Snapshots have version 2 from the first new Holdings on. Older ones load.
+- Servers keep the last round of each member for good. They saw it anyway, and it says nothing of posts.
+- Admissions from before the upgrade are not known. A backup from before it is found out only if the client has taken part since.
+
+None of this was measured with a large crowd.
+
+## Test
+
+`client/old_folder_test.go` has the first case, two liars who hide a copy or invent one, a server that is behind, crashes, two copies at once, and equal traces.
+In the simulation and the drill, liars now claim a copy, and no client may believe them.
+`TestAnOlderLogReplaysToTheSameState` replays the vectors of the last program without admissions.
+
+## What stays open
+
+Two copies make a header for the same round. One is admitted with the post, and stops. The other is cut off or crashes for the rest of that round, and is back for the next.
+It takes the round for one that it missed, and sends the post. `TestACopyThatIsCutOffForARoundPublishesNothingTwice` shows it, and is marked `two-copies`.
+
+We tried asking three servers after every round without a receipt. That test then passed. But overloaded servers got 9.5 handshakes a round from each client,
+and ten dropouts cost 60. That fails `TestOverloadedServersAreNotBuriedInHandshakes` and `TestAClientThatDoesNotReadIsSentLittle`, and would feed a collapse. We took it out.
+A cure without handshakes would have each header name the admission before it, and the ledger refuse one that names another. That was not built.
