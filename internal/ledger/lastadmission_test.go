@@ -26,6 +26,7 @@ func (w *testLedger) wantLast(n uint32, want receipt.Admission) {
 func TestTheLastAdmissionIsTheLatestRounds(t *testing.T) {
 	w := withShortAbsence(t, 1)
 	m := members(1, 1, 7)
+	w.refuses(errNoEffect, oldHoldings{9, m}, 1)
 	w.submit(Holdings{3, m}, 1, 2, 3, 4)
 	w.wantLast(1, receipt.Admission{})
 	w.submit(Holdings{3, m}, 5)

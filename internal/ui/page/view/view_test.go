@@ -186,6 +186,14 @@ func TestEveryClientTellsOfAVoidedRound(t *testing.T) {
 	}
 }
 
+func TestEveryReasonToKeepAPostAsksItsOwner(t *testing.T) {
+	for _, why := range []client.Reason{client.Voided, client.Copied} {
+		if hold := holdOf(new(Post), client.Waiting{Kept: why}, client.Status{}); !hold.Kept() {
+			t.Errorf("reason %d has the hold %q", why, hold)
+		}
+	}
+}
+
 func TestEveryClientTellsOfACopy(t *testing.T) {
 	v, said := idle(false), make(chan string, 1)
 	v.options.News = func(s string) { said <- s }
