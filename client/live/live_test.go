@@ -195,6 +195,27 @@ func testWithRealServers(t *testing.T, n *localnet.Net, plain int) {
 		}
 	})
 
+	t.Run("a restored folder keeps its post", func(t *testing.T) {
+		s := join(t, client.Config{}, n.Invite(20))
+		s.run(client.Config{Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }})
+		must.Get(s.Post("in the backup"))
+		s.stop()
+		backup := must.Get(s.Memory.ReadFile(folder.OutboxFile))
+		s.run(client.Config{})
+		eventually(t, "the post published", func() bool { return len(s.Waiting()) == 0 })
+		s.stop()
+		s.Memory.WriteFile(folder.OutboxFile, backup)
+		s.run(client.Config{})
+		eventually(t, "the post kept", func() bool {
+			queue := s.Waiting()
+			if len(queue) == 0 {
+				t.Fatal("it was published again")
+			}
+			return queue[0].Kept == client.Copied
+		})
+		s.stop()
+	})
+
 	t.Run("through a proxy", func(t *testing.T) { testProxy(t, n) })
 
 	t.Run("with only the web ports open", func(t *testing.T) {
