@@ -46,14 +46,17 @@ func replace(t *testing.T, n *localnet.Net, a operator.ChangeRequest, port local
 	return card
 }
 
-// only returns a configuration that can reach those addresses and no others.
-func only(addresses ...string) client.Config {
-	return client.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if !slices.Contains(addresses, address) {
+// runThrough runs a client that can reach those addresses and no others, until it is in the second
+// era. From then on it can also hear the Status of the other servers, of which a starting
+// client needs three. But it can send nothing to any server other than the one named.
+func (s *source) runThrough(server int, webSocket bool, addresses ...string) {
+	s.onlyTo = server
+	s.run(client.Config{WebSocket: webSocket, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if !slices.Contains(addresses, address) && s.Federation().Era() < 2 {
 			return nil, errors.New("refused")
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
-	}}
+	}})
 }
 
 func TestClientsFollowReplacedServers(t *testing.T) {
@@ -90,18 +93,16 @@ func TestClientsFollowReplacedServers(t *testing.T) {
 		t.Errorf("its folder is in era %d", fed.Era())
 	}
 
-	away.run(only(n.Federation.Server(7).ClientAddress))
+	away.runThrough(7, false, n.Federation.Server(7).ClientAddress)
 	away.publish("told by a server that stayed")
 	away.stop()
-	atOldKeys.run(only(n.Federation.Server(1).ClientAddress))
+	atOldKeys.runThrough(1, false, n.Federation.Server(1).ClientAddress)
 	atOldKeys.publish("told by a stranger at an old address")
 	atOldKeys.stop()
-	atOldHost.run(only(moved.ClientAddress, second.ClientAddress))
+	atOldHost.runThrough(2, false, moved.ClientAddress, second.ClientAddress)
 	atOldHost.publish("told by a retired server")
 	atOldHost.stop()
-	tunnelled := only(strings.TrimPrefix(moved.URL, "http://"), strings.TrimPrefix(second.URL, "http://"))
-	tunnelled.WebSocket = true
-	inABrowser.run(tunnelled)
+	inABrowser.runThrough(2, true, strings.TrimPrefix(moved.URL, "http://"), strings.TrimPrefix(second.URL, "http://"))
 	inABrowser.publish("told through a tunnel")
 	inABrowser.stop()
 

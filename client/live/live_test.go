@@ -37,6 +37,8 @@ type source struct {
 	stop func()
 	bend func(server int, m wire.Message) // if set, it may change what the client hears
 
+	onlyTo int // if set, sending to any other server fails
+
 	mu        sync.Mutex
 	published map[client.PostID]uint64
 	texts     []string            // of every round verified
@@ -68,6 +70,9 @@ func (c *recordingConn) Receive(limit int) (wire.Message, error) {
 }
 
 func (c *recordingConn) Send(m wire.Message) error {
+	if c.s.onlyTo != 0 && c.server != c.s.onlyTo {
+		return net.ErrClosed
+	}
 	var encoded bytes.Buffer
 	wire.Write(&encoded, m)
 	c.s.mu.Lock()
