@@ -32,3 +32,14 @@ func TestAServerThatLacksTheLatestRecordIsShownItsHead(t *testing.T) {
 		}
 	}
 }
+
+// An offer may be sent before the link's first Status has come. The server then expects the body next.
+func TestNoHeadComesBetweenAnOfferAndItsBody(t *testing.T) {
+	s, socket := start(), new(headSocket)
+	link := s.servers.peers[0].link
+	link.socket, link.status, link.exchange, link.offeredAt = socket, nil, offerSent, s.clock.now
+	s.fromFirst(&wire.Status{Next: 1})
+	if len(socket.heads) > 0 {
+		t.Error("a head was sent")
+	}
+}
