@@ -19,6 +19,8 @@ the reason why five servers that restart together can go on.
 We did not choose to filter junk at the links. The replay would have stayed, and each filter could have made it differ.
 
 The file has the same name and the same kinds of record. So an older program's votes and lock are taken over, one record at a time, and its junk is dropped.
+At first the last of a liar's votes at a step was taken, even one that the engine had ignored. That could lose the majority behind a lock, which the
+others need in order to drop older locks. Now a vote for the block that the server precommitted stays (`TestAnOlderProgramsIgnoredVotesDoNotHideAMajority`).
 
 This also ends two faults of CometBFT's files. Each engine left two goroutines behind, and an error in listing the engine's folder ended the process.
 A bad sector in the file is now named as damage, and the file is replaced. Before, the server stayed `disk-failing`.

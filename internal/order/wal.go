@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,11 +135,13 @@ func (w *wal) endHeight(height int64) error {
 	w.decided = height
 	w.slack = int(w.size)
 	delete(w.ballots, height)
-	return w.append(endOfHeight(height))
+	return w.append(nil)
 }
 
-// append adds records that are already in the ballots.
+// append adds records that are already in the ballots. Each write ends with the newest decided height,
+// so that a vote is never the last record, where damage looks like a torn end.
 func (w *wal) append(records []byte) error {
+	records = append(records, endOfHeight(w.decided)...)
 	// The size is wrong if the file was deleted under us.
 	if info, err := os.Stat(walPath(w.dir)); err != nil || info.Size() != w.size || w.slack > walLimit {
 		return w.rewrite(w.decided)
@@ -156,6 +160,7 @@ func (w *wal) rewrite(decided int64) error {
 	for _, height := range slices.Sorted(maps.Keys(w.ballots)) {
 		records = append(records, w.ballots[height].records(w.self)...)
 	}
+	records = append(records, endOfHeight(decided)...)
 	if err := durable.MkdirAll(filepath.Dir(walPath(w.dir))); err != nil {
 		return err
 	}
@@ -270,7 +275,7 @@ func (c *chain) loadWAL() error {
 			w.ballots[p.Height].parts.AddPart(must.Get(types.PartFromProto(&p.Part)))
 		} else if v := info.Msg.GetVote().GetVote(); v != nil && w.ballots[v.Height] != nil &&
 			v.ValidatorIndex != w.self && voteStep(v).before(w.ballots[v.Height].last) {
-			if vote := c.verifiedVote(v); vote != nil {
+			if vote := c.verifiedVote(v); vote != nil && !w.ballots[v.Height].backsLock(slotOf(vote), w.self) {
 				w.ballots[v.Height].votes[slotOf(vote)] = vote
 			}
 		}
@@ -285,6 +290,13 @@ func (c *chain) loadWAL() error {
 	}
 	c.wal = w
 	return nil
+}
+
+// backsLock reports whether a slot has a vote for the block that we precommitted in its round. In a
+// file that CometBFT wrote, a liar's other vote may follow, which the engine ignored.
+func (b *ballot) backsLock(at slot, self int32) bool {
+	v, own := b.votes[at], b.votes[slot{step{at.height, at.round, cmtproto.PrecommitType}, self}]
+	return v != nil && own != nil && !own.BlockID.IsZero() && v.BlockID.Equals(own.BlockID)
 }
 
 func (c *chain) isOwnProposal(p *cmtproto.Proposal) bool {
@@ -329,16 +341,21 @@ func readWAL(paths []string, f func(*cmtcons.WALMessage)) (corrupt bool, err err
 		}
 		defer file.Close()
 		r := &stickyReader{r: bufio.NewReader(file)}
-		for decoder := consensus.NewWALDecoder(r); r.err == nil; {
-			if m, err := decoder.Decode(); err != nil {
-				torn = torn || err != io.EOF
-			} else if torn {
-				return true, nil
-			} else {
+		for decoder := consensus.NewWALDecoder(r); !torn; {
+			start := r.offset
+			m, err := decoder.Decode()
+			if err == io.EOF {
+				break
+			} else if err == nil {
 				f(must.Get(consensus.WALToProto(m.Msg)))
+				continue
+			}
+			torn = true
+			if r.err == nil || r.err == io.EOF {
+				r = &stickyReader{r: io.NewSectionReader(file, start, math.MaxInt64)}
 			}
 		}
-		if errors.Is(r.err, syscall.EIO) {
+		if torn && holdsRecord(r) || errors.Is(r.err, syscall.EIO) {
 			return true, nil
 		} else if r.err != io.EOF {
 			return false, r.err
@@ -347,13 +364,33 @@ func readWAL(paths []string, f func(*cmtcons.WALMessage)) (corrupt bool, err err
 	return false, nil
 }
 
-// A stickyReader keeps its error, which the decoder would report as a corrupt record.
+// holdsRecord reports whether a short, intact record begins at any byte. A damaged length does not
+// lead to the next record.
+func holdsRecord(r io.Reader) bool {
+	const header, short = 8, 256
+	for b := bufio.NewReader(r); ; b.Discard(1) {
+		next, _ := b.Peek(short)
+		if len(next) < header {
+			return false
+		} else if length := binary.BigEndian.Uint32(next[4:]); length > 0 && length < short {
+			if _, err := consensus.NewWALDecoder(bytes.NewReader(next)).Decode(); err == nil {
+				return true
+			}
+		}
+	}
+}
+
+// A stickyReader stops at its first error and keeps it. The decoder would report a corrupt record.
 type stickyReader struct {
-	r   io.Reader
-	err error
+	r      io.Reader
+	offset int64
+	err    error
 }
 
 func (s *stickyReader) Read(p []byte) (n int, err error) {
-	n, s.err = s.r.Read(p)
+	if s.err == nil {
+		n, s.err = s.r.Read(p)
+		s.offset += int64(n)
+	}
 	return n, s.err
 }

@@ -260,3 +260,58 @@ func TestABadSectorInTheVotesIsNamedAndReplaced(t *testing.T) {
 		t.Errorf("two starts reported %q", reports)
 	}
 }
+
+// CometBFT wrote down the votes that it ignored too. Without the majority behind a lock, a server
+// that is locked on an older block is never freed, and five honest servers cannot decide.
+func TestAnOlderProgramsIgnoredVotesDoNotHideAMajority(t *testing.T) {
+	t.Parallel()
+	s := newSingleEngine(t, 7)
+	id := s.lock()
+	s.restart(func() {
+		ignored := voteRecord(signedVote(s.log.chain, 1, step{1, s.round, prevote}, types.BlockID{}), "1")
+		saved := must.Get(os.ReadFile(walPath(s.dir(7))))
+		must.Get(0, os.WriteFile(walPath(s.dir(7)), slices.Concat(ignored, saved, ignored), 0o600))
+	})
+	s.wantLock(id)
+}
+
+// A server that takes damage for a torn end would sign again, and not know that it has lost votes.
+func TestNoChangedBitLosesAVoteUnnoticed(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, 0)
+	cfg, reported := cluster.configs[7-1], false
+	cfg.Damaged = func(string) { reported = true }
+	c := cluster.reload(cfg).chain
+	must.Get(0, c.wal.rewrite(0))
+	last := step{1, 0, precommit}
+	for _, at := range []step{{1, 0, prevote}, last} {
+		must.Get(0, c.wal.saveVote(signedVote(c, 7, at, types.BlockID{}), nil, nil))
+	}
+	appended := must.Get(os.ReadFile(walPath(cfg.Dir)))
+	must.Get(0, c.wal.rewrite(0))
+	for _, sound := range [][]byte{appended, must.Get(os.ReadFile(walPath(cfg.Dir)))} {
+		file, unnoticed := must.Get(os.OpenFile(walPath(cfg.Dir), os.O_WRONLY|os.O_TRUNC, 0)), 0
+		defer file.Close()
+		for i := range sound {
+			changed := slices.Clone(sound)
+			changed[i] ^= 1 << (i % 8)
+			must.Get(file.WriteAt(changed, 0))
+			reported = false
+			must.Get(0, c.loadWAL())
+			if b := c.wal.ballots[1]; !reported && (b == nil || b.last != last) {
+				unnoticed++
+			}
+		}
+		if unnoticed > 0 {
+			t.Errorf("%d of %d changes lose a vote, and are not reported", unnoticed, len(sound))
+		}
+		for size := len(sound) - 1; size >= 0; size-- {
+			must.Get(file.WriteAt(sound[:size], 0))
+			must.Get(0, file.Truncate(int64(size)))
+			reported = false
+			if must.Get(0, c.loadWAL()); reported {
+				t.Fatalf("takes an append that is torn at byte %d for damage", size)
+			}
+		}
+	}
+}

@@ -1,0 +1,27 @@
+# A damaged vote passed for a torn end
+
+## How it showed
+
+A test changed one bit in each byte of a file of two votes. In 145 of 299 cases the server lost a vote and reported nothing.
+It would have signed at that step again, without the wait of a server that knows of a loss.
+
+## Cause
+
+Damage was reported only if an intact record came next. But the last record was always the server's own newest vote, which may be its lock.
+And a damaged length led the reader past the records that followed.
+
+## Fix
+
+Each write now ends with a short record that holds no vote. After a bad record, the reader looks for an intact one at every byte.
+
+## Cost
+
+About 30 bytes for each signature. The time was not measured.
+
+A liar can put such a record inside a block. If the write of that block is torn, the server reports damage where there is none, and waits as after a loss.
+
+A file that is cut short, or whose whole end is overwritten, still looks like an append that never finished. Nothing in the file can tell the two apart.
+
+## Test
+
+`TestNoChangedBitLosesAVoteUnnoticed`. It also cuts the file at every byte, and demands no report.
