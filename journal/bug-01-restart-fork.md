@@ -25,7 +25,7 @@ See [bug 3](bug-03-long-height.md#cost).
 ## Test
 
 - `TestARestartCannotForkTheLog` plays the fork with five real engines, in both ways. It failed before the fix.
-- `TestAReplayKeepsEveryLock` plays 40 random schedules, in about 40 s. It starts copies of each locked server from prefixes of its file, both whole and with a quarter of the
+- `TestAReplayKeepsEveryLock` plays 100 random schedules, in about 100 s. It starts copies of each locked server from prefixes of its file, both whole and with a quarter of the
   peers' votes dropped. Then all five restart together, and must decide a block without the liars. It does not run under the race detector.
 - `TestFiveDecideWhicheverRestart` ends 20 more schedules differently. Any of the five restart, at any moment, while the others keep their memory. They must then decide two blocks.
 - `TestTheSignerDoesNotRelyOnTheEngine` gives the signer an engine that has forgotten everything.
