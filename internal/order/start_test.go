@@ -115,6 +115,7 @@ func TestAServerThatLostItsVotesLetsTheOthersDecide(t *testing.T) {
 				os.Remove(walPath(c.dir(7)))
 			case "votes corrupt":
 				b := must.Get(os.ReadFile(walPath(c.dir(7))))
+				b = append(b, b...) // so that the damage cannot be taken for a torn end
 				b[0] ^= 1
 				os.WriteFile(walPath(c.dir(7)), b, 0o600)
 			}
