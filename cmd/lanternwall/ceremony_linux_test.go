@@ -48,8 +48,13 @@ func newCeremonyTest(t *testing.T) *ceremonyTest {
 
 // folders returns all that is in the seven folders.
 func (c *ceremonyTest) folders() (all string) {
-	for _, path := range must.Get(filepath.Glob(c.path("s?/*"))) {
-		all += path + string(must.Get(os.ReadFile(path)))
+	for _, home := range must.Get(filepath.Glob(c.path("s?"))) {
+		must.Get(0, filepath.WalkDir(home, func(path string, f os.DirEntry, err error) error {
+			if all += path; err == nil && !f.IsDir() {
+				all += string(must.Get(os.ReadFile(path)))
+			}
+			return err
+		}))
 	}
 	return all
 }
