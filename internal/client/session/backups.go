@@ -10,6 +10,7 @@ type backupSet struct {
 	jitter   jitter
 	schedule *schedule
 	servers  *serverPool
+	entry    *entryChooser
 
 	isBackup  perLink[bool]
 	wasAsked  perServer[bool] // since the backups were last released, though the link may be gone
@@ -28,6 +29,7 @@ func (b *backupSet) choose() {
 	if !b.recordIsLate() || b.servers.entry == nil {
 		return
 	}
+	b.entry.onLateRecord()
 	b.notBefore = b.clock.after(b.jitter.between(b.period/2, b.period) + b.longTimeout)
 	b.release()
 	b.gotRecord = false

@@ -1,0 +1,25 @@
+# One liar had a client demote all five honest servers
+
+## How it showed
+
+A liar was a client's first choice. It called the client expired, which kept its link open beside the honest entry's. It then brought three records first, and the entry was demoted.
+After 27 rounds the client's first two choices were the liars.
+
+## Cause
+
+An entry was demoted for being outrun three times. But liars can have each record before any honest server.
+
+## Fix
+
+A record now counts against a server only if the record fell late while that server was the entry. No liar can make a record late at an honest entry.
+
+We first considered ignoring records that were not asked for. That leaves a liar who *was* asked: it lets a record fall late, steps back for an honest entry, and outruns that entry.
+
+## Cost
+
+None in bytes. An entry that hides records is demoted after three late ones, as before.
+
+## Test
+
+`TestALiarCannotHaveEveryHonestServerDemoted` and `TestAnEntryIsNotDemotedForRecordsThatWereLateAtAnother`, in `internal/client/session`. Both failed before the fix.
+They use scripted servers. The attack was not played with real ones.
