@@ -18,7 +18,8 @@ import (
 )
 
 // With factored tables a round's cut-off comes at this share of its window.
-const cutOff = 0.4
+// widestCutOff is that of the widest table. It lies in the window of the round before.
+const cutOff, widestCutOff = 0.195, -0.18
 
 // growCrowdAt makes the crowd 99 before that round, and 100 from then on.
 func (w *testFederation) growCrowdAt(round uint64) {
@@ -76,11 +77,15 @@ func TestCancellingAndStoppingLeavesNoText(t *testing.T) {
 func TestTrapCancellingDoesNotShowWhenTheClientSent(t *testing.T) {
 	t.Parallel()
 	for seed := range byte(4) {
-		for share, want := range map[float64][]uint64{cutOff - 0.001: nil, cutOff + 0.001: {3}} {
-			for _, s := range []testConfig{factored, withPage} {
+		widestWithPage := withPage
+		widestWithPage.widest = true
+		for s, cutOff := range map[testConfig]float64{
+			factored: cutOff, withPage: cutOff, widest: widestCutOff, widestWithPage: widestCutOff,
+		} {
+			for share, want := range map[float64][]uint64{cutOff - 0.001: nil, cutOff + 0.001: {3}} {
 				s.simulate(t, period, seed, func(w *testFederation) {
 					w.run()
-					w.until(3, 0.05)
+					w.until(3, cutOff-0.15)
 					id := w.post("perhaps")
 					w.until(3, share)
 					w.client.Cancel(id)

@@ -137,7 +137,7 @@ func TestTrapReadingCannotBeTurnedOn(t *testing.T) {
 func TestTrapOneCutOffForAll(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	for s, cutOff := range map[testConfig]float64{whole: 0.1, factored: 0.4} {
+	for s, cutOff := range map[testConfig]float64{whole: 0.1, factored: cutOff, widest: widestCutOff} {
 		for seed := range 2 * seeds() {
 			for _, delay := range []string{"none", "late terms", "restart"} {
 				for written, want := range map[float64]uint64{cutOff - 0.001: 4, cutOff + 0.001: 5} {
@@ -167,12 +167,13 @@ func TestTrapOneCutOffForAll(t *testing.T) {
 	}
 }
 
-// Each kind of table has its own times, and whole ones must not fail over eagerly.
+// Each kind of table has its own times, and no server loses its turn before a third of the time has gone.
 func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 	t.Parallel()
-	for s, want := range map[testConfig]struct{ first, last, again time.Duration }{
-		whole:    {3 * time.Second, 18 * time.Second, period / 7},
-		factored: {12 * time.Second, 21 * time.Second, 3500 * time.Millisecond},
+	const ms = time.Millisecond
+	for s, want := range map[testConfig]struct{ first, last time.Duration }{
+		whole:    {3000 * ms, 13500 * ms},
+		factored: {5850 * ms, 14850 * ms},
 	} {
 		s.simulate(t, period, 1, func(w *testFederation) {
 			const slack = 300 * time.Millisecond
@@ -185,7 +186,7 @@ func TestTrapWholeTablesKeepTheirOwnTimes(t *testing.T) {
 				times := w.offered[round]
 				moments = append(moments, times[0].Sub(w.deadline(round-1)))
 				for i := range 2 {
-					if gap := times[i+1].Sub(times[i]); (gap - want.again).Abs() > slack {
+					if gap := times[i+1].Sub(times[i]); (gap - w.deadline(round).Sub(times[0])/3).Abs() > slack {
 						t.Errorf("%v, round %d: offer %d came after %v", s, round, i+2, gap)
 					}
 				}

@@ -201,7 +201,7 @@ out; [the account of ordering](ordering.md#what-went-wrong) says why.
 | An entry hides one post from the digests | `TestTrapPostWithheldFromDigestsOrPosts` in record | the hash of the digests; separately, of the posts | a list with another post in its place was accepted |
 | Reading is turned on after posting | `TestTrapReadingCannotBeTurnedOn` | `Open` obeyed `Config.Read` | the client became a reader |
 | The time of sending shows the time of writing | `TestTrapOneCutOffForAll` | the cut-off; separately, the time of writing was not saved | a post written 30 ms too late made the round; then only after a restart |
-| Whole tables fail over as eagerly as factored ones | `TestTrapWholeTablesKeepTheirOwnTimes`, `TestTrapOneSlowBlockCausesNoSecondUpload` | both kinds had the factored times | a block of four seconds, or a thin uplink, caused a second upload |
+| Whole tables fail over as eagerly as factored ones | `TestTrapWholeTablesKeepTheirOwnTimes`, `TestTrapOneSlowBlockCausesNoSecondUpload` | both kinds had the factored times, as they then were | a block of four seconds, or a thin uplink, caused a second upload |
 | An entry chooses the round of a retry | `TestTrapAnEntryCannotChooseTheRoundOfARetry` | the wait for N+2 | round 4 in place of 5 when the entry did not hide the record |
 | A liar takes the entry's place from the one honest server of three | `TestTrapLiarsCannotEndTheFetchOfALateRecord` in internal/client/session | keeping the entry's link; this was a real fault | only the liars were followed |
 | After an outage, a lying entry is the only server that is asked for a late record | `TestTrapALateRecordIsAskedOfServersThatWereUnreachable`, there | ignoring back-offs; this was a real fault | the client asked nobody else |

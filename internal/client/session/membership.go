@@ -27,7 +27,7 @@ type membership struct {
 
 // enrol sends the enrolment, if a link's first Status calls the client unknown.
 func (m *membership) enrol(l *Link, first *wire.Status) {
-	if first.Standing == federation.Unknown && l.exchange == idle {
+	if first.Standing == federation.Unknown && !l.owesReply {
 		l.socket.Send(&wire.Enrol{Enrolment: m.enrolment})
 	}
 }
@@ -54,7 +54,7 @@ func (m *membership) confirmNumber(number uint32) {
 
 // rejoin asks a server that calls the client expired to take the client back.
 func (m *membership) rejoin(l *Link) {
-	if l.hasStanding(federation.Expired) && !*m.rejoinSent.of(l) && l.exchange == idle {
+	if l.hasStanding(federation.Expired) && !*m.rejoinSent.of(l) && !l.owesReply {
 		*m.rejoinSent.of(l) = true
 		l.socket.Send(&wire.Rejoin{RejoinRequest: federation.NewRejoinRequest(m.fed, m.key, l.status.Ticket)})
 	}

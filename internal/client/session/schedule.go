@@ -42,7 +42,7 @@ func (s *schedule) nextRound() *pendingRound { return s.round(s.next) }
 func (s *schedule) deadlineOf(r *pendingRound) time.Time { return s.clock.local(r.terms.Deadline) }
 
 // cutOffOf returns a round's cut-off by this machine's clock.
-func (s *schedule) cutOffOf(r *pendingRound) time.Time { return s.deadlineOf(r).Add(-s.cutOff) }
+func (s *schedule) cutOffOf(r *pendingRound) time.Time { return s.clock.local(s.cutOff(r.terms)) }
 
 // learnTerms adds a round. Its upload time is drawn before anything is known of its post.
 // If the terms come after that time, the client uploads as soon as it has built.
@@ -53,7 +53,7 @@ func (s *schedule) learnTerms(number uint64, terms record.Terms) {
 	}
 	r := &pendingRound{
 		number: number, terms: terms, learnedAt: s.clock.now,
-		uploadAt: terms.Deadline.Add(s.jitter.between(0, s.spread) - s.cutOff),
+		uploadAt: s.cutOff(terms).Add(s.jitter.between(0, s.spread)),
 		grace:    s.jitter.between(s.period/2, s.period*3/4),
 	}
 	s.rounds[number%2] = r

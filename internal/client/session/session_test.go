@@ -218,8 +218,9 @@ func TestOffersKeepTheirDistanceAtTheDeadline(t *testing.T) {
 		s := start()
 		*s.timing = timingFor(period, federation.Whole)
 		r := s.uploader.uploadTo(s.schedule.next)
-		if got := s.uploader.halfTimeLeft(r, s.schedule.deadlineOf(r.round)); got != want {
-			t.Errorf("at a period of %v they are %v apart, want %v", period, got, want)
+		r.round.terms.Deadline = s.time.Wall
+		if half, turn := s.uploader.halfTimeLeft(r), s.uploader.turn(r); half != want || turn != want {
+			t.Errorf("at a period of %v they are %v and %v apart, want %v", period, half, turn, want)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (r *reporter) status() Status {
 	// If both rounds are still open, the earlier one is shown.
 	for _, round := range []*pendingRound{r.schedule.round(r.schedule.next + 1), r.schedule.nextRound()} {
 		if round != nil && !r.clock.due(r.schedule.cutOffOf(round)) {
-			s.CutOff = round.terms.Deadline.Add(-r.cutOff)
+			s.CutOff = r.cutOff(round.terms)
 		}
 		if round != nil && !r.clock.due(r.schedule.deadlineOf(round)) {
 			s.Round, s.Terms = round.number, round.terms

@@ -80,7 +80,7 @@ func (t *textFinder) advance() {
 
 // sendRequests sends the requests that have waited for a link to be ready.
 func (t *textFinder) sendRequests(l *Link) {
-	if l.exchange != idle {
+	if l.owesReply {
 		return // nothing may come between an offer and its body
 	}
 	requests := t.requests.of(l)
