@@ -38,3 +38,6 @@ At a period of 30 s:
 
 `TestASlowLineIsNotKeptOutByItsOwnOffers` in `client` failed before the fix. It now also plays 20 kbit/s with the widest table, and 16 kbit/s with a width of 8,192.
 `TestTrapOneCutOffForAll` and `TestTrapCancellingDoesNotShowWhenTheClientSent` check the new cut-offs to 30 ms, the widest table's too.
+
+The drills `smoke`, `smoke-whole`, `jam`, `censors` and `stalls` passed on three cores. `steady` collapsed there twice, and its warm-up also collapsed without this fix: three cores are too few for it.
+`own-offers`, `dial-up-small` and `undertow` were not played.
