@@ -37,3 +37,7 @@ go build -o lw ./cmd/lanternwall && go test -tags slow -c ./drill/attack
 taskset -c 1-3 ./attack.test -test.v -test.run TestALiarsKeyUpdates -program ./lw -victim 0
 ```
 
+In one run with the fix, all five attacked rounds were published with the whole crowd, within 0.9 s of their close. The victim used 5.8 s of CPU a round, against 4.3 s without the attack.
+
+The drills `strangers`, `restart` and `exhaust` passed on four cores of a busy machine. `floods` needs six, and failed there both with the fix and without it.
+With it 228 submissions missed their round, and one client missed four in a row. Without it 173 did. That was one run each, so it does not show whether the fix matters.
