@@ -132,6 +132,9 @@ func newIdentity(cfg Config, inv *federation.Invitation) (*folder.Identity, erro
 		return nil, err
 	}
 	id, err := readIdentity(cfg.Folder, cfg.Passphrase)
+	if unlocked, noKey := readIdentity(cfg.Folder, ""); noKey == nil && neverReachedServers(cfg.Folder) {
+		id, err = unlocked, nil // this try may add a passphrase
+	}
 	if errors.Is(err, ErrNotJoined) {
 		id = new(folder.Identity)
 	} else if err != nil {

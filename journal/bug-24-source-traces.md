@@ -30,3 +30,6 @@ On a system that notes every read, the time of posting is on the file for up to 
 ## Test
 
 `TestThePostCommandLeavesNoTimeInTheFolder`, `TestAFailedJoinRemembersItsProxy`, `TestALockedFolderKeepsNoUnlockedKey` and `TestRoundsThatAClientSitsOutDoNotBeginTheNewcomersWait` each failed before its fix.
+
+The script `source.txtar` relied on the forgotten proxy. It now requires that the proxy is remembered, and then joins with `--proxy none`.
+It also caught a fault in the first fix: a second try could not add a passphrase.
