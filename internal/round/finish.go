@@ -16,7 +16,7 @@ const sumFile = "sum"
 // finish takes the round from its close to the bulletin. It returns early if
 // the round ends, as when the other servers publish it first.
 func (r *Round) finish() {
-	if r.Await(r.Alive, func() bool { return r.closed() && len(r.buckets) == len(r.Buckets) }) != nil {
+	if r.Await(r.Alive, func() bool { return r.Witnessed(ledger.FactClose) || r.Verdict != nil }) != nil {
 		return
 	}
 	r.MarkStage("closed")
@@ -51,9 +51,6 @@ func (r *Round) reportError(what string, err error) bool {
 // audit runs the steps up to the verdict, and votes for the verdict once the sum is on disk. With
 // the sum and the seeds, a server can finish a decided round however often it is restarted.
 func (r *Round) audit() error {
-	if err := r.Await(r.Undecided, func() bool { return r.Witnessed(ledger.FactClose) }); err != nil {
-		return err
-	}
 	done := r.Monitor.Auditing()
 	verdict, sum, err := r.table.Audit(r.Undecided)
 	done()

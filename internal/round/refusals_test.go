@@ -481,6 +481,8 @@ func TestTheSumIsServedOnlyAfterAVerdictToPublish(t *testing.T) {
 			s.close()
 			if test.verdict.Outcome != 0 {
 				s.decide(test.verdict)
+			} else {
+				s.witness(ledger.FactClose, five...)
 			}
 			if replies := s.request(&wire.WantSum{Round: number}); len(replies) != test.served {
 				s.T.Errorf("it sent %v", replies)

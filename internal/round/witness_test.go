@@ -93,15 +93,17 @@ func TestTrapNoTextIsOpenedUntilFiveLedgersHaveTheSameVerdict(t *testing.T) {
 func TestOnlyTheAuditThatFiveHaveNamedIsTakenAndServed(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		agreed, served := []byte("of five"), func() []wire.Message { return s.request(&wire.WantAudit{Round: number}) }
+		s.latency = time.Millisecond
 		s.close()
 		s.witness(ledger.FactClose, five...)
 		if replies := served(); replies != nil {
 			s.T.Errorf("with no audit, it sent %v", replies)
 		}
-		var got []byte
+		got := make(chan []byte, 1)
 		go s.round.Locked(func() {
 			s.round.SubmitAudit([]byte("its own"))
-			got, _ = s.round.AwaitAudit(s.round.Undecided)
+			result, _ := s.round.AwaitAudit(s.round.Undecided)
+			got <- result
 		})
 		s.quiesce()
 		s.log(ledger.Audited{Round: number, Hash: sha256.Sum256(agreed)}, five...)
@@ -109,18 +111,17 @@ func TestOnlyTheAuditThatFiveHaveNamedIsTakenAndServed(t *testing.T) {
 			s.T.Errorf("with another audit, it sent %v", replies)
 		}
 		s.Do(func() {
-			s.latency = time.Millisecond
 			s.replies = func(from int, _ wire.Message) []wire.Message {
 				return []wire.Message{&wire.Data{Bytes: map[int][]byte{2: []byte("false"), 3: agreed}[min(from, 3)]}}
 			}
 		})
 		s.quiesce()
 		s.WantLies("2 sum")
-		if s.witness(ledger.FactAudit, 2, 3, 4); got != nil {
+		if s.witness(ledger.FactAudit, 2, 3, 4); len(got) > 0 {
 			s.T.Fatal("it goes on to the tags of a round that only four ledgers have as audited")
 		}
-		if s.witness(ledger.FactAudit, 5); !slices.Equal(got, agreed) || len(served()) != 1 {
-			s.T.Errorf("it has %q, and serves %v", got, served())
+		if s.witness(ledger.FactAudit, 5); len(got) == 0 || !slices.Equal(<-got, agreed) || len(served()) != 1 {
+			s.T.Errorf("it lacks the audit of five, or serves %v", served())
 		}
 	})
 }
