@@ -26,6 +26,7 @@ An entry's queue for a peer still holds 15,000 forwards. Members can fill it onl
 ## Test
 
 `TestColludersCannotUseUpAnHonestEntrysForwards` uses seven servers, and takes three minutes. The victim now has its receipt in 0.2 s, where 3.5 s are allowed.
+It runs in real time, and needs free cores. It failed once while four other suites, one with browsers, shared its four cores: the log stalled for 4 s, and the control's own server declined its offer.
 The quick tests are `TestAnEntryForwardsOneUploadForEachClient` and `TestAPeerMayForwardForThreeRoundsAtOnceAndNoMore`.
 
 Two older tests uploaded twice as one client. `TestForwardSaysHowLongItTook` and `TestAnEntrySkipsOnlyThePeersThatHoldASubmission` now use another client for each upload.
