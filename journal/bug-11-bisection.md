@@ -26,6 +26,7 @@ Colluding clients can still cause one beforehand. That is another bug, `overfill
 ## Cost
 
 - One more block in every round that opens tags. Whole tables also take one more opening and one more synced file. The time at full size was not measured.
+  In the drill `traitors`, the median from close to cosignature rose from 1.7 s to 2.3 s. That is one run each, on five busy cores, and includes witnessing.
 - With three faults, a round that would have been given up now holds up the bulletin until one fault ends.
 - A new statement, a new request, a new last part of the snapshot, and new numbers for two steps of whole tables. All seven servers must switch together, and cannot switch back.
 
