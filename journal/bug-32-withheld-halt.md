@@ -10,12 +10,19 @@ A server that has published a round signs it no more, so its copy may have the o
 
 ## Fix
 
-A server that has the confirmed record fills the copy's gaps from its own texts. A copy that is still incomplete is ignored, as before. The kind of table plays no part.
+A server that has the unsigned record fills the copy's gaps from its own texts. The kind of table plays no part.
+
+A review found that this was not enough. If three operators withheld the post and the other two servers that had opened it were lost, nobody could fill the gap. The round was confirmed, so it could not be voided either.
+A server now also takes an incomplete copy once three peers have sent one. Two liars are too few.
+
+That alone would have let two liars and one such operator destroy a text. With two servers that lack the text they make five reports, and the others would then have erased their records.
+So a server now keeps its unsigned record, and nothing else of the round, until its own archive has the round.
 
 ## Cost
 
-One more parse of the record, for such a copy only.
+One more parse of the record, for such a copy only. A server that is behind keeps a published round's texts in one more file until it has caught up.
 
 ## Test
 
-`TestWithholdingTheNewestRoundDoesNotHaltTheBulletin`.
+`TestWithholdingTheNewestRoundDoesNotHaltTheBulletin` and `TestARoundWhoseTextIsWithheldWhereverItIsLeftDoesNotHaltTheBulletin` have real servers.
+`TestTrapOnlyThreePeersNoticesEndTheWaitForAText`, `TestTrapAServerKeepsItsTextsUntilItHasTheRound` and `TestOnlyTheRecordOutlastsErasureAndOnlyUntilTheArchiveHasIt` have the rules.

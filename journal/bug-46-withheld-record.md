@@ -11,6 +11,7 @@ Each server writes that file before the round is confirmed, and only deleted it 
 ## Fix
 
 The file is overwritten when its round is erased, and when it is replaced after a restart. `withhold` does so too, for a server that was stopped before it had erased the round.
+A review found two more paths: a half-written copy that a crash had left, and the erasure at the end of an era. Both overwrite now.
 The kind of table plays no part. As with keys, overwriting does not reach snapshots or the spare blocks of flash memory.
 
 ## Cost
@@ -20,3 +21,4 @@ One more synced write in each round, as long as its posts. That was not measured
 ## Test
 
 `TestAWithheldTextIsOverwrittenInTheUnsignedRecordToo` and `TestAWithheldTextIsErasedFromTheUnsignedRecordOfAStoppedServer`.
+`TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra` has the two later paths.

@@ -24,7 +24,7 @@ var defences = []defence{
 			"r.sum = sum; r.Spawn(func() { r.write(sumFile, sum) })"},
 	}, schedules, "voting: .* before its sum is on disk"},
 	{"simulation/erasure", []edit{
-		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor+1)"},
+		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor, next)", "h.Disk.Erase(ctx, floor+1, next)"},
 	}, schedules, "erasure: .* before it is published"},
 	{"simulation/texts", []edit{
 		{"internal/round/finish.go",
@@ -41,11 +41,11 @@ var defences = []defence{
 	}, schedules, "share of the tags .* while the round can still be given up"},
 	{"simulation/record", []edit{
 		{"internal/round/texts.go",
-			"return r.write(recordFile, encoded)",
-			"r.Spawn(func() { r.write(recordFile, encoded) }); return nil"},
+			"return r.write(RecordFile, encoded)",
+			"r.Spawn(func() { r.write(RecordFile, encoded) }); return nil"},
 	}, schedules, "voting: .* before its record is on disk"},
 	{"simulation/no-erasure", []edit{
-		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor)", "h.Disk.Erase(ctx, floor-1)"},
+		{"internal/round/manager.go", "h.Disk.Erase(ctx, floor, next)", "h.Disk.Erase(ctx, floor-1, next)"},
 	}, schedules, "erasure: .* keeps files"},
 	{"simulation/keys", []edit{
 		{"internal/round/keys.go", "keys.Erase(ctx, k.serial, k.inUse)", "keys.Erase(ctx, k.serial, nil)"},

@@ -46,14 +46,14 @@ func (mgr *Manager) run(ctx context.Context) {
 	h := mgr.h
 	var tasks task.Group
 	h.retryEachPeer(ctx, &tasks, 5*Tick, func(from int) bool { return h.catchUp(ctx, from) })
-	var erased, reported uint64
+	var erasedFloor, erasedNext, reported uint64
 	h.Until(ctx, &h.hostChanged, func() bool {
 		views, next, floor := h.ledgerRounds(), h.Archive.NextRound(), h.firstUnpublished()
-		if floor > erased {
-			erased = floor
+		if floor > erasedFloor || next > erasedNext {
+			erasedFloor, erasedNext = floor, next
 			h.Start(&tasks, func() {
 				mgr.endRoundsBefore(floor)
-				h.Unlocked(func() { h.Disk.Erase(ctx, floor) }) // also what an earlier run left
+				h.Unlocked(func() { h.Disk.Erase(ctx, floor, next) }) // also what an earlier run left
 			})
 		}
 		// Acting on an old ledger would be safe, since it is a prefix of the current ledger, but it

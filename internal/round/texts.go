@@ -12,7 +12,8 @@ import (
 // This file takes a round from its verdict to the record that this server may sign.
 // See "Confirming or voiding a round" in docs/protocol.md.
 
-const recordFile = "record"
+// RecordFile has the unsigned record, with every text in the clear.
+const RecordFile = "record"
 
 // finalRecord returns the one record that the ledger allows a decided round to have.
 func (r *Round) finalRecord() (*record.Record, error) {
@@ -69,7 +70,7 @@ func (r *Round) fetchRecord(ctx context.Context) {
 	}
 	hash := r.RecordHash
 	request := &wire.WantRecord{Round: r.Number}
-	encoded := r.fetch(ctx, recordFile, request, record.MaxRound, LieRound, func(b []byte) (matches bool) {
+	encoded := r.fetch(ctx, RecordFile, request, record.MaxRound, LieRound, func(b []byte) (matches bool) {
 		r.Unlocked(func() { matches = sha256.Sum256(b) == hash })
 		return matches
 	})
@@ -85,11 +86,11 @@ func (r *Round) saveRecord(encoded []byte, hash [32]byte) error {
 	}
 	r.record, r.recordHash = encoded, hash
 	r.Changed.Broadcast()
-	return r.write(recordFile, encoded)
+	return r.write(RecordFile, encoded)
 }
 
 // hasTexts reports whether this server has opened the posts, in this run or an earlier one.
-func (r *Round) hasTexts() bool { return r.record != nil || r.read(recordFile) != nil }
+func (r *Round) hasTexts() bool { return r.record != nil || r.read(RecordFile) != nil }
 
 func (r *Round) hasConfirmedRecord() bool { return r.Confirmed() && r.recordHash == r.RecordHash }
 

@@ -38,10 +38,55 @@ func TestALiarsNoticeNeitherDestroysATextNorStalls(t *testing.T) {
 			})
 			s.log(ledger.Published{Round: number}, five...)
 			time.Sleep(time.Minute)
-			if got := must.Get(record.ParseRound(must.Get(s.archive.Bytes(number)))); got.Complete() != honest {
+			if got := s.stored(); got.Complete() != honest {
 				s.T.Errorf("it has stored %v", got.Posts)
 			}
 			s.WantLies()
 		})
 	}
+}
+
+// stored returns the round under test as the archive has it.
+func (s *testServer) stored() *record.Round {
+	return must.Get(record.ParseRound(must.Get(s.archive.Bytes(number))))
+}
+
+// One of three peers is honest, so no complete copy may be left.
+func TestTrapOnlyThreePeersNoticesEndTheWaitForAText(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		less := &wire.Round{Bytes: s.bulletin.Without(s.bulletin.Publish("the text"), "a court order", 1).Bytes()}
+		s.decide(toPublish)
+		for _, from := range []int{2, 3} {
+			s.feed(from, less)
+		}
+		if time.Sleep(time.Minute); s.archive.NextRound() != number {
+			s.T.Fatal("two peers made it give up the text")
+		}
+		s.feed(4, less)
+		if time.Sleep(time.Minute); s.archive.NextRound() == number {
+			s.T.Error("it waits for a text that may be nowhere")
+		}
+	})
+}
+
+// Two liars, one operator who withholds and two servers without the text make five reports.
+func TestTrapAServerKeepsItsTextsUntilItHasTheRound(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		whole := s.bulletin.Publish("the text")
+		less := s.bulletin.Without(whole, "a court order", 1)
+		s.decide(toPublish)
+		s.Do(func() { s.Files["record"] = whole.Record.Marshal() })
+		s.log(ledger.Published{Round: number}, five...)
+		s.Do(func() {
+			s.replies = func(int, wire.Message) []wire.Message { return []wire.Message{&wire.Round{Bytes: less.Bytes()}} }
+		})
+		if time.Sleep(time.Minute); !s.stored().Complete() {
+			s.T.Error("it has lost the text")
+		}
+		s.Do(func() {
+			if s.Files["record"] != nil {
+				s.T.Error("it keeps the unsigned record of a round that it has")
+			}
+		})
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/update"
@@ -101,11 +102,13 @@ func (f fakeDisk) Read(round uint64, file string) []byte {
 	return slices.Concat(f.disk.files[fileName{round, file}]...)
 }
 
-func (f fakeDisk) Erase(ctx context.Context, floor uint64) error {
+func (f fakeDisk) Erase(ctx context.Context, floor, next uint64) error {
 	f.w.checkErase(f.server, floor)
 	return f.sync(ctx, 1, func(int) {
 		f.erased = max(f.erased, floor)
-		maps.DeleteFunc(f.disk.files, func(name fileName, _ [][]byte) bool { return name.round < floor })
+		maps.DeleteFunc(f.disk.files, func(name fileName, _ [][]byte) bool {
+			return name.round < floor && (name.round < next || name.name != round.RecordFile)
+		})
 	})
 }
 

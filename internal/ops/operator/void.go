@@ -34,7 +34,7 @@ func voidProgress(s *health.Status, number uint64) (sentence string, done bool) 
 	case number < s.NextRound:
 		return fmt.Sprintf("Round %d has ended. The bulletin shows whether it was voided or published.", number), true
 	case round.Stage == health.Voided:
-		return fmt.Sprintf("Carried: round %d is voided. Its senders will send their posts again.", number), true
+		return fmt.Sprintf("Carried: round %d is voided. Each of its posts goes again only if its sender says so.", number), true
 	case round.Stage == health.Confirmed:
 		return fmt.Sprintf("Nothing to vote on: five servers have opened round %d, so it can only be published.",
 			number), true

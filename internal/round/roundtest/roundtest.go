@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -209,8 +210,16 @@ func (h *Host) Read(n uint64, file string) (data []byte) {
 	return data
 }
 
+func (h *Host) Erase(_ context.Context, floor, next uint64) error {
+	h.Do(func() {
+		maps.DeleteFunc(h.Files, func(file string, _ []byte) bool {
+			return Round < floor && (Round < next || file != round.RecordFile)
+		})
+	})
+	return nil
+}
+
 func (h *Host) Write(context.Context, uint64, string, []byte) error { return nil }
-func (h *Host) Erase(context.Context, uint64) error                 { return nil }
 func (h *Host) Failing() bool                                       { return false }
 
 // The monitor.

@@ -166,6 +166,7 @@ func EraseErasBefore(path string, era int) error {
 	}
 	err = errors.Join(
 		keys.Erase(math.MaxUint64, nil),
+		eraseRounds(path, math.MaxUint64, math.MaxUint64),
 		durable.Remove(filepath.Join(path, roundsDir)),
 		durable.Remove(filepath.Join(path, LogDir)),
 	)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/lanternwall/lanternwall/internal/sys/durable"
@@ -22,6 +23,7 @@ type RoundFiles struct {
 	dir      *Dir
 	identity ed25519.PrivateKey // the secret that [spool.Open] needs
 	spools   sync.Map           // a *spool.Spool for each fileName that has been loaded
+	erasing  sync.Mutex
 }
 
 // RoundFiles returns the files of the unpublished rounds, for the server with that identity key.
@@ -62,6 +64,9 @@ func (f *RoundFiles) Write(ctx context.Context, round uint64, file string, data 
 			return err
 		}
 		path := f.path(round, file)
+		if err := shred(path + ".new"); err != nil { // left by a crash; WriteFile would only truncate it
+			return err
+		}
 		return durable.Shred(path, func() error { return durable.WriteFile(path, data) })
 	})
 }
@@ -73,35 +78,63 @@ func (f *RoundFiles) Read(round uint64, file string) []byte {
 
 func (f *RoundFiles) Failing() bool { return f.dir.Err() != nil }
 
-func (f *RoundFiles) Erase(ctx context.Context, floor uint64) error {
+func (f *RoundFiles) Erase(ctx context.Context, floor, next uint64) error {
 	for name := range f.spools.Range {
 		if name.(fileName).round < floor {
 			f.spools.Delete(name)
 		}
 	}
 	return f.dir.Retry(ctx, func() error {
-		parent := f.dir.Path(roundsDir)
-		folders, err := os.ReadDir(parent)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		for _, folder := range folders {
-			if n, parseErr := strconv.ParseUint(folder.Name(), 10, 64); parseErr == nil && n < floor {
-				err = errors.Join(err, EraseTexts(f.dir.Path(""), n), durable.Remove(filepath.Join(parent, folder.Name())))
-			}
-		}
-		return err
+		f.erasing.Lock()
+		defer f.erasing.Unlock()
+		return eraseRounds(f.dir.Path(""), floor, next)
 	})
 }
 
-// EraseTexts deletes and overwrites the unsigned record of a published round, in the data folder at
-// path. That file has every text in the clear, and an operator may have to withhold one.
-func EraseTexts(path string, round uint64) (err error) {
-	for _, file := range []string{"record", "record.new"} { // the second is left by a crash
-		file = filepath.Join(path, roundDir(round), file)
-		if info, absent := os.Lstat(file); absent == nil && info.Mode().IsRegular() {
-			err = errors.Join(err, durable.Shred(file, func() error { return durable.Remove(file) }))
+// eraseRounds is [RoundFiles.Erase] for the data folder at path.
+func eraseRounds(path string, floor, next uint64) error {
+	parent := filepath.Join(path, roundsDir)
+	folders, err := os.ReadDir(parent)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range folders {
+		folder := filepath.Join(parent, entry.Name())
+		switch n, parseErr := strconv.ParseUint(entry.Name(), 10, 64); {
+		case parseErr != nil || n >= floor:
+		case n < next || !isFile(filepath.Join(folder, recordFile)):
+			err = errors.Join(err, EraseTexts(path, n), durable.Remove(folder))
+		default:
+			files, listErr := os.ReadDir(folder)
+			err = errors.Join(err, listErr)
+			for _, file := range files {
+				if !strings.HasPrefix(file.Name(), recordFile) {
+					err = errors.Join(err, durable.Remove(filepath.Join(folder, file.Name())))
+				}
+			}
 		}
 	}
 	return err
+}
+
+// recordFile is round.RecordFile.
+const recordFile = "record"
+
+// EraseTexts deletes and overwrites the unsigned record of a published round, in the data folder at
+// path. That file has every text in the clear, and an operator may have to withhold one.
+func EraseTexts(path string, round uint64) error {
+	file := filepath.Join(path, roundDir(round), recordFile)
+	return errors.Join(shred(file), shred(file+".new")) // the second is left by a crash
+}
+
+func shred(path string) error {
+	if !isFile(path) {
+		return nil
+	}
+	return durable.Shred(path, func() error { return durable.Remove(path) })
+}
+
+func isFile(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Mode().IsRegular()
 }

@@ -2,9 +2,14 @@ package datadir
 
 import (
 	"bytes"
+	"io"
+	"os"
+	"runtime"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/round"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
 // A round cuts its records up without looking at their length.
@@ -16,5 +21,43 @@ func TestARoundGetsOnlyRecordsOfItsSize(t *testing.T) {
 	records, err := dir.RoundFiles(identity).Load(t.Context(), 5, "held", 3)
 	if got := string(bytes.Join(records, []byte(" "))); got != "one two" || err != nil {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestOnlyTheRecordOutlastsErasureAndOnlyUntilTheArchiveHasIt(t *testing.T) {
+	files := (&Dir{path: t.TempDir()}).RoundFiles(nil)
+	for _, name := range []fileName{{4, round.RecordFile}, {5, round.RecordFile}, {5, "held"}, {6, "held"}, {7, "held"}} {
+		must.Get(0, files.Write(t.Context(), name.round, name.file, []byte("data")))
+	}
+	must.Get(0, files.Erase(t.Context(), 7, 5))
+	for name, want := range map[fileName]bool{{4, ""}: false, {5, round.RecordFile}: true, {5, "held"}: false, {6, ""}: false, {7, "held"}: true} {
+		if _, err := os.Stat(files.path(name.round, name.file)); (err == nil) != want {
+			t.Errorf("%v should be left: %v; its error is %v", name, want, err)
+		}
+	}
+	must.Get(0, files.Erase(t.Context(), 7, 6))
+	if _, err := os.Stat(files.path(5, "")); err == nil {
+		t.Error("round 5 is in the archive, and still has a folder")
+	}
+}
+
+// An open file stands for the blocks that deleting or truncating it frees.
+func TestTextsAreOverwrittenAfterACrashAndAtTheEndOfAnEra(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows cannot remove an open file")
+	}
+	const text = "an unlawful text"
+	for file, act := range map[string]func(*RoundFiles) error{
+		round.RecordFile + ".new": func(f *RoundFiles) error { return f.Write(t.Context(), 5, round.RecordFile, nil) },
+		round.RecordFile:          func(f *RoundFiles) error { return EraseErasBefore(f.dir.path, 1) },
+	} {
+		files := (&Dir{path: t.TempDir()}).RoundFiles(nil)
+		must.Get(0, files.Write(t.Context(), 5, file, []byte(text)))
+		old := must.Get(os.Open(files.path(5, file)))
+		defer old.Close()
+		must.Get(0, act(files))
+		if left := must.Get(io.ReadAll(old)); !bytes.Equal(left, make([]byte, len(text))) {
+			t.Errorf("%s was not overwritten, and has %q", file, left)
+		}
 	}
 }
