@@ -23,6 +23,7 @@ The mark is in the snapshot, and follows from the record. So after a crash the c
 The servers' part:
 
 - `vote void` refuses on a server that has opened the texts, in this run or an earlier one. Its `status` says that it has them.
+- A vote to void cannot be taken back. So liars can add their two votes after the voters have opened the texts. The posts are then kept, as after any void.
 - Once a server has seen the void, its feed sends no share, not even one that was released before.
 - The operators' guide asked for three servers that lack a seed, and two of those could be the liars. It now asks for five. The network cannot fake that, because three honest servers had every seed.
 

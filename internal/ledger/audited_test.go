@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -125,5 +126,23 @@ func TestTrapAFactsHashCoversAllOfTheFact(t *testing.T) {
 				t.Errorf("with a fork in %s, fact %d is known: %v, and differs: %v", name, f, known, a != b)
 			}
 		}
+	}
+}
+
+// Programs with the protocol lanternwall/v1 skip Audited, but a lying proposer can put it in their
+// blocks. At the upgrade one server starts from a snapshot that such a program took after the block.
+// Another had stopped a little sooner, and so applies the block with this program.
+func TestStatementsPlantedBeforeAnUpgradeDoNotSplitTheLedger(t *testing.T) {
+	knownbug.Mark(t, "planted-audit")
+	w := closedLedgerOf(t, factored)
+	ahead, behind := must.Get(Restore(w.fed.Federation, w.Snapshot())), w.Ledger
+	ahead.Apply(w.clock, nil)
+	behind.Apply(w.clock, from(audited, 6, 7))
+	for _, l := range []*Ledger{ahead, behind} {
+		l.Apply(w.clock, from(audited, 1, 2, 3))
+		l.Apply(w.clock, from(GiveUp{2}, 3, 4, 5, 6, 7))
+	}
+	if !bytes.Equal(ahead.Snapshot(), behind.Snapshot()) {
+		t.Error("one server has given the round up, and the other never will")
 	}
 }
