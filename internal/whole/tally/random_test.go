@@ -99,11 +99,7 @@ func TestOpenedValuesLookRandom(t *testing.T) {
 			res := w.audit()
 			res.expectSteps(Coin, Claims, Buckets, Groups, Ciphertext, Tags)
 			for _, step := range res.steps() {
-				v := res.opened[step].Secret()
-				if step == Tags { // before these is a third of the ciphertext
-					v = v[w.scheme.FragmentLen():]
-				}
-				vectors[step] = append(vectors[step], v)
+				vectors[step] = append(vectors[step], res.opened[step].Secret())
 			}
 		}
 		for step, vectors := range vectors {
