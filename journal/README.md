@@ -79,3 +79,46 @@ Three files are not decisions:
 - [traps.md](traps.md) lists each attack on the obvious build, its test, and how that failed without the defence.
 - [cometbft-report.md](cometbft-report.md) is a draft, not yet sent, of what we found in CometBFT, for its maintainers.
 - [next.md](next.md) says what we would do next about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.
+
+## The bugs
+
+A review of commit b1f8cdc found 48 bugs, and numbered them. Higher numbers were found while those were mended.
+Each file says how the bug showed, its cause, the fix, its cost and its test. A number without a file has not been worked on yet. [The README](../README.md#known-issues) lists what is open.
+
+| bug | what happened |
+| --- | --- |
+| [1](bug-01-restart-fork.md) | A plain restart lost a lock, and two liars then forked the log |
+| [2](bug-02-second-history.md) | Servers with empty or old disks signed a second bulletin |
+| [3](bug-03-long-height.md) | A restart in a long height deleted a server's votes |
+| [4](bug-04-lost-votes.md) | A wiped server voted again on a block that the others could decide alone |
+| [5](bug-05-stale-answers.md) | A server answered readers before it had caught up |
+| [6](bug-06-old-folder.md) | A client whose folder was restored or copied keeps its posts, and asks |
+| [7](bug-07-folder-damage.md) | Damage to a client's folder went unnoticed |
+| [8](bug-08-era-file.md) | One damaged bit in era.toml erased a server's sound keys, seeds and votes |
+| [9](bug-09-unsound-reading.md) | `verify` passed an altered file, and `read` passed over a fork |
+| [10](bug-10-folder-syncs.md) | Some names were relied on before they were synced |
+| [11](bug-11-bisection.md) | Two servers could name a sender while a third was down |
+| [12](bug-12-forked-coin.md) | One server on a forked ledger gave two liars every sender of a round |
+| [13](bug-13-voided-post.md) | A post from a voided round goes again only on its owner's word |
+| [14](bug-14-retry-round.md) | Whoever timed a record chose the round of a retry |
+| [15](bug-15-far-expiry.md) | One server's vote could end `status` and all voting |
+| [16](bug-16-key-updates.md) | A liar or a few members could use up a server's processor below the level of messages |
+| [17](bug-17-slow-subscriber.md) | A peer that read slowly kept published rounds, and their seeds, in memory |
+| [18](bug-18-forward-budget.md) | Colluding members could use up an honest entry's forwards |
+| [19](bug-19-herding.md) | One liar had a client demote all five honest servers |
+| [23](bug-23-retired-keys.md) | A retired server kept its keys, and said that it had overwritten them |
+| [24](bug-24-source-traces.md) | A source left four kinds of trace |
+| [29](bug-29-own-offers.md) | A client on a slow line was kept out of every round by its own offers |
+| [30](bug-30-kept-out.md) | Two censors kept chosen clients out of a round |
+| [32](bug-32-withheld-halt.md) | Withholding a post of the newest round could halt the bulletin |
+| [36](bug-36-paused-clock.md) | After its machine was paused, a client said "Connected" and never took part again |
+| [37](bug-37-page-after-sleep.md) | After sleep, the page said that Lanternwall had stopped |
+| [38](bug-38-sent-shown-waiting.md) | After a restart, a post that had left was shown as waiting |
+| [40](bug-40-cancel-blocked.md) | A frozen terminal kept a post from being cancelled, and `post` could wait for ever |
+| [43](bug-43-client-stuck.md) | A client leaked sockets, and can still be stuck on old addresses or an old key |
+| [45](bug-45-false-status.md) | `status` said three things that were false |
+| [46](bug-46-withheld-record.md) | A withheld text was not overwritten in the unsigned record |
+| [47](bug-47-search-case.md) | Search missed some Greek and Turkish words |
+| [new](bug-new-damaged-vote.md) | A damaged vote passed for a torn end |
+| [new](bug-new-head-in-offer.md) | A client shows a server no head between an offer and its body |
+| [new](bug-new-versions.md) | Programs with different rules would have disagreed in silence |
