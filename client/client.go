@@ -90,6 +90,8 @@ type Client struct {
 	started        atomic.Bool
 	sent, received atomic.Int64
 
+	unsent uint64 // see [session.Queue]; only Run's goroutine uses it
+
 	writeMu sync.Mutex // is held for a write of the outbox file, and taken before mu
 
 	// mu is never held across I/O. Goroutines other than Run's change state only to add, cancel,
@@ -127,6 +129,7 @@ func Open(cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c.state.Outbox.Start(random())
+	c.unsent = c.state.Outbox.Unused()
 	proxy := cmp.Or(cfg.Proxy, id.Proxy)
 	if c.dial, err = dialer(cfg.Dial, proxy); err != nil {
 		return nil, err

@@ -170,6 +170,7 @@ type queue struct {
 }
 
 func (q *queue) Unused() uint64 { return q.state.Outbox.Unused() }
+func (q *queue) Unsent() uint64 { return q.unsent }
 
 func (q *queue) Build(
 	round uint64, terms record.Terms, cutOff time.Time, client uint32,
@@ -195,7 +196,7 @@ func (q *queue) Build(
 		q.state.Outbox.SatOut(round)
 		return nil, err
 	}
-	q.posts[round%2] = PostID(post.ID)
+	q.posts[round%2], q.unsent = PostID(post.ID), round+1
 	q.events.add(Event{Kind: Sent, Post: q.posts[round%2], Round: round})
 	return body, nil
 }
@@ -226,13 +227,16 @@ func (q *queue) Settle(res session.Result) {
 	q.events.add(e)
 }
 
+// CopyFound writes the outbox at once, with posts or without, because after a crash the copy might
+// not be found again. If that write fails, the write before the next header keeps the posts.
 func (q *queue) CopyFound() {
 	q.mu.Lock()
-	defer q.mu.Unlock()
 	q.events.add(Event{Kind: CopyFound})
 	for _, id := range q.state.Outbox.KeepAll() {
 		q.events.add(Event{Kind: Kept, Post: PostID(id), Why: whyKept[Copied]})
 	}
+	q.mu.Unlock()
+	q.save()
 }
 
 func (q *queue) filled(r *record.Record) {

@@ -39,6 +39,15 @@ None of this was measured with a large crowd.
 In the simulation and the drill, liars now claim a copy, and no client may believe them.
 `TestAnOlderLogReplaysToTheSameState` replays the vectors of the last program without admissions.
 
+## What a review found
+
+Both faults published a post twice, and each test failed before its fix.
+
+- A round whose write failed counted as the folder's own. A copy that ran while the disk was full was never looked for.
+  Now only a header that could leave counts. A client with a full disk therefore asks three servers, about every second round. See `TestACopyIsFoundThatRanWhileTheDiskWasFull`.
+- Posts were kept only in memory until the next round's write. If the copy was known only by its header's hash, a crash in that time set them free, after the owner had been told that they were kept.
+  Now finding a copy writes the outbox, with posts or without. See `TestACopyThatWasFoundIsNotForgottenInACrash`.
+
 ## What stays open
 
 Two copies make a header for the same round. One is admitted with the post, and stops. The other is cut off or crashes for the rest of that round, and is back for the next.

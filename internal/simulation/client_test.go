@@ -141,6 +141,7 @@ func (s *socket) Send(messages ...wire.Message) {
 }
 
 func (s *clientRun) Unused() uint64 { return s.outbox.Unused() }
+func (s *clientRun) Unsent() uint64 { return s.outbox.Unused() }
 
 // A spyEncoder is an encoder that records the roots and seeds, which a client overwrites.
 type spyEncoder struct {

@@ -41,7 +41,9 @@ func (c *copyFinder) onStatus(l *Link) {
 
 // onBuild notes the header that the client has made for a round, if it made one.
 func (c *copyFinder) onBuild(round uint64, id receipt.SubmissionID) {
-	c.own[round%2], c.hasBuilt, c.found = id.In(round), true, false
+	if c.queue.Unsent() > round {
+		c.own[round%2], c.hasBuilt, c.found = id.In(round), true, false
+	}
 }
 
 // reportsCopy reports whether a server names an admission that was not this folder's.
@@ -51,7 +53,7 @@ func (c *copyFinder) reportsCopy(p *peer) bool {
 		return false
 	}
 	own := c.own[report.Last.Round%2]
-	return report.Last.Round >= c.queue.Unused() || own.Round == report.Last.Round && own != report.Last
+	return report.Last.Round >= c.queue.Unsent() || own.Round == report.Last.Round && own != report.Last
 }
 
 // clears reports whether a server knows of no copy, and is recent enough to speak for the time before a round.
@@ -67,9 +69,9 @@ func (c *copyFinder) countClearing(round uint64) int {
 // allows reports whether the client may make a header for a round. It must not before it knows,
 // because its own admission would replace the copy's in the ledger.
 func (c *copyFinder) allows(round uint64) bool {
-	unused, eraBegan := c.queue.Unused(), c.fed.LastSuccession().First
-	followsOn := c.hasBuilt && round <= unused
-	opensEra := round == eraBegan+2 && unused >= eraBegan // the two rounds before it admit nobody
+	unsent, eraBegan := c.queue.Unsent(), c.fed.LastSuccession().First
+	followsOn := c.hasBuilt && round <= unsent
+	opensEra := round == eraBegan+2 && unsent >= eraBegan // the two rounds before it admit nobody
 	return followsOn || opensEra || c.found || c.countClearing(round) >= MinAgreeing
 }
 

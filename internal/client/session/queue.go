@@ -11,6 +11,8 @@ import (
 type Queue interface {
 	// Unused returns the first round for which no header has been made.
 	Unused() uint64
+	// Unsent is like Unused, but a Build that has failed since the start does not move it.
+	Unsent() uint64
 	// Build uses up a round, and returns the round's only submission once that is durable.
 	// A post that was not written before the cut-off stays out of the submission.
 	Build(round uint64, terms record.Terms, cutOff time.Time, client uint32) (*submission.Submission, error)
