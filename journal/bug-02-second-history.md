@@ -15,7 +15,7 @@ A starting server took any four reports for the state of the log. It could not t
 
 [The protocol](../docs/protocol.md#coming-back) has the rules. They use five kinds of evidence.
 
-- **A permit.** Only a new key, or a sound server that leaves an era, may begin a log. The permit is in `data/`, so no backup has it and a wipe takes it.
+- **A permit.** Only a new key, or a sound server that leaves an era, may begin a log. The permit is in `data/`, so the guide's backup lacks it and a wipe takes it.
 - **A mark.** The file `progress`, beside `data/`, has the last saved height. A server does not sign more than a block below it.
 - **Three sound peers.** A server that knows of a loss needs them, or else reports from all six.
 - **Time.** Servers that have all just started wait four periods for the missing ones.
@@ -23,12 +23,21 @@ A starting server took any four reports for the state of the log. It could not t
 
 A folder from before this change has a log and no mark. It counts as sound, and gets its mark at the first start. A read-only home gets a warning, and has no mark.
 
+## A hole in the first fix
+
+A server that fetched a block beyond the tip that it had noted skipped every rule. Five homes from backups heard each other first, and noted a tip of 0.
+Then came one server that had been away. The five fetched its old log, took that for progress, and forked. `TestALateServerWithAnOldLogReleasesNoEmptyDisks` showed it.
+Now a lost server raises its note, and stays lost, until it can tell where the log ends.
+
+The note also left out the server's own height. So a server with no mark, one block ahead of its peers, signed at once. `TestOnesOwnBlockIsNoSignThatOthersDecide` covers that.
+
 ## What stays open
 
 Take two stories. In the first, servers 1 and 2 die for good, and the other five lose power. In the second, 1 to 5 go on and publish a round. Then all stop, and the whole machines of 3, 4 and 5 go back to that earlier moment.
 Servers 3 to 7 hold the same bytes in both. If 1 and 2 are down and no client connects, they also receive the same messages. They must start in the first story, so they start in the second. No rule can prevent that.
 
 Old data beside a read-only home is the same case. So are five homes restored from backups, beside two servers that were away: all seven are heard, and the best log is an old one.
+A copy of a whole home from before its first start has the permit. Five such copies look like a founding with two servers missing. The backup in the guide has no permit.
 A client holds its newest round only in memory, so one that has restarted shows nothing.
 
 ## Cost

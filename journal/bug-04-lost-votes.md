@@ -15,10 +15,20 @@ A server now knows when it is lost: see [bug 2](bug-02-second-history.md). It sa
 The wait ends after eight periods without a block. Otherwise two liars who only claim to be well could stop five honest servers for good.
 Two liars can also fall silent, which looks like two dead servers, and then the lost server is needed and votes. So two liars beside a lost disk are still three faults for that one block.
 
+The first fix let all lost servers step in at once. In a fault run, three were rolled back beside four sound ones, and all three contradicted their votes. One was needed, and three can fork the log.
+Now they step in by their numbers. A lost server counts a lost peer with a lower number as one that will vote.
+
+## What stays open
+
+A server that is needed may still contradict a vote. Say that two servers are dead, and that only they received the vote. No running server can tell whether it was cast, and the log cannot go on unless the lost server signs.
+One or two such servers are within the two faults that the log allows. Five lost disks need three of them, and are not.
+A server could first ask its peers for its lost votes. That would make the case rarer, and was not tried. `TestANeededServerSignsNoStepAgain` is marked `needed-lost-vote`.
+
 ## Cost
 
-A lost server that is needed waits two seconds. If two peers claim to be sound and do not vote, the log stalls for eight periods.
+A lost server that is needed waits two seconds. If two peers claim to be sound and do not vote, the log stalls for eight periods. So it does if a lost server whose turn it is cannot vote.
 
 ## Test
 
 `TestAServerThatLostItsVotesLetsTheOthersDecide` tries an empty disk, an old one, and deleted and corrupt votes. `TestWhenAStartingServerMaySign` has each rule.
+`TestNoMoreLostServersVoteThanAreNeeded` wipes three.

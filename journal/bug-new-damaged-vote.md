@@ -14,6 +14,9 @@ And a damaged length led the reader past the records that followed.
 
 Each write now ends with a short record that holds no vote. After a bad record, the reader looks for an intact one at every byte.
 
+Damage between two locks uncovered the older one, whose block a rewritten file no longer has. The signer then refused every prevote, and with two servers silent the log could stall.
+Now a server that has lost votes drops a lock that has no block. It is then no worse than a server with an empty disk.
+
 ## Cost
 
 About 30 bytes for each signature. The time was not measured.
@@ -21,7 +24,9 @@ About 30 bytes for each signature. The time was not measured.
 A liar can put such a record inside a block. If the write of that block is torn, the server reports damage where there is none, and waits as after a loss.
 
 A file that is cut short, or whose whole end is overwritten, still looks like an append that never finished. Nothing in the file can tell the two apart.
+Nor can the mark of progress, which has only the height. A mark for each signature could, at twice the synced writes. That was not tried.
 
 ## Test
 
 `TestNoChangedBitLosesAVoteUnnoticed`. It also cuts the file at every byte, and demands no report.
+`TestDamageBetweenTwoLocksDoesNotSilenceAServer` has the older lock. `TestVotesThatAreCutShortAreMissed` is marked `votes-cut-short`.

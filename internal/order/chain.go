@@ -147,6 +147,9 @@ func (c *chain) load() error {
 		c.progress.lost.Store(true)
 	}
 	c.progress.load(c.state.LastBlockHeight, from == nil)
+	if c.progress.lost.Load() {
+		c.wal.dropLocksWithoutBlocks()
+	}
 	if h := c.state.LastBlockHeight; from == nil || h > from.state.LastBlockHeight && h%c.cfg.SnapshotEvery == 0 {
 		c.takeSnapshot(c.head().commit)
 	}

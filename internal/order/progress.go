@@ -24,7 +24,7 @@ const lostFile = "lost"
 type progress struct {
 	cfg  *Config
 	lost atomic.Bool // any goroutine may read it
-	// forgotten is the last height that lost votes can have been for. It is unknown until peers report.
+	// forgotten is the last height that lost votes can have been for. It is unknown until enough peers report.
 	forgotten int64
 
 	marked     [2]int64 // the heights in the mark's two slots

@@ -31,7 +31,7 @@ func (e *engine) resume(b *ballot) error {
 			return fmt.Errorf("restoring a vote: %w", err)
 		}
 	}
-	// Only damage can leave a lock without its block. The signer then still keeps to the lock.
+	// If a lock has no block, the signer still keeps to it. But see [wal.dropLocksWithoutBlocks].
 	if block, err := assemble(b.parts); err == nil {
 		s.LockedRound, s.LockedBlock, s.LockedBlockParts = b.lock.Round, block, b.parts
 	}

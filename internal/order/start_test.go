@@ -14,6 +14,7 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -22,9 +23,9 @@ func TestWhenAStartingServerMaySign(t *testing.T) {
 	const patience = time.Minute
 	// Each peer is voting, starting with a sound disk, or starting with a lost one.
 	at := func(height int64, peers string) (reports []peerReport) {
-		for _, p := range peers {
+		for i, p := range peers {
 			r := report{voting: p == 'v', lost: p == 'l', commit: &types.Commit{Height: height}}
-			reports = append(reports, peerReport{report: r})
+			reports = append(reports, peerReport{report: r, peer: i + 1})
 		}
 		return reports
 	}
@@ -47,6 +48,8 @@ func TestWhenAStartingServerMaySign(t *testing.T) {
 		"lost, and five vote":             {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvvv")}, 2 * patience, errOthersFirst},
 		"lost, and five are starting":     {start{lost: true, tip: 9, height: 9, reports: at(9, "sssssl")}, 2 * patience, errOthersFirst},
 		"lost, and needed":                {start{lost: true, tip: 9, height: 9, reports: at(9, "vvvl")}, maxSigningDelay, errOthersFirst},
+		"another lost one comes first":    {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvvv")}, 2 * patience, errOthersFirst},
+		"but that is not enough":          {start{self: 7, lost: true, tip: 9, height: 9, reports: at(9, "lvvv")}, maxSigningDelay, errOthersFirst},
 		"three lost, and two missing":     {start{lost: true, tip: 9, height: 9, reports: at(9, "vvll")}, never, errFewSound},
 		"five lost, and all heard":        {start{lost: true, marked: 9, tip: 9, height: 9, reports: at(9, "ssllll")}, maxSigningDelay, errOthersFirst},
 		"and the marked block is nowhere": {start{lost: true, marked: 10, tip: 10, height: 9, reports: at(9, "ssllll")}, never, errFewSound},
@@ -62,6 +65,18 @@ func TestWhenAStartingServerMaySign(t *testing.T) {
 		if err := s.obstacle(); test.signsAfter != never && err != nil {
 			t.Errorf("%s: after %v: %v", name, s.waited, err)
 		}
+	}
+}
+
+// With no mark, the server's own last block may be news to its peers. It may have voted on the next.
+func TestOnesOwnBlockIsNoSignThatOthersDecide(t *testing.T) {
+	voting := peerReport{report: report{voting: true, commit: &types.Commit{Height: 8}}}
+	s := start{lost: true, patience: time.Minute}
+	if s.observe(9, slices.Repeat([]peerReport{voting}, 6), 0); s.obstacle() != errOthersFirst {
+		t.Errorf("at its own block: %v", s.obstacle())
+	}
+	if s.observe(10, s.reports, 0); s.obstacle() != nil {
+		t.Errorf("at the next: %v", s.obstacle())
 	}
 }
 
@@ -143,6 +158,72 @@ func TestEmptyDisksBeginNoLog(t *testing.T) {
 	}
 	c.start(all...)
 	c.wantNoVote(all...)
+}
+
+// Five homes are restored from backups, and hear each other first. Then comes a server that had been away.
+func TestALateServerWithAnOldLogReleasesNoEmptyDisks(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c, restored := markedCluster(t, 0), without(all, 1, 2)
+	c.stop(1)
+	for range 4 {
+		c.commit(without(all, 1)...)
+	}
+	c.stop(all...)
+	for _, s := range restored {
+		c.wipe(s)
+		os.Remove(c.configs[s-1].Mark)
+	}
+	c.start(restored...)
+	c.wantNoVote(restored...)
+	c.start(1)
+	c.await("the old log", func() bool { return c.node(7).Status().Height > 0 })
+	c.wantNoVote(restored...)
+	c.start(2)
+	c.commit(all...)
+}
+
+// One server with forgotten votes is among the two that may be faulty. Three could fork the log.
+func TestNoMoreLostServersVoteThanAreNeeded(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	c := markedCluster(t, time.Hour)
+	c.freeze(all...)
+	for _, s := range []int{2, 6, 7} {
+		c.wipe(s)
+	}
+	c.start(2, 6, 7)
+	c.wantNoVote(6, 7)
+	c.await("server 2 to vote", func() bool { return c.node(2).currentEngine() != nil })
+	c.unlinked.Store(false)
+	c.commit(all...)
+}
+
+// No peer has received the lost vote, and with two servers dead the log cannot go on without a new one.
+func TestANeededServerSignsNoStepAgain(t *testing.T) {
+	slowtest.Mark(t)
+	knownbug.Mark(t, "needed-lost-vote")
+	c := markedCluster(t, 0)
+	c.freeze(all...)
+	prevote := func() (v *types.Vote) {
+		if n := c.node(7); n.currentEngine() != nil {
+			v = n.currentEngine().state.GetRoundState().Votes.Prevotes(0).GetByIndex(n.chain.validatorIndex(7))
+		}
+		return v
+	}
+	c.await("server 7 to vote", func() bool { return prevote() != nil })
+	first := prevote()
+	c.stop(5, 6)
+	c.wipe(7)
+	c.start(7)
+	for began := time.Now(); prevote() == nil; time.Sleep(pollInterval) {
+		if time.Since(began) > 10*maxSigningDelay {
+			return // it waits
+		}
+	}
+	if second := prevote(); second.Height == first.Height && !slices.Equal(second.Signature, first.Signature) {
+		t.Errorf("server 7 has signed two prevotes at one step: %v and %v", first, second)
+	}
 }
 
 func TestAFoundingWaitsForItsPermits(t *testing.T) {

@@ -292,6 +292,16 @@ func (c *chain) loadWAL() error {
 	return nil
 }
 
+// dropLocksWithoutBlocks is for a server that has lost votes. Damage that hides a lock can uncover an
+// older one, whose block is no longer kept. The engine could not prevote for that, nor for anything else.
+func (w *wal) dropLocksWithoutBlocks() {
+	for _, b := range w.ballots {
+		if b.lock != nil && !b.parts.IsComplete() {
+			b.lock, b.parts = nil, nil
+		}
+	}
+}
+
 // backsLock reports whether a slot has a vote for the block that we precommitted in its round. In a
 // file that CometBFT wrote, a liar's other vote may follow, which the engine ignored.
 func (b *ballot) backsLock(at slot, self int32) bool {

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 )
 
@@ -313,5 +315,52 @@ func TestNoChangedBitLosesAVoteUnnoticed(t *testing.T) {
 				t.Fatalf("takes an append that is torn at byte %d for damage", size)
 			}
 		}
+	}
+}
+
+// A rewritten file has only the newest lock's block. Damage that hides that lock uncovers an older one.
+// The engine cannot prevote for a block that it lacks, so the signer must not insist on it.
+func TestDamageBetweenTwoLocksDoesNotSilenceAServer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	cfg := c.configs[7-1]
+	chain := c.reload(cfg).chain
+	must.Get(0, errors.Join(chain.flush(), chain.wal.rewrite(0)))
+	var lock *types.Vote
+	for round := range int32(2) {
+		parts := types.NewPartSetFromData([]byte{byte(round)}, types.BlockPartSizeBytes)
+		lock = signedVote(chain, 7, step{1, round, precommit}, types.BlockID{Hash: parts.Hash(), PartSetHeader: parts.Header()})
+		must.Get(0, chain.wal.saveVote(lock, parts, nil))
+	}
+	must.Get(0, chain.wal.rewrite(0))
+	b := must.Get(os.ReadFile(walPath(cfg.Dir)))
+	b[bytes.Index(b, lock.Signature)] ^= 1
+	must.Get(0, os.WriteFile(walPath(cfg.Dir), b, 0o600))
+
+	for range 2 { // the second start finds the file sound again
+		chain = c.reload(cfg).chain
+		e := &engine{state: new(consensus.State)}
+		e.state.Votes = cstypes.NewHeightVoteSet(chain.chainID, 1, chain.validators.Copy())
+		next := signedVote(chain, 7, step{1, 2, prevote}, types.BlockID{}).ToProto()
+		if refuses := (&signer{engine: e, wal: chain.wal}).breaksLock(next); refuses || !chain.progress.lost.Load() {
+			t.Errorf("refuses to prevote: %v; knows of its loss: %v", refuses, chain.progress.lost.Load())
+		}
+		must.Get(0, errors.Join(chain.flush(), chain.wal.rewrite(0)))
+	}
+}
+
+// The file loses a synced vote, with all that follows it. No power cut does that, but one leaves the same bytes.
+func TestVotesThatAreCutShortAreMissed(t *testing.T) {
+	knownbug.Mark(t, "votes-cut-short")
+	c := newCluster(t, 0)
+	cfg := c.configs[7-1]
+	cfg.Mark = cfg.Dir + ".mark"
+	chain := c.reload(cfg).chain
+	must.Get(0, errors.Join(chain.flush(), chain.wal.rewrite(0)))
+	size := chain.wal.size
+	must.Get(0, chain.wal.saveVote(signedVote(chain, 7, step{1, 0, prevote}, types.BlockID{}), nil, nil))
+	must.Get(0, os.Truncate(walPath(cfg.Dir), size))
+	if chain = c.reload(cfg).chain; chain.wal.ballots[1] == nil && !chain.progress.lost.Load() {
+		t.Error("the server has lost a vote, and does not know")
 	}
 }
