@@ -284,7 +284,7 @@ func (l *Log) Status() Status {
 	s := Status{Height: head.height, Tip: tip, Queued: queued, Err: l.err}
 	if l.engine != nil {
 		s.CaughtUp = tip <= head.height+maxLag
-		s.Current = s.CaughtUp && len(reports) >= faulty && head.height > l.joinedAt
+		s.Current = s.CaughtUp && len(reports) >= quorum-1 && head.height > l.joinedAt
 		s.Peers = l.engine.network.status()
 	} else {
 		for _, r := range reports {

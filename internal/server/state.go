@@ -29,18 +29,40 @@ type stateChecker struct {
 	rounds  *round.Manager
 	archive *archive.Archive
 	data    *datadir.Dir
+	period  time.Duration // the federation's
 
-	complete atomic.Pointer[time.Time] // when the server last lacked nothing; nil until it has caught up
+	complete atomic.Pointer[time.Time] // when the server last lacked nothing
+	// confirmed is when the log was last current. It is nil from a start or a lapse until the server lacks nothing.
+	confirmed atomic.Pointer[time.Time]
 }
 
-// observe notes the time, if the log is current and the archive has every round that can be out.
-func (c *stateChecker) observe() {
+// observe notes whether the log is current, and whether the archive has every round that can be out.
+func (c *stateChecker) observe(last health.State) {
 	now, current := time.Now(), c.log.Status().Current
 	var final uint64
 	c.replica.View(func(l *ledger.Ledger) { final = l.NumFinal() })
-	if current && c.archive.NextRound() >= final {
+	switch {
+	case current && c.archive.NextRound() >= final:
 		c.complete.Store(&now)
+		c.confirmed.Store(&now)
+	case !last.TakesPart() || c.lapsed():
+		c.confirmed.Store(nil)
+	case current:
+		c.confirmed.Store(&now)
 	}
+}
+
+// lapsed reports whether the server must show again that it lacks nothing, before it takes clients.
+// Blocks alone do not show that, since they may be old. A busy server's reports can be late, so it has some grace.
+func (c *stateChecker) lapsed() bool {
+	confirmed := c.confirmed.Load()
+	return confirmed == nil || time.Since(*confirmed) > max(publishingTime, c.period/2)
+}
+
+// awaitsRound reports whether a server that is catching up lacks only rounds that may not be co-signed yet.
+func (c *stateChecker) awaitsRound() bool {
+	archiveBehind, _ := c.rounds.Health()
+	return !archiveBehind && c.log.Status().Current
 }
 
 // upToDate reports whether the server may say that something does not exist, or is the newest.
@@ -63,7 +85,7 @@ func (c *stateChecker) current() (health.State, error) {
 		return health.CatchingUp, log.Err
 	case logStalled:
 		return health.LogStalled, nil
-	case c.complete.Load() == nil:
+	case c.lapsed():
 		return health.CatchingUp, nil
 	case c.rounds.Repairing():
 		return health.Repairing, nil
@@ -74,7 +96,7 @@ func (c *stateChecker) current() (health.State, error) {
 // watch tells the clients, the rounds and the operator when the state changes, until ctx ends.
 func (c *stateChecker) watch(ctx context.Context, notifier *clientport.Notifier, logger *slog.Logger) {
 	for last := health.CatchingUp; wait.Sleep(ctx, round.Tick); {
-		c.observe()
+		c.observe(last)
 		state, err := c.current()
 		if state == last {
 			continue

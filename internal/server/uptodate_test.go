@@ -1,16 +1,23 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/ops/operator"
+	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/health"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
+	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -64,22 +71,120 @@ func TestAServerThatLacksOnlyTheNewestRoundHasNotCaughtUp(t *testing.T) {
 	g.waitUntil("it names the newest round", func() bool { return g.webStatus(1, "/api/v1/rounds/latest") == http.StatusOK })
 }
 
-// Three servers that hear each other know that no round can come out without them. One alone does not.
+// Five servers that hear each other know that no round can come out without them. Of four, two may lie.
 func TestOnlyAServerThatHearsOthersNamesTheNewestRound(t *testing.T) {
 	slowtest.Mark(t)
-	g := startCluster(t, federation.DefaultTables)
+	t.Parallel()
+	g := createCluster(t, federation.DefaultTables)
+	var held atomic.Bool
+	g.adjust = func(ctx context.Context, _ int, config server.Config) server.Config {
+		config.WrapOrder = func(_ int, conn net.Conn) net.Conn { return heldConn{conn, ctx, &held} }
+		return config
+	}
+	g.start(allServers...)
 	g.waitServing(allServers...)
 	await := func(path string, status int) {
 		t.Helper()
 		g.waitUntil(fmt.Sprint(path, " has status ", status), func() bool { return g.webStatus(1, path) == status })
 	}
-	g.stop(4, 5, 6, 7)
+	g.stop(6, 7)
+	held.Store(true)
 	g.waitUntil("the log has stalled", func() bool { return g.status(1).State == health.LogStalled })
 	await("/api/v1/rounds/latest", http.StatusOK)
 	await("/api/v1/rounds/99", http.StatusNotFound)
-	g.stop(3)
+	g.stop(5)
 	await("/api/v1/rounds/latest", http.StatusServiceUnavailable)
 	await("/api/v1/rounds/99", http.StatusServiceUnavailable)
 	await("/api/v1/removals", http.StatusServiceUnavailable)
 	await("/api/v1/rounds/0", http.StatusOK)
+}
+
+// A heldConn keeps back what it has read, as a partition does, while held is set.
+type heldConn struct {
+	net.Conn
+	ctx  context.Context
+	held *atomic.Bool
+}
+
+func (c heldConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	for c.held.Load() && wait.Sleep(c.ctx, 10*time.Millisecond) {
+	}
+	return n, err
+}
+
+// When a partition heals, old blocks can come before any report does. They show nothing of where the log is now.
+func TestOldBlocksDoNotMakeAServerServeAfterAPartition(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	g := createCluster(t, federation.DefaultTables)
+	var held atomic.Bool
+	g.adjust = func(ctx context.Context, n int, config server.Config) server.Config {
+		if n == 1 {
+			config.WrapOrder = func(_ int, conn net.Conn) net.Conn { return heldConn{conn, ctx, &held} }
+		}
+		return config
+	}
+	g.start(allServers...)
+	g.waitServing(allServers...)
+	dropReports := func() {
+		g.intercept = func(from, _ int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.LogRequest); ok && from == 1 {
+				return nil
+			}
+			return m
+		}
+	}
+
+	g.update(dropReports)
+	held.Store(true)
+	g.waitUntil("its log has stalled", func() bool {
+		return g.webStatus(1, "/api/v1/rounds/latest") == http.StatusServiceUnavailable && g.status(1).State == health.LogStalled
+	})
+	time.Sleep(time.Second) // for the server to see that too
+	held.Store(false)
+	g.waitUntil("it has a block again", func() bool {
+		s := g.status(1)
+		if s.State.TakesPart() || s.CanVote() {
+			t.Fatalf("it is %s at height %d, and the log is at %d", s.State, s.Height, g.status(2).Height)
+		}
+		return s.State == health.CatchingUp
+	})
+	g.update(func() { g.intercept = nil })
+	g.waitServing(1)
+
+	// A server that was paused, or that liars feed with old blocks, never sees its log stall.
+	g.update(dropReports)
+	g.waitUntil("it doubts the blocks", func() bool { return g.status(1).State == health.CatchingUp })
+}
+
+// A final round cannot be co-signed. A server that restarts cannot tell that from a round that it has lost,
+// but its operator must be able to vote, since a vote may be the remedy.
+func TestAServerThatAwaitsARoundCanVote(t *testing.T) {
+	slowtest.Mark(t)
+	g := startCluster(t, federation.DefaultTables)
+	s := g.enrol()
+	s.save(2, s.build("never signed", nil))
+	g.update(func() {
+		g.intercept = func(_, _ int, m wire.Message) wire.Message {
+			if _, ok := m.(*wire.Cosignature); ok {
+				return nil
+			}
+			return m
+		}
+	})
+	number := g.closeRound()
+	g.waitUntil("the round is final", func() bool {
+		rounds := g.status(1).Rounds
+		return len(rounds) > 0 && rounds[0].Number == number && rounds[0].Stage == health.Confirmed
+	})
+	g.stop(1)
+	g.start(1)
+	g.waitUntil("it can vote", func() bool { return g.status(1).CanVote() })
+	if _, err := operator.VoteToRemove(t.Context(), g.Home(1), g.fed.Newsrooms[0].Name, g.invited); err != nil {
+		t.Error(err)
+	}
+	if s := g.status(1); s.State != health.CatchingUp || s.NextRound != number {
+		t.Errorf("it is %s, and round %d is next", s.State, s.NextRound)
+	}
 }

@@ -92,6 +92,8 @@ func (r *Report) assessSelf() {
 	case r.State == health.CatchingUp && r.Problem != "":
 		r.advise("This server cannot take part yet (%s). It keeps trying. Until it is serving it counts as faulty: no other should be stopped.",
 			sanitize.Text(r.Problem))
+	case r.AwaitsRound:
+		r.advise("This server takes no submissions until round %d is co-signed. You can vote. If this lasts, bring back every missing server.", r.NextRound)
 	case r.State == health.CatchingUp:
 		r.advise("This server is catching up, and needs no help. Until it is serving it counts as faulty: no other should be stopped.")
 	case r.State == health.LogStalled:

@@ -57,7 +57,7 @@ func roundOf(s *health.Status, number uint64) health.RoundStatus {
 // make a round look stuck, and gain by its voiding. So the advice asks for a cause.
 func (r *Report) assessStuck() {
 	for _, round := range r.Rounds {
-		if round.Stage != health.Stuck || !r.State.TakesPart() {
+		if round.Stage != health.Stuck || !r.CanVote() {
 			continue
 		}
 		if round.HasTexts {

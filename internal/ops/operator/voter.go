@@ -46,7 +46,7 @@ func findReadyVoter(ctx context.Context, home string) (voter, error) {
 }
 
 func (v voter) checkReady() error {
-	if v.status.State.TakesPart() {
+	if v.status.CanVote() {
 		return nil
 	}
 	return fmt.Errorf("this server cannot vote while it is %s: see `lanternwall status`, and vote when it is serving",

@@ -22,8 +22,11 @@ const (
 	Repairing   State = "repairing"    // it takes submissions, but may still lack seeds that it lost or missed
 )
 
-// TakesPart reports whether a server in this state takes submissions, and can vote.
+// TakesPart reports whether a server in this state takes submissions.
 func (s State) TakesPart() bool { return s == Serving || s == Repairing }
+
+// CanVote reports whether the server's operator can vote. A vote needs the ledger, and no round.
+func (s Status) CanVote() bool { return s.State.TakesPart() || s.AwaitsRound }
 
 // Status is what the private port's /status reports. It has totals only.
 type Status struct {
@@ -43,6 +46,7 @@ type Status struct {
 	MaxConnections    int       `json:"seats"` // the most connections that the server takes from clients
 
 	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
+	AwaitsRound    bool `json:"awaits_round,omitempty"`    // it is catching up only for a round that may not be co-signed yet
 	CrowdTooSmall  bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 
 	HTTPSProblem string `json:"https_problem,omitempty"` // why the last attempt to get a certificate failed
