@@ -20,17 +20,26 @@ A mirror is up to date while the servers have lately said that there is no later
 Two things are as they were, on purpose. `CaughtUp` needs no fresh report, and a running server takes uploads while it lacks one round.
 Both decide whether a server works on rounds. Making them stricter would let a late report or a slow co-signature turn clients away.
 
+A review found three faults in this fix.
+
+- Two fresh reports made a log current, and two liars could supply them. A server that was cut off from the rest then called an old round the newest for as long as they liked. It now takes four.
+- A final round that was never co-signed kept a restarted server `catching-up`, and its operator could not vote. The status now has `awaits_round`, and such a server votes.
+- Old blocks could [end a stall](bug-new-serving-after-partition.md).
+
 ## Cost
 
 - A server takes clients one block later after a start, and only once it has the round that is being co-signed.
-- The front page, the feed and `read --last` fail on a server that hears fewer than two peers, or that has restarted during an outage. They also fail on a mirror that has been cut off for 30 seconds. The page links to the rounds that are there.
+- The front page, the feed and `read --last` fail on a server that hears fewer than four peers, or that has restarted during an outage. They also fail on a mirror that has been cut off for 30 seconds. The page links to the rounds that are there.
 - A mirror makes about five more small requests every ten seconds.
 - An answer can still be some seconds old: see [the API's guide](../docs/api.md#a-server-that-is-not-up-to-date). `/federation.toml` is served as it is, since servers and members need it to catch up.
+
+So with three servers down, no server names the newest round.
 
 None of this was timed.
 
 ## Test
 
 With seven servers: `TestAServerThatIsCatchingUpGivesNoStaleAnswer`, `TestAWipedServerDoesNotDenyARemoval`, `TestAServerThatLacksOnlyTheNewestRoundHasNotCaughtUp` and `TestOnlyAServerThatHearsOthersNamesTheNewestRound`.
+After the review: `TestTwoLiarsCannotKeepACutOffLogCurrent` and `TestAServerThatAwaitsARoundCanVote`.
 For the parts: `TestALogIsCurrentOnlyWithANewBlockAndFreshReports`, `TestASiteThatIsNotUpToDateCallsNothingNewestOrMissing`, `TestAMirrorNamesTheNewestRoundOnlyWhileItKnowsIt`,
 `TestServersThatAreCatchingUpLeaveAReaderUnsure`, `TestReadShowsWhatThereIsAndSaysThatItIsUnsure` and `TestAStalledServerIsNotBelievedAboutASuspension`.

@@ -75,7 +75,7 @@ func milliseconds(t time.Time) time.Time { return time.UnixMilli(t.UnixMilli()).
 // fields ordered, and nothing else. Otherwise a file could pass Verify while
 // showing people a "status", "signers" or "posts" that nobody signed.
 func (r *Round) UnmarshalJSON(b []byte) error {
-	tokens, err := countJSONTokens(b)
+	tokens, err := checkJSONLimits(b)
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (r *Round) UnmarshalJSON(b []byte) error {
 		return errors.New("the round has fields that are unknown, missing or at odds with the rest")
 	}
 	// Of a repeated field, jsonValue sees only the last. A person, or another parser, may take the first.
-	if want, _ := countJSONTokens(again); tokens != want {
+	if want, _ := checkJSONLimits(again); tokens != want {
 		return errors.New("the round has a field twice")
 	}
 	*r = round
@@ -132,9 +132,9 @@ const (
 	maxJSONTokens = 10*MaxPosts + MaxConvicted + 256
 )
 
-// countJSONTokens refuses what is deeper than any round, or has more values, before
-// jsonValue recurses into it or anything is allocated for each.
-func countJSONTokens(b []byte) (int, error) {
+// checkJSONLimits refuses what is deeper than any round, or has more values, before
+// jsonValue recurses into it or anything is allocated for each. It returns the number of tokens.
+func checkJSONLimits(b []byte) (int, error) {
 	d := json.NewDecoder(bytes.NewReader(b))
 	d.UseNumber()
 	for depth, tokens := 0, 0; depth <= maxJSONDepth && tokens <= maxJSONTokens; tokens++ {
