@@ -33,7 +33,8 @@ A review found three faults in this fix.
 - A mirror makes about five more small requests every ten seconds.
 - An answer can still be some seconds old: see [the API's guide](../docs/api.md#a-server-that-is-not-up-to-date). `/federation.toml` is served as it is, since servers and members need it to catch up.
 
-So with three servers down, no server names the newest round.
+So with three servers down, no server names the newest round, and `read` ends with an error after it has printed every round.
+`TestDemoSurvivesItsOwnAdvice` now expects that error. Four sound servers look just like two that are cut off and two liars.
 
 None of this was timed.
 

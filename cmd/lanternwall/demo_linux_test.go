@@ -250,7 +250,9 @@ func TestDemoSurvivesItsOwnAdvice(t *testing.T) {
 	kill(advice[3])
 	post := term.start("lanternwall", "post", "--home", "d/client", "with four")
 	term.await(post, "stalled")
-	if out := term.run(true, "with five", "read", "--federation=d/federation.toml"); strings.Contains(out, "with four") {
+	// Four servers cannot know that no five go on, since two of them may lie. Each relies on a report for three seconds.
+	time.Sleep(3 * time.Second)
+	if out := term.run(false, "(?s)with five.*cannot be sure", "read", "--federation=d/federation.toml"); strings.Contains(out, "with four") {
 		t.Error("four servers published")
 	}
 	term.start("lanternwall", "server", "--home", advice[4])
