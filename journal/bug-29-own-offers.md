@@ -19,6 +19,14 @@ The cut-off follows from the round's signed terms, so it is still the same for e
 
 We did not move the claim out of the Offer. The turns mend the bug without a change to any message, and three uploads would carry three claims either way.
 
+A review found two cases that the turns had made worse, and mended them:
+
+- **A silent server took 2 s at short periods, where it had taken 1 s.** With two paused servers and a period of 6 s, 18 of 30 clients missed a round with factored tables,
+  and 13 with whole ones. Before the turns, 5 and none did. A server now has its share of the time for its reply, or a short timeout if that is more.
+- **A censor could have a second turn, and it lasted until the deadline.** If the honest servers declined for one second, the client asked the censor again, which then said nothing.
+  That cost the round in 24 runs of 24 at a period of 30 s, and in none before the turns. A server that has used a turn now gets only the least turn.
+  Two such censors still take 4.3 s, so a decline in the last few seconds can cost the round, as it could before the turns.
+
 ## Cost
 
 At a period of 30 s:
@@ -38,6 +46,7 @@ At a period of 30 s:
 
 `TestASlowLineIsNotKeptOutByItsOwnOffers` in `client` failed before the fix. It now also plays 20 kbit/s with the widest table, and 16 kbit/s with a width of 8,192.
 `TestTrapOneCutOffForAll` and `TestTrapCancellingDoesNotShowWhenTheClientSent` check the new cut-offs to 30 ms, the widest table's too.
+`TestPausedServersCostNoRoundAtShortPeriods` and `TestACensorGetsNoSecondTurn` failed before the review's changes.
 
 The drills `smoke`, `smoke-whole`, `jam`, `censors` and `stalls` passed on three cores. `steady` collapsed there twice, and its warm-up also collapsed without this fix: three cores are too few for it.
 `own-offers`, `dial-up-small` and `undertow` were not played.

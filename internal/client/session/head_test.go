@@ -37,7 +37,7 @@ func TestAServerThatLacksTheLatestRecordIsShownItsHead(t *testing.T) {
 func TestNoHeadComesBetweenAnOfferAndItsBody(t *testing.T) {
 	s, socket := start(), new(headSocket)
 	link := s.servers.peers[0].link
-	link.socket, link.status, link.owesReply, link.turnEnds = socket, nil, true, s.clock.after(s.minTurn)
+	link.socket, link.status, link.owesReply, link.replyBy = socket, nil, true, s.clock.after(s.minTurn)
 	s.fromFirst(&wire.Status{Next: 1})
 	if len(socket.heads) > 0 {
 		t.Error("a head was sent")

@@ -100,7 +100,7 @@ func TestTrapOneLiarCannotGiveAClientTheNumberZero(t *testing.T) {
 func TestABriefThatSettlesNothingIsCheckedOnce(t *testing.T) {
 	s := start()
 	s.follower.reads, s.servers.reads, s.unused = false, false, s.schedule.next+1
-	s.servers.entry.owesReply, s.servers.entry.turnEnds = true, s.clock.after(s.minTurn)
+	s.servers.entry.owesReply, s.servers.entry.replyBy = true, s.clock.after(s.minTurn)
 	s.publish(3 * period)
 	entry, m := s.servers.entry, update.NewSource(s.fed, s.log.Rounds[s.schedule.next], false).Message(nil, wire.NoDetail)
 	s.fromFirst(m)

@@ -94,7 +94,7 @@ func TestTrapTwoLiarsCannotTakeAClientsNumber(t *testing.T) {
 
 func TestNoRejoinComesBetweenAnOfferAndItsBody(t *testing.T) {
 	a := startExpired()
-	a.servers.entry.owesReply, a.servers.entry.turnEnds = true, a.clock.after(a.minTurn)
+	a.servers.entry.owesReply, a.servers.entry.replyBy = true, a.clock.after(a.minTurn)
 	a.statusFrom(0, wire.Status{Standing: federation.Expired})
 	if len(a.rejoins) != 1 {
 		t.Errorf("%d rejoin requests", len(a.rejoins))
