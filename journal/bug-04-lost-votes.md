@@ -31,4 +31,4 @@ A lost server that is needed waits two seconds. If two peers claim to be sound a
 ## Test
 
 `TestAServerThatLostItsVotesLetsTheOthersDecide` tries an empty disk, an old one, and deleted and corrupt votes. `TestWhenAStartingServerMaySign` has each rule.
-`TestNoMoreLostServersVoteThanAreNeeded` wipes three.
+`TestNoMoreLostServersVoteThanAreNeeded` wipes three. The fault run was played once more, and no server was named for signing twice. That is partly luck.
