@@ -11,7 +11,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
+	"os"
 	"strings"
 	"testing"
 
@@ -137,6 +139,58 @@ func TestShortPiecesAreChargedAtEveryLayer(t *testing.T) {
 		conn.ChargeReads(func(pieces int) error { charged += pieces; return nil })
 		if _, err := conn.Receive(1 << 20); err != nil || charged < c.least || charged > c.most {
 			t.Errorf("%s: %d pieces were charged: %v", name, charged, err)
+		}
+		conn.Close()
+	}
+}
+
+// A haltingConn brings pieces of any length, and often says that a deadline has passed.
+type haltingConn struct {
+	net.Conn
+	random *rand.Rand // nil until the handshake is over
+}
+
+func (c *haltingConn) Read(p []byte) (int, error) {
+	if c.random == nil {
+		return c.Conn.Read(p)
+	} else if c.random.IntN(4) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.Conn.Read(p[:min(len(p), 1+c.random.IntN(1<<c.random.IntN(16)))])
+}
+
+// The rule on records rests on when package tls reads, and on its sending nothing of its own accord.
+func TestNoHonestStreamIsTakenForSomethingElse(t *testing.T) {
+	for seed := range uint64(8) {
+		writing, reading := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+		sent := make([]byte, 1<<20)
+		rand.NewChaCha8([32]byte{byte(seed)}).Read(sent)
+		config, key := honestTLS()
+		near, far := net.Pipe()
+		go func() {
+			c := tls.Client(near, config)
+			defer c.Close() // with close_notify
+			for rest := sent; len(rest) > 0; {
+				n, err := c.Write(rest[:min(len(rest), writing.IntN(1<<writing.IntN(17)))])
+				if rest = rest[n:]; err != nil {
+					return
+				}
+			}
+		}()
+		line := &haltingConn{Conn: far}
+		conn, _, err := must.Get(NewAcceptor(key, func(ed25519.PublicKey) bool { return true })).Accept(t.Context(), line)
+		if err != nil {
+			t.Fatal(err)
+		}
+		line.random = reading
+		var received []byte
+		for stream, buffer := conn.Hijack(), make([]byte, 1<<16); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
+			var n int
+			n, err = stream.Read(buffer[:reading.IntN(1<<reading.IntN(17))])
+			received = append(received, buffer[:n]...)
+		}
+		if err != io.EOF || !bytes.Equal(received, sent) {
+			t.Errorf("seed %d: after %d bytes: %v", seed, len(received), err)
 		}
 		conn.Close()
 	}
