@@ -29,6 +29,7 @@ A server does a handshake's work before it learns the key. So a member who hangs
 `TestKeyUpdatesCountTowardsABudget` measures a real server's CPU time. A member now costs 0.3 s in 30 s, with its first 32 handshakes counted three times over, and a peer 2.4 s.
 The quick tests are `TestARecordHoldsOnlyData`, `TestShortPiecesAreChargedAtEveryLayer`, `TestPingsAreCharged`, `TestEveryFrameIsCounted`, `TestAMemberPaysForItsHandshakes`,
 `TestAMemberPaysForRecordsOfOneByte`, `TestAPeerPaysForItsHandshakesAndPieces` and `TestAPeerIsNotServedBeyondItsHandshakes`. They count charges. The CPU time of short pieces was not measured.
+`TestNoHonestStreamIsTakenForSomethingElse` cuts an honest stream at random, passes deadlines in the middle of records, and ends with close_notify.
 
 The attack on whole rounds needs a core for the victim alone, and five minutes, so it is run by hand:
 

@@ -31,3 +31,16 @@ All seven servers must upgrade together, and every client must follow. An old pr
 
 By hand, a federation and a client were made with the program of b1f8cdc. The new client and `join` named the version, and a new server marked all six peers.
 All seven were then restarted with the new program. The fingerprint, the members and the rounds were kept, and a post that the old client had queued was published once.
+
+## The upgrade, run for real
+
+Seven processes of b1f8cdc and four or five clients were stopped, and started again with the new program on the same folders. The period was 4 s, and both kinds of table were used. These were runs by hand, once each.
+
+- They were stopped by SIGTERM, and by SIGKILL while a round was open, closed and decided. Every post came out once, whether it had been saved or was waiting. No server reported a loss or a fork, and no client a copy.
+- Two servers were upgraded early and fell 200 blocks behind, and a third was wiped. All caught up.
+- A server had been replaced, or was being replaced. A mirror and a locked client that used a WebSocket came along too.
+
+One run did not come back. The old servers were killed 0.3 s into a new era, before they had written its log. The old program leaves no [permit](bug-02-second-history.md), so those folders look as if they had lost their log.
+The servers rightly began nothing. With `data/may-begin` in each home they went on, and lost nothing. So do not upgrade during a change of servers or rules. The new program came back from the same kill in four runs of four.
+
+While only two servers are new, a new `join` keeps trying. It names the version only when its 90 s are over. That is by reading: the run was ended after 25 s.
