@@ -21,13 +21,13 @@ The client then [keeps](bug-13-voided-post.md) every waiting post, tells its own
 Two copies that run at once make two headers for one round. The one that is refused goes round the servers anyway, and sees from the hash that the other got in.
 
 The admission belongs to the key, so it outlasts an expired number and a change of era.
-Servers that are upgraded replay older blocks from different snapshots, and must still reach one state. So Holdings has a new kind, and only that kind is remembered.
+Servers that are upgraded replay older blocks from different snapshots, and must still reach one state. So nothing is remembered until a round is [audited](bug-11-bisection.md), which no round was before the upgrade.
 
 ## Cost
 
 - A client that starts, or comes back, makes two more handshakes. It takes part only if it can reach three servers, where one was enough.
   `TestClientsFollowReplacedServers` hung for that reason. Its returning clients may now hear the others' Status, once they know the era. They still send only to one server.
-- A snapshot has 12 more bytes for each member, and a Status has 12 more. Snapshots have version 2 from the first new Holdings on. Older ones load.
+- A snapshot has 12 more bytes for each member, and a Status has 12 more. Snapshots have version 2 from the first audited round on. Older ones load.
 - Servers keep the last round of each member for good. They saw it anyway, and it says nothing of posts.
 - Admissions from before the upgrade are not known. A backup from before it is found out only if the client has taken part since.
 
@@ -41,12 +41,15 @@ In the simulation and the drill, liars now claim a copy, and no client may belie
 
 ## What a review found
 
-Both faults published a post twice, and each test failed before its fix.
+Each test failed before its fix. The first two faults published a post twice.
 
 - A round whose write failed counted as the folder's own. A copy that ran while the disk was full was never looked for.
   Now only a header that could leave counts. A client with a full disk therefore asks three servers, about every second round. See `TestACopyIsFoundThatRanWhileTheDiskWasFull`.
 - Posts were kept only in memory until the next round's write. If the copy was known only by its header's hash, a crash in that time set them free, after the owner had been told that they were kept.
   Now finding a copy writes the outbox, with posts or without. See `TestACopyThatWasFoundIsNotForgottenInACrash`.
+- At first a new kind of Holdings began the remembering, and the old kind was ignored from then on. One liar could put the new kind in a block before the upgrade.
+  Every server that replayed the block would then have dropped the admissions after it. Now five Audited begin it, and Holdings has one kind again. See `TestPlantedStatementsChangeNoAdmissionInAnOlderLog`.
+  Until a federation's first audit, no copy can be found. No post has come out under this program by then.
 
 ## What stays open
 

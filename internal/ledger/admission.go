@@ -68,11 +68,6 @@ func (e Holdings) check(l *Ledger, from int) error {
 }
 
 func (e Holdings) apply(l *Ledger, from int) {
-	l.remembers = true
-	e.count(l, from)
-}
-
-func (e Holdings) count(l *Ledger, from int) {
 	r := l.unclosedRound(e.Round)
 	r.cost[from-1] += uint32(len(e.Submissions) + statementCost)
 	if missing := len(l.leases) + 1 - len(r.counted); missing > 0 {
@@ -91,8 +86,8 @@ func (e Holdings) count(l *Ledger, from int) {
 			delete(r.holders, m)
 			if l.client(m.Client) != nil { // and not a contributor
 				l.leases[m.Client-1].idleSweeps = 0
-				l.noteAdmission(e.Round, m)
 			}
+			l.noteAdmission(e.Round, m)
 		} else {
 			*r.countedFor(m.Client) |= setOf(from)
 			r.holders[m] = holders

@@ -37,7 +37,13 @@ func (e Audited) check(l *Ledger, from int) error {
 	return effectIf(r != nil && !r.audited() && r.auditHashes[from-1] == [32]byte{})
 }
 
-func (e Audited) apply(l *Ledger, from int) { l.undecidedRound(e.Round).auditHashes[from-1] = e.Hash }
+func (e Audited) apply(l *Ledger, from int) {
+	r := l.undecidedRound(e.Round)
+	r.auditHashes[from-1] = e.Hash
+	if r.audited() {
+		l.rememberFrom(e.Round)
+	}
+}
 
 // A Fact is something that the log fixes about a round, and on which a share depends.
 // See "Witnessing" in docs/protocol.md.

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/receipt"
-	"github.com/lanternwall/lanternwall/internal/sys/coder"
 )
 
 // This file remembers each member's last admission. That is how a client learns that its folder
@@ -19,29 +19,23 @@ func (l *Ledger) LastAdmission(key ed25519.PublicKey) receipt.Admission {
 	return l.clients[i].last
 }
 
-// noteAdmission is called for each admitted client. Two rounds are open at once, so the earlier
+// noteAdmission is called for each admitted submission. Two rounds are open at once, so the earlier
 // may admit a client after the later.
 func (l *Ledger) noteAdmission(round uint64, m receipt.SubmissionID) {
-	if c := l.client(m.Client); l.remembers && round > c.last.Round {
+	if c := l.client(m.Client); l.remembers && c != nil && round > c.last.Round {
 		c.last = m.In(round)
 	}
 }
 
-// oldHoldings are the Holdings of a program that remembered no admissions. Servers that are
-// upgraded replay them from different snapshots, so they must leave no more trace now than they did then.
-type oldHoldings Holdings
-
-func (oldHoldings) kind() uint8 { return 1 }
-
-func (e oldHoldings) serialize(c *coder.Coder) Statement {
-	return oldHoldings(Holdings(e).serialize(c).(Holdings))
-}
-
-func (e oldHoldings) check(l *Ledger, from int) error {
-	if l.remembers {
-		return errNoEffect
+// rememberFrom notes the admissions to an audited round and to later ones, and has all admissions
+// noted from now on. Upgraded servers replay an older program's blocks from different snapshots, so
+// those blocks must leave no more trace now than they did then. A liar can have put any statement in
+// them, but not five Audited. And no post comes out of a round before it is audited.
+func (l *Ledger) rememberFrom(audited uint64) {
+	l.remembers = true
+	for i, r := range l.rounds[audited-l.firstRound:] {
+		for _, m := range slices.Concat(slices.Concat(r.buckets...), r.newlyAdmitted) {
+			l.noteAdmission(audited+uint64(i), m)
+		}
 	}
-	return Holdings(e).check(l, from)
 }
-
-func (e oldHoldings) apply(l *Ledger, from int) { Holdings(e).count(l, from) }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"crypto/ed25519"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/lanternwall/lanternwall/federation"
@@ -25,25 +27,58 @@ func (w *testLedger) wantLast(n uint32, want receipt.Admission) {
 
 func TestTheLastAdmissionIsTheLatestRounds(t *testing.T) {
 	w := withShortAbsence(t, 1)
+	w.auditRound()
 	m := members(1, 1, 7)
-	w.refuses(errNoEffect, oldHoldings{9, m}, 1)
-	w.submit(Holdings{3, m}, 1, 2, 3, 4)
+	w.submit(Holdings{4, m}, 1, 2, 3, 4)
 	w.wantLast(1, receipt.Admission{})
-	w.submit(Holdings{3, m}, 5)
-	w.submit(Holdings{2, members(1, 1, 8)}, five...)
+	w.submit(Holdings{4, m}, 5)
+	w.submit(Holdings{3, members(1, 1, 8)}, five...)
 	w.reload()
-	w.wantLast(1, m[0].In(3))
+	w.wantLast(1, m[0].In(4))
 	w.wantLast(2, receipt.Admission{})
+}
 
-	// Or a liar could be the fifth holder in the old form, which notes nothing.
-	w.submit(enrol(w.fed.Invite(2).Enrol(secretKey(2))), 1)
-	w.refuses(errNoEffect, oldHoldings{3, members(2, 2, 0)}, 7)
+// auditRound publishes an empty round, by way of its audit.
+func (w *testLedger) auditRound() {
+	round := w.NextToClose()
+	w.submit(Close{round}, five...)
+	w.submit(Audited{round, audited.Hash}, five...)
+	w.finish(round, published)
+}
+
+func TestTheFirstAuditedRoundsAdmissionsAreRemembered(t *testing.T) {
+	w := withShortAbsence(t, 3)
+	w.submit(Holdings{2, members(1, 2, 7)}, five...)
+	w.submit(Close{2}, five...)
+	w.submit(audited, 1, 2, 3, 4)
+	w.wantLast(1, receipt.Admission{})
+	w.Apply(w.clock, slices.Concat(from(Holdings{3, members(2, 3, 8)}, five...), from(audited, 5)))
+	w.reload()
+	w.wantLast(1, members(1, 1, 7)[0].In(2))
+	w.wantLast(2, members(2, 2, 8)[0].In(3))
+	w.wantLast(3, members(3, 3, 8)[0].In(3))
+}
+
+// The last program skipped statements of kinds that it did not know, but a lying proposer could put
+// them in its blocks. They must not change which of that program's Holdings count in a replay.
+func TestPlantedStatementsChangeNoAdmissionInAnOlderLog(t *testing.T) {
+	w := withShortAbsence(t, 1)
+	m := members(1, 1, 7)
+	w.submit(Close{2}, five...)
+	w.submit(audited, 6, 7)
+	old := statementKinds[1] // whatever type an older program's Holdings are read as
+	held := reflect.ValueOf(Holdings{3, m}).Convert(reflect.TypeOf(old)).Interface().(Statement)
+	w.Apply(w.clock, slices.Concat(from(Holdings{3, m}, 6, 7), from(held, 1, 2, 3, 4, 5)))
+	if len(w.round(3).Buckets) != 1 || w.Snapshot()[0] != version {
+		t.Errorf("the round has %d buckets, and the snapshot has version %d", len(w.round(3).Buckets), w.Snapshot()[0])
+	}
 }
 
 func TestTheLastAdmissionStaysWithTheKeyAndNotTheNumber(t *testing.T) {
 	w := withShortAbsence(t, 2)
+	w.auditRound()
 	w.publishRounds(1, 1, 2)
-	last := members(1, 1, 2)[0].In(2)
+	last := members(1, 1, 3)[0].In(3)
 	w.publishRounds(2*quarantineRounds+maxUnpublished, 2)
 	w.submit(enrol(w.fed.Invite(3).Enrol(secretKey(3))), 1)
 	if number, _ := w.member(3); number != 1 {

@@ -121,7 +121,7 @@ func (l *Ledger) factored() bool { return l.fed.Tables == federation.Factored }
 // statement must not wait behind others; limits keep urgent statements few.
 func (l *Ledger) Check(s Signed) (urgent bool, err error) {
 	switch s.Statement.(type) {
-	case Holdings, oldHoldings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote:
+	case Holdings, Enrol, ChangeVote, NewsroomVote, Rejoin, Cancel, RemovalVote:
 	default:
 		urgent = true
 	}

@@ -88,13 +88,12 @@ type NewsroomVote struct {
 
 // statementKinds has a zero value of each type of statement, at the index of its kind.
 var statementKinds = []Statement{
-	1: oldHoldings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
+	1: Holdings{}, Close{}, VerdictVote{}, GiveUp{}, Published{}, SealingKey{}, Enrol{}, NewsroomVote{},
 	9: CommitTags{}, CommitTexts{}, Move{}, Stall{}, Opened{}, VoidVote{}, Audited{},
-	19: Holdings{},
 	20: ChangeVote{}, SuccessionSignature{}, Rejoin{}, Cancel{}, RemovalVote{},
 }
 
-func (Holdings) kind() uint8     { return 19 }
+func (Holdings) kind() uint8     { return 1 }
 func (Close) kind() uint8        { return 2 }
 func (VerdictVote) kind() uint8  { return 3 }
 func (GiveUp) kind() uint8       { return 4 }
