@@ -119,6 +119,7 @@ Each file says how the bug showed, its cause, the fix, its cost and its test. A 
 | [45](bug-45-false-status.md) | `status` said three things that were false |
 | [46](bug-46-withheld-record.md) | A withheld text was not overwritten in the unsigned record |
 | [47](bug-47-search-case.md) | Search missed some Greek and Turkish words |
-| [new](bug-new-damaged-vote.md) | A damaged vote passed for a torn end |
-| [new](bug-new-head-in-offer.md) | A client shows a server no head between an offer and its body |
-| [new](bug-new-versions.md) | Programs with different rules would have disagreed in silence |
+| [49](bug-49-serving-after-partition.md) | A server said `serving` on old blocks, after a partition |
+| [50](bug-50-damaged-vote.md) | A damaged vote passed for a torn end |
+| [51](bug-51-versions.md) | Programs with different rules would have disagreed in silence |
+| [52](bug-52-head-in-offer.md) | A client shows a server no head between an offer and its body |

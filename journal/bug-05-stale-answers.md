@@ -24,7 +24,7 @@ A review found three faults in this fix.
 
 - Two fresh reports made a log current, and two liars could supply them. A server that was cut off from the rest then called an old round the newest for as long as they liked. It now takes four.
 - A final round that was never co-signed kept a restarted server `catching-up`, and its operator could not vote. The status now has `awaits_round`, and such a server votes.
-- Old blocks could [end a stall](bug-new-serving-after-partition.md).
+- Old blocks could [end a stall](bug-49-serving-after-partition.md).
 
 ## Cost
 
