@@ -129,6 +129,9 @@ func TestABlockMustFollowOurs(t *testing.T) {
 		if err := l.applyFetched(&fetchedLog{blocks: []*decidedBlock{s.block}}); err == nil || !strings.Contains(err.Error(), "does not follow") {
 			t.Errorf("%s: %v", name, err)
 		}
+		if _, err := execute(l.chain.state, s.block); err == nil {
+			t.Errorf("%s: a block from the disk would be applied", name)
+		}
 	}
 }
 

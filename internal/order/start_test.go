@@ -351,14 +351,18 @@ func TestOnlyFiveSignaturesProveASecondHistory(t *testing.T) {
 	own := chain.head().commit
 	forged := own.Clone()
 	forged.BlockID.Hash = make([]byte, 32)
-	other := forged.Clone()
-	other.Signatures = slices.Clone(other.Signatures)
-	for i := range int32(servers) {
-		if other.Signatures[i].BlockIDFlag != types.BlockIDFlagAbsent {
-			other.Signatures[i].Signature = ed25519.Sign(testKey(chain.serverAt(i)), other.VoteSignBytes(chain.chainID, i))
+	signedAt := func(height int64) *types.Commit {
+		c := forged.Clone()
+		c.Height, c.Signatures = height, slices.Clone(c.Signatures)
+		for i := range int32(servers) {
+			if c.Signatures[i].BlockIDFlag != types.BlockIDFlagAbsent {
+				c.Signatures[i].Signature = ed25519.Sign(testKey(chain.serverAt(i)), c.VoteSignBytes(chain.chainID, i))
+			}
 		}
+		return c
 	}
-	for commit, want := range map[*types.Commit]error{own: nil, forged: nil, other: ErrForked} {
+	other, later := signedAt(own.Height), signedAt(own.Height+1)
+	for commit, want := range map[*types.Commit]error{nil: nil, own: nil, forged: nil, later: nil, other: ErrForked} {
 		l := sampleLog(t, chain.cfg.Dir)
 		ctx, cancel := context.WithCancel(t.Context())
 		var asked atomic.Int64
