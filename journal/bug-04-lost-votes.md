@@ -18,6 +18,9 @@ Two liars can also fall silent, which looks like two dead servers, and then the 
 The first fix let all lost servers step in at once. In a fault run, three were rolled back beside four sound ones, and all three contradicted their votes. One was needed, and three can fork the log.
 Now they step in by their numbers. A lost server counts a lost peer with a lower number as one that will vote.
 
+The eight periods at first ran from the server's start. Three lost servers that had waited that long for sound peers all stepped in when those came.
+Now the periods begin once the server has its blocks and its sound peers. See `TestWaitingForSoundServersUsesUpNoTurn`.
+
 ## What stays open
 
 A server that is needed may still contradict a vote. Say that two servers are dead, and that only they received the vote. No running server can tell whether it was cast, and the log cannot go on unless the lost server signs.

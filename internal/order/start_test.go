@@ -80,6 +80,25 @@ func TestOnesOwnBlockIsNoSignThatOthersDecide(t *testing.T) {
 	}
 }
 
+// Three lost servers wait an hour for the operators of the others. If all three then stepped in, they could fork the log.
+func TestWaitingForSoundServersUsesUpNoTurn(t *testing.T) {
+	const patience = time.Minute
+	var reports []peerReport
+	for peer := 1; peer <= 6; peer++ {
+		reports = append(reports, peerReport{report: report{lost: peer <= 2, commit: &types.Commit{Height: 9}}, peer: peer})
+	}
+	s := start{self: 7, lost: true, patience: patience}
+	if s.observe(9, reports[:4], time.Hour); s.obstacle() != errFewSound {
+		t.Fatalf("with two sound servers: %v", s.obstacle())
+	}
+	if s.observe(9, reports, time.Hour+2*patience-1); s.obstacle() != errOthersFirst {
+		t.Errorf("with four: %v", s.obstacle())
+	}
+	if s.observe(9, reports, time.Hour+2*patience); s.obstacle() != nil {
+		t.Errorf("once they have had their time: %v", s.obstacle())
+	}
+}
+
 // markedCluster returns a cluster whose servers mark their progress, and have committed a statement.
 func markedCluster(t *testing.T, patience time.Duration) *cluster {
 	c := newCluster(t, 0)
@@ -130,7 +149,6 @@ func TestAServerThatLostItsVotesLetsTheOthersDecide(t *testing.T) {
 				os.Remove(walPath(c.dir(7)))
 			case "votes corrupt":
 				b := must.Get(os.ReadFile(walPath(c.dir(7))))
-				b = append(b, b...) // so that the damage cannot be taken for a torn end
 				b[0] ^= 1
 				os.WriteFile(walPath(c.dir(7)), b, 0o600)
 			}
