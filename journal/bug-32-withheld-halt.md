@@ -17,6 +17,8 @@ A server now also takes an incomplete copy once three peers have sent one. Two l
 
 That alone would have let two liars and one such operator destroy a text. With two servers that lack the text they make five reports, and the others would then have erased their records.
 So a server now keeps its unsigned record, and nothing else of the round, until its own archive has the round.
+A second review found that the end of an era still erased it, so a server that slept through the change lost its texts. Now the record outlasts the era too.
+See `TestTheRecordOutlastsItsEraUntilTheArchiveHasIt`. A server that loses its seat still erases everything.
 
 ## Cost
 

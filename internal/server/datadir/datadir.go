@@ -142,7 +142,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 		err = durable.WriteFile(d.Path(homedir.PermitFile), nil)
 	}
 	if err == nil && earlier {
-		err = EraseErasBefore(d.path, fed.Era())
+		err = eraseEras(d.path, fed.Era(), 0) // [RoundFiles.Erase] takes each record once the archive has it
 	}
 	if err == nil && earlier {
 		err = durable.MkdirAll(d.Path(LogDir)) // or the log would seem to have been lost
@@ -160,14 +160,18 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 // EraseErasBefore destroys the sealing keys, seeds and log in the data folder at path,
 // and the snapshots of the eras before era.
 func EraseErasBefore(path string, era int) error {
+	return errors.Join(eraseEras(path, era, math.MaxUint64), durable.Remove(filepath.Join(path, roundsDir)))
+}
+
+// eraseEras is [EraseErasBefore], but spares the unsigned record of a round that is not before next.
+func eraseEras(path string, era int, next uint64) error {
 	keys, err := keyring.Open(filepath.Join(path, KeysDir))
 	if err != nil {
 		return err
 	}
 	err = errors.Join(
 		keys.Erase(math.MaxUint64, nil),
-		eraseRounds(path, math.MaxUint64, math.MaxUint64),
-		durable.Remove(filepath.Join(path, roundsDir)),
+		eraseRounds(path, math.MaxUint64, next),
 		durable.Remove(filepath.Join(path, LogDir)),
 	)
 	for earlier := range era {

@@ -3,6 +3,7 @@ package datadir
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"os"
 	"runtime"
 	"testing"
@@ -38,6 +39,25 @@ func TestOnlyTheRecordOutlastsErasureAndOnlyUntilTheArchiveHasIt(t *testing.T) {
 	must.Get(0, files.Erase(t.Context(), 7, 6))
 	if _, err := os.Stat(files.path(5, "")); err == nil {
 		t.Error("round 5 is in the archive, and still has a folder")
+	}
+}
+
+// The others can end the era with a copy of its last round that lacks a text.
+func TestTheRecordOutlastsItsEraUntilTheArchiveHasIt(t *testing.T) {
+	founding, path, logger := federationtest.New(federationtest.Options{}), t.TempDir(), slog.New(slog.DiscardHandler)
+	d := must.Get(Open(path, founding.Federation, 2, logger))
+	for _, file := range []string{round.RecordFile, "held"} {
+		must.Get(0, d.RoundFiles(nil).Write(t.Context(), 9, file, []byte("data")))
+	}
+	d.Close()
+	d = must.Get(Open(path, founding.Replaced(1, 10).Federation, 2, logger))
+	defer d.Close()
+	files := d.RoundFiles(nil)
+	if record, held := files.Read(9, round.RecordFile), files.Read(9, "held"); record == nil || held != nil {
+		t.Errorf("the new era has the record %q, and the seeds %q", record, held)
+	}
+	if must.Get(0, files.Erase(t.Context(), 10, 10)); files.Read(9, round.RecordFile) != nil {
+		t.Error("round 9 is in the archive, and still has its record")
 	}
 }
 
