@@ -74,9 +74,10 @@ The result at the top is what holds today. The sections below it were written wi
 | [outside.md](outside.md) | Whether the promises hold for someone who did not write the code | Five faults were found and mended. On thin links, censors can still cost a client a round |
 | [baseline.md](baseline.md) | What later versions are measured against | Commit 22d7d86. A client's traffic has since fallen from 381 KB a round to 4.9 |
 
-Three files are not decisions:
+Four files are not decisions, and nor are [the bugs](#the-bugs):
 
 - [traps.md](traps.md) lists each attack on the obvious build, its test, and how that failed without the defence.
+- [repeated-checks.md](repeated-checks.md) has each run of the check of promises since the review, and what broke.
 - [cometbft-report.md](cometbft-report.md) is a draft, not yet sent, of what we found in CometBFT, for its maintainers.
 - [next.md](next.md) says what we would do next about replies to a source, longer posts, enrolment that a newsroom cannot link to a client, and attacks that watch who is present.
 
