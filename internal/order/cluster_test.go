@@ -153,17 +153,32 @@ func newLinks(cfg Config, locate func(peer int) string, serve func(peer int, con
 // unreachable is Config.Dial for an engine that has no peers.
 func unreachable(context.Context, int) (net.Conn, error) { return nil, net.ErrClosed }
 
-// freeAddress prefers a loopback address of its own, where no other test's
+// listenAnywhere prefers a loopback address of its own, where no other test's
 // connection can take the port while a server is down.
-func freeAddress(t testing.TB) string {
+func listenAnywhere(t testing.TB) net.Listener {
 	l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), 1+rand.N(250)))
 	if err != nil {
 		if l, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 			t.Fatal(err)
 		}
 	}
+	return l
+}
+
+func freeAddress(t testing.TB) string {
+	l := listenAnywhere(t)
 	defer l.Close()
 	return l.Addr().String()
+}
+
+// listenAgain waits for an address whose listener was closed. A process that another test
+// is starting holds a copy of every socket for a moment.
+func listenAgain(address string) net.Listener {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if l, err := net.Listen("tcp", address); err == nil || time.Since(began) > 10*time.Second {
+			return must.Get(l, err)
+		}
+	}
 }
 
 // newCluster starts no server.
@@ -212,7 +227,7 @@ func (c *cluster) request(ctx context.Context, from, to int, raw []byte) ([]byte
 }
 
 func (c *cluster) relay(from, to int, target string) string {
-	l := must.Get(net.Listen("tcp", freeAddress(c.t)))
+	l := listenAnywhere(c.t)
 	c.t.Cleanup(func() { l.Close() })
 	cut := func() bool { return c.unlinked.Load() || c.cut[from].Load() || c.cut[to].Load() }
 	go func() {
@@ -286,7 +301,7 @@ func (c *cluster) start(servers ...int) {
 		links := newLinks(cfg, locate, func(peer int, conn net.Conn) { log.Serve(peer, conn) })
 		cfg.Dial = links.DialLog
 		log = must.Get(New(cfg, app))
-		listener := must.Get(net.Listen("tcp", c.addresses[s-1]))
+		listener := listenAgain(c.addresses[s-1])
 		ctx, cancel := context.WithCancel(context.Background())
 		var wg sync.WaitGroup
 		wg.Go(func() { links.Run(ctx, listener, nil) })
