@@ -7,7 +7,8 @@
 // once its index entry is synced, which happens after its bytes are. Memory and open files
 // do not grow with the number of rounds, and opening reads only the newest round.
 //
-// The exception is a round from which a post is withheld: see withheld.go.
+// The exceptions are a round from which a post is withheld, in withheld.go, and one that has been
+// mended, in damage.go.
 package archive
 
 import (
@@ -35,6 +36,10 @@ var ErrNotFound = errors.New("the round has not been published yet")
 // sent to every connected client.
 const cachedRounds = 4
 
+// maxUnreadable is how many rounds Open forgets because the disk cannot read them. More are not a
+// bad sector, but a disk that has gone away, and that may come back with every round.
+const maxUnreadable = 256
+
 // file is the part of *os.File that the archive uses.
 type file interface {
 	io.ReaderAt
@@ -49,8 +54,8 @@ type Archive struct {
 	dir           string
 	directory     *federation.Directory
 	rounds, index file
-	corrupt       atomic.Bool
-	dropped       uint64 // how many corrupt rounds Open forgot
+	dropped       uint64   // how many corrupt rounds Open forgot
+	standIns      sync.Map // an *indexEntry for each mended round whose own is damaged
 
 	appendMu  sync.Mutex // held across Append's writes, so that readers need not wait for the disk
 	roundsEnd int64      // of the newest round in rounds; guarded by appendMu
@@ -64,6 +69,8 @@ type Archive struct {
 	newest   *record.Round
 	recent   [cachedRounds][]byte // round n is at n%cachedRounds, if appended since Open
 	gaps     map[uint64]roundGaps
+	damaged  map[uint64]bool // rounds that a read has failed on, and that are not mended
+	mended   int
 	appended wait.Signal // is broadcast at each Append
 }
 
@@ -82,12 +89,11 @@ func Open(dir string, fed *federation.Federation) (*Archive, error) {
 		rounds.Close()
 		return nil, err
 	}
-	a := &Archive{dir: dir, directory: federation.NewDirectory(fed), rounds: rounds, index: index}
+	a := &Archive{dir: dir, directory: federation.NewDirectory(fed), rounds: rounds, index: index, damaged: map[uint64]bool{}}
 	size, err := index.Seek(0, io.SeekEnd)
 	if err == nil {
 		err = a.recover(uint64(size / indexEntrySize))
 	}
-	a.corrupt.Store(false) // recover has dropped the corrupt rounds that it met
 	if err == nil {
 		// What a killed process wrote may still be only in the page cache.
 		err = errors.Join(a.findGaps(), rounds.Sync(), index.Sync(), durable.SyncDir(dir))
@@ -104,13 +110,17 @@ func (a *Archive) recover(n uint64) error {
 	// A crash can tear the last index entry and nothing else. All that comes before that
 	// entry has been synced, including the bytes of its own round.
 	if n > 0 {
-		if _, err := a.readIndex(n-1, 1); errors.Is(err, errCorrupt) {
+		if _, err := a.readIndex(n - 1); errors.Is(err, errCorrupt) && !durable.Lost(err) {
 			n--
 		}
 	}
 	for ; n > 0; n-- {
-		e, b, err := a.read(n - 1)
-		if errors.Is(err, errCorrupt) {
+		var b []byte
+		e, err := a.readIndex(n - 1)
+		if err == nil {
+			b, err = a.read(n - 1)
+		}
+		if errors.Is(err, errCorrupt) && (a.dropped < maxUnreadable || !durable.Lost(err)) {
 			a.dropped++
 			continue
 		} else if err != nil {
@@ -119,7 +129,7 @@ func (a *Archive) recover(n uint64) error {
 		if a.newest, err = record.ParseRound(b); err != nil {
 			return err
 		}
-		a.next, a.roundsEnd = n, e.Offset+int64(e.Length)
+		a.next, a.roundsEnd = n, e.end()
 		_, err = a.newest.Verify(a.Federation())
 		return err
 	}
@@ -135,9 +145,6 @@ func (a *Archive) Learn(later *federation.Federation) error { return a.directory
 
 // Close releases the files.
 func (a *Archive) Close() error { return errors.Join(a.rounds.Close(), a.index.Close()) }
-
-// Damaged reports whether a read since Open has met a round that is corrupt on disk.
-func (a *Archive) Damaged() bool { return a.corrupt.Load() }
 
 // Dropped returns how many rounds Open forgot because they were corrupt, and not merely
 // torn by a crash.
@@ -169,8 +176,7 @@ func (a *Archive) Bytes(n uint64) ([]byte, error) {
 	case n+cachedRounds >= next && b != nil:
 		return b, nil
 	}
-	_, b, err := a.read(n)
-	return b, err
+	return a.read(n)
 }
 
 // Draft returns the checkpoint body and the proof that r would have as the
@@ -191,11 +197,7 @@ func (a *Archive) Append(r *record.Round) error {
 	}
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
-	stored := *r
-	stored.Posts = slices.Clone(r.Posts)
-	a.applyWithheld(&stored)
-	b := stored.Bytes()
-	r, err := record.ParseRound(b) // a copy to keep, and proof that it can be read back
+	r, b, err := a.toKeep(r)
 	if err != nil {
 		return err
 	}
@@ -218,7 +220,7 @@ func (a *Archive) Append(r *record.Round) error {
 	if err != nil {
 		return err
 	}
-	entry := a.indexEntryFor(r, framed)
+	entry := a.indexEntryFor(r, a.roundsEnd, len(framed))
 	if err := writeSynced(a.index, entry.bytes(), int64(r.Number)*indexEntrySize); err != nil {
 		return err
 	}
@@ -230,6 +232,17 @@ func (a *Archive) Append(r *record.Round) error {
 	a.recordGaps(r)
 	a.appended.Broadcast()
 	return nil
+}
+
+// toKeep returns a copy of r without the texts that are withheld here, and its encoding. The copy
+// is parsed from that encoding. So it shares no memory with an erased text, and can be read back.
+func (a *Archive) toKeep(r *record.Round) (*record.Round, []byte, error) {
+	stored := *r
+	stored.Posts = slices.Clone(r.Posts)
+	a.applyWithheld(&stored)
+	b := stored.Bytes()
+	r, err := record.ParseRound(b)
+	return r, b, err
 }
 
 func writeSynced(f file, b []byte, offset int64) error {

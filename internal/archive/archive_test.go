@@ -218,7 +218,7 @@ func TestUpperTileLevels(t *testing.T) {
 		r.Proof[i][0] = byte(i)
 		want = tlog.NodeHash(r.Proof[i], want)
 	}
-	a.index.WriteAt(a.indexEntryFor(r, nil).bytes(), int64(r.Number)*indexEntrySize) // a sparse file
+	a.index.WriteAt(a.indexEntryFor(r, 0, 0).bytes(), int64(r.Number)*indexEntrySize) // a sparse file
 	a.next = r.Number + 1
 	if got, err := a.Hashes(2, 2, 1); err != nil || got[0] != want {
 		t.Errorf("Hashes = %v, %v", got, err)
@@ -232,7 +232,7 @@ func TestUpperTileLevels(t *testing.T) {
 
 func FuzzParseLocator(f *testing.F) {
 	r := logOf(1).Rounds[0]
-	f.Add((&Archive{directory: federation.NewDirectory(secrets.Federation)}).indexEntryFor(r, r.Bytes()).bytes())
+	f.Add((&Archive{directory: federation.NewDirectory(secrets.Federation)}).indexEntryFor(r, 0, len(r.Bytes())).bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		b = append(b, make([]byte, indexEntrySize)...)[:indexEntrySize]
 		if e, err := parseIndexEntry(b); err == nil && !bytes.Equal(e.bytes(), b) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,8 +25,6 @@ const (
 	indexEntrySize = int64(spool.HeaderSize + 1 + 8 + 4 + record.LeafSize + tileLevels*tlog.HashSize)
 )
 
-var errCorrupt = errors.New("damaged on disk; remove the archive's folder, and it will be fetched again")
-
 // An indexEntry is one round's record in the index.
 type indexEntry struct {
 	Offset int64  // in "rounds"
@@ -36,8 +35,10 @@ type indexEntry struct {
 	Subtrees [tileLevels]tlog.Hash
 }
 
-func (a *Archive) indexEntryFor(r *record.Round, b []byte) *indexEntry {
-	e := &indexEntry{Offset: a.roundsEnd, Length: uint32(len(b)), Leaf: r.Leaf(a.Federation())}
+func (e *indexEntry) end() int64 { return e.Offset + int64(e.Length) }
+
+func (a *Archive) indexEntryFor(r *record.Round, offset int64, length int) *indexEntry {
+	e := &indexEntry{Offset: offset, Length: uint32(length), Leaf: r.Leaf(a.Federation())}
 	for i := range e.Subtrees {
 		if height := tileHeight * (i + 1); (r.Number+1)%(1<<height) == 0 {
 			e.Subtrees[i] = r.Subtree(a.Federation(), height)
@@ -74,53 +75,51 @@ func parseIndexEntry(b []byte) (*indexEntry, error) {
 	return e, nil
 }
 
-// readIndex reads the index entries of count rounds, starting at from.
-func (a *Archive) readIndex(from uint64, count int) ([]*indexEntry, error) {
-	b := make([]byte, int64(count)*indexEntrySize)
-	if _, err := a.index.ReadAt(b, int64(from)*indexEntrySize); err != nil {
-		return nil, err
+// readIndex reads round n's entry in the index.
+func (a *Archive) readIndex(n uint64) (*indexEntry, error) {
+	b := make([]byte, indexEntrySize)
+	if _, err := a.index.ReadAt(b, int64(n)*indexEntrySize); err != nil {
+		return nil, asDamage(n, err)
 	}
-	entries := make([]*indexEntry, count)
-	for i := range entries {
-		var err error
-		if entries[i], err = parseIndexEntry(b[int64(i)*indexEntrySize:][:indexEntrySize]); err != nil {
-			a.corrupt.Store(true)
-			return nil, fmt.Errorf("round %d is %w", from+uint64(i), err)
-		}
+	e, err := parseIndexEntry(b)
+	if err != nil {
+		return nil, fmt.Errorf("round %d is %w", n, err)
 	}
-	return entries, nil
+	return e, nil
 }
 
-// readOriginal returns round n's index entry, and the bytes in "rounds" that the entry
-// points at. For a round that has a separate file, those bytes are out of date or erased.
-func (a *Archive) readOriginal(n uint64) (*indexEntry, []byte, error) {
-	entries, err := a.readIndex(n, 1)
+// readOriginal returns the bytes in "rounds" that round n's index entry points at. For a round that
+// has a separate file, those bytes are out of date or erased.
+func (a *Archive) readOriginal(n uint64) ([]byte, error) {
+	e, err := a.readIndex(n)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	b := make([]byte, entries[0].Length)
-	_, err = a.rounds.ReadAt(b, entries[0].Offset)
-	return entries[0], b, err
+	b := make([]byte, e.Length)
+	read, err := a.rounds.ReadAt(b, e.Offset)
+	if err == io.EOF {
+		return b[:read], nil
+	}
+	return b, asDamage(n, err)
 }
 
 // read returns round n from the disk: from its separate file if it has one.
-func (a *Archive) read(n uint64) (*indexEntry, []byte, error) {
+func (a *Archive) read(n uint64) ([]byte, error) {
 	a.rewriteMu.RLock()
 	defer a.rewriteMu.RUnlock()
-	e, b, err := a.readOriginal(n)
-	separate, readErr := os.ReadFile(separatePath(a.dir, n))
-	if err == nil && !errors.Is(readErr, fs.ErrNotExist) {
-		b, err = separate, readErr
+	b, err := os.ReadFile(separatePath(a.dir, n))
+	if err = asDamage(n, err); errors.Is(err, fs.ErrNotExist) {
+		b, err = a.readOriginal(n)
 	}
 	b, intact := spool.Salt(n).Cut(b)
-	if err == io.EOF || err == nil && !intact {
-		a.corrupt.Store(true)
+	if err == nil && !intact {
 		err = fmt.Errorf("round %d is %w", n, errCorrupt)
 	}
+	a.noteRead(n, err)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return e, b, nil
+	return b, nil
 }
 
 // Leaves returns the Merkle leaves of count rounds, starting at from.
@@ -128,7 +127,7 @@ func (a *Archive) Leaves(from uint64, count int) ([][]byte, error) {
 	if !inRange(from, count, a.NextRound()) {
 		return nil, ErrNotFound
 	}
-	entries, err := a.readIndex(from, count)
+	entries, err := a.entries(0, from, count)
 	if err != nil {
 		return nil, err
 	}
@@ -145,19 +144,29 @@ func (a *Archive) Hashes(level int, from uint64, count int) ([]tlog.Hash, error)
 	if level < 0 || level > tileLevels || !inRange(from, count, a.NextRound()>>(tileHeight*level)) {
 		return nil, ErrNotFound
 	}
+	entries, err := a.entries(level, from, count)
+	if err != nil {
+		return nil, err
+	}
 	hashes := make([]tlog.Hash, count)
-	for i := range hashes {
-		entries, err := a.readIndex((from+uint64(i)+1)<<(tileHeight*level)-1, 1)
-		if err != nil {
-			return nil, err
-		}
+	for i, e := range entries {
 		if level == 0 {
-			hashes[i] = tlog.RecordHash(entries[0].Leaf)
+			hashes[i] = tlog.RecordHash(e.Leaf)
 		} else {
-			hashes[i] = entries[0].Subtrees[level-1]
+			hashes[i] = e.Subtrees[level-1]
 		}
 	}
 	return hashes, nil
+}
+
+// entries returns the entry of the last round under each of count hashes of a level. It goes on
+// after an error, so that one request finds all the damage in its range.
+func (a *Archive) entries(level int, from uint64, count int) (entries []*indexEntry, err error) {
+	for i := range uint64(count) {
+		e, failed := a.entry((from+i+1)<<(tileHeight*level) - 1)
+		entries, err = append(entries, e), cmp.Or(err, failed)
+	}
+	return entries, err
 }
 
 func inRange(from uint64, count int, size uint64) bool {

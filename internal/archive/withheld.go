@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -61,12 +63,13 @@ type roundGaps struct {
 	needsFetch bool // the round lacks a text that is not withheld here
 }
 
-// Wanted returns the rounds that lack a text which is not withheld here, oldest first.
+// Wanted returns the rounds that are damaged, or lack a text which is not withheld here, oldest first.
 func (a *Archive) Wanted() (rounds []uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	rounds = slices.Collect(maps.Keys(a.damaged))
 	for n, gaps := range a.gaps {
-		if gaps.needsFetch {
+		if gaps.needsFetch && !a.damaged[n] {
 			rounds = append(rounds, n)
 		}
 	}
@@ -106,23 +109,33 @@ func (a *Archive) Withhold(list Withheld) (err error) {
 	a.mu.Lock()
 	rounds := slices.Collect(maps.Keys(a.gaps))
 	a.mu.Unlock()
+	listed := map[uint64]bool{}
 	for place := range list {
-		rounds = append(rounds, place.Round)
+		rounds, listed[place.Round] = append(rounds, place.Round), true
 	}
 	slices.Sort(rounds)
 	for _, n := range slices.Compact(rounds) {
-		if n < a.next {
-			err = errors.Join(err, a.rewrite(n, nil))
+		if n >= a.next {
+			break
+		}
+		// A damaged round is not served, and the list applies to the copy that replaces it.
+		if failed := a.rewrite(n, nil); !errors.Is(failed, errCorrupt) {
+			err = errors.Join(err, failed)
+		} else if listed[n] {
+			err = errors.Join(err, a.eraseDamaged(n))
 		}
 	}
 	return err
 }
 
 // Fill takes from another copy of a stored round the texts that the archive lacks and
-// does not withhold. The copy need not have been verified.
+// does not withhold, or the whole round if it is damaged. The copy need not have been verified.
 func (a *Archive) Fill(other *record.Round) error {
 	a.appendMu.Lock()
 	defer a.appendMu.Unlock()
+	if _, err := a.read(other.Number); errors.Is(err, errCorrupt) && other.Number < a.next {
+		return a.mend(other)
+	}
 	return a.rewrite(other.Number, other.Posts)
 }
 
@@ -148,10 +161,8 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 		return err
 	}
 	r.Fill(a.Federation(), offered)
-	a.applyWithheld(r)
-	b := r.Bytes()
-	// The texts of the first copy share memory with those erased.
-	if r, err = record.ParseRound(b); err != nil {
+	r, b, err := a.toKeep(r)
+	if err != nil {
 		return err
 	}
 	if !bytes.Equal(b, old) {
@@ -166,6 +177,12 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 	if err != nil {
 		return err
 	}
+	return a.replaced(r, b)
+}
+
+// replaced finishes the change of a round, whose separate file now holds b.
+func (a *Archive) replaced(r *record.Round, b []byte) error {
+	n := r.Number
 	a.mu.Lock()
 	a.recordGaps(r)
 	if n+cachedRounds >= a.next {
@@ -176,6 +193,9 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 	}
 	a.mu.Unlock()
 	a.revision.Add(1)
+	if r.Complete() {
+		return nil
+	}
 	return a.eraseOriginal(n)
 }
 
@@ -194,15 +214,37 @@ func (a *Archive) writeSeparate(n uint64, b []byte) error {
 // eraseOriginal overwrites a round's original copy in "rounds". It also drops whatever a
 // failed or forgotten Append has left at the end of that file.
 func (a *Archive) eraseOriginal(n uint64) error {
-	e, old, err := a.readOriginal(n)
+	from, to, err := a.extent(n)
 	if err != nil {
 		return err
 	}
-	if !allZero(old) {
-		clear(old)
-		_, err = a.rounds.WriteAt(old, e.Offset)
+	for at, piece := range blocks(from, to) {
+		if _, readErr := a.rounds.ReadAt(piece, at); readErr != nil || !allZero(piece) {
+			clear(piece)
+			// Nobody can read a bad sector, so it need not take the zeros.
+			if _, failed := a.rounds.WriteAt(piece, at); !durable.Lost(readErr) {
+				err = cmp.Or(err, failed)
+			}
+		}
 	}
 	return cmp.Or(err, a.rounds.Truncate(a.roundsEnd), a.rounds.Sync())
+}
+
+// blocks yields the offset of each of the disk's blocks in a range of a file, with zeros of its length.
+func blocks(from, to int64) iter.Seq2[int64, []byte] {
+	return func(yield func(int64, []byte) bool) {
+		for from < to {
+			length := min(to-from, durable.BlockSize-from%durable.BlockSize)
+			if !yield(from, make([]byte, length)) {
+				return
+			}
+			from += length
+		}
+	}
+}
+
+func shred(path string) error {
+	return durable.Shred(path, func() error { return durable.Remove(path) })
 }
 
 func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
@@ -218,8 +260,8 @@ func (a *Archive) findGaps() error {
 	for _, file := range files {
 		path := filepath.Join(a.dir, separateDir, file.Name())
 		if n, parseErr := strconv.ParseUint(file.Name(), 10, 64); parseErr != nil || n >= a.next {
-			err = errors.Join(err, durable.Shred(path, func() error { return durable.Remove(path) }))
-		} else if r, readErr := a.readRound(n); readErr == nil { // otherwise Damaged reports it
+			err = errors.Join(err, shred(path))
+		} else if r, readErr := a.readRound(n); readErr == nil { // otherwise it is wanted
 			a.recordGaps(r)
 		}
 	}
@@ -227,7 +269,7 @@ func (a *Archive) findGaps() error {
 }
 
 func (a *Archive) readRound(n uint64) (*record.Round, error) {
-	_, b, err := a.read(n)
+	b, err := a.read(n)
 	if err != nil {
 		return nil, err
 	}
@@ -247,13 +289,22 @@ func Peek(dir string, n uint64) (r *record.Round, originalErased bool, err error
 		return nil, false, err
 	}
 	defer index.Close()
-	if info, err := index.Stat(); err != nil || n >= uint64(info.Size()/indexEntrySize) {
+	info, err := index.Stat()
+	if err != nil || n >= uint64(info.Size()/indexEntrySize) {
 		return nil, false, cmp.Or(err, ErrNotFound)
 	}
-	a := &Archive{dir: dir, rounds: rounds, index: index}
+	a := &Archive{dir: dir, rounds: rounds, index: index, next: uint64(info.Size() / indexEntrySize), damaged: map[uint64]bool{}}
+	if a.roundsEnd, err = rounds.Seek(0, io.SeekEnd); err != nil {
+		return nil, false, err
+	}
 	if r, err = a.readRound(n); err != nil {
 		return nil, false, fmt.Errorf("cannot read the archive in %s: %w", dir, err)
 	}
-	_, old, err := a.readOriginal(n)
-	return r, allZero(old), err
+	from, to, err := a.extent(n)
+	for at, piece := range blocks(from, to) {
+		if _, err := rounds.ReadAt(piece, at); !allZero(piece) || err != nil && !durable.Lost(err) {
+			return r, false, nil
+		}
+	}
+	return r, err == nil, err
 }

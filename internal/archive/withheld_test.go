@@ -144,8 +144,12 @@ func TestADamagedRoundApartIsNeverServed(t *testing.T) {
 	check(t, a.Withhold(Withheld{{0, 2}: "why", {2, 2}: "why"}))
 	os.Rename(separatePath(dir, 2), separatePath(dir, 0))
 	a = open(t, dir)
-	if _, _, err := Peek(dir, 0); !errors.Is(err, errCorrupt) || !a.Damaged() || a.NextRound() != 2 || !errors.Is(a.Withhold(Withheld{{0, 1}: "why"}), errCorrupt) {
+	if _, _, err := Peek(dir, 0); !errors.Is(err, errCorrupt) || !a.Damaged() || a.NextRound() != 2 {
 		t.Errorf("%v, with %d rounds", err, a.NextRound())
+	}
+	check(t, a.Withhold(Withheld{{0, 1}: "why"}))
+	if _, err := a.Bytes(0); !errors.Is(err, errCorrupt) || !slices.Equal(a.Wanted(), []uint64{0}) {
+		t.Errorf("after withholding: %v, and it wants %v", err, a.Wanted())
 	}
 }
 

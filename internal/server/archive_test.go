@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
@@ -14,14 +15,19 @@ import (
 )
 
 // A start reads only the newest round, so it is a reader who meets damage to
-// an older one. The operator must hear of it, and the advice must work.
+// an older one. The operator must hear of it, and the round must come back.
 func TestDamagedArchiveIsReported(t *testing.T) {
 	slowtest.Mark(t)
 	g := startCluster(t, federation.DefaultTables)
 	g.waitPublished(1, 1)
 	reported := func() bool {
 		status := g.status(1)
-		return strings.Contains(strings.Join(operator.Assess(&status).Advice, " "), "delete data/archive")
+		return strings.Contains(strings.Join(operator.Assess(&status).Advice, " "), "rounds are damaged")
+	}
+	get := func() int {
+		reply := must.Get(http.Get(g.fed.Server(1).URL + "/api/v1/rounds/0"))
+		reply.Body.Close()
+		return reply.StatusCode
 	}
 	archive := filepath.Join(g.dataDir(1), "archive")
 
@@ -32,10 +38,20 @@ func TestDamagedArchiveIsReported(t *testing.T) {
 		os.WriteFile(filepath.Join(archive, name), b, 0o600)
 		g.start(1)
 		g.waitServing(1)
-		reply := must.Get(http.Get(g.fed.Server(1).URL + "/api/v1/rounds/0"))
-		reply.Body.Close()
-		if reply.StatusCode != http.StatusInternalServerError || !reported() {
-			t.Fatalf("with %s damaged a reader got %s, and reported is %v", name, reply.Status, reported())
+		for _, peer := range allServers[1:] { // or they would mend it at once
+			g.stop(peer)
+		}
+		if status := get(); status != http.StatusInternalServerError || !reported() {
+			t.Fatalf("with %s damaged a reader got %d, and reported is %v", name, status, reported())
+		}
+		for _, peer := range allServers[1:] {
+			g.start(peer)
+		}
+		g.waitServing(allServers...)
+		for began := time.Now(); reported() || get() != http.StatusOK; time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > 2*time.Minute {
+				t.Fatalf("with %s damaged, the round is not mended", name)
+			}
 		}
 
 		g.stop(1)

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/server/health"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -16,7 +15,6 @@ import (
 // "Whoever makes room on a full disk may delete the folder." The log and the rounds make theirs again.
 func TestARunningServerOutlivesTheDeletionOfItsKeysFolder(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "damaged-file")
 	g := startCluster(t, federation.DefaultTables)
 	must.Get(0, os.RemoveAll(filepath.Join(g.dataDir(1), "keys")))
 	for g.round < round.KeyRotationRounds+3 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -15,7 +14,6 @@ import (
 // One bit of an old index entry flips. The server meets the damage, and six peers have the round.
 func TestADamagedOldRoundIsFetchedAgain(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "damaged-file")
 	g := startCluster(t, federation.DefaultTables)
 	g.waitPublished(g.finishRound().Number, 1)
 	g.stop(1)

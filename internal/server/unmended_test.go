@@ -15,7 +15,6 @@ import (
 	"github.com/lanternwall/lanternwall/internal/ops/operator"
 	"github.com/lanternwall/lanternwall/internal/server"
 	"github.com/lanternwall/lanternwall/internal/server/health"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
@@ -24,7 +23,6 @@ import (
 // small file of server 1, whose six peers are sound.
 func TestAServerStartsWithOneDamagedFile(t *testing.T) {
 	slowtest.Mark(t)
-	knownbug.Mark(t, "damaged-file")
 	if runtime.GOOS != "linux" {
 		t.Skip("needs /proc/self/mem")
 	}

@@ -28,15 +28,25 @@ func Apply(a *archive.Archive, path string) (archive.Withheld, error) {
 		return nil, err
 	}
 	if err := a.Withhold(list); err != nil {
-		return nil, fmt.Errorf("cannot erase the posts in %s (%w): "+
-			"make room on the disk, or if the archive is damaged, delete its folder", path, err)
+		return nil, fmt.Errorf("cannot erase the posts in %s (%w): make room on the disk, or repair it", path, err)
 	}
 	return list, nil
 }
 
-// Watch applies the list whenever it differs from applied, until ctx ends.
+// Watch applies the list whenever it differs from applied, until ctx ends. It also tells the
+// operator of damaged rounds, and of their repair.
 func Watch(ctx context.Context, a *archive.Archive, path string, applied archive.Withheld, log *slog.Logger) {
+	var met, mended int // as last reported
 	for failing := false; wait.Sleep(ctx, pollInterval); {
+		nowMet, nowMended := a.Repairs()
+		if nowMet > met {
+			log.Warn("old rounds are damaged on this disk, and are being fetched again", "rounds", nowMet-met,
+				"check", "the disk, its mount and the kernel's log")
+		}
+		if nowMended > mended {
+			log.Info("damaged rounds have been fetched again and verified", "rounds", nowMended-mended, "left", nowMet-nowMended)
+		}
+		met, mended = nowMet, nowMended
 		if list, err := Load(path); err == nil && !failing && maps.Equal(list, applied) {
 			continue
 		}
@@ -50,8 +60,8 @@ func Watch(ctx context.Context, a *archive.Archive, path string, applied archive
 	}
 }
 
-// FetchMissing asks one server for the rounds that lack a text which is not withheld here,
-// until ctx ends. No reply is final. Call it once for each server, concurrently, so that a
+// FetchMissing asks one server for the rounds that are damaged, or lack a text which is not withheld
+// here, until ctx ends. No reply is final. Call it once for each server, concurrently, so that a
 // slow server holds up no other.
 func FetchMissing(ctx context.Context, a *archive.Archive, fetch func(context.Context, uint64) (*record.Round, error)) {
 	type retryState struct {

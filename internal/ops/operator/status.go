@@ -40,7 +40,7 @@ func Assess(s *health.Status) Report {
 	r.assessSelf()
 	r.assessStuck()
 	if s.ArchiveDamaged {
-		r.advise("Some published rounds are damaged on this disk. Stop the server, delete data/archive and start it: it fetches them again.")
+		r.advise("Some published rounds are damaged on this disk. The server is fetching them again. Check the disk.")
 	}
 	if s.HTTPSProblem != "" {
 		r.advise("HTTPS has no new certificate, because %s. The server tries again by itself, or at once if you restart it.",

@@ -17,8 +17,8 @@ const (
 	refetchParts  = "it keeps what is sound, and fetches what it needs of the rest from its peers"
 	replaceKey    = "it takes a new key if need be, and until clients have that, " +
 		"fetches its parts of their submissions from its peers"
-	rewriteEra = "it writes the file again"
-	rebuildAll = "it fetches the log and the archive from its peers, and takes a new sealing key"
+	rewriteFile = "it writes the file again"
+	rebuildAll  = "it fetches the log and the archive from its peers, and takes a new sealing key"
 )
 
 // WarnCorruptLog tells the operator what was found wrong with the log's files.

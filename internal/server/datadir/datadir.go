@@ -9,8 +9,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync"
 
@@ -78,19 +78,28 @@ func (d *Dir) Unusable(err error) error {
 	return fmt.Errorf("cannot use %s (%w): move it aside, and the server will rebuild it from its peers", d.path, err)
 }
 
-// checkOwner fails if the owner file names another server. It writes the file if there is none.
+// ownerLine matches a line of the owner file.
+var ownerLine = regexp.MustCompile(`lanternwall/v1 data of server [1-7] in federation [0-9a-f]{64}\n`)
+
+// checkOwner fails if the owner file names another server and not this one. Otherwise it makes the
+// file right. The file has its line twice, so that one damaged digit cannot name another owner.
 func (d *Dir) checkOwner(fed *federation.Federation) error {
-	want := fmt.Appendf(nil, "lanternwall/v1 data of server %d in federation %x\n", d.self, fed.ID())
-	have, err := os.ReadFile(d.Path(ownerFile))
+	line := fmt.Appendf(nil, "lanternwall/v1 data of server %d in federation %x\n", d.self, fed.ID())
+	want := bytes.Repeat(line, 2)
+	have, _, err := durable.Salvage(d.Path(ownerFile))
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		if err := durable.WriteFile(d.Path(ownerFile), want); err != nil {
-			return fmt.Errorf("cannot write to the data folder (%w): make room on its disk", err)
-		}
+	case bytes.Equal(have, want):
+		return nil
+	case errors.Is(err, fs.ErrNotExist) || bytes.Equal(have, line): // older programs wrote it once
 	case err != nil:
 		return d.Unusable(err)
-	case !bytes.Equal(have, want):
-		return d.Unusable(errors.New("it is damaged, or belongs to another server or federation"))
+	case ownerLine.Match(have) && !bytes.Contains(have, line):
+		return d.Unusable(errors.New("it belongs to another server or federation"))
+	default:
+		d.warn(ownerFile, "the file is corrupt", rewriteFile)
+	}
+	if err := durable.WriteFile(d.Path(ownerFile), want); err != nil {
+		return fmt.Errorf("cannot write to the data folder (%w): make room on its disk", err)
 	}
 	return nil
 }
@@ -134,7 +143,7 @@ func (d *Dir) enterEra(fed *federation.Federation) error {
 			"copy a newer %[2]s from another server", path, homedir.FederationFile)
 	}
 	if !earlier || unreadable != nil && !missing {
-		d.warn(homedir.EraFile, "the file is missing, corrupt or cut short", rewriteEra)
+		d.warn(homedir.EraFile, "the file is missing, corrupt or cut short", rewriteFile)
 	}
 	err = nil
 	// A server that comes from an earlier era with all its votes has cast none in this one.

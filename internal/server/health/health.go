@@ -45,7 +45,7 @@ type Status struct {
 	Connections       int       `json:"connections"`
 	MaxConnections    int       `json:"seats"` // the most connections that the server takes from clients
 
-	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // as far as reads since the start have shown
+	ArchiveDamaged bool `json:"archive_damaged,omitempty"` // reads have met damaged rounds that are not mended yet
 	AwaitsRound    bool `json:"awaits_round,omitempty"`    // it is catching up only for a round that may not be co-signed yet
 	CrowdTooSmall  bool `json:"too_few,omitempty"`         // the newest round was aborted for too small a crowd
 

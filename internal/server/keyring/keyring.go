@@ -30,11 +30,12 @@ type Keyring struct {
 type key struct {
 	serial uint64
 	public []byte
-	secret *submission.SealingSecret
+	secret *submission.SealingSecret // nil, as is public, if the disk could not read the file
 }
 
 // Open reads the keys in dir. A file that is not a valid key is shredded: a lost key
-// is replaced within two rounds, and half of a key is still a secret.
+// is replaced within two rounds, and half of a key is still a secret. A file that the disk cannot
+// read may be readable at the next start. So it stays until its key would have been erased.
 func Open(dir string) (*Keyring, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
@@ -46,12 +47,14 @@ func Open(dir string) (*Keyring, error) {
 	k := &Keyring{dir: dir}
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
-		data, err := os.ReadFile(path)
+		data, lost, err := durable.Salvage(path)
 		if err != nil {
 			return nil, err
 		}
 		serial, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), suffix), 10, 64)
-		if secret, err := submission.ParseSealingSecret(data); err == nil && path == k.path(serial) {
+		if lost && path == k.path(serial) {
+			k.keys = append(k.keys, key{serial: serial})
+		} else if secret, err := submission.ParseSealingSecret(data); err == nil && path == k.path(serial) {
 			k.keys = append(k.keys, key{serial, secret.Public(), secret})
 		} else if err := shred(path); err != nil {
 			return nil, err
@@ -94,7 +97,7 @@ func (k *Keyring) Secret(public []byte) *submission.SealingSecret {
 // first generates and saves one.
 func (k *Keyring) Public(serial uint64) ([]byte, error) {
 	for _, key := range k.snapshot() {
-		if key.serial == serial {
+		if key.serial == serial && key.secret != nil {
 			return key.public, nil
 		}
 	}
@@ -104,10 +107,16 @@ func (k *Keyring) Public(serial uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(k.path(serial), data); err != nil {
+	// Every time, because whoever makes room on a full disk may delete the folder.
+	if err := durable.MkdirAll(k.dir); err != nil {
 		return nil, err
 	}
-	k.set(append(slices.Clone(k.snapshot()), key{serial, public, secret}))
+	path := k.path(serial)
+	if err := durable.Shred(path, func() error { return durable.WriteFile(path, data) }); err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(slices.Clone(k.snapshot()), func(key key) bool { return key.serial == serial })
+	k.set(append(others, key{serial, public, secret}))
 	return public, nil
 }
 
@@ -117,7 +126,7 @@ func (k *Keyring) Erase(newest uint64, named [][]byte) error {
 	var kept []key
 	for _, key := range k.snapshot() {
 		isNamed := slices.ContainsFunc(named, func(p []byte) bool { return bytes.Equal(p, key.public) })
-		if key.serial >= newest || isNamed {
+		if key.serial >= newest || isNamed && key.secret != nil {
 			kept = append(kept, key)
 		} else if err := shred(k.path(key.serial)); err != nil {
 			return err

@@ -14,7 +14,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -44,12 +43,15 @@ func SaltOf(secret []byte) Salt {
 // corrupt length cannot say where the next record is, so Open searches for the next record, and
 // must not find a false one that a client has hidden in its seeds.
 func Open(path string, secret []byte) (s *Spool, records [][]byte, corruptRanges int, err error) {
-	data, err := os.ReadFile(path)
+	data, lost, err := durable.Salvage(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, 0, err
 	}
 	salt := SaltOf(secret)
 	records, corruptRanges = salt.scan(data)
+	if lost {
+		corruptRanges = max(1, corruptRanges)
+	}
 	if corruptRanges > 0 {
 		if err := durable.WriteFile(path, salt.Frame(nil, records...)); err != nil {
 			return nil, nil, corruptRanges, err

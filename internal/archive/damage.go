@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternwall/lanternwall/internal/sys/durable"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// This file mends old rounds. A read that meets damage notes the round, which is then wanted. A
+// verified copy goes into the round's separate file. That file stands in for both the round's bytes
+// and its index entry, so nothing has to be written to a sector that is bad.
+
+var errCorrupt = errors.New("damaged on disk, and is being fetched again")
+
+// Damaged reports whether a read has met a damaged round that is not mended yet.
+func (a *Archive) Damaged() bool {
+	met, mended := a.Repairs()
+	return met > mended
+}
+
+// Repairs counts the damaged rounds that reads have met since Open, and how many of those are mended.
+func (a *Archive) Repairs() (met, mended int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.mended + len(a.damaged), a.mended
+}
+
+// noteRead makes round n wanted if a read found it damaged, until a read succeeds.
+func (a *Archive) noteRead(n uint64, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if errors.Is(err, errCorrupt) && n < a.next {
+		a.damaged[n] = true
+	} else if err == nil && a.damaged[n] {
+		delete(a.damaged, n)
+		a.mended++
+	}
+}
+
+// asDamage turns the error of a read of round n into errCorrupt, if it means that the bytes are lost.
+func asDamage(n uint64, err error) error {
+	if durable.Lost(err) {
+		return fmt.Errorf("round %d is %w (%w)", n, errCorrupt, err)
+	}
+	return err
+}
+
+// entry returns the index entry of a round that the archive has. If that is damaged, the leaf and
+// the hashes come from the round's separate file.
+func (a *Archive) entry(n uint64) (*indexEntry, error) {
+	e, err := a.readIndex(n)
+	if !errors.Is(err, errCorrupt) {
+		return e, err
+	}
+	if e, known := a.standIns.Load(n); known {
+		return e.(*indexEntry), nil
+	}
+	r, err := a.readRound(n)
+	if err != nil {
+		return nil, err
+	}
+	e = a.indexEntryFor(r, 0, 0)
+	a.standIns.Store(n, e)
+	return e, nil
+}
+
+// mend stores another's copy of a damaged round. The caller holds appendMu.
+func (a *Archive) mend(other *record.Round) error {
+	fed, n := a.Federation(), other.Number
+	if _, err := other.VerifyForLog(fed); err != nil {
+		return err
+	}
+	e, indexErr := a.readIndex(n)
+	next, nextErr := a.readRound(n + 1)
+	if indexErr == nil && !slices.Equal(e.Leaf, other.Leaf(fed)) || nextErr == nil && !next.Follows(fed, other) {
+		return fmt.Errorf("round %d is co-signed, yet is not the one in the archive: the log has forked", n)
+	}
+	r, b, err := a.toKeep(other)
+	if err != nil {
+		return err
+	}
+	a.rewriteMu.Lock()
+	err = a.writeSeparate(n, b)
+	a.rewriteMu.Unlock()
+	if err == nil {
+		_, err = a.read(n)
+	}
+	if err != nil {
+		return err
+	}
+	return a.replaced(r, b)
+}
+
+// eraseDamaged overwrites what is left of a damaged round.
+func (a *Archive) eraseDamaged(n uint64) error {
+	if err := a.eraseOriginal(n); err != nil {
+		return err
+	}
+	return shred(separatePath(a.dir, n))
+}
+
+// extent returns where in "rounds" the original copy of round n lies. Without the round's index
+// entry, that is all that no sound entry claims. The other rounds there are unreadable too.
+func (a *Archive) extent(n uint64) (from, to int64, err error) {
+	// nearest returns the first sound entry from n on, by steps of 1 or -1. It is nil at either end.
+	nearest := func(step int64) (*indexEntry, bool, error) {
+		for i := int64(n); 0 <= i && uint64(i) < a.next; i += step {
+			if e, err := a.readIndex(uint64(i)); !errors.Is(err, errCorrupt) {
+				return e, uint64(i) == n, err
+			}
+		}
+		return nil, false, nil
+	}
+	before, own, err := nearest(-1)
+	if err != nil {
+		return 0, 0, err
+	} else if own {
+		return before.Offset, before.end(), nil
+	} else if before != nil {
+		from = before.end()
+	}
+	after, _, err := nearest(1)
+	if after == nil {
+		return from, a.roundsEnd, err
+	}
+	return from, after.Offset, nil
+}

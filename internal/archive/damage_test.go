@@ -1,0 +1,179 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record"
+	"github.com/lanternwall/lanternwall/record/recordtest"
+)
+
+// A badFile can neither read nor write a range, as with a bad sector.
+type badFile struct {
+	*os.File
+	from, to int64
+}
+
+func (f *badFile) touches(b []byte, at int64) bool { return at < f.to && f.from < at+int64(len(b)) }
+
+func (f *badFile) ReadAt(b []byte, at int64) (int, error) {
+	if f.touches(b, at) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, at)
+}
+
+func (f *badFile) WriteAt(b []byte, at int64) (int, error) {
+	if f.touches(b, at) {
+		return 0, syscall.EIO
+	}
+	return f.File.WriteAt(b, at)
+}
+
+// harms each damage round 1, and some also round 2, in the archive that they open.
+var harms = map[string]func(t *testing.T, dir string) *Archive{
+	"a bit of the round": func(t *testing.T, dir string) *Archive {
+		flipAt(filepath.Join(dir, "rounds"), must.Get(open(t, dir).readIndex(1)).end()-1)
+		return open(t, dir)
+	},
+	"a bit of two index entries": func(t *testing.T, dir string) *Archive {
+		flipAt(filepath.Join(dir, "index"), indexEntrySize+20)
+		flipAt(filepath.Join(dir, "index"), 2*indexEntrySize+20)
+		return open(t, dir)
+	},
+	"a bad sector in the index": func(t *testing.T, dir string) *Archive {
+		a := open(t, dir)
+		a.index = &badFile{a.index.(*os.File), indexEntrySize, 3 * indexEntrySize}
+		return a
+	},
+	"a bad sector in the round": func(t *testing.T, dir string) *Archive {
+		a := open(t, dir)
+		end := must.Get(a.readIndex(1)).end()
+		a.rounds = &badFile{a.rounds.(*os.File), end - 1, end}
+		return a
+	},
+}
+
+func flipAt(path string, at int64) {
+	b := must.Get(os.ReadFile(path))
+	b[at] ^= 1
+	must.Get(0, os.WriteFile(path, b, 0o600))
+}
+
+func fetchWanted(t *testing.T, a *Archive, log *recordtest.Log) {
+	t.Helper()
+	for len(a.Wanted()) > 0 {
+		n := a.Wanted()[0]
+		if check(t, a.Fill(log.Rounds[n])); slices.Contains(a.Wanted(), n) {
+			t.Fatalf("round %d is still wanted", n)
+		}
+	}
+}
+
+func TestADamagedRoundIsMendedFromACopy(t *testing.T) {
+	log := postsLog(5)
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			sound := open(t, dir)
+			fill(t, sound, log.Rounds)
+			leaves := must.Get(sound.Leaves(0, 5))
+			a := harm(t, dir)
+			if _, err := a.Bytes(1); !errors.Is(err, errCorrupt) || !a.Damaged() {
+				t.Fatalf("the damage is not met: %v", err)
+			}
+			fetchWanted(t, a, log)
+			for _, a := range []*Archive{a, open(t, dir)} {
+				fill(t, a, log.Rounds)
+				if got, err := a.Leaves(0, 5); !reflect.DeepEqual(got, leaves) || a.Damaged() {
+					t.Errorf("the leaves differ, or the damage is still reported: %v", err)
+				}
+			}
+		})
+	}
+}
+
+func TestADamagedRoundIsNotMendedFromAFalseCopy(t *testing.T) {
+	log, fork := postsLog(5), recordtest.New(secrets)
+	fork.Publish("other")
+	other := fork.Publish("history")
+	for _, evidence := range []string{"its index entry", "the next round"} {
+		dir := t.TempDir()
+		a := open(t, dir)
+		fill(t, a, log.Rounds)
+		if evidence == "its index entry" {
+			flipAt(filepath.Join(dir, "rounds"), must.Get(a.readIndex(1)).end()-1)
+			flipAt(filepath.Join(dir, "rounds"), must.Get(a.readIndex(2)).end()-1)
+		} else {
+			flipAt(filepath.Join(dir, "index"), indexEntrySize+20)
+		}
+		a = open(t, dir)
+		for _, r := range []*record.Round{other, log.Sign(log.Rounds[1].Record, 1, 2, 3, 4)} {
+			if err := a.Fill(r); err == nil || !slices.Contains(a.Wanted(), 1) {
+				t.Errorf("against %s, it takes a round with the signers %v", evidence, r.Signers())
+			}
+		}
+	}
+}
+
+// Damage must neither keep the list from being applied, nor hide a copy of the text from it.
+func TestWithholdingFromADamagedRound(t *testing.T) {
+	log, list := postsLog(5), Withheld{{1, 2}: "why"}
+	for name, harm := range harms {
+		for _, mendedFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, mendedFirst), func(t *testing.T) {
+				dir := t.TempDir()
+				fill(t, open(t, dir), log.Rounds)
+				a := harm(t, dir)
+				if a.Bytes(1); mendedFirst {
+					fetchWanted(t, a, log)
+				}
+				// What lies in a bad sector can be neither overwritten nor read.
+				_, inBadSector := a.rounds.(*badFile)
+				if check(t, a.Withhold(list)); onDisk(dir, "unlawful 1") && !inBadSector {
+					t.Error("the text is left")
+				}
+				fetchWanted(t, a, log)
+				wantRound(t, a, log.Without(log.Rounds[1], "why", 2))
+				for _, n := range []int{0, 2, 3, 4} {
+					wantRound(t, a, log.Rounds[n])
+				}
+				if _, erased, err := Peek(dir, 1); !inBadSector && (!erased || err != nil || onDisk(dir, "unlawful 1")) {
+					t.Errorf("the text is back: %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestAPassingErrorCostsNoText(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(3)
+	fill(t, open(t, dir), log.Rounds)
+	a := harms["a bad sector in the round"](t, dir)
+	a.Bytes(1)
+	a.rounds = a.rounds.(*badFile).File
+	check(t, a.Fill(log.Without(log.Rounds[1], "a liar's copy", 1, 2, 3)))
+	if wantRound(t, a, log.Rounds[1]); a.Damaged() {
+		t.Error("it still reports damage")
+	}
+}
+
+func TestOpenForgetsABadSectorButNotABadDisk(t *testing.T) {
+	a := open(t, t.TempDir())
+	fill(t, a, logOf(3).Rounds)
+	file := a.index.(*os.File)
+	a.index = &badFile{file, indexEntrySize, 1 << 40}
+	if err := a.recover(3); err != nil || a.NextRound() != 1 || a.Dropped() != 2 {
+		t.Errorf("%v, with %d rounds left and %d dropped", err, a.NextRound(), a.Dropped())
+	}
+	if err := a.recover(2 * maxUnreadable); !errors.Is(err, syscall.EIO) {
+		t.Errorf("with hundreds of rounds unreadable: %v", err)
+	}
+}

@@ -1,0 +1,35 @@
+package datadir
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/federation/federationtest"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+)
+
+func TestNoFlippedBitChangesAFoldersOwner(t *testing.T) {
+	dir, fed := t.TempDir(), federationtest.New(federationtest.Options{}).Federation
+	path := filepath.Join(dir, ownerFile)
+	opens := func(server int, content []byte) bool {
+		must.Get(0, os.WriteFile(path, content, 0o600))
+		return (&Dir{path: dir, self: server, logger: slog.New(slog.DiscardHandler)}).checkOwner(fed) == nil
+	}
+	must.Get(Open(dir, fed, 2, slog.New(slog.DiscardHandler))).Close()
+	sound := must.Get(os.ReadFile(path))
+	if once := sound[:len(sound)/2]; opens(3, once) || opens(3, sound) || !opens(2, once) {
+		t.Error("a sound file does not name its owner")
+	}
+	digit := bytes.Index(sound, []byte(" 2 ")) + 1
+	for _, at := range []int{0, digit, len(sound)/2 - 2, len(sound)/2 - 1, len(sound)/2 + digit, len(sound) - 1} {
+		damaged := slices.Clone(sound)
+		damaged[at] ^= 1
+		if opens(5, damaged) || !opens(2, damaged) || !bytes.Equal(must.Get(os.ReadFile(path)), sound) {
+			t.Errorf("with byte %d flipped, the owner has changed or the file is not mended", at)
+		}
+	}
+}
