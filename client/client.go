@@ -42,20 +42,38 @@ const noProxy = "none"
 
 // Config is what a client needs. Only Folder is required.
 type Config struct {
-	Folder     Folder
+	Folder Folder
+	// A passphrase keeps the key and the waiting posts from whoever copies the folder. There is no
+	// gain to measure. There is none by default, because a locked client cannot start unattended, and
+	// a lost passphrase loses the folder. Set one if others could get at the machine. See "The folder,
+	// and the passphrase" in journal/browser.md.
 	Passphrase string // locks a new folder, if it passes [CheckPassphrase], and opens a locked one
 
 	// Read asks that a new client be sent every round's posts. Only [Join] and [Create] look at
 	// Read, and the choice cannot be changed later: someone who began to read just after posting
 	// would have shown who posted.
+	//
+	// A reader sees the posts without visiting a site, where a visit could give it away. It is off for
+	// the bytes: in one drill a client was sent 48,712 bytes a round with the posts, and 2,697
+	// without. Turn it on for someone who wants to read, and has the data to spare. See "What a client
+	// receives" in journal/outbox.md.
 	Read bool
 
 	// Proxy is a URL like socks5://127.0.0.1:9050. Every connection and name
 	// look-up then goes through it, or fails. The folder remembers the proxy, so that leaving Proxy
 	// empty later cannot expose the client. "none" makes the folder forget.
+	//
+	// A proxy hides the client's address from the servers, and the servers' from the local network.
+	// Neither that gain nor the delay through Tor was measured. There is none by default, because the
+	// user must run one. Set it if being seen to take part is itself a risk. See
+	// journal/bug-24-source-traces.md.
 	Proxy string
 	// WebSocket reaches the servers through their web ports, for networks on which
 	// only port 443 is open. It is as safe: the client's own TLS goes inside.
+	//
+	// It gains only a way in, and no gain was measured. It is off because it costs a server more: up
+	// to 87 KB for a hostile connection, against 51 KB (journal/budgets.md). Turn it on if the client
+	// ports are blocked. See "The way in to a server" in journal/browser.md.
 	WebSocket bool
 	// Dial opens TCP connections, to the proxy if there is one.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -66,6 +84,10 @@ type Config struct {
 	// Autosave makes the client save new posts and cancellations every three seconds, and
 	// not only once a round. Set it if a person waits to hear that a post is safe. It costs
 	// a write of 4 KB each time, whether or not there is anything to save.
+	//
+	// With it, 360 interruptions of browsers lost no post that had been shown as waiting. It is off
+	// because it triples the writing to disk, from 118 MB a day to 346 MB. The page turns it on. See
+	// "Saving between rounds" in journal/outbox.md.
 	Autosave bool
 
 	// OnJoin is told, in a sentence, of each step that [Join] begins.

@@ -53,6 +53,11 @@ const (
 func LevelOf(members int) (Level, error) { return outbox.LevelOf(members) }
 
 // Unguarded lets a post go in the next round, whatever the crowd.
+//
+// That saves the wait for a crowd and the newcomer's wait, which were not measured. It is not the
+// default, because a post in a small crowd, or just after its client came, points to its sender. Use
+// it for demos and tests, or for a post whose sender need not hide. See "The two waits" in
+// journal/outbox.md.
 var Unguarded = Guards{Crowd: AnyCrowd, NoWait: true}
 
 // A PostID names a post in events, across restarts too. It never leaves the

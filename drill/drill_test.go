@@ -23,6 +23,10 @@ import (
 
 // A drill is run if LANTERNWALL_DRILLS lists its name, with commas between, or
 // is "all". Package smoke asks for two. LANTERNWALL_DRILLS_OUT keeps the results.
+//
+// Drills are the only tests of whole federations under load. They are off because they run in real
+// time, and fail on a busy machine. Name them when their cores are free, as CI does. See "Booking too
+// few cores" in journal/testing.md.
 func wanted(t *testing.T, name string) (out string) {
 	names := os.Getenv("LANTERNWALL_DRILLS")
 	if names != "all" && !slices.Contains(strings.Split(names, ","), name) {

@@ -21,6 +21,9 @@ import (
 )
 
 func main() {
+	// Profiles show where a drill's time goes. They are off because they take CPU and disk, by an
+	// amount that was not measured. Turn them on to find out why a drill is slow. The journal has no
+	// entry on this.
 	if dir := os.Getenv("LANTERNWALL_PROFILE"); dir != "" && len(os.Args) > 1 {
 		go profile(dir, os.Args[1])
 	}
@@ -120,6 +123,7 @@ func prepareCommand() *cobra.Command {
 	requiredFolder(c, &dir, "run", "the folder to write, and then copy to every machine")
 	c.Flags().StringSliceVar(&hosts, "hosts", nil, "the machines of servers 1 to 7")
 	c.Flags().IntVar(&setup.Addresses.BasePort, "port", 7400, "the first of 256 ports to use")
+	// Off by default: see [run.Setup.RealRTT] and journal/full-links.md.
 	c.Flags().BoolVar(&setup.RealRTT, "real-rtt", false, "add no delay: the network has the workload's rtt_ms")
 	c.Flags().IntVar(&setup.Ready, "ready", 0,
 		"start after a round with this many participants (default: every client)")

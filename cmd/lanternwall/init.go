@@ -30,6 +30,7 @@ With --https the bulletin is on port 443 instead.`,
 	cmd.Flags().IntVar(&site.Port, "port", 7401, "the first of its ports")
 	cmd.Flags().StringVar(&site.URL, "url", "",
 		"the bulletin's public `URL`, if a proxy serves it (default http://HOST:PORT+3, or https://HOST)")
+	// Off by default: see HTTPS in homedir.Settings, and journal/founding.md.
 	cmd.Flags().BoolVar(&site.HTTPS, "https", false,
 		"serve the bulletin over HTTPS, and agree to the terms of the authority that certifies it")
 	cmd.Flags().StringVar(&site.Authority, "authority", "",

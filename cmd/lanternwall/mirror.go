@@ -28,6 +28,7 @@ feed, API and transparency log as a server. It needs no key and nobody's permiss
 	address := cmd.Flags().String("listen", "127.0.0.1:8080", "serve HTTP at `HOST:PORT`")
 	var site web.Options
 	cmd.Flags().StringVar(&site.Contact, "contact", "", "the `ADDRESS` at which readers can report an unlawful post")
+	// Off by default: see [web.Options.AllowIndexing] and journal/records.md.
 	cmd.Flags().BoolVar(&site.AllowIndexing, "index", false, "let search engines index the pages")
 	cmd.MarkFlagRequired("dir")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -71,6 +71,9 @@ It takes effect once five servers have cast the same vote, and cannot be taken b
 		Args: exactArgs(1),
 	}
 	home := folderFlag(cmd, "the server's")
+	// This lets the vote be cast, so that a bulletin that is stuck can go on. There is no gain to
+	// measure. It is off because liars can lure operators into voiding a round that would have come
+	// out. Give it only when a key or a seed is known to be lost. See journal/void.md.
 	lost := cmd.Flags().Bool("lost-for-good", false, "say that you know a key or a seed to be lost for good")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		number, err := strconv.ParseUint(args[0], 10, 64)

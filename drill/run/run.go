@@ -29,9 +29,15 @@ const (
 
 // A Setup is what a run needs beside its workload.
 type Setup struct {
+	// SlowLog gives every server the setting slow_log, which homedir.Settings explains with the
+	// figures of journal/factored-tables.md. It slows rounds, so the drill sets it only on fewer than
+	// four cores.
 	SlowLog   bool               `json:"slow_log,omitempty"` // for servers that share a small machine
 	Addresses localnet.Addresses `json:"addresses"`
 	// RealRTT says that the network itself has the workload's round trip.
+	// The drill then adds no delay, and measures the real network; nothing else is gained, and no gain
+	// was measured. It is off because one machine has no delay of its own. Turn it on for a run over
+	// many machines, as in journal/full-links.md.
 	RealRTT bool `json:"real_rtt"`
 	// Ready is the start rule: how many clients must have taken part in one
 	// round. Zero stands for all of them.

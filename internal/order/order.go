@@ -120,6 +120,8 @@ type Config struct {
 	Wrap func(peer int, conn net.Conn) net.Conn
 
 	// FewerBlocks makes fewer blocks, which spares the processor and delays each statement.
+	// It is the setting slow_log: homedir.Settings has the figures, from journal/factored-tables.md.
+	// Leave it off unless all seven servers share fewer than four cores.
 	FewerBlocks bool
 	// SnapshotEvery is the number of blocks between snapshots, the same on all
 	// servers; default 200. Between three and four times as many are kept.

@@ -111,6 +111,8 @@ func (f *clientFlags) addHome(cmd *cobra.Command) {
 
 func (f *clientFlags) add(cmd *cobra.Command) {
 	f.addHome(cmd)
+	// Both are off by default: see [client.Config.Proxy] with journal/bug-24-source-traces.md, and
+	// [client.Config.WebSocket] with journal/browser.md.
 	cmd.Flags().StringVar(&f.proxy, "proxy", "",
 		"send everything through this `URL`, such as socks5://127.0.0.1:9050 for Tor; remembered until it is set to none")
 	cmd.Flags().BoolVar(&f.webSocket, "websocket", false,

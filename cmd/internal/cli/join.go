@@ -54,6 +54,8 @@ func joinCommand() *cobra.Command {
 		},
 	}
 	flags.add(cmd)
+	// Both are off by default: see [client.Config.Passphrase] with journal/browser.md, and
+	// [client.Config.Read] with journal/outbox.md.
 	cmd.Flags().BoolVar(&lock, "passphrase", false, "ask for a passphrase to lock the folder with")
 	cmd.Flags().BoolVar(&read, "read", false,
 		"also fetch every round's posts, which takes more data; this cannot be changed later")

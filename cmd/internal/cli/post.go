@@ -53,6 +53,9 @@ func postCommand() *cobra.Command {
 	}
 	flags.addHome(cmd)
 	cmd.Flags().IntVar(&crowd, "crowd", 100, "wait for a crowd of this many `members`: 0, 100, 1000 or 10000")
+	// This saves the newcomer's wait; no gain was measured. It is off because a post that comes just
+	// after its client did points to that client. Give it when haste matters more. See "The two waits"
+	// in journal/outbox.md.
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "do not wait although the client has only just started")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "post nothing, and cancel every post that is waiting")
 	cmd.Flags().BoolVar(&kept, "kept", false, "post nothing, and ask about each post that is kept until you decide")

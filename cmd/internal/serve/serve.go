@@ -45,6 +45,9 @@ DIR/data, and rebuilds that from its peers if it is lost.`,
 		},
 	}
 	cmd.Flags().StringVar(&home, "home", ".", "the server's folder")
+	// Both of these change only the log, and have no measured gain and no entry in the journal. They
+	// are off so that a person can read the log. Use --json for a program that collects logs, and
+	// --verbose while looking for a fault.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "log one JSON object a line")
 	cmd.Flags().BoolVar(&verbose, "verbose", false, "also log what only helps with debugging")
 	return cmd

@@ -18,17 +18,34 @@ type Settings struct {
 	// UplinkMbit, if set, is the most megabits a second of fragments to send to
 	// peers. Kept a little under what the link carries, it stops a full round
 	// from costing the log its packets.
+	//
+	// On a thin network, the median wait for receipts was 2.8 s with pacing and 8.1 s without, in one
+	// run each. It is off because only the operator knows the link, and a figure that is too low slows
+	// every round. Set it where a link is known to be thin. See journal/full-links.md.
 	UplinkMbit int `toml:"uplink_mbit,omitempty"`
 	// SlowLog makes fewer blocks. It is for seven servers that share a small machine:
 	// with no delay between them, the log would otherwise take most of two cores.
+	//
+	// On two cores, the drill smoke passed 7 runs of 8 with it, and 4 of 9 without. It is off because
+	// it delays every statement by a longer pause between blocks: 160 ms, not 10. Turn it on only to
+	// rehearse on fewer than four cores. See journal/factored-tables.md.
 	SlowLog bool `toml:"slow_log,omitempty"`
 
 	// Contact is where readers can report an unlawful post. Every page shows it.
 	Contact string `toml:"contact,omitempty"`
 	// AllowIndexing lets search engines index the bulletin.
+	//
+	// Readers can then find posts by searching the web; that gain was not measured. It is off because
+	// a search engine's copy would outlast the withholding of a post. Turn it on if the operator wants
+	// that reach, and accepts that. The journal has no entry on the switch itself; withholding is in
+	// journal/records.md.
 	AllowIndexing bool `toml:"index,omitempty"`
 
-	Listen Listen          `toml:"listen"`
+	Listen Listen `toml:"listen"`
+	// HTTPS has the server get its own certificate, so that it needs no proxy, which could log
+	// readers' addresses. That gain was not measured. It is off because it needs a public name and
+	// port 443, and agrees to an authority's terms. Set it on a public server that has no proxy. See
+	// "HTTPS without a proxy" in journal/founding.md.
 	HTTPS  *https.Settings `toml:"https,omitempty"` // if set, the web port speaks HTTPS
 	Routes []Route         `toml:"route,omitempty"`
 }

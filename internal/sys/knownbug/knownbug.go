@@ -15,6 +15,8 @@ import (
 )
 
 // ShowVariable names an environment variable. If it is not empty, marks are ignored, and their tests fail.
+// That shows how each bug fails; there is no gain to measure. It is off so that the tests pass. Set it
+// while mending a bug. Each bug has its own entry in the journal, and this switch has none.
 const ShowVariable = "LANTERNWALL_SHOW_BUGS"
 
 // Mark says that the test or subtest fails because of the named bug. If it does, it is reported as

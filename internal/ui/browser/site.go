@@ -56,6 +56,8 @@ type Site struct {
 // Options change a site.
 type Options struct {
 	// Unguarded lets a post go at once, however small the crowd, as in the demo and the drill.
+	// It is off because such a post can point to its sender, and it saves only a wait, which was not
+	// measured. Never set it for a real newsroom. See "The two waits" in journal/outbox.md.
 	Unguarded bool
 }
 

@@ -57,8 +57,10 @@ const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; 
 
 // Options are the choices of whoever serves a site.
 type Options struct {
-	Contact       string // where readers can report an unlawful post
-	AllowIndexing bool   // search engines may index the site
+	Contact string // where readers can report an unlawful post
+	// AllowIndexing is off because a search engine's copy would outlast the withholding of a post
+	// (journal/records.md). Turn it on to reach more readers, a gain that was not measured.
+	AllowIndexing bool // search engines may index the site
 
 	// UpToDate, if set, reports whether the archive is known to have every published round. While it
 	// is not, the site calls nothing the newest and no round unpublished, and answers 503 instead.
