@@ -85,13 +85,15 @@ func (a *Archive) mend(other *record.Round) error {
 	a.rewriteMu.Lock()
 	err = a.writeSeparate(n, b)
 	a.rewriteMu.Unlock()
-	if err == nil {
-		_, err = a.read(n)
-	}
 	if err != nil {
 		return err
 	}
-	return a.replaced(r, b)
+	a.noteRead(n, nil)
+	a.replaced(r, b)
+	if r.Complete() { // what is left of the original may be all that there is of its damaged neighbours
+		return nil
+	}
+	return a.eraseOriginal(n)
 }
 
 // eraseDamaged overwrites what is left of a damaged round.

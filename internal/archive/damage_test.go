@@ -177,3 +177,59 @@ func TestOpenForgetsABadSectorButNotABadDisk(t *testing.T) {
 		t.Errorf("with hundreds of rounds unreadable: %v", err)
 	}
 }
+
+// An error that is not damage is reported. It never leads to forgetting or overwriting a round.
+func TestOtherErrorsAreNotDamage(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(3)
+	fill(t, open(t, dir), log.Rounds)
+	a := open(t, dir)
+	check(t, a.Withhold(Withheld{{0, 2}: "why"}))
+	a.rounds.Close()
+	if _, err := a.Bytes(1); !errors.Is(err, os.ErrClosed) || a.Damaged() {
+		t.Errorf("reading: %v", err)
+	}
+	a = open(t, dir)
+	a.index.Close()
+	if err := a.recover(1); !errors.Is(err, os.ErrClosed) {
+		t.Errorf("opening: %v", err)
+	}
+	flipAt(separatePath(dir, 0), 20)
+	if err := a.Withhold(Withheld{{0, 2}: "why"}); !errors.Is(err, os.ErrClosed) || !onDisk(dir, "worse 0") {
+		t.Errorf("withholding from a damaged round: %v", err)
+	}
+}
+
+func TestOnlyWithholdingOverwritesADamagedRound(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(3)
+	fill(t, open(t, dir), log.Rounds)
+	a := open(t, dir)
+	a.index = &badFile{a.index.(*os.File), indexEntrySize, 3 * indexEntrySize}
+	if check(t, a.Fill(log.Rounds[1])); !onDisk(dir, "worse 2") {
+		t.Error("mending one round overwrote the next")
+	}
+	if check(t, a.Withhold(Withheld{{2, 2}: "why"})); onDisk(dir, "unlawful 2") {
+		t.Error("the newest round's text is left")
+	}
+	wantRound(t, a, log.Rounds[0])
+}
+
+func TestNothingBeyondTheArchiveIsMended(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(3)
+	a := open(t, dir)
+	fill(t, a, log.Rounds[:2])
+	must.Get(a.index.WriteAt(make([]byte, indexEntrySize), 2*indexEntrySize)) // a torn append
+	if _, err := a.Leaves(0, 3); !errors.Is(err, ErrNotFound) || !errors.Is(a.Fill(log.Rounds[2]), ErrNotFound) || a.Damaged() {
+		t.Errorf("the torn entry counts as a damaged round: %v", err)
+	}
+}
+
+func TestAListThatNamesNoPostErasesNothing(t *testing.T) {
+	dir, log := t.TempDir(), postsLog(2)
+	a := open(t, dir)
+	fill(t, a, log.Rounds)
+	check(t, a.Withhold(Withheld{{0, 2}: "why", {1, 9}: "no such post"}))
+	wantRound(t, open(t, dir), log.Rounds[1])
+	if a.Revision() != 1 {
+		t.Errorf("%d rounds have changed", a.Revision())
+	}
+}

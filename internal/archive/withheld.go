@@ -177,11 +177,12 @@ func (a *Archive) rewrite(n uint64, offered []record.Post) error {
 	if err != nil {
 		return err
 	}
-	return a.replaced(r, b)
+	a.replaced(r, b)
+	return a.eraseOriginal(n)
 }
 
-// replaced finishes the change of a round, whose separate file now holds b.
-func (a *Archive) replaced(r *record.Round, b []byte) error {
+// replaced brings memory up to date with a round whose separate file now holds b.
+func (a *Archive) replaced(r *record.Round, b []byte) {
 	n := r.Number
 	a.mu.Lock()
 	a.recordGaps(r)
@@ -193,10 +194,6 @@ func (a *Archive) replaced(r *record.Round, b []byte) error {
 	}
 	a.mu.Unlock()
 	a.revision.Add(1)
-	if r.Complete() {
-		return nil
-	}
-	return a.eraseOriginal(n)
 }
 
 func separatePath(dir string, n uint64) string {
@@ -218,16 +215,17 @@ func (a *Archive) eraseOriginal(n uint64) error {
 	if err != nil {
 		return err
 	}
+	var writeErr error
 	for at, piece := range blocks(from, to) {
 		if _, readErr := a.rounds.ReadAt(piece, at); readErr != nil || !allZero(piece) {
 			clear(piece)
 			// Nobody can read a bad sector, so it need not take the zeros.
 			if _, failed := a.rounds.WriteAt(piece, at); !durable.Lost(readErr) {
-				err = cmp.Or(err, failed)
+				writeErr = cmp.Or(writeErr, failed)
 			}
 		}
 	}
-	return cmp.Or(err, a.rounds.Truncate(a.roundsEnd), a.rounds.Sync())
+	return cmp.Or(writeErr, a.rounds.Truncate(a.roundsEnd), a.rounds.Sync())
 }
 
 // blocks yields the offset of each of the disk's blocks in a range of a file, with zeros of its length.
