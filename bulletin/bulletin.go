@@ -30,15 +30,16 @@ import (
 var ErrNotPublished = errors.New("not published yet")
 
 // ErrUnsure means that too few servers are up to date, or have time to answer, to say which round
-// is the newest, or that a round does not exist. [Reader.Round] may still get the rounds that they have.
+// is the newest, that a round does not exist, or that a post is withheld. [Reader.Round] may still
+// get other rounds.
 var ErrUnsure = errors.New("cannot be sure which rounds are out")
 
 const (
 	hedgeDelay     = 250 * time.Millisecond // before the next server is asked as well
 	retryDelay     = 500 * time.Millisecond // least time between two requests to a failing server
 	longPollWait   = 10 * time.Second       // how long a server is asked to hold a request
-	requestTimeout = 30 * time.Second       // for a request, and for each further progressBytes of its reply
-	progressBytes  = 1 << 20                // bytes
+	requestTimeout = 30 * time.Second       // for a reply to begin
+	dripTimeout    = 12 * time.Minute       // for the newest round of the last servers, if they keep sending
 )
 
 // A Reader fetches and verifies rounds. It is safe for concurrent use once its
@@ -91,8 +92,8 @@ func (r *Reader) Latest(ctx context.Context) (*record.Round, error) {
 	return r.unlessForked(r.latest(ctx))
 }
 
-func (r *Reader) latest(ctx context.Context) (*record.Round, error) {
-	ctx, cancel := context.WithCancel(ctx)
+func (r *Reader) latest(caller context.Context) (*record.Round, error) {
+	ctx, cancel := context.WithCancel(caller)
 	defer cancel()
 	results := make(chan result, r.sources)
 	for i := range r.sources {
@@ -100,8 +101,14 @@ func (r *Reader) latest(ctx context.Context) (*record.Round, error) {
 	}
 	var newest result
 	var failure error
+	var slowest time.Duration
+	var timeout *time.Timer
 	answered := 0
 	for replied := 0; replied < r.sources && answered < r.sources-r.maxFaulty; replied++ {
+		if answered > r.maxFaulty && timeout == nil {
+			timeout = time.AfterFunc(dripTimeout+r.lineTime(slowest), cancel)
+			defer timeout.Stop()
+		}
 		switch a := <-results; {
 		case a.err != nil && a.err != ErrNotPublished:
 			failure = moreUsefulError(failure, a.err)
@@ -110,12 +117,13 @@ func (r *Reader) latest(ctx context.Context) (*record.Round, error) {
 			r.preferred.Store(int32(a.source))
 			fallthrough
 		default:
-			answered++
+			answered, slowest = answered+1, max(slowest, a.took)
 		}
 	}
+	cancel()
 	switch {
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
+	case caller.Err() != nil:
+		return nil, caller.Err()
 	case answered == 0:
 		return nil, failure
 	case answered <= r.maxFaulty:
@@ -124,10 +132,17 @@ func (r *Reader) latest(ctx context.Context) (*record.Round, error) {
 	case newest.round == nil:
 		return nil, ErrNotPublished
 	}
-	return r.fillTexts(ctx, newest, false)
+	return r.fillTexts(caller, newest, false)
 }
 
+// lineTime is how long the reader's line may need for a copy of a round from every source,
+// given how long one copy took.
+func (r *Reader) lineTime(one time.Duration) time.Duration { return time.Duration(r.sources) * one }
+
 // Round returns round n, or [ErrNotPublished] if it does not exist yet.
+//
+// A source that hangs can keep it waiting. If ctx's deadline passes meanwhile, that source counts as
+// down. So the error may then be both ErrNotPublished and [context.DeadlineExceeded].
 func (r *Reader) Round(ctx context.Context, n uint64) (*record.Round, error) {
 	return r.unlessForked(r.hedgedRequest(ctx, request{number: n}))
 }
@@ -191,6 +206,9 @@ func (r *Reader) hedgedRequest(caller context.Context, req request) (*record.Rou
 		}
 		select {
 		case <-ctx.Done():
+			if missing > r.maxFaulty && ctx.Err() == context.DeadlineExceeded {
+				return nil, fmt.Errorf("round %d is %w, say the servers that answered: %w", req.number, ErrNotPublished, ctx.Err())
+			}
 			return nil, ctx.Err()
 		case <-time.After(hedgeDelay):
 		case a := <-results:

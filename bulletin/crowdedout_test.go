@@ -16,8 +16,8 @@ import (
 	"github.com/lanternwall/lanternwall/federation/federationtest"
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/ui/web"
 	"github.com/lanternwall/lanternwall/record"
 	"github.com/lanternwall/lanternwall/record/recordtest"
@@ -26,7 +26,8 @@ import (
 // Server 7 lies. The other six are real web ports, and every round has the usual 1,000 posts.
 // From one address, the liar asks each of them for old rounds, and does not read the replies.
 func TestOneLiarCannotKeepARoundFromReaders(t *testing.T) {
-	knownbug.Mark(t, "unread-replies")
+	slowtest.Mark(t)
+	t.Parallel()
 	const rounds, wanted = 51, 50
 	var listeners [federation.Size]net.Listener
 	var o federationtest.Options

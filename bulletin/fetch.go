@@ -1,7 +1,6 @@
 package bulletin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,6 +35,7 @@ type result struct {
 	source int
 	round  *record.Round
 	err    error
+	took   time.Duration // for the reply's body, which shows how slow the line is
 }
 
 // maybeOutdatedError wraps a failure that a later era of the federation would explain.
@@ -45,7 +45,11 @@ func (e maybeOutdatedError) Unwrap() error { return e.error }
 
 func (r *Reader) query(ctx context.Context, source int, req request) result {
 	base, era := r.url(source), r.Federation().Era()
-	round, err := r.fetch(ctx, base, req)
+	b, took, err := r.get(ctx, base+req.path(), record.MaxRound)
+	var round *record.Round
+	if err == nil {
+		round, err = r.verify(b, req)
+	}
 	if _, ok := errors.AsType[maybeOutdatedError](err); ok {
 		r.learnFrom(ctx, base)
 		if r.Federation().Era() > era {
@@ -58,14 +62,10 @@ func (r *Reader) query(ctx context.Context, source int, req request) result {
 		}
 		err = fmt.Errorf("%s: %w", base, err)
 	}
-	return result{source, round, err}
+	return result{source, round, err, took}
 }
 
-func (r *Reader) fetch(ctx context.Context, base string, req request) (*record.Round, error) {
-	b, err := r.get(ctx, base+req.path(), record.MaxRound)
-	if err != nil {
-		return nil, err
-	}
+func (r *Reader) verify(b []byte, req request) (*record.Round, error) {
 	round, err := record.ParseRound(b)
 	if err != nil {
 		return nil, err
@@ -90,15 +90,16 @@ var defaultTransport http.RoundTripper = &http.Transport{
 	TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: 3 * requestTimeout, MaxResponseHeaderBytes: maxHeaders,
 }
 
-// get returns the body at address, of which it reads at most one byte over limit.
-func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, error) {
+// get returns the body at address, of which it reads at most one byte over limit, and how long
+// the body took.
+func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, time.Duration, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	// Or the transport would ask for gzip, and inflate a stream that may hold nothing but padding.
 	request.Header.Set("Accept-Encoding", "identity")
@@ -111,36 +112,36 @@ func (r *Reader) get(ctx context.Context, address string, limit int64) ([]byte, 
 		err = wrapper.Err // the caller names the server
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		limit = maxHeaders // it is read only so that the connection can be used again
+	if response.StatusCode == http.StatusOK {
+		// All the sources may be sending at once, and then each has only its share of the line.
+		body, began := watchedBody{response.Body, timer, time.Duration(r.sources) * requestTimeout}, time.Now()
+		b, err := io.ReadAll(io.LimitReader(body, limit+1))
+		return b, time.Since(began), err
 	}
-	b, err := readWithProgress(io.LimitReader(response.Body, limit+1), timer)
+	io.CopyN(io.Discard, response.Body, maxHeaders) // so that the connection can be used again
 	switch response.StatusCode {
-	case http.StatusOK:
-		return b, err
 	case http.StatusNotFound:
-		return nil, ErrNotPublished
+		return nil, 0, ErrNotPublished
 	case http.StatusServiceUnavailable:
-		return nil, unsureError{errors.New("answered with HTTP status 503: it is busy, or not sure that it is up to date")}
+		return nil, 0, unsureError{errors.New("answered with HTTP status 503: it is busy, or not sure that it is up to date")}
 	case http.StatusGone:
-		return nil, maybeOutdatedError{errors.New("it has no seat in the federation")}
+		return nil, 0, maybeOutdatedError{errors.New("it has no seat in the federation")}
 	}
-	return nil, fmt.Errorf("answered with HTTP status %d", response.StatusCode)
+	return nil, 0, fmt.Errorf("answered with HTTP status %d", response.StatusCode)
 }
 
-// readWithProgress reads all of r, and starts the timer again after every progressBytes. The
-// largest round takes minutes on a slow line, and no reader can skip a round.
-func readWithProgress(r io.Reader, timer *time.Timer) ([]byte, error) {
-	var b bytes.Buffer
-	for {
-		if _, err := io.CopyN(&b, r, progressBytes); err == io.EOF {
-			return b.Bytes(), nil
-		} else if err != nil {
-			return nil, err
-		}
-		timer.Reset(requestTimeout)
-	}
+// A watchedBody lets its timer run out only if nothing arrives. No reader can skip a round, so no
+// line may be too slow. A liar that drips is not cut off, but overtaken by the other sources.
+type watchedBody struct {
+	body    io.Reader
+	timer   *time.Timer
+	silence time.Duration
+}
+
+func (w watchedBody) Read(p []byte) (int, error) {
+	w.timer.Reset(w.silence)
+	return w.body.Read(p)
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/bulletin"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -52,7 +51,6 @@ func (b lineBody) Read(p []byte) (int, error) {
 
 // All seven servers are honest. A reader of one of them gets the round, so a reader of all must too.
 func TestASlowLineCarriesARoundFromTheWholeFederation(t *testing.T) {
-	knownbug.Mark(t, "slow-reader")
 	for _, c := range []struct {
 		name        string
 		rate, posts int

@@ -2,19 +2,24 @@ package bulletin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
+	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 // lastServersTimeout is how long the last servers get to supply a text that three have not.
+// A slow line adds to it.
 const lastServersTimeout = 10 * time.Second
 
-// fillTexts asks the other sources for the texts that a round lacks. It returns when the round is
-// complete, or every source has replied, or at most a little after the third copy.
+// fillTexts asks the other sources for the texts that a round lacks, and asks the busy ones again.
+// It stops when the round is complete, or every source has replied, or a little after the third copy.
 //
-// Two liars must not be able to end the search. So a caller who waits goes on waiting
-// for a third copy, from servers that have failed or do not have the round yet.
+// Two liars must not be able to end the search, even if they keep the others busy. So a notice stands
+// only if three copies have it, and at most two sources are busy. Otherwise a caller who waits goes on
+// asking all that have sent no copy. Any other caller gets [ErrUnsure].
 func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*record.Round, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -27,33 +32,55 @@ func (r *Reader) fillTexts(ctx context.Context, first result, wait bool) (*recor
 		case <-ctx.Done():
 		}
 	}
-	replied := map[int]bool{first.source: true}
-	var timeout <-chan time.Time
-	for asked, copies := 1, 1; !round.Complete() && (len(replied) < r.sources || wait && copies <= r.maxFaulty); {
+	maxBusy := r.maxFaulty
+	if wait {
+		maxBusy = federation.Faulty // also of named sources, or one of them could stop a follower for good
+	}
+	replies, slowest := map[int]error{first.source: nil}, first.took // the last reply of each source
+	var deadline time.Time
+	for asked := 1; !round.Complete(); {
+		copies, busy := countReplies(replies)
+		allReplied := len(replies) == r.sources
+		if deadline.IsZero() && (copies > r.maxFaulty || allReplied && !wait) {
+			deadline = time.Now().Add(lastServersTimeout + r.lineTime(slowest))
+		}
+		over := allReplied && busy == 0 || !deadline.IsZero() && !time.Now().Before(deadline)
+		if over && copies > r.maxFaulty && busy <= maxBusy {
+			break
+		} else if over && !wait {
+			return nil, unsureError{fmt.Errorf("round %d lacks a post's text, and too many servers are busy or down "+
+				"to tell whether it is withheld", round.Number)}
+		}
 		if asked < r.sources {
 			go ask((first.source+asked)%r.sources, 0)
 			asked++
 		}
-		if copies > r.maxFaulty && timeout == nil {
-			timeout = time.After(lastServersTimeout)
-		}
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-timeout:
-			return round, nil
 		case <-time.After(hedgeDelay):
 		case a := <-results:
-			replied[a.source] = true
+			replies[a.source] = a.err
 			if a.err == nil {
-				copies++
+				slowest = max(slowest, a.took)
 				if round.Fill(r.Federation(), a.round.Posts) {
 					r.preferred.Store(int32(a.source))
 				}
-			} else if wait {
+			} else if wait || errors.Is(a.err, ErrUnsure) {
 				go ask(a.source, retryDelay)
 			}
 		}
 	}
 	return round, nil
+}
+
+func countReplies(replies map[int]error) (copies, busy int) {
+	for _, err := range replies {
+		if err == nil {
+			copies++
+		} else if errors.Is(err, ErrUnsure) {
+			busy++
+		}
+	}
+	return copies, busy
 }

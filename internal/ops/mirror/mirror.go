@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,12 +37,13 @@ type Mirror struct {
 	withheld       archive.Withheld // that list, as it was at Open
 	unlock         func()
 
-	complete atomic.Pointer[time.Time] // when the servers last said that there is no later round
+	mu       sync.Mutex
+	complete time.Time // when the servers last said that there is no later round
 }
 
 const (
 	askInterval   = 10 * time.Second // between two questions to the servers, whether there is a later round
-	retryInterval = 2 * time.Second  // after they could not say
+	retryInterval = 2 * time.Second  // after any other answer
 	answerLife    = 3 * askInterval  // how long the mirror relies on their answer
 )
 
@@ -105,11 +106,8 @@ func (m *Mirror) Run(ctx context.Context, reader *bulletin.Reader, listener net.
 	})
 	group.Go(func() error { connlimit.TuneGC(running, 100); return nil })
 	group.Go(func() error { return m.copyRounds(running, reader, log) })
-	group.Go(func() error {
-		m.reportProgress(running, reader, log)
-		m.watchForLaterRounds(running, reader)
-		return nil
-	})
+	group.Go(func() error { m.reportProgress(running, reader, log); return nil })
+	group.Go(func() error { m.watchForLaterRounds(running, reader); return nil })
 	group.Go(func() error { withhold.Watch(running, m.archive, m.withholdPath, m.withheld, log); return nil })
 	group.Go(func() error { withhold.FetchMissing(running, m.archive, reader.Round); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -144,7 +142,7 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 		case err != nil:
 			wait.Sleep(ctx, retryInterval)
 		case have > latest.Number:
-			m.complete.Store(&asked)
+			m.wasComplete(asked)
 			log.Info("the mirror has every round, and will copy new ones as they come", "rounds", have)
 			return
 		default:
@@ -155,26 +153,39 @@ func (m *Mirror) reportProgress(ctx context.Context, reader *bulletin.Reader, lo
 }
 
 // watchForLaterRounds keeps asking the servers for the next round. Their silence does not show that there is none.
+// A source that has not answered by the time of the next question counts as down.
 func (m *Mirror) watchForLaterRounds(ctx context.Context, reader *bulletin.Reader) {
-	for pause := askInterval; wait.Sleep(ctx, pause); {
+	for pause := retryInterval; wait.Sleep(ctx, pause); {
 		asked, next := time.Now(), m.archive.NextRound()
 		attempt, cancel := context.WithTimeout(ctx, askInterval)
 		_, err := reader.Round(attempt, next)
 		cancel()
 		switch pause = retryInterval; {
 		case errors.Is(err, bulletin.ErrNotPublished):
-			m.complete.Store(&asked)
-			pause = askInterval
+			m.wasComplete(asked)
+			pause = time.Until(asked.Add(askInterval))
 		case err == nil:
 			m.archive.Wait(ctx, next) // which fails only when ctx ends
-			pause = 0
+			if m.upToDate() {         // or it would fetch every round twice while it catches up
+				pause = 0
+			}
 		}
 	}
 }
 
+// wasComplete notes that the mirror had every round at a time, unless it knows of a later time.
+func (m *Mirror) wasComplete(at time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if at.After(m.complete) {
+		m.complete = at
+	}
+}
+
 func (m *Mirror) upToDate() bool {
-	complete := m.complete.Load()
-	return complete != nil && time.Since(*complete) < answerLife
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.complete) < answerLife
 }
 
 // store writes the file of a new era before any of that era's rounds, which could not be

@@ -25,6 +25,10 @@ func NewThrottle(perSecond int) *Throttle {
 // subnet.
 type subnetKey struct{}
 
+// Subnet returns a value that is equal for pending connections of one subnet, and is not an address.
+// It is nil unless the context comes from the one that a [Handler] was given.
+func Subnet(ctx context.Context) any { return ctx.Value(subnetKey{}) }
+
 // Wait is WaitN for one unit.
 func (t *Throttle) Wait(ctx context.Context) error { return t.WaitN(ctx, 1) }
 

@@ -2,10 +2,13 @@ package web
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/transparency-dev/formats/proof"
@@ -78,20 +81,21 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 	}
 	if format == "bin" {
 		b, err := s.archive.Bytes(n)
-		return reply{binaryType, cache, b}, err
+		return reply{binaryType, cache, b, func(p []byte, at int64) error { return s.archive.ReadAt(n, p, at) }}, err
 	}
 	round, err := s.round(n)
 	switch {
 	case err != nil:
 		return reply{}, err
 	case format == "" || format == "json":
-		return jsonReply(cache, round)
+		b, err := round.MarshalJSON() // json.Marshal would copy megabytes twice more
+		return jsonReply(cache, b), err
 	case format == "tlog-proof":
 		p := proof.TLogProof{Index: n, Checkpoint: round.Checkpoint, ExtraData: round.Leaf(s.fed())}
 		for _, hash := range round.Proof {
 			p.Hashes = append(p.Hashes, hash)
 		}
-		return reply{textType, cache, p.Marshal()}, nil
+		return newReply(textType, cache, p.Marshal()), nil
 	}
 	return reply{}, errNotFound
 }
@@ -106,7 +110,7 @@ func (s *site) info(*http.Request) (reply, error) {
 	for i, card := range s.fed().Servers {
 		servers = append(servers, server{i + 1, card.Name, card.URL})
 	}
-	return jsonReply(cacheOneSecond, struct {
+	b, err := json.Marshal(struct {
 		Version     int      `json:"version"`
 		Name        string   `json:"name"`
 		Fingerprint string   `json:"fingerprint"`
@@ -120,17 +124,29 @@ func (s *site) info(*http.Request) (reply, error) {
 		1, s.fed().Name, s.fed().Fingerprint(), s.fed().Origin(), s.fed().Period.Milliseconds(),
 		string(s.fed().Tables), federation.Quorum, servers, s.archive.NextRound(),
 	})
+	return jsonReply(cacheOneSecond, b), err
 }
 
-func jsonReply(cache string, value any) (reply, error) {
-	b, err := json.Marshal(value)
-	return reply{"application/json", cache, append(sanitize.JSON(b), '\n')}, err
+func jsonReply(cache string, encoded []byte) reply {
+	return newReply("application/json", cache, sanitize.JSON(append(encoded, '\n')))
 }
 
-func (s *site) federationFile(*http.Request) (reply, error) {
-	return reply{textType, cacheOneSecond, s.fed().Marshal()}, nil
+// federationFile answers from one copy of the file, which is made again when the federation changes.
+func (s *site) federationFile() func(*http.Request) (response, error) {
+	var mu sync.Mutex
+	var of *federation.Federation
+	var file content
+	return func(*http.Request) (response, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := s.fed(); now != of {
+			b := now.Marshal()
+			of, file = now, content{sha256.Sum256(b), len(b), slices.Chunk(b, heldPiece), context.Background(), func() {}}
+		}
+		return response{http.StatusOK, textType, cacheOneSecond, file}, nil
+	}
 }
 
 func (s *site) policy(*http.Request) (reply, error) {
-	return reply{textType, cacheOneSecond, record.Policy(s.fed())}, nil
+	return newReply(textType, cacheOneSecond, record.Policy(s.fed())), nil
 }

@@ -1,6 +1,8 @@
 package web
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -12,6 +14,7 @@ const (
 	smallReply      = 64 << 10
 	maxSendingSmall = 2 << 20
 	maxSendingLarge = 8 << 20
+	minBodies       = 2 // that there is room for, however large, so that no one body keeps out the rest
 )
 
 // A bodyPool holds the bodies that a route group is sending. A reader can keep a body in memory by not
@@ -23,58 +26,89 @@ type bodyPool struct {
 }
 
 type bodyList struct {
-	list []*sharedBody // oldest first
-	size int
+	bodies map[[sha256.Size]byte]*sharedBody
+	size   int
+	loans  []*loan // first the one whose reader has gone longest without taking a piece
 }
 
 type sharedBody struct {
 	sum     [sha256.Size]byte
 	bytes   []byte
 	readers int
-	dropped context.Context // ends when its readers must be hung up on
+}
+
+// A loan is one reader's use of a body.
+type loan struct {
+	*sharedBody
+	pool    *bodyPool
+	list    *bodyList
+	subnet  any
+	dropped context.Context // ends when its reader must be hung up on
 	drop    context.CancelFunc
 }
 
-// acquire returns the shared copy of content, which counts until release is called.
-//
-// A large body is refused if there is no room, because the large bodies that are being sent may
-// need minutes. A small body takes a moment, so the oldest small bodies are dropped to make room.
-func (s *bodyPool) acquire(content []byte) (b *sharedBody, release func(), err error) {
+// acquire returns the shared copy of content, which counts until it is released.
+// If there is no room, it drops other loans, or else this one.
+func (s *bodyPool) acquire(subnet any, content []byte) *loan {
 	sum := sha256.Sum256(content)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held := &s.small
-	if cap(content) > smallReply {
-		held = &s.large
+	held, limit := &s.small, maxSendingSmall
+	if len(content) > smallReply {
+		held, limit = &s.large, maxSendingLarge
 	}
-	if i := slices.IndexFunc(held.list, func(b *sharedBody) bool { return b.sum == sum }); i >= 0 {
-		b = held.list[i]
-	} else {
-		// The largest round is more than the limit by itself.
-		if held == &s.large && held.size > 0 && held.size+cap(content) > maxSendingLarge {
-			return nil, nil, errBusy
+	if held.bodies == nil {
+		held.bodies = make(map[[sha256.Size]byte]*sharedBody)
+	}
+	if held.bodies[sum] == nil {
+		if cap(content) > len(content)+len(content)/4 {
+			content = bytes.Clone(content)
 		}
-		b = &sharedBody{sum: sum, bytes: content}
-		b.dropped, b.drop = context.WithCancel(context.Background())
-		held.list, held.size = append(held.list, b), held.size+cap(content)
+		held.bodies[sum] = &sharedBody{sum: sum, bytes: content}
+		held.size += cap(content)
 	}
-	b.readers++
-	for s.small.size > maxSendingSmall {
-		s.small.remove(s.small.list[0])
+	l := &loan{sharedBody: held.bodies[sum], pool: s, list: held, subnet: subnet}
+	l.dropped, l.drop = context.WithCancel(context.Background())
+	l.readers++
+	held.loans = append(held.loans, l)
+	for held.size > limit && len(held.bodies) > minBodies {
+		held.remove(held.victim())
 	}
-	return b, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		b.readers--
-		if b.readers == 0 {
-			held.remove(b)
-		}
-	}, nil
+	return l
 }
 
-func (held *bodyList) remove(b *sharedBody) {
-	if i := slices.Index(held.list, b); i >= 0 {
-		held.list, held.size = slices.Delete(held.list, i, i+1), held.size-cap(b.bytes)
-		b.drop()
+// victim picks from the subnet that holds the most bytes, so that one address cannot crowd out
+// another. It picks that subnet's idlest reader, since many readers may share an address.
+func (held *bodyList) victim() *loan {
+	shares := make(map[any]int)
+	for _, l := range held.loans {
+		shares[l.subnet] += cap(l.bytes) / l.readers
 	}
+	return slices.MaxFunc(held.loans, func(a, b *loan) int { return cmp.Compare(shares[a.subnet], shares[b.subnet]) })
+}
+
+func (held *bodyList) remove(l *loan) {
+	if i := slices.Index(held.loans, l); i >= 0 {
+		held.loans = slices.Delete(held.loans, i, i+1)
+		l.drop()
+		if l.readers--; l.readers == 0 {
+			delete(held.bodies, l.sum)
+			held.size -= cap(l.bytes)
+		}
+	}
+}
+
+// progressed notes that the reader has taken a piece.
+func (l *loan) progressed() {
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	if i := slices.Index(l.list.loans, l); i >= 0 {
+		l.list.loans = append(slices.Delete(l.list.loans, i, i+1), l)
+	}
+}
+
+func (l *loan) release() {
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	l.list.remove(l)
 }

@@ -101,9 +101,9 @@ func TestALongAddressIsNotRepeatedInEachLanguage(t *testing.T) {
 
 func TestReadersOfTheSameReplyShareOneCopy(t *testing.T) {
 	var s bodyPool
-	first, _, _ := s.acquire(make([]byte, maxSendingLarge))
-	if second, _, err := s.acquire(make([]byte, maxSendingLarge)); err != nil || second != first {
-		t.Errorf("another copy, or %v", err)
+	first := s.acquire(1, make([]byte, maxSendingLarge))
+	if second := s.acquire(2, make([]byte, maxSendingLarge)); second.dropped.Err() != nil || second.sharedBody != first.sharedBody {
+		t.Errorf("another copy, or %v", second.dropped.Err())
 	}
 }
 
@@ -111,7 +111,7 @@ func TestSmallRepliesThatAreNotReadMakeWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mux, accepted := http.NewServeMux(), connlimit.NewChanListener()
 		new(site).routeGroup(mux, plainError)("GET /", func(r *http.Request) (reply, error) {
-			return reply{textType, cacheNever, fmt.Appendf(make([]byte, smallReply-8, smallReply), "%8s", r.URL.Path)}, nil
+			return newReply(textType, cacheNever, fmt.Appendf(make([]byte, smallReply-8, smallReply), "%8s", r.URL.Path)), nil
 		})
 		go Serve(t.Context(), accepted, mux)
 		t.Cleanup(func() { time.Sleep(time.Second) }) // for Serve to end

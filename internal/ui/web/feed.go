@@ -5,10 +5,14 @@ import (
 	"encoding/xml"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // The feed has one entry for each round with posts. An entry for each post would mean thousands
@@ -49,6 +53,29 @@ func hashURI(hash [32]byte) string {
 	return "ni:///sha-256;" + base64.RawURLEncoding.EncodeToString(hash[:])
 }
 
+// A byte of a post can take 30 in the feed, where it is spelled out and then escaped twice. A post is
+// swollen if it takes more than twice the longest text. The feed has room for so many bytes of those.
+const maxSwollen = 512 << 10
+
+// leaveOutSwollen counts the swollen posts that there is no room for among those that are not shown.
+// It leaves the others alone, so that swollen posts cannot push them out.
+func (c *timelineItem) leaveOutSwollen(room *int) {
+	shown := len(c.Shown)
+	c.Shown = slices.DeleteFunc(c.Shown, func(post numberedPost) bool {
+		text := sanitize.Text(post.Text)
+		size := len(text)
+		for _, special := range []string{"<", ">", "&", "'", `"`, "+"} {
+			size += strings.Count(text, special) * len("amp;#34;")
+		}
+		swollen := size > 2*record.MaxText
+		if swollen {
+			*room -= size
+		}
+		return swollen && *room < 0
+	})
+	c.More += shown - len(c.Shown)
+}
+
 func (s *site) feed(*http.Request) (reply, error) {
 	items, _, err := s.timeline(s.archive.NextRound(), feedLimits, matchAll)
 	if err != nil {
@@ -58,7 +85,9 @@ func (s *site) feed(*http.Request) (reply, error) {
 		ID: hashURI(s.fed().ID()), Title: s.fed().Name, Author: "Anonymous", Updated: time.Unix(0, 0).UTC(),
 		Links: []atomLink{{"self", "/feed.atom"}, {"alternate", "/"}},
 	}
+	room := maxSwollen
 	for _, c := range withPosts(items) {
+		c.leaveOutSwollen(&room)
 		var html strings.Builder
 		if err := english.templates.ExecuteTemplate(&html, "entry", c); err != nil {
 			return reply{}, err
@@ -75,5 +104,5 @@ func (s *site) feed(*http.Request) (reply, error) {
 		feed.Updated = feed.Entries[0].Updated
 	}
 	b, err := xml.MarshalIndent(feed, "", " ")
-	return reply{"application/atom+xml; charset=utf-8", "public, max-age=15", append([]byte(xml.Header), b...)}, err
+	return newReply("application/atom+xml; charset=utf-8", "public, max-age=15", append([]byte(xml.Header), b...)), err
 }

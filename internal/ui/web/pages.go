@@ -129,6 +129,7 @@ type page struct {
 	Digest  string
 	Servers []signer
 	HasNext bool
+	From    int // the first post of the page that this one links to, or 0 for the round's first page
 
 	Message string
 }
@@ -146,7 +147,7 @@ type signer struct {
 
 func (s *site) render(r *http.Request, name, cache string, p page) (reply, error) {
 	e, query := localeFor(r), r.URL.Query()
-	maps.DeleteFunc(query, func(name string, _ []string) bool { return name != "q" && name != "before" })
+	maps.DeleteFunc(query, func(name string, _ []string) bool { return name != "q" && name != "before" && name != "from" })
 	p.Federation, p.Options, p.Language = s.fed(), s.Options, e.Language
 	for _, l := range words.Languages {
 		query.Set("lang", l.Code)
@@ -154,7 +155,7 @@ func (s *site) render(r *http.Request, name, cache string, p page) (reply, error
 	}
 	var b bytes.Buffer
 	err := e.templates.ExecuteTemplate(&b, name, p)
-	return reply{htmlType, cache, b.Bytes()}, err
+	return newReply(htmlType, cache, b.Bytes()), err
 }
 
 func (s *site) errorPage(r *http.Request, p httpError) reply {
@@ -171,7 +172,7 @@ func (s *site) errorPage(r *http.Request, p httpError) reply {
 }
 
 func asset(contentType, body string) endpoint {
-	rep := reply{contentType, cacheOneHour, []byte(body)}
+	rep := newReply(contentType, cacheOneHour, []byte(body))
 	return func(*http.Request) (reply, error) { return rep, nil }
 }
 
@@ -268,11 +269,24 @@ func (s *site) pageFor(r *http.Request) (page, error) {
 	return p, nil
 }
 
+// postsPerPage keeps a round's page to 3 MB. A byte of a post can take 18 in a page.
+const postsPerPage = 1000
+
 func (s *site) roundPage(r *http.Request) (reply, error) {
 	p, err := s.pageFor(r)
 	if err != nil {
 		return reply{}, err
 	}
+	first := 0
+	if value := r.URL.Query().Get("from"); value != "" {
+		from, ok := parseNumber(value)
+		if !ok || from%postsPerPage != 1 || from > uint64(len(p.Item.Shown)) {
+			return reply{}, errNotFound
+		}
+		first = int(from) - 1
+	}
+	end := min(first+postsPerPage, len(p.Item.Shown))
+	p.Item.Shown, p.Item.More, p.From = p.Item.Shown[first:end], len(p.Item.Shown)-end, end+1
 	if !p.HasNext {
 		return s.render(r, "round", cacheOneSecond, p)
 	}
@@ -289,5 +303,8 @@ func (s *site) postPage(r *http.Request) (reply, error) {
 		return reply{}, errNotFound
 	}
 	p.Title, p.Item.Shown = localeFor(r).Say("site.post", i, p.Item.Number), p.Item.Shown[i-1:i]
+	if i > postsPerPage {
+		p.From = int(i-1)/postsPerPage*postsPerPage + 1
+	}
 	return s.render(r, "post", cacheFiveMinutes, p)
 }

@@ -19,7 +19,7 @@ func (s *site) checkpoint(*http.Request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	return reply{textType, cacheOneSecond, round.Checkpoint}, nil
+	return newReply(textType, cacheOneSecond, round.Checkpoint), nil
 }
 
 func (s *site) tile(r *http.Request) (reply, error) {
@@ -34,13 +34,13 @@ func (s *site) tile(r *http.Request) (reply, error) {
 		for _, leaf := range leaves {
 			body = append(binary.BigEndian.AppendUint16(body, uint16(len(leaf))), leaf...)
 		}
-		return reply{binaryType, cacheForever, body}, err
+		return newReply(binaryType, cacheForever, body), err
 	}
 	hashes, err := s.archive.Hashes(tile.L, first, tile.W)
 	for _, hash := range hashes {
 		body = append(body, hash[:]...)
 	}
-	return reply{binaryType, cacheForever, body}, err
+	return newReply(binaryType, cacheForever, body), err
 }
 
 // parseTile reads the part of a path after "tile/". Package tlog has the older

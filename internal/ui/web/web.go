@@ -9,16 +9,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/ui/style"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -29,6 +27,7 @@ type Archive interface {
 	NextRound() uint64
 	Wait(ctx context.Context, n uint64) error
 	Bytes(n uint64) ([]byte, error)
+	ReadAt(n uint64, p []byte, offset int64) error
 	Leaves(from uint64, count int) ([][]byte, error)
 	Hashes(level int, from uint64, count int) ([]tlog.Hash, error)
 }
@@ -38,8 +37,7 @@ const (
 	maxConnections = 2000
 	maxWaiting     = 1500 // long polls, so that they never hold every connection
 	maxWait        = 30 * time.Second
-	maxQueueWait   = 5 * time.Second // for a route group's semaphore
-	minReadRate    = 32 << 10        // bytes a second at which a reader can still take the largest round
+	maxQueueWait   = 5 * time.Second // in a route group's queue
 	maxURL         = 2 << 10         // the longest search takes a quarter of this
 )
 
@@ -97,12 +95,13 @@ type site struct {
 func Handler(fed func() *federation.Federation, source Archive, o Options) http.Handler {
 	s := &site{Options: o, fed: fed, archive: source, longPolls: make(chan struct{}, maxWaiting)}
 	mux := http.NewServeMux()
+	// Nobody can join without this file. It is made once for all readers, so it waits in no queue.
+	s.route(mux, "GET /federation.toml", s.federationFile())
 	// Three route groups, so that a flood of searches starves neither the pages nor
 	// the programs that follow the log.
 	data := s.routeGroup(mux, plainError)
 	data("GET /api/v1/info", s.newest(s.info))
 	data("GET /api/v1/rounds/{round}", s.apiRound)
-	data("GET /federation.toml", s.federationFile)
 	data("GET /checkpoint", s.newest(s.checkpoint))
 	data("GET /policy", s.newest(s.policy))
 	data("GET /tile/{path...}", s.tile)
@@ -124,6 +123,13 @@ func Handler(fed func() *federation.Federation, source Archive, o Options) http.
 type reply struct {
 	contentType, cache string
 	body               []byte
+
+	// readAt, if set, reads any part of the body again.
+	readAt func(p []byte, offset int64) error
+}
+
+func newReply(contentType, cache string, body []byte) reply {
+	return reply{contentType: contentType, cache: cache, body: body}
 }
 
 // An httpError is an error that the reader is told about.
@@ -151,7 +157,7 @@ func asHTTPError(err error) httpError {
 }
 
 func plainError(_ *http.Request, p httpError) reply {
-	return reply{textType, cacheNever, []byte(p.Error() + "\n")}
+	return newReply(textType, cacheNever, []byte(p.Error()+"\n"))
 }
 
 type endpoint func(*http.Request) (reply, error)
@@ -162,19 +168,17 @@ type endpoint func(*http.Request) (reply, error)
 func (s *site) routeGroup(
 	mux *http.ServeMux, explain func(*http.Request, httpError) reply,
 ) func(pattern string, e endpoint) {
-	semaphore := make(chan struct{}, 1)
+	var turns queue
 	var pool bodyPool
-	// work returns a reply whose body is held in the pool.
 	work := func(r *http.Request, e endpoint) (response, error) {
 		err := s.longPoll(r)
-		select {
-		case semaphore <- struct{}{}:
-			defer func() { <-semaphore }()
-		case <-time.After(maxQueueWait):
-			return response{}, errBusy
-		case <-r.Context().Done():
+		waiting, cancel := context.WithTimeout(r.Context(), maxQueueWait)
+		defer cancel()
+		leave, ok := turns.enter(waiting, r)
+		if !ok {
 			return response{}, errBusy
 		}
+		defer leave()
 		var rep reply
 		behind := s.checkUpToDate()
 		if err == nil {
@@ -188,30 +192,38 @@ func (s *site) routeGroup(
 			p := asHTTPError(err)
 			rep, status = explain(r, p), p.Status
 		}
-		body, release, err := pool.acquire(rep.body)
-		return response{status, rep.contentType, rep.cache, body, release}, err
+		if rep.readAt != nil {
+			return response{status, rep.contentType, rep.cache, storedContent(rep.body, rep.readAt)}, nil
+		}
+		held := pool.acquire(connlimit.Subnet(r.Context()), rep.body)
+		return response{status, rep.contentType, rep.cache, heldContent(held)}, held.dropped.Err()
 	}
 	return func(pattern string, e endpoint) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			setSecurityHeaders(w.Header())
-			if !s.AllowIndexing {
-				w.Header().Set("X-Robots-Tag", "noindex, noarchive")
-			}
-			w.Header().Set("Cache-Control", cacheNever)
-			if len(r.URL.Path)+len(r.URL.RawQuery) > maxURL {
-				http.Error(w, http.StatusText(http.StatusRequestURITooLong), http.StatusRequestURITooLong)
-			} else if res, err := work(r, e); err != nil {
-				http.Error(w, localeFor(r).Say(errBusy.Message), errBusy.Status)
-			} else {
-				res.send(w, r)
-			}
-		})
+		s.route(mux, pattern, func(r *http.Request) (response, error) { return work(r, e) })
 	}
+}
+
+// route adds a route to mux. If respond fails, the reader is told that the server is busy.
+func (s *site) route(mux *http.ServeMux, pattern string, respond func(*http.Request) (response, error)) {
+	mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		setSecurityHeaders(w.Header())
+		if !s.AllowIndexing {
+			w.Header().Set("X-Robots-Tag", "noindex, noarchive")
+		}
+		w.Header().Set("Cache-Control", cacheNever)
+		if len(r.URL.Path)+len(r.URL.RawQuery) > maxURL {
+			http.Error(w, http.StatusText(http.StatusRequestURITooLong), http.StatusRequestURITooLong)
+		} else if res, err := respond(r); err != nil {
+			http.Error(w, localeFor(r).Say(errBusy.Message), errBusy.Status)
+		} else {
+			res.send(w, r)
+		}
+	})
 }
 
 // cached repeats e's answer to a request that asks for no more than a language,
 // for a second or until the next round: every open page asks for the same thing at
-// once. The route group's semaphore protects the cache.
+// once. The route group's queue protects the cache.
 func (s *site) cached(e endpoint, choose func(*http.Request) *locale) endpoint {
 	cache := make(map[*locale]reply)
 	var next uint64
@@ -242,41 +254,6 @@ func setSecurityHeaders(h http.Header) {
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("Cross-Origin-Opener-Policy", "same-origin")
 	h.Set("Access-Control-Allow-Origin", "*") // all of it is public, and there are no cookies
-}
-
-// A response is a reply that is ready to be sent.
-type response struct {
-	status             int
-	contentType, cache string
-	body               *sharedBody
-	release            func()
-}
-
-// send does without [http.ServeContent], whose buffer a slow reader would hold as well.
-func (res response) send(w http.ResponseWriter, r *http.Request) {
-	defer res.release()
-	content, control := res.body.bytes, http.NewResponseController(w)
-	// If a deadline cannot be set, the server's own will do.
-	control.SetWriteDeadline(time.Now().Add(time.Minute + time.Duration(len(content)/minReadRate)*time.Second))
-	defer context.AfterFunc(res.body.dropped, func() { control.SetWriteDeadline(time.Now()) })()
-	w.Header().Set("Cache-Control", res.cache)
-	if res.contentType == htmlType {
-		w.Header().Set("Vary", "Accept-Language")
-	}
-	if res.status == http.StatusOK && res.cache != cacheForever {
-		tag := fmt.Sprintf(`"%x"`, res.body.sum[:12])
-		w.Header().Set("ETag", tag)
-		if strings.Contains(r.Header.Get("If-None-Match"), tag) {
-			w.WriteHeader(http.StatusNotModified)
-			return
-		}
-	}
-	w.Header().Set("Content-Type", res.contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
-	w.WriteHeader(res.status)
-	if r.Method != http.MethodHead {
-		w.Write(content)
-	}
 }
 
 func (s *site) round(n uint64) (*record.Round, error) {

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"html"
@@ -9,8 +10,10 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -236,31 +239,46 @@ func TestAReplyOverTheLimitOnMemoryIsStillSent(t *testing.T) {
 	}
 }
 
-// stuckWriter is a reader that stops taking bytes.
+// stuckWriter is a reader that stops taking bytes. It counts in stuck until it is hung up on.
 type stuckWriter struct {
 	*httptest.ResponseRecorder
-	until chan struct{}
+	ctx    context.Context
+	hangUp context.CancelFunc
+	stuck  *atomic.Int64
 }
 
-func (s stuckWriter) Write(b []byte) (int, error) { <-s.until; return len(b), nil }
+func (s stuckWriter) Write([]byte) (int, error) {
+	size, _ := strconv.ParseInt(s.Header().Get("Content-Length"), 10, 64)
+	s.stuck.Add(size)
+	defer s.stuck.Add(-size)
+	<-s.ctx.Done()
+	return 0, s.ctx.Err()
+}
+
+func (s stuckWriter) SetWriteDeadline(at time.Time) error {
+	if !at.After(time.Now()) {
+		s.hangUp()
+	}
+	return nil
+}
 
 func TestSlowReadersHoldBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, release := newFixture(t), make(chan struct{})
+		f := newFixture(t)
+		var stuck atomic.Int64
 		// Each round changes the feed, so its readers hold one copy after another.
 		f.publish(slices.Repeat([]string{strings.Repeat("x", 160)}, 2000)...)
-		for range maxSendingLarge / f.get("/feed.atom").Body.Len() {
-			go f.handler.ServeHTTP(stuckWriter{httptest.NewRecorder(), release}, httptest.NewRequest("GET", "/feed.atom", nil))
+		for range maxSendingLarge/f.get("/feed.atom").Body.Len() + 2 {
+			ctx, hangUp := context.WithCancel(t.Context())
+			go f.handler.ServeHTTP(stuckWriter{httptest.NewRecorder(), ctx, hangUp, &stuck}, httptest.NewRequest("GET", "/feed.atom", nil))
 			synctest.Wait()
 			f.publish("one more")
 		}
-		if feed, round := f.get("/feed.atom").Code, f.get("/api/v1/rounds/0.bin").Code; feed != 503 || round != 200 {
-			t.Errorf("with the feed's readers stuck: the feed %d, a round %d", feed, round)
+		if held := stuck.Load(); held > maxSendingLarge || held < maxSendingLarge/2 {
+			t.Errorf("stuck readers hold %d bytes", held)
 		}
-		close(release)
-		synctest.Wait()
-		if feed := f.get("/feed.atom").Code; feed != 200 {
-			t.Errorf("after they left: %d", feed)
+		if feed, round := f.get("/feed.atom").Code, f.get("/api/v1/rounds/0.bin").Code; feed != 200 || round != 200 {
+			t.Errorf("with the feed's readers stuck: the feed %d, a round %d", feed, round)
 		}
 	})
 }

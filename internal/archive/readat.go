@@ -1,0 +1,35 @@
+package archive
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/lanternwall/lanternwall/internal/sys/spool"
+)
+
+// ReadAt fills p from round n's encoding, starting at offset. It reads no more of the disk than
+// that, so it checks nothing. And a round changes when a post is withheld. So the caller must
+// compare what it has read with a hash of what [Archive.Bytes] returned.
+func (a *Archive) ReadAt(n uint64, p []byte, offset int64) error {
+	a.mu.Lock()
+	next, b := a.next, a.recent[n%cachedRounds]
+	a.mu.Unlock()
+	if n < next && n+cachedRounds >= next && offset+int64(len(p)) <= int64(len(b)) {
+		copy(p, b[offset:])
+		return nil
+	}
+	a.rewriteMu.RLock()
+	defer a.rewriteMu.RUnlock()
+	separate, err := os.Open(separatePath(a.dir, n))
+	if err == nil {
+		defer separate.Close()
+		_, err = separate.ReadAt(p, spool.HeaderSize+offset)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		var entries []*indexEntry
+		if entries, err = a.readIndex(n, 1); err == nil {
+			_, err = a.rounds.ReadAt(p, entries[0].Offset+spool.HeaderSize+offset)
+		}
+	}
+	return err
+}

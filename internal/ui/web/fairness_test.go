@@ -1,0 +1,264 @@
+package web
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"html"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/record"
+)
+
+// A port serves a handler in a bubble, to connections from any address.
+type port struct{ *connlimit.ChanListener }
+
+func newPort(t *testing.T, handler http.Handler) port {
+	p := port{connlimit.NewChanListener()}
+	go Serve(t.Context(), p, handler)
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for Serve to end
+	return p
+}
+
+type connFrom struct {
+	net.Conn
+	host byte
+}
+
+func (c connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
+
+// ask sends a request on a new connection, and reads nothing.
+func (p port) ask(host byte, path, headers string) net.Conn {
+	near, far := net.Pipe()
+	p.Deliver(connFrom{far, host})
+	fmt.Fprintf(near, "GET %s HTTP/1.1\r\nHost: a\r\n%s\r\n", path, headers)
+	return near
+}
+
+// take reads a reply, and pauses after every 16 KiB. It fails unless that is whole, with status 200.
+func take(conn net.Conn, pause func()) ([]byte, error) {
+	r, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		return nil, err
+	} else if r.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("status %d", r.StatusCode)
+	}
+	var b bytes.Buffer
+	for ; ; pause() {
+		if _, err := io.CopyN(&b, r.Body, 16<<10); err == io.EOF {
+			return b.Bytes(), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func fullPosts(char string, count int) []string {
+	return slices.Repeat([]string{strings.Repeat(char, record.MaxText)}, count)
+}
+
+// Between any two of the reader's reads, an attacker asks for more replies, and reads none.
+func TestUnreadRepliesKeepNoReplyFromOthers(t *testing.T) {
+	const attacker, size = 66, 512 << 10
+	for name, test := range map[string]struct {
+		host    byte
+		between int
+		path    string
+	}{
+		"another address, whatever the attacker's pace":    {1, 2 * maxSendingLarge / size, "/page"},
+		"the same address, if the reader keeps reading":    {attacker, 2, "/page"},
+		"a stored body, whatever the address and the pace": {attacker, 2 * maxSendingLarge / size, "/stored"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				mux, wanted := http.NewServeMux(), bytes.Repeat([]byte("wanted"), 100_000/6)
+				new(site).routeGroup(mux, plainError)("GET /", func(r *http.Request) (reply, error) {
+					rep := newReply(textType, cacheNever, wanted)
+					if r.URL.Path == "/stored" {
+						rep.readAt = func(p []byte, offset int64) error { copy(p, wanted[offset:]); return nil }
+					} else if r.URL.Path != "/page" {
+						rep.body = make([]byte, size)
+						copy(rep.body, r.URL.Path)
+					}
+					return rep, nil
+				})
+				p, asked := newPort(t, mux), 0
+				attack := func(count int) {
+					for range count {
+						asked++
+						p.ask(attacker, fmt.Sprint("/", asked), "")
+						synctest.Wait()
+					}
+				}
+				attack(2 * maxSendingLarge / size)
+				if b, err := take(p.ask(test.host, test.path, ""), func() { attack(test.between) }); !bytes.Equal(b, wanted) {
+					t.Errorf("got %d bytes: %v", len(b), err)
+				}
+			})
+		})
+	}
+}
+
+func TestTheIdlestReaderOfTheGreediestSubnetIsDropped(t *testing.T) {
+	var pool bodyPool
+	body := func(b byte, size int) []byte { return bytes.Repeat([]byte{b}, size) }
+	other := pool.acquire("other", body(0, maxSendingLarge/8))
+	reading, idle := pool.acquire("proxy", body(1, maxSendingLarge/3)), pool.acquire("proxy", body(2, maxSendingLarge/3))
+	for range heldContent(reading).pieces {
+	}
+	newcomer := pool.acquire("proxy", body(3, maxSendingLarge/3))
+	for i, l := range []*loan{other, reading, idle, newcomer} {
+		if dropped := l.dropped.Err() != nil; dropped != (l == idle) {
+			t.Errorf("loan %d: dropped is %v", i, dropped)
+		}
+	}
+	pool = bodyPool{}
+	pool.acquire("attacker", body(0, maxSendingLarge+1))
+	if pool.acquire("reader", body(1, maxSendingLarge+smallReply)).dropped.Err() != nil {
+		t.Error("one body keeps out a larger one")
+	}
+}
+
+func TestARoundIsReadFromTheArchiveAtItsReadersPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for range 6 { // so that some are no longer in memory
+			f.publish(fullPosts("x", 1000)...)
+		}
+		withheld := archive.Withheld{{Round: 1, Post: 500}: "why"}
+		must.Get(0, f.archive.Withhold(withheld))
+		p := newPort(t, f.handler)
+		for _, n := range []uint64{0, 1, 5} {
+			b, err := take(p.ask(1, fmt.Sprintf("/api/v1/rounds/%d.bin", n), ""), func() { time.Sleep(time.Minute) })
+			if !bytes.Equal(b, must.Get(f.archive.Bytes(n))) {
+				t.Errorf("round %d on a very slow line: %d bytes, %v", n, len(b), err)
+			}
+		}
+		// The reason changes on the way, and the length does not.
+		withheld[archive.Place{Round: 1, Post: 500}] = "who"
+		if _, err := take(p.ask(1, "/api/v1/rounds/1.bin", ""), func() { f.archive.Withhold(withheld) }); err == nil {
+			t.Error("a round that changed on the way was sent to its end")
+		}
+	})
+}
+
+// A slowArchive takes a while over each round.
+type slowArchive struct{ Archive }
+
+func (s slowArchive) Bytes(n uint64) ([]byte, error) {
+	time.Sleep(maxQueueWait / 10)
+	return s.Archive.Bytes(n)
+}
+
+func TestAFloodOfRequestsKeepsNobodyWaiting(t *testing.T) {
+	const attacker = 66
+	for name, test := range map[string]struct {
+		flood string
+		host  byte
+		path  string
+	}{
+		"another address":                 {"/api/v1/rounds/%d.bin", 1, "/api/v1/rounds/0.bin"},
+		"the same address, another kind":  {"/api/v1/rounds/%d", attacker, "/api/v1/rounds/0.bin"},
+		"the same address, another round": {"/api/v1/rounds/1.bin?%d", attacker, "/api/v1/rounds/0.bin"},
+		"the same address, the file":      {"/api/v1/rounds/%d.bin", attacker, "/federation.toml"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				f.publish("one")
+				p := newPort(t, Handler(f.current, slowArchive{f.archive}, Options{}))
+				for i := range 50 {
+					p.ask(attacker, fmt.Sprintf(test.flood, i+1), "")
+				}
+				synctest.Wait()
+				began := time.Now()
+				if _, err := take(p.ask(test.host, test.path, ""), func() {}); err != nil || time.Since(began) > maxQueueWait/2 {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+		})
+	}
+}
+
+// Package http does not watch the connection of a request that announces a body.
+func TestARequestEndsWhenItsConnectionIsEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var waiting atomic.Int64
+		p := newPort(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			waiting.Add(1)
+			defer waiting.Add(-1)
+			select {
+			case <-r.Context().Done():
+			case <-time.After(maxQueueWait):
+			}
+		}))
+		for range maxConnections + 10 {
+			p.ask(66, "/", "Content-Length: 1\r\n")
+		}
+		if synctest.Wait(); waiting.Load() != maxConnections {
+			t.Errorf("%d requests wait", waiting.Load())
+		}
+	})
+}
+
+func TestAQueueForgetsItsSubnets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var q queue
+		leave, _ := q.enter(t.Context(), httptest.NewRequest("GET", "/a", nil))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, ok := q.enter(ctx, httptest.NewRequest("GET", "/b", nil)); ok {
+			t.Error("two requests work at once")
+		}
+		if leave(); len(q.lanes) > 0 {
+			t.Errorf("%d lanes are left", len(q.lanes))
+		}
+	})
+}
+
+func TestALargeRoundIsShownAPageAtATime(t *testing.T) {
+	f := newFixture(t)
+	f.publish(slices.Repeat([]string{"post"}, 2*postsPerPage+1)...)
+	more := regexp.MustCompile(`class="note"><a href="([^"]+)"`)
+	var pages []int
+	for link := []string{"", "/round/0?lang=fr"}; link != nil; {
+		body := f.get(html.UnescapeString(link[1])).Body.String()
+		pages, link = append(pages, strings.Count(body, `class="permalink"`)), more.FindStringSubmatch(body)
+	}
+	if !slices.Equal(pages, []int{postsPerPage, postsPerPage, 1}) {
+		t.Errorf("the pages have %v posts", pages)
+	}
+	f.wants("/round/0?from=1001", `id="r0p1001"`, `id="r0p2000"`, "from=1001&amp;lang=ar")
+	f.wants("/round/0/post/1000", `"/round/0#r0p1000"`)
+	f.wants("/round/0/post/2000", `"/round/0?from=1001#r0p2000"`)
+	for _, from := range []string{"01", "2", "3001"} {
+		if w := f.get("/round/0?from=" + from); w.Code != http.StatusNotFound {
+			t.Errorf("from %s: status %d", from, w.Code)
+		}
+	}
+}
+
+func TestNoPostSwellsTheFeedOrPushesAnotherOut(t *testing.T) {
+	for _, char := range []string{"\x01", "&", `"`, "+"} {
+		f := newFixture(t)
+		f.publish(append(fullPosts(char, 1000), "an honest post")...)
+		f.wants("/feed.atom", "an honest post", " more.")
+		if size := f.get("/feed.atom").Body.Len(); size > maxSwollen+smallReply {
+			t.Errorf("with %q the feed has %d bytes", char, size)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package web
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	heldPiece   = 64 << 10 // bytes in one write of a body that is in memory
+	storedPiece = 16 << 10 // and of one that is not: all that its reader can hold by not reading
+
+	// maxStall is how long a reader may take over one write. The kernel accepts writes in bursts of
+	// about 64 KiB, so this lets a line of 2 kbit/s take a reply of any size.
+	maxStall = 5 * time.Minute
+)
+
+// A response is a reply that is ready to be sent.
+type response struct {
+	status             int
+	contentType, cache string
+	content
+}
+
+// Content is a body on its way to one reader.
+type content struct {
+	sum     [sha256.Size]byte
+	size    int
+	pieces  iter.Seq[[]byte] // ends early if the body cannot be had
+	dropped context.Context  // ends when the reader must be hung up on
+	release func()
+}
+
+func heldContent(l *loan) content {
+	return content{l.sum, len(l.bytes), func(yield func([]byte) bool) {
+		for piece := range slices.Chunk(l.bytes, heldPiece) {
+			if !yield(piece) {
+				break
+			}
+			l.progressed()
+		}
+	}, l.dropped, l.release}
+}
+
+// storedContent lets go of a body, and reads it again as its reader takes it. So no reader needs
+// room that another holds. If the body has changed meanwhile, the last piece is not sent.
+func storedContent(body []byte, readAt func(p []byte, offset int64) error) content {
+	sum, size := sha256.Sum256(body), len(body)
+	return content{sum, size, func(yield func([]byte) bool) {
+		buffer, hash := make([]byte, min(size, storedPiece)), sha256.New()
+		for offset := 0; offset < size; offset += storedPiece {
+			piece := buffer[:min(size-offset, storedPiece)]
+			err := readAt(piece, int64(offset))
+			hash.Write(piece)
+			changed := offset+len(piece) == size && [sha256.Size]byte(hash.Sum(nil)) != sum
+			if err != nil || changed || !yield(piece) {
+				break
+			}
+		}
+	}, context.Background(), func() {}}
+}
+
+// send does without [http.ServeContent], whose buffer a slow reader would hold as well.
+// If it sends less than the length that it announced, package http closes the connection.
+func (res response) send(w http.ResponseWriter, r *http.Request) {
+	defer res.release()
+	// If a deadline cannot be set, the server's own will do.
+	control := http.NewResponseController(w)
+	defer context.AfterFunc(res.dropped, func() { control.SetWriteDeadline(time.Now()) })()
+	w.Header().Set("Cache-Control", res.cache)
+	if res.contentType == htmlType {
+		w.Header().Set("Vary", "Accept-Language")
+	}
+	if res.status == http.StatusOK && res.cache != cacheForever {
+		tag := fmt.Sprintf(`"%x"`, res.sum[:12])
+		w.Header().Set("ETag", tag)
+		if strings.Contains(r.Header.Get("If-None-Match"), tag) {
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
+	}
+	w.Header().Set("Content-Type", res.contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(res.size))
+	w.WriteHeader(res.status)
+	if r.Method != http.MethodHead {
+		for piece := range res.pieces {
+			control.SetWriteDeadline(time.Now().Add(maxStall))
+			if res.dropped.Err() != nil { // and that deadline may have replaced the drop's
+				control.SetWriteDeadline(time.Now())
+			}
+			if _, err := w.Write(piece); err != nil {
+				break
+			}
+		}
+	}
+}
