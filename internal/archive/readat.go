@@ -26,9 +26,9 @@ func (a *Archive) ReadAt(n uint64, p []byte, offset int64) error {
 		defer separate.Close()
 		_, err = separate.ReadAt(p, spool.HeaderSize+offset)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		var entries []*indexEntry
-		if entries, err = a.readIndex(n, 1); err == nil {
-			_, err = a.rounds.ReadAt(p, entries[0].Offset+spool.HeaderSize+offset)
+		var e *indexEntry
+		if e, err = a.readIndex(n); err == nil {
+			_, err = a.rounds.ReadAt(p, e.Offset+spool.HeaderSize+offset)
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/ledger"
@@ -18,6 +19,7 @@ import (
 
 // A privatePort serves the operator: health, status, metrics and votes.
 type privatePort struct {
+	address string // as in the settings
 	fed     *federation.Federation
 	self    int
 	replica *replica.Replica
@@ -41,7 +43,22 @@ func (p *privatePort) serve(ctx context.Context, l net.Listener) {
 		sendJSON(w, p.status.current())
 	})
 	mux.HandleFunc("POST /motion", p.handleMotion)
-	web.Serve(ctx, l, mux)
+	web.Serve(ctx, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.rebound(r) {
+			http.Error(w, "ask for this port by its address, or as localhost", http.StatusForbidden)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	}))
+}
+
+// rebound reports whether a request came to loopback under a name that the operator did not choose.
+// A web page can point its own name there, and then read the port through the operator's browser.
+func (p *privatePort) rebound(r *http.Request) bool {
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	name := (&url.URL{Host: r.Host}).Hostname()
+	chosen, _, _ := net.SplitHostPort(p.address)
+	return local.AddrPort().Addr().IsLoopback() && net.ParseIP(name) == nil && name != "localhost" && name != chosen
 }
 
 // sendJSON sends a whole value, or an error.

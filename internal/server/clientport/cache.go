@@ -3,6 +3,7 @@ package clientport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/update"
@@ -29,6 +30,7 @@ type cacheEntry struct {
 	round    uint64
 	revision uint64                         // of the archive
 	source   func() (*update.Source, error) // prepares the round at the first call
+	failed   atomic.Bool
 }
 
 func (c *roundCache) isRecent(n uint64) bool { return n+recentRounds >= c.archive.NextRound() }
@@ -38,16 +40,19 @@ func (c *roundCache) get(ctx context.Context, n uint64) (*update.Source, error) 
 	c.mu.Lock()
 	entry, recent := c.recent[n%recentRounds], c.isRecent(n)
 	revision := c.archive.Revision()
-	if entry != nil && entry.revision != revision {
-		entry = nil // a post may have been withheld since
+	if entry != nil && (entry.revision != revision || entry.failed.Load()) {
+		entry = nil // a post may have been withheld since, or the disk may have recovered
 	}
 	if recent && (entry == nil || entry.round != n) {
-		entry = &cacheEntry{n, revision, sync.OnceValues(func() (*update.Source, error) { return c.prepare(n, true) })}
+		entry = &cacheEntry{round: n, revision: revision}
+		entry.source = sync.OnceValues(func() (*update.Source, error) { return c.prepare(n, true) })
 		c.recent[n%recentRounds] = entry
 	}
 	c.mu.Unlock()
 	if entry != nil && entry.round == n {
-		return entry.source()
+		source, err := entry.source()
+		entry.failed.Store(err != nil)
+		return source, err
 	}
 	c.preparingOld.Lock()
 	defer c.preparingOld.Unlock()

@@ -262,3 +262,11 @@ func TestNoPostSwellsTheFeedOrPushesAnotherOut(t *testing.T) {
 		}
 	}
 }
+
+func TestABodyCountsByItsLength(t *testing.T) {
+	var pool bodyPool
+	pool.acquire(nil, make([]byte, smallReply/2, 2*smallReply))
+	if pool.large.size > 0 || pool.small.size > smallReply {
+		t.Errorf("it holds %d bytes of small bodies, and %d of large", pool.small.size, pool.large.size)
+	}
+}

@@ -1,0 +1,33 @@
+package clientport
+
+import (
+	"errors"
+	"testing"
+)
+
+// A flakyArchive fails its first read.
+type flakyArchive struct {
+	Archive
+	reads int
+}
+
+func (a *flakyArchive) Bytes(n uint64) ([]byte, error) {
+	if a.reads++; a.reads == 1 {
+		return nil, errors.New("too many open files")
+	}
+	return a.Archive.Bytes(n)
+}
+
+func TestAFailedReadOfARecentRoundIsNotKept(t *testing.T) {
+	cache := &senderWithOldRound(t, 1).cache
+	flaky := &flakyArchive{Archive: cache.archive}
+	cache.archive = flaky
+	for i := range 3 {
+		if _, err := cache.get(t.Context(), recentRounds); (err != nil) != (i == 0) {
+			t.Errorf("request %d: %v", i, err)
+		}
+	}
+	if flaky.reads != 2 {
+		t.Errorf("the round was read %d times", flaky.reads)
+	}
+}
