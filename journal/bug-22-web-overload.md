@@ -16,10 +16,11 @@ The review of b1f8cdc found both.
 
 1. A request ends with its connection. Subnets take turns in the queue. Readers may share a subnet, so each kind of request has its own turn, and within that each path.
    `/federation.toml` is made once, and waits in no queue.
-2. A round's page has 1,000 posts, and links to the next. The feed has room for 512 KiB of swollen posts. It counts the rest, and never leaves out an ordinary post for them.
-   A round's JSON is copied less often.
+2. A round's page has up to 1,000 posts, or fewer if escaping swells them, and links to the next. The feed has room for 512 KiB of swollen posts. It counts the rest, and never leaves out an ordinary post for them.
+   A round's JSON is written into one buffer of the right size.
 
 The first attack now grows the server by 95 MB, and the file is served 40 times of 40. The second grows it by MEASURED.
+Two attempts fell short. With pages of 1,000 posts it grew by 138 MB, and with the one buffer for JSON as well, by 108 MB.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -15,12 +16,14 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/archive"
+	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
 const (
 	textType   = "text/plain; charset=utf-8"
+	jsonType   = "application/json"
 	binaryType = "application/octet-stream"
 )
 
@@ -88,8 +91,8 @@ func (s *site) apiRound(r *http.Request) (reply, error) {
 	case err != nil:
 		return reply{}, err
 	case format == "" || format == "json":
-		b, err := round.MarshalJSON() // json.Marshal would copy megabytes twice more
-		return jsonReply(cache, b), err
+		b, err := roundJSON(round)
+		return newReply(jsonType, cache, b), err
 	case format == "tlog-proof":
 		p := proof.TLogProof{Index: n, Checkpoint: round.Checkpoint, ExtraData: round.Leaf(s.fed())}
 		for _, hash := range round.Proof {
@@ -124,12 +127,31 @@ func (s *site) info(*http.Request) (reply, error) {
 		1, s.fed().Name, s.fed().Fingerprint(), s.fed().Origin(), s.fed().Period.Milliseconds(),
 		string(s.fed().Tables), federation.Quorum, servers, s.archive.NextRound(),
 	})
-	return jsonReply(cacheOneSecond, b), err
+	return newReply(jsonType, cacheOneSecond, append(sanitize.JSON(b), '\n')), err
 }
 
-func jsonReply(cache string, encoded []byte) reply {
-	return newReply("application/json", cache, sanitize.JSON(append(encoded, '\n')))
+// roundJSON returns a round's JSON, safe to print. A byte of a text can take six in it, and package
+// json would hold several copies of all that. So the texts are put in last, one at a time.
+func roundJSON(r *record.Round) ([]byte, error) {
+	blank := *r
+	blank.Posts = slices.Clone(r.Posts)
+	size := len("\n")
+	for i, post := range r.Posts {
+		blank.Posts[i].Text = ""
+		size += len(textJSON(post.Text))
+	}
+	frame, err := blank.MarshalJSON()
+	frame = sanitize.JSON(frame)
+	out := make([]byte, 0, size+len(frame))
+	for _, post := range r.Posts {
+		var before []byte
+		before, frame, _ = bytes.Cut(frame, []byte(`""`)) // no field before "posts" is empty
+		out = append(append(out, before...), textJSON(post.Text)...)
+	}
+	return append(append(out, frame...), '\n'), err
 }
+
+func textJSON(text string) []byte { return sanitize.JSON(must.Get(json.Marshal(text))) }
 
 // federationFile answers from one copy of the file, which is made again when the federation changes.
 func (s *site) federationFile() func(*http.Request) (response, error) {

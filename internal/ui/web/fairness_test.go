@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"html"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/archive"
 	"github.com/lanternwall/lanternwall/internal/sys/connlimit"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
+	"github.com/lanternwall/lanternwall/internal/ui/sanitize"
 	"github.com/lanternwall/lanternwall/record"
 )
 
@@ -232,20 +234,23 @@ func TestAQueueForgetsItsSubnets(t *testing.T) {
 
 func TestALargeRoundIsShownAPageAtATime(t *testing.T) {
 	f := newFixture(t)
-	f.publish(slices.Repeat([]string{"post"}, 2*postsPerPage+1)...)
+	f.publish(fullPosts("x", 2*postsPerPage+1)...)
+	f.publish(fullPosts("\x01", 150)...)
 	more := regexp.MustCompile(`class="note"><a href="([^"]+)"`)
-	var pages []int
-	for link := []string{"", "/round/0?lang=fr"}; link != nil; {
-		body := f.get(html.UnescapeString(link[1])).Body.String()
-		pages, link = append(pages, strings.Count(body, `class="permalink"`)), more.FindStringSubmatch(body)
+	for n, want := range [][]int{{postsPerPage, postsPerPage, 1}, {63, 63, 24}} {
+		var pages []int
+		for link := []string{"", fmt.Sprint("/round/", n)}; link != nil; {
+			body := f.get(html.UnescapeString(link[1])).Body.String()
+			pages, link = append(pages, strings.Count(body, `class="permalink"`)), more.FindStringSubmatch(body)
+		}
+		if !slices.Equal(pages, want) {
+			t.Errorf("the pages of round %d have %v posts", n, pages)
+		}
 	}
-	if !slices.Equal(pages, []int{postsPerPage, postsPerPage, 1}) {
-		t.Errorf("the pages have %v posts", pages)
-	}
-	f.wants("/round/0?from=1001", `id="r0p1001"`, `id="r0p2000"`, "from=1001&amp;lang=ar")
+	f.wants("/round/0?from=1001", `id="r0p1001"`, `id="r0p2000"`, "from=1001&amp;lang=ar", `<a href="/round/0">All`)
 	f.wants("/round/0/post/1000", `"/round/0#r0p1000"`)
-	f.wants("/round/0/post/2000", `"/round/0?from=1001#r0p2000"`)
-	for _, from := range []string{"01", "2", "3001"} {
+	f.wants("/round/0/post/2000", `"/round/0?from=2000#r0p2000"`)
+	for _, from := range []string{"01", "0", "2002"} {
 		if w := f.get("/round/0?from=" + from); w.Code != http.StatusNotFound {
 			t.Errorf("from %s: status %d", from, w.Code)
 		}
@@ -268,5 +273,31 @@ func TestABodyCountsByItsLength(t *testing.T) {
 	pool.acquire(nil, make([]byte, smallReply/2, 2*smallReply))
 	if pool.large.size > 0 || pool.small.size > smallReply {
 		t.Errorf("it holds %d bytes of small bodies, and %d of large", pool.small.size, pool.large.size)
+	}
+}
+
+func TestARoundsJSONIsTheRecordsOwn(t *testing.T) {
+	f := newFixture(t)
+	f.publish()
+	f.publish(append(fullPosts("\x7f", 3), append(hostile, `""`, `"`)...)...)
+	must.Get(0, f.archive.Withhold(archive.Withheld{{Round: 1, Post: 2}: "\"\"\u202e"}))
+	for n, path := range []string{"/api/v1/rounds/0", "/api/v1/rounds/1.json"} {
+		round := must.Get(record.ParseRound(must.Get(f.archive.Bytes(uint64(n)))))
+		if got, want := f.get(path).Body.String(), sanitize.JSON(must.Get(json.Marshal(round))); got != string(want)+"\n" {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAStoredBodyIsReadNoFurtherThanItIsSent(t *testing.T) {
+	for _, failure := range []error{nil, io.ErrUnexpectedEOF} {
+		reads, sent := 0, false
+		for range storedContent(make([]byte, 3*storedPiece), func([]byte, int64) error { reads++; return failure }).pieces {
+			sent = true
+			break
+		}
+		if reads != 1 || sent != (failure == nil) {
+			t.Errorf("with the error %v: %d reads, and sent is %v", failure, reads, sent)
+		}
 	}
 }

@@ -53,21 +53,29 @@ func hashURI(hash [32]byte) string {
 	return "ni:///sha-256;" + base64.RawURLEncoding.EncodeToString(hash[:])
 }
 
-// A byte of a post can take 30 in the feed, where it is spelled out and then escaped twice. A post is
-// swollen if it takes more than twice the longest text. The feed has room for so many bytes of those.
-const maxSwollen = 512 << 10
+const (
+	swollenSize = 2 * record.MaxText // a post is swollen if its escaped size is more
+	maxSwollen  = 512 << 10          // bytes of swollen posts in the feed
+)
+
+// escapedSize is the most that a text takes in the feed, where it is spelled out and then escaped
+// twice. That can be 30 bytes for one. It takes less in a page.
+func escapedSize(text string) int {
+	text = sanitize.Text(text)
+	size := len(text)
+	for _, special := range []string{"<", ">", "&", "'", `"`, "+"} {
+		size += strings.Count(text, special) * len("amp;#34;")
+	}
+	return size
+}
 
 // leaveOutSwollen counts the swollen posts that there is no room for among those that are not shown.
 // It leaves the others alone, so that swollen posts cannot push them out.
 func (c *timelineItem) leaveOutSwollen(room *int) {
 	shown := len(c.Shown)
 	c.Shown = slices.DeleteFunc(c.Shown, func(post numberedPost) bool {
-		text := sanitize.Text(post.Text)
-		size := len(text)
-		for _, special := range []string{"<", ">", "&", "'", `"`, "+"} {
-			size += strings.Count(text, special) * len("amp;#34;")
-		}
-		swollen := size > 2*record.MaxText
+		size := escapedSize(post.Text)
+		swollen := size > swollenSize
 		if swollen {
 			*room -= size
 		}

@@ -269,24 +269,35 @@ func (s *site) pageFor(r *http.Request) (page, error) {
 	return p, nil
 }
 
-// postsPerPage keeps a round's page to 3 MB. A byte of a post can take 18 in a page.
+// postsPerPage is the most posts on one page of a round.
 const postsPerPage = 1000
+
+// onePage returns the first of the posts: as many as fit on a page, which is fewer if they are swollen.
+func onePage(posts []numberedPost) []numberedPost {
+	count := 0
+	for room := postsPerPage * swollenSize; count < min(len(posts), postsPerPage) && room > 0; count++ {
+		room -= escapedSize(posts[count].Text)
+	}
+	return posts[:count]
+}
 
 func (s *site) roundPage(r *http.Request) (reply, error) {
 	p, err := s.pageFor(r)
 	if err != nil {
 		return reply{}, err
 	}
-	first := 0
+	posts := p.Item.Shown
 	if value := r.URL.Query().Get("from"); value != "" {
 		from, ok := parseNumber(value)
-		if !ok || from%postsPerPage != 1 || from > uint64(len(p.Item.Shown)) {
+		if !ok || from < 1 || from > uint64(len(posts)) {
 			return reply{}, errNotFound
 		}
-		first = int(from) - 1
+		posts = posts[from-1:]
 	}
-	end := min(first+postsPerPage, len(p.Item.Shown))
-	p.Item.Shown, p.Item.More, p.From = p.Item.Shown[first:end], len(p.Item.Shown)-end, end+1
+	p.Item.Shown = onePage(posts)
+	if p.Item.More = len(posts) - len(p.Item.Shown); p.Item.More > 0 {
+		p.From = posts[len(p.Item.Shown)].Index
+	}
 	if !p.HasNext {
 		return s.render(r, "round", cacheOneSecond, p)
 	}
@@ -302,9 +313,9 @@ func (s *site) postPage(r *http.Request) (reply, error) {
 	if !ok || i < 1 || i > uint64(len(p.Item.Shown)) {
 		return reply{}, errNotFound
 	}
-	p.Title, p.Item.Shown = localeFor(r).Say("site.post", i, p.Item.Number), p.Item.Shown[i-1:i]
-	if i > postsPerPage {
-		p.From = int(i-1)/postsPerPage*postsPerPage + 1
+	if i > uint64(len(onePage(p.Item.Shown))) {
+		p.From = int(i)
 	}
+	p.Title, p.Item.Shown = localeFor(r).Say("site.post", i, p.Item.Number), p.Item.Shown[i-1:i]
 	return s.render(r, "post", cacheFiveMinutes, p)
 }

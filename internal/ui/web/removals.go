@@ -11,7 +11,7 @@ func WithRemovals(handler http.Handler, o Options, removals func() any) http.Han
 	mux.Handle("/", handler)
 	new(site).routeGroup(mux, plainError)("GET /api/v1/removals", o.newest(func(*http.Request) (reply, error) {
 		body, err := json.Marshal(removals())
-		return newReply("application/json", cacheNever, append(body, '\n')), err
+		return newReply(jsonType, cacheNever, append(body, '\n')), err
 	}))
 	return mux
 }
