@@ -19,14 +19,14 @@ The review of b1f8cdc found both.
 2. A round's page has up to 1,000 posts, or fewer if escaping swells them, and links to the next. The feed has room for 512 KiB of swollen posts. It counts the rest, and never leaves out an ordinary post for them.
    A round's JSON is written into one buffer of the right size.
 
-The first attack now grows the server by 95 MB, and the file is served 40 times of 40. The second grows it by MEASURED.
+The first attack now grows the server by 95 MB, and the file is served 40 times of 40. The second grows it by 76 MB.
 Two attempts fell short. With pages of 1,000 posts it grew by 138 MB, and with the one buffer for JSON as well, by 108 MB.
 
 ## Cost
 
 A large round takes several pages. A link with `#r3p1500` from before now opens the first of them. A post's own address has not changed.
 
-The budget is still for rounds of up to 5,000 posts. A larger round is read whole, and its JSON is made whole. LARGER
+The budget is still for rounds of up to 5,000 posts. A larger round is read whole, and its JSON is made whole.
 A flood of one kind of request, over many paths, can still fill that kind's turn for those who share its address.
 
 ## Test
