@@ -21,6 +21,9 @@ import (
 func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.Message {
 	w := r.w
 	if share, ok := m.(*wire.Share); ok {
+		if to == w.victim {
+			return []wire.Message{&wire.Share{Step: share.Step, Bytes: r.conspire(to, share.Bytes)}}
+		}
 		switch attacked := w.kind.attackShare(r, to, request.(*wire.Subscribe).Round, share); {
 		case attacked == nil:
 			return nil
@@ -47,10 +50,7 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 		case "one bit":
 			b = w.flipBit(b)
 		case "conspiracy":
-			// All liars add the same quadratic, which is zero at the victim and at one
-			// other honest server. So four shares agree on a false result.
-			other := slices.IndexFunc(w.servers[:], func(o *server) bool { return o.fault != lies && o != to }) + 1
-			b = w.kind.addQuadratic(b, r.number, to.number, other)
+			b = r.conspire(to, b)
 		}
 		m = &wire.Share{Step: original.Step, Bytes: b}
 	case *wire.BucketSignature:
@@ -77,6 +77,13 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 		m = &wire.Round{Bytes: oneOf(w, round.Bytes(), w.flipBit(original.Bytes))}
 	}
 	return []wire.Message{m}
+}
+
+// conspire falsifies a share. All liars add the same quadratic, which is zero at the victim and at
+// the first other honest server. So with two liars, four shares agree on a false result.
+func (r *serverRun) conspire(victim *server, share []byte) []byte {
+	other := slices.IndexFunc(r.w.servers[:], func(o *server) bool { return o.fault != lies && o != victim }) + 1
+	return r.w.kind.addQuadratic(share, r.number, victim.number, other)
 }
 
 // sendEarlyShares opens a feed with shares of steps that may be far off, to draw out the peer's

@@ -176,22 +176,6 @@ func TestOneSeedGivesOneTrace(t *testing.T) {
 	}
 }
 
-// Three liars can put a false quadratic through two honest shares. The checks must notice
-// that as a wrong result, not only as a lack of progress.
-func TestThreeLiarsBreakAnInvariant(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it plays schedules until one fails")
-	}
-	// About one schedule in forty shows it. The first of these did when this was written.
-	for seed := 135; seed < 135+100; seed++ {
-		if _, err := play(t, seed, 3); err != nil && strings.HasPrefix(err.Error(), "invariant") {
-			t.Logf("seed %d: %v", seed, err)
-			return
-		}
-	}
-	t.Error("three liars broke no invariant")
-}
-
 // play plays one schedule, and returns what happened and the first violation.
 func play(t *testing.T, seed, faulty int) (eventLog []string, err error) {
 	// On one core, a table does its arithmetic in the task that asks for it.

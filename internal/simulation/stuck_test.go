@@ -87,33 +87,39 @@ func TestAConfirmedRoundIsSignedByServersThatCannotOpenIt(t *testing.T) {
 	}
 }
 
-// playScript plays a script without random faults. Then every post must come out exactly once.
+// playScript requires that a script breaks nothing.
 func playScript(t *testing.T, seed int, script func(*testCluster)) {
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-		cryptotest.SetGlobalRandom(t, uint64(seed))
-		w := newTestCluster(seed, 0)
-		defer w.end()
-		w.faultRates, w.slow, w.onlyStalls, w.honestRate = faultRates{}, 0, false, 1
-		for _, c := range w.clients {
-			c.postRate, c.attackRate = 1, 0
-		}
-		w.catch(func() {
-			script(w)
-			for _, c := range w.clients {
-				c.postRate = 0
-			}
-			w.await("every post is out", func() bool {
-				return !slices.ContainsFunc(w.clients, func(c *client) bool {
-					return slices.ContainsFunc(c.queued, func(text string) bool { return !w.published[text] })
-				})
-			})
-			w.endFaults()
-		})
-		if w.failure != nil {
-			t.Fatalf("%v\n%s", w.failure, strings.Join(w.eventLog, "\n"))
+		if eventLog, err := runScript(t, seed, script); err != nil {
+			t.Fatalf("%v\n%s", err, strings.Join(eventLog, "\n"))
 		}
 	})
+}
+
+// runScript plays a script without random faults. Then every post must come out exactly once.
+// It returns what happened and the first violation.
+func runScript(t *testing.T, seed int, script func(*testCluster)) (eventLog []string, err error) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	cryptotest.SetGlobalRandom(t, uint64(seed))
+	w := newTestCluster(seed, 0)
+	defer w.end()
+	w.faultRates, w.slow, w.onlyStalls, w.honestRate = faultRates{}, 0, false, 1
+	for _, c := range w.clients {
+		c.postRate, c.attackRate = 1, 0
+	}
+	w.catch(func() {
+		script(w)
+		for _, c := range w.clients {
+			c.postRate = 0
+		}
+		w.await("every post is out", func() bool {
+			return !slices.ContainsFunc(w.clients, func(c *client) bool {
+				return slices.ContainsFunc(c.queued, func(text string) bool { return !w.published[text] })
+			})
+		})
+		w.endFaults()
+	})
+	return w.eventLog, w.failure
 }
 
 func (w *testCluster) await(what string, done func() bool) {
