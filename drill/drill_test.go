@@ -27,6 +27,10 @@ import (
 // Drills are the only tests of whole federations under load. They are off because they run in real
 // time, and fail on a busy machine. Name them when their cores are free, as CI does. See "Booking too
 // few cores" in journal/testing.md.
+//
+// With LANTERNWALL_DRILLS_AGAIN set, a workload is not played: the results kept there are judged again.
+// It is off because it shows nothing new of the servers. Set it after changing a rule or a mark, to
+// save the minutes of a run. See journal/bug-25-checker-allowances.md.
 func wanted(t *testing.T, name string) (out string) {
 	names := os.Getenv("LANTERNWALL_DRILLS")
 	if names != "all" && !slices.Contains(strings.Split(names, ","), name) {
@@ -67,13 +71,17 @@ func playOne(t *testing.T, name, path string, tables federation.Tables, more exp
 		t.Fatal(err)
 	}
 	w.Tables = tables
-	result, err := drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), builds(t, w), out, t.Output())
+	var result *report.Report
+	if os.Getenv("LANTERNWALL_DRILLS_AGAIN") != "" {
+		result, err = drill.Merge(w, out, filepath.Join(out, "parts"))
+	} else {
+		result, err = drill.Local(t.Context(), w, localnettest.Binary(t, "lanternwall-drill"), builds(t, w), out, t.Output())
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.Print(t.Output()); len(result.Violations) > 0 {
-		t.Fail()
-	}
+	result.Print(t.Output())
+	judge(t, name, result.Violations)
 	events, err := history.Read(filepath.Join(out, drill.HistoryFile))
 	if err != nil {
 		t.Fatal(err)
@@ -99,7 +107,7 @@ func TestWorkloads(t *testing.T) {
 		{"standard", "surge", surge, nil},
 		{"standard", "everyone", everyone, nil},
 		{"standard", "attacks", harmless, attacks},
-		{"standard", "crashes", nil, nil},
+		{"standard", "crashes", questioned, questioned},
 		{"standard", "traitors", nil, nil},
 		{"standard", "deadlock", nil, nil},
 		{"standard", "outage", nil, nil},
@@ -141,6 +149,17 @@ func smoke(t *testing.T, d outcome) {
 func browsers(t *testing.T, d outcome) {
 	if !slices.ContainsFunc(d.workload.Plan().Posts, func(p workload.Post) bool { return p.Client < d.workload.Browsers }) {
 		t.Error("no browser posted")
+	}
+}
+
+// questioned makes sure that the rule fresh_answers had something to judge.
+func questioned(t *testing.T, d outcome) {
+	for _, f := range d.history.Faults {
+		if !slices.ContainsFunc(d.measurements, func(m history.Measurement) bool {
+			return m.Answer != nil && m.Answer.Server == f.Server && m.Answer.Asked > f.To
+		}) {
+			t.Errorf("server %d named no newest round after its %s", f.Server, f.Kind)
+		}
 	}
 }
 

@@ -1,17 +1,21 @@
 package drill
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternwall/lanternwall/bulletin"
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/run"
+	"github.com/lanternwall/lanternwall/drill/workload"
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/sys/wait"
 	"github.com/lanternwall/lanternwall/record"
@@ -39,6 +43,11 @@ func Watch(ctx context.Context, r *run.Run, recorder *history.Recorder, progress
 	w := &watcher{Run: r, timeline: r.Timeline(reading), recorder: recorder, progress: progress}
 	for server := 1; server <= federation.Size; server++ {
 		readers.Go(func() { w.read(reading, server) })
+		if slices.ContainsFunc(r.Workload.Faults, func(f workload.Fault) bool {
+			return slices.Contains(f.Servers, server) && !slices.Contains(workload.Hostile, f.Kind)
+		}) {
+			readers.Go(func() { w.question(reading, server) })
+		}
 	}
 	start, first, err := w.timeline.AwaitStart(ctx)
 	if err != nil {
@@ -114,6 +123,45 @@ func (w *watcher) read(ctx context.Context, server int) {
 		}
 		w.mu.Unlock()
 	}
+}
+
+// question keeps asking a server for the newest round, often enough to catch it as it comes back.
+// It records each new answer at once, and the same answer once a second.
+func (w *watcher) question(ctx context.Context, server int) {
+	var last history.Answer
+	for wait.Sleep(ctx, 100*time.Millisecond) {
+		asked := history.Now()
+		round, err := newestRound(ctx, w.Federation.Server(server).URL)
+		if err != nil {
+			last = history.Answer{}
+		} else if round != last.Round || asked > last.Asked+1 {
+			last = history.Answer{Server: server, Asked: asked, Round: round}
+			w.recorder.Measure(history.Measurement{Answer: &last})
+		}
+	}
+}
+
+// newestRound reads the size of a server's checkpoint. That costs little, however large rounds are.
+func newestRound(ctx context.Context, site string) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, site+"/checkpoint", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	note, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return 0, cmp.Or(err, errors.New(response.Status))
+	}
+	var origin string
+	var size uint64
+	_, err = fmt.Sscan(string(note), &origin, &size)
+	return size - 1, err
 }
 
 // A rewritingTransport changes each request before it is sent.

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternwall/lanternwall/drill/history"
 	"github.com/lanternwall/lanternwall/drill/workload"
@@ -43,6 +44,7 @@ var rules = []rule{
 	{Sequence, "true_date", (*checker).trueDate},
 	{Sequence, "eras", (*checker).eras},
 	{Sequence, "catches_up", (*checker).catchesUp},
+	{Sequence, "fresh_answers", (*checker).freshAnswers},
 
 	{Delivery, "five_receipts", (*checker).fiveReceipts},
 	{Delivery, "never_silent", (*checker).neverSilent},
@@ -55,6 +57,7 @@ var rules = []rule{
 	{Progress, "two_periods", (*checker).twoPeriods},
 	{Progress, "keeps_coming", (*checker).keepsComing},
 	{Progress, "no_needless_abort", (*checker).noNeedlessAbort},
+	{Progress, "no_thin_round", (*checker).noThinRound},
 	{Progress, "nobody_shut_out", (*checker).nobodyShutOut},
 	{Progress, "no_starvation", (*checker).noStarvation},
 	{Progress, "stalls", (*checker).stalls},
@@ -88,6 +91,7 @@ type checker struct {
 	measurements []history.Measurement
 
 	factored  bool
+	absences  map[int][]workload.Absence // by client, as the workload's churn plans them
 	runRounds []history.Event            // the rounds from period 1 to the end
 	posts     []*history.PostEvents      // those that were handed over exactly once, in order
 	attacks   map[uint64][]history.Event // by round
@@ -101,8 +105,8 @@ type checker struct {
 // History returns one sentence for each way in which a history, given in order of
 // time, breaks a promise. Each has the form "promise: what happened (rule)".
 //
-// Without the run's measurements, no_starvation, no_crash and the rules of [Naming] find
-// nothing, and nobody_shut_out can only estimate how many clients dropped out.
+// Without the run's measurements, fresh_answers, no_starvation, no_crash and the rules of [Naming]
+// find nothing, and nobody_shut_out can only estimate how many clients dropped out.
 func History(w *workload.Workload, events []history.Event, measurements []history.Measurement) []string {
 	index := history.NewIndex(events)
 	if index.Start == nil || index.End == nil {
@@ -123,10 +127,14 @@ func History(w *workload.Workload, events []history.Event, measurements []histor
 	return c.violations
 }
 
+// Breaks reports whether a violation from [History] is one of the named rule.
+func Breaks(violation, rule string) bool { return strings.HasSuffix(violation, " ("+rule+")") }
+
 func newChecker(w *workload.Workload, index *history.Index, measurements []history.Measurement) *checker {
 	c := &checker{
 		Index: index, w: w, measurements: measurements,
 		factored:   cmp.Or(federation.Tables(index.Start.Tables), w.Tables) == federation.Factored,
+		absences:   w.Absences(),
 		runRounds:  index.RunRounds(),
 		attacks:    map[uint64][]history.Event{},
 		convicted:  map[uint32]uint64{},

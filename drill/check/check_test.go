@@ -55,7 +55,21 @@ func valid() *scenario {
 			})
 		}
 	}
+	s.oneMore(2, 2) // the attacker, which is still honest
 	return s
+}
+
+// oneMore adds a participant to some rounds.
+func (s *scenario) oneMore(first, last uint64) {
+	for n := first; n <= last; n++ {
+		s.round(n, func(e *history.Event) { e.Participants++ })
+	}
+}
+
+// answer has a server name the newest round.
+func (s *scenario) answer(server int, at float64, round uint64) {
+	s.measurements = append(s.measurements,
+		history.Measurement{T: at, Answer: &history.Answer{Server: server, Asked: at, Round: round}})
 }
 
 func (s *scenario) add(events ...history.Event) { s.events = append(s.events, events...) }
@@ -204,6 +218,7 @@ func (s *scenario) thinCrowd(participants int) {
 // neverAdmitted has the attacker begin in the given round, and get into none.
 func (s *scenario) neverAdmitted(first uint64) {
 	s.w.Attacks[0].Period = int(first) - 1
+	s.oneMore(3, first-1)
 	s.round(3, func(e *history.Event) { e.Excluded = nil })
 	for n := range first {
 		s.edit(history.Attack, n, remove)
@@ -251,6 +266,8 @@ var violationCases = []violationCase{
 	}},
 	{"all_or_nothing", "aborted, yet has posts", func(s *scenario) { s.round(2, abort(history.Overfull, 99)) }},
 	{"catches_up", "server 3 is well, but never served", func(s *scenario) { s.round(lastRound, atServer(3, remove)) }},
+	{"fresh_answers", "called round 4 the newest", func(s *scenario) { s.fault("rollback", 45, 55, 1); s.answer(1, 55.1, 4) }},
+	{"fresh_answers", "21.0 s after the next", func(s *scenario) { s.fault("cut-peers", 45, 999, 1); s.answer(1, 72, 4) }},
 
 	{"five_receipts", "receipts from only", func(s *scenario) {
 		s.edit(history.Saved, 2, func(e *history.Event) { e.Servers = five[:4] })
@@ -284,15 +301,15 @@ var violationCases = []violationCase{
 		s.fault("kill", 45, 55, 1, 2)
 		s.round(5, abort(history.GaveUp, 0))
 	}},
-	{"nobody_shut_out", "published with only 1 participants", func(s *scenario) {
+	{"no_thin_round", "published with only 1 participants", func(s *scenario) {
 		s.fault("kill", 45, 55, 1, 2, 3)
 		s.round(5, func(e *history.Event) { e.Participants = 1 })
 	}},
-	{"nobody_shut_out", "published with only 1 participants", func(s *scenario) {
+	{"no_thin_round", "published with only 1 participants", func(s *scenario) {
 		s.fault("lie", 0, 100, 1, 2)
 		s.round(5, func(e *history.Event) { e.Participants = 1 })
 	}},
-	{"nobody_shut_out", "published with only 1 participants", func(s *scenario) { // never three at once
+	{"no_thin_round", "published with only 1 participants", func(s *scenario) { // never three at once
 		s.fault("lie", 0, 100, 1)
 		s.fault("kill", 25, 33, 2)
 		s.fault("kill", 45, 55, 3)
@@ -324,6 +341,17 @@ var violationCases = []violationCase{
 	{"no_crash", "ended by itself", func(s *scenario) { s.fault("cut", 45, 55, 1); s.exit(1, 50) }},
 	{"no_crash", "ended by itself", func(s *scenario) { s.fault("full-disk", 45, 55, 2); s.exit(1, 50) }},
 	{"no_crash", "ended by itself", func(s *scenario) { s.fault("full-disk", 45, 55, 1); s.exit(1, 56) }},
+	{"no_crash", "ended by itself", func(s *scenario) { // it had long been running again
+		s.fault("kill", 25, 26, 1)
+		s.fault("full-disk", 45, 55, 1)
+		s.exit(1, 46)
+	}},
+	{"two_periods", "round 9 took 55.0 s", func(s *scenario) { // an outage puts the clock back, and does not stop it
+		s.fault("kill", 89, 100, 1, 2, 3)
+		s.round(lastRound, func(e *history.Event) { e.T = 145 })
+	}},
+	{"nobody_shut_out", "without 1 clients", func(s *scenario) { s.participants(5, 9) }},
+	{"nobody_shut_out", "without 1 clients", func(s *scenario) { s.fault("censor", 0, 999, 1, 2); s.participants(5, 9) }},
 	{"no_starvation", "four rounds in a row", func(s *scenario) { s.miss(4, 5, 6, 7) }},
 	{"no_starvation", "while a server censored", func(s *scenario) {
 		s.w.PeriodS = 30
@@ -542,9 +570,23 @@ func TestValidHistories(t *testing.T) {
 			s.fault("obstruct", 20, 59, 5)
 			s.nameTwice(52, 5, 1, 2, 3, 4, 6, 7)
 		},
-		"wiped, and named":     func(s *scenario) { s.fault("wipe", 45, 55, 5); s.nameTwice(60, 5, 2) },
-		"back in three rounds": func(s *scenario) { s.miss(3, 4, 5, 7, 8) },
-		"exit on a full disk":  func(s *scenario) { s.fault("full-disk", 45, 55, 1); s.exit(1, 55.02) },
+		"wiped, and named":                     func(s *scenario) { s.fault("wipe", 45, 55, 5); s.nameTwice(60, 5, 2) },
+		"admitted by a liar, without receipts": func(s *scenario) { s.fault("withhold", 0, 999, 1); s.miss(3, 4, 5, 7, 8) },
+		"no start on a full disk": func(s *scenario) {
+			s.fault("full-disk", 45, 55, 1)
+			s.fault("kill", 46, 48, 1)
+			s.exit(1, 55.02)
+		},
+		"an answer that is a little late": func(s *scenario) { s.fault("cut", 45, 55, 1); s.answer(1, 56, 4) },
+		"a fresh answer after a wipe":     func(s *scenario) { s.fault("wipe", 45, 55, 1); s.answer(1, 62, 5) },
+		"a liar's stale answer":           func(s *scenario) { s.fault("equivocate", 45, 999, 1); s.answer(1, 85, 2) },
+		"a retired server's answer":       func(s *scenario) { s.replace(1, 5); s.answer(1, 85, 4) },
+		"an outage just after a round ends the run": func(s *scenario) {
+			s.unfinishedPost()
+			s.edit(history.Saved, lastRound+1, func(e *history.Event) { e.T, e.Round = 85, lastRound })
+			s.round(lastRound, func(e *history.Event) { e.Posts = []string{"c"} })
+			s.fault("kill", 91.2, 999, 1, 2, 3)
+		},
 		"one text twice": func(s *scenario) {
 			s.edit(history.Post, 0, func(e *history.Event) { e.Text = "a" })
 			s.round(4, func(e *history.Event) { e.Posts = []string{"a"} })
@@ -566,6 +608,7 @@ func TestValidHistories(t *testing.T) {
 		"a fault after the run": func(s *scenario) { s.planKill(12, 0) },
 		"an attack after the run": func(s *scenario) {
 			s.w.Attacks = append(s.w.Attacks, workload.Attack{Period: 9, Clients: 1, Kind: "spam"})
+			s.oneMore(2, lastRound)
 		},
 		"turned away by a faulty server": func(s *scenario) {
 			s.neverAdmitted(lastRound - 1)
@@ -581,6 +624,8 @@ func TestValidHistories(t *testing.T) {
 		},
 		"the drain ends just after one": func(s *scenario) { s.fault("kill", 75, 80, 1, 2, 3); s.unfinishedPost() },
 		"spam": func(s *scenario) {
+			s.w.Attacks = append(s.w.Attacks, workload.Attack{Period: 5, Clients: 1, Kind: "spam"})
+			s.oneMore(2, 6)
 			s.add(history.Event{
 				Event: history.Attack, T: 55, Client: 98, Round: 6, Kind: "spam", Admitted: true,
 				Texts: []string{"buy"},

@@ -25,12 +25,16 @@ func (c *checker) fiveReceipts() {
 func (c *checker) neverSilent() {
 	for _, post := range c.posts {
 		for _, s := range post.Saved {
-			told := inRound(post.Published, s.Round) || inRound(post.Retried, s.Round)
-			if !told && !c.sendersCutOff() && !c.afterTheEnd(s.Round) {
+			if c.neverHeard(post, s.Round) {
 				c.fail("post %d was saved in round %d, and its sender never heard what became of it", s.Post, s.Round)
 			}
 		}
 	}
+}
+
+// neverHeard reports whether a sender had time to hear what became of its post in a round, and did not.
+func (c *checker) neverHeard(post *history.PostEvents, round uint64) bool {
+	return !inRound(post.Published, round) && !inRound(post.Retried, round) && !c.noTimeToHear(round)
 }
 
 // savedIsKept: a published round leaves out no more saved posts than it counts as unrecovered.
@@ -90,13 +94,15 @@ func (c *checker) noJam() {
 	}
 }
 
-// exactlyOnce: every post is published by the end of the run, and none twice.
+// exactlyOnce: every post is published by the end of the run, and none twice. An outage that cuts
+// the run short excuses a post that is still on its way, but not one that an earlier round dropped.
 func (c *checker) exactlyOnce() {
 	for _, post := range c.posts {
 		handed := post.Posted[0]
+		dropped := slices.ContainsFunc(post.Saved, func(s history.Event) bool { return c.neverHeard(post, s.Round) })
 		if n := len(post.Published); n > 1 {
 			c.fail("post %d was published %d times", handed.Post, n)
-		} else if c.unconfirmed(post) && !c.cutShort() {
+		} else if c.unconfirmed(post) && (dropped || !c.cutShort()) {
 			c.fail("post %d of client %d was not published by the end of the run", handed.Post, handed.Client)
 		}
 	}

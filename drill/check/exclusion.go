@@ -34,7 +34,7 @@ func (c *checker) convicts() {
 			if c.withinFaultLimit(r) {
 				withinFaultLimit++
 			}
-			if len(c.Faulty(c.windowStart(r)-RecoveryGrace, r.T)) == 0 {
+			if c.faultless(r) {
 				faultless++
 			}
 		}

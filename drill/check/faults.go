@@ -25,21 +25,42 @@ func (c *checker) recovery() float64 { return max(2*c.w.PeriodS, 10) }
 // outage reports whether there was an outage at some moment between two times.
 func (c *checker) outage(from, to float64) bool {
 	// The number of faulty servers peaks when a fault begins.
-	for _, f := range c.Faults {
+	return slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
 		at := max(f.From, from)
-		if at > to {
-			continue
-		}
-		if len(c.Faulty(at, at)) > maxFaulty || f.From >= from && len(c.Faulty(at-RecoveryGrace, at)) > maxFaulty {
-			return true
-		}
-	}
-	return false
+		return at <= to && len(c.Faulty(at, at)) > maxFaulty
+	})
 }
 
-// excused reports whether, at some moment between two times, there was an outage
-// or the federation was still recovering from one.
-func (c *checker) excused(from, to float64) bool { return c.outage(from-c.recovery(), to) }
+// tooFewWell reports whether, at some moment between two times, more than maxFaulty servers
+// were faulty or still had time to catch up.
+func (c *checker) tooFewWell(from, to float64) bool {
+	return slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
+		at := max(f.From, from)
+		return at <= to && len(c.Faulty(at-RecoveryGrace, at)) > maxFaulty
+	})
+}
+
+// excused reports whether, at some moment between two times, too few servers were well, or the
+// federation was still recovering from an outage. Only a real outage earns time to recover.
+func (c *checker) excused(from, to float64) bool {
+	return c.tooFewWell(from, to) || c.outage(from-c.recovery(), to)
+}
+
+// excusesEnd returns every time at which an excuse may have just run out.
+func (c *checker) excusesEnd() (times []float64) {
+	for _, f := range c.Faults {
+		times = append(times, f.To+RecoveryGrace+0.001, f.To+c.recovery()+0.001)
+	}
+	return times
+}
+
+// overdue reports whether, between two times, so many periods passed with no excuse.
+func (c *checker) overdue(from, to, periods float64) bool {
+	return slices.ContainsFunc(append(c.excusesEnd(), from), func(start float64) bool {
+		end := start + periods*c.w.PeriodS
+		return from <= start && end < to && !c.excused(start, end)
+	})
+}
 
 // sendersCutOff reports whether an outage between the last round and the end of the
 // run may have kept senders from hearing of their posts.
@@ -48,13 +69,24 @@ func (c *checker) sendersCutOff() bool {
 	if len(c.Rounds) > 0 {
 		since = max(since, c.Rounds[len(c.Rounds)-1].T)
 	}
-	return c.outage(since, c.End.T)
+	return c.tooFewWell(since, c.End.T)
 }
 
 // cutShort reports whether an outage kept the run from finishing its posts.
 func (c *checker) cutShort() bool {
 	drainOver := c.End.T >= c.periodBegins(len(c.w.Posts)+c.w.Drain+1)
 	return c.sendersCutOff() || drainOver && c.excused(c.End.T, c.End.T)
+}
+
+// noTimeToHear reports whether the outage that ended the run came too soon after a round for its
+// senders to hear of it. A client that churn has stopped is away for up to three periods.
+func (c *checker) noTimeToHear(round uint64) bool {
+	r, seen := c.Round(round)
+	wait := c.recovery()
+	if c.w.Churn > 0 {
+		wait += 3 * c.w.PeriodS
+	}
+	return c.afterTheEnd(round) || c.sendersCutOff() && (!seen || c.excused(r.T, r.T+wait))
 }
 
 // afterTheEnd reports whether an outage put a round off until the readers had stopped.
@@ -78,6 +110,11 @@ func (c *checker) due(r history.Event) float64 { return deadline(r) + 2*c.w.Peri
 // begins when the round is already overdue excuses nothing.
 func (c *checker) withinFaultLimit(r history.Event) bool {
 	return !c.excused(c.windowStart(r), min(r.T, c.due(r)))
+}
+
+// faultless reports whether all seven servers were well, from a round's window until it was out.
+func (c *checker) faultless(r history.Event) bool {
+	return len(c.Faulty(c.windowStart(r)-RecoveryGrace, r.T)) == 0
 }
 
 // quorumNeededLiar reports whether, at one moment while a round filled, there was an outage and a

@@ -12,10 +12,10 @@ import (
 const usualPeriod = 30
 
 // twoPeriods: a round is out within two periods, at every server that is well. The time
-// runs from the deadline, so that a late close counts too.
+// runs from the deadline, so that a late close counts too. After an excuse it starts again.
 func (c *checker) twoPeriods() {
 	for _, r := range c.runRounds {
-		if c.withinFaultLimit(r) && r.T > c.due(r) {
+		if c.withinFaultLimit(r) && r.T > c.due(r) || c.overdue(deadline(r), r.T, 2) {
 			c.fail("round %d took %.1f s from its deadline to be co-signed", r.Round, r.T-deadline(r))
 		}
 		if c.excused(c.windowStart(r), c.due(r)) {
@@ -35,15 +35,7 @@ func (c *checker) twoPeriods() {
 func (c *checker) keepsComing() {
 	last := c.Start.T
 	for _, next := range append(slices.Clone(c.runRounds), *c.End) {
-		// The clock starts at the last round, or else just after an excuse runs out.
-		starts := []float64{last}
-		for _, f := range c.Faults {
-			starts = append(starts, f.From+c.recovery()+0.001, f.To+c.recovery()+0.001)
-		}
-		if slices.ContainsFunc(starts, func(from float64) bool {
-			to := from + 3*c.w.PeriodS
-			return last <= from && to < next.T && !c.excused(from, to)
-		}) {
+		if c.overdue(last, next.T, 3) {
 			c.fail("no round came out between %.1f s and %.1f s of the run", last-c.Start.T, next.T-c.Start.T)
 		}
 		last = next.T
@@ -105,34 +97,58 @@ func (c *checker) thinnedByWorkload(r history.Event) bool {
 	return nearMinimum && fewest <= float64(r.Participants) && r.Participants < c.w.MinCrowd
 }
 
-// nobodyShutOut: a published round has every client that kept trying. Below the usual period
-// a quarter may be missing. An outage is no excuse, because the round could have aborted instead.
-func (c *checker) nobodyShutOut() {
-	allowed := 0
-	if c.w.PeriodS < usualPeriod {
-		allowed = c.w.Clients / 4
-	}
-	for _, r := range c.runRounds {
-		if r.Status != history.Published || c.quorumNeededLiar(r) {
-			continue
-		}
-		if float64(r.Participants) < 0.75*c.present(4)*float64(c.w.Clients) {
+// wholeRounds returns the rounds that must have every client that kept trying. An outage is no
+// excuse, because the round could have aborted instead.
+func (c *checker) wholeRounds() []history.Event {
+	return slices.DeleteFunc(slices.Clone(c.runRounds), func(r history.Event) bool {
+		return r.Status != history.Published || c.quorumNeededLiar(r)
+	})
+}
+
+// noThinRound: a published round never lacks a quarter of its clients. nobodyShutOut demands more.
+// This is a rule of its own so that it stays in force where a known bug breaks that one.
+func (c *checker) noThinRound() {
+	for _, r := range c.wholeRounds() {
+		few := float64(r.Participants) < 0.75*c.present(4)*float64(c.w.Clients)
+		if few || c.expected(r)-r.Participants > c.w.Clients/4 {
 			c.fail("round %d was published with only %d participants", r.Round, r.Participants)
-		} else if n := c.expected(r) - r.Participants; n > allowed {
-			c.fail("round %d was published without %d clients that kept trying", r.Round, n)
 		}
 	}
+}
+
+// nobodyShutOut: a published round has every client that kept trying, at any period. If no server
+// was faulty, each of them also has its receipt. A faulty one can admit a client and not say so.
+func (c *checker) nobodyShutOut() {
+	for _, r := range c.wholeRounds() {
+		uploads, _ := c.uploads(r.Round)
+		if n := c.expected(r) - r.Participants; n > 0 {
+			c.fail("round %d was published without %d clients that kept trying", r.Round, n)
+		} else if n := len(uploads.Missed); n > 0 && c.faultless(r) && !c.excused(c.windowStart(r), r.T) {
+			c.fail("round %d gave no receipt to %d clients that kept trying, with no server faulty", r.Round, n)
+		}
+	}
+}
+
+// stopped returns how many clients the workload's churn stops during a round's window.
+func (c *checker) stopped(r history.Event) (n int) {
+	for _, absences := range c.absences {
+		if slices.ContainsFunc(absences, func(a workload.Absence) bool {
+			return c.Start.T+a.From.Seconds() <= r.Closed && c.windowStart(r) < c.Start.T+a.To.Seconds()
+		}) {
+			n++
+		}
+	}
+	return n
 }
 
 // expected returns how many clients, at least, kept trying to take part in a round.
 // It is exact if the dropouts were measured and the workload has no churn.
 func (c *checker) expected(r history.Event) int {
-	atMost := func(p float64) int { return int(math.Ceil(binomial(c.w.Clients, min(p, 1), 5))) }
 	uploads, measured := c.uploads(r.Round)
 	if !measured {
-		uploads.Dropped = atMost(c.w.Dropout)
+		uploads.Dropped = int(math.Ceil(binomial(c.w.Clients, c.w.Dropout, 5)))
 	}
-	n := c.w.Clients - uploads.Dropped - atMost(3*c.w.Churn)
+	n := c.w.Clients - uploads.Dropped - c.stopped(r)
 
 	for _, a := range c.w.Attacks {
 		// Until it attacks, an attacker is honest. But it tries only three times, so an outage can stop it.
@@ -214,14 +230,25 @@ func (c *checker) stalls() {
 	}
 }
 
-// noCrash: no server ends by itself, unless its disk is full. The keeper may notice
-// the exit up to a second after the write that failed.
+// restarting are the faults at whose end a server starts again.
+var restarting = []string{"kill", "wipe", "rollback", "power", "upgrade"}
+
+// noCrash: no server ends by itself. A running server outlives a full disk, but none can start on one.
 func (c *checker) noCrash() {
 	for _, m := range c.measurements {
-		if m.Exit != nil && !slices.ContainsFunc(c.Faults, func(f history.FaultSpan) bool {
-			return f.Server == m.Exit.Server && f.Kind == "full-disk" && f.From <= m.T && m.T < f.To+1
-		}) {
+		if m.Exit != nil && !c.startedOnFullDisk(m.Exit.Server, m.T) {
 			c.fail("server %d ended by itself (%s)", m.Exit.Server, m.Exit.How)
 		}
 	}
+}
+
+// startedOnFullDisk reports whether a server had to start on a disk that was still full at a time.
+// The keeper may notice an exit up to a second after the write that failed.
+func (c *checker) startedOnFullDisk(server int, at float64) bool {
+	return slices.ContainsFunc(c.ofKind("full-disk").Faults, func(full history.FaultSpan) bool {
+		return full.Server == server && full.From <= at && at < full.To+1 &&
+			slices.ContainsFunc(c.ofKind(restarting...).Faults, func(down history.FaultSpan) bool {
+				return down.Server == server && full.From-RecoveryGrace < down.To && down.To < min(full.To, at+clockSlack)
+			})
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternwall/lanternwall/drill/history"
+	"github.com/lanternwall/lanternwall/drill/workload"
 )
 
 // inOrder: every reader sees rounds 0, 1, 2, … with no gap, and their dates never go back.
@@ -120,6 +121,32 @@ func (c *checker) catchesUp() {
 		caughtUp := len(seen) > 0 && seen[len(seen)-1].Round >= c.End.Round
 		if !caughtUp && !slices.Contains(faulty, server) {
 			c.fail("server %d is well, but never served round %d", server, c.End.Round)
+		}
+	}
+}
+
+// maxStaleness is how long, in seconds, a running server may go on calling a round the newest after
+// the next is out. It covers what "Answering" in docs/protocol.md allows: old reports, a log that is
+// a few blocks behind, and an archive that is five seconds behind that.
+const maxStaleness = 20
+
+// freshAnswers: a server catches up before it says which round is the newest. Once it has started
+// again, it knows every round that was out before. Liars and retired servers promise nothing.
+func (c *checker) freshAnswers() {
+	hostile, restarts := c.ofKind(workload.Hostile...), c.ofKind(restarting...)
+	for _, m := range c.measurements {
+		a := m.Answer
+		if a == nil || slices.Contains(hostile.Faulty(a.Asked-clockSlack, m.T), a.Server) || m.T >= c.replaced(a.Server) {
+			continue
+		}
+		mustKnow := a.Asked - maxStaleness
+		for _, f := range restarts.Faults {
+			if f.Server == a.Server && f.To <= a.Asked {
+				mustKnow = max(mustKnow, f.To-clockSlack)
+			}
+		}
+		if next, seen := c.Round(a.Round + 1); seen && next.T < mustKnow {
+			c.fail("server %d called round %d the newest, %.1f s after the next was out", a.Server, a.Round, a.Asked-next.T)
 		}
 	}
 }

@@ -109,6 +109,9 @@ var (
 	}
 )
 
+// churn stops some clients in round 2. All of them are still away when round 3 begins.
+func churn(s *scenario) { s.w.Churn = 0.3 }
+
 func dropouts(n int) mutation { return func(s *scenario) { s.w.Dropout = 0.1; s.dropouts(3, n) } }
 
 var usualViolationCases = []violationCase{
@@ -147,6 +150,7 @@ var usualViolationCases = []violationCase{
 	{"nobody_shut_out", "without 1", // a liar, but never three faulty at once
 		both(thin, fault("lie", 35, never, 7), fault("kill", 61, 62, 1), fault("kill", 80, never, 2))},
 	{"nobody_shut_out", "without 1", spammers(1)},
+	{"nobody_shut_out", "without 1", both(churn, func(s *scenario) { s.participants(3, 9-len(s.w.Absences())) })},
 	{"nobody_shut_out", "without 1", both(thin, dropouts(0))},
 	{"nobody_shut_out", "without 1", both(lateAttacker, round(3, participants(10)))},
 	{"stalls", "round 4 closed and came out", fault("kill", 100, never, 1, 2, 3)},
@@ -176,7 +180,7 @@ func TestValidHistoriesAtTheUsualPeriod(t *testing.T) {
 		"thinned by a liar who is needed":     both(thin, fault("censor", 35, never, 7), fault("kill", 70, never, 1, 2)),
 		"a measured dropout":                  both(thin, dropouts(1)),
 		"a dropout, not measured":             both(thin, func(s *scenario) { s.w.Dropout = 0.1 }),
-		"churn":                               both(thin, func(s *scenario) { s.w.Churn = 0.01 }),
+		"churn":                               both(thin, churn),
 		"an attacker that is honest at first": lateAttacker,
 		"and gives up in an outage":           both(lateAttacker, round(3, participants(10)), fault("kill", 65, 70, 1, 2, 3)),
 		"and attacks in an earlier round than planned, after an outage": both(

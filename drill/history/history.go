@@ -124,6 +124,14 @@ type Measurement struct {
 	Exit    *Exit         `json:"exit,omitempty"`
 	Swarm   *SwarmSample  `json:"swarm,omitempty"`
 	Uploads *Uploads      `json:"uploads,omitempty"`
+	Answer  *Answer       `json:"answer,omitempty"`
+}
+
+// An Answer is what a server said when it was asked for the newest round.
+type Answer struct {
+	Server int     `json:"server"`
+	Asked  float64 `json:"asked"` // when, in Unix seconds
+	Round  uint64  `json:"round"`
 }
 
 // Machine describes where a part runs.

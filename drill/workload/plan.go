@@ -42,8 +42,7 @@ func (w *Workload) randFor(purpose string, indexes ...int) *rand.Rand {
 
 // Plan derives the workload's plan.
 func (w *Workload) Plan() *Plan {
-	p := &Plan{Absences: map[int][]Absence{}}
-	p.planChurn(w)
+	p := &Plan{Absences: w.Absences()}
 	when, writer, text := w.randFor("arrival"), w.writers(), w.texts()
 	for period, count := range w.Posts {
 		window := w.Period()
@@ -67,9 +66,11 @@ func (w *Workload) Plan() *Plan {
 	return p
 }
 
-func (p *Plan) planChurn(w *Workload) {
+// Absences derives the plan's absences alone.
+func (w *Workload) Absences() map[int][]Absence {
+	p := &Plan{Absences: map[int][]Absence{}}
 	if w.Churn == 0 {
-		return
+		return p.Absences
 	}
 	r := w.randFor("churn")
 	for period := range w.Posts {
@@ -83,6 +84,7 @@ func (p *Plan) planChurn(w *Workload) {
 			}
 		}
 	}
+	return p.Absences
 }
 
 // Absent reports whether a client is stopped at the given time.

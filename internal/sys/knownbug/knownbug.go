@@ -32,6 +32,15 @@ func MarkSometimes(t *testing.T, bug string) {
 	mark(t, bug, t.Skipf)
 }
 
+// MarkShown is for a run that is too long to repeat, such as a drill. Call it in a subtest that is
+// about to report what the named bug has done. The subtest is then reported as skipped.
+func MarkShown(t *testing.T, bug string) {
+	t.Helper()
+	if os.Getenv(ShowVariable) == "" {
+		t.Skipf("KNOWN BUG %s", bug)
+	}
+}
+
 func mark(t *testing.T, bug string, onPass func(format string, args ...any)) {
 	t.Helper()
 	if os.Getenv(ShowVariable) != "" {

@@ -1,0 +1,67 @@
+package drill_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwall/lanternwall/drill/check"
+	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
+)
+
+func keptOut(t *testing.T)  { knownbug.MarkShown(t, "kept-out") }
+func collapse(t *testing.T) { knownbug.MarkShown(t, "collapse") }
+
+// A mark says that a known bug breaks one rule of the checker in one drill. A drill runs in real
+// time, so the bug may show only now and then. Every other rule stays in force.
+type mark struct {
+	rule string
+	bug  func(*testing.T)
+}
+
+// marks are by the drill's name.
+var marks = map[string]mark{
+	"treason": {"nobody_shut_out", keptOut},
+	"surge":   {"nobody_shut_out", collapse},
+}
+
+// judge fails a drill for each violation, unless the drill has a mark for that rule.
+func judge(t *testing.T, drill string, violations []string) {
+	known, others := sortOut(drill, violations)
+	for _, violation := range others {
+		t.Error(violation)
+	}
+	if len(known) > 0 {
+		t.Run(marks[drill].rule, func(t *testing.T) {
+			t.Log(strings.Join(known, "\n"))
+			marks[drill].bug(t)
+			t.Fail()
+		})
+	}
+}
+
+func sortOut(drill string, violations []string) (known, others []string) {
+	for _, violation := range violations {
+		if m, marked := marks[drill]; marked && check.Breaks(violation, m.rule) {
+			known = append(known, violation)
+		} else {
+			others = append(others, violation)
+		}
+	}
+	return known, others
+}
+
+func TestAMarkCoversOneRuleOfOneDrill(t *testing.T) {
+	for drill, m := range marks {
+		violations := []string{"progress: a (" + m.rule + ")", "progress: b (no_thin_round)"}
+		if known, others := sortOut(drill, violations); !slices.Equal(known, violations[:1]) || !slices.Equal(others, violations[1:]) {
+			t.Errorf("the mark of %s covers %q", drill, known)
+		}
+		if known, _ := sortOut("another", violations); len(known) > 0 {
+			t.Errorf("the mark of %s covers %q in another drill", drill, known)
+		}
+		if name := strings.TrimSuffix(drill, "-whole"); !slices.Contains(playedByCI(), name) {
+			t.Errorf("%s has a mark, and is no drill of CI's", drill)
+		}
+	}
+}
