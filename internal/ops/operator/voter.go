@@ -74,8 +74,10 @@ func (v voter) cast(ctx context.Context, vote ledger.Statement, progress progres
 	for deadline := time.Now().Add(voteTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		var status *health.Status
 		status, err = v.private.Status(ctx)
-		if err != nil || isChange && status.Era != v.status.Era {
+		if ctx.Err() != nil || isChange && (err != nil || status.Era != v.status.Era) {
 			break
+		} else if err != nil {
+			continue // a busy server may leave one question unanswered
 		}
 		if sentence, done := progress(status); done {
 			return sentence, nil
