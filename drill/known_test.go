@@ -21,8 +21,28 @@ type mark struct {
 
 // marks are by the drill's name.
 var marks = map[string]mark{
-	"treason": {"nobody_shut_out", keptOut},
-	"surge":   {"nobody_shut_out", collapse},
+	// Two servers censor or flood, at a period under 10 s.
+	"treason":        {"nobody_shut_out", keptOut},
+	"traitors":       {"nobody_shut_out", keptOut},
+	"traitors-whole": {"nobody_shut_out", keptOut},
+	"medley":         {"nobody_shut_out", keptOut},
+	"floods":         {"nobody_shut_out", keptOut},
+	"exhaust":        {"nobody_shut_out", keptOut},
+
+	// Two servers are silent at once, at such a period. That costs a client as much time as two censors do.
+	"crashes":       {"nobody_shut_out", keptOut},
+	"crashes-whole": {"nobody_shut_out", keptOut},
+
+	// Thousands of clients share the cores with the servers, or the drill runs beside the other tests.
+	"surge":          {"nobody_shut_out", collapse},
+	"everyone":       {"nobody_shut_out", collapse},
+	"bench":          {"nobody_shut_out", collapse},
+	"overfull":       {"nobody_shut_out", collapse},
+	"overfull-whole": {"nobody_shut_out", collapse},
+	"quiet":          {"nobody_shut_out", collapse},
+	"quiet-whole":    {"nobody_shut_out", collapse},
+	"smoke":          {"nobody_shut_out", collapse},
+	"smoke-whole":    {"nobody_shut_out", collapse},
 }
 
 // judge fails a drill for each violation, unless the drill has a mark for that rule.

@@ -29,7 +29,7 @@ play() {
 			echo "FAIL $1: see $out/$1.log"
 			status=1
 		fi
-		# The checker lets a server end while its disk is full, since it cannot start on one. None of these has to.
+		# The checker lets a server end if it has to start on a full disk. None of these has to.
 		if ! python3 -c 'import json, sys; sys.exit(bool(json.load(sys.stdin)["server_exits"]))' <"$out/$1/report.json"; then
 			echo "FAIL $1: a server ended by itself"
 			status=1

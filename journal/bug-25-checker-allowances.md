@@ -1,0 +1,56 @@
+# The drill's checker passed histories that break a promise
+
+## How it showed
+
+The review of b1f8cdc found it. The checker passed five histories that were broken on purpose:
+
+1. With no fault, every round lacks a quarter of its clients.
+2. With no fault, a client misses three rounds in every four.
+3. A saved post is dropped in silence in round 2, and an outage ends the run after round 9.
+4. A running server dies of a full disk.
+5. Never more than two servers are down, and a round is given up long after both are back.
+
+Nor did any rule ask whether a server catches up before it answers.
+
+## Cause
+
+Each allowance was wider than its reason. The first held at any period under 30 s, and so in 32 of CI's 33 drills.
+
+## Fix
+
+| rule | now |
+| --- | --- |
+| `nobody_shut_out` | One missing client fails it, at any period. With no faulty server, so does one missing receipt. Churn is counted from the plan, and no longer to five deviations |
+| `no_thin_round` | New. It is the old limit of a quarter, so that a drill with a mark is held to no less than before |
+| `never_silent`, `exactly_once` | An outage at the end excuses only the rounds just before it |
+| `no_crash` | A full disk excuses only a server that had to start on it |
+| the rules about time | Only three faults at once earn time to recover. A third fault within 8 s of another's end is excused for those 8 s alone |
+| `two_periods` | An outage starts its clock again. Before, it waived the rule for that round |
+| `fresh_answers` | New. The readers keep asking each faulty server for its checkpoint. After a start it must know every round that was out before |
+
+A drill can now have [a mark](../docs/drill.md#known-bugs-in-drills) for one rule. No workload was changed.
+
+## What the drills then showed
+
+Each was played on five cores that had other work too. Two broke `nobody_shut_out`, and no other rule.
+In *treason*, three rounds lacked 4, 4 and 9 of 500 clients. In *floods*, two rounds lacked 32 and 35 of 300. Both have two hostile servers at a period of 5 s, which is the known issue `kept-out`.
+The other marks were reasoned from the workloads, and their bugs have not been seen there under this checker.
+
+## What it still cannot see
+
+- With churn, a stopped client that took part all the same hides one that was left out. In one round of *crashes*, two clients had no receipt, and the count could not tell whether they were in the round.
+- A history does not show votes. Whether a server catches up before it votes is left to the tests of `internal/order`.
+- Hostile servers and wrong clocks count among the faulty, as they do in the README. So three of them waive the rules about time.
+- With whole tables, `saved_is_kept` still accepts a jammed post if the round owns to it. That is the known issue `whole-jam`.
+
+## Cost
+
+A drill with a mark can lose some clients without failing CI, as every drill at a short period could before.
+The workloads that CI does not play have no marks, and some at short periods will now fail.
+
+## Test
+
+`TestNoAllowanceHidesABrokenPromise` has the five histories, each with the rule that must catch it. `TestAMarkCoversOneRuleOfOneDrill` tests the marks.
+
+Two histories that the tests called valid were among the five, and are now refused: a client that misses three rounds with no fault, and a running server's exit on a full disk.
+The made-up histories had also counted one participant too few while an attacker was still honest, which the quarter had hidden.
