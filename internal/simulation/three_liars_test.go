@@ -13,6 +13,9 @@ import (
 // that as a wrong result, not only as a lack of progress. With two liars the same script does no harm.
 func TestThreeLiarsBreakAnInvariant(t *testing.T) {
 	slowtest.Mark(t)
+	if testing.Short() {
+		t.Skip("it plays four schedules")
+	}
 	script := func(liars int) func(*testCluster) {
 		return func(w *testCluster) {
 			for _, s := range w.servers[len(w.servers)-liars:] {
