@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +21,7 @@ type line struct {
 	servers *testServers
 	rate    int // bytes a second
 	turn    chan struct{}
-	carried int
+	carried atomic.Int64
 }
 
 func (l *line) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -44,7 +45,7 @@ func (b lineBody) Read(p []byte) (int, error) {
 		return 0, context.Cause(b.ctx)
 	}
 	n, err := b.ReadCloser.Read(p[:min(len(p), 1400)])
-	b.line.carried += n
+	b.line.carried.Add(int64(n))
 	time.Sleep(time.Duration(n) * time.Second / time.Duration(b.line.rate))
 	return n, cmp.Or(context.Cause(b.ctx), err)
 }
@@ -75,9 +76,9 @@ func TestASlowLineCarriesARoundFromTheWholeFederation(t *testing.T) {
 					cancel()
 					time.Sleep(time.Minute) // for the other requests to end
 					if err != nil {
-						t.Errorf("%s failed after %v and %d KB: %v", what, took, l.carried/1000, err)
+						t.Errorf("%s failed after %v and %d KB: %v", what, took, l.carried.Load()/1000, err)
 					} else {
-						t.Logf("%s took %v and %d KB", what, took, l.carried/1000)
+						t.Logf("%s took %v and %d KB", what, took, l.carried.Load()/1000)
 					}
 				}
 				round := func(ctx context.Context, r *bulletin.Reader) (*record.Round, error) { return r.Round(ctx, 10) }
