@@ -51,6 +51,12 @@ func (r *Round) reportError(what string, err error) bool {
 // audit runs the steps up to the verdict, and votes for the verdict once the sum is on disk. With
 // the sum and the seeds, a server can finish a decided round however often it is restarted.
 func (r *Round) audit() error {
+	if fallen, err := r.crowdHasFallen(r.Undecided); err != nil {
+		return err
+	} else if fallen {
+		r.Submit(ledger.VerdictVote{Round: r.Number, Verdict: record.Verdict{Outcome: record.TooFew, Participants: r.crowd()}})
+		return nil
+	}
 	done := r.Monitor.Auditing()
 	verdict, sum, err := r.table.Audit(r.Undecided)
 	done()

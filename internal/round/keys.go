@@ -2,8 +2,10 @@ package round
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/record"
 )
 
 // KeyRotationRounds is how many rounds a sealing key is the newest for.
@@ -76,4 +78,21 @@ func (h *Host) ownKeys() (k ownKeys) {
 	// The round before the newest is the oldest without a verdict.
 	k.expired = k.round > 0 && keyEpoch(k.round-1) > keyEpoch(since)
 	return k
+}
+
+// canUnseal reports whether this server has the sealing key that a round's terms name for it.
+func (h *Host) canUnseal(terms record.Terms) bool {
+	return h.Secret(terms.SealingKeys[h.Self-1]) != nil
+}
+
+// LacksKey reports whether the server could not open the submissions to an open round, or to the
+// next round that gets terms.
+func (mgr *Manager) LacksKey() (lacks bool) {
+	h := mgr.h
+	h.Locked(func() {
+		lacks = h.Secret(h.ownKeys().newest) == nil || slices.ContainsFunc(h.ledgerRounds(), func(view ledger.View) bool {
+			return view.Closed.IsZero() && !view.InNextEra() && !h.canUnseal(view.Terms)
+		})
+	})
+	return lacks
 }

@@ -137,6 +137,29 @@ func (mgr *Manager) Health() (behind, stalled bool) {
 	return behind, stalled
 }
 
+// SetDeclining says whether the server is turning uploads away, for whatever reason.
+func (mgr *Manager) SetDeclining(declining bool) {
+	mgr.h.Locked(func() {
+		mgr.h.declining = declining
+		if declining {
+			mgr.h.lastUpload = 0 // its clients will go elsewhere for a while
+		}
+	})
+}
+
+// ReachedTip says that the ledger has, for the first time since the start, all that the other
+// servers' ledgers have. Work on a round can begin sooner, on an old disk's ledger. The server may
+// have promised anything up to here.
+func (mgr *Manager) ReachedTip() {
+	mgr.h.Locked(func() {
+		for _, view := range mgr.h.ledgerRounds() {
+			if r := mgr.round(view.Number); r != nil {
+				r.bucketsAtStart, r.closedAtStart = len(view.Buckets), !view.Closed.IsZero()
+			}
+		}
+	})
+}
+
 // Repairing reports whether the server is still making up for what happened to an
 // unpublished round before it caught up. The server can take uploads meanwhile.
 func (mgr *Manager) Repairing() (repairing bool) {
@@ -198,6 +221,7 @@ func (mgr *Manager) CheckOffer(
 func (mgr *Manager) Upload(sub *submission.Submission) (err error) {
 	mgr.h.Locked(func() {
 		if r := mgr.round(sub.Header.Round); r != nil {
+			mgr.h.lastUpload = max(mgr.h.lastUpload, r.Number)
 			err = r.forward(sub)
 		}
 	})

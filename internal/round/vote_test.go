@@ -5,11 +5,26 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/internal/ledger"
+	"github.com/lanternwall/lanternwall/internal/wire"
 )
 
-// vote runs the log, but for the times at which it is silent, and returns the server's
-// vote to close and how long after the deadline that came.
+// vouch has peers say whether they could take uploads, in the middle half and to the end.
+func (s *testServer) vouch(able, toTheEnd bool, peers ...int) {
+	for _, peer := range peers {
+		s.Feeds[peer] <- &wire.Vouch{Able: able}
+		s.Feeds[peer] <- &wire.Vouch{ToTheEnd: true, Able: toTheEnd}
+	}
+}
+
+// vote is like awaitVote. Four peers vouch, so the vote rests on this server's own word.
 func (s *testServer) vote(silent func(left time.Duration) bool) (vote ledger.Statement, late time.Duration) {
+	s.vouch(true, true, 2, 3, 4, 5)
+	return s.awaitVote(silent)
+}
+
+// awaitVote runs the log, but for the times at which it is silent, and returns the server's
+// vote to close and how long after the deadline that came.
+func (s *testServer) awaitVote(silent func(left time.Duration) bool) (vote ledger.Statement, late time.Duration) {
 	deadline := s.round.Terms.Deadline
 	for vote == nil && time.Since(deadline) < fed.Period {
 		s.quiesce()
@@ -82,4 +97,77 @@ func TestTrapAStallComesAfterEveryClose(t *testing.T) {
 	if liarsTurns := 4 * time.Second; closed < fed.Period/6 || stalled < closed+liarsTurns {
 		t.Errorf("Close came %v after the deadline, and Stall %v", closed, stalled)
 	}
+}
+
+var closeVote, stallVote ledger.Statement = ledger.Close{Round: number}, ledger.Stall{Round: number}
+
+func TestAServerVotesCloseOnlyIfFiveVouch(t *testing.T) {
+	waiting := func(s *testServer) { s.HandleForward(2, s.forward(newSubmission(1, 'a'))) }
+	keyless := func(s *testServer) { s.Do(func() { s.secret = nil }) }
+	for name, c := range map[string]struct {
+		happen func(*testServer)
+		want   ledger.Statement
+		atOnce bool
+	}{
+		"two liars decline":              {func(s *testServer) { s.vouch(false, false, 6, 7); s.vouch(true, true, 2, 3, 4, 5) }, closeVote, true},
+		"three say nothing":              {func(s *testServer) { s.vouch(true, true, 2, 3, 4) }, stallVote, false},
+		"three decline":                  {func(s *testServer) { s.vouch(false, false, 5, 6, 7); s.vouch(true, true, 2, 3, 4) }, stallVote, true},
+		"keyless, beside four":           {func(s *testServer) { keyless(s); s.vouch(true, true, 2, 3, 4, 5) }, stallVote, false},
+		"keyless, beside five":           {func(s *testServer) { keyless(s); s.vouch(true, true, five...) }, closeVote, true},
+		"a member never gets in":         {func(s *testServer) { waiting(s); s.vouch(true, true, 2, 3, 4, 5) }, closeVote, true},
+		"late trouble, with everyone in": {func(s *testServer) { s.vouch(true, false, five...) }, closeVote, true},
+		"late trouble, with one waiting": {func(s *testServer) { waiting(s); s.vouch(true, false, five...) }, stallVote, false},
+		"late trouble, unseen":           {func(s *testServer) { keyless(s); s.vouch(true, false, five...) }, stallVote, false},
+		"a voucher has restarted": {func(s *testServer) {
+			s.vouch(true, true, 2, 3, 4, 5)
+			s.feed(5, nil)
+			s.vouch(false, false, 5)
+		}, closeVote, true},
+	} {
+		withServer(t, name, func(s *testServer) {
+			c.happen(s)
+			if got, late := s.awaitVote(silence(0, 0)); got != c.want || (late < time.Second) != c.atOnce {
+				s.T.Errorf("it voted %#v, %v after the deadline", got, late)
+			}
+		})
+	}
+}
+
+// The log may run while a server turns clients away, as when its peers' reports are late.
+func TestAServerThatTurnedClientsAwayDoesNotVouch(t *testing.T) {
+	for away, want := range map[time.Duration]ledger.Statement{time.Second: closeVote, 4 * time.Second: stallVote} {
+		withServer(t, away.String(), func(s *testServer) {
+			got, _ := s.vote(func(left time.Duration) bool {
+				s.SetDeclining(left > fed.Period/5 && left%(5*time.Second) < away)
+				return false
+			})
+			if got != want {
+				s.T.Errorf("it voted %#v", got)
+			}
+		})
+	}
+}
+
+func TestAServerWithoutASealingKeySaysSo(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		if s.LacksKey() {
+			s.T.Error("it has its key, and denies that")
+		}
+		s.Do(func() { s.secret = nil })
+		if !s.LacksKey() {
+			s.T.Error("it can open no submission, and does not say so")
+		}
+	})
+}
+
+// An old disk's ledger can seem caught up before any peer has been heard.
+func TestAServerRepairsWhatWasAdmittedBeforeItReachedTheTip(t *testing.T) {
+	withServer(t, "", func(s *testServer) {
+		s.repairs = true
+		s.admit(newSubmission(1, 'a'))
+		s.ReachedTip()
+		if !s.Repairing() {
+			s.T.Error("it lacks a seed that it may have promised, and does not say so")
+		}
+	})
 }

@@ -316,11 +316,15 @@ func (g *testCluster) status(n int) (status health.Status) {
 	return status
 }
 
-// waitServing waits until the servers have caught up and have the filling round.
+// waitServing waits until the servers have caught up and have the filling round. A server that has
+// lost its sealing key stays keyless until the test closes the open rounds, and that is allowed.
 func (g *testCluster) waitServing(servers ...int) {
 	g.t.Helper()
 	for _, n := range servers {
-		g.waitUntil("a server is serving", func() bool { s := g.status(n); return s.State == health.Serving && s.NextRound == g.round })
+		g.waitUntil("a server is serving", func() bool {
+			s := g.status(n)
+			return (s.State == health.Serving || s.State == health.Keyless) && s.NextRound == g.round
+		})
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwall/lanternwall/federation"
 	"github.com/lanternwall/lanternwall/internal/server/health"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 )
 
@@ -16,7 +15,6 @@ import (
 func TestARebuiltServerIsNotServingWhileItCanOpenNoSubmission(t *testing.T) {
 	slowtest.Mark(t)
 	t.Parallel()
-	knownbug.Mark(t, "keyless-serving")
 	g := createCluster(t, federation.DefaultTables)
 	g.start(allServers...)
 	g.waitForAllKeys()
@@ -29,4 +27,8 @@ func TestARebuiltServerIsNotServingWhileItCanOpenNoSubmission(t *testing.T) {
 			t.Fatal("it says that it is serving, and has the key of no open round")
 		}
 	}
+	for range 3 {
+		g.finishRound()
+	}
+	g.waitUntil("it is serving", func() bool { return g.status(6).State == health.Serving })
 }

@@ -31,6 +31,8 @@ type stateChecker struct {
 	data    *datadir.Dir
 	period  time.Duration // the federation's
 
+	reachedTip atomic.Bool // the log has been level with its peers' since the start
+
 	complete atomic.Pointer[time.Time] // when the server last lacked nothing
 	// confirmed is when the log was last current. It is nil from a start or a lapse until the server lacks nothing.
 	confirmed atomic.Pointer[time.Time]
@@ -38,7 +40,12 @@ type stateChecker struct {
 
 // observe notes whether the log is current, and whether the archive has every round that can be out.
 func (c *stateChecker) observe(last health.State) {
-	now, current := time.Now(), c.log.Status().Current
+	now, log := time.Now(), c.log.Status()
+	current := log.Current
+	if current && log.Height >= log.Tip && !c.reachedTip.Load() {
+		c.rounds.ReachedTip()
+		c.reachedTip.Store(true)
+	}
 	var final uint64
 	c.replica.View(func(l *ledger.Ledger) { final = l.NumFinal() })
 	switch {
@@ -74,7 +81,7 @@ func (c *stateChecker) upToDate() bool {
 
 // current returns the server's state, and the disk's or the log's error if that is the cause.
 func (c *stateChecker) current() (health.State, error) {
-	log := c.log.Status()
+	log, reachedTip := c.log.Status(), c.reachedTip.Load()
 	archiveBehind, logStalled := c.rounds.Health()
 	switch diskErr := c.data.Err(); {
 	case diskErr != nil:
@@ -89,12 +96,17 @@ func (c *stateChecker) current() (health.State, error) {
 		return health.CatchingUp, nil
 	case c.rounds.Repairing():
 		return health.Repairing, nil
+	case !reachedTip || !c.upToDate():
+		return health.Unconfirmed, nil
+	case c.rounds.LacksKey():
+		return health.Keyless, nil
 	}
 	return health.Serving, nil
 }
 
 // watch tells the clients, the rounds and the operator when the state changes, until ctx ends.
 func (c *stateChecker) watch(ctx context.Context, notifier *clientport.Notifier, logger *slog.Logger) {
+	c.rounds.SetDeclining(true)
 	for last := health.CatchingUp; wait.Sleep(ctx, round.Tick); {
 		c.observe(last)
 		state, err := c.current()
@@ -103,12 +115,17 @@ func (c *stateChecker) watch(ctx context.Context, notifier *clientport.Notifier,
 		}
 		last = state
 		notifier.SetStalled(!state.TakesPart())
+		c.rounds.SetDeclining(!state.TakesPart())
 		c.rounds.Recheck()
 		switch state {
 		case health.Serving:
 			logger.Info("serving")
 		case health.Repairing:
 			logger.Info("repairing unpublished rounds; no other server should be rebuilt until this one is serving")
+		case health.Keyless:
+			logger.Info("waiting for rounds that name this server's sealing key; no other server should be stopped until this one is serving")
+		case health.Unconfirmed:
+			logger.Info("taking submissions, but not sure to be up to date")
 		case health.DiskFailing:
 			logger.Error("cannot write to disk, so acknowledging nothing: "+
 				"make room, and the server will recover by itself", "error", err)

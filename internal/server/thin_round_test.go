@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
-	"github.com/lanternwall/lanternwall/internal/sys/knownbug"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -19,7 +18,6 @@ import (
 // take part, so the round must abort, or else have every client that uploaded in time.
 func TestThreeFailingDisksDoNotThinAPublishedRound(t *testing.T) {
 	t.Parallel()
-	knownbug.Mark(t, "thin-round")
 	const period = 20 * time.Second
 	g := createClusterWith(t, federation.Federation{Period: period, Tables: federation.Factored, Capacity: 10, MinCrowd: 1})
 	g.allowStalls.Store(true)

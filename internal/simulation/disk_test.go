@@ -154,6 +154,13 @@ func (s fakeArchive) Bytes(n uint64) ([]byte, error) {
 	return s.disk.archive[n].Bytes(), nil
 }
 
+func (s fakeArchive) Leaves(from uint64, count int) (leaves [][]byte, _ error) {
+	for _, r := range s.disk.archive[from:][:count] {
+		leaves = append(leaves, r.Leaf(s.w.fed.Federation))
+	}
+	return leaves, nil
+}
+
 func (s fakeArchive) newest() *record.Round {
 	if s.NextRound() == 0 {
 		return nil

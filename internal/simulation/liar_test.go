@@ -57,6 +57,8 @@ func (r *serverRun) corruptMessage(to *server, request, m wire.Message) []wire.M
 		m = &wire.BucketSignature{Bucket: original.Bucket, Signature: w.flipBit(original.Signature)}
 	case *wire.Witness:
 		m = &wire.Witness{Fact: original.Fact, Hash: [32]byte(w.flipBit(original.Hash[:]))}
+	case *wire.Vouch:
+		m = &wire.Vouch{ToTheEnd: original.ToTheEnd, Able: !original.Able}
 	case *wire.Cosignature:
 		m = &wire.Cosignature{Lines: w.flipBit(original.Lines)}
 	case *wire.Forward:

@@ -51,6 +51,8 @@ func TestAdvice(t *testing.T) {
 		{"agree on nothing", 1, func(s *health.Status) { s.State = health.LogStalled }},
 		{"Round 10 is still open, 2m0s", 1, func(s *health.Status) { s.Time = s.Time.Add(2 * time.Minute) }},
 		{"no other should be rebuilt", 1, func(s *health.Status) { s.State = health.Repairing }},
+		{"no key for the open rounds", 1, func(s *health.Status) { s.State = health.Keyless }},
+		{"cannot show that it is up to date", 1, func(s *health.Status) { s.State = health.Unconfirmed }},
 		{"`lanternwall vote void 10`", 2, func(s *health.Status) { s.Rounds[0].Stage, s.Time = health.Stuck, s.Time.Add(time.Hour) }},
 		{"lacks a seed of round 10", 3, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].LacksSeeds = health.Stuck, true }},
 		{"has opened its posts, so do not void it", 1, func(s *health.Status) { s.Rounds[0].Stage, s.Rounds[0].HasTexts = health.Stuck, true }},

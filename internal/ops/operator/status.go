@@ -100,6 +100,10 @@ func (r *Report) assessSelf() {
 		r.advise("The servers are connected but agree on nothing. Compare `lanternwall status` with the others, and check every clock.")
 	case r.State == health.Repairing:
 		r.advise("This server takes part, but is still repairing rounds that began before it started. Until it is serving, no other should be rebuilt.")
+	case r.State == health.Keyless:
+		r.advise("This server has no key for the open rounds, which mends itself within three rounds. Until it is serving it counts as faulty: no other should be stopped.")
+	case r.State == health.Unconfirmed:
+		r.advise("This server takes part, but cannot show that it is up to date. Look again in a moment. Until it is serving, no other should be stopped.")
 	case len(r.Rounds) > 0 && r.Rounds[0].Stage != health.Stuck && !r.Rounds[0].Deadline.IsZero() &&
 		r.Time.Sub(r.Rounds[0].Deadline) > overdueAfter:
 		r.advise("Round %d is still %s, %v after its deadline. Check this machine's clock, then compare with the others.",

@@ -241,6 +241,7 @@ func (h *Host) Count(e round.Event) {
 
 func (h *Host) Failed(_ uint64, what string, err error) { h.T.Errorf("cannot %s: %v", what, err) }
 func (h *Host) Damaged(uint64, string)                  { h.Do(func() { h.SawCorruption = true }) }
+func (h *Host) NotVouching(uint64, string)              {}
 func (h *Host) GivingUp(uint64)                         {}
 func (h *Host) Auditing() func()                        { return func() {} }
 func (h *Host) Finished(*record.Round, []round.Stage)   {}

@@ -20,10 +20,14 @@ const (
 	CatchingUp  State = "catching-up"  // its log or its archive is behind its peers'
 	LogStalled  State = "log-stalled"  // no blocks: fewer than five servers reach each other
 	Repairing   State = "repairing"    // it takes submissions, but may still lack seeds that it lost or missed
+	Keyless     State = "keyless"      // it passes submissions on, but an open round names no sealing key that it has
+	Unconfirmed State = "unconfirmed"  // it takes submissions, but cannot show that it is up to date
 )
 
 // TakesPart reports whether a server in this state takes submissions.
-func (s State) TakesPart() bool { return s == Serving || s == Repairing }
+func (s State) TakesPart() bool {
+	return s == Serving || s == Repairing || s == Keyless || s == Unconfirmed
+}
 
 // CanVote reports whether the server's operator can vote. A vote needs the ledger, and no round.
 func (s Status) CanVote() bool { return s.State.TakesPart() || s.AwaitsRound }

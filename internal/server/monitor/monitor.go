@@ -92,6 +92,10 @@ func (m *Monitor) Failed(n uint64, what string, err error) {
 	m.logger.Error("cannot "+what+"; leaving the round to the other servers", "round", n, "error", err)
 }
 
+func (m *Monitor) NotVouching(n uint64, why string) {
+	m.logger.Info("this server could not take a round's uploads; the round aborts unless five others could", "round", n, "why", why)
+}
+
 func (m *Monitor) GivingUp(n uint64) {
 	m.logger.Warn("no verdict in time; voting to give the round up", "round", n)
 }

@@ -1,0 +1,95 @@
+package round
+
+import (
+	"time"
+
+	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/wire"
+)
+
+// Admission takes five servers, and a client has only three tries. So a round may be opened only if
+// five servers vouch that they could take uploads. They tell each other in their feeds, and each
+// then tells the log what it has heard. See "Closing" in docs/protocol.md.
+
+const (
+	// lateWake is how late a timer must fire to show that the server is short of processor time.
+	lateWake = time.Second
+	// busyCrowd is the least minimum crowd at which every server is some honest client's entry.
+	// With fewer honest clients than the minimum, the others can abort a round by staying away.
+	busyCrowd = 100
+)
+
+// A tally has the servers that have spoken for one part of a round's time, and whether each vouched.
+type tally map[int]bool
+
+func (t tally) vouchers() (n int) {
+	for _, able := range t {
+		if able {
+			n++
+		}
+	}
+	return n
+}
+
+// carried reports whether five servers have vouched.
+func (t tally) carried() bool { return t.vouchers() >= federation.Quorum }
+
+// failed reports whether three servers have declined to vouch.
+func (t tally) failed() bool { return len(t)-t.vouchers() > federation.Faulty }
+
+// tallyOf returns the tally for the whole of the round's time, or for its middle half.
+func (r *Round) tallyOf(toTheEnd bool) tally {
+	if toTheEnd {
+		return r.vouchedToEnd
+	}
+	return r.vouched
+}
+
+func (r *Round) vouch(m *wire.Vouch) {
+	r.tallyOf(m.ToTheEnd)[r.Self] = m.Able
+	r.appendToFeed(m)
+}
+
+// watchUploads waits for a block in the last quarter of the round's time. It returns what kept this
+// server from taking uploads in the middle half, in which clients send, or "" if nothing did.
+func (r *Round) watchUploads() (trouble string) {
+	period := r.Federation.Period
+	termsInTime := r.timeLeft() >= period/2
+	r.sleepUntilLeft(period * 3 / 4)
+	var lost time.Duration
+	for last := r.Now(); r.timeLeft() > period/4 && r.Sleep(r.Undecided, min(r.timeLeft()-period/4, Tick)); last = r.Now() {
+		if took := r.Since(last); r.declining || took > lateWake {
+			lost += took
+		}
+	}
+	now := r.Now()
+	r.Until(r.Undecided, &r.hostChanged, func() bool { return !r.healthyUntil.Before(now) })
+	switch {
+	case !r.canUnseal(r.Terms):
+		return "it lacks the round's sealing key"
+	case !termsInTime:
+		return "it had the round's terms too late"
+	case r.timeLeft()+r.Since(r.healthySince) < period*3/4:
+		return "it was down, behind or unable to write, or the log stood still"
+	case lost > r.longestBreak():
+		return "it turned clients away, or was short of processor time"
+	case r.lastUpload == r.Number-1 && r.Federation.MinCrowd >= busyCrowd:
+		return "its clients no longer reach it"
+	}
+	return ""
+}
+
+// everyoneGotIn reports whether five servers could take uploads for as long as that mattered.
+// The last quarter does not matter if this server was there, and no upload is waiting to be admitted.
+func (r *Round) everyoneGotIn() bool {
+	return r.vouched.carried() && (r.vouchedToEnd.carried() || r.vouchedToEnd[r.Self] && !r.holdsUnadmitted())
+}
+
+func (r *Round) holdsUnadmitted() bool {
+	for client := range r.held {
+		if !r.IsAdmitted(client) {
+			return true
+		}
+	}
+	return false
+}
