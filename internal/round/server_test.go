@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternwall/lanternwall/internal/receipt"
 	"github.com/lanternwall/lanternwall/internal/round"
 	"github.com/lanternwall/lanternwall/internal/round/roundtest"
+	"github.com/lanternwall/lanternwall/internal/round/task"
 	"github.com/lanternwall/lanternwall/internal/submission"
 	"github.com/lanternwall/lanternwall/internal/sys/must"
 	"github.com/lanternwall/lanternwall/internal/wire"
@@ -42,6 +44,8 @@ type testServer struct {
 	unsealing func()        // if set, runs while a part is being checked
 	repairs   bool          // whether the table repairs the seeds of each bucket, as real ones do
 
+	timersLate atomic.Int64 // by how much, as when the server is short of processor time
+
 	// Mu guards these.
 	secret  *submission.SealingSecret
 	round   *round.Round
@@ -68,6 +72,7 @@ func withServerAfter(t *testing.T, name string, before, test func(*testServer)) 
 			s.Reply = s.reply
 			config := s.Config(1)
 			config.Kind, config.Secret, config.Archive, config.Monitor = s, s.sealingSecret, testArchive{s.archive}, s
+			config.Scheduler = lateScheduler{config.Scheduler, &s.timersLate}
 			s.Manager = must.Get(round.New(config))
 			s.log(ledger.SealingKey{Serial: 1, Key: public}, 1, 2, 3, 4, 5)
 			s.enrol(1)
@@ -336,3 +341,15 @@ func (s *testServer) GivingUp(n uint64) { s.T.Errorf("it gives up round %d", n) 
 type testArchive struct{ *archive.Archive }
 
 func (s testArchive) Publish(_ context.Context, r *record.Round) error { return s.Append(r) }
+
+type lateScheduler struct {
+	task.Scheduler
+	by *atomic.Int64
+}
+
+func (s lateScheduler) Wait(ctx context.Context, wake <-chan struct{}, d time.Duration) {
+	if d != task.Forever {
+		d += time.Duration(s.by.Load())
+	}
+	s.Scheduler.Wait(ctx, wake, d)
+}

@@ -148,6 +148,17 @@ func TestAServerThatTurnedClientsAwayDoesNotVouch(t *testing.T) {
 	}
 }
 
+func TestAStarvedServerDoesNotVouch(t *testing.T) {
+	for late, want := range map[time.Duration]ledger.Statement{time.Second / 2: closeVote, 2 * time.Second: stallVote} {
+		withServer(t, late.String(), func(s *testServer) {
+			s.timersLate.Store(int64(late))
+			if got, _ := s.vote(silence(0, 0)); got != want {
+				s.T.Errorf("it voted %#v", got)
+			}
+		})
+	}
+}
+
 func TestAServerWithoutASealingKeySaysSo(t *testing.T) {
 	withServer(t, "", func(s *testServer) {
 		if s.LacksKey() {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,6 +98,22 @@ func TestOnlyAServerThatHearsOthersNamesTheNewestRound(t *testing.T) {
 	await("/api/v1/rounds/99", http.StatusServiceUnavailable)
 	await("/api/v1/removals", http.StatusServiceUnavailable)
 	await("/api/v1/rounds/0", http.StatusOK)
+}
+
+// The site says 503 as soon as the peers' reports lapse, which is before the log counts as stalled.
+func TestAServerThatAnswers503IsNotServing(t *testing.T) {
+	slowtest.Mark(t)
+	t.Parallel()
+	g := createClusterWith(t, federation.Federation{Period: time.Minute, Tables: federation.DefaultTables, Capacity: 10, MinCrowd: 1})
+	g.start(allServers...)
+	g.waitServing(allServers...)
+	n := 1 + slices.IndexFunc(allServers, func(n int) bool { return g.terms().SealingKeys[n-1] != nil })
+	g.stop(slices.Delete(slices.Clone(allServers), n-1, n)...)
+	unsure := func() bool { return g.webStatus(n, "/api/v1/rounds/latest") == http.StatusServiceUnavailable }
+	g.waitUntil("it answers 503", unsure)
+	if g.status(n).State == health.Serving && unsure() {
+		t.Error("it says that it is serving")
+	}
 }
 
 // A heldConn keeps back what it has read, as a partition does, while held is set.
