@@ -20,7 +20,7 @@ func (c *checker) convicts() {
 		if _, before := began[a.Client]; !before {
 			began[a.Client] = a
 		}
-		if a.Admitted && audited(r) && !slices.Contains(r.Excluded, a.Client) {
+		if a.Admitted && c.audited(r) && !slices.Contains(r.Excluded, a.Client) {
 			c.fail("round %d admitted the %s table of client %d and did not convict it", a.Round, a.Kind, a.Client)
 		}
 	}
@@ -28,7 +28,7 @@ func (c *checker) convicts() {
 		convictedIn, caught := c.convicted[client]
 		withinFaultLimit, faultless := 0, 0 // audited rounds from its first attack to its conviction
 		for _, r := range c.Rounds {
-			if r.Round < a.Round || caught && r.Round >= convictedIn || !audited(r) {
+			if r.Round < a.Round || caught && r.Round >= convictedIn || !c.audited(r) {
 				continue
 			}
 			if c.withinFaultLimit(r) {
@@ -49,8 +49,8 @@ func (c *checker) convicts() {
 }
 
 // audited reports whether a round got as far as a verdict on its clients.
-func audited(r history.Event) bool {
-	return r.Status != history.Aborted || r.Why != history.GaveUp && r.Why != history.Stalled
+func (c *checker) audited(r history.Event) bool {
+	return r.Status != history.Aborted || r.Why != history.GaveUp && r.Why != history.Stalled && !c.crowdFell(r)
 }
 
 // barred reports whether a client was convicted two or more rounds before the given one.

@@ -49,6 +49,7 @@ func (c *checker) noNeedlessAbort() {
 		case r.Status == history.Published || !c.withinFaultLimit(r):
 		case r.Why == history.Opening: // eras judges these
 		case r.Why == history.Overfull && c.overfull(r):
+		case r.Why == history.Stalled && c.lackedFiveVouchers(r):
 		case r.Why == history.TooFew && c.thinnedByWorkload(r):
 		default:
 			c.fail("round %d aborted (%s) with %d participants and %d posts", r.Round, r.Why, r.Participants, r.Count)
