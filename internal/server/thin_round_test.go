@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwall/lanternwall/federation"
+	"github.com/lanternwall/lanternwall/internal/sys/slowtest"
 	"github.com/lanternwall/lanternwall/internal/wire"
 	"github.com/lanternwall/lanternwall/record"
 )
@@ -17,6 +18,7 @@ import (
 // the deadline their operators make room, and restart them one at a time. Only four servers could
 // take part, so the round must abort, or else have every client that uploaded in time.
 func TestThreeFailingDisksDoNotThinAPublishedRound(t *testing.T) {
+	slowtest.Mark(t)
 	t.Parallel()
 	const period = 20 * time.Second
 	g := createClusterWith(t, federation.Federation{Period: period, Tables: federation.Factored, Capacity: 10, MinCrowd: 1})
