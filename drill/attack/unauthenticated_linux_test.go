@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"flag"
 	"fmt"
+	"io"
 	"math/big"
 	"net"
 	"net/http"
@@ -117,7 +118,12 @@ func listens(address string) func() bool {
 func serves(private string) func() bool {
 	return func() bool {
 		r, err := http.Get("http://" + private + "/healthz")
-		return err == nil && r.Body.Close() == nil && r.StatusCode == http.StatusOK
+		if err != nil {
+			return false
+		}
+		defer r.Body.Close()
+		state, _ := io.ReadAll(r.Body)
+		return r.StatusCode == http.StatusOK || string(state) == "keyless\n" // which lasts two rounds, with the log running
 	}
 }
 
