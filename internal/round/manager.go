@@ -142,7 +142,7 @@ func (mgr *Manager) SetDeclining(declining bool) {
 	mgr.h.Locked(func() {
 		mgr.h.declining = declining
 		if declining {
-			mgr.h.lastUpload = 0 // its clients will go elsewhere for a while
+			mgr.h.lastOffer = 0 // its clients will go elsewhere for a while
 		}
 	})
 }
@@ -206,6 +206,7 @@ func (mgr *Manager) CheckOffer(
 	mgr.h.Locked(func() {
 		switch r := mgr.round(header.Round); {
 		case r != nil:
+			mgr.h.lastOffer = max(mgr.h.lastOffer, r.Number)
 			reply, body = r.replyToOffer(header, hash, client.Standing, again), r.layout.Body
 		case header.Round < mgr.h.firstUnpublished():
 			reply = wire.Closed
@@ -221,7 +222,6 @@ func (mgr *Manager) CheckOffer(
 func (mgr *Manager) Upload(sub *submission.Submission) (err error) {
 	mgr.h.Locked(func() {
 		if r := mgr.round(sub.Header.Round); r != nil {
-			mgr.h.lastUpload = max(mgr.h.lastUpload, r.Number)
 			err = r.forward(sub)
 		}
 	})

@@ -47,12 +47,13 @@ type testServer struct {
 	timersLate atomic.Int64 // by how much, as when the server is short of processor time
 
 	// Mu guards these.
-	secret  *submission.SealingSecret
-	round   *round.Round
-	table   byteTable
-	replies func(from int, request wire.Message) []wire.Message
-	backlog bool // uploads are on their way
-	texts   bool // whether they were opened
+	secret   *submission.SealingSecret
+	round    *round.Round
+	table    byteTable
+	replies  func(from int, request wire.Message) []wire.Message
+	declined []uint64 // the rounds for which it has not vouched
+	backlog  bool     // uploads are on their way
+	texts    bool     // whether they were opened
 }
 
 // withServer runs a test with round 2 filling, and clients 1 and 2 enrolled.
@@ -334,6 +335,10 @@ func (s *testServer) reply(from int, request wire.Message) (replies []wire.Messa
 		}
 	})
 	return replies
+}
+
+func (s *testServer) NotVouching(n uint64, _ string) {
+	s.Do(func() { s.declined = append(s.declined, n) })
 }
 
 func (s *testServer) GivingUp(n uint64) { s.T.Errorf("it gives up round %d", n) }

@@ -73,7 +73,7 @@ func (r *Round) watchUploads() (trouble string) {
 		return "it was down, behind or unable to write, or the log stood still"
 	case lost > r.longestBreak():
 		return "it turned clients away, or was short of processor time"
-	case r.lastUpload == r.Number-1 && r.Federation.MinCrowd >= busyCrowd:
+	case r.lastOffer == r.Number-1 && r.Federation.MinCrowd >= busyCrowd:
 		return "its clients no longer reach it"
 	}
 	return ""
